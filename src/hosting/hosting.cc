@@ -105,6 +105,8 @@ void Hosting::on_hand_over(ShardId shard, Task done) {
   ownership ? ownership->part(std::move(done)) : facilities_.loop.post(std::move(done));
 }
 
+void Hosting::prepare(ShardId shard) { members_.at(shard)->copies.flush(); }
+
 void Hosting::serve(ShardId shard, const volumes::Request& request,
                     volumes::VolumeLog::Respond respond) {
   members_.at(shard)->ownership.value().serve(request, std::move(respond));

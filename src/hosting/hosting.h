@@ -30,6 +30,8 @@ class Hosting final : public volumes::Host, private store::Follower {
 
   /// As in store::Owner.
   void on_hand_over(ShardId shard, Task done);
+  /// Flushes the copies of a shard that this node may soon own, so that its servers start sooner.
+  void prepare(ShardId shard);
   /// Ends the servers, and flushes all that is known to be committed into the copies. It blocks,
   /// and the loop must not run again.
   void finish();

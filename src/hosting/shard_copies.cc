@@ -137,6 +137,12 @@ void ShardCopies::sweep() {
                                });
 }
 
+void ShardCopies::flush() {
+  for (auto& [volume, standby] : standbys_) {
+    if (is_needed(volume)) standby.flush();
+  }
+}
+
 void ShardCopies::finish() {
   for (auto& [volume, standby] : standbys_) {
     if (is_needed(volume)) standby.finish();

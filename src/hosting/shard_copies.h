@@ -26,7 +26,8 @@ class ShardCopies {
   bool follow();
   /// Sets the standbys to work, and tells the other members how they are.
   void tend();
-  /// As in Standby.
+  /// These two are as in Standby.
+  void flush();
   void finish();
 
  private:

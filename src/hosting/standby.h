@@ -31,6 +31,11 @@ class Standby {
 
   /// Begins whatever work is due, unless some is under way.
   void advance();
+  /// The same, and then the copy is flushed.
+  void flush() {
+    is_flush_due_ = true;
+    advance();
+  }
   void on_summary(const volumes::Record& summary);
   /// It is to be seeded again. A server that has it must be ended first.
   void condemn(std::string why) { condemnation_ = std::move(why); }

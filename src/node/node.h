@@ -12,6 +12,7 @@
 #include "metrics/page.h"
 #include "node/command_handler.h"
 #include "node/reception.h"
+#include "node/successions.h"
 #include "node/watching/overload_watch.h"
 #include "node/watching/server_watch.h"
 #include "node/watching/shard_watch.h"
@@ -61,6 +62,7 @@ class Node final : public store::Owner {
   std::unique_ptr<store::Adoption> on_elected(ShardId shard, Ballot ballot) override;
   void on_committed(ShardId shard, store::LogIndex through) override;
   void on_lost(ShardId shard) override;
+  void on_succession_likely(ShardId shard, bool is_likely) override;
   void on_quiesce(Task done) override;
   void on_stop_abandoned() override;
   void on_hand_over(ShardId shard, Task done) override;
@@ -114,6 +116,7 @@ class Node final : public store::Owner {
   std::unique_ptr<io::Worker> reader_;
 
   Admission admission_{loop_, [this] { return load(); }, options_.memory};
+  std::optional<Successions> successions_;
   std::map<ShardId, Owned> shards_;
   /// Shards that this node owns but cannot read, and why.
   std::map<ShardId, std::string> unreadable_;

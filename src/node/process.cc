@@ -26,12 +26,12 @@ constexpr Duration idle_after = 2 * Watchers::wait_max + 1s;
 }  // namespace
 
 Process::Process(process::Facilities& facilities, process::Uploads& uploads, Admission& admission,
-                 Upgrades& upgrades, std::unique_ptr<process::History> history, Task on_wake)
+                 Upgrades& upgrades, Inheritance inheritance, Task on_wake)
     : facilities_(facilities),
       uploads_(uploads),
       admission_(admission),
       upgrades_(upgrades),
-      history_(std::move(history)),
+      history_(std::move(inheritance.history)),
       on_wake_(std::move(on_wake)) {
   history_->on_append([this] {
     if (is_dormant() || history_->is_at(process::Upgrade::WATCHED)) {
@@ -43,6 +43,11 @@ Process::Process(process::Facilities& facilities, process::Uploads& uploads, Adm
   });
   if (has_ended()) remains_.say_farewell();
   if (state() != Standing::RUNNING || is_dormant()) return;
+  for (std::string& text : inheritance.reports) report(std::move(text));
+  if (inheritance.life) {
+    begin_life(std::move(inheritance.life));
+    return;
+  }
   !has_run() && history_->is_at(process::Upgrade::WATCHED) ? start_once_confirmed() : start();
 }
 
@@ -136,7 +141,7 @@ bool Process::is_gone() const {
 
 Life* Process::live() const { return life_ && life_->is_live() ? life_.get() : nullptr; }
 
-void Process::begin_life() {
+void Process::begin_life(std::unique_ptr<Life> rehearsed) {
   wake();
   retry_ = {};
   stopping_since_.reset();
@@ -147,10 +152,16 @@ void Process::begin_life() {
   }
   restarts_.on_life_began(facilities_.loop.now());
   if (checkpoint_age_.count() > 0) ++facilities_.meters.resumes;
-  life_ = std::make_unique<Life>(
-      facilities_, uploads_, *history_,
-      Life::Events{
-          .on_end = std::bind_front(&Process::on_life_ended, this),
+  was_rehearsed_ = rehearsed != nullptr;
+  if (rehearsed) {
+    life_ = std::move(rehearsed);
+    return life_->begin(life_events());
+  }
+  life_ = std::make_unique<Life>(facilities_, uploads_, *history_, life_events());
+}
+
+Life::Events Process::life_events() {
+  return {.on_end = std::bind_front(&Process::on_life_ended, this),
           .on_checkpoint_appended = std::bind_front(&Process::on_checkpoint_appended, this),
           .on_change = [this] { on_life_changed(); },
           .on_wake = [this] { wake(); },
@@ -161,7 +172,7 @@ void Process::begin_life() {
                 process::Upgrade detail;
                 detail.set_failure(fmt::format("{}, so the old program carries on", obstacle));
                 upgrades_.on_input(*this, UpgradeInput::withdrawal, std::move(detail));
-              }});
+              }};
 }
 
 void Process::on_life_changed() {
@@ -172,10 +183,10 @@ void Process::on_life_changed() {
   if (life_->resumes() == 0) return note_event("started", history_->spec().executable_path());
   const std::uint64_t count = checkpoint_age_.count();
   note_event("restored",
-             count == 0
-                 ? fmt::format("from its start, in {} ms", *took / 1ms)
-                 : fmt::format("from checkpoint {}, {} old, in {} ms", count,
-                               remote::in_words(now - checkpoint_age_.taken_at()), *took / 1ms));
+             count == 0 ? fmt::format("from its start, in {} ms", *took / 1ms)
+                        : fmt::format("from checkpoint {}, {} old, in {} ms{}", count,
+                                      remote::in_words(now - checkpoint_age_.taken_at()),
+                                      *took / 1ms, was_rehearsed_ ? " after a rehearsal" : ""));
 }
 
 /// A waiting take may be given a message until its server learns that the life is over. So the

@@ -8,6 +8,7 @@
 #include "node/admission.h"
 #include "node/checkpoint_age.h"
 #include "node/memory_room.h"
+#include "node/rehearsal.h"
 #include "node/remains.h"
 #include "node/restarts.h"
 #include "node/room_wait.h"
@@ -25,7 +26,7 @@ class Process {
  public:
   /// It starts awake. `on_wake` runs when something happens to one that has been let `rest`.
   Process(process::Facilities& facilities, process::Uploads& uploads, Admission& admission,
-          Upgrades& upgrades, std::unique_ptr<process::History> history, Task on_wake);
+          Upgrades& upgrades, Inheritance inheritance, Task on_wake);
 
   [[nodiscard]] process::History& history() const { return *history_; }
   [[nodiscard]] process::Standing::State state() const { return history_->standing().state(); }
@@ -118,7 +119,8 @@ class Process {
   MemoryRoom::Claim& claim_memory();
   bool evict();
   void follow_weight();
-  void begin_life();
+  void begin_life(std::unique_ptr<process::Life> rehearsed = nullptr);
+  [[nodiscard]] process::Life::Events life_events();
   void begin_life_if_still_owner();
   void drop_life();
   void on_life_parted();
@@ -146,6 +148,8 @@ class Process {
   process::Standing::State saved_state_ = state();
   bool is_awake_ = true;
   bool is_quiesced_ = false;
+  /// Its life began before this node owned the shard.
+  bool was_rehearsed_ = false;
   /// A resume withdraws a pause that is still waiting for its checkpoint.
   bool is_pause_wanted_ = false;
   bool is_killed_ = false;

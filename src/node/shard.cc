@@ -32,23 +32,36 @@ constexpr Duration early_checkpoints_max = 1500ms;
 
 }  // namespace
 
-Shard::Shard(process::Facilities& facilities, Admission& admission, ShardId id, Ballot ballot,
-             LogIndex committed)
+Shard::Shard(process::Facilities& facilities, Admission& admission, ShardId id)
     : facilities_(facilities),
       admission_(admission),
-      log_(facilities.store, id, ballot, committed),
+      log_(facilities.store, id, {}, {}),
       uploads_(facilities.loop, facilities.reader, log_),
-      reclaimed_at_(facilities.loop.now()),
-      inherited_(committed) {}
+      rehearsal_(std::in_place, facilities, uploads_, admission.memory()) {}
+
+std::unique_ptr<Shard> Shard::rehearse(process::Facilities& facilities, Admission& admission,
+                                       ShardId id, process::HistoryReader log) {
+  std::unique_ptr<Shard> shard(new Shard(facilities, admission, id));
+  auto histories = log.finish(shard->log_);
+  if (!histories) return nullptr;
+  for (auto& history : *histories) shard->rehearsal_->add(std::move(history));
+  return shard;
+}
 
 Result<std::unique_ptr<Shard>> Shard::open(process::Facilities& facilities, Admission& admission,
-                                           ShardId id, Ballot ballot, process::HistoryReader log) {
-  std::unique_ptr<Shard> shard(new Shard(facilities, admission, id, ballot, log.last_index()));
+                                           ShardId id, Ballot ballot, process::HistoryReader log,
+                                           std::unique_ptr<Shard> rehearsed) {
+  std::unique_ptr<Shard> shard = std::move(rehearsed);
+  if (!shard) shard.reset(new Shard(facilities, admission, id));
+  shard->inherited_ = log.last_index();
+  shard->reclaimed_at_ = facilities.loop.now();
+  shard->log_.begin(ballot, shard->inherited_);
   shard->log_.clock().start(facilities.loop.now(),
                             log.clock().value_or(facilities.loop.wall_time()));
   auto histories = TRY(log.finish(shard->log_));
   shard->gone_before_.fill(shard->log_.gone_through());
-  for (auto& history : histories) shard->adopt(std::move(history));
+  for (auto& history : histories) shard->inherit(shard->rehearsal_->take(std::move(history)));
+  shard->rehearsal_.reset();
   for (const auto& [name, process] : shard->named_) shard->upgrades_.review(name);
   return shard;
 }
@@ -85,10 +98,10 @@ void Shard::create(ProcessId id, process::Base base) {
   adopt(History::create(log_, id, std::move(base)));
 }
 
-void Shard::adopt(std::unique_ptr<History> history) {
-  const ProcessId id = history->id();
+void Shard::inherit(Inheritance inheritance) {
+  const ProcessId id = inheritance.history->id();
   processes_[id] = std::make_unique<Process>(facilities_, uploads_, admission_, upgrades_,
-                                             std::move(history), [this, id] { on_wake(id); });
+                                             std::move(inheritance), [this, id] { on_wake(id); });
   Process* process = awake_.emplace_back(processes_[id].get());
   const auto [named, is_first] = named_.emplace(process->history().spec().name(), process);
   if (is_first) return;

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "node/idle_processes.h"
+#include "node/rehearsal.h"
 #include "node/upgrades.h"
 #include "process/history/history_reader.h"
 
@@ -18,9 +19,13 @@ namespace perdure::node {
 /// Its periodic work visits only those that are *awake*. The rest are idle until something happens.
 class Shard {
  public:
-  /// Resumes every process in the log.
+  /// Resumes every process in the log, from where `rehearsed` has got to if it can.
   static Result<std::unique_ptr<Shard>> open(process::Facilities& facilities, Admission& admission,
-                                             ShardId id, Ballot ballot, process::HistoryReader log);
+                                             ShardId id, Ballot ballot, process::HistoryReader log,
+                                             std::unique_ptr<Shard> rehearsed = nullptr);
+  /// For a shard that this node does not own: see Rehearsal. The result is only good for `open`.
+  static std::unique_ptr<Shard> rehearse(process::Facilities& facilities, Admission& admission,
+                                         ShardId id, process::HistoryReader log);
 
   [[nodiscard]] process::ShardLog& log() { return log_; }
   [[nodiscard]] process::Uploads& uploads() { return uploads_; }
@@ -41,7 +46,7 @@ class Shard {
   [[nodiscard]] bool may_have_forgotten(process::LogIndex asked_at) const;
 
   /// Looks after a process that is in the log. Of two with one name, the later generation has it.
-  void adopt(std::unique_ptr<process::History> history);
+  void adopt(std::unique_ptr<process::History> history) { inherit({std::move(history)}); }
   void give_name_to(Process& process) { named_.at(process.history().spec().name()) = &process; }
   /// Starts a process whose executable the shard holds. Any earlier one of that name has ended,
   /// and passes on its journals.
@@ -66,9 +71,9 @@ class Shard {
   void tick();
 
  private:
-  Shard(process::Facilities& facilities, Admission& admission, ShardId id, Ballot ballot,
-        process::LogIndex committed);
+  Shard(process::Facilities& facilities, Admission& admission, ShardId id);
 
+  void inherit(Inheritance inheritance);
   void on_wake(ProcessId id);
   /// The wall clock or the disks' room has changed in a way that concerns every process.
   [[nodiscard]] bool take_general_change(Instant now);
@@ -90,6 +95,8 @@ class Shard {
   Admission& admission_;
   process::ShardLog log_;
   process::Uploads uploads_;
+  /// Until it is opened.
+  std::optional<Rehearsal> rehearsal_;
   Upgrades upgrades_{*this};
   std::map<ProcessId, std::unique_ptr<Process>> processes_;
   std::map<std::string, Process*> named_;

@@ -104,6 +104,7 @@ class NodeStore final : public Store {
   void tend_damaged_files();
 
   void on_session(NodeId peer, bool restarted);
+  void on_overdue(NodeId peer, bool is_overdue);
   void on_silence(NodeId peer);
   /// Null unless the report gives this node a part in the shard.
   Replica* learn_of_shard(const wire::Report& report);

@@ -18,6 +18,8 @@ constexpr Ticks ticks(Duration duration) { return duration / tick_length; }
 inline constexpr Ticks heartbeat_ticks = ticks(100ms);
 /// Between two nodes that only follow the same owners.
 inline constexpr Ticks slow_heartbeat_ticks = ticks(1s);
+/// A peer is overdue after this, and its successors get ready.
+inline constexpr Ticks overdue_ticks = ticks(200ms);
 /// A peer is silent after this: a 300 ms stall, the gap before it, a tick, and 100 ms of slack.
 /// A busy owner leaves no gap to its partners, without whom there is no election.
 inline constexpr Ticks silence_ticks = ticks(550ms);

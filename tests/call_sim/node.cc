@@ -14,8 +14,7 @@ using process::Standing;
 /// All that one ballot of a shard has on its node: the production shard, process and life.
 class Tenure {
  public:
-  Tenure(io::Loop& loop, calls::Client& client, Shard& model,
-         const std::vector<store::Record>& records)
+  Tenure(io::Loop& loop, calls::Client& client, Shard& model)
       : model_(model),
         writer_(loop, model, [this](auto through) { shard_->log().on_committed(through); }),
         kernels_(model),
@@ -24,11 +23,21 @@ class Tenure {
         facilities_{loop, writer_, client, kernels_, pins_, *worker_, *worker_, *worker_},
         admission_(loop, [] { return node::Admission::Load{}; }, {.bytes = 1ULL << 40}) {
     facilities_.note_event = [this](auto kind, auto, auto text) { on_event(kind, text); };
-    shard_ = node::Shard::open(facilities_, admission_, ShardId{model.number}, model.ballot,
-                               process::reader_of(records))
+  }
+
+  void rehearse() {
+    shard_ = node::Shard::rehearse(facilities_, admission_, ShardId{model_.number},
+                                   process::reader_of(model_.peek(facilities_.loop)));
+  }
+
+  void begin() {
+    const std::vector<store::Record> records = model_.pass_on(facilities_.loop);
+    writer_.begin();
+    shard_ = node::Shard::open(facilities_, admission_, ShardId{model_.number}, model_.ballot,
+                               process::reader_of(records), std::move(shard_))
                  .value();
-    if (process().history().checkpoint().count() < model.reported_checkpoints) {
-      model.record.violation("P3: {} lost a checkpoint that was reported", model.process_name());
+    if (process().history().checkpoint().count() < model_.reported_checkpoints) {
+      model_.record.violation("P3: {} lost a checkpoint that was reported", model_.process_name());
     }
     tick();
   }
@@ -54,6 +63,7 @@ class Tenure {
       if (is_current()) model_.record.violation("P9: {} was fenced", model_.process_name());
     }
     if (kind != "restored") return;
+    if (text.contains("rehearsal")) count("a rehearsed life went on");
     for (const Issued& call : program().history()) {
       if (call.outcome || !model_.record.first_outcomes.contains(call.tag)) continue;
       count("a write was sent again whose outcome a lost life had seen");
@@ -140,10 +150,15 @@ Tenure* Node::find(const Shard& shard) const {
   return found == tenures_.end() ? nullptr : found->second.get();
 }
 
+void Node::rehearse(Shard& shard) {
+  (rehearsals_[shard.number] = std::make_unique<Tenure>(loop_, *client_, shard))->rehearse();
+}
+
 void Node::take_over(Shard& shard) {
   tenures_.erase(shard.number);
-  const std::vector<store::Record> records = shard.pass_on(loop_);
-  tenures_[shard.number] = std::make_unique<Tenure>(loop_, *client_, shard, records);
+  auto tenure = std::move(rehearsals_[shard.number]);
+  if (!tenure) tenure = std::make_unique<Tenure>(loop_, *client_, shard);
+  (tenures_[shard.number] = std::move(tenure))->begin();
 }
 
 const Program* Node::program_of(const Shard& shard) const {

@@ -28,6 +28,8 @@ class Node {
   Node(sim::Machine& machine, std::vector<io::Address> names, const Relays& relays = {});
   ~Node();
 
+  /// Replays the shard's process with no ballot, for the next `take_over`.
+  void rehearse(Shard& shard);
   /// Resumes the shard's process under a new ballot. Its last owner is not told.
   void take_over(Shard& shard);
   /// Null unless this node has the shard's highest ballot.
@@ -57,6 +59,7 @@ class Node {
   std::optional<calls::Relay> relay_;
   std::unique_ptr<calls::Client> client_;
   std::map<std::size_t, std::unique_ptr<Tenure>> tenures_;
+  std::map<std::size_t, std::unique_ptr<Tenure>> rehearsals_;
 };
 
 }  // namespace perdure::call_sim

@@ -104,6 +104,7 @@ class Ordeal {
         {"swapped addresses", 1, [](Ordeal& it) { it.swap_addresses(); }},
         {"clock step", 2, [](Ordeal& it) { it.step_clock(); }},
         {"takeover from a live owner", 5, [](Ordeal& it) { it.take_over(it.any_shard()); }},
+        {"rehearsed takeover", 4, [](Ordeal& it) { it.rehearse(it.any_shard()); }},
         {"stalled log", 3,
          [](Ordeal& it) { it.any_shard().stalled_until = it.world_.clock.now() + it.any_span(); }},
         {"process lost on its node", 4,
@@ -265,6 +266,14 @@ class Ordeal {
   void take_over(Shard& shard) {
     const std::size_t node = chance_.below(node_count);
     if (hosts_[node].running()) nodes_[node]->take_over(shard);
+  }
+
+  /// The owner runs on meanwhile, and may keep the shard.
+  void rehearse(Shard& shard) {
+    const std::size_t node = chance_.below(node_count);
+    if (hosts_[node].running()) nodes_[node]->rehearse(shard);
+    world_.clock.run_for(chance_.between({}, chance_.percent(30) ? 3ms : 500ms));
+    if (hosts_[node].running() && chance_.percent(80)) nodes_[node]->take_over(shard);
   }
 
   void hand_over(Shard& shard) {
@@ -470,10 +479,10 @@ void run_seeds(const Habits& habits, bool has_relays = false) {
   }
   for (const auto& [what, times] : totals) fmt::print("{:>12}  {}\n", times, what);
   if (seeds != nullptr) return;
-  for (const char* path :
-       {"a server fenced a zombie", "an old disk was refused", "a lease ran out",
-        "a program was pre-empted", "a hand-over found its shard at rest", "event: paused",
-        "a write was sent again whose outcome a lost life had seen"}) {
+  for (const char* path : {"a server fenced a zombie", "an old disk was refused", "a lease ran out",
+                           "a program was pre-empted", "a rehearsed life went on",
+                           "a hand-over found its shard at rest", "event: paused",
+                           "a write was sent again whose outcome a lost life had seen"}) {
     EXPECT_GT(totals[path], 0) << path;
   }
   EXPECT_EQ(totals["a relay woke after its caller had gone direct"] > 0, has_relays);

@@ -23,6 +23,14 @@ Shard::Shard(std::size_t number, Record& record) : number(number), record(record
   committed = log.size();
 }
 
+std::vector<store::Record> Shard::peek(io::Loop& chance) const {
+  std::vector<store::Record> found;
+  for (std::size_t i = trimmed, lag = chance.random() % 8; i + lag < log.size(); ++i) {
+    found.push_back({LogIndex{i + 1}, log[i].payload});
+  }
+  return found;
+}
+
 std::vector<store::Record> Shard::pass_on(io::Loop& chance) {
   ballot = ballot.next();
   const std::size_t in_doubt = log.size() - committed;
@@ -43,6 +51,7 @@ std::vector<store::Record> Shard::pass_on(io::Loop& chance) {
 }
 
 LogIndex Writer::append(ShardId, std::string_view payload, std::span<const BlobId> blobs) {
+  if (ballot_ == Ballot{}) shard_.record.violation("P4: a rehearsal has written to the log");
   appended_ = appended_.next();
   if (is_current()) shard_.log.push_back({std::string(payload), {blobs.begin(), blobs.end()}});
   if (!commit_) commit_soon();

@@ -29,6 +29,8 @@ struct Shard {
   Shard(std::size_t number, Record& record);
 
   [[nodiscard]] std::string process_name() const { return fmt::format("process-{}", number); }
+  /// What a replica may have, which is a little behind or ahead of the commit.
+  [[nodiscard]] std::vector<store::Record> peek(io::Loop& chance) const;
   /// Raises the ballot, and gives what its owner finds. All else is dropped.
   std::vector<store::Record> pass_on(io::Loop& chance);
 
@@ -50,16 +52,16 @@ struct Shard {
   std::size_t issued_max = 0;
 };
 
-/// One ballot's way to a Shard.
+/// One ballot's way to a Shard. Until `begin` it may only read.
 class Writer final : public testing::MemoryShard {
  public:
   Writer(io::Loop& loop, Shard& shard, std::function<void(store::LogIndex)> on_committed)
-      : loop_(loop),
-        shard_(shard),
-        ballot_(shard.ballot),
-        appended_(shard.log.size()),
-        on_committed_(std::move(on_committed)) {}
+      : loop_(loop), shard_(shard), on_committed_(std::move(on_committed)) {}
 
+  void begin() {
+    ballot_ = shard_.ballot;
+    appended_ = store::LogIndex{shard_.log.size()};
+  }
   [[nodiscard]] bool is_current() const { return ballot_ == shard_.ballot; }
 
   store::LogIndex append(ShardId, std::string_view payload, std::span<const BlobId> blobs) override;

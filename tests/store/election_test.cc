@@ -36,6 +36,17 @@ TEST_F(Election, ThePlannedSuccessorTakesOverFromASilentOwner) {
   EXPECT_TRUE(commits());
 }
 
+TEST_F(Election, OnlyTheSuccessorExpectsToSucceedAnOverdueOwner) {
+  site.run_for(2s);
+
+  site.machine(0).loop().pause(300ms);
+  site.run_for(1s);
+
+  EXPECT_THAT(site.node(1).successions, ::testing::ElementsAre(true, false));
+  for (const std::size_t node : {0, 2, 3})
+    EXPECT_THAT(site.node(node).successions, ::testing::Each(false));
+}
+
 TEST_F(Election, ASuccessorHasDroppedWhatWasForgotten) {
   owner().append(shard);
   owner().append(shard);

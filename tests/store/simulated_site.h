@@ -49,10 +49,13 @@ class TestNode final : public WholeLogOwner {
   void on_owned(ShardId shard, Ballot ballot, std::vector<Record> log) override;
   void on_committed(ShardId shard, LogIndex through) override;
   void on_lost(ShardId shard) override;
+  void on_succession_likely(ShardId, bool is_likely) override { successions.push_back(is_likely); }
   void on_quiesce(Task done) override;
   void on_hand_over(ShardId shard, Task done) override;
   [[nodiscard]] bool is_recovering() const override { return recovering; }
 
+  /// Each `on_succession_likely` so far.
+  std::vector<bool> successions;
   /// How long each hurried record took to commit.
   std::vector<Duration> commit_times;
   /// At the last `on_owned`.

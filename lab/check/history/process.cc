@@ -33,6 +33,17 @@ class TreeBuilder {
     }
   }
 
+  /// Whether earlier lives took each of its steps.
+  [[nodiscard]] bool only_repeats(const TracedLife& traced) const {
+    return std::ranges::all_of(traced.messages, [&](const Message& message) {
+      const Step& step = *message.step;
+      const auto known =
+          by_state_.find(trace::next_state(step.before, step.inputs, step.outcomes()));
+      return known != by_state_.end() && step.heap_error == 0 &&
+             step.heap_tally == process_.nodes[known->second].step->heap_tally;
+    });
+  }
+
   [[nodiscard]] const std::optional<std::string>& gap() const { return gap_; }
 
  private:
@@ -188,8 +199,13 @@ std::optional<std::string> build_process(const std::vector<TracedLife>& lives, c
                                          Process& process) {
   if (lives.empty()) return std::nullopt;
   TreeBuilder tree(process);
-  for (const TracedLife& life : lives) tree.add_life(life);
-  for (std::uint32_t i = 0; i < lives.size(); ++i) time_life(process, i, faults);
+  for (const TracedLife& life : lives) {
+    // A rehearsal that was called off. No program ends a replay by itself.
+    const bool was_dropped =
+        life.closed != never && !faults.was_harmed(life.machine, life.opened, life.closed);
+    if (!was_dropped || !tree.only_repeats(life)) tree.add_life(life);
+  }
+  for (std::uint32_t i = 0; i < process.lives.size(); ++i) time_life(process, i, faults);
   find_chain(process);
   find_clock_offsets(process);
   collect_calls(process);

@@ -103,6 +103,33 @@ std::unique_ptr<History> History::load(ShardLog& log, Saved saved) {
   return history;
 }
 
+bool History::extend_to(History& later) {
+  const auto without_time = [](Base base) {
+    base.clear_running_ns();
+    return base.SerializeAsString();
+  };
+  const auto bytes_of = [](const LoggedBatch& logged) -> std::string_view {
+    return logged.batch.bytes();
+  };
+  // The restore has loaded only the files that it knew of.
+  const auto names_a_file = [](const LoggedBatch& logged) {
+    if (logged.batch.is_plain()) return false;
+    return std::ranges::any_of(logged.batch.decode().entries(),
+                               [](const Entry& entry) { return entry.answered().has_pinned(); });
+  };
+  const auto [own, added] = std::ranges::mismatch(batches_, later.batches_, {}, bytes_of, bytes_of);
+  if (own != batches_.end() || std::any_of(added, later.batches_.end(), names_a_file) ||
+      without_time(base_) != without_time(later.base_)) {
+    return false;
+  }
+  base_.set_running_ns(later.base_.running_ns());
+  base_index_ = later.base_index_;
+  batches_ = std::move(later.batches_);
+  batch_bytes_ = later.batch_bytes_;
+  streams_ = std::move(later.streams_);
+  return true;
+}
+
 LogIndex History::oldest() const {
   LogIndex oldest = base_index_;
   // A crash in the middle of carrying forward leaves early batches behind later ones.

@@ -93,6 +93,10 @@ class History {
   /// The first record of the process that takes over from one that has REACHED its upgrade point.
   [[nodiscard]] Base successor() const;
 
+  /// Takes what `later` has, if that has the same base and goes on from the same batches. A replay
+  /// that is under way then goes on too. Otherwise it changes neither.
+  [[nodiscard]] bool extend_to(History& later);
+
   /// `listener` is called inside each later append.
   void on_append(std::function<void()> listener) { on_append_ = std::move(listener); }
 

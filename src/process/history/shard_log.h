@@ -25,6 +25,9 @@ class ShardLog {
         appended_(committed),
         committed_(committed) {}
 
+  /// For one that was made with no ballot, and so could append nothing.
+  void begin(Ballot ballot, LogIndex committed);
+
   [[nodiscard]] store::Store& store() const { return store_; }
   [[nodiscard]] ShardId shard() const { return shard_; }
   [[nodiscard]] Ballot ballot() const { return ballot_; }

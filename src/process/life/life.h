@@ -52,6 +52,13 @@ class Life {
   Life(Facilities& facilities, Uploads& uploads, History& history, Events events);
   ~Life();
 
+  /// A life on a shard that is not owned. It stops short of the log's last step, and so can neither
+  /// record nor send anything, until `begin`.
+  static std::unique_ptr<Life> rehearse(Facilities& facilities, Uploads& uploads, History& history,
+                                        std::function<void(std::string)> on_report);
+  void begin(Events events);
+  [[nodiscard]] bool has_stopped() const { return has_stopped_; }
+
   [[nodiscard]] bool has_caught_up() const { return outside_.dispatcher() != nullptr; }
   [[nodiscard]] bool is_live() const { return has_caught_up() && !has_stopped_; }
   [[nodiscard]] int host_pid() const;
@@ -135,6 +142,7 @@ class Life {
   bool take_input();
   /// False if there is nothing more to do for now.
   bool advance();
+  [[nodiscard]] bool has_rehearsed() const;
   /// Takes a process that has replayed the log of release 0.1.0 to today's emulation.
   void convert();
   bool advance_program();
@@ -173,6 +181,7 @@ class Life {
   /// Null until it is restored, and once the program has ended.
   std::unique_ptr<kernel::Kernel> kernel_;
 
+  bool is_restored_ = false;
   bool is_settled_ = false;
   /// The kernel's, when the life last settled.
   State settled_state_ = State::blocked;
@@ -184,6 +193,8 @@ class Life {
   /// The running thread has had its time, and is being interrupted.
   bool is_slice_over_ = false;
   DiskWait disk_wait_ = DiskWait::none;
+  /// Set during a rehearsal: the step of the log's last entry.
+  std::optional<std::uint64_t> last_logged_step_;
   /// The first step since it last rested.
   std::optional<Instant> restless_since_;
   /// The alarm has rung, and waits for the life to settle.

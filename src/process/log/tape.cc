@@ -40,7 +40,11 @@ void Tape::restore(Position position) {
   load_batch();
 }
 
-// Only a live process adds to its history, so the batches stay as they are during a replay.
+void Tape::on_history_extended() {
+  if (!has_entries() && !divergence_) load_batch();
+}
+
+// During a replay the history's batches change only by History::extend_to.
 void Tape::load_batch() {
   Batch batch;
   while (batch.entries().empty() && next_batch_ < history_.batches().size()) {
@@ -71,6 +75,7 @@ bool Tape::catch_up() {
 }
 
 void Tape::go_live() {
+  INVARIANT(next_batch_ == history_.batches().size());
   const Duration last(position_.running_ns());
   const Duration running = std::max({last, history_.ticked(), first_running_time});
   live_since_ = loop_.now() - running;

@@ -32,6 +32,8 @@ class Tape {
 
   /// Starts at a checkpoint's position, with the history's batches still to come.
   void restore(Position position);
+  /// The history may have gained batches since then.
+  void on_history_extended();
 
   /// False for a parallel process.
   [[nodiscard]] bool is_logged() const { return is_logged_; }

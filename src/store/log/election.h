@@ -32,6 +32,8 @@ class Election {
   /// The pre-vote: this replica and a quorum hear from no holder of our promise.
   [[nodiscard]] bool is_vacant() const;
   [[nodiscard]] bool is_our_turn() const;
+  /// It would be the first to stand, if that owner fell silent.
+  [[nodiscard]] bool would_succeed(NodeId owner) const;
   /// A quorum has voted for the claim, and our log is as good as any of theirs.
   [[nodiscard]] bool is_won() const;
   /// It has a claim, and no quorum was in touch at the last tick.
@@ -58,6 +60,7 @@ class Election {
 
  private:
   [[nodiscard]] NodeId first_in_line() const;
+  [[nodiscard]] Nodes line() const;
 
   const ReplicaContext& context_;
   const Log& log_;

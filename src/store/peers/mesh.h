@@ -38,6 +38,8 @@ class Mesh {
  public:
   struct Events {
     std::function<void(NodeId peer, bool restarted)> on_session;
+    /// It has become overdue, or has been heard since.
+    std::function<void(NodeId peer, bool is_overdue)> on_overdue;
     std::function<void(NodeId peer)> on_silence;
     std::function<void(NodeId peer, std::uint64_t bytes)> on_room;
     /// For each message in a wire::Packet, with its field's number. A failure ends the session.
@@ -119,6 +121,7 @@ class Mesh {
     Presence presence = Presence::unheard;
     /// It is to get fast heartbeats.
     bool is_close = true;
+    bool is_overdue = false;
     /// What each end has announced in this session.
     bool we_beat_slowly = false;
     bool it_beats_slowly = false;
