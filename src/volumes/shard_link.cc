@@ -10,12 +10,15 @@ namespace {
 
 constexpr Duration tick_period = 1s;
 constexpr int dead_after_ticks = 4;
+constexpr int silent_after_ticks = 2;
 constexpr Duration search_pause_min = 20ms;
 constexpr Duration search_pause_max = 500ms;
 /// Longer than an election. The members that it knows may then all have been replaced.
 constexpr Duration members_patience = 3s;
 
 }  // namespace
+
+bool ShardLink::Node::is_heard() const { return has_answered && quiet_ticks < silent_after_ticks; }
 
 ShardLink::ShardLink(io::Loop& loop, io::Network& network, std::shared_ptr<const Layout> layout,
                      VolumeId volume, Events events)
@@ -44,9 +47,9 @@ std::string ShardLink::trouble() const {
   std::string cause = owner_and_ballot_   ? "its owner has not answered"
                       : !has_met_member() ? "no node that holds it has answered"
                                           : "it has no owner";
-  for (const auto& [id, node] : nodes_) {
+  for (const auto& [route, node] : nodes_) {
     if (node.standing.trouble().empty()) continue;
-    cause += fmt::format(" (node-{}: {})", id.value(), node.standing.trouble());
+    cause += fmt::format(" (node-{}: {})", route.node.value(), node.standing.trouble());
     break;
   }
   return fmt::format("shard {} keeps the volume's position, and {}; see `perdure shard list`",
@@ -54,7 +57,7 @@ std::string ShardLink::trouble() const {
 }
 
 void ShardLink::search() {
-  for (const auto& [id, address] : members_) dial(id, address);
+  for (const auto& [id, address] : members_) dial({id}, address);
   if (owner_and_ballot_) return;
   const Duration waited = loop_.now() - ownerless_since_;
   if (!has_met_member() || waited >= members_patience) try_next_node();
@@ -71,47 +74,67 @@ void ShardLink::try_next_node() {
   const auto& homes = layout_->homes;
   const auto& [id, address] =
       homes[(layout_->first_home_of(shard_) + nodes_tried_++) % homes.size()];
-  dial(id, address);
+  dial({id}, address);
 }
 
-void ShardLink::dial(NodeId id, const io::Address& address) {
-  Node& node = nodes_[id];
+void ShardLink::dial(Route route, const io::Address& address) {
+  Node& node = nodes_[route];
   if (node.link) return;
   node.link = network_.dial(address, service_name);
-  node.link->start({.on_message = std::bind_front(&ShardLink::on_message, this, id),
-                    .on_close = [this, id](const Error&) { hang_up(id); }});
-  send_to(node, {});
+  node.link->start({.on_message = std::bind_front(&ShardLink::on_message, this, route),
+                    .on_close = [this, route](const Error&) { hang_up(route); }});
+  Request watch;
+  if (route.is_relayed) watch.set_relay_to(route.node.value());
+  send_to(node, std::move(watch));
+}
+
+void ShardLink::dial_through_members() {
+  std::vector<io::Address> heard;
+  std::vector<NodeId> silent;
+  for (const auto& [id, address] : members_) {
+    const auto direct = nodes_.find({id});
+    direct != nodes_.end() && direct->second.is_heard() ? heard.push_back(address)
+                                                        : silent.push_back(id);
+  }
+  if (heard.empty()) return;
+  for (const NodeId id : silent) dial({id, true}, heard[loop_.random() % heard.size()]);
 }
 
 void ShardLink::tick() {
   tick_.set_after(tick_period);
-  std::vector<NodeId> dead;
-  for (auto& [id, node] : nodes_) {
-    ++node.quiet_ticks >= dead_after_ticks ? dead.push_back(id) : send_to(node, {});
+  std::vector<Route> dead;
+  for (auto& [route, node] : nodes_) {
+    ++node.quiet_ticks >= dead_after_ticks ? dead.push_back(route) : send_to(node, {});
   }
-  for (const NodeId id : dead) hang_up(id);
+  for (const Route route : dead) nodes_.erase(route);
+  choose_owner();
   if (owner_and_ballot_) search();
+  if (!owner_and_ballot_ || !nodes_.at(owner_and_ballot_->first).is_heard()) dial_through_members();
 }
 
-void ShardLink::on_message(NodeId id, std::string_view bytes) {
+void ShardLink::on_message(Route route, std::string_view bytes) {
   Reply reply;
-  if (!reply.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return hang_up(id);
-  nodes_.at(id).quiet_ticks = 0;
-  reply.has_standing() ? on_standing(id, reply.standing()) : events_.on_reply(reply);
+  if (!reply.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return hang_up(route);
+  Node& node = nodes_.at(route);
+  node.quiet_ticks = 0;
+  node.has_answered = true;
+  reply.has_standing() ? on_standing(route, reply.standing()) : events_.on_reply(reply);
 }
 
-void ShardLink::on_standing(NodeId id, const Standing& standing) {
-  nodes_.at(id).standing = standing;
+void ShardLink::on_standing(Route route, const Standing& standing) {
+  const NodeId id = route.node;
+  nodes_.at(route).standing = standing;
+  if (!route.is_relayed) nodes_.erase({id, true});
   if (standing.shard() != 0) shard_ = ShardId{standing.shard()};
   choose_owner();
-  const bool is_owner = owner_and_ballot_ && owner_and_ballot_->first == id;
+  const bool is_owner = owner_and_ballot_ && owner_and_ballot_->first == route;
   if (is_owner) members_.clear();
   if (is_owner || !owner_and_ballot_) {
     for (const auto& [member, text] : standing.members()) {
       const auto address = io::Address::parse(text);
       if (!address) continue;
       members_[NodeId{member}] = *address;
-      dial(NodeId{member}, *address);
+      dial({NodeId{member}}, *address);
     }
   }
   if (is_owner && members_ != told_members_) {
@@ -123,21 +146,22 @@ void ShardLink::on_standing(NodeId id, const Standing& standing) {
   if (!standing.trouble().empty() && nodes_.size() == 1) return;
   if (!has_met_member()) members_.erase(id);
   if (members_.contains(id)) return;
-  hang_up(id);
+  hang_up(route);
   // Its first round goes as fast as the nodes answer, unless they have yet to be given any shard.
   if (!has_met_member() && standing.shard() != 0 && nodes_tried_ < layout_->homes.size()) {
     try_next_node();
   }
 }
 
-void ShardLink::hang_up(NodeId id) {
-  nodes_.erase(id);
+void ShardLink::hang_up(Route route) {
+  nodes_.erase(route);
   choose_owner();
 }
 
 void ShardLink::choose_owner() {
-  const auto latest = std::ranges::max_element(
-      nodes_, {}, [](const auto& entry) { return entry.second.standing.ballot(); });
+  const auto latest = std::ranges::max_element(nodes_, {}, [](const auto& entry) {
+    return std::pair(entry.second.standing.ballot(), entry.second.is_heard());
+  });
   const auto before = std::exchange(owner_and_ballot_, std::nullopt);
   if (latest != nodes_.end() && latest->second.standing.ballot() > 0) {
     owner_and_ballot_.emplace(latest->first, latest->second.standing.ballot());

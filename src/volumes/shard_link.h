@@ -15,7 +15,8 @@ namespace perdure::volumes {
 /// Follows the owner of one volume's shard, with no help from the name service or etcd.
 ///
 /// It keeps a link to each member, so a new owner announces itself, and nobody has to notice that
-/// the old one is gone. While it knows no member it tries the site's nodes in turn.
+/// the old one is gone. While it knows no member it tries the site's nodes in turn. While no owner
+/// answers, a member that does is asked to relay to those that do not.
 class ShardLink {
  public:
   struct Events {
@@ -34,23 +35,32 @@ class ShardLink {
   [[nodiscard]] std::string trouble() const;
 
  private:
+  struct Route {
+    NodeId node;
+    bool is_relayed = false;
+    friend auto operator<=>(const Route&, const Route&) = default;
+  };
   struct Node {
     std::unique_ptr<io::Link> link;
     /// Its latest.
     Standing standing;
     /// Counted in ticks and not in time, so that a server that was paused does not blame its nodes.
     int quiet_ticks = 0;
+    bool has_answered = false;
+
+    [[nodiscard]] bool is_heard() const;
   };
 
   void search();
   [[nodiscard]] bool has_met_member() const;
   void try_next_node();
-  void dial(NodeId id, const io::Address& address);
+  void dial(Route route, const io::Address& address);
+  void dial_through_members();
   void send_to(Node& node, Request request) const;
   void tick();
-  void on_message(NodeId id, std::string_view bytes);
-  void on_standing(NodeId id, const Standing& standing);
-  void hang_up(NodeId id);
+  void on_message(Route route, std::string_view bytes);
+  void on_standing(Route route, const Standing& standing);
+  void hang_up(Route route);
   void choose_owner();
 
   io::Loop& loop_;
@@ -59,11 +69,11 @@ class ShardLink {
   VolumeId volume_;
   ShardId shard_;
   Events events_;
-  std::map<NodeId, Node> nodes_;
+  std::map<Route, Node> nodes_;
   /// According to the owner or, while there is none, to any member.
   std::map<NodeId, io::Address> members_;
   std::map<NodeId, io::Address> told_members_ = members_;
-  std::optional<std::pair<NodeId, std::uint64_t>> owner_and_ballot_;
+  std::optional<std::pair<Route, std::uint64_t>> owner_and_ballot_;
   Instant ownerless_since_;
   /// How many it has tried since then.
   std::size_t nodes_tried_ = 0;

@@ -45,8 +45,10 @@ class ShardService::Adoption final : public store::Adoption {
   Contents contents_;
 };
 
-ShardService::ShardService(io::Loop& loop, io::Port& port, store::Store& store, Host* host)
+ShardService::ShardService(io::Loop& loop, io::Network& network, io::Port& port,
+                           store::Store& store, Host* host)
     : loop_(loop),
+      network_(network),
       store_(store),
       host_(host),
       serving_(
@@ -86,13 +88,27 @@ void ShardService::accept(std::unique_ptr<io::Link> link) {
   const auto caller = callers_.emplace(callers_.end());
   caller->link = std::move(link);
   const auto on_message = [this, caller](std::string_view bytes) {
+    if (caller->onward) return caller->onward->send(bytes);
     Request request;
     const bool is_sound = request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
                           (request.kind() == Request::LIST || VolumeId::parse(request.volume()));
-    is_sound ? serve(*caller, request) : void(callers_.erase(caller));
+    if (is_sound && !request.has_relay_to()) return serve(*caller, request);
+    if (!is_sound || !begin_relay(caller, std::move(request))) callers_.erase(caller);
   };
   caller->link->start({.on_message = on_message,
                        .on_close = [this, caller](const Error&) { callers_.erase(caller); }});
+}
+
+Result<> ShardService::begin_relay(std::list<Caller>::iterator caller, Request request) {
+  const io::Address address =
+      TRY(io::Address::parse(store_.addresses()[NodeId{request.relay_to()}]));
+  caller->onward = network_.dial(address, service_name);
+  caller->onward->start(
+      {.on_message = [caller](std::string_view bytes) { caller->link->send(bytes); },
+       .on_close = [this, caller](const Error&) { callers_.erase(caller); }});
+  request.clear_relay_to();
+  caller->onward->send(request.SerializeAsString());
+  return {};
 }
 
 void ShardService::serve(Caller& caller, const Request& request) {

@@ -17,7 +17,8 @@ namespace perdure::volumes {
 class ShardService {
  public:
   /// Without a `host`, volumes can only be pinned.
-  ShardService(io::Loop& loop, io::Port& port, store::Store& store, Host* host = nullptr);
+  ShardService(io::Loop& loop, io::Network& network, io::Port& port, store::Store& store,
+               Host* host = nullptr);
 
   /// By what the store holds, whatever site.toml says.
   [[nodiscard]] bool is_volume_shard(ShardId shard);
@@ -36,18 +37,22 @@ class ShardService {
   struct Caller {
     std::unique_ptr<io::Link> link;
     std::optional<ShardId> watches;
+    /// To the node that it cannot reach itself.
+    std::unique_ptr<io::Link> onward;
     Lifetime lifetime;
   };
 
   /// It has no homes, and is empty until the store has a replica.
   const std::optional<Layout>& layout();
   void accept(std::unique_ptr<io::Link> link);
+  [[nodiscard]] Result<> begin_relay(std::list<Caller>::iterator caller, Request request);
   void serve(Caller& caller, const Request& request);
   /// An encoded Reply.
   [[nodiscard]] std::string standing_in(ShardId shard) const;
   void tell_watchers(ShardId shard);
 
   io::Loop& loop_;
+  io::Network& network_;
   store::Store& store_;
   Host* host_;
   std::optional<Layout> layout_;

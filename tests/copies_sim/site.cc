@@ -131,7 +131,7 @@ class NodeProgram final : public store::WholeLogOwner {
                            {.self = self, .nodes = node_addresses(), .log_file_bytes = 64 << 10},
                            *this)
                    .value()),
-        volumes_(loop_, *port_, *store_) {}
+        volumes_(loop_, machine.network(), *port_, *store_) {}
 
   std::unique_ptr<store::Adoption> on_elected(ShardId shard, Ballot ballot) override {
     return volumes_.is_volume_shard(shard) ? volumes_.on_elected(shard, ballot)

@@ -120,7 +120,7 @@ class Site::NodeProgram final : public store::Owner {
                    .value()),
         hosting_(machine.loop(), machine.network(), *port_, *store_,
                  {NodeId{self}, site.folder_of(self), make_launcher(site, machine.loop()), limits}),
-        service_(machine.loop(), *port_, *store_, &hosting_) {}
+        service_(machine.loop(), machine.network(), *port_, *store_, &hosting_) {}
 
   std::unique_ptr<store::Adoption> on_elected(ShardId id, Ballot ballot) override {
     return service_.on_elected(id, ballot);

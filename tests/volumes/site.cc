@@ -31,7 +31,7 @@ class NodeProgram final : public store::Owner {
                            {.self = self, .nodes = node_addresses(), .log_file_bytes = 64 << 10},
                            *this)
                    .value()),
-        service_(machine.loop(), *port_, *store_) {}
+        service_(machine.loop(), machine.network(), *port_, *store_) {}
 
   std::unique_ptr<store::Adoption> on_elected(ShardId id, Ballot ballot) override {
     return service_.on_elected(id, ballot);

@@ -105,6 +105,29 @@ TEST(VolumeShards, AServerFindsItsShardThoughNoMemberThatItRemembersIsOne) {
   }
 }
 
+TEST(VolumeShards, AServerThatIsCutOffFromTheOwnerGoesThroughAnotherMember) {
+  for (const int ways : {1, 2, 3}) {
+    Site site(1);
+    const std::size_t owner = site.owner().value();
+    if ((ways & 1) != 0) site.world.fabric.cut("original", site.nodes[owner].host());
+    if ((ways & 2) != 0) site.world.fabric.cut(site.nodes[owner].host(), "original");
+
+    EXPECT_TRUE(site.await_replies(site.original, 50, 3s));
+    for (int step = 0; step < 50; ++step) ASSERT_TRUE(site.await_replies(site.original, 20, 500ms));
+    site.start_server(site.original);
+    EXPECT_TRUE(site.await_replies(site.original, 20, 2s));
+    EXPECT_EQ(site.owner(), owner);
+
+    site.mend();
+    site.world.clock.run_for(6s);
+    for (std::size_t other = 0; other < node_count; ++other) {
+      if (other != owner) site.world.fabric.cut("original", site.nodes[other].host());
+    }
+    EXPECT_TRUE(site.await_replies(site.original, 20, 500ms)) << "it is still relayed";
+    EXPECT_EQ(site.clients.wrong_replies, 0);
+  }
+}
+
 TEST(VolumeShards, TheLogStaysShortAndATrimForgetsNoPosition) {
   Site site(1);
   site.twin.folder = site.original.folder;
