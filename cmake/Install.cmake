@@ -21,8 +21,8 @@ install(FILES packaging/completion/perdure.bash RENAME perdure
 install(FILES packaging/completion/_perdure
         DESTINATION ${CMAKE_INSTALL_DATADIR}/zsh/vendor-completions)
 
-foreach(kind node names coordinator etcd storage queue ledger)
-  string(REGEX REPLACE "storage|queue|ledger" "serve \\0" command ${kind})
+foreach(kind node names coordinator etcd storage queue ledger proxy)
+  string(REGEX REPLACE "storage|queue|ledger|proxy" "serve \\0" command ${kind})
   set(stop "")
   if(kind STREQUAL node)
     set(stop "# Checkpoints its processes first.

@@ -17,7 +17,7 @@ set(CPACK_DEBIAN_MAIN_DESCRIPTION
     "A process resumes from a checkpoint of its memory, and no request that it made
 takes effect twice. It needs x86-64-v3, AES-NI and Linux 6.11 or later.")
 set(CPACK_DEBIAN_MAIN_PACKAGE_SHLIBDEPS ON)
-# A site of several nodes runs etcd. Only a ledger in PostgreSQL loads libpq.
+# A site of several nodes runs etcd. Only a proxy, and a ledger in PostgreSQL, load libpq.
 set(CPACK_DEBIAN_MAIN_PACKAGE_RECOMMENDS "etcd-server (>= 3.4), libpq5 (>= 14)")
 set(CPACK_DEBIAN_MAIN_PACKAGE_SUGGESTS "bash-completion, gdb, python3 (>= 3.11), systemd (>= 250)")
 set(CPACK_DEBIAN_MAIN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/debian/postinst
