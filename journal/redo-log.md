@@ -43,6 +43,6 @@ The last is no better on a real device, and a sync that is a call of its own can
 - One long open transaction kept SQLite's log from starting over after a checkpoint on another thread. The next flush now rolls back, and runs its statements again.
 - On the lab's slowest disk, 5 MiB/s and 20 ms, calls waited for checkpoints. In one run each way, moving those to another thread took the survivors' p99 from 23 to 14 s.
   A third of a server's time there goes to the file system's journal, which every write's new time must enter.
-- A flush still holds calls. Two logs in turn would let it run beside them, at the price of a redo that spans both. Not built.
+- A flush held every call. A busy server now [flushes in the background](background-flush.md).
 - Taking calls in order of arrival put a new call behind up to 8,192 others. Putting new callers first would starve a backlog. Turns of four calls do neither.
 - Syncing on a worker always would let every read pass, but costs two wake-ups for each write. So it is done only while syncs take over 4 ms.
