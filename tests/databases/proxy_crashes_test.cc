@@ -101,6 +101,13 @@ TEST(ProxyCrashes, Settings) {
        "COMMIT", show, "BEGIN; SET app.job = 'y'; ROLLBACK", show, "DISCARD ALL", show}));
 }
 
+TEST(ProxyCrashes, SettingsThatAViewOrANewTableChanges) {
+  expect_as_direct(queries(
+      {"CREATE VIEW v AS SELECT set_config('app.v', 'x', false)", "TABLE v",
+       "CREATE TABLE c AS SELECT set_config('app.c', 'y', false)", "DROP VIEW v; DROP TABLE c",
+       "SELECT current_setting('app.v', true), current_setting('app.c', true)"}));
+}
+
 TEST(ProxyCrashes, PreparedStatements) {
   expect_as_direct(
       {{parse("INSERT INTO log VALUES ($1)", "add") + parse("SELECT 7") + sync_message},

@@ -51,6 +51,11 @@ TEST_F(Proxy, RefusesByNameWhatCannotBeRebuiltAndCommitsNothingOfIt) {
       {add + "SELECT run('DECLARE c CURSOR WITH HOLD FOR SELECT 1')", "WITH HOLD"},
       {add + "SELECT run('PREPARE p AS SELECT 1')", "PREPARE"},
       {add + "SELECT set_config('app.' || 'x', '1', false)", "computed name"},
+      {add + "CREATE FUNCTION put(k text) RETURNS text RETURN set_config(k, '', false); SELECT "
+             "put('app.k')",
+       "computed name"},
+      {add + "SELECT setseed(0.5)", "setseed"},
+      {add + "CREATE EXTENSION dblink; SELECT dblink_exec('COMMIT')", "dblink_exec"},
       {add + "SET TRANSACTION READ ONLY", "READ ONLY"},
       {add + "PREPARE TRANSACTION 'x'", "two-phase"}};
   for (const auto& [statement, name] : cases) {
@@ -73,6 +78,27 @@ TEST_F(Proxy, ASyntaxErrorAfterACommitInTheSameStringCommitsNothing) {
   EXPECT_THAT(run(queries({"BEGIN; INSERT INTO t VALUES (1); COMMIT; SELCT 1"})),
               HasSubstr("42601"));
   EXPECT_EQ(count("t"), 0);
+}
+
+TEST_F(Proxy, ASyntaxErrorAfterARollbackInTheSameStringLeavesTheTransactionFailed) {
+  run(queries({"BEGIN", "ROLLBACK; SELCT 1", "INSERT INTO t VALUES (1)", "ROLLBACK"}));
+  EXPECT_EQ(count("t"), 0);
+}
+
+TEST_F(Proxy, AForeignTableMayBeReadButNotWrittenSinceItsCommitHasNoRecord) {
+  sql(fmt::format(R"(
+      CREATE EXTENSION postgres_fdw;
+      DO $$ BEGIN EXECUTE format(
+          'CREATE SERVER self FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host %L, port %L, dbname %L)',
+          '127.0.0.1', current_setting('port'), 'postgres'); END $$;
+      CREATE USER MAPPING FOR perdure SERVER self OPTIONS (user 'perdure', password '{}');
+      CREATE FOREIGN TABLE far (n int) SERVER self OPTIONS (table_name 't'))",
+                  login.password()));
+
+  const std::string transcript = run(queries({"INSERT INTO far VALUES (1)", "TABLE far"}));
+
+  EXPECT_THAT(transcript, ContainsRegex("E ERROR 0A000 [^\n]*a write to a foreign table"));
+  EXPECT_THAT(transcript, EndsWith("C SELECT 0\nZ I\n"));
 }
 
 TEST_F(Proxy, ARedoWithOtherResultsFailsTheTransactionAndKeepsTheSession) {

@@ -7,7 +7,9 @@ namespace {
 constexpr Duration functions_age_max = 60s;
 
 constexpr const char* own_locks = "pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid()";
-constexpr const char* newest_function = "SELECT pg_catalog.max(oid) FROM pg_catalog.pg_proc";
+constexpr const char* newest_function =
+    "SELECT greatest((SELECT pg_catalog.max(oid) FROM pg_catalog.pg_proc), "
+    "(SELECT pg_catalog.max(oid) FROM pg_catalog.pg_rewrite))";
 
 enum Column : std::uint8_t {
   has_id,
@@ -20,19 +22,22 @@ enum Column : std::uint8_t {
   current_user,
   isolation,
   read_only,
-  deferrable
+  deferrable,
+  foreign_writes
 };
 
 }  // namespace
 
 Result<> Inspector::read_functions() {
-  // Objects below 16384 are PostgreSQL's own.
+  // Objects below 16384 are PostgreSQL's own. A view or a rule counts if it calls set_config,
+  // which is function 2078.
   const std::vector<Rows> found = TRY(backend_.run_all(
       {{newest_function},
        {"SELECT proname, body FROM pg_catalog.pg_proc, "
         "coalesce(pg_catalog.pg_get_function_sqlbody(oid), prosrc) AS body WHERE oid >= 16384 AND "
-        "body ~* $1",
-        {R"(set_config|listen|notify|reset\s|set\s+(local\s|session\s|role\s|time\s|[\w"]+\.|\w+\s+to\s))"
+        "body ~* $1 UNION ALL SELECT '', pg_catalog.pg_get_ruledef(oid) FROM pg_catalog.pg_rewrite "
+        "WHERE oid >= 16384 AND ev_action::pg_catalog.text LIKE '%:funcid 2078 %'",
+        {R"(set_config|setseed|dblink|listen|notify|reset\s|set\s+(local\s|session\s|role\s|time\s|[\w"]+\.|\w+\s+to\s))"
          R"(|(^|[;'$]|begin|then|else|loop)\s*set\s)"}}}));
   newest_function_ = found[0].at(0).at(0);
   functions_read_at_ = std::chrono::steady_clock::now();
@@ -68,7 +73,9 @@ Command Inspector::probe() {
       EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable), ({}), session_user, current_user,
       pg_catalog.current_setting('transaction_isolation'),
       pg_catalog.current_setting('transaction_read_only'),
-      pg_catalog.current_setting('transaction_deferrable') FROM {})",
+      pg_catalog.current_setting('transaction_deferrable'),
+      pg_catalog.count(*) FILTER (WHERE mode = 'RowExclusiveLock' AND relation IN (
+          SELECT ftrelid FROM pg_catalog.pg_foreign_table)) FROM {})",
       newest_function, own_locks);
   return {sql, {}, "session"};
 }
@@ -91,6 +98,8 @@ Result<Inspector::Findings> Inspector::judge(const Rows& probed) {
   if (row.at(has_temporary) == "t")
     findings.refusal = "a temporary table or other temporary object";
   if (row.at(has_held_cursor) == "t") findings.refusal = "a cursor WITH HOLD";
+  // The other server commits by itself, with no record.
+  if (row.at(foreign_writes) != "0") findings.refusal = "a write to a foreign table";
   if (row.at(advisory_locks) != "0") {
     // pg_locks shows those of the session and of the transaction alike. This frees only the first.
     const std::vector<Rows> after =

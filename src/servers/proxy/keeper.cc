@@ -66,6 +66,7 @@ std::string Keeper::admit(const Traits& shown) {
   }
   if (traits.defines_function) inspector_.on_function_defined();
   notifies_ |= traits.notifies;
+  called_.calls.insert(shown.calls.begin(), shown.calls.end());
   has_run_any_ = true;
   return {};
 }
@@ -91,7 +92,9 @@ Result<> Keeper::commit(Mark::Commit commit, bool chains) {
   const Inspector::Findings found = TRY(inspector_.judge(before[1]));
   if (!found.refusal.empty()) return refuse(make_refusal(found.refusal));
   if (!before[2].empty()) return refuse(make_refusal(hidden_prepare));
-  const bool has_effect = found.has_written || notifies_;
+  const Traits called = inspector_.with_functions(called_);
+  if (!called.refusal.empty()) return refuse(make_refusal(called.refusal));
+  const bool has_effect = found.has_written || notifies_ || called.notifies;
   if (has_effect && found.is_read_only) {
     return refuse(make_refusal("a write or a NOTIFY in a transaction that ends as READ ONLY"));
   }
@@ -156,6 +159,7 @@ Result<> Keeper::set_baseline(Baseline baseline) {
   TRY(client_.set_baseline(std::move(baseline)));
   prepared_.settle();
   has_run_any_ = notifies_ = false;
+  called_ = {};
   return {};
 }
 

@@ -50,6 +50,8 @@ class Keeper {
   /// These two are of the statements since the baseline.
   bool has_run_any_ = false;
   bool notifies_ = false;
+  /// The functions that it has named. The Inspector may learn of one only afterwards.
+  Traits called_;
   bool is_tainted_ = false;
   /// Empty, or an ErrorResponse.
   std::string last_word_;

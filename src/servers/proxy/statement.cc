@@ -93,8 +93,8 @@ Result<std::vector<Statement>> split(std::string_view text, bool has_standard_st
   parts.back().end = sql.size();
 
   // PostgreSQL never sees a COMMIT's own text, and runs nothing of a text with any syntax error.
-  const auto commit = std::ranges::find(parts, Kind::commit, &Statement::kind);
-  if (commit != parts.end()) TRY(check_syntax(sql.substr(commit->begin)));
+  const auto ending = std::ranges::find_if(parts, &Statement::ends_transaction);
+  if (ending != parts.end()) TRY(check_syntax(sql.substr(ending->begin)));
   return parts;
 }
 

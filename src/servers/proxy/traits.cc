@@ -27,6 +27,7 @@ void read_set(Tokens tokens, std::size_t at, Traits& traits) {
       {"schema", "search_path"},
       {"time", "timezone"},
       {"xml", "xmloption"}};
+  if (name == "seed") traits.refusal = "SET seed";
   if (name == "transaction" || name == "constraints") return;
   if (name.ends_with('.')) {
     if (scope != local_scope) traits.refusal = "SET with a computed name";
@@ -85,6 +86,8 @@ void read_calls(Tokens tokens, bool has_parameters, Traits& traits) {
     if (tokens[at].type != Type::word || !tokens[at + 1].is("(")) continue;
     const std::string& name = *traits.calls.insert(tokens[at].value()).first;
     traits.notifies |= name == "pg_notify";
+    // A seed cannot be read back, and dblink commits by itself.
+    if (name == "setseed" || name == "dblink" || name.starts_with("dblink_")) traits.refusal = name;
     if (name == "set_config") read_set_config(tokens, at, has_parameters, traits);
   }
 }
@@ -145,8 +148,12 @@ bool Tokens::has_pair(std::string_view first, std::string_view second) const {
 
 Traits traits_of_statement(Tokens tokens) {
   Traits traits{.refusal = refusal_of(tokens)};
-  // These name functions, and do not run them.
-  if (tokens[0].is_any({"create", "alter", "drop", "grant", "revoke", "comment"})) {
+  // These name functions, and do not run them, but for CREATE TABLE AS and its like.
+  const bool fills_table =
+      tokens[0].is("create") &&
+      tokens[tokens[1].is("unlogged") ? 2 : 1].is_any({"table", "materialized"}) &&
+      std::ranges::any_of(tokens.all, [](const Token& token) { return token.is("as"); });
+  if (!fills_table && tokens[0].is_any({"create", "alter", "drop", "grant", "revoke", "comment"})) {
     traits.defines_function = std::ranges::any_of(tokens.all, [](const Token& token) {
       return token.is_any({"function", "procedure", "routine"});
     });
