@@ -110,6 +110,10 @@ Result<HandleId> BlockingClient::take_opened(HandleId handle, const Outcome& out
   return adopt(handles_.at(handle).server, outcome.opened());
 }
 
+HandleId BlockingClient::duplicate(HandleId attached) {
+  return adopt(handles_.at(attached).server, handles_.at(attached).capability);
+}
+
 HandleId BlockingClient::adopt(std::string server, Capability capability) {
   last_handle_ = last_handle_.next();
   handles_.emplace(last_handle_, Handle{std::move(server), std::move(capability)});

@@ -44,6 +44,8 @@ class BlockingClient {
   Result<std::vector<Outcome>> outcomes_of(std::vector<Call> calls);
   /// The handle that such an outcome, of a call on `handle`, has opened.
   Result<HandleId> take_opened(HandleId handle, const Outcome& outcome);
+  /// Another handle to what an attach has opened, whose calls need not wait for that one's.
+  HandleId duplicate(HandleId attached);
   /// Asks that the call under way end with ECANCELED. For a timer or a signal on the loop.
   void cancel();
   /// Closes every handle, and frees the servers' records of this process.

@@ -35,9 +35,10 @@ Reach reach_of_transfer(const Syscall& call, bool writes) {
   const files::File& file = **found;
   // A mounted file sees to both itself.
   if (is<files::MountedFile>(file) || is<PipeEnd>(file) || is<EventCounter>(file)) return inside;
-  if (writes) return files::output_stream_of(file).empty() ? Reach{} : only_tells;
-  // Any other file with a cursor is the image's own, or was pinned when it was opened.
-  return file.seekable() ? inside : only_hears;
+  if (writes && !files::output_stream_of(file).empty()) return only_tells;
+  // Any other such file is the image's own, or was pinned when it was opened.
+  if (file.seekable() && !file.is_outward()) return inside;
+  return writes ? Reach{} : only_hears;
 }
 
 Reach reach_of(const Syscall& call) {

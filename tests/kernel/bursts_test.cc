@@ -145,6 +145,15 @@ TEST(ReadAhead, ASequentialReaderTakesFewCallsThroughCrashes) {
   EXPECT_LT(run.calls(PERDURE_OP_READ), 20);
 }
 
+TEST(ReadAhead, AWriteThatStaysInTheImageDoesNotEndIt) {
+  Process run(
+      "null = os.open('/dev/null', os.O_WRONLY)\n"
+      "while piece := os.read(fd, 4096): os.write(null, piece)");
+  run.put('o');
+  EXPECT_EQ(run.finish().status, 0);
+  EXPECT_LT(run.calls(PERDURE_OP_READ), 20);
+}
+
 /// After each, the program may know that the file has changed.
 class EachWayToHear : public ::testing::TestWithParam<const char*> {};
 INSTANTIATE_TEST_SUITE_P(ReadAhead, EachWayToHear,

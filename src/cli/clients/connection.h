@@ -20,6 +20,7 @@ class Connection {
   Result<> attach(const std::string& server, site::Kind kind);
   [[nodiscard]] const std::vector<std::string>& peers() const { return peers_; }
   [[nodiscard]] HandleId root() const { return root_; }
+  [[nodiscard]] HandleId another_root() { return calls_.duplicate(root_); }
 
   Result<calls::Outcome> call(HandleId handle, std::uint32_t code, Numbers numbers = {},
                               Strings strings = {});

@@ -61,11 +61,13 @@ Result<> remove_below(Connection& storage, const Path& top) {
       if (S_ISDIR(entry.mode)) {
         folders.push_back(entry.path);
       } else {
-        TRY(pipeline.add_on_path(entry.path, PERDURE_OP_REMOVE, {0}));
+        TRY(pipeline.add_unordered(entry.path,
+                                   calls::make_operation(PERDURE_OP_REMOVE, {0}, {entry.path})));
       }
     }
     return {};
   }));
+  TRY(pipeline.finish());
   for (const std::string& folder : std::views::reverse(folders)) {
     TRY(pipeline.add_on_path(folder, PERDURE_OP_REMOVE, {1}));
   }

@@ -4,6 +4,7 @@ namespace perdure::cli::storage {
 namespace {
 
 constexpr std::size_t calls_max = 1024;
+constexpr std::size_t roots_max = 48;
 constexpr std::int64_t bytes_max = 16 * piece_bytes;
 
 }  // namespace
@@ -21,6 +22,13 @@ Result<> Pipeline::add(std::string path, calls::BlockingClient::Call call, OnOut
   return calls_.size() < calls_max && bytes_ < bytes_max ? Result<>() : finish();
 }
 
+Result<> Pipeline::add_unordered(std::string path, calls::Operation operation,
+                                 OnOutcome on_outcome) {
+  while (roots_.size() < roots_max) roots_.push_back(storage_.another_root());
+  return add(std::move(path), {roots_[calls_.size() % roots_max], std::move(operation)},
+             std::move(on_outcome));
+}
+
 Result<> Pipeline::add_on_path(const std::string& path, std::uint32_t code,
                                Connection::Numbers numbers, OnOutcome on_outcome) {
   return add(path, {storage_.root(), calls::make_operation(code, numbers, {path})},
@@ -29,12 +37,11 @@ Result<> Pipeline::add_on_path(const std::string& path, std::uint32_t code,
 
 Result<> Pipeline::add_open(std::string shown, std::string_view path, Connection::Numbers numbers,
                             HandleId& handle) {
-  return add(std::move(shown),
-             {storage_.root(), calls::make_operation(PERDURE_OP_OPEN, numbers, {path})},
-             [this, &handle](const calls::Outcome& outcome) -> Result<> {
-               handle = TRY(storage_.take_opened(outcome));
-               return {};
-             });
+  return add_unordered(std::move(shown), calls::make_operation(PERDURE_OP_OPEN, numbers, {path}),
+                       [this, &handle](const calls::Outcome& outcome) -> Result<> {
+                         handle = TRY(storage_.take_opened(outcome));
+                         return {};
+                       });
 }
 
 Result<> Pipeline::add_close(std::string path, HandleId handle) {

@@ -19,9 +19,14 @@ class Pipeline {
 
   /// A failure names `path`.
   Result<> add(std::string path, calls::BlockingClient::Call call, OnOutcome on_outcome = nullptr);
+  /// For a call on the root that may run before or after any other. A shared folder syncs between
+  /// one handle's changes of names, so these go by many.
+  Result<> add_unordered(std::string path, calls::Operation operation,
+                         OnOutcome on_outcome = nullptr);
+  /// These run in order.
   Result<> add_on_path(const std::string& path, std::uint32_t code, Connection::Numbers numbers,
                        OnOutcome on_outcome = nullptr);
-  /// `handle` is set once the call has been sent.
+  /// It is unordered. `handle` is set once the call has been sent.
   Result<> add_open(std::string shown, std::string_view path, Connection::Numbers numbers,
                     HandleId& handle);
   Result<> add_close(std::string path, HandleId handle);
@@ -31,6 +36,7 @@ class Pipeline {
   Connection& storage_;
   Connection::Calls calls_;
   std::vector<std::pair<std::string, OnOutcome>> receivers_;
+  std::vector<HandleId> roots_;
   /// Of those calls and their outcomes.
   std::int64_t bytes_ = 0;
 };

@@ -127,6 +127,8 @@ class TreeUpload {
   }
 
   Result<> send_copies() {
+    // Their folders come first.
+    TRY(pipeline_.finish());
     for (Copy& copy : copies_) TRY(make_draft(copy));
     TRY(pipeline_.finish());
     for (const Copy& copy : copies_) {
@@ -134,9 +136,8 @@ class TreeUpload {
     }
     TRY(pipeline_.finish());
     for (const Copy& copy : copies_) {
-      TRY(pipeline_.add(copy.path,
-                        {storage_.root(),
-                         calls::make_operation(PERDURE_OP_RENAME, {0}, {copy.draft, copy.path})}));
+      TRY(pipeline_.add_unordered(
+          copy.path, calls::make_operation(PERDURE_OP_RENAME, {0}, {copy.draft, copy.path})));
     }
     TRY(pipeline_.finish());
     file_count_ += copies_.size();
@@ -154,9 +155,8 @@ class TreeUpload {
     const Path target = read_symlink(copy.local, error);
     if (error)
       return fail(error.value(), "cannot read {}: {}", copy.local.string(), error.message());
-    return pipeline_.add(
-        copy.path, {storage_.root(),
-                    calls::make_operation(PERDURE_OP_SYMLINK, {}, {copy.draft, target.native()})});
+    return pipeline_.add_unordered(
+        copy.path, calls::make_operation(PERDURE_OP_SYMLINK, {}, {copy.draft, target.native()}));
   }
 
   Result<> fill_draft(const Copy& copy) {
