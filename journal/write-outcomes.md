@@ -76,7 +76,7 @@ One run each of `tools/benchmark/writes.py`, on a one-node site on ext4. **The m
 | Now, through `dd bs=1M iflag=fullblock` | 13.7 |
 | Now, to its standard output | 6.7 |
 
-Nothing was tried against that. The outcome is known only after the call leaves, so only an early return can let writes share a checkpoint.
+The outcome is known only after the call leaves, so only [an early return](early-writes.md) can let writes share a checkpoint.
 
 ## Old logs
 
