@@ -34,7 +34,7 @@ Each run of the new commit was cut off at 170 s, after these figures, and the ne
 | An SQLite commit, ms. Natively 0.9 to 1.4 | 24; 36; 24 | **40; 65; 39** | **47; 49; 47** |
 
 - The first two rows are early writes alone. What is left is the system call itself: a profile has a quarter of its samples in switches between the program and its node.
-- The fourth row showed a mistake. A write to `/dev/null` counted as reaching outside, and dropped what was read ahead. With that mended, 1 MiB in reads of 4 KiB takes under 20 calls, and not 256. READ
+- The fourth row showed a mistake. A write to `/dev/null` counted as reaching outside, and dropped what was read ahead. With that mended, 1 MiB in reads of 4 KiB takes under 20 calls, and not 256. In one run each under a load of 400, that read went at 97 MB/s, and at 33 on 0.2.0.
 - A write followed by output must wait, since that wait is what 0.2.0 wrongly left out.
 - **SQLite misses its target of 8 times native, at about 40.** On tmpfs, under load, a commit still took 28 ms, so the cost is round trips and not syncs. By reading, a commit is 9 locks, 10 writes, 3 opens and removals, and
   about 14 reads and syncs, nearly all under a lock. Unlocking without waiting would save 4 of those. The cure is to delegate a locked file to its holder, which was not tried.

@@ -31,7 +31,7 @@ in the middle. `like_linux_test.cc`, the tests of locks and `test_mounts.py` run
 | 50,000 files of 100 bytes, replicated, on [the quiet machine](early-writes.md#results) | 8.3; 10.9; 7.2 | 0.11; 0.17 | 10.3; 6.2 | 4.2; 1.6 |
 | 10,000 of them, on a shared folder, by one handle | 28; 34; 37 | 0.10; 0.11; 0.12 | 2.7; 1.9; 2.1 | 9.9; 12.7; 11.1 |
 | 200,000 empty files in one folder, replicated, under a load of 40 | 26 | 0.34 | 13 | 5.2 |
-MILLION
+| A million of them on tmpfs, under a load of 300: shared, and after a conversion of 18 s | | 7.3; 1.8 | | |
 
 The second row was a wrong guess: that calls sent together share a sync. A shared folder answers a change of names only after its sync, and that handle's next call waits.
-So those calls now go by 48 handles. SHARED
+So those calls now go by 48 handles. In one run under a load of 300, that row then took 21 s to put and 4.8 s to remove. It was not timed on a quiet machine.
