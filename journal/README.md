@@ -9,6 +9,8 @@ One file for each key design decision: the problem, the options with their numbe
 - [Telling of host files that changed during an outage](changed-host-files.md)
 - [Calls that the stub answers: clocks, output and `brk`](clock-reads.md)
 - [Where a computing program's time goes](compute-speed.md)
+- [`rdtsc` and other frequent calls without a trip to the node](counter-patches.md)
+- [Which clocks count an outage](choice-of-clock.md)
 - [Fewer trips to the node](dozing.md)
 - [Whose pid, and when a job ends](identity-and-endings.md)
 - [Trapping `cpuid` and `rdtsc` without paying at every switch](instruction-traps.md)
@@ -79,6 +81,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [How file calls block, and how many calls a path costs](file-calls.md)
 - [File locks as leases](file-locks.md)
 - [A lock's holder is checked by what it has seen](holders-read-sets.md)
+- [A server that makes a holder's change holds its lock meanwhile](lending-locks.md)
 - [Joining small writes on mounts](joining-writes.md)
 - [An open thing is its object](open-objects.md)
 - [Batches in the storage server](storage-batches.md)

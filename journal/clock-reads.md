@@ -62,4 +62,4 @@ cost a pre-emption and a checkpoint.
 
 `glpsol` on `tsp.mod` calls `brk` 4,751 times in a second or two, and 4,415 of those give back about 8 KiB.
 The answer follows from the image, so the stub gives it with no log entry, and the node unmaps the pages at
-the next stop. Growing still goes to the node, which is what makes regained pages zero.
+the next stop. Growing went to the node until [later](counter-patches.md).

@@ -1,6 +1,6 @@
 """Runs one of OR-Tools' searches for a fixed amount of work, and prints the seconds that it took.
 
-Usage: searches.py MODEL SEED WORKERS. Each has a time limit too, so that it keeps reading the clock.
+Usage: searches.py MODEL SEED WORKERS. Each has a time limit, so that it keeps reading the clock.
 """
 
 import importlib
