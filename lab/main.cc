@@ -25,7 +25,7 @@ struct RunOptions {
   std::optional<std::uint64_t> seed;
   std::optional<double> mix_s;
   bool databases = false;
-  bool pinned = true;
+  bool pinned = false;
   std::string next_perdure;
   std::string out;
 };
@@ -128,7 +128,10 @@ void add_plan_options(CLI::App& command, RunOptions& options) {
       ->allow_extra_args(false)
       ->default_str(options.scenarios.front());
   command.add_option("--seed", options.seed, "In place of the file's seed");
-  command.add_flag("--pinned,!--replicated", options.pinned, "Pin every server to one machine");
+  // It is site.toml's `pinned`, which saves the CPU and disk of three copies. It is off because a
+  // lost rack then stops its servers. Use it to compare the two, and for steps that strike one
+  // server's own disk or link. See journal/replicated-by-default.md.
+  command.add_flag("--pinned", options.pinned, "Pin every server to one machine");
   command.add_option("--mix-for", options.mix_s, "In place of the length of the scenario's mix")
       ->type_name("SECONDS")
       ->check(CLI::Range(0, 604'800));

@@ -94,7 +94,7 @@ bool Site::creates_replicated(const Part& server) const {
   const auto names_it = [&](const std::string& pattern) {
     return ::fnmatch(pattern.c_str(), server.name.c_str(), 0) == 0;
   };
-  return pinned && std::ranges::none_of(*pinned, names_it) && check_can_replicate(server);
+  return !(pinned && std::ranges::any_of(*pinned, names_it)) && check_can_replicate(server);
 }
 
 std::optional<Path> Site::url_file_of(const Part& part) const {

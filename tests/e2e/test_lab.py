@@ -10,8 +10,8 @@ import pytest
 from conftest import BUILD, ROOT
 
 REFERENCE = ROOT / "workloads" / "fenwick.toml"
-FIGURES = {"resume_s", "calls_per_s", "call_p50_ms", "call_p99_ms", "cpu_us_per_call",
-           "false_timeouts", "failovers", "violations"}
+FIGURES = {"resume_s", "full_service_s", "calls_per_s", "call_p50_ms", "call_p99_ms",
+           "cpu_us_per_call", "false_timeouts", "failovers", "violations"}
 NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 # The reference scenarios with shorter waits. Keys that are left out keep the reference's values.
@@ -29,6 +29,13 @@ steps = [
 
 [scenario.rack-loss]
 warm_s = 10
+
+[scenario.rack-gone]
+warm_s = 10
+steps = [
+  { at_s = 0, do = "power_cut", what = "rack", count = 1 },
+  { at_s = 1, do = "wipe_disk" },
+]
 
 [scenario.storm]
 warm_s = 10
@@ -142,17 +149,21 @@ def passing_run(workload, *options):
 
 @pytest.mark.parametrize("scenario", [
     "steady", "site-restart", "rack-loss", "storm", "dark-rack", "hiccup", "frozen-racks",
-    "stepped-clocks",
-    pytest.param("full-disks", marks=NEEDS_ROOT), pytest.param("other-steps", marks=NEEDS_ROOT),
+    "stepped-clocks", "rack-gone", "storm-pinned",
+    pytest.param("full-disks-pinned", marks=NEEDS_ROOT),
+    pytest.param("other-steps-pinned", marks=NEEDS_ROOT),
 ])
 def test_every_promise_holds(tmp_path, scenario):
     workload = tmp_path / "brisk.toml"
     workload.write_text(BRISK)
     out = tmp_path / "out"
 
-    result = passing_run(workload, "--scenario", scenario, "--out", out)
+    name = scenario.removesuffix("-pinned")
+    result = passing_run(workload, "--scenario", name, "--out", out,
+                         *(["--pinned"] if name != scenario else []))
 
     assert FIGURES <= result.keys()
+    assert result["servers"] == ("replicated" if name == scenario else "pinned")
     assert result["violations"] == 0
     for figure in ("calls_per_s", "servers_cpu_us_per_call", "sleeps_per_call", "packets_per_call"):
         assert result[figure] > 0

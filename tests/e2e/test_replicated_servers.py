@@ -63,7 +63,7 @@ def test_status_and_the_metrics_show_the_copies_and_who_serves(site):
 
 
 def test_a_stopped_server_stays_so_until_an_up_includes_it(empty_site):
-    site = empty_site.up(nodes=4, replicated=True)
+    site = empty_site.up(nodes=4)
     with paying(site, 100):
         assert "Stopped 1 of" in site.run("down", "--only", "ledger-0").stdout
         site.kill()
@@ -97,7 +97,7 @@ def test_the_setting_decides_only_for_new_servers(pinned):
 def test_a_pinned_server_whose_folder_is_missing_is_not_taken_for_new(pinned):
     pay(pinned, 5)
     pinned.run("down")
-    edit(pinned, "pinned = true", "pinned = false")
+    edit(pinned, "pinned = true", "")
     (pinned.dir / "ledger-0").rename(pinned.work / "unmounted")
 
     assert "server rebind" in pinned.refusal("up")

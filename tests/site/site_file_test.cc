@@ -158,7 +158,7 @@ TEST(Layout, ASettingADatabaseOrTooFewRacksKeepAServerPinned) {
   using Patterns = std::vector<std::string>;
   using ::testing::ElementsAre;
 
-  EXPECT_THAT(replicated_in({.nodes = 3, .racks = 3, .pinned = Patterns{}}),
+  EXPECT_THAT(replicated_in({.nodes = 3, .racks = 3}),
               ElementsAre("ledger-0", "queue-0", "storage-0"));
   EXPECT_THAT(replicated_in({.nodes = 3, .racks = 3, .pinned = Patterns{"*"}}), ElementsAre());
   EXPECT_THAT(
