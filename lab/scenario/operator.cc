@@ -399,10 +399,12 @@ std::multimap<std::string, Operator::Child> Operator::children_on(const Victims&
   if (replicated_.empty() || machines.empty()) return children;
   for (const auto& [machine, pid] : rig_.processes(machines)) {
     const std::vector<std::string> words = command_line_of(pid);
-    const auto option = std::ranges::find(words, "--name");
-    if (words.end() - option < 2 || words.size() < 3 || words[1] != "serve" || words[2] != "copy")
-      continue;
-    children.emplace(option[1], Child{machine, pid});
+    if (words.size() < 3 || words[1] != "serve" || words[2] != "copy") continue;
+    constexpr std::string_view option = "--name=";
+    for (const std::string& word : words) {
+      if (word.starts_with(option))
+        children.emplace(word.substr(option.size()), Child{machine, pid});
+    }
   }
   return children;
 }
