@@ -14,6 +14,7 @@
 #include "serving/serve.h"
 #include "site/diagnosis/last_words.h"
 #include "site/part_folder.h"
+#include "site/replicated_servers.h"
 #include "site/site_file.h"
 #include "site/twin.h"
 
@@ -125,8 +126,17 @@ Result<> serve(const Options& options, Kind kind) {
     return serve_from_database(context, *context.port, part, options.database.empty(), folders);
   }
   if (TRY(serving::settle_mode(context)) == serving::Mode::done) return {};
-  return serving::serve(context, *context.port, part,
-                        [&] { return open_in_folder(context.site, part); });
+  Result<> ending = serving::serve(context, *context.port, part,
+                                   [&] { return open_in_folder(context.site, part); });
+  if (ending || ending.error().code != ESTALE || !context.site.check_can_replicate(part) ||
+      !site::survey_servers(context).contains(part.name)) {
+    return ending;
+  }
+  // The name service would advise a rebind, which gives up all that the copies have.
+  return fail(ESTALE,
+              "{0} is replicated, so the nodes have its data, and {1} holds an old copy. Go on "
+              "with `perdure server replicate {0}`, or move that folder away",
+              part.name, part.dir().string());
 }
 
 void add_serve(CLI::App& group, Kind kind, std::string summary, std::span<char*> typed) {

@@ -208,6 +208,11 @@ Result<int> accept_loss(const Options& options) {
       "start them all. A shard with one replica waits at each start for every node in site.toml, "
       "so take out those that are gone for good.\n",
       shards.size());
+  if (std::ranges::max(shards) >= survey.recorded_count) {
+    fmt::print(
+        "A replicated server of these shards may lack confirmed writes, so it waits for `perdure "
+        "server rebind`. `perdure status` lists them.\n");
+  }
   return 0;
 }
 

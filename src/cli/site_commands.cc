@@ -218,8 +218,8 @@ Result<int> up(const UpOptions& options) {
   const site::Await await = options.no_wait                             ? site::Await::nothing
                             : !selection.machine.empty() || is_one_host ? site::Await::started
                                                                         : site::Await::ready;
-  const auto hold_back = [held = servers_to_hold_back(site, selection, parts)](
-                             const site::Context& context) -> Result<> {
+  const std::vector<site::Part> held = servers_to_hold_back(site, selection, parts);
+  const std::function hold_back = [&](const site::Context& context) -> Result<> {
     TRY(stop_replicated(context, held));
     return {};
   };
@@ -230,7 +230,7 @@ Result<int> up(const UpOptions& options) {
                             {.await = await,
                              .patience = std::chrono::seconds(options.timeout_s),
                              .on_progress = std::bind_front(&Progress::show, &progress),
-                             .on_launched = hold_back,
+                             .on_launched = held.empty() ? nullptr : hold_back,
                              .explain = health::ask_why_waiting}));
   progress.show("");
   const bool is_ready = await == site::Await::ready && parts.size() == site.parts.size();

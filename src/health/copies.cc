@@ -9,7 +9,7 @@ void judge_copies(const site::ReplicatedServers& servers, Problems& problems) {
   for (const auto& [name, server] : servers) {
     std::vector<std::string> lacks;
     for (const auto& [node, state, folder, trouble, records] : server.copies) {
-      if (state == "whole" || state == "opening") continue;
+      if (state != "seeding" && state != "failed") continue;
       lacks.push_back(fmt::format("the copy on node-{} is {}{}", node.value(), state,
                                   trouble.empty() ? "" : fmt::format(" ({})", trouble)));
     }

@@ -5,7 +5,8 @@
 
 namespace perdure::health {
 
-/// Adds the problem of the servers that lack a copy, if any does.
+/// Adds the problem of the servers with a copy that is seeding or has failed. A node that is away
+/// is a problem of its own.
 void judge_copies(const site::ReplicatedServers& servers, Problems& problems);
 
 /// Adds the gauges of each one's copies, and of who serves it.

@@ -8,6 +8,7 @@
 #include "site/etcd/admission.h"
 #include "site/part_folder.h"
 #include "site/ports.h"
+#include "site/replicated_servers.h"
 #include "site/server_marks.h"
 
 namespace perdure::site {
@@ -25,12 +26,21 @@ Attendee locate(const Part& part) {
   if (const auto pid = holder_of(part)) {
     const auto published = io::Address::parse(published_address(part, *pid).value_or(""));
     attendee.address = published.value_or(part.address);
-  } else if (is_here(part) && !is_marked_replicated(part)) {
+  } else if (is_here(part)) {
     attendee.reply = stopped();
   } else {
     attendee.reply = fail(ENOTCONN, "no names replica says where it is");
   }
   return attendee;
+}
+
+/// Its node knows best where it is.
+Attendee locate(const Site& site, Part part, const ReplicatedServer& server) {
+  const Part* node =
+      server.node ? site.find(fmt::format("node-{}", server.node->value())) : nullptr;
+  if (node != nullptr) part.machine = node->machine;
+  const io::Address address = io::Address::parse(server.address).value_or(part.address);
+  return {std::move(part), address, server.pid == 0 ? stopped() : fail(EAGAIN, "it is starting")};
 }
 
 void ask_all(const Context& context, io::Network& network, const std::vector<Attendee*>& attendees,
@@ -106,10 +116,18 @@ std::vector<Attendee> find_attendees(const Context& context) {
     }
   };
   std::vector<Attendee> attendees;
-  for (const Part& part : context.site.parts) {
+  const Site& site = context.site;
+  const bool asks_nodes =
+      std::ranges::any_of(site.parts, std::bind_front(may_be_replicated, std::cref(site)));
+  const ReplicatedServers replicated = asks_nodes ? survey_servers(context) : ReplicatedServers();
+  for (const Part& part : site.parts) {
+    names.erase(part.name);
+    if (const auto server = replicated.find(part.name); server != replicated.end()) {
+      attendees.push_back(locate(site, part, server->second));
+      continue;
+    }
     Attendee& attendee = attendees.emplace_back(locate(part));
     if (attendee.address.port == 0) look_up(attendee);
-    names.erase(part.name);
   }
   for (const std::string& name : names) {
     Attendee unlisted{.part = {.name = name, .kind = Kind::storage}, .reply = stopped()};

@@ -354,10 +354,11 @@ Result<> check_key_is_current(const Context& context, const Starter& starter) {
 
 Result<> launch_and_await(const Site& site, Starter& starter, const StartOptions& options) {
   TRY(starter.look());
-  if (options.await == Await::nothing) return {};
+  if (options.await == Await::nothing && !options.on_launched) return {};
   const Context context = TRY(Context::open(site));
   starter.await_folders(options.patience);
   if (options.on_launched) TRY(options.on_launched(context));
+  if (options.await == Await::nothing) return {};
   TRY(Vigil(context, starter, options).wait());
   return options.await == Await::started ? check_key_is_current(context, starter) : Result<>();
 }
