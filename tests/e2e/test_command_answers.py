@@ -4,6 +4,7 @@ import json
 import signal
 from pathlib import Path
 
+import pytest
 from conftest import PATIENCE_S, eventually
 
 
@@ -36,6 +37,7 @@ def test_ctrl_c_ends_the_command_of_a_paused_process(lone):
     assert command.returncode == 1 and lone.processes()["job"]["state"] == "paused"
 
 
+@pytest.mark.pinned
 def test_ps_shows_no_exit_that_lacks_a_quorum(site):
     site.run("run", "--detach", "--name", "job", "--mount", "/d=storage-0", "--", "bash", "-c",
              "[ -e /d/go ]; echo ready; until [ -e /d/go ]; do sleep 0.01; done; exit 7")

@@ -47,6 +47,7 @@ def sleepers(site, name, count):
     site.run("run", "--detach", "--name", name, "--count", count, "--", "sleep", "inf")
 
 
+@pytest.mark.pinned
 def test_the_overview_follows_a_site_through_an_outage(site, browser):
     open_accounts(site)
     sleepers(site, "idle", 32)

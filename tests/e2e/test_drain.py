@@ -16,7 +16,8 @@ def test_a_drained_rack_runs_nothing_until_it_is_undrained(empty_site):
     site = start_bank(empty_site, 5, racks=4)
     assert "node-0" in busy_nodes(site)
     with site.start("wait", "pay-0") as waiter:
-        assert "while they are stopped: storage-0." in site.run("drain", "rack-0").stdout
+        assert "storage-0" not in site.run("drain", "rack-0").stdout
+        eventually(lambda: site.parts()["storage-0"]["rack"] != "rack-0", "the server to move")
 
         assert drained(site) == {"node-0", "node-4"}
         assert not drained(site) & busy_nodes(site)

@@ -56,7 +56,7 @@ def test_down_and_up_moves_no_process(bank):
 def test_a_call_to_a_server_that_is_down_waits_and_says_so(bank):
     bank.run("run", "--detach", "--name", "pay", "--grant", "ledger-0", "--", PAYER, 400)
     bank.wait_for_lines("pay", 5)
-    bank.kill("ledger-0")
+    bank.run("down", "--only", "ledger-0")
 
     bank.wait_for("pay", lambda one: (one["waiting_for"] or "").startswith("ledger-0: "))
     bank.run("up")

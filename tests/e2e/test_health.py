@@ -40,6 +40,7 @@ def expect(site):
         yield expect
 
 
+@pytest.mark.pinned
 def test_frozen_and_dead_parts_are_problems_until_they_are_back(site, expect):
     ledger = site.parts()["ledger-0"]["pid"]
     os.kill(ledger, signal.SIGSTOP)
@@ -54,6 +55,7 @@ def test_frozen_and_dead_parts_are_problems_until_they_are_back(site, expect):
     expect()
 
 
+@pytest.mark.pinned
 def test_a_lost_quorum_is_no_recovery_and_a_drain_is_no_loss(site, expect):
     site.run("drain", "node-3")
     expect()
@@ -65,7 +67,7 @@ def test_a_lost_quorum_is_no_recovery_and_a_drain_is_no_loss(site, expect):
 
 
 def test_a_retired_server_is_not_down(site, expect):
-    site.kill("queue-0")
+    site.run("down", "--only", "queue-0")
     expect(("server-down", "queue-0"))
     site.run("server", "retire", "queue-0", "--yes")
     expect()

@@ -102,6 +102,7 @@ def test_the_figures_follow_what_programs_do(lone):
     assert scrape(lone, "ledger-0")["perdure_server_incarnation"] == 2
 
 
+@pytest.mark.pinned
 def test_prometheus_finds_every_part_and_follows_a_server_to_its_new_port(site):
     config = site.work / "prometheus.yml"
     config.write_text((EXAMPLE / "prometheus.yml").read_text().replace("15s", "300ms")

@@ -55,6 +55,7 @@ def pay_from_a_process(site):
 
 
 @pytest.mark.parametrize("nodes", [1, 4])
+@pytest.mark.pinned
 def test_a_copy_that_lacks_a_commands_transfer_is_refused(empty_site, nodes):
     site = empty_site.up(nodes=nodes)
     books = Books(site)
@@ -68,6 +69,7 @@ def test_a_copy_that_lacks_a_commands_transfer_is_refused(empty_site, nodes):
 
 
 @pytest.mark.parametrize("stop", ["kill", "down"])
+@pytest.mark.pinned
 def test_a_copy_that_lacks_the_transfer_of_a_purged_payer_is_refused(site, stop):
     books = Books(site)
     pay_from_a_process(site)
@@ -84,6 +86,7 @@ def test_a_copy_that_lacks_the_transfer_of_a_purged_payer_is_refused(site, stop)
     books.assert_copy_is_refused_and_original_serves()
 
 
+@pytest.mark.pinned
 def test_three_replicas_refuse_a_copy_and_with_fewer_a_server_waits_and_says_why(site):
     books = Books(site)
     pay_from_a_process(site)
@@ -106,6 +109,7 @@ def test_three_replicas_refuse_a_copy_and_with_fewer_a_server_waits_and_says_why
         eventually(lambda: "is an old copy" in books.log())
 
 
+@pytest.mark.pinned
 def test_with_two_of_its_four_nodes_down_a_whole_copy_waits_for_a_third(site):
     folder = site.dir / "ledger-0"
 

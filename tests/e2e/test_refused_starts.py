@@ -43,6 +43,7 @@ def test_up_and_status_say_what_a_server_waits_for(empty_site):
         assert reason in empty_site.run("status", check=False).stdout
 
 
+@pytest.mark.pinned
 def test_up_and_status_say_why_a_server_is_not_admitted(empty_site):
     site = empty_site.up(nodes=4)
     site.run("ledger", "open", "customer", 100)

@@ -18,7 +18,7 @@ NAMES = [f"names-{index}" for index in range(3)]
 def start_bank(site, nodes, of_each="", **sizes):
     """A site that repairs without delay, with programs that pay until they are stopped. `of_each`
     is added to what site.toml says of each machine."""
-    site.run("up", "--nodes", nodes, "--only", "names-0",
+    site.run("up", "--nodes", nodes, "--only", "names-0", *["--pinned"] * site.is_pinned,
              *(f"--{option}={size}" for option, size in sizes.items()))
     described = site.dir / "site.toml"
     text = described.read_text().replace("[[machine]]\n", "[[machine]]\n" + of_each)
@@ -150,6 +150,7 @@ def test_retiring_never_breaks_a_quorum(empty_site):
     assert_nothing_lost(site)
 
 
+@pytest.mark.pinned
 def test_shards_without_a_quorum_wait_until_their_loss_is_accepted(bank):
     assert "nothing is lost" in bank.refusal("shard", "accept-loss", "--yes")
     bank.run("down")
@@ -172,7 +173,7 @@ def test_shards_without_a_quorum_wait_until_their_loss_is_accepted(bank):
 
 
 def test_calls_to_a_retired_server_end_and_its_handles_stay_stale(bank):
-    bank.kill("ledger-0")
+    bank.run("down", "--only", "ledger-0")
     bank.wait_for("pay-0", lambda one: (one["waiting_for"] or "").startswith("ledger-0"))
     assert "--yes" in bank.refusal("server", "retire", "ledger-0")
     assert "no server" in bank.refusal("server", "retire", "ledger-9", "--yes")
@@ -225,6 +226,7 @@ def assert_control_store_is_rebuilt(site, impostor, is_rebuilt=has_restored_all)
     assert_nothing_lost(site)
 
 
+@pytest.mark.pinned
 def test_a_wiped_etcd_is_rebuilt_and_nothing_starts_afresh(bank):
     bank.run("down")
     for name in (*ETCD, "names-0", "node-0", "queue-0"):
@@ -233,6 +235,7 @@ def test_a_wiped_etcd_is_rebuilt_and_nothing_starts_afresh(bank):
     assert_control_store_is_rebuilt(bank, "queue-0")
 
 
+@pytest.mark.pinned
 def test_an_empty_folder_gets_no_name_when_etcd_and_every_names_cache_are_lost(bank):
     eventually(lambda: len(list(bank.dir.glob("node-*/names"))) == 4)
     bank.run("down")
@@ -257,6 +260,7 @@ def test_a_node_can_retire_straight_after_etcd_was_wiped(bank):
         assert retiring.wait(PATIENCE_S) == 0, retiring.stderr.read()
 
 
+@pytest.mark.pinned
 def test_with_etcd_wiped_a_shard_that_lost_its_disks_is_not_created_again(bank):
     bank.run("down")
     for name in (*ETCD, "node-0", "node-1", "node-2"):
@@ -274,6 +278,7 @@ def test_with_etcd_wiped_a_shard_that_lost_its_disks_is_not_created_again(bank):
     assert_nothing_lost(bank)
 
 
+@pytest.mark.pinned
 def test_an_etcd_from_a_backup_undoes_no_rebind(bank):
     eventually(lambda: len(list(bank.dir.glob("etcd-*/data/member/wal"))) == 3)
     bank.run("down")

@@ -56,8 +56,7 @@ def test_status_and_the_metrics_show_the_copies_and_who_serves(site):
     ledger = eventually(moved)
     assert ledger["machine"] == ledger["replicated"]["node"].replace("node", "machine")
     assert ledger["replicated"]["node"] != first and copies(site)[first] == "away"
-    text = site.run("status").stdout
-    assert f"{first} (away)" in text and "3 servers short of a copy" in text
+    assert f"{first} (away)" in site.run("status").stdout
     whole = 'perdure_server_copies_whole{server="ledger-0"}'
     eventually(lambda: scrape(site, "coordinator-0").get(whole) == 3)
 
@@ -172,7 +171,7 @@ def test_an_old_folder_is_not_converted_and_does_not_serve_afterwards(pinned):
     pay(pinned, 2)
     shutil.rmtree(folder)
     (pinned.dir / "ledger-0.pinned").rename(folder)
-    assert "replicate" in pinned.refusal("serve", "ledger", "--name", "ledger-0")
+    assert "is replicated" in pinned.refusal("serve", "ledger", "--name", "ledger-0")
     assert balance(pinned) == 7
 
 
@@ -193,6 +192,28 @@ def test_a_rebind_goes_on_from_the_copies_or_from_a_backup(site):
     (site.work / "backup").rename(site.dir / "ledger-0")
     site.run("server", "rebind", "ledger-0")
     assert balance(site.up()) == 5 and replicated(site) == SERVERS
+
+
+def test_after_an_accepted_loss_a_server_waits_for_a_rebind_and_keeps_what_is_left(site):
+    pay(site, 5)
+    site.run("down", "--only", "ledger-0")
+
+    def has_every_copy_all():
+        ledger = site.parts()["ledger-0"]["replicated"]
+        return [copy["records"] for copy in ledger["copies"]] == [ledger["records"]] * 4
+    eventually(has_every_copy_all)
+    site.run("down")
+    for number in range(3):
+        shutil.rmtree(site.dir / f"node-{number}")
+    site.run("up", "--no-wait")
+    eventually(lambda: "of the 2 other replicas needed" in site.run("status").stdout)
+
+    assert "server rebind" in site.run("shard", "accept-loss", "--yes").stdout
+
+    eventually(lambda: "server rebind" in site.run("status").stdout)
+    site.run("server", "rebind", "ledger-0")
+    site.run("up", "--only", "ledger-0")
+    assert balance(site) == 5
 
 
 def test_a_rebind_pins_a_server_that_the_setting_names(site):

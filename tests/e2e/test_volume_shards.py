@@ -4,6 +4,7 @@ import itertools
 import re
 import shutil
 
+import pytest
 from conftest import eventually
 from payments import open_accounts, paying
 
@@ -12,6 +13,7 @@ def log_of(site, part):
     return (site.dir / part / "log").read_text()
 
 
+@pytest.mark.pinned
 def test_payments_are_made_once_through_a_crash_of_everything(empty_site):
     site = empty_site.up(nodes=4)
 
@@ -20,6 +22,7 @@ def test_payments_are_made_once_through_a_crash_of_everything(empty_site):
         site.up()
 
 
+@pytest.mark.pinned
 def test_a_server_starts_though_a_shard_of_processes_has_no_quorum(empty_site):
     site = open_accounts(empty_site.up(nodes=8))
     listing = site.json("shard", "list", "--all")
@@ -39,6 +42,7 @@ def test_a_server_starts_though_a_shard_of_processes_has_no_quorum(empty_site):
     assert site.json("status")["shards"]["owned"] < 64
 
 
+@pytest.mark.pinned
 def test_a_copy_that_lacks_a_transfer_is_refused_until_it_is_rebound(empty_site):
     site = open_accounts(empty_site.up(nodes=4))
     folder, copy, original = site.dir / "ledger-0", site.work / "copy", site.work / "original"
@@ -76,6 +80,7 @@ def test_a_server_finds_its_shard_though_site_toml_has_the_wrong_count(lone):
             server.kill()
 
 
+@pytest.mark.pinned
 def test_a_rebind_draws_a_volume_whose_shard_is_at_home_on_its_machine(site):
     shards = [one for one in site.json("shard", "list", "--all")["shards"]
               if one["kind"] == "volumes"]

@@ -10,6 +10,7 @@ import shutil
 import signal
 
 from caller import SECOND, Caller
+import pytest
 from conftest import PATIENCE_S, PROGRAMS, eventually, kill_and_wait
 
 SOON = ("--after", "0.6")
@@ -174,6 +175,7 @@ def test_the_processes_of_a_shard_without_a_quorum_are_listed_and_its_story_is_k
     assert ("failover", shard) in events(site)
 
 
+@pytest.mark.pinned
 def test_events_tell_each_thing_once_and_outlast_the_site(site):
     site.run("run", "--name", "odd", "--", PROGRAMS / "unsupported")
     site.run("rm", "odd")
