@@ -74,3 +74,7 @@ half a second, it asked each node 62 times, in 2.5 s of CPU time for the replica
 asks about 8 times, in 0.2 s. No real site of that size has run it.
 
 The lab's last step started servers with no nodes and waited for them to register, which now took its whole minute.
+
+## Since
+
+[Volume shards](volume-shards.md) have replaced this check, since one shard without a quorum stopped every server.

@@ -57,9 +57,9 @@ back at any time. And a record's file edits must be absolute, with no append or 
 - Six replicas with one old disk passed 33 million states without ending. Gathering only least quorums and least proofs, and failing either
   a member or a spare, brought that to 8.8 and 4.9 million.
 
-## What is built: pinned volumes, switched off
+## Pinned volumes
 
-`src/volumes` has the shards, the positions, the lease and retirement, for a new site with `volume_shards` in site.toml. Choices made on the way:
+`src/volumes` has the shards, the positions, the lease and retirement. Choices made on the way:
 
 | Question | Chosen | Rejected |
 |---|---|---|
@@ -67,25 +67,73 @@ back at any time. And a record's file edits must be absolute, with no append or 
 | How a server finds a new owner | A link to each of the four members, on which the new owner announces itself. That is 27 links a node at full size | Redialling after a silence, which adds a second detection to each failover. Asking the name service, for which a write would then wait |
 | What a batch does while its position is logged | Its replies are held, and the next batch runs | Waiting, which would add a commit to each of a storage edit's batches |
 | When a reply's lease is judged | At the time when the reply was made | When it is sent. A commit of over 250 ms would then never let a reply leave |
+| How many shards | One for every eight of processes. That count can never change, so there is no setting, and an upgraded site needs no agreement | `volume_shards` in site.toml, which every hand-written file would need, and any edit could change |
+| Who checks a start first | A names replica, and then the shard. Both are dialled at once | The shard first, as first built. A copy that only the name service can tell, after an accepted loss or release 0.1.0, was then logged, and barred the right folder for good |
+| A logged copy that dies before its admission | It has replaced its original | Letting the claim lapse. On paper, two arbiters could each pick another folder, and condemn both |
+| When running time stands still | After 250 ms in which no held reply left, while its caller is connected | Whenever a reply is held. A slow shard under load would keep a dead holder's lease for ever |
+| Finding a shard that has moved | The server remembers its members in a file | A search at each start, which dials a quarter of a grown site's nodes for each server |
 | After an accepted loss | Servers go on, checked by the name service alone | A rebind of each, which makes every handle stale though the servers' disks are whole |
 
-On 20 machines in 10 racks, restarted with two dark that share a shard, 10 of 10 servers served and 159 of 160 processes went on. Without
-volume shards no server starts. `tests/volumes` ran 150 seeds of a copy beside its original amid faults with no wrong reply, and catches
+`tests/volumes` ran 150 seeds of a copy beside its original amid faults with no wrong reply, and catches
 a server that reads without a lease, and one that replies before the commit.
 
-Before it can be the default:
+With them on, the census, the witnesses, the nodes' fences, `last-run`, restart orders, the commands' position saver and the positions in the
+processes' logs all went. Two things were given up. A server no longer restarts while two of its four nodes are down, and a command cannot read while they are.
 
-- An older site must be given the shards, and every bound name's position and fence must be imported. The census, the fences, `last-run` and
-  the positions in the processes' logs can then go. Until then both are paid for.
-- A server's running time must stand still while its replies wait for the shard, and those calls must not time out.
-- The cost of a write, and the 500 µs that a position waits for company, have not been measured.
-- At a site's restart each server waits 250 ms after its shard's election, and only then dials the name service.
-- `tests/check` and the lab have not run with it.
+## Dark machines
 
-A second reading of `src/volumes` and the `Outlet`, with no new runs, found no way to lose a write or to answer from a replaced server. With no shard, the `Outlet` makes the same calls to the `Front`
-as the server did before, and holds nothing. With one, a held reply always has an open question that will free it, and a refusal or a retirement is answered only once the record that it rests on is committed.
+`DarkMachines.*` in `tests/coordinator` works this out from the real placement: 300 machines, 2,000 draws of five dark, and 20 servers a program.
+
+| Servers | Mean share of programs that go on | Median | Worst |
+|---|--:|--:|--:|
+| Replicated | 97.4% | 100% | 70.9% |
+| Pinned, of which those on the dark machines are gone too | 70.5% | 71.4% | 50.4% |
+
+One restart in four stops a volume shard. At first a volume shard's fourth member was chosen as any successor is, which adds three fatal pairs of machines for each.
+On 20 machines with two dark that shared a shard, that stopped one server of ten, and with it 144 of 160 processes. A volume shard now swaps members with the shard
+of its home whose members are most nearly partners already, and that run passes. It makes such pairs rarer, and does not remove them.
+
+## The import
+
+| Option | Verdict |
+|---|---|
+| Each new shard's owner asks every node | Nodes times nodes connections, and a shard that exists but must not yet judge |
+| The coordinator gathers, and the positions are part of the shard's creation | Chosen. One write to etcd decides it, so there is no state in between |
+| Keeping the positions in the logs until then | All the code that summarises them would stay. A node saves them in a file instead, before its first trim |
+| Marking imported folders | Not built. It would refuse sound folders after an accepted loss |
+
+The design waited for every unretired node. A site that lists lost machines would never have been upgraded, so only the shards' members are awaited.
+
+## How long a position waits for company
+
+The first three columns are simulated (`site_bench`, scale `box`, one run each). The last is measured on a busy machine with one node and its disk in memory: the median append of a serial writer, in two runs.
+
+| Patience | p50, ms | p99, ms | Cores of a host | A lone append, µs |
+|---|--:|--:|--:|--:|
+| 0 | 5.8 | 10.8 | 0.92 | |
+| **150 µs** | 5.8 | 10.8 | 0.91 | 821, 813 |
+| 500 µs, the first guess | 6.1 | 11.3 | 0.91 | 1,289, 1,376 |
+| 3 ms | 7.8 | 12.8 | 0.84 | |
+
+At 500 µs one serial caller made its node look busy, and waited for itself. Peak load was not measured.
+
+## The restart
+
+Simulated by `site_bench` with two cores a host and pinned servers, one run each. It charges real code by a busy machine's CPU time, and its handshakes at the old cost.
+
+| Nodes | Last server admitted, s | All back, s | A node's loop, core-s | A node sends, MiB | A names replica's loop, core-s |
+|---|--:|--:|--:|--:|--:|
+| 300 | 0.71 | 2.46 | 1.12 | 2.3 | 0.31 |
+| 300, names launched 5 s late | 5.95 | 9.18 | 3.31 | 16.0 | 0.55 |
+
+With names late, the calls that were offered meanwhile are included. Each node still hears each waiting server's beacon once a second from each of its 18 neighbours, which was not changed.
+
+In the lab, on ten machines, restarts with three machines 30 s late, and with the names replicas 20 s late, each had no false timeout.
+
+A part's start looked for the folder of each of the site's parts. Listing the parent once took a server's `stat` calls at 300 nodes from 2,660 to 40.
+Its CPU time, 27 to 29 ms on a busy machine, did not change measurably.
 
 ## Not searched
 
-Accepting a loss, the import of an older site's positions, a change of members during a seeding, and a disk fault during a promotion.
+Accepting a loss, a change of members during a seeding, and a disk fault during a promotion.
 Progress is not checked either. An unproven spare must copy entries, not just take a head: a head that no disk holds would block every election.

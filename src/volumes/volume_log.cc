@@ -9,8 +9,9 @@ namespace {
 
 constexpr std::uint32_t record_version = 1;
 constexpr std::size_t records_per_summary = 1024;
-/// On a busy node a position waits this long to share a round with other records.
-constexpr Duration commit_patience = 500us;
+/// On a busy node a position waits this long to share a round with other records. With much more,
+/// one serial caller would count as a busy node, and wait for itself.
+constexpr Duration commit_patience = 150us;
 
 Reply done() {
   Reply reply;

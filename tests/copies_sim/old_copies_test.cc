@@ -444,13 +444,18 @@ TEST_P(ReboundServer, AnOwnerThatWasNotAskedWritesOnlyToTheNewVolume) {
 
 INSTANTIATE_TEST_SUITE_P(CopyOrEmpty, ReboundServer, ::testing::Bool());
 
-// Nodes 2, 3 and 4 logged it. Once node 0 has taken the place of one, a quorum needs only one.
+// Nodes 2, 3 and 4 logged it. Once node 0 has replaced one, and another has been wiped and
+// refilled, a quorum needs none of those disks.
 TEST_F(ReplacedServer, ItOutlastsTheMembersThatLoggedIt) {
   site.nodes[1].cut_power();
   cut_from_names({0, 1});
   admit_twin();
   site.start_node(1);
   site.propose(2, shard_count, {2, 0, 4, 1});
+  site.world.clock.run_for(3s);
+  site.nodes[4].cut_power();
+  site.nodes[4].disk().restore({});
+  site.start_node(4);
   site.world.clock.run_for(3s);
   for (const std::size_t node : {2, 3}) site.nodes[node].cut_power();
   restart({1, 4});
