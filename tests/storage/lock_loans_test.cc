@@ -42,6 +42,21 @@ class LockLoans : public StorageTest {
     const Fd file = open_file(scratch_.path() / "lock", O_RDONLY).value();
     return ::flock(file.get(), LOCK_EX | LOCK_NB) == 0;
   }
+  /// As an image does, it sends the write again if the lender's thread was too slow to answer.
+  int write_under_loan() {
+    int error = ERESTART;
+    for (std::uint32_t refusals = 0; error == ERESTART && refusals < 100; ++refusals) {
+      if (refusals > 0) roll_back();
+      locks_.set_refusals(refusals);
+      error = perform(count_, PERDURE_OP_WRITE, {0}, {"6"}).error();
+    }
+    return error;
+  }
+  void use_proof_of_another_host(Duration lead) {
+    LockProof proof;
+    proof.set_confirmed_ns((std::chrono::system_clock::now().time_since_epoch() + lead).count());
+    locks_.set_proofs(0, proof.SerializeAsString());
+  }
   void expect_sent_back() {
     EXPECT_THAT(std::exchange(overruled_, {}),
                 ElementsAre(Property(&kit::Outcome::error, ERESTART)));
@@ -68,7 +83,7 @@ TEST_F(LockLoans, SoIsOneFromBeforeARevocationThoughItsCallerHasLockedAgain) {
 }
 
 TEST_F(LockLoans, TheLockOutlivesItsServerUntilAnAcceptedChangeIsMade) {
-  ASSERT_EQ(perform(count_, PERDURE_OP_WRITE, {0}, {"6"}).error(), 0);
+  ASSERT_EQ(write_under_loan(), 0);
   kill_lender();
   auto is_free_for_next_start = std::async(std::launch::async, [&] {
     LockLender(sign()).await_old_loans();
@@ -84,7 +99,7 @@ TEST_F(LockLoans, TheLockOutlivesItsServerUntilAnAcceptedChangeIsMade) {
 }
 
 TEST_F(LockLoans, ARollbackGivesTheLockBack) {
-  ASSERT_EQ(perform(count_, PERDURE_OP_WRITE, {0}, {"6"}).error(), 0);
+  ASSERT_EQ(write_under_loan(), 0);
   kill_lender();
 
   roll_back();
@@ -93,10 +108,7 @@ TEST_F(LockLoans, ARollbackGivesTheLockBack) {
 }
 
 TEST_F(LockLoans, AProofFromAnotherHostMustBeFreshUnlessItsClockKeepsFailingIt) {
-  LockProof proof;
-  proof.set_confirmed_ns(
-      Duration((std::chrono::system_clock::now() - 1h).time_since_epoch()).count());
-  locks_.set_proofs(0, proof.SerializeAsString());
+  use_proof_of_another_host(-1h);
   EXPECT_EQ(call(count_, PERDURE_OP_WRITE, {0}, {"6"}).error(), ERESTART);
 
   locks_.set_refusals(15);
@@ -104,6 +116,7 @@ TEST_F(LockLoans, AProofFromAnotherHostMustBeFreshUnlessItsClockKeepsFailingIt) 
 }
 
 TEST_F(LockLoans, AStartSendsBackWhatItHasLoggedAndNotMade) {
+  use_proof_of_another_host(1h);
   perform(count_, PERDURE_OP_WRITE, {0}, {"6"});
   commit();
   restart();
@@ -131,6 +144,7 @@ TEST_F(LockLoans, SoDoesThatOfTheLocksServerIfTheHolderHasReadElsewhere) {
 }
 
 TEST_F(LockLoans, AStartKeepsAnAppendThatWasMade) {
+  use_proof_of_another_host(1h);
   leave_unanswered(count_, PERDURE_OP_APPEND, {}, {"6"});
 
   restart_forgetting_what_was_applied();
@@ -140,6 +154,7 @@ TEST_F(LockLoans, AStartKeepsAnAppendThatWasMade) {
 }
 
 TEST_F(LockLoans, AnAppendThatAPowerCutTookDoesNotFailThoseBehindIt) {
+  use_proof_of_another_host(1h);
   perform(count_, PERDURE_OP_APPEND, {}, {"6"});
   locks_.Clear();
   holder_.process = ProcessId::random();
