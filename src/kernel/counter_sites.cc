@@ -60,8 +60,8 @@ void on_counter_read(System& system, Thread& thread, Address site) {
   std::map<Address, CounterSite>& sites = space.notes.counter_sites;
   if (sites.size() >= sites_max && !sites.contains(site)) return;
   CounterSite& known = sites[site];
-  if (known.stops < stops_before_patch && ++known.stops == stops_before_patch)
-    std::ignore = patch(system, space, site, known);
+  if (known.stops == stops_before_patch) return;
+  if (++known.stops == stops_before_patch) std::ignore = patch(system, space, site, known);
 }
 
 bool follow_moved_instruction(System& system, Thread& thread) {
