@@ -20,7 +20,7 @@ constexpr std::size_t headers_max = 1024;
 constexpr std::size_t block_bound =
     std::max<std::size_t>(LZ4_COMPRESSBOUND(block_bytes), ZSTD_COMPRESSBOUND(block_bytes));
 
-constexpr std::size_t sampled_bytes_min = 512 << 10;
+constexpr std::size_t sampled_bytes_min = 768 << 10;
 constexpr std::size_t samples = 8;
 constexpr std::size_t sample_bytes = 4 << 10;
 
@@ -130,8 +130,8 @@ std::string pack(std::string_view bytes, Word format) {
 }
 
 /// Zstandard takes about twice the time, so it must save a fifth on some samples.
-Word choose_format(std::string_view bytes) {
-  if (bytes.size() < sampled_bytes_min) return lz4_format;
+Word choose_format(std::string_view bytes, std::size_t all_bytes) {
+  if (std::max(bytes.size(), all_bytes) < sampled_bytes_min) return lz4_format;
   std::string sample;
   for (std::size_t part = 0; part < samples; ++part)
     sample += bytes.substr((2 * part + 1) * bytes.size() / (2 * samples), sample_bytes);
@@ -141,8 +141,8 @@ Word choose_format(std::string_view bytes) {
 
 }  // namespace
 
-PackedBlob pack_blob(BlobId id, std::string_view bytes) {
-  return {id, std::make_shared<const std::string>(pack(bytes, choose_format(bytes)))};
+PackedBlob pack_blob(BlobId id, std::string_view bytes, std::size_t all_bytes) {
+  return {id, std::make_shared<const std::string>(pack(bytes, choose_format(bytes, all_bytes)))};
 }
 
 Result<std::string> unpack_blob(BlobId id, std::string_view packed) {

@@ -20,7 +20,8 @@ struct PackedBlob {
   std::shared_ptr<const std::string> bytes;
 };
 
-PackedBlob pack_blob(BlobId id, std::string_view bytes);
+/// `all_bytes` is the size of the checkpoint that it is part of. A large one is worth more trouble.
+PackedBlob pack_blob(BlobId id, std::string_view bytes, std::size_t all_bytes = 0);
 Result<std::string> unpack_blob(BlobId id, std::string_view packed);
 /// Blocks.
 Result<std::string> read_packed_blob(store::Store& store, BlobId id);
