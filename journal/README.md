@@ -32,6 +32,8 @@ One file for each key design decision: the problem, the options with their numbe
 - [Mapping, running and holding large files](large-files.md)
 - [The log's share of a resume, and of memory](log-resume.md)
 - [How saved pages are kept](page-store.md)
+- [Storing less of each page](patches.md)
+- [Who goes first: calls, small checkpoints, large ones](checkpoint-scheduling.md)
 - [How a process is laid out in its shard's log](process-log.md)
 - [Working set first, or all at once](restore-on-demand.md)
 - [Starting a fleet without making every checkpoint late](starting-a-fleet.md)

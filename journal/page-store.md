@@ -30,8 +30,7 @@ process reads no more than a young one. In the lab it stores 128 pages at each c
   page, and nothing for a heap that was written in order.
 - **Rewrites read the program's memory**, where a clean page equals its stored copy. That needs no blob to
   be fetched, and happens [off the loop](copying-off-the-loop.md).
-- **Differences within a page** were not tried. They need the old copy, and the reference load rewrites
-  whole pages.
+- **Differences within a page** came [later](patches.md).
 - **The scan protects only pages that exist.** Protecting holes would build page tables for every
   reservation. Two of 16 TiB, with one page touched, save and restore in 2 ms.
 - **Restore copies pages in, and maps no blob.** So `MADV_DONTNEED` means what it should with no

@@ -36,6 +36,17 @@ void report_stages(metrics::Page& page, const process::CheckpointStages& stages)
                 "for", waited);
 }
 
+void report_blob_waits(metrics::Page& page, const store::BlobWaits& waits) {
+  page.gauges("perdure_blob_unsent_bytes", "This node's blobs that wait for their turn to be sent.",
+              "kind", waits.unsent);
+  page.gauges("perdure_blob_unconfirmed_bytes", "Those that wait for the replicas to store them.",
+              "kind", waits.unconfirmed);
+  page.gauges("perdure_blob_unwritten_bytes", "Any node's blobs that wait for this disk.", "kind",
+              waits.unwritten);
+  page.counter("perdure_blob_rest_seconds_total", "How long blobs have left this disk to the log.",
+               in_seconds(waits.rested));
+}
+
 void report_meters(metrics::Page& page, const process::Meters& meters) {
   page.counter("perdure_calls_total", "Calls to servers that programs have made.",
                meters.calls.events());
@@ -98,6 +109,7 @@ void Node::report(metrics::Page& page) const {
   page.gauge("perdure_starts_waiting", "New processes that wait for room to start.",
              admission_.waiting());
   report_memory(page, admission_.memory());
+  report_blob_waits(page, store_->blob_waits());
   report_meters(page, facilities_->meters);
   page.gauge("perdure_hosts_relayed", "Hosts of servers that it reaches only through other nodes.",
              options_.paths.relayed_hosts());

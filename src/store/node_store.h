@@ -5,7 +5,6 @@
 
 #include "store/admin_service.h"
 #include "store/blobs/blob_service.h"
-#include "store/blobs/turns.h"
 #include "store/delay_meter.h"
 #include "store/eraser.h"
 #include "store/identity.h"
@@ -48,9 +47,11 @@ class NodeStore final : public Store {
                                                    Urgency urgency) override;
   [[nodiscard]] Room room(ShardId shard) const override;
   [[nodiscard]] std::uint64_t take_turn(std::uint64_t bytes, const Room& room) override {
-    return turns_.take(bytes, room.bytes);
+    return blobs_.scheduler().take_turn(bytes, room.bytes);
   }
-  [[nodiscard]] bool has_come(std::uint64_t turn) const override { return turns_.has_come(turn); }
+  [[nodiscard]] bool has_come(std::uint64_t turn) const override {
+    return blobs_.scheduler().has_come(turn);
+  }
   [[nodiscard]] bool lacks(BlobId id) const override {
     return blobs_.local().retains(id) && !blobs_.local().has(id);
   }
@@ -60,11 +61,12 @@ class NodeStore final : public Store {
   [[nodiscard]] std::size_t size_of(BlobId id) const override;
   [[nodiscard]] DiskStatus disk() const override { return room_.status(); }
   void set_checkpoint_delay(Duration delay) override {
-    blobs_.puts(Urgency::background).set_delay(delay);
+    blobs_.scheduler().set_checkpoint_delay(delay);
   }
-  [[nodiscard]] bool is_saturated() const override { return blobs_.is_saturated(); }
+  [[nodiscard]] bool is_saturated() const override { return blobs_.scheduler().is_saturated(); }
+  [[nodiscard]] BlobWaits blob_waits() const override { return blobs_.scheduler().waits(); }
   [[nodiscard]] bool is_crowded_by_bulk() const override {
-    return blobs_.local().bulk_load().is_crowding();
+    return blobs_.scheduler().is_crowded_by_bulk();
   }
   void peek(ShardId shard, const std::function<void(std::string_view)>& visit) const override;
   void set_follower(Follower* follower) override;
@@ -141,7 +143,6 @@ class NodeStore final : public Store {
   KeptExclusions exclusions_;
   ToldAddresses told_addresses_;
   DiskRoom room_;
-  Turns turns_;
   Mesh mesh_;
   BlobService blobs_;
   ReplicaContext context_;

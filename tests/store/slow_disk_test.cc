@@ -55,6 +55,10 @@ TEST_F(SlowDisk, LeavesTheLogRoomAndBlobsTheRest) {
   EXPECT_GT(times.size(), 100);
   EXPECT_GT(saved(1) + saved(2) + saved(3), 24 * mib);
   EXPECT_TRUE(site.node(0).store().is_saturated());
+  const BlobWaits waits = site.node(0).store().blob_waits();
+  EXPECT_GT(waits.rested, Duration{});
+  EXPECT_TRUE(
+      std::ranges::any_of(waits.unwritten, [](const auto& kind) { return kind.second > 0; }));
 }
 
 TEST_F(SlowDisk, IsUsedInFullWhileTheLogIsQuietAndThenIsNoLongerSaturated) {

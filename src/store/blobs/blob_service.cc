@@ -14,7 +14,8 @@ BlobService::BlobService(io::Loop& loop, io::Network& network, io::Port& port,
                          push_server_.on_written(id, false);
                          replicator_.on_missing_here(id);
                          events_.wake();
-                       }}),
+                       },
+                   .wake = events_.wake}),
       fetch_server_(port, blob_store_),
       fetcher_(network, options, mesh, blob_store_),
       offers_(mesh, blob_store_),
@@ -26,13 +27,10 @@ BlobService::BlobService(io::Loop& loop, io::Network& network, io::Port& port,
                      events_.wake();
                    },
                .on_refused = [this](NodeId peer) { replicator_.on_push_refused(peer); }}),
-      replicator_(mesh, blob_store_, pusher_, events_.wake),
-      puts_{{{loop, Urgency::urgent, events_.wake},
-             {loop, Urgency::background, events_.wake},
-             {loop, Urgency::bulk, events_.wake}}} {}
+      replicator_(mesh, blob_store_, pusher_, events_.wake) {}
 
 void BlobService::abandon(ShardId shard) {
-  for (PutQueue& queue : puts_) queue.abandon(shard);
+  scheduler().abandon(shard);
   replicator_.abandon(shard);
 }
 
@@ -67,7 +65,7 @@ void BlobService::step() {
   fetcher_.step();
   push_server_.step();
   replicator_.step();
-  for (PutQueue& queue : puts_) queue.step();
+  scheduler().step();
 }
 
 void BlobService::tick() {
@@ -75,7 +73,6 @@ void BlobService::tick() {
   fetcher_.tick();
   pusher_.tick();
   replicator_.tick();
-  for (PutQueue& queue : puts_) queue.tick();
 }
 
 }  // namespace perdure::store

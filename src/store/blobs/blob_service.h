@@ -5,7 +5,6 @@
 #include "store/blobs/fetcher.h"
 #include "store/blobs/offers.h"
 #include "store/blobs/push_server.h"
-#include "store/blobs/put_queue.h"
 #include "store/blobs/replicator.h"
 
 namespace perdure::store {
@@ -21,12 +20,13 @@ class BlobService {
 
   BlobService(io::Loop& loop, io::Network& network, io::Port& port, std::unique_ptr<Pack> pack,
               const Options& options, Mesh& mesh, DiskRoom& room, Events events);
+  ~BlobService() { scheduler().stop(); }
 
   [[nodiscard]] BlobStore& local() { return blob_store_; }
   [[nodiscard]] const BlobStore& local() const { return blob_store_; }
   [[nodiscard]] Replicator& replicator() { return replicator_; }
-  [[nodiscard]] PutQueue& puts(Urgency urgency) { return puts_[std::to_underlying(urgency)]; }
-  [[nodiscard]] bool is_saturated() const { return blob_store_.is_saturated(); }
+  [[nodiscard]] Scheduler& scheduler() { return blob_store_.scheduler(); }
+  [[nodiscard]] const Scheduler& scheduler() const { return blob_store_.scheduler(); }
 
   /// Drops the callbacks of the shard's puts.
   void abandon(ShardId shard);
@@ -48,8 +48,6 @@ class BlobService {
   PushServer push_server_;
   Pusher pusher_;
   Replicator replicator_;
-  /// By urgency.
-  std::array<PutQueue, 3> puts_;
 };
 
 }  // namespace perdure::store

@@ -10,11 +10,9 @@
 #include <vector>
 
 #include "io/loop.h"
-#include "store/blobs/bulk_load.h"
 #include "store/blobs/pack.h"
+#include "store/blobs/scheduler.h"
 #include "store/blobs/scrub.h"
-#include "store/blobs/write_pace.h"
-#include "store/blobs/write_queue.h"
 #include "store/disk_room.h"
 #include "store/timing.h"
 
@@ -31,6 +29,8 @@ class BlobStore {
     std::function<void(BlobId)> on_stored;
     /// The blob is retained and is not here: it is new, or it could not be written, or it rotted.
     std::function<void(BlobId)> on_missing;
+    /// For its scheduler.
+    std::function<void()> wake;
   };
 
   BlobStore(io::Loop& loop, std::unique_ptr<Pack> pack, DiskRoom& room, Events events);
@@ -69,8 +69,8 @@ class BlobStore {
 
   /// Writes a retained blob, unless it is here or on its way to the disk, or does not fit.
   void store(const Blob& blob, Need need);
-  /// It is to be told of the log's writes.
-  [[nodiscard]] WritePace& pace() { return pace_; }
+  [[nodiscard]] Scheduler& scheduler() { return scheduler_; }
+  [[nodiscard]] const Scheduler& scheduler() const { return scheduler_; }
 
   [[nodiscard]] bool has(BlobId id) const;
   /// 0 if it has never been here.
@@ -93,9 +93,6 @@ class BlobStore {
   [[nodiscard]] bool fits(BlobId id) const;
   /// Even if a later write has succeeded.
   [[nodiscard]] bool has_failed_lately() const;
-  /// Whether the disk has been busy with blobs, or resting from them, nearly all the time lately.
-  [[nodiscard]] bool is_saturated() const { return busy_share_ > 0.8; }
-  [[nodiscard]] const BulkLoad& bulk_load() const { return bulk_load_; }
   /// Why a recent write failed, other than for lack of space, or empty.
   [[nodiscard]] const std::string& trouble() const { return trouble_; }
 
@@ -133,7 +130,6 @@ class BlobStore {
   void recheck();
   void start_writing_soon();
   void start_writing();
-  void rest_after(std::size_t bytes);
   void on_written(const std::vector<Blob>& blobs, const Result<>& result);
   void tidy();
   void note_release(BlobId id, Item& item);
@@ -170,19 +166,8 @@ class BlobStore {
   /// The pack is told of these with the next job that it is given.
   std::vector<BlobId> removed_;
 
-  WriteQueue queue_;
-  WritePace pace_;
-  /// Some of the queue's blobs have waited long enough for company.
-  bool background_due_ = false;
-  Hold rest_;
-  Ticks awaited_until_ = 0;
-  /// A moving average over the ticks.
-  double busy_share_ = 0;
-  BulkLoad bulk_load_;
-  /// Of the batch that is being written.
-  std::size_t writing_bulk_bytes_ = 0;
+  Scheduler scheduler_;
   std::size_t unwritten_bytes_ = 0;
-  bool writing_ = false;
   std::string trouble_;
   std::optional<Ticks> failed_;
   Ticks rewrite_at_ = 0;

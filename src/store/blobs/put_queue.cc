@@ -47,6 +47,18 @@ void PutQueue::abandon(ShardId shard) {
   std::erase_if(waiting_, [&](const auto& entry) { return entry.second.shard == shard; });
 }
 
+std::size_t PutQueue::waiting_bytes() const {
+  std::size_t sum = 0;
+  for (const auto& [place, put] : waiting_) sum += put.bytes;
+  return sum;
+}
+
+std::size_t PutQueue::bytes_under_way() const {
+  std::size_t sum = 0;
+  for (const auto& [process, bytes] : under_way_) sum += bytes;
+  return sum;
+}
+
 bool PutQueue::is_full() const {
   return is_bulk_ ? window_.charged_bytes() >= pushed_bytes_max : !window_.has_room();
 }

@@ -20,7 +20,9 @@ class PutQueue {
 
   /// `wake` asks for a `step` soon.
   PutQueue(const io::Loop& loop, Urgency urgency, std::function<void()> wake);
-  ~PutQueue() { lifetime_.renew(); }
+  ~PutQueue() { stop(); }
+  /// The end of a put then calls nothing.
+  void stop() { lifetime_.renew(); }
 
   /// The Hold keeps the one that `start` gives.
   Hold add(ShardId shard, ProcessId process, std::size_t bytes, Start start, Task done);
@@ -29,6 +31,9 @@ class PutQueue {
   void set_delay(Duration delay);
   /// Drops the shard's puts that have not begun.
   void abandon(ShardId shard);
+
+  [[nodiscard]] std::size_t waiting_bytes() const;
+  [[nodiscard]] std::size_t bytes_under_way() const;
 
   void step();
   void tick();

@@ -3,8 +3,10 @@
 #include <cstddef>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/id.h"
+#include "base/time.h"
 
 namespace perdure::store {
 
@@ -28,6 +30,19 @@ struct PutHints {
   bool may_exist = false;
   /// Whose checkpoint it is part of. Those in bulk take equal shares of a slow disk.
   ProcessId process = {};
+};
+
+/// What the blobs on a node wait for. Each list has the bytes of each kind.
+struct BlobWaits {
+  using ByKind = std::vector<std::pair<std::string, double>>;
+  /// This node's, for their turn to be sent.
+  ByKind unsent;
+  /// This node's, for the replicas to store them.
+  ByKind unconfirmed;
+  /// Any node's, for this disk.
+  ByKind unwritten;
+  /// How long the disk has been left to the log, in all.
+  Duration rested{};
 };
 
 /// It ends early where the blob does.

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <array>
+
+#include "store/blobs/put_queue.h"
+#include "store/blobs/write_pace.h"
+#include "store/blobs/write_queue.h"
+#include "store/timing.h"
+
+namespace perdure::store {
+
+/// Decides when each blob may use this node's links and its disk. A blob passes three gates in
+/// order: its turn for the disks' room, its turn to be sent, and its place in a batch of writes.
+/// The log passes none, and goes first.
+class Scheduler {
+ public:
+  struct Events {
+    /// Asks for a `step` soon.
+    std::function<void()> wake;
+    /// A rest of the disk has ended, so `take_batch` may have one again.
+    std::function<void()> on_rested;
+  };
+  Scheduler(io::Loop& loop, const Events& events);
+
+  // Room. Turns come in order, so that the nodes together cannot use it up before they have heard
+  // how much is left. With gigabytes of it, none waits.
+
+  [[nodiscard]] std::uint64_t take_turn(std::uint64_t bytes, std::uint64_t room_bytes);
+  [[nodiscard]] bool has_come(std::uint64_t turn) const { return turn < served_ + period_bytes_; }
+
+  // Links.
+
+  /// As PutQueue::add.
+  Hold add_put(ShardId shard, PutHints hints, std::size_t bytes, PutQueue::Start start, Task done);
+  void set_checkpoint_delay(Duration delay);
+  /// Drops the shard's puts that have not begun.
+  void abandon(ShardId shard);
+
+  // The disk.
+
+  struct Batch {
+    std::vector<Blob> blobs;
+    Urgency urgency = Urgency::background;
+  };
+  void add_write(Blob blob, Need need) { writes_.add(std::move(blob), need); }
+  [[nodiscard]] bool has_room(Need need) const;
+  void hurry(BlobId id) { writes_.hurry(id); }
+  /// A quorum waits, so urgent blobs are written even in a rest. False if there are none.
+  bool on_awaited();
+  /// Empty if none is due. Otherwise `on_batch_written` must follow.
+  [[nodiscard]] Batch take_batch();
+  void on_batch_written(std::size_t bytes);
+  [[nodiscard]] bool is_writing() const { return is_writing_; }
+  void on_log_writing(Instant now) { pace_.on_log_writing(now); }
+  void on_log_written(Instant now) { pace_.on_log_written(now); }
+
+  /// Whether the disk has been busy with blobs, or resting from them, nearly all the time lately.
+  [[nodiscard]] bool is_saturated() const { return busy_share_ > 0.8; }
+  /// Whether bulk takes much of the disk's time, and gets through slowly.
+  [[nodiscard]] bool is_crowded_by_bulk() const;
+  [[nodiscard]] BlobWaits waits() const;
+
+  void step();
+  void tick();
+  /// Call it before whatever carries out its puts is destroyed.
+  void stop();
+
+ private:
+  io::Loop& loop_;
+  std::function<void()> on_rested_;
+  Ticks now_ = 0;
+
+  /// These three count bytes.
+  std::uint64_t period_bytes_;
+  std::uint64_t taken_ = 0;
+  std::uint64_t served_ = 0;
+
+  WriteQueue writes_;
+  WritePace pace_;
+  bool is_writing_ = false;
+  /// Some of the blobs have waited long enough for company.
+  bool is_background_due_ = false;
+  Hold rest_;
+  Duration rested_{};
+  Ticks awaited_until_ = 0;
+  /// Of the batch that is being written.
+  std::size_t writing_bulk_bytes_ = 0;
+  /// These three fade with each tick.
+  double busy_share_ = 0;
+  double bulk_ticks_ = 0;
+  double bulk_bytes_ = 0;
+
+  /// By urgency.
+  std::array<PutQueue, 3> puts_;
+};
+
+}  // namespace perdure::store
