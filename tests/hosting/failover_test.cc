@@ -14,6 +14,10 @@ using ::testing::Optional;
 using volumes::CopyState;
 using volumes::Request;
 
+void fill(sim::Disk& disk) {
+  ASSERT_TRUE(disk.create("filler").value()->write(0, std::string(disk.space()->free_bytes, 'x')));
+}
+
 struct ReplicatedVolumes : ::testing::Test {
   void TearDown() override { EXPECT_EQ(site.wrong_replies(), 0); }
 
@@ -193,11 +197,7 @@ TEST_F(ReplicatedVolumes, WritesThatWaitDoNotKeepTheirServerFromTheFlushThatATri
 TEST_F(ReplicatedVolumes, AServerHearsThatTheDisksAreFullAndItsLargeRecordsDoNotBlockIt) {
   const auto writes = [&] { return site.clients[0].shown.rbegin()->first; };
 
-  for (sim::Machine& node : site.nodes) {
-    sim::Disk& disk = node.disk();
-    ASSERT_TRUE(
-        disk.create("filler").value()->write(0, std::string(disk.space()->free_bytes, 'x')));
-  }
+  for (sim::Machine& node : site.nodes) fill(node.disk());
   site.set_writes(100, 400'000);
   site.run_for(2s);
 
@@ -206,6 +206,25 @@ TEST_F(ReplicatedVolumes, AServerHearsThatTheDisksAreFullAndItsLargeRecordsDoNot
   EXPECT_EQ(writes(), before);
   for (sim::Machine& node : site.nodes) ASSERT_TRUE(node.disk().remove("filler"));
   EXPECT_TRUE(site.await([&] { return writes() > before; }));
+}
+
+// With a full disk it hears of the new owner's commits, and takes none of its entries.
+TEST_F(ReplicatedVolumes, AFormerOwnerDoesNotTakeItsStaleTailForCommitted) {
+  site.world.fabric.cut("node-1", "node-2");
+  site.world.fabric.cut("node-1", "node-3");
+  site.world.fabric.cut("node-1", "node-4");
+  site.run_for(2s);
+  fill(site.nodes[1].disk());
+  site.run_for(200ms);
+  site.mend();
+  // So it knows that the others have room before their entries come.
+  site.world.fabric.delay("node-2", "node-1", 100ms);
+  site.run_for(3s);
+  site.look_at_copies();
+
+  ASSERT_TRUE(site.nodes[1].disk().remove("filler"));
+  EXPECT_TRUE(site.await_copies() && site.await_replies());
+  EXPECT_EQ(site.uncommitted_copies(), 0);
 }
 
 TEST_F(ReplicatedVolumes, AMemberLeavesOnlyOnceTheNewcomerIsWholeAndThenErasesItsCopies) {

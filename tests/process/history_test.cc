@@ -79,6 +79,25 @@ TEST_F(LoggedHistory, BatchesLoggedWhileACheckpointIsWrittenSurviveItsTrim) {
   EXPECT_EQ(journal_of(*recovered()), "abc");
 }
 
+TEST_F(LoggedHistory, ARehearsedOneIsExtendedOnlyToALogThatGoesOnFromIt) {
+  log_bytes("a");
+  log_bytes("b");
+  const std::unique_ptr<History> ahead = recovered();
+  const std::unique_ptr<History> behind = recovered(2);
+  // Another owner has logged something else in the place of "b".
+  store.records.pop_back();
+  Batch other;
+  *other.add_entries() = appending("x");
+  recovered()->append(other);
+
+  EXPECT_FALSE(ahead->extend_to(*recovered(2)));
+  EXPECT_FALSE(ahead->extend_to(*recovered()));
+  ASSERT_TRUE(behind->extend_to(*recovered()));
+  EXPECT_EQ(journal_of(*behind), "ax");
+  recovered()->limit_memory(1 << 20);
+  EXPECT_FALSE(behind->extend_to(*recovered()));
+}
+
 TEST_F(LoggedHistory, ACrashAtAnyPointOfCarryingForwardLosesAndRepeatsNothing) {
   log_bytes("a");
   log_bytes("b");
