@@ -42,7 +42,8 @@ def in_use(site):
     text = random.Random(1).randbytes(1 << 20).hex()
     site.run("storage", "put", "-", "large", input=text)
     site.run("queue", "enqueue", "jobs", "köln")
-    site.run("run", "--detach", "--name", "pay", "--grant", "ledger-0", "--", PROGRAMS / "payer", 200)
+    site.run("run", "--detach", "--name", "pay", "--grant", "ledger-0",
+             "--", PROGRAMS / "payer", 200)
     site.wait_for_lines("pay", 1)
     yield
     site.run("wait", "pay")
