@@ -180,7 +180,7 @@ void Ownership::finish_conversions() {
     const CopyState& own =
         copies_.reports().of(facilities_.self, VolumeId::parse(volume->id()).value());
     // Its own copy is worth the wait, since a hand-over interrupts the shard's other servers.
-    if (!(has_it(facilities_.self) || own.phase() == CopyState::FAILED) ||
+    if ((!has_it(facilities_.self) && own.phase() != CopyState::FAILED) ||
         !std::ranges::all_of(store::deciding_sets(copies_.shard().config()), has_quorum)) {
       continue;
     }

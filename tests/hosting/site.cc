@@ -63,12 +63,13 @@ class ModelLauncher final : public Launcher {
 
   void end(Run& run, const std::string& how) {
     if (run.ending) return;
-    run.ending = loop_.after(site_.world.chance.between(100us, 5ms), [this, &run, how] {
-      auto on_ended = std::move(run.events.on_ended);
-      const std::string kept = how;
-      std::erase_if(runs_, [&](const Run& each) { return &each == &run; });
-      on_ended(kept);
-    });
+    run.ending =
+        loop_.after(site_.world.chance.between(100us, 5ms), [this, &run, text = how]() mutable {
+          auto on_ended = std::move(run.events.on_ended);
+          const std::string kept = std::move(text);
+          std::erase_if(runs_, [&](const Run& each) { return &each == &run; });
+          on_ended(kept);
+        });
   }
 
  private:
