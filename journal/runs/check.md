@@ -97,3 +97,14 @@ Beside the original, only `orphans` is less strict: it requeues what the holders
 | `host_takes_lock` is new | A holder must get `EIO` if the host has changed what it read |
 
 After run 17, `host_shares` was rewritten to let a holder that shares a log lose its locks, as the docs then allowed. Run 18 had that. It was put back as it was, since such a program worked in 0.2.0.
+
+## Replicated servers
+
+These runs had only the kinds of `failover.py`, on a machine with a load average of 90 to 280.
+
+| Seed | Result |
+|--:|---|
+| 725492 | Inconclusive: a mistake in the new driver ended each site early. Nothing was broken up to there |
+| 731904 | 35 promises held and none broken: 326,848 calls, and 60 faults of 33 kinds. Five seedings and nine conversions were interrupted |
+
+`whole` now waits for the volume shards too, which is stricter.

@@ -17,12 +17,14 @@ import time
 import traceback
 from pathlib import Path
 
+from failover import Failovers
 from faults import off, on
 from load import KEPT_BYTES, NAMES, Load
 from trials import Trials
 from world import PATIENCE, Stuck, World
 
 OUT, END, SEED, KINDS = Path(sys.argv[1]), float(sys.argv[2]), sys.argv[3], sys.argv[4].split(",")
+IS_REPLICATED = "@" in KINDS[0]
 OVERTIME = 240  # For the last fault and the last reading.
 ENDINGS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGALRM
 OUT.mkdir(0o755)
@@ -36,6 +38,8 @@ def note(kind, /, **fields):
 
 def turns():
     """The seed deals the kinds, in rounds. Each turn goes to the first site that asks."""
+    if IS_REPLICATED:
+        yield "convert", random.Random(f"{SEED}/{OUT.name}")
     rng = random.Random(SEED)
     for number, kind in enumerate(
             itertools.chain.from_iterable(rng.sample(KINDS, len(KINDS))
@@ -43,7 +47,7 @@ def turns():
         if time.time() > END:
             return
         try:
-            (OUT.parent / f"turns/{number}").mkdir()
+            (OUT.parent / f"turns/{'r' * IS_REPLICATED}{number}").mkdir()
         except FileExistsError:
             continue
         yield kind, random.Random(f"{SEED}/{number}")
@@ -53,9 +57,9 @@ def cause_faults():
     for kind, rng in turns():
         note("fault", name=kind)
         print(f"{END - time.time():5.0f} s left, {OUT.name}: {kind}", flush=True)
-        faults = Trials(world, load, rng)
+        faults = (Failovers if IS_REPLICATED else Trials)(world, load, rng)
         try:
-            getattr(faults, kind)()
+            faults.strike(kind) if IS_REPLICATED else getattr(faults, kind)()
         finally:
             note("mended")
         # Or else the next one hits the recovery.
@@ -96,6 +100,9 @@ def collect():
             note("queue", srv=server, q=queue, length=length, left=left, aside=aside["messages"])
     insist("storage", "ls", "--server", "storage-0")
     root = world.machines["files"].disk.folder / "storage-0/files"
+    if IS_REPLICATED:
+        (root := OUT / "files").mkdir()
+        insist("storage", "get", "--recursive", "--server", "storage-0", "/.", root)
     note(
         "files", files={
             str(path.relative_to(root)): path.read_bytes().decode("latin-1")

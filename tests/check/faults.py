@@ -228,7 +228,7 @@ class Faults:
         """The documents allow a bad disk only once every shard is `ok`."""
         deadline, states = time.time() + 60, []
         while time.time() < deadline:
-            status, text, _ = self.world.command("shard", "list", "--json")
+            status, text, _ = self.world.command("shard", "list", "--all", "--json")
             states = [shard["state"]
                       for shard in json.loads(text)["shards"]] if status == 0 else states
             if status == 0 and set(states) == {"ok"}:

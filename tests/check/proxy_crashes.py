@@ -124,11 +124,9 @@ class Trial:
         return subprocess.run([BIN / "perdure", "logs", name], env=self.site.env, text=True,
                               capture_output=True)
 
-    def kill_part(self, name: str) -> None:
+    def nodes(self) -> dict[str, int]:
         parts = json.loads(self.site.perdure("status", "--json"))["parts"]
-        pid = next(part["pid"] for part in parts if part["name"] == name)
-        os.kill(pid, signal.SIGKILL)
-        wait_until(lambda: not os.path.exists(f"/proc/{pid}/exe"), f"{name} to go")
+        return {part["name"]: part["pid"] for part in parts if part["kind"] == "node"}
 
     def programs(self) -> None:
         for process in self.site.processes():
@@ -136,13 +134,18 @@ class Trial:
                 subprocess.run(["kill", "-KILL", str(process["pid"])])
 
     def node(self) -> None:
-        self.kill_part(random.choice(self.site.processes())["node"])
+        os.kill(self.nodes()[random.choice(self.site.processes())["node"]], signal.SIGKILL)
         self.await_progress()
         self.site.perdure("up")
 
     def proxy(self) -> None:
-        self.kill_part("proxy-0")
-        self.site.perdure("up")
+        """It is some node's child, unless it is on its way to another."""
+        def kill() -> bool:
+            parents = ",".join(map(str, self.nodes().values()))
+            found = subprocess.run(["pgrep", "-P", parents, "-f", "name=proxy-0"], text=True,
+                                   capture_output=True).stdout.split()
+            return bool(found) and subprocess.run(["kill", "-KILL", *found]).returncode == 0
+        wait_until(kill, "the proxy to run")
 
     def postgres(self) -> None:
         order_database("kill", self.database)
@@ -155,7 +158,8 @@ class Trial:
 
     def judge(self) -> bool:
         self.site.perdure("kill", "--signal", "ALRM", "--yes", "*")
-        wait_until(lambda: all(one["state"] == "exited" for one in self.site.processes()), "the end")
+        wait_until(lambda: all(one["state"] == "exited" for one in self.site.processes()),
+                   "the end")
         is_right = True
         for process in self.site.processes():
             name = process["name"]
@@ -183,10 +187,12 @@ def main(rounds: int = 10, seed: int = random.randrange(10**6)) -> int:
     with tempfile.TemporaryDirectory(prefix="perdure-check-") as folder:
         order_database("postgres", Path(folder))
         try:
-            with scratch_site("--nodes", 4, "--proxy", f"file:{folder}/place") as site:
+            with scratch_site("--nodes", 4, "--replicated",
+                              "--proxy", f"file:{folder}/place") as site:
                 trial = Trial(site, Path(folder))
                 trial.start_clients()
-                crashes = [trial.programs, trial.node, trial.proxy, trial.postgres, trial.everything]
+                crashes = [trial.programs, trial.node, trial.proxy, trial.postgres,
+                           trial.everything]
                 for _ in range(rounds):
                     for crash in random.sample(crashes, len(crashes)):
                         trial.await_progress()

@@ -271,6 +271,9 @@ SPOILERS = {
     "a client that waits for another's server": ("absent-server", stand_still("filer-0", "away")),
     "shards that never refill":
     stuck("refill"),
+    "a server that does not fail over": stuck("failover"),
+    "a seeding that never ends": stuck("seeding"),
+    "a conversion that cannot be finished": stuck("conversion"),
     "a site frozen by Ctrl-C":
     stuck("down-interrupted"),
     "full nodes that cannot be freed": ("full-node", notes("freed", said=[1, "", "spoiled"])),

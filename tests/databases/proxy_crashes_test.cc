@@ -3,6 +3,7 @@
 
 #include "tests/databases/proxy_program.h"
 
+// NOLINTBEGIN(bugprone-suspicious-missing-comma): long statements span lines.
 namespace perdure::testing {
 namespace {
 
@@ -159,3 +160,4 @@ TEST(ProxyCrashes, CopyAndLargeResults) {
 
 }  // namespace
 }  // namespace perdure::testing
+// NOLINTEND(bugprone-suspicious-missing-comma)

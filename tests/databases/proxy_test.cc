@@ -3,6 +3,7 @@
 #include "servers/proxy/client.h"
 #include "tests/databases/proxy_program.h"
 
+// NOLINTBEGIN(bugprone-suspicious-missing-comma): long statements span lines.
 namespace perdure::testing {
 namespace {
 
@@ -246,3 +247,4 @@ TEST_F(Proxy, SerializableSessionsDoNotConflictOnTheirRecords) {
 
 }  // namespace
 }  // namespace perdure::testing
+// NOLINTEND(bugprone-suspicious-missing-comma)

@@ -3,7 +3,6 @@
 import re
 import subprocess
 
-import pytest
 from conftest import PATIENCE_S, eventually, kill_and_wait
 from test_databases import make_database, postgres  # noqa: F401
 
@@ -78,7 +77,7 @@ for n in range(5):
 
 def test_a_drain_keeps_the_backend_so_even_a_sequences_value_stands(empty_site,
                                                                     postgres):  # noqa: F811
-    site, proxied = empty_site, Proxied(empty_site, postgres, nodes=4)
+    site, proxied = empty_site, Proxied(empty_site, postgres, nodes=4, pinned=True)
     proxied.start("""
 cursor.execute("CREATE TABLE legs (n serial); INSERT INTO legs DEFAULT VALUES RETURNING n, now()")
 pause()

@@ -1,8 +1,8 @@
 """pgbench's transactions a second through a proxy, beside direct connections.
 
 Usage: /usr/bin/python3 tools/benchmark/proxy.py [CLIENTS [SECONDS]]. PostgreSQL and a site of NODES
-nodes (default: 1) are made in TMPDIR. Each client is a pgbench of its own. "Direct" ones are durable
-processes with plain sockets, and "native" ones run without Perdure.
+nodes (default: 1) are made in TMPDIR. Each client is a pgbench of its own. "Direct" ones are
+durable processes with plain sockets, and "native" ones run without Perdure.
 """
 
 import os

@@ -1,0 +1,148 @@
+"""Faults for a site whose storage-0, ledger-0 and queue-0 are replicated. It begins as any other,
+and `convert` replicates them under load."""
+
+import contextlib
+import json
+import os
+import signal
+import time
+from pathlib import Path
+
+from faults import both_ways, off, on
+from trials import Trials
+from world import PATIENCE, Stuck
+
+SERVERS = {"storage-0": "files", "ledger-0": "books", "queue-0": "books"}
+# KIND@ROLE is that kind, aimed first at a node that has this role for one of the servers.
+AIMED = """power_node kill_parts freeze isolate one_way stall disk_fails wipe_while_down
+old_while_down amnesia rot_copies""".split()
+KINDS = [f"{kind}@{role}" for kind in AIMED for role in ("primary", "standby")] + [
+    f"{kind}@primary" for kind in """kill_servers power_two cut_then_power power_in_recovery
+    stall_then_power wipe_two old_after_repair seeding_loses_power seeding_loses_primary
+    seeding_is_cut_off""".split()]
+
+
+class Failovers(Trials):
+    target = None
+
+    def strike(self, kind):
+        action, _, role = kind.partition("@")
+        if role:
+            self.target = self.holder(role)
+        getattr(self, action)()
+
+    def pick(self, machines, count=1):
+        if self.target not in machines:
+            return super().pick(machines, count)
+        first, self.target = self.target, None
+        return super().pick([first]) + super().pick([m for m in machines if m is not first],
+                                                    count - 1)
+
+    def holder(self, role):
+        """The machine of some server's primary, or of one of its standbys."""
+        server, deadline = self.rng.choice(list(SERVERS)), time.time() + PATIENCE
+        while time.time() < deadline:
+            parts = json.loads(self.insist("status", "--json"))["parts"]
+            state = next(part["replicated"] for part in parts if part["name"] == server) or {}
+            nodes = [copy["node"] for copy in state.get("copies", [])
+                     if state["node"] and (copy["node"] == state["node"]) == (role == "primary")]
+            if nodes:
+                return self.nodes[int(self.rng.choice(nodes).removeprefix("node-"))]
+            time.sleep(0.2)
+        raise Stuck("failover", f"{server} has had no {role} for {PATIENCE} s")
+
+    def convert(self):
+        """Each conversion is interrupted by a power cut, and repeated."""
+        for server, name in SERVERS.items():
+            machine = self.world.machines[name]
+            machine.parts = [part for part in machine.parts if part != server]
+            said = self.command("server", "replicate", server, on=machine,
+                                timeout=self.rng.uniform(0.05, 1))
+            self.note("conversion", server=server, said=said)
+            self.cycle([machine, *self.pick(self.nodes, self.rng.choice([0, 1, 5]))], 0)
+            self.insist("server", "replicate", server, on=machine, promise="conversion")
+            self.settle("conversion")
+
+    def power_node(self):
+        """Every client goes on while the machine is still off."""
+        self.whole()
+        [machine] = self.pick(self.nodes)
+        off(machine)
+        self.settle("failover")
+        on(machine)
+
+    def kill_servers(self):
+        """The servers' own processes are killed or frozen, and their nodes run on."""
+        for _ in range(4):
+            number, pids = self.rng.choice([signal.SIGKILL, signal.SIGSTOP]), []
+            for pid in self.holder("primary").signal_all(0):
+                with contextlib.suppress(OSError):
+                    if b"\0serve\0copy\0" in Path(f"/proc/{pid}/cmdline").read_bytes():
+                        os.kill(pid, number)
+                        pids.append(pid)
+            self.wait(0.2, 7 if number == signal.SIGSTOP else 1)
+            for pid in pids:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGCONT)
+        self.settle("failover")
+
+    def copies_on(self, machine):
+        return machine.disk.folder / machine.parts[0] / "copies"
+
+    def rot_copies(self):
+        """Bytes change in each file of a node's copies. Then the others take turns to be off."""
+        self.whole()
+        [bad] = self.pick(self.nodes)
+        off(*self.nodes)
+        bad.power_on(start=False)
+        for path in sorted(self.copies_on(bad).rglob("*")):
+            if path.is_file() and (size := path.stat().st_size):
+                with open(path, "r+b") as file:
+                    file.seek(self.rng.randrange(size))
+                    file.write(self.rng.randbytes(min(3, size - file.tell())))
+                    os.fsync(file.fileno())
+        on(*self.nodes)
+        self.settle()
+        for machine in self.pick([node for node in self.nodes if node is not bad], 2):
+            self.whole()
+            self.cycle([machine], 2)
+        # Rot that nobody has read yet must not add up over the turns.
+        self.target = bad
+        self.wipe_node()
+
+    @contextlib.contextmanager
+    def seeding(self):
+        """Gives a wiped machine, frozen while it seeds a copy."""
+        self.whole()
+        [bad] = self.pick(self.nodes)
+        off(bad)
+        bad.disk.blank()
+        on(bad)
+        deadline, caught = time.time() + 10, False
+        while not caught and time.time() < deadline:
+            bad.signal_all(signal.SIGCONT)
+            time.sleep(0.003)
+            bad.signal_all(signal.SIGSTOP)
+            caught = any(self.copies_on(bad).glob("*/copy-spool"))
+        yield bad
+        bad.signal_all(signal.SIGCONT)
+        self.whole()
+        self.settle("seeding" if caught else "progress")
+
+    def seeding_loses_power(self):
+        with self.seeding() as bad:
+            self.cycle(self.rng.choice([[bad], self.nodes]), 0)
+
+    def seeding_loses_primary(self):
+        with self.seeding() as bad:
+            off(primary := self.holder("primary"))
+            if primary is not bad:
+                bad.signal_all(signal.SIGCONT)
+            self.wait(1, 4)
+            on(primary)
+
+    def seeding_is_cut_off(self):
+        with self.seeding() as bad:
+            self.world.cut(pairs := both_ways([bad], self.pick(self.nodes, 3)))
+            bad.signal_all(signal.SIGCONT)
+            self.partition(pairs)
