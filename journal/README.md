@@ -36,6 +36,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Who goes first: calls, small checkpoints, large ones](checkpoint-scheduling.md)
 - [How a process is laid out in its shard's log](process-log.md)
 - [Working set first, or all at once](restore-on-demand.md)
+- [Replaying during the silence](rehearsals.md)
 - [Starting a fleet without making every checkpoint late](starting-a-fleet.md)
 
 ## The store
@@ -77,6 +78,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Taking SQLite off a server's usual call](redo-log.md)
 - [Whose data is it?](two-sites.md)
 - [Giving each server's volume a shard](volume-shards.md)
+- [Running a replicated server on its shard's owner](failover.md)
 
 ## Files, mounts and locks
 
