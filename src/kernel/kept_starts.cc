@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "files/mounts/early_writes.h"
+#include "files/mounts/read_ahead.h"
 #include "kernel/bytes.h"
 #include "kernel/objects/handle.h"
 #include "kernel/start_request.h"
@@ -49,6 +50,9 @@ guest::Registers KeptStarts::registers() const {
 void KeptStarts::serve_next(System& system, Thread& thread) {
   const Syscall call(system, thread, copies_);
   ++thread.calls_uncharged;
+  // As the system call does, which a replay makes instead. `terms` has seen that it need not wait.
+  std::ignore = system.vfs().early_writes().finish();
+  system.vfs().read_ahead().drop();
   for (std::uint64_t index = 0; index < next_->count; ++index) {
     const auto request = call.read<perdure_request>(index * sizeof(perdure_request));
     const CallId told(static_cast<std::uint64_t>(next_->first_call) + index);

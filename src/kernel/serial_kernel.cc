@@ -132,7 +132,7 @@ class SerialKernel final : public HostedKernel {
     const bool may_doze = terms.doze_until && !system().requests().outside_has_news();
     const bool is_alone = terms.offsets && !wants_preemption();
     // With fewer traps, another thread's turn would have to come by pre-emption.
-    if (!is_alone || !system().vfs().early_writes().are_stored()) lender.withdraw_output();
+    if (!is_alone || system().vfs().early_writes().has_burst()) lender.withdraw_output();
     lender.lend(guest, thread, terms,
                 may_doze && is_alone ? doze_terms(*terms.doze_until) : stub::DozeTerms{},
                 terms.next_call ? kept_starts_.terms(system(), thread.process, *terms.next_call)

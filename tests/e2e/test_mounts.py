@@ -9,9 +9,10 @@ import subprocess
 import time
 
 import pytest
-from conftest import eventually
+from conftest import BUILD, eventually
 from crashes import (MOUNT, TEN_CRASHES, await_life, crash, crash_until_done, give, stored,
                      survive_ten_crashes)
+from payments import open_accounts
 
 ON_MOUNT = ("--mount", f"{MOUNT}=storage-0", "--workdir", MOUNT)
 each_seed = pytest.mark.parametrize("seed", range(int(os.environ.get("PERDURE_SEEDS", 1))))
@@ -162,6 +163,39 @@ def test_gathered_writes_land_once_and_before_they_are_announced(site, options):
     site.run("wait", "job")
 
     assert stored(site, "copy") == source * (announced() // len(source))
+
+
+# The stub starts most of these transfers by itself, but in a replay each is a system call.
+PAYING_WRITER = """
+import os, signal, sys
+sys.path.insert(0, ".")
+import perdure
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+ledger, log = perdure.Ledger.open("ledger-0"), os.open("log", os.O_WRONLY | os.O_CREAT)
+transfers = []
+for _ in range(20):
+    for _ in range(7): os.write(log, b"x")
+    transfers.append(ledger.start_transfer("customer", "carrier", 1))
+print("started", flush=True)
+signal.sigwait([signal.SIGUSR1])
+"""
+
+
+def test_calls_between_writes_are_replayed_as_they_ran(lone):
+    site = open_accounts(lone)
+    site.run("storage", "mkdir", "perdure")
+    for file in (BUILD / "python" / "perdure").glob("*.*"):
+        site.run("storage", "put", file, "perdure/")
+    site.run("run", "--detach", "--name", "job", *ON_MOUNT, "--grant", "ledger-0",
+             "--checkpoint-every", 3600, "--", "python3", "-BSc", PAYING_WRITER)
+    site.wait_for_lines("job", 1)
+
+    crash(site, await_life(site, "job", 0, 0), "process")
+
+    await_life(site, "job", 1, 0)
+    site.run("kill", "--signal", "USR1", "job")
+    assert site.wait_for_state("job", "exited", "parked")["state"] == "exited"
+    assert stored(site, "log") == b"x" * 140
 
 
 def test_locks_hold_between_durable_processes(puppet):
