@@ -125,8 +125,11 @@ Simulated by `site_bench` with two cores a host and pinned servers, one run each
 |---|--:|--:|--:|--:|--:|
 | 300 | 0.71 | 2.46 | 1.12 | 2.3 | 0.31 |
 | 300, names launched 5 s late | 5.95 | 9.18 | 3.31 | 16.0 | 0.55 |
+| 1,000 | 1.60 | 4.56 | 2.35 | 15.8 | 2.10 |
 
 With names late, the calls that were offered meanwhile are included. Each node still hears each waiting server's beacon once a second from each of its 18 neighbours, which was not changed.
+By counting, not by measuring, those beacons are most of what a node sends at 1,000 nodes. They and the table of names, 144 MiB from one replica, still grow as nodes times servers.
+A node could drop the signals of a start that its table lists, but a node whose replica lags would then time calls out falsely.
 
 In the lab, on ten machines, restarts with three machines 30 s late, and with the names replicas 20 s late, each had no false timeout.
 
