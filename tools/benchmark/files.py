@@ -39,7 +39,7 @@ def time_command(site: Site, name: str, *words: object) -> None:
 
 def time_mount(site: Site) -> None:
     for name, operands in {"write 1 GiB by 8 KiB": "if=/dev/zero of=large bs=8k count=128k",
-                           "write 1 MB by 100 bytes": "if=/dev/zero of=small ibs=1M obs=100 count=1",
+                           "write 1 MB by 100 bytes": "if=/dev/zero of=tiny ibs=1M obs=100 count=1",
                            "read 64 MiB by 8 KiB": "if=large of=/dev/null bs=8k count=8k",
                            "copy 16 MiB by 8 KiB": "if=large of=copy bs=8k count=2k"}.items():
         time_command(site, name, *ON_MOUNT, "--", "dd", *operands.split())
