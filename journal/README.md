@@ -101,6 +101,7 @@ One file for each key design decision: the problem, the options with their numbe
 ## Running a site
 
 - [Admitting processes by memory](memory-admission.md)
+- [Who waits for a core](weights.md)
 - [Balance by memory and load, and what a move costs](balance.md)
 - [Replacing lost members of etcd](etcd-reserve.md)
 - [One judgement of health](health.md)

@@ -8,6 +8,7 @@
 #include "kit/sqlite/open.h"
 #include "site/monitoring/exporter.h"
 #include "site/mount_watch.h"
+#include "site/precedence.h"
 
 namespace perdure::serving {
 namespace {
@@ -29,6 +30,7 @@ Result<> serve_copy(const site::Context& context, const std::string& name, site:
   net::Loop& loop = *context.loop;
   const auto port = TRY(context.network->listen({appointment.owner.host, 0}));
   const auto service = context.serve_as(name, *port);
+  site::outrank_programs();
   io::take_short_slices();
 
   Result<> ending;

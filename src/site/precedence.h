@@ -10,4 +10,8 @@ namespace perdure::site {
 /// thread. It fails without the privilege, or if the operator has chosen another priority.
 Result<> take_precedence();
 
+/// Puts the calling thread, and those that it starts later, ahead of the programs in its node's
+/// session. It does nothing without the privilege, or if the operator has chosen another priority.
+void outrank_programs();
+
 }  // namespace perdure::site

@@ -1,8 +1,5 @@
 #include "store/log/group_commit.h"
 
-#include <fcntl.h>
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -15,16 +12,10 @@ constexpr Duration busy_gap_max = 8ms;
 /// A longer wait saves ever fewer rounds, and adds itself to the latency of calls.
 constexpr Duration wait_max = 3ms;
 
-Duration trial_wait() {
-  static const void* page =
-      ::mmap(nullptr, 1, PROT_READ, MAP_SHARED, ::open("/dev/shm/trial", O_RDONLY | O_CLOEXEC), 0);
-  return page == MAP_FAILED ? wait_max : int{*static_cast<const volatile char*>(page)} * 1ms;
-}
-
 }  // namespace
 
 void GroupCommit::hurry(Instant now, Duration patience) {
-  patience = std::min(patience, trial_wait());
+  patience = std::min(patience, wait_max);
   const Duration gap = std::min(now - std::exchange(last_hurry_, now), gap_max);
   mean_gap_ = std::min(mean_gap_ + (gap - mean_gap_) / 16, gap_max);
   const bool expects_company = mean_gap_ < std::min(4 * patience, busy_gap_max);
