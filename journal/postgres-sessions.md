@@ -26,6 +26,8 @@ So one call for each turn is enough, and an idle connection has none.
 The first sketch also had the proxy reconnect by itself after PostgreSQL's crash. Then a proxy that is cut off would end its successor's backend, and the
 successor its own. Now a session that loses its backend just ends, and only the program can start another.
 
+A proxy is pinned. A replicated one would fail over, but each move of its shard would cost its open transactions a redo. That has not been tried.
+
 ## The commit record
 
 | Option | Verdict |

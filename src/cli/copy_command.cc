@@ -8,7 +8,6 @@
 
 #include "cli/command.h"
 #include "cli/commands.h"
-#include "cli/databases.h"
 #include "servers/ledger/ledger.h"
 #include "servers/queue/queue.h"
 #include "servers/storage/storage.h"
@@ -30,9 +29,7 @@ struct Options {
   std::uint64_t ticket = 0;
 };
 
-Result<kit::Program> open_copy(const site::Site& site, const std::string& name, Kind kind,
-                               const Path& folder) {
-  if (kind == Kind::proxy) return open_proxy(site, name, folder);
+Result<kit::Program> open_copy(Kind kind, const Path& folder) {
   if (kind == Kind::storage) return servers::open_owned_storage(folder);
   return kind == Kind::queue ? servers::open_queue(folder) : servers::open_ledger(folder);
 }
@@ -48,9 +45,8 @@ Result<int> serve(const Options& options) {
   const volumes::Appointment appointment{TRY(io::Address::parse(options.owner)), options.ticket};
   site::Site site = TRY(site::parse_site(TRY(read_all(STDIN_FILENO)), options.site_file));
   const site::Context context = TRY(site::Context::open(std::move(site)));
-  TRY(serving::serve_copy(context, options.name, *kind, options.folder, appointment, [&] {
-    return open_copy(context.site, options.name, *kind, options.folder);
-  }));
+  TRY(serving::serve_copy(context, options.name, *kind, options.folder, appointment,
+                          [&] { return open_copy(*kind, options.folder); }));
   return 0;
 }
 

@@ -124,9 +124,11 @@ class Trial:
         return subprocess.run([BIN / "perdure", "logs", name], env=self.site.env, text=True,
                               capture_output=True)
 
-    def nodes(self) -> dict[str, int]:
+    def kill_part(self, name: str) -> None:
         parts = json.loads(self.site.perdure("status", "--json"))["parts"]
-        return {part["name"]: part["pid"] for part in parts if part["kind"] == "node"}
+        pid = next(part["pid"] for part in parts if part["name"] == name)
+        os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: not os.path.exists(f"/proc/{pid}/exe"), f"{name} to go")
 
     def programs(self) -> None:
         for process in self.site.processes():
@@ -134,18 +136,13 @@ class Trial:
                 subprocess.run(["kill", "-KILL", str(process["pid"])])
 
     def node(self) -> None:
-        os.kill(self.nodes()[random.choice(self.site.processes())["node"]], signal.SIGKILL)
+        self.kill_part(random.choice(self.site.processes())["node"])
         self.await_progress()
         self.site.perdure("up")
 
     def proxy(self) -> None:
-        """It is some node's child, unless it is on its way to another."""
-        def kill() -> bool:
-            parents = ",".join(map(str, self.nodes().values()))
-            found = subprocess.run(["pgrep", "-P", parents, "-f", "name=proxy-0"], text=True,
-                                   capture_output=True).stdout.split()
-            return bool(found) and subprocess.run(["kill", "-KILL", *found]).returncode == 0
-        wait_until(kill, "the proxy to run")
+        self.kill_part("proxy-0")
+        self.site.perdure("up")
 
     def postgres(self) -> None:
         order_database("kill", self.database)
@@ -187,8 +184,7 @@ def main(rounds: int = 10, seed: int = random.randrange(10**6)) -> int:
     with tempfile.TemporaryDirectory(prefix="perdure-check-") as folder:
         order_database("postgres", Path(folder))
         try:
-            with scratch_site("--nodes", 4, "--replicated",
-                              "--proxy", f"file:{folder}/place") as site:
+            with scratch_site("--nodes", 4, "--proxy", f"file:{folder}/place") as site:
                 trial = Trial(site, Path(folder))
                 trial.start_clients()
                 crashes = [trial.programs, trial.node, trial.proxy, trial.postgres,
