@@ -67,4 +67,4 @@ Either way the node's one loop is the ceiling, at about 170 µs for a statement'
 ## Under crashes
 
 `tests/check/proxy_crashes.py`, seed 117193: ten crashes each of the programs, a node, the proxy, PostgreSQL, and all at once. Twenty sessions of psql, psycopg2
-and pgbench were told of 29,983 commits. Each was there once, there was no other, and no client saw an error.
+and pgbench were told of 29,983 commits. Each was there once, there was no other, and no client saw an error. Seed 675736 gave the same, with 19,223.

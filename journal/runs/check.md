@@ -106,5 +106,6 @@ These runs had only the kinds of `failover.py`, on a machine with a load average
 |--:|---|
 | 725492 | Inconclusive: a mistake in the new driver ended each site early. Nothing was broken up to there |
 | 731904 | 35 promises held and none broken: 326,848 calls, and 60 faults of 33 kinds. Five seedings and nine conversions were interrupted |
+| 488213 | 35 held and none broken: 246,444 calls, and 49 faults of 33 kinds. Three seedings and six conversions were interrupted |
 
 `whole` now waits for the volume shards too, which is stricter.
