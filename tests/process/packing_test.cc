@@ -100,5 +100,27 @@ TEST_F(Packing, ACheckpointTooLargeForOneJobNamesEveryBlobWithThoseReadFirstInFr
   }
 }
 
+// Replicas that got it at different times must agree, since its parts are read from any of them.
+TEST_F(Packing, ABlobThatIsNamedByItsContentHasTheSameBytesInEveryCheckpoint) {
+  net::Loop loop;
+  const auto packer = loop.make_worker("pack", 1);
+  ShardLog log{store, ShardId{0}, Ballot{1}, {}};
+  std::string digits(200'000, '\0');
+  for (char& digit : digits) digit = static_cast<char>('0' + random() % 10);
+  const BlobId id = BlobId::random();
+  const auto stored_beside = [&](std::size_t other_bytes) {
+    const auto history = History::create(log, ProcessId::random(), {});
+    CheckpointWriter::Draft draft;
+    draft.snapshot.add_blob(make_bytes(other_bytes));
+    draft.snapshot.share_blob(id, digits);
+    const CheckpointWriter writer(*packer, *history, std::move(draft),
+                                  [&](LogIndex) { loop.stop(); });
+    loop.run();
+    return store.blobs.extract(id).mapped();
+  };
+
+  EXPECT_TRUE(stored_beside(1000) == stored_beside(image::blob_bytes_max));
+}
+
 }  // namespace
 }  // namespace perdure::process
