@@ -67,8 +67,10 @@ void on_counter_read(System& system, Thread& thread, Address site) {
 bool follow_moved_instruction(System& system, Thread& thread) {
   Space& space = *thread.process.space;
   const Address place = thread.registers.rip;
-  const auto found = space.notes.counter_sites.upper_bound(place - CounterPatch::jump_bytes);
-  if (found == space.notes.counter_sites.end() || found->first >= place) return false;
+  std::map<Address, CounterSite>& sites = space.notes.counter_sites;
+  auto found = sites.upper_bound(place - CounterPatch::jump_bytes);
+  while (found != sites.end() && found->first < place && found->second.trampoline == 0) ++found;
+  if (found == sites.end() || found->first >= place) return false;
   auto& [address, site] = *found;
   // Other code may have been mapped there since. Or the fault came just before the patch was
   // undone.

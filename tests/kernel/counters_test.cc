@@ -41,6 +41,12 @@ TEST(Counters, KeepTheirPatchesThroughCrashesAndAFork) {
             (Outcome{0, fmt::format("{}before_loop jumps\nbefore_jump traps\n", patched)}));
 }
 
+TEST(Counters, CanBePatchedRightAfterOneThatIsNot) {
+  testing::Run run({program("counters"), "neighbours"});
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "after_another jumps\n"}));
+}
+
 TEST(Counters, AreNotPatchedInTheReplayOfAnEarlierRelease) {
   testing::Run run({program("counters"), "briefly"});
   run.emulation = outside::Emulation{3};

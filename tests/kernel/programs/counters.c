@@ -24,6 +24,7 @@ READER(amid_state, "mov $5, %ecx; mov $6, %r11d; movq $7, -8(%rsp); stc", "rdtsc
        "adc %r11, %rcx; add -8(%rsp), %rcx; cmp $19, %rcx; jne abort");
 READER(before_loop, "mov $3, %ecx", "rdtsc", "nop; 1: dec %ecx; jnz 1b");
 READER(before_jump, "", "rdtsc", "jmp 1f; 1:");
+READER(after_another, "cmpq $7, seven(%rip); jne 1f; rdtsc; 1:", "rdtsc", "");
 
 static uint64_t now(void) {
   struct timespec time;
@@ -79,6 +80,10 @@ int main(int argc, char** argv) {
     if (child == 0) _exit(0);
     int status = -1;
     CHECK(wait(&status) == child && status == 0);
+  } else if (strcmp(argv[1], "neighbours") == 0) {
+    read_often(after_another, 1);
+    seven = 0;
+    TRY_SITE(after_another, 6);
   } else if (strcmp(argv[1], "threads") == 0) {
     pthread_t other;
     pthread_create(&other, NULL, take_turns, (void*)1);
