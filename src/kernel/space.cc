@@ -225,9 +225,14 @@ bool Space::grow_down_to(Address address, std::uint64_t size_max) {
 void Space::lend_heap() {
   const auto is_intact = [&] {
     const guest::Region* top = memory().layout().find(notes.heap_room_end - 1);
+    const std::uint64_t size =
+        std::min(notes.heap_room_end - notes.heap.start, stub::heap_slack_bytes);
+    const guest::Range slack{notes.heap_room_end - size, notes.heap_room_end};
     return top != nullptr && !top->file && top->protection == (PROT_READ | PROT_WRITE) &&
-           (top->range.start <= notes.heap.start ||
-            notes.heap_room_end - top->range.start >= stub::heap_slack_bytes);
+           top->range.start <= slack.start &&
+           std::ranges::all_of(notes.marks, [&](const RangeSet& marked) {
+             return marked.empty() || marked.within(slack).empty();
+           });
   };
   if (notes.heap_room_end == 0 || is_intact())
     return guest_->lend_heap(notes.heap, notes.heap_room_end);

@@ -102,6 +102,14 @@ TEST(Usage, ThatIsAskedForOftenStillFollowsThePeakOfMemory) {
   expect_replay_of(*run, {});
 }
 
+TEST(Heap, ThatKeepsGrowingStopsAtAMappingJustPastItsEnd) {
+  EXPECT_EQ(start("heap-neighbour", Lending::never)->finish(), Outcome{});
+}
+
+TEST(Heap, ThatKeepsGrowingForgetsTheAdviceOnPagesThatItGaveUp) {
+  EXPECT_EQ(start("heap-advice", Lending::never)->finish(), Outcome{});
+}
+
 TEST(KeptStarts, GoAlongWithTheNextStopAndAreReplayedAsTraps) {
   const auto run = start("starts", Lending::afresh);
   const Outcome done{0, "done\n"};

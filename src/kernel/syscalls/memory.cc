@@ -167,6 +167,18 @@ void mark_file(Space& space, Range range, const files::File& file, int protectio
   }
 }
 
+void drop_heap_room(Space& space) {
+  const Range room{page_ceil(space.notes.heap.end), std::exchange(space.notes.heap_room_end, 0)};
+  if (room.start < room.end) std::ignore = space.unmap(room.start, room.size());
+}
+
+/// To the program, the pages past its heap's end are free.
+void yield_heap_room(Space& space, Address address, std::uint64_t size) {
+  if (address != 0 && address < space.notes.heap_room_end &&
+      address + size > page_ceil(space.notes.heap.end))
+    drop_heap_room(space);
+}
+
 Reply sys_mmap(Syscall& call, Address address, std::uint64_t size, int protection, int flags,
                int descriptor, std::uint64_t offset) {
   const bool is_new = !call.has(quirk::unchecked_arguments);
@@ -180,6 +192,7 @@ Reply sys_mmap(Syscall& call, Address address, std::uint64_t size, int protectio
   if ((flags & MAP_HUGETLB) != 0) return fail(ENOMEM);
   if (is_new) TRY(check_flags(call, flags));
 
+  yield_heap_room(space_of(call), address, size);
   guest::Mapping mapping{address, size, protection & all_rights, placement_of(flags)};
   if (!is_loading(call)) TRY(check_own_limits(call, mapping, shared));
   mapping.offset = offset;
@@ -198,6 +211,7 @@ Reply sys_mmap(Syscall& call, Address address, std::uint64_t size, int protectio
 }
 
 Reply sys_munmap(Syscall& call, Address address, std::uint64_t size) {
+  yield_heap_room(space_of(call), address, size);
   TRY(space_of(call).unmap(address, size));
   return 0;
 }
@@ -247,6 +261,8 @@ Reply sys_mprotect(Syscall& call, Address address, std::uint64_t size, int prote
 
 Reply sys_mremap(Syscall& call, Address address, std::uint64_t old_size, std::uint64_t new_size,
                  int flags, Address new_address) {
+  yield_heap_room(space_of(call), address, std::max(old_size, new_size));
+  if ((flags & MREMAP_FIXED) != 0) yield_heap_room(space_of(call), new_address, new_size);
   const guest::Region* region = memory_of(call).layout().find(address);
   if (region != nullptr && new_size > old_size) {
     // The new pages might be the archive's next file. Callers fall back to mapping it afresh.
@@ -277,16 +293,6 @@ Result<> move_heap_end(const Syscall& call, Address from, Address to) {
   call.system().lender.withdraw_usage();
   TRY(map(call, {from, to - from, PROT_READ | PROT_WRITE, guest::Placement::fixed_if_free}, 0));
   return {};
-}
-
-/// The program may have mapped something of its own there.
-void drop_heap_room(Space& space) {
-  const Range room{page_ceil(space.notes.heap.end), std::exchange(space.notes.heap_room_end, 0)};
-  if (room.end <= room.start) return;
-  for (const guest::Region& region : space.memory().layout().within(room)) {
-    if (!region.file && region.protection == (PROT_READ | PROT_WRITE))
-      std::ignore = space.unmap(region.range.start, region.range.size());
-  }
 }
 
 /// Solvers move the end up and down hundreds of times a second, which the stub can then do.

@@ -8,6 +8,7 @@
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
+#include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -183,12 +184,47 @@ static void usage(void) {
   CHECK(used.ru_maxrss >= size >> 10);
 }
 
+/* Of a heap that has grown often. */
+static char* busy_heap_end(void) {
+  swing_heap(100, 100000);
+  char* end = (char*)(((uintptr_t)sbrk(0) + 8192) & -4096UL);
+  CHECK(brk(end) == 0);
+  return end;
+}
+
+static void heap_neighbour(void) {
+  const int rights = PROT_READ | PROT_WRITE;
+  const int flags = MAP_PRIVATE | MAP_ANONYMOUS;
+  for (int way = 0; way < 3; ++way) {
+    char* const page = busy_heap_end() + 65536;
+    CHECK(page == (way == 0   ? mmap(page, 4096, rights, flags | MAP_FIXED, -1, 0)
+                   : way == 1 ? mmap(page, 4096, rights, flags | MAP_FIXED_NOREPLACE, -1, 0)
+                              : mremap(mmap(NULL, 4096, rights, flags, -1, 0), 4096, 4096,
+                                       MREMAP_MAYMOVE | MREMAP_FIXED, page)));
+    *page = 7;
+    CHECK(brk(page + 4096) != 0 && *page == 7);
+    CHECK(munmap(page, 4096) == 0);
+  }
+}
+
+static void heap_advice(void) {
+  char* const page = busy_heap_end();
+  CHECK(brk(page + 4096) == 0 && madvise(page, 4096, MADV_WIPEONFORK) == 0);
+  CHECK(brk(page) == 0 && brk(page + 4096) == 0);
+  *page = 7;
+  if (fork() == 0) _exit(*page);
+  int ending = 0;
+  CHECK(wait(&ending) > 0 && WEXITSTATUS(ending) == 7);
+}
+
 int main(int argc, char** argv) {
   CHECK(argc == 2 && pipe(ends) == 0);
   epoll = epoll_create1(0);
   CHECK(epoll_ctl(epoll, EPOLL_CTL_ADD, ends[0], &(struct epoll_event){.events = EPOLLIN}) == 0);
   CHECK(perdure_get_status(&status) == 0);
   if (strcmp(argv[1], "heap") == 0) heap();
+  if (strcmp(argv[1], "heap-neighbour") == 0) heap_neighbour();
+  if (strcmp(argv[1], "heap-advice") == 0) heap_advice();
   if (strcmp(argv[1], "usage") == 0) usage();
   if (strcmp(argv[1], "waits") == 0) waits();
   if (strcmp(argv[1], "busy-waits") == 0) busy_waits();
