@@ -48,3 +48,18 @@ The costs elsewhere: a patched process keeps both instruction traps on, a busy h
 Samples outside the program's own code were 3% for routing, 6% for CP-SAT with one worker, and 10 to 20% with four under `--parallel`. Nearly all were the host's `clock_gettime`, made as a system call, and the stub around it.
 
 The stub cannot run `rdtsc` or the host's vDSO while the trap is on. Turning it off needs every unpatched `rdtsc` on a page that runs to be disarmed, such as the one in `pthread_mutex_lock`, and that is the second option above. Until then a read costs 15 to 40 times its native time.
+
+## Against the targets
+
+They are 1.1 times the native time, and 1.3 with four threads under `--parallel`. **No quiet machine has timed them.** This is one run of `SEED=7 tools/benchmark/programs.py 1 solvers` at a load of about 90, so it shows neither a pass nor a miss.
+
+| Search | Native, s | Perdure, s |
+|---|--:|--:|
+| Routing with loads; with time windows | 5.68; 1.39 | 5.83; 1.23 |
+| CP-SAT, a job shop; a tour | 4.25; 4.22 | 3.84; 4.10 |
+| The same with four workers and `--parallel` | 4.44; 1.98 | 6.77; 3.45 |
+| HiGHS | 4.27 | 4.19 |
+| `glpsol` | 0.75 | 1.16 |
+| `cbc` | 3.27 | 3.21 |
+
+An earlier run of `xz` took 17.1 s against 13.6. None of these times includes the upload of the solvers' 457 MiB, which took 4 s at each start.
