@@ -32,6 +32,5 @@ With rehearsals every process had caught up by 0.57 s, where it took 0.62 to 0.8
 - A process with a fresh checkpoint and no batches has an empty tape. When the adopted log added batches, that tape did not load them, and went live past committed work. `tests/call_sim` found it in its first run with rehearsals.
   The tape now asserts that it has used every batch. 2,000 further seeds passed, with 1,454 rehearsed lives.
 - The lab's checker would have taken a dropped rehearsal for a failover. It now leaves out a life that its node ended, and that only repeated known steps with the right memory.
-- **The failed run is not explained for certain**, and its record was not kept. It had six violations such as "plan-99 call 632 (transfer on ledger-0, handle 25) was accepted under lease 1799426922755777, which had ended".
-  Those calls' numbers put them about 80 s after the failover. Both runs of that pair had 57 or 58 slow windows. The likely cause is a stall of the whole machine: a server leaves a freeze out of a lease's term, and the checker excuses only the faults that it made.
-  Stopping a whole lab for 13 s gave the same violation, with pinned servers, no rehearsals and no failover. The same seed passed when it was run again.
+- The run that broke P13 had six transfers accepted under leases that had ended. Its record was not kept, and the same seed then passed. A build without rehearsals did the same, and
+  [slow commits](bugs/slow-commits-lengthened-leases.md) are the likely cause.

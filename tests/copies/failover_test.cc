@@ -215,6 +215,23 @@ TEST_F(LedgerFailover, ALeaseCrossesWithWhatWasLeftOfItsTerm) {
   EXPECT_THAT(reader.call(readers_root, acquire), Succeeds());
 }
 
+TEST_F(LedgerFailover, ASlowCommitLengthensNoLeaseButAnOutageOfTheShardDoes) {
+  for (const Duration wait : {1500ms, 5000ms}) {
+    const auto acquire = make_operation(PERDURE_OP_LEASE_ACQUIRE, {Duration(10s).count()},
+                                        {std::to_string(wait.count())});
+    ASSERT_THAT(life.call(root, acquire), Succeeds());
+    shard.commits = false;
+    const CallId held = life.start(root, transfer(1));
+    world.run_for(wait);
+    shard.commits = true;
+    EXPECT_THAT(life.wait(held), Succeeds());
+
+    world.run_for(10s - wait + 20ms);
+
+    EXPECT_EQ(reader.call(readers_root, acquire).error(), wait < 2s ? 0 : EAGAIN);
+  }
+}
+
 TEST_F(LedgerFailover, AnIdleServerHasTheCopiesComparedOnDemand) {
   shard.server->on_compare();
   world.run_for(10s);

@@ -1,0 +1,13 @@
+# A slow commit lengthened every lease of its server
+
+**How it showed.** Two lab runs of `rack-gone` with replicated servers broke P13: "plan-99 call 632 (transfer on ledger-0, handle 25) was accepted under lease 1799426922755777, which had ended".
+One was at `box` while empty machines were seeded, and one at `tiny` on an overloaded machine. Neither record was kept, so that this is their cause is inferred.
+
+**Cause.** A server's running time stood still once its replies had waited 250 ms for its shard. That is meant for a shard without a quorum, but a busy one reaches it too.
+The lab's planners let leases lapse on purpose and go on using them, so 100 ms that a server leaves out can show.
+
+**Fix.** A wait that ends within 2 s is counted after all. A longer one still lengthens leases, as does a server that gets no CPU for over 1 s.
+
+**Test.** `ASlowCommitLengthensNoLeaseButAnOutageOfTheShardDoes`, which failed before.
+
+**Set aside.** The first guess was a stall of 8 s, from a term of 12 s and a renewal every 4 s. Stopping a whole lab for 13 s did give the same message, which proved nothing.
