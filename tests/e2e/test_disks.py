@@ -74,6 +74,7 @@ def fill(disk):
 
 
 @pytest.mark.parametrize("nodes", [1, 4])
+@pytest.mark.pinned
 def test_a_full_disk_is_reported_and_work_resumes_unaided_once_there_is_room(empty_site, nodes):
     site = empty_site
 

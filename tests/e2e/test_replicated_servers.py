@@ -207,6 +207,9 @@ def test_after_an_accepted_loss_a_server_waits_for_a_rebind_and_keeps_what_is_le
         shutil.rmtree(site.dir / f"node-{number}")
     site.run("up", "--no-wait")
     eventually(lambda: "of the 2 other replicas needed" in site.run("status").stdout)
+    # The shards then go on from a wiped node, which has copied their logs and has no copies.
+    eventually(lambda: site.run("shard", "accept-loss", check=False).stdout
+               .count("node-0, at entry") == 36)
 
     assert "server rebind" in site.run("shard", "accept-loss", "--yes").stdout
 

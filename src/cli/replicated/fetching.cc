@@ -16,8 +16,10 @@ constexpr Duration fetch_patience = 40s;
 
 struct Sources {
   std::vector<io::Address> addresses;
-  /// The last record that they have.
+  /// The last record that they have or, if there are none, that the log has.
   std::uint64_t index = 0;
+  /// None is known to have a copy, so each is asked only once.
+  bool are_guesses = false;
 };
 
 Sources best_sources(const site::Site& site, const volumes::VolumeStatus& status) {
@@ -40,7 +42,8 @@ Result<Sources> await_sources(const site::Context& context, const site::Part& se
   for (;; context.run_for(100ms)) {
     const auto status = TRY(shard.describe());
     if (!status) return Sources{};
-    const Sources sources = best_sources(context.site, *status);
+    Sources sources = best_sources(context.site, *status);
+    if (sources.addresses.empty()) sources.index = status->volume().replication().last().index();
     const auto has_none = [](const auto& copy) {
       return copy.second.phase() == volumes::CopyState::SEEDING;
     };
@@ -57,18 +60,21 @@ Result<> transfer(const site::Context& context, VolumeId volume, const Sources& 
                   const Path& folder) {
   std::optional<Result<>> outcome;
   serving::Waiter waiter;
+  std::size_t tries = 0;
+  const auto on_trouble = [&](const std::string& reason) {
+    if (!waiter) waiter = serving::wait_up_to(fetch_patience);
+    if (sources.are_guesses) {
+      if (++tries == sources.addresses.size()) outcome = fail(ENODATA, "{}", reason);
+    } else if (Result<> goes_on = waiter(reason); !goes_on) {
+      outcome = std::move(goes_on);
+    }
+  };
   const Hold fetching = kit::copies::fetch(*context.loop, *context.network,
                                            {.folder = folder,
                                             .volume = volume,
                                             .index_min = sources.index,
                                             .sources = [&] { return sources.addresses; },
-                                            .on_trouble =
-                                                [&](const std::string& reason) {
-                                                  if (!waiter)
-                                                    waiter = serving::wait_up_to(fetch_patience);
-                                                  if (Result<> goes_on = waiter(reason); !goes_on)
-                                                    outcome = std::move(goes_on);
-                                                },
+                                            .on_trouble = on_trouble,
                                             .on_done = [&] { outcome.emplace(); }});
   while (!outcome) context.run_for(20ms);
   return *outcome;
@@ -89,6 +95,18 @@ Result<> fetch_copy(const site::Context& context, VolumeId volume, const Sources
   return {};
 }
 
+/// After an accepted loss, the only copy may be on a node that is no member any more.
+Result<bool> fetch_from_any_node(const site::Context& context, VolumeId volume, std::uint64_t last,
+                                 const Path& folder) {
+  for (const std::uint64_t index : {last, std::uint64_t{1}}) {
+    const Sources nodes{context.site.addresses_of(site::Kind::node), index, true};
+    const Result<> fetched = fetch_copy(context, volume, nodes, folder);
+    if (fetched) return true;
+    if (fetched.error().code != ENODATA) return std::unexpected(fetched.error());
+  }
+  return false;
+}
+
 }  // namespace
 
 Result<bool> fetch_volume(const site::Context& context, const site::Part& server, VolumeId volume,
@@ -96,9 +114,13 @@ Result<bool> fetch_volume(const site::Context& context, const site::Part& server
   Progress progress;
   progress.show("fetching a copy of " + server.name);
   const Sources sources = TRY(await_sources(context, server, volume));
-  if (sources.addresses.empty() || sources.index == 0) return false;
+  if (sources.index == 0) return false;
   const Draft draft(folder / "fetching");
-  TRY(fetch_copy(context, volume, sources, draft.path()));
+  if (!sources.addresses.empty()) {
+    TRY(fetch_copy(context, volume, sources, draft.path()));
+  } else if (!TRY(fetch_from_any_node(context, volume, sources.index, draft.path()))) {
+    return false;
+  }
   if (TRY(await_sources(context, server, volume)).index != sources.index) {
     return fail(EBUSY, "{} ran while it was copied; stop it, and repeat this", server.name);
   }
