@@ -1,5 +1,7 @@
 #include "hosting/trimmer.h"
 
+#include <cmath>
+#include <numbers>
 #include <ranges>
 
 #include "store/log/config.h"
@@ -16,6 +18,14 @@ constexpr std::uint64_t kept_bytes_max = 256 << 20;
 constexpr std::uint64_t kept_divisor = 6;
 
 }  // namespace
+
+Instant summary_due(ShardId shard, Instant last, Duration period) {
+  // Multiples of the golden ratio spread any run of numbers evenly.
+  const Duration point = std::chrono::duration_cast<Duration>(
+      period * std::fmod(static_cast<double>(shard.value()) * std::numbers::phi, 1.0));
+  const Instant latest = last + period + period / 2;
+  return latest - (latest.time_since_epoch() - point) % period;
+}
 
 std::uint64_t Trimmer::room_bytes() const {
   const std::uint64_t room = facilities_.store.room(copies_.shard().id()).bytes;
@@ -67,10 +77,10 @@ bool Trimmer::tend() {
   const bool is_awaited = !copies_.reports().awaited_marks().empty();
   const bool is_full =
       is_short_of_room() || log.size_bytes() >= facilities_.limits.untrimmed_bytes_max;
-  const Duration period =
-      is_awaited || is_full ? urgent_summary_period : facilities_.limits.summary_period;
-  if ((has_news || is_awaited) && summary_ <= log_.committed() &&
-      facilities_.loop.now() >= summarized_at_ + period) {
+  const Instant due = is_awaited || is_full ? summarized_at_ + urgent_summary_period
+                                            : summary_due(copies_.shard().id(), summarized_at_,
+                                                          facilities_.limits.summary_period);
+  if ((has_news || is_awaited) && summary_ <= log_.committed() && facilities_.loop.now() >= due) {
     summarize();
   }
   for (const Summary& summary : std::views::reverse(log.summaries())) {

@@ -5,6 +5,10 @@
 
 namespace perdure::hosting {
 
+/// When a shard's next summary is due. Each shard keeps to its own point of the period, or a site
+/// that starts at once would flush all its copies at once ever after.
+[[nodiscard]] Instant summary_due(ShardId shard, Instant last, Duration period);
+
 /// Keeps an owner's log short. It appends summaries, at which the members flush their copies, and
 /// trims the log to one that enough of them have reached. models/copies.pml has the rules.
 class Trimmer {
