@@ -102,6 +102,7 @@ One file for each key design decision: the problem, the options with their numbe
 
 - [Admitting processes by memory](memory-admission.md)
 - [Who waits for a core](weights.md)
+- [Copies that flush together, and servers that start last](copies-in-step.md)
 - [Balance by memory and load, and what a move costs](balance.md)
 - [Replacing lost members of etcd](etcd-reserve.md)
 - [One judgement of health](health.md)

@@ -33,6 +33,10 @@ class Launcher {
   virtual Hold launch(const Order& order, Events events) = 0;
   /// The file that has the messages of the servers of that name.
   [[nodiscard]] virtual Path log_of(const std::string& name) const = 0;
+  /// What a thread calls to get a server's priority, when a server's start waits for it.
+  [[nodiscard]] virtual std::function<void()> expediter() const {
+    return [] {};
+  }
 };
 
 }  // namespace perdure::hosting

@@ -76,16 +76,38 @@ bool Standby::has_work(const LoggedVolume& logged) const {
 void Standby::advance() {
   const LoggedVolume* logged = log_.find(volume_);
   if (is_busy_ || is_lent_ || retry_.is_set() || logged == nullptr || !has_work(*logged)) return;
-  LazyWorker& worker = is_wanted_ ? facilities_.promoter : facilities_.applier;
   is_busy_ = true;
   is_closed_ = false;
-  worker->compute(
-      [applier = applier_, errand = take_errand(*logged)] { return applier->run(errand); },
-      [this](Result<Applier::Outcome> outcome) {
-        is_busy_ = false;
-        outcome ? on_outcome(std::move(*outcome)) : on_failure(outcome.error());
-        events_.on_change();
+  if (is_wanted_) return promote(take_errand(*logged));
+  auto queued = std::make_shared<Queued>();
+  queued->errand = take_errand(*logged);
+  queued_ = queued;
+  using Answer = std::optional<Result<Applier::Outcome>>;
+  facilities_.applier->compute(
+      [applier = applier_, queued = std::move(queued)]() -> Answer {
+        if (queued->is_taken.exchange(true)) return std::nullopt;
+        return applier->run(queued->errand);
+      },
+      // Without an outcome, this Standby may have gone.
+      [this](Answer outcome) {
+        if (outcome) on_done(std::move(*outcome));
       });
+}
+
+void Standby::promote(Applier::Errand errand) {
+  facilities_.promoter->compute(
+      [applier = applier_, errand = std::move(errand),
+       expedite = facilities_.launcher->expediter()] {
+        expedite();
+        return applier->run(errand);
+      },
+      [this](Result<Applier::Outcome> outcome) { on_done(std::move(outcome)); });
+}
+
+void Standby::on_done(Result<Applier::Outcome> outcome) {
+  is_busy_ = false;
+  outcome ? on_outcome(std::move(*outcome)) : on_failure(outcome.error());
+  events_.on_change();
 }
 
 Applier::Errand Standby::take_errand(const LoggedVolume& logged) {
@@ -166,6 +188,10 @@ void Standby::fetch(std::uint64_t index_min) {
 }
 
 Hold Standby::lend(Stamp last) {
+  // After a restart, its first errand is in line with those of all the node's copies.
+  if (const auto queued = queued_.lock(); queued && !queued->is_taken.exchange(true)) {
+    promote(std::move(queued->errand));
+  }
   const LoggedVolume* logged = log_.find(volume_);
   if (is_lent_ || is_busy_ || logged == nullptr || logged->last() != last) return {};
   if (!is_closed_ || !state_ || state_->applied != last || is_condemned()) {

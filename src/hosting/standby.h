@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -55,10 +56,19 @@ class Standby {
   void finish();
 
  private:
+  /// Whoever takes it first runs it: the worker, or the loop, which gives it to another.
+  struct Queued {
+    Applier::Errand errand;
+    std::atomic<bool> is_taken = false;
+  };
+
   /// A trim may be waiting for its flush.
   [[nodiscard]] bool is_behind_summary() const;
   [[nodiscard]] bool has_work(const LoggedVolume& logged) const;
   [[nodiscard]] Applier::Errand take_errand(const LoggedVolume& logged);
+  /// Runs it ahead of the other copies' errands, and of programs.
+  void promote(Applier::Errand errand);
+  void on_done(Result<Applier::Outcome> outcome);
   void on_outcome(Applier::Outcome outcome);
   void on_failure(const Error& error);
   void fetch(std::uint64_t index_min);
@@ -73,6 +83,7 @@ class Standby {
   /// It is a worker's while `is_busy_`.
   std::shared_ptr<Applier> applier_;
   bool is_busy_ = false;
+  std::weak_ptr<Queued> queued_;
   bool is_closed_ = true;
   bool is_lent_ = false;
   /// As of the last errand. Empty before the first, and after a failure.

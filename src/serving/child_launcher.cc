@@ -9,6 +9,7 @@
 #include <list>
 
 #include "site/launch.h"
+#include "site/precedence.h"
 
 namespace perdure::serving {
 namespace {
@@ -83,6 +84,8 @@ class ChildLauncher final : public hosting::Launcher {
     if (!spawner_) spawner_ = node_.loop->make_worker("spawn", 2);
     spawner_->compute(
         [run, words = command_for(order), input = site_text_, log = log_of(order.settings.name())] {
+          // The child inherits that, and so loads ahead of the programs too.
+          site::outrank_programs();
           return run->child.start(words, input, log);
         },
         [this, run](const Result<>& started) { on_spawned(*run, started); });
@@ -97,6 +100,8 @@ class ChildLauncher final : public hosting::Launcher {
   [[nodiscard]] Path log_of(const std::string& name) const override {
     return node_.part.dir() / "servers" / (name + ".log");
   }
+
+  [[nodiscard]] std::function<void()> expediter() const override { return site::outrank_programs; }
 
  private:
   struct Run {
