@@ -17,6 +17,11 @@ Each shard's summary came 3 s after its last, and all had begun together. So eve
 | Each period shortened at random | More flushes, and they still bunch by chance |
 | Each shard keeps to a point of the period that follows from its number | Chosen. It has no state and adds no flush. After a start or an early summary, one period is from 1.5 to 4.5 s |
 
+Afterwards, with 10 machines, 500 processes and 50 servers, those threads used 0.1 to 0.4 cores in most bins and 0.7 at most, with no burst every 3 s.
+They are about 4% of that run's CPU. The run did not settle, on that busy host.
+
+It also showed a bug of the lab. Its live count took a rehearsal that was called off for the process's newest life, so 13 processes never again counted as running or drained.
+
 **Wrong guesses.** The lab reads `smaps_rollup` only at the two ends of its steady phase. Slow calls did not coincide with its `perdure ps`, every 2 s.
 Links have `TCP_NODELAY`. etcd does have a burst every 4 s, but of under 0.1 core-seconds.
 

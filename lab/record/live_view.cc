@@ -11,18 +11,16 @@ void LiveView::on_message(Life& life, std::string_view message) {
   outcomes_ += step->outcome_count;
   time_calls(life, *step);
   life.process = step->process;
-  if (life.opened > process.newest_life) {
-    process.newest_life = life.opened;
-    process.running = false;
-  }
-  if (life.opened != process.newest_life) return;
-
-  if (step->has(trace::Step::started) && !process.started) process.started = process.running = true;
+  if (step->has(trace::Step::started) && !process.started) process.started = life.running = true;
   if (step->has(trace::Step::resumed)) {
     life.resumed = true;
-    process.running = false;
+    life.running = false;
   }
-  if (step->has(trace::Step::ready) && life.resumed) process.running = true;
+  if (step->has(trace::Step::ready) && life.resumed) life.running = true;
+  if (life.opened < process.newest_life) return;
+
+  process.newest_life = life.opened;
+  process.running = life.running;
   if (step->has(trace::Step::drained)) process.drained = true;
 }
 
@@ -45,7 +43,10 @@ void LiveView::on_closed(const Life& life) {
   if (!life.process) return;
   const std::scoped_lock lock(mutex_);
   Process& process = processes_[*life.process];
-  if (process.newest_life == life.opened) process.running = false;
+  if (process.newest_life != life.opened) return;
+  process.running = false;
+  // It may have been a rehearsal, beside an older life that goes on.
+  if (!life.resumed && !life.running) process.newest_life = 0;
 }
 
 Progress LiveView::progress() const {

@@ -20,6 +20,7 @@ class LiveView {
     Time opened = 0;
     std::optional<std::uint32_t> process;
     bool resumed = false;
+    bool running = false;
     /// When each unanswered call that is to be timed was due.
     std::unordered_map<std::uint32_t, std::int64_t> due_ns;
   };

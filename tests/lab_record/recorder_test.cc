@@ -160,5 +160,17 @@ TEST(LiveView, ARestoredProcessRunsOnlyOnceItHasResumedAndIsReady) {
   EXPECT_EQ(running_after(restored, trace::Step::ready), 1);
 }
 
+TEST(LiveView, GoesBackToTheRunningLifeWhenARehearsalIsCalledOff) {
+  LiveView view(1);
+  LiveView::Life running{.opened = 1};
+  LiveView::Life rehearsal{.opened = 2};
+  view.on_message(running, trace::Step{.flags = trace::Step::started}.bytes());
+  view.on_message(rehearsal, trace::Step{}.bytes());
+  view.on_closed(rehearsal);
+  view.on_message(running, trace::Step{.flags = trace::Step::drained}.bytes());
+  EXPECT_EQ(view.progress().running, 1);
+  EXPECT_EQ(view.progress().drained, 1);
+}
+
 }  // namespace
 }  // namespace perdure::lab
