@@ -78,10 +78,15 @@ One file for each key design decision: the problem, the options with their numbe
 - [Taking SQLite off a server's usual call](redo-log.md)
 - [Whose data is it?](two-sites.md)
 - [Giving each server's volume a shard](volume-shards.md)
+- [What a replicated volume logs, and how its copies are kept](copies.md)
+- [Flushing in the background](background-flush.md)
+- [PostgreSQL connections that survive](postgres-sessions.md)
 - [Running a replicated server on its shard's owner](failover.md)
 
 ## Files, mounts and locks
 
+- [Letting a burst of writes return early](early-writes.md)
+- [Storage that no other program shares](owned-storage.md)
 - [How file calls block, and how many calls a path costs](file-calls.md)
 - [File locks as leases](file-locks.md)
 - [A lock's holder is checked by what it has seen](holders-read-sets.md)

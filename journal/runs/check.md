@@ -109,3 +109,6 @@ These runs had only the kinds of `failover.py`, on a machine with a load average
 | 488213 | 35 held and none broken: 246,444 calls, and 49 faults of 33 kinds. Three seedings and six conversions were interrupted |
 
 `whole` now waits for the volume shards too, which is stricter.
+
+Before servers were replicated, two further runs of 600 s each held all 72 promises: seed 878733 on `f297a693`, with 1,177,806 calls and 132 faults,
+and seed 772673 on `b7b4991e`, with 1,282,211 and 141.

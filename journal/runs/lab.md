@@ -236,3 +236,20 @@ An hour of `random` at `small` on `7616c3a` (seed 17992) was started, but its re
 - In the last hour, memory rose by 6% in each third. That counts as flat, but a longer run should show that it stops.
 - In `soak`, descriptors rose by 4% from the second third to the last, and in the last `apart` by 2%. That
   counts as flat, but a longer run should show that it stops.
+
+## Replicated servers at `box`, at 4debf289
+
+A quiet host of 32 cores, with disks in memory. These are the runs of [the trial of weights](../weights.md), which had ended before each fault.
+None settled: p99 never stayed within 50 ms for 30 s. None had a false timeout. Nodes and servers together cost 1,220 to 1,270 µs a call.
+
+| Scenario | Seed | Checker | Processes ready, s | Every server probed, s |
+|---|--:|---|--:|--:|
+| `site-restart` | 532210 | passed | 2.42 | 4.60 |
+| `site-restart` | 889475 | passed | 2.71 | 3.12 |
+| `site-restart` | 803509 | passed | 2.88 | 3.31 |
+| `rack-gone` | 446839 | **P13, three times** | 1.06 | 1.06 |
+| `rack-gone` | 558655 | passed | 1.02 | 1.02 |
+| `rack-gone` | 450379 | passed | 1.02 | 1.02 |
+
+The first violation was "plan-1863 call 566 (transfer on ledger-25, handle 31) was accepted under lease 1799426867414136, which had ended". The record was not kept.
+The likely cause is that a commit of over 250 ms stopped a server's running time, which ec192860 ends.
