@@ -1,3 +1,4 @@
+#include "kit/core/engine.h"
 #include "tests/kit/support/world.h"
 
 namespace perdure::testing {
@@ -57,6 +58,50 @@ TEST_F(Disk, FullDiskDelaysWritesUntilThereIsRoom) {
   EXPECT_THAT(life.wait(lease), Succeeds());
   const auto rows = ledger.audit();
   EXPECT_EQ(rows.back().position, rows.size());
+}
+
+// The refusal may wait for the volume's shard, and until it leaves the client goes on sending.
+TEST_F(Disk, WriteBehindOneThatWasRefusedForRoomDoesNotCondemnTheFolder) {
+  node.tap.lose_requests = true;
+  node.tap.sent.clear();
+  life.start(root, transfer(30));
+  life.start(root, transfer(5));
+  ASSERT_TRUE(world.run_until([&] { return !node.tap.sent.empty(); }));
+  const auto writes = node.tap.sent.front().calls();
+  ASSERT_EQ(writes.size(), 2);
+  ledger.stop();
+
+  const kit::Program program = ledger.open(ledger.folder).value();
+  kit::Engine::Clocks clocks{world.loop().now()};
+  const auto engine =
+      kit::Engine::start(*program.backend, *program.service,
+                         {.name = ledger.name, .kind = program.kind, .clocks = clocks})
+          .value();
+  const auto run_batch = [&](std::uint64_t connection, const calls::Call& call) {
+    kit::Arrivals one(1);
+    EXPECT_TRUE(one.front().parse(kit::Arrival::Kind::call, call.SerializeAsString()));
+    one.front().header.connection = kit::ConnectionId{connection};
+    one.front().header.connection_number = connection;
+    engine->replies().clear();
+    engine->accept(std::move(one));
+    engine->execute(clocks);
+    engine->sync();
+    return engine->conclude();
+  };
+  fake_disk().full = true;
+  ASSERT_TRUE(run_batch(1, writes[0]).value().overflow);
+  ASSERT_TRUE(run_batch(2, writes[0]));
+  ASSERT_TRUE(engine->replies().items().at(0).lacks_room);
+
+  const auto report = run_batch(2, writes[1]);
+
+  ASSERT_TRUE(report) << report.error().message;
+  EXPECT_TRUE(engine->replies().items().empty());
+  fake_disk().full = false;
+  clocks.now += 2s;
+  for (const calls::Call& write : writes) ASSERT_TRUE(run_batch(3, write));
+  ASSERT_TRUE(engine->finish(clocks));
+  EXPECT_EQ(balance_on_disk("b"), 35);
 }
 
 TEST_F(Disk, IncarnationThatCannotBeSyncedIsNotAnnounced) {

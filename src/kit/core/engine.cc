@@ -85,11 +85,18 @@ Lineage Engine::lineage() const {
   return {earlier_incarnations_, std::move(current)};
 }
 
+void Engine::remove_refused(Arrivals& arrivals) const {
+  if (refused_.empty()) return;
+  arrivals.remove_if([&](const Arrival& one) { return refused_.contains(one.header.connection); });
+}
+
 void Engine::accept(Arrivals arrivals) {
+  remove_refused(arrivals);
   while (!arrivals.empty()) inbox_.add(arrivals);
 }
 
 void Engine::accept_beside_sync(Arrivals arrivals) {
+  remove_refused(arrivals);
   while (!arrivals.empty()) {
     Arrival& first = arrivals.front();
     if (inbox_.has_any_of(first.header.holder.process) || !executor_.try_beside_sync(first)) {
@@ -104,6 +111,7 @@ void Engine::accept_beside_sync(Arrivals arrivals) {
 void Engine::drop(ConnectionId connection) {
   volume_.waiters.drop_connection(connection);
   inbox_.drop(connection);
+  refused_.erase(connection);
 }
 
 void Engine::execute(Clocks clocks) {
@@ -147,7 +155,9 @@ Result<Engine::Report> Engine::conclude() {
   step_ = Step::between_batches;
   if (volume_.backend.has_filled()) executor_.set_full(true);
   for (const Replies::Item& item : replies_.items()) {
-    if (item.lacks_room) drop(item.connection);
+    if (!item.lacks_room) continue;
+    drop(item.connection);
+    refused_.insert(item.connection);
   }
   return report();
 }

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -100,6 +101,7 @@ class Engine {
 
   Engine(Backend& backend, Service& service, Identity identity, const Start& start);
 
+  void remove_refused(Arrivals& arrivals) const;
   /// Of the time since the last batch began.
   Duration take_time_not_running(const Clocks& clocks);
   void begin(Clocks clocks);
@@ -122,6 +124,9 @@ class Engine {
   Volume volume_;
   Executor executor_;
   Inbox inbox_;
+  /// Open connections whose calls were dropped for lack of room. Their clients send on while the
+  /// refusal waits for the volume's shard, and none of that may pass the dropped calls.
+  std::set<ConnectionId> refused_;
   Replies early_replies_;
   Replies replies_;
   Arrivals spent_;
