@@ -35,5 +35,53 @@ TEST_F(Rehearsals, OneThatFoundOtherMemoryStillBreaksP2) {
   EXPECT_THAT(broken(), ::testing::Contains("P2"));
 }
 
+TEST_F(Rehearsals, OneThatMadeOtherCallsStillBreaksP2) {
+  Actor actor = start(0);
+  Actor understudy = restore(actor, 1);
+  step(actor);
+  issue(understudy, {.op = trace::Op::probe, .server = ledger, .handle = 3});
+  evidence.lives[0].back().closed = now;
+  step(actor, {.flags = trace::Step::drained});
+  EXPECT_THAT(broken(), ::testing::Contains("P2"));
+}
+
+/// The process has been restored on machine-0 once, from the newer of two checkpoints.
+class OldReplays : public Rehearsals {
+ public:
+  OldReplays() : older(start(0)), newer(older) {
+    step(newer);
+    restart_site(second);
+    Actor actor = restore(newer);
+    learn_of_resume(actor);
+  }
+
+  void replay_older_and_end(std::uint32_t machine) {
+    Actor actor = restore(older, machine);
+    step(actor);
+    evidence.lives[0].back().closed = now;
+  }
+
+  std::set<std::string> verdict_after_resume_on(std::uint32_t machine) {
+    Actor actor = restore(newer, machine);
+    learn_of_resume(actor);
+    step(actor, {.flags = trace::Step::drained});
+    return broken();
+  }
+
+  Actor older;
+  Actor newer;
+};
+
+TEST_F(OldReplays, AFailedRestoreOnTheOwnerIsJudged) {
+  replay_older_and_end(0);
+  EXPECT_THAT(verdict_after_resume_on(0), ::testing::ElementsAre("P3"));
+}
+
+TEST_F(OldReplays, ASuccessorMayRehearseTwiceAndThenRestoreAfresh) {
+  replay_older_and_end(1);
+  replay_older_and_end(1);
+  EXPECT_THAT(verdict_after_resume_on(1), ::testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace perdure::lab::check

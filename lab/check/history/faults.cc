@@ -8,6 +8,9 @@
 namespace perdure::lab::check {
 namespace {
 
+/// How long a node may take, once its fault has ended, to count toward its shards' quorums again.
+constexpr Time recovery_time = 5 * second;
+
 bool touches(Span span, Time from, Time until) { return span.from <= until && from < span.until; }
 bool kills(const FaultRecord& fault) {
   return fault.kind == "power_cut" || fault.kind == "restart_servers" ||
@@ -23,6 +26,21 @@ bool silences(const FaultRecord& fault) {
 /// A machine that was set apart for one server is named after it, and holds no process's log.
 bool is_for_a_server(const MachineRecord& machine) {
   return machine.servers.size() == 1 && machine.name.ends_with(machine.servers.front());
+}
+
+/// The node on the machine with index N is the part "node-N".
+std::set<std::string_view> racks_with_halted_nodes(const Run& run, const FaultRecord& fault) {
+  std::set<std::string_view> racks;
+  if (!kills(fault) && !silences(fault) && fault.kind != "stall_disk") return racks;
+  for (std::size_t i = 0; i < run.machines.size(); ++i) {
+    const MachineRecord& machine = run.machines[i];
+    if (is_for_a_server(machine)) continue;
+    if (std::ranges::count(fault.machines, machine.name) > 0 ||
+        std::ranges::count(fault.parts, fmt::format("node-{}", i)) > 0) {
+      racks.insert(machine.rack);
+    }
+  }
+  return racks;
 }
 
 template <typename T>
@@ -153,32 +171,28 @@ bool Faults::was_harmed(std::uint32_t machine, Time from, Time until) const {
                              [&](const Harm& harm) { return touches(harm.span, from, until); });
 }
 
-std::set<std::string_view> Faults::harmed_racks(Time from, Time until) const {
+std::size_t Faults::racks_harmed(Time from, Time until) const {
   std::set<std::string_view> racks;
   for (std::uint32_t machine = 0; machine < harms_.size(); ++machine) {
     if (is_for_a_server(run_.machines[machine])) continue;
     if (was_harmed(machine, from, until)) racks.insert(run_.machines[machine].rack);
   }
-  return racks;
-}
-
-std::size_t Faults::racks_harmed(Time from, Time until) const {
-  return harmed_racks(from, until).size();
+  return racks.size();
 }
 
 bool Faults::may_lack_quorum(Time from, Time until) const {
-  std::set<std::string_view> racks = harmed_racks(from, until);
-  std::size_t nodes = 0;
+  std::vector<std::pair<std::string_view, Span>> absences;
   for (const FaultRecord& fault : run_.faults) {
     if (!touches({fault.start, fault.end}, from, until)) continue;
-    nodes +=
-        std::ranges::count_if(fault.parts, [](auto& part) { return part.starts_with("node-"); });
-    if (fault.kind != "stall_disk") continue;
-    for (const MachineRecord& machine : run_.machines) {
-      if (std::ranges::count(fault.machines, machine.name) > 0) racks.insert(machine.rack);
+    const Span span{fault.start, fault.end == never ? never : fault.end + recovery_time};
+    for (const std::string_view rack : racks_with_halted_nodes(run_, fault)) {
+      for (const auto& [other_rack, other_span] : absences) {
+        if (other_rack != rack && overlap(other_span, span.from, span.until) > 0) return true;
+      }
+      absences.emplace_back(rack, span);
     }
   }
-  return racks.size() + nodes > 1;
+  return false;
 }
 
 bool Faults::calm(Time from, Time until) const {

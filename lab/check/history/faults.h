@@ -52,7 +52,8 @@ class Faults {
   [[nodiscard]] bool was_harmed(std::uint32_t machine, Time from, Time until) const;
   /// How many racks had a machine harmed at any time in this span, besides a server's own.
   [[nodiscard]] std::size_t racks_harmed(Time from, Time until) const;
-  /// Two racks or more were harmed, or had a stalled disk.
+  /// Faults in this span halted nodes, or stalled their disks, in two racks at once. A node that is
+  /// still recovering from one counts as halted.
   [[nodiscard]] bool may_lack_quorum(Time from, Time until) const;
 
   /// No fault but a slowdown touches this span.
@@ -72,7 +73,6 @@ class Faults {
     bool power_cut = false;
   };
 
-  [[nodiscard]] std::set<std::string_view> harmed_racks(Time from, Time until) const;
   void add_to_server(const FaultRecord& fault, const std::string& name);
   void add_to_hosted(const FaultRecord& fault, const std::string& name);
 

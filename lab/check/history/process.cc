@@ -40,7 +40,7 @@ class TreeBuilder {
       const auto known =
           by_state_.find(trace::next_state(step.before, step.inputs, step.outcomes()));
       return known != by_state_.end() && step.heap_error == 0 &&
-             step.heap_tally == process_.nodes[known->second].step->heap_tally;
+             step.bytes() == process_.nodes[known->second].step->bytes();
     });
   }
 
@@ -86,6 +86,14 @@ class TreeBuilder {
   std::vector<std::uint32_t> by_number_;
   std::optional<std::string> gap_;
 };
+
+/// Whether life `i` directly follows one that counts, and the process stayed on one machine from
+/// that life to the one after. The trace names no owners, and a former owner may rehearse too.
+bool ran_on_owner(const Process& process, std::span<const TracedLife> lives, std::size_t i) {
+  return !process.lives.empty() && process.lives.back().traced == &lives[i - 1] &&
+         i + 1 < lives.size() && lives[i - 1].machine == lives[i].machine &&
+         lives[i + 1].machine == lives[i].machine;
+}
 
 void time_life(Process& process, std::uint32_t number, const Faults& faults) {
   Life& life = process.lives[number];
@@ -199,10 +207,11 @@ std::optional<std::string> build_process(const std::vector<TracedLife>& lives, c
                                          Process& process) {
   if (lives.empty()) return std::nullopt;
   TreeBuilder tree(process);
-  for (const TracedLife& life : lives) {
+  for (std::size_t i = 0; i < lives.size(); ++i) {
+    const TracedLife& life = lives[i];
     // A rehearsal that was called off. No program ends a replay by itself.
-    const bool was_dropped =
-        life.closed != never && !faults.was_harmed(life.machine, life.opened, life.closed);
+    const bool was_dropped = life.closed != never && !ran_on_owner(process, lives, i) &&
+                             !faults.was_harmed(life.machine, life.opened, life.closed);
     if (!was_dropped || !tree.only_repeats(life)) tree.add_life(life);
   }
   for (std::uint32_t i = 0; i < process.lives.size(); ++i) time_life(process, i, faults);

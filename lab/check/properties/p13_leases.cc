@@ -32,7 +32,8 @@ std::vector<Span> downtimes(std::span<const Faults::Outage> outages, const Volum
   return spans;
 }
 
-/// A replicated server also starts afresh when its shard is handed over, which is no fault.
+/// A replicated server also starts afresh when its shard moves for balance, or fails over because a
+/// busy host kept its owner silent. The record shows neither, and both stop its running time.
 std::vector<Span> changes_of_incarnation(const Volume& volume) {
   std::vector<Span> spans;
   for (std::size_t i = 1; i < volume.effects.size(); ++i) {

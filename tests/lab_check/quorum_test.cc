@@ -1,0 +1,87 @@
+// Which faults may cost a shard its quorum, and so excuse a timeout or a long lease.
+
+#include <gmock/gmock.h>
+
+#include "tests/lab_check/stage.h"
+
+namespace perdure::lab::check {
+namespace {
+
+using trace::Op;
+
+constexpr trace::Issue acquire{.op = Op::lease_acquire, .server = ledger, .handle = 3};
+
+class LostQuorums : public ::testing::Test, public Stage {
+ public:
+  LostQuorums() : Stage(1), actor(start(0)) {
+    evidence.run.machines.push_back({"machine-3", "rack-1"});
+    evidence.run.replicated.insert("ledger-0");
+    evidence.run.forbids_false_timeouts = true;
+    call(actor, acquire, {{1}});
+  }
+
+  void stop(const std::string& node, int from_s, int until_s) {
+    evidence.run.faults.push_back(
+        {"stop_servers", now + from_s * second, now + until_s * second, {}, {node}});
+  }
+
+  void pause(const std::string& machine, int from_s, int until_s) {
+    evidence.run.faults.push_back(
+        {"pause", now + from_s * second, now + until_s * second, {machine}});
+  }
+
+  bool excuses_a_timeout() {
+    const Sent sent = issue(actor, {.op = Op::probe, .server = ledger, .handle = 3});
+    sleep(actor, 2 * second);
+    deliver(actor, {.call = sent.issue.call, .flags = trace::Outcome::timed_out});
+    deliver(actor, serve(sent, {{1, 1}}));
+    return !broken().contains("P12");
+  }
+
+  /// A write waits for 20 s, and then the lease of 12 s is renewed.
+  bool excuses_a_long_lease() {
+    const Sent write = issue(actor, acquire);
+    sleep(actor, 20 * second);
+    deliver(actor, serve(write, {.error = EINVAL}));
+    call(actor, {.op = Op::lease_renew, .server = ledger, .handle = 3, .token = 1}, {});
+    return !broken().contains("P13");
+  }
+
+  Actor actor;
+};
+
+TEST_F(LostQuorums, NodesOfTwoRacksAtOnceExcuseBoth) {
+  stop("node-1", 0, 20);
+  stop("node-2", 1, 20);
+  EXPECT_TRUE(excuses_a_timeout());
+  EXPECT_TRUE(excuses_a_long_lease());
+}
+
+TEST_F(LostQuorums, TwoNodesOfOneRackExcuseNothing) {
+  stop("node-1", 0, 20);
+  stop("node-3", 1, 20);
+  EXPECT_FALSE(excuses_a_timeout());
+  EXPECT_FALSE(excuses_a_long_lease());
+}
+
+TEST_F(LostQuorums, NorDoANodeAndAMachineOfOneRack) {
+  stop("node-1", 0, 20);
+  pause("machine-3", 1, 20);
+  EXPECT_FALSE(excuses_a_timeout());
+  EXPECT_FALSE(excuses_a_long_lease());
+}
+
+TEST_F(LostQuorums, NorDoTwoRacksInTurn) {
+  pause("machine-1", 0, 4);
+  pause("machine-2", 10, 20);
+  EXPECT_FALSE(excuses_a_long_lease());
+}
+
+TEST_F(LostQuorums, TheFirstRackMayStillBeRecovering) {
+  pause("machine-1", 0, 8);
+  pause("machine-2", 10, 20);
+  EXPECT_TRUE(excuses_a_long_lease());
+}
+
+}  // namespace
+}  // namespace perdure::lab::check
