@@ -56,7 +56,7 @@ class DiskRoom {
 
   /// Runs `write` again for as long as it finds the disk full, and the reserve can free another
   /// `bytes`. Blocks, and is safe on any thread.
-  auto drawing_on_reserve(std::uint64_t bytes, auto write) {
+  auto drawing_on_reserve(std::uint64_t bytes, const auto& write) {
     for (Hold released;;) {
       auto written = write();
       if (written || written.error().code != ENOSPC) return written;

@@ -59,6 +59,7 @@ TEST_F(Blocking, MoreCallsThanItsCreditRunOnceEachAndInOrder) {
   calls::BlockingClient tool(loop, *client, "tool");
   const HandleId jobs = open_jobs(tool);
   std::vector<calls::BlockingClient::Call> calls;
+  calls.reserve(1000);
   for (int number = 0; number < 1000; ++number) {
     calls.push_back({jobs, make_operation(PERDURE_OP_ENQUEUE, {}, {std::to_string(number)})});
   }
