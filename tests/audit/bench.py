@@ -112,7 +112,8 @@ class Bench:
         return json.loads(self.perdure(*arguments, "--json"))
 
     def set_up(self):
-        self.perdure("up", "--nodes", len(NODES), "--racks", len(NODES), "--storage", 2,
+        # The faults strike the servers' own folders, and the host shares their files.
+        self.perdure("up", "--pinned", "--nodes", len(NODES), "--racks", len(NODES), "--storage", 2,
                      "--only", "names-0")
         site = self.dir / "site.toml"
         traced = f'[[machine]]\ntrace_socket = "{self.folder / "trace"}"'
