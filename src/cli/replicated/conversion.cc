@@ -88,7 +88,7 @@ class Conversion {
     const volumes::Stamp stamp = TRY(make_first_copy(copy));
     const auto port = TRY(context_.network->listen({server_.machine->host, 0}));
     const Hold seeds =
-        kit::copies::serve_seeds(*context_.loop, *port, [copy](VolumeId) { return copy; });
+        kit::copies::serve_seeds(*context_.loop, *port, [&copy](VolumeId) { return Path(copy); });
 
     volumes::Request request;
     request.mutable_settings()->set_is_stopped(true);

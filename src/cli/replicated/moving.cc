@@ -57,7 +57,7 @@ Result<> move_data(const Path& from, const Path& to,
 }
 
 Result<Path> set_folder_aside(const site::Part& server) {
-  const Path beside = unused_path(server.dir() += ".pinned");
+  Path beside = unused_path(server.dir() += ".pinned");
   TRY(host::make_private(server.machine->dir, beside));
   const Result<> renamed = rename_to_new(server.dir(), beside);
   if (renamed || renamed.error().code != EBUSY) {
