@@ -81,6 +81,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [What a replicated volume logs, and how its copies are kept](copies.md)
 - [Flushing in the background](background-flush.md)
 - [PostgreSQL connections that survive](postgres-sessions.md)
+- [Making replicated servers the default](replicated-by-default.md)
 - [Running a replicated server on its shard's owner](failover.md)
 
 ## Files, mounts and locks
