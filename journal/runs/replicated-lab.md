@@ -17,7 +17,9 @@ Each row is one run, at `tiny` unless it says otherwise.
 | `5cb95565` | `random` for 600 s | pinned | **P10 broken** 1,370 times: "plan-11 call 3357 (append on storage-0, handle 116) ended 47.3 s after it could have". Two servers answered nobody through a cut between their rack and another |
 | `fd043371` | `full-disks` of `test_lab.py` | pinned | **No verdict.** A running ledger whose disk had just filled condemned its own folder: "process … is at write 5 of its handle 2, but only 3 are here" |
 
-Both of those are fixed: by `de6b0cae`, and as [this note](../bugs/write-passes-a-held-refusal.md) says.
+Changes for both followed: `de6b0cae`, which the lab has not run, and the one in [this note](../bugs/write-passes-a-held-refusal.md).
+
+With every disk 150 ms slower, **P13 broke** 461 times before `d0fb7350`, and held after it. The later run still **broke P9** 82 times, and had 10,553 false timeouts.
 
 ## Cost
 

@@ -80,8 +80,7 @@ Result<int> list(const Options& options) {
   return 0;
 }
 
-/// The node with the best log. One that has lost its disk may have copied that, and not yet the
-/// servers' data. If none has the shard, the running nodes take turns.
+/// The node with the best log. If none has the shard, the running nodes take turns.
 NodeId best_survivor(const Survey& survey, std::uint64_t number) {
   const auto& replicas = survey.shards[number].replicas;
   if (replicas.empty()) {
@@ -89,9 +88,8 @@ NodeId best_survivor(const Survey& survey, std::uint64_t number) {
   }
   return std::ranges::max_element(replicas, {},
                                   [](const auto& replica) {
-                                    return std::tuple(replica.second.head_ballot(),
-                                                      replica.second.head_index(),
-                                                      replica.second.whole());
+                                    return std::pair(replica.second.head_ballot(),
+                                                     replica.second.head_index());
                                   })
       ->first;
 }
