@@ -6,7 +6,11 @@ One was at `box` while empty machines were seeded, and one at `tiny` on an overl
 **Cause.** A server's running time stood still once its replies had waited 250 ms for its shard. That is meant for a shard without a quorum, but a busy one reaches it too.
 The lab's planners let leases lapse on purpose and go on using them, so 100 ms that a server leaves out can show.
 
-**Fix.** A wait that ends within 2 s is counted after all. A longer one still lengthens leases, as does a server that gets no CPU for over 1 s.
+**Fix.** The first 2 s of a wait count. A longer one still lengthens leases, as does a server that gets no CPU for over 1 s.
+
+**Wrong at first.** We stopped the time after 250 ms, and gave it back if the wait ended within 2 s. That jump shortened a lease that was granted during the wait.
+`tests/check` broke `leases` and `lease-term` on `5945d7d0` with seed 515237, and held its other 73 promises: a lease was granted again 0.17 s too soon, while its holder still trusted it.
+`ALeaseThatIsGrantedDuringASlowCommitHasItsWholeTerm` has the case.
 
 **Test.** `ASlowCommitLengthensNoLeaseButAnOutageOfTheShardDoes`, which failed before. On a running site at `tiny`, half the nodes were stopped for 420 ms, 30 times.
 By the two ledgers' audit tables, the old build left out about 180 ms on eight occasions, and the new one gave back all that it had left out. The checker passed both runs.

@@ -232,6 +232,22 @@ TEST_F(LedgerFailover, ASlowCommitLengthensNoLeaseButAnOutageOfTheShardDoes) {
   }
 }
 
+TEST_F(LedgerFailover, ALeaseThatIsGrantedDuringASlowCommitHasItsWholeTerm) {
+  const auto acquire = make_operation(PERDURE_OP_LEASE_ACQUIRE, {Duration(1s).count()}, {"late"});
+  shard.commits = false;
+  const CallId held = life.start(root, transfer(1));
+  world.run_for(1500ms);
+  const CallId granted = life.start(root, acquire);
+  world.run_for(10ms);
+  shard.commits = true;
+  EXPECT_THAT(life.wait(held), Succeeds());
+  EXPECT_THAT(life.wait(granted), Succeeds());
+
+  world.run_for(800ms);
+
+  EXPECT_EQ(reader.call(readers_root, acquire).error(), EAGAIN);
+}
+
 TEST_F(LedgerFailover, AnIdleServerHasTheCopiesComparedOnDemand) {
   shard.server->on_compare();
   world.run_for(10s);

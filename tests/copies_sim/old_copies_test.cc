@@ -145,7 +145,8 @@ TEST(OldCopies, AWriteWhoseReplyOnlyAMissingOwnerMayHaveIsAskedOfACopy) {
 
 TEST(OldCopies, NoCopyIsAdmittedThatLacksAReplyWhichIsOnItsWay) {
   int lacking = 0;
-  for (Duration phase = 0ms; phase < 640ms; phase += 40ms) {
+  // It goes on until some copy has missed a write.
+  for (Duration phase = 0ms; phase < 640ms || (lacking == 0 && phase < 4s); phase += 40ms) {
     Site site(1);
     site.load.shards = 1;
     const std::string& owner = site.nodes[0].host();

@@ -8,9 +8,8 @@ namespace {
 constexpr std::size_t held_bytes_max = 16 << 20;
 /// Far longer than a usual commit, and shorter than a usual timeout.
 constexpr Duration look_period = 50ms;
-constexpr int looks_before_stall = 4;
-/// A shorter wait was only a slow commit or an election, and counts as running time after all.
-constexpr Duration outage_min = 2s;
+/// A shorter wait is only a slow commit or an election, and counts as running time.
+constexpr int looks_before_stall = 40;
 
 }  // namespace
 
@@ -45,10 +44,7 @@ void Outlet::send(Front::Haste haste) {
   }
   if (held_.size() < before) {
     front_.end_hold();
-    const int looks = std::exchange(looks_in_vain_, 0);
-    if (looks > looks_before_stall && looks * look_period < outage_min) {
-      time_stalled_ -= (looks - looks_before_stall) * look_period;
-    }
+    looks_in_vain_ = 0;
     held_.empty() ? look_.cancel() : look_.set_after(look_period);
   }
   front_.send(haste);

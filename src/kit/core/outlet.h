@@ -32,8 +32,7 @@ class Outlet {
   void send(Front::Haste haste = Front::Haste::usual);
   /// No batch should begin. Credit bounds the count of calls, but not the size of their replies.
   [[nodiscard]] bool is_full() const;
-  /// How long clients have waited in vain for the shard, in all. No lease's term counts that. It
-  /// falls again at the end of a short wait.
+  /// How long clients have waited in vain for the shard, in all. No lease's term counts that.
   [[nodiscard]] Duration time_stalled() const { return time_stalled_; }
   /// Why replies have waited for over a few seconds. Empty if none has.
   [[nodiscard]] std::string trouble() const;
