@@ -8,8 +8,9 @@ namespace {
 constexpr std::size_t held_bytes_max = 16 << 20;
 /// Far longer than a usual commit, and shorter than a usual timeout.
 constexpr Duration look_period = 50ms;
+constexpr int looks_before_stall = 4;
 /// A shorter wait is only a slow commit or an election, and counts as running time.
-constexpr int looks_before_stall = 40;
+constexpr int looks_before_outage = 40;
 
 }  // namespace
 
@@ -57,8 +58,10 @@ void Outlet::look_at_held() {
     for (const Replies::Item& item : held.replies.items()) awaiting.insert(item.connection);
   }
   // A slow shard that moves must not keep a dead holder's lease alive for ever.
-  if (front_.announce_hold(trouble(), awaiting) && ++looks_in_vain_ > looks_before_stall) {
-    time_stalled_ += look_period;
+  if (front_.announce_hold(trouble(), awaiting) && ++looks_in_vain_ >= looks_before_outage) {
+    // Running time never goes back: it makes up for the outage's start by standing still longer.
+    const bool has_begun = looks_in_vain_ == looks_before_outage;
+    time_stalled_ += (has_begun ? looks_before_outage - looks_before_stall : 1) * look_period;
   }
 }
 
