@@ -26,8 +26,9 @@ struct Registration {
   bool has_served = false;
   /// Its volume's shard has yet to log this start, so no replica accepts it before `on_logged`.
   bool awaits_shard = false;
-  /// As in Entry.
+  /// These three are as in Entry.
   bool is_replicated = false;
+  std::uint16_t trunk_port = 0;
   std::optional<OpenDatabase> open_database;
   /// Who is told that it is starting: beacon.h.
   std::vector<io::Address> nodes;
