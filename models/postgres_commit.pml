@@ -15,10 +15,11 @@ mtype = {
   end_before_reading, /* and only then reads the record. */
   read_record,        /* A commit that the record shows is not redone. */
   compare_results,    /* A redo that gives another result fails the transaction. */
+  forbid_redo_first,  /* What acts outside the database waits until the log forbids its redo. */
   force_sync,         /* synchronous_commit is on for the commit. */
   refuse_old_database /* A record that is behind the notes ends the session. */
 };
-mtype:step = { no_session, connected, one_done, ready, has_run, proposed, committing };
+mtype:step = { no_session, connected, one_done, ready, forbidden, has_run, proposed, committing };
 mtype:outcome = { untold, told_committed, told_failed };
 
 hidden byte at_most_once, outcome_is_true, told_commit_stays, no_false_alarm;
@@ -26,7 +27,7 @@ hidden byte at_most_once, outcome_is_true, told_commit_stays, no_false_alarm;
 /* The program with its notes. `request` and `result` are of the open transaction, or 0. */
 typedef Image {
   byte transaction, request, result, token, commits, backend;
-  bool has_commit_note;
+  bool has_commit_note, cannot_redo;
   mtype:outcome told[TRANSACTIONS] = untold
 };
 Image program, logged;
@@ -41,17 +42,20 @@ typedef Backend { bool is_alive; byte transaction, work, count };
 Backend backends[FAULTS + 2];
 byte effect[TRANSACTIONS], record;
 bool is_restored, has_ended;
+/* The last transaction may do something that no rollback undoes. */
+bool last_acts_outside, has_acted;
 byte faults;
 
 #define work_of(request, result) (3 * (request) + (result))
 #define is_in_step (step != no_session && (program.token == token || !keeps(check_token)))
 #define may_speak (is_in_step && backends[backend].is_alive)
+#define acts_outside (last_acts_outside && program.transaction == TRANSACTIONS - 1)
 #define is_running (program.transaction < TRANSACTIONS && !has_ended)
 
 inline copy(to, from) {
   to.transaction = from.transaction; to.request = from.request; to.result = from.result;
   to.token = from.token; to.commits = from.commits; to.backend = from.backend;
-  to.has_commit_note = from.has_commit_note;
+  to.has_commit_note = from.has_commit_note; to.cannot_redo = from.cannot_redo;
   each(i, 0, TRANSACTIONS - 1) { to.told[i] = from.told[i] }
   i = 0
 }
@@ -64,7 +68,7 @@ inline tell(what) {
         (what == told_committed -> work_of(program.request, program.result) : 0));
   program.commits = program.commits + (what == told_committed);
   program.transaction++;
-  program.request = 0; program.result = 0; program.has_commit_note = false;
+  program.request = 0; program.result = 0; program.has_commit_note = false; program.cannot_redo = false;
   request = 0; result = 0; was_confirmed = false;
   step = ready
 }
@@ -80,6 +84,7 @@ inline lose_last_commit() {
 active proctype everything() {
   byte i, last;
 
+  select (last_acts_outside : 0 .. 1);
 end_idle:
   do
   :: atomic { is_running && program.request == 0 -> select (i : 1 .. 2); program.request = i; i = 0 }
@@ -119,9 +124,26 @@ end_idle:
        fi
      }
 
-  /* A transaction, or its redo. Other writers may have changed its result. */
+  /* A transaction that acts outside has no redo. */
   :: atomic {
-       is_running && may_speak && step == ready && program.request != 0 ->
+       is_running && may_speak && step == ready && program.request != 0 && acts_outside ->
+       if
+       :: program.cannot_redo -> tell(told_failed)
+       :: else -> program.cannot_redo = true; step = forbidden
+       fi;
+       answer()
+     }
+  :: atomic {
+       is_running && may_speak && step == forbidden &&
+       (logged.token == program.token || !keeps(forbid_redo_first)) ->
+       check(at_most_once, !has_acted); has_acted = true;
+       request = program.request; result = 1; program.result = 1; step = has_run;
+       answer()
+     }
+
+  /* Any other transaction, or its redo. Other writers may have changed its result. */
+  :: atomic {
+       is_running && may_speak && step == ready && program.request != 0 && !acts_outside ->
        request = program.request; select (result : 1 .. 2);
        if
        :: program.result == 0 -> program.result = result; step = has_run

@@ -7,8 +7,11 @@
 **Cause.** The proxy records a commit only if the transaction has an ID. A foreign write takes none, so it passed for a read and was redone.
 
 **Fix.** The other server commits by itself, so no record could make that exact. The proxy refuses to commit a transaction that holds a
-write lock on a foreign table. It also refuses `dblink` by name.
+write lock on a foreign table.
 
 **Test.** `Proxy.AForeignTableMayBeReadButNotWrittenSinceItsCommitHasNoRecord`.
 
-**Still possible.** A redo repeats any other effect outside the database, such as `COPY TO PROGRAM`, or `dblink` in a trigger or a view.
+**The rest of the kind.** A redo also repeated `COPY TO PROGRAM`, and `dblink` in a trigger or a view. Refusing `dblink` by name, the first fix,
+could not see those. Locks show a trigger only after it has run, which is too late here. So the proxy asks whether the database has any code
+that can act outside, and if so logs a note that forbids the redo before each transaction starts. That costs a commit of the log, in such databases only.
+The test is `Proxy.NoCrashRepeatsWhatActsOutsideTheDatabase`, and the model's rule is `forbid_redo_first`.

@@ -11,4 +11,8 @@
 
 **Test.** `ProxyCrashes.SettingsThatAViewOrANewTableChanges` and `Proxy.RefusesByNameWhatCannotBeRebuiltAndCommitsNothingOfIt`.
 
-**Still possible.** By reading: a trigger that sets a custom setting for the session under a computed name.
+**The rest of the kind.** A computed name was still missed in a trigger, a view, a default or a policy, and behind a function that only calls another.
+So was a `NOTIFY`, which a redo then sent twice. The proxy now reads every function, and a transaction's locks say which relations' code it may have run.
+
+**No fix is possible** for a `SET` whose whole text is data: PostgreSQL has no way to list a custom setting. Refusing every `EXECUTE` of a variable
+would refuse most real PL/pgSQL. It is a stated limit.

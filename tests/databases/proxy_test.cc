@@ -34,6 +34,13 @@ class Proxy : public ::testing::Test, public Proxied {
 TEST_F(Proxy, RefusesByNameWhatCannotBeRebuiltAndCommitsNothingOfIt) {
   sql(R"(CREATE FUNCTION run(code text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE code; END';
          CREATE FUNCTION hear() RETURNS void LANGUAGE plpgsql AS 'BEGIN LISTEN news; END';
+         CREATE FUNCTION keep(k text) RETURNS text RETURN set_config(k, '', false);
+         CREATE FUNCTION on_key() RETURNS trigger LANGUAGE plpgsql AS
+           'BEGIN PERFORM keep(NEW.k); RETURN NEW; END';
+         CREATE TABLE keys (k text);
+         CREATE TRIGGER on_key AFTER INSERT ON keys FOR EACH ROW EXECUTE FUNCTION on_key();
+         CREATE VIEW kept AS SELECT set_config('app.' || 'v', '', false);
+         CREATE TABLE ears (has_heard bool DEFAULT (hear() IS NULL));
          CREATE PROCEDURE save() LANGUAGE plpgsql AS 'BEGIN INSERT INTO t VALUES (1); COMMIT; END')");
   const std::string add = "INSERT INTO t VALUES (1); ";
   const std::vector<std::pair<std::string, std::string>> cases{
@@ -56,7 +63,11 @@ TEST_F(Proxy, RefusesByNameWhatCannotBeRebuiltAndCommitsNothingOfIt) {
              "put('app.k')",
        "computed name"},
       {add + "SELECT setseed(0.5)", "setseed"},
-      {add + "CREATE EXTENSION dblink; SELECT dblink_exec('COMMIT')", "dblink_exec"},
+      {add + "DO $$ BEGIN EXECUTE format('SET %s = 1', 'app.x'); END $$", "computed name"},
+      {add + "DO $$ BEGIN EXECUTE 'SET ' || 'app.x = 1'; END $$", "computed name"},
+      {add + "INSERT INTO keys VALUES ('app.k')", "computed name, .*in the function keep"},
+      {add + "TABLE kept", "computed name"},
+      {add + "INSERT INTO ears DEFAULT VALUES", "LISTEN, in the function hear"},
       {add + "SET TRANSACTION READ ONLY", "READ ONLY"},
       {add + "PREPARE TRANSACTION 'x'", "two-phase"}};
   for (const auto& [statement, name] : cases) {
@@ -177,6 +188,60 @@ TEST_F(Proxy, ANotifyIsRecordedAsACommitAndAReadIsNot) {
   EXPECT_EQ(count("perdure_perdure.commits WHERE count = 2"), 1);
   program.stop(Mailbox::Stop::for_good);
   EXPECT_EQ(count("perdure_perdure.commits"), 0);
+}
+
+TEST_F(Proxy, ANotifyThatTheClientsTextHidesIsRecordedToo) {
+  sql(R"(CREATE FUNCTION tell() RETURNS int LANGUAGE plpgsql AS 'BEGIN NOTIFY news; RETURN 1; END';
+         CREATE FUNCTION ask() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN tell(); END';
+         CREATE FUNCTION run(code text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE code; END';
+         CREATE VIEW v AS SELECT ask())");
+  run(queries({"SELECT ask()", "TABLE v", "SELECT run('NOT' || 'IFY news')", "TABLE t"}));
+  EXPECT_EQ(count("perdure_perdure.commits WHERE count = 3"), 1);
+}
+
+TEST_F(Proxy, NoCrashRepeatsWhatActsOutsideTheDatabase) {
+  const auto expect_once = [&](const Script& script, const std::string& effects) {
+    for (const auto strike : {&Program::crash, &Program::lose_proxy}) {
+      for (int turns = 0, has_ended = 0; has_ended == 0; ++turns) {
+        const std::int64_t before = count(effects);
+        Program program(*this, script);
+        for (int turn = 0; turn < turns; ++turn) program.take_turn();
+        if (program.prompt()) {
+          program.await_update();
+          (program.*strike)();
+        } else {
+          has_ended = 1;
+        }
+        const std::string transcript = program.finish();
+        const std::int64_t times = count(effects) - before;
+        EXPECT_THAT(transcript, EndsWith("Z I\n"));
+        EXPECT_TRUE(times == 1 || (times == 0 && has_ended == 0 && transcript.contains("40001")))
+            << times << " times after turn " << turns << ":\n"
+            << transcript;
+      }
+    }
+  };
+  const std::string copy = "COPY (SELECT 1) TO PROGRAM 'cat >> lines'";
+  const std::string lines = R"(string_to_table(pg_read_file('lines'), E'\n'))";
+  sql(copy);
+  expect_once(queries({copy}), lines);
+  expect_once(queries({"BEGIN; INSERT INTO t VALUES (0); COMMIT; " + copy}), lines);
+  expect_once({{query("BEGIN")}, {extended(copy) + sync_message}, {query("END")}}, lines);
+
+  sql(fmt::format(R"(
+      CREATE EXTENSION dblink;
+      CREATE TABLE audit ();
+      CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        PERFORM dblink_exec('{}', 'INSERT INTO audit DEFAULT VALUES'); RETURN NEW; END $$;
+      CREATE TRIGGER note AFTER INSERT ON t EXECUTE FUNCTION note())",
+                  database.url()));
+  expect_once(queries({"INSERT INTO t VALUES (1)"}), "audit");
+}
+
+TEST_F(Proxy, AnExtensionThatStaysInTheDatabaseLeavesRedosOn) {
+  sql("CREATE EXTENSION pgcrypto; CREATE EXTENSION pg_trgm; CREATE EXTENSION hstore");
+  EXPECT_THAT(run_with_break(2, queries({"BEGIN", "INSERT INTO t VALUES (1)", "COMMIT"})),
+              Not(HasSubstr("ERROR")));
 }
 
 TEST_F(Proxy, ASettingOfUnknownScopeEndsTheSessionOnlyAfterItsCommitIsTold) {

@@ -16,6 +16,7 @@ class CommitRecord {
   static Result<CommitRecord> open(Backend& backend, std::string session, std::string process);
 
   [[nodiscard]] const Mark::Backend& own_backend() const { return own_; }
+  [[nodiscard]] bool can_be_written() const { return has_table_; }
   /// Returns once that backend has gone, and so can commit nothing more.
   Result<> end_backend(const Mark::Backend& old, Mailbox& mailbox);
   /// The count is on the synchronous standbys too, by the time that it is given.

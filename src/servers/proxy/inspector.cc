@@ -1,15 +1,60 @@
 #include "servers/proxy/inspector.h"
 
+#include <fmt/ranges.h>
+
+#include <boost/algorithm/string.hpp>
+
 namespace perdure::servers::proxy {
 namespace {
 
 /// Nothing cheap shows that another session has replaced a function.
-constexpr Duration functions_age_max = 60s;
+constexpr Duration code_age_max = 60s;
 
 constexpr const char* own_locks = "pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid()";
-constexpr const char* newest_function =
-    "SELECT greatest((SELECT pg_catalog.max(oid) FROM pg_catalog.pg_proc), "
-    "(SELECT pg_catalog.max(oid) FROM pg_catalog.pg_rewrite))";
+constexpr const char* newest_code = R"(SELECT greatest(
+    (SELECT pg_catalog.max(oid) FROM pg_catalog.pg_proc),
+    (SELECT pg_catalog.max(oid) FROM pg_catalog.pg_trigger),
+    (SELECT pg_catalog.max(oid) FROM pg_catalog.pg_rewrite)))";
+
+/// Objects below 16384 are PostgreSQL's own. Languages 12 and 13 are `internal` and C.
+constexpr const char* function_bodies = R"(
+    SELECT proname, coalesce(pg_catalog.pg_get_function_sqlbody(oid), prosrc), oid
+    FROM pg_catalog.pg_proc WHERE oid >= 16384 AND prolang NOT IN (12, 13))";
+
+/// Gives a row if some function can reach beyond the database, as those of dblink and PL/Python do.
+/// Only a volatile one may have effects. A handler is not called from SQL.
+constexpr const char* unconfined_function = R"(
+    SELECT FROM pg_catalog.pg_proc AS p JOIN pg_catalog.pg_language AS l ON l.oid = prolang
+    WHERE p.oid >= 16384 AND NOT lanpltrusted AND lanname <> 'internal' AND provolatile = 'v'
+      AND prorettype::pg_catalog.regtype::pg_catalog.text NOT LIKE '%handler'
+      AND NOT EXISTS (
+        SELECT FROM pg_catalog.pg_depend JOIN pg_catalog.pg_extension AS e ON e.oid = refobjid
+        WHERE classid = 'pg_catalog.pg_proc'::pg_catalog.regclass AND objid = p.oid
+          AND deptype = 'e' AND extname IN (
+            'amcheck', 'dict_int', 'insert_username', 'isn', 'lo', 'moddatetime', 'pg_buffercache',
+            'pg_prewarm', 'pg_stat_statements', 'pg_trgm', 'pgcrypto', 'pgrouting', 'pgstattuple',
+            'postgis', 'postgis_topology', 'postgres_fdw', 'tablefunc', 'unaccent', 'uuid-ossp',
+            'vector'))
+    LIMIT 1)";
+
+/// What a read or a write of each relation runs, if that calls one of the functions in $1. Its name
+/// is `#`, the relation's number, and `w` for a write.
+constexpr const char* code_of_relations = R"sql(
+    WITH notable AS (
+      SELECT ids, ':funcid (' || pg_catalog.array_to_string(ids, '|') || ') ' AS call
+      FROM CAST($1::pg_catalog.regproc[] AS pg_catalog.oid[]) AS ids)
+    SELECT '#' || tgrelid || 'w', tgfoid::pg_catalog.regproc || '()'
+      FROM pg_catalog.pg_trigger, notable WHERE tgfoid = ANY (ids)
+    UNION ALL SELECT '#' || ev_class || CASE ev_type WHEN '1' THEN '' ELSE 'w' END,
+                     pg_catalog.pg_get_ruledef(oid)
+      FROM pg_catalog.pg_rewrite, notable WHERE oid >= 16384 AND ev_action::pg_catalog.text ~ call
+    UNION ALL SELECT '#' || polrelid, pg_catalog.pg_get_expr(tree, polrelid)
+      FROM pg_catalog.pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) AS both_ (tree), notable
+      WHERE tree::pg_catalog.text ~ call
+    UNION ALL SELECT '#' || adrelid || 'w', pg_catalog.pg_get_expr(adbin, adrelid)
+      FROM pg_catalog.pg_attrdef, notable WHERE adbin::pg_catalog.text ~ call
+    UNION ALL SELECT '#' || conrelid || 'w', pg_catalog.pg_get_constraintdef(oid)
+      FROM pg_catalog.pg_constraint, notable WHERE conbin::pg_catalog.text ~ call)sql";
 
 enum Column : std::uint8_t {
   has_id,
@@ -23,44 +68,60 @@ enum Column : std::uint8_t {
   isolation,
   read_only,
   deferrable,
-  foreign_writes
+  foreign_writes,
+  relations
 };
+
+/// Keeps the functions that have some trait, and those that lead to one.
+void drop_plain(std::map<std::string, Traits>& functions) {
+  std::map<std::string, Traits> kept;
+  const auto is_kept = [&](const std::string& name) { return kept.contains(name); };
+  const auto keep = [&](const auto& entry) {
+    return (!entry.second.is_plain() || std::ranges::any_of(entry.second.calls, is_kept)) &&
+           kept.insert(entry).second;
+  };
+  while (std::erase_if(functions, keep) > 0) {
+  }
+  functions = std::move(kept);
+}
 
 }  // namespace
 
-Result<> Inspector::read_functions() {
-  // Objects below 16384 are PostgreSQL's own. A view or a rule counts if it calls set_config,
-  // which is function 2078.
-  const std::vector<Rows> found = TRY(backend_.run_all(
-      {{newest_function},
-       {"SELECT proname, body FROM pg_catalog.pg_proc, "
-        "coalesce(pg_catalog.pg_get_function_sqlbody(oid), prosrc) AS body WHERE oid >= 16384 AND "
-        "body ~* $1 UNION ALL SELECT '', pg_catalog.pg_get_ruledef(oid) FROM pg_catalog.pg_rewrite "
-        "WHERE oid >= 16384 AND ev_action::pg_catalog.text LIKE '%:funcid 2078 %'",
-        {R"(set_config|setseed|dblink|listen|notify|reset\s|set\s+(local\s|session\s|role\s|time\s|[\w"]+\.|\w+\s+to\s))"
-         R"(|(^|[;'$]|begin|then|else|loop)\s*set\s)"}}}));
-  newest_function_ = found[0].at(0).at(0);
-  functions_read_at_ = std::chrono::steady_clock::now();
-  functions_.clear();
-  Traits all;
+Result<> Inspector::read_code() {
+  const std::vector<Rows> found =
+      TRY(backend_.run_all({{newest_code}, {function_bodies}, {unconfined_function}}));
+  newest_code_ = found[0].at(0).at(0);
+  code_read_at_ = std::chrono::steady_clock::now();
+  code_.clear();
+  for (const Row& row : found[1]) code_[row.at(0)].add(traits_of_body(row.at(1)));
+  drop_plain(code_);
+
+  std::vector<std::string> notable{"set_config", "setseed", "pg_notify"};
   for (const Row& row : found[1]) {
-    const Traits traits = traits_of_body(row.at(1));
-    functions_[row.at(0)].add(traits);
-    all.add(traits);
+    if (code_.contains(row.at(0))) notable.push_back(row.at(2));
   }
+  for (const Row& row :
+       TRY(backend_.run({code_of_relations, {fmt::format("{{{}}}", fmt::join(notable, ","))}}))) {
+    code_[row.at(0)].add(traits_of_body(row.at(1)));
+  }
+
+  Traits all{.acts_outside = !found[2].empty()};
+  for (const auto& [name, traits] : code_) all.add(traits);
+  may_act_outside_ = all.acts_outside;
   settings_.learn(std::move(all.settings));
   return {};
 }
 
-Traits Inspector::with_functions(Traits traits) const {
+Traits Inspector::with_callees(Traits traits) const {
   std::set<std::string> seen;
   while (!traits.calls.empty()) {
-    const auto found = functions_.find(traits.calls.extract(traits.calls.begin()).value());
-    if (found == functions_.end() || !seen.insert(found->first).second) continue;
-    if (traits.refusal.empty() && !found->second.refusal.empty()) {
-      traits.refusal = fmt::format("{}, in the function {}", found->second.refusal, found->first);
+    const auto found = code_.find(traits.calls.extract(traits.calls.begin()).value());
+    if (found == code_.end() || !seen.insert(found->first).second) continue;
+    const auto& [name, callee] = *found;
+    if (traits.refusal.empty() && !callee.refusal.empty() && !name.starts_with('#')) {
+      traits.refusal = fmt::format("{}, in the function {}", callee.refusal, name);
     }
-    traits.add(found->second);
+    traits.add(callee);
   }
   return traits;
 }
@@ -75,8 +136,10 @@ Command Inspector::probe() {
       pg_catalog.current_setting('transaction_read_only'),
       pg_catalog.current_setting('transaction_deferrable'),
       pg_catalog.count(*) FILTER (WHERE mode = 'RowExclusiveLock' AND relation IN (
-          SELECT ftrelid FROM pg_catalog.pg_foreign_table)) FROM {})",
-      newest_function, own_locks);
+          SELECT ftrelid FROM pg_catalog.pg_foreign_table)),
+      pg_catalog.string_agg('#' || relation || CASE mode WHEN 'AccessShareLock' THEN ''
+          ELSE ' #' || relation || 'w' END, ' ') FROM {})",
+      newest_code, own_locks);
   return {sql, {}, "session"};
 }
 
@@ -89,6 +152,7 @@ Result<Inspector::Findings> Inspector::judge(const Rows& probed) {
   Findings findings{.is_read_only = row.at(read_only) == "on",
                     .session_user = row.at(session_user),
                     .current_user = row.at(current_user)};
+  boost::split(findings.relations, row.at(relations), boost::is_any_of(" "));
   // A reader too has an ID, if it has asked for one.
   findings.has_written =
       row.at(has_id) == "t" && (!findings.is_read_only || row.at(write_locks) != "0");
@@ -108,9 +172,9 @@ Result<Inspector::Findings> Inspector::judge(const Rows& probed) {
       findings.refusal = "a session lock (pg_advisory_lock)";
     }
   }
-  if (row.at(newest) != newest_function_ || !functions_read_at_ ||
-      std::chrono::steady_clock::now() - *functions_read_at_ > functions_age_max) {
-    TRY(read_functions());
+  if (row.at(newest) != newest_code_ || !code_read_at_ ||
+      std::chrono::steady_clock::now() - *code_read_at_ > code_age_max) {
+    TRY(read_code());
   }
   return findings;
 }

@@ -22,15 +22,19 @@ class Inspector {
     std::string current_user;
     /// What would begin another transaction like this one.
     std::string begin;
+    /// Those that it has used, as calls of the code that each runs.
+    std::set<std::string> relations;
   };
 
   Inspector(Backend& backend, SettingsWatch& settings) : backend_(backend), settings_(settings) {}
 
-  /// Reads those of the database's functions that change settings, listen or notify.
-  Result<> read_functions();
-  /// With the traits of those that it calls.
-  [[nodiscard]] Traits with_functions(Traits traits) const;
-  void on_function_defined() { functions_read_at_ = {}; }
+  /// Reads the database's functions, and the triggers, views and their like that call them.
+  Result<> read_code();
+  /// With the traits of all that it calls.
+  [[nodiscard]] Traits with_callees(Traits traits) const;
+  void on_code_defined() { code_read_at_ = {}; }
+  /// Some code in the database does. Any statement might reach it.
+  [[nodiscard]] bool may_act_outside() const { return may_act_outside_; }
 
   [[nodiscard]] static Command probe();
   /// It may release session locks.
@@ -41,9 +45,10 @@ class Inspector {
  private:
   Backend& backend_;
   SettingsWatch& settings_;
-  std::map<std::string, Traits> functions_;
-  std::string newest_function_;
-  std::optional<std::chrono::steady_clock::time_point> functions_read_at_;
+  std::map<std::string, Traits> code_;
+  bool may_act_outside_ = false;
+  std::string newest_code_;
+  std::optional<std::chrono::steady_clock::time_point> code_read_at_;
 };
 
 }  // namespace perdure::servers::proxy

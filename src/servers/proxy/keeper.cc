@@ -37,7 +37,7 @@ Result<> Keeper::rebuild(Mailbox& mailbox) {
   } else {
     client_.go_to_baseline();
   }
-  TRY(inspector_.read_functions());
+  TRY(inspector_.read_code());
   TRY(settings_.restore());
   return prepared_.restore();
 }
@@ -58,17 +58,26 @@ Result<bool> Keeper::has_committed(Mailbox& mailbox) {
 }
 
 std::string Keeper::admit(const Traits& shown) {
-  const Traits traits = inspector_.with_functions(shown);
+  const Traits traits = inspector_.with_callees(shown);
   if (!traits.refusal.empty()) return make_refusal(traits.refusal);
   if (!settings_.expect(traits.settings)) {
     return make_error(sqlstate::limit_exceeded,
                       fmt::format("Perdure keeps at most {} settings", watched_settings_max));
   }
-  if (traits.defines_function) inspector_.on_function_defined();
-  notifies_ |= traits.notifies;
-  called_.calls.insert(shown.calls.begin(), shown.calls.end());
+  if (traits.defines_code) inspector_.on_code_defined();
+  shown_.add(shown);
   has_run_any_ = true;
   return {};
+}
+
+bool Keeper::must_forbid_redo() const {
+  return !has_forbidden_redo_ && (shown_.acts_outside || inspector_.may_act_outside());
+}
+
+Result<> Keeper::forbid_redo() {
+  client_.mark().set_cannot_redo(true);
+  has_forbidden_redo_ = true;
+  return client_.confirm();
 }
 
 Result<std::vector<Rows>> Keeper::run_aloud(const std::vector<Command>& commands) {
@@ -92,9 +101,12 @@ Result<> Keeper::commit(Mark::Commit commit, bool chains) {
   const Inspector::Findings found = TRY(inspector_.judge(before[1]));
   if (!found.refusal.empty()) return refuse(make_refusal(found.refusal));
   if (!before[2].empty()) return refuse(make_refusal(hidden_prepare));
-  const Traits called = inspector_.with_functions(called_);
+  shown_.calls.insert(found.relations.begin(), found.relations.end());
+  const Traits called = inspector_.with_callees(shown_);
   if (!called.refusal.empty()) return refuse(make_refusal(called.refusal));
-  const bool has_effect = found.has_written || notifies_ || called.notifies;
+  const bool has_known_effect = found.has_written || called.notifies;
+  const bool has_effect =
+      has_known_effect || (called.makes_sql && !found.is_read_only && record_.can_be_written());
   if (has_effect && found.is_read_only) {
     return refuse(make_refusal("a write or a NOTIFY in a transaction that ends as READ ONLY"));
   }
@@ -128,11 +140,12 @@ Result<> Keeper::commit(Mark::Commit commit, bool chains) {
   if (!after || !settings_.settle(changes_settings ? after->back() : before[3])) {
     return fail(broken, "the end of a commit was not seen");
   }
+  if (has_effect) mark.set_commits(mark.commits() + 1);
+  mark.clear_commit();
   if (!(*after)[commit_at + 1].empty()) {
-    if (!has_effect) return refuse(make_refusal("LISTEN"));
+    if (!has_known_effect) return refuse(make_refusal("LISTEN"));
     last_word_ = make_refusal("LISTEN in the transaction that has just committed");
   }
-  if (has_effect) mark.set_commits(mark.commits() + 1);
   return take_commit(std::move(commit));
 }
 
@@ -158,8 +171,8 @@ Result<std::string> Keeper::check_leftovers() {
 Result<> Keeper::set_baseline(Baseline baseline) {
   TRY(client_.set_baseline(std::move(baseline)));
   prepared_.settle();
-  has_run_any_ = notifies_ = false;
-  called_ = {};
+  has_run_any_ = has_forbidden_redo_ = false;
+  shown_ = {};
   return {};
 }
 

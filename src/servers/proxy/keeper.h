@@ -21,6 +21,10 @@ class Keeper {
 
   /// Before a statement of the client's is sent. It gives an ErrorResponse if that must not run.
   [[nodiscard]] std::string admit(const Traits& traits);
+  /// What has been admitted may act outside the database, so `forbid_redo` comes before it runs.
+  [[nodiscard]] bool must_forbid_redo() const;
+  /// Once it returns, no crash makes the open transaction run again.
+  Result<> forbid_redo();
   /// Commits the open transaction, tells `commit.reply`, and sets the baseline. If it is
   /// `rejected`, nothing has been committed, and the transaction may still be open.
   Result<> commit(Mark::Commit commit, bool chains);
@@ -47,11 +51,11 @@ class Keeper {
   Prepared prepared_{backend_, client_};
   SettingsWatch settings_{backend_, client_};
   Inspector inspector_{backend_, settings_};
-  /// These two are of the statements since the baseline.
+  /// These three are of the statements since the baseline.
   bool has_run_any_ = false;
-  bool notifies_ = false;
-  /// The functions that it has named. The Inspector may learn of one only afterwards.
-  Traits called_;
+  bool has_forbidden_redo_ = false;
+  /// By their own text. The Inspector may learn only afterwards what they have called.
+  Traits shown_;
   bool is_tainted_ = false;
   /// Empty, or an ErrorResponse.
   std::string last_word_;

@@ -205,7 +205,11 @@ Result<bool> Relay::admit(const Statement& statement, Traits traits) {
     if (target->statement.kind != Kind::ordinary) traits.refusal = "EXECUTE of a utility statement";
   }
   const std::string error = keeper_.admit(traits);
-  return error.empty() ? true : refuse(error);
+  if (!error.empty()) return refuse(error);
+  if (statement.kind > Kind::needs_block || !keeper_.must_forbid_redo()) return true;
+  if (!TRY(collect())) return false;
+  TRY(keeper_.forbid_redo());
+  return true;
 }
 
 void Relay::wrap() {

@@ -86,8 +86,8 @@ void read_calls(Tokens tokens, bool has_parameters, Traits& traits) {
     if (tokens[at].type != Type::word || !tokens[at + 1].is("(")) continue;
     const std::string& name = *traits.calls.insert(tokens[at].value()).first;
     traits.notifies |= name == "pg_notify";
-    // A seed cannot be read back, and dblink commits by itself.
-    if (name == "setseed" || name == "dblink" || name.starts_with("dblink_")) traits.refusal = name;
+    // A seed cannot be read back.
+    if (name == "setseed") traits.refusal = name;
     if (name == "set_config") read_set_config(tokens, at, has_parameters, traits);
   }
 }
@@ -98,14 +98,46 @@ void read_command(Tokens tokens, std::size_t at, Traits& traits) {
   traits.notifies |= tokens[at].is("notify");
 }
 
+/// As in COPY TO PROGRAM.
+bool runs_program(Tokens tokens) {
+  return tokens.has_pair("to", "program") ||
+         (tokens.has_pair("from", "program") && tokens.has_any({"copy"}));
+}
+
+/// A function or a DO block that PostgreSQL does not confine to the database.
+bool has_untrusted_language(Tokens tokens) {
+  for (std::size_t at = 0; at < tokens.all.size(); ++at) {
+    if (!tokens[at].is("language")) continue;
+    const std::string name = tokens[at + 1].value();
+    if (name != "sql" && name != "plpgsql") return true;
+  }
+  return false;
+}
+
+/// The string at `at` begins a SET, and the name is filled in or appended later.
+bool begins_computed_set(Tokens tokens, std::size_t at) {
+  if (!tokens[at - 1].is_any({"execute", ":=", "="}) &&
+      !(tokens[at - 2].is_any({"format", "concat"}) && !tokens[at - 3].is("||"))) {
+    return false;
+  }
+  const std::string text = tokens[at].value();
+  const std::vector<Token> all = scan(text).value_or(std::vector<Token>());
+  const Tokens inner{all};
+  const Token name = inner[inner[1].is("session") ? 2 : 1];
+  return inner[0].is("set") && text.contains(' ') && (name.text.empty() || name.is("%"));
+}
+
 void read_body(const std::string& body, int nesting, Traits& traits) {
   // A body in another language may be no SQL at all.
   const std::vector<Token> all = scan(body).value_or(std::vector<Token>());
   const Tokens tokens{all};
   read_calls(tokens, false, traits);
+  traits.acts_outside |= runs_program(tokens);
+  traits.makes_sql |= nesting == 0 && tokens.has_any({"execute"});
   for (std::size_t at = 0; at < all.size(); ++at) {
     if (all[at].type == Type::string && nesting < nesting_max) {
       read_body(all[at].value(), nesting + 1, traits);
+      if (begins_computed_set(tokens, at)) traits.refusal = "SET with a computed name";
     }
     if (at > 0 && !all[at - 1].is_any({";", "begin", "atomic", "then", "else", "loop"})) continue;
     read_command(tokens, at, traits);
@@ -113,6 +145,15 @@ void read_body(const std::string& body, int nesting, Traits& traits) {
       traits.refusal = "LISTEN";
     }
   }
+}
+
+/// Of a statement whose strings are code.
+Traits traits_of_bodies(Tokens tokens) {
+  Traits traits{.acts_outside = has_untrusted_language(tokens)};
+  for (const Token& token : tokens.all) {
+    if (token.type == Type::string) read_body(token.value(), 0, traits);
+  }
+  return traits;
 }
 
 std::string refusal_of(Tokens tokens) {
@@ -135,9 +176,19 @@ std::string refusal_of(Tokens tokens) {
 void Traits::add(const Traits& other) {
   if (refusal.empty()) refusal = other.refusal;
   notifies |= other.notifies;
-  defines_function |= other.defines_function;
+  makes_sql |= other.makes_sql;
+  acts_outside |= other.acts_outside;
+  defines_code |= other.defines_code;
   for (const auto& [name, scope] : other.settings) settings[name] |= scope;
   calls.insert(other.calls.begin(), other.calls.end());
+}
+
+bool Traits::is_plain() const {
+  return refusal.empty() && !notifies && !makes_sql && !acts_outside && settings.empty();
+}
+
+bool Tokens::has_any(std::initializer_list<std::string_view> words) const {
+  return std::ranges::any_of(all, [&](const Token& token) { return token.is_any(words); });
 }
 
 bool Tokens::has_pair(std::string_view first, std::string_view second) const {
@@ -152,23 +203,24 @@ Traits traits_of_statement(Tokens tokens) {
   const bool fills_table =
       tokens[0].is("create") &&
       tokens[tokens[1].is("unlogged") ? 2 : 1].is_any({"table", "materialized"}) &&
-      std::ranges::any_of(tokens.all, [](const Token& token) { return token.is("as"); });
+      tokens.has_any({"as"});
   if (!fills_table && tokens[0].is_any({"create", "alter", "drop", "grant", "revoke", "comment"})) {
-    traits.defines_function = std::ranges::any_of(tokens.all, [](const Token& token) {
-      return token.is_any({"function", "procedure", "routine"});
-    });
+    traits.defines_code = true;
+    if (!tokens[0].is("create")) return traits;
+    // The same transaction may go on to call what it has made.
+    traits.acts_outside = tokens[1].is("extension");
+    if (!tokens[tokens[1].is("or") ? 3 : 1].is_any({"function", "procedure"})) return traits;
+    traits.acts_outside = traits_of_bodies(tokens).acts_outside;
     return traits;
   }
+  traits.acts_outside = runs_program(tokens);
   read_command(tokens, 0, traits);
   read_calls(tokens, !tokens[0].is("prepare"), traits);
   for (const char* name : {"pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock",
                            "pg_try_advisory_lock_shared"}) {
     if (traits.calls.contains(name)) traits.refusal = fmt::format("a session lock ({})", name);
   }
-  if (!tokens[0].is("do")) return traits;
-  for (const Token& token : tokens.all) {
-    if (token.type == Type::string) read_body(token.value(), 0, traits);
-  }
+  if (tokens[0].is("do")) traits.add(traits_of_bodies(tokens));
   return traits;
 }
 

@@ -18,12 +18,19 @@ inline constexpr const char* any_setting = "*";
 /// What a text of SQL shows of its effects on the session.
 struct Traits {
   void add(const Traits& other);
+  /// It has none but its calls.
+  [[nodiscard]] bool is_plain() const;
 
   /// Empty, or the name of something in it that cannot be rebuilt.
   std::string refusal;
   /// That is a change, though PostgreSQL gives it no transaction ID until the commit.
   bool notifies = false;
-  bool defines_function = false;
+  /// It runs SQL that it makes itself, which may notify.
+  bool makes_sql = false;
+  /// It may do what no rollback undoes, such as run a program.
+  bool acts_outside = false;
+  /// It may change what runs unseen: a function, a trigger, a view or their like.
+  bool defines_code = false;
   Scopes settings;
   /// For each set_config whose name is a parameter, by its number from 0.
   std::map<int, int> setting_parameters;
@@ -36,6 +43,7 @@ struct Tokens {
   [[nodiscard]] Token operator[](std::size_t index) const {
     return index < all.size() ? all[index] : Token{};
   }
+  [[nodiscard]] bool has_any(std::initializer_list<std::string_view> words) const;
   [[nodiscard]] bool has_pair(std::string_view first, std::string_view second) const;
 
   std::span<const Token> all;
