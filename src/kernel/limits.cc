@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "files/tree/named_file.h"
 #include "kernel/cpu_time.h"
 #include "kernel/signals/sending.h"
@@ -65,6 +67,7 @@ void set_limit(System& system, Process& process, int resource, rlimit limit) {
   if (system.has(quirk::no_resource_limits)) return;
   if (resource == RLIMIT_STACK) shrink_stack(system, process, limit.rlim_cur);
   if (resource == RLIMIT_CPU) watch_cpu_time(process);
+  if (has_mapping_limit(system, *process.space)) process.space->drop_heap_room();
 }
 
 // Like Linux, it raises the soft limit, so that the signal comes again each second.
@@ -77,6 +80,14 @@ void on_cpu_limit(System& system, Process& process) {
   std::ignore = send_signal(system, process, signal_from_kernel(SIGXCPU));
   ++limit.rlim_cur;
   watch_cpu_time(process);
+}
+
+bool has_mapping_limit(System& system, const Space& space) {
+  return std::ranges::any_of(system.processes(), [&](const auto& entry) {
+    const Process& process = entry.second;
+    return process.space.get() == &space && (process.limit(RLIMIT_AS).rlim_cur != RLIM_INFINITY ||
+                                             process.limit(RLIMIT_DATA).rlim_cur != RLIM_INFINITY);
+  });
 }
 
 Result<> check_mapping_limits(const Syscall& call, std::uint64_t bytes, std::uint64_t data_bytes) {

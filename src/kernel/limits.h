@@ -17,6 +17,8 @@ void set_limit(System& system, Process& process, int resource, rlimit limit);
 /// The timer has expired: sends SIGXCPU or SIGKILL.
 void on_cpu_limit(System& system, Process& process);
 
+/// Whether a process that uses this space has set RLIMIT_AS or RLIMIT_DATA.
+[[nodiscard]] bool has_mapping_limit(System& system, const Space& space);
 /// ENOMEM if the caller may not map that much more, of which `data_bytes` are private and writable.
 Result<> check_mapping_limits(const Syscall& call, std::uint64_t bytes, std::uint64_t data_bytes);
 

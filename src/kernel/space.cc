@@ -251,6 +251,11 @@ void Space::follow_heap_end() {
   if (new_end < old_end) std::ignore = unmap(new_end, old_end - new_end);
 }
 
+void Space::drop_heap_room() {
+  const guest::Range room{guest::page_ceil(notes.heap.end), std::exchange(notes.heap_room_end, 0)};
+  if (room.start < room.end) std::ignore = unmap(room.start, room.size());
+}
+
 void Space::grow_stack(std::uint64_t size) {
   const Address start = notes.stack.end - guest::page_floor(std::min(size, stack_bytes_max));
   const guest::Region* top = memory().layout().find(notes.stack.end - 1);

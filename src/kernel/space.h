@@ -126,6 +126,8 @@ class Space {
   void lend_heap();
   /// After a run: takes away the pages of the heap that the program gave up meanwhile.
   void follow_heap_end();
+  /// Unmaps the pages past the heap's end, so that only the kernel can raise it.
+  void drop_heap_room();
 
   /// Lets the first stack reach this size, as far as there is room.
   void grow_stack(std::uint64_t size);

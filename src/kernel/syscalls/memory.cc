@@ -167,16 +167,11 @@ void mark_file(Space& space, Range range, const files::File& file, int protectio
   }
 }
 
-void drop_heap_room(Space& space) {
-  const Range room{page_ceil(space.notes.heap.end), std::exchange(space.notes.heap_room_end, 0)};
-  if (room.start < room.end) std::ignore = space.unmap(room.start, room.size());
-}
-
 /// To the program, the pages past its heap's end are free.
 void yield_heap_room(Space& space, Address address, std::uint64_t size) {
   if (address != 0 && address < space.notes.heap_room_end &&
       address + size > page_ceil(space.notes.heap.end))
-    drop_heap_room(space);
+    space.drop_heap_room();
 }
 
 Reply sys_mmap(Syscall& call, Address address, std::uint64_t size, int protection, int flags,
@@ -296,11 +291,12 @@ Result<> move_heap_end(const Syscall& call, Address from, Address to) {
 }
 
 /// Solvers move the end up and down hundreds of times a second, which the stub can then do.
+/// It checks no limit, and the room would count against one.
 void add_heap_room(const Syscall& call) {
   constexpr std::uint64_t growths_min = 64;
   MemoryNotes& notes = space_of(call).notes;
   if (notes.heap_growths < growths_min || call.system().is_parallel() ||
-      call.has(quirk::no_heap_room))
+      call.has(quirk::no_heap_room) || has_mapping_limit(call.system(), space_of(call)))
     return;
   const Address from = page_ceil(notes.heap.end);
   const Address to = from + stub::heap_slack_bytes / 2;
@@ -312,7 +308,7 @@ Reply sys_brk(Syscall& call, Address end) {
   MemoryNotes& notes = space_of(call).notes;
   Range& heap = notes.heap;
   if (end < heap.start || end > guest::user_range.end) return heap.end;
-  drop_heap_room(space_of(call));
+  space_of(call).drop_heap_room();
   if (move_heap_end(call, page_ceil(heap.end), page_ceil(end))) {
     if (std::exchange(heap.end, end) < end) ++notes.heap_growths;
     add_heap_room(call);

@@ -72,6 +72,22 @@ static void data(void) {
   SHOW(sbrk(20 * mib));
 }
 
+static void grow_heap_often(void) {
+  for (int i = 0; i < 100; ++i) CHECK(sbrk(4096) != (void*)-1);
+}
+
+static void data_after_heap_growth(void) {
+  grow_heap_often();
+  limit(RLIMIT_DATA, 4096);
+  SHOW(sbrk(mib) == (void*)-1);
+}
+
+static void data_before_heap_growth(void) {
+  limit(RLIMIT_DATA, 16 * mib);
+  grow_heap_often();
+  SHOW(mapped(14 * mib, read_write, anonymous));
+}
+
 static void stack(void) {
   limit(RLIMIT_STACK, mib);
   *(volatile char*)alloca(2 * mib) = 1;
@@ -96,6 +112,8 @@ int main(void) {
   SHOW(in_child(file_size));
   SHOW(in_child(address_space));
   SHOW(in_child(data));
+  SHOW(in_child(data_after_heap_growth));
+  SHOW(in_child(data_before_heap_growth));
   SHOW(in_child(stack));
   SHOW(in_child(no_time));
   SHOW(in_child(queued_signals));
