@@ -72,6 +72,8 @@ class Recorder:
             if not text:
                 self.ended += 1
                 return self.drop(connection)
+            if text in (b"rehearsed", b"adopted"):  # The node's own marks.
+                return None
             seconds, nanoseconds = struct.unpack("qq", extras[0][2])
             at = seconds + nanoseconds / 1e9
             # What was sent before the option was set is stamped only now, as it is read.

@@ -12,6 +12,11 @@ class Rehearsals : public ::testing::Test, public Stage {
  public:
   Rehearsals() : Stage(1) {}
 
+  void end_last_life(bool is_rehearsal) {
+    evidence.lives[0].back().closed = now;
+    evidence.lives[0].back().is_rehearsal = is_rehearsal;
+  }
+
   std::size_t lives_after_a_replay_of(trace::Step replayed) {
     Actor actor = start(0);
     step(actor);
@@ -19,7 +24,7 @@ class Rehearsals : public ::testing::Test, public Stage {
     step(actor);
     Actor understudy = restore(checkpoint, 1);
     step(understudy, replayed);
-    evidence.lives[0].back().closed = now;
+    end_last_life(true);
     step(actor, {.flags = trace::Step::drained});
     return History(evidence).processes[0].lives.size();
   }
@@ -40,7 +45,7 @@ TEST_F(Rehearsals, OneThatMadeOtherCallsStillBreaksP2) {
   Actor understudy = restore(actor, 1);
   step(actor);
   issue(understudy, {.op = trace::Op::probe, .server = ledger, .handle = 3});
-  evidence.lives[0].back().closed = now;
+  end_last_life(true);
   step(actor, {.flags = trace::Step::drained});
   EXPECT_THAT(broken(), ::testing::Contains("P2"));
 }
@@ -55,10 +60,10 @@ class OldReplays : public Rehearsals {
     learn_of_resume(actor);
   }
 
-  void replay_older_and_end(std::uint32_t machine) {
+  void replay_older_and_end(std::uint32_t machine, bool is_rehearsal) {
     Actor actor = restore(older, machine);
     step(actor);
-    evidence.lives[0].back().closed = now;
+    end_last_life(is_rehearsal);
   }
 
   std::set<std::string> verdict_after_resume_on(std::uint32_t machine) {
@@ -73,13 +78,18 @@ class OldReplays : public Rehearsals {
 };
 
 TEST_F(OldReplays, AFailedRestoreOnTheOwnerIsJudged) {
-  replay_older_and_end(0);
+  replay_older_and_end(0, false);
   EXPECT_THAT(verdict_after_resume_on(0), ::testing::ElementsAre("P3"));
 }
 
+TEST_F(OldReplays, AFailedRestoreOnANewOwnerIsJudged) {
+  replay_older_and_end(1, false);
+  EXPECT_THAT(verdict_after_resume_on(1), ::testing::ElementsAre("P3"));
+}
+
 TEST_F(OldReplays, ASuccessorMayRehearseTwiceAndThenRestoreAfresh) {
-  replay_older_and_end(1);
-  replay_older_and_end(1);
+  replay_older_and_end(1, true);
+  replay_older_and_end(1, true);
   EXPECT_THAT(verdict_after_resume_on(1), ::testing::IsEmpty());
 }
 

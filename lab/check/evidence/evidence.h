@@ -30,6 +30,8 @@ struct TracedLife {
   /// own.
   std::size_t late_stamps = 0;
   Time connected_after = 0;
+  /// It began before its node owned the shard, and that node never went on with it.
+  bool is_rehearsal = false;
 };
 
 /// An audit table's row for a write, be it a success or a refusal.

@@ -8,9 +8,12 @@
 #include "lab/check/evidence/load.h"
 #include "lab/check/parallel.h"
 #include "lab/record/trace_file.h"
+#include "process/life/trace_marks.h"
 
 namespace perdure::lab::check {
 namespace {
+
+namespace marks = process::trace_marks;
 
 /// What one file held, even if it was not whole.
 struct Trace {
@@ -48,8 +51,11 @@ Result<> read_frames(std::string_view bytes, const Run& run, Time shift,
       life.late_stamps = life.messages.size() + 1;
       life.connected_after = frame.time + shift;
     }
-    if (frame.kind == Frame::message) {
-      const trace::Step* step = trace::parse_step(bytes.substr(0, frame.size));
+    const std::string_view message = bytes.substr(0, frame.size);
+    if (message == marks::rehearsed || message == marks::adopted) {
+      life.is_rehearsal = message == marks::rehearsed;
+    } else if (frame.kind == Frame::message) {
+      const trace::Step* step = trace::parse_step(message);
       if (step == nullptr || step->process >= run.processes) {
         return fail(EINVAL, "holds a message that is no planner's");
       }

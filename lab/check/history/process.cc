@@ -87,14 +87,6 @@ class TreeBuilder {
   std::optional<std::string> gap_;
 };
 
-/// Whether life `i` directly follows one that counts, and the process stayed on one machine from
-/// that life to the one after. The trace names no owners, and a former owner may rehearse too.
-bool ran_on_owner(const Process& process, std::span<const TracedLife> lives, std::size_t i) {
-  return !process.lives.empty() && process.lives.back().traced == &lives[i - 1] &&
-         i + 1 < lives.size() && lives[i - 1].machine == lives[i].machine &&
-         lives[i + 1].machine == lives[i].machine;
-}
-
 void time_life(Process& process, std::uint32_t number, const Faults& faults) {
   Life& life = process.lives[number];
   const TracedLife& traced = *life.traced;
@@ -207,12 +199,8 @@ std::optional<std::string> build_process(const std::vector<TracedLife>& lives, c
                                          Process& process) {
   if (lives.empty()) return std::nullopt;
   TreeBuilder tree(process);
-  for (std::size_t i = 0; i < lives.size(); ++i) {
-    const TracedLife& life = lives[i];
-    // A rehearsal that was called off. No program ends a replay by itself.
-    const bool was_dropped = life.closed != never && !ran_on_owner(process, lives, i) &&
-                             !faults.was_harmed(life.machine, life.opened, life.closed);
-    if (!was_dropped || !tree.only_repeats(life)) tree.add_life(life);
+  for (const TracedLife& life : lives) {
+    if (!life.is_rehearsal || !tree.only_repeats(life)) tree.add_life(life);
   }
   for (std::uint32_t i = 0; i < process.lives.size(); ++i) time_life(process, i, faults);
   find_chain(process);

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "kernel/factory.h"
+#include "process/life/trace_marks.h"
 
 namespace perdure::process {
 namespace {
@@ -66,10 +67,16 @@ Result<Image> read_image(image::Source& source, const std::vector<BlobId>& piece
 
 }  // namespace
 
-Restorer::Restorer(const History& history, std::shared_ptr<const outside::Spec> spec)
+void mark_trace(const Fd& trace, std::string_view mark) {
+  if (trace) ::send(trace.get(), mark.data(), mark.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+Restorer::Restorer(const History& history, std::shared_ptr<const outside::Spec> spec,
+                   bool is_rehearsal)
     : is_readable_(check_formats(history)),
       spec_(std::move(spec)),
       origin_{history.id(), first_emulation(history)},
+      is_rehearsal_(is_rehearsal),
       first_count_(history.checkpoint().first_blobs()),
       files_(history.checkpoint().files().begin(), history.checkpoint().files().end()) {
   for (const std::string& piece : history.checkpoint().image()) {
@@ -117,6 +124,10 @@ Result<Restorer::Restored> Restorer::restore(Facilities& facilities,
   if (restored.image.has_ending()) return restored;
 
   Fd trace = TRY(connect_trace(facilities.trace_socket));
+  if (trace && is_rehearsal_) {
+    mark_trace(trace, trace_marks::rehearsed);
+    restored.trace = Fd(::fcntl(trace.get(), F_DUPFD_CLOEXEC, 0));
+  }
   if (image_.empty()) {
     restored.kernel = TRY(facilities.kernels.create(outside, *spec_, std::move(trace), origin_));
   } else {

@@ -18,10 +18,12 @@ class Restorer {
     PinnedFiles files;
     /// Null if the program had already ended.
     std::unique_ptr<kernel::Kernel> kernel;
+    /// A rehearsal's connection to the trace socket, if the node has one.
+    Fd trace;
   };
 
   /// On the loop: copies what it needs from the history.
-  Restorer(const History& history, std::shared_ptr<const outside::Spec> spec);
+  Restorer(const History& history, std::shared_ptr<const outside::Spec> spec, bool is_rehearsal);
 
   /// Off the loop. `outside` is only remembered.
   Result<Restored> run(Facilities& facilities, outside::Outside& outside) const;
@@ -32,6 +34,7 @@ class Restorer {
   Result<> is_readable_;
   std::shared_ptr<const outside::Spec> spec_;
   kernel::Origin origin_;
+  bool is_rehearsal_;
   std::vector<BlobId> image_;
   /// The others that the image reaches.
   std::vector<BlobId> blobs_;
@@ -39,5 +42,8 @@ class Restorer {
   std::size_t first_count_;
   std::vector<FileRef> files_;
 };
+
+/// Sends one of the trace_marks, unless `trace` is empty.
+void mark_trace(const Fd& trace, std::string_view mark);
 
 }  // namespace perdure::process

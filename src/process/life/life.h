@@ -49,7 +49,8 @@ class Life {
     std::function<void(std::string_view why)> on_upgrade_obstacle;
   };
 
-  Life(Facilities& facilities, Uploads& uploads, History& history, Events events);
+  Life(Facilities& facilities, Uploads& uploads, History& history, Events events,
+       bool is_rehearsal = false);
   ~Life();
 
   /// A life on a shard that is not owned. It stops short of the log's last step, and so can neither
@@ -195,6 +196,8 @@ class Life {
   DiskWait disk_wait_ = DiskWait::none;
   /// Set during a rehearsal: the step of the log's last entry.
   std::optional<std::uint64_t> last_logged_step_;
+  /// As in Restorer::Restored, until `begin`.
+  Fd trace_;
   /// The first step since it last rested.
   std::optional<Instant> restless_since_;
   /// The alarm has rung, and waits for the life to settle.
