@@ -112,3 +112,10 @@ These runs had only the kinds of `failover.py`, on a machine with a load average
 
 Before servers were replicated, two further runs of 600 s each held all 72 promises: seed 878733 on `f297a693`, with 1,177,806 calls and 132 faults,
 and seed 772673 on `b7b4991e`, with 1,282,211 and 141.
+
+With every kind, for 600 s:
+
+| Commit | Seed | Result |
+|---|--:|---|
+| `5945d7d0` | 515237 | 73 held, and **`leases` and `lease-term` broke**: a jump in a server's running time ended a lease early, so two held it. Fixed in `1cac7750` |
+| `fd159184` | 515237 | 75 held and none broken: 1,221,657 calls, and 183 faults of 116 kinds |
