@@ -98,6 +98,15 @@ TEST_F(LockLoans, TheLockOutlivesItsServerUntilAnAcceptedChangeIsMade) {
   EXPECT_TRUE(is_free_for_next_start.get());
 }
 
+TEST_F(LockLoans, ALoanDoesNotStandForALockThatWasTakenAfterIt) {
+  ASSERT_EQ(write_under_loan(), 0);
+  const auto later = std::make_shared<const Fd>(open_file(sign(), O_RDONLY).value());
+  locks_.set_proofs(0, lender_->offer(holder_.process, {lock_, later}));
+  kill_lender();
+
+  EXPECT_EQ(perform(count_, PERDURE_OP_WRITE, {1 << 20}, {"7"}).error(), ERESTART);
+}
+
 TEST_F(LockLoans, ARollbackGivesTheLockBack) {
   ASSERT_EQ(write_under_loan(), 0);
   kill_lender();

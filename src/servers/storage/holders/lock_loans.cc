@@ -116,7 +116,13 @@ std::string LockLender::offer(ProcessId holder, Files files) {
   proof.set_ticket(ticket);
   files.resize(std::min(files.size(), descriptors_max - signs_.size()));
   const std::lock_guard guard(mutex_);
-  offers_[ticket] = std::move(files);
+  Offer& offer = offers_[ticket];
+  const auto is_same = [](const auto& one, const auto& other) {
+    return !one.owner_before(other) && !other.owner_before(one);
+  };
+  if (!std::ranges::equal(offer.files, files, is_same))
+    offer = {std::move(files), offer.revision + 1};
+  proof.set_revision(offer.revision);
   return proof.SerializeAsString();
 }
 
@@ -171,7 +177,7 @@ void LockLender::lend(const Fd& borrower) {
     const std::lock_guard guard(mutex_);
     const auto offer = offers_.find(ticket);
     if (offer == offers_.end()) return;
-    for (const auto& file : offer->second) open.push_back(file.lock());
+    for (const auto& file : offer->second.files) open.push_back(file.lock());
   }
   std::vector<int> numbers{signs_.front().get()};
   for (const auto& file : open) {
@@ -189,7 +195,7 @@ bool LockBorrower::borrow(const kit::Call& call) {
     if (!proof.ParseFromString(bytes)) return false;
     if (proof.host() == 0 || proof.host() != this_host())
       return Duration(proof.confirmed_ns()) > wall_time() - distant_proof_age_max * times;
-    const std::tuple key{call.holder.process, proof.lender(), proof.ticket()};
+    const Key key{call.holder.process, proof.lender(), proof.ticket(), proof.revision()};
     if (loans_.contains(key)) return true;
     if (silent_.contains(proof.lender())) return false;
     Result<std::vector<Fd>> files = ask(proof, std::min(lender_patience * times, wait_max));

@@ -41,6 +41,11 @@ class LockLender {
   void withdraw(ProcessId holder);
 
  private:
+  struct Offer {
+    Files files;
+    std::uint64_t revision = 0;
+  };
+
   Result<> listen();
   void serve();
   void lend(const Fd& borrower);
@@ -55,7 +60,7 @@ class LockLender {
   /// Guards `offers_`.
   std::mutex mutex_;
   /// By ticket.
-  std::map<std::uint64_t, Files> offers_;
+  std::map<std::uint64_t, Offer> offers_;
   std::jthread thread_;
 };
 
@@ -71,8 +76,9 @@ class LockBorrower {
  private:
   static Result<std::vector<Fd>> ask(const LockProof& proof, Duration patience);
 
-  /// By holder, lender and ticket.
-  std::map<std::tuple<ProcessId, std::uint64_t, std::uint64_t>, std::vector<Fd>> loans_;
+  /// Holder, lender, ticket and revision.
+  using Key = std::tuple<ProcessId, std::uint64_t, std::uint64_t, std::uint64_t>;
+  std::map<Key, std::vector<Fd>> loans_;
   /// The lenders that have not answered in this batch.
   std::set<std::uint64_t> silent_;
 };
