@@ -136,7 +136,8 @@ void Vfs::tidy() {
   for (const CallId call : std::exchange(services.released_calls, {})) outside().calls.forget(call);
   for (const HandleId handle : std::exchange(services.released_handles, {})) {
     const auto unlocks_by_it = [&](const auto& entry) { return entry.second.uses(handle); };
-    if (std::ranges::any_of(parts_->locks, unlocks_by_it) || early_writes().has_unsent(handle)) {
+    // A death closes handles amid a burst, and a queue's would hand on a message.
+    if (std::ranges::any_of(parts_->locks, unlocks_by_it) || !early_writes().are_answered()) {
       release(handle);
       continue;
     }

@@ -122,7 +122,9 @@ bool is_deadlocked(System& system) {
 
 void tidy(System& system) {
   system.vfs().tidy();
-  if (!system.has(quirk::simple_sockets)) system.lines().tidy();
+  // A death closes sockets amid a burst, which their peers must not see yet.
+  if (!system.has(quirk::simple_sockets) && system.vfs().early_writes().are_answered())
+    system.lines().tidy();
 }
 
 std::uint64_t count_pending_signals(System& system) {

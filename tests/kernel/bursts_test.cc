@@ -1,11 +1,14 @@
 // Writes on a mount that return before their answers, and reads that are fetched ahead.
 
 #include <gmock/gmock.h>
+#include <netinet/in.h>
 
 #include <csignal>
 #include <fstream>
 
 #include "base/file.h"
+#include "kernel/bytes.h"
+#include "outside/network.h"
 #include "perdure/ops.h"
 #include "tests/kernel/run.h"
 
@@ -130,6 +133,24 @@ TEST(EarlyWrites, TheyAreStoredThoughTheProgramDiesAtOnce) {
   Process run("import ctypes; burst(); ctypes.string_at(1)");
   EXPECT_EQ(run.finish().status, 128 + SIGSEGV);
   EXPECT_EQ(run.content(), lines(1000));
+}
+
+TEST(EarlyWrites, APeerDoesNotSeeThatDeathBeforeTheyAreStored) {
+  Process run(
+      "import ctypes, _socket; line = _socket.socket(); line.connect(('127.0.0.1', 9))\n"
+      "burst(); ctypes.string_at(1)");
+  std::size_t stored_at_close = 0;
+  run.outside.network = [&](const calls::Operation& operation) {
+    if (operation.code() == outside::network_close) stored_at_close = run.content().size();
+    calls::Outcome outcome;
+    outcome.add_strings(kernel::to_bytes(sockaddr_in{.sin_family = AF_INET}));
+    outcome.add_strings();
+    return outcome;
+  };
+  run.stall_after_promise();
+
+  EXPECT_EQ(run.finish().status, 128 + SIGSEGV);
+  EXPECT_EQ(stored_at_close, lines(1000).size());
 }
 
 TEST(EarlyWrites, AReadThroughAnotherHandleSeesThem) {

@@ -37,9 +37,6 @@ class EarlyWrites {
   [[nodiscard]] bool are_stored() const { return are_answered() && error() == 0; }
   [[nodiscard]] bool are_answered() const { return state_.calls().empty() && !has_unsent(); }
   [[nodiscard]] bool has_unsent() const { return !state_.unsent().empty(); }
-  [[nodiscard]] bool has_unsent(HandleId handle) const {
-    return has_unsent() && state_.handle() == handle.value();
-  }
   /// That of the first write to have failed after it returned, or 0.
   [[nodiscard]] int error() const { return state_.error(); }
 
