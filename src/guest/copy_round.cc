@@ -54,14 +54,17 @@ class RunningPages final : public image::PageAccess {
 };
 
 Result<> copy(CopyRound& round) {
-  if (round.ends_survey) {
-    if (const Result<image::Ranges> used = read_use(round.pid)) round.store.note_use(*used);
-  }
-  const WrittenPages written = TRY(round.pagemap.take_written(round.anonymous, round.left_open));
+  const WrittenPages written =
+      TRY(round.pagemap.take_written(round.anonymous, round.left_open, round.pages_max));
   for (const Range& range : written.zeroed) round.store.forget(range);
   round.dirty.insert(round.dirty.end(), written.dirty.begin(), written.dirty.end());
   round.dirty = image::unite(std::move(round.dirty));
+  round.has_given_up = !written.is_whole;
+  if (round.has_given_up) return {};
 
+  if (round.ends_survey) {
+    if (const Result<image::Ranges> used = read_use(round.pid)) round.store.note_use(*used);
+  }
   RunningPages pages(round);
   const std::size_t moves_max =
       std::max(moves_min, image::PageStore::moves_for(image::count_pages(round.dirty)));

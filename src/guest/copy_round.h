@@ -23,6 +23,8 @@ struct CopyRound {
   image::Ranges anonymous;
   image::Ranges files;
   image::Ranges left_open;
+  /// If it finds so many dirty pages, it copies none. 0 means no limit.
+  std::uint64_t pages_max = 0;
   bool tidies = false;
   bool ends_survey = false;
   bool begins_survey = false;
@@ -31,6 +33,8 @@ struct CopyRound {
 
   /// Afterwards, the pages that it could not read.
   image::Ranges missed;
+  /// It met `pages_max`. Then `dirty` has only those that it had found by then.
+  bool has_given_up = false;
   std::optional<Error> failure;
 
   void run();

@@ -32,6 +32,8 @@ class PageKeeper {
     Task work;
     /// It does no good unless the program stays stopped until the save.
     bool holds_program = false;
+    /// It takes a few milliseconds at most.
+    bool is_short = false;
   };
 
   PageKeeper(HostProcess& host, const MemoryMap& map) : host_(host), map_(map) {}
@@ -96,6 +98,8 @@ class PageKeeper {
   std::vector<std::uint64_t> round_counts_;
   std::uint64_t write_faults_ = 0;
   bool has_held_ = false;
+  /// A short round has found too many dirty pages.
+  bool is_large_ = false;
   /// During the round, in any order.
   image::Ranges forgotten_;
   /// Dirty pages that no scan will find, in any order.

@@ -298,6 +298,28 @@ TEST_F(PagingTest, AFileThatIsMovedOrGrownDuringACopyKeepsWhatWasWrittenOverIt) 
   EXPECT_TRUE(read(moved, page_bytes) == zeros);
 }
 
+TEST_F(PagingTest, AShortRoundLeavesManyDirtyPagesToALongOne) {
+  const auto shortness_of_rounds = [&] {
+    std::vector<bool> are_short;
+    while (auto chore = memory().pages().prepare({}, false)) {
+      are_short.push_back(chore->is_short);
+      chore->work();
+    }
+    checkpoint();
+    return are_short;
+  };
+  prepared_checkpoint();
+  must(memory().write(heap, "a"));
+  EXPECT_EQ(shortness_of_rounds(), std::vector{true});
+
+  const std::string bytes(heap_bytes, 'b');
+  must(memory().write(heap, bytes));
+  EXPECT_EQ(shortness_of_rounds(), (std::vector{true, false}));
+
+  crash_and_restore();
+  EXPECT_TRUE(read(heap, heap_bytes) == bytes);
+}
+
 TEST_F(PagingTest, AProgramThatWritesWhileItIsCopiedIsSavedAsItLastStopped) {
   // again: imul $1664525, %eax; add $1013904223, %eax; mov %eax, %ecx; shr $9, %ecx; and %esi, %ecx
   //        incb (%rdi,%rcx); jmp again

@@ -9,7 +9,7 @@ namespace perdure::process {
 namespace {
 
 /// Each address space bounds its own, but a program may keep making new ones.
-constexpr int copy_rounds_max = 6;
+constexpr int copy_rounds_max = 7;
 constexpr Duration write_fault_time = 1us;
 /// A put in the background may wait for a tenth of this.
 constexpr Duration unhurried_interval_min = 1s;
@@ -51,9 +51,9 @@ void Checkpointer::on_change() {
   events_.on_change();
 }
 
-io::Worker& Checkpointer::worker_for(std::size_t bytes, io::Worker& usual) const {
+io::Worker& Checkpointer::packer_for(std::size_t bytes) const {
   const bool is_small = bytes <= express_bytes_max && history_.checkpoint().count() > 0;
-  return is_small ? *facilities_.express : usual;
+  return is_small ? *facilities_.express : facilities_.packer;
 }
 
 void Checkpointer::want(store::Urgency urgency) {
@@ -148,6 +148,7 @@ bool Checkpointer::start_copying(kernel::Kernel& kernel, bool is_computing) {
   const bool is_frugal = facilities_.checkpoints.must_be_frugal();
   std::vector<Task> chores;
   bool holds_program = false;
+  bool is_short = true;
   {
     const io::OffLoop off_loop;
     for (guest::PageKeeper* keeper : kernel.page_keepers()) {
@@ -156,6 +157,7 @@ bool Checkpointer::start_copying(kernel::Kernel& kernel, bool is_computing) {
       if (!chore) continue;
       chores.push_back(std::move(chore->work));
       holds_program = holds_program || chore->holds_program;
+      is_short = is_short && chore->is_short;
     }
   }
   if (holds_program) held_since_ = now;
@@ -164,7 +166,7 @@ bool Checkpointer::start_copying(kernel::Kernel& kernel, bool is_computing) {
   ++copy_rounds_;
   is_copying_ = true;
   place_.move_to(stage());
-  worker_for(last_bytes_, facilities_.restorer)
+  (is_short ? *facilities_.express : facilities_.restorer)
       .run(
           [chores = std::move(chores)]() mutable {
             for (Task& chore : chores) chore();
@@ -265,7 +267,7 @@ void Checkpointer::write(CheckpointWriter::Draft draft) {
 
   auto waiters = std::make_shared<std::vector<Task>>(std::exchange(awaiting_, {}));
   writer_ = std::make_unique<CheckpointWriter>(
-      worker_for(bytes, facilities_.packer), history_, std::move(draft),
+      packer_for(bytes), history_, std::move(draft),
       [this, cut, is_last, was_requested, bytes, taken_at, waiters](LogIndex index) {
         on_appended(index, bytes, taken_at);
         for (Task& done : *waiters) facilities_.loop.post(std::move(done));

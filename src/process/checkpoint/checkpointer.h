@@ -80,8 +80,7 @@ class Checkpointer {
     return Duration(history_.spec().checkpoint_interval_ns());
   }
   void queue_if_wanted();
-  /// Unless the checkpoint is small, it is `usual`.
-  [[nodiscard]] io::Worker& worker_for(std::size_t bytes, io::Worker& usual) const;
+  [[nodiscard]] io::Worker& packer_for(std::size_t bytes) const;
   [[nodiscard]] std::optional<CheckpointStages::Stage> stage() const;
   void on_change();
   void tell_of_excess(std::size_t packed_bytes);
