@@ -27,6 +27,7 @@ struct RunOptions {
   bool databases = false;
   bool pinned = false;
   std::string next_perdure;
+  std::string solvers;
   std::string out;
 };
 
@@ -64,11 +65,17 @@ void raise_open_file_limit() {
 /// Each has the seed after that of the one before.
 Result<std::vector<Plan>> plans_for(const RunOptions& options) {
   const Workload workload = TRY(load_workload(options.workload));
+  if (workload.process.solver_stops > 0 &&
+      (options.solvers.empty() || !std::filesystem::exists(options.solvers + "/bin/python3"))) {
+    return fail(ENOENT, "{} needs --solvers, a folder whose bin/python3 has OR-Tools",
+                options.workload);
+  }
   std::vector<Plan> plans;
   for (const std::string& scenario : options.scenarios) {
     const std::uint64_t seed = options.seed.value_or(workload.seed) + plans.size();
     plans.push_back(TRY(choose_plan(workload, options.scale, scenario, seed, options.mix_s)));
     plans.back().pinned = options.pinned;
+    if (!options.solvers.empty()) plans.back().solvers = std::filesystem::absolute(options.solvers);
   }
   return plans;
 }
@@ -128,6 +135,9 @@ void add_plan_options(CLI::App& command, RunOptions& options) {
       ->allow_extra_args(false)
       ->default_str(options.scenarios.front());
   command.add_option("--seed", options.seed, "In place of the file's seed");
+  command.add_option("--solvers", options.solvers, "A folder whose bin/python3 has OR-Tools")
+      ->type_name("DIR")
+      ->envname("SOLVERS");
   // It is site.toml's `pinned`, which saves the CPU and disk of three copies. It is off because a
   // lost rack then stops its servers. Use it to compare the two, and for steps that strike one
   // server's own disk or link. See journal/replicated-by-default.md.

@@ -89,6 +89,9 @@ void read_process(Section& section, ProcessPlan& process) {
   read_distribution(section, "journal_write_bytes", message_bytes, process.journal_write_bytes);
   section.number("threaded_share", share, process.threaded_share);
   section.number("python_share", {0, 1 - process.threaded_share}, process.python_share);
+  section.number("matrix_places", {16, 20'000}, process.matrix_places);
+  section.number("solver_stops", {0, static_cast<double>(process.matrix_places)},
+                 process.solver_stops);
   section.flag("parallel", process.parallel);
 }
 

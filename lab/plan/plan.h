@@ -53,6 +53,10 @@ struct ProcessPlan {
   /// Of the processes: those with a second thread, and those that run under Python.
   double threaded_share = 0;
   double python_share = 0;
+  /// Unless it is 0, every process routes this many stops with OR-Tools, again and again. It draws
+  /// them from the places of a matrix that all share.
+  int solver_stops = 0;
+  int matrix_places = 4096;
   /// They are run with `--parallel`, to put that under the lab's faults. It is off because the
   /// reference load only loses by it, with a p50 of 32 ms for 3.7. Set it to test that mode. See
   /// journal/parallel-runs.md.
@@ -232,6 +236,8 @@ struct Plan {
   bool pinned = false;
   /// What replace_binary installs. If it is empty, a fresh copy of the same program.
   std::string next_perdure;
+  /// A folder whose bin/python3 has OR-Tools.
+  std::string solvers;
   bool operator==(const Plan&) const = default;
 };
 

@@ -38,6 +38,7 @@ void each_setting(Settings& settings, auto visit) {
   visit("cpu_burst_ms", plan.process.cpu_burst_ms);
   visit("threaded_share", plan.process.threaded_share);
   visit("python_share", plan.process.python_share);
+  visit("solver_stops", plan.process.solver_stops);
   visit("journal_writes_per_s", plan.process.journal_writes_per_s);
   spread("journal_write_bytes", plan.process.journal_write_bytes);
 

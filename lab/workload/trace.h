@@ -112,7 +112,8 @@ struct Outcome {
 /// What a step takes in, besides its outcomes.
 struct Inputs {
   std::int64_t running_ns = 0;
-  /// Fresh random bytes mixed with the wall clock, or 0 in a step that read neither.
+  /// Fresh random bytes mixed with the wall clock, or 0 in a step that read neither. The costs of
+  /// a solver's new solutions are added.
   std::uint64_t entropy = 0;
   std::uint32_t resumes = 0;
   /// 1 once the process has been told to drain, and otherwise 2 if it has seen an upgrade wait.

@@ -12,5 +12,7 @@ void run_threaded(Planner& planner);
 
 /// Becomes /usr/bin/python3, running planner.py with these words.
 [[noreturn]] void become_python(std::span<char*> words);
+/// The same for solver.py, and the Python in the folder that SOLVERS names.
+[[noreturn]] void become_solver(std::span<char*> words);
 
 }  // namespace perdure::lab::planner

@@ -12,6 +12,7 @@ int main(int argc, char** argv) {
   const std::span words(argv + 1, argv + argc);
   const Launch launch = Launch::read(words);
   const perdure::lab::ProcessPlan& plan = launch.settings.plan.process;
+  if (plan.solver_stops > 0) become_solver(words);
   // Multiples of the golden ratio spread evenly, so any run of processes has each kind's share.
   const double place = std::fmod(launch.process * std::numbers::phi, 1);
   if (place < plan.python_share) become_python(words);
@@ -20,6 +21,6 @@ int main(int argc, char** argv) {
   if (place < plan.python_share + plan.threaded_share) {
     run_threaded(planner);
   } else {
-    for (planner.wait(); planner.act(); planner.wait()) planner.compute();
+    planner.run();
   }
 }

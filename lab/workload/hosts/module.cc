@@ -1,4 +1,4 @@
-// A planner's steps as C functions, for planner.py.
+// A planner's steps as C functions, for planner.py and solver.py.
 
 #include <optional>
 
@@ -22,9 +22,11 @@ void planner_open(int count, char** words) {
   planner.emplace(launch->settings, launch->process, launch->stop);
 }
 
+void planner_run() { planner->run(); }
 void planner_wait() { planner->wait(); }
 int planner_act() { return planner->act() ? 1 : 0; }
 void planner_compute() { planner->compute(); }
 std::uint64_t planner_state() { return planner->state(); }
+void planner_note_progress(std::uint64_t result) { planner->note_progress(result); }
 void planner_report_damage() { planner->report_damage(); }
 }

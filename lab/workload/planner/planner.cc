@@ -91,6 +91,7 @@ void Planner::take_inputs() {
     inputs.entropy = read_entropy();
     entropy_due_ns_ = after(context_.now_ns, entropy_every_s);
   }
+  inputs.entropy += progress_.exchange(0);
   step_ = {.process = context_.process,
            .number = next_step_++,
            .before = state_,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <csignal>
 #include <cstdint>
 
@@ -19,6 +20,11 @@ class Planner {
   /// It drains once `stop` is not 0.
   Planner(const Settings& settings, std::uint32_t process, const volatile std::sig_atomic_t& stop);
 
+  /// Takes steps until it has drained.
+  void run() {
+    for (wait(); act(); wait()) compute();
+  }
+
   // A step is these three in turn. `compute` may run on another thread, beside the next `wait`.
 
   void wait() { context_.line.wait(deadline_ns()); }
@@ -28,6 +34,11 @@ class Planner {
   void compute();
 
   [[nodiscard]] std::uint64_t state() const { return state_; }
+
+  // These two are for any thread.
+
+  /// Makes a result of other work an input of the next step.
+  void note_progress(std::uint64_t result) { progress_ += result; }
   /// Reports that memory outside the heap does not hold what was put there.
   void report_damage() { damaged_ = true; }
 
@@ -80,7 +91,8 @@ class Planner {
   std::uint64_t state_ = from_.state;
 
   std::uint32_t resumes_ = 0;
-  bool damaged_ = false;
+  std::atomic<std::uint64_t> progress_ = 0;
+  std::atomic<bool> damaged_ = false;
   bool owes_resume_write_ = false;
   int resume_writes_outstanding_ = 0;
 
