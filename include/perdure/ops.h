@@ -101,6 +101,9 @@ enum {
   PERDURE_OP_LOCATE = 0x118 | PERDURE_OP_READ_BIT,
   /* (offset, size) -> (). As fallocate(2) with no flags. */
   PERDURE_OP_ALLOCATE = 0x119,
+  /* (offset, size) -> (how many of those bytes are now zeros, at least one). It frees their room
+   * where the file system can, and keeps the file's size. */
+  PERDURE_OP_PUNCH_HOLE = 0x120,
   /* (1 for all of the server's files) -> (). Syncs the handle's file or folder, whoever has
    * written to it. The server's own changes are synced before they are answered. */
   PERDURE_OP_SYNC = 0x11a | PERDURE_OP_READ_BIT,

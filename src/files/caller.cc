@@ -1,6 +1,7 @@
 #include "files/caller.h"
 
 #include "files/saving.h"
+#include "files/tree/named_file.h"
 
 namespace perdure::files {
 
@@ -20,6 +21,14 @@ Result<FileRef> Caller::file(int number) const {
   FileRef file = TRY(descriptors.get(number));
   memo.hold(key, file);
   return file;
+}
+
+FileRef& Caller::record_locks(NamedFile& file) const {
+  return locks_as_open_file ? file.own_record_locks() : descriptors.record_locks(file);
+}
+
+const File* Caller::find_record_locks(NamedFile& file) const {
+  return locks_as_open_file ? file.own_record_locks().get() : descriptors.find_record_locks(file);
 }
 
 }  // namespace perdure::files

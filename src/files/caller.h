@@ -9,6 +9,8 @@
 
 namespace perdure::files {
 
+class NamedFile;
+
 /// What one process has of its own, besides descriptors. The Vfs makes it; fork(2) copies it.
 struct Context {
   TrackedPath working_folder;
@@ -44,9 +46,18 @@ struct Caller {
   Context& context;
   DescriptorTable& descriptors;
   const ProcessView& process;
+  /// Its record locks belong to the open file, as with F_OFD_SETLK, and not to its process.
+  bool locks_as_open_file = false;
 
   /// The file that had this number when the system call began, even if it has since been closed.
   [[nodiscard]] Result<FileRef> file(int number) const;
+  /// What holds its record locks on the file, or else null, for the file to fill.
+  [[nodiscard]] FileRef& record_locks(NamedFile& file) const;
+  /// The same, only to look.
+  [[nodiscard]] const File* find_record_locks(NamedFile& file) const;
+  [[nodiscard]] int lock_pid() const {
+    return locks_as_open_file ? RecordLock::of_open_file : process.pid();
+  }
 };
 
 }  // namespace perdure::files

@@ -52,6 +52,9 @@ using Offset = std::optional<std::uint64_t>;
 
 /// A lock of fcntl(2).
 struct RecordLock : LockRange {
+  /// The pid of a lock that belongs to an open file description, and not to a process.
+  static constexpr int of_open_file = -1;
+
   /// 0 for a process of another image.
   int pid = 0;
 };
@@ -130,6 +133,10 @@ class File {
   virtual Result<> allocate(Memo&, std::uint64_t /*offset*/, std::uint64_t /*size*/) {
     return fail(ENODEV);
   }
+  /// The same with FALLOC_FL_PUNCH_HOLE.
+  virtual Result<> punch_hole(Memo&, std::uint64_t /*offset*/, std::uint64_t /*size*/) {
+    return fail(ENODEV);
+  }
   /// fsync(2).
   virtual Result<> sync(Memo& memo);
   /// At each close of a descriptor.
@@ -140,9 +147,9 @@ class File {
   [[nodiscard]] virtual bool lockable() const { return false; }
   /// flock(2), on a lockable file. By default the file never changes, so no lock conflicts.
   virtual Result<> lock(Memo& memo, int operation);
-  /// Another process's lock that stands in the way of `wanted`.
+  /// Another owner's lock that stands in the way of `wanted`.
   virtual Result<std::optional<RecordLock>> find_conflict(const Caller& caller, LockRange wanted);
-  /// Takes a lock for the caller's process, or gives one up. EAGAIN on a conflict, unless it waits.
+  /// Takes a lock for the caller, or gives one up. EAGAIN on a conflict, unless it waits.
   virtual Result<> lock_records(const Caller& caller, LockRange lock, bool waits);
   /// The same for all open files that share their record locks, or 0 if it keeps none.
   [[nodiscard]] virtual std::uint64_t lock_domain() const { return 0; }

@@ -31,6 +31,11 @@ std::unexpected<Error> Syscall::unsupported(std::string_view what, int code) con
   return fail(code);
 }
 
+std::unexpected<Error> Syscall::refuse(std::string_view what, int code) const {
+  system_.report_once(outside::refusal_prefix, what);
+  return fail(code);
+}
+
 Result<> Syscall::read_into(Address address, std::span<char> bytes) const {
   if (bytes.empty()) return {};
   if (!copies_) return process().space->memory().read(address, bytes.data(), bytes.size());

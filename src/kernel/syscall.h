@@ -53,6 +53,8 @@ class Syscall {
 
   /// Fails with `code`, and tells the operator that `what` is not emulated.
   [[nodiscard]] std::unexpected<Error> unsupported(std::string_view what, int code = ENOSYS) const;
+  /// The same for what programs commonly do without. It is named only in the process's events.
+  [[nodiscard]] std::unexpected<Error> refuse(std::string_view what, int code) const;
 
   // The program's memory. Each fails with EFAULT unless the whole range can be reached.
 

@@ -198,9 +198,9 @@ void System::lose(Error cause) {
   if (!lost_) lost_ = std::move(cause);
 }
 
-void System::report_unsupported(std::string_view what) {
+void System::report_once(std::string_view prefix, std::string_view what) {
   if (reported_.size() < reports_max && reported_.emplace(what).second) {
-    outside_.control.report(fmt::format("unsupported {}", what));
+    outside_.control.report(fmt::format("{}{}", prefix, what));
   }
 }
 

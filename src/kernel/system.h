@@ -138,7 +138,8 @@ class System {
   void lose(Error cause);
 
   /// Tells the operator that the program asked for something that is not emulated, once a life.
-  void report_unsupported(std::string_view what);
+  void report_unsupported(std::string_view what) { report_once("unsupported ", what); }
+  void report_once(std::string_view prefix, std::string_view what);
 
   Schedule schedule;
   Load load;

@@ -39,12 +39,16 @@ class Table {
                  }});
   }
 
-  /// A call with a fixed reply, 0 or more or a negated errno value, that is not worth a report.
+  /// A call with a fixed reply, 0 or more or a negated errno value, that programs do without.
   void add_constant(std::uint64_t number, std::string_view name, std::int64_t reply) {
+    // The C library tries these two in every program.
+    const bool is_routine = name == "rseq" || name == "clone3";
     add(number, {name, 0,
-                 [reply](Syscall&) -> Reply {
-                   if (reply < 0) return fail(static_cast<int>(-reply));
-                   return reply;
+                 [=](Syscall& call) -> Reply {
+                   if (reply >= 0) return reply;
+                   const auto code = static_cast<int>(-reply);
+                   if (is_routine) return fail(code);
+                   return call.refuse(fmt::format("system call {}", name), code);
                  },
                  reply});
   }

@@ -366,6 +366,7 @@ void Process::stand(Standing::State state, std::string reason) {
 }
 
 void Process::report(std::string text) {
+  if (text.starts_with(outside::refusal_prefix)) return note_event("enosys", text);
   if (reports_.size() == reports_max || std::ranges::count(reports_, text) > 0) return;
   spdlog::info("{}: {}", history_->spec().name(), text);
   note_event(text.starts_with("unsupported ") ? "enosys" : "report", text);

@@ -2,12 +2,17 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 namespace perdure::outside {
 
 /// Who took the messages that an image holds at an upgrade point. `only_thread` says that it has
 /// never had another, and so also covers those whose takers release 0.1.0 did not note.
 enum class Takers : std::uint8_t { only_thread, this_thread, ended_processes, ended_threads };
+
+/// A report that starts with this is only an event. Most programs do without what it names, so
+/// `perdure run` does not mix it with their output.
+inline constexpr std::string_view refusal_prefix = "refused ";
 
 /// What passes between a process and its operator: upgrades and reports.
 class Control {

@@ -123,6 +123,10 @@ inline constexpr Quirk no_memory_locks{.until = 3};
 inline constexpr Quirk no_priority_futexes{.until = 3};
 /// Network interfaces could not be listed.
 inline constexpr Quirk no_interfaces{.until = 3};
+/// Open-file-description locks were refused.
+inline constexpr Quirk no_open_file_locks{.until = 3};
+/// fallocate(2) punched no holes.
+inline constexpr Quirk no_holes{.until = 3};
 /// A trapped reading of a clock did not end its thread's turn, no rdtsc was patched, and
 /// getrusage(2) was lent only to a tight loop.
 inline constexpr Quirk plain_clock_reads{.until = 3};

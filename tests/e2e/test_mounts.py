@@ -9,7 +9,7 @@ import subprocess
 import time
 
 import pytest
-from conftest import BUILD, eventually
+from conftest import BUILD, ROOT, eventually
 from crashes import (MOUNT, TEN_CRASHES, await_life, crash, crash_until_done, give, stored,
                      survive_ten_crashes)
 from payments import open_accounts
@@ -445,12 +445,21 @@ def test_sqlite_writers_that_lose_their_locks_lose_no_commit(site, seed):
     assert {(writer, number) for writer in writers for number in commits(writer)} <= set(rows)
 
 
-def test_sqlite_can_use_wal_only_without_shared_memory(site):
-    work = "PRAGMA journal_mode = WAL; CREATE TABLE t AS SELECT 7; SELECT * FROM t"
+def test_locks_of_open_files_work_as_on_linux(site):
+    script = (ROOT / "tests/kernel/programs/open_file_locks.py").read_text()
+    command = ["/usr/bin/python3", "-Sc", script]
 
-    shared = site.run("run", *ON_MOUNT, "--", "sqlite3", "shared", work, check=False)
-    alone = site.run("run", *ON_MOUNT, "--", "sqlite3", "alone",
-                     f"PRAGMA locking_mode = EXCLUSIVE; {work}")
+    native = subprocess.check_output(command, cwd=site.work, text=True)
 
-    assert shared.returncode != 0 and "disk I/O error" in shared.stderr
-    assert alone.stdout == "exclusive\nwal\n7\n"
+    assert site.run("run", *ON_MOUNT, "--", *command).stdout == native
+
+
+def test_a_hole_reads_as_zeros_and_takes_no_room(site):
+    punch = "truncate -s 20G f && fallocate --punch-hole --offset 5 --length 21G f"
+    give(site, "f", b"x" * (8 << 20))
+
+    site.run("run", *ON_MOUNT, "--", "sh", "-c", f"{punch} && truncate -s 8M f")
+
+    assert stored(site, "f") == b"xxxxx".ljust(8 << 20, b"\0")
+    for plain in site.dir.glob("storage-0/files/f"):
+        assert plain.stat().st_blocks * 512 < 1 << 20

@@ -45,6 +45,8 @@ class FakeOutside : public outside::Time,
   /// What `read_input` gives, piece by piece.
   std::deque<std::string> input;
   std::vector<std::string> reports;
+  /// The reports that are only events.
+  std::vector<std::string> refusals;
   outside::Resumes resumes_so_far;
   std::size_t syncs = 0;
   std::size_t yields = 0;
@@ -118,7 +120,9 @@ class FakeOutside : public outside::Time,
   bool pass_upgrade_point(outside::Takers) override { return false; }
   bool read_upgrade_wanted() override { return false; }
   bool read_is_on_trial() override { return false; }
-  void report(std::string event) override { reports.push_back(std::move(event)); }
+  void report(std::string event) override {
+    (event.starts_with(outside::refusal_prefix) ? refusals : reports).push_back(event);
+  }
 
  protected:
   /// Calls with no handle share the queue of handle 0.

@@ -46,9 +46,9 @@ bool follows_last_link(const Operation& operation) {
 
 int count_paths(std::uint32_t code) {
   const std::set<std::uint32_t> pathless{
-      PERDURE_OP_READ,      PERDURE_OP_WRITE,    PERDURE_OP_APPEND,       PERDURE_OP_LIST,
-      PERDURE_OP_SPACE,     PERDURE_OP_ALLOCATE, PERDURE_OP_SYNC,         PERDURE_OP_LOCK,
-      PERDURE_OP_TEST_LOCK, PERDURE_OP_PROBE,    PERDURE_OP_CONFIRM_LOCKS};
+      PERDURE_OP_READ,      PERDURE_OP_WRITE,    PERDURE_OP_APPEND,        PERDURE_OP_LIST,
+      PERDURE_OP_SPACE,     PERDURE_OP_ALLOCATE, PERDURE_OP_SYNC,          PERDURE_OP_LOCK,
+      PERDURE_OP_TEST_LOCK, PERDURE_OP_PROBE,    PERDURE_OP_CONFIRM_LOCKS, PERDURE_OP_PUNCH_HOLE};
   if (pathless.contains(code)) return 0;
   return code == PERDURE_OP_RENAME || code == PERDURE_OP_LINK ? 2 : 1;
 }
@@ -238,6 +238,10 @@ Result<> FakeStorage::serve(int own_fd, Operation operation, outside::Answer& an
       return locate(own_fd, fd, outcome);
     case PERDURE_OP_ALLOCATE:
       return check(::fallocate(fd, 0, operation.numbers(0), operation.numbers(1)));
+    case PERDURE_OP_PUNCH_HOLE:
+      outcome.add_numbers(std::min<std::int64_t>(operation.numbers(1), 1 << 20));
+      return check(::fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, operation.numbers(0),
+                               outcome.numbers(0)));
     case PERDURE_OP_SYNC:
       synced_sizes.push_back(operation.numbers(0) == 0 ? size : -1);
       return {};

@@ -118,6 +118,19 @@ TEST(RecordLocks, OnPrivateFilesHoldBetweenProcessesThroughCrashes) {
   EXPECT_EQ(run.finish(), native) << run.stream(outside::standard_error);
 }
 
+TEST(RecordLocks, OfOpenFilesOutlastAllButTheirLastDescriptorThroughCrashes) {
+  const Path script = Path(PROGRAM_SOURCES) / "open_file_locks.py";
+  const std::vector<std::string> command{"/usr/bin/python3", "-Sc", read_file(script).value()};
+  const Outcome native = run_natively(command);
+  ASSERT_EQ(native.status, 0);
+
+  testing::Run run(command);
+  run.spec.set_working_folder("/tmp");
+  run.crash_every = 7;
+
+  EXPECT_EQ(run.finish(), native) << run.stream(outside::standard_error);
+}
+
 INSTANTIATE_TEST_SUITE_P(In, FileCalls, ::testing::Values("/mnt/work", "/tmp"),
                          [](const auto& info) { return info.index == 0 ? "AMount" : "Tmp"; });
 

@@ -52,7 +52,7 @@ TEST(FileFlag, ThatCouldHaveNoEffectIsRefusedByName) {
                           HasSubstr("SO_LINGER"), HasSubstr("chosen port"), HasSubstr("set-ID")));
 }
 
-TEST(Refusals, OfLockedMemoryHolesAndUrgentDataAreNamed) {
+TEST(Refusals, OfLockedMemoryPreallocationAndUrgentDataAreNamed) {
   testing::Run run({"/usr/bin/python3", "-Sc", R"(
 import ctypes, errno, os, socket
 libc = ctypes.CDLL(None, use_errno=True)
@@ -67,6 +67,29 @@ show(libc.recv(ends[0].fileno(), b"x", 1, int(socket.MSG_OOB)))
   EXPECT_EQ(run.finish(), (Outcome{0, "0 0\n-1 ENOMEM\n-1 ENOTSUP\n-1 EINVAL\n"}));
   EXPECT_THAT(run.outside.reports,
               ElementsAre(HasSubstr("locking"), HasSubstr("fallocate"), HasSubstr("urgent")));
+}
+
+TEST(Refusals, ThatProgramsDoWithoutAreOnlyEvents) {
+  testing::Run run({"/usr/bin/python3", "-Sc", R"(
+import os
+for attempt in (lambda: os.setxattr(".", "user.a", b""), lambda: os.chown(".", 4321, -1),
+                lambda: os.open(".", os.O_TMPFILE | os.O_RDWR), lambda: os.setuid(4321)) * 2:
+    try: attempt()
+    except OSError: print("no", end=" ")
+)"});
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "no no no no no no no no "}));
+  EXPECT_THAT(run.outside.reports, ElementsAre());
+  EXPECT_THAT(run.outside.refusals, ElementsAre(HasSubstr("setxattr"), HasSubstr("owner"),
+                                                HasSubstr("O_TMPFILE"), HasSubstr("user")));
+}
+
+TEST(Fallocate, AHoleInAPrivateFileGivesItsRoomBack) {
+  testing::Run run({"/bin/sh", "-c",
+                    "cd /tmp; fallocate -l 40M a && fallocate -p -l 39M a && fallocate -l 40M b"});
+  run.spec.set_memory_bytes_max(64 << 20);
+
+  EXPECT_EQ(run.finish().status, 0) << run.stream(outside::standard_error);
 }
 
 TEST(Fallocate, OfAPrivateFileTakesItsRoomAtOnce) {

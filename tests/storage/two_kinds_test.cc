@@ -154,6 +154,7 @@ class TwoKinds : public ::testing::TestWithParam<int> {
       case 12:
         return expect_same(file, PERDURE_OP_TRUNCATE, {any_offset()});
       case 13:
+        expect_same(file, PERDURE_OP_PUNCH_HOLE, {any_offset(), any_offset()});
         return expect_same(file, PERDURE_OP_ALLOCATE, {any_offset(), any_offset()});
       case 14:
       case 15:

@@ -8,6 +8,7 @@
 #include <cstdio>
 
 #include "files/mounts/mounted_file.h"
+#include "files/mounts/wal_index_file.h"
 #include "files/tree/status.h"
 #include "files/write_behind/write_behind_file.h"
 #include "outside/quirks.h"
@@ -212,6 +213,9 @@ std::shared_ptr<MountedFile> Mount::make_file(Opening opening, HandleId handle,
                                               std::uint64_t object) {
   if (services_.write_behind != nullptr) {
     return std::make_shared<WriteBehindFile>(std::move(opening), *this, handle, object);
+  }
+  if ((opening.flags & O_ACCMODE) == O_RDWR && opening.path.ends_with("-shm")) {
+    return std::make_shared<WalIndexFile>(std::move(opening), *this, handle, object);
   }
   return std::make_shared<MountedFile>(std::move(opening), *this, handle, object);
 }

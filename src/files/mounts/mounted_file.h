@@ -8,6 +8,8 @@
 
 namespace perdure::files {
 
+using Mounts = std::vector<std::unique_ptr<Mount>>;
+
 /// A file or folder of a storage server. The server knows the handle; the cursor is kept here.
 /// Each `write` is one call, and returns that call's outcome, unless EarlyWrites takes it.
 class MountedFile : public NamedFile, public std::enable_shared_from_this<MountedFile> {
@@ -18,8 +20,7 @@ class MountedFile : public NamedFile, public std::enable_shared_from_this<Mounte
   MountedFile& operator=(const MountedFile&) = delete;
   ~MountedFile() override;
 
-  static void add_kind(Restorer& restorer, Services& services,
-                       const std::vector<std::unique_ptr<Mount>>& mounts);
+  static void add_kind(Restorer& restorer, Services& services, const Mounts& mounts);
 
   [[nodiscard]] Mount& mount() const { return mount_; }
   [[nodiscard]] HandleId handle() const { return handle_; }
@@ -39,6 +40,7 @@ class MountedFile : public NamedFile, public std::enable_shared_from_this<Mounte
   Result<Status> stat(Memo& memo) override;
   Result<> change(Memo& memo, const Change& change) override;
   Result<> allocate(Memo& memo, std::uint64_t offset, std::uint64_t size) override;
+  Result<> punch_hole(Memo& memo, std::uint64_t offset, std::uint64_t size) override;
   Result<> sync(Memo& memo) override;
   Result<> flush(Memo& memo, Closing how) override;
   Result<> lock(Memo& memo, int operation) override;
@@ -50,6 +52,20 @@ class MountedFile : public NamedFile, public std::enable_shared_from_this<Mounte
   [[nodiscard]] std::string_view kind() const override;
 
  protected:
+  /// For a checkpoint's index into Spec.mounts.
+  static Result<Mount*> find_mount(const Mounts& mounts, std::size_t index);
+  /// For a subclass that is a kind of its own.
+  template <typename Kind>
+  static Result<std::shared_ptr<Kind>> restore(Opening opening,
+                                               const SavedNamedFile::Mounted& saved,
+                                               const Mounts& mounts) {
+    Mount& mount = *TRY(find_mount(mounts, saved.mount()));
+    auto file =
+        std::make_shared<Kind>(std::move(opening), mount, HandleId{saved.handle()}, saved.object());
+    file->restore_own(saved);
+    return file;
+  }
+
   void save_own(SavedNamedFile& saved, Saver& saver) const override;
   virtual void restore_own(const SavedNamedFile::Mounted& saved);
   Result<> settle_cursor(Memo& memo) override;

@@ -74,7 +74,7 @@ Result<> ServerLocks::set(Memo& memo, LockOwner id, const RecordLock& lock, bool
     if (taken || taken.error().code != EAGAIN || !waits) return taken;
     const auto freed = memo.ask(Key("await lock"), [&] {
       calls::Operation wait = about_lock(PERDURE_OP_AWAIT_LOCK, id, owner.whole_file, lock);
-      if (!services_.has(quirk::unconfirmed_locks)) wait.add_numbers(lock.pid);
+      if (!services_.has(quirk::unconfirmed_locks)) wait.add_numbers(std::max(lock.pid, 0));
       return call(owner.handle, std::move(wait));
     });
     if (!freed && freed.error().code == blocked_code) return waiting();

@@ -67,12 +67,16 @@ void Content::write(std::uint64_t offset, std::string_view bytes) {
   });
 }
 
-void Content::cut(std::uint64_t size) {
-  for (auto chunk = chunks_.lower_bound(size / chunk_bytes); chunk != chunks_.end();) {
+void Content::clear(std::uint64_t start, std::uint64_t end) {
+  for (auto chunk = chunks_.lower_bound(start / chunk_bytes); chunk != chunks_.end();) {
+    const std::uint64_t first = chunk->first * chunk_bytes;
+    if (first >= end) return;
     std::string& bytes = chunk->second.bytes;
-    const std::size_t kept = chunk->first == size / chunk_bytes
-                                 ? std::min<std::size_t>(bytes.size(), size % chunk_bytes)
-                                 : 0;
+    const std::size_t kept = std::min<std::size_t>(bytes.size(), start - std::min(start, first));
+    if (end - first < bytes.size()) {
+      std::fill(bytes.data() + kept, bytes.data() + (end - first), '\0');
+      return chunk->second.saved.reset();
+    }
     held_bytes_ -= charge_for(bytes.size()) - charge_for(kept);
     // A saved copy stays true, since it is only read as far as the chunk's size.
     bytes.resize(kept);

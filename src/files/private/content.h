@@ -38,8 +38,10 @@ class Content {
   /// How much `held_bytes` would rise with such a write.
   [[nodiscard]] std::uint64_t growth(std::uint64_t offset, std::size_t size) const;
   void write(std::uint64_t offset, std::string_view bytes);
+  /// Makes zeros of the bytes from `start` up to `end`, and frees those that end a chunk.
+  void clear(std::uint64_t start, std::uint64_t end);
   /// Drops the bytes from `size` on.
-  void cut(std::uint64_t size);
+  void cut(std::uint64_t size) { clear(size, UINT64_MAX); }
 
   [[nodiscard]] std::uint64_t held_bytes() const { return held_bytes_; }
   /// For the saver, which may set `saved` and nothing else.

@@ -120,6 +120,22 @@ Result<> Inodes::write(Inode& inode, std::uint64_t offset, std::string_view byte
   return {};
 }
 
+Result<> Inodes::punch_hole(Inode& inode, std::uint64_t offset, std::uint64_t size) {
+  if (inode.could_not_move && inode.status.links == 0) return fail(ESTALE);
+  const std::uint64_t end = std::min(offset + size, inode.status.size);
+  if (offset < end && inode.window) {
+    shared_pages_.clear({*inode.window + offset, *inode.window + end});
+  } else if (offset < end) {
+    held_bytes_ -= inode.content.held_bytes();
+    inode.content.clear(offset, end);
+    held_bytes_ += inode.content.held_bytes();
+  }
+  drop_set_ids(inode.status, services_);
+  stamp(inode, services_.now());
+  ++revision_;
+  return {};
+}
+
 Result<> Inodes::change(Inode& inode, const Change& change) {
   Status& status = inode.status;
   const Duration now = services_.now();

@@ -38,7 +38,7 @@ struct Inode {
   std::size_t opens = 0;
   std::size_t shared_locks = 0;
   std::size_t exclusive_locks = 0;
-  /// By process ID.
+  /// By owner.
   std::map<int, const RecordLocks*> record_locks;
 };
 
@@ -69,6 +69,7 @@ class Inodes {
   /// The caller keeps within the file's size.
   [[nodiscard]] std::string read(const Inode& inode, std::uint64_t offset, std::size_t size);
   Result<> write(Inode& inode, std::uint64_t offset, std::string_view bytes);
+  Result<> punch_hole(Inode& inode, std::uint64_t offset, std::uint64_t size);
   Result<> change(Inode& inode, const Change& change);
 
   /// As File::share.

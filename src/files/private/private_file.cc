@@ -88,6 +88,10 @@ Result<> PrivateFile::allocate(Memo& memo, std::uint64_t offset, std::uint64_t s
   return {};
 }
 
+Result<> PrivateFile::punch_hole(Memo&, std::uint64_t offset, std::uint64_t size) {
+  return inodes_.punch_hole(inode_, offset, size);
+}
+
 Result<> PrivateFile::lock(Memo&, int operation) {
   // As in Linux, a lock that is converted is given up first.
   set_lock(0);
@@ -111,13 +115,17 @@ void PrivateFile::set_lock(int lock) {
 
 Result<std::optional<RecordLock>> PrivateFile::find_conflict(const Caller& caller,
                                                              LockRange wanted) {
-  return RecordLocks::find_conflict(inode_, {wanted, caller.process.pid()});
+  return RecordLocks::find_conflict(inode_, caller.find_record_locks(*this), wanted);
 }
 
 Result<> PrivateFile::lock_records(const Caller& caller, LockRange lock, bool waits) {
   if (TRY(find_conflict(caller, lock))) return waits ? waiting() : fail(EAGAIN);
-  FileRef& holder = caller.descriptors.record_locks(*this);
-  if (!holder) holder = std::make_shared<RecordLocks>(inodes_, inode_, caller.process.pid());
+  FileRef& holder = caller.record_locks(*this);
+  if (!holder) {
+    int owner = caller.lock_pid();
+    while (owner < 0 && inode_.record_locks.contains(owner)) --owner;
+    holder = std::make_shared<RecordLocks>(inodes_, inode_, owner);
+  }
   return dynamic_cast<RecordLocks&>(*holder).set(lock);
 }
 

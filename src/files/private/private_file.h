@@ -26,6 +26,7 @@ class PrivateFile final : public NamedFile {
   Result<Status> stat(Memo&) override { return inode_.status; }
   Result<> change(Memo& memo, const Change& change) override;
   Result<> allocate(Memo& memo, std::uint64_t offset, std::uint64_t size) override;
+  Result<> punch_hole(Memo& memo, std::uint64_t offset, std::uint64_t size) override;
   Result<> lock(Memo& memo, int operation) override;
   Result<std::optional<RecordLock>> find_conflict(const Caller& caller, LockRange wanted) override;
   Result<> lock_records(const Caller& caller, LockRange lock, bool waits) override;

@@ -35,7 +35,9 @@ Result<> check_removable(const Inode& inode, bool as_folder) {
 }  // namespace
 
 PrivateSystem::PrivateSystem(Services& services, Vfs::MemoryGauge memory_bytes)
-    : services_(services), inodes_(services, std::move(memory_bytes)) {}
+    : services_(services), inodes_(services, std::move(memory_bytes)) {
+  services.private_files = this;
+}
 
 void PrivateSystem::prepare_folder(std::string_view path, std::uint32_t mode) {
   Inode* folder = &inodes_.root();

@@ -179,7 +179,7 @@ class HostFile final : public NamedFile {
     // SQLite would try a refused one again for ten seconds. It cannot map that file, so it reads
     // nothing there, and makes its own index of the log.
     if (range.type != F_UNLCK && locks_->is_beside_database(path().text(), "-shm")) return {};
-    FileRef& holder = caller.descriptors.record_locks(*this);
+    FileRef& holder = caller.record_locks(*this);
     if (!holder) holder = std::make_shared<ProcessLocks>(*locks_, locks_->add_owner());
     const std::uint64_t length = range.end == LockRange::no_end ? 0 : range.end - range.start;
     return set_lock(caller.memo, dynamic_cast<ProcessLocks&>(*holder).owner(), range,

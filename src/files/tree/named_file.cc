@@ -138,26 +138,27 @@ std::string NamedFile::save(Saver& saver) const {
   *saved.mutable_status() = save_status(status_);
   saved.set_cursor(cursor_);
   if (listing_) *saved.mutable_listing() = listing_->save();
+  if (record_locks_) saved.set_record_locks(saver.add(*record_locks_));
   save_own(saved, saver);
   return saved.SerializeAsString();
 }
 
 void NamedFile::add_kind(Restorer& restorer, Services& services, std::string_view kind,
                          Maker maker) {
-  restorer.add_kind(
-      kind, [&services, maker = std::move(maker)](const SavedFile& outer) -> Result<FileRef> {
-        const auto saved = TRY(parse_saved<SavedNamedFile>(outer.state()));
-        std::shared_ptr<NamedFile> file =
-            TRY(maker({services, outer.flags(), saved.path().text(), restore_status(saved.status()),
-                       saved.path().removed()},
-                      saved));
-        file->cursor_ = saved.cursor();
-        if (saved.has_listing()) {
-          file->listing_ = std::make_unique<Listing>();
-          TRY(file->listing_->restore(saved.listing()));
-        }
-        return file;
-      });
+  restorer.add_kind(kind, [&, maker = std::move(maker)](const SavedFile& outer) -> Result<FileRef> {
+    const auto saved = TRY(parse_saved<SavedNamedFile>(outer.state()));
+    std::shared_ptr<NamedFile> file =
+        TRY(maker({services, outer.flags(), saved.path().text(), restore_status(saved.status()),
+                   saved.path().removed()},
+                  saved));
+    file->cursor_ = saved.cursor();
+    if (saved.has_record_locks()) file->record_locks_ = TRY(restorer.file(saved.record_locks()));
+    if (saved.has_listing()) {
+      file->listing_ = std::make_unique<Listing>();
+      TRY(file->listing_->restore(saved.listing()));
+    }
+    return file;
+  });
 }
 
 }  // namespace perdure::files

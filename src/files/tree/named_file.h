@@ -52,6 +52,9 @@ class NamedFile : public File {
   /// By any of the image's open files.
   [[nodiscard]] bool is_being_written() const;
 
+  /// What holds its open-file-description locks, which end with it. Null until the first.
+  [[nodiscard]] FileRef& own_record_locks() { return record_locks_; }
+
   /// Of a folder: the entry at the cursor, or null at the end.
   Result<const host::Entry*> peek_entry(Memo& memo);
   /// After a `peek_entry`: the entry at the cursor if that needs no call, or else null.
@@ -107,6 +110,7 @@ class NamedFile : public File {
   std::uint64_t cursor_ = 0;
   /// Null until a folder is read or sought in.
   std::unique_ptr<Listing> listing_;
+  FileRef record_locks_;
 };
 
 /// What /proc/self/fd shows for the file now.

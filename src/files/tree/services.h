@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <memory>
 #include <set>
 #include <vector>
 
@@ -15,7 +17,9 @@ namespace perdure::files {
 class EarlyWrites;
 class KernelTree;
 class NamedFile;
+class PrivateSystem;
 class ReadAhead;
+class WalIndex;
 class WriteBehind;
 
 /// What all of one image's file systems and files share.
@@ -31,6 +35,9 @@ struct Services {
   /// Left by destructors, for Vfs::tidy.
   std::vector<HandleId> released_handles;
   std::vector<CallId> released_calls;
+  /// By the lock domain of their mounted files. They see to this themselves.
+  std::map<std::uint64_t, std::weak_ptr<WalIndex>> wal_indexes;
+  PrivateSystem* private_files = nullptr;
   EarlyWrites* early_writes = nullptr;
   ReadAhead* read_ahead = nullptr;
   /// Null unless the image began under quirk::writes_behind.

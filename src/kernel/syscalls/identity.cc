@@ -105,7 +105,8 @@ Reply set_ids(Syscall& call, Ids... ids) {
   if (sizeof...(ids) == 1 && ((ids == unchanged_id) && ...) &&
       !call.has(quirk::unchecked_arguments))
     return fail(EINVAL);
-  if (((ids != own && ids != unchanged_id) || ...)) return fail(EPERM);
+  if (((ids != own && ids != unchanged_id) || ...))
+    return call.refuse("change of user or group", EPERM);
   return 0;
 }
 
@@ -122,7 +123,7 @@ Reply sys_prlimit(Syscall& call, int id, int resource, Address limit_at, Address
   if (limit_at != 0) {
     const auto limit = TRY(call.read<rlimit>(limit_at));
     if (limit.rlim_cur > limit.rlim_max) return fail(EINVAL);
-    if (limit.rlim_max > old.rlim_max) return fail(EPERM);
+    if (limit.rlim_max > old.rlim_max) return call.refuse("raising of a hard limit", EPERM);
     set_limit(call.system(), process, resource, limit);
   }
   TRY(call.write_if_asked(old_at, old));

@@ -184,7 +184,7 @@ Reply sys_mmap(Syscall& call, Address address, std::uint64_t size, int protectio
   const int type = flags & MAP_TYPE;
   const bool shared = type == MAP_SHARED || type == MAP_SHARED_VALIDATE;
   if (size == 0 || (!shared && type != MAP_PRIVATE)) return fail(EINVAL);
-  if ((flags & MAP_HUGETLB) != 0) return fail(ENOMEM);
+  if ((flags & MAP_HUGETLB) != 0) return call.refuse("MAP_HUGETLB", ENOMEM);
   if (is_new) TRY(check_flags(call, flags));
 
   yield_heap_room(space_of(call), address, size);

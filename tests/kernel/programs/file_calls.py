@@ -4,6 +4,7 @@ The transcript must be the same on Linux and under Perdure.
 """
 
 import array
+import ctypes
 import errno
 import fcntl
 import mmap
@@ -11,6 +12,7 @@ import os
 import resource
 import stat
 import termios
+import zlib
 
 
 def show(label, action):
@@ -111,6 +113,15 @@ def names():
     os.chdir("..")
 
 
+def holes():
+    fd = os.open("holes", os.O_RDWR | os.O_CREAT)
+    os.write(fd, b"x" * 3_000_000)
+    keep_size_and_punch = 3
+    for place in (5, 7), (60_000, 9_000), (99_000, 2_500_000), (2_999_000, 5_000), (4_000_000, 1):
+        result = ctypes.CDLL(None).fallocate(fd, keep_size_and_punch, *map(ctypes.c_long, place))
+        show("punch", lambda: (result, zlib.crc32(content("holes"))))
+
+
 def attributes():
     fd = os.open("f", os.O_RDONLY)
     show("chmod", lambda: (os.chmod("moved/way", 0o604), summary(os.fstat(fd))))
@@ -131,3 +142,4 @@ if __name__ == "__main__":
     descriptors()
     names()
     attributes()
+    holes()

@@ -52,7 +52,7 @@ Reply keep_owner(Syscall& call, const files::Status& status, uid_t uid, gid_t gi
   const outside::Spec& spec = call.vfs().spec();
   const bool same_user = uid == static_cast<uid_t>(-1) || uid == status.uid.value_or(spec.uid());
   const bool same_group = gid == static_cast<gid_t>(-1) || gid == status.gid.value_or(spec.gid());
-  return same_user && same_group ? Reply(0) : fail(EPERM);
+  return same_user && same_group ? Reply(0) : call.refuse("change of a file's owner", EPERM);
 }
 
 Reply sys_fchownat(Syscall& call, int folder, Address address, uid_t uid, gid_t gid, int flags) {
@@ -150,11 +150,15 @@ Reply sys_fallocate(Syscall& call, int descriptor, int mode, std::int64_t offset
   if (!file->writable()) return fail(EBADF);
   if (!file->seekable()) return fail(ESPIPE);
   if (file->mapping().kind != files::Mapping::Kind::copy) return fail(ENODEV);
-  if (mode != 0) return call.unsupported("fallocate with flags", EOPNOTSUPP);
+  const bool punches =
+      mode == (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE) && !call.has(quirk::no_holes);
+  if (mode != 0 && !punches)
+    return call.unsupported(fmt::format("fallocate with flags {:#x}", mode), EOPNOTSUPP);
   if ((file->flags() & O_APPEND) != 0 && call.has(quirk::fewer_options)) return fail(EOPNOTSUPP);
   if (offset > INT64_MAX - size) return fail(EFBIG);
 
   files::Memo& memo = call.caller().memo;
+  if (punches) return zero_or_error(file->punch_hole(memo, offset, size));
   const std::uint64_t end = offset + size;
   TRY(check_file_limit(call, end, [&] { return file->stat(memo); }));
   if (!call.has(quirk::fewer_options)) return zero_or_error(file->allocate(memo, offset, size));
@@ -164,7 +168,7 @@ Reply sys_fallocate(Syscall& call, int descriptor, int mode, std::int64_t offset
 
 Reply refuse_attribute_of_file(Syscall& call, int descriptor) {
   TRY(opened_file(call, descriptor));
-  return fail(ENOTSUP);
+  return call.refuse("extended attributes of an open file", ENOTSUP);
 }
 
 void refuse_extended_attributes(Table& table) {

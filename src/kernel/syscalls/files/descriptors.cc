@@ -165,10 +165,6 @@ Reply set_status_flags(Syscall& call, File& file, int flags) {
 /// Null unless Linux has the command, and it is not emulated.
 const char* missing_command(int command) {
   switch (command) {
-    case F_OFD_GETLK:
-    case F_OFD_SETLK:
-    case F_OFD_SETLKW:
-      return "open-file-description lock";
     case F_GETOWN:
     case F_SETOWN:
     case F_GETOWN_EX:
@@ -220,6 +216,12 @@ Reply sys_fcntl(Syscall& call, int descriptor, int command) {
       return pipe_capacity(*file, std::nullopt);
     case F_SETPIPE_SZ:
       return pipe_capacity(*file, number);
+    case F_OFD_GETLK:
+    case F_OFD_SETLK:
+    case F_OFD_SETLKW:
+      if (!call.has(quirk::unchecked_arguments)) TRY(opened_file(call, descriptor));
+      if (call.has(quirk::no_open_file_locks)) return fail(EINVAL);
+      [[fallthrough]];
     case F_GETLK:
     case F_SETLK:
     case F_SETLKW:
@@ -272,7 +274,8 @@ Reply sys_ioctl(Syscall& call, int descriptor, unsigned request) {
 }
 
 Reply sys_memfd_create(Syscall& call, Address name, unsigned flags) {
-  if ((flags & ~(MFD_CLOEXEC | MFD_ALLOW_SEALING)) != 0) return fail(EINVAL);
+  if ((flags & ~(MFD_CLOEXEC | MFD_ALLOW_SEALING)) != 0)
+    return call.refuse(fmt::format("memfd_create with flags {:#x}", flags), EINVAL);
   const Result<std::string> text = call.read_string(name, memfd_name_max);
   if (!text && text.error().code == ENAMETOOLONG) return fail(EINVAL);
   FileRef file = TRY(call.vfs().open_unnamed(TRY(text)));

@@ -20,6 +20,10 @@ using files::FileRef;
 const files::Key awaited("awaited lock");
 using RangeNumbers = std::array<std::uint64_t, 3>;
 
+std::unexpected<Error> refuse_lock(const Syscall& call) {
+  return call.refuse("lock on a file that is neither mounted nor private", ENOLCK);
+}
+
 Result<LockRange> wanted_lock(Syscall& call, File& file, const struct flock& given) {
   if (given.l_type != F_RDLCK && given.l_type != F_WRLCK && given.l_type != F_UNLCK) {
     return fail(EINVAL);
@@ -95,7 +99,7 @@ Reply sys_flock(Syscall& call, int descriptor, int operation) {
   const FileRef file = TRY(opened_file(call, descriptor));
   const int kind = operation & ~LOCK_NB;
   if (kind != LOCK_SH && kind != LOCK_EX && kind != LOCK_UN) return fail(EINVAL);
-  if (!file->lockable()) return fail(ENOLCK);
+  if (!file->lockable()) return refuse_lock(call);
   if (kind == LOCK_EX && file->lock_domain() == 0 && !call.has(quirk::unreported_unsupported)) {
     return call.unsupported("exclusive flock of a read-only file, which would exclude nobody",
                             ENOLCK);
@@ -107,14 +111,19 @@ Reply lock_records(Syscall& call, const FileRef& opened, int command, Address ad
   File& file = *opened;
   auto given = TRY(call.read<struct flock>(address));
   const bool is_old = call.has(quirk::unchecked_arguments);
+  const bool tests = command == F_GETLK || command == F_OFD_GETLK;
+  const bool waits = command == F_SETLKW || command == F_OFD_SETLKW;
+  files::Caller caller = call.caller();
+  caller.locks_as_open_file = command >= F_OFD_GETLK;
+  if (caller.locks_as_open_file && given.l_pid != 0) return fail(EINVAL);
   if (!is_old && (given.l_whence < SEEK_SET || given.l_whence > SEEK_END ||
-                  (command == F_GETLK && given.l_type == F_UNLCK))) {
+                  (tests && given.l_type == F_UNLCK))) {
     return fail(EINVAL);
   }
-  if (!file.lockable()) return fail(ENOLCK);
+  if (!file.lockable()) return refuse_lock(call);
   const LockRange wanted = TRY(wanted_lock(call, file, given));
-  if (command == F_GETLK) {
-    const std::optional<files::RecordLock> held = TRY(file.find_conflict(call.caller(), wanted));
+  if (tests) {
+    const std::optional<files::RecordLock> held = TRY(file.find_conflict(caller, wanted));
     given.l_type = static_cast<short>(held ? held->type : F_UNLCK);
     if (held) {
       given.l_whence = SEEK_SET;
@@ -130,8 +139,10 @@ Reply lock_records(Syscall& call, const FileRef& opened, int command, Address ad
       (wanted.type == F_WRLCK && !file.writable())) {
     return fail(EBADF);
   }
-  const Result<> locked = file.lock_records(call.caller(), wanted, command == F_SETLKW);
-  if (!locked && locked.error().code == files::waiting_code && !is_old) {
+  const Result<> locked = file.lock_records(caller, wanted, waits);
+  // Linux looks for no deadlock among the locks of open files.
+  if (!locked && locked.error().code == files::waiting_code && !is_old &&
+      !caller.locks_as_open_file) {
     TRY(begin_waiting(call, opened, wanted));
   }
   return zero_or_error(locked);

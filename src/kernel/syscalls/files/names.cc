@@ -18,6 +18,8 @@ Reply open_path(Syscall& call, int folder, Address address, int flags, std::uint
   // Nothing is made or truncated if there is no number for it.
   TRY(caller.descriptors.next_free());
   Result<files::FileRef> opened = call.vfs().open(caller, path.at(), flags, mode);
+  if (!opened && opened.error().code == EOPNOTSUPP && (flags & O_TMPFILE) == O_TMPFILE)
+    return call.refuse("O_TMPFILE outside the private folders", EOPNOTSUPP);
   if (!opened) return refusal_of_mode(call, opened.error(), (flags & O_CREAT) != 0 ? mode : 0);
   files::FileRef file = std::move(*opened);
   if (file->named_pipe()) {
@@ -39,7 +41,8 @@ Reply sys_mknodat(Syscall& call, int folder, Address address, std::uint32_t mode
   const bool is_old = call.has(quirk::fewer_options);
   const bool is_special = S_ISFIFO(mode) || (S_ISSOCK(mode) && !is_old);
   if ((mode & S_IFMT) != 0 && !S_ISREG(mode) && !is_special) {
-    return fail(is_old || S_ISCHR(mode) || S_ISBLK(mode) || S_ISDIR(mode) ? EPERM : EINVAL);
+    if (S_ISCHR(mode) || S_ISBLK(mode)) return call.refuse("device node", EPERM);
+    return fail(is_old || S_ISDIR(mode) ? EPERM : EINVAL);
   }
   const PathArgument path = TRY(read_path(call, folder, address));
   if (is_special) {

@@ -234,6 +234,14 @@ Result<std::int64_t> apply_edit(const Intent& intent, const Inode& inode,
                                 const std::function<void()>& before_write) {
   if (intent.kind() == Intent::APPEND)
     return write_whole(inode, std::nullopt, intent.data(), before_write);
+  if (intent.is_hole()) {
+    const int writer = TRY(inode.writer());
+    if (before_write) before_write();
+    const Result<> punched = checked(::fallocate(writer, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                                 intent.offset(), std::ssize(intent.data())));
+    if (punched) return intent.offset();
+    if (punched.error().code != EOPNOTSUPP) return std::unexpected(punched.error());
+  }
   if (intent.kind() == Intent::WRITE)
     return write_whole(inode, intent.offset(), intent.data(), before_write);
   TRY(edit_in_place(intent, inode));

@@ -91,7 +91,7 @@ Result<kit::Outcome> Locks::test(const kit::Call& call) {
   if (const auto& other = conflicts.standing) {
     return kit::success({other->range.type, static_cast<std::int64_t>(other->range.start),
                          static_cast<std::int64_t>(other->range.end),
-                         other->process == call.holder.process ? other->pid : 0});
+                         other->process == call.holder.process || other->pid < 0 ? other->pid : 0});
   }
   // The caller will act on their being gone, as SQLite does when it rolls back a journal.
   evict(call.context, conflicts.lapsed);

@@ -175,6 +175,16 @@ class Operations {
     return done(request_.allocate(offset, size));
   }
 
+  Result<Outcome> punch_hole() {
+    if (!request_.has(right_to_write)) return fail(EBADF);
+    const std::int64_t offset = call_.number(0);
+    const std::int64_t size = call_.number(1);
+    if (offset < 0 || size <= 0) return fail(EINVAL);
+    const std::int64_t within = std::min(size, TRY(request_.size_before_write()) - offset);
+    const std::int64_t done = within > 0 ? TRY(request_.punch_hole(offset, within)) : within;
+    return kit::success({done == within ? size : done});
+  }
+
   Result<Outcome> sync() { return done(request_.sync()); }
   Result<Outcome> space() { return request_.space(); }
 
@@ -271,6 +281,7 @@ class Operations {
       {PERDURE_OP_SPACE, &Operations::space},
       {PERDURE_OP_LOCATE, &Operations::locate},
       {PERDURE_OP_ALLOCATE, &Operations::allocate},
+      {PERDURE_OP_PUNCH_HOLE, &Operations::punch_hole},
       {PERDURE_OP_SYNC, &Operations::sync},
   };
 

@@ -54,6 +54,8 @@ class Request {
   [[nodiscard]] virtual int disk() const = 0;
   virtual Result<> truncate(const Node& file, std::int64_t size) = 0;
   virtual Result<> allocate(std::int64_t offset, std::int64_t size) = 0;
+  /// Of bytes within the file, after `size_before_write`. It says how many it has got through.
+  virtual Result<std::int64_t> punch_hole(std::int64_t offset, std::int64_t size) = 0;
   virtual Result<> sync() = 0;
   virtual Result<> set_mode(const Node& node, mode_t mode) = 0;
   struct Times {

@@ -50,6 +50,11 @@ Result<> Contents::allocate(const Attributes& file, std::int64_t offset, std::in
   return is_small(size) ? Result<>() : objects_.allocate(file.object, offset, count);
 }
 
+Result<> Contents::clear(const Attributes& file, std::int64_t offset, std::int64_t count) {
+  if (!is_small(file.size)) return objects_.clear(file.object, offset, count);
+  return write(file, offset, std::string(count, '\0'));
+}
+
 void Contents::remove(const Attributes& file) {
   if (!is_small(file.size)) {
     objects_.remove(file.object);

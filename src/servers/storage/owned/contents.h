@@ -28,6 +28,8 @@ class Contents {
   Result<> resize(const Attributes& file, std::int64_t size);
   /// Takes room on the disk for these bytes, if that leaves the file a large one.
   Result<> allocate(const Attributes& file, std::int64_t offset, std::int64_t count);
+  /// Makes zeros of bytes within the file.
+  Result<> clear(const Attributes& file, std::int64_t offset, std::int64_t count);
   void remove(const Attributes& file);
 
  private:

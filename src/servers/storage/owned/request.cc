@@ -102,6 +102,14 @@ Result<> OwnedRequest::allocate(std::int64_t offset, std::int64_t size) {
   return {};
 }
 
+Result<std::int64_t> OwnedRequest::punch_hole(std::int64_t offset, std::int64_t size) {
+  // Each 4 KiB has a checksum to drop, and other calls wait for that.
+  size = std::min<std::int64_t>(size, 256 << 20);
+  TRY(volume_.contents().clear(own, offset, size));
+  save_written(own, own.size);
+  return size;
+}
+
 Result<> OwnedRequest::set_mode(const Node& node, mode_t mode) {
   Node changed = node;
   changed.mode = (node.mode & S_IFMT) | mode;

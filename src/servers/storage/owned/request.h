@@ -33,6 +33,7 @@ class OwnedRequest final : public Request<Node> {
   [[nodiscard]] int disk() const override { return disk_; }
   Result<> truncate(const Node& file, std::int64_t size) override;
   Result<> allocate(std::int64_t offset, std::int64_t size) override;
+  Result<std::int64_t> punch_hole(std::int64_t offset, std::int64_t size) override;
   /// Nobody else writes, and every change is durable before it is answered.
   Result<> sync() override { return {}; }
   Result<> set_mode(const Node& node, mode_t mode) override;

@@ -69,6 +69,7 @@ std::optional<Span> span_of(const kit::Call& call) {
       return (call.number(0) & O_TRUNC) != 0 ? std::optional(Span{}) : std::nullopt;
     case PERDURE_OP_TRUNCATE:
     case PERDURE_OP_ALLOCATE:
+    case PERDURE_OP_PUNCH_HOLE:
     case PERDURE_OP_SET_MODE:
     case PERDURE_OP_SET_TIMES:
       return Span{};

@@ -146,6 +146,24 @@ Result<> SharedRequest::allocate(std::int64_t offset, std::int64_t size) {
   return {};
 }
 
+// It is logged as a write of zeros, so a start and the holders of locks judge it as they do those.
+Result<std::int64_t> SharedRequest::punch_hole(std::int64_t offset, std::int64_t size) {
+  constexpr std::int64_t piece_bytes = 1 << 20;
+  std::int64_t start = ::lseek(TRY(own.writer()), offset, SEEK_DATA);
+  // Where all is a hole already, the file's times must still change.
+  if ((start < 0 && errno == ENXIO) || start >= offset + size) start = offset + size - 1;
+  TRY(checked(start));
+  const std::int64_t end = std::min(offset + size, start - start % piece_bytes + piece_bytes);
+  TRY(may_overwrite(own));
+  TRY(drop_set_ids(own, status_.stx_mode));
+  Intent intent = make_intent(Intent::WRITE);
+  intent.set_offset(start);
+  intent.set_data(std::string(end - start, '\0'));
+  intent.set_is_hole(true);
+  edit(std::move(intent), id_, own, status_);
+  return end - offset;
+}
+
 // It has waited for that on another thread.
 Result<> SharedRequest::sync() {
   const Syncer::Ticket& sync = preparation().sync;

@@ -58,6 +58,7 @@ class SharedRequest final : public Request<Inode> {
   [[nodiscard]] int disk() const override { return own.anchor(); }
   Result<> truncate(const Inode& file, std::int64_t size) override;
   Result<> allocate(std::int64_t offset, std::int64_t size) override;
+  Result<std::int64_t> punch_hole(std::int64_t offset, std::int64_t size) override;
   Result<> sync() override;
   Result<> set_mode(const Inode& target, mode_t mode) override;
   Result<> set_times(const Inode& target, Times times) override;

@@ -1,0 +1,76 @@
+"""SQLite in WAL mode on a mount, which one process at a time can have open."""
+
+import contextlib
+import fcntl
+import sqlite3
+import subprocess
+
+import pytest
+from conftest import eventually
+from crashes import give, survive_ten_crashes
+from test_mounts import ON_MOUNT, SCHEMA, check_database, inserts, puppet, site  # noqa: F401
+
+OPEN = ("(db := __import__('sqlite3').connect('db', isolation_level=None)).executescript("
+        "'PRAGMA journal_mode = WAL; CREATE TABLE t AS SELECT 1') and db.execute("
+        "'SELECT * FROM t').fetchall()")
+# SQLite gives up after ten seconds.
+INSERT = "until sqlite3 db 'INSERT INTO t VALUES (2)' 2> /dev/null; do :; done"
+
+
+def start_kept_out(site, name):  # noqa: F811
+    site.run("run", "--detach", "--name", name, *ON_MOUNT, "--", "sh", "-c", INSERT)
+    eventually(lambda: "only one at a time" in site.run("events", name).stdout, "its report")
+
+
+def test_it_goes_through_ten_crashes(site):  # noqa: F811
+    count = 300
+    give(site, "script", f"PRAGMA journal_mode = WAL; DROP TABLE IF EXISTS rows; {SCHEMA}\n"
+                         f"{inserts('only', count)}PRAGMA integrity_check;".encode())
+
+    def check(survivor):
+        assert (survivor.status, survivor.stdout, survivor.stderr) == (0, b"wal\nok\n", "")
+        check_database(site, ["only"], count)
+
+    survive_ten_crashes(site, ["sqlite3", "-bail", "db", ".read script"], check, native_s=0.5)
+
+
+def test_a_second_process_gets_in_once_the_first_has_closed(site, puppet):  # noqa: F811
+    first = puppet("first")
+    assert first(OPEN) == "[(1,)]"
+
+    start_kept_out(site, "second")
+    assert first("db.execute('INSERT INTO t VALUES (3)') and db.close()") == "None"
+
+    site.run("wait", "second")
+    rows = site.run("run", *ON_MOUNT, "--", "sqlite3", "db", "SELECT * FROM t").stdout
+    assert rows == "1\n3\n2\n"
+
+
+def test_one_that_has_lost_its_locks_reads_nothing_stale(site, puppet):  # noqa: F811
+    old = puppet("old", "--lock-term", 1)
+    assert old(OPEN) == "[(1,)]"
+    site.run("pause", "old")
+    site.run("run", *ON_MOUNT, "--", "sh", "-c", INSERT)
+    site.run("resume", "--detach", "old")
+
+    attempt = "try: db.execute('SELECT * FROM t')\nexcept db.Error as why: print(why, end=' ')"
+    assert old(f"exec({attempt!r})") == "disk I/O error None"
+    again = "db.close() or __import__('sqlite3').connect('db').execute('SELECT * FROM t')"
+    assert old(f"list({again})") == "[(1,), (2,)]"
+
+
+def test_it_and_a_program_of_the_host_keep_each_other_out(empty_site):
+    empty_site.run("up", "--nodes=1")
+    path = empty_site.dir / "storage-0" / "files" / "db"
+    with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as hosts:
+        hosts.executescript("PRAGMA journal_mode = WAL; CREATE TABLE t AS SELECT 1")
+        start_kept_out(empty_site, "durable")
+        hosts.execute("INSERT INTO t VALUES (3)")
+    empty_site.run("wait", "durable")
+
+    with empty_site.start("run", *ON_MOUNT, "--", "sqlite3", "db", stdin=subprocess.PIPE) as shell:
+        print("SELECT group_concat(\"1\") FROM t;", file=shell.stdin, flush=True)
+        assert shell.stdout.readline() == "1,3,2\n"
+        # Every user of the index begins with this lock.
+        with open(f"{path}-shm") as index, pytest.raises(BlockingIOError):
+            fcntl.lockf(index, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, 128)

@@ -1,0 +1,72 @@
+// SQLite on a mount: its WAL index, and the records of its logs.
+
+#include <gmock/gmock.h>
+
+#include "perdure/ops.h"
+#include "tests/kernel/run.h"
+
+namespace perdure::testing {
+namespace {
+
+std::vector<std::string> in_mode(const std::string& mode, const std::string& rest) {
+  return {"/usr/bin/python3", "-Suc",
+          R"py(
+import os, sqlite3, sys
+def connect(): return sqlite3.connect("db", isolation_level=None, timeout=0)
+def insert(db): db.execute("INSERT INTO t VALUES (zeroblob(3000))")
+def count(db): return db.execute("SELECT count(*) FROM t").fetchall()
+db = connect()
+print(db.execute("PRAGMA journal_mode = )py" +
+              mode + R"py(").fetchall())
+db.execute("CREATE TABLE t (x);")
+)py" + rest};
+}
+
+TEST(SqliteWal, ConnectionsAndChildrenOfOneImageShareADatabaseThroughCrashes) {
+  const auto command = in_mode("wal", R"py(
+reader = connect()
+insert(db), reader.execute("BEGIN"), count(reader), insert(db)
+print(count(reader), count(db))
+db.execute("BEGIN IMMEDIATE")
+try: insert(other := connect())
+except sqlite3.Error as error: print(error)
+db.commit(), reader.commit()
+os.system("sqlite3 db 'INSERT INTO t SELECT * FROM t'")
+print(count(reader), db.execute("PRAGMA wal_checkpoint").fetchall())
+other.close(), reader.close(), db.close()
+print(os.listdir(), count(connect()), connect().execute("PRAGMA integrity_check").fetchall())
+)py");
+  const Outcome native = run_natively(command);
+  ASSERT_THAT(native.output, ::testing::EndsWith("['db'] [(4,)] [('ok',)]\n"));
+  testing::Run run(command);
+  run.crash_every = 19;
+
+  EXPECT_EQ(run.finish(), native) << run.stream(outside::standard_error);
+  EXPECT_THAT(run.outside.reports, ::testing::IsEmpty());
+}
+
+class SqliteLogs : public ::testing::TestWithParam<const char*> {};
+
+TEST_P(SqliteLogs, SpilledPagesAreRolledBackOrCommittedThroughCrashes) {
+  const auto command = in_mode(GetParam(), R"py(
+db.executescript("PRAGMA cache_size = 2; PRAGMA synchronous = OFF")
+for ending in "COMMIT", "ROLLBACK", "COMMIT":
+    db.execute("BEGIN")
+    for _ in range(15): insert(db)
+    for letter in "ab": db.execute("UPDATE t SET x = ? || x", letter)
+    db.execute(ending)
+os.system("mkdir copy; cp db* copy; sqlite3 copy/db 'PRAGMA integrity_check' .sha3sum")
+)py");
+  const Outcome native = run_natively(command);
+  ASSERT_THAT(native.output, ::testing::HasSubstr("ok\n"));
+  testing::Run run(command);
+  run.crash_every = 43;
+
+  EXPECT_EQ(run.finish(), native) << run.stream(outside::standard_error);
+}
+
+INSTANTIATE_TEST_SUITE_P(In, SqliteLogs, ::testing::Values("delete", "wal"),
+                         [](const auto& info) { return info.param; });
+
+}  // namespace
+}  // namespace perdure::testing
