@@ -159,6 +159,8 @@ void Processor::stop_at_next_reading() {
   __atomic_store_n(&thread_.shared().mailbox.loan.streak_ns_max, 0, __ATOMIC_RELAXED);
 }
 
+stub::ProbeCounters& Processor::probe_counters() const { return thread_.shared().probes; }
+
 bool Processor::holds_output() const {
   return __atomic_load_n(&thread_.shared().mailbox.loan.output_bytes, __ATOMIC_RELAXED) != 0;
 }

@@ -73,6 +73,8 @@ class Processor {
   [[nodiscard]] bool running() const;
   /// The stub has taken output in this run.
   [[nodiscard]] bool holds_output() const;
+  /// The program can write to these at any time.
+  [[nodiscard]] stub::ProbeCounters& probe_counters() const;
 
   // The rest is for while it is stopped.
 

@@ -24,6 +24,8 @@ const Table& table_of(const System& system) {
 Reply run_handler(Syscall& call) {
   if (call.system().starting) return start_first_program(call);
   TRY(hold_for_early_writes(call));
+  Space& space = *call.process().space;
+  space.notes.probes.make_way(space, call.thread().registers);
   const std::uint64_t number = call.thread().registers.rax;
   if (const Table::Entry* entry = table_of(call.system()).find(number)) return entry->handler(call);
   return call.unsupported(fmt::format("system call {}", system_call_name(number)));

@@ -99,6 +99,8 @@ class Kernel {
 
   /// True if the current thread keeps a signal or another thread waiting.
   [[nodiscard]] virtual bool wants_preemption() const = 0;
+  /// While `ready`: the kernel still hopes to end that thread's turn by itself, in a step.
+  [[nodiscard]] virtual bool may_yield_soon() const { return false; }
   /// While `ready`: acts on those, at this instruction. No replay can repeat that, so the owner
   /// lets nothing out until it has a later checkpoint.
   virtual void preempt() = 0;

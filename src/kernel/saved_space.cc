@@ -44,6 +44,7 @@ Result<> save_space(const Space& space, SavedSpace& saved, files::Saver& saver) 
     entry.set_jump(site.jump);
     entry.set_faults(site.faults);
   }
+  space.notes.probes.save(saved);
   return {};
 }
 
@@ -67,6 +68,7 @@ Result<MemoryNotes> restore_notes(const SavedSpace& saved, files::Restorer& rest
     notes.counter_sites[site.address()] = {site.stops(), site.trampoline(), site.original(),
                                            site.jump(), site.faults()};
   }
+  TRY(notes.probes.restore(saved));
   return notes;
 }
 

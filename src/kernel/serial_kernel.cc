@@ -4,6 +4,7 @@
 #include "kernel/dispatch.h"
 #include "kernel/hosted_kernel.h"
 #include "kernel/kept_starts.h"
+#include "kernel/preemption/turn_ends.h"
 #include "kernel/scheduler.h"
 #include "outside/quirks.h"
 #include "perdure/abi.h"
@@ -24,8 +25,8 @@ class SerialKernel final : public HostedKernel {
     if (const Result<> loaded = space.load(thread); !loaded) system().lose(loaded.error());
     watch(space);
     if (!system().lost()) {
-      space.guest().registers() = thread.registers;
       lend(space.guest(), thread);
+      space.guest().registers() = thread.registers;
       space.lend_heap();
       executing_ = true;
       space.guest().resume();
@@ -42,8 +43,9 @@ class SerialKernel final : public HostedKernel {
     if (!executing_ || running_guest().has_rung()) return false;
     running_guest().rouse();
     if (running_guest().has_rung()) return take_stop(running_guest().take_stop());
-    // Unlike a pre-emption, that can be replayed.
-    if (wants_preemption()) running_guest().stop_at_next_reading();
+    if (!wants_preemption()) return false;
+    running_guest().stop_at_next_reading();
+    turn_ends_.on_others_waiting();
     return false;
   }
 
@@ -53,7 +55,8 @@ class SerialKernel final : public HostedKernel {
 
   [[nodiscard]] std::uint64_t trap_fingerprint() const override {
     Thread& thread = running_thread();
-    if (!kept_starts_.next()) return fingerprint(trap_.value(), thread);
+    if (!kept_starts_.next())
+      return turn_ends_.refine_fingerprint(fingerprint(trap_.value(), thread), thread);
     const guest::Registers latest = std::exchange(thread.registers, kept_starts_.registers());
     const std::uint64_t hash = fingerprint({guest::Stop::Kind::system_call}, thread);
     thread.registers = latest;
@@ -69,8 +72,12 @@ class SerialKernel final : public HostedKernel {
       return announce_any_loss();
     }
     INVARIANT(trap_.has_value());
-    accept(*std::exchange(trap_, std::nullopt), thread, running_guest());
-    if (!serve_plain_start(thread)) serve();
+    const guest::Stop trap = *std::exchange(trap_, std::nullopt);
+    const bool is_hidden = turn_ends_.begin_step(thread, trap);
+    if (system().lost()) return announce_any_loss();
+    if (!is_hidden) accept(trap, thread, running_guest());
+    if (!serve_plain_start(thread)) return serve();
+    turn_ends_.on_served();
   }
 
   [[nodiscard]] bool can_wake() const override { return state() == State::blocked; }
@@ -81,9 +88,11 @@ class SerialKernel final : public HostedKernel {
 
   [[nodiscard]] bool wants_preemption() const override { return others_are_waiting(system()); }
 
+  [[nodiscard]] bool may_yield_soon() const override { return turn_ends_.may_yield_soon(); }
+
   void preempt() override {
     if (state() != State::ready) return;
-    system().schedule.turn_left = 0;
+    turn_ends_.force(running_thread());
     serve();
   }
 
@@ -122,15 +131,18 @@ class SerialKernel final : public HostedKernel {
     const int waiting = caller != nullptr && caller->progress ? caller->id : 0;
     const std::size_t threads = system().threads().size();
     advance();
+    turn_ends_.on_served();
     has_just_returned_ =
         waiting == system().schedule.running_thread && threads == system().threads().size();
   }
 
-  void lend(guest::AddressSpace& guest, const Thread& thread) {
+  void lend(guest::AddressSpace& guest, Thread& thread) {
     Lender& lender = system().lender;
     const outside::LoanTerms terms = system().outside().loans.lend();
     const bool may_doze = terms.doze_until && !system().requests().outside_has_news();
-    const bool is_alone = terms.offsets && !wants_preemption();
+    const bool keeps_others_waiting = (terms.offsets || terms.is_live) && wants_preemption();
+    const bool is_alone = terms.offsets && !keeps_others_waiting;
+    turn_ends_.before_run(loop(), thread, terms, keeps_others_waiting);
     // With fewer traps, another thread's turn would have to come by pre-emption.
     if (!is_alone || system().vfs().early_writes().has_burst()) lender.withdraw_output();
     lender.lend(guest, thread, terms,
@@ -171,7 +183,7 @@ class SerialKernel final : public HostedKernel {
   bool hear_from(Space& space) override { return take_stop(space.guest().poll()); }
 
   /// Only the running thread's space can have one, unless it is lost.
-  bool take_stop(const std::optional<guest::Stop>& stop) {
+  bool take_stop(std::optional<guest::Stop> stop) {
     if (!stop || system().lost()) return false;
     Space& space = *running_thread().process.space;
     executing_ = false;
@@ -179,6 +191,7 @@ class SerialKernel final : public HostedKernel {
     kept_starts_.set_next(system().lender.report());
     space.follow_heap_end();
     running_thread().registers = space.guest().registers();
+    turn_ends_.after_run(running_thread(), *stop);
     if (stop->kind != guest::Stop::Kind::interrupted) trap_ = stop;
     return true;
   }
@@ -187,6 +200,7 @@ class SerialKernel final : public HostedKernel {
   /// It is served after the kept starts, which came before it.
   std::optional<guest::Stop> trap_;
   KeptStarts kept_starts_;
+  TurnEnds turn_ends_{system(), [this] { interrupt(); }};
   /// The running thread's system call has ended, and nothing else has happened since.
   bool has_just_returned_ = false;
   Hold output_timer_;

@@ -11,6 +11,8 @@
 #include "files/file.h"
 #include "guest/address_space.h"
 #include "kernel/origins.h"
+#include "kernel/preemption/probe_budget.h"
+#include "kernel/preemption/probes.h"
 #include "kernel/range_set.h"
 
 namespace perdure::kernel {
@@ -64,6 +66,7 @@ struct MemoryNotes {
   /// By Mark.
   std::array<RangeSet, std::to_underlying(Mark::count)> marks;
   std::map<Address, CounterSite> counter_sites;
+  Probes probes;
 
   [[nodiscard]] bool shares_more_than_leases() const;
   [[nodiscard]] RangeSet& marked(Mark mark) { return marks[std::to_underlying(mark)]; }
@@ -139,6 +142,7 @@ class Space {
   [[nodiscard]] bool watched() const { return static_cast<bool>(watch_); }
 
   MemoryNotes notes;
+  ProbeBudget probe_budget;
 
  private:
   void forget_origin(guest::Range range);

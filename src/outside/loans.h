@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "base/id.h"
@@ -29,6 +30,13 @@ struct LoanTerms {
   /// With `offsets`: if `small_calls` are the next to start, whatever is answered first, each is
   /// accepted and they are numbered from here.
   std::optional<CallId> next_call;
+
+  /// The log is used up, so a turn may end wherever the kernel likes.
+  bool is_live = false;
+  /// An output has lately waited for the log.
+  bool is_awaited = false;
+  /// In a replay: what `note_turn_end` was given in the coming step, or null.
+  const std::string* turn_end = nullptr;
 };
 
 /// The fast paths: what a program's stub may do by itself during one run, and what it did.
@@ -43,6 +51,9 @@ class Loans {
                              std::string_view output) = 0;
   /// True if that much more output, in any pieces, would not be refused.
   [[nodiscard]] virtual bool has_room_for_output(std::size_t bytes) const = 0;
+  /// The first thing in a step that ends a thread's turn because its time is up. It costs a log
+  /// entry.
+  virtual void note_turn_end(std::string_view /*how*/) {}
 
  protected:
   ~Loans() = default;

@@ -295,11 +295,24 @@ struct State {
   std::uint64_t idle_descriptors[16];
 };
 
+inline constexpr std::size_t probes_max = 64;
+
+/// What a guest::ProbePatch uses. Images hold its address, so that and its layout are fixed.
+struct ProbeCounters {
+  /// The program's, while it is in a prologue.
+  std::uint64_t rax, rcx;
+  /// While this is 0, every probe traps. The node may clear it during a run.
+  std::uint64_t may_pass;
+  /// How many more passes each probe allows.
+  std::uint64_t left[probes_max];
+};
+
 /// The stub's signal stack is shared too, so vector registers are copied only when needed.
 struct Shared {
   alignas(4096) Mailbox mailbox;
-  alignas(4096) State state;
-  alignas(8) char records[(36 << 10) - sizeof(State)];
+  alignas(4096) ProbeCounters probes;
+  State state;
+  alignas(8) char records[(36 << 10) - sizeof(ProbeCounters) - sizeof(State)];
   alignas(4096) char stack[16 << 10];
 };
 static_assert(sizeof(Mailbox) <= 4096 && sizeof(Shared) <= shared_spacing);

@@ -10,6 +10,10 @@ outside::LoanTerms LoggedLoans::lend() {
   outside::LoanTerms terms = clocks_.lend();
   if (has_change_()) terms.doze_until.reset();
   if (terms.offsets) terms.next_call = calls_.table().foreseen_call();
+  terms.is_live = tape_.is_live();
+  terms.is_awaited = tape_.is_awaited();
+  if (const Entry* next = tape_.foresee_step(); next != nullptr && next->has_turn_end())
+    terms.turn_end = &next->turn_end();
   return terms;
 }
 
@@ -24,6 +28,11 @@ void LoggedLoans::take_readings(std::span<const stub::Note> readings, bool has_c
 bool LoggedLoans::has_room_for_output(std::size_t bytes) const {
   const io::OnLoop lock;
   return streams_.has_room_for(bytes);
+}
+
+void LoggedLoans::note_turn_end(std::string_view how) {
+  const io::OnLoop lock;
+  tape_.observe(Entry::kTurnEnd, 0, [&](Entry& entry) { entry.mutable_turn_end()->assign(how); });
 }
 
 }  // namespace perdure::process

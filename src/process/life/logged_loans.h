@@ -13,16 +13,22 @@ namespace perdure::process {
 class LoggedLoans final : public outside::Loans {
  public:
   /// `has_change` says that there is something for which a waiting program must be woken.
-  LoggedLoans(LoggedClocks& clocks, LoggedStreams& streams, const LoggedCalls& calls,
+  LoggedLoans(Tape& tape, LoggedClocks& clocks, LoggedStreams& streams, const LoggedCalls& calls,
               std::function<bool()> has_change)
-      : clocks_(clocks), streams_(streams), calls_(calls), has_change_(std::move(has_change)) {}
+      : tape_(tape),
+        clocks_(clocks),
+        streams_(streams),
+        calls_(calls),
+        has_change_(std::move(has_change)) {}
 
   outside::LoanTerms lend() override;
   void take_readings(std::span<const stub::Note> readings, bool has_cpu_time,
                      std::string_view output) override;
   [[nodiscard]] bool has_room_for_output(std::size_t bytes) const override;
+  void note_turn_end(std::string_view how) override;
 
  private:
+  Tape& tape_;
   LoggedClocks& clocks_;
   LoggedStreams& streams_;
   const LoggedCalls& calls_;

@@ -96,7 +96,7 @@ class LoggedOutside {
   LoggedCalls calls_;
   LoggedControl control_;
   LoggedMessages messages_{calls_, takes_};
-  LoggedLoans loans_{clocks_, streams_, calls_, [this] { return has_change(); }};
+  LoggedLoans loans_{tape_, clocks_, streams_, calls_, [this] { return has_change(); }};
   outside::Outside parts_{clocks_, loans_, host_, calls_, messages_, streams_, control_};
   Lifetime lifetime_;
 };

@@ -47,12 +47,19 @@ class Recorder {
   /// It stays congested until a checkpoint is taken.
   [[nodiscard]] bool needs_cut() const;
 
+  [[nodiscard]] bool was_hurried_lately() const {
+    return hurried_at_ && loop_.turn_time() - *hurried_at_ < std::chrono::minutes(2);
+  }
+
   /// It has entries that `flush` would send.
   [[nodiscard]] bool has_unflushed() const { return !open_.batch.bytes().empty(); }
 
   void record(const Entry& entry);
   /// Has everything recorded so far committed as soon as can be.
-  void hurry() { hurry_.schedule(); }
+  void hurry() {
+    hurried_at_ = loop_.turn_time();
+    hurry_.schedule();
+  }
   /// The same, but behind the batch in flight, so that a chatty program fills its batches.
   void hurry_gently();
   /// Sends what has been recorded to the log, where that takes no checkpoint.
@@ -99,6 +106,7 @@ class Recorder {
   /// Of the batches that are held or in flight.
   std::size_t uncommitted_bytes_ = 0;
   Instant committed_at_ = loop_.turn_time();
+  std::optional<Instant> hurried_at_;
   /// Entries are dropped until the next cut.
   bool is_broken_ = false;
   bool is_holding_ = false;

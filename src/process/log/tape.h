@@ -70,6 +70,11 @@ class Tape {
   }
   /// Between steps: the next logged event, if it came before the next step.
   const Entry* next_event() { return has_entries() ? take_event() : nullptr; }
+  /// Between steps, once their events are taken: the first entry of the next, if it has any.
+  [[nodiscard]] const Entry* foresee_step() const {
+    return has_entries() && peek().step() == position_.step() + 1 ? &peek() : nullptr;
+  }
+  [[nodiscard]] bool is_awaited() const { return recorder_.was_hurried_lately(); }
   /// While live and between steps. It stamps the event with the step and the clocks.
   const Entry& record(Entry& event);
 
