@@ -7,6 +7,7 @@
  *   EVENTS   writes and starts; at most 7
  *   FAULTS   crashes of a server, and changes of the shard's owner
  *   RETIRES  1 if a command may retire the volume
+ *   REWINDS  1 if all the nodes' folders may be put back from a backup
  */
 
 #include "checking.pml"
@@ -19,6 +20,8 @@ mtype = {
   start_has_position,    /* a start must have the last logged position */
   compare_histories,     /* ... in its history: a count that is as high is not enough */
   check_against_tail,    /* ... even if that is not committed yet */
+  refuse_if_ahead,       /* ... and the log must have the last position that the folder knows to be logged */
+  save_only_confirmed,   /* ... which is one that the shard has confirmed */
   start_logs_position,   /* a start logs its own position, which may be ahead of the log's */
   refuse_earlier_writes, /* the owner takes positions only from the last incarnation that it logged */
   refuse_earlier_leases, /* ... and confirms only that one's lease */
@@ -32,7 +35,7 @@ mtype = {
   trim_keeps_retirement  /* ... and the retirement */
 };
 
-hidden byte shown_write_is_served, sound_folder_is_admitted, retired_volume_is_silent;
+hidden byte shown_write_is_served, sound_folder_is_admitted, retired_volume_is_silent, forgotten_write_is_not_served;
 
 #define HOLDERS 2
 #define COMMAND 2
@@ -52,6 +55,7 @@ typedef Server {
   byte synced;
   byte incarnation; /* the event of its start */
   byte heard;       /* the last position that it knows to be committed */
+  byte saved_heard; /* the same, as far as its folder has that */
   bool has_asked;   /* the present owner, to log its start */
   bool has_begun_wait
 };
@@ -70,6 +74,9 @@ byte shown;   /* the writes that some answer has shown */
 byte command; /* STARTING once it has asked the present owner, and STOPPED once it has reported */
 byte reported_at; /* the committed position at that report */
 byte faults;
+Log backup;
+byte backup_phase; /* STOPPED once it is taken, and SERVING once it is put back */
+byte forgotten;    /* the writes that the nodes lost by that, and whose confirmation a folder had saved */
 
 #define me server[s]
 #define differ(a, b) \
@@ -98,13 +105,14 @@ inline start(s) {
 #define has_position(s) \
   (keeps(compare_histories) -> holds(server[s].head, logged_position) \
                              : depth[server[s].head] >= depth[logged_position])
+#define is_ahead(s) (depth[server[s].saved_heard] > depth[tail.position])
 
 /* It asks each new owner again. The check and the append are one step. */
 #define may_log_start(s) (server[s].phase == STARTING && !server[s].has_asked && !tail.is_retired)
 
 inline log_start(s) {
   if
-  :: has_position(s) || !keeps(start_has_position) ->
+  :: (has_position(s) || !keeps(start_has_position)) && !(is_ahead(s) && keeps(refuse_if_ahead)) ->
      printf("the owner logs the start of %d\n", s);
      tail.incarnation = me.incarnation;
      tail.position = (keeps(start_logs_position) -> me.head : tail.position);
@@ -115,7 +123,7 @@ inline log_start(s) {
      fi
   :: else ->
      printf("the owner refuses %d\n", s);
-     check(sound_folder_is_admitted, server[1].phase != ABSENT);
+     check(sound_folder_is_admitted, server[1].phase != ABSENT || backup_phase == SERVING);
      me.phase = REFUSED
   fi
 }
@@ -124,6 +132,7 @@ inline log_start(s) {
 
 inline serve(s) {
   printf("%d serves\n", s);
+  check(forgotten_write_is_not_served, (chain[me.head] & forgotten) == 0);
   me.phase = SERVING;
   me.heard = me.head;
   me.has_asked = false;
@@ -149,6 +158,11 @@ inline write(s) {
 #define may_sync(s) (server[s].phase == SERVING && server[s].synced != server[s].head)
 
 inline sync(s) { me.synced = me.head }
+
+#define to_save(s) (keeps(save_only_confirmed) -> server[s].heard : server[s].synced)
+#define may_save(s) (REWINDS && server[s].phase == SERVING && server[s].saved_heard != to_save(s))
+
+inline save(s) { me.saved_heard = to_save(s) }
 
 #define to_log(s) (keeps(sync_before_logging) -> server[s].synced : server[s].head)
 #define may_log(s) \
@@ -240,6 +254,21 @@ inline take_copy() {
   server[1].synced = server[0].synced
 }
 
+inline back_up() {
+  backup_phase = STOPPED;
+  copy_log(backup, committed)
+}
+
+/* The processes go back with the nodes, and so forget what they were shown. */
+inline rewind() {
+  printf("the nodes go back to %d\n", backup.position);
+  backup_phase = SERVING;
+  copy_log(committed, backup);
+  change_owner();
+  forgotten = chain[server[0].saved_heard] & writes & ~chain[backup.position];
+  shown = shown & chain[backup.position]
+}
+
 init {
   server[0].phase = SERVING;
 end:
@@ -249,6 +278,7 @@ end:
   for_two(may_serve, serve)
   for_two(may_write, write)
   for_two(may_sync, sync)
+  for_two(may_save, save)
   for_two(may_log, log)
   for_two(may_confirm, confirm)
   for_two(may_ask, ask_for_lease)
@@ -258,7 +288,9 @@ end:
   step(differ(sent, tail), copy_log(sent, tail))
   step(differ(committed, sent), copy_log(committed, sent))
   step(faults < FAULTS, change_owner())
-  step(server[1].phase == ABSENT, take_copy())
+  step(!REWINDS && server[1].phase == ABSENT, take_copy())
+  step(REWINDS && backup_phase == ABSENT, back_up())
+  step(backup_phase == STOPPED && server[0].phase == STOPPED, rewind())
   step(RETIRES && command == ABSENT, retire())
   step(command == STARTING && (committed.is_retired || !keeps(retire_before_report)), report())
   od

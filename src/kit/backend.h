@@ -22,6 +22,8 @@ struct Progress {
   /// How long the volume has been served in all. Leases run on it.
   Duration running{};
   std::uint64_t last_token = 0;
+  /// A position that the volume's shard is known to have committed. 0 unless it is pinned.
+  std::uint64_t logged = 0;
 };
 
 /// The newest speaker for a shard.

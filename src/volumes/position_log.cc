@@ -9,6 +9,16 @@ constexpr Duration complaint_period = 2s;
 
 }  // namespace
 
+std::string explain_being_ahead(const std::string& name, std::uint64_t confirmed,
+                                std::uint64_t log_is_at) {
+  return fmt::format(
+      "the data of {0} is ahead of the nodes' logs: they had logged its position {1}, and now end "
+      "at {2}. So the processes have forgotten calls that it has carried out, and would repeat "
+      "them. Put back nodes and servers of one instant, or accept that with `perdure server rebind "
+      "{0}`",
+      name, confirmed, log_is_at);
+}
+
 PositionLog::PositionLog(io::Loop& loop, io::Network& network, std::shared_ptr<const Layout> layout,
                          Start start, Events events)
     : loop_(loop),
@@ -49,6 +59,7 @@ void PositionLog::ask() {
   *request.mutable_position() = start_.position;
   request.mutable_position()->set_commit(asked_.commit);
   *request.mutable_has_passed() = start_.previous;
+  request.set_confirmed(confirmed());
   link_.send(std::move(request));
 }
 
@@ -66,6 +77,9 @@ void PositionLog::on_reply(const Reply& reply) {
         "{0} has been converted to a replicated server, which its nodes run, so this folder is an "
         "old copy. See `perdure status`",
         start_.name));
+  }
+  if (reply.has_log_is_at()) {
+    return refuse(explain_being_ahead(start_.name, confirmed(), reply.log_is_at()));
   }
   if (reply.has_logged()) return on_logged(reply.logged());
   confirmed_ = *question;

@@ -17,7 +17,13 @@ struct Start {
   names::Position position;
   /// Where the incarnation before it ended.
   names::Position previous;
+  /// The last commit that its data knows the shard to have logged. A mere start does not count.
+  std::uint64_t confirmed = 0;
 };
+
+/// What to tell the operator of a Reply with `log_is_at`.
+[[nodiscard]] std::string explain_being_ahead(const std::string& name, std::uint64_t confirmed,
+                                              std::uint64_t log_is_at);
 
 /// A server's end of its volume's shard. The server sends no reply until this allows it, so no
 /// client sees a position that a later start may lack, or a state that a successor has changed.
@@ -33,7 +39,7 @@ class PositionLog {
     std::function<void(const std::string& reason)> on_waiting;
     /// `allows` may have become true.
     std::function<void()> on_progress;
-    /// The volume is retired, or another incarnation has taken over.
+    /// The volume is retired or ahead of the log, or another incarnation has taken over.
     std::function<void(const Error&)> on_refused;
   };
 
@@ -47,6 +53,10 @@ class PositionLog {
   Instant prepare_reply(std::uint64_t commit);
   [[nodiscard]] bool allows(std::uint64_t commit, Instant made_at) const {
     return commit <= confirmed_.commit && made_at < confirmed_.asked_at + lease;
+  }
+  /// As in Start.
+  [[nodiscard]] std::uint64_t confirmed() const {
+    return confirmed_.commit > start_.position.commit() ? confirmed_.commit : start_.confirmed;
   }
   /// Why replies have waited for over a few seconds. Empty if none has.
   [[nodiscard]] std::string trouble() const;

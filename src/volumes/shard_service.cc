@@ -11,8 +11,10 @@ class ShardService::Adoption final : public store::Adoption {
   Adoption(ShardService& service, ShardId shard, Ballot ballot)
       : service_(service), shard_(shard), ballot_(ballot), elected_at_(service.loop_.now()) {
     for (const store::ShardStatus& status : service.store_.status()) {
+      if (status.config().shard() != shard.value()) continue;
+      contents_.era = status.era();
       const std::string& first = status.config().first_record();
-      if (status.config().shard() == shard.value() && !first.empty()) contents_.read({}, first);
+      if (!first.empty()) contents_.read({}, first);
     }
   }
 

@@ -62,7 +62,8 @@ VolumeLog::VolumeLog(io::Loop& loop, store::Store& store, ShardId shard, Instant
       store_(store),
       shard_(shard),
       inherited_leases_end_(unopposed_since + lease),
-      rested_(contents.rested) {
+      rested_(contents.rested),
+      era_(contents.era) {
   for (auto& [id, volume] : contents.volumes) {
     const bool was_converted = volume.has_replication() && volume.replication().source().empty();
     states_[id] = {.volume = std::move(volume),
@@ -101,12 +102,17 @@ void VolumeLog::log_position(const Request& request, Respond respond) {
   if (state.volume.is_retired() || state.volume.has_replication() || !(is_current || may_succeed)) {
     return respond_after(state.index, {}, refusal_by(state.volume), std::move(respond));
   }
+  if (std::optional<Reply> refusal = refusal_if_ahead(request, state.volume)) {
+    // The log of a deposed owner is behind too.
+    return settle([refusal, respond = std::move(respond)]() mutable { respond(*refusal); });
+  }
 
   if (!is_current) state.earlier_leased_until = state.leased_until;
   state.leased_until = loop_.now() + lease;
   const Instant at = request.kind() == Request::START ? state.earlier_leased_until : Instant{};
   if (!is_current || request.position().commit() > logged.commit()) {
     *state.volume.mutable_position() = request.position();
+    state.volume.set_era(era_);
     append(state);
     return respond_after(state.index, at, done(), std::move(respond));
   }
@@ -129,6 +135,14 @@ Reply VolumeLog::refusal_by(const Volume& volume) {
   *refusal.mutable_logged() = volume.position();
   if (volume.has_replication()) refusal.set_is_replicated(true);
   if (volume.is_retired()) refusal.set_is_retired(true);
+  return refusal;
+}
+
+std::optional<Reply> VolumeLog::refusal_if_ahead(const Request& request,
+                                                 const Volume& volume) const {
+  if (request.confirmed() <= volume.position().commit() || volume.era() != era_) return {};
+  Reply refusal;
+  refusal.set_log_is_at(volume.position().commit());
   return refusal;
 }
 
@@ -158,6 +172,7 @@ std::optional<Reply> VolumeLog::create(const Request& request, std::uint64_t era
     *refusal.mutable_logged() = volume.position();
     return refusal;
   }
+  if (std::optional<Reply> refusal = refusal_if_ahead(request, volume)) return refusal;
   state.earlier_leased_until = state.leased_until;
   Replication& replication = *volume.mutable_replication();
   *replication.mutable_settings() = request.settings();

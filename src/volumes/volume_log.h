@@ -23,6 +23,8 @@ struct Contents {
   std::map<std::string, Volume> volumes;
   /// The last Record.rested_ballot.
   Ballot rested;
+  /// The shard's, as in ShardStatus.
+  std::uint64_t era = 0;
   /// A record that cannot be read. Nothing may then be judged by the rest.
   Result<> soundness;
 };
@@ -84,6 +86,10 @@ class VolumeLog {
   store::LogIndex append(const Record& record, std::span<const BlobId> blobs = {});
   /// Why the volume takes no position, or cannot be converted.
   [[nodiscard]] static Reply refusal_by(const Volume& volume);
+  /// A refusal, if the log lacks a position that it once confirmed, and no operator has accepted
+  /// that.
+  [[nodiscard]] std::optional<Reply> refusal_if_ahead(const Request& request,
+                                                      const Volume& volume) const;
   /// Once that record is committed, and no sooner than `at`.
   void respond_after(store::LogIndex index, Instant at, Reply reply, Respond respond);
 
@@ -93,6 +99,7 @@ class VolumeLog {
   Instant inherited_leases_end_;
   std::map<std::string, State> states_;
   Ballot rested_;
+  std::uint64_t era_;
   store::LogIndex appended_;
   store::LogIndex committed_;
   std::multimap<store::LogIndex, Task> awaiting_commit_;

@@ -171,3 +171,26 @@ def test_a_database_that_lacks_the_last_write_is_refused(empty_site, make_databa
     cache.write_bytes(remembered)
 
     assert f"{server} is an old copy" in site.refusal("up")
+
+
+@pytest.mark.pinned
+def test_a_server_that_is_ahead_of_the_nodes_is_refused_until_it_is_rebound(site):
+    site.run("ledger", "open", "customer", 100)
+    site.run("ledger", "open", "carrier")
+    site.run("down", "--except", "ledger-0")
+    nodes = list(site.dir.glob("node-*"))
+    for node in nodes:
+        shutil.copytree(node / "store", site.work / node.name)
+    site.run("up")
+    site.run("ledger", "transfer", "customer", "carrier", 100)
+    site.run("down")
+    for node in nodes:
+        shutil.rmtree(node / "store")
+        (site.work / node.name).rename(node / "store")
+
+    site.run("up", "--except", "ledger-0")
+    for command in (["up"], ["up"], ["server", "replicate", "ledger-0"]):
+        assert "is ahead of the nodes' logs" in site.refusal(*command)
+
+    site.run("server", "rebind", "ledger-0")
+    assert site.up().run("ledger", "balance", "carrier").stdout.split()[0] == "100"

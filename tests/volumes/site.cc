@@ -93,7 +93,11 @@ class ServerProgram {
     position.set_incarnation(previous.incarnation() + 1);
     position.set_nonce(loop_.random());
     position.set_commit(previous.commit() + 1);
-    return {.name = "ledger-0", .volume = volume, .position = position, .previous = previous};
+    return {.name = "ledger-0",
+            .volume = volume,
+            .position = position,
+            .previous = previous,
+            .confirmed = host_.folder.confirmed};
   }
 
   bool is_on_lineage(const names::Position& position) {
@@ -123,6 +127,7 @@ class ServerProgram {
   }
 
   void send() {
+    host_.folder.confirmed = log_.confirmed();
     for (; !held_.empty() && may_send(held_.front()); held_.pop_front()) {
       const Held& reply = held_.front();
       const auto writes = std::span(host_.folder.writes).first(reply.writes);

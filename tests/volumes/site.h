@@ -22,6 +22,8 @@ struct Folder {
   /// Where each incarnation has got to.
   std::vector<names::Position> lineage;
   std::vector<std::uint64_t> writes;
+  /// As in Start.
+  std::uint64_t confirmed = 0;
 };
 
 /// A machine for a server, and what became of its latest start.

@@ -62,6 +62,31 @@ TEST(VolumeShards, AWholeCopyTakesOverAndTheOriginalIsToldSo) {
   EXPECT_THAT(site.original.refusal, Optional(HasSubstr("another incarnation 2 has served")));
 }
 
+TEST(VolumeShards, AFolderThatIsAheadOfAllTheNodesIsRefusedUntilTheirOwnDisksReturn) {
+  Site site(1);
+  std::vector<sim::Disk::Image> other_disks;
+  for (sim::Machine& node : site.nodes) other_disks.push_back(node.disk().image());
+  const auto restart_on_other_disks = [&] {
+    for (std::size_t node = 0; node < node_count; ++node) {
+      site.nodes[node].cut_power();
+      sim::Disk& disk = site.nodes[node].disk();
+      disk.restore(std::exchange(other_disks[node], disk.image()));
+    }
+    site.mend();
+    site.start_server(site.original);
+  };
+  site.clients.write_percent = 100;
+  ASSERT_TRUE(site.await_replies(site.original, 5));
+
+  restart_on_other_disks();
+
+  ASSERT_TRUE(site.await_verdict(site.original));
+  EXPECT_THAT(site.original.refusal, Optional(HasSubstr("is ahead of the nodes' logs")));
+  restart_on_other_disks();
+  EXPECT_TRUE(site.await_replies(site.original, 10));
+  EXPECT_EQ(site.clients.wrong_replies, 0);
+}
+
 TEST(VolumeShards, StartsThatWereNeverLoggedDoNotBarTheFolder) {
   Site site(1);
   site.world.fabric.isolate("original");

@@ -10,14 +10,21 @@
 #include "servers/storage/storage.h"
 #include "serving/volume_requests.h"
 #include "site/server_marks.h"
+#include "volumes/position_log.h"
 
 namespace perdure::cli {
 namespace {
 
 constexpr Duration shard_patience = 40s;
 
+struct Past {
+  kit::Lineage lineage;
+  /// As in kit::Progress.
+  std::uint64_t logged = 0;
+};
+
 /// Fails unless the folder holds the volume that the name is bound to.
-Result<kit::Lineage> read_lineage(const site::Part& server, const names::Entry& bound) {
+Result<Past> read_past(const site::Part& server, const names::Entry& bound) {
   using kit::sqlite::Database;
   const auto backend = TRY(kit::sqlite::make_backend(
       TRY(Database::open(kit::sqlite::database_file(server.dir()), Database::Mode::read_write))));
@@ -31,7 +38,9 @@ Result<kit::Lineage> read_lineage(const site::Part& server, const names::Entry& 
     return fail(ESTALE, "{} does not hold the data of {}; put its own folder back",
                 server.dir().string(), server.name);
   }
-  return kit::Lineage(earlier, kit::position_of(*identity, progress));
+  // A rebind leaves the former volume's progress, and no name.
+  return Past{{earlier, kit::position_of(*identity, progress)},
+              identity->name().empty() ? 0 : progress.logged};
 }
 
 class Conversion {
@@ -43,11 +52,11 @@ class Conversion {
         volume_(VolumeId::parse(bound.volume()).value_or(VolumeId{})) {}
 
   Result<Path> run() {
-    const kit::Lineage lineage = TRY(read_lineage(server_, bound_));
+    const Past past = TRY(read_past(server_, bound_));
     {
       const Draft draft(server_.dir() / "converting");
       const auto status = TRY(shard().describe());
-      if (!status || has_source(*status)) TRY(seed(lineage, draft.path()));
+      if (!status || has_source(*status)) TRY(seed(past, draft.path()));
     }
     Path old = TRY(set_folder_aside(server_));
     TRY(set_mark(server_, site::Mark::stopped, volume_));
@@ -81,7 +90,8 @@ class Conversion {
     return kit::copies::make_first_copy(owned.path(), copy);
   }
 
-  Result<> seed(const kit::Lineage& lineage, const Path& draft) {
+  Result<> seed(const Past& past, const Path& draft) {
+    const kit::Lineage& lineage = past.lineage;
     TRY(check_has_passed(lineage, bound_.position()));
     TRY(make_folders(draft));
     const Path copy = draft / "first";
@@ -96,6 +106,7 @@ class Conversion {
     request.mutable_source_stamp()->set_index(stamp.index);
     request.mutable_source_stamp()->set_hash(stamp.hash);
     *request.mutable_has_passed() = lineage.current();
+    request.set_confirmed(past.logged);
     volumes::Reply reply = TRY(shard().create(request));
     if (reply.has_logged()) {
       TRY(check_has_passed(lineage, reply.logged()));
@@ -103,6 +114,10 @@ class Conversion {
       reply = TRY(shard().create(request));
     }
     if (reply.has_logged()) return fail(EBUSY, "{} is running elsewhere; stop it", server_.name);
+    if (reply.has_log_is_at()) {
+      return fail(ESTALE, "{}",
+                  volumes::explain_being_ahead(server_.name, past.logged, reply.log_is_at()));
+    }
     return await_copies();
   }
 

@@ -19,6 +19,8 @@ constexpr std::size_t slice_bytes = batch_bytes_max / 4;
 
 /// While any lease is held, a crash takes back at most this much running time.
 constexpr Duration lease_tick = 250ms;
+/// Progress::logged waits this long for another commit to take it along.
+constexpr Duration logged_patience = 250ms;
 constexpr Duration chores_period = 1s;
 constexpr Duration overflow_pause = 250ms;
 /// After a batch has found the disk full, the calls that add nothing have it to themselves so long.
@@ -60,6 +62,7 @@ Result<std::unique_ptr<Engine>> Engine::start(Backend& backend, Service& service
   TRY(service.start(engine->executor_));
   if (next.first_of_volume) {
     volume.history.skip_lost_tokens();
+    volume.history.set_logged(0);
     volume.leases.drop_all();
     backend.free_all_handles();
     service.end_all_processes(engine->executor_);
@@ -69,6 +72,7 @@ Result<std::unique_ptr<Engine>> Engine::start(Backend& backend, Service& service
   TRY(engine->prepare_commit());
   TRY(backend.commit());
   engine->note_commit();
+  engine->first_position_ = volume.history.saved_position();
   TRY(service.after_commit());
   engine->executor_.set_full(!backend.has_room());
   const Duration spread(start.nonce % upkeep_spread.count());
@@ -213,6 +217,7 @@ void Engine::begin(Clocks clocks) {
   volume_.backend.begin();
   executor_.begin_batch();
   volume_.history.set_time(clocks.now, clocks.wall_time);
+  if (clocks.logged) volume_.history.set_logged(*clocks.logged);
   service_.confirm(executor_);
   if (volume_.leases.expire()) volume_.waiters.wake_everyone();
   volume_.history.flush_notes();
@@ -315,6 +320,7 @@ Result<> Engine::prepare_commit() {
   has_changes_ =
       volume_.backend.has_changes() || volume_.records.is_worth_a_sync() ||
       service_.needs_commit() ||
+      (volume_.history.is_logged_unsaved() && clocks_.now >= logged_due_ && !executor_.is_full()) ||
       (volume_.history.unsaved_time() >= lease_tick && volume_.leases.next_expiry().has_value());
   if (!has_changes_) return {};
   TRY(service_.before_commit());
@@ -327,6 +333,7 @@ void Engine::note_commit() {
   if (!has_changes_) return;
   volume_.records.on_saved();
   volume_.history.on_saved();
+  logged_due_ = clocks_.now + logged_patience;
 }
 
 void Engine::forget_arrivals() {
@@ -387,7 +394,8 @@ Result<> Engine::finish(Clocks clocks) {
   if (step_ == Step::synced) TRY(conclude());
   if (step_ == Step::failed) return {};
   forget_arrivals();
-  if (!awaits_admission() && TRY(service_.before_stop())) {
+  logged_due_ = clocks.now;
+  if (!awaits_admission() && (TRY(service_.before_stop()) || clocks.logged > logged())) {
     execute(clocks);
     sync();
     TRY(conclude());
@@ -403,6 +411,9 @@ std::optional<Instant> Engine::next_due() {
   }
   if (!inbox_.is_empty() || has_sequel_ || volume_.waiters.next_due()) return now;
   std::optional<Instant> due = chores_due_;
+  if (clocks_.logged && std::max(logged(), first_position_) < volume_.history.saved_position()) {
+    bring_forward(due, logged_due_ > now ? logged_due_ : now + logged_patience);
+  }
   if (const auto expiry = volume_.leases.next_expiry()) {
     const History& history = volume_.history;
     const Duration left =

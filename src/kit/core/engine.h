@@ -26,6 +26,8 @@ class Engine {
     Instant admitted_at = Instant::min();
     /// So it does while the server is frozen. This is the sum so far.
     Duration frozen{};
+    /// As in Progress, if the server logs its positions.
+    std::optional<std::uint64_t> logged = std::nullopt;
   };
 
   struct Start {
@@ -95,6 +97,8 @@ class Engine {
   [[nodiscard]] const Identity& identity() const { return volume_.identity; }
   /// As of the start.
   [[nodiscard]] Lineage lineage() const;
+  /// As in Progress.
+  [[nodiscard]] std::uint64_t logged() const { return volume_.history.saved_logged(); }
 
  private:
   enum class Step { between_batches, executed, synced, failed };
@@ -140,6 +144,10 @@ class Engine {
   Duration flush_advance_{};
   /// While the disk is full: when to see whether it still is.
   Instant look_at_;
+  /// From then on, Progress::logged is worth a commit of its own.
+  Instant logged_due_;
+  /// That of the start.
+  std::uint64_t first_position_ = 0;
 
   /// How much of Clocks::frozen has been left out of running time.
   Duration frozen_left_out_{};

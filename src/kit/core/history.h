@@ -23,6 +23,11 @@ class History {
   [[nodiscard]] Duration unsaved_time() const { return progress_.running - saved_.running; }
   [[nodiscard]] std::uint64_t saved_position() const { return saved_.position; }
 
+  /// These three are about Progress::logged.
+  [[nodiscard]] std::uint64_t saved_logged() const { return saved_.logged; }
+  [[nodiscard]] bool is_logged_unsaved() const { return progress_.logged != saved_.logged; }
+  void set_logged(std::uint64_t position) { progress_.logged = position; }
+
   std::uint64_t next_token() { return ++progress_.last_token; }
   /// For a new volume ID: its tokens must be above any that a lost disk gave out.
   void skip_lost_tokens();
