@@ -1,5 +1,6 @@
 perdure_library(cli EXCLUDE "/main\\.cc$" DEPENDS
   CLI11::CLI11
+  perdure::backup
   perdure::coredump
   perdure::dashboard
   perdure::node

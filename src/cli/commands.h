@@ -42,6 +42,8 @@ void add_copy_command(CLI::App& app);
 void add_retire_command(CLI::App& app);
 
 void add_drain_commands(CLI::App& app);
+/// backup and restore.
+void add_backup_commands(CLI::App& app);
 
 void add_key_commands(CLI::App& app);
 

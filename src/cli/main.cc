@@ -37,6 +37,7 @@ void add_commands(CLI::App& app, std::span<char*> typed) {
   add_retain_command(app);
   add_site_commands(app, typed);
   add_drain_commands(app);
+  add_backup_commands(app);
   add_key_commands(app);
   add_shard_commands(app);
 

@@ -10,7 +10,8 @@ constexpr std::size_t unanswered_requests_max = 1024;
 }  // namespace
 
 AdminService::AdminService(io::Port& port, Handler handler, std::function<void()> on_stop_abandoned)
-    : handler_(std::move(handler)),
+    : port_(port),
+      handler_(std::move(handler)),
       on_stop_abandoned_(std::move(on_stop_abandoned)),
       service_(port.serve("store.admin/2",
                           [this](std::unique_ptr<io::Link> link) { accept(std::move(link)); })) {}

@@ -19,6 +19,8 @@ class AdminService {
   /// `on_stop_abandoned` runs when the last link that had asked for a planned stop has closed.
   AdminService(io::Port& port, Handler handler, std::function<void()> on_stop_abandoned);
 
+  [[nodiscard]] io::Port& port() const { return port_; }
+
  private:
   struct Client {
     std::unique_ptr<io::Link> link;
@@ -32,6 +34,7 @@ class AdminService {
   void handle_first(std::uint64_t number);
   void drop(std::uint64_t number);
 
+  io::Port& port_;
   Handler handler_;
   std::function<void()> on_stop_abandoned_;
   std::uint64_t accepted_ = 0;

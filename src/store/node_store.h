@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "store/admin_service.h"
+#include "store/backup/backup_service.h"
 #include "store/blobs/blob_service.h"
 #include "store/delay_meter.h"
 #include "store/eraser.h"
@@ -153,6 +154,7 @@ class NodeStore final : public Store {
   Ticks erased_everywhere_at_ = 0;
   std::vector<PendingReply> replies_;
   AdminService admin_;
+  Hold backups_ = serve_backups(loop_, admin_.port(), replicas_, blobs_.local(), identity_);
   DelayMeter delay_meter_{loop_.now()};
   io::Timer ticker_{loop_, [this] { tick(); }};
   /// Since the start.

@@ -10,7 +10,6 @@
 namespace perdure::kit::copies {
 namespace {
 
-constexpr std::string_view service_name = "copies/1";
 /// A machine that loses power closes nothing. A request takes a few MiB of the disk at each end.
 constexpr Duration source_patience = 10s;
 constexpr Duration sink_patience = 30s;

@@ -13,6 +13,8 @@
 /// Both ends of "copies/1", by which a copy fetches another's data. Each has its own worker.
 namespace perdure::kit::copies {
 
+inline constexpr std::string_view service_name = "copies/1";
+
 /// Offers this node's whole copies, while the Hold lasts. It reads only their folders, so a Copy or
 /// a server may be at work there.
 Hold serve_seeds(io::Loop& loop, io::Port& port, std::function<Path(VolumeId)> folder_of);

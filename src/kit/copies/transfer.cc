@@ -16,17 +16,17 @@ constexpr std::uint64_t chunk_bytes = 1 << 20;
 constexpr std::uint64_t listing_bytes_max = 4 << 20;
 constexpr int listing_chunks_max = 256;
 
-Path file_of(const Folder& folder, const Chunk& chunk) {
-  if (!chunk.has_object()) return folder.database();
-  return ObjectFiles::folder_in(folder.path()) / std::to_string(chunk.object());
-}
-
 Result<> remove_file(const Path& file) {
   if (::unlink(file.c_str()) == 0 || errno == ENOENT) return {};
   return fail_errno("cannot remove {}", file.string());
 }
 
 }  // namespace
+
+Path file_of(const Folder& folder, const Chunk& chunk) {
+  if (!chunk.has_object()) return folder.database();
+  return ObjectFiles::folder_in(folder.path()) / std::to_string(chunk.object());
+}
 
 Result<std::unique_ptr<SeedSource>> SeedSource::open(const Folder& folder, VolumeId volume,
                                                      std::uint64_t index_min) {

@@ -10,6 +10,8 @@
 /// The work on the disks at both ends of a fetch. Every call blocks.
 namespace perdure::kit::copies {
 
+[[nodiscard]] Path file_of(const Folder& folder, const Chunk& chunk);
+
 /// A whole copy's rows as of one flush, and its objects as they are when each is read, which is no
 /// earlier. The records after that flush make the two agree.
 class SeedSource {

@@ -10,6 +10,8 @@
 
 namespace perdure::store {
 
+class Tap;
+
 /// One ballot's time as the writer of a shard, from a won election until it resigns.
 class Tenure {
  public:
@@ -31,6 +33,8 @@ class Tenure {
   void forget(const std::vector<LogIndex>& records);
   void erase(LogIndex before) { erasures_.insert(before.value()); }
   void confirm(Task done);
+  /// It is given all that is committed, from now on and for as long as it lasts.
+  void add_tap(const std::shared_ptr<Tap>& tap);
   /// Forgets what is due, and returns it for the other members. That waits until all in touch have
   /// the log that far, so that any of them can go on alone if an operator says so.
   [[nodiscard]] std::optional<wire::Forget> forget_due(const Roster& roster);
@@ -68,6 +72,7 @@ class Tenure {
   };
 
   void put(Entry entry);
+  [[nodiscard]] bool is_held();
   void commit_through(std::uint64_t index);
   void adopt(const Roster& roster);
   [[nodiscard]] bool read_some();
@@ -106,6 +111,7 @@ class Tenure {
   std::uint64_t& probe_;
   /// An erasure is asked for once the entries before one of these are trimmed.
   std::set<std::uint64_t> erasures_;
+  std::vector<std::weak_ptr<Tap>> taps_;
 };
 
 }  // namespace perdure::store

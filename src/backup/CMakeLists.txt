@@ -1,0 +1,1 @@
+perdure_library(backup DEPENDS perdure::kit perdure::site)

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "backup/archive.h"
+#include "site/context.h"
+
+namespace perdure::backup {
+
+/// Adds the bindings of the servers' names to the manifest. Call it just after the cut.
+Result<> add_bindings(const site::Context& context, Manifest& manifest);
+
+/// Adds the servers whose data the logs do not hold, once those are copied. It fails with EAGAIN if
+/// the bindings do not agree with the logs.
+Result<> add_omissions(const site::Site& site, const Archive& archive, Manifest& manifest);
+
+}  // namespace perdure::backup

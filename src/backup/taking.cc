@@ -1,0 +1,84 @@
+#include "backup/taking.h"
+
+#include "backup/coverage.h"
+#include "backup/owners.h"
+#include "backup/rebuilding.h"
+#include "backup/seeds.h"
+#include "volumes/layout.h"
+
+namespace perdure::backup {
+namespace {
+
+/// It gives up once it has tried both so often, and for so long since its first failure.
+constexpr int tries_min = 4;
+constexpr Duration patience = 30s;
+constexpr Duration pause_between_tries = 1s;
+
+using OnProgress = std::function<void(std::string_view)>;
+
+Result<> add_seeds(const site::Context& context, Archive& archive, Manifest& manifest,
+                   Owners& owners, int turn, const OnProgress& on_progress) {
+  volumes::Request request;
+  request.set_kind(volumes::Request::LIST);
+  for (const site::Part& node : TRY(owners.follow())) {
+    const auto reply =
+        TRY(Connection(context, node, volumes::service_name).ask<volumes::Reply>(request));
+    for (const volumes::VolumeStatus& status : reply.listing().volumes()) {
+      const std::uint64_t era = manifest.logs().at(static_cast<int>(status.shard())).span().era();
+      if (!status.is_owner() || !can_cover(status.volume(), era)) continue;
+      on_progress("copying " + status.volume().replication().settings().name());
+      Result<> kept_up;
+      const auto keep_up = [&] { return kept_up = kept_up ? owners.keep_up() : kept_up; };
+      *manifest.add_seeds() = TRY(fetch_seed(context, archive, status, turn, keep_up));
+    }
+  }
+  return {};
+}
+
+Result<Taken> copy_site(const site::Context& context, Archive& archive, int turn,
+                        const OnProgress& on_progress) {
+  Manifest manifest;
+  manifest.set_site_file(TRY(read_file(context.site.file)));
+  manifest.set_secret(random_bytes(net::Key::secret_bytes));
+  Owners owners(context, archive, manifest);
+  TRY(add_seeds(context, archive, manifest, owners, turn, on_progress));
+  const Duration pause = TRY(owners.cut());
+  TRY(add_bindings(context, manifest));
+  TRY(owners.finish([&] { on_progress("copying the processes"); }));
+  TRY(add_omissions(context.site, archive, manifest));
+  return Taken{std::move(manifest), pause};
+}
+
+Result<Taken> try_backup(const site::Context& context, Archive& archive, int turn,
+                         const OnProgress& on_progress) {
+  archive.start_over();
+  Taken taken = TRY(copy_site(context, archive, turn, on_progress));
+  on_progress("checking the backup");
+  if (Result<> sound = verify(archive, taken.manifest, archive.scratch()); !sound) {
+    // Only now does it show if the copy that a seed came from has rotted.
+    if (sound.error().code == EBADMSG) sound.error().code = EAGAIN;
+    return std::unexpected(sound.error());
+  }
+  TRY(archive.commit(taken.manifest));
+  return taken;
+}
+
+}  // namespace
+
+Result<Taken> take_backup(const site::Context& context, Archive& archive,
+                          const OnProgress& on_progress) {
+  Instant deadline = Instant::max();
+  for (int turn = 0;; ++turn) {
+    Result<Taken> taken = try_backup(context, archive, turn, on_progress);
+    if (taken || taken.error().code != EAGAIN) return taken;
+    deadline = std::min(deadline, context.loop->now() + patience);
+    if (turn + 1 >= tries_min && context.loop->now() >= deadline) {
+      return fail(ETIMEDOUT, "no backup was taken: {}. See `perdure status`, and repeat this",
+                  taken.error().message);
+    }
+    on_progress("waiting for the site: " + taken.error().message);
+    context.run_for(pause_between_tries);
+  }
+}
+
+}  // namespace perdure::backup

@@ -1,0 +1,166 @@
+"""`perdure backup` and `perdure restore`."""
+
+import json
+import random
+import re
+import shutil
+import subprocess
+
+import pytest
+from conftest import eventually
+from payments import PAYER, assert_paid_once, open_accounts
+
+MIB = 1 << 20
+
+
+def pieces_of(backup):
+    return sorted(backup.glob("pieces/*/*"), key=lambda piece: piece.stat().st_size)
+
+
+def balance(site, account):
+    return int(site.run("ledger", "balance", account).stdout.split()[0])
+
+
+@pytest.fixture
+def backup(tmp_path):
+    return tmp_path / "backup"
+
+
+@pytest.fixture
+def backed_up(site, backup):
+    """A running site, whose backup has a sleeping process and one transfer."""
+    open_accounts(site).run("ledger", "transfer", "customer", "carrier", 7)
+    site.run("run", "--detach", "--name", "sleeper", "--", "sleep", 1000)
+    site.run("backup", backup)
+    return site
+
+
+def test_each_payment_is_made_once_in_the_first_site_and_in_the_restored(site, make_site, backup):
+    open_accounts(site).run("run", "--detach", "--name", "pay", "--count", 8, "--grant", "ledger-0",
+                            "--checkpoint-every", 0.5, "--", PAYER, 400)
+    site.wait_for_lines("pay-0", 50)
+
+    assert site.json("backup", backup)["not_covered"] == {}
+    restored = make_site()
+    restored.run("restore", backup)
+
+    for one in (restored.up(), site):
+        for index in range(8):
+            assert_paid_once(one, f"pay-{index}", 400)
+
+
+def test_a_backup_copies_only_what_is_new_and_needs_no_dead_node(site, make_site, backup):
+    data = random.Random(1).randbytes(12 * MIB)
+    (site.work / "data").write_bytes(data)
+    (site.work / "other").write_bytes(data[::-1])
+    site.run("storage", "put", "data", "/kept")
+    site.run("storage", "put", "other", "/removed")
+    first = site.json("backup", backup)
+    site.run("storage", "rm", "/removed")
+    site.kill(site.parts()["storage-0"]["replicated"]["node"])
+
+    second = site.json("backup", backup)
+
+    assert first["new_bytes"] >= 24 * MIB > second["new_bytes"]
+    assert sum(piece.stat().st_size - 16 for piece in pieces_of(backup)) == second["bytes"]
+    restored = make_site()
+    restored.run("restore", backup)
+    restored.up().run("storage", "get", "/kept", "got")
+    assert (restored.work / "got").read_bytes() == data
+    assert "removed" not in restored.run("storage", "ls", "/").stdout
+
+
+def test_machines_that_are_restored_one_by_one_make_one_site(backed_up, make_site, backup):
+    text = re.sub(r"\nid = .*", "", (backed_up.dir / "site.toml").read_text())
+    machines = [make_site() for _ in range(4)]
+    for machine in machines:
+        machine.dir.mkdir()
+        (machine.dir / "site.toml").write_text(text)
+    assert "is in use" in machines[0].refusal("restore", backup, "--machine", "machine-0")
+    backed_up.kill()
+
+    for number, machine in enumerate(machines):
+        machine.run("restore", backup, "--machine", f"machine-{number}")
+    for number, machine in enumerate(machines):
+        machine.run("up", "--machine", f"machine-{number}")
+
+    machines[0].wait_for_state("sleeper", "running")
+    assert balance(machines[3], "carrier") == 7
+
+
+def test_a_restored_site_never_mixes_with_the_first(backed_up, make_site, backup):
+    assert "a site is running there" in backed_up.refusal("restore", backup)
+    backed_up.run("down")
+    assert "is not empty" in backed_up.refusal("restore", backup)
+    assert "is not running" in backed_up.refusal("backup", backup)
+    restored = make_site()
+    restored.run("restore", backup)
+
+    assert (restored.dir / "key").read_text() != (backed_up.dir / "key").read_text()
+    shutil.rmtree(restored.dir / "node-1")
+    shutil.copytree(backed_up.dir / "node-1", restored.dir / "node-1")
+    assert "is another site's" in restored.refusal("up", "--only", "node-1")
+    assert balance(backed_up.up(), "carrier") == 7
+
+
+def test_a_damaged_backup_is_refused_and_the_next_mends_it(backed_up, make_site, backup):
+    restored = make_site()
+
+    def assert_refused(cause):
+        assert cause in restored.refusal("backup", "--verify", backup)
+        assert cause in restored.refusal("restore", backup)
+        assert not list(restored.dir.glob("*"))
+
+    pieces = pieces_of(backup)
+    for file in (backup / "manifest", pieces[0], pieces[len(pieces) // 2], pieces[-1]):
+        sound = file.read_bytes()
+        for damaged in (sound[:len(sound) // 2], bytes([sound[0] ^ 1]) + sound[1:]):
+            file.write_bytes(damaged)
+            assert_refused("fails its checksum")
+        file.unlink()
+        assert_refused("not finished" if file.name == "manifest" else "is missing")
+        file.write_bytes(sound)
+
+    for piece in pieces:
+        piece.write_bytes(b"")
+    backed_up.run("backup", backup)
+    assert "is whole" in restored.run("backup", "--verify", backup).stdout
+
+
+def test_a_backup_that_is_killed_leaves_the_last_one_whole(backed_up, backup):
+    before = set(pieces_of(backup))
+    backed_up.run("ledger", "transfer", "customer", "carrier", 1)
+
+    with backed_up.start("backup", backup, stdout=subprocess.DEVNULL) as command:
+        eventually(lambda: set(backup.glob("pieces/??/*")) - before, "a new piece")
+        command.kill()
+
+    backed_up.run("backup", "--verify", backup)
+    backed_up.run("ledger", "transfer", "customer", "carrier", 1)
+
+
+def test_a_folder_with_other_files_is_left_alone(lone):
+    (lone.work / "manifest").write_text("mine")
+
+    assert "something other than a backup" in lone.refusal("backup", lone.work)
+    assert [file.read_text() for file in lone.work.iterdir()] == ["mine"]
+
+
+def test_pinned_servers_are_named_and_wait_for_a_rebind(lone, make_site, backup):
+    open_accounts(lone).run("run", "--detach", "--name", "sleeper", "--", "sleep", 1000)
+    assert "It does not cover ledger-0: it is pinned" in lone.run("backup", backup).stdout
+    lone.run("ledger", "transfer", "customer", "carrier", 7)
+    lone.run("down")
+    restored = make_site()
+    omitted = json.loads(restored.run("backup", "--verify", "--json", backup).stdout)["not_covered"]
+    assert sorted(omitted) == ["ledger-0", "queue-0", "storage-0"]
+
+    assert "perdure server rebind" in restored.run("restore", backup).stdout
+    shutil.copytree(lone.dir / "ledger-0", restored.dir / "ledger-0", dirs_exist_ok=True)
+
+    restored.run("up", "--except", *omitted)
+    restored.wait_for_state("sleeper", "running")
+    for server in omitted:
+        assert f"perdure server rebind {server}" in restored.refusal("up", "--only", server)
+        restored.run("server", "rebind", server)
+    assert balance(restored.up(), "carrier") == 7
