@@ -34,6 +34,17 @@ class OwnDisk : public StorageTest {
   LoopDisk disk_{scratch_.path() / "disk"};
 };
 
+TEST_F(OwnDisk, StopsItsServerIfItLosesPowerAloneAndFailsACall) {
+  put("plan", "theirs");
+  const Handle plan = open("plan", O_RDONLY);
+  disk_.cut_power(Keeps::everything);
+  may_halt_ = true;
+
+  ASSERT_EQ(perform(plan, PERDURE_OP_READ, {0, 6}, {}).error(), EIO);
+
+  EXPECT_TRUE(has_halted_);
+}
+
 TEST_F(OwnDisk, HasAFileThatWasSyncedThroughAnyHandle) {
   append(open("plan"), "result");
   ASSERT_EQ(call(open("plan", O_RDONLY), PERDURE_OP_SYNC, {}, {}).error(), 0);

@@ -237,7 +237,7 @@ bool Executor::try_beside_sync(Arrival& arrival) {
   const auto* turn = std::get_if<Records::Run>(&verdict);
   if (turn == nullptr || turn->handle_closed) return false;
   answer_with(attempt(call));
-  return !std::exchange(continues_later_, false) && volume_.backend.status();
+  return !std::exchange(continues_later_, false) && !halted_ && volume_.backend.status();
 }
 
 bool Executor::must_put_off(const Call& call) {

@@ -1,6 +1,7 @@
 #include "servers/storage/owned/service.h"
 
 #include "kit/sqlite/open.h"
+#include "servers/storage/operations/dead_disk.h"
 #include "servers/storage/operations/operations.h"
 #include "servers/storage/operations/stale_handles.h"
 #include "servers/storage/owned/request.h"
@@ -33,25 +34,12 @@ class OwnedStorage final : public kit::Service {
     return database_.status();
   }
 
-  Result<kit::Object> attach(kit::Context& /*context*/, std::string_view folder) override {
-    const Node root = TRY(volume_.root());
-    const Node found = TRY(Operations<Node>::find_attached(
-        folder, [&](std::string_view path) { return volume_.walk(root, path); }));
-    if (!found.is(root) && !volume_.is_held_by(mounts, found.id)) volume_.hold(mounts, found.id);
-    return kit::Object{.id = found.id.value(),
-                       .generation = volume_.generation(),
-                       .rights = right_to_read | right_of_a_mount};
+  Result<kit::Object> attach(kit::Context& context, std::string_view folder) override {
+    return halt_if_disk_is_dead(find_attached(folder), context, folder_.get());
   }
 
   Result<Outcome> perform(const kit::Call& call) override {
-    if (std::optional<Outcome> refusal = TRY(locks_.screen(call))) return std::move(*refusal);
-    if (!Operations<Node>::needs_its_file(call)) return locks_.perform(call);
-    if (stale_.has(call))
-      return fail(ESTALE, "this handle's file was missing for a time; open it again");
-    const Node own = TRY(volume_.find(ObjectId{call.object.id}));
-    if (!Operations<Node>::offers(call)) return locks_.perform(call);
-    OwnedRequest request(call, own, database_, locks_, folder_.get());
-    return Operations<Node>::perform(request);
+    return halt_if_disk_is_dead(carry_out(call), call.context, folder_.get());
   }
 
   bool is_unaffected(const kit::Call& call) override {
@@ -128,6 +116,27 @@ class OwnedStorage final : public kit::Service {
   }
 
  private:
+  Result<kit::Object> find_attached(std::string_view folder) {
+    const Node root = TRY(volume_.root());
+    const Node found = TRY(Operations<Node>::find_attached(
+        folder, [&](std::string_view path) { return volume_.walk(root, path); }));
+    if (!found.is(root) && !volume_.is_held_by(mounts, found.id)) volume_.hold(mounts, found.id);
+    return kit::Object{.id = found.id.value(),
+                       .generation = volume_.generation(),
+                       .rights = right_to_read | right_of_a_mount};
+  }
+
+  Result<Outcome> carry_out(const kit::Call& call) {
+    if (std::optional<Outcome> refusal = TRY(locks_.screen(call))) return std::move(*refusal);
+    if (!Operations<Node>::needs_its_file(call)) return locks_.perform(call);
+    if (stale_.has(call))
+      return fail(ESTALE, "this handle's file was missing for a time; open it again");
+    const Node own = TRY(volume_.find(ObjectId{call.object.id}));
+    if (!Operations<Node>::offers(call)) return locks_.perform(call);
+    OwnedRequest request(call, own, database_, locks_, folder_.get());
+    return Operations<Node>::perform(request);
+  }
+
   [[nodiscard]] Result<bool> would_create(const kit::Call& call) const {
     if (call.code() != PERDURE_OP_OPEN || (call.number(0) & (O_CREAT | O_PATH)) != O_CREAT)
       return false;
