@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <future>
 
 #include "io/disk.h"
 
@@ -15,6 +16,27 @@ namespace {
 constexpr std::size_t open_files_max = 32;
 /// Each sync of a file empties the device's cache, so past this one `syncfs` is quicker.
 constexpr std::size_t single_syncs_max = 32;
+/// Past this, a sync is worth a thread.
+constexpr auto quick_sync_time_max = std::chrono::milliseconds(2);
+
+/// Returns an errno, or 0. Syncs that run together share a commit of the file system's journal.
+int sync_files(const std::vector<Fd>& files) {
+  const auto sync = [](int file) { return ::fdatasync(file) == 0 ? 0 : errno; };
+  std::vector<std::future<int>> together;
+  bool is_slow = false;
+  int error = 0;
+  for (const Fd& file : files) {
+    if (is_slow) {
+      together.push_back(std::async(sync, file.get()));
+      continue;
+    }
+    const auto began = std::chrono::steady_clock::now();
+    error = std::max(error, sync(file.get()));
+    is_slow = std::chrono::steady_clock::now() - began > quick_sync_time_max;
+  }
+  for (std::future<int>& one : together) error = std::max(error, one.get());
+  return error;
+}
 
 }  // namespace
 
@@ -73,7 +95,7 @@ Result<> ObjectFiles::write(const Edit& edit) {
 }
 
 bool ObjectFiles::has_space_up_to(std::uint64_t object, std::uint64_t end) {
-  struct stat status{};
+  struct stat status {};
   return ::fstat(open(object, false).value_or(-1), &status) == 0 &&
          status.st_blocks * S_BLKSIZE >= std::max(status.st_size, static_cast<off_t>(end));
 }
@@ -96,7 +118,7 @@ Result<> ObjectFiles::clear(const Edit& edit) {
   }
   const int fd = TRY(open(edit.object, false));
   if (fd < 0) return {};
-  struct stat status{};
+  struct stat status {};
   if (::fstat(fd, &status) != 0) return fail_errno("cannot find its size");
   const auto start = static_cast<off_t>(edit.offset);
   const off_t end = std::min(static_cast<off_t>(edit.end()), status.st_size);
@@ -126,9 +148,15 @@ Result<> ObjectFiles::sync() {
   if (folder && unsynced_.size() > single_syncs_max) {
     TRY(synced(::syncfs(folder->get())));
   } else if (folder) {
+    std::vector<Fd> files;
     for (const std::uint64_t object : unsynced_) {
-      if (const int fd = TRY(open(object, false)); fd >= 0) TRY(synced(::fdatasync(fd)));
+      const int fd = TRY(open(object, false));
+      if (fd >= 0 && files.emplace_back(::fcntl(fd, F_DUPFD_CLOEXEC, 0)).get() < 0) {
+        return fail_errno("cannot open {}", path_of(object).string());
+      }
     }
+    errno = sync_files(files);
+    TRY(synced(errno));
     // A process that was killed may have made the names, and not synced them.
     TRY(synced(::fsync(folder->get())));
     if (!is_folder_synced_) TRY(sync_folder(folder_.parent_path()));
