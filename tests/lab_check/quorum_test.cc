@@ -57,6 +57,26 @@ TEST_F(LostQuorums, NodesOfTwoRacksAtOnceExcuseBoth) {
   EXPECT_TRUE(excuses_a_long_lease());
 }
 
+TEST_F(LostQuorums, ButNoTimeoutOnAServerThatAnswersOtherCallsMeanwhile) {
+  stop("node-1", 0, 20);
+  stop("node-2", 1, 20);
+  const auto get_answers = [&](int count) {
+    for (; count > 0; --count) {
+      sleep(actor, second / 2);
+      call(actor, {.op = Op::probe, .server = ledger, .handle = 4}, {{1, 1}});
+    }
+  };
+  get_answers(2);
+
+  const Sent sent = issue(actor, {.op = Op::probe, .server = ledger, .handle = 3});
+  get_answers(4);
+  deliver(actor, {.call = sent.issue.call, .flags = trace::Outcome::timed_out});
+  get_answers(1);
+  deliver(actor, serve(sent, {{1, 1}}));
+
+  EXPECT_TRUE(broken().contains("P12"));
+}
+
 TEST_F(LostQuorums, TwoNodesOfOneRackExcuseNothing) {
   stop("node-1", 0, 20);
   stop("node-3", 1, 20);

@@ -64,16 +64,42 @@ History::History(const Evidence& from)
     join_effects(volumes[i]);
   }
   for (Process& process : processes) mark_exposed_steps(process);
+  note_prompt_answers();
+}
+
+void History::note_prompt_answers() {
+  for (const Process& process : processes) {
+    for (const Call& call : process.calls) {
+      if (call.on_server() && call.succeeded() && faults.is_replicated(call.issue->server) &&
+          call.answered() - call.not_before() < second / 2) {
+        prompt_answers_[call.issue->server].push_back(call.answered());
+      }
+    }
+  }
+  for (auto& [server, times] : prompt_answers_) std::ranges::sort(times);
+}
+
+bool History::was_serving(trace::ServerId server, Time from, Time until) const {
+  if (!prompt_answers_.contains(server)) return false;
+  const std::vector<Time>& times = prompt_answers_.at(server);
+  const auto first = std::ranges::upper_bound(times, from);
+  const auto last = std::ranges::lower_bound(times, until);
+  const auto is_gap = [](Time one, Time next) { return next - one > second; };
+  return first != times.begin() && last != times.end() &&
+         std::adjacent_find(first - 1, last + 1, is_gap) == last + 1;
 }
 
 bool History::is_false_timeout(const Process& process, const Report& timeout) const {
   const trace::Issue& issue = *timeout.call->issue;
   const Time until = timeout.node->seen;
   const Time from = until - from_seconds(run.timeout_s);
-  // The record does not say which racks have its copies.
-  if (faults.is_replicated(issue.server) && faults.may_lack_quorum(from, until)) return false;
-  return issue.op != trace::Op::dequeue_wait && !faults.was_down(issue.server, from, until) &&
-         !faults.was_stalled(issue.server, from, until) &&
+  // The record says neither which racks have its copies, nor when it has failed over.
+  const bool may_be_down =
+      faults.was_down(issue.server, from, until) || faults.was_stalled(issue.server, from, until) ||
+      (faults.is_replicated(issue.server) && faults.may_lack_quorum(from, until));
+  const bool was_up = !may_be_down || (was_serving(issue.server, from, until) &&
+                                       !faults.was_full(issue.server, from, until));
+  return issue.op != trace::Op::dequeue_wait && was_up &&
          !faults.was_harmed(process.lives[timeout.node->life].traced->machine, from, until);
 }
 

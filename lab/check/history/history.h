@@ -156,6 +156,12 @@ class History {
 
  private:
   void join_effects(Volume& volume);
+  void note_prompt_answers();
+  /// Whether it gave other calls prompt answers in each second of that span.
+  [[nodiscard]] bool was_serving(trace::ServerId server, Time from, Time until) const;
+
+  /// Of replicated servers, in order.
+  std::map<trace::ServerId, std::vector<Time>> prompt_answers_;
 };
 
 /// Fills in all but the calls' effects. Returns the first gap in its trace, if there is one.
