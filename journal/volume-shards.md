@@ -19,7 +19,7 @@ What each adds to a write at the reference load. These are estimates from packet
 | Asking only a server's callers | 0 | 0 | 0 | One dead shard still stalls about 96% of programs |
 | Five replicas, some with only the log | 0.6 | -0.7 | 4 KiB | A proof still needs four running |
 
-For two lost racks, a shard names two **spares**, and a quorum is three members, or two and both spares.
+For two lost racks, a shard names two [**spares**](spares.md), and a quorum is three members, or two and both spares.
 
 ## What the models changed
 
@@ -138,5 +138,4 @@ Its CPU time, 27 to 29 ms on a busy machine, did not change measurably.
 
 ## Not searched
 
-Accepting a loss, a change of members during a seeding, and a disk fault during a promotion.
-Progress is not checked either. An unproven spare must copy entries, not just take a head: a head that no disk holds would block every election.
+Accepting a loss, and a change of members during a seeding. Progress is not checked either.

@@ -10,8 +10,9 @@
  *   DISKS      what a restart may find: any of INTACT, OLD, WIPED and ROTTEN, joined by +; with
  *              TOMBSTONE, a removed member that drops its log counts as a fault too
  *   CHANGES    of members, at most 2; the only record is then one right after the last
- *   MOVES      what a change may be: any of ADD, REMOVE and REPLACE, joined by +
- *   SPARES     0, or 2 if the last two of six nodes are spares, which the code does not have yet
+ *   MOVES      what a change may be: any of ADD, REMOVE, REPLACE and KEEP, joined by +
+ *   SPARES     0, or 2 if the last two nodes are spares
+ *   SPARE_SETS the sets that have them: 1 for the first, plus 2 for the one after a change
  *   DROPS      1 if a spare may drop its entries
  *   FAILING    who may restart: A_MEMBER, A_SPARE or both, joined by +
  */
@@ -22,6 +23,10 @@
 #define SPARES 0
 #define DROPS 0
 #define FAILING A_MEMBER
+#endif
+
+#ifndef SPARE_SETS
+#define SPARE_SETS (SPARES > 0)
 #endif
 
 /* The rules. */
@@ -53,8 +58,8 @@ mtype = {
   shed_tail_disowned,       /* a replica that gives up a rotten tail no longer answers proofs */
   both_spares,              /* two members need both spares for a quorum */
   two_members,              /* ... and both spares need two members */
-  proof_meets_spares,       /* a member's proof also takes the third other member, or a spare */
-  proof_of_spare,           /* a spare's proof takes the other spare, or three members */
+  proof_meets_spares,       /* a proof also takes a third member, or a spare */
+  proof_of_spare,           /* ... and a spare's own proof takes no less */
   spare_keeps_entries,      /* a spare keeps its entries until three members have them */
   spare_keeps_head          /* ... and then still votes with its head */
 };
@@ -162,6 +167,7 @@ end:
   for_ballots(report, may_acknowledge, acknowledge)
 #if CHANGES > 0
   step(may_add, begin_change(-1, 1))
+  step(may_change(KEEP), begin_change(-1, 0))
   for_replicas(step, may_remove, remove)
   for_replicas(step, may_replace, replace)
   step(may_end_change, append_next(newest(in_force[mine.end])))

@@ -3,6 +3,7 @@
 #define ADD 1
 #define REMOVE 2
 #define REPLACE 4
+#define KEEP 8
 #define is_member(n) ((replica[n % REPLICAS].sets & in_force[mine.end]) != 0)
 #define members_now (is_member(0) + is_member(1) + is_member(2) + \
                      (REPLICAS > 3 && is_member(3)) + (REPLICAS > 4 && is_member(4)) + \

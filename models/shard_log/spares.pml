@@ -1,18 +1,20 @@
 /*
- * Spares: two further replicas, with which two of four members can go on. The first set has them.
- * A change promotes one, and the new set has none.
+ * Spares: two further replicas, with which half of the members can go on. The code gives them only
+ * to four members. Searches with two can afford a change and a lost disk together.
  */
 
-#define has_spares(set) (SPARES > 0 && (set) == 0)
+#define has_spares(set) has(SPARE_SETS, set)
 #define is_spare_of(r, set) (has_spares(set) && r.is_spare)
 
 /* Of the reports that are counted, `found` are from members and `spares` are from spares. */
-#define is_quorum_with_spares (found >= 1 + keeps(two_members) && spares >= 1 + keeps(both_spares))
+#define HALF (MEMBERS / 2)
+#define is_quorum_with_spares \
+  (found >= HALF - !keeps(two_members) && spares >= 1 + keeps(both_spares))
 
-/* Each proof meets every quorum that its replica can have been in. */
+/* Each proof meets every quorum. A spare's own disk may be too old to say that it is a member. */
 #define is_proof_with_spares \
-  (me.is_spare -> spares > 0 || found >= 2 + keeps(proof_of_spare) \
-                : found >= 2 && (found + spares >= 3 || !keeps(proof_meets_spares)))
+  ((found >= HALF && (found + spares > HALF || !keeps(proof_meets_spares))) || \
+   (me.is_spare && spares > 0 && !keeps(proof_of_spare)))
 
 /* As with is_plenty, only the least sets of reports are gathered. */
 #define role_has(n, role, field, number) \
@@ -25,17 +27,19 @@
 #define is_of_use_to_quorum(b) \
   (in_role(false, counted, b) < 3 - (!me.is_spare && in_role(true, counted, b) > 0))
 #define is_of_use_to_proof(r) \
-  (r.is_spare -> in_role(true, answered, r.nonce) == 0 && \
-                 in_role(false, answered, r.nonce) < (me.is_spare -> 1 : 3) \
-              : replicas_with(answered, r.nonce) < 3 && \
-                (!me.is_spare || in_role(true, answered, r.nonce) == 0))
+  (replicas_with(answered, r.nonce) < 3 && (!me.is_spare || in_role(true, answered, r.nonce) == 0))
 #else
 #define is_of_use_to_quorum(b) true
 #define is_of_use_to_proof(r) true
 #endif
 
-/* A member's word that it has the committed entries may be old by the time that a spare acts. */
-#define is_awaited_by_spares (DROPS && committed > 0 && !me.is_spare && !me.has_told)
+/*
+ * SpareWatch::release. A member's word that it has the committed entries may be old by the time
+ * that a spare acts. A release of an empty spare is as if it had copied them first.
+ */
+#define is_awaited_by_spares \
+  (DROPS && committed > 0 && (me.sets & in_force[committed]) && !is_joint(in_force[committed]) && \
+   !me.has_told)
 #define may_tell (is_awaited_by_spares && is_proven(me) && holds(me.head, committed))
 
 inline tell() {
@@ -43,10 +47,9 @@ inline tell() {
   me.has_told = true
 }
 
-#define told(n) replica[n % REPLICAS].has_told
 #define may_drop \
   (me.is_spare && !me.dropped && me.head == committed && committed > 0 && \
-   (told(0) + told(1) + told(2) + told(3) + told(4) + told(5) >= 3 || !keeps(spare_keeps_entries)))
+   (replicas_with(has_told, 0) > HALF || !keeps(spare_keeps_entries)))
 
 inline drop() {
   printf("%d drops its entries\n", _pid - 1);

@@ -37,18 +37,18 @@ Result<bool> check_move(const ShardView& shard, NodeId leaver, const Survey& sur
   }
   const auto runs = [&](NodeId node) { return survey.answered.contains(node); };
   const Nodes others = coordinator::without(coordinator::members_of(shard.config()), leaver);
-  const Nodes spares = terrain.spares(others);
-  if (!spares.empty() && std::ranges::none_of(spares, runs)) {
+  const Nodes candidates = terrain.candidates(others);
+  if (!candidates.empty() && std::ranges::none_of(candidates, runs)) {
     return fail(EAGAIN, "shard {} could move only to {}; start that first", number,
-                site::list_nodes(spares));
+                site::list_nodes(candidates));
   }
-  const std::size_t added = spares.empty() ? 0 : 1;
+  const std::size_t added = candidates.empty() ? 0 : 1;
   const std::size_t running = std::ranges::count_if(others, runs) + added;
   if (running < store::quorum_of(others.size() + added)) {
     return fail(EBUSY, "that would leave shard {} without a quorum: only {} of {} would be running",
                 number, running, others.size() + added);
   }
-  return spares.empty();
+  return candidates.empty();
 }
 
 Result<> check_retirement(const Options& options, NodeId leaver, const Survey& survey,
@@ -75,7 +75,7 @@ Result<> await_departure(const Options& options, const site::Context& context, S
                          NodeId leaver) {
   const Instant deadline = context.loop->now() + std::chrono::seconds(options.timeout_s);
   const auto needs_leaver = [&](const ShardView& shard) {
-    return !shard.owner || shard.owner == leaver || store::takes_part(shard.config(), leaver) ||
+    return !shard.owner || shard.owner == leaver || store::has_role(shard.config(), leaver) ||
            shard.replicas.contains(leaver);
   };
   for (Progress progress;; context.run_for(200ms)) {

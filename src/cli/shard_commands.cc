@@ -1,4 +1,4 @@
-// shard list and shard accept-loss.
+// shard list, shard vouch and shard accept-loss.
 
 #include <nlohmann/json.hpp>
 
@@ -30,6 +30,12 @@ struct Options {
 
 std::string name_of(NodeId node) { return site::list_nodes({node}); }
 
+std::vector<std::string> names_of(const coordinator::Nodes& nodes) {
+  std::vector<std::string> names;
+  std::ranges::transform(nodes, std::back_inserter(names), name_of);
+  return names;
+}
+
 std::string state_of(const ShardView& shard, const Survey& survey,
                      const coordinator::Terrain& terrain) {
   const store::ShardStatus& status = shard.status;
@@ -37,10 +43,12 @@ std::string state_of(const ShardView& shard, const Survey& survey,
   if (status.changing()) return "changing";
   if (!status.ailing().empty()) {
     return "away or behind: " +
-           site::list_nodes(coordinator::Nodes(status.ailing().begin(), status.ailing().end()));
+           site::list_nodes(coordinator::Nodes(status.ailing().begin(), status.ailing().end())) +
+           (status.needs_spares() ? "; its spares stand in" : "");
   }
   if (std::string flaw = site::flaw_in_members(shard, terrain); !flaw.empty()) return flaw;
   if (std::string flaw = site::flaw_in_copies(shard); !flaw.empty()) return flaw;
+  if (std::string flaw = site::flaw_in_spares(shard, terrain); !flaw.empty()) return flaw;
   coordinator::Nodes former = shard.lacking_tombstones();
   std::erase_if(former, [&](NodeId node) {
     return !survey.answered.contains(node) && !survey.silent.contains(node);
@@ -62,20 +70,24 @@ Result<int> list(const Options& options) {
   for (std::size_t number = 0; number < survey.shards.size(); ++number) {
     const ShardView& shard = survey.shards[number];
     const coordinator::Nodes members = coordinator::members_of(shard.config());
-    std::vector<std::string> names;
-    std::ranges::transform(members, std::back_inserter(names), name_of);
+    const coordinator::Nodes spares = store::spares(shard.config());
     const bool is_of_volumes = survey.is_volume_shard(number);
     const std::string state = state_of(shard, survey, terrain);
     if (is_of_volumes && state == "ok" && !options.all) continue;
     lists["shards"].push_back({{"shard", number},
                                {"kind", is_of_volumes ? "volumes" : "processes"},
                                {"owner", shard.owner ? Json(name_of(*shard.owner)) : Json()},
-                               {"members", names},
+                               {"members", names_of(members)},
+                               {"spares", names_of(spares)},
                                {"state", state}});
     rows.push_back({fmt::format("{}{}", number, is_of_volumes ? " (volumes)" : ""),
                     shard.owner ? name_of(*shard.owner) : "-",
                     members.empty() ? "-" : site::list_nodes(members), state});
+    if (terrain.has_racks_for_spares()) {
+      rows.back().insert(rows.back().end() - 1, spares.empty() ? "-" : site::list_nodes(spares));
+    }
   }
+  if (terrain.has_racks_for_spares()) rows.front().insert(rows.front().end() - 1, "SPARES");
   options.json ? print_json(lists) : print_table(rows);
   return 0;
 }
@@ -142,6 +154,28 @@ store::SiteMark site_to_join(const site::Context& context, const Survey& survey)
   return site;
 }
 
+Result<> order(Shards& nodes, const coordinator::NodeAdmin::Requests& requests) {
+  for (const auto& [node, reply] : nodes.ask(requests)) {
+    if (reply && reply->refusals().empty()) continue;
+    return fail(EAGAIN, "{}: {}; see `perdure shard list` for what is left", name_of(node),
+                reply ? reply->refusals(0) : reply.error().message);
+  }
+  return {};
+}
+
+Result<> await_owners(const site::Context& context, Shards& nodes,
+                      const std::vector<std::uint64_t>& shards) {
+  for (const Instant deadline = context.loop->now() + owner_patience;; context.run_for(50ms)) {
+    Survey now = TRY(nodes.survey());
+    now.shards.resize(std::max<std::size_t>(now.shards.size(), std::ranges::max(shards) + 1));
+    const auto waits = std::ranges::find_if(shards, [&](auto n) { return !now.shards[n].owner; });
+    if (waits == shards.end()) return {};
+    if (context.loop->now() < deadline) continue;
+    return fail(ETIMEDOUT, "shard {} still has no owner ({})", *waits,
+                site::why_waiting(now.shards[*waits], now));
+  }
+}
+
 Result<> carry_on(Shards& nodes, const Survey& survey, const store::SiteMark& site,
                   const std::vector<std::uint64_t>& shards) {
   coordinator::NodeAdmin::Requests requests;
@@ -155,12 +189,46 @@ Result<> carry_on(Shards& nodes, const Survey& survey, const store::SiteMark& si
     config.add_members(best.value());
     if (!survey.marks.contains(best)) *requests[best].mutable_site() = site;
   }
-  for (const auto& [node, reply] : nodes.ask(requests)) {
-    if (reply && reply->refusals().empty()) continue;
-    return fail(EAGAIN, "{}: {}; see `perdure shard list` for what is left", name_of(node),
-                reply ? reply->refusals(0) : reply.error().message);
+  return order(nodes, requests);
+}
+
+Result<int> vouch(const Options& options) {
+  const site::Context context = TRY(open_site(options.location));
+  Shards nodes(context);
+  const Survey earlier = TRY(nodes.survey());
+  TRY(choose_shards(options, earlier, earlier));
+  context.run_for(second_look);
+  const Survey survey = TRY(nodes.survey());
+  const std::vector<std::uint64_t> stuck = TRY(choose_shards(options, earlier, survey));
+
+  std::vector<std::uint64_t> shards;
+  coordinator::NodeAdmin::Requests requests;
+  std::vector<Row> rows{{"SHARD", "DISKS TAKEN TO BE CURRENT"}};
+  for (const std::uint64_t number : stuck) {
+    const coordinator::Nodes members = site::members_to_vouch_for(survey.shards[number], survey);
+    if (members.empty()) continue;
+    shards.push_back(number);
+    for (const NodeId node : members) requests[node].add_vouch(number);
+    rows.push_back({std::to_string(number), site::list_nodes(members)});
   }
-  return {};
+  if (shards.empty() || (!options.shards.empty() && shards != stuck)) {
+    return fail(EAGAIN,
+                "too few of shard {}'s replicas are running with their data, even with your word "
+                "for them. Start more, or see `perdure shard accept-loss`",
+                *std::ranges::mismatch(stuck, shards).in1);
+  }
+  print_table(rows);
+  if (!options.yes) {
+    std::fflush(stdout);
+    return fail(ECANCELED,
+                "nothing shows that these disks are current. If one was restored from a backup or "
+                "a snapshot, confirmed work may be lost. Otherwise nothing is.\nAdd --yes to go "
+                "ahead.");
+  }
+  TRY(order(nodes, requests));
+  TRY(await_owners(context, nodes, shards));
+  fmt::print("\n{} of the {} shards that had no quorum run again.\n", shards.size(), stuck.size());
+  return 0;
 }
 
 Result<int> accept_loss(const Options& options) {
@@ -193,15 +261,7 @@ Result<int> accept_loss(const Options& options) {
   }
 
   TRY(carry_on(nodes, survey, site_to_join(context, survey), shards));
-  for (const Instant deadline = context.loop->now() + owner_patience;; context.run_for(50ms)) {
-    Survey now = TRY(look());
-    now.shards.resize(survey.shards.size());
-    const auto waits = std::ranges::find_if(shards, [&](auto n) { return !now.shards[n].owner; });
-    if (waits == shards.end()) break;
-    if (context.loop->now() < deadline) continue;
-    return fail(ETIMEDOUT, "shard {} still has no owner ({})", *waits,
-                site::why_waiting(now.shards[*waits], now));
-  }
+  TRY(await_owners(context, nodes, shards));
   fmt::print(
       "\nThese {} shards run again, each with one replica, until `perdure shard list` says ok. "
       "That needs most of etcd: if most of its members are lost too, stop and empty the rest, and "
@@ -232,6 +292,17 @@ void add_shard_commands(CLI::App& app) {
   lister.add_flag("--all", options->all, "Also list the volume shards that are ok");
   lister.add_flag("--json", options->json, "Print one JSON object");
   add_site_options(lister, options->location);
+
+  CLI::App& voucher = add_command(
+      group,
+      {"vouch",
+       "Let shards go on whose running members cannot prove that their disks are current. Without "
+       "--yes it only lists them",
+       "perdure shard vouch\nperdure shard vouch 3 17 --yes"},
+      [options] { return vouch(*options); });
+  voucher.add_option("shards", options->shards, "Default: all that it would give a quorum");
+  voucher.add_flag("--yes", options->yes, "Go ahead");
+  add_site_options(voucher, options->location);
 
   CLI::App& accepter =
       add_command(group,

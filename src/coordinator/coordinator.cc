@@ -247,7 +247,7 @@ Result<> Coordinator::create(StoredPlan stored, const Survey& survey) {
 
   NodeAdmin::Requests requests;
   for (const store::ShardConfig& config : sent) {
-    for (const NodeId node : members_of(config)) *requests[node].add_create() = config;
+    for (const NodeId node : store::named_nodes(config)) *requests[node].add_create() = config;
   }
   store::SiteMark site = survey.site;
   if (survey.marks.empty()) {

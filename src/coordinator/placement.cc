@@ -12,6 +12,9 @@
 namespace perdure::coordinator {
 namespace {
 
+/// How many nodes are spares of one home's shards.
+constexpr std::size_t pool_size = 6;
+
 /// A node, with its names turned into numbers, and what it has been given so far.
 struct Seat {
   NodeId id;
@@ -19,6 +22,7 @@ struct Seat {
   /// No two members of a shard share one.
   std::size_t domain = 0;
   int replicas = 0;
+  int spare_roles = 0;
   /// Shards that it would inherit, by the rack of their home.
   std::vector<int> inherits;
 };
@@ -52,7 +56,7 @@ std::vector<Seat> make_seats(std::vector<NodePlace> nodes) {
 }
 
 std::ptrdiff_t count_sharing(const std::vector<Seat>& seats, const Members& members,
-                             std::size_t candidate, std::size_t Seat::* place) {
+                             std::size_t candidate, std::size_t Seat::*place) {
   return std::ranges::count(members, seats[candidate].*place,
                             [&](std::size_t member) { return seats[member].*place; });
 }
@@ -145,6 +149,32 @@ void keep_volume_shards_among_partners(std::vector<Members>& shards, std::size_t
   }
 }
 
+/// An owner keeps a link to each of its spares, so the shards of one home draw on a few nodes. But
+/// they may all need theirs at once, and then copy faster to several.
+std::vector<Members> choose_spares(std::vector<Seat>& seats, const std::vector<Members>& shards,
+                                   std::vector<Members> pools, std::size_t rack_count) {
+  const std::size_t team_size = pools.front().size();
+  std::map<NodeId, int> pools_joined;
+  for (std::size_t size = team_size; size < std::min(rack_count, team_size + pool_size); ++size) {
+    for (Members& pool : pools) {
+      const auto cost = [&](const Seat& seat, bool) { return pools_joined[seat.id]; };
+      pool.push_back(choose(seats, pool, false, cost).value());
+      ++pools_joined[seats[pool.back()].id];
+    }
+  }
+  std::vector<Members> spares;
+  for (const Members& members : shards) {
+    Members& chosen = spares.emplace_back(pools[members.front()]);
+    std::erase_if(chosen, [&](std::size_t seat) {
+      return count_sharing(seats, members, seat, &Seat::rack) > 0;
+    });
+    std::ranges::stable_sort(chosen, {}, [&](std::size_t seat) { return seats[seat].spare_roles; });
+    chosen.resize(store::spares_max);
+    for (const std::size_t seat : chosen) ++seats[seat].spare_roles;
+  }
+  return spares;
+}
+
 }  // namespace
 
 std::vector<store::ShardConfig> place_shards(std::vector<NodePlace> nodes, std::size_t shard_count,
@@ -169,6 +199,10 @@ std::vector<store::ShardConfig> place_shards(std::vector<NodePlace> nodes, std::
   }
 
   keep_volume_shards_among_partners(shards, shard_count, teams);
+  const std::size_t rack_count = seats.front().inherits.size();
+  const std::vector<Members> spares = rack_count >= racks_to_outlive_two
+                                          ? choose_spares(seats, shards, teams, rack_count)
+                                          : std::vector<Members>(total);
 
   std::vector<store::ShardConfig> configs(total);
   for (std::size_t shard = 0; shard < total; ++shard) {
@@ -177,6 +211,7 @@ std::vector<store::ShardConfig> place_shards(std::vector<NodePlace> nodes, std::
     configs[shard].set_volume_shards(volume_shards);
     configs[shard].set_version(1);
     for (const std::size_t seat : shards[shard]) configs[shard].add_members(seats[seat].id.value());
+    for (const std::size_t seat : spares[shard]) configs[shard].add_spares(seats[seat].id.value());
   }
   return configs;
 }

@@ -12,6 +12,7 @@ namespace perdure::coordinator {
 
 inline constexpr std::size_t shards_per_node = 8;
 inline constexpr std::size_t racks_to_outlive_one = 3;
+inline constexpr std::size_t racks_to_outlive_two = 6;
 
 struct Patience {
   /// A node that is away for this long has its replicas rebuilt elsewhere.
@@ -40,7 +41,8 @@ struct NodePlace {
 /// outlive one anyway, so there the members are only on different machines. Homes take turns, so
 /// consecutive shards are on different nodes. The shards of one home share a quorum of members, so
 /// that their commits share packets and syncs. The shards of any one rack have their successors
-/// spread evenly over the other nodes.
+/// spread evenly over the other nodes. With six racks or more, each shard has two spares in further
+/// racks.
 std::vector<store::ShardConfig> place_shards(std::vector<NodePlace> nodes, std::size_t shard_count,
                                              std::size_t volume_shards = 0);
 

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "coordinator/rehoming.h"
+#include "coordinator/spare_choice.h"
 
 namespace perdure::coordinator {
 namespace {
@@ -61,7 +62,7 @@ class Steward::Round {
       if (!shard.owner) continue;
       if (shard.status.changing()) {
         call_off_if_hopeless(shard);
-      } else if (!mend(shard)) {
+      } else if (!mend(shard) && !mend_spares(shard)) {
         sound.push_back(&shard);
       }
     }
@@ -111,6 +112,10 @@ class Steward::Round {
            (sickness.is_unsteady(node) && sickness.absence_of(node) >= steward_.patience_.repair);
   }
 
+  [[nodiscard]] bool has_failed(const ShardView& shard, NodeId node) const {
+    return steward_.copy_failures_.has_failed_lately(shard, node);
+  }
+
   [[nodiscard]] bool is_well(NodeId node) const {
     const auto unwell = steward_.unwell_at_.find(node);
     return survey_.can_write(node) && !survey_.drained.contains(node) && !is_sick(node) &&
@@ -119,6 +124,10 @@ class Steward::Round {
   }
 
   void propose(const ShardView& shard, const Nodes& members) {
+    propose(shard, members, spare_choice_.choose(shard.config(), members));
+  }
+
+  void propose(const ShardView& shard, const Nodes& members, const Nodes& spares) {
     const Nodes present = members_of(shard.config());
     count(present, present, -1);
     count(members, present, 1);
@@ -126,35 +135,58 @@ class Steward::Round {
     wanted.set_shard(shard.config().shard());
     wanted.set_version(shard.config().version());
     for (const NodeId node : members) wanted.add_members(node.value());
+    for (const NodeId node : spares) wanted.add_spares(node.value());
     // An owner that is removed passes the shard to the new home.
     if (std::ranges::count(members, *shard.owner) == 0) {
       steward_.heirs_[wanted.shard()] = members.front();
     }
   }
 
-  /// The running node that best joins `others`, if it is not too busy just now. A suspect is the
-  /// last resort.
+  /// The running node that best joins `others`, if it is not too busy just now. A spare that holds
+  /// the log comes first, and a suspect is the last resort.
   std::optional<NodeId> choose_newcomer(const ShardView& shard, const Nodes& others,
                                         int arriving_max) {
-    Nodes spares = terrain_.spares(others);
-    std::erase_if(spares, [&](NodeId node) {
-      return !survey_.can_write(node) || store::takes_part(shard.config(), node);
+    Nodes candidates = terrain_.candidates(others);
+    std::erase_if(candidates, [&](NodeId node) {
+      return !survey_.can_write(node) || store::takes_part(shard.config(), node) ||
+             has_failed(shard, node);
     });
-    const auto best = std::ranges::min_element(spares, {}, [&](NodeId node) {
-      return std::tuple(steward_.is_suspect(node), terrain_.count_in_rack_of(node, others),
-                        survey_.drained.contains(node), loads_[node].count, loads_[node].arriving);
+    const auto best = std::ranges::min_element(candidates, {}, [&](NodeId node) {
+      return std::tuple(steward_.is_suspect(node), !shard.replicas.contains(node),
+                        terrain_.count_in_rack_of(node, others), survey_.drained.contains(node),
+                        loads_[node].count, loads_[node].arriving);
     });
-    if (best == spares.end() || loads_[*best].arriving >= arriving_max) return std::nullopt;
+    if (best == candidates.end() || loads_[*best].arriving >= arriving_max) return std::nullopt;
     return *best;
   }
 
   void call_off_if_hopeless(const ShardView& shard) {
     const store::ShardConfig& config = shard.config();
+    if (config.next().empty() || config.joint()) return;
+    const auto is_here = [&](NodeId node) {
+      return !is_away_for(node, steward_.patience_.repair / 4);
+    };
     const NodeId last = store::participants(config).back();
-    if (store::is_voter(config, last)) return;
-    if (is_away_for(last, steward_.patience_.repair / 4) || !terrain_.may_hold(last)) {
-      propose(shard, members_of(config));
+    const bool lacks_newcomer =
+        !store::is_voter(config, last) &&
+        (!is_here(last) || !terrain_.may_hold(last) || shard.is_failing(last));
+    const store::DecidingSet next{.members = Nodes(config.next().begin(), config.next().end())};
+    if (lacks_newcomer || (shard.status.needs_spares() && !next.has_majority(is_here))) {
+      propose(shard, members_of(config), {});
     }
+  }
+
+  /// Says if it began to change them.
+  bool mend_spares(const ShardView& shard) {
+    const store::DecidingSet set{.members = members_of(shard.config())};
+    const auto is_ready = [&](NodeId node) {
+      return !shard.is_ailing(node) && !shard.lacks_copies(node);
+    };
+    if (survey_.recovering || !set.has_majority(is_ready)) return false;
+    const Nodes spares = spare_choice_.choose(shard.config(), set.members);
+    if (std::ranges::is_permutation(spares, store::spares(shard.config()))) return false;
+    propose(shard, set.members, spares);
+    return true;
   }
 
   /// Replaces a member that is lost, retired or sick, or adds one that is lacking. Says if it began
@@ -164,7 +196,11 @@ class Steward::Round {
     for (const NodeId member : members) {
       const bool is_lost =
           is_away_for(member, steward_.patience_.repair) && shard.is_ailing(member);
-      if ((is_lost || terrain_.is_retired(member)) && replace(shard, member)) return true;
+      // Without two of its members, a change can end only if it replaces one of those.
+      const bool may_leave = !shard.status.needs_spares() || shard.is_ailing(member);
+      if ((is_lost || (terrain_.is_retired(member) && may_leave)) && replace(shard, member)) {
+        return true;
+      }
     }
     if (members.size() > terrain_.members_possible()) return drop_surplus(shard);
     if (members.size() == terrain_.members_possible()) return replace_sick(shard);
@@ -180,7 +216,7 @@ class Steward::Round {
   bool replace_sick(const ShardView& shard) {
     const Nodes members = members_of(shard.config());
     for (const NodeId member : members) {
-      if (!is_sick(member)) continue;
+      if (!is_sick(member) && !steward_.copy_failures_.is_to_leave(shard, member)) continue;
       if (!shard.is_ailing(member) && !shard.status.ailing().empty()) continue;
       const auto newcomer = choose_newcomer(shard, without(members, member), repairs_per_node);
       if (!newcomer || steward_.is_suspect(*newcomer)) continue;
@@ -196,7 +232,7 @@ class Steward::Round {
     const Nodes members = members_of(shard.config());
     const auto may_hold = [&](NodeId node) { return terrain_.may_hold(node); };
     if (!shard.status.ailing().empty() || !std::ranges::all_of(members, may_hold) ||
-        !terrain_.spares(members).empty()) {
+        !terrain_.candidates(members).empty()) {
       return false;
     }
     Nodes leavers = members;
@@ -217,12 +253,12 @@ class Steward::Round {
       propose(shard, replacing(members, leaver, *newcomer));
       return true;
     }
-    const Nodes spares = without(terrain_.spares(others), leaver);
-    if (spares.empty() && terrain_.is_retired(leaver) && !others.empty()) {
+    const Nodes candidates = without(terrain_.candidates(others), leaver);
+    if (candidates.empty() && terrain_.is_retired(leaver) && !others.empty()) {
       propose(shard, others);
       return true;
     }
-    if (std::ranges::none_of(spares, [&](NodeId node) { return survey_.can_write(node); })) {
+    if (std::ranges::none_of(candidates, [&](NodeId node) { return survey_.can_write(node); })) {
       advice_.obstacle = fmt::format(
           "the replicas of node-{} wait for it: no running node is in a {} that their shards lack",
           leaver.value(), terrain_.domain_name());
@@ -232,7 +268,10 @@ class Steward::Round {
 
   bool hand_back(const ShardView& shard) {
     const NodeId home{shard.config().members(0)};
-    if (home == shard.owner || !is_well(home) || !terrain_.may_hold(home)) return false;
+    if (home == shard.owner || !is_well(home) || !terrain_.may_hold(home) ||
+        shard.lacks_copies(home) || shard.is_failing(home)) {
+      return false;
+    }
     if (pauses_left_ == 0 || !receivers_.insert(home).second) return true;
     --pauses_left_;
     store::HandOver& wish = *advice_.requests[*shard.owner].add_hand_over();
@@ -304,7 +343,8 @@ class Steward::Round {
       if (std::ranges::count(ideal, leaver) > 0 || (pauses && pauses_left_ == 0)) continue;
       const Nodes others = without(members, leaver);
       const auto newcomer = std::ranges::find_if(ideal, [&](NodeId node) {
-        return terrain_.fits(node, others) && loads_[node].arriving < moves_per_node;
+        return terrain_.fits(node, others) && loads_[node].arriving < moves_per_node &&
+               !has_failed(shard, node);
       });
       if (newcomer == ideal.end()) continue;
       if (pauses) --pauses_left_;
@@ -382,6 +422,9 @@ class Steward::Round {
   std::map<NodeId, Replicas> loads_;
   std::optional<int> least_load_;
   std::set<NodeId> receivers_;
+  SpareChoice spare_choice_{survey_, terrain_, [this](NodeId node) {
+                              return is_away_for(node, steward_.patience_.repair) || is_sick(node);
+                            }};
   Advice advice_;
 };
 
@@ -416,6 +459,7 @@ void Steward::observe(const Survey& survey, const Terrain& terrain, Instant now)
       if (shard.is_ailing(node) && store::is_voter(shard.config(), node)) unwell_at_[node] = now;
     }
   }
+  copy_failures_.observe(survey, now);
   sickness_.observe(survey, terrain, observe_owners(survey, now), now);
 }
 

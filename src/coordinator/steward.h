@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "coordinator/balance.h"
+#include "coordinator/copy_failures.h"
 #include "coordinator/sickness.h"
 #include "coordinator/survey.h"
 #include "coordinator/terrain.h"
@@ -46,6 +47,7 @@ class Steward {
   Census census_;
   Misfits misfits_;
   Sickness sickness_;
+  CopyFailures copy_failures_{patience_};
   store::Quarantine quarantined_;
   /// A node that cannot write counts as away.
   std::map<NodeId, Instant> away_since_;

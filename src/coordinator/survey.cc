@@ -51,6 +51,14 @@ bool ShardView::is_ailing(NodeId node) const {
   return std::ranges::count(status.ailing(), node.value()) > 0;
 }
 
+bool ShardView::lacks_copies(NodeId node) const {
+  return std::ranges::count(status.lacking_copies(), node.value()) > 0;
+}
+
+bool ShardView::is_failing(NodeId node) const {
+  return std::ranges::count(status.failing(), node.value()) > 0;
+}
+
 std::vector<NodeId> ShardView::lacking_tombstones() const {
   std::vector<NodeId> nodes(config().former().begin(), config().former().end());
   std::erase_if(nodes, [&](NodeId node) {

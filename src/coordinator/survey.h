@@ -23,10 +23,12 @@ struct ShardView {
   bool used = false;
 
   [[nodiscard]] const store::ShardConfig& config() const { return status.config(); }
-  /// By the owner's word.
+  /// These three are by the owner's word.
   [[nodiscard]] bool is_ailing(NodeId node) const;
-  /// The former members that showed no current tombstone. Each may have lost its disk, and would
-  /// then help an old disk to revive the set that it was in.
+  [[nodiscard]] bool lacks_copies(NodeId node) const;
+  [[nodiscard]] bool is_failing(NodeId node) const;
+  /// The former members and spares that showed no current tombstone. Each may have lost its disk,
+  /// and would then help an old disk to revive the set that it was in.
   [[nodiscard]] std::vector<NodeId> lacking_tombstones() const;
 };
 

@@ -17,6 +17,7 @@ Terrain::Terrain(const std::vector<NodePlace>& nodes, const std::set<NodeId>& re
                        .host = hosts.emplace(node.host, hosts.size()).first->second};
   }
   by_rack_ = racks.size() >= racks_to_outlive_one;
+  has_racks_for_spares_ = racks.size() >= racks_to_outlive_two;
   const std::size_t domains = by_rack_ ? racks.size() : machines.size();
   members_possible_ = std::min(store::members_max, domains);
   nodes_to_spare_ = domains >= racks_to_outlive_one ? places_.size() / domains : 0;
@@ -27,7 +28,7 @@ std::size_t Terrain::domain_of(NodeId node) const {
 }
 
 std::size_t Terrain::count_sharing(NodeId node, const Nodes& others,
-                                   std::size_t Spot::* place) const {
+                                   std::size_t Spot::*place) const {
   return std::ranges::count_if(others, [&](NodeId other) {
     return may_hold(other) && spots_.at(other).*place == spots_.at(node).*place;
   });
@@ -38,7 +39,7 @@ bool Terrain::fits(NodeId node, const Nodes& others) const {
          count_sharing(node, others, by_rack_ ? &Spot::rack : &Spot::machine) == 0;
 }
 
-Nodes Terrain::spares(const Nodes& others) const {
+Nodes Terrain::candidates(const Nodes& others) const {
   Nodes nodes;
   for (const auto& [node, spot] : spots_) {
     if (fits(node, others)) nodes.push_back(node);

@@ -20,6 +20,7 @@ class Terrain {
   [[nodiscard]] bool is_retired(NodeId node) const { return retired_.contains(node); }
   /// How many members a shard can have here.
   [[nodiscard]] std::size_t members_possible() const { return members_possible_; }
+  [[nodiscard]] bool has_racks_for_spares() const { return has_racks_for_spares_; }
   /// "rack", or "machine" where there are too few racks.
   [[nodiscard]] std::string_view domain_name() const { return by_rack_ ? "rack" : "machine"; }
 
@@ -34,7 +35,7 @@ class Terrain {
   /// Whether `node` may hold a replica beside `others`.
   [[nodiscard]] bool fits(NodeId node, const Nodes& others) const;
   /// Every node that does, running or not.
-  [[nodiscard]] Nodes spares(const Nodes& others) const;
+  [[nodiscard]] Nodes candidates(const Nodes& others) const;
   [[nodiscard]] std::size_t count_in_rack_of(NodeId node, const Nodes& others) const;
 
  private:
@@ -45,12 +46,13 @@ class Terrain {
   };
 
   [[nodiscard]] std::size_t count_sharing(NodeId node, const Nodes& others,
-                                          std::size_t Spot::* place) const;
+                                          std::size_t Spot::*place) const;
 
   std::vector<NodePlace> places_;
   std::set<NodeId> retired_;
   std::map<NodeId, Spot> spots_;
   bool by_rack_;
+  bool has_racks_for_spares_;
   std::size_t members_possible_;
   std::size_t nodes_to_spare_;
 };

@@ -173,10 +173,7 @@ void Ownership::finish_conversions() {
       return copy.phase() == CopyState::WHOLE &&
              copy.flushed() == volume->replication().last().index();
     };
-    const auto has_quorum = [&](const store::Nodes& members) {
-      return std::cmp_greater_equal(std::ranges::count_if(members, has_it),
-                                    store::quorum_of(members.size()));
-    };
+    const auto has_quorum = [&](const store::DecidingSet& set) { return set.has_majority(has_it); };
     const CopyState& own =
         copies_.reports().of(facilities_.self, VolumeId::parse(volume->id()).value());
     // Its own copy is worth the wait, since a hand-over interrupts the shard's other servers.
@@ -193,12 +190,16 @@ void Ownership::finish_conversions() {
 bool Ownership::hand_on() {
   bool seeks_heir = false;
   for (const auto& [volume, supervisor] : supervisors_) {
-    if (!supervisor.is_to_run() || !lacks_own_copy(volume)) continue;
+    const bool lacks_copy = lacks_own_copy(volume);
+    if (!supervisor.is_to_run() || !(lacks_copy || supervisor.keeps_crashing())) continue;
+    if (!lacks_copy) copies_.note_crashes();
     seeks_heir = true;
     for (const NodeId heir : store::voters(copies_.shard().config())) {
+      // One that crashes everywhere must not keep moving the shard's other servers.
+      if (!lacks_copy && copies_.shard().is_failing(heir)) continue;
       if (copies_.reports().can_serve(heir, volume, copies_.log()) &&
           copies_.shard().hand_over(heir)) {
-        spdlog::info("shard {}: a copy here cannot serve, and node-{}'s can",
+        spdlog::info("shard {}: a server cannot run here, so node-{} is to try",
                      copies_.shard().id().value(), heir.value());
         return false;
       }

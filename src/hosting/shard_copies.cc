@@ -12,6 +12,8 @@ namespace perdure::hosting {
 
 using volumes::CopyState;
 
+void ShardCopies::note_crashes() { has_crashed_.set_after(10min); }
+
 const CopyReports& ShardCopies::reports() const {
   reports_.update(shard_.notes());
   return reports_;
@@ -82,16 +84,18 @@ void ShardCopies::compare(VolumeId volume, Standby& standby) const {
 void ShardCopies::publish() {
   volumes::MemberNote note;
   bool stands_last = false;
+  bool is_failing = has_crashed_.is_set();
   for (const auto& [volume, standby] : standbys_) {
     if (!is_needed(volume)) continue;
     *note.add_copies() = standby.state();
     stands_last |= standby.is_unfit();
+    is_failing |= standby.is_failing();
   }
-  shard_.publish(note.SerializeAsString(), stands_last);
+  shard_.publish(note.SerializeAsString(), stands_last || is_failing, is_failing);
 }
 
 std::vector<io::Address> ShardCopies::sources_of(VolumeId volume) const {
-  store::Nodes nodes = store::participants(shard_.config());
+  store::Nodes nodes = store::named_nodes(shard_.config());
   std::erase_if(nodes, [&](NodeId node) {
     return node == facilities_.self || reports().of(node, volume).phase() != CopyState::WHOLE;
   });

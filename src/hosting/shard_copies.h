@@ -26,6 +26,8 @@ class ShardCopies {
   bool follow();
   /// Sets the standbys to work, and tells the other members how they are.
   void tend();
+  /// A server keeps crashing on this node, which then counts as failing for a while.
+  void note_crashes();
   /// These two are as in Standby.
   void flush();
   void finish();
@@ -48,6 +50,7 @@ class ShardCopies {
   std::pair<bool, std::size_t> swept_;
   /// No copy is opened while one may be erased.
   bool is_sweeping_ = false;
+  io::Timer has_crashed_{facilities_.loop, [this] { on_change_(); }};
 };
 
 }  // namespace perdure::hosting

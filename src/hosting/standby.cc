@@ -139,6 +139,9 @@ void Standby::on_outcome(Applier::Outcome outcome) {
     }
   }
   if (phase == Copy::Phase::whole) fetches_ = 0;
+  if (phase == Copy::Phase::whole && outcome.state.flushed.index >= failed_before_) {
+    failed_before_.reset();
+  }
   failure_.reset();
   state_ = std::move(outcome.state);
   is_closed_ = outcome.is_closed;
@@ -157,6 +160,7 @@ void Standby::on_failure(const Error& error) {
     spdlog::warn("the copy of {} falls behind: {}", name_, error.message);
   }
   failure_ = error;
+  if (is_unfit() && error.code != ENOSPC) failed_before_ = log_.summarized(volume_);
   state_.reset();
   fetch_ = {};
   retry_.set_after(back_off(now - failing_since_, 20ms, 2s));
@@ -208,7 +212,10 @@ Hold Standby::lend(Stamp last) {
   }));
 }
 
-void Standby::on_flushed(std::uint64_t index) { state_.value().flushed = {.index = index}; }
+void Standby::on_flushed(std::uint64_t index) {
+  state_.value().flushed = {.index = index};
+  failed_before_.reset();
+}
 
 void Standby::look_for_digest(std::uint64_t index) {
   if (!is_lent_ || is_busy_ || state_.value().digest.index >= index) return;

@@ -27,6 +27,8 @@ class Standby {
   [[nodiscard]] volumes::CopyState state() const;
   /// It is known to be unable to serve.
   [[nodiscard]] bool is_unfit() const;
+  /// It has failed, not for want of room, and has yet to get past that point.
+  [[nodiscard]] bool is_failing() const { return failed_before_.has_value(); }
   /// It has records that the log has not, so the log has lost them.
   [[nodiscard]] bool is_ahead_of(Stamp last) const;
 
@@ -107,6 +109,8 @@ class Standby {
   /// Of the last errand, and when the failures began.
   std::optional<Error> failure_;
   Instant failing_since_;
+  /// How far it should have flushed at that failure.
+  std::optional<std::uint64_t> failed_before_;
   io::Timer retry_{facilities_.loop, [this] { events_.on_change(); }};
   /// The pauses double, since the server may never take that digest.
   std::uint64_t sought_digest_ = 0;

@@ -27,6 +27,8 @@ bool Supervisor::is_to_run() const {
   return is_in_service() && !volume_.replication().settings().is_stopped();
 }
 
+bool Supervisor::keeps_crashing() const { return pause_ == pause_max && restart_.is_set(); }
+
 Instant Supervisor::leases_from() const {
   return std::max(shared_.leases_from, shared_.log.pinned_leases_end(volume_.id()));
 }

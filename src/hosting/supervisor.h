@@ -31,6 +31,8 @@ class Supervisor {
   [[nodiscard]] bool is_to_run() const;
   /// A server has been launched, and has not been seen to end.
   [[nodiscard]] bool has_process() const { return has_process_; }
+  /// It has ended soon after each of about ten starts in a row, and has yet to be started again.
+  [[nodiscard]] bool keeps_crashing() const;
   [[nodiscard]] Instant leases_from() const;
   [[nodiscard]] volumes::VolumeStatus describe() const;
 

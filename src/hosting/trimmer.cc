@@ -4,8 +4,6 @@
 #include <numbers>
 #include <ranges>
 
-#include "store/log/config.h"
-
 namespace perdure::hosting {
 namespace {
 
@@ -95,35 +93,39 @@ bool Trimmer::tend() {
 
 bool Trimmer::may_trim_to(const Summary& summary) const {
   const store::ShardConfig& config = copies_.shard().config();
+  const store::Nodes holders =
+      copies_.shard().needs_spares() ? store::named_nodes(config) : store::participants(config);
   for (const auto& [volume, last] : summary.last) {
     const LoggedVolume& logged = *copies_.log().find(volume);
     if (logged.volume.is_retired() || logged.trimmed.index >= last) continue;
-    for (const NodeId node : store::participants(config)) {
+    for (const NodeId node : holders) {
       if (waits_for(node, volume, summary)) return false;
     }
     // One that a loss has ended may have no copy left.
     if (logged.volume.replication().era() != copies_.shard().era()) continue;
-    for (const store::Nodes& members : store::deciding_sets(config)) {
-      if (!is_safe_with(members, volume, last)) return false;
+    for (const store::DecidingSet& set : store::deciding_sets(config)) {
+      if (!is_safe_with(set, volume, last)) return false;
     }
   }
   return true;
 }
 
-bool Trimmer::is_safe_with(const std::vector<NodeId>& members, VolumeId volume,
+bool Trimmer::is_safe_with(const store::DecidingSet& set, VolumeId volume,
                            std::uint64_t index) const {
   const CopyReports& reports = copies_.reports();
   std::size_t whole = 0;
   std::size_t flushed = 0;
   std::size_t spooled = 0;
-  for (const NodeId node : members) {
+  store::Nodes holders = set.members;
+  if (copies_.shard().needs_spares()) std::ranges::copy(set.spares, std::back_inserter(holders));
+  for (const NodeId node : holders) {
     const CopyState& copy = reports.of(node, volume);
     const bool is_whole = copy.phase() == CopyState::WHOLE;
     // One that has yet to look at its disk may well be.
     if (is_whole || (copy.phase() == CopyState::UNKNOWN && reports.is_in_touch(node))) ++whole;
     if (copy.flushed() >= index) ++(is_whole ? flushed : spooled);
   }
-  const std::size_t quorum = store::quorum_of(members.size());
+  const std::size_t quorum = store::quorum_of(set.members.size());
   // A spool stands in only for a copy that is lost or away, never for one that is slow.
   return flushed >= quorum || (flushed == whole && flushed >= 2 && flushed + spooled >= quorum);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "hosting/shard_copies.h"
+#include "store/log/config.h"
 #include "volumes/volume_log.h"
 
 namespace perdure::hosting {
@@ -41,8 +42,8 @@ class Trimmer {
   [[nodiscard]] bool awaits_own_flush(VolumeId volume) const;
   void summarize();
   [[nodiscard]] bool may_trim_to(const Summary& summary) const;
-  /// Whether that set of members could lose any two, and still have the record.
-  [[nodiscard]] bool is_safe_with(const std::vector<NodeId>& members, VolumeId volume,
+  /// Whether that set could lose any two disks, and still have the record.
+  [[nodiscard]] bool is_safe_with(const store::DecidingSet& set, VolumeId volume,
                                   std::uint64_t index) const;
   [[nodiscard]] bool waits_for(NodeId node, VolumeId volume, const Summary& summary) const;
 

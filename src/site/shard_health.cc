@@ -26,7 +26,7 @@ std::string outlook(const ShardView& shard, NodeId away, const Survey& survey, c
   const coordinator::Terrain terrain = terrain_of(survey, site);
   const Nodes others = coordinator::without(coordinator::members_of(shard.config()), away);
   const auto runs = [&](NodeId node) { return survey.answered.contains(node); };
-  if (std::ranges::any_of(terrain.spares(others), runs)) {
+  if (std::ranges::any_of(terrain.candidates(others), runs)) {
     return fmt::format("node-{} is away, and after {} s its replicas are rebuilt elsewhere",
                        away.value(), site.patience.repair / 1s);
   }
@@ -73,6 +73,21 @@ std::string flaw_in_members(const ShardView& shard, const coordinator::Terrain& 
                      terrain.domain_name());
 }
 
+std::string flaw_in_spares(const ShardView& shard, const coordinator::Terrain& terrain) {
+  const auto& unready = shard.status.unready_spares();
+  if (shard.status.needs_spares()) return "has its spares in use";
+  if (!unready.empty()) {
+    return "waits for its spares: " + list_nodes(Nodes(unready.begin(), unready.end()));
+  }
+  if (!terrain.has_racks_for_spares() || shard.config().spares_size() == store::spares_max) {
+    return "";
+  }
+  return fmt::format(
+      "has {} of its {} spares: adding one needs a coordinator, most of etcd, and a running node "
+      "in another rack",
+      shard.config().spares_size(), store::spares_max);
+}
+
 std::string flaw_in_copies(const ShardView& shard) {
   for (const std::uint64_t node : shard.status.lacking_copies()) {
     if (!store::is_voter(shard.config(), NodeId{node})) continue;
@@ -101,6 +116,24 @@ bool lacks_quorum(const ShardView& shard) {
   });
 }
 
+Nodes members_to_vouch_for(const ShardView& shard, const Survey& survey) {
+  const auto would_count = [&](NodeId node) {
+    if (!store::is_voter(shard.config(), node)) return survey.answered.contains(node);
+    return shard.replicas.contains(node) && shard.replicas.at(node).whole();
+  };
+  const auto would_go_on = [&](const store::DecidingSet& set) {
+    return set.has_quorum(would_count);
+  };
+  if (!shard.status.has_config() || !lacks_quorum(shard) ||
+      !std::ranges::all_of(store::deciding_sets(shard.config()), would_go_on)) {
+    return {};
+  }
+  Nodes nodes = store::voters(shard.config());
+  std::erase_if(
+      nodes, [&](NodeId node) { return !would_count(node) || shard.replicas.at(node).proven(); });
+  return nodes;
+}
+
 std::string why_waiting(const ShardView& shard, const Survey& survey) {
   std::string reason = "no running node holds it";
   for (const auto& [node, status] : shard.replicas) {
@@ -109,7 +142,11 @@ std::string why_waiting(const ShardView& shard, const Survey& survey) {
     if (knows && status.lacks_quorum() == lacks_quorum(shard)) break;
   }
   const Nodes away = members_away(shard, survey);
-  return away.empty() ? reason : fmt::format("{}; no answer from {}", reason, list_nodes(away));
+  if (away.empty()) return reason;
+  return fmt::format("{}; no answer from {}{}", reason, list_nodes(away),
+                     members_to_vouch_for(shard, survey).empty()
+                         ? ""
+                         : "; start a missing node, or see `perdure shard vouch`");
 }
 
 std::string why_import_waits(const Survey& survey) {

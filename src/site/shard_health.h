@@ -54,11 +54,19 @@ coordinator::Terrain terrain_of(const coordinator::Survey& survey, const Site& s
 std::string flaw_in_members(const coordinator::ShardView& shard,
                             const coordinator::Terrain& terrain);
 
+/// Why the shard would not outlive two racks, on a site that allows that. Empty if it would.
+std::string flaw_in_spares(const coordinator::ShardView& shard,
+                           const coordinator::Terrain& terrain);
+
 /// Which member lacks a whole copy of a replicated volume. Empty if none does.
 std::string flaw_in_copies(const coordinator::ShardView& shard);
 
 /// Fails if a running node holds a replica and is not in site.toml.
 Result<> check_nodes_are_listed(const coordinator::Survey& survey, const Site& site);
+
+/// The unproven members that would give the shard a quorum if they counted. Empty if none would.
+coordinator::Nodes members_to_vouch_for(const coordinator::ShardView& shard,
+                                        const coordinator::Survey& survey);
 
 /// What a shard that has no owner waits for.
 std::string why_waiting(const coordinator::ShardView& shard, const coordinator::Survey& survey);

@@ -8,7 +8,11 @@ namespace perdure::store {
 ShardId FollowedShard::id() const { return replica_->log().shard(); }
 const ShardConfig& FollowedShard::config() const { return replica_->log().config(); }
 std::uint64_t FollowedShard::era() const { return replica_->log().era(); }
-bool FollowedShard::is_removed() const { return replica_->log().removed(); }
+
+bool FollowedShard::is_removed() const {
+  const Log& log = replica_->log();
+  return log.removed() || (log.floor().index > 0 && log.head().index == 0);
+}
 
 std::optional<NodeId> FollowedShard::owner() const {
   const Report* leader = replica_->roster().leader(replica_->log().promise());
@@ -23,18 +27,24 @@ const Entry& FollowedShard::at(LogIndex index) const {
   return replica_->log().at(index.value());
 }
 
-void FollowedShard::publish(std::string note, bool stands_last) {
-  replica_->publish(std::move(note), stands_last);
+void FollowedShard::publish(std::string note, bool stands_last, bool is_failing) {
+  replica_->publish(std::move(note), stands_last, is_failing);
+}
+
+bool FollowedShard::is_failing(NodeId node) const {
+  const Report* report = replica_->roster().find(node);
+  return report != nullptr && report->is_failing;
 }
 
 std::map<NodeId, Bytes> FollowedShard::notes() const {
   std::map<NodeId, Bytes> notes;
   for (const Report& report : replica_->roster().reports()) {
-    if (report.note && takes_part(config(), report.node)) notes.emplace(report.node, report.note);
+    if (report.note && has_role(config(), report.node)) notes.emplace(report.node, report.note);
   }
   return notes;
 }
 
+bool FollowedShard::needs_spares() const { return replica_->spare_watch().needs_spares(); }
 Instant FollowedShard::unopposed_since() const { return replica_->election().unopposed_since(); }
 Ballot FollowedShard::former_ballot() const { return replica_->election().former(); }
 Result<> FollowedShard::hand_over(NodeId heir) { return replica_->hand_over(heir); }

@@ -18,9 +18,10 @@ class FollowedShard {
   explicit FollowedShard(Replica& replica) : replica_(&replica) {}
 
   [[nodiscard]] ShardId id() const;
-  /// These three are as in ShardStatus.
+  /// These two are as in ShardStatus.
   [[nodiscard]] const ShardConfig& config() const;
   [[nodiscard]] std::uint64_t era() const;
+  /// This node has been removed or, as a spare, released. It is to keep nothing of the shard.
   [[nodiscard]] bool is_removed() const;
   /// This node, or the one that it follows.
   [[nodiscard]] std::optional<NodeId> owner() const;
@@ -34,13 +35,16 @@ class FollowedShard {
   [[nodiscard]] const Entry& at(LogIndex index) const;
 
   /// Tells the other members something that the store does not read. One that `stands_last` does so
-  /// in every election.
-  void publish(std::string note, bool stands_last);
-  /// The latest note of each member or newcomer that is in touch, this one included.
+  /// in every election. One that `is_failing` for long is replaced.
+  void publish(std::string note, bool stands_last, bool is_failing);
+  [[nodiscard]] bool is_failing(NodeId node) const;
+  /// The latest note of each member, newcomer or spare that is in touch, this one included.
   [[nodiscard]] std::map<NodeId, Bytes> notes() const;
 
   // The rest need this node to have been elected.
 
+  /// While this holds, the spares keep what a member does.
+  [[nodiscard]] bool needs_spares() const;
   /// No earlier owner has had a quorum's answer to anything that it sent after this time.
   [[nodiscard]] Instant unopposed_since() const;
   /// The last earlier ballot that can have owned the shard.

@@ -48,6 +48,10 @@ Result<> NodeStore::carry_out(const AdminRequest& request, PendingReply& pending
   const auto hand_over = [&](const HandOver& wish) -> Result<> {
     return TRY(find_replica(wish.shard()))->hand_over(NodeId{wish.heir()});
   };
+  const auto vouch = [&](std::uint64_t shard) -> Result<> {
+    return TRY(find_replica(shard))->vouch();
+  };
+  for (const std::uint64_t shard : request.vouch()) note(vouch(shard));
   for (const ShardConfig& config : request.propose()) note(propose(config));
   for (const HandOver& wish : request.hand_over()) note(hand_over(wish));
   for (const ShardConfig& config : request.accept_loss()) note(accept_loss(config));
@@ -94,7 +98,7 @@ std::map<NodeId, std::string> NodeStore::addresses() const {
 
 Result<> NodeStore::create(const ShardConfig& config) {
   TRY(check_config(config, options_));
-  if (!takes_part(config, options_.self)) {
+  if (!has_role(config, options_.self)) {
     return fail(EINVAL, "node-{} is no member of shard {}", options_.self.value(), config.shard());
   }
   if (!damaged_files_.empty()) {
@@ -162,7 +166,7 @@ void NodeStore::describe_node(AdminReply& reply) const {
   exclusions_.describe(reply);
   std::set<std::uint64_t> unknown;
   for (ShardStatus& shard : status()) {
-    for (const NodeId node : participants(shard.config())) {
+    for (const NodeId node : named_nodes(shard.config())) {
       if (!is_sure_of_address(node)) unknown.insert(node.value());
     }
     *reply.add_shards() = std::move(shard);

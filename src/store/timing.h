@@ -39,6 +39,13 @@ inline constexpr Ticks unreadable_ticks = ticks(4s);
 inline constexpr Ticks rest_ticks = ticks(2s);
 inline constexpr Ticks election_hold_ticks = ticks(10s);
 
+/// A replica turns to the spares once it has been short of members for this long.
+inline constexpr Ticks shortage_ticks = ticks(200ms);
+/// A new owner first leaves the links and the disks to its processes, and then checks its spares.
+inline constexpr Ticks spare_check_ticks = ticks(2s);
+/// While a member is still away, spares keep up for this much longer, as one may soon replace it.
+inline constexpr Ticks spare_linger_ticks = ticks(10s);
+
 /// A hand-over waits this long for the shard's checkpoints, and then goes ahead as a crash would.
 inline constexpr Ticks parting_ticks = ticks(3s);
 /// A drained node rests this long after each hand-over, while the heir restores the processes.

@@ -134,6 +134,30 @@ class Balancing : public ::testing::Test {
   }
 };
 
+TEST_F(Balancing, AMemberWhoseCopyKeepsFailingIsReplacedAndTriedAgainMuchLater) {
+  make_site(10, 5);
+  const NodeId member{shards[0].config().members(2)};
+  const auto is_member = [&] { return store::takes_part(shards[0].config(), member); };
+
+  shards[0].add_failing(member.value());
+  run(55);
+  EXPECT_TRUE(is_member());
+  run(10);
+  EXPECT_FALSE(is_member());
+
+  shards[0].clear_failing();
+  EXPECT_EQ(run(500), 0);
+  run(200);
+  EXPECT_TRUE(is_member());
+}
+
+TEST_F(Balancing, NoneIsReplacedIfMostFail) {
+  make_site(10, 5);
+  for (const int place : {0, 1, 2}) shards[0].add_failing(shards[0].config().members(place));
+
+  EXPECT_EQ(run(200), 0);
+}
+
 TEST_F(Balancing, OrdinaryDifferencesOfUseMoveNothing) {
   make_site(30, 5);
   std::minstd_rand random(1);

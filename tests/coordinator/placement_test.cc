@@ -40,6 +40,19 @@ TEST_P(Placement, MembersAreInDifferentRacks) {
   }
 }
 
+TEST_P(Placement, SparesAreInTwoFurtherRacksAndEvenlySpread) {
+  std::map<std::uint64_t, std::size_t> roles;
+  for (const store::ShardConfig& shard : shards) {
+    std::set<std::string> racks;
+    for (const std::uint64_t node : shard.members()) racks.insert(nodes.at(node).rack);
+    for (const std::uint64_t node : shard.spares()) {
+      EXPECT_TRUE(racks.insert(nodes.at(node).rack).second);
+      EXPECT_LE(++roles[node], 3 * shards_per_node);
+    }
+    EXPECT_EQ(shard.spares_size(), GetParam().racks >= 6 ? 2 : 0);
+  }
+}
+
 TEST_P(Placement, HomesTakeTurns) {
   std::set<std::uint64_t> homes;
   for (std::size_t shard = 0; shard < shards.size(); ++shard) {

@@ -93,12 +93,37 @@ TEST_F(ReplicatedVolumes, OneThatHangsIsReplaced) {
   EXPECT_THAT(site.describe(0).last_ending(), HasSubstr("without a word"));
 }
 
-TEST_F(ReplicatedVolumes, OneThatCannotStartIsTriedEverLessOften) {
+TEST_F(ReplicatedVolumes, OneThatKeepsCrashingMovesToAnotherMember) {
+  site.starts_fail_on = 1;
+  site.crash_server(1, 0);
+  site.run_for(4s);
+
+  EXPECT_THAT(site.owner(), Optional(2));
+  EXPECT_TRUE(site.await_replies());
+  EXPECT_THAT(site.status().failing(), ElementsAre(1));
+}
+
+TEST_F(ReplicatedVolumes, AMemberIsFailingForAsLongAsItsCopyCannotBeOpened) {
+  site.block_copy(3, 0);
+  site.mend();
+  site.run_for(10s);
+  EXPECT_THAT(site.status().failing(), ElementsAre(3));
+
+  std::filesystem::remove(site.folder_of(3, 0));
+
+  EXPECT_TRUE(site.await([&] { return site.status().failing().empty(); }));
+}
+
+TEST_F(ReplicatedVolumes, OneThatCanStartNowhereStopsMovingAndIsTriedSeldom) {
   site.starts_fail = true;
   site.crash_server(1, 0);
+  site.run_for(15s);
+  EXPECT_LT(std::exchange(site.launches, 0), 4 * 20);
+  const std::uint64_t ballot = site.status().ballot();
   site.run_for(1min);
 
   EXPECT_LT(site.launches, 30);
+  EXPECT_EQ(site.status().ballot(), ballot);
   EXPECT_THAT(site.describe(0).trouble(), HasSubstr("could not be started"));
   site.starts_fail = false;
   EXPECT_TRUE(site.await_replies());

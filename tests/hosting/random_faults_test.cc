@@ -8,10 +8,11 @@ namespace {
 /// Faults at random. It spoils a node's disk only once the last that it spoiled has been repaired.
 class Ordeal {
  public:
-  explicit Ordeal(Site& site) : site_(site) {}
+  Ordeal(Site& site, bool has_spares) : site_(site), has_spares_(has_spares) {}
 
   void run() {
     for (int turn = 0; turn < 16; ++turn) {
+      if (has_spares_ && chance_.percent(30)) strand_two();
       for (std::uint64_t left = chance_.below(3); left > 0; --left) strike();
       site_.run_for(chance_.between({}, 1500ms));
       site_.look_at_copies();
@@ -79,6 +80,12 @@ class Ordeal {
     }
   }
 
+  void strand_two() {
+    fabric_.heal();
+    cut_off({draw_node(), 1 + chance_.below(4)});
+    site_.run_for(chance_.between(600ms, 3s));
+  }
+
   /// The owner, which alone has its last records, returns to find another's in their place.
   void strand_a_tail() {
     const std::optional<std::size_t> owner = site_.owner();
@@ -132,6 +139,7 @@ class Ordeal {
   }
 
   Site& site_;
+  bool has_spares_;
   sim::Chance& chance_ = site_.world.chance;
   sim::Fabric& fabric_ = site_.world.fabric;
 };
@@ -147,11 +155,12 @@ std::uint64_t number_from(const char* variable, std::uint64_t otherwise) {
 }
 
 /// It stops at the first seed that shows something wrong.
-Tally run_ordeals(Defect defect, std::uint64_t first_seed, std::uint64_t seeds) {
+Tally run_ordeals(Defect defect, std::uint64_t first_seed, std::uint64_t seeds,
+                  bool has_spares = false) {
   for (std::uint64_t seed = first_seed; seed < first_seed + seeds; ++seed) {
     SCOPED_TRACE(fmt::format("PERDURE_SIM_SEED={}", seed));
-    Site site(seed, defect);
-    Ordeal(site).run();
+    Site site(seed, defect, has_spares);
+    Ordeal(site, has_spares).run();
     const bool has_healed = site.await_replies(200) && site.await_copies();
     site.look_at_copies();
     // A later reply shows what has been committed.
@@ -167,6 +176,14 @@ Tally run_ordeals(Defect defect, std::uint64_t first_seed, std::uint64_t seeds) 
 TEST(ReplicatedVolumesUnderRandomFaults, NoReplyIsWrongAndNoCopyHasAnUncommittedRecord) {
   const Tally tally = run_ordeals(Defect::none, number_from("PERDURE_SIM_SEED", 1),
                                   number_from("PERDURE_SIM_FAILOVERS", 12));
+
+  EXPECT_EQ(tally.wrong_replies, 0);
+  EXPECT_EQ(tally.uncommitted_copies, 0);
+}
+
+TEST(ReplicatedVolumesUnderRandomFaults, NorWhileSparesStandIn) {
+  const Tally tally = run_ordeals(Defect::none, number_from("PERDURE_SIM_SEED", 1),
+                                  number_from("PERDURE_SIM_FAILOVERS", 5), /*has_spares=*/true);
 
   EXPECT_EQ(tally.wrong_replies, 0);
   EXPECT_EQ(tally.uncommitted_copies, 0);

@@ -45,7 +45,8 @@ class ModelLauncher final : public Launcher {
   Hold launch(const Order& order, Events events) override {
     Run& run = runs_.emplace_back(std::stoul(order.settings.name()), std::move(events));
     ++site_.launches;
-    if (site_.starts_fail) {
+    if (site_.starts_fail ||
+        (site_.starts_fail_on && site_.nodes[*site_.starts_fail_on].host() == owner_.host)) {
       end(run, "could not be started");
     } else {
       run.server.emplace(site_.world, owner_, order, site_.clients.at(run.volume),
@@ -151,14 +152,14 @@ class Site::NodeProgram final : public store::Owner {
   volumes::ShardService service_;
 };
 
-Site::Site(std::uint64_t seed, Defect defect) : world(seed) {
+Site::Site(std::uint64_t seed, Defect defect, bool has_spares) : world(seed) {
   spdlog::set_level(std::getenv("PERDURE_SIM_LOG") ? spdlog::level::info : spdlog::level::off);
   for (const auto& [node, address] : node_addresses()) {
     nodes.emplace_back(world, address.host).disk().set_size(48 << 20);
   }
   mend();
 
-  const std::vector<std::uint64_t> members{1, 2, 3, 4};
+  std::vector<std::uint64_t> members{1, 2, 3, 4};
   store::AdminRequest request;
   store::ShardConfig& config = *request.add_create();
   config.set_shard(shard.value());
@@ -166,6 +167,9 @@ Site::Site(std::uint64_t seed, Defect defect) : world(seed) {
   config.set_volume_shards(1);
   config.set_version(1);
   config.mutable_members()->Assign(members.begin(), members.end());
+  if (has_spares) {
+    for (const std::uint64_t spare : {0, 5}) config.add_spares(members.emplace_back(spare));
+  }
   administer(members, request);
   INVARIANT(await([&] { return owner().has_value(); }));
   for (std::size_t volume = 0; volume < volume_count; ++volume) {
@@ -233,6 +237,12 @@ void Site::lose_copies(std::size_t node) {
   fs::remove_all(folder_of(node));
 }
 
+void Site::block_copy(std::size_t node, std::size_t volume) {
+  nodes[node].cut_power();
+  std::filesystem::remove_all(folder_of(node, volume));
+  std::filesystem::create_symlink(folder_of(node, volume), folder_of(node, volume));
+}
+
 void Site::rot_copy(std::size_t node, std::size_t volume) {
   nodes[node].cut_power();
   const Path database = kit::sqlite::database_file(folder_of(node, volume));
@@ -289,6 +299,7 @@ void Site::replace_member(std::uint64_t leaver, std::uint64_t newcomer) {
   store::AdminRequest request;
   store::ShardConfig& config = *request.add_propose() = status().config();
   std::ranges::replace(*config.mutable_members(), leaver, newcomer);
+  config.clear_spares();
   administer({owner().value()}, request);
 }
 

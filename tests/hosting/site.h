@@ -23,10 +23,11 @@ inline constexpr Limits limits{.summary_period = 500ms,
                                .untrimmed_bytes_max = 1 << 20,
                                .fair_share_bytes = 64 << 10};
 
-/// The volumes have shard 1, at first on nodes 1 to 4. The processes' shard 0 is never created.
+/// The volumes have shard 1, at first on nodes 1 to 4, with any spares on 0 and 5. The processes'
+/// shard 0 is never created.
 class Site {
  public:
-  explicit Site(std::uint64_t seed, Defect defect = Defect::none);
+  explicit Site(std::uint64_t seed, Defect defect = Defect::none, bool has_spares = false);
   ~Site();
 
   void start_node(std::size_t node);
@@ -44,6 +45,8 @@ class Site {
   /// But for the backup, these cut the node's power first.
   void wipe(std::size_t node);
   void lose_copies(std::size_t node);
+  /// Puts a link to itself in the copy's place.
+  void block_copy(std::size_t node, std::size_t volume);
   void rot_copy(std::size_t node, std::size_t volume);
   void back_up_copies(std::size_t node);
   void restore_copies(std::size_t node);
@@ -77,8 +80,9 @@ class Site {
   std::deque<sim::Machine> nodes;
   std::array<Clients, volume_count> clients;
   std::size_t launches = 0;
-  /// While it is set, every server fails as it starts.
+  /// While it is set, every server fails as it starts; or those on that node do.
   bool starts_fail = false;
+  std::optional<std::size_t> starts_fail_on;
 
  private:
   class NodeProgram;

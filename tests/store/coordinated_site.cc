@@ -89,7 +89,8 @@ bool CoordinatedSite::is_in_order() {
   return std::ranges::all_of(survey().shards, [&](const coordinator::ShardView& shard) {
     const Nodes members = coordinator::members_of(shard.config());
     return !shard.status.changing() && shard.owner == members.front() &&
-           members.size() >= ground.members_possible() &&
+           members.size() >= ground.members_possible() && shard.status.unready_spares().empty() &&
+           shard.config().spares_size() == (ground.has_racks_for_spares() ? 2 : 0) &&
            std::ranges::all_of(members, [&](NodeId node) { return ground.may_hold(node); });
   });
 }

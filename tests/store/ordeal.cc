@@ -10,11 +10,14 @@ namespace {
 
 CoordinatedSite draw_site(std::uint64_t seed, sim::Chance& chance) {
   constexpr std::array<std::size_t, 12> sizes = {1, 2, 3, 3, 4, 4, 4, 5, 5, 5, 6, 7};
-  const SimulatedSite::Shape shape{.nodes = sizes.at(chance.below(sizes.size())),
-                                   .shards = 1 + chance.below(3),
-                                   .log_file_bytes = 4096U << chance.below(4),
-                                   .log_scrub_every = chance.between(100ms, 2s)};
-  const std::size_t racks = chance.percent(60) ? shape.nodes : 1 + chance.below(shape.nodes);
+  const bool has_spares = seed >= Ordeal::first_seed_with_spares;
+  const SimulatedSite::Shape shape{
+      .nodes = has_spares ? 6 + chance.below(3) : sizes.at(chance.below(sizes.size())),
+      .shards = 1 + chance.below(3),
+      .log_file_bytes = 4096U << chance.below(4),
+      .log_scrub_every = chance.between(100ms, 2s)};
+  const std::size_t racks =
+      has_spares || chance.percent(60) ? shape.nodes : 1 + chance.below(shape.nodes);
   coordinator::Patience patience{.repair = chance.between(200ms, 4s),
                                  .calm = chance.between(100ms, 1500ms)};
   const Duration survey_every = chance.between(100ms, 500ms);
@@ -27,13 +30,17 @@ CoordinatedSite draw_site(std::uint64_t seed, sim::Chance& chance) {
 Ordeal::Ordeal(std::uint64_t seed) : Ordeal(seed, sim::Chance(~seed)) {}
 
 Ordeal::Ordeal(std::uint64_t seed, sim::Chance shaper)
-    : site_(draw_site(seed, shaper)),
+    : has_spares_(seed >= first_seed_with_spares),
+      site_(draw_site(seed, shaper)),
       chance_(site_.world.chance),
       weights_(faults().size()),
       backups_(nodes()) {
   spdlog::set_level(spdlog::level::debug);
   for (auto& weight : weights_) weight = chance_.percent(30) ? 0 : 1 + chance_.below(4);
   weights_[0] += 4;
+  if (!has_spares_) return;
+  // Spares help only a site that is otherwise well.
+  for (auto& weight : std::span(weights_).last(3)) weight += 4;
 }
 
 std::vector<std::string> Ordeal::run() {
@@ -174,11 +181,12 @@ void Ordeal::expect_progress() {
     for (const ShardStatus& status : site_.node(node).store().status()) {
       const ShardConfig& config = status.config();
       site_.violations.push_back(fmt::format(
-          "no progress: node {}{}, shard {}, ballot {}, head {}, members {} then {} (version "
+          "no progress: node {}{}, shard {}, ballot {}, head {}, members {} then {}, spares {} "
+          "(version "
           "{}){}{}: {}",
           node, site_.is_proven(node) ? "" : " (unproven)", config.shard(), status.ballot(),
           status.head_index(), fmt::join(config.members(), ","), fmt::join(config.next(), ","),
-          config.version(), status.removed() ? ", removed" : "",
+          fmt::join(config.spares(), ","), config.version(), status.removed() ? ", removed" : "",
           !status.owned()                                           ? ""
           : site_.node(node).all_committed(ShardId{config.shard()}) ? ", owned"
                                                                     : ", owned but stuck",

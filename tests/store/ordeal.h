@@ -11,6 +11,9 @@ namespace perdure::store::testing {
 /// repaired, or two of four members if the loss is of a kind that they must find.
 class Ordeal {
  public:
+  /// From this seed on, the site has spares, and also loses two members of a shard at once.
+  static constexpr std::uint64_t first_seed_with_spares = 1'000'000'000;
+
   explicit Ordeal(std::uint64_t seed);
 
   /// Returns the violations.
@@ -39,7 +42,7 @@ class Ordeal {
   void expect_erasure();
 
   // In ordeal_faults.cc.
-  static std::span<const Fault> faults();
+  [[nodiscard]] std::span<const Fault> faults() const;
   void back_up(std::size_t node);
   void maybe_start_soon(std::size_t node);
   [[nodiscard]] std::set<BlobId> untrimmed_blobs();
@@ -79,7 +82,11 @@ class Ordeal {
   bool upset_coordinator(std::size_t node);
   bool upset_control_store(std::size_t node);
   bool mend(std::size_t node);
+  [[nodiscard]] Nodes two_members();
+  bool lose_two_members(std::size_t node);
+  bool cut_off_two_members(std::size_t node);
 
+  bool has_spares_;
   CoordinatedSite site_;
   sim::Chance& chance_;
   /// Each seed leaves some faults out, and so goes deeper into the rest.

@@ -7,7 +7,7 @@
 
 namespace perdure::store::testing {
 
-std::span<const Ordeal::Fault> Ordeal::faults() {
+std::span<const Ordeal::Fault> Ordeal::faults() const {
   static constexpr auto all = std::to_array<Fault>({
       {"start a stopped node", &Ordeal::start},
       {"heal the network", &Ordeal::heal},
@@ -40,8 +40,10 @@ std::span<const Ordeal::Fault> Ordeal::faults() {
       {"kill or stall a coordinator", &Ordeal::upset_coordinator},
       {"stop, wipe or roll back the control store", &Ordeal::upset_control_store},
       {"mend everything", &Ordeal::mend},
+      {"lose two members", &Ordeal::lose_two_members},
+      {"cut two members off", &Ordeal::cut_off_two_members},
   });
-  return all;
+  return std::span(all).first(all.size() - (has_spares_ ? 0 : 2));
 }
 
 bool Ordeal::start(std::size_t node) {
@@ -192,6 +194,7 @@ bool Ordeal::is_repaired(std::size_t node) {
   const auto is_sure = [&](const coordinator::ShardView& shard) {
     if (shard.replicas.contains(NodeId{node})) return true;
     return shard.owner && !shard.status.changing() && shard.status.ailing().empty() &&
+           std::ranges::count(shard.status.unready_spares(), node) == 0 &&
            !lacks_tombstone(node, shard.config());
   };
   return site_.is_proven(node) && std::ranges::all_of(site_.survey().shards, is_sure) &&
@@ -342,6 +345,38 @@ bool Ordeal::change_members(std::size_t node) {
   for (const NodeId member : members) wanted.add_members(member.value());
   site_.ask(shard->owner->value(), request);
   return true;
+}
+
+Nodes Ordeal::two_members() {
+  const auto shard = any_owned_shard();
+  if (!shard || shard->config().spares().empty()) return {};
+  Nodes members = coordinator::members_of(shard->config());
+  while (members.size() > 2) {
+    members = coordinator::without(members, members[chance_.below(members.size())]);
+  }
+  return members;
+}
+
+bool Ordeal::lose_two_members(std::size_t /*node*/) {
+  const Nodes victims = two_members();
+  for (const NodeId node : victims) lose_machine(node.value());
+  wait_up_to(3s);
+  return !victims.empty();
+}
+
+/// They go on running and reach each other, so both halves seek the spares.
+bool Ordeal::cut_off_two_members(std::size_t /*node*/) {
+  const Nodes victims = two_members();
+  const std::uint64_t cut_percent = chance_.percent(50) ? 100 : 60;
+  for (std::size_t other = 0; other < nodes(); ++other) {
+    if (std::ranges::count(victims, NodeId{other}) > 0 || !chance_.percent(cut_percent)) continue;
+    for (const NodeId node : victims) {
+      site_.world.fabric.cut(site_.machine(node.value()).host(), site_.machine(other).host());
+      site_.world.fabric.cut(site_.machine(other).host(), site_.machine(node.value()).host());
+    }
+  }
+  wait_up_to(3s);
+  return !victims.empty();
 }
 
 bool Ordeal::hand_over(std::size_t node) {

@@ -35,6 +35,17 @@ TEST_P(FixedSeeds, LoseNothingCommittedAndEndInOrder) {
 
 INSTANTIATE_TEST_SUITE_P(RandomFaults, FixedSeeds, ::testing::Range(0, 4));
 
+class SeedsWithSpares : public ::testing::TestWithParam<int> {};
+
+TEST_P(SeedsWithSpares, LoseNothingCommittedAndEndInOrder) {
+  constexpr std::uint64_t count = 15;
+  const Tally tally;
+  expect_seeds_to_pass(Ordeal::first_seed_with_spares + GetParam() * count, count);
+  EXPECT_TRUE(tally.counts().contains("shard # this spare is released"));
+}
+
+INSTANTIATE_TEST_SUITE_P(RandomFaults, SeedsWithSpares, ::testing::Range(0, 2));
+
 TEST(RandomFaults, ChosenSeedsPass) {
   const char* seeds = std::getenv("PERDURE_SIM_SEEDS");
   std::uint64_t first = 0;

@@ -235,7 +235,7 @@ bool SimulatedSite::create_shards() {
   std::vector<AdminRequest> requests(shape_.nodes);
   for (std::size_t shard = 0; shard < shape_.shards; ++shard) {
     const ShardConfig config = config_of(ShardId{shard});
-    for (const std::uint64_t member : config.members()) *requests[member].add_create() = config;
+    for (const NodeId node : named_nodes(config)) *requests[node.value()].add_create() = config;
   }
   for (std::size_t node = 0; node < shape_.nodes; ++node) ask(node, requests[node]);
   return run_until([&] { return is_settled(); });

@@ -32,6 +32,27 @@ Result<> check_set(const Numbers& numbers, std::uint64_t shard) {
   return {};
 }
 
+Result<> check_spares(const Numbers& spares, const Numbers& members, std::uint64_t shard) {
+  if (spares.empty()) return {};
+  if (std::cmp_greater(spares.size(), spares_max) || members.size() != members_max ||
+      count_missing(spares, members) != spares.size()) {
+    return fail(EINVAL, "shard {} can have {} spares at most, and only beside {} other members",
+                shard, spares_max, members_max);
+  }
+  return check_set(spares, shard);
+}
+
+Nodes with(Nodes nodes, const auto& more) {
+  for (const auto node : more) {
+    if (std::ranges::count(nodes, NodeId{node}) == 0) nodes.emplace_back(node);
+  }
+  return nodes;
+}
+
+DecidingSet set_of(const Numbers& members, const Numbers& spares) {
+  return {nodes_in(members), spares.size() == spares_max ? nodes_in(spares) : Nodes{}};
+}
+
 }  // namespace
 
 bool same_config(const ShardConfig& a, const ShardConfig& b) {
@@ -39,24 +60,36 @@ bool same_config(const ShardConfig& a, const ShardConfig& b) {
 }
 
 Nodes participants(const ShardConfig& config) {
-  Nodes nodes = nodes_in(config.members());
-  for (const std::uint64_t node : config.next()) {
-    if (!lists(config.members(), node)) nodes.emplace_back(node);
-  }
-  return nodes;
+  return with(nodes_in(config.members()), config.next());
 }
 
 bool takes_part(const ShardConfig& config, NodeId node) {
   return lists(config.members(), node.value()) || lists(config.next(), node.value());
 }
 
-bool has_left(const ShardConfig& config, NodeId node) {
-  return lists(config.former(), node.value()) && !takes_part(config, node);
+Nodes spares(const ShardConfig& config) {
+  Nodes nodes = nodes_in(config.spares());
+  return config.joint() ? with(std::move(nodes), config.next_spares()) : nodes;
 }
 
-std::vector<Nodes> deciding_sets(const ShardConfig& config) {
-  std::vector<Nodes> sets{nodes_in(config.members())};
-  if (config.joint()) sets.push_back(nodes_in(config.next()));
+bool is_spare(const ShardConfig& config, NodeId node) {
+  return lists(config.spares(), node.value()) ||
+         (config.joint() && lists(config.next_spares(), node.value()));
+}
+
+Nodes named_nodes(const ShardConfig& config) { return with(participants(config), spares(config)); }
+
+bool has_role(const ShardConfig& config, NodeId node) {
+  return takes_part(config, node) || is_spare(config, node);
+}
+
+bool has_left(const ShardConfig& config, NodeId node) {
+  return lists(config.former(), node.value()) && !has_role(config, node);
+}
+
+std::vector<DecidingSet> deciding_sets(const ShardConfig& config) {
+  std::vector<DecidingSet> sets{set_of(config.members(), config.spares())};
+  if (config.joint()) sets.push_back(set_of(config.next(), config.next_spares()));
   return sets;
 }
 
@@ -73,7 +106,12 @@ Result<> check_shape(const ShardConfig& config) {
     return fail(EINVAL, "shard {} is not among the site's {}", config.shard(), count);
   }
   TRY(check_set(config.members(), config.shard()));
+  TRY(check_spares(config.spares(), config.members(), config.shard()));
+  TRY(check_spares(config.next_spares(), config.next(), config.shard()));
   if (config.next().empty() && !config.joint()) return {};
+  if (count_missing(config.next_spares(), config.members()) != config.next_spares_size()) {
+    return fail(EINVAL, "a member must have left shard {} before it is a spare", config.shard());
+  }
   TRY(check_set(config.next(), config.shard()));
   if (count_missing(config.next(), config.members()) > 1 ||
       count_missing(config.members(), config.next()) > 1) {
@@ -84,7 +122,7 @@ Result<> check_shape(const ShardConfig& config) {
 
 Result<> check_config(const ShardConfig& config, const Options& options) {
   TRY(check_shape(config));
-  for (const NodeId node : participants(config)) {
+  for (const NodeId node : named_nodes(config)) {
     if (node != options.self && !options.nodes.contains(node)) {
       return fail(EINVAL, "shard {} has node-{} as a member, which the site does not list",
                   config.shard(), node.value());
@@ -94,7 +132,9 @@ Result<> check_config(const ShardConfig& config, const Options& options) {
 }
 
 Result<ShardConfig> begin_change(const ShardConfig& present, const ShardConfig& wanted) {
-  const bool only_reorders = std::ranges::is_permutation(present.members(), wanted.members());
+  const bool only_reorders =
+      std::ranges::is_permutation(present.members(), wanted.members()) &&
+      (!present.next().empty() || std::ranges::is_permutation(present.spares(), wanted.spares()));
   if (wanted.version() != present.version() || present.joint() ||
       (!present.next().empty() && !only_reorders)) {
     return fail(EAGAIN, "the members of shard {} have changed, or are changing", present.shard());
@@ -102,6 +142,8 @@ Result<ShardConfig> begin_change(const ShardConfig& present, const ShardConfig& 
   ShardConfig step = present;
   step.set_version(present.version() + 1);
   step.clear_next();
+  step.clear_next_spares();
+  if (!only_reorders) *step.mutable_next_spares() = wanted.spares();
   *(only_reorders ? step.mutable_members() : step.mutable_next()) = wanted.members();
   TRY(check_set(wanted.members(), present.shard()));
   TRY(check_shape(step));
@@ -115,11 +157,14 @@ ShardConfig advance_change(ShardConfig present) {
 
   Numbers& former = *present.mutable_former();
   former.MergeFrom(present.members());
-  const auto staying = std::ranges::remove_if(
-      former, [&](std::uint64_t node) { return lists(present.next(), node); });
-  former.erase(staying.begin(), staying.end());
+  former.MergeFrom(present.spares());
   present.mutable_members()->Swap(present.mutable_next());
+  present.mutable_spares()->Swap(present.mutable_next_spares());
   present.clear_next();
+  present.clear_next_spares();
+  const auto staying = std::ranges::remove_if(
+      former, [&](std::uint64_t node) { return has_role(present, NodeId{node}); });
+  former.erase(staying.begin(), staying.end());
   return present;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "base/result.h"
@@ -10,10 +12,12 @@
 //  1. `next` names the new set, whose newcomer catches up and counts for nothing.
 //  2. `joint`: commits, elections and proofs need both sets.
 //  3. `members` is the new set.
+// Spares change in the same way, with a member or alone.
 // Raft's shortcut, which skips the second for a change of one member, is unsafe with old disks.
 namespace perdure::store {
 
 inline constexpr std::size_t members_max = 4;
+inline constexpr std::size_t spares_max = 2;
 
 using Nodes = std::vector<NodeId>;
 
@@ -30,12 +34,34 @@ constexpr std::uint64_t volume_shard_count(std::uint64_t shard_count) {
 /// The members, and then the newcomer if there is one.
 [[nodiscard]] Nodes participants(const ShardConfig& config);
 [[nodiscard]] bool takes_part(const ShardConfig& config, NodeId node);
+/// Those of the sets in force. One may be the newcomer as well.
+[[nodiscard]] Nodes spares(const ShardConfig& config);
+[[nodiscard]] bool is_spare(const ShardConfig& config, NodeId node);
+/// The participants, and then the spares.
+[[nodiscard]] Nodes named_nodes(const ShardConfig& config);
+[[nodiscard]] bool has_role(const ShardConfig& config, NodeId node);
 /// Whether it was removed, and has not been invited again.
 [[nodiscard]] bool has_left(const ShardConfig& config, NodeId node);
 
+struct DecidingSet {
+  Nodes members;
+  /// Both or none.
+  Nodes spares;
+
+  /// Whether most of the members pass the test.
+  [[nodiscard]] bool has_majority(auto test) const {
+    return std::cmp_greater_equal(std::ranges::count_if(members, test), quorum_of(members.size()));
+  }
+  /// Whether those that pass it hold a quorum.
+  [[nodiscard]] bool has_quorum(auto test) const {
+    return has_majority(test) || (!spares.empty() && std::ranges::all_of(spares, test) &&
+                                  std::ranges::count_if(members, test) * 2 >= std::ssize(members));
+  }
+};
+
 /// The sets, one or two, of which a quorum is needed.
-[[nodiscard]] std::vector<Nodes> deciding_sets(const ShardConfig& config);
-/// All that are in those.
+[[nodiscard]] std::vector<DecidingSet> deciding_sets(const ShardConfig& config);
+/// The members of those.
 [[nodiscard]] Nodes voters(const ShardConfig& config);
 [[nodiscard]] bool is_voter(const ShardConfig& config, NodeId node);
 
@@ -43,7 +69,7 @@ constexpr std::uint64_t volume_shard_count(std::uint64_t shard_count) {
 /// The same, and that this node knows where each member is.
 [[nodiscard]] Result<> check_config(const ShardConfig& config, const Options& options);
 
-/// The first step from `present` towards the members of `wanted`.
+/// The first step from `present` towards the members and spares of `wanted`.
 [[nodiscard]] Result<ShardConfig> begin_change(const ShardConfig& present,
                                                const ShardConfig& wanted);
 /// The step after `present`, in which a change is under way.

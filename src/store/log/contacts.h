@@ -14,6 +14,8 @@ namespace perdure::store {
 /// log may be out of date, so a guest may be the owner, or a member that has yet to hear of its
 /// removal. A former member is a guest once in each session, in case it has lost its tombstone: an
 /// old disk could otherwise enlist it, and revive the old set.
+///
+/// Spares are left alone until they are sought. One that is dormant has only guests.
 class Contacts {
  public:
   Contacts(const Log& log, Mesh& mesh, NodeId self) : log_(log), mesh_(mesh), self_(self) {}
@@ -24,6 +26,10 @@ class Contacts {
   /// Reports to it as to a guest, until the session ends or it turns out to hold no log.
   void approach(NodeId node);
   void on_no_replica(NodeId peer);
+  /// From now on it reports to the spares too.
+  void seek_spares();
+  [[nodiscard]] bool is_dormant() const { return is_dormant_; }
+  void set_dormant(bool is_dormant);
 
   /// Notes the members that the report names. Returns false if the rest of it is to be ignored.
   [[nodiscard]] bool on_report(NodeId peer, const wire::Report& message);
@@ -42,11 +48,13 @@ class Contacts {
   /// Forgets what was heard in the era that has ended.
   void begin_era();
   /// A peer's members, if they include us and are newer than the settled ones. Or null.
-  [[nodiscard]] const ShardConfig* invitation() const;
+  [[nodiscard]] const ShardConfig* invitation() const { return find_newer(has_role); }
+  /// Whether this node is a spare, and no log that may be current makes it more than that.
+  [[nodiscard]] bool is_only_spare() const;
 
   [[nodiscard]] Boots boots() const;
-  /// Adds all that it deals with.
-  void list(Nodes& nodes) const;
+  /// Adds all that it deals with, but for dormant spares.
+  void list_awake(const Roster& roster, Nodes& nodes) const;
 
   /// Sends each peer what is news to it.
   void send_reports(const Roster& roster, bool is_beat);
@@ -68,6 +76,10 @@ class Contacts {
     Bytes note;
   };
 
+  using Role = bool(const ShardConfig&, NodeId);
+
+  /// A peer's members, if they give us that role and are newer than the settled ones. Or null.
+  [[nodiscard]] const ShardConfig* find_newer(Role role) const;
   [[nodiscard]] bool seeks(NodeId node) const;
   /// It is told the settled members, until it answers as a tombstone.
   [[nodiscard]] bool reminds(NodeId node) const;
@@ -87,6 +99,8 @@ class Contacts {
   std::optional<ShardConfig> settled_;
   /// How often `settled_` has changed.
   std::uint64_t settlings_ = 0;
+  bool seeks_spares_ = false;
+  bool is_dormant_ = is_only_spare();
 };
 
 }  // namespace perdure::store

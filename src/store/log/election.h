@@ -49,8 +49,8 @@ class Election {
   void on_won();
   void withdraw() { claim_ = Ballot{}; }
   /// Why it must give up its claim after this tick, if it must. One that is stuck then leaves the
-  /// next election to the others.
-  [[nodiscard]] std::optional<std::string_view> reason_to_resign(bool is_owned);
+  /// next election to the others. One that `awaits_spares` goes without a quorum for longer.
+  [[nodiscard]] std::optional<std::string_view> reason_to_resign(bool is_owned, bool awaits_spares);
   void name_heir(NodeId heir) { heir_ = heir; }
   void on_higher_promise();
   /// The log has taken entries.

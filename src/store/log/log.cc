@@ -29,7 +29,7 @@ Log::Log(SavedLog saved, BlobStore& blob_store)
   participants_ = store::participants(config());
   for (const SavedEntry& each : state_.entries) count_in(each.entry);
   if (changed_) unwritten_bytes_ = bytes_;
-  if (!changed_) syncing_ = {promise(), whole(), head_, config_changes_};
+  if (!changed_) syncing_ = {promise(), whole(), head_, config_changes_, floor()};
 }
 
 const ShardConfig& Log::config_at(std::uint64_t index) const {
@@ -161,24 +161,40 @@ void Log::on_erased(std::uint64_t asked) {
   note_new_state();
 }
 
-void Log::reset(ShardConfig config, std::uint64_t era, bool removed) {
-  INVARIANT(config.shard() == shard_.value() && era >= state_.era);
+void Log::empty(ShardConfig config) {
+  INVARIANT(config.shard() == shard_.value());
   // It will not hear of the shard's later erasures.
-  const bool is_erased = state_.is_erased && head().index == 0;
+  state_.is_erased = state_.is_erased && head().index == 0;
   ++erasures_asked_;
   configs_.clear();
   cut_from(base().index + 1);
-  state_ = {.config = std::move(config),
-            .era = era,
-            .removed = removed,
-            .promise = promise(),
-            .is_erased = is_erased,
-            .batch = state_.batch};
+  state_.config = std::move(config);
+  state_.base = {};
+  state_.erasure = 0;
   find_head();
   INVARIANT(bytes_ == 0);
   first_unwritten_ = 1;
+}
+
+void Log::reset(ShardConfig config, std::uint64_t era, bool removed) {
+  INVARIANT(era >= state_.era);
+  empty(std::move(config));
+  state_.era = era;
+  state_.removed = removed;
+  state_.whole = state_.is_only_learned = false;
+  state_.floor = {};
   disclaim();
   on_config_changed();
+}
+
+void Log::release(Position floor, ShardConfig config_at_floor) {
+  INVARIANT(floor >= head_ && floor >= state_.floor && floor.ballot <= promise());
+  const bool has_other_config = !same_config(config_at_floor, config());
+  empty(std::move(config_at_floor));
+  state_.floor = floor;
+  // A damaged log may hold what it had before.
+  if (!whole()) state_.is_erased = false;
+  has_other_config ? on_config_changed() : note_pressing_change();
 }
 
 void Log::give_up_from(std::uint64_t index) {
@@ -285,6 +301,7 @@ std::string Log::encode_state() const {
   change.set_erasure(erasure());
   change.set_is_erased(state_.is_erased);
   base().copy_to(change.mutable_base());
+  if (floor().index > 0) floor().copy_to(change.mutable_floor());
   return change.SerializeAsString();
 }
 
@@ -303,7 +320,7 @@ Log::Change Log::take_change(std::uint64_t batch) {
   state_.batch = batch;
   changed_ = pressing_ = is_claimed_ = false;
   unwritten_bytes_ = 0;
-  syncing_ = {promise(), whole(), head_, config_changes_};
+  syncing_ = {promise(), whole(), head_, config_changes_, floor()};
   std::swap(syncing_dropped_blobs_, dropped_blobs_);
   return change;
 }

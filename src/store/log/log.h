@@ -36,6 +36,8 @@ struct SavedLog {
   bool is_only_learned = false;
   /// The last entry that was dropped. It was committed by the ballot that wrote it.
   Position base;
+  /// How far members alone had committed when this replica, as a spare, last dropped its log.
+  Position floor;
   /// The dropped entries through this one are to leave no trace on any replica.
   std::uint64_t erasure = 0;
   /// This node's files hold none of those, nor anything from before a `reset`.
@@ -54,6 +56,7 @@ class Log {
     bool whole = false;
     Position head;
     std::uint64_t config_changes = 0;
+    Position floor;
   };
 
   /// What is to be written. It lasts until the log changes.
@@ -86,6 +89,7 @@ class Log {
   [[nodiscard]] bool is_only_learned() const { return state_.is_only_learned; }
   [[nodiscard]] Position base() const { return state_.base; }
   [[nodiscard]] Position head() const { return head_; }
+  [[nodiscard]] Position floor() const { return state_.floor; }
   /// From the base through the head.
   [[nodiscard]] Position position_at(std::uint64_t index) const;
   /// After the base, through the head.
@@ -116,6 +120,8 @@ class Log {
   void on_erased(std::uint64_t asked);
   /// Empties it, but for its promise. It is then no longer whole.
   void reset(ShardConfig config, std::uint64_t era, bool removed);
+  /// Empties it, and raises the floor. It stays as whole as it was.
+  void release(Position floor, ShardConfig config_at_floor);
   /// Drops the entries from `index` on. It is then no longer whole.
   void give_up_from(std::uint64_t index);
   /// Keeps the entries, and adds one that names the members of the new era.
@@ -146,6 +152,7 @@ class Log {
   void count_in(const Entry& entry);
   void count_out(const SavedEntry& saved);
   void cut_from(std::uint64_t index);
+  void empty(ShardConfig config);
   void find_head();
   void on_config_changed();
   void disclaim();

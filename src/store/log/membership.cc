@@ -9,7 +9,7 @@ namespace perdure::store {
 Move next_move(const Log& log, const Contacts& contacts, NodeId self) {
   const std::optional<ShardConfig>& settled = contacts.settled();
   if (!log.removed()) {
-    const bool stays = !settled || takes_part(*settled, self) ||
+    const bool stays = !settled || has_role(*settled, self) ||
                        settled->version() < log.config().version() ||
                        contacts.invitation() != nullptr;
     return stays ? Move{} : Move{Move::Kind::leave, &*settled};
@@ -20,7 +20,7 @@ Move next_move(const Log& log, const Contacts& contacts, NodeId self) {
   }
   INVARIANT(settled.has_value());
   if (settled->version() <= log.config().version()) return {};
-  return {takes_part(*settled, self) ? Move::Kind::rejoin : Move::Kind::note_members, &*settled};
+  return {has_role(*settled, self) ? Move::Kind::rejoin : Move::Kind::note_members, &*settled};
 }
 
 Entry opening_of_era(const Log& log, NodeId self, Duration wall_time) {

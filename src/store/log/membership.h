@@ -9,12 +9,12 @@ namespace perdure::store {
 struct Move {
   enum class Kind {
     stay,
-    /// It is no member, and drops its log. That is safe: a quorum of the settled members holds all
-    /// of it that can ever count.
+    /// It is neither a member nor a spare, and drops its log. That is safe: a quorum of the settled
+    /// set holds all of it that can ever count.
     leave,
     /// A tombstone notes later members, which do not include it either.
     note_members,
-    /// A tombstone is a member again, with an empty log.
+    /// A tombstone is a member or a spare again, with an empty log.
     rejoin,
   };
 

@@ -6,20 +6,23 @@ namespace perdure::store {
 
 void Proof::on_report(const Report& report) {
   if (is_proven_ || !report.whole) return;
-  Answer& answer = answers_.try_emplace(report.node, report.promise, report.head).first->second;
+  Answer& answer = answers_.try_emplace(report.node, report.promise, report.reach()).first->second;
   // Each report is a valid answer. The lowest head is a target that neither runs away from us
   // nor outlasts the sender's own log.
-  answer.head = std::min(answer.head, report.head);
+  answer.head = std::min(answer.head, report.reach());
 }
 
 std::optional<Proof::Tally> Proof::shortfall(const ShardConfig& config, auto counts) const {
-  for (const Nodes& set : deciding_sets(config)) {
+  if (is_vouched_for_) return std::nullopt;
+  const auto has_answered = [&](NodeId node) {
+    return answers_.contains(node) && counts(answers_.at(node));
+  };
+  for (const DecidingSet& set : deciding_sets(config)) {
     // A lone member has no others. Its Canvass stands in for them.
-    Tally tally{.needed = set == Nodes{self_} ? 0 : set.size() - quorum_of(set.size()) + 1};
-    for (const NodeId node : set) {
-      if (answers_.contains(node) && counts(answers_.at(node))) ++tally.answers;
-    }
-    if (tally.answers < tally.needed) return tally;
+    if (set.members == Nodes{self_} || !set.has_quorum(std::not_fn(has_answered))) continue;
+    const std::size_t answers = std::ranges::count_if(set.members, has_answered);
+    const std::size_t members = set.members.size();
+    return Tally{answers, std::max(answers + 1, members - quorum_of(members) + 1)};
   }
   return std::nullopt;
 }
@@ -28,8 +31,14 @@ std::optional<Proof::Tally> Proof::shortfall(const ShardConfig& config) const {
   return shortfall(config, [](const Answer&) { return true; });
 }
 
+Log::Durable Proof::synced_part(const Log& log) const {
+  Log::Durable ours = *log.durable();
+  if (released_config_ == log.config_changes()) ours.head = std::max(ours.head, ours.floor);
+  return ours;
+}
+
 bool Proof::holds(const Log& log) const {
-  const Log::Durable& ours = *log.durable();
+  const Log::Durable ours = synced_part(log);
   if (removed_at_ > 0 && (ours.head.index == 0 || log.config().version() < removed_at_)) {
     return false;
   }
@@ -45,7 +54,7 @@ bool Proof::more_on_offer(const Log::Durable& ours, const Roster& roster) const 
 
 void Proof::step(Log& log, const Roster& roster) {
   if (is_proven_ || log.removed() || !holds(log)) return;
-  if (more_on_offer(*log.durable(), roster) && idle_ticks_ < stuck_ticks) return;
+  if (more_on_offer(synced_part(log), roster) && idle_ticks_ < stuck_ticks) return;
   log.make_whole();
   is_proven_ = log.durable()->whole;
   if (is_proven_ && log.config().joint()) spdlog::debug("proven by two sets of members");

@@ -16,7 +16,8 @@ namespace perdure::store {
 /// whole site can restart, but not if they are known to have lost their disks.
 ///
 /// It is judged by the members that our log names by then. If those are out of date, one of their
-/// answers holds the change, and covering it brings us the later ones.
+/// answers holds the change, and covering it brings us the later ones. So the answers must meet
+/// every quorum, and not only those that we are in.
 class Proof {
  public:
   struct Tally {
@@ -35,6 +36,11 @@ class Proof {
   [[nodiscard]] bool is_starved() const { return starved_ticks_ >= 2 * stuck_ticks; }
 
   void on_report(const Report& report);
+  /// The log has been given the members as of its floor. While it keeps them, that counts as its
+  /// head, as if it had copied the entries before it dropped them.
+  void on_released(const Log& log) { released_config_ = log.config_changes(); }
+  /// An operator says that the disk is not old, so it needs no answers.
+  void vouch() { is_vouched_for_ = true; }
   /// The log has taken entries.
   void on_progress() { idle_ticks_ = 0; }
   /// Marks the log as whole once the proof holds, and is proven once that is synced.
@@ -57,12 +63,16 @@ class Proof {
   };
 
   [[nodiscard]] std::optional<Tally> shortfall(const ShardConfig& config, auto counts) const;
+  [[nodiscard]] Log::Durable synced_part(const Log& log) const;
 
   /// Whether a replica that is in touch has more. The rule does not need it, but taking it saves
   /// the data when more disks are old than the rule allows for.
   [[nodiscard]] bool more_on_offer(const Log::Durable& ours, const Roster& roster) const;
 
   bool is_proven_ = false;
+  bool is_vouched_for_ = false;
+  /// Log::config_changes at the last release, or 0.
+  std::uint64_t released_config_ = 0;
   NodeId self_;
   std::uint64_t removed_at_;
   std::map<NodeId, Answer> answers_;

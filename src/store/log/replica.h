@@ -8,18 +8,20 @@
 #include "store/log/intake.h"
 #include "store/log/proof.h"
 #include "store/log/quiet_clock.h"
+#include "store/log/spares.h"
 #include "store/log/tail_watch.h"
 #include "store/log/tenure.h"
 
 namespace perdure::store {
 
-/// This node's member of one shard. It passes events to its parts, and has them act in order:
+/// This node's replica of one shard. It passes events to its parts, and has them act in order:
 ///
 ///   Log, Roster      what it has, and what each member has said
 ///   Contacts         whom it reports to
 ///   Feeds, Intake    its log to others, and another's log to it
 ///   Proof, Canvass   whether it counts yet
 ///   Election         whether it stands, and wins
+///   SpareWatch       whether it needs the shard's spares
 ///   Tenure, Partners while it leads: what is committed, and who is waited for
 ///
 /// Events only record facts; `step` then does whatever the facts call for and reports what has
@@ -38,6 +40,11 @@ class Replica {
   [[nodiscard]] const Roster& roster() const { return roster_; }
   [[nodiscard]] const Proof& proof() const { return proof_; }
   [[nodiscard]] const Election& election() const { return election_; }
+  [[nodiscard]] const SpareWatch& spare_watch() const { return spare_watch_; }
+  /// It is a spare, and is not needed.
+  [[nodiscard]] bool is_idle_spare() const;
+  /// The participants, and the spares while it needs them.
+  [[nodiscard]] Nodes holders() const;
   /// Null unless it leads.
   [[nodiscard]] const Tenure* leading() const { return lead_ ? &lead_->tenure : nullptr; }
   [[nodiscard]] bool owned() const { return lead_ && lead_->tenure.owned(); }
@@ -47,7 +54,7 @@ class Replica {
   [[nodiscard]] std::uint64_t committed() const { return committed_; }
   /// These two are as in FollowedShard.
   [[nodiscard]] std::uint64_t settled() const { return settled_; }
-  void publish(std::string note, bool stands_last);
+  void publish(std::string note, bool stands_last, bool is_failing);
   /// As in Follower.
   [[nodiscard]] bool is_complete(NodeId node) const;
   [[nodiscard]] bool is_parting() const { return lead_ && lead_->parting; }
@@ -65,11 +72,13 @@ class Replica {
   void on_forget(NodeId peer, const wire::Forget& forget);
   void on_fetch(NodeId peer, const wire::Fetch& fetch);
   void on_slice(NodeId peer, Slice& slice);
+  void on_release(NodeId peer, const wire::Release& release);
 
-  /// admin.proto describes these three. They return once they have begun.
+  /// admin.proto describes these four. They return once they have begun.
   [[nodiscard]] Result<> propose(const ShardConfig& wanted);
   [[nodiscard]] Result<> hand_over(NodeId heir);
   [[nodiscard]] Result<> accept_loss(Duration wall_time);
+  [[nodiscard]] Result<> vouch();
 
   /// Lets what has been appended leave, at the next `flow` or `step`.
   void launch();
@@ -132,6 +141,7 @@ class Replica {
   void lead();
   void refresh_own_report();
   void choose_source();
+  [[nodiscard]] bool tick_spare_watch();
   void raise_promise(Ballot ballot);
   void resign(std::string_view reason);
   void begin_parting(NodeId heir);
@@ -156,10 +166,11 @@ class Replica {
   std::uint64_t settled_ = 0;
   /// What Log::config_changes was when the other parts last heard of it.
   std::uint64_t config_followed_ = 0;
-  /// These four are as in Report.
+  /// These five are as in Report.
   std::uint64_t probe_ = 0;
   Duration quiet_{};
   bool stands_last_ = false;
+  bool is_failing_ = false;
   Bytes note_;
   /// The promise that `quiet_` was measured for.
   Ballot quiet_before_;
@@ -175,6 +186,7 @@ class Replica {
   Canvass canvass_{log_, contacts_, context_.mesh};
   Election election_;
   TailWatch tail_watch_;
+  SpareWatch spare_watch_{context_, log_, roster_, contacts_};
 };
 
 }  // namespace perdure::store

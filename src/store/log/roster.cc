@@ -42,6 +42,7 @@ Report Report::from(NodeId node, const wire::Report& message) {
   Report report{.node = node,
                 .promise = Ballot{message.promise()},
                 .head = Position::from(message.head()),
+                .floor = Position::from(message.floor()),
                 .whole = message.whole(),
                 .proven = message.proven(),
                 .vacant = message.vacant(),
@@ -51,7 +52,10 @@ Report Report::from(NodeId node, const wire::Report& message) {
                 .probe = message.probe(),
                 .echo = message.echo(),
                 .quiet = std::chrono::microseconds(message.quiet_us()),
-                .stands_last = message.stands_last()};
+                .stands_last = message.stands_last(),
+                .is_failing = message.is_failing(),
+                .is_dormant = message.is_dormant(),
+                .needs_spares = message.needs_spares()};
   if (message.has_heir()) report.heir.emplace(message.heir());
   for (int at = 0; at < std::min(message.boots_size(), message.boot_nodes_size()); ++at) {
     report.boots.set(NodeId{message.boot_nodes(at)}, message.boots(at));
@@ -63,6 +67,7 @@ wire::Report Report::to_wire() const {
   wire::Report message;
   message.set_promise(promise.value());
   head.copy_to(message.mutable_head());
+  if (floor.index > 0) floor.copy_to(message.mutable_floor());
   message.set_whole(whole);
   message.set_proven(proven);
   message.set_vacant(vacant);
@@ -75,23 +80,29 @@ wire::Report Report::to_wire() const {
   message.set_echo(echo);
   message.set_quiet_us(quiet / 1us);
   message.set_stands_last(stands_last);
+  message.set_is_failing(is_failing);
+  message.set_is_dormant(is_dormant);
+  message.set_needs_spares(needs_spares);
   return message;
 }
 
 void Roster::configure(const ShardConfig& config) {
-  voters_ = store::voters(config);
-  INVARIANT(voters_.size() <= members_max + 1);
-  const std::vector<Nodes> sets = deciding_sets(config);
+  sets_ = deciding_sets(config);
+  seats_ = voters_ = store::voters(config);
+  for (const DecidingSet& set : sets_) {
+    for (const NodeId spare : set.spares) {
+      if (!has_seat(spare)) seats_.push_back(spare);
+    }
+  }
+  INVARIANT(seats_.size() <= seats_max);
   quorums_.clear();
-  for (unsigned mask = 1; mask < 1U << voters_.size(); ++mask) {
+  for (unsigned mask = 1; mask < 1U << seats_.size(); ++mask) {
     const auto is_in_mask = [&](NodeId node) {
-      return includes(mask, std::ranges::find(voters_, node) - voters_.begin());
+      return includes(mask, std::ranges::find(seats_, node) - seats_.begin());
     };
-    const auto has_majority = [&](const Nodes& set) {
-      return std::cmp_greater_equal(std::ranges::count_if(set, is_in_mask), quorum_of(set.size()));
-    };
+    const auto has_quorum = [&](const DecidingSet& set) { return set.has_quorum(is_in_mask); };
     const auto is_within_mask = [&](unsigned quorum) { return (quorum & ~mask) == 0; };
-    if (std::ranges::all_of(sets, has_majority) && std::ranges::none_of(quorums_, is_within_mask)) {
+    if (std::ranges::none_of(quorums_, is_within_mask) && std::ranges::all_of(sets_, has_quorum)) {
       quorums_.push_back(mask);
     }
   }
@@ -138,16 +149,19 @@ const Report* Roster::find(NodeId node) const {
 
 void Roster::find_quorums_in_touch() {
   in_touch_.clear();
+  unsigned proven = 0;
+  for (std::size_t seat = 0; seat < seats_.size(); ++seat) {
+    const Report* report = find(seats_[seat]);
+    if (report != nullptr && report->proven) proven |= 1U << seat;
+  }
   for (const unsigned set : quorums_) {
     Quorum quorum;
-    bool counts = true;
-    for (std::size_t seat = 0; counts && seat < voters_.size(); ++seat) {
+    bool counts = (set & ~proven) == 0;
+    for (std::size_t seat = 0; counts && seat < seats_.size(); ++seat) {
       if (!includes(set, seat)) continue;
-      const Report* report = find(voters_[seat]);
-      counts = report != nullptr && report->proven &&
-               std::ranges::all_of(quorum, [&](std::uint16_t place) {
-                 return agree_on_boots(*report, reports_[place]);
-               });
+      const Report* report = find(seats_[seat]);
+      counts = std::ranges::all_of(
+          quorum, [&](std::uint16_t place) { return agree_on_boots(*report, reports_[place]); });
       if (counts) quorum.push_back(report - reports_.data());
     }
     if (counts) in_touch_.push_back(quorum);

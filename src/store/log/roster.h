@@ -27,16 +27,17 @@ class Boots {
 
  private:
   std::size_t size_ = 0;
-  std::array<std::pair<NodeId, std::uint64_t>, 2 * members_max> boots_{};
+  std::array<std::pair<NodeId, std::uint64_t>, 2 * (members_max + spares_max)> boots_{};
 };
 
 /// What a replica says of itself. The one message serves as the answer to a boot nonce, as a
 /// pre-vote, a request for votes, a vote and an acknowledgement, so none of them can be missed.
 struct Report {
   NodeId node;
-  /// These three are synced.
+  /// These four are synced.
   Ballot promise;
   Position head;
+  Position floor;
   bool whole = false;
 
   bool proven = false;
@@ -55,9 +56,16 @@ struct Report {
   std::uint64_t echo = 0;
   /// For how long it had heard from no owner when it made its promise: quiet_clock.h.
   Duration quiet{};
-  /// These two are from FollowedShard::publish.
+  /// These three are from FollowedShard::publish.
   bool stands_last = false;
+  bool is_failing = false;
   Bytes note;
+  /// These two are explained in spares.h. A dormant spare does not say that it is proven.
+  bool is_dormant = false;
+  bool needs_spares = false;
+
+  /// How far a log must go before this counts for it as a vote, or as the answer to a proof.
+  [[nodiscard]] Position reach() const { return std::max(head, floor); }
 
   static Report from(NodeId node, const wire::Report& message);
   [[nodiscard]] wire::Report to_wire() const;
@@ -70,6 +78,8 @@ class Roster {
   /// Says whose reports make a quorum.
   void configure(const ShardConfig& config);
   [[nodiscard]] const Nodes& voters() const { return voters_; }
+  /// Whether it is in some quorum, as a voter or a spare.
+  [[nodiscard]] bool has_seat(NodeId node) const { return std::ranges::count(seats_, node) > 0; }
 
   /// References to reports last until the next `put` or `erase`.
   const Report& put(const Report& report);
@@ -88,7 +98,7 @@ class Roster {
   /// A quorum is of proven members that agree on each other's boots. If one of them has since lost
   /// its disk, its proof asked another of them, and the agreement shows that it asked only after
   /// that other had made this report. So the proof recovers whatever the quorum is counted for.
-  /// During a change it holds a majority of both sets, and the agreement spans them.
+  /// During a change it holds a quorum of both sets, and the agreement spans them.
   template <typename Score>
   [[nodiscard]] std::uint64_t quorum_reaches(Score score) const {
     std::uint64_t best = 0;
@@ -109,6 +119,14 @@ class Roster {
   }
   [[nodiscard]] bool quorum_is_in_touch() const { return !in_touch_.empty(); }
 
+  /// Whether most members of each set are in touch and pass the test. No rule of safety uses it.
+  template <typename Test>
+  [[nodiscard]] bool most_members(Test test) const {
+    return std::ranges::all_of(sets_, [&](const DecidingSet& set) {
+      return set.has_majority([&](NodeId node) { return find(node) && test(*find(node)); });
+    });
+  }
+
   /// The replica that stands for or leads `ballot`, or null.
   [[nodiscard]] const Report* claimant(Ballot ballot) const;
   /// The same, once it has won.
@@ -117,16 +135,20 @@ class Roster {
   [[nodiscard]] const Report* best_log(NodeId self) const;
 
  private:
+  static constexpr std::size_t seats_max = members_max + 1 + 2 * spares_max;
   /// Its members' places in `reports_`.
-  using Quorum = boost::container::static_vector<std::uint16_t, members_max + 1>;
+  using Quorum = boost::container::static_vector<std::uint16_t, seats_max>;
 
   void find_quorums_in_touch();
 
   /// The quorums that count. They change far more seldom than they are asked.
   boost::container::small_vector<Quorum, members_max> in_touch_;
   boost::container::small_vector<Report, members_max> reports_;
+  std::vector<DecidingSet> sets_;
   Nodes voters_;
-  /// Each quorum that holds no smaller one, as a bit for each place in `voters_`.
+  /// The voters, and then the spares of `sets_`.
+  Nodes seats_;
+  /// Each quorum that holds no smaller one, as a bit for each place in `seats_`.
   std::vector<unsigned> quorums_;
 };
 

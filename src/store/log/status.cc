@@ -17,8 +17,11 @@ std::string trouble_of(const Replica& replica, const ReplicaContext& context) {
   const Log& log = replica.log();
   if (!context.disk_trouble.empty()) return context.disk_trouble;
   if (context.room.is_full()) return disk_is_full;
-  if (log.removed()) return "";
+  if (log.removed() || replica.is_idle_spare()) return "";
   if (!replica.proof().is_proven()) return "unproven: " + why_unproven(replica);
+  if (!replica.roster().quorum_is_in_touch() && replica.spare_watch().awaits_spares()) {
+    return "its spares are catching up";
+  }
   if (replica.owned()) return replica.election().is_isolated() ? "out of touch with a quorum" : "";
   if (const Tenure* tenure = replica.leading()) {
     if (tenure->is_reading()) return "reading the log";
@@ -57,8 +60,16 @@ ShardStatus status_of(const Replica& replica, const ReplicaContext& context) {
   status.set_inherited(election.inherits());
   status.set_changing(!replica.check_is_steady_owner() || !log.config().next().empty());
   for (const NodeId node : log.participants()) {
-    if (!replica.leading()->keeps_up(replica.roster().find(node))) status.add_ailing(node.value());
+    const Report* report = replica.roster().find(node);
+    if (!replica.leading()->keeps_up(report)) status.add_ailing(node.value());
+    if (report != nullptr && report->is_failing) status.add_failing(node.value());
     if (!replica.is_complete(node)) status.add_lacking_copies(node.value());
+  }
+  status.set_needs_spares(replica.spare_watch().needs_spares());
+  for (const NodeId node : spares(log.config())) {
+    if (!replica.spare_watch().is_ready(node, *replica.leading())) {
+      status.add_unready_spares(node.value());
+    }
   }
   return status;
 }
@@ -69,7 +80,9 @@ bool lacks_quorum(const Replica& replica) {
   if (replica.election().has_claim() || replica.roster().claimant(log.promise()) != nullptr) {
     return false;
   }
-  if (log.removed() || !replica.doubt_of_only_member().empty()) return true;
+  if (log.removed() || replica.is_idle_spare() || !replica.doubt_of_only_member().empty()) {
+    return true;
+  }
   return proof.is_proven() ? !replica.roster().quorum_is_in_touch()
                            : proof.shortfall(log.config()) || proof.is_starved();
 }

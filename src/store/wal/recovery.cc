@@ -118,6 +118,7 @@ class Replay {
     log_.promise = Ballot{change.promise()};
     log_.whole = change.whole();
     log_.base = Position::from(change.base());
+    log_.floor = Position::from(change.floor());
     log_.era = change.era();
     log_.removed = change.removed();
     log_.erasure = change.erasure();

@@ -1,0 +1,43 @@
+#include "coordinator/spare_choice.h"
+
+#include <algorithm>
+
+namespace perdure::coordinator {
+
+SpareChoice::SpareChoice(const Survey& survey, const Terrain& terrain,
+                         std::function<bool(NodeId)> is_unfit)
+    : survey_(survey), terrain_(terrain), is_unfit_(std::move(is_unfit)) {
+  for (const ShardView& shard : survey.shards) {
+    for (const NodeId node : store::spares(shard.config())) ++roles_[node];
+  }
+}
+
+Nodes SpareChoice::choose(const store::ShardConfig& config, const Nodes& members) {
+  if (members.size() != store::members_max || !terrain_.has_racks_for_spares()) return {};
+  Nodes all = members;
+  const auto has_place = [&] { return all.size() < store::members_max + store::spares_max; };
+  const auto keep = [&](bool even_if_unfit) {
+    for (const NodeId node : store::spares(config)) {
+      if (has_place() && terrain_.fits(node, all) && (even_if_unfit || !is_unfit_(node))) {
+        all.push_back(node);
+      }
+    }
+  };
+
+  keep(false);
+  while (has_place()) {
+    Nodes candidates = terrain_.candidates(all);
+    std::erase_if(candidates, [&](NodeId node) {
+      return !survey_.can_write(node) || is_unfit_(node) || store::takes_part(config, node);
+    });
+    if (candidates.empty()) break;
+    all.push_back(std::ranges::min(candidates, {}, [&](NodeId node) {
+      return std::pair(survey_.drained.contains(node), roles_[node]);
+    }));
+    ++roles_[all.back()];
+  }
+  keep(true);
+  return {all.begin() + store::members_max, all.end()};
+}
+
+}  // namespace perdure::coordinator

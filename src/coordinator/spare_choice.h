@@ -1,0 +1,29 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "coordinator/survey.h"
+#include "coordinator/terrain.h"
+
+namespace perdure::coordinator {
+
+/// Chooses shards' spares, for the proposals of one survey.
+class SpareChoice {
+ public:
+  /// A node that `is_unfit` stays a spare only for want of another.
+  SpareChoice(const Survey& survey, const Terrain& terrain, std::function<bool(NodeId)> is_unfit);
+
+  /// Those that the shard should have beside `members`. It keeps its own where it can, as they may
+  /// hold its log.
+  [[nodiscard]] Nodes choose(const store::ShardConfig& config, const Nodes& members);
+
+ private:
+  const Survey& survey_;
+  const Terrain& terrain_;
+  std::function<bool(NodeId)> is_unfit_;
+  /// Of how many shards each node is a spare, or has been chosen to be.
+  std::map<NodeId, int> roles_;
+};
+
+}  // namespace perdure::coordinator

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "store/log/contacts.h"
+#include "store/log/context.h"
+#include "store/log/proof.h"
+#include "store/log/tenure.h"
+
+// A shard's two spares make a quorum with any two of its four members. A spare is nearly always
+// *dormant*: it has an empty log, dials nobody, and is sent nothing. Members that are short of a
+// quorum say that they *need* the spares, which then copy the log and follow it as members do. They
+// never own it. Once members alone commit again, the owner *releases* them.
+//
+// A released spare keeps a *floor*, and votes as if its log went that far. Otherwise two members
+// that had been cut off could use it to revive their old log. That is the one rule of safety here.
+namespace perdure::store {
+
+/// By the word of the owner, or of two members. One alone may only be cut off.
+[[nodiscard]] bool are_spares_needed(const Roster& roster);
+
+/// A member's dealings with the spares.
+class SpareWatch {
+ public:
+  using IsComplete = std::function<bool(NodeId)>;
+
+  SpareWatch(const ReplicaContext& context, const Log& log, const Roster& roster,
+             Contacts& contacts)
+      : context_(context), log_(log), roster_(roster), contacts_(contacts) {}
+
+  [[nodiscard]] bool needs_spares() const { return needs_spares_; }
+  /// They are needed, and will make a quorum once they have caught up.
+  [[nodiscard]] bool awaits_spares() const;
+  /// To an owner: whether that spare holds what it should.
+  [[nodiscard]] bool is_ready(NodeId spare, const Tenure& tenure) const;
+
+  /// `tenure` is null unless the shard is owned here. Returns whether it needs another tick.
+  [[nodiscard]] bool tick(const Proof& proof, const Tenure* tenure, const IsComplete& is_complete);
+
+ private:
+  [[nodiscard]] bool is_short_of_members() const;
+  [[nodiscard]] bool can_do_without(const Tenure* tenure, const IsComplete& is_complete);
+  /// Returns whether some spare that is in touch is not yet ready.
+  bool release(const Tenure& tenure, const IsComplete& is_complete);
+
+  const ReplicaContext& context_;
+  const Log& log_;
+  const Roster& roster_;
+  Contacts& contacts_;
+  bool needs_spares_ = false;
+  /// For how long its proof has lacked answers; and it has lacked just what spares can give.
+  Ticks unanswered_ticks_ = 0;
+  Ticks short_ticks_ = 0;
+  Ticks owned_ticks_ = 0;
+  /// For how long spares that keep up have been of no use.
+  Ticks idle_ticks_ = 0;
+  /// A spare's floor should cover this ballot, these members, and all that it was needed for.
+  Position floor_due_;
+};
+
+}  // namespace perdure::store

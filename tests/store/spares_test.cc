@@ -1,0 +1,309 @@
+#include "tests/store/coordinated_site.h"
+#include "tests/store/scenario.h"
+
+namespace perdure::store::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::IsSupersetOf;
+using ::testing::Optional;
+
+ShardConfig config_of(const std::vector<std::uint64_t>& members,
+                      const std::vector<std::uint64_t>& spares, std::uint64_t version = 1) {
+  ShardConfig config;
+  config.set_shard_count(1);
+  config.set_version(version);
+  config.mutable_members()->Assign(members.begin(), members.end());
+  config.mutable_spares()->Assign(spares.begin(), spares.end());
+  return config;
+}
+
+/// Nodes 0 to 3 are the members, and 4 and 5 the spares.
+class Spares : public Scenario {
+ protected:
+  Spares() : Scenario({.nodes = 7, .placement = {config_of({0, 1, 2, 3}, {4, 5})}}) {}
+
+  void SetUp() override {
+    Scenario::SetUp();
+    ASSERT_TRUE(commits() && are_ready());
+  }
+
+  /// Until both are dormant and empty.
+  [[nodiscard]] bool are_ready() {
+    return site.run_until([&] {
+      const auto node = site.owner_of(shard);
+      return node && !status(*node).changing() && !status(*node).needs_spares() &&
+             status(*node).unready_spares().empty();
+    });
+  }
+
+  [[nodiscard]] bool goes_on_within(Duration limit) {
+    site.run_for(limit);
+    return site.owner_of(shard) && commits();
+  }
+
+  [[nodiscard]] bool change_to(const std::vector<std::uint64_t>& members,
+                               const std::vector<std::uint64_t>& spares) {
+    const std::size_t node = site.owner_of(shard).value();
+    const std::uint64_t version = status(node).config().version();
+    AdminRequest request;
+    *request.add_propose() = config_of(members, spares, version);
+    site.ask(node, request);
+    return site.run_until([&] { return status(node).config().version() == version + 3; }) &&
+           are_ready();
+  }
+
+  void separate(std::initializer_list<std::size_t> some,
+                std::initializer_list<std::size_t> others) {
+    for (const std::size_t one : some) {
+      for (const std::size_t other : others) {
+        cut(one, other);
+        cut(other, one);
+      }
+    }
+  }
+
+  void vouch(std::initializer_list<std::size_t> nodes) {
+    AdminRequest request;
+    request.add_vouch(shard.value());
+    for (const std::size_t node : nodes) site.ask(node, request);
+  }
+
+  bool holds_nothing(std::size_t node) { return site.node(node).store().status().empty(); }
+};
+
+TEST_F(Spares, AnOwnerOutlivesTwoOfItsFollowers) {
+  cut_power({1, 2});
+
+  EXPECT_TRUE(goes_on_within(900ms));
+  EXPECT_THAT(site.owner_of(shard), Optional(0));
+  EXPECT_EQ(owner().losses, 0);
+}
+
+TEST_F(Spares, AMemberSucceedsAnOwnerThatIsLostWithAFollower) {
+  cut_power({0, 3});
+
+  EXPECT_TRUE(goes_on_within(1s));
+  EXPECT_THAT(site.owner_of(shard), Optional(1));
+}
+
+TEST_F(Spares, OrWithItsSuccessor) {
+  cut_power({0, 1});
+
+  EXPECT_TRUE(goes_on_within(1s));
+}
+
+TEST_F(Spares, AnOwnerWaitsForSparesThatCopySlowly) {
+  for (std::uint64_t blob = 0; blob < 20; ++blob) owner().append_blob(shard, {blob, 100'000});
+  ASSERT_TRUE(all_commits());
+  for (const std::size_t spare : {4, 5}) site.machine(spare).set_disk_speed(300'000);
+
+  cut_power({1, 2});
+
+  EXPECT_TRUE(goes_on_within(12s));
+  EXPECT_EQ(site.node(0).losses, 0);
+}
+
+TEST_F(Spares, WhatTheyHelpedToCommitOutlivesTheDisksOfBothMembers) {
+  cut_power({2, 3});
+  ASSERT_TRUE(goes_on_within(1s));
+
+  cut_power({0, 1, 4, 5});
+  for (const std::size_t node : {0, 1}) disk(node).restore({});
+  site.start_stopped_nodes();
+
+  EXPECT_TRUE(settles());
+  EXPECT_EQ(owner().records_handed, committed());
+}
+
+TEST_F(Spares, OneIsNotEnough) {
+  cut_power({2, 3, 5});
+  const std::size_t before = committed();
+
+  owner().append(shard);
+  site.run_for(5s);
+
+  EXPECT_EQ(committed(), before);
+  EXPECT_TRUE(status(0).lacks_quorum());
+}
+
+TEST_F(Spares, NorIsOneMember) {
+  cut_power({2, 3});
+  ASSERT_TRUE(goes_on_within(1s));
+  cut_power({1});
+  const std::size_t before = committed();
+
+  owner().append(shard);
+  site.run_for(5s);
+
+  EXPECT_EQ(committed(), before);
+}
+
+TEST_F(Spares, TheyDropAndEraseTheLogOnceTheMembersAreBack) {
+  cut_power({2, 3});
+  ASSERT_TRUE(goes_on_within(1s));
+  owner().append_secret(shard);
+  ASSERT_TRUE(all_commits());
+
+  start({2, 3});
+
+  EXPECT_TRUE(are_ready() && holds_nothing(4) && holds_nothing(5));
+  owner().trim(shard, 0);
+  EXPECT_TRUE(site.run_until([&] { return site.files_with_secret().empty(); }, 30s, 1s));
+}
+
+TEST_F(Spares, AnOldDiskIsNotProvenByTheTwoMembersThatWereAway) {
+  const sim::Disk::Image old = disk(0).image();
+  cut_power({2, 3});
+  ASSERT_TRUE(goes_on_within(1s));
+  cut_power({0, 1, 4, 5});
+  disk(0).restore(old);
+
+  start({0, 2, 3});
+  EXPECT_FALSE(is_owned_within(10s));
+  start({4});
+
+  ASSERT_TRUE(is_owned_within(5s));
+  EXPECT_EQ(owner().records_handed, committed());
+}
+
+TEST_F(Spares, ReleasedOnesStillSpeakForWhatTheyHelpedToCommit) {
+  const sim::Disk::Image old[] = {disk(1).image(), disk(2).image()};
+  cut_power({2, 3});
+  ASSERT_TRUE(goes_on_within(1s));
+  start({2});
+  ASSERT_TRUE(are_ready());
+  cut_power({0, 1, 2, 4, 5});
+  disk(1).restore(old[0]);
+  disk(2).restore(old[1]);
+
+  start({1, 2, 3, 4, 5});
+  EXPECT_FALSE(is_owned_within(10s));
+  start({0});
+
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(Spares, ThreeMembersRestartOnTheWordOfOneThatCopiesNothing) {
+  cut_power({0, 1, 2, 3, 4, 5});
+
+  start({0, 1, 2, 5});
+
+  EXPECT_TRUE(site.run_until([&] { return site.owner_of(shard) || !holds_nothing(5); }, 400ms));
+  EXPECT_FALSE(site.run_until([&] { return !holds_nothing(5); }, 5s));
+}
+
+TEST_F(Spares, TwoRestartedMembersWaitForAnOperatorsWord) {
+  cut_power({0, 1, 2, 3, 4, 5});
+  start({0, 3, 4, 5});
+  EXPECT_FALSE(is_owned_within(20s));
+  EXPECT_TRUE(status(0).lacks_quorum() && holds_nothing(4));
+
+  vouch({0, 3});
+
+  ASSERT_TRUE(is_owned_within(1s));
+  EXPECT_EQ(owner().records_handed, committed());
+}
+
+TEST_F(Spares, NobodyCanVouchForADiskThatWasEmptied) {
+  cut_power({0, 1, 2, 3});
+  disk(0).restore({});
+  start({0, 3});
+  site.run_for(1s);
+
+  vouch({0, 3});
+
+  EXPECT_FALSE(is_owned_within(20s));
+}
+
+TEST_F(Spares, WipedOnesGetTheirPlacesBackWithoutTheLog) {
+  cut_power({4, 5});
+  for (const std::size_t node : {4, 5}) disk(node).restore({});
+  start({4, 5});
+  EXPECT_FALSE(site.run_until([&] { return !commits() || !holds_nothing(4); }, 3s, 100ms));
+  ASSERT_TRUE(are_ready());
+
+  cut_power({0, 1});
+
+  EXPECT_TRUE(goes_on_within(1s));
+}
+
+TEST_F(Spares, TheyCanBeTakenAwayAndOthersAdded) {
+  ASSERT_TRUE(change_to({0, 1, 2, 3}, {}));
+  ASSERT_TRUE(change_to({0, 1, 2, 3}, {5, 6}));
+
+  cut_power({0, 2, 4});
+
+  EXPECT_TRUE(goes_on_within(1s));
+}
+
+TEST_F(Spares, ADormantOneWritesNothing) {
+  site.run_for(5s);
+  const sim::Disk::Image before = disk(4).image();
+
+  for (int round = 0; round < 50; ++round) {
+    owner().confirm(shard);
+    owner().trim(shard, 5);
+    ASSERT_TRUE(commits());
+  }
+
+  EXPECT_TRUE(disk(4).image() == before);
+}
+
+TEST(SparesCost, NothingAtARestartAndAHeartbeatASecondAfterwards) {
+  const auto messages = [](const std::vector<std::uint64_t>& spares) {
+    SimulatedSite site(1, {.nodes = 6, .placement = {config_of({0, 1, 2, 3}, spares)}});
+    EXPECT_TRUE(site.create_shards());
+    for (std::size_t node = 0; node < 6; ++node) site.machine(node).cut_power();
+    const auto sent_in = [&](Duration duration) {
+      const std::uint64_t before = site.world.fabric.messages_sent();
+      site.start_stopped_nodes();
+      site.run_for(duration);
+      return static_cast<double>(site.world.fabric.messages_sent() - before);
+    };
+    return std::array{sent_in(1s), sent_in(4s), sent_in(10s) / 10};
+  };
+
+  const auto without = messages({});
+  const auto with = messages({4, 5});
+
+  EXPECT_NEAR(with[0], without[0], without[0] / 10);
+  EXPECT_NEAR(with[2], without[2] + 4, 0.5);
+}
+
+struct SparesAndCoordinator : ::testing::Test {
+  void TearDown() override { EXPECT_THAT(site.violations, IsEmpty()); }
+
+  [[nodiscard]] bool comes_in_order() {
+    return site.run_until([&] { return site.is_in_order(); }, 60s, 50ms);
+  }
+  ShardConfig config() { return site.survey().shards.at(0).config(); }
+
+  CoordinatedSite site{1, {.nodes = 8, .shards = 8}, 5, {.repair = 5s, .calm = 2s}};
+};
+
+TEST_F(SparesAndCoordinator, ASiteGetsThemWithItsSixthRackAndPromotesThoseThatAreInUse) {
+  ASSERT_TRUE(comes_in_order());
+  EXPECT_THAT(config().spares(), ElementsAre());
+  site.set_racks(8);
+  site.run_for(60s);
+  ASSERT_TRUE(comes_in_order());
+  const ShardConfig before = config();
+
+  site.control.available = false;
+  for (const int lost : {0, 2}) site.machine(before.members(lost)).cut_power();
+  site.run_for(2s);
+  for (const coordinator::ShardView& shard : site.survey().shards) EXPECT_TRUE(shard.owner);
+  site.control.available = true;
+  site.run_for(30s);
+
+  EXPECT_THAT(config().members(),
+              IsSupersetOf({before.members(1), before.members(3), before.spares(0)}));
+  for (const int lost : {0, 2}) EXPECT_FALSE(has_role(config(), NodeId{before.members(lost)}));
+  site.start_stopped_nodes();
+  EXPECT_TRUE(comes_in_order());
+}
+
+}  // namespace
+}  // namespace perdure::store::testing
