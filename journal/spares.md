@@ -1,0 +1,47 @@
+# Outliving two racks
+
+## Problem
+
+A shard has four members in four racks, and needs three. When two racks of ten were lost, 13% of the shards stopped on average, and 24% if the racks held partners.
+A stopped volume shard then stalled most programs. Nothing healed, since a change of members needs a quorum too.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Five members, of which three commit | A quarter more bytes for every checkpoint. A proof against one old disk still needs four running |
+| etcd decides which pair goes on | A failover would wait for etcd |
+| Two arbiters with no data let the pair go on alone | No copying, so the quickest. But a confirmed write would be on two disks, and any two may be lost |
+| Spares that take only new entries and their blobs | Each checkpoint names the blobs of earlier ones, and no such log could refill a member. Not built |
+| **Two spares, which copy the whole log when they are needed** | Chosen. The shard stands still for that copy |
+
+## Keeping them out of the way
+
+If spares were ordinary replicas, a shard would have 30 directed contacts in place of 12, all made during a restart.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who contacts a spare | The owner, 2 s after its election. Others only after 200 ms of need | Every member at its start |
+| When a restarted spare is proven | When it is needed. It must copy the log then anyway, and the owner's check has already renewed its floor and promise | At once, which takes links to three more nodes for each shard |
+| What a dormant spare is told | One blank report | Dropping the contact, after which the two ends disagree on what has been said. Or the last true report, whose dead owner it would follow for 1.5 s |
+| How a new or wiped spare gets its place | Its floor counts as its head in its proof, as if it had copied the log and been released | Copying the log once, which at an upgrade is every checkpoint of the site, twice |
+| When spares become members | After `repair_after_s`, by the coordinator. Until then their copies count for trims | At once, by the owner. Two restarts that overlap would then erase and reseed whole volumes |
+| How many nodes are spares of one home | Six | Two, which would each copy all of a home's shards if both its partners are lost. Or any, which is 18 more links for each owner |
+
+In the simulator a restart's first second sends as many messages as without spares. Afterwards each link to a spare carries one heartbeat a second each way (`SparesCost.*`).
+A restart with one member of a shard dark now takes 200 ms and one handshake longer for that shard.
+
+## What the first design had wrong
+
+- **It proved a spare by the other spare alone.** That meets every quorum that a spare is in. But an old disk may not know that its spare has since become a member, and it then
+  votes with an empty log. We saw this by reading `proof.h`, and `without_proof_of_spare` gives the counterexample. Every proof now meets every quorum, which is one rule in place of three, and costs nothing: spares are of no use without two members.
+- **Trims stopped.** They need three copies, and a volume's writes wait after 64 MiB. So spares seed copies too.
+
+## Wrong guesses
+
+- We meant to drop the floor, since a release follows a commit by three members, which any two members meet. That holds only for one set of members.
+  Two that missed a change, one of them since removed, could elect each other with two emptied spares.
+- The search for the first flaw found nothing while a spare replaced one of two members, since both must then vote. It takes a set of three. Six replicas with a change and a lost disk were not tried, as four already passed 9 million states at three entries a ballot.
+- Followers exchange heartbeats only once a second. So when the owner and a follower died together, the survivors would have counted on the dead one for 1.5 s. A member that does not report the owner's absence within 200 ms now counts as gone.
+
+The random faults found one more in their first 1,200 seeds: a node that held only spares never erased a damaged log, so a purge left a trace (seed 1000030197).
