@@ -78,6 +78,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Taking SQLite off a server's usual call](redo-log.md)
 - [Whose data is it?](two-sites.md)
 - [Giving each server's volume a shard](volume-shards.md)
+- [Outliving two racks](spares.md)
 - [What a replicated volume logs, and how its copies are kept](copies.md)
 - [Flushing in the background](background-flush.md)
 - [PostgreSQL connections that survive](postgres-sessions.md)
