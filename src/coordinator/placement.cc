@@ -56,7 +56,7 @@ std::vector<Seat> make_seats(std::vector<NodePlace> nodes) {
 }
 
 std::ptrdiff_t count_sharing(const std::vector<Seat>& seats, const Members& members,
-                             std::size_t candidate, std::size_t Seat::*place) {
+                             std::size_t candidate, std::size_t Seat::* place) {
   return std::ranges::count(members, seats[candidate].*place,
                             [&](std::size_t member) { return seats[member].*place; });
 }

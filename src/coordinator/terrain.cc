@@ -28,7 +28,7 @@ std::size_t Terrain::domain_of(NodeId node) const {
 }
 
 std::size_t Terrain::count_sharing(NodeId node, const Nodes& others,
-                                   std::size_t Spot::*place) const {
+                                   std::size_t Spot::* place) const {
   return std::ranges::count_if(others, [&](NodeId other) {
     return may_hold(other) && spots_.at(other).*place == spots_.at(node).*place;
   });

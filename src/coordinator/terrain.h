@@ -46,7 +46,7 @@ class Terrain {
   };
 
   [[nodiscard]] std::size_t count_sharing(NodeId node, const Nodes& others,
-                                          std::size_t Spot::*place) const;
+                                          std::size_t Spot::* place) const;
 
   std::vector<NodePlace> places_;
   std::set<NodeId> retired_;

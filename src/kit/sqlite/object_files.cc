@@ -95,7 +95,7 @@ Result<> ObjectFiles::write(const Edit& edit) {
 }
 
 bool ObjectFiles::has_space_up_to(std::uint64_t object, std::uint64_t end) {
-  struct stat status {};
+  struct stat status{};
   return ::fstat(open(object, false).value_or(-1), &status) == 0 &&
          status.st_blocks * S_BLKSIZE >= std::max(status.st_size, static_cast<off_t>(end));
 }
@@ -118,7 +118,7 @@ Result<> ObjectFiles::clear(const Edit& edit) {
   }
   const int fd = TRY(open(edit.object, false));
   if (fd < 0) return {};
-  struct stat status {};
+  struct stat status{};
   if (::fstat(fd, &status) != 0) return fail_errno("cannot find its size");
   const auto start = static_cast<off_t>(edit.offset);
   const off_t end = std::min(static_cast<off_t>(edit.end()), status.st_size);
