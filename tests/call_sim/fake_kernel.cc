@@ -30,6 +30,7 @@ class FakeKernels::FakeKernel final : public kernel::Kernel {
   void proceed() override {
     INVARIANT(state_ == State::ready);
     state_ = State::executing;
+    plan_turn_end(outside_.loans.lend());
     const bool computes = loop_->random() % 40 == 0;
     stop_after(loop_->random() % (computes ? 100'000 : 300) * 1us, State::trapped);
   }
@@ -43,6 +44,10 @@ class FakeKernels::FakeKernel final : public kernel::Kernel {
 
   void step() override {
     INVARIANT(state_ == State::trapped);
+    if (turn_end_) {
+      outside_.loans.note_turn_end(*turn_end_);
+      program().perturb(std::stoull(*turn_end_));
+    }
     if (!take_signals()) return;
     if (is_parallel_) program().perturb(loop_->random());
     program().step(outside_, shard_.record, !std::exchange(has_stepped_, true));
@@ -92,6 +97,16 @@ class FakeKernels::FakeKernel final : public kernel::Kernel {
   [[nodiscard]] Program& program() const { return image_->program; }
   void count(const std::string& what) { ++shard_.record.counts[what]; }
 
+  void plan_turn_end(const outside::LoanTerms& terms) {
+    turn_end_.reset();
+    if (terms.turn_end != nullptr) {
+      count("the end of a turn was replayed");
+      turn_end_ = *terms.turn_end;
+    } else if (terms.is_live && !is_parallel_ && loop_->random() % 16 == 0) {
+      turn_end_ = std::to_string(loop_->random());
+    }
+  }
+
   std::string keep_snapshot() {
     shard_.snapshots.push_back(*image_);
     return std::to_string(shard_.snapshots.size() - 1);
@@ -125,6 +140,8 @@ class FakeKernels::FakeKernel final : public kernel::Kernel {
   std::shared_ptr<Snapshot> image_;
   State state_;
   kernel::Ending ending_{.reason = "the host killed it"};
+  /// If the coming step ends a turn: where, which changes the program.
+  std::optional<std::string> turn_end_;
   bool has_stepped_ = false;
   bool is_doomed_ = false;
   io::Loop* loop_ = nullptr;

@@ -7,9 +7,9 @@ namespace perdure::call_sim {
 
 /// Makes kernels that keep to kernel.h, and run a Program in place of a host process.
 ///
-/// Each run takes a random time, now and then longer than a time slice. A pre-emption, and any step
-/// of a parallel process, changes the program in a way that no replay repeats. So whatever the gate
-/// lets out too early shows as an effect of lost work.
+/// Each run takes a random time, now and then longer than a time slice. A forced pre-emption, and
+/// any step of a parallel process, changes the program in a way that no replay repeats. So whatever
+/// the gate lets out too early shows as an effect of lost work.
 class FakeKernels final : public kernel::Factory {
  public:
   explicit FakeKernels(Shard& shard)

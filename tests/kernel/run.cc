@@ -107,12 +107,13 @@ void Run::await_stop() { loop_.run(); }
 void Run::execute() {
   kernel_->proceed();
   Hold timer;
-  if (preempts) timer = loop_.after(5ms, [this] { kernel_->interrupt(); });
+  if (preempts || interrupt_after)
+    timer = loop_.after(interrupt_after.value_or(5ms), [this] { kernel_->interrupt(); });
   ++runs;
   if (on_dozing) watch_for_doze();
   await_stop();
   doze_timer_ = {};
-  if (kernel_->state() != State::ready) return;
+  if (kernel_->state() != State::ready || interrupt_after || kernel_->may_yield_soon()) return;
   if (!kernel_->wants_preemption() && !outside.answer_one()) outside.pass_time();
   if (kernel_->wants_preemption()) kernel_->preempt();
 }

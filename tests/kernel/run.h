@@ -56,6 +56,8 @@ class Run : private image::Source {
   std::size_t crash_every = 0;
   /// Interrupts a program that computes for long, lets time pass, and pre-empts it.
   bool preempts = false;
+  /// Only interrupts each run after so long, as a checkpoint would.
+  std::optional<Duration> interrupt_after;
   /// The most that the kernel's own state has taken at a crash, leaving out blobs.
   std::size_t saved_bytes_max = 0;
   /// If not, `advance` stops where only a sleep or a timeout could end a wait.

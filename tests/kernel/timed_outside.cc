@@ -15,6 +15,13 @@ bool TimedOutside::pass_time() {
 }
 
 outside::LoanTerms TimedOutside::lend() {
+  outside::LoanTerms terms = lend_clocks();
+  terms.is_live = terms.is_awaited = ends_turns;
+  if (turn_ends.contains(step + 1)) terms.turn_end = &turn_ends.at(step + 1);
+  return terms;
+}
+
+outside::LoanTerms TimedOutside::lend_clocks() {
   if (lending == Lending::never || std::exchange(lent_at_step_, step) == step) return {};
   if (lending == Lending::from_log) {
     return log.contains(step) ? outside::LoanTerms{.replay = log.at(step).values}

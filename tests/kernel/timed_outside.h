@@ -42,8 +42,13 @@ class TimedOutside final : public FakeOutside {
   /// By the count of traps before them, which is the caller's to keep.
   std::map<std::size_t, Readings> log;
   std::size_t step = 0;
+  /// The kernel may end turns, and what it notes goes into `turn_ends`. Otherwise it is given
+  /// those.
+  bool ends_turns = false;
+  std::map<std::size_t, std::string> turn_ends;
 
   outside::LoanTerms lend() override;
+  void note_turn_end(std::string_view how) override { turn_ends.try_emplace(step, how); }
   void take_readings(std::span<const stub::Note> readings, bool, std::string_view) override;
   outside::Clocks read_clocks() override;
   Duration read_cpu_time() override { return cpu_time_ += 1us; }
@@ -61,6 +66,8 @@ class TimedOutside final : public FakeOutside {
   void forget(CallId call) override;
 
  private:
+  outside::LoanTerms lend_clocks();
+
   Duration running_ = 1s;
   /// Of the latest loan.
   Duration offset_{};
