@@ -146,3 +146,27 @@ only on those that must be the runtime's: the server was launched over 7 s befor
 **A second reading** asked whether a stale or copied server can get calls by saying that it was admitted. It found no way. A server says so only after a replica has accepted it, and a node takes only a later incarnation
 of the volume that it already knows, with its own binding. A node that has missed a still later start can be led to a replaced one, as it can by a replica that lags, and the same fences stop its calls.
 `LateStart.NodesTakeAServersWordOnlyForALaterIncarnationOfTheBoundVolume` tries an earlier incarnation, a clone and another volume.
+
+## Slow disks
+
+With every disk 150 ms slower, and good for about 100 requests a second, replicated servers gave 10,553 false timeouts. Every call waits while a server flushes its copy,
+a storage server synced up to 32 files in turn, and callers were told nothing.
+
+| At `tiny`, one run each on a busy host | False timeouts | Broken | Settled after the fault, s |
+|---|--:|---|--:|
+| Before | 10,553 | P9, 82 times | 28.0 |
+| A flush syncs its files together, once one has taken 2 ms | 7,681 | [P13](bugs/slow-commits-lengthened-leases.md), 26 times | 1.2 |
+| And it holds callers' timeouts, as a wait for the shard does | 0 | none | 1.2 |
+
+A flush still took up to about 4 s there. The hold ends after 15 s, so a disk that hangs still times calls out.
+
+## What the checker excused
+
+It counted no timeout on any replicated server while nodes of two racks were away, since its record does not say where the copies are. That is right for a server whose shard has no quorum,
+which does not run, but it covered all the others too. It also took a server for down until its old machine returned, long after its failover.
+A timeout now counts as false if its server gave other calls prompt answers in each second of the allowance.
+
+## Timeouts that wait for a failover
+
+A call to a silent replicated server was given 3 s more, however long the server had been gone. That now also ends 4.5 s after the first unanswered ping or failed link, so an allowance of 5.5 s
+is exact, or 7.5 s for a call that may wait. A shorter one is still late early in an outage. Otherwise it would fire at each failover.

@@ -6,7 +6,8 @@ One was at `box` while empty machines were seeded, and one at `tiny` on an overl
 **Cause.** A server's running time stood still once its replies had waited 250 ms for its shard. That is meant for a shard without a quorum, but a busy one reaches it too.
 The lab's planners let leases lapse on purpose and go on using them, so 100 ms that a server leaves out can show.
 
-**Fix.** A wait of under 2 s counts. A longer one still lengthens leases, as does a server that gets no CPU for over 1 s.
+**Fix.** A wait of under 2 s counts. So does any wait of a replicated server whose shard still confirms it, which takes no disk: with every disk 150 ms slower, commits took over 2 s, and P13 broke 26 times.
+A pinned server's longer wait still lengthens leases, as does a server that gets no CPU for over 1 s.
 
 **Wrong at first.** We stopped the time after 250 ms, and gave it back if the wait ended within 2 s. That jump shortened a lease that was granted during the wait.
 `tests/check` broke `leases` and `lease-term` on `5945d7d0` with seed 515237, and held its other 73 promises: a lease was granted again 0.17 s too soon, while its holder still trusted it.

@@ -67,6 +67,8 @@ class Channel {
   void keep_ticking();
   void tick();
   void test_link();
+  void ping();
+  void suspect();
   /// Before it is marked as unreachable or silent.
   void note_trouble();
   void flush();
@@ -148,8 +150,10 @@ class Channel {
   Instant refused_at_;
   Instant lost_at_;
   Instant down_since_;
-  /// When it began to suspect a failover. A later reply has ended that.
+  /// When it was pinged or a call's link failed; and when a call fell due. A later reply voids
+  /// each.
   Instant suspected_at_;
+  Instant overdue_at_;
 };
 
 }  // namespace perdure::calls

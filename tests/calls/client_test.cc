@@ -57,6 +57,18 @@ TEST_F(Client, AnIdleReplicatedServerIsSuspectedOnlyUntilItAnswersOnePing) {
   EXPECT_EQ(node.tap.sent.size(), 1);
 }
 
+TEST_F(Client, NoFailoverIsAwaitedForAServerThatHasLongBeenSilent) {
+  names::Entry entry = world.names.entry(ledger.name);
+  entry.set_is_replicated(true);
+  world.names.publish(entry);
+  node.tap.lose_replies = true;
+  life.start(root, transfer(1));
+
+  world.run_for(6s);
+
+  EXPECT_FALSE(node.client->channel_to(ledger.name).suspects_failover(world.loop().now()));
+}
+
 TEST_F(Client, ASlowFirstDialCountsAsRebuildingButOnlyForAWhile) {
   Node other(world);
   other.tap.lose_replies = true;

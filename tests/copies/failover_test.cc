@@ -216,19 +216,21 @@ TEST_F(LedgerFailover, ALeaseCrossesWithWhatWasLeftOfItsTerm) {
 }
 
 TEST_F(LedgerFailover, ASlowCommitLengthensNoLeaseButAnOutageOfTheShardDoes) {
-  for (const Duration wait : {1500ms, 5000ms}) {
+  for (const auto& [wait, has_quorum] :
+       {std::pair(1500ms, false), {5000ms, false}, {6000ms, true}}) {
     const auto acquire = make_operation(PERDURE_OP_LEASE_ACQUIRE, {Duration(10s).count()},
                                         {std::to_string(wait.count())});
     ASSERT_THAT(life.call(root, acquire), Succeeds());
     shard.commits = false;
+    shard.renews_lease = has_quorum;
     const CallId held = life.start(root, transfer(1));
     world.run_for(wait);
-    shard.commits = true;
+    shard.commits = shard.renews_lease = true;
     EXPECT_THAT(life.wait(held), Succeeds());
 
     world.run_for(10s - wait + 20ms);
 
-    EXPECT_EQ(reader.call(readers_root, acquire).error(), wait < 2s ? 0 : EAGAIN);
+    EXPECT_EQ(reader.call(readers_root, acquire).error(), wait < 2s || has_quorum ? 0 : EAGAIN);
   }
 }
 
@@ -246,6 +248,24 @@ TEST_F(LedgerFailover, ALeaseThatIsGrantedDuringASlowCommitHasItsWholeTerm) {
   world.run_for(800ms);
 
   EXPECT_EQ(reader.call(readers_root, acquire).error(), EAGAIN);
+}
+
+TEST_F(LedgerFailover, ASlowFlushHoldsTimeoutsBackButNotOneThatHangs) {
+  const auto counted = [&] {
+    return world.loop().now() - node.client->state_of("server-0").rebuilt_at;
+  };
+  world.set_job_latency({30s, 30s});
+  shard.server->on_flush();
+  world.run_for(10ms);
+  world.set_job_latency({1ms, 1ms});
+  const CallId call = life.start(root, transfer(1));
+
+  world.run_for(10s);
+  EXPECT_LT(counted(), 100ms);
+  world.run_for(10s);
+  EXPECT_GT(counted(), 4s);
+
+  EXPECT_THAT(life.wait(call), Succeeds());
 }
 
 TEST_F(LedgerFailover, AnIdleServerHasTheCopiesComparedOnDemand) {

@@ -11,6 +11,7 @@ constexpr Duration look_period = 50ms;
 constexpr int looks_before_stall = 4;
 /// A shorter wait is only a slow commit or an election, and counts as running time.
 constexpr int looks_before_outage = 40;
+constexpr Duration pause_max = 15s;
 
 }  // namespace
 
@@ -46,19 +47,38 @@ void Outlet::send(Front::Haste haste) {
   if (held_.size() < before) {
     front_.end_hold();
     looks_in_vain_ = 0;
-    held_.empty() ? look_.cancel() : look_.set_after(look_period);
+    held_.empty() && !paused_at_ ? look_.cancel() : look_.set_after(look_period);
   }
   front_.send(haste);
 }
 
+void Outlet::set_paused(bool is_paused) {
+  if (is_paused == paused_at_.has_value()) return;
+  paused_at_ = is_paused ? std::optional(loop_.now()) : std::nullopt;
+  if (!held_.empty()) return;
+  is_paused ? look_.set_after(look_period) : look_at_held();
+}
+
+// A question needs a quorum, but no disk.
+bool Outlet::is_shard_only_slow() {
+  return records_ != nullptr && allows({.made_at = prepare().made_at});
+}
+
 void Outlet::look_at_held() {
+  if (held_.empty() && (!paused_at_ || loop_.now() - *paused_at_ >= pause_max)) {
+    look_.cancel();
+    front_.end_hold();
+    return front_.send(Front::Haste::usual);
+  }
   look_.set_after(look_period);
   std::set<ConnectionId> awaiting;
   for (const Held& held : held_) {
     for (const Replies::Item& item : held.replies.items()) awaiting.insert(item.connection);
   }
   // A slow shard that moves must not keep a dead holder's lease alive for ever.
-  if (front_.announce_hold(trouble(), awaiting) && ++looks_in_vain_ >= looks_before_outage) {
+  if (!front_.announce_hold(trouble(), awaiting) || held_.empty()) return;
+  looks_in_vain_ = is_shard_only_slow() ? 0 : looks_in_vain_ + 1;
+  if (looks_in_vain_ >= looks_before_outage) {
     // Running time never goes back: it makes up for the outage's start by standing still longer.
     const bool has_begun = looks_in_vain_ == looks_before_outage;
     time_stalled_ += (has_begun ? looks_before_outage - looks_before_stall : 1) * look_period;

@@ -30,6 +30,10 @@ class Outlet {
   void on_synced(std::uint64_t position) { synced_ = position; }
   /// Sends all that may leave. Call it after `add`, and when the log has made progress.
   void send(Front::Haste haste = Front::Haste::usual);
+  /// No batch runs for now, because of a flush or of the shard. Callers are told as of replies that
+  /// are held, so that their timeouts stand still, until it has lasted so long that a disk must
+  /// hang.
+  void set_paused(bool is_paused);
   /// No batch should begin. Credit bounds the count of calls, but not the size of their replies.
   [[nodiscard]] bool is_full() const;
   /// How long clients have waited in vain for the shard, in all. No lease's term counts that.
@@ -54,6 +58,7 @@ class Outlet {
   [[nodiscard]] bool allows(const Basis& basis) const;
   void pass(Replies& replies, std::uint64_t position);
   void look_at_held();
+  [[nodiscard]] bool is_shard_only_slow();
 
   io::Loop& loop_;
   Front& front_;
@@ -65,7 +70,8 @@ class Outlet {
   std::size_t held_bytes_ = 0;
   Duration time_stalled_{};
   int looks_in_vain_ = 0;
-  /// Runs from the last reply that left, while any is held.
+  std::optional<Instant> paused_at_;
+  /// Runs from the last reply that left, while any is held or it is paused.
   io::Timer look_{loop_, [this] { look_at_held(); }};
 };
 
