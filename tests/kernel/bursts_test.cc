@@ -193,6 +193,17 @@ TEST_P(EachWayToHear, DropsWhatWasFetchedAhead) {
   EXPECT_EQ(run.finish(), (Outcome{0, "b'n'\n"}));
 }
 
+TEST(ReadAhead, SoDoesAWriteThroughAnotherServerOfTheSameFolder) {
+  Process run(
+      "other = os.open('/twin/f', os.O_RDWR)\nfor _ in range(5): os.read(fd, 1)\n"
+      "os.pwrite(other, b'n', 5); print(os.read(fd, 1))");
+  outside::Mount& twin = *run.spec.add_mounts();
+  twin.set_path("/twin");
+  twin.set_server("storage-1");
+  run.put('o');
+  EXPECT_EQ(run.finish(), (Outcome{0, "b'n'\n"}));
+}
+
 TEST(ReadAhead, SoDoesAnOperatorsSignal) {
   Process run(
       "signal.signal(signal.SIGUSR1, lambda *_: print(os.read(fd, 1)))\n"

@@ -33,14 +33,15 @@ std::size_t ReadAhead::size_to_fetch(HandleId handle, std::uint64_t offset,
   return std::max(std::min(2 * (offset - state_.start()), fetch_bytes_max) / size * size, size);
 }
 
-void ReadAhead::keep_rest(HandleId handle, std::uint64_t file, std::uint64_t offset,
-                          std::size_t size, std::string& fetched) {
+void ReadAhead::keep_rest(HandleId handle, File file, std::uint64_t offset, std::size_t size,
+                          std::string& fetched) {
   state_.clear_bytes();
   state_.clear_given();
   if (!goes_on(handle, offset)) {
     drop();
     state_.set_handle(handle.value());
-    state_.set_file(file);
+    state_.set_device(file.device);
+    state_.set_file(file.object);
     state_.set_start(offset);
   } else if (fetched.size() > size) {
     state_.mutable_bytes()->assign(fetched, size);

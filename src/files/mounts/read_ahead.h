@@ -11,10 +11,16 @@ namespace perdure::files {
 /// reads. It is then as if the program had made all those reads at once.
 ///
 /// The program must not be able to tell otherwise. So the bytes are dropped once the image has
-/// heard anything from outside (kernel/bursts.h), has written to that file, or has let 100 ms pass.
-/// No byte is given twice, and the end of a file is always the server's word.
+/// heard anything from outside (kernel/bursts.h), may have written to that file, or has let 100 ms
+/// pass. No byte is given twice, and the end of a file is always the server's word.
 class ReadAhead {
  public:
+  /// The same for all handles to it on one server.
+  struct File {
+    std::uint64_t device = 0;
+    std::uint64_t object = 0;
+  };
+
   explicit ReadAhead(Services& services) : services_(services) {}
 
   /// Empty unless it has them all.
@@ -22,15 +28,16 @@ class ReadAhead {
                                                 std::size_t size);
   [[nodiscard]] std::size_t size_to_fetch(HandleId handle, std::uint64_t offset,
                                           std::size_t size) const;
-  /// Cuts `fetched` down to `size`. `file` is the same for all handles to it.
-  void keep_rest(HandleId handle, std::uint64_t file, std::uint64_t offset, std::size_t size,
+  /// Cuts `fetched` down to `size`.
+  void keep_rest(HandleId handle, File file, std::uint64_t offset, std::size_t size,
                  std::string& fetched);
 
   /// Whether `drop` would do anything.
   [[nodiscard]] bool has_reader() const { return state_.handle() != 0; }
   void drop() { state_ = {}; }
-  void note_write(std::uint64_t file) {
-    if (file == state_.file()) drop();
+  /// Two servers may share a folder of the host, and know one file by different numbers.
+  void note_write(File file) {
+    if (file.device != state_.device() || file.object == state_.file()) drop();
   }
 
   [[nodiscard]] const SavedReadAhead& save() const { return state_; }
