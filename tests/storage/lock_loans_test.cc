@@ -107,6 +107,21 @@ TEST_F(LockLoans, ALoanDoesNotStandForALockThatWasTakenAfterIt) {
   EXPECT_EQ(perform(count_, PERDURE_OP_WRITE, {1 << 20}, {"7"}).error(), ERESTART);
 }
 
+TEST_F(LockLoans, ALentLockOutlastsItsKilledHolder) {
+  locks_.Clear();
+  ASSERT_EQ(call(count_, PERDURE_OP_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error(), 0);
+  LockProof proof;
+  ASSERT_TRUE(proof.ParseFromString(call(count_, PERDURE_OP_CONFIRM_LOCKS, {}, {}).strings(0)));
+  std::vector<Fd> loan = servers::storage::LockBorrower::ask(proof, 1min).value();
+  const Fd host = open_file(files() / "count", O_RDONLY).value();
+
+  end_process();
+
+  EXPECT_NE(::flock(host.get(), LOCK_EX | LOCK_NB), 0);
+  loan.clear();
+  EXPECT_EQ(::flock(host.get(), LOCK_EX), 0);
+}
+
 TEST_F(LockLoans, ARollbackGivesTheLockBack) {
   ASSERT_EQ(write_under_loan(), 0);
   kill_lender();

@@ -72,10 +72,10 @@ class LockBorrower {
   [[nodiscard]] bool borrow(const kit::Call& call);
   /// Call it once a batch is applied, or undone.
   void give_back(const std::function<bool(ProcessId)>& is_still_changing);
-
- private:
+  /// One exchange with a lender of this host.
   static Result<std::vector<Fd>> ask(const LockProof& proof, Duration patience);
 
+ private:
   /// Holder, lender, ticket and revision.
   using Key = std::tuple<ProcessId, std::uint64_t, std::uint64_t, std::uint64_t>;
   std::map<Key, std::vector<Fd>> loans_;

@@ -227,6 +227,7 @@ void Locks::release_process(kit::Context& context, ProcessId process) {
   if (!released.empty()) database_.defer("DELETE FROM locks WHERE process = ?", process);
   for (const auto& [id, whole_file] : released) {
     on_weakened({id, whole_file != 0});
+    on_taken_away({id, whole_file != 0});
     context.wake_all(id.value());
   }
   forget_if_unlocked(process);

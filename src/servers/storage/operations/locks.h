@@ -58,6 +58,8 @@ class Locks {
   virtual void on_awaited(ObjectId /*id*/) {}
   /// The table may now hold less of that file than it did.
   virtual void on_weakened(Key /*key*/) {}
+  /// A lock there has ended though its holder has not let go, and may still have it on loan.
+  virtual void on_taken_away(Key /*key*/) {}
   virtual void on_locked(ProcessId /*process*/, ObjectId /*id*/) {}
   /// It has no lock left on that file.
   virtual void on_unlocked(ProcessId /*process*/, ObjectId /*id*/) {}
