@@ -107,6 +107,10 @@ enum {
   /* (1 for all of the server's files) -> (). Syncs the handle's file or folder, whoever has
    * written to it. The server's own changes are synced before they are answered. */
   PERDURE_OP_SYNC = 0x11a | PERDURE_OP_READ_BIT,
+  /* (0, or the largest file that is worth copying) -> (size; version), and opens for reading a
+   * nameless file that keeps the present bytes of the handle's. Equal capabilities with equal
+   * versions have equal bytes. EAGAIN if the file changes too often. */
+  PERDURE_OP_SNAPSHOT = 0x121,
 
   /* File locks. LOCK stands for the numbers: an owner that the caller makes up, 1 for flock(2) or 0
    * for fcntl(2), F_RDLCK, F_WRLCK or F_UNLCK, the first byte, and the one after the last or -1.

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <cstring>
+#include <set>
 
 #include "base/formats.h"
 #include "files/state.pb.h"
@@ -67,6 +68,17 @@ Result<std::vector<Region>> regions_of(const guest::SavedMemory& memory) {
   return regions;
 }
 
+/// Only their servers have the files that it maps from mounts.
+void withhold_snapshots(const process::Checkpoint& checkpoint, SavedProcess& process) {
+  std::set<std::string> stored;
+  for (const process::FileRef& file : checkpoint.files()) stored.insert(file.id());
+  for (guest::Region& region : process.regions) {
+    if (!region.file || region.is_shared() || stored.contains(region.file->id.bytes())) continue;
+    region.file.reset();
+    process.withheld.add(region.range);
+  }
+}
+
 }  // namespace
 
 Result<SavedProcess> read_process(const process::Checkpoint& checkpoint, const Fetch& fetch,
@@ -109,6 +121,7 @@ Result<SavedProcess> read_process(const process::Checkpoint& checkpoint, const F
   }
   TRY(check_format("its memory", memory.version(), guest::AddressSpace::saved_version()));
   found.regions = TRY(regions_of(memory.memory()));
+  withhold_snapshots(checkpoint, found);
   found.stack = {space.stack().start(), space.stack().end()};
   for (const kernel::SavedSpace::Marked& marked : space.marked()) {
     const auto mark = static_cast<kernel::Mark>(marked.mark());

@@ -29,6 +29,7 @@ Vfs::Parts::Parts(outside::Outside& outside, const outside::Spec& spec, MemoryGa
     : services{outside, spec}, private_files(services, std::move(memory_bytes)) {
   services.early_writes = &early_writes;
   services.read_ahead = &read_ahead;
+  services.snapshots = &snapshots;
   for (int index = 0; index < spec.mounts_size(); ++index) {
     const std::uint64_t device = Mount::device_of(spec, index);
     auto& shared = locks.try_emplace(spec.mounts(index).server(), services, changes, locks, device)
@@ -223,6 +224,7 @@ Result<> Vfs::wait_for_writes(Memo& memo, int process) {
 
 EarlyWrites& Vfs::early_writes() const { return parts_->early_writes; }
 ReadAhead& Vfs::read_ahead() const { return parts_->read_ahead; }
+HeldSnapshots& Vfs::snapshots() const { return parts_->snapshots; }
 WriteBehind* Vfs::write_behind() const { return parts_->services.write_behind; }
 
 bool Vfs::is_releasing_locks() const {
@@ -278,6 +280,7 @@ SavedFiles Vfs::save(Saver& saver) {
   parts_->changes.save(state, saver);
   *state.mutable_early_writes() = early_writes().save();
   if (read_ahead().has_reader()) *state.mutable_read_ahead() = read_ahead().save();
+  if (!snapshots().empty()) *state.mutable_snapshots() = snapshots().save();
   *state.mutable_host_locks() = parts_->host.locks().save();
   const Services& services = parts_->services;
   for (const HandleId id : services.released_handles) state.add_released_handles(id.value());
@@ -312,6 +315,7 @@ Result<> Vfs::restore(Restorer& restorer) {
   }
   early_writes().restore(state.early_writes());
   read_ahead().restore(state.read_ahead());
+  snapshots().restore(state.snapshots());
   parts_->host.locks().restore(state.host_locks());
   for (const std::uint64_t handle : state.released_handles()) release(HandleId{handle});
   for (const std::uint64_t call : state.released_calls()) release(CallId{call});

@@ -21,6 +21,7 @@
 namespace perdure::files {
 
 class EarlyWrites;
+class HeldSnapshots;
 class ReadAhead;
 class WriteBehind;
 
@@ -96,6 +97,7 @@ class Vfs {
   Result<> wait_for_writes(Memo& memo, int process);
   [[nodiscard]] EarlyWrites& early_writes() const;
   [[nodiscard]] ReadAhead& read_ahead() const;
+  [[nodiscard]] HeldSnapshots& snapshots() const;
   /// Null unless the image began under quirk::writes_behind.
   [[nodiscard]] WriteBehind* write_behind() const;
   /// A `tidy` after an answer may bring a lock nearer to being free.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "files/mounts/early_writes.h"
+#include "files/mounts/held_snapshots.h"
 #include "files/mounts/mount.h"
 #include "files/mounts/read_ahead.h"
 #include "files/private/private_system.h"
@@ -28,6 +29,7 @@ struct Vfs::Parts {
   Services services;
   EarlyWrites early_writes{services};
   ReadAhead read_ahead{services};
+  HeldSnapshots snapshots{services};
   /// What Services::write_behind points at.
   std::optional<WriteBehind> write_behind;
   /// By server.

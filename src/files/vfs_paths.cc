@@ -58,17 +58,22 @@ Result<> run_both(Walk& from, Walk& to, Operation operation) {
   }
 }
 
-/// ETXTBSY if one of the image's processes runs the file. Otherwise it fails only to go on.
-Result<> check_not_running(const Services& services, Place& place) {
+/// ETXTBSY if one of the image's processes runs the file, or has a shared mapping of its snapshot.
+/// Otherwise it fails only to go on.
+Result<> check_not_busy(const Services& services, Place& place) {
   const auto is_here = [&](const NamedFile* program) {
     return &services.mounts.system_at(program->path().text()) == &place.system;
   };
-  if (services.has(quirk::simple_exec) || std::ranges::none_of(services.programs, is_here))
+  const bool may_be_mapped = place.system.holds_objects() && services.snapshots->shares_any();
+  if (services.has(quirk::simple_exec) ||
+      (!may_be_mapped && std::ranges::none_of(services.programs, is_here))) {
     return {};
+  }
   const Result<Status> status = place.system.stat(place);
   if (!status) return status.error().code < 0 ? std::unexpected(status.error()) : Result<>{};
   const auto is_it = [&](const NamedFile* program) { return program->is(*status); };
-  if (std::ranges::any_of(services.programs, is_it)) return fail(ETXTBSY);
+  if (std::ranges::any_of(services.programs, is_it) || services.snapshots->shares(*status))
+    return fail(ETXTBSY);
   return {};
 }
 
@@ -99,7 +104,7 @@ Result<FileRef> open_at(Services& services, const Walk& walk, Place& place, int 
     return fail((flags & O_EXCL) != 0 ? EEXIST : EISDIR);
   }
   if ((access_needed(flags) & W_OK) != 0 && (flags & O_EXCL) == 0) {
-    TRY(check_not_running(services, place));
+    TRY(check_not_busy(services, place));
   }
   Result<FileRef> file = place.system.open(place, flags, mode);
   if (file || !walk.stands_in(place, file.error())) return file;
@@ -190,7 +195,7 @@ Result<> Vfs::change(const Caller& caller, PathAt path, const Change& change) {
   Walk walk(parts_->services, caller, "change", following_to_folder(path));
   return walk.run([&](Place& place) -> Result<> {
     if (walk.wants_folder()) TRY(checked_stat(walk, place));
-    if (change.size) TRY(check_not_running(parts_->services, place));
+    if (change.size) TRY(check_not_busy(parts_->services, place));
     return place.system.change(place, change);
   });
 }

@@ -7,8 +7,6 @@
 #include <bit>
 #include <climits>
 
-#include "base/file.h"
-
 namespace perdure::guest {
 namespace {
 
@@ -42,7 +40,7 @@ std::string name_of_machine(int machine) {
 Result<Elf64_Ehdr> read_header(const image::PinnedFile& file) {
   constexpr std::string_view way_out = "Perdure runs programs built for x86-64";
   Elf64_Ehdr header{};
-  const std::string bytes = TRY(read_at(file.fd, 0, sizeof header));
+  const std::string bytes = TRY(file.read(0, sizeof header));
   bytes.copy(reinterpret_cast<char*>(&header), sizeof header);
 
   if (!bytes.starts_with(ELFMAG)) return fail(ENOEXEC, "it is not an ELF executable");
@@ -69,7 +67,7 @@ Result<std::vector<Elf64_Phdr>> read_program_headers(const image::PinnedFile& fi
     return damaged("its program headers have the wrong size");
   }
   if (!holds(file, header.e_phoff, size)) return damaged("it is cut short");
-  const std::string bytes = TRY(read_at(file.fd, header.e_phoff, size));
+  const std::string bytes = TRY(file.read(header.e_phoff, size));
   std::vector<Elf64_Phdr> headers(header.e_phnum);
   bytes.copy(reinterpret_cast<char*>(headers.data()), size);
   return headers;
@@ -79,7 +77,7 @@ Result<std::string> read_interpreter(const image::PinnedFile& file, const Elf64_
   if (header.p_filesz > PATH_MAX || !holds(file, header.p_offset, header.p_filesz)) {
     return damaged("its interpreter's name is too long or cut short");
   }
-  std::string path = TRY(read_at(file.fd, header.p_offset, header.p_filesz));
+  std::string path = TRY(file.read(header.p_offset, header.p_filesz));
   const std::size_t end = path.find('\0');
   if (end == 0 || end == std::string::npos) return damaged("it does not name its interpreter");
   path.resize(end);

@@ -30,6 +30,8 @@ constexpr Duration flush_patience = 5s;
 constexpr std::uint32_t nobody = 65534;
 /// One piece of a long transfer.
 constexpr std::uint64_t transfer_bytes_max = 2 << 20;
+/// In a row. A lazy file's page may be evicted before the node has used it.
+constexpr int misses_max = 8;
 
 Error cancelled() { return {ECANCELED, "its life has ended"}; }
 
@@ -151,6 +153,7 @@ Result<Fd> HostProcess::borrow(int descriptor) {
 
 HostProcess::~HostProcess() {
   if (lost_) --launcher_.lost_count;
+  lazy_mappings_.detach();
   launcher_.dispose(pid_);
 }
 
@@ -163,10 +166,16 @@ void HostProcess::queue(const stub::Command& command, FileId id, const image::Pi
   const bool is_code =
       command.kind == stub::Command::Kind::map && (command.protection & PROT_EXEC) != 0;
   instructions_.before_change(command, is_code ? launcher_.surveys().of(id, file).get() : nullptr);
-  append(command, file.fd);
+  append(command, file.fd, file.lazy);
 }
 
-void HostProcess::append(const stub::Command& command, int file) {
+void HostProcess::append(const stub::Command& command, int file,
+                         const std::shared_ptr<image::LazyFile>& lazy) {
+  if (const Result<> passed = lazy_mappings_.pass(command, file, lazy); !passed)
+    lose(passed.error());
+}
+
+void HostProcess::add_command(const stub::Command& command, int file) {
   if (commands_.is_full()) std::ignore = flush();
   if (lost_) return;
   INVARIANT(!first_thread().running());
@@ -306,6 +315,7 @@ Result<> HostProcess::await_stop(HostThread& thread, Duration patience) {
 }
 
 Error HostProcess::cause_of_exit() const {
+  if (std::optional<Error> unreadable = lazy_mappings_.failure()) return std::move(*unreadable);
   const stub::Mailbox& mailbox = first_thread().shared().mailbox;
   const int code = mailbox.failed_errno;
   if (code <= 0) return {ESRCH, "the host killed the process"};
@@ -328,26 +338,37 @@ Result<> HostProcess::transfer(Transfer call, std::span<const image::Range> rang
   TRY(flush());
   std::array<iovec, IOV_MAX> remote;
   std::uint64_t done_of_first = 0;
+  int misses = 0;
   while (!ranges.empty()) {
     std::size_t count = 0;
     std::uint64_t size = 0;
-    while (!ranges.empty() && count < remote.size() && size < transfer_bytes_max) {
-      const image::Range& range = ranges.front();
-      const std::uint64_t piece = std::min(range.size() - done_of_first, transfer_bytes_max - size);
-      remote[count++] = {reinterpret_cast<void*>(range.start + done_of_first), piece};
+    for (; count < std::min(ranges.size(), remote.size()) && size < transfer_bytes_max; ++count) {
+      const image::Address start = ranges[count].start + (count == 0 ? done_of_first : 0);
+      const std::uint64_t piece = std::min(ranges[count].end - start, transfer_bytes_max - size);
+      remote[count] = {reinterpret_cast<void*>(start), piece};
       size += piece;
-      done_of_first = done_of_first + piece == range.size() ? 0 : done_of_first + piece;
-      if (done_of_first == 0) ranges = ranges.subspan(1);
     }
 
     const iovec local{bytes, size};
-    const ssize_t moved = call(pid_, &local, 1, remote.data(), count, 0);
-    if (moved >= 0 && static_cast<std::uint64_t>(moved) != size) errno = EFAULT;
-    if (static_cast<std::uint64_t>(moved) != size) {
+    const ssize_t outcome = call(pid_, &local, 1, remote.data(), count, 0);
+    if (outcome < 0 && errno != EFAULT) {
       return lose(errno == ESRCH ? cause_of_exit()
                                  : fail_errno("cannot reach the program's memory").error());
     }
-    bytes += size;
+    const std::uint64_t moved = std::max<ssize_t>(outcome, 0);
+    bytes += moved;
+    for (done_of_first += moved; !ranges.empty() && done_of_first >= ranges.front().size();
+         ranges = ranges.subspan(1)) {
+      done_of_first -= ranges.front().size();
+    }
+    if (moved < size) {
+      misses = moved == 0 ? misses + 1 : 0;
+      if (misses > misses_max) return lose({EFAULT, "cannot reach a page of a mapped file"});
+      const image::Range rest{ranges.front().start + done_of_first, ranges.front().end};
+      const Result<> reached =
+          lazy_mappings_.reach(rest, call == ::process_vm_writev ? bytes : nullptr);
+      if (!reached) return lose(reached.error());
+    }
     if (io::is_job_cancelled()) return lose(cancelled());
   }
   return {};

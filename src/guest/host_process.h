@@ -15,6 +15,7 @@
 #include "guest/doorbell.h"
 #include "guest/host_thread.h"
 #include "guest/launcher.h"
+#include "guest/lazy_mappings.h"
 #include "guest/trapped_instructions.h"
 #include "image/pages.h"
 #include "stub/abi.h"
@@ -56,6 +57,7 @@ class HostProcess {
   /// True once after each resume, when the program's stop has been heard of.
   [[nodiscard]] bool take_stop(HostThread& thread);
   [[nodiscard]] TrappedInstructions& instructions() { return instructions_; }
+  [[nodiscard]] LazyMappings& lazy_mappings() { return lazy_mappings_; }
 
   /// The bytes of `ranges` lie end to end. The caller has checked that the pages allow it.
   Result<> read(std::span<const image::Range> ranges, char* into);
@@ -82,7 +84,9 @@ class HostProcess {
  private:
   HostProcess(Launcher& launcher, pid_t pid, std::unique_ptr<HostThread> first);
   Result<> fetch_doorbell(int channel);
-  void append(const stub::Command& command, int file);
+  void append(const stub::Command& command, int file,
+              const std::shared_ptr<image::LazyFile>& lazy = nullptr);
+  void add_command(const stub::Command& command, int file);
   Result<> send_commands();
   Result<> await_stop(HostThread& thread, Duration patience);
   [[nodiscard]] Error cause_of_exit() const;
@@ -96,6 +100,7 @@ class HostProcess {
   bool may_start_thread_ = false;
   CommandQueue commands_;
   TrappedInstructions instructions_{[this](const stub::Command& command) { append(command, -1); }};
+  LazyMappings lazy_mappings_{*this, std::bind_front(&HostProcess::add_command, this)};
   std::optional<Error> lost_;
 };
 

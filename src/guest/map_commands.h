@@ -25,8 +25,8 @@ inline void queue_protect(HostProcess& host, Range range, int protection) {
               .size = range.size()});
 }
 
-/// `file` is the descriptor of the region's file, or -1.
-inline void queue_map(HostProcess& host, const Region& region, int file) {
+/// `file` is the region's, if it has one.
+inline void queue_map(HostProcess& host, const Region& region, const image::PinnedFile& file) {
   stub::Command command{
       .kind = region.is_shared() ? stub::Command::Kind::share : stub::Command::Kind::map,
       .protection = host_protection(region.protection),
@@ -34,7 +34,7 @@ inline void queue_map(HostProcess& host, const Region& region, int file) {
       .size = region.range.size()};
   if (!region.file) return host.queue(command);
   command.argument = region.file->offset;
-  host.queue(command, region.file->id, {file, region.file->file_size});
+  host.queue(command, region.file->id, file);
 }
 
 }  // namespace perdure::guest

@@ -96,7 +96,7 @@ Result<Address> Memory::map(const Mapping& mapping) {
   }
   pages_.forget(region.range);
   map_.insert(region);
-  queue_map(host_, region, mapping.file ? mapping.file->content.fd : -1);
+  queue_map(host_, region, mapping.file ? mapping.file->content : image::PinnedFile{});
   return start;
 }
 

@@ -17,7 +17,7 @@ class Builder {
  public:
   Builder(HostProcess& host, MemoryMap& map) : host_(host), map_(map) {}
 
-  void add(Region region, int file, bool to_be_filled) {
+  void add(Region region, const image::PinnedFile& file, bool to_be_filled) {
     map_.insert(region);
     if (to_be_filled && (region.protection & PROT_WRITE) == 0) {
       opened_.push_back(region);
@@ -116,7 +116,7 @@ Result<> Memory::restore(const SavedMemory& saved, image::Source& source) {
       file = TRY(open_file(saved.files(static_cast<int>(entry.file() - 1)), source));
       region.file = FileView{file.id, file.content.size, entry.file_offset() * page_bytes};
     }
-    builder.add(region, file.content.fd, entry.has_pages());
+    builder.add(region, file.content, entry.has_pages());
   }
 
   TRY(pages_.restore(saved.pages(), source));
@@ -129,7 +129,7 @@ Result<> Memory::copy_from(Memory& original, const FileFinder& find_file) {
   Builder builder(host_, map_);
   for (const auto& [start, region] : original.map_.regions()) {
     const auto file = region.file ? TRY(find_file(region.file->id)) : image::PinnedFile{};
-    builder.add(region, file.fd, image::overlaps_any(own_pages, region.range));
+    builder.add(region, file, image::overlaps_any(own_pages, region.range));
   }
   HostPages from = original.pages_.access();
   HostPages to(host_, map_);

@@ -1,6 +1,7 @@
 #include "guest/memory_map.h"
 
 #include <algorithm>
+#include <atomic>
 
 namespace perdure::guest {
 namespace {
@@ -89,6 +90,8 @@ void MemoryMap::count(const Region& region, int sign) {
   mapped_bytes_ += change;
   if (region.is_charged()) charged_bytes_ += change;
   if (region.is_data()) data_bytes_ += change;
+  static std::atomic<std::uint64_t> last_revision = 0;
+  if (region.file) files_revision_ = ++last_revision;
   if (!region.is_shared()) return;
   const Address window = window_of(region.file->offset);
   dropped_.erase(window);

@@ -80,6 +80,8 @@ class MemoryMap {
   /// Of the regions for which `is_charged`, and `is_data`, is true.
   [[nodiscard]] std::uint64_t charged_bytes() const { return charged_bytes_; }
   [[nodiscard]] std::uint64_t data_bytes() const { return data_bytes_; }
+  /// It changes with the regions that show files, and no other map ever has the same one but 0.
+  [[nodiscard]] std::uint64_t files_revision() const { return files_revision_; }
   /// The region that holds `address`, or null.
   [[nodiscard]] const Region* find(Address address) const;
   /// The regions that overlap `range`, each cut to fit it.
@@ -109,6 +111,7 @@ class MemoryMap {
   std::uint64_t mapped_bytes_ = 0;
   std::uint64_t charged_bytes_ = 0;
   std::uint64_t data_bytes_ = 0;
+  std::uint64_t files_revision_ = 0;
   /// How much of each window is mapped.
   std::map<Address, std::uint64_t> window_bytes_;
   std::set<Address> dropped_;

@@ -49,6 +49,9 @@ enum Query : std::uint32_t {
   query_lock = 6,
   /// Has only that name. The node answers it.
   query_unlock = 7,
+  /// Has one empty string. The node answers it once it has a later checkpoint, so that no replay
+  /// needs the files that the image has unmapped.
+  query_checkpoint = 8,
 };
 
 [[nodiscard]] constexpr bool can_tell_way(std::uint32_t query) {

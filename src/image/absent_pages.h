@@ -12,6 +12,7 @@
 
 namespace perdure::image {
 
+class FileFaults;
 class SavedBlob;
 
 /// Reads parts of blobs for as long as a node runs. Calls block, and come from any thread.
@@ -68,6 +69,8 @@ class AbsentPages {
   [[nodiscard]] int fault_fd() const { return tracker_.get(); }
   /// Kills the process if its page stays unreadable.
   void serve_fault();
+  /// For those on lazy files.
+  void pass_faults_to(std::shared_ptr<FileFaults> files);
   /// Brings in some pages that nothing has asked for yet.
   Result<> fetch_more();
   /// Whether the program is likely to want those soon.
@@ -119,6 +122,7 @@ class AbsentPages {
   PageIndex index_;
   std::vector<Patch> patches_;
   Ranges guarded_;
+  std::shared_ptr<FileFaults> files_;
   /// On cold blobs.
   std::uint32_t fault_count_ = 0;
   /// Counts the pieces that `fetch_more` has taken, round and round.

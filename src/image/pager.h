@@ -25,6 +25,7 @@ class Pager {
   [[nodiscard]] PartSource& source() const { return *source_; }
   /// The Hold must outlive neither this nor the process's ID.
   Result<Hold> serve(std::shared_ptr<AbsentPages> pages);
+  Result<Hold> serve(std::shared_ptr<FileFaults> files);
 
  private:
   struct Client {
@@ -51,6 +52,7 @@ class Pager {
   std::uint64_t changes_ = 0;
   std::uint64_t last_key_ = 0;
   std::map<std::uint64_t, Client> clients_;
+  std::map<std::uint64_t, std::shared_ptr<FileFaults>> file_clients_;
   /// No piece is fetched at leisure before this.
   Instant resting_until_;
   std::vector<std::jthread> threads_;

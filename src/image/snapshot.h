@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -13,6 +14,7 @@
 
 namespace perdure::image {
 
+class LazyFile;
 class Pager;
 
 inline constexpr std::size_t blob_bytes_max = 8 << 20;
@@ -48,12 +50,18 @@ struct Snapshot {
   void keep_file(FileId id) { files.insert(id); }
 };
 
-/// A file's content at the moment it was opened: a sealed memfd, shared by a node's processes.
+/// A file's content at the moment it was opened: a memfd that a node's processes share.
 struct PinnedFile {
   int fd = -1;
   std::uint64_t size = 0;
   /// If set, the descriptor is open only for as long as this is kept.
   std::shared_ptr<const void> loan;
+  /// If set, the memfd has holes, and `reader` gives the bytes.
+  std::shared_ptr<LazyFile> lazy;
+  std::function<Result<std::string>(std::uint64_t offset, std::size_t count)> reader;
+
+  /// Gives fewer bytes only at the end. It may block.
+  [[nodiscard]] Result<std::string> read(std::uint64_t offset, std::size_t count) const;
 };
 
 /// What a checkpoint reaches, for a restore. Calls block, and are made off the loop.

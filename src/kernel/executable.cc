@@ -81,7 +81,7 @@ Result<Executable> read_executable(const Syscall& call, const files::FileRef& fi
 }
 
 Result<std::vector<std::string>> read_script_line(const Syscall& call, const Executable& script) {
-  const Result<std::string> start = read_at(script.file.content.fd, 0, script_line_bytes_max);
+  const Result<std::string> start = script.file.content.read(0, script_line_bytes_max);
   if (!start) call.system().lose(start.error());
   return parse_script_line(TRY(start));
 }

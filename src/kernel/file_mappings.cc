@@ -4,7 +4,8 @@
 #include <array>
 
 #include "base/file.h"
-#include "files/tree/named_file.h"
+#include "files/mounts/held_snapshots.h"
+#include "files/mounts/mounted_file.h"
 #include "host/paths.h"
 #include "kernel/file_content.h"
 #include "kernel/system.h"
@@ -12,6 +13,12 @@
 
 namespace perdure::kernel {
 namespace {
+
+/// One call reads so much, all of one version. A larger private mapping takes a snapshot.
+constexpr std::uint64_t small_mapping_bytes = 1 << 20;
+/// A server need not copy a file that is so many times as large as a private mapping of it.
+constexpr std::uint64_t window_ratio = 64;
+constexpr std::uint64_t window_bytes_max = 16 << 20;
 
 /// Package managers replace these files, and never write to them. The C library and Java cannot do
 /// without sharing theirs.
@@ -43,6 +50,42 @@ std::vector<guest::Region> regions_that_end(const Space& space, guest::Range ran
     std::ranges::copy(space.memory().layout().within(part), std::back_inserter(regions));
   }
   return regions;
+}
+
+Reply map_by_copying(const Syscall& call, guest::Mapping mapping, const files::FileRef& file) {
+  Space& space = *call.process().space;
+  files::Memo& memo = call.thread().memo;
+  const files::Key mapped_at("mapped at");
+  if (!is_loading(call)) {
+    const std::uint64_t offset = std::exchange(mapping.offset, 0);
+    const Excerpt excerpt = TRY(
+        read_excerpt(call, *file, files::Key("mapped"), offset, guest::page_ceil(mapping.size)));
+    TRY(call.system().check_memory_for(excerpt.size));
+    const Address address = TRY(space.map_copy(mapping, excerpt.start));
+    TRY(end_mapping(call, mapping, address, excerpt.size));
+    const std::uint64_t done = excerpt.start.size();
+    if (done == excerpt.size) return address;
+    std::ignore = memo.first(mapped_at, address);
+    load_later(call, file, {address + done, offset + done, excerpt.size - done});
+  }
+  const Address address = memo.first(mapped_at, 0);
+  const Result<> loaded = finish_loading(call);
+  if (!loaded && !files::must_run_again(loaded.error())) TRY(space.unmap(address, mapping.size));
+  TRY(loaded);
+  return address;
+}
+
+Reply map_snapshot(const Syscall& call, guest::Mapping mapping, const files::MountedFile& file,
+                   const files::MountedFile::Snapshot& snapshot) {
+  outside::Host& host = call.outside().host;
+  const Result<> pinned = host.pin_snapshot(snapshot.id, snapshot.size,
+                                            file.mount().spec().server(), snapshot.capability);
+  if (!pinned) call.system().lose(pinned.error());
+  TRY(pinned);
+  mapping.file = {snapshot.id, host.pinned(snapshot.id)};
+  if ((mapping.protection & PROT_WRITE) != 0)
+    TRY(call.system().check_memory_for(std::min(mapping.size, snapshot.size)));
+  return TRY(call.process().space->map(mapping));
 }
 
 }  // namespace
@@ -91,30 +134,55 @@ Result<> check_unchanging(const Syscall& call, const files::File& file) {
     return {};
   }
   return call.unsupported(
-      "MAP_SHARED of a mounted or host file: use MAP_PRIVATE, or --bundle its folder", ENODEV);
+      named.is_outward()
+          ? "MAP_SHARED of a mounted file that is being written"
+          : "MAP_SHARED of a host file: use MAP_PRIVATE, or --mount or --bundle its folder",
+      ENODEV);
 }
 
-Reply map_by_copying(const Syscall& call, guest::Mapping mapping, const files::FileRef& file) {
-  Space& space = *call.process().space;
+Reply map_as_it_is(const Syscall& call, const guest::Mapping& mapping, const files::FileRef& file,
+                   bool is_shared) {
   files::Memo& memo = call.thread().memo;
-  const files::Key mapped_at("mapped at");
-  if (!is_loading(call)) {
-    const std::uint64_t offset = std::exchange(mapping.offset, 0);
-    const Excerpt excerpt = TRY(
-        read_excerpt(call, *file, files::Key("mapped"), offset, guest::page_ceil(mapping.size)));
-    TRY(call.system().check_memory_for(excerpt.size));
-    const Address address = TRY(space.map_copy(mapping, excerpt.start));
-    TRY(end_mapping(call, mapping, address, excerpt.size));
-    const std::uint64_t done = excerpt.start.size();
-    if (done == excerpt.size) return address;
-    std::ignore = memo.first(mapped_at, address);
-    load_later(call, file, {address + done, offset + done, excerpt.size - done});
+  const files::Key declined("snapshot declined");
+  auto* mounted = dynamic_cast<files::MountedFile*>(file.get());
+  if (mounted != nullptr && !call.has(quirk::no_snapshots) && memo.note(declined) == nullptr &&
+      (is_shared ? !mounted->expects_writes() : mapping.size > small_mapping_bytes)) {
+    const bool is_window = !is_shared && mapping.size <= window_bytes_max;
+    const auto worth = static_cast<std::int64_t>(is_window ? window_ratio * mapping.size : 0);
+    const auto snapshot = mounted->take_snapshot(memo, is_shared, worth);
+    if (snapshot) return map_snapshot(call, mapping, *mounted, *snapshot);
+    const int code = snapshot.error().code;
+    if (std::ranges::count(std::array{EAGAIN, EFBIG, ENOSPC, EDQUOT, ENOMEM, EOPNOTSUPP}, code) ==
+        0)
+      return fail(code);
+    if (is_shared) {
+      return call.unsupported("MAP_SHARED of a mounted file of which no snapshot can be taken: " +
+                                  std::generic_category().message(code),
+                              ENODEV);
+    }
+    memo.set_note(declined, {});
   }
-  const Address address = memo.first(mapped_at, 0);
-  const Result<> loaded = finish_loading(call);
-  if (!loaded && !files::must_run_again(loaded.error())) TRY(space.unmap(address, mapping.size));
-  TRY(loaded);
-  return address;
+  if (is_shared) TRY(check_unchanging(call, *file));
+  return map_by_copying(call, mapping, file);
+}
+
+void tidy_snapshots(System& system) {
+  files::HeldSnapshots& snapshots = system.vfs().snapshots();
+  if (snapshots.empty() || system.ending) return;
+  std::uint64_t revision = 0;
+  for (const auto& [id, process] : system.processes()) {
+    if (process.space)
+      revision = hash64(process.space->memory().layout().files_revision(), revision);
+  }
+  snapshots.tidy(revision, [&] {
+    std::set<FileId> mapped;
+    for (const Space* space : system.spaces()) {
+      for (const auto& [start, region] : space->memory().layout().regions()) {
+        if (region.file) mapped.insert(region.file->id);
+      }
+    }
+    return mapped;
+  });
 }
 
 }  // namespace perdure::kernel

@@ -8,12 +8,17 @@
 namespace perdure::kernel {
 
 class Space;
+class System;
 
 /// For MAP_SHARED, which must show later writes: ENODEV unless the file is one that gets none.
 Result<> check_unchanging(const Syscall& call, const files::File& file);
 
-/// mmap(2) of a file that is not pinned. It may block.
-Reply map_by_copying(const Syscall& call, guest::Mapping mapping, const files::FileRef& file);
+/// mmap(2) of a file that is not pinned, and whose pages cannot be shared for writing. It may
+/// block.
+Reply map_as_it_is(const Syscall& call, const guest::Mapping& mapping, const files::FileRef& file,
+                   bool is_shared);
+/// Lets go of the snapshots that are no longer mapped.
+void tidy_snapshots(System& system);
 
 /// For a private mapping that has just been made at `start`: has the pages after its file's last
 /// bytes raise SIGBUS.

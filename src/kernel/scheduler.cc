@@ -6,6 +6,7 @@
 #include "kernel/cpu_time.h"
 #include "kernel/dispatch.h"
 #include "kernel/exit.h"
+#include "kernel/file_mappings.h"
 #include "kernel/objects/timer_file.h"
 #include "kernel/signals/delivery.h"
 #include "kernel/timers.h"
@@ -121,6 +122,7 @@ bool is_deadlocked(System& system) {
 }
 
 void tidy(System& system) {
+  tidy_snapshots(system);
   system.vfs().tidy();
   // A death closes sockets amid a burst, which their peers must not see yet.
   if (!system.has(quirk::simple_sockets) && system.vfs().early_writes().are_answered())

@@ -150,8 +150,8 @@ void CommandHandler::gather_files(JobPtr job, const outside::Spec& spec) {
   std::uint64_t total = 0;
   std::uint64_t missing = 0;
   for (const auto& [id, size] : outside::uploaded_files(spec)) {
-    auto pin = facilities_.pins.find(id);
-    if (!pin || pin->size != size) {
+    auto pin = facilities_.pins.find_whole(id, size);
+    if (!pin) {
       Reply reply;
       reply.set_needs_executable(true);
       return job->responder.reply(std::move(reply));

@@ -130,6 +130,17 @@ std::uint64_t MemoryRoom::for_starts() const {
   return capacity_ - static_cast<std::uint64_t>(static_cast<double>(capacity_) * size_.reserve);
 }
 
+std::uint64_t MemoryRoom::room_for_files(std::uint64_t resident) const {
+  constexpr std::uint64_t assured_bytes = 128 << 20;
+  if (resident <= assured_bytes) return assured_bytes;
+  const auto left_of = [&](std::uint64_t all) {
+    return all - std::min(all, held_ + all / own_divisor);
+  };
+  std::uint64_t room = size_.bytes > 0 ? left_of(size_.bytes) : UINT64_MAX;
+  if (size_.free_on_host) room = std::min(room, left_of(held_ + resident + size_.free_on_host()));
+  return std::max(room, assured_bytes);
+}
+
 void MemoryRoom::review() {
   timer_ = loop_.after(review_every, [this] { review(); });
   for (Claim* claim : claims_) claim->recount();

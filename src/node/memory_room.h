@@ -88,6 +88,9 @@ class MemoryRoom {
 
   [[nodiscard]] std::uint64_t capacity() const { return capacity_; }
   [[nodiscard]] std::uint64_t held() const { return held_; }
+  /// How much the pages of lazy files may take, which now take `resident`. They get what the
+  /// processes leave, as a page cache does.
+  [[nodiscard]] std::uint64_t room_for_files(std::uint64_t resident) const;
   /// How many have been refused for long enough to tell the operator.
   [[nodiscard]] std::size_t waiting() const;
   /// What the processes hold leaves too little for those of a lost rack.

@@ -109,6 +109,8 @@ void Node::report(metrics::Page& page) const {
   page.gauge("perdure_starts_waiting", "New processes that wait for room to start.",
              admission_.waiting());
   report_memory(page, admission_.memory());
+  page.gauge("perdure_memory_file_bytes", "What it holds of large files that its processes share.",
+             lazy_files_->resident_bytes());
   report_blob_waits(page, store_->blob_waits());
   report_meters(page, facilities_->meters);
   page.gauge("perdure_hosts_relayed", "Hosts of servers that it reaches only through other nodes.",

@@ -16,6 +16,7 @@
 #include "node/watching/overload_watch.h"
 #include "node/watching/server_watch.h"
 #include "node/watching/shard_watch.h"
+#include "process/pins/snapshots.h"
 #include "store/identity.h"
 #include "volumes/shard_service.h"
 
@@ -91,6 +92,7 @@ class Node final : public store::Owner {
   [[nodiscard]] Admission::Load load() const;
   [[nodiscard]] OverloadWatch::Sample sample_load() const;
   void watch_load();
+  void shrink_lazy_files();
   void quiesce();
 
   io::Loop& loop_;
@@ -107,8 +109,10 @@ class Node final : public store::Owner {
   std::unique_ptr<io::Disk> disk_;
   std::unique_ptr<store::Store> store_;
   std::optional<ShardWatch> shard_watch_;
+  std::unique_ptr<image::LazyFile::Pool> lazy_files_;
   std::optional<process::Pins> pins_;
   std::unique_ptr<image::Pager> pager_;
+  std::optional<process::Snapshots> snapshots_;
   std::optional<process::Facilities> facilities_;
   // After all that their jobs use, and before all that gives them jobs.
   std::unique_ptr<io::Worker> restorer_;
@@ -126,6 +130,7 @@ class Node final : public store::Owner {
   std::optional<volumes::ShardService> volume_shards_;
   Hold offering_import_;
   std::vector<Task> awaiting_quiet_;
+  bool is_shrinking_ = false;
   Hold tick_;
   Hold quiescing_;
   /// Set while a planned stop is under way.

@@ -12,14 +12,19 @@ namespace {
 
 using PinPtr = std::shared_ptr<const process::Pin>;
 
-Result<PinPtr> add_piece(const Fd& file, const remote::Request::Upload& piece,
-                         process::Pins& pins) {
-  if (piece.offset() + piece.bytes().size() > process::pinned_bytes_max) {
-    return fail(EFBIG, "the program is over {} GiB", process::pinned_bytes_max >> 30);
+Result<PinPtr> add_piece(Fd& file, const remote::Request::Upload& piece, process::Pins& pins) {
+  const std::uint64_t end = piece.offset() + piece.bytes().size();
+  if (std::max(end, piece.offset()) > process::uploaded_bytes_max)
+    return fail(EFBIG, "an uploaded file is over {} GiB", process::uploaded_bytes_max >> 30);
+  const bool is_large = end >= process::lazy_bytes_min;
+  if (is_large && piece.offset() < process::lazy_bytes_min) {
+    const std::string start = TRY(read_at(file.get(), 0, piece.offset()));
+    file = TRY(pins.make_spool());
+    TRY(write_all(file.get(), start));
   }
   TRY(write_at(file.get(), piece.offset(), piece.bytes()));
   if (!piece.last()) return nullptr;
-  return pins.pin(file.get());
+  return is_large ? pins.pin_spool(std::move(file), end) : pins.pin(file.get());
 }
 
 }  // namespace
@@ -71,11 +76,13 @@ void Reception::on_request(const ConnectionPtr& connection, remote::Request requ
 void Reception::upload(const ConnectionPtr& connection, remote::Request request,
                        Responder responder) {
   if (request.upload().offset() == 0 || !connection->upload) {
-    connection->upload = std::make_shared<Fd>(::memfd_create("upload", MFD_CLOEXEC));
+    connection->upload = std::make_shared<Upload>();
+    connection->upload->file = Fd(::memfd_create("upload", MFD_CLOEXEC));
   }
   facilities_.reader.compute(
-      [file = connection->upload, request = std::move(request), &pins = facilities_.pins] {
-        return add_piece(*file, request.upload(), pins);
+      [upload = connection->upload, request = std::move(request), &pins = facilities_.pins] {
+        const std::scoped_lock lock(upload->mutex);
+        return add_piece(upload->file, request.upload(), pins);
       },
       [weak = std::weak_ptr(connection),
        responder = std::move(responder)](Result<PinPtr> pin) mutable {

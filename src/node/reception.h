@@ -4,6 +4,7 @@
 #include <functional>
 #include <list>
 #include <memory>
+#include <mutex>
 
 #include "io/network.h"
 #include "node/responder.h"
@@ -19,11 +20,15 @@ class Reception {
   Reception(process::Facilities& facilities, io::Port& port, NodeId self, Serve serve);
 
  private:
+  struct Upload {
+    std::mutex mutex;
+    Fd file;
+  };
   struct Connection {
     std::unique_ptr<io::Link> link;
     std::size_t outstanding = 0;
     /// The file that is arriving, and the last that did: an executable, bundles and an input.
-    std::shared_ptr<Fd> upload;
+    std::shared_ptr<Upload> upload;
     std::array<std::shared_ptr<const process::Pin>, 3> pins;
   };
   using ConnectionPtr = std::shared_ptr<Connection>;

@@ -7,9 +7,13 @@
 #include "base/id.h"
 #include "image/snapshot.h"
 
+namespace perdure::calls {
+class Capability;
+}
+
 namespace perdure::outside {
 
-/// What the node can tell at once of itself and its machine. All but `pinned` cost a log entry.
+/// What the node can tell at once of itself and its machine. All but the last two cost a log entry.
 class Host {
  public:
   /// What the image's pages take of the host's memory.
@@ -23,6 +27,9 @@ class Host {
 
   /// Valid for an uploaded file, and for any file pinned since the last snapshot or kept by it.
   [[nodiscard]] virtual image::PinnedFile pinned(FileId file) const = 0;
+  /// Lets `pinned` give what PERDURE_OP_SNAPSHOT has opened. A failure is the host's own.
+  virtual Result<> pin_snapshot(FileId file, std::uint64_t size, const std::string& server,
+                                const calls::Capability& capability) = 0;
 
  protected:
   ~Host() = default;

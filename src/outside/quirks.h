@@ -132,5 +132,7 @@ inline constexpr Quirk no_holes{.until = 3};
 inline constexpr Quirk plain_clock_reads{.until = 3};
 /// No pages were mapped past the end of a brk(2) heap.
 inline constexpr Quirk no_heap_room{.until = 3};
+/// A mapping of a mounted file was a copy, and could not be shared.
+inline constexpr Quirk no_snapshots{.until = 3};
 
 }  // namespace perdure::quirk

@@ -14,6 +14,22 @@ outside::Answer answer_with(std::string bytes) {
   return answer;
 }
 
+class SnapshotSource final : public image::LazyFile::Source {
+ public:
+  SnapshotSource(std::string bytes, const std::atomic<bool>& is_lost)
+      : bytes_(std::move(bytes)), is_lost_(is_lost) {}
+
+  void read(std::uint64_t offset, std::size_t size, Done done) override {
+    if (is_lost_) return done(fail(EIO, "the snapshot is lost"));
+    done(bytes_.substr(offset, size));
+  }
+  [[nodiscard]] bool is_local() const override { return true; }
+
+ private:
+  std::string bytes_;
+  const std::atomic<bool>& is_lost_;
+};
+
 }  // namespace
 
 CallId FakeOutside::start(HandleId queue, std::function<outside::Answer()> run) {
@@ -54,7 +70,21 @@ FileId FakeOutside::pin(std::string_view content) {
 }
 
 image::PinnedFile FakeOutside::pinned(FileId file) const {
+  if (snapshots_.contains(file)) return snapshots_.at(file)->pinned();
   return {pinned_.at(file).get(), file.low};
+}
+
+Result<> FakeOutside::pin_snapshot(FileId file, std::uint64_t size, const std::string&,
+                                   const calls::Capability& capability) {
+  if (snapshots_.contains(file)) return {};
+  if (!pager_) {
+    pager_ = TRY(image::Pager::create(nullptr));
+    lazy_files.emplace(*pager_);
+  }
+  const std::string& bytes = storage.snapshots.at(capability.mac());
+  snapshots_[file] =
+      TRY(lazy_files->open(size, std::make_shared<SnapshotSource>(bytes, has_lost_snapshots)));
+  return {};
 }
 
 std::string FakeOutside::read_random(std::size_t count) {
@@ -92,6 +122,7 @@ void FakeOutside::close(HandleId handle) {
 
 Result<CallId> FakeOutside::ask_host(calls::Operation operation) {
   return start({}, [this, operation = std::move(operation)] {
+    if (operation.code() == host::query_checkpoint) return outside::Answer{};
     host::Reply reply = host::answer(operation, viewer);
     outside::Answer answer{std::move(reply.outcome)};
     if (reply.to_pin) answer.pinned = pin(read_all(reply.to_pin.get()).value());

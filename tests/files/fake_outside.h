@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "host/query.h"
+#include "image/lazy_file.h"
+#include "image/pager.h"
 #include "outside/outside.h"
 #include "tests/files/fake_storage.h"
 
@@ -40,6 +42,9 @@ class FakeOutside : public outside::Time,
   [[nodiscard]] std::size_t calls_remembered() const { return answers_.size(); }
 
   FakeStorage storage;
+  /// From the first snapshot on.
+  std::optional<image::LazyFile::Pool> lazy_files;
+  std::atomic<bool> has_lost_snapshots = false;
   host::Viewer viewer{::geteuid(), ::getegid()};
   std::map<std::string, std::string, std::less<>> streams;
   /// What `read_input` gives, piece by piece.
@@ -70,6 +75,8 @@ class FakeOutside : public outside::Time,
   std::string observe(const std::function<std::string()>& look) override { return look(); }
   bool read_lease_is_fresh(const std::string&, std::uint64_t) override { return true; }
   [[nodiscard]] image::PinnedFile pinned(FileId file) const override;
+  Result<> pin_snapshot(FileId file, std::uint64_t size, const std::string& server,
+                        const calls::Capability& capability) override;
 
   Result<CallId> attach(std::string_view server, std::string_view folder) override;
   Result<CallId> call(HandleId handle, const calls::Operation& operation) override;
@@ -142,6 +149,8 @@ class FakeOutside : public outside::Time,
   std::vector<CallId> news_;
   std::vector<CallId> taken_news_;
   std::map<FileId, Fd> pinned_;
+  std::map<FileId, std::shared_ptr<image::LazyFile>> snapshots_;
+  std::unique_ptr<image::Pager> pager_;
 };
 
 }  // namespace perdure::testing

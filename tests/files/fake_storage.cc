@@ -48,7 +48,8 @@ int count_paths(std::uint32_t code) {
   const std::set<std::uint32_t> pathless{
       PERDURE_OP_READ,      PERDURE_OP_WRITE,    PERDURE_OP_APPEND,        PERDURE_OP_LIST,
       PERDURE_OP_SPACE,     PERDURE_OP_ALLOCATE, PERDURE_OP_SYNC,          PERDURE_OP_LOCK,
-      PERDURE_OP_TEST_LOCK, PERDURE_OP_PROBE,    PERDURE_OP_CONFIRM_LOCKS, PERDURE_OP_PUNCH_HOLE};
+      PERDURE_OP_TEST_LOCK, PERDURE_OP_PROBE,    PERDURE_OP_CONFIRM_LOCKS, PERDURE_OP_PUNCH_HOLE,
+      PERDURE_OP_SNAPSHOT};
   if (pathless.contains(code)) return 0;
   return code == PERDURE_OP_RENAME || code == PERDURE_OP_LINK ? 2 : 1;
 }
@@ -208,6 +209,15 @@ Result<> FakeStorage::serve(int own_fd, Operation operation, outside::Answer& an
       return keep(::open(full_path(fd, operation.strings(0)).c_str(),
                          static_cast<int>(operation.numbers(0)) | O_CLOEXEC, operation.numbers(1)),
                   answer);
+    case PERDURE_OP_SNAPSHOT: {
+      const std::string bytes = TRY(read_at(fd, 0, size));
+      TRY(keep(::dup(fd), answer));
+      outcome.set_numbers(0, size);
+      outcome.add_strings();
+      outcome.mutable_opened()->set_mac(std::to_string(std::hash<std::string>()(bytes)));
+      snapshots[outcome.opened().mac()] = bytes;
+      return {};
+    }
     case PERDURE_OP_STAT:
       return add_status(fd, operation.strings(0), outcome);
     case PERDURE_OP_READ:

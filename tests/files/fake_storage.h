@@ -18,6 +18,9 @@ class FakeStorage {
   outside::Answer run(HandleId handle, const calls::Operation& operation);
   void close(HandleId handle) { INVARIANT(handles_.erase(handle) == 1); }
 
+  /// By the MACs of their capabilities, the bytes of all that have been taken.
+  std::map<std::string, std::string> snapshots;
+
   /// As when the server is bound to another volume.
   void make_handles_stale();
   void fail_writes_with(int error) { write_error_ = error; }

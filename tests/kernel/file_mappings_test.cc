@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "perdure/ops.h"
 #include "tests/kernel/run.h"
 
 namespace perdure::testing {
@@ -20,7 +21,7 @@ TEST_P(LargeFile, GivesWayToTheNodeAndIsNeverHeldWholeInACheckpoint) {
   run.crash_every = 5;
 
   EXPECT_EQ(run.finish(), run_natively(command)) << run.stream(outside::standard_error);
-  EXPECT_GE(run.outside.yields, 1);
+  EXPECT_GE(run.outside.yields + run.outside.storage.counts[PERDURE_OP_SNAPSHOT], 1);
   EXPECT_LT(run.saved_bytes_max, 5 << 20);
   EXPECT_EQ(run.outside.calls_remembered(), 0);
 }
@@ -36,6 +37,7 @@ INSTANTIATE_TEST_SUITE_P(In, LargeFile,
 constexpr const char* share = R"(
 import errno, mmap, sys
 open("table", "w").write("old")
+writer = open("open", "w"); writer.write("old"); writer.flush()
 for path in sys.argv[1:]:
     with open(path) as file:
         mmap.mmap(file.fileno(), 1, access=mmap.ACCESS_COPY)
@@ -43,11 +45,91 @@ for path in sys.argv[1:]:
         except OSError as error: print(errno.errorcode[error.errno])
 )";
 
-TEST(SharedMapping, OfAFileThatOthersCouldWriteIsRefusedByName) {
-  testing::Run run({"/usr/bin/python3", "-c", share, "table", "/etc/passwd"});
+TEST(SharedMapping, OfAHostFileOrOneThatIsBeingWrittenIsRefusedByName) {
+  testing::Run run({"/usr/bin/python3", "-c", share, "table", "open", "/etc/passwd"});
 
-  EXPECT_EQ(run.finish(), (Outcome{0, "ENODEV\nENODEV\n"}));
-  EXPECT_THAT(run.outside.reports, ElementsAre(HasSubstr("MAP_SHARED of a mounted or host file")));
+  EXPECT_EQ(run.finish(), (Outcome{0, "shared\nENODEV\nENODEV\n"}));
+  EXPECT_THAT(run.outside.reports, ElementsAre(HasSubstr("MAP_SHARED of a mounted file"),
+                                               HasSubstr("MAP_SHARED of a host file")));
+}
+
+TEST(SharedMapping, KeepsItsImageFromWritingTheFileButNotFromReplacingIt) {
+  testing::Run run({"/usr/bin/python3", "-Sc", R"(
+import errno, mmap, os
+def put(path, text):
+    try: open(path, "w").write(text)
+    except OSError as error: print(errno.errorcode[error.errno])
+def share():
+    with open("table") as file: return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+put("table", "old"); old = share(); put("table", "bad")
+put("draft", "new"); os.rename("draft", "table"); new = share()
+print(old[:], new[:]); new.close(); put("table", "end"); print(share()[:]))"});
+  run.crash_every = 23;
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "ETXTBSY\nb'old' b'new'\nb'end'\n"}));
+}
+
+class Snapshot : public ::testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(CrashEvery, Snapshot, ::testing::Values(0, 1, 3));
+
+TEST_P(Snapshot, IsMappedAsOnLinuxThoughItsPagesKeepGoing) {
+  const std::vector<std::string> command{program("mapped")};
+  testing::Run run(command);
+  run.crash_every = GetParam();
+  run.is_done = [&] {
+    if (run.outside.lazy_files) run.outside.lazy_files->shrink_to(0);
+    return false;
+  };
+
+  EXPECT_EQ(run.finish(), run_natively(command));
+  EXPECT_EQ(run.outside.storage.counts[PERDURE_OP_READ], 0);
+}
+
+/// It has mapped 8 MiB, and sleeps before `rest`.
+struct Mapper : testing::Run {
+  explicit Mapper(const std::string& rest)
+      : Run({"/usr/bin/python3", "-Sc", R"(
+import mmap, time
+with open("table", "wb") as out: out.write(b"t" * (8 << 20))
+def view_of():
+    with open("table") as file: return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
+view = view_of(); view[0] = 1; time.sleep(1)
+)" + rest}) {
+    lets_time_pass = false;
+    EXPECT_EQ(advance(), kernel::Kernel::State::blocked);
+    lets_time_pass = true;
+  }
+};
+
+TEST(Snapshots, OnlyTheTouchedPartsAreReadAndARestoreReadsNone) {
+  Mapper run("print(view[0], view[1], view[5 << 20])");
+  EXPECT_EQ(run.outside.lazy_files->resident_bytes(), image::LazyFile::piece_bytes);
+  run.outside.lazy_files->shrink_to(0);
+  run.crash();
+  EXPECT_EQ(run.outside.lazy_files->resident_bytes(), 0);
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "1 116 116\n"}));
+}
+
+TEST(Snapshots, TheirHandlesAreClosedOnceTheyAreUnmapped) {
+  Mapper run("for _ in range(9): view = view_of()\nview.close(); import signal; signal.pause()");
+  // Python keeps a descriptor for each mapping.
+  const std::size_t others = run.outside.storage.open_handles() - 2;
+
+  ASSERT_EQ(run.advance(), kernel::Kernel::State::blocked);
+
+  EXPECT_EQ(run.outside.storage.open_handles(), others);
+}
+
+TEST(Snapshots, APageThatCannotBeReadEndsTheLifeUnseenByTheProgram) {
+  for (const char* use :
+       {"print(view[5 << 20])", "import os; os.write(1, memoryview(view)[-9:])"}) {
+    Mapper run(use);
+    run.outside.has_lost_snapshots = true;
+
+    EXPECT_EQ(run.advance(), kernel::Kernel::State::lost);
+    EXPECT_EQ(run.stream(outside::standard_output), "");
+  }
 }
 
 TEST(SharedMapping, OfTheProgramOrOfInstalledSoftwareIsGranted) {

@@ -35,7 +35,7 @@ TEST(Pins, AStoreThroughASharedMappingShowsInTheNextPin) {
     const auto first = pins.pin(file.get()).value();
     EXPECT_EQ(pins.pin(file.get()).value(), first);
     *view = 'b';
-    EXPECT_EQ(pins.pin(file.get()).value()->content->read(0, 1), "b");
+    EXPECT_EQ(pins.pin(file.get()).value()->read(0, 1), "b");
     ::munmap(view, 1);
   }
 }

@@ -8,7 +8,9 @@
 #include <set>
 #include <utility>
 
+#include "base/bulk_hash.h"
 #include "base/time.h"
+#include "cli/processes/archive_ids.h"
 #include "host/private_links.h"
 #include "outside/uploads.h"
 #include "process/pins/pins.h"
@@ -36,7 +38,10 @@ std::unexpected<Error> too_large(std::string_view limit) {
 
 class Packer {
  public:
-  Packer(int archive, const std::vector<Path>& hidden) : archive_(archive) {
+  /// Takes the archive's bytes, in order.
+  using Sink = std::function<Result<>(std::string_view)>;
+
+  Packer(Sink sink, const std::vector<Path>& hidden) : sink_(std::move(sink)) {
     for (const Path& path : host::follow_private_links(hidden)) {
       struct stat status{};
       if (::stat(path.c_str(), &status) == 0) hidden_.emplace(status.st_dev, status.st_ino);
@@ -53,6 +58,8 @@ class Packer {
     root.set_name(folder.string());
     return root;
   }
+
+  [[nodiscard]] std::uint64_t size() const { return end_; }
 
  private:
   [[nodiscard]] bool is_wanted(const struct stat& status) const {
@@ -121,34 +128,91 @@ class Packer {
 
   Result<> append(std::string_view bytes) {
     end_ += bytes.size();
-    if (end_ > process::pinned_bytes_max) {
-      return too_large(fmt::format("{} GiB", process::pinned_bytes_max >> 30));
+    if (end_ > process::uploaded_bytes_max) {
+      return too_large(fmt::format("{} GiB", process::uploaded_bytes_max >> 30));
     }
-    return write_all(archive_, bytes);
+    return sink_(bytes);
   }
 
   Result<> fill_page() { return append(std::string(-end_ % outside::bundle_page_bytes, '\0')); }
 
-  int archive_;
+  Sink sink_;
   std::set<std::pair<dev_t, ino_t>> hidden_;
   std::uint64_t end_ = 0;
   std::uint64_t count_ = 0;
 };
 
+struct Trees {
+  std::vector<Path> folders;
+  std::vector<Path> files;
+  std::vector<Path> hidden;
+
+  /// The description lacks the archive's ID.
+  [[nodiscard]] Result<outside::Bundles> pack(Packer::Sink sink) const {
+    Packer packer(std::move(sink), hidden);
+    outside::Bundles description;
+    for (const Path& folder : folders)
+      *description.add_roots() = TRY(packer.add_root(folder, false));
+    for (const Path& file : files) *description.add_roots() = TRY(packer.add_root(file, true));
+    description.set_version(outside::bundles_version);
+    description.set_archive_size(packer.size());
+    return description;
+  }
+};
+
+struct Pass {
+  outside::Bundles description;
+  FileId quick_hash;
+};
+
+/// Reads the trees, and writes their archive unless that is empty.
+Result<Pass> read_trees(const Trees& trees, const Fd& archive) {
+  std::string hashes;
+  outside::Bundles description = TRY(trees.pack([&](std::string_view bytes) {
+    hashes += std::make_from_tuple<FileId>(bulk_hash128(bytes)).bytes();
+    return archive ? write_all(archive.get(), bytes) : Result<>();
+  }));
+  return Pass{std::move(description), std::make_from_tuple<FileId>(bulk_hash128(hashes))};
+}
+
+/// One of many gigabytes might not fit in memory.
+Result<Fd> make_archive(std::uint64_t size) {
+  if (size > process::pinned_bytes_max) {
+    const char* folder = std::getenv("TMPDIR");
+    return open_file(folder != nullptr ? folder : "/var/tmp", O_TMPFILE | O_RDWR);
+  }
+  Fd archive(::memfd_create("bundles", MFD_CLOEXEC));
+  if (!archive) return fail_errno("cannot make room for the bundles");
+  return archive;
+}
+
 }  // namespace
 
 Result<PackedBundles> pack_bundles(const std::vector<Path>& folders, const std::vector<Path>& files,
                                    const std::vector<Path>& hidden) {
-  PackedBundles packed{Fd(::memfd_create("bundles", MFD_CLOEXEC))};
-  if (!packed.archive) return fail_errno("cannot make room for the bundles");
-  Packer packer(packed.archive.get(), hidden);
-  outside::Bundles& description = packed.description;
-  for (const Path& folder : folders) *description.add_roots() = TRY(packer.add_root(folder, false));
-  for (const Path& file : files) *description.add_roots() = TRY(packer.add_root(file, true));
-  description.set_version(outside::bundles_version);
-  description.set_archive(TRY(process::identify(packed.archive.get())).bytes());
-  description.set_archive_size(::lseek(packed.archive.get(), 0, SEEK_END));
-  return packed;
+  const ArchiveIds ids;
+  Trees trees{folders, files, hidden};
+  trees.hidden.push_back(ids.folder());
+  Pass pass = TRY(read_trees(trees, Fd()));
+  const std::uint64_t size = pass.description.archive_size();
+  const auto archive = std::make_shared<Fd>();
+  std::optional<FileId> id = ids.find(pass.quick_hash);
+  if (!id) {
+    *archive = TRY(make_archive(size));
+    pass = TRY(read_trees(trees, *archive));
+    id = TRY(process::identify(archive->get(), process::uploaded_bytes_max));
+    if (size >= process::lazy_bytes_min) ids.add(pass.quick_hash, *id);
+  }
+  pass.description.set_archive(id->bytes());
+  const auto open = [trees, archive, size, hash = pass.quick_hash]() -> Result<int> {
+    if (*archive) return archive->get();
+    Fd made = TRY(make_archive(size));
+    if (TRY(read_trees(trees, made)).quick_hash != hash)
+      return fail(EAGAIN, "the bundles changed while they were read; try again");
+    *archive = std::move(made);
+    return archive->get();
+  };
+  return PackedBundles{open, std::move(pass.description)};
 }
 
 }  // namespace perdure::cli

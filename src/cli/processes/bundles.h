@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "base/file.h"
@@ -8,7 +9,8 @@
 namespace perdure::cli {
 
 struct PackedBundles {
-  Fd archive;
+  /// Gives the archive's descriptor. A large one is made only at the first call, if it is known.
+  std::function<Result<int>()> archive;
   outside::Bundles description;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -35,8 +36,8 @@ struct RunSpecOptions {
 
 struct Program {
   Fd file;
-  /// The archive of its bundles, if it has any.
-  Fd bundles;
+  /// PackedBundles::archive, if it has any.
+  std::function<Result<int>()> bundles;
   /// Its standard input, if that is stored.
   Fd input;
   /// All but the name.

@@ -3,18 +3,20 @@
 #include <numeric>
 #include <set>
 
+#include "process/pins/pins.h"
+
 namespace perdure::cli {
 namespace {
 
 using remote::Request;
 
 constexpr std::size_t upload_piece_bytes = 4 << 20;
-constexpr int upload_rounds_max = 5;
+constexpr int upload_rounds_max = 6;
 
 /// Sends a file to the node that owns each of these names.
-Result<> upload(Fleet& fleet, const Fd& file, const std::vector<std::string>& names) {
+Result<> upload(Fleet& fleet, int file, const std::vector<std::string>& names) {
   for (std::uint64_t offset = 0;; offset += upload_piece_bytes) {
-    const std::string piece = TRY(read_at(file.get(), offset, upload_piece_bytes));
+    const std::string piece = TRY(read_at(file, offset, upload_piece_bytes));
     const bool is_last = piece.size() < upload_piece_bytes;
     std::vector<Request> requests;
     for (const std::string& name : names) {
@@ -28,10 +30,14 @@ Result<> upload(Fleet& fleet, const Fd& file, const std::vector<std::string>& na
   }
 }
 
-Result<> upload(Fleet& fleet, const Program& program, const std::vector<std::string>& names) {
-  for (const Fd* file : {&program.file, &program.bundles, &program.input}) {
-    if (*file) TRY(upload(fleet, *file, names));
+Result<> upload(Fleet& fleet, const Program& program, const std::vector<std::string>& names,
+                int round) {
+  for (const Fd* file : {&program.file, &program.input}) {
+    if (*file) TRY(upload(fleet, file->get(), names));
   }
+  // A node that lacks only those must not be sent a large archive again.
+  const bool is_small = program.spec.bundles().archive_size() < process::lazy_bytes_min;
+  if (program.bundles && (is_small || round > 0)) TRY(upload(fleet, TRY(program.bundles()), names));
   return {};
 }
 
@@ -58,7 +64,7 @@ std::vector<Result<remote::Reply>> ask_with_program(Fleet& fleet, const Program&
       again.push_back(open[i]);
     }
     if (again.empty()) return replies;
-    uploaded = upload(fleet, program, one_for_each_node);
+    uploaded = upload(fleet, program, one_for_each_node, round);
     open = std::move(again);
   }
   if (uploaded) {

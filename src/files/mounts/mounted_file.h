@@ -51,6 +51,16 @@ class MountedFile : public NamedFile, public std::enable_shared_from_this<Mounte
   [[nodiscard]] bool is_outward() const override { return true; }
   [[nodiscard]] std::string_view kind() const override;
 
+  struct Snapshot {
+    FileId id;
+    std::uint64_t size = 0;
+    calls::Capability capability;
+  };
+  /// The image has it open for writing, or it is SQLite's. A shared mapping must then show writes.
+  [[nodiscard]] bool expects_writes() const;
+  /// For a mapping that is made in this step. `copied_bytes_max` is as in PERDURE_OP_SNAPSHOT.
+  Result<Snapshot> take_snapshot(Memo& memo, bool is_shared, std::int64_t copied_bytes_max);
+
  protected:
   /// For a checkpoint's index into Spec.mounts.
   static Result<Mount*> find_mount(const Mounts& mounts, std::size_t index);

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 
-#include "base/file.h"
 #include "files/tree/named_file.h"
 #include "files/tree/status.h"
 #include "host/paths.h"
@@ -22,8 +21,7 @@ constexpr std::string_view bundled_kind = "bundled";
 constexpr std::size_t page_entries_max = 1024;
 
 Result<std::string> read_archive(const Services& services, std::uint64_t offset, std::size_t size) {
-  return read_at(services.outside.host.pinned(outside::bundle_archive(services.spec)).fd, offset,
-                 size);
+  return services.outside.host.pinned(outside::bundle_archive(services.spec)).read(offset, size);
 }
 
 Result<BundleFolder> read_folder(const Services& services, std::uint64_t offset, std::size_t size) {

@@ -223,9 +223,7 @@ class HostFile final : public NamedFile {
       TRY(locks_->allow_using(path().text(), copy()));
       locks_->note_read(path().text(), first_status());
     }
-    const image::PinnedFile file = services().outside.host.pinned(*pinned_);
-    if (offset >= file.size) return "";
-    return perdure::read_at(file.fd, offset, std::min<std::uint64_t>(size, file.size - offset));
+    return services().outside.host.pinned(*pinned_).read(offset, size);
   }
 
   Result<Page> list(Memo& memo, const std::string& after) override {
@@ -421,7 +419,7 @@ Result<FileRef> HostSystem::open(Place& place, int flags, std::uint32_t) {
     const image::PinnedFile file = services_.outside.host.pinned(*pinned);
     status.size = file.size;
     if (std::string text = preface_of(services_, place.path, status); !text.empty()) {
-      text += TRY(read_at(file.fd, 0, file.size));
+      text += TRY(file.read(0, file.size));
       status.size = text.size();
       return std::make_shared<FixedFile>(Opening{services_, flags, place.path, status},
                                          std::move(text));

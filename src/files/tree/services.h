@@ -15,6 +15,7 @@
 namespace perdure::files {
 
 class EarlyWrites;
+class HeldSnapshots;
 class KernelTree;
 class NamedFile;
 class PrivateSystem;
@@ -40,6 +41,7 @@ struct Services {
   PrivateSystem* private_files = nullptr;
   EarlyWrites* early_writes = nullptr;
   ReadAhead* read_ahead = nullptr;
+  HeldSnapshots* snapshots = nullptr;
   /// Null unless the image began under quirk::writes_behind.
   WriteBehind* write_behind = nullptr;
   /// The kernel sets these three, through the Vfs.

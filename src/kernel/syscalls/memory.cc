@@ -96,9 +96,8 @@ Reply map_unpinned(const Syscall& call, const guest::Mapping& mapping, const fil
     if (file->writable()) {
       return call.unsupported("MAP_SHARED of a mounted file that is open for writing", ENODEV);
     }
-    TRY(check_unchanging(call, *file));
   }
-  return map_by_copying(call, mapping, file);
+  return map_as_it_is(call, mapping, file, is_shared(flags));
 }
 
 Reply map_pinned(const Syscall& call, guest::Mapping mapping, files::File& file, int flags) {

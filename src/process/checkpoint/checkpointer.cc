@@ -211,7 +211,7 @@ void Checkpointer::add_lost_chunks(CheckpointWriter::Draft& draft) const {
     for (std::size_t number = 0; number < chunks.size(); ++number) {
       if (!facilities_.store.lacks(chunks[number])) continue;
       const auto pin = facilities_.pins.find(stored_id<FileId>(file.id()));
-      if (!pin) break;
+      if (!pin || !pin->sealed) break;
       draft.lost_chunks.emplace_back(
           [pin, number, id = chunks[number]] { return PackedBlob{id, read_chunk(*pin, number)}; });
     }

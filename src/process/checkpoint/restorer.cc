@@ -8,6 +8,7 @@
 
 #include "kernel/factory.h"
 #include "process/life/trace_marks.h"
+#include "process/pins/snapshots.h"
 
 namespace perdure::process {
 namespace {
@@ -35,7 +36,7 @@ class StoreSource final : public image::Source {
   Result<image::PinnedFile> file(FileId id) override {
     const auto found = files_.find(id);
     if (found == files_.end()) return fail(EIO, "the checkpoint lacks file {}", id.hex());
-    return found->second.pin->content->open();
+    return found->second.pin->open();
   }
 
  private:
@@ -122,6 +123,11 @@ Result<Restorer::Restored> Restorer::restore(Facilities& facilities,
     restored.files[id] = {std::move(pin)};
   }
   if (restored.image.has_ending()) return restored;
+  for (const SavedSnapshot& snapshot : restored.image.snapshots()) {
+    auto pin = TRY(facilities.snapshots->open(snapshot));
+    const FileId id = pin->id;
+    restored.files[id] = {std::move(pin)};
+  }
 
   Fd trace = TRY(connect_trace(facilities.trace_socket));
   if (trace && is_rehearsal_) {

@@ -10,10 +10,14 @@ namespace perdure::process {
 /// A pinned file is stored uncompressed, in blobs of this size whose IDs follow from its own.
 inline constexpr std::uint64_t file_chunk_bytes = 4 << 20;
 
+[[nodiscard]] inline BlobId chunk_at(FileId file, std::uint64_t offset) {
+  return {file.high, file.low + offset / file_chunk_bytes};
+}
+
 [[nodiscard]] inline std::vector<BlobId> chunks_of(FileId file, std::uint64_t size) {
   std::vector<BlobId> chunks;
   for (std::uint64_t offset = 0; offset < size; offset += file_chunk_bytes) {
-    chunks.push_back({file.high, file.low + chunks.size()});
+    chunks.push_back(chunk_at(file, offset));
   }
   return chunks;
 }

@@ -22,6 +22,8 @@ class Factory;
 
 namespace perdure::process {
 
+class Snapshots;
+
 /// What a node lends to all its processes. It outlives them, and its workers' jobs.
 struct Facilities {
   io::Loop& loop;
@@ -43,6 +45,8 @@ struct Facilities {
   std::size_t sockets = 0;
   /// Without one, a restore brings in every page at once.
   image::Pager* pager = nullptr;
+  /// Without it, no file of a mount can be mapped.
+  Snapshots* snapshots = nullptr;
   /// Runs the processes' strands. A node replaces it with one that has a LoopLock.
   std::unique_ptr<io::Scheduler> scheduler = std::make_unique<io::Scheduler>(loop);
   CheckpointQueue checkpoints{loop};

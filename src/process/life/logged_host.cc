@@ -3,10 +3,11 @@
 #include "base/random.h"
 #include "io/loop_lock.h"
 #include "outside/uploads.h"
+#include "process/pins/snapshots.h"
 
 namespace perdure::process {
 
-void LoggedHost::save(const CallTable& table, CheckpointWriter::Draft& draft) {
+void LoggedHost::save(const CallTable& table, Image& image, CheckpointWriter::Draft& draft) {
   std::set<FileId>& in_use = draft.snapshot.files;
   for (const auto& file : outside::uploaded_files(history_.spec())) {
     // A node of release 0.1.0 may have started it without its stored input.
@@ -17,7 +18,14 @@ void LoggedHost::save(const CallTable& table, CheckpointWriter::Draft& draft) {
     if (call.pin) in_use.insert(call.pin->id);
   }
   std::erase_if(files_, [&](const auto& file) { return !in_use.contains(file.first); });
-  for (const FileId id : in_use) *draft.checkpoint.add_files() = files_.at(id).pin->ref();
+  for (const FileId id : in_use) {
+    const Pin& pin = *files_.at(id).pin;
+    if (pin.snapshot) {
+      *image.add_snapshots() = *pin.snapshot;
+    } else {
+      *draft.checkpoint.add_files() = pin.ref();
+    }
+  }
 }
 
 bool LoggedHost::is_fresh() {
@@ -59,10 +67,34 @@ bool LoggedHost::read_lease_is_fresh(const std::string& server, std::uint64_t to
 image::PinnedFile LoggedHost::pinned(FileId file) const {
   const io::OnLoop lock;
   const Pin& pin = *files_.at(file).pin;
-  Result<image::PinnedFile> opened = pin.content->open();
-  if (opened) return std::move(*opened);
-  events_.on_lost(opened.error().message);
-  return {.size = pin.size};
+  Result<image::PinnedFile> opened = pin.open();
+  if (!opened) {
+    events_.on_lost(opened.error().message);
+    return {.size = pin.size};
+  }
+  if (!pin.lazy) return std::move(*opened);
+  // The program must not see a failure, which a replay would not repeat.
+  opened->reader = [this, lazy = pin.lazy](std::uint64_t offset, std::size_t count) {
+    Result<std::string> bytes = lazy->read(offset, count);
+    if (bytes) return bytes;
+    const io::OnLoop relock;
+    events_.on_lost(bytes.error().message);
+    return bytes;
+  };
+  return std::move(*opened);
+}
+
+Result<> LoggedHost::pin_snapshot(FileId file, std::uint64_t size, const std::string& server,
+                                  const calls::Capability& capability) {
+  SavedSnapshot snapshot;
+  snapshot.set_id(file.bytes());
+  snapshot.set_size(size);
+  snapshot.set_server(server);
+  *snapshot.mutable_capability() = capability;
+  auto pin = TRY(snapshots_->open(snapshot));
+  const io::OnLoop lock;
+  files_[file] = {std::move(pin)};
+  return {};
 }
 
 }  // namespace perdure::process

@@ -7,6 +7,7 @@
 #include "process/calls/call_table.h"
 #include "process/calls/lock_keeper.h"
 #include "process/history/checkpoint_writer.h"
+#include "process/life/facilities.h"
 #include "process/log/tape.h"
 #include "process/pins/pinned_files.h"
 
@@ -22,13 +23,18 @@ class LoggedHost final : public outside::Host {
     std::function<void(std::string)> on_lost;
   };
 
-  LoggedHost(const History& history, Tape& tape, const LockKeeper& lock_keeper, Events events)
-      : history_(history), tape_(tape), lock_keeper_(lock_keeper), events_(std::move(events)) {}
+  LoggedHost(Snapshots* snapshots, const History& history, Tape& tape,
+             const LockKeeper& lock_keeper, Events events)
+      : snapshots_(snapshots),
+        history_(history),
+        tape_(tape),
+        lock_keeper_(lock_keeper),
+        events_(std::move(events)) {}
 
   /// `files` are those that the image and the log name.
   void restore(PinnedFiles files) { files_ = std::move(files); }
   /// Names the files that the draft's snapshot, the spec or a call uses, and lets go of the rest.
-  void save(const CallTable& table, CheckpointWriter::Draft& draft);
+  void save(const CallTable& table, Image& image, CheckpointWriter::Draft& draft);
   [[nodiscard]] PinnedFiles& files() { return files_; }
 
   std::uint64_t read_resident_bytes() override;
@@ -36,11 +42,14 @@ class LoggedHost final : public outside::Host {
   std::string observe(const std::function<std::string()>& look) override;
   bool read_lease_is_fresh(const std::string& server, std::uint64_t token) override;
   [[nodiscard]] image::PinnedFile pinned(FileId file) const override;
+  Result<> pin_snapshot(FileId file, std::uint64_t size, const std::string& server,
+                        const calls::Capability& capability) override;
 
  private:
   /// The next input comes from the host, and not from the log.
   bool is_fresh();
 
+  Snapshots* snapshots_;
   const History& history_;
   Tape& tape_;
   const LockKeeper& lock_keeper_;

@@ -12,7 +12,8 @@ LoggedOutside::LoggedOutside(Facilities& facilities, Uploads& uploads, const His
       tape_(facilities.loop, history, recorder,
             {.on_resumed = [this] { has_changed_ = true; }, .on_live = [this] { go_live(); }}),
       upgrade_point_(history.upgrade(), events_.on_first_change),
-      host_(history, tape_, lock_keeper_, {events_.resident_bytes, events_.on_lost}),
+      host_(facilities.snapshots, history, tape_, lock_keeper_,
+            {events_.resident_bytes, events_.on_lost}),
       clocks_(tape_, events_.host_cpu_time),
       streams_(history, tape_, recorder, takes_, upgrade_point_, events_.on_report),
       calls_(history, tape_, takes_, upgrade_point_, loaded_files_),
@@ -38,7 +39,7 @@ void LoggedOutside::save(Image& image, CheckpointWriter::Draft& draft) {
   clocks_.save(image);
   streams_.save(image, draft.checkpoint);
   calls_.save(image, draft.checkpoint);
-  host_.save(calls_.table(), draft);
+  host_.save(calls_.table(), image, draft);
   *draft.checkpoint.mutable_parting() = parting();
   draft.checkpoint.set_messages_held(takes_.held());
   control_.save(draft.checkpoint);

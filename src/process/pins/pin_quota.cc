@@ -45,7 +45,7 @@ PinQuota::Load PinQuota::arriving() const {
 PinQuota::Load PinQuota::held() {
   if (counted_.files != files_.size() + arriving_.size()) {
     counted_ = arriving();
-    for (const auto& [id, file] : files_) counted_.add(file.pin->size);
+    for (const auto& [id, file] : files_) counted_.add(file.pin->snapshot ? 0 : file.pin->size);
   }
   return counted_;
 }

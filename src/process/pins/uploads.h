@@ -10,7 +10,7 @@
 
 namespace perdure::process {
 
-/// The bytes of that one of the file's blobs. Blocks.
+/// The bytes of that one of the file's blobs, or null if a lazy file has lost them. Blocks.
 [[nodiscard]] std::shared_ptr<const std::string> read_chunk(const Pin& pin, std::size_t number);
 
 /// Puts pinned files into one shard, once however many of its processes open them.
@@ -36,6 +36,8 @@ class Uploads {
  private:
   void begin(const Claim& upload);
   void put_next(const Claim& upload);
+  void put(const Claim& upload, store::Bytes bytes);
+  void finish(Upload& upload);
 
   io::Loop& loop_;
   io::Worker& reader_;

@@ -8,6 +8,9 @@
 namespace perdure::process {
 namespace {
 
+/// A program that keeps mapping and unmapping files takes a checkpoint only so often.
+constexpr Duration checkpoint_delay = 1s;
+
 struct HostAnswer {
   calls::Outcome outcome;
   /// Set if there is a file to pin.
@@ -56,6 +59,13 @@ void HostTarget::start(Call& call) {
   if (query.code() == host::query_unlock) {
     locks_.erase(query.strings(0));
     return context_.inbox.answer(id, {});
+  }
+  if (query.code() == host::query_checkpoint) {
+    retries_[id] = context_.facilities.loop.after(checkpoint_delay, [this, id] {
+      checkpoint_(lifetime_.guard([this, id] { context_.inbox.answer(id, {}); }));
+      retries_.erase(id);
+    });
+    return;
   }
   look(id, std::make_shared<const calls::Request>(std::move(request)), false);
 }

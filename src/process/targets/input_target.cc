@@ -25,10 +25,11 @@ void InputTarget::read(CallId id) {
   }
   context_.facilities.reader.compute(
       [pin = stored->second.pin, offset = context_.table.input_offset()] {
-        return pin->content->read(offset, piece_bytes);
+        return pin->read(offset, piece_bytes);
       },
-      lifetime_.guard([this, id](std::string bytes) {
-        context_.inbox.answer(id, outcome_of(std::move(bytes)));
+      lifetime_.guard([this, id](Result<std::string> bytes) {
+        if (bytes) return context_.inbox.answer(id, outcome_of(std::move(*bytes)));
+        read(id);  // It has waited a while for the store's repair.
       }));
 }
 

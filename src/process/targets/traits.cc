@@ -14,6 +14,7 @@ bool leaves_no_trace_on_server(const calls::Operation& operation) {
   switch (operation.code()) {
     case PERDURE_OP_OPEN:
       return !operation.numbers().empty() && (operation.numbers(0) & (O_CREAT | O_TRUNC)) == 0;
+    case PERDURE_OP_SNAPSHOT:
     case PERDURE_OP_OPEN_QUEUE:
     case PERDURE_OP_TAKE:
     case PERDURE_OP_TAKE_WAIT:

@@ -364,6 +364,13 @@ Result<> Objects::keep(ObjectId id, const Inode& inode, const std::optional<Kept
   return {};
 }
 
+Result<> Objects::add_kept(ObjectId id, const Inode& draft) {
+  if (table().find(id) != nullptr) return fail(EAGAIN, "another object has that number");
+  table().insert(id, draft.identity(), {.number = id.value(), .stamp = draft.stamp()});
+  doubtful_.push_back(id);
+  return keep(id, draft, std::nullopt);
+}
+
 Result<> Objects::keep_in_root(ObjectId id, const Inode& file) {
   if (Result<> added = links_.add(id, file); !added) {
     links_.remove(id);

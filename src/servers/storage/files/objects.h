@@ -127,6 +127,9 @@ class Objects {
   void replace(ObjectId id, const Inode& inode, bool is_kept);
   /// Whatever file is kept for it.
   [[nodiscard]] Result<Inode> open_kept(ObjectId id) const;
+  [[nodiscard]] const Path& kept_folder() const { return kept_folder_; }
+  /// Makes an object of an unnamed file in that folder. Hold it in this call.
+  Result<> add_kept(ObjectId id, const Inode& draft);
   void note_clean_stop() const { links_.remove_folder_if_empty(); }
 
   Result<> before_commit();

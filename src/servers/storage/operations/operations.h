@@ -131,6 +131,12 @@ class Operations {
     return request_.read(call_.number(0), std::min(call_.number(1), read_bytes_max));
   }
 
+  Result<Outcome> snapshot() {
+    if (!request_.has(right_to_read)) return fail(EBADF);
+    if (request_.own.is_folder()) return fail(EISDIR);
+    return request_.snapshot();
+  }
+
   /// Or an append.
   Result<Outcome> write() {
     if (!request_.has(right_to_write)) return fail(EBADF);
@@ -283,6 +289,7 @@ class Operations {
       {PERDURE_OP_ALLOCATE, &Operations::allocate},
       {PERDURE_OP_PUNCH_HOLE, &Operations::punch_hole},
       {PERDURE_OP_SYNC, &Operations::sync},
+      {PERDURE_OP_SNAPSHOT, &Operations::snapshot},
   };
 
   Request<Node>& request_;

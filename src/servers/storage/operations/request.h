@@ -44,6 +44,7 @@ class Request {
   virtual Result<Outcome> open(const Node& node, int flags) = 0;
   virtual Result<Outcome> stat(const Node& node) = 0;
   virtual Result<Outcome> read(std::int64_t offset, std::int64_t count_max) = 0;
+  virtual Result<Outcome> snapshot() = 0;
   virtual Result<Outcome> list() = 0;
   virtual Result<Outcome> space() = 0;
 

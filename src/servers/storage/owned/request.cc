@@ -49,7 +49,18 @@ Result<Outcome> OwnedRequest::read(std::int64_t offset, std::int64_t count_max) 
   locks_.note_sight(call, own.id);
   volume_.nodes().note_read(own, now_ns_);
   Outcome outcome = kit::success({own.size});
-  outcome.add_strings(TRY(volume_.contents().read(own, offset, count_max)));
+  outcome.add_strings(TRY(volume_.snapshots().read(own, offset, count_max)));
+  return outcome;
+}
+
+Result<Outcome> OwnedRequest::snapshot() {
+  locks_.note_sight(call, own.id);
+  volume_.nodes().note_read(own, now_ns_);
+  const Node taken = TRY(volume_.snapshots().take(own, now_ns_));
+  volume_.hold(call.holder.process, taken.id);
+  // A volume that is restored from a backup draws its numbers again.
+  Outcome outcome = kit::success({taken.size}, {std::to_string(taken.changed_ns)});
+  *outcome.mutable_opened() = call.context.grant({.id = taken.id.value(), .rights = right_to_read});
   return outcome;
 }
 
@@ -84,19 +95,30 @@ void OwnedRequest::save_written(Node file, std::int64_t size) {
   save(file);
 }
 
+// The blocks that it saves do not count towards the size of a batch.
+Result<> OwnedRequest::before_change(std::int64_t offset, std::int64_t count) {
+  if (!volume_.snapshots().has_any(own)) return {};
+  if (offset < own.size) call.context.end_batch();
+  return volume_.snapshots().before_change(own, offset, count);
+}
+
 Result<> OwnedRequest::write(std::int64_t offset, std::string_view bytes) {
+  TRY(before_change(offset, std::ssize(bytes)));
   TRY(volume_.contents().write(own, offset, bytes));
   save_written(own, std::max(own.size, offset + std::ssize(bytes)));
   return {};
 }
 
 Result<> OwnedRequest::truncate(const Node& file, std::int64_t size) {
-  TRY(volume_.contents().resize(file, size));
-  save_written(file, size);
+  Node resized = file;
+  if (volume_.snapshots().has_any(file)) call.context.end_batch();
+  TRY(volume_.snapshots().resize(resized, size));
+  save_written(resized, size);
   return {};
 }
 
 Result<> OwnedRequest::allocate(std::int64_t offset, std::int64_t size) {
+  TRY(before_change(own.size, 0));
   TRY(volume_.contents().allocate(own, offset, size));
   save_written(own, std::max(own.size, offset + size));
   return {};
@@ -105,6 +127,8 @@ Result<> OwnedRequest::allocate(std::int64_t offset, std::int64_t size) {
 Result<std::int64_t> OwnedRequest::punch_hole(std::int64_t offset, std::int64_t size) {
   // Each 4 KiB has a checksum to drop, and other calls wait for that.
   size = std::min<std::int64_t>(size, 256 << 20);
+  if (volume_.snapshots().has_any(own)) size = std::min(size, Snapshots::saved_bytes_max);
+  TRY(before_change(offset, size));
   TRY(volume_.contents().clear(own, offset, size));
   save_written(own, own.size);
   return size;

@@ -26,6 +26,7 @@ class OwnedRequest final : public Request<Node> {
   Result<Outcome> stat(const Node& node) override;
   Result<Outcome> read(std::int64_t offset, std::int64_t count_max) override;
   Result<Outcome> list() override;
+  Result<Outcome> snapshot() override;
   Result<Outcome> space() override;
 
   Result<std::int64_t> size_before_write() override { return own.size; }
@@ -47,6 +48,7 @@ class OwnedRequest final : public Request<Node> {
 
  private:
   Result<Node> make(const Place& place, mode_t mode);
+  Result<> before_change(std::int64_t offset, std::int64_t count);
   /// With the present as its time of change.
   void save(Node node);
   /// The same, for a file whose bytes have changed.

@@ -24,6 +24,11 @@ constexpr const char* schema = R"(
     folder INTEGER, name BLOB, node INTEGER NOT NULL, PRIMARY KEY (folder, name)) WITHOUT ROWID;
   CREATE INDEX entries_of_node ON entries (node);
   CREATE TABLE pieces (key INTEGER PRIMARY KEY, bytes BLOB NOT NULL);
+  CREATE TABLE snapshots (
+    node INTEGER PRIMARY KEY, base INTEGER NOT NULL, is_current INTEGER NOT NULL,
+    has_lost_file INTEGER NOT NULL);
+  CREATE INDEX snapshots_of_base ON snapshots (base);
+  CREATE TABLE saved_blocks (node INTEGER, start INTEGER, PRIMARY KEY (node, start)) WITHOUT ROWID;
   CREATE TABLE inherited_gaps (
     id INTEGER PRIMARY KEY, process BLOB NOT NULL, began INTEGER NOT NULL, ended INTEGER NOT NULL);
   CREATE TABLE IF NOT EXISTS holds (
@@ -181,7 +186,7 @@ void Volume::erase_if_unused(ObjectId id) {
       database_.value<int>("SELECT 1 FROM holds WHERE object = ? LIMIT 1", id)) {
     return;
   }
-  if (!S_ISDIR(node->mode)) contents_.remove(*node);
+  if (!S_ISDIR(node->mode)) snapshots_.remove(id, *node);
   nodes_.erase(id);
 }
 

@@ -6,6 +6,7 @@
 #include "servers/storage/operations/listing_page.h"
 #include "servers/storage/owned/contents.h"
 #include "servers/storage/owned/node_table.h"
+#include "servers/storage/owned/snapshots.h"
 
 namespace perdure::servers::storage::owned {
 
@@ -28,6 +29,7 @@ class Volume {
 
   [[nodiscard]] NodeTable& nodes() { return nodes_; }
   [[nodiscard]] Contents& contents() { return contents_; }
+  [[nodiscard]] Snapshots& snapshots() { return snapshots_; }
 
   /// ESTALE if there is none.
   [[nodiscard]] Result<Node> find(ObjectId id);
@@ -67,6 +69,7 @@ class Volume {
   kit::sqlite::Database& database_;
   NodeTable nodes_;
   Contents contents_;
+  Snapshots snapshots_{database_, *this};
   /// Of some folders. It is emptied when any folder loses its name.
   std::unordered_map<ObjectId, std::string> paths_;
 };

@@ -123,6 +123,19 @@ Result<Outcome> SharedRequest::read(std::int64_t offset, std::int64_t count_max)
   return outcome;
 }
 
+Result<Outcome> SharedRequest::snapshot() {
+  const auto& round = preparation().snapshot;
+  if (!round || !round->outcome) return fail(EFBIG, "the file is not worth copying");
+  const StillCopy copy = TRY(Result<StillCopy>(*round->outcome));
+  const ObjectId id = TRY(parts_.snapshots.take(id_, copy));
+  const std::int64_t size = TRY(parts_.objects.open(id)).stamp().size;
+  parts_.sights.note_status(call, own);
+  parts_.lock_gaps.note_read(call.holder.process, own, 0, size);
+  Outcome outcome = kit::success({size}, {copy.version.bytes()});
+  grant(id, O_RDONLY, outcome);
+  return outcome;
+}
+
 Result<> SharedRequest::truncate(const Inode& file, std::int64_t size) {
   const Status status = TRY(file.status());
   TRY(may_overwrite(file));

@@ -6,6 +6,7 @@
 #include "servers/storage/log/recovery.h"
 #include "servers/storage/operations/request.h"
 #include "servers/storage/shared/listings.h"
+#include "servers/storage/shared/snapshots.h"
 
 namespace perdure::servers::storage {
 
@@ -20,6 +21,8 @@ struct Preparation {
   Syncer::Ticket sync;
   std::optional<KeptCopy> copy;
   std::shared_ptr<Listings::Reading> reading;
+  /// Null if the file is not worth copying.
+  std::shared_ptr<Snapshots::Round> snapshot;
 };
 /// The call's own, which is made if need be.
 std::shared_ptr<Preparation> preparation_of(const kit::Call& call);
@@ -39,6 +42,7 @@ class SharedRequest final : public Request<Inode> {
     Listings& listings;
     Sights& sights;
     LockGaps& lock_gaps;
+    Snapshots& snapshots;
   };
   SharedRequest(const kit::Call& call, Inode own, Parts parts)
       : Request(call, std::move(own)), parts_(parts), id_(call.object.id) {}
@@ -52,6 +56,7 @@ class SharedRequest final : public Request<Inode> {
   Result<Outcome> open(const Inode& target, int flags) override;
   Result<Outcome> stat(const Inode& target) override;
   Result<Outcome> read(std::int64_t offset, std::int64_t count_max) override;
+  Result<Outcome> snapshot() override;
   Result<Outcome> space() override;
   Result<std::int64_t> size_before_write() override;
   Result<> write(std::int64_t offset, std::string_view bytes) override;

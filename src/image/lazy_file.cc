@@ -1,0 +1,270 @@
+#include "image/lazy_file.h"
+
+#include <fcntl.h>
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cmath>
+#include <future>
+#include <span>
+
+#include "base/file.h"
+#include "base/time.h"
+#include "image/pages.h"
+#include "io/loop_lock.h"
+
+namespace perdure::image {
+namespace {
+
+constexpr std::size_t read_pieces_max = (1 << 20) / LazyFile::piece_bytes;
+constexpr std::size_t ahead_pieces_max = 16 * read_pieces_max;
+/// Other calls to the file's server wait behind so many.
+constexpr std::size_t reads_ahead_max = 4;
+constexpr Duration cancel_check_every = 10ms;
+
+class Promise final : public LazyFile::Waiter {
+ public:
+  void wake(const Result<>& loaded) override { promise_.set_value(loaded); }
+  std::future<Result<>> future() { return promise_.get_future(); }
+
+ private:
+  std::promise<Result<>> promise_;
+};
+
+/// An empty file needs a mapping too.
+std::uint64_t mapped_bytes(std::uint64_t size) { return page_ceil(size + 1); }
+
+}  // namespace
+
+Result<> LazyFile::Pool::make_filler() {
+  const std::scoped_lock lock(mutex_);
+  if (filler_) return {};
+  Fd filler(static_cast<int>(::syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY)));
+  uffdio_api api{.api = UFFD_API, .features = UFFD_FEATURE_SIGBUS};
+  if (!filler || ::ioctl(filler.get(), UFFDIO_API, &api) != 0)
+    return fail_errno("the host refused userfaultfd; see `perdure doctor`");
+  filler_ = std::move(filler);
+  return {};
+}
+
+Result<std::shared_ptr<LazyFile>> LazyFile::Pool::open(std::uint64_t size,
+                                                       std::shared_ptr<Source> source) {
+  TRY(make_filler());
+  const auto failure = [] { return fail_errno("cannot make room for a mapped file"); };
+  const Fd memory(::memfd_create("lazy", MFD_CLOEXEC));
+  if (!memory || ::ftruncate(memory.get(), static_cast<off_t>(size)) != 0) return failure();
+  void* mapping =
+      ::mmap(nullptr, mapped_bytes(size), PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
+  if (mapping == MAP_FAILED) return failure();
+  const std::shared_ptr<LazyFile> file(new LazyFile(*this, size, std::move(source)));
+  file->mapping_ = static_cast<char*>(mapping);
+  uffdio_register guard{.range = {reinterpret_cast<Address>(mapping), mapped_bytes(size)},
+                        .mode = UFFDIO_REGISTER_MODE_MISSING};
+  if (::ioctl(filler_.get(), UFFDIO_REGISTER, &guard) != 0) return failure();
+  file->fd_ = TRY(open_file(fmt::format("/proc/self/fd/{}", memory.get()), O_RDONLY));
+  const std::scoped_lock lock(mutex_);
+  files_.push_back(file);
+  return file;
+}
+
+std::vector<std::shared_ptr<LazyFile>> LazyFile::Pool::files() {
+  std::vector<std::shared_ptr<LazyFile>> live;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& weak : files_) {
+    if (auto file = weak.lock()) live.push_back(std::move(file));
+  }
+  files_.assign(live.begin(), live.end());
+  return live;
+}
+
+std::uint64_t LazyFile::Pool::resident_bytes() {
+  std::uint64_t bytes = 0;
+  for (const auto& file : files()) {
+    const std::scoped_lock lock(file->mutex_);
+    bytes += file->present_count_ * piece_bytes;
+  }
+  return bytes;
+}
+
+void LazyFile::Pool::shrink_to(std::uint64_t bytes) {
+  const std::uint64_t resident = resident_bytes();
+  if (resident <= bytes) return;
+  const double excess = 1 - static_cast<double>(bytes) / static_cast<double>(resident);
+  for (const auto& file : files()) {
+    std::unique_lock lock(file->mutex_);
+    const double count = std::ceil(excess * static_cast<double>(file->present_count_));
+    lock.unlock();
+    file->evict(static_cast<std::size_t>(count));
+  }
+}
+
+LazyFile::LazyFile(Pool& pool, std::uint64_t size, std::shared_ptr<Source> source)
+    : pool_(pool),
+      size_(size),
+      source_(std::move(source)),
+      states_((size + piece_bytes - 1) / piece_bytes) {}
+
+LazyFile::~LazyFile() { ::munmap(mapping_, mapped_bytes(size_)); }
+
+PinnedFile LazyFile::pinned() {
+  return {.fd = fd_.get(),
+          .size = size_,
+          .lazy = shared_from_this(),
+          .reader = std::bind_front(&LazyFile::read, shared_from_this())};
+}
+
+void LazyFile::request(std::uint64_t offset, const std::shared_ptr<Waiter>& waiter) {
+  const std::size_t piece = offset / piece_bytes;
+  if (piece >= states_.size()) return waiter->wake(fail(EFAULT, "a page lies past its file's end"));
+  std::unique_lock lock(mutex_);
+  if (states_[piece] == State::present) {
+    lock.unlock();
+    return waiter->wake({});
+  }
+  waiters_[piece].insert(waiter);
+  if (states_[piece] == State::loading) return;
+  queue_around(piece);
+  std::vector runs{take_run(piece)};
+  take_from_queue(runs);
+  lock.unlock();
+  for (const Pieces run : runs) load(run);
+}
+
+/// It takes the largest aligned stretch of which a quarter has been asked for. So scattered reads
+/// cost one piece each, and dense ones soon move at the source's full speed.
+void LazyFile::queue_around(std::size_t piece) {
+  const std::size_t count_max = is_local() ? read_pieces_max : ahead_pieces_max;
+  Pieces wanted{piece, piece + 1};
+  for (std::size_t count = 4; count <= count_max; count *= 4) {
+    const std::size_t first = piece / count * count;
+    const auto stretch = std::span(states_).subspan(first, std::min(count, states_.size() - first));
+    const std::size_t asked = stretch.size() - std::ranges::count(stretch, State::absent);
+    if (4 * asked >= stretch.size()) wanted = {first, first + stretch.size()};
+  }
+  for (std::size_t next = wanted.first; next < wanted.end; ++next) {
+    if (states_[next] != State::absent) continue;
+    states_[next] = State::queued;
+    queue_.push_back(next);
+  }
+}
+
+LazyFile::Pieces LazyFile::take_run(std::size_t piece) {
+  Pieces run{piece, piece + 1};
+  while (run.first % read_pieces_max != 0 && states_[run.first - 1] == State::queued) --run.first;
+  while (run.end % read_pieces_max != 0 && run.end < states_.size() &&
+         states_[run.end] == State::queued) {
+    ++run.end;
+  }
+  std::fill_n(&states_[run.first], run.end - run.first, State::loading);
+  ++reads_in_flight_;
+  return run;
+}
+
+void LazyFile::take_from_queue(std::vector<Pieces>& runs) {
+  for (; !queue_.empty() && reads_in_flight_ < reads_ahead_max; queue_.pop_front()) {
+    if (states_[queue_.front()] == State::queued) runs.push_back(take_run(queue_.front()));
+  }
+}
+
+std::uint64_t LazyFile::bytes_in(Pieces pieces) const {
+  return std::min(pieces.end * piece_bytes, size_) - pieces.first * piece_bytes;
+}
+
+void LazyFile::load(Pieces pieces) {
+  source_->read(pieces.first * piece_bytes, bytes_in(pieces),
+                [weak = weak_from_this(), pieces](Result<std::string> bytes) {
+                  if (const auto file = weak.lock()) file->on_read(pieces, std::move(bytes));
+                });
+}
+
+void LazyFile::on_read(Pieces pieces, Result<std::string> bytes) {
+  const Result<> loaded =
+      bytes ? install(pieces, std::move(*bytes)) : std::unexpected(bytes.error());
+  std::set<std::shared_ptr<Waiter>> woken;
+  std::vector<Pieces> runs;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (std::size_t piece = pieces.first; piece < pieces.end; ++piece) {
+      states_[piece] = loaded ? State::present : State::absent;
+      if (loaded) ++present_count_;
+      if (auto waiting = waiters_.extract(piece)) woken.merge(waiting.mapped());
+    }
+    --reads_in_flight_;
+    take_from_queue(runs);
+  }
+  for (const auto& waiter : woken) waiter->wake(loaded);
+  for (const Pieces run : runs) load(run);
+}
+
+// A write(2) would not do. Where memfds get huge pages, it would fill the neighbours with zeros.
+Result<> LazyFile::install(Pieces pieces, std::string bytes) {
+  if (bytes.size() != bytes_in(pieces)) return fail(EIO, "a mapped file has lost its end");
+  bytes.resize(page_ceil(bytes.size()));
+  for (std::uint64_t done = 0; done < bytes.size();) {
+    uffdio_copy copy{.dst = reinterpret_cast<Address>(mapping_) + pieces.first * piece_bytes + done,
+                     .src = reinterpret_cast<Address>(bytes.data()) + done,
+                     .len = bytes.size() - done};
+    if (::ioctl(pool_.filler_.get(), UFFDIO_COPY, &copy) == 0 || copy.copy > 0) {
+      done += copy.copy;
+    } else if (errno != EAGAIN) {
+      const auto failure = fail_errno("cannot put a mapped file's page into memory");
+      punch(pieces);
+      return failure;
+    }
+  }
+  // They stay in the memfd, and do not count as the node's own.
+  ::madvise(mapping_ + pieces.first * piece_bytes, bytes.size(), MADV_DONTNEED);
+  return {};
+}
+
+void LazyFile::punch(Pieces pieces) {
+  ::madvise(mapping_ + pieces.first * piece_bytes, page_ceil(bytes_in(pieces)), MADV_REMOVE);
+}
+
+// The node cannot see which pieces are in use, so they go in turn.
+void LazyFile::evict(std::size_t count) {
+  for (std::size_t step = 0; step < states_.size() && count > 0; ++step) {
+    const std::scoped_lock lock(mutex_);
+    const std::size_t piece = next_to_evict_++ % states_.size();
+    if (states_[piece] != State::present) continue;
+    states_[piece] = State::absent;
+    punch({piece, piece + 1});
+    --present_count_;
+    --count;
+  }
+}
+
+Result<> LazyFile::fetch(std::uint64_t offset) {
+  const auto promise = std::make_shared<Promise>();
+  std::future<Result<>> loaded = promise->future();
+  request(offset, promise);
+  while (loaded.wait_for(cancel_check_every) != std::future_status::ready) {
+    if (io::is_job_cancelled()) return fail(ECANCELED, "its life has ended");
+  }
+  return loaded.get();
+}
+
+Result<std::string> LazyFile::read(std::uint64_t offset, std::size_t size) {
+  std::string bytes;
+  offset = std::min(offset, size_);
+  size = std::min<std::uint64_t>(size, size_ - offset);
+  bytes.reserve(size);
+  while (bytes.size() < size) {
+    const std::uint64_t next = offset + bytes.size();
+    std::unique_lock lock(mutex_);
+    if (states_[next / piece_bytes] == State::present) {
+      const std::size_t count = std::min(size - bytes.size(), piece_bytes - next % piece_bytes);
+      bytes += TRY(read_at(fd_.get(), next, count));
+    } else {
+      lock.unlock();
+      TRY(fetch(next));
+    }
+  }
+  return bytes;
+}
+
+}  // namespace perdure::image

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "calls/client.h"
+#include "io/loop.h"
+#include "process/life/image.pb.h"
+#include "process/pins/pins.h"
+
+namespace perdure::process {
+
+/// A node's copies of the snapshots that its processes map (files/mounts/held_snapshots.h). It
+/// reads them from their servers, piece by piece. Their bytes never change, so nothing is logged,
+/// and a replay reads them as a live run does.
+class Snapshots {
+ public:
+  Snapshots(io::Loop& loop, calls::Client& client, image::LazyFile::Pool& pool);
+
+  /// The node's one copy. Safe on any thread.
+  Result<std::shared_ptr<const Pin>> open(const SavedSnapshot& snapshot);
+
+ private:
+  struct Read {
+    std::shared_ptr<const SavedSnapshot> snapshot;
+    HandleId handle;
+    std::uint64_t offset = 0;
+    std::size_t size = 0;
+    image::LazyFile::Source::Done done;
+  };
+  class Queue;
+  class Source;
+
+  void send(Read read);
+  void on_outcome(CallId call, calls::Outcome outcome);
+
+  image::LazyFile::Pool& pool_;
+  std::shared_ptr<Queue> queue_;
+  Hold watching_;
+  std::unique_ptr<calls::Session> session_;
+  CallId last_call_;
+  std::map<CallId, Read> sent_;
+
+  /// Guards the next two.
+  std::mutex mutex_;
+  std::map<std::string, std::weak_ptr<const Pin>> files_;
+  HandleId last_handle_;
+
+  std::unique_ptr<io::Worker> filler_;
+};
+
+}  // namespace perdure::process

@@ -1,0 +1,29 @@
+// Copying one version of a file that other programs may be writing.
+#pragma once
+
+#include <span>
+
+#include "servers/storage/files/object_table.h"
+
+namespace perdure::servers::storage {
+
+struct StillCopy {
+  /// A hash of the file's identity, size and times; and of its bytes, where times miss changes.
+  FileId version;
+  /// Synced, and with no name. Empty if the server has that version already.
+  std::optional<Inode> draft;
+};
+
+[[nodiscard]] inline ObjectId object_of(FileId version) { return ObjectId{version.high >> 1}; }
+
+/// Empty where only the bytes can tell.
+[[nodiscard]] std::optional<FileId> version_by_times(const Inode& file);
+
+/// Makes the draft in `folder`, unless the version's object is among `kept`. It shares the file's
+/// blocks where the file system can, and keeps its holes. EAGAIN if the file keeps changing.
+///
+/// It blocks, on any thread.
+Result<StillCopy> copy_while_still(const Fd& source, const Path& folder,
+                                   std::span<const ObjectId> kept);
+
+}  // namespace perdure::servers::storage

@@ -1,0 +1,142 @@
+"""Large files on mounts and in bundles come in as they are used, once for each node."""
+
+import os
+import random
+import shutil
+import zlib
+from pathlib import Path
+
+import pytest
+from conftest import eventually
+
+MIB = 1 << 20
+
+# It maps a file, and prints the checksum of each MiB that a file in the mount asks for.
+READER = """
+import itertools, mmap, os, sys, time, zlib
+file = os.open(sys.argv[1], os.O_RDONLY)
+view = mmap.mmap(file, 0, access=mmap.ACCESS_READ)
+os.close(file)
+print("mapped", flush=True)
+for turn in itertools.count():
+    while not os.path.exists(f"/data/ask-{turn}"):
+        time.sleep(0.02)
+    wanted = int(open(f"/data/ask-{turn}").read())
+    if wanted < 0:
+        view.close()
+    else:
+        print(zlib.crc32(view[wanted << 20:wanted + 1 << 20]), flush=True)
+"""
+
+
+class Readers:
+    def __init__(self, site, path, content, *options, count=2):
+        self.site, self.content, self.asked = site, content, []
+        self.names = [f"read-{number}" for number in range(count)]
+        site.run("run", "--detach", "--name", "read", "--count", count, *options,
+                 "--mount", "/data=storage-0", "--", "/usr/bin/python3", "-Sc", READER, path)
+        self.check()
+
+    def ask(self, wanted):
+        self.site.run("storage", "put", "-", f"ask-{len(self.asked)}", input=str(wanted))
+        self.asked.append(wanted)
+
+    def check(self):
+        sums = [str(zlib.crc32(self.content[at * MIB:(at + 1) * MIB])) for at in self.asked]
+        for name in self.names:
+            self.site.wait_for_lines(name, 1 + len(sums))
+            assert self.site.run("logs", name).stdout.split() == ["mapped", *sums]
+
+    def read(self, wanted):
+        self.ask(wanted)
+        self.check()
+
+
+def lazy_bytes(site):
+    """What node-0 holds of each lazy file."""
+    sizes = []
+    for link in Path(f"/proc/{site.parts()['node-0']['pid']}/fd").iterdir():
+        try:
+            if "memfd:lazy" in os.readlink(link):
+                sizes.append(link.stat().st_blocks * 512)
+        except FileNotFoundError:
+            pass
+    return sizes
+
+
+def put(site, content):
+    (site.work / "matrix").write_bytes(content)
+    site.run("storage", "put", "matrix", "matrix")
+
+
+def test_a_mapping_outlasts_its_files_replacement_and_the_loss_of_its_node(site):
+    old = random.Random(1).randbytes(4 * MIB)
+    put(site, old)
+    readers = Readers(site, "/data/matrix", old)
+    readers.read(0)
+    put(site, bytes(MIB))
+    readers.read(1)
+    eventually(lambda: all(copy["state"] == "whole"
+                           for copy in site.parts()["storage-0"]["replicated"]["copies"]))
+
+    node = site.wait_for_state("read-0", "running")["node"]
+    site.kill(node)
+    shutil.rmtree(site.dir / node / "store")
+
+    readers.read(3)
+
+
+@pytest.mark.pinned
+def test_a_shared_folders_file_is_held_once_and_freed_when_it_is_unmapped(lone):
+    old = random.Random(2).randbytes(40 * MIB)
+    matrix = lone.dir / "storage-0/files/matrix"
+    matrix.write_bytes(old)
+    readers = Readers(lone, "/data/matrix", old, count=3)
+    readers.read(0)
+    (held,) = lazy_bytes(lone)
+    assert MIB <= held <= 16 * MIB
+    assert len(os.listdir(lone.dir / "storage-0/kept")) == 1
+
+    lone.run("checkpoint", "read-0")
+    lone.kill()
+    with matrix.open("r+b") as file:
+        file.write(bytes(len(old)))
+    lone.up()
+    readers.read(39)
+
+    readers.ask(-1)
+    eventually(lambda: lazy_bytes(lone) == [])
+    eventually(lambda: len(lone.query(
+        "storage-0", "SELECT 1 FROM holds JOIN objects ON object = id WHERE kept")) <= 1)
+
+
+def bytes_written_by(pid):
+    return int(Path(f"/proc/{pid}/io").read_text().split("wchar:")[1].split()[0])
+
+
+def test_a_large_bundle_is_read_as_it_is_used_and_is_not_sent_again(lone):
+    old = random.Random(3).randbytes(40 * MIB)
+    app = lone.work / "app"
+    app.mkdir()
+    (app / "matrix").write_bytes(old)
+    readers = Readers(lone, app / "matrix", old, "--bundle", app)
+    readers.read(0)
+    lone.kill()
+    lone.up()
+    readers.read(39)
+    (held,) = lazy_bytes(lone)
+    assert held <= 4 * MIB
+
+    def run_tail():
+        command = lone.start("run", "--bundle", app, "--", "tail", "-c", 3, app / "matrix",
+                             text=False)
+        os.waitid(os.P_PID, command.pid, os.WEXITED | os.WNOWAIT)
+        has_packed = bytes_written_by(command.pid) > len(old)
+        return command.communicate()[0], has_packed
+
+    assert run_tail() == (old[-3:], False)
+    before = (app / "matrix").stat()
+    (app / "matrix").write_bytes(old[:-3] + b"new")
+    os.utime(app / "matrix", ns=(before.st_atime_ns, before.st_mtime_ns))
+    assert run_tail() == (b"new", True)
+    readers.read(38)
