@@ -277,11 +277,30 @@ struct Streak {
   std::int64_t began_at;
 };
 
+/// See clock_cache.h. Each array has the monotonic clock, and then the wall clock.
+struct ClockCache {
+  struct Rate {
+    std::int64_t window_began_at;
+    std::uint32_t reads_in_window;
+    /// How often a reading may be used again, and how often the last still may.
+    std::uint16_t reuses;
+    std::uint16_t reuses_left;
+  };
+
+  Rate rates[2];
+  std::uint64_t valid_in_epoch;
+  // All threads use these in the first thread's.
+  std::uint64_t epoch;
+  std::int64_t latest[2];
+  std::uint32_t is_timer_set;
+};
+
 /// What the stub, which has no data of its own, remembers from one system call to the next.
 struct State {
   /// While it is in the shortcut.
   std::uint64_t programs_rsp;
   Streak streak;
+  ClockCache clock_cache;
   std::uint32_t counter_traps;
   /// The timer that bounds the delay of kept starts is set.
   std::uint32_t is_timer_set;

@@ -4,6 +4,7 @@
 
 #include <ctime>
 
+#include "stub/clock_cache.h"
 #include "stub/copy.h"
 #include "stub/records.h"
 
@@ -54,20 +55,40 @@ Request decode(int number, std::uint64_t first, std::uint64_t second) {
   return {};
 }
 
-std::int64_t read_host(Clock clock) {
-  const clockid_t host = clock == Clock::wall  ? CLOCK_REALTIME
-                         : clock < Clock::wall ? CLOCK_MONOTONIC
-                                               : CLOCK_THREAD_CPUTIME_ID;
-  return read_host_clock(host);
+HostClock host_clock(Clock clock) {
+  return clock == Clock::wall ? HostClock::wall : HostClock::monotonic;
 }
 
-std::optional<std::int64_t> note_reading(Clock clock, std::int64_t now) {
+std::int64_t read_host(Clock clock) {
+  return clock > Clock::wall ? read_host_clock(CLOCK_THREAD_CPUTIME_ID)
+                             : take_reading(host_clock(clock));
+}
+
+bool is_in_streak(Clock clock) {
+  const Streak& streak = shared().state.streak;
+  return streak.end != 0 && streak.end == shared().mailbox.loan.used && streak.clock == clock;
+}
+
+std::int64_t read_without_host(Clock clock) {
+  const Loan& loan = shared().mailbox.loan;
+  const bool is_logged = loan.mode != Loan::Mode::unlogged;
+  if (clock > Clock::wall ||
+      (is_logged && (!is_in_streak(clock) || shared().state.streak.length < exact_readings))) {
+    return not_served;
+  }
+  if (!reuse_reading(host_clock(clock))) return not_served;
+  if (!is_logged)
+    return latest_reading(host_clock(clock)) + loan.offsets[static_cast<unsigned>(clock)];
+  Record& last = *(&next_record() - 1);
+  return last.value + ++last.repeats;
+}
+
+std::int64_t note_reading(Clock clock, std::int64_t now) {
   const Loan& loan = shared().mailbox.loan;
   Streak& streak = shared().state.streak;
-  if (streak.end == 0 || streak.end != loan.used || streak.clock != clock || now < streak.began_at)
-    streak = {.clock = clock, .began_at = now};
+  if (!is_in_streak(clock) || now < streak.began_at) streak = {.clock = clock, .began_at = now};
   const std::int64_t age = now - streak.began_at;
-  if (age >= __atomic_load_n(&loan.streak_ns_max, __ATOMIC_RELAXED)) return std::nullopt;
+  if (age >= __atomic_load_n(&loan.streak_ns_max, __ATOMIC_RELAXED)) return not_served;
   if (streak.length >= exact_readings) {
     Record& last = *(&next_record() - 1);
     const std::int64_t gain = now - last.value;
@@ -81,32 +102,34 @@ std::optional<std::int64_t> note_reading(Clock clock, std::int64_t now) {
 }
 
 /// There must be room for a record.
-std::optional<std::int64_t> read(Clock clock) {
+std::int64_t read(Clock clock) {
   if (is_replaying()) return take_note();
   const Loan& loan = shared().mailbox.loan;
   const auto index = static_cast<unsigned>(clock);
-  if ((loan.lent >> index & 1) == 0) return std::nullopt;
+  if ((loan.lent >> index & 1) == 0) return not_served;
+  if (const std::int64_t cheap = read_without_host(clock); cheap != not_served) return cheap;
   const std::int64_t now = read_host(clock) + loan.offsets[index];
-  if (clock == Clock::usage && now >= loan.usage_until) return std::nullopt;
+  if (clock == Clock::usage && now >= loan.usage_until) return not_served;
   return loan.mode == Loan::Mode::unlogged ? now : note_reading(clock, now);
 }
 
 }  // namespace
 
-std::optional<std::int64_t> serve_clock_read(int number, std::uint64_t first,
-                                             std::uint64_t second) {
+[[gnu::flatten]] std::int64_t serve_clock_read(int number, std::uint64_t first,
+                                               std::uint64_t second) {
   const Request request = decode(number, first, second);
   if (request.clock == Clock::count || !has_records(request.clock == Clock::usage ? 2 : 1))
-    return std::nullopt;
+    return not_served;
   // This changes nothing, so neither does a call that is left to the node after all.
-  if (request.size > 0 && !is_writable(request.address, request.size)) return std::nullopt;
-  const std::optional<std::int64_t> reading = read(request.clock);
-  if (!reading) return std::nullopt;
-  if (request.size == 0) return *reading / request.unit;
+  if (request.size > 0 && !is_writable(request.address, request.size)) return not_served;
+  const std::int64_t reading = read(request.clock);
+  if (reading == not_served) return not_served;
+  if (request.size == 0) return request.unit == 1 ? reading : reading / nanoseconds_in_second;
 
   auto* const words = reinterpret_cast<volatile Word*>(request.address);
-  words[0] = *reading / nanoseconds_in_second;
-  words[1] = *reading % nanoseconds_in_second / request.unit;
+  words[0] = reading / nanoseconds_in_second;
+  const std::int64_t rest = reading % nanoseconds_in_second;
+  words[1] = request.unit == 1 ? rest : rest / 1000;
   if (request.clock == Clock::usage) {
     const Loan& loan = shared().mailbox.loan;
     for (std::size_t i = 4; i < sizeof(rusage) / sizeof(Word); ++i) words[i] = 0;
@@ -128,10 +151,10 @@ bool serve_counter_read(mcontext_t& frame) {
       (!is_replaying() && ++shared().state.counter_traps % counter_traps_per_stop == 0)) {
     return false;
   }
-  const std::optional<std::int64_t> ticks = read(Clock::running);
-  if (!ticks) return false;
-  frame.gregs[REG_RAX] = *ticks & UINT32_MAX;
-  frame.gregs[REG_RDX] = *ticks >> 32;
+  const std::int64_t ticks = read(Clock::running);
+  if (ticks == not_served) return false;
+  frame.gregs[REG_RAX] = ticks & UINT32_MAX;
+  frame.gregs[REG_RDX] = ticks >> 32;
   if (code == rdtscp) frame.gregs[REG_RCX] = 0;
   frame.gregs[REG_RIP] += code == rdtscp ? 3 : 2;
   return true;

@@ -22,8 +22,9 @@ inline constexpr int anonymous_map_flags = file_map_flags | MAP_ANONYMOUS;
 /// Linux never runs it: it waits for the node's answer.
 inline constexpr int doorbell_call = SYS_sched_yield;
 
-/// The stub's one timer, which counts its first thread's CPU time.
-inline constexpr int timer_id = 0;
+/// The stub's timers, as Linux numbers them. See starts.h and clock_cache.h.
+inline constexpr int start_timer_id = 0;
+inline constexpr int clock_timer_id = 1;
 
 inline constexpr std::uint32_t thread_flags =
     CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_PARENT_SETTID;

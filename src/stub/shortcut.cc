@@ -89,10 +89,10 @@ constexpr std::uint64_t call_frame_address = shared_address + offsetof(Shared, s
 }  // namespace
 
 extern "C" void perdure_stub_take_shortcut(Pushed& pushed) {
-  const std::optional<std::int64_t> result =
+  const std::int64_t result =
       serve_clock_read(static_cast<int>(pushed.rax), pushed.rdi, pushed.rsi);
-  if (!result) return;
-  pushed.rax = *result;
+  if (result == not_served) return;
+  pushed.rax = result;
   pushed.rcx += detour_bytes;
 }
 

@@ -8,6 +8,7 @@
 
 #include <cerrno>
 
+#include "stub/clock_cache.h"
 #include "stub/commands.h"
 #include "stub/filter.h"
 #include "stub/shortcut.h"
@@ -148,6 +149,7 @@ extern "C" [[noreturn]] void perdure_stub_main() {
   track_writes();
   set_handlers();
   make_start_timer();
+  make_clock_timer();
   trap_instructions(traps_cpuid | traps_rdtsc);
   filter_calls();
   // The node then unmaps this stack and the host's vDSO.

@@ -68,7 +68,7 @@ bool set_timer() {
   State& state = shared().state;
   if (__atomic_exchange_n(&state.is_timer_set, 1, __ATOMIC_SEQ_CST) != 0) return true;
   const itimerspec once{.it_value = {0, timer_ns}};
-  if (system_call(SYS_timer_settime, timer_id, 0, address_of(&once)) == 0) return true;
+  if (system_call(SYS_timer_settime, start_timer_id, 0, address_of(&once)) == 0) return true;
   state.is_timer_set = 0;
   return false;
 }

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "perdure/abi.h"
+#include "stub/clock_cache.h"
 #include "stub/clocks.h"
 #include "stub/commands.h"
 #include "stub/copy.h"
@@ -72,6 +73,7 @@ void obey(Mailbox& mailbox) {
   mailbox.has_dozed = 0;
   shared().state.idle_poll[0] = 0;
   shared().state.streak.end = 0;
+  spoil_readings();
 }
 
 void load(const Registers& registers, mcontext_t& frame) {
@@ -132,8 +134,9 @@ bool serve(int number, mcontext_t& frame) {
     return true;
   }
   const auto result = serve_clock_read(number, frame.gregs[REG_RDI], frame.gregs[REG_RSI]);
-  if (result) frame.gregs[REG_RAX] = *result;
-  return result.has_value();
+  if (result == not_served) return false;
+  frame.gregs[REG_RAX] = result;
+  return true;
 }
 
 }  // namespace
@@ -155,7 +158,7 @@ void on_system_call(int number, mcontext_t& frame) {
   take_excerpts(number, frame);
 
   const Doze doze = try_to_doze(number, frame);
-  if (doze == Doze::over) return;
+  if (doze == Doze::over) return spoil_readings();
   if (doze == Doze::refused) ring(mailbox);
   obey(mailbox);
   note_idle_poll(number, frame, mailbox.registers);

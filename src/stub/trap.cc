@@ -5,6 +5,7 @@
 
 #include <cerrno>
 
+#include "stub/clock_cache.h"
 #include "stub/clocks.h"
 #include "stub/copy.h"
 #include "stub/linux.h"
@@ -23,7 +24,8 @@ bool is_on_stubs_stack(const mcontext_t& frame) {
 
 void on_signal(int number, siginfo_t* info, void* context) {
   mcontext_t& frame = static_cast<ucontext_t*>(context)->uc_mcontext;
-  if (number == interrupt_signal && info->si_code == SI_TIMER) on_start_timer();
+  if (number == interrupt_signal && info->si_code == SI_TIMER)
+    info->si_timerid == clock_timer_id ? on_clock_timer() : on_start_timer();
   if (number != interrupt_signal && info->si_code <= 0) return;  // Another process sent it.
   if (finish_shortcut(number, frame)) number = interrupt_signal;
 
