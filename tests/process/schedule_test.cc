@@ -57,6 +57,11 @@ TEST(CheckpointSchedule, EarlyCheckpointsStayWithinTheShareOfBytes) {
   };
   store(100 << 10);
   EXPECT_TRUE(schedule.has_too_much_to_redo(500ms));
+  for (const std::size_t bytes : {400 << 10, 4 << 20}) {
+    store(bytes);
+    EXPECT_FALSE(schedule.has_too_much_to_redo(750ms));
+    EXPECT_TRUE(schedule.has_too_much_to_redo(950ms));
+  }
   store(3 * Schedule::share_bytes_per_s);
   EXPECT_FALSE(schedule.has_too_much_to_redo(3s));
   EXPECT_TRUE(schedule.has_too_much_to_redo(3100ms));

@@ -50,7 +50,7 @@ class Schedule {
     const Duration best =
         std::chrono::duration_cast<Duration>(redo_max * std::sqrt(1.0 * bytes / cheap_bytes));
     redo_allowed_ =
-        std::max({redo_allowed_, std::min(best, redo_for_costs_max), time_to_earn(bytes)});
+        std::max({redo_allowed_, std::min(best, redo_for_bytes_max), time_to_earn(bytes)});
     excesses_ = time_to_earn(bytes) > interval_ ? excesses_ + 1 : 0;
   }
   /// Whether it keeps storing more than its share, even if it is saved only at its interval.
@@ -64,11 +64,12 @@ class Schedule {
     return std::chrono::milliseconds(1000 * bytes / share_bytes_per_s);
   }
 
-  static constexpr std::size_t cheap_bytes = 192 << 10;
+  static constexpr std::size_t cheap_bytes = 96 << 10;
   static constexpr int excesses_min = 2;
-  /// Just under two of the node's ticks, at which it is checked.
+  /// Just under two, four and five of the node's ticks, at which they are checked.
   static constexpr Duration redo_max = 450ms;
-  static constexpr Duration redo_for_costs_max = 1250ms;
+  static constexpr Duration redo_for_bytes_max = 900ms;
+  static constexpr Duration redo_for_costs_max = 1150ms;
   static constexpr int costs_in_redo = 60;
   static constexpr std::size_t log_bytes_max = 4 << 20;
 
