@@ -9,10 +9,16 @@ namespace {
 
 /// So many writes in a row make a burst.
 constexpr std::uint32_t burst_writes = 8;
-/// A writer that leaves its server idle for longer gains little, and is better told of any failure.
+/// A writer that is idle for longer gains little, and is better told of any failure.
 constexpr Duration pause_max = 5ms;
 /// While a call is in flight, the next waits until it has this much.
 constexpr std::size_t call_bytes = 512 << 10;
+
+/// A clock that stands still while the image computes. On many cores it runs backwards.
+Duration idle_time(const Services& services) {
+  const Duration wall = services.now();
+  return wall - services.outside.time.read_cpu_time();
+}
 
 }  // namespace
 
@@ -22,9 +28,9 @@ Result<bool> EarlyWrites::take(HandleId handle, std::uint64_t offset, std::strin
     state_.set_handle(handle.value());
     return false;
   }
-  if (are_answered() && state_.promised_end() > 0 &&
-      std::chrono::abs(services_.now() - Duration(state_.idle_since_ns())) > pause_max) {
-    state_.clear_promised_end();
+  if (are_answered() && state_.promised_end() > 0) {
+    const Duration pause = idle_time(services_) - Duration(state_.idle_since_ns());
+    if (pause > pause_max || pause < -1s) state_.clear_promised_end();
   }
   if (state_.unsent().size() + bytes.size() > piece_bytes_max) send();
   if (error() != 0 || state_.unsent().size() + bytes.size() > piece_bytes_max ||
@@ -53,7 +59,7 @@ void EarlyWrites::note_promise(std::uint64_t end, const calls::Outcome& outcome)
   state_.clear_promised_end();
   if (state_.count() < burst_writes || outcome.error() != 0 || outcome.numbers_size() < 2) return;
   state_.set_promised_end(end + outcome.numbers(1));
-  if (are_answered()) state_.set_idle_since_ns(services_.now().count());
+  if (are_answered()) state_.set_idle_since_ns(idle_time(services_).count());
 }
 
 void EarlyWrites::send() {
@@ -72,10 +78,12 @@ void EarlyWrites::send() {
 
 Result<> EarlyWrites::finish() {
   state_.clear_count();
+  state_.clear_promised_end();
   return interrupt();
 }
 
 Result<> EarlyWrites::interrupt() {
+  if (are_stored()) return {};
   state_.set_count(std::min(state_.count(), burst_writes - 1));
   state_.clear_promised_end();
   send();
