@@ -86,6 +86,9 @@ void drop_rights() {
 void track_writes() {
   require(Step::track_writes, system_call(SYS_userfaultfd, O_NONBLOCK | UFFD_USER_MODE_ONLY));
   uffdio_api api{.api = UFFD_API, .features = uffd_feature_wp_async};
+  if (system_call(SYS_ioctl, tracker_fd, UFFDIO_API, address_of(&api)) == 0) return;
+  // Before Linux 6.7. The node then protects no page.
+  api = {.api = UFFD_API};
   require(Step::track_writes, system_call(SYS_ioctl, tracker_fd, UFFDIO_API, address_of(&api)));
 }
 
