@@ -3,6 +3,7 @@
 #include <cstring>
 #include <protozero/pbf_writer.hpp>
 
+#include "base/fields.h"
 #include "base/invariant.h"
 #include "store/log/change.pb.h"
 #include "store/log/config.h"
@@ -72,6 +73,32 @@ Result<Entry> Entry::from_fields(Ballot ballot, bool is_config, std::string_view
     }
   }
   return Entry(ballot, is_config, payload, blob_ids);
+}
+
+Result<Entry> Entry::read(protozero::pbf_reader reader) {
+  Ballot ballot;
+  bool is_config = false;
+  std::string_view payload;
+  std::string_view blob_ids;
+  while (reader.next()) {
+    switch (reader.tag_and_type()) {
+      case number_field(wire::Entry::kBallotFieldNumber):
+        ballot = Ballot{reader.get_uint64()};
+        break;
+      case number_field(wire::Entry::kIsConfigFieldNumber):
+        is_config = reader.get_uint64() != 0;
+        break;
+      case bytes_field(wire::Entry::kPayloadFieldNumber):
+        payload = read_bytes(reader);
+        break;
+      case bytes_field(wire::Entry::kBlobIdsFieldNumber):
+        blob_ids = read_bytes(reader);
+        break;
+      default:
+        reader.skip();
+    }
+  }
+  return from_fields(ballot, is_config, payload, blob_ids);
 }
 
 ShardConfig Entry::config() const {

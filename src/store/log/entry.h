@@ -10,6 +10,10 @@
 #include "base/result.h"
 #include "store/admin.pb.h"
 
+namespace protozero {
+class pbf_reader;
+}
+
 namespace perdure::store {
 
 /// A record of the Owner's, or one of the store's own: the first of a ballot, or a step of a change
@@ -23,6 +27,8 @@ class Entry {
   [[nodiscard]] static Result<Entry> from_fields(Ballot ballot, bool is_config,
                                                  std::string_view payload,
                                                  std::string_view blob_ids);
+  /// From a wire::Entry. It throws as protozero does.
+  [[nodiscard]] static Result<Entry> read(protozero::pbf_reader reader);
 
   [[nodiscard]] Ballot ballot() const { return ballot_; }
   [[nodiscard]] bool is_config() const { return is_config_; }

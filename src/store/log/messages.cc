@@ -33,32 +33,6 @@ Position read_position(pbf_reader reader) {
   return position;
 }
 
-Result<Entry> read_entry(pbf_reader reader) {
-  Ballot ballot;
-  bool is_config = false;
-  std::string_view payload;
-  std::string_view blob_ids;
-  while (reader.next()) {
-    switch (reader.tag_and_type()) {
-      case number_field(wire::Entry::kBallotFieldNumber):
-        ballot = Ballot{reader.get_uint64()};
-        break;
-      case number_field(wire::Entry::kIsConfigFieldNumber):
-        is_config = reader.get_uint64() != 0;
-        break;
-      case bytes_field(wire::Entry::kPayloadFieldNumber):
-        payload = read_bytes(reader);
-        break;
-      case bytes_field(wire::Entry::kBlobIdsFieldNumber):
-        blob_ids = read_bytes(reader);
-        break;
-      default:
-        reader.skip();
-    }
-  }
-  return Entry::from_fields(ballot, is_config, payload, blob_ids);
-}
-
 }  // namespace
 
 void Advance::append_to(std::string& message) const {
@@ -142,7 +116,7 @@ Result<> Slice::parse(std::string_view message) {
         erasure = reader.get_uint64();
         break;
       case bytes_field(wire::Slice::kEntriesFieldNumber):
-        entries.push_back(TRY(read_entry(reader.get_message())));
+        entries.push_back(TRY(Entry::read(reader.get_message())));
         break;
       default:
         reader.skip();

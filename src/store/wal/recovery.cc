@@ -8,8 +8,8 @@
 #include <set>
 
 #include "base/formats.h"
-#include "store/log/entry_columns.h"
 #include "store/wal/frame.h"
+#include "store/wal/replay.h"
 
 namespace perdure::store {
 namespace {
@@ -98,86 +98,15 @@ Result<> parse(const WalFile& file, const Frames& frames, std::size_t at, disk::
   return {};
 }
 
-Result<std::vector<Entry>> entries_in(const disk::Change& change) {
-  if (change.has_columns()) return store::entries_in(change.columns());
-  std::vector<Entry> entries;
-  entries.reserve(change.entries_size());
-  for (const wire::Entry& entry : change.entries()) {
-    entries.push_back(TRY(Entry::from_fields(Ballot{entry.ballot()}, entry.is_config(),
-                                             entry.payload(), entry.blob_ids())));
-  }
-  return entries;
+Result<> apply_all(const WalFile& file, const Frames& frames, WalReplay& replay) {
+  std::uint64_t number = file.header.first_batch();
+  for (const std::string_view batch : frames) TRY(replay.apply(batch, number++));
+  return {};
 }
-
-/// Rebuilds a log from its changes. The earliest ones may be gone, so it can pass through states
-/// with gaps, which later changes trim away or rewrite.
-class Replay {
- public:
-  Result<> apply(const disk::Change& change, std::uint64_t batch) {
-    log_.config = change.config();
-    log_.promise = Ballot{change.promise()};
-    log_.whole = change.whole();
-    log_.base = Position::from(change.base());
-    log_.floor = Position::from(change.floor());
-    log_.era = change.era();
-    log_.removed = change.removed();
-    log_.erasure = change.erasure();
-    log_.is_erased = change.is_erased();
-    log_.is_only_learned = change.is_only_learned();
-    log_.batch = batch;
-    auto& entries = log_.entries;
-    if (change.first_index() < first_ || change.first_index() > first_ + entries.size()) {
-      first_ = change.first_index();
-    }
-    while (first_ + entries.size() > change.first_index()) entries.pop_back();
-    std::vector<Entry> added = TRY(entries_in(change));
-    for (Entry& entry : added) entries.push_back({std::move(entry), batch});
-    for (; first_ <= log_.base.index && !entries.empty(); ++first_) entries.pop_front();
-    return {};
-  }
-
-  Result<SavedLog> finish() {
-    if (first_ != log_.base.index + 1) {
-      return fail(EIO, "the store's log of shard {} has a gap", log_.config.shard());
-    }
-    return std::move(log_);
-  }
-
- private:
-  SavedLog log_;
-  /// The index of the first entry.
-  std::uint64_t first_ = 1;
-};
-
-/// Takes the batches of one file after another, oldest first.
-class Replays {
- public:
-  Result<> apply(const WalFile& file, const Frames& frames) {
-    for (std::size_t at = 0; at < frames.size(); ++at) {
-      TRY(parse(file, frames, at, batch_));
-      for (const disk::Change& change : batch_.changes()) {
-        TRY(by_shard_[change.config().shard()].apply(change, batch_.number()));
-      }
-    }
-    return {};
-  }
-
-  Result<std::vector<SavedLog>> finish() {
-    std::vector<SavedLog> logs;
-    // Growing would copy the logs.
-    logs.reserve(by_shard_.size());
-    for (auto& [shard, replay] : by_shard_) logs.push_back(TRY(replay.finish()));
-    return logs;
-  }
-
- private:
-  std::map<std::uint64_t, Replay> by_shard_;
-  disk::Batch batch_;
-};
 
 /// `files` begin with the one that holds the last batch, and go back in time.
 Result<> replay_earlier(io::Disk& disk, std::span<const WalFile> files, std::uint64_t oldest_needed,
-                        Replays& replays) {
+                        WalReplay& replay) {
   std::vector<const WalFile*> needed{&files.front()};
   const auto is_complete = [&] { return needed.back()->header.first_batch() <= oldest_needed; };
   for (const WalFile& file : files) {
@@ -190,7 +119,7 @@ Result<> replay_earlier(io::Disk& disk, std::span<const WalFile> files, std::uin
   std::string buffer;
   for (std::size_t at = needed.size() - 1; at > 0; --at) {
     const std::uint64_t end = needed[at - 1]->header.first_batch();
-    TRY(replays.apply(*needed[at], TRY(read_frames(disk, *needed[at], end, buffer))));
+    TRY(apply_all(*needed[at], TRY(read_frames(disk, *needed[at], end, buffer)), replay));
   }
   return {};
 }
@@ -204,10 +133,11 @@ Result<std::uint64_t> read_logs(io::Disk& disk, std::span<const WalFile> files,
     const Frames frames = TRY(read_frames(disk, files.front(), std::nullopt, buffer));
     if (frames.empty()) continue;
     TRY(parse(files.front(), frames, frames.size() - 1, recovered.last_batch));
-    Replays replays;
-    TRY(replay_earlier(disk, files, recovered.last_batch.oldest_needed(), replays));
-    TRY(replays.apply(files.front(), frames));
-    recovered.logs = TRY(replays.finish());
+    WalReplay replay;
+    for (const std::string_view batch : frames) TRY(replay.foresee(batch));
+    TRY(replay_earlier(disk, files, recovered.last_batch.oldest_needed(), replay));
+    TRY(apply_all(files.front(), frames, replay));
+    recovered.logs = TRY(replay.finish());
     return files.front().header.generation();
   }
   return 0;
