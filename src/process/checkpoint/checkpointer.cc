@@ -18,6 +18,8 @@ constexpr int rest_per_flight = 3;
 constexpr Duration rest_max = 1s;
 /// So many take a few milliseconds to copy and compress.
 constexpr std::size_t express_bytes_max = 2 << 20;
+/// No larger one is taken early for the sake of the RedoBudget.
+constexpr std::size_t cheap_bytes_max = 2 << 20;
 
 }  // namespace
 
@@ -86,9 +88,13 @@ void Checkpointer::request(Task done) {
 void Checkpointer::tick(const kernel::Kernel& kernel) {
   const bool is_busy =
       std::exchange(has_run_since_tick_, kernel.state() == kernel::Kernel::State::executing);
-  if (is_busy && !history_.spec().keeps_checkpoint_interval() &&
-      schedule_->has_too_much_to_redo(kernel.host_cpu_time())) {
-    want(store::Urgency::urgent);
+  if (!is_busy || history_.spec().keeps_checkpoint_interval()) return;
+  const Duration cpu_time = kernel.host_cpu_time();
+  if (schedule_->has_too_much_to_redo(cpu_time)) want(store::Urgency::urgent);
+  if (redo_.wants_checkpoint(facilities_.loop.now(), cpu_time, interval()) &&
+      last_bytes_ <= cheap_bytes_max && !facilities_.checkpoints.is_congested()) {
+    is_over_budget_ = true;
+    want(store::Urgency::background);
   }
 }
 
@@ -136,6 +142,8 @@ void Checkpointer::take(kernel::Kernel& kernel) {
   save_outside(std::move(image), draft);
   pause_ = std::max(pause_, facilities_.loop.now() - start);
   const Duration faults = write_fault_time * static_cast<std::int64_t>(draft.snapshot.write_faults);
+  if (std::exchange(is_over_budget_, false)) schedule_.emplace(interval(), start + interval(), 0);
+  redo_.on_checkpoint(start, cpu_time);
   schedule_->on_checkpoint(start, pause_, cpu_time, faults);
   write(std::move(draft));
 }

@@ -105,6 +105,9 @@ class Checkpointer {
 
   CheckpointStages::Place place_{facilities_.meters.checkpoint_stages, facilities_.loop};
   std::optional<Schedule> schedule_;
+  RedoBudget::Share redo_{facilities_.redo};
+  /// The next one is for that, and stands in for the periodic one.
+  bool is_over_budget_ = false;
   std::unique_ptr<CheckpointWriter> writer_;
   std::vector<Task> awaiting_;
   /// These two are of the next one.

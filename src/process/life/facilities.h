@@ -12,7 +12,9 @@
 #include "io/strand.h"
 #include "process/calls/stall_watch.h"
 #include "process/checkpoint/checkpoint_queue.h"
+#include "process/checkpoint/redo_budget.h"
 #include "process/life/meters.h"
+#include "process/life/replay_barrier.h"
 #include "process/pins/host_file_check.h"
 #include "process/pins/pins.h"
 
@@ -50,6 +52,8 @@ struct Facilities {
   /// Runs the processes' strands. A node replaces it with one that has a LoopLock.
   std::unique_ptr<io::Scheduler> scheduler = std::make_unique<io::Scheduler>(loop);
   CheckpointQueue checkpoints{loop};
+  RedoBudget redo;
+  ReplayBarrier replays{loop};
   StallWatch stalls{loop};
   HostFileCheck host_files{loop, reader, hidden};
   Meters meters;

@@ -143,7 +143,7 @@ class Life {
   bool take_input();
   /// False if there is nothing more to do for now.
   bool advance();
-  [[nodiscard]] bool has_rehearsed() const;
+  [[nodiscard]] bool is_at_last_logged_step() const;
   /// Takes a process that has replayed the log of release 0.1.0 to today's emulation.
   void convert();
   bool advance_program();
@@ -194,7 +194,9 @@ class Life {
   /// The running thread has had its time, and is being interrupted.
   bool is_slice_over_ = false;
   DiskWait disk_wait_ = DiskWait::none;
-  /// Set during a rehearsal: the step of the log's last entry.
+  bool is_rehearsal_;
+  ReplayBarrier::Place barrier_{facilities_.replays, [this] { run(); }};
+  /// The step of the log's last entry, until it may take that.
   std::optional<std::uint64_t> last_logged_step_;
   /// As in Restorer::Restored, until `begin`.
   Fd trace_;

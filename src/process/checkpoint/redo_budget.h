@@ -1,0 +1,60 @@
+#pragma once
+
+#include <utility>
+
+#include "base/time.h"
+
+namespace perdure::process {
+
+/// Limits the CPU time that a node's processes together would spend again after a crash. Each may
+/// have too little to redo for its own Schedule to mind, and all of them still fill a restart.
+///
+/// One that is over its share is saved in the second half of its interval, at best just after it
+/// has computed. So it takes twice the checkpoints at most. See journal/redo-budget.md.
+class RedoBudget {
+ public:
+  /// Shared among the processes that have run since their checkpoints.
+  static constexpr Duration total = 500ms;
+
+  /// One life's.
+  class Share {
+   public:
+    explicit Share(RedoBudget& budget) : budget_(budget) {}
+    Share(const Share&) = delete;
+    Share& operator=(const Share&) = delete;
+    ~Share() { set_active(false); }
+
+    void on_checkpoint(Instant now, Duration cpu_time) {
+      saved_at_ = now;
+      cpu_when_saved_ = cpu_time;
+      set_active(false);
+    }
+
+    /// Call it a few times a second while the program runs. A life's first checkpoint is never
+    /// early, since that is what staggers those that resume together.
+    [[nodiscard]] bool wants_checkpoint(Instant now, Duration cpu_time, Duration interval) {
+      set_active(true);
+      const Duration latest = cpu_time - std::exchange(cpu_when_asked_, cpu_time);
+      const Duration redo = cpu_time - cpu_when_saved_;
+      if (now < saved_at_ || redo * budget_.active_ <= total) return false;
+      const bool has_just_computed = 5 * latest >= redo;
+      return now - saved_at_ >= (has_just_computed ? interval / 2 : interval * 7 / 10);
+    }
+
+   private:
+    void set_active(bool is_active) {
+      if (std::exchange(is_active_, is_active) != is_active) budget_.active_ += is_active ? 1 : -1;
+    }
+
+    RedoBudget& budget_;
+    bool is_active_ = false;
+    Instant saved_at_ = Instant::max();
+    Duration cpu_when_saved_{};
+    Duration cpu_when_asked_{};
+  };
+
+ private:
+  int active_ = 0;
+};
+
+}  // namespace perdure::process

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <vector>
+
+#include "io/timer.h"
+
+namespace perdure::process {
+
+/// Puts a node's replays before its live work, while they crowd its cores.
+///
+/// A process that goes live computes, calls and logs, at the expense of those that have yet to
+/// catch up. So each stops just short of its log's end, where its clock still stands, until the
+/// others are there too. Their first calls then also share packets and commits.
+class ReplayBarrier {
+ public:
+  static constexpr Duration wait_max = 2s;
+
+  /// One life's, from the start of its restore.
+  class Place {
+   public:
+    /// `on_release` must only schedule work.
+    Place(ReplayBarrier& barrier, Task on_release);
+    Place(const Place&) = delete;
+    Place& operator=(const Place&) = delete;
+    ~Place() { leave(); }
+
+    void on_restored();
+    /// It has replayed its log, in so much CPU time. It may ask again.
+    [[nodiscard]] bool must_wait(Duration cpu_time);
+    void leave();
+
+   private:
+    friend class ReplayBarrier;
+    enum class Stage : std::uint8_t { restoring, replaying, waiting, past };
+
+    ReplayBarrier& barrier_;
+    Task on_release_;
+    Stage stage_ = Stage::restoring;
+    Instant restored_at_;
+  };
+
+  explicit ReplayBarrier(io::Loop& loop) : loop_(loop) {}
+
+  /// Many lives are catching up, or just have. Work that nobody waits for should wait.
+  [[nodiscard]] bool is_crowded() const;
+
+ private:
+  void release_all();
+
+  io::Loop& loop_;
+  /// Those that are not past it, and those of them that are replaying.
+  int resuming_ = 0;
+  int replaying_ = 0;
+  std::vector<Place*> waiting_;
+  Instant first_waited_at_;
+  Instant crowded_until_;
+  io::Timer deadline_{loop_, [this] { release_all(); }};
+};
+
+}  // namespace perdure::process
