@@ -54,6 +54,8 @@ struct Facilities {
   Path folder;
   std::unique_ptr<Launcher> launcher;
   Limits limits;
+  /// As in Hosting::yield_to.
+  std::function<bool()> is_node_busy = [] { return false; };
   /// For copies that a server waits for, for the others, and for their digests.
   LazyWorker promoter{loop, "promote", 4};
   LazyWorker applier{loop, "apply", 2};

@@ -67,9 +67,21 @@ void ShardCopies::tend() {
     Standby* standby = standby_of(volume);
     if (standby == nullptr) continue;
     compare(volume, *standby);
-    standby->advance();
+    if (!must_yield()) standby->advance();
   }
   publish();
+}
+
+bool ShardCopies::must_yield() {
+  constexpr Duration wait_max = 5s;
+  constexpr Duration look_every = 200ms;
+  if (waiting_since_ && facilities_.loop.now() < *waiting_since_ + wait_max &&
+      facilities_.is_node_busy()) {
+    next_look_.set_by(facilities_.loop.now() + look_every);
+  } else {
+    waiting_since_.reset();
+  }
+  return waiting_since_.has_value();
 }
 
 void ShardCopies::compare(VolumeId volume, Standby& standby) const {

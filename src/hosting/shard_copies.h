@@ -36,6 +36,7 @@ class ShardCopies {
   [[nodiscard]] bool is_needed(VolumeId volume) const;
   [[nodiscard]] std::vector<io::Address> sources_of(VolumeId volume) const;
   void compare(VolumeId volume, Standby& standby) const;
+  [[nodiscard]] bool must_yield();
   void publish();
   void sweep();
 
@@ -50,6 +51,9 @@ class ShardCopies {
   std::pair<bool, std::size_t> swept_;
   /// No copy is opened while one may be erased.
   bool is_sweeping_ = false;
+  /// Empty once the standbys have begun.
+  std::optional<Instant> waiting_since_ = facilities_.loop.now();
+  io::Timer next_look_{facilities_.loop, [this] { on_change_(); }};
   io::Timer has_crashed_{facilities_.loop, [this] { on_change_(); }};
 };
 
