@@ -6,6 +6,8 @@
 
 **Cause.** The lock's server unlocked the descriptor, which ends the lock for every copy of it.
 
-**Fix.** Once a lock on a file has been revoked or its holder has ended, the server ends that file's last lock by closing its descriptor. While other holders keep ranges there, the departed one's are still unlocked at once.
+**Fix.** A borrower keeps its connection for as long as the loan. The lender keeps a departed holder's ranges on the host until all those have hung up.
+
+The first fix closed the descriptor in place of unlocking it. That missed a file on which other holders kept ranges, since all share one descriptor.
 
 **Test.** `LockLoans.ALentLockOutlastsItsKilledHolder`.

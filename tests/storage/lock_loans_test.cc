@@ -109,17 +109,22 @@ TEST_F(LockLoans, ALoanDoesNotStandForALockThatWasTakenAfterIt) {
 
 TEST_F(LockLoans, ALentLockOutlastsItsKilledHolder) {
   locks_.Clear();
-  ASSERT_EQ(call(count_, PERDURE_OP_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error(), 0);
+  ASSERT_EQ(call(count_, PERDURE_OP_LOCK, {1, 0, F_WRLCK, 1, 2}, {}).error(), 0);
+  holder_.process = ProcessId::random();
+  ASSERT_EQ(call(count_, PERDURE_OP_LOCK, {1, 0, F_WRLCK, 0, 1}, {}).error(), 0);
   LockProof proof;
   ASSERT_TRUE(proof.ParseFromString(call(count_, PERDURE_OP_CONFIRM_LOCKS, {}, {}).strings(0)));
   std::vector<Fd> loan = servers::storage::LockBorrower::ask(proof, 1min).value();
-  const Fd host = open_file(files() / "count", O_RDONLY).value();
+  const Fd host = open_file(files() / "count", O_RDWR).value();
+  struct flock first_byte{.l_type = F_WRLCK, .l_len = 1};
 
   end_process();
 
-  EXPECT_NE(::flock(host.get(), LOCK_EX | LOCK_NB), 0);
+  run_chores();
+  EXPECT_NE(::fcntl(host.get(), F_OFD_SETLK, &first_byte), 0);
   loan.clear();
-  EXPECT_EQ(::flock(host.get(), LOCK_EX), 0);
+  run_chores();
+  EXPECT_EQ(::fcntl(host.get(), F_OFD_SETLK, &first_byte), 0);
 }
 
 TEST_F(LockLoans, ARollbackGivesTheLockBack) {

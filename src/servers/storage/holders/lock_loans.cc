@@ -1,5 +1,6 @@
 #include "servers/storage/holders/lock_loans.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/socket.h>
@@ -60,6 +61,11 @@ bool leads_to_own_user(const Fd& socket) {
          peer.uid == ::geteuid();
 }
 
+bool has_hung_up(const std::shared_ptr<const Fd>& connection) {
+  pollfd state{.fd = connection->get()};
+  return ::poll(&state, 1, 0) == 1;
+}
+
 /// One byte, and room for descriptors.
 struct Parcel {
   char byte = 0;
@@ -94,6 +100,16 @@ Result<std::vector<Fd>> receive_descriptors(const Fd& socket) {
 
 }  // namespace
 
+void Borrowers::add(std::shared_ptr<const Fd> connection) {
+  std::erase_if(connections_, has_hung_up);
+  connections_.push_back(std::move(connection));
+}
+
+bool Borrowers::are_any_left() {
+  std::erase_if(connections_, has_hung_up);
+  return !connections_.empty();
+}
+
 LockLender::~LockLender() {
   if (listener_) ::shutdown(listener_.get(), SHUT_RDWR);
 }
@@ -120,17 +136,17 @@ std::string LockLender::offer(ProcessId holder, Files files) {
   const auto is_same = [](const auto& one, const auto& other) {
     return !one.owner_before(other) && !other.owner_before(one);
   };
-  if (!std::ranges::equal(offer.files, files, is_same))
-    offer = {std::move(files), offer.revision + 1};
+  if (!std::ranges::equal(offer.files, files, is_same)) ++offer.revision;
+  offer.files = std::move(files);
   proof.set_revision(offer.revision);
   return proof.SerializeAsString();
 }
 
-void LockLender::withdraw(ProcessId holder) {
+Borrowers LockLender::withdraw(ProcessId holder) {
   const auto ticket = tickets_.extract(holder);
-  if (!ticket) return;
+  if (!ticket) return {};
   const std::lock_guard guard(mutex_);
-  offers_.erase(ticket.mapped());
+  return std::move(offers_.extract(ticket.mapped()).mapped().borrowers);
 }
 
 Result<> LockLender::listen() {
@@ -154,9 +170,9 @@ void LockLender::serve() {
   block_signals();
   ::pthread_setname_np(::pthread_self(), "lend");
   while (true) {
-    const Fd borrower(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    Fd borrower(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
     if (borrower) {
-      lend(borrower);
+      lend(std::make_shared<const Fd>(std::move(borrower)));
     } else if (errno == EINVAL) {
       return;  // It has been shut down.
     } else {
@@ -165,11 +181,11 @@ void LockLender::serve() {
   }
 }
 
-void LockLender::lend(const Fd& borrower) {
+void LockLender::lend(const std::shared_ptr<const Fd>& borrower) {
   std::uint64_t ticket = 0;
-  limit_waits(borrower, lender_patience);
-  if (!leads_to_own_user(borrower) ||
-      ::recv(borrower.get(), &ticket, sizeof ticket, 0) != sizeof ticket) {
+  limit_waits(*borrower, lender_patience);
+  if (!leads_to_own_user(*borrower) ||
+      ::recv(borrower->get(), &ticket, sizeof ticket, 0) != sizeof ticket) {
     return;
   }
   std::vector<std::shared_ptr<const Fd>> open;
@@ -178,13 +194,14 @@ void LockLender::lend(const Fd& borrower) {
     const auto offer = offers_.find(ticket);
     if (offer == offers_.end()) return;
     for (const auto& file : offer->second.files) open.push_back(file.lock());
+    offer->second.borrowers.add(borrower);
   }
   std::vector<int> numbers{signs_.front().get()};
   for (const auto& file : open) {
     if (file) numbers.push_back(file->get());
   }
   numbers.push_back(signs_.back().get());
-  send_descriptors(borrower, numbers);
+  send_descriptors(*borrower, numbers);
 }
 
 bool LockBorrower::borrow(const kit::Call& call) {
@@ -206,7 +223,7 @@ bool LockBorrower::borrow(const kit::Call& call) {
 }
 
 Result<std::vector<Fd>> LockBorrower::ask(const LockProof& proof, Duration patience) {
-  const Fd socket = new_socket();
+  Fd socket = new_socket();
   limit_waits(socket, patience);
   const sockaddr_un address = address_of(proof.lender());
   if (::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
@@ -214,7 +231,9 @@ Result<std::vector<Fd>> LockBorrower::ask(const LockProof& proof, Duration patie
   if (!leads_to_own_user(socket)) return fail(EPERM);
   const std::uint64_t ticket = proof.ticket();
   if (::send(socket.get(), &ticket, sizeof ticket, MSG_NOSIGNAL) < 0) return fail(errno);
-  return receive_descriptors(socket);
+  std::vector<Fd> loan = TRY(receive_descriptors(socket));
+  loan.push_back(std::move(socket));
+  return loan;
 }
 
 void LockBorrower::give_back(const std::function<bool(ProcessId)>& is_still_changing) {

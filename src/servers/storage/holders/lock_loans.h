@@ -21,6 +21,16 @@
 
 namespace perdure::servers::storage {
 
+/// The servers that have one holder's locks on loan. Each keeps its connection for that long.
+class Borrowers {
+ public:
+  void add(std::shared_ptr<const Fd> connection);
+  [[nodiscard]] bool are_any_left();
+
+ private:
+  std::vector<std::shared_ptr<const Fd>> connections_;
+};
+
 /// The side of the lock's server. It answers on a thread of its own, so that two servers can borrow
 /// from each other at once.
 class LockLender {
@@ -38,17 +48,18 @@ class LockLender {
   void await_old_loans() const;
   /// Gives a LockProof, for which another server can borrow these.
   [[nodiscard]] std::string offer(ProcessId holder, Files files);
-  void withdraw(ProcessId holder);
+  Borrowers withdraw(ProcessId holder);
 
  private:
   struct Offer {
     Files files;
     std::uint64_t revision = 0;
+    Borrowers borrowers;
   };
 
   Result<> listen();
   void serve();
-  void lend(const Fd& borrower);
+  void lend(const std::shared_ptr<const Fd>& borrower);
 
   Path sign_;
   /// One goes before the locks and one after, so that one outlasts them in a borrower that dies.
@@ -72,7 +83,7 @@ class LockBorrower {
   [[nodiscard]] bool borrow(const kit::Call& call);
   /// Call it once a batch is applied, or undone.
   void give_back(const std::function<bool(ProcessId)>& is_still_changing);
-  /// One exchange with a lender of this host.
+  /// One exchange with a lender of this host. The connection is among the descriptors.
   static Result<std::vector<Fd>> ask(const LockProof& proof, Duration patience);
 
  private:

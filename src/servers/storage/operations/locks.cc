@@ -222,12 +222,13 @@ void Locks::list(kit::Context& context, const calls::HoldingsQuery& query,
 }
 
 void Locks::release_process(kit::Context& context, ProcessId process) {
+  if (Borrowers borrowers = lender_.withdraw(process); borrowers.are_any_left())
+    keep_on_host(process, std::move(borrowers));
   const auto released = database_.rows<ObjectId, int>(
       "SELECT object, whole_file FROM locks WHERE process = ?", process);
   if (!released.empty()) database_.defer("DELETE FROM locks WHERE process = ?", process);
   for (const auto& [id, whole_file] : released) {
     on_weakened({id, whole_file != 0});
-    on_taken_away({id, whole_file != 0});
     context.wake_all(id.value());
   }
   forget_if_unlocked(process);

@@ -58,8 +58,8 @@ class Locks {
   virtual void on_awaited(ObjectId /*id*/) {}
   /// The table may now hold less of that file than it did.
   virtual void on_weakened(Key /*key*/) {}
-  /// A lock there has ended though its holder has not let go, and may still have it on loan.
-  virtual void on_taken_away(Key /*key*/) {}
+  /// Its locks are about to leave the table, while other servers still make its changes.
+  virtual void keep_on_host(ProcessId /*process*/, Borrowers /*borrowers*/) {}
   virtual void on_locked(ProcessId /*process*/, ObjectId /*id*/) {}
   /// It has no lock left on that file.
   virtual void on_unlocked(ProcessId /*process*/, ObjectId /*id*/) {}

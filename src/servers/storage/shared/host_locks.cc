@@ -118,18 +118,10 @@ std::weak_ptr<const Fd> HostLocks::descriptor(Key key) const {
   return found == files_.end() ? nullptr : found->second.file;
 }
 
-void HostLocks::spare_loans(Key key) {
-  if (const auto found = files_.find(key); found != files_.end()) found->second.spares_loans = true;
-}
-
 void HostLocks::keep_only(Key key, const std::vector<LockRange>& ranges) {
   const auto found = files_.find(key);
   if (found == files_.end()) return;
   Held& held = found->second;
-  if (ranges.empty() && held.spares_loans) {
-    files_.erase(found);
-    return;
-  }
   held.ranges.clear();
   for (const LockRange& range : ranges) held.ranges.push_back(widened(key.second, range));
   for (const LockRange& stretch : strongest(held.ranges, {})) {

@@ -23,8 +23,6 @@ class HostLocks {
                                                  const LockRange& range);
   /// Lets go of all but these, which may overlap.
   void keep_only(Key key, const std::vector<LockRange>& ranges);
-  /// The file's last lock will end only with its descriptor, which a borrower may keep for longer.
-  void spare_loans(Key key);
   [[nodiscard]] bool is_empty() const { return files_.empty(); }
   [[nodiscard]] std::vector<ObjectId> files() const;
   /// The descriptor that has that file's locks, if it has any.
@@ -35,7 +33,6 @@ class HostLocks {
     std::shared_ptr<const Fd> file;
     /// What the locks on `file` were made from. They may overlap.
     std::vector<LockRange> ranges;
-    bool spares_loans = false;
   };
 
   Result<Held*> held_on(Key key, const Inode& inode);

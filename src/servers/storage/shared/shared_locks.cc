@@ -81,11 +81,31 @@ void SharedLocks::after_batch() {
           ranges.push_back({type, start, end});
         },
         id, whole_file);
+    for (const Lent& lent : lent_) {
+      for (const auto& [key, range] : lent.ranges) {
+        if (key == Key{id, whole_file}) ranges.push_back(range);
+      }
+    }
     if (database_.status()) host_.keep_only({id, whole_file}, ranges);
   }
 }
 
+void SharedLocks::keep_on_host(ProcessId process, Borrowers borrowers) {
+  Lent& lent = lent_.emplace_back(std::move(borrowers));
+  database_.each<ObjectId, int, int, std::uint64_t, std::uint64_t>(
+      "SELECT object, whole_file, type, start, finish FROM locks WHERE process = ?",
+      [&](ObjectId id, int whole_file, int type, std::uint64_t start, std::uint64_t end) {
+        lent.ranges.emplace(Key{id, whole_file != 0}, LockRange{type, start, end});
+      },
+      process);
+}
+
 void SharedLocks::do_chores(kit::Context& context) {
+  std::erase_if(lent_, [&](Lent& lent) {
+    if (lent.borrowers.are_any_left()) return false;
+    for (const auto& [key, range] : lent.ranges) touched_.insert(key);
+    return true;
+  });
   // A copy of the root knows an open file by its size and time.
   for (const ObjectId id : host_.files()) objects_.note_stamp(id);
   sights_.follow_host();

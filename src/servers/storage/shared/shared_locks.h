@@ -34,10 +34,18 @@ class SharedLocks final : public Locks {
 
   /// Lets go on the host of what is no longer locked. Call it once a batch is applied, or undone.
   void after_batch();
-  [[nodiscard]] bool has_chores() const { return !awaited_.empty() || sights_.has_holders(); }
+  [[nodiscard]] bool has_chores() const {
+    return !awaited_.empty() || sights_.has_holders() || !lent_.empty();
+  }
   void do_chores(kit::Context& context);
 
  private:
+  /// The locks of a holder that has ended or lost them.
+  struct Lent {
+    Borrowers borrowers;
+    std::multimap<Key, LockRange> ranges;
+  };
+
   /// With `only`, it leaves the other files' locks alone.
   Result<> retake(kit::Context& context, const Recovery::Rewritten* rewritten,
                   const std::set<ObjectId>* only = nullptr);
@@ -47,7 +55,7 @@ class SharedLocks final : public Locks {
   LockLender::Files files_on_host(ProcessId process) override;
   void on_awaited(ObjectId id) override { awaited_.insert(id.value()); }
   void on_weakened(Key key) override { touched_.insert(key); }
-  void on_taken_away(Key key) override { host_.spare_loans(key); }
+  void keep_on_host(ProcessId process, Borrowers borrowers) override;
   void on_locked(ProcessId process, ObjectId id) override;
   void on_unlocked(ProcessId process, ObjectId id) override { sights_.note_unlocked(process, id); }
   void forget(ProcessId process) override;
@@ -62,6 +70,8 @@ class SharedLocks final : public Locks {
   LockGaps& gaps_;
   const MountPoints& disks_;
   HostLocks host_;
+  /// The host's programs stay out until their borrowers are done.
+  std::vector<Lent> lent_;
   /// The files on which the host may hold more than the table says.
   std::set<HostLocks::Key> touched_;
   /// The locked files whose disks are not mounted yet.
