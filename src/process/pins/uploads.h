@@ -36,7 +36,8 @@ class Uploads {
  private:
   void begin(const Claim& upload);
   void put_next(const Claim& upload);
-  void put(const Claim& upload, store::Bytes bytes);
+  /// With null bytes, false unless this node has the chunk.
+  bool put(const Claim& upload, store::Bytes bytes);
   void finish(Upload& upload);
 
   io::Loop& loop_;
