@@ -210,6 +210,7 @@ Result<> FakeStorage::serve(int own_fd, Operation operation, outside::Answer& an
                          static_cast<int>(operation.numbers(0)) | O_CLOEXEC, operation.numbers(1)),
                   answer);
     case PERDURE_OP_SNAPSHOT: {
+      if (!has_room_for_snapshots) return fail(ENOSPC);
       const std::string bytes = TRY(read_at(fd, 0, size));
       TRY(keep(::dup(fd), answer));
       outcome.set_numbers(0, size);

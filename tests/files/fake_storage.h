@@ -20,6 +20,7 @@ class FakeStorage {
 
   /// By the MACs of their capabilities, the bytes of all that have been taken.
   std::map<std::string, std::string> snapshots;
+  bool has_room_for_snapshots = true;
 
   /// As when the server is bound to another volume.
   void make_handles_stale();

@@ -18,10 +18,11 @@ TEST_P(LargeFile, GivesWayToTheNodeAndIsNeverHeldWholeInACheckpoint) {
   const std::vector<std::string> command{program("large"), use};
   testing::Run run(command);
   run.spec.set_working_folder(folder);
+  run.outside.storage.has_room_for_snapshots = false;
   run.crash_every = 5;
 
   EXPECT_EQ(run.finish(), run_natively(command)) << run.stream(outside::standard_error);
-  EXPECT_GE(run.outside.yields + run.outside.storage.counts[PERDURE_OP_SNAPSHOT], 1);
+  EXPECT_GE(run.outside.yields, 1);
   EXPECT_LT(run.saved_bytes_max, 5 << 20);
   EXPECT_EQ(run.outside.calls_remembered(), 0);
 }
