@@ -40,7 +40,7 @@ Ordeal::Ordeal(std::uint64_t seed, sim::Chance shaper)
   weights_[0] += 4;
   if (!has_spares_) return;
   // Spares help only a site that is otherwise well.
-  for (auto& weight : std::span(weights_).last(3)) weight += 4;
+  for (auto& weight : std::span(weights_).last(4)) weight += 4;
 }
 
 std::vector<std::string> Ordeal::run() {

@@ -85,6 +85,7 @@ class Ordeal {
   [[nodiscard]] Nodes two_members();
   bool lose_two_members(std::size_t node);
   bool cut_off_two_members(std::size_t node);
+  bool swap_halves(std::size_t node);
 
   bool has_spares_;
   CoordinatedSite site_;

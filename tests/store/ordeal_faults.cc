@@ -42,8 +42,9 @@ std::span<const Ordeal::Fault> Ordeal::faults() const {
       {"mend everything", &Ordeal::mend},
       {"lose two members", &Ordeal::lose_two_members},
       {"cut two members off", &Ordeal::cut_off_two_members},
+      {"swap the members that use the spares for the other two", &Ordeal::swap_halves},
   });
-  return std::span(all).first(all.size() - (has_spares_ ? 0 : 2));
+  return std::span(all).first(all.size() - (has_spares_ ? 0 : 3));
 }
 
 bool Ordeal::start(std::size_t node) {
@@ -377,6 +378,26 @@ bool Ordeal::cut_off_two_members(std::size_t /*node*/) {
   }
   wait_up_to(3s);
   return !victims.empty();
+}
+
+/// One of those that are lost may return with an old or empty disk.
+bool Ordeal::swap_halves(std::size_t /*node*/) {
+  const auto shard = any_owned_shard();
+  if (!shard || !shard->status.needs_spares()) return false;
+  site_.world.fabric.heal();
+  Nodes holders = named_nodes(shard->config());
+  for (const NodeId node : holders) {
+    if (shard->is_ailing(node)) {
+      start(node.value());
+    } else if (chance_.percent(is_spare(shard->config(), node) ? 60 : 90)) {
+      lose_machine(node.value());
+    }
+  }
+  std::erase_if(holders, [&](NodeId node) { return shard->is_ailing(node); });
+  const std::size_t victim = holders[chance_.below(holders.size())].value();
+  chance_.percent(70) ? roll_back_disk(victim) : wipe_disk(victim);
+  wait_up_to(5s);
+  return true;
 }
 
 bool Ordeal::hand_over(std::size_t node) {
