@@ -70,7 +70,6 @@ Result<int> list(const Options& options) {
   for (std::size_t number = 0; number < survey.shards.size(); ++number) {
     const ShardView& shard = survey.shards[number];
     const coordinator::Nodes members = coordinator::members_of(shard.config());
-    const coordinator::Nodes spares = store::spares(shard.config());
     const bool is_of_volumes = survey.is_volume_shard(number);
     const std::string state = state_of(shard, survey, terrain);
     if (is_of_volumes && state == "ok" && !options.all) continue;
@@ -78,16 +77,12 @@ Result<int> list(const Options& options) {
                                {"kind", is_of_volumes ? "volumes" : "processes"},
                                {"owner", shard.owner ? Json(name_of(*shard.owner)) : Json()},
                                {"members", names_of(members)},
-                               {"spares", names_of(spares)},
+                               {"spares", names_of(store::spares(shard.config()))},
                                {"state", state}});
     rows.push_back({fmt::format("{}{}", number, is_of_volumes ? " (volumes)" : ""),
                     shard.owner ? name_of(*shard.owner) : "-",
                     members.empty() ? "-" : site::list_nodes(members), state});
-    if (terrain.has_racks_for_spares()) {
-      rows.back().insert(rows.back().end() - 1, spares.empty() ? "-" : site::list_nodes(spares));
-    }
   }
-  if (terrain.has_racks_for_spares()) rows.front().insert(rows.front().end() - 1, "SPARES");
   options.json ? print_json(lists) : print_table(rows);
   return 0;
 }
