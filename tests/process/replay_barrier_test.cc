@@ -1,0 +1,64 @@
+#include "process/life/replay_barrier.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "sim/machine.h"
+
+namespace perdure::process {
+namespace {
+
+class TenReplays : public ::testing::Test {
+ protected:
+  TenReplays() {
+    for (int i = 0; i < 10; ++i) places.emplace_back(barrier, [this] { ++released; }).on_restored();
+    world.clock.run_for(100ms);
+  }
+
+  sim::World world{1};
+  sim::Latency latency;
+  sim::Loop loop{world.clock, world.chance, latency};
+  ReplayBarrier barrier{loop};
+  int released = 0;
+  std::deque<ReplayBarrier::Place> places;
+};
+
+TEST_F(TenReplays, OnCrowdedCoresTheyWaitUntilOneIsLeft) {
+  for (int i = 0; i < 8; ++i) EXPECT_TRUE(places[i].must_wait(10ms));
+  EXPECT_TRUE(places[0].must_wait(10ms));
+  EXPECT_EQ(released, 0);
+
+  EXPECT_FALSE(places[8].must_wait(10ms));
+  EXPECT_EQ(released, 8);
+  EXPECT_FALSE(places[0].must_wait(10ms));
+}
+
+TEST_F(TenReplays, OneThatHadACoreToItselfDoesNotWait) { EXPECT_FALSE(places[0].must_wait(100ms)); }
+
+TEST_F(TenReplays, NoneWaitsLongForReplaysThatNeverEnd) {
+  world.clock.run_for(10s);
+  EXPECT_TRUE(places[0].must_wait(10ms));
+  world.clock.run_for(ReplayBarrier::wait_max - 100ms);
+  EXPECT_TRUE(places[1].must_wait(10ms));
+  world.clock.run_for(200ms);
+  EXPECT_EQ(released, 2);
+}
+
+TEST_F(TenReplays, NoneWaitsForLivesThatHaveEnded) {
+  EXPECT_TRUE(places[0].must_wait(10ms));
+  EXPECT_TRUE(places[9].must_wait(10ms));
+  while (places.size() > 1) places.pop_back();
+  EXPECT_EQ(released, 1);
+}
+
+TEST_F(TenReplays, TheyAreACrowdUntilSoonAfterTheLast) {
+  EXPECT_TRUE(barrier.is_crowded());
+  places.clear();
+  EXPECT_TRUE(barrier.is_crowded());
+  world.clock.run_for(1s);
+  EXPECT_FALSE(barrier.is_crowded());
+}
+
+}  // namespace
+}  // namespace perdure::process
