@@ -23,6 +23,8 @@ process::HistoryReader read_all(const std::vector<std::string>& records) {
 
 void Successions::expect(ShardId shard) {
   if (facilities_.loop.now() < wary_until_ || successions_.contains(shard)) return;
+  // In a restart, owners are late because they are as busy as this node.
+  if (successions_.empty() && facilities_.replays.is_crowded()) return;
   std::vector<std::string> records;
   std::size_t bytes = 0;
   facilities_.store.peek(shard, [&](std::string_view record) {
