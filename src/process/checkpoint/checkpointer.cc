@@ -91,8 +91,8 @@ void Checkpointer::tick(const kernel::Kernel& kernel) {
   if (!is_busy || history_.spec().keeps_checkpoint_interval()) return;
   const Duration cpu_time = kernel.host_cpu_time();
   if (schedule_->has_too_much_to_redo(cpu_time)) want(store::Urgency::urgent);
-  if (redo_.wants_checkpoint(facilities_.loop.now(), cpu_time, interval()) &&
-      last_bytes_ <= cheap_bytes_max && !facilities_.checkpoints.is_congested()) {
+  if (redo_.wants_checkpoint(facilities_.loop.now(), cpu_time) && last_bytes_ <= cheap_bytes_max &&
+      !facilities_.checkpoints.is_congested()) {
     is_over_budget_ = true;
     want(store::Urgency::background);
   }
@@ -142,7 +142,7 @@ void Checkpointer::take(kernel::Kernel& kernel) {
   save_outside(std::move(image), draft);
   pause_ = std::max(pause_, facilities_.loop.now() - start);
   const Duration faults = write_fault_time * static_cast<std::int64_t>(draft.snapshot.write_faults);
-  if (std::exchange(is_over_budget_, false)) schedule_.emplace(interval(), start + interval(), 0);
+  if (std::exchange(is_over_budget_, false)) schedule_->count_from(start);
   redo_.on_checkpoint(start, cpu_time);
   schedule_->on_checkpoint(start, pause_, cpu_time, faults);
   write(std::move(draft));

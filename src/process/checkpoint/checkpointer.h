@@ -105,7 +105,7 @@ class Checkpointer {
 
   CheckpointStages::Place place_{facilities_.meters.checkpoint_stages, facilities_.loop};
   std::optional<Schedule> schedule_;
-  RedoBudget::Share redo_{facilities_.redo};
+  RedoBudget::Share redo_{facilities_.redo, interval(), facilities_.loop.random()};
   /// The next one is for that, and stands in for the periodic one.
   bool is_over_budget_ = false;
   std::unique_ptr<CheckpointWriter> writer_;

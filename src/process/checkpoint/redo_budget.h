@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <cstdint>
 #include <utility>
 
 #include "base/time.h"
@@ -9,8 +11,8 @@ namespace perdure::process {
 /// Limits the CPU time that a node's processes together would spend again after a crash. Each may
 /// have too little to redo for its own Schedule to mind, and all of them still fill a restart.
 ///
-/// One that is over its share is saved in the second half of its interval, at best just after it
-/// has computed. So it takes twice the checkpoints at most. See journal/redo-budget.md.
+/// One that is over its share is saved five times in three intervals, at best just after it has
+/// computed. See journal/redo-budget.md.
 class RedoBudget {
  public:
   /// Shared among the processes that have run since their checkpoints.
@@ -19,26 +21,32 @@ class RedoBudget {
   /// One life's.
   class Share {
    public:
-    explicit Share(RedoBudget& budget) : budget_(budget) {}
+    /// Each keeps to a random point of its period, or one stall would put them all in step for
+    /// good.
+    Share(RedoBudget& budget, Duration interval, std::uint64_t chance)
+        : budget_(budget),
+          period_(std::max(interval * 3 / 5, 1ns)),
+          point_(chance % period_.count()) {}
     Share(const Share&) = delete;
     Share& operator=(const Share&) = delete;
     ~Share() { set_active(false); }
 
     void on_checkpoint(Instant now, Duration cpu_time) {
-      saved_at_ = now;
+      const Instant latest = now + period_ / 2 + period_;
+      due_ = latest - (latest.time_since_epoch() - point_) % period_;
       cpu_when_saved_ = cpu_time;
       set_active(false);
     }
 
     /// Call it a few times a second while the program runs. A life's first checkpoint is never
     /// early, since that is what staggers those that resume together.
-    [[nodiscard]] bool wants_checkpoint(Instant now, Duration cpu_time, Duration interval) {
+    [[nodiscard]] bool wants_checkpoint(Instant now, Duration cpu_time) {
       set_active(true);
       const Duration latest = cpu_time - std::exchange(cpu_when_asked_, cpu_time);
       const Duration redo = cpu_time - cpu_when_saved_;
-      if (now < saved_at_ || redo * budget_.active_ <= total) return false;
+      if (now < due_ || redo * budget_.active_ <= total) return false;
       const bool has_just_computed = 5 * latest >= redo;
-      return now - saved_at_ >= (has_just_computed ? interval / 2 : interval * 7 / 10);
+      return has_just_computed || now >= due_ + period_ * 2 / 5;
     }
 
    private:
@@ -47,8 +55,10 @@ class RedoBudget {
     }
 
     RedoBudget& budget_;
+    Duration period_;
+    Duration point_;
     bool is_active_ = false;
-    Instant saved_at_ = Instant::max();
+    Instant due_ = Instant::max();
     Duration cpu_when_saved_{};
     Duration cpu_when_asked_{};
   };

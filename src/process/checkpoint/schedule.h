@@ -22,6 +22,9 @@ class Schedule {
     if (due_ - now < interval_ / 5) due_ += interval_;
   }
 
+  /// For a checkpoint that stands in for the next periodic one.
+  void count_from(Instant now) { due_ = now + interval_; }
+
   [[nodiscard]] Instant due() const { return due_; }
 
   [[nodiscard]] bool has_too_much_to_redo(Duration host_cpu) const {
