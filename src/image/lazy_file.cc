@@ -12,7 +12,9 @@
 #include <future>
 #include <span>
 
+#include "base/background.h"
 #include "base/file.h"
+#include "base/lifetime.h"
 #include "base/time.h"
 #include "image/pages.h"
 #include "io/loop_lock.h"
@@ -108,7 +110,12 @@ LazyFile::LazyFile(Pool& pool, std::uint64_t size, std::shared_ptr<Source> sourc
       source_(std::move(source)),
       states_((size + piece_bytes - 1) / piece_bytes) {}
 
-LazyFile::~LazyFile() { ::munmap(mapping_, mapped_bytes(size_)); }
+// Its last holder may be the node's loop.
+LazyFile::~LazyFile() {
+  Hold mapping([start = mapping_, size = mapped_bytes(size_)] { ::munmap(start, size); });
+  if (states_.size() > ahead_pieces_max)
+    destroy_in_background(std::move(mapping), std::move(fd_), std::move(source_));
+}
 
 PinnedFile LazyFile::pinned() {
   return {.fd = fd_.get(),

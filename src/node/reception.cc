@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/background.h"
 #include "remote/names.h"
 #include "remote/replies.h"
 
@@ -76,7 +77,9 @@ void Reception::on_request(const ConnectionPtr& connection, remote::Request requ
 void Reception::upload(const ConnectionPtr& connection, remote::Request request,
                        Responder responder) {
   if (request.upload().offset() == 0 || !connection->upload) {
-    connection->upload = std::make_shared<Upload>();
+    // One that is cut off may be large.
+    connection->upload.reset(
+        new Upload, [](Upload* upload) { destroy_in_background(std::unique_ptr<Upload>(upload)); });
     connection->upload->file = Fd(::memfd_create("upload", MFD_CLOEXEC));
   }
   facilities_.reader.compute(

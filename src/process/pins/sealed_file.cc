@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/background.h"
 #include "base/file.h"
 #include "base/invariant.h"
 
@@ -13,6 +14,7 @@ namespace {
 
 /// Half of what Linux allows a process by default.
 constexpr std::size_t mapped_max = 32'000;
+constexpr std::uint64_t quickly_freed_bytes_max = 16 << 20;
 
 }  // namespace
 
@@ -40,6 +42,7 @@ SealedFile::~SealedFile() {
   const std::scoped_lock lock(pool_->mutex_);
   if (fd_) pool_->open_.erase(place_);
   if (mapping_) --pool_->mapped_count_;
+  if (size_ > quickly_freed_bytes_max) destroy_in_background(std::move(fd_), std::move(mapping_));
 }
 
 Result<image::PinnedFile> SealedFile::open() {

@@ -12,8 +12,8 @@
 #include <algorithm>
 #include <array>
 #include <climits>
-#include <thread>
 
+#include "base/background.h"
 #include "base/hash.h"
 #include "base/id.h"
 
@@ -212,7 +212,7 @@ Inode::State::~State() {
   }
   reader = {};
   writer = {};
-  std::thread([last = std::move(anchor)] {}).detach();
+  destroy_in_background(std::move(anchor));
 }
 
 Result<> read_folder(const Fd& folder, const EntryVisitor& visit) {
