@@ -73,6 +73,22 @@ TEST(EarlyWrites, NoneGoesPastWhatItsServerHasPromised) {
   EXPECT_GE(run.calls(PERDURE_OP_WRITE), 8 + 10);
 }
 
+TEST(EarlyWrites, ABurstGoesOnWhileItsWriterComputesAndReads) {
+  Process run(R"(
+other = os.open("other", os.O_RDONLY | os.O_CREAT)
+for _ in range(20):
+    burst(1)
+    until = time.monotonic() + 0.01
+    while time.monotonic() < until: pass
+    os.read(other, 1))");
+  run.run_through(PERDURE_OP_READ, 10);
+  run.outside.storage.fail_writes_with(ESTALE);
+
+  // Only a write that has returned early fails in this way.
+  EXPECT_EQ(run.finish().status, 128 + SIGKILL);
+  EXPECT_EQ(run.content(), lines(10));
+}
+
 class NoEarlyWrites : public ::testing::TestWithParam<const char*> {};
 INSTANTIATE_TEST_SUITE_P(
     EarlyWrites, NoEarlyWrites,

@@ -65,6 +65,18 @@ os.system("mkdir copy; cp db* copy; sqlite3 copy/db 'PRAGMA integrity_check' .sh
   EXPECT_EQ(run.finish(), native) << run.stream(outside::standard_error);
 }
 
+TEST_P(SqliteLogs, EachRecordIsOneCall) {
+  testing::Run run(in_mode(GetParam(), ""));
+  ASSERT_EQ(run.finish().status, 0);
+  testing::Run longer(in_mode(GetParam(), "insert(db)"));
+  ASSERT_EQ(longer.finish().status, 0);
+
+  // One frame; or else a journal's header twice, two records and their two pages.
+  EXPECT_EQ(longer.outside.storage.counts[PERDURE_OP_WRITE] -
+                run.outside.storage.counts[PERDURE_OP_WRITE],
+            GetParam() == std::string("wal") ? 1 : 6);
+}
+
 INSTANTIATE_TEST_SUITE_P(In, SqliteLogs, ::testing::Values("delete", "wal"),
                          [](const auto& info) { return info.param; });
 

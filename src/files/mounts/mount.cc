@@ -8,6 +8,7 @@
 #include <cstdio>
 
 #include "files/mounts/mounted_file.h"
+#include "files/mounts/sqlite_log_file.h"
 #include "files/mounts/wal_index_file.h"
 #include "files/tree/status.h"
 #include "files/write_behind/write_behind_file.h"
@@ -216,6 +217,9 @@ std::shared_ptr<MountedFile> Mount::make_file(Opening opening, HandleId handle,
   }
   if ((opening.flags & O_ACCMODE) == O_RDWR && opening.path.ends_with("-shm")) {
     return std::make_shared<WalIndexFile>(std::move(opening), *this, handle, object);
+  }
+  if ((opening.flags & O_ACCMODE) == O_RDWR && SqliteLogFile::is_its_name(opening.path)) {
+    return std::make_shared<SqliteLogFile>(std::move(opening), *this, handle, object);
   }
   return std::make_shared<MountedFile>(std::move(opening), *this, handle, object);
 }

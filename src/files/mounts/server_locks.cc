@@ -55,6 +55,10 @@ bool ServerLocks::has_sqlites(HandleId handle) const {
   });
 }
 
+bool ServerLocks::holds_any_of_sqlites() const {
+  return std::ranges::any_of(owners_, [](const auto& one) { return are_sqlites(one.second.held); });
+}
+
 std::uint64_t ServerLocks::token() const {
   std::uint64_t oldest = 0;
   for (const auto& [id, owner] : owners_) {

@@ -54,6 +54,8 @@ class ServerLocks {
   [[nodiscard]] bool holds_sqlites(HandleId handle) const;
   /// The same for this handle alone.
   [[nodiscard]] bool has_sqlites(HandleId handle) const;
+  /// The same for the whole image.
+  [[nodiscard]] bool holds_any_of_sqlites() const;
 
   /// Locks or unlocks. EAGAIN on a conflict, unless it waits.
   Result<> set(Memo& memo, LockOwner id, const RecordLock& lock, bool waits);
