@@ -1,7 +1,8 @@
 """Counts what the checkpoints of real programs write and keep, with all four replicas.
 
 Usage: /usr/bin/python3 tools/benchmark/checkpoints.py [PROGRAM...]. They are in checkpointed.py.
-`routing` needs SOLVER_PYTHON, a Python that has OR-Tools. The site is made in TMPDIR.
+`routing` needs SOLVER_PYTHON, a Python that has OR-Tools. COUNT copies run. The site is made in
+TMPDIR.
 """
 
 import json
@@ -13,7 +14,7 @@ from pathlib import Path
 from checkpointed import PROGRAMS
 from scratch_site import Site, scratch_site, seconds
 
-COUNT = 2
+COUNT = int(os.environ.get("COUNT", 2))
 SPAN_S = 30
 
 

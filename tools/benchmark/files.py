@@ -11,8 +11,9 @@ from scratch_site import Site, scratch_site, seconds
 
 ON_MOUNT = ("run", "--mount", "/data=storage-0", "--workdir", "/data")
 COMMITS = """
-import sqlite3, time
-database = sqlite3.connect("db", isolation_level=None)
+import sqlite3, sys, time
+database = sqlite3.connect(sys.argv[1], isolation_level=None)
+database.execute(f"PRAGMA journal_mode = {sys.argv[1]}")
 database.execute("CREATE TABLE t (x)")
 start = time.monotonic()
 for _ in range(100): database.execute("INSERT INTO t VALUES (1)")
@@ -45,8 +46,10 @@ def time_mount(site: Site) -> None:
         time_command(site, name, *ON_MOUNT, "--", "dd", *operands.split())
     site.perdure("storage", "rm", "large")
     show("lone write, ms", site.perdure(*ON_MOUNT, "--", "python3", "-Sc", LONE_WRITES))
-    show("SQLite commit, ms", site.perdure(*ON_MOUNT, "--", "python3", "-Sc", COMMITS))
-    show("natively, ms", site.native("python3", "-Sc", COMMITS))
+    for mode in "delete", "wal":
+        commits = ("python3", "-Sc", COMMITS, mode)
+        show(f"SQLite commit in mode {mode}, ms", site.perdure(*ON_MOUNT, "--", *commits))
+        show("natively, ms", site.native(*commits))
 
     (site.work / "text").write_text(random.Random(1).randbytes(12 << 20).hex())
     site.perdure("storage", "put", "text")

@@ -3,11 +3,12 @@
 Usage: /usr/bin/python3 tools/benchmark/programs.py [RUNS [PART...]], where a part is programs,
 threads, operations, wrappers or solvers. The site is made in TMPDIR. The last part needs SOLVERS to
 name a folder from `micromamba create -p FOLDER -c conda-forge ortools-python highs`. SEED chooses
-its models.
+its models. ROWS is a regular expression that chooses rows by name.
 """
 
 import os
 import random
+import re
 import shutil
 import statistics
 import sys
@@ -63,6 +64,8 @@ def compare(cases: dict[str, list[str]], measure: Callable[[list[str]], float],
     """A row has the native median, and for each set of options the median, worst and ratio."""
     starts = [[str(BIN / "perdure"), "run", *options, "--"] for options in option_sets]
     for name, command in cases.items():
+        if not re.search(os.environ.get("ROWS", ""), name):
+            continue
         rounds = [[measure(command), *(measure(start + command) for start in starts)]
                   for _ in range(RUNS)]
         native, *ways = zip(*rounds)
