@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/file.h"
+#include "process/history/file_chunks.h"
 #include "tests/base/scratch_folder.h"
 #include "tests/process/memory_shard.h"
 
@@ -37,6 +38,39 @@ TEST(Pins, AStoreThroughASharedMappingShowsInTheNextPin) {
     *view = 'b';
     EXPECT_EQ(pins.pin(file.get()).value()->read(0, 1), "b");
     ::munmap(view, 1);
+  }
+}
+
+TEST(Pins, ThreadsThatLoadTheSameFilesAllFailOnAMissingBlobOrGetOneCopyOfEach) {
+  testing::MemoryShard store;
+  std::vector<FileRef> files(12);
+  for (FileRef& file : files) {
+    file.set_id(FileId::random().bytes());
+    file.set_size(file_chunk_bytes + file.id().size());
+    store.blobs[chunks_of(file)[0]].resize(file_chunk_bytes);
+    store.blobs[chunks_of(file)[1]] = file.id();
+  }
+  files.push_back(files.front());
+  Pins pins(store);
+  std::array<Result<Pins::Loaded>, 4> results;
+  const auto load = [&] {
+    std::vector<std::jthread> threads;
+    threads.reserve(results.size());
+    for (auto& result : results) threads.emplace_back([&] { result = pins.load(files); });
+  };
+
+  auto missing = store.blobs.extract(chunks_of(files[5])[1]);
+  load();
+  for (const auto& result : results) EXPECT_FALSE(result);
+
+  store.blobs.insert(std::move(missing));
+  load();
+  for (const auto& result : results) {
+    ASSERT_EQ(result.value().size(), files.size());
+    for (const auto& pin : *result) {
+      EXPECT_EQ(pin, pins.find(pin->id));
+      EXPECT_EQ(pin->read(file_chunk_bytes, 99), pin->id.bytes());
+    }
   }
 }
 

@@ -117,11 +117,7 @@ Result<Restorer::Restored> Restorer::restore(Facilities& facilities,
   source.read_ahead(first);
 
   restored.image = TRY(read_image(source, image_));
-  for (const FileRef& file : files_) {
-    auto pin = TRY(facilities.pins.load(file));
-    const FileId id = pin->id;
-    restored.files[id] = {std::move(pin)};
-  }
+  for (const auto& pin : TRY(facilities.pins.load(files_))) restored.files[pin->id] = {pin};
   if (restored.image.has_ending()) return restored;
   for (const SavedSnapshot& snapshot : restored.image.snapshots()) {
     auto pin = TRY(facilities.snapshots->open(snapshot));

@@ -1,10 +1,14 @@
 #pragma once
 
 #include <array>
+#include <condition_variable>
 #include <deque>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
+#include <span>
+#include <vector>
 
 #include "base/file.h"
 #include "image/lazy_file.h"
@@ -46,6 +50,8 @@ Result<FileId> identify(int fd, std::uint64_t bytes_max = pinned_bytes_max);
 /// A node's pinned files: those in use, and a few that lately were. Safe on any thread.
 class Pins {
  public:
+  using Loaded = std::vector<std::shared_ptr<const Pin>>;
+
   /// With no pool, every file is held whole. Spools are made in `folder`.
   explicit Pins(store::Store& store, image::LazyFile::Pool* lazy_files = nullptr, Path folder = {});
 
@@ -59,8 +65,9 @@ class Pins {
   /// Copies a regular file, unless it holds what it held when it was last pinned. Blocks.
   /// Null if that would take a copy of more than `bytes_max`.
   Result<std::shared_ptr<const Pin>> pin(int fd, std::uint64_t bytes_max = UINT64_MAX);
-  /// Reads back a file that a record names. Blocks.
-  Result<std::shared_ptr<const Pin>> load(const FileRef& file);
+  /// Reads back the files that records name, and gives them in any order. Blocks. A restart asks
+  /// for the same libraries on every thread, and those then share the work.
+  Result<Loaded> load(std::span<const FileRef> files);
   /// How many one process may have. It is no more than it leaves to its neighbours.
   [[nodiscard]] std::size_t share() const;
 
@@ -74,6 +81,12 @@ class Pins {
     bool shows_changes = false;
   };
 
+  using Wanted = std::vector<const FileRef*>;
+
+  /// Moves those that the node has to `loaded`, and takes out some that no other thread is reading.
+  /// It waits if others are reading all the rest.
+  [[nodiscard]] Wanted take_batch(Wanted& wanted, Loaded& loaded);
+  Result<> read_batch(const Wanted& batch, Loaded& loaded);
   /// Seals a filled memfd, and returns the node's one copy of its content.
   Result<std::shared_ptr<const Pin>> keep(FileId id, Fd fd, std::uint64_t size);
   Result<std::shared_ptr<const Pin>> keep_lazy(FileId id, std::uint64_t size,
@@ -83,9 +96,9 @@ class Pins {
   image::LazyFile::Pool* lazy_files_;
   Path folder_;
   std::shared_ptr<SealedFile::Pool> pool_;
-  /// Held throughout a load, as a restart asks for the same libraries on every thread.
-  std::mutex loading_;
   std::mutex mutex_;
+  std::set<FileId> in_batches_;
+  std::condition_variable batch_ended_;
   std::map<FileId, std::weak_ptr<const Pin>> pins_;
   std::map<Version, Seen> versions_;
   std::deque<std::shared_ptr<const Pin>> recent_;
