@@ -13,6 +13,8 @@ using volumes::CopyState;
 /// The server of the node's last run may take this long to let go of the folder.
 constexpr Duration busy_patience = 2s;
 constexpr Duration look_pause_min = 100ms;
+/// A failover applies so much in a few milliseconds.
+constexpr std::size_t waiting_bytes_max = 2 << 20;
 
 }  // namespace
 
@@ -67,7 +69,11 @@ bool Standby::is_behind_summary() const {
 }
 
 bool Standby::has_work(const LoggedVolume& logged) const {
-  return !state_ || state_->applied.index < logged.last().index ||
+  if (!state_) return true;
+  // A trickle of records waits for the next flush, and shares its trip to the worker.
+  const bool may_wait =
+      is_in(Copy::Phase::whole) && logged.size_bytes < waiting_bytes_max && !getenv("P_EAGER");
+  return (state_->applied.index < logged.last().index && !may_wait) ||
          (required_ != logged.trimmed && state_->applied.index <= logged.trimmed.index &&
           state_->applied != logged.trimmed) ||
          is_condemned() || is_fetched_ || is_flush_due_ || is_behind_summary() || is_wanted_;

@@ -88,6 +88,8 @@ Result<> Applier::flush() {
     if (!moved && moved.error().code != ENOSPC) return moved;
     db_->roll_back();
   }
+  // A node has dozens of copies, and the next flush needs few of these pages.
+  if (committed) db_->script("PRAGMA shrink_memory");
   return committed;
 }
 
