@@ -187,6 +187,80 @@ TEST_F(LoneDamage, IsNotFoundInFramesOfAnySizeThatAPowerCutHasTorn) {
   }
 }
 
+/// Its log has reused each of its files, so stale sectors stand for blanks.
+class ReusedLog : public LoneDamage {
+ protected:
+  void SetUp() override {
+    LoneDamage::SetUp();
+    site.has_noisy_records = true;
+    write_mib(3);
+  }
+
+  void write_mib(std::size_t count) {
+    for (std::size_t record = 0; record < 64 * count; ++record) {
+      owner().append(shard, 16 << 10);
+      owner().trim(shard, 2);
+      site.run_for(20ms);
+    }
+  }
+};
+
+TEST_F(ReusedLog, WritesEachByteAboutOnce) {
+  const std::uint64_t before = disk(0).bytes_written();
+  write_mib(4);
+  EXPECT_LT(disk(0).bytes_written() - before, 6 << 20);
+}
+
+TEST_F(ReusedLog, IsRefusedIfItsEndIsDamaged) {
+  commit_three_records(3000);
+  cut_power({0});
+  const sim::Disk::Image sound = disk(0).image();
+  std::map<std::string, Harm> all = harms();
+  all["a flipped bit in the last frame"] = [&](auto& files, auto&, auto) {
+    const std::string& record = site.history(shard).committed().rbegin()->second;
+    for (auto& [name, bytes] : files) {
+      if (bytes.contains(record)) bytes[bytes.find(record) + 1500] ^= 1;
+    }
+  };
+  for (const auto& [what, harm] : all) {
+    SCOPED_TRACE(what);
+    strike(0, harm);
+    start_and_expect_refusal();
+    disk(0).restore(sound);
+  }
+}
+
+TEST_F(ReusedLog, StartsAfterAnyTear) {
+  for (std::uint64_t round = 0; round < 40; ++round) {
+    site.machine(0).crash_during_io(round, true);
+    while (site.machine(0).running()) {
+      owner().append(shard, site.world.chance.below(round % 2 == 0 ? 5000 : 100'000));
+      owner().trim(shard, 2);
+      site.run_for(10ms);
+    }
+    start({0});
+    ASSERT_FALSE(site.node(0).refusal()) << site.node(0).refusal()->message;
+    ASSERT_TRUE(settles());
+    site.has_noisy_records = round % 4 != 0;
+    write_mib(2);
+  }
+}
+
+TEST(StaleSectors, ThatAFrameRepeatsDoNotMakeItsRotLookLikeATear) {
+  const std::string payload(3000, 'x');
+  const std::string old = make_frame(payload, 1, 0) + std::string(sector_bytes, 'y');
+  std::vector<std::uint32_t> stale;
+  for (std::size_t at = 0; at < old.size(); at += sector_bytes) {
+    stale.push_back(sum_of_sector(old.substr(at, sector_bytes)));
+  }
+  EXPECT_FALSE(repeats_stale_sector(std::string(3000, 'z'), 0, stale));
+  ASSERT_TRUE(repeats_stale_sector(payload, 0, stale));
+
+  std::string file = make_frame(payload, 2, 0) + std::string(sector_bytes, 'y');
+  file[100] ^= 1;
+  EXPECT_FALSE(is_unfinished(file, 2, 0, stale));
+}
+
 TEST_F(LoneDamage, IsNotFoundInALargeFrameThatWasTornUnderAnEarlierFormat) {
   commit_three_records(70'000);
   cut_power({0});

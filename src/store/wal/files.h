@@ -39,6 +39,8 @@ struct WalFile {
   bool name_is_synced = false;
   /// At a start: the series' record names it, so its first batch and its blanks were durable.
   bool is_recorded = false;
+  /// Of the sectors that this run has written to it, once it has been left in good order.
+  std::vector<std::uint32_t> sums = {};
 };
 
 /// Creates a file of zeros, so that no write to it changes the file system's own records.

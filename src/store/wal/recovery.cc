@@ -59,10 +59,14 @@ Result<> read_header(io::Disk& disk, WalFile& file, NodeId self) {
 }
 
 /// Whether a crash explains that there is no sound frame at `offset`.
-bool may_end_at(const WalFile& file, std::string_view bytes, std::uint64_t offset) {
+bool may_end_at(const WalFile& file, std::string_view bytes, std::string_view first_frame,
+                std::uint64_t offset) {
   const std::uint64_t salt = file.header.salt();
-  return is_end_of_frames(bytes, salt, offset) &&
-         (file.header.format() == old_wal_format || is_unfinished(bytes, salt, offset));
+  disk::Batch first;
+  if (!first.ParseFromArray(first_frame.data(), std::ssize(first_frame))) return false;
+  const SectorSums stale(first.stale_sums().data(), first.stale_sums_size());
+  return is_end_of_frames(bytes, salt, offset, stale) &&
+         (file.header.format() == old_wal_format || is_unfinished(bytes, salt, offset, stale));
 }
 
 using Frames = std::vector<std::string_view>;
@@ -81,7 +85,8 @@ Result<Frames> read_frames(io::Disk& disk, const WalFile& file, std::optional<st
     frames.push_back(*payload);
     offset += frame_bytes(payload->size());
   }
-  if (!end && file.is_recorded && (frames.empty() || !may_end_at(file, bytes, offset))) {
+  if (!end && file.is_recorded &&
+      (frames.empty() || !may_end_at(file, bytes, frames.front(), offset))) {
     return damage(file, "is damaged");
   }
   for (; !end && offset < bytes.size(); offset += sector_bytes) {
