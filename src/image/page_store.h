@@ -85,6 +85,8 @@ class PageStore {
     /// Until it is handed over.
     std::string bytes;
     bool is_named_by_content = false;
+    /// As in Snapshot.
+    std::vector<Origin> origins;
   };
 
   struct Page {
@@ -95,6 +97,10 @@ class PageStore {
     PatchStore::Reason reason_to_follow = PatchStore::Reason::none;
   };
 
+  /// Stores the pages that have origins apart, if they are enough to be worth a blob.
+  Result<> store_by_origin(std::span<Page> pages, PageAccess& memory);
+  /// Empty unless each has one.
+  [[nodiscard]] std::vector<Origin> origins_of(std::span<const Page> pages) const;
   /// Gives those that must be stored whole.
   Result<Ranges> patch(std::span<const Range> dirty, PageAccess& memory);
   Result<> store_alike(std::span<const Page> pages, PageAccess& memory);
@@ -114,6 +120,8 @@ class PageStore {
   /// A slot's mark is its page's heat.
   PageIndex index_;
   PatchStore patches_;
+  /// During a `copy`: where the pages were that it moves unchanged.
+  std::map<Address, Origin> origins_;
   /// The pages that were written for this save, in any order, for the last, and for the last two.
   Ranges written_now_;
   Ranges written_last_;

@@ -19,6 +19,13 @@ class Pager;
 
 inline constexpr std::size_t blob_bytes_max = 8 << 20;
 
+/// Some bytes of an earlier blob.
+struct Origin {
+  BlobId id;
+  std::size_t offset = 0;
+  std::size_t size = 0;
+};
+
 /// Collects the bulk of one checkpoint while the process is paused. Compression comes later.
 ///
 /// Checkpoints complete in order, or the life ends. So a blob that the previous snapshot added or
@@ -29,6 +36,8 @@ struct Snapshot {
   std::vector<std::pair<BlobId, std::string>> added;
   /// Those of `added` that are named by their content, so that the store may have them already.
   std::set<BlobId> shared;
+  /// Those of `added` that only repeat bytes of the previous snapshot's blobs.
+  std::map<BlobId, std::vector<Origin>> origins;
   std::set<BlobId> kept;
   /// Those of either kind that a restore reads at once.
   std::set<BlobId> first;

@@ -45,6 +45,9 @@ void report_blob_waits(metrics::Page& page, const store::BlobWaits& waits) {
               waits.unwritten);
   page.counter("perdure_blob_rest_seconds_total", "How long blobs have left this disk to the log.",
                in_seconds(waits.rested));
+  page.counter("perdure_blob_yield_seconds_total",
+               "How long blobs have left the loop to calls and commits.",
+               in_seconds(waits.yielded));
 }
 
 void report_meters(metrics::Page& page, const process::Meters& meters) {

@@ -25,6 +25,8 @@ struct Options {
   bool is_old_copy = false;
   /// Asked before a blank store takes a site's ID. Without it, the store takes the first offered.
   MayJoin may_join;
+  /// Without it, every blob is sent to this node whole.
+  BuildBlob build_blob = {};
 };
 
 /// Reads the replicas on `disk`, which the store has to itself, and starts serving them on `port`.

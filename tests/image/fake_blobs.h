@@ -17,6 +17,15 @@ class FakeBlobs : public image::Source {
  public:
   void commit(image::Snapshot snapshot) {
     const std::scoped_lock lock(mutex_);
+    for (const auto& [id, bytes] : snapshot.added) {
+      if (!snapshot.origins.contains(id)) continue;
+      std::string built;
+      for (const auto& [from, offset, size] : snapshot.origins.at(id)) {
+        built += blobs.contains(from) ? blobs.at(from).substr(offset, size)
+                                      : bytes.substr(built.size(), size);
+      }
+      (built == bytes ? built_bytes : misbuilt_bytes) += bytes.size();
+    }
     std::erase_if(blobs, [&](const auto& entry) { return !snapshot.kept.contains(entry.first); });
     EXPECT_EQ(blobs.size(), snapshot.kept.size()) << "it keeps a blob that is gone";
     for (auto& [id, bytes] : snapshot.added) blobs.emplace(id, std::move(bytes));
@@ -47,6 +56,9 @@ class FakeBlobs : public image::Source {
 
   std::map<BlobId, std::string> blobs;
   std::map<FileId, image::PinnedFile> files;
+  /// Of the blobs with origins: those that are equal to them, and the rest.
+  std::size_t built_bytes = 0;
+  std::size_t misbuilt_bytes = 0;
   /// These two count the pager's reads.
   std::atomic<int> part_reads = 0;
   std::atomic<int> failures_left = 0;

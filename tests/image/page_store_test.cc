@@ -109,6 +109,23 @@ TEST_F(PageStoreTest, ThePagesOfALostBlobAreStoredAgain) {
   crash_and_restore();
 }
 
+TEST_F(PageStoreTest, PagesThatMoveUnchangedCanBeBuiltFromTheirOrigins) {
+  fill(1000);
+  save();
+  std::mt19937_64 random(1);
+  std::size_t moved = 0;
+  for (int round = 0; round < 100; ++round) {
+    for (int count = 0; count < 64; ++count) set(random() % 1000, random());
+    const std::size_t written = dirty.size();
+    moved += std::max(save(), written) - written;
+  }
+
+  ASSERT_GT(moved, 0);
+  EXPECT_GT(blob_store.built_bytes, 0);
+  EXPECT_EQ(blob_store.misbuilt_bytes, 0);
+  crash_and_restore();
+}
+
 TEST_F(PageStoreTest, ZerosAreStoredOnlyOverAFile) {
   set(1, 7);
   save();

@@ -31,6 +31,28 @@ class Packing : public ::testing::Test {
   PackedParts parts{store};
 };
 
+TEST_F(Packing, ABlobIsBuiltOfPartsOfOthersJustAsItWouldBePacked) {
+  const std::array sources{make_bytes(600'000), make_bytes(5000)};
+  const std::array ids{put(sources[0]), put(sources[1])};
+  const store::ReadParts read = [&](std::span<const store::BlobPart> wanted) {
+    return store.read_blob_parts(wanted, store::Urgency::background);
+  };
+  for (int round = 0; round < 50; ++round) {
+    std::vector<store::BlobPart> origins;
+    std::string bytes;
+    while (std::ssize(origins) <= round % 8) {
+      const std::size_t source = random() % 2;
+      const std::size_t offset = random() % sources[source].size();
+      const std::string part = sources[source].substr(offset, 1 + random() % 100'000);
+      origins.push_back({ids[source], offset, part.size()});
+      bytes += part;
+    }
+    ASSERT_TRUE(*build_blob(origins, read).value() == *pack_blob({}, bytes).bytes);
+  }
+  EXPECT_FALSE(build_blob(std::array{store::BlobPart{ids[1], 4000, 1001}}, read));
+  EXPECT_FALSE(build_blob(std::array{store::BlobPart{ids[1], 1 << 20, 1}}, read));
+}
+
 TEST_F(Packing, ABlobOfAnySizeReadsBackWholeAndInParts) {
   for (const std::size_t size : {0, 1, 65535, 65536, 65537, 300'000}) {
     const std::string bytes = make_bytes(size);

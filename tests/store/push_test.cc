@@ -7,7 +7,7 @@ namespace {
 
 class Pushes : public Scenario {
  protected:
-  static constexpr PutHints periodic{.urgency = Urgency::background};
+  static inline const PutHints periodic{.urgency = Urgency::background};
 
   Hold put(BlobId id, PutHints hints) {
     return owner().store().put_blob(shard, id, std::make_shared<const std::string>(content_of(id)),
@@ -49,6 +49,51 @@ TEST_F(Pushes, InTheBackgroundShareTheirSyncs) {
   std::set<std::uint64_t> batches;
   for (const Placement& placement : pack_on(disk(2))->list()) batches.insert(placement.serial);
   EXPECT_LE(batches.size(), 500ms / tick_length + 1);
+}
+
+class Recipes : public Pushes {
+ protected:
+  static constexpr BlobId source{1, 1 << 20};
+  static constexpr BlobId made{2, 1 << 19};
+
+  /// Gives how many times the blob crossed the network.
+  std::uint64_t put_from(BlobPart origin) {
+    const std::string bytes = content_of(source).substr(1000, made.low);
+    const std::uint64_t before = site.world.fabric.bytes_sent();
+    const Hold hold = owner().store().put_blob(
+        shard, made, std::make_shared<const std::string>(bytes),
+        {.urgency = Urgency::background, .origins = {origin}}, [this] { ++done; });
+    EXPECT_TRUE(is_done_within(1, 500ms));
+    for (std::size_t node = 0; node < 4; ++node) {
+      EXPECT_TRUE(read_blob_on(disk(node), made).value_or("") == bytes) << node;
+    }
+    return (site.world.fabric.bytes_sent() - before) / made.low;
+  }
+
+  void store_source() {
+    owner().append_blob(shard, source);
+    site.run_for(1s);
+  }
+};
+
+TEST_F(Recipes, SpareTheNetwork) {
+  store_source();
+  EXPECT_EQ(put_from({source, 1000, made.low}), 0);
+}
+
+TEST_F(Recipes, GiveWayToTheBytesIfTheSourceIsMissingOrTheOutcomeDiffers) {
+  EXPECT_EQ(put_from({source, 1000, made.low}), 3);
+  done = 0;
+  store_source();
+  site.run_for(5s);
+  EXPECT_EQ(put_from({source, 1000, made.low - 1}), 3);
+}
+
+TEST_F(Recipes, DoNotSpreadRot) {
+  store_source();
+  site.rotten.emplace(2, source);
+  rot_blob_on(disk(2), source, 0);
+  EXPECT_GE(put_from({source, 1000, made.low}), 1);
 }
 
 TEST_F(Pushes, WaitOnlyOnceForAReplicaThatIsSlow) {

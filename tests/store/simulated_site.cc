@@ -46,8 +46,13 @@ void TestNode::append(ShardId shard, std::size_t bytes, std::vector<BlobId> blob
                       std::optional<Duration> patience) {
   Tenure& tenure = tenures_.at(shard);
   const bool is_secret = blobs == std::vector{secret_blob};
-  const std::string payload =
+  std::string payload =
       fmt::format("{:<{}}{}", ++site_.records_made, bytes, is_secret ? secret_text : "");
+  if (site_.has_noisy_records) {
+    for (char& byte : payload) {
+      if (byte == ' ') byte = static_cast<char>('a' + site_.world.chance.below(26));
+    }
+  }
   const LogIndex index = store_->append(shard, payload, blobs);
   if (is_secret) tenure.secret = index;
   if (patience) {
@@ -173,6 +178,12 @@ Options SimulatedSite::options_of(std::size_t node) const {
                   .reserve_bytes = shape_.reserve * shape_.log_file_bytes,
                   .log_scrub_every = shape_.log_scrub_every,
                   .may_join = may_join};
+  options.build_blob = [](std::span<const BlobPart> origins,
+                          const ReadParts& read) -> Result<Bytes> {
+    std::string bytes;
+    for (Result<std::string>& part : read(origins)) bytes += TRY(std::move(part));
+    return std::make_shared<const std::string>(std::move(bytes));
+  };
   for (std::size_t each = 0; each < shape_.nodes; ++each) {
     options.nodes[NodeId{each}] = address_of(each);
     if (hosts_.contains(each)) options.nodes[NodeId{each}].host = hosts_.at(each);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "sim/machine.h"
+
 namespace perdure::store {
 namespace {
 
@@ -11,10 +13,12 @@ class QuickLink final : public io::Link {
   void start(Events) override {}
   void send(std::string_view message) override {
     sent_bytes += message.size();
+    on_sent();
     if (const auto taken = receiver_.take(message); taken && *taken) arrived.push_back(**taken);
   }
   [[nodiscard]] std::size_t backlog_bytes() const override { return 0; }
 
+  std::function<void()> on_sent = [] {};
   std::size_t sent_bytes = 0;
   std::vector<Transfer> arrived;
 
@@ -22,22 +26,49 @@ class QuickLink final : public io::Link {
   BlobReceiver receiver_;
 };
 
-TEST(BlobSender, GivesAQuickLinkOnlyALittleInEachTurnOfTheLoop) {
-  const auto bytes = std::make_shared<const std::string>(4 << 20, 'x');
-  QuickLink link;
-  BlobSender sender;
-  for (std::uint64_t number = 0; number < 4; ++number) {
-    sender.add({{BlobId{1, number}, bytes}});
-    sender.send_some(link);
-  }
-  while (link.arrived.size() < 4) {
-    const std::size_t sent = std::exchange(link.sent_bytes, 0);
-    ASSERT_GT(sent, 0);
-    ASSERT_LT(sent, 1 << 20);
-    sender.on_drained(link);
-  }
+class BlobSenders : public ::testing::Test {
+ protected:
+  sim::World world{1};
+  sim::Latency latency;
+  sim::Loop loop{world.clock, world.chance, latency};
+  SendQueue turns{loop};
+  std::array<QuickLink, 3> links;
+  std::array<BlobSender, 3> senders{{{turns, links[0]}, {turns, links[1]}, {turns, links[2]}}};
+  Bytes bytes = std::make_shared<const std::string>(4 << 20, 'x');
 
-  EXPECT_EQ(*link.arrived.back().blob.bytes, *bytes);
+  [[nodiscard]] std::size_t sent_bytes() const {
+    return links[0].sent_bytes + links[1].sent_bytes + links[2].sent_bytes;
+  }
+};
+
+TEST_F(BlobSenders, TogetherHoldUpOtherWorkForOneChunk) {
+  std::size_t most_between = 0;
+  for (QuickLink& link : links) {
+    link.on_sent = [&] {
+      loop.post([&, before = sent_bytes()] {
+        most_between = std::max(most_between, sent_bytes() - before);
+      });
+    };
+  }
+  for (BlobSender& sender : senders) sender.add({{BlobId{1, 1}, bytes}, Urgency::background});
+  world.clock.run_for(1s);
+
+  EXPECT_LE(most_between, 128 << 10);
+  for (const QuickLink& link : links) {
+    ASSERT_EQ(link.arrived.size(), 1);
+    EXPECT_TRUE(*link.arrived[0].blob.bytes == *bytes);
+  }
+}
+
+TEST_F(BlobSenders, LetAnUrgentBlobGoFirst) {
+  std::size_t sent_before = 0;
+  links[2].on_sent = [&] { sent_before = links[0].sent_bytes; };
+  senders[0].add({{BlobId{1, 1}, bytes}, Urgency::bulk});
+  senders[2].add({{BlobId{1, 2}, std::make_shared<const std::string>("now")}});
+  world.clock.run_for(1s);
+
+  EXPECT_EQ(links[2].arrived.size(), 1);
+  EXPECT_EQ(sent_before, 0);
 }
 
 }  // namespace

@@ -39,6 +39,7 @@ class CheckpointWriter {
  private:
   void pack_more();
   static std::vector<PackedBlob> pack(Draft& draft, store::Store& store);
+  [[nodiscard]] store::PutHints hints_for(const PackedBlob& blob) const;
   void put(std::vector<PackedBlob> blobs);
   void on_step_done();
 

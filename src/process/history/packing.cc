@@ -3,7 +3,9 @@
 #include <lz4.h>
 #include <zstd.h>
 
+#include <algorithm>
 #include <cstring>
+#include <numeric>
 
 #include "base/invariant.h"
 
@@ -139,7 +141,80 @@ Word choose_format(std::string_view bytes, std::size_t all_bytes) {
                                                                                      : lz4_format;
 }
 
+/// Consecutive blocks of one blob.
+struct Stretch {
+  BlobId id;
+  std::size_t first = 0;
+  std::size_t last = 0;
+  std::vector<std::size_t> origins;
+};
+
+/// The fewest that hold all the origins, and no other blocks.
+std::vector<Stretch> stretches_of(std::span<const store::BlobPart> origins) {
+  std::vector<std::size_t> order(origins.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {},
+                    [&](std::size_t i) { return std::pair(origins[i].id, origins[i].offset); });
+  std::vector<Stretch> stretches;
+  for (const std::size_t i : order) {
+    const auto& [id, offset, size] = origins[i];
+    const std::size_t first = offset / block_bytes;
+    if (stretches.empty() || stretches.back().id != id || stretches.back().last < first) {
+      stretches.push_back({id, first});
+    }
+    stretches.back().last = std::max(stretches.back().last, blocks_in(offset + size));
+    stretches.back().origins.push_back(i);
+  }
+  return stretches;
+}
+
 }  // namespace
+
+bool can_be_built(const PackedBlob& blob) {
+  const Result<Header> header = Header::parse(blob.id, *blob.bytes);
+  return header && header->format() == lz4_format;
+}
+
+Result<store::Bytes> build_blob(std::span<const store::BlobPart> origins,
+                                const store::ReadParts& read) {
+  const std::vector<Stretch> stretches = stretches_of(origins);
+  std::vector<store::BlobPart> parts;
+  for (const Stretch& stretch : stretches) {
+    if (parts.empty() || parts.back().id != stretch.id) {
+      parts.push_back({stretch.id, 0, header_bytes(store::blob_bytes_max)});
+    }
+  }
+  const std::vector<Result<std::string>> starts = read(parts);
+  std::map<BlobId, Header> headers;
+  for (std::size_t i = 0; i < parts.size(); ++i) {
+    if (!starts[i]) return std::unexpected(starts[i].error());
+    headers.emplace(parts[i].id, TRY(Header::parse(parts[i].id, *starts[i])));
+  }
+
+  parts.clear();
+  for (const auto& [id, first, last, unused] : stretches) {
+    const Header header = headers.at(id);
+    if (last > blocks_in(header.size())) return damaged(id);
+    parts.push_back({id, header.start_of(first), header.start_of(last) - header.start_of(first)});
+  }
+  std::vector<Result<std::string>> packed = read(parts);
+
+  std::vector<std::size_t> places{0};
+  for (const store::BlobPart& origin : origins) places.push_back(places.back() + origin.size);
+  std::string bytes;
+  bytes.resize_and_overwrite(places.back(), [&](char*, std::size_t) { return places.back(); });
+  for (std::size_t i = 0; i < stretches.size(); ++i) {
+    const auto& [id, first, last, held] = stretches[i];
+    const std::string blocks =
+        TRY(unpack(id, headers.at(id), first, last, TRY(std::move(packed[i]))));
+    for (const std::size_t number : held) {
+      const std::size_t offset = origins[number].offset - first * block_bytes;
+      if (offset + origins[number].size > blocks.size()) return damaged(id);
+      blocks.copy(&bytes[places[number]], origins[number].size, offset);
+    }
+  }
+  return std::make_shared<const std::string>(pack(bytes, lz4_format));
+}
 
 PackedBlob pack_blob(BlobId id, std::string_view bytes, std::size_t all_bytes) {
   return {id, std::make_shared<const std::string>(pack(bytes, choose_format(bytes, all_bytes)))};

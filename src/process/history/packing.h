@@ -23,6 +23,11 @@ struct PackedBlob {
 /// `all_bytes` is the size of the checkpoint that it is part of. A large one is worth more trouble.
 PackedBlob pack_blob(BlobId id, std::string_view bytes, std::size_t all_bytes = 0);
 Result<std::string> unpack_blob(BlobId id, std::string_view packed);
+/// A store::BuildBlob. It packs those parts of the origins' unpacked bytes, end to end.
+Result<store::Bytes> build_blob(std::span<const store::BlobPart> origins,
+                                const store::ReadParts& read);
+/// Whether that would pack its bytes the same way.
+bool can_be_built(const PackedBlob& blob);
 /// Blocks.
 Result<std::string> read_packed_blob(store::Store& store, BlobId id);
 

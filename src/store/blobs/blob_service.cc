@@ -19,13 +19,14 @@ BlobService::BlobService(io::Loop& loop, io::Network& network, io::Port& port,
       fetch_server_(port, blob_store_),
       fetcher_(network, options, mesh, blob_store_),
       offers_(mesh, blob_store_),
-      push_server_(port, blob_store_, events_.wake),
-      pusher_(network, options, mesh,
+      push_server_(loop, port, blob_store_, options.build_blob, events_.wake),
+      pusher_(network, options, mesh, scheduler().sends(),
               {.on_stored =
                    [this](NodeId peer, BlobId id) {
                      replicator_.on_push_stored(peer, id);
                      events_.wake();
                    },
+               .on_unbuilt = [this](NodeId peer, BlobId id) { replicator_.on_unbuilt(peer, id); },
                .on_refused = [this](NodeId peer) { replicator_.on_push_refused(peer); }}),
       replicator_(mesh, blob_store_, pusher_, events_.wake) {}
 

@@ -24,11 +24,11 @@ void FetchServer::accept(std::unique_ptr<io::Link> link) {
       .on_close = [this, number](const Error&) { customers_.erase(number); },
       .on_drained =
           [this, number] {
-            Customer& customer = customers_.at(number);
-            customer.sender.on_drained(*customer.link);
+            customers_.at(number).sender->on_drained();
             serve(number);
           },
   });
+  customers_[number].sender.emplace(blob_store_.scheduler().sends(), *link);
   customers_[number].link = std::move(link);
 }
 
@@ -47,8 +47,7 @@ void FetchServer::on_request(std::uint64_t number, std::string_view message) {
 
 void FetchServer::serve(std::uint64_t number) {
   Customer& customer = customers_.at(number);
-  customer.sender.send_some(*customer.link);
-  if (customer.is_loading || customer.sender.unsent_bytes() >= load_bytes) return;
+  if (customer.is_loading || customer.sender->unsent_bytes() >= load_bytes) return;
   std::vector<BlobId> ids;
   for (std::size_t bytes = 0; bytes < load_bytes && !customer.requests.empty();) {
     ids.push_back(customer.requests.front());
@@ -63,7 +62,7 @@ void FetchServer::serve(std::uint64_t number) {
 void FetchServer::on_loaded(std::uint64_t number, std::vector<Blob> blobs) {
   const auto found = customers_.find(number);
   if (found == customers_.end()) return;
-  for (Blob& blob : blobs) found->second.sender.add({std::move(blob)});
+  for (Blob& blob : blobs) found->second.sender->add({std::move(blob)});
   found->second.is_loading = false;
   serve(number);
 }

@@ -22,7 +22,7 @@ class FetchServer {
     std::unique_ptr<io::Link> link;
     std::deque<BlobId> requests;
     bool is_loading = false;
-    BlobSender sender;
+    std::optional<BlobSender> sender;
   };
 
   void accept(std::unique_ptr<io::Link> link);

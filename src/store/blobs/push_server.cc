@@ -1,11 +1,24 @@
 #include "store/blobs/push_server.h"
 
+#include <spdlog/spdlog.h>
+
+#include "io/priority.h"
 #include "store/blobs/pusher.h"
+#include "store/blobs/recipe.h"
 
 namespace perdure::store {
+namespace {
 
-PushServer::PushServer(io::Port& port, BlobStore& blob_store, std::function<void()> wake)
-    : blob_store_(blob_store),
+/// With more than this waiting, the network is quicker than the disk.
+constexpr std::size_t builds_max = 32;
+
+}  // namespace
+
+PushServer::PushServer(io::Loop& loop, io::Port& port, BlobStore& blob_store, BuildBlob build,
+                       std::function<void()> wake)
+    : loop_(loop),
+      blob_store_(blob_store),
+      build_(std::move(build)),
       wake_(std::move(wake)),
       service_(port.serve(std::string(push_service_name),
                           [this](std::unique_ptr<io::Link> link) { accept(std::move(link)); })) {}
@@ -20,13 +33,40 @@ void PushServer::accept(std::unique_ptr<io::Link> link) {
 }
 
 void PushServer::on_message(std::uint64_t sender, std::string_view message) {
-  const auto taken = senders_.at(sender).receiver.take(message);
+  auto taken = senders_.at(sender).receiver.take(message);
   if (taken && !*taken) return;
-  if (!taken || !(*taken)->blob.bytes) {
-    senders_.erase(sender);
-    return;
+  if (taken && !(*taken)->recipe.empty()) return build(sender, std::move(**taken));
+  if (taken && (*taken)->blob.bytes) return store(sender, (*taken)->blob, (*taken)->urgency);
+  senders_.erase(sender);
+}
+
+void PushServer::build(std::uint64_t sender, Transfer transfer) {
+  const BlobId id = transfer.blob.id;
+  if (!build_ || builds_ == builds_max || blob_store_.scheduler().is_saturated()) {
+    return ask_for_bytes(sender, id);
   }
-  const auto& [blob, urgency] = **taken;
+  if (!builder_) io::share_priority(*(builder_ = loop_.make_worker("blob-build", 1)));
+  ++builds_;
+  builder_->compute(
+      [this, recipe = std::move(transfer.recipe)] {
+        return follow_recipe(recipe, build_, [this](std::span<const BlobPart> parts) {
+          return blob_store_.read(parts, Urgency::background);
+        });
+      },
+      [this, sender, id, urgency = transfer.urgency](const Result<Bytes>& built) {
+        --builds_;
+        if (built) return store(sender, {id, *built}, urgency);
+        spdlog::debug("cannot build blob {}: {}", id.hex(), built.error().message);
+        ask_for_bytes(sender, id);
+      });
+}
+
+void PushServer::ask_for_bytes(std::uint64_t sender, BlobId id) {
+  receipts_[sender].add_unbuilt(id.bytes());
+  wake_();
+}
+
+void PushServer::store(std::uint64_t sender, const Blob& blob, Urgency urgency) {
   blob_store_.retain(blob.id, {});
   const Need need = need_of(urgency, /*is_own=*/false);
   if (blob_store_.has_room(need)) blob_store_.store(blob, need);

@@ -13,7 +13,8 @@ namespace perdure::store {
 class PushServer {
  public:
   /// `wake` asks for a `step` soon.
-  PushServer(io::Port& port, BlobStore& blob_store, std::function<void()> wake);
+  PushServer(io::Loop& loop, io::Port& port, BlobStore& blob_store, BuildBlob build,
+             std::function<void()> wake);
 
   /// A write of the blob has ended.
   void on_written(BlobId id, bool stored);
@@ -28,15 +29,23 @@ class PushServer {
 
   void accept(std::unique_ptr<io::Link> link);
   void on_message(std::uint64_t sender, std::string_view message);
+  void build(std::uint64_t sender, Transfer transfer);
+  void store(std::uint64_t sender, const Blob& blob, Urgency urgency);
+  void ask_for_bytes(std::uint64_t sender, BlobId id);
   void answer(std::uint64_t sender, BlobId id, bool stored);
 
+  io::Loop& loop_;
   BlobStore& blob_store_;
+  BuildBlob build_;
   std::function<void()> wake_;
   std::uint64_t accepted_ = 0;
   std::map<std::uint64_t, Sender> senders_;
   std::multimap<BlobId, std::uint64_t> unanswered_;
   std::map<std::uint64_t, wire::PushReceipt> receipts_;
   Hold service_;
+  std::size_t builds_ = 0;
+  /// Null until the first recipe comes.
+  std::unique_ptr<io::Worker> builder_;
 };
 
 }  // namespace perdure::store

@@ -9,26 +9,32 @@ constexpr Ticks pause_ticks = ticks(1s);
 
 }  // namespace
 
-Pusher::Pusher(io::Network& network, const Options& options, const Mesh& mesh, Events events)
-    : network_(network), options_(options), mesh_(mesh), events_(std::move(events)) {}
+Pusher::Pusher(io::Network& network, const Options& options, const Mesh& mesh, SendQueue& turns,
+               Events events)
+    : network_(network),
+      options_(options),
+      mesh_(mesh),
+      turns_(turns),
+      events_(std::move(events)) {}
 
 bool Pusher::push(NodeId peer, Transfer transfer) {
   if (!mesh_.connected(peer)) return false;
   const Route route{peer, transfer.urgency == Urgency::bulk};
   Outlet& outlet = outlets_[route];
-  if (now_ < outlet.paused_until || outlet.sender.unsent_bytes() >= pushed_bytes_max) return false;
+  if (now_ < outlet.paused_until) return false;
+  if (outlet.link && outlet.sender->unsent_bytes() >= pushed_bytes_max) return false;
   if (!outlet.link) {
     outlet.link = network_.dial(options_.nodes.at(peer), push_service_name);
     outlet.link->mark_as_bulk();
+    outlet.sender.emplace(turns_, *outlet.link);
     outlet.link->start({
         .on_message = [this, route](std::string_view message) { on_receipt(route, message); },
         .on_close = [this, route](const Error&) { on_close(route); },
-        .on_drained = [&outlet] { outlet.sender.on_drained(*outlet.link); },
+        .on_drained = [&outlet] { outlet.sender->on_drained(); },
     });
   }
   outlet.unanswered.insert(transfer.blob.id);
-  outlet.sender.add(std::move(transfer));
-  outlet.sender.send_some(*outlet.link);
+  outlet.sender->add(std::move(transfer));
   return true;
 }
 
@@ -46,12 +52,16 @@ void Pusher::on_receipt(Route route, std::string_view message) {
   if (!receipt.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
     return on_close(route);
   }
-  for (const std::string& bytes : receipt.stored()) {
-    const auto id = BlobId::parse(bytes);
-    if (!id) continue;
-    outlets_.at(route).unanswered.erase(*id);
-    events_.on_stored(route.first, *id);
-  }
+  const auto tell = [&](const auto& ids, const auto& event) {
+    for (const std::string& bytes : ids) {
+      const auto id = BlobId::parse(bytes);
+      if (!id) continue;
+      outlets_.at(route).unanswered.erase(*id);
+      event(route.first, *id);
+    }
+  };
+  tell(receipt.unbuilt(), events_.on_unbuilt);
+  tell(receipt.stored(), events_.on_stored);
   if (receipt.refused()) pause(route);
 }
 

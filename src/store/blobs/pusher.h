@@ -19,11 +19,14 @@ class Pusher {
  public:
   struct Events {
     std::function<void(NodeId peer, BlobId id)> on_stored;
+    /// It could not follow the blob's recipe.
+    std::function<void(NodeId peer, BlobId id)> on_unbuilt;
     /// What was pushed to the peer and is not yet stored may never be.
     std::function<void(NodeId peer)> on_refused;
   };
 
-  Pusher(io::Network& network, const Options& options, const Mesh& mesh, Events events);
+  Pusher(io::Network& network, const Options& options, const Mesh& mesh, SendQueue& turns,
+         Events events);
 
   /// False if the peer cannot be sent it now.
   [[nodiscard]] bool push(NodeId peer, Transfer transfer);
@@ -39,7 +42,7 @@ class Pusher {
 
   struct Outlet {
     std::unique_ptr<io::Link> link;
-    BlobSender sender;
+    std::optional<BlobSender> sender;
     std::set<BlobId> unanswered;
     Ticks paused_until = 0;
   };
@@ -51,6 +54,7 @@ class Pusher {
   io::Network& network_;
   const Options& options_;
   const Mesh& mesh_;
+  SendQueue& turns_;
   Events events_;
   Ticks now_ = 0;
   std::map<Route, Outlet> outlets_;

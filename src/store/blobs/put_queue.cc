@@ -19,6 +19,7 @@ constexpr std::size_t bytes_per_waited_second = 1 << 20;
 PutQueue::PutQueue(const io::Loop& loop, Urgency urgency, std::function<void()> wake)
     : loop_(loop),
       is_bulk_(urgency == Urgency::bulk),
+      gathers_(urgency == Urgency::background && !getenv("P_NO_GROUP")),
       wake_(std::move(wake)),
       window_(loop, {.span = 750ms, .extra_bytes = 1 << 20, .bytes_max = pushed_bytes_max}) {}
 
@@ -77,6 +78,7 @@ bool PutQueue::may_begin(const Waiting& put) const {
 
 void PutQueue::step() {
   group_bytes_ = 0;
+  if (gathers_ && !is_due_) return;
   for (auto next = waiting_.begin(); next != waiting_.end() && !is_full();) {
     if (!may_begin(next->second)) {
       ++next;
@@ -85,6 +87,7 @@ void PutQueue::step() {
       begin(entry.key(), std::move(entry.mapped()));
     }
   }
+  is_due_ = !waiting_.empty();
 }
 
 void PutQueue::begin(Place place, Waiting put) {
@@ -105,6 +108,9 @@ void PutQueue::begin(Place place, Waiting put) {
   });
 }
 
-void PutQueue::tick() { window_.review(); }
+void PutQueue::tick() {
+  window_.review();
+  is_due_ = !waiting_.empty();
+}
 
 }  // namespace perdure::store

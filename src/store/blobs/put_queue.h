@@ -57,6 +57,9 @@ class PutQueue {
 
   const io::Loop& loop_;
   bool is_bulk_;
+  /// Puts that nobody waits for begin together at a tick, and so share their packets and syncs.
+  bool gathers_;
+  bool is_due_ = false;
   std::function<void()> wake_;
   Window window_;
   std::uint64_t added_ = 0;

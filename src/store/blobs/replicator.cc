@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/blobs/recipe.h"
+
 namespace perdure::store {
 namespace {
 
@@ -23,13 +25,17 @@ Replicator::Replicator(Mesh& mesh, BlobStore& blob_store, Pusher& pusher,
     : mesh_(mesh), blob_store_(blob_store), pusher_(pusher), wake_(std::move(wake)) {}
 
 Hold Replicator::put(ShardId shard, std::vector<NodeId> peers, std::size_t peers_needed,
-                     const Blob& blob, PutHints hints, Task done) {
+                     const Blob& blob, const PutHints& hints, Task done) {
   const BlobId id = blob.id;
   blob_store_.retain(id, {});
   blob_store_.store(blob, need_of(hints.urgency, /*is_own=*/true));
   if (!blob_store_.has(id)) unwritten_.insert(id);
   Spread& spread = spreads_[id];
-  send({{id, hints.may_exist ? nullptr : blob.bytes}, hints.urgency}, peers);
+  if (hints.origins.empty() || peers.empty()) {
+    send({{id, hints.may_exist ? nullptr : blob.bytes}, hints.urgency}, peers);
+  } else {
+    send({{id}, hints.urgency, make_recipe(hints.origins, *blob.bytes)}, peers);
+  }
   pushed_.emplace_back(now_, id);
   const std::uint64_t number = ++puts_made_;
   spread.puts[number] = {shard,         std::move(peers), peers_needed,
@@ -40,7 +46,8 @@ Hold Replicator::put(ShardId shard, std::vector<NodeId> peers, std::size_t peers
 }
 
 void Replicator::send(const Transfer& transfer, const std::vector<NodeId>& peers) {
-  const auto& [id, bytes] = transfer.blob;
+  const BlobId id = transfer.blob.id;
+  const bool can_push = transfer.blob.bytes || !transfer.recipe.empty();
   for (const NodeId peer : peers) {
     Target& target = spreads_.at(id).targets[peer];
     if (target.puts++ > 0) continue;
@@ -48,7 +55,7 @@ void Replicator::send(const Transfer& transfer, const std::vector<NodeId>& peers
     const bool has_backlog = transfer.urgency != Urgency::urgent &&
                              laggards_.contains({peer, transfer.urgency}) &&
                              !pusher_.is_idle(peer, transfer.urgency);
-    if (!bytes || has_backlog || !pusher_.push(peer, transfer)) offer(id, peer, target);
+    if (!can_push || has_backlog || !pusher_.push(peer, transfer)) offer(id, peer, target);
   }
 }
 
@@ -128,6 +135,15 @@ void Replicator::on_push_stored(NodeId peer, BlobId id) {
     if (pusher_.is_idle(peer, urgency)) laggards_.erase({peer, urgency});
   }
   on_stored_there(peer, id);
+}
+
+void Replicator::on_unbuilt(NodeId peer, BlobId id) {
+  const auto spread = spreads_.find(id);
+  if (spread == spreads_.end() || !spread->second.targets.contains(peer)) return;
+  const Put& put = spread->second.puts.begin()->second;
+  if (put.bytes && pusher_.push(peer, {{id, put.bytes}, put.urgency})) return;
+  offer(id, peer, spread->second.targets.at(peer));
+  wake_();
 }
 
 void Replicator::on_push_refused(NodeId peer) {

@@ -24,7 +24,7 @@ class Replicator {
   /// rest too, since a record that reached one of them before its blob would hold up that log:
   /// briefly if it is urgent, and otherwise unless one has all but stopped.
   Hold put(ShardId shard, std::vector<NodeId> peers, std::size_t peers_needed, const Blob& blob,
-           PutHints hints, Task done);
+           const PutHints& hints, Task done);
   /// Gives the shard's puts other peers.
   void redirect(ShardId shard, const std::vector<NodeId>& peers, std::size_t peers_needed);
   /// Drops the callbacks of the shard's puts. Their Holds stay in force.
@@ -36,6 +36,7 @@ class Replicator {
   void on_missing_here(BlobId id);
   void on_stored_there(NodeId peer, BlobId id);
   void on_push_stored(NodeId peer, BlobId id);
+  void on_unbuilt(NodeId peer, BlobId id);
   void on_push_refused(NodeId peer);
   void on_session(NodeId peer);
 
@@ -70,7 +71,7 @@ class Replicator {
     bool is_held_long = false;
   };
 
-  /// Without its bytes, the blob is only offered.
+  /// Without its bytes or a recipe, the blob is only offered.
   void send(const Transfer& transfer, const std::vector<NodeId>& peers);
   void offer(BlobId id, NodeId peer, Target& target);
   void offer_old_pushes();

@@ -39,8 +39,8 @@ std::uint64_t Scheduler::take_turn(std::uint64_t bytes, std::uint64_t room_bytes
   return taken_ - bytes;
 }
 
-Hold Scheduler::add_put(ShardId shard, PutHints hints, std::size_t bytes, PutQueue::Start start,
-                        Task done) {
+Hold Scheduler::add_put(ShardId shard, const PutHints& hints, std::size_t bytes,
+                        PutQueue::Start start, Task done) {
   return puts_[std::to_underlying(hints.urgency)].add(shard, hints.process, bytes, std::move(start),
                                                       std::move(done));
 }
@@ -94,7 +94,7 @@ bool Scheduler::is_crowded_by_bulk() const {
 }
 
 BlobWaits Scheduler::waits() const {
-  BlobWaits waits{.rested = rested_};
+  BlobWaits waits{.rested = rested_, .yielded = sends_.waited()};
   for (const auto& [urgency, name] : {std::pair(Urgency::urgent, "urgent"),
                                       {Urgency::background, "small"},
                                       {Urgency::bulk, "bulk"}}) {

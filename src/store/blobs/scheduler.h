@@ -3,15 +3,16 @@
 #include <array>
 
 #include "store/blobs/put_queue.h"
+#include "store/blobs/send_queue.h"
 #include "store/blobs/write_pace.h"
 #include "store/blobs/write_queue.h"
 #include "store/timing.h"
 
 namespace perdure::store {
 
-/// Decides when each blob may use this node's links and its disk. A blob passes three gates in
-/// order: its turn for the disks' room, its turn to be sent, and its place in a batch of writes.
-/// The log passes none, and goes first.
+/// Decides when each blob may use this node's links and its disk. A blob passes four gates in
+/// order: its turn for the disks' room, its turn to begin, each chunk's turn on the loop, and its
+/// place in a batch of writes. The log and calls pass none, and go first.
 class Scheduler {
  public:
   struct Events {
@@ -31,10 +32,13 @@ class Scheduler {
   // Links.
 
   /// As PutQueue::add.
-  Hold add_put(ShardId shard, PutHints hints, std::size_t bytes, PutQueue::Start start, Task done);
+  Hold add_put(ShardId shard, const PutHints& hints, std::size_t bytes, PutQueue::Start start,
+               Task done);
   void set_checkpoint_delay(Duration delay);
   /// Drops the shard's puts that have not begun.
   void abandon(ShardId shard);
+  /// Every chunk of a blob that leaves this node, pushed or fetched, waits there.
+  [[nodiscard]] SendQueue& sends() { return sends_; }
 
   // The disk.
 
@@ -74,6 +78,8 @@ class Scheduler {
   std::uint64_t period_bytes_;
   std::uint64_t taken_ = 0;
   std::uint64_t served_ = 0;
+
+  SendQueue sends_{loop_};
 
   WriteQueue writes_;
   WritePace pace_;

@@ -5,21 +5,28 @@
 namespace perdure::store {
 namespace {
 
-constexpr std::size_t chunk_bytes = 256 << 10;
-/// A link to a quick peer has no backlog, however much it is given.
-constexpr std::size_t burst_bytes_max = 2 * chunk_bytes;
+/// A link sends so much in one system call.
+constexpr std::size_t chunk_bytes = 120 << 10;
+/// A longer message would not share its packets with the ones before it.
+constexpr std::size_t message_bytes = 60 << 10;
 
 }  // namespace
 
 void BlobSender::add(Transfer transfer) {
   if (transfer.blob.bytes) unsent_bytes_ += transfer.blob.bytes->size();
-  queue_.push_back(std::move(transfer));
+  ask_for_turn(queue_.emplace_back(std::move(transfer)).urgency == Urgency::urgent);
 }
 
-void BlobSender::send_some(io::Link& link) {
-  while (!queue_.empty() && burst_bytes_ < burst_bytes_max && link.backlog_bytes() < chunk_bytes) {
+void BlobSender::ask_for_turn(bool is_urgent) {
+  if (queue_.empty() || link_.backlog_bytes() >= 2 * chunk_bytes) return;
+  if (!std::exchange(awaits_turn_, true)) turns_.add(*this, is_urgent);
+}
+
+void BlobSender::send_chunk() {
+  awaits_turn_ = false;
+  for (std::size_t left = chunk_bytes; !queue_.empty() && left > 0;) {
     if (!rest_) {
-      const auto& [blob, urgency] = queue_.front();
+      const auto& [blob, urgency, recipe] = queue_.front();
       rest_ = blob.bytes ? std::string_view(*blob.bytes) : std::string_view();
       wire::BlobHeader header;
       header.set_id(blob.id.bytes());
@@ -27,22 +34,19 @@ void BlobSender::send_some(io::Link& link) {
       header.set_lacking(!blob.bytes);
       header.set_background(urgency != Urgency::urgent);
       header.set_bulk(urgency == Urgency::bulk);
-      link.send(header.SerializeAsString());
+      header.set_recipe(recipe);
+      link_.send(header.SerializeAsString());
     }
-    const std::string_view chunk = rest_->substr(0, chunk_bytes);
-    if (!chunk.empty()) link.send(chunk);
+    const std::string_view chunk = rest_->substr(0, std::min(left, message_bytes));
+    if (!chunk.empty()) link_.send(chunk);
     rest_->remove_prefix(chunk.size());
     unsent_bytes_ -= chunk.size();
-    burst_bytes_ += chunk.size();
+    left -= chunk.size();
     if (!rest_->empty()) continue;
     rest_.reset();
     queue_.pop_front();
   }
-}
-
-void BlobSender::on_drained(io::Link& link) {
-  burst_bytes_ = 0;
-  send_some(link);
+  ask_for_turn(false);
 }
 
 Result<std::optional<Transfer>> BlobReceiver::take(std::string_view message) {
@@ -56,6 +60,7 @@ Result<std::optional<Transfer>> BlobReceiver::take(std::string_view message) {
     if (!parsed || !id || header.size() > blob_bytes_max) return fail(EBADMSG);
     Transfer transfer{{*id}, header.background() ? Urgency::background : Urgency::urgent};
     if (header.bulk()) transfer.urgency = Urgency::bulk;
+    transfer.recipe = std::move(*header.mutable_recipe());
     if (header.lacking()) return transfer;
     coming_ = transfer;
     size_ = header.size();

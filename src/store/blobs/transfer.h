@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "io/network.h"
+#include "store/blobs/send_queue.h"
 #include "store/blobs/types.h"
 
 // The two ends of a link that carries blobs, as blobs.proto describes it.
@@ -13,24 +14,34 @@ struct Transfer {
   /// Without bytes if the sender has no good copy.
   Blob blob;
   Urgency urgency = Urgency::urgent;
+  /// In place of the bytes.
+  std::string recipe = {};
 };
 
 /// Sends a chunk at a time, so that a big blob holds up neither the loop nor memory.
 class BlobSender {
  public:
+  BlobSender(SendQueue& turns, io::Link& link) : turns_(turns), link_(link) {}
+  BlobSender(const BlobSender&) = delete;
+  BlobSender& operator=(const BlobSender&) = delete;
+  ~BlobSender() { turns_.remove(*this); }
+
   void add(Transfer transfer);
-  /// Call it after `add`.
-  void send_some(io::Link& link);
-  void on_drained(io::Link& link);
+  void on_drained() { ask_for_turn(false); }
+  /// Its turn has come.
+  void send_chunk();
   [[nodiscard]] std::size_t unsent_bytes() const { return unsent_bytes_; }
 
  private:
+  void ask_for_turn(bool is_urgent);
+
+  SendQueue& turns_;
+  io::Link& link_;
   std::deque<Transfer> queue_;
   /// What is left of the first, once its header has gone.
   std::optional<std::string_view> rest_;
   std::size_t unsent_bytes_ = 0;
-  /// Sent since the link last drained.
-  std::size_t burst_bytes_ = 0;
+  bool awaits_turn_ = false;
 };
 
 class BlobReceiver {

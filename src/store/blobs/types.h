@@ -1,11 +1,14 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "base/id.h"
+#include "base/result.h"
 #include "base/time.h"
 
 namespace perdure::store {
@@ -23,6 +26,17 @@ struct Blob {
 /// in bulk, which also has queues and links of its own, so that it holds up no small checkpoint.
 enum class Urgency { urgent, background, bulk };
 
+/// It ends early where the blob does.
+struct BlobPart {
+  BlobId id;
+  std::size_t offset = 0;
+  std::size_t size = blob_bytes_max;
+};
+
+/// These two block. The second makes a blob of its origins: see PutHints.
+using ReadParts = std::function<std::vector<Result<std::string>>(std::span<const BlobPart>)>;
+using BuildBlob = std::function<Result<Bytes>(std::span<const BlobPart>, const ReadParts&)>;
+
 struct PutHints {
   /// Urgent if a program or a user waits for the put. Otherwise it may take 100 ms longer.
   Urgency urgency = Urgency::urgent;
@@ -30,6 +44,9 @@ struct PutHints {
   bool may_exist = false;
   /// Whose checkpoint it is part of. Those in bulk take equal shares of a slow disk.
   ProcessId process = {};
+  /// If there are any, Options::build_blob makes it of these parts of the shard's earlier blobs.
+  /// Only that function knows what their offsets mean.
+  std::vector<BlobPart> origins = {};
 };
 
 /// What the blobs on a node wait for. Each list has the bytes of each kind.
@@ -43,13 +60,8 @@ struct BlobWaits {
   ByKind unwritten;
   /// How long the disk has been left to the log, in all.
   Duration rested{};
-};
-
-/// It ends early where the blob does.
-struct BlobPart {
-  BlobId id;
-  std::size_t offset = 0;
-  std::size_t size = blob_bytes_max;
+  /// How long blobs that were ready to be sent have left the loop to other work.
+  Duration yielded{};
 };
 
 }  // namespace perdure::store
