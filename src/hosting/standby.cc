@@ -71,8 +71,7 @@ bool Standby::is_behind_summary() const {
 bool Standby::has_work(const LoggedVolume& logged) const {
   if (!state_) return true;
   // A trickle of records waits for the next flush, and shares its trip to the worker.
-  const bool may_wait =
-      is_in(Copy::Phase::whole) && logged.size_bytes < waiting_bytes_max && !getenv("P_EAGER");
+  const bool may_wait = is_in(Copy::Phase::whole) && logged.size_bytes < waiting_bytes_max;
   return (state_->applied.index < logged.last().index && !may_wait) ||
          (required_ != logged.trimmed && state_->applied.index <= logged.trimmed.index &&
           state_->applied != logged.trimmed) ||

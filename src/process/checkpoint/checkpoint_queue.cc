@@ -35,8 +35,7 @@ CheckpointQueue::Turn::Turn(CheckpointQueue& queue, Request request)
       since_(queue.loop_.now()),
       is_bulk_(counts_as_bulk(request_)) {
   queue_.line_of(*this).waiting[place_of(*this)] = this;
-  queue_.review_after(getenv("P_WAVE") && !is_bulk_ ? 200ms - since_.time_since_epoch() % 200ms
-                                                    : Duration{});
+  queue_.review_after({});
 }
 
 CheckpointQueue::Turn::~Turn() {

@@ -19,7 +19,7 @@ constexpr std::size_t bytes_per_waited_second = 1 << 20;
 PutQueue::PutQueue(const io::Loop& loop, Urgency urgency, std::function<void()> wake)
     : loop_(loop),
       is_bulk_(urgency == Urgency::bulk),
-      gathers_(urgency == Urgency::background && !getenv("P_NO_GROUP")),
+      gathers_(urgency == Urgency::background),
       wake_(std::move(wake)),
       window_(loop, {.span = 750ms, .extra_bytes = 1 << 20, .bytes_max = pushed_bytes_max}) {}
 
