@@ -24,7 +24,8 @@ constexpr auto action_names = std::to_array<std::string_view>(
      "mend_disk",       "corrupt_blobs", "corrupt_logs", "restart_databases",
      "upgrade",         "drain",         "undrain",      "rotate_key",
      "replace_binary",  "slow_disk",     "stall_disk",   "slow_cpu",
-     "slow_link",       "lossy_link",    "cut_between",  "restore_speed"});
+     "slow_link",       "lossy_link",    "cut_between",  "restore_speed",
+     "restore_backup"});
 constexpr auto target_names = std::to_array<std::string_view>(
     {"site", "rack", "machine", "servers", "naming", "etcd", "nodes"});
 
@@ -178,6 +179,9 @@ Step read_step(Section& section) {
   }
   if (is_maintenance(step.action) && step.what > Target::machine) {
     section.complain("what", R"(must be "site", "rack" or "machine")");
+  }
+  if (step.action == Action::restore_backup && (step.what != Target::site || step.same)) {
+    section.complain("what", "must be the whole site");
   }
   if (step.action == Action::swap_addresses && step.what > Target::machine) {
     section.complain("what", "must be whole machines, whose servers then swap");

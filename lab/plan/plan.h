@@ -131,6 +131,7 @@ enum class Action : std::uint8_t {
   lossy_link,
   cut_between,
   restore_speed,
+  restore_backup,
 };
 
 /// The actions that leave a machine working, but below par, until restore_speed.

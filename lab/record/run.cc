@@ -47,6 +47,7 @@ Result<> save_run(const Path& folder, const Run& run) {
   json["has_databases"] = run.has_databases;
   json["forbids_false_timeouts"] = run.forbids_false_timeouts;
   if (!run.maintenance.empty()) json["maintenance"] = run.maintenance;
+  if (!run.undone.empty()) json["undone"] = run.undone;
   if (!run.stalls_ms.empty()) json["stalls_ms"] = run.stalls_ms;
   if (run.resume_from) json["resume_from"] = *run.resume_from;
   if (run.return_from) json["return_from"] = *run.return_from;
@@ -71,6 +72,7 @@ Result<Run> load_run(const Path& folder) {
     run.has_databases = json.value("has_databases", false);
     run.forbids_false_timeouts = json.value("forbids_false_timeouts", false);
     if (json.contains("maintenance")) json["maintenance"].get_to(run.maintenance);
+    if (json.contains("undone")) json["undone"].get_to(run.undone);
     if (json.contains("stalls_ms")) json["stalls_ms"].get_to(run.stalls_ms);
     if (json.contains("resume_from")) run.resume_from = json["resume_from"].get<Time>();
     if (json.contains("return_from")) run.return_from = json["return_from"].get<Time>();

@@ -190,6 +190,8 @@ struct Run {
   std::vector<Span> upgrades;
   /// The servers that one of these restarts are among the faults as well.
   std::vector<MaintenanceRecord> maintenance;
+  /// From a backup's cut until the site was destroyed. What was traced or sampled then is left out.
+  std::vector<Span> undone;
 
   /// From when every process had started until they were told to drain.
   Span load;

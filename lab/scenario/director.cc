@@ -3,6 +3,7 @@
 #include "lab/record/recorder.h"
 #include "lab/rig/parallel.h"
 #include "lab/scenario/caretaker.h"
+#include "lab/scenario/disaster.h"
 #include "lab/scenario/injector.h"
 #include "lab/scenario/leaders.h"
 #include "lab/scenario/noise.h"
@@ -143,7 +144,20 @@ class Director : Overseer {
     });
   }
 
+  /// The checker takes it for a power cut at the instant of the backup.
+  Result<Time> restore_backup() {
+    say("backing the site up, to destroy and restore it");
+    const Span undone = TRY(destroy_and_restore(rig_, site_, console_, script_.layout));
+    run_.undone.push_back(undone);
+    FaultRecord& fault = run_.faults.emplace_back("power_cut", undone.from);
+    for (const MachineLayout& machine : script_.layout) fault.machines.push_back(machine.name);
+    say("restored, without the {:.1f} s that followed the cut",
+        to_seconds(undone.until - undone.from));
+    return real_time();
+  }
+
   Result<Time> perform(const Cue& cue) {
+    if (cue.action == Action::restore_backup) return restore_backup();
     if (cue.action == Action::upgrade) start_upgrade(cue.share);
     const Time time =
         TRY(is_maintenance(cue.action) ? caretaker_.perform(cue) : injector_.perform(cue));

@@ -130,7 +130,8 @@ Result<Time> Injector::perform(const Cue& cue, const AwaitTurn& await_turn) {
     case Action::undrain:
     case Action::rotate_key:
     case Action::replace_binary:
-      break;  // An upgrade has no victims, and the rest are the Caretaker's.
+    case Action::restore_backup:
+      break;  // An upgrade has no victims, and the rest are the Caretaker's or the Director's.
     case Action::step_clock:
       for (const int machine : machines) {
         const bool backwards = cue.exceptions.contains(*layout_[machine].parts.begin());

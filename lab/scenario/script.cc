@@ -113,6 +113,7 @@ class Author {
       case Action::undrain:
         return state.drained;
       case Action::rotate_key:
+      case Action::restore_backup:
         return true;
       case Action::upgrade:
         return false;
@@ -194,7 +195,7 @@ class Author {
     if (action == Action::cut_off) ++islands_made_;
     for (const std::string& part : unit) {
       State& state = states_.at(part);
-      if (action == Action::power_cut)
+      if (action == Action::power_cut || action == Action::restore_backup)
         state = {.off = true,
                  .drained = state.drained,
                  .ailing = state.ailing,

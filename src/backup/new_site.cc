@@ -39,6 +39,7 @@ Result<> check_places(const std::vector<site::Part>& parts) {
   for (const site::Part& part : parts) {
     std::vector<std::string> names = TRY(names_in(part.dir()));
     std::erase(names, draft_name);
+    std::erase(names, site::log_file(part).filename());
     if (!names.empty()) {
       return fail(EEXIST, "{} is not empty; restore into an empty folder, or move that away",
                   part.dir().string());
@@ -91,7 +92,10 @@ Result<NewSite> plan_site(const Manifest& manifest, const Path& file, const std:
   site::Site site = TRY(site::parse_site(text, file));
   std::vector<site::Part> parts = TRY(choose_parts(site, machine));
   TRY(check_places(parts));
-  if (!TRY(names_in(site.control_folder())).empty()) {
+  // Another machine's restore may be editing the same site.toml, by way of that folder.
+  std::vector<std::string> controls = TRY(names_in(site.control_folder()));
+  std::erase_if(controls, [](const auto& name) { return name.starts_with(site::site_file_name); });
+  if (!controls.empty()) {
     return fail(EEXIST, "{} is not empty; restore into an empty folder, or move that away",
                 site.control_folder().string());
   }

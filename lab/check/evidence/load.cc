@@ -17,6 +17,20 @@ std::optional<std::uint32_t> planner_index(std::string_view name) {
   return problem == std::errc{} && end == name.end() ? std::optional(index) : std::nullopt;
 }
 
+/// Joins the history before a backup's cut to that of the restored site.
+void leave_out(Span undone, Evidence& evidence) {
+  const auto is_undone = [&](Time time) { return time > undone.from && time <= undone.until; };
+  for (std::vector<TracedLife>& lives : evidence.lives) {
+    for (TracedLife& life : lives) {
+      std::erase_if(life.messages, [&](const Message& one) { return is_undone(one.time); });
+    }
+    std::erase_if(lives, [](const TracedLife& life) { return life.messages.empty(); });
+  }
+  std::erase_if(evidence.run.checkpoints, [&](const CheckpointSample& sample) {
+    return sample.answered > undone.from && sample.asked <= undone.until;
+  });
+}
+
 }  // namespace
 
 Result<> load_journals(const Path& folder, Evidence& evidence) {
@@ -43,6 +57,7 @@ Result<> load_journals(const Path& folder, Evidence& evidence) {
 Result<Evidence> load_evidence(const Path& folder) {
   Evidence evidence{.run = TRY(load_run(folder))};
   load_traces(folder, evidence);
+  for (const Span undone : evidence.run.undone) leave_out(undone, evidence);
   load_disks(folder, evidence);
   if (auto loaded = load_journals(folder, evidence); !loaded) {
     evidence.gaps.push_back(loaded.error().message);
