@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "node/restart_policy.h"
 #include "node/spec_check.h"
 #include "node/watching/diagnosis.h"
 #include "node/watching/process_status.h"
@@ -305,6 +306,9 @@ void CommandHandler::act(JobPtr job) {
       if (request.memory_bytes_max() == 0) break;
       process->limit_memory(request.memory_bytes_max());
       return confirm(std::move(job), reply_about(*process));
+    case Request::kRestart:
+      if (!ProcessId::parse(request.restart())) break;
+      return restart(std::move(job), *process);
     case Request::kUpgrade:
       return upgrade(std::move(job), *process);
     case Request::kWithdrawUpgrade:
@@ -389,6 +393,18 @@ void CommandHandler::command(JobPtr job, Process& process) {
   }
   if (!is_done) return retry_on_change(std::move(job), process, &CommandHandler::act);
   confirm(std::move(job), reply_with_journals(process));
+}
+
+void CommandHandler::restart(JobPtr job, Process& process) {
+  const std::string name = job->request.name();
+  const auto id = process::stored_id<ProcessId>(job->request.restart());
+  if (!shard_.has_had(id)) {
+    if (const Result<> allowed = check_can_restart(process.history()); !allowed) {
+      return confirm(std::move(job), std::unexpected(allowed.error()));
+    }
+    shard_.restart(id, process.history().restarted());
+  }
+  confirm(std::move(job), reply_about(*shard_.find(name)));
 }
 
 void CommandHandler::signal(JobPtr job, Process& process) {

@@ -48,6 +48,7 @@ class CommandHandler {
   /// Its process has been removed or replaced. `other` has the name, if any has.
   void answer_for_absent(JobPtr job, const Process* other);
   void command(JobPtr job, Process& process);
+  void restart(JobPtr job, Process& process);
   void signal(JobPtr job, Process& process);
   /// In command_handler_upgrade.cc.
   void upgrade(JobPtr job, Process& process);

@@ -42,6 +42,13 @@ Process::Process(process::Facilities& facilities, process::Uploads& uploads, Adm
     watchers_.notify();
   });
   if (has_ended()) remains_.say_farewell();
+  if (const Duration pause(history_->standing().resume_after_ns()); pause > Duration{}) {
+    back_off_ = facilities_.loop.after(pause, [this] {
+      if (state() != Standing::PAUSED || remains_.is_ending()) return;
+      history_->append(Standing());
+      start_if_idle();
+    });
+  }
   if (state() != Standing::RUNNING || is_dormant()) return;
   for (std::string& text : inheritance.reports) report(std::move(text));
   if (inheritance.life) {
@@ -270,6 +277,7 @@ void Process::kill() {
   if (has_ended() || remains_.is_ending() || kill_deadline_) return;
   upgrades_.on_input(*this, UpgradeInput::change);
   is_killed_ = true;
+  history_->mark_killed();
   note_event("killed", "by a command");
   if (!live()) return end_without_life();
   life_->signal(SIGKILL, 0, [] {});
@@ -285,6 +293,7 @@ void Process::end_without_life(std::string reason) {
 }
 
 void Process::pause() {
+  if (history_->standing().resume_after_ns() > 0) return stand(Standing::PAUSED, {});
   if (state() != Standing::RUNNING) return;
   if (!live() && !history_->batches().empty()) return;
   is_pause_wanted_ = true;
@@ -354,6 +363,7 @@ void Process::follow_retention() {
 }
 
 void Process::stand(Standing::State state, std::string reason) {
+  back_off_ = {};
   restarts_.on_new_standing();
   note_event(state == Standing::PARKED   ? "parked"
              : state == Standing::PAUSED ? "paused"

@@ -171,6 +171,8 @@ class Process {
   /// Set while it has a life, or waits for the memory for one.
   std::optional<MemoryRoom::Claim> memory_;
   Hold kill_deadline_;
+  /// Ends the pause before a restart.
+  Hold back_off_;
   /// Wakes it when its Retention next drops something.
   Hold expiry_;
   Task on_wake_;

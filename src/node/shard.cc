@@ -1,5 +1,6 @@
 #include "node/shard.h"
 
+#include "node/restart_policy.h"
 #include "node/watching/process_status.h"
 #include "process/history/output_frames.h"
 
@@ -66,8 +67,24 @@ Result<std::unique_ptr<Shard>> Shard::open(process::Facilities& facilities, Admi
   return shard;
 }
 
-Process* Shard::find(const std::string& name) {
+void Shard::review(const std::string& name) {
+  const auto found = named_.find(name);
+  if (found == named_.end()) return;
   upgrades_.review(name);
+  const History& history = found->second->history();
+  if (!is_restart_due(history)) return;
+  restart({facilities_.loop.random(), facilities_.loop.random()}, base_after_failure(history));
+}
+
+void Shard::restart(ProcessId id, process::Base base) {
+  const std::string& reason = base.standing().reason();
+  facilities_.note_event("restarted", base.spec().name(),
+                         reason.empty() ? "by a command" : "it pauses " + reason);
+  adopt(History::create(log_, id, std::move(base)));
+}
+
+Process* Shard::find(const std::string& name) {
+  review(name);
   const auto found = named_.find(name);
   if (found == named_.end() || found->second->state() == process::Standing::PURGED) return nullptr;
   found->second->wake();
@@ -217,8 +234,8 @@ void Shard::tick() {
   for (std::size_t i = 0; i < awake_.size(); ++i) {  // NOLINT(modernize-loop-convert)
     Process& process = *awake_[i];
     process.tick(now);
-    if (process.history().is_at(process::Upgrade::WATCHED)) {
-      upgrades_.review(process.history().spec().name());
+    if (process.history().is_at(process::Upgrade::WATCHED) || is_restart_due(process.history())) {
+      review(process.history().spec().name());
     }
   }
   log_sleepers(now);

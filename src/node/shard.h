@@ -33,8 +33,8 @@ class Shard {
   /// By name, the removed ones too.
   [[nodiscard]] const std::map<std::string, Process*>& named() const { return named_; }
   [[nodiscard]] const std::vector<Process*>& awake() const { return awake_; }
-  /// Wakes it. First takes any step of its upgrade that is due, so that no command meets one half
-  /// done.
+  /// Wakes it. First takes any step of its upgrade or restart that is due, so that no command meets
+  /// one half done.
   [[nodiscard]] Process* find(const std::string& name);
 
   /// Null once it is gone. It may have lost its name.
@@ -51,6 +51,9 @@ class Shard {
   /// Starts a process whose executable the shard holds. Any earlier one of that name has ended,
   /// and passes on its journals.
   void create(ProcessId id, process::Base base);
+
+  /// Puts a new process in the place of an ended one. `base` is from History::restarted.
+  void restart(ProcessId id, process::Base base);
 
   /// Stops each process at a fresh checkpoint. Call it again until it says that all are at rest,
   /// and all is committed.
@@ -74,6 +77,8 @@ class Shard {
   Shard(process::Facilities& facilities, Admission& admission, ShardId id);
 
   void inherit(Inheritance inheritance);
+  /// Takes any step of an upgrade that is due, or restarts a process that has failed.
+  void review(const std::string& name);
   void on_wake(ProcessId id);
   /// The wall clock or the disks' room has changed in a way that concerns every process.
   [[nodiscard]] bool take_general_change(Instant now);

@@ -64,6 +64,7 @@ Json json_of(const ProcessInfo& process) {
       {"node", unless(process.node() == no_node, node_of(process))},
       {"pid", unless(process.pid() == 0, process.pid())},
       {"resumes", process.resumes()},
+      {"restarts", process.restarts()},
       {"checkpoints", process.checkpoints()},
       {"checkpoint_age_s",
        unless(!process.has_checkpoint_age_ns(), rounded_seconds(process.checkpoint_age_ns()))},

@@ -13,6 +13,7 @@ namespace perdure::remote {
       return request.retain().ByteSizeLong() > 0;
     case Request::kAcknowledge:
     case Request::kMemoryBytesMax:
+    case Request::kRestart:
     case Request::kSpawn:
     case Request::kSignal:
     case Request::kUpgrade:

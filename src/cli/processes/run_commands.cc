@@ -37,6 +37,8 @@ struct RunOptions {
   bool detach = false;
   bool replace = false;
   bool has_disk_limit = false;
+  std::string restart = "no";
+  std::uint32_t restarts_max = 10;
 };
 
 struct ResumeOptions {
@@ -137,6 +139,7 @@ Result<int> run(const RunOptions& options) {
   TRY(add_bundles(program, options.spec, fleet.site()));
   TRY(check_folders(fleet.context(), program.spec, options.spec));
   TRY(add_input(program, options.detach));
+  if (options.restart != "no") program.spec.set_restarts_max(options.restarts_max);
   const std::vector<Request> requests = spawn_requests(options, program.spec);
   TRY(remote::check_process_name(requests.back().name()));
   const auto replies = ask_with_program(fleet, program, requests);
@@ -288,6 +291,17 @@ void add_run_commands(CLI::App& app, std::span<char*> typed) {
       ->needs(detach);
   command.add_flag("--replace", options->replace,
                    "End any process of that name, and take over its journals");
+  auto* restart = command
+                      .add_option("--restart", options->restart,
+                                  "Whether to start it again, with its journals, after it fails")
+                      ->check(CLI::IsMember({"no", "on-failure"}))
+                      ->capture_default_str();
+  command
+      .add_option("--restart-limit", options->restarts_max,
+                  "The most restarts in a row. A run of a minute begins the count again")
+      ->check(CLI::Range(1, 1'000'000))
+      ->needs(restart)
+      ->capture_default_str();
   const auto add_list = [&](const char* name, std::vector<std::string>& list, const char* form,
                             const char* text) {
     command.add_option(name, list, text)->type_name(form)->allow_extra_args(false);

@@ -1,4 +1,4 @@
-// kill, rm, pause and checkpoint: the commands that act on processes.
+// kill, rm, restart, pause and checkpoint: the commands that act on processes.
 #include <csignal>
 #include <cstring>
 
@@ -15,6 +15,7 @@ struct Options {
   Selection selection;
   bool yes = false;
   bool purge = false;
+  bool only_failed = false;
   std::string signal = "KILL";
 };
 
@@ -59,6 +60,28 @@ Result<int> remove(const Options& options) {
   });
 }
 
+Result<int> restart(const Options& options) {
+  Fleet fleet(TRY(open_site(options.selection.location)));
+  std::vector<std::string> names = TRY(fleet.expand(options.selection.patterns));
+  int status = 0;
+  // One that is asked for by its name is refused aloud, if it has not ended.
+  if (options.only_failed || names != options.selection.patterns) {
+    status = ask_each(
+        fleet, std::exchange(names, {}), [](Request& each) { each.set_command(Request::DESCRIBE); },
+        [&](const remote::ProcessInfo& process) {
+          if (process.state() != remote::ProcessInfo::exited) return;
+          if (!options.only_failed || process.exit_status() != 0) names.push_back(process.name());
+        });
+  }
+  if (!names.empty()) TRY(check_consent(options.yes, "restart", names));
+  std::size_t count = 0;
+  status |= ask_each(
+      fleet, names, [](Request& each) { each.set_restart(ProcessId::random().bytes()); },
+      [&](const remote::ProcessInfo&) { ++count; });
+  fmt::print("Restarted {} process{}.\n", count, count == 1 ? "" : "es");
+  return status;
+}
+
 void add_plain_command(CLI::App& app, const Help& help, Request::Command command) {
   const auto selection = std::make_shared<Selection>();
   const auto action = [selection, command]() -> Result<int> {
@@ -90,7 +113,15 @@ void add_steering_commands(CLI::App& app) {
       {"rm", "Forget processes that have exited, and their output", "perdure rm --yes 'plan-*'"},
       [options] { return remove(*options); });
   remover.add_flag("--purge", options->purge, "Delete their journals too");
-  for (CLI::App* command : {&killer, &remover}) {
+  CLI::App& restarter = add_command(
+      app,
+      {"restart",
+       "Run processes that have exited again from their beginning, with the same program, options, "
+       "output and journals. A pattern passes over those that have not",
+       "perdure restart plan-7\nperdure restart --failed --yes 'plan-*'"},
+      [options] { return restart(*options); });
+  restarter.add_flag("--failed", options->only_failed, "Only those whose status was not 0");
+  for (CLI::App* command : {&killer, &remover, &restarter}) {
     add_selection(*command, options->selection);
     command->add_flag("-y,--yes", options->yes, "Go ahead with more than one process");
   }

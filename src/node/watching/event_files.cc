@@ -21,17 +21,18 @@ constexpr std::string_view servers = "servers";
 constexpr std::string_view notable = "notable";
 
 constexpr EventKind kinds[] = {
-    {"started", processes},      {"restored", processes},       {"lost", processes},
-    {"paused", processes},       {"resumed", processes},        {"killed", processes},
-    {"evicted", processes},      {"exited", processes},         {"removed", processes},
-    {"upgraded", processes},     {"enosys", processes},         {"report", processes},
-    {"server-started", servers}, {"server-restarted", servers}, {"server-down", servers},
-    {"server-back", servers},    {"parked", notable},           {"server-rebound", notable},
-    {"server-retired", notable}, {"failover", notable},         {"hand-over", notable},
-    {"shard-reopened", notable}, {"shard-given-up", notable},   {"shard-unreadable", notable},
-    {"no-quorum", notable},      {"quorum-back", notable},      {"node-started", notable},
-    {"node-stopping", notable},  {"disk-fails", notable},       {"disk-works", notable},
-    {"disk-low", notable},       {"overloaded", notable},       {"overload-over", notable},
+    {"started", processes},        {"restored", processes},     {"lost", processes},
+    {"paused", processes},         {"resumed", processes},      {"killed", processes},
+    {"evicted", processes},        {"exited", processes},       {"removed", processes},
+    {"upgraded", processes},       {"restarted", processes},    {"enosys", processes},
+    {"report", processes},         {"server-started", servers}, {"server-restarted", servers},
+    {"server-down", servers},      {"server-back", servers},    {"parked", notable},
+    {"server-rebound", notable},   {"server-retired", notable}, {"failover", notable},
+    {"hand-over", notable},        {"shard-reopened", notable}, {"shard-given-up", notable},
+    {"shard-unreadable", notable}, {"no-quorum", notable},      {"quorum-back", notable},
+    {"node-started", notable},     {"node-stopping", notable},  {"disk-fails", notable},
+    {"disk-works", notable},       {"disk-low", notable},       {"overloaded", notable},
+    {"overload-over", notable},
 };
 
 std::string_view file_for(const Event& event) {

@@ -1,5 +1,6 @@
 #include "node/watching/process_status.h"
 
+#include "node/restart_policy.h"
 #include "node/upgrades.h"
 #include "node/watching/diagnosis.h"
 
@@ -50,7 +51,7 @@ ProcessInfo::State shown_state(const Process& process) {
     case Standing::PARKED:
       return ProcessInfo::parked;
     case Standing::ENDED:
-      return ProcessInfo::exited;
+      return is_restart_due(process.history()) ? ProcessInfo::paused : ProcessInfo::exited;
     default:
       return ProcessInfo::removed;
   }
@@ -102,6 +103,7 @@ ProcessInfo describe(const Process& process, Duration stuck_after) {
   }
   info.set_reason(history.standing().reason());
   info.set_exit_status(history.standing().exit_status());
+  info.set_restarts(history.restarts());
   describe_upgrade(history, info);
   info.set_state(shown_state(process));
   if (info.state() == ProcessInfo::resuming) info.set_reason(process.restarts().trouble());

@@ -43,6 +43,24 @@ int count_cut_chunks(const Stream& saved, const Streams& streams) {
                           saved.chunks().begin());
 }
 
+/// Those of its uploaded files that a process keeps after its end, for a restart.
+std::vector<FileRef> files_to_keep(const Base& base, const Standing& ending) {
+  // Nobody is likely to restart one that has succeeded, or to remove it soon.
+  constexpr std::uint64_t bytes_after_success_max = 16 << 20;
+  std::vector<FileRef> kept;
+  std::uint64_t bytes = 0;
+  const auto& files = base.checkpoint().files();
+  for (const auto& [id, size] : outside::uploaded_files(base.spec())) {
+    const auto found = std::ranges::find(files, id.bytes(), &FileRef::id);
+    if (found == files.end()) return {};
+    kept.push_back(*found);
+    bytes += size;
+  }
+  const bool is_done = ending.exit_status() == 0 && base.spec().restarts_max() == 0;
+  if (is_done && bytes > bytes_after_success_max) return {};
+  return kept;
+}
+
 void keep_only_name(Base& base) {
   outside::Spec spec;
   spec.set_name(base.spec().name());
@@ -185,23 +203,53 @@ std::string History::origin() const {
   return base_.origin().empty() ? std::string(id_.bytes()) : base_.origin();
 }
 
+bool History::has_its_program() const {
+  return std::ranges::all_of(outside::uploaded_files(spec()), [&](const auto& file) {
+    return std::ranges::count(checkpoint().files(), file.id.bytes(), &FileRef::id) > 0;
+  });
+}
+
+Base History::next_base(const outside::Spec& spec) const {
+  Base next = first_base(spec);
+  next.set_generation(generation() + 1);
+  next.set_origin(origin());
+  next.set_restarts(restarts());
+  next.mutable_spec()->set_memory_bytes_max(memory_bytes_max());
+  if (has_retention()) *next.mutable_retention() = retention();
+  if (retention().has_disk_bytes_max()) {
+    next.mutable_spec()->set_disk_bytes_max(retention().disk_bytes_max());
+  }
+  *next.mutable_checkpoint()->mutable_streams() = checkpoint().streams();
+  return next;
+}
+
+Base History::restarted() const {
+  INVARIANT(standing().state() == Standing::ENDED && batches_.empty() && has_its_program());
+  Base base = next_base(spec());
+  base.set_restarts(restarts() + 1);
+  base.set_asked_at(base_.asked_at());
+  *base.mutable_launch() = launch();
+  // An archive cannot be added to.
+  auto& streams = *base.mutable_checkpoint()->mutable_streams();
+  const auto leftovers = std::ranges::find(streams, outside::leftovers, &Stream::name);
+  if (leftovers != streams.end()) streams.erase(leftovers);
+  // The command that fed it an empty input has gone.
+  if (!spec().has_stored_input() && checkpoint().input_has_ended() &&
+      checkpoint().input_bytes() == 0) {
+    base.mutable_spec()->clear_has_input();
+  }
+  return base;
+}
+
 Base History::successor() const {
   INVARIANT(is_at(Upgrade::REACHED) && batches_.empty());
-  Base base = first_base(upgrade().spec());
-  base.set_generation(generation() + 1);
+  Base base = next_base(upgrade().spec());
   base.set_running_ns(base_.running_ns());
   base.set_earlier_boot_lead_ns(checkpoint().boot_lead_ns());
   base.set_earlier_wall_ns(checkpoint().wall_ns());
-  base.set_origin(origin());
   auto& signals = *base.mutable_earlier_signals() = earlier_signals();
   signals.MergeFrom(checkpoint().signals());
   signals.erase(signals.begin(), signals.end() - std::min(signals.size(), signals_remembered));
-  base.mutable_spec()->set_memory_bytes_max(memory_bytes_max());
-  if (has_retention()) *base.mutable_retention() = retention();
-  if (retention().has_disk_bytes_max()) {
-    base.mutable_spec()->set_disk_bytes_max(retention().disk_bytes_max());
-  }
-  *base.mutable_checkpoint()->mutable_streams() = checkpoint().streams();
   base.mutable_checkpoint()->set_has_dropped_bytes(checkpoint().has_dropped_bytes());
   *base.mutable_upgrade() = upgrade();
   base.mutable_upgrade()->set_stage(Upgrade::WATCHED);
@@ -280,6 +328,10 @@ LogIndex History::append(Checkpoint checkpoint, Standing standing) {
   INVARIANT(checkpoint.next_batch() >= this->checkpoint().next_batch());
   INVARIANT(checkpoint.next_batch() <= next_batch());
   std::uint64_t number = this->checkpoint().next_batch();
+  if (standing.state() == Standing::ENDED) {
+    const std::vector<FileRef> kept = files_to_keep(base_, standing);
+    checkpoint.mutable_files()->Assign(kept.begin(), kept.end());
+  }
   *base_.mutable_checkpoint() = std::move(checkpoint);
   *base_.mutable_standing() = std::move(standing);
   if (upgrade().has_spec() && base_.standing().state() >= Standing::ENDED) base_.clear_upgrade();

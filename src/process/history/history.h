@@ -16,6 +16,9 @@ namespace perdure::process {
 /// So many nonces tell a repeat of a command's signal.
 inline constexpr int signals_remembered = 256;
 
+/// Where CLOCK_MONOTONIC starts. Programs take a reading of zero to mean "never".
+inline constexpr Duration first_running_time = 1000s;
+
 /// Of a process that has yet to run.
 [[nodiscard]] Base first_base(const outside::Spec& spec);
 
@@ -64,7 +67,14 @@ class History {
     return base_.has_memory_bytes_max() ? base_.memory_bytes_max() : spec().memory_bytes_max();
   }
   [[nodiscard]] bool is_successor() const { return !base_.origin().empty(); }
-  /// The same across upgrades.
+  [[nodiscard]] std::uint64_t restarts() const { return base_.restarts(); }
+  [[nodiscard]] std::uint32_t failures_in_a_row() const { return base_.failures_in_a_row(); }
+  [[nodiscard]] bool is_killed() const { return base_.is_killed(); }
+  /// It is saved with the next base.
+  void mark_killed() { base_.set_is_killed(true); }
+  /// Its log still has the files that `perdure run` uploaded.
+  [[nodiscard]] bool has_its_program() const;
+  /// The same across upgrades and restarts.
   [[nodiscard]] std::string origin() const;
   /// Those after the checkpoint, whose numbers follow from its `next_batch`.
   [[nodiscard]] const std::vector<LoggedBatch>& batches() const { return batches_; }
@@ -92,6 +102,8 @@ class History {
 
   /// The first record of the process that takes over from one that has REACHED its upgrade point.
   [[nodiscard]] Base successor() const;
+  /// The first record of the process that runs the program of an ended one again.
+  [[nodiscard]] Base restarted() const;
 
   /// Takes what `later` has, if that has the same base and goes on from the same batches. A replay
   /// that is under way then goes on too. Otherwise it changes neither.
@@ -121,6 +133,8 @@ class History {
  private:
   History(ShardLog& log, Saved saved);
 
+  /// What an upgrade and a restart both pass on.
+  [[nodiscard]] Base next_base(const outside::Spec& spec) const;
   void drop_cut_chunks();
   void write_base();
   LogIndex write_batch(std::uint64_t number, const EncodedBatch& batch,

@@ -8,8 +8,6 @@
 namespace perdure::process {
 namespace {
 
-/// Where CLOCK_MONOTONIC starts. Programs take a reading of zero to mean "never".
-constexpr Duration first_running_time = 1000s;
 /// More than can be sent to one process while a command waits to ask again.
 
 bool is_resume(const Entry& entry) { return entry.has_started() || entry.has_resumed_ns(); }

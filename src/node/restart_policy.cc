@@ -1,0 +1,68 @@
+#include "node/restart_policy.h"
+
+#include <algorithm>
+#include <csignal>
+
+namespace perdure::node {
+namespace {
+
+using process::History;
+using process::Standing;
+
+constexpr Duration first_delay = 1s;
+constexpr std::uint32_t doublings_max = 6;
+/// A failure after so much running time is the first of a new series.
+constexpr Duration healthy_time = 1min;
+
+/// As for systemd, the signals that ask a program to stop make no failure.
+bool is_failure(int status) {
+  const int signal = status - 128;
+  return status != 0 && signal != SIGHUP && signal != SIGINT && signal != SIGTERM &&
+         signal != SIGPIPE;
+}
+
+std::uint32_t count_earlier_failures(const History& history) {
+  const Duration ran_for = history.ticked() - process::first_running_time;
+  return ran_for >= healthy_time ? 0 : history.failures_in_a_row();
+}
+
+}  // namespace
+
+Result<> check_can_restart(const History& history) {
+  const std::string& name = history.spec().name();
+  if (history.standing().state() != Standing::ENDED) {
+    return fail(EBUSY, "{0} has not exited; end it with `perdure kill {0}`", name);
+  }
+  if (!history.batches().empty()) {
+    return fail(ENOSPC, "{} was killed on full disks; free some space, and repeat this", name);
+  }
+  if (history.has_its_program()) return {};
+  return fail(ENOENT, "the site no longer has the program of {}; use `perdure run --replace`",
+              name);
+}
+
+bool is_restart_due(const History& history) {
+  const outside::Spec& spec = history.spec();
+  // Nobody could give it those bytes again.
+  const bool was_fed = !spec.has_stored_input() && history.checkpoint().input_bytes() > 0;
+  return history.standing().state() == Standing::ENDED &&
+         is_failure(history.standing().exit_status()) &&
+         count_earlier_failures(history) < spec.restarts_max() && !history.is_killed() &&
+         !history.is_at(process::Upgrade::WATCHED) && !was_fed && check_can_restart(history);
+}
+
+process::Base base_after_failure(const History& failed) {
+  const std::uint32_t earlier = count_earlier_failures(failed);
+  const Duration delay = first_delay * (1 << std::min(earlier, doublings_max));
+  process::Base base = failed.restarted();
+  base.set_failures_in_a_row(earlier + 1);
+  Standing& standing = *base.mutable_standing();
+  standing.set_state(Standing::PAUSED);
+  standing.set_resume_after_ns(delay.count());
+  standing.set_reason(fmt::format("for {} s after status {}, before restart {} of {}", delay / 1s,
+                                  failed.standing().exit_status(), earlier + 1,
+                                  failed.spec().restarts_max()));
+  return base;
+}
+
+}  // namespace perdure::node

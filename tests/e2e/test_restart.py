@@ -1,0 +1,96 @@
+"""`run --restart on-failure`, and `perdure restart`."""
+
+from conftest import BUILD, eventually
+
+# Each run adds a line to its journal, and prints how many that has.
+COUNT = "j=/perdure/journal/runs; echo >>$j; sync $j; n=$(wc -l <$j); echo run $n; "
+ON_FAILURE = ("--restart", "on-failure")
+
+
+def test_a_program_that_fails_is_restarted_with_its_journals_until_it_succeeds(lone):
+    result = lone.run("run", "--name", "job", *ON_FAILURE, "--", "sh", "-c", COUNT + "[ $n = 3 ]")
+
+    assert result.stdout == "run 1\nrun 2\nrun 3\n"
+    assert lone.processes()["job"]["restarts"] == 2
+    eventually(lambda: "for 2 s after status 1" in lone.run("events", "job").stdout, "its event")
+
+
+def test_restarts_end_at_the_limit_and_a_command_begins_another_series(lone):
+    lone.run("run", "-d", "--name", "job", *ON_FAILURE, "--restart-limit", 1,
+             "--", "sh", "-c", COUNT + "exit 7")
+
+    assert lone.run("wait", "job", check=False).returncode == 7
+    assert lone.run("logs", "job").stdout == "run 1\nrun 2\n"
+    lone.run("restart", "job")
+    assert lone.run("wait", "job", check=False).returncode == 7
+    assert lone.run("logs", "job").stdout.count("run") == 4
+
+
+def test_no_crash_of_the_site_loses_a_restart_or_adds_one(site):
+    site.run("run", "-d", "--name", "job", *ON_FAILURE, "--restart-limit", 2,
+             "--", "sh", "-c", COUNT + "exit 7")
+    for runs in (1, 2):
+        site.wait_for_lines("job", runs)
+        site.kill()
+        site.up()
+
+    assert site.run("wait", "job", check=False).returncode == 7
+    assert site.run("logs", "job").stdout == "run 1\nrun 2\nrun 3\n"
+
+
+def test_one_that_is_told_to_end_stays_ended(lone):
+    for signal, status in (("KILL", 137), ("TERM", 143)):
+        lone.run("run", "-d", "--name", signal, *ON_FAILURE, "--", "sleep", 1000)
+        lone.wait_for_state(signal, "running")
+        lone.run("kill", "--signal", signal, signal)
+        assert lone.run("wait", signal, check=False).returncode == status
+
+    lone.kill()
+    lone.up()
+
+    assert lone.run("wait", "KILL", check=False).returncode == 137
+    assert [one["restarts"] for one in lone.processes().values()] == [0, 0]
+
+
+def test_restart_takes_only_ended_ones_and_needs_none_of_their_files(lone):
+    script, jobs = lone.work / "job.sh", lone.work / "jobs"
+    script.write_text("#!/bin/sh\ncat; [ $PERDURE_INDEX != 2 ] || sleep 1000; exit $PERDURE_INDEX")
+    script.chmod(0o755)
+    jobs.write_text("input\n")
+    with jobs.open() as stdin:
+        lone.run("run", "-d", "--name", "job", "--count", 3, "--", script, stdin=stdin)
+    script.unlink()
+    jobs.unlink()
+
+    def count_runs():
+        lone.run("wait", "job-0", "job-1", check=False)
+        lone.wait_for_lines("job-2", 1)
+        return [lone.run("logs", f"job-{index}").stdout.count("input") for index in range(3)]
+
+    assert count_runs() == [1, 1, 1]
+    lone.run("down")
+    lone.up().run("restart", "--failed", "--yes", "job-*")
+    assert count_runs() == [1, 2, 1]
+    assert "--yes" in lone.refusal("restart", "job-*")
+    lone.run("restart", "--yes", "job-*")
+    assert count_runs() == [2, 3, 1]
+    assert "has not exited" in lone.refusal("restart", "job-2")
+
+
+def test_the_job_that_a_failed_worker_had_begun_is_set_aside(lone):
+    worker = """
+import perdure
+jobs, ledger = perdure.Queue.open("queue-0", "jobs"), perdure.Ledger.open("ledger-0")
+job = jobs.take()
+ledger.transfer("firm", "carrier", int(job.body), "")
+assert job.body != b"1"
+job.ack()
+"""
+    lone.run("ledger", "open", "firm", 100)
+    lone.run("ledger", "open", "carrier")
+    lone.run("queue", "enqueue", "jobs", "--lines", "-", input="1\n10\n")
+
+    lone.run("run", *ON_FAILURE, "--grant", "queue-0", "--grant", "ledger-0", "--bundle",
+             BUILD / "python", "-e", f"PYTHONPATH={BUILD / 'python'}", "--", "python3", "-c", worker)
+
+    assert lone.run("ledger", "balance", "carrier").stdout.split()[0] == "11"
