@@ -71,6 +71,7 @@ One file for each key design decision: the problem, the options with their numbe
 
 - [A ledger in PostgreSQL, and queues in Redis](external-databases.md)
 - [Jobs whose taker fails](failed-jobs.md)
+- [Restarting a process that has failed](restarts.md)
 - [A very fresh copy of a server's disk](fresh-copies.md)
 - [What a server writes for each commit](kit-commit-cost.md)
 - [Two name replicas for each client](name-replicas.md)
@@ -115,6 +116,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [One judgement of health](health.md)
 - [Packages, manuals and tested docs](installing.md)
 - [Draining, rotating the key, and replacing the binary](maintenance.md)
+- [Backing up a running site](backups.md)
 - [Metrics and the dashboard](monitoring.md)
 - [No code for running parts of an older release](no-mixed-releases.md)
 - [Nodes that flap or crawl](quarantine.md)

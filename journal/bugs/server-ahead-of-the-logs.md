@@ -10,7 +10,7 @@ so it is also right for PostgreSQL and Redis, which are not restored with the fo
 commit after a lone write, but would have missed those. Only an owner that a quorum confirms may refuse, since a deposed one's log is behind too.
 
 **Not fixed: running nodes that are copied at different times.** On 4 nodes that did no harm in 2 runs, since every shard takes the newest log.
-On 16, with one member of a replicated ledger's shard copied a second late, 2 jobs were paid twice in 1 run of the 3 that started.
+On 16, with one member of a replicated ledger's shard copied a second late, 2 jobs were paid twice in 4 of the 7 runs that started.
 
 | Guard | Why not |
 |---|---|
@@ -19,4 +19,4 @@ On 16, with one member of a replicated ledger's shard copied a second late, 2 jo
 | A server asks every caller's shard before it answers | That is sound, but it is the site-wide wait that [volume shards](../volume-shards.md) removed |
 | A shard notices that two of its members lack a committed entry | One old disk and a lagging fourth member look the same, and must be survived |
 
-So that stays outside what the store survives. Copy a site only while it is stopped.
+So that stays outside what the store survives. Use [`perdure backup`](../backups.md).
