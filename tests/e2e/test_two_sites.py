@@ -1,5 +1,6 @@
 """A site leaves another's data alone, until an operator says that the other is gone."""
 
+import contextlib
 import re
 import shutil
 import subprocess
@@ -45,11 +46,16 @@ def test_a_second_site_does_not_take_over_a_database(make_site, make_database,  
 
 
 def copy_site(original, copy):
-    """The copy gets ports of its own."""
+    """The copy gets ports of its own. A running original may remove a file meanwhile."""
+    def copy_if_present(source, target):
+        with contextlib.suppress(FileNotFoundError):
+            shutil.copy2(source, target)
+
+    shutil.rmtree(copy.dir, ignore_errors=True)
     copy.up(nodes=1).run("down")
     port = re.search(r"port = \d+", (copy.dir / "site.toml").read_text())[0]
     shutil.rmtree(copy.dir)
-    shutil.copytree(original.dir, copy.dir, symlinks=True)
+    shutil.copytree(original.dir, copy.dir, symlinks=True, copy_function=copy_if_present)
     file = copy.dir / "site.toml"
     file.write_text(re.sub(r"port = \d+", port, file.read_text()))
 
@@ -67,8 +73,10 @@ def test_a_site_and_its_copy_never_share_a_database(make_site, make_database,  #
     write(original, server, "two")
     assert original.parts()[server]["pid"] == pid
 
-    # As if the copy were on another machine, where it cannot be told from a move.
+    # As if the copy were on another machine, where it cannot be told from a move. The first
+    # would be refused anyway, since the database is ahead of its logs.
     original.run("down")
+    copy_site(original, copy)
     token = original.dir / server / "token"
     aside = token.rename(original.work / "token")
     copy.run("up")
