@@ -399,11 +399,14 @@ std::multimap<std::string, Operator::Child> Operator::children_on(const Victims&
   if (replicated_.empty() || machines.empty()) return children;
   for (const auto& [machine, pid] : rig_.processes(machines)) {
     const std::vector<std::string> words = command_line_of(pid);
-    if (words.size() < 3 || words[1] != "serve" || words[2] != "copy") continue;
-    constexpr std::string_view option = "--name=";
-    for (const std::string& word : words) {
-      if (word.starts_with(option))
-        children.emplace(word.substr(option.size()), Child{machine, pid});
+    if (words.size() < 3 || words[1] != "serve" || words[2] != "copies") continue;
+    // It has a thread by the name of each of its servers.
+    std::error_code gone;
+    for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), gone), end;
+         !gone && thread != end; thread.increment(gone)) {
+      std::string name = read_file(thread->path() / "comm").value_or("");
+      std::erase(name, '\n');
+      if (replicated_.contains(name)) children.emplace(name, Child{machine, pid});
     }
   }
   return children;
@@ -418,7 +421,7 @@ std::vector<int> Operator::pids_of(const Parts& parts) const {
 std::vector<FamilyUsage> Operator::usage_with_children(const Parts& parts) const {
   std::vector<int> pids = pids_of(parts);
   for (const auto& [server, child] : children_on(machines_of(layout_, those_of(parts, is_node)))) {
-    pids.push_back(child.pid);
+    if (std::ranges::count(pids, child.pid) == 0) pids.push_back(child.pid);
   }
   return rig_.usage(pids);
 }

@@ -10,6 +10,7 @@
 #include "calls/paths.h"
 #include "io/network.h"
 #include "io/timer.h"
+#include "io/trunks.h"
 #include "names/names.pb.h"
 
 namespace perdure::calls {
@@ -18,8 +19,9 @@ namespace perdure::calls {
 /// there is work, and carries an Outbox over it.
 class Channel {
  public:
-  /// Without `paths`, it only dials directly.
-  Channel(io::Loop& loop, io::Network& network, std::string server, Paths* paths = nullptr);
+  /// Without `paths`, it uses no relay. Without `trunks`, its link is its own.
+  Channel(io::Loop& loop, io::Network& network, std::string server, Paths* paths = nullptr,
+          io::Trunks* trunks = nullptr);
 
   /// Calls and cancels leave together at the end of this turn of the loop.
   void send(Rpc& rpc) {
@@ -127,6 +129,7 @@ class Channel {
 
   io::Network& network_;
   Paths* paths_;
+  io::Trunks* trunks_;
   names::Entry entry_;
   /// The highest commit that a resumed process had seen, by volume, incarnation and nonce.
   std::map<std::tuple<std::string, std::uint64_t, std::uint64_t>, std::uint64_t> recalled_;

@@ -1,4 +1,4 @@
-// `serve copy`, with which a node runs a replicated server. It is not for operators.
+// `serve copies`, with which a node runs its replicated servers. It is not for operators.
 
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
@@ -11,7 +11,7 @@
 #include "servers/ledger/ledger.h"
 #include "servers/queue/queue.h"
 #include "servers/storage/storage.h"
-#include "serving/serve_copy.h"
+#include "serving/server_host.h"
 #include "site/diagnosis/last_words.h"
 #include "site/site_file.h"
 
@@ -21,11 +21,8 @@ namespace {
 using site::Kind;
 
 struct Options {
-  std::string name;
-  std::string kind;
   std::string site_file;
   std::string owner;
-  std::string folder;
   std::uint64_t ticket = 0;
 };
 
@@ -40,13 +37,10 @@ Result<int> serve(const Options& options) {
   ::prctl(PR_SET_NAME, "perdure");
   spdlog::set_level(spdlog::level::info);
   site::log_how_it_ends();
-  const std::optional<Kind> kind = site::parse_kind(options.kind);
-  if (!kind || !is_server(*kind)) return fail(EINVAL, "{} is no kind of server", options.kind);
   const volumes::Appointment appointment{TRY(io::Address::parse(options.owner)), options.ticket};
   site::Site site = TRY(site::parse_site(TRY(read_all(STDIN_FILENO)), options.site_file));
   const site::Context context = TRY(site::Context::open(std::move(site)));
-  TRY(serving::serve_copy(context, options.name, *kind, options.folder, appointment,
-                          [&] { return open_copy(*kind, options.folder); }));
+  TRY(serving::host_servers(context, appointment, open_copy));
   return 0;
 }
 
@@ -55,15 +49,12 @@ Result<int> serve(const Options& options) {
 void add_copy_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App& command = add_command(*app.get_subcommand("serve"),
-                                  {"copy", "Serve a replicated volume for the node that owns it"},
+                                  {"copies", "Serve replicated volumes for the node that owns them"},
                                   [options] { return serve(*options); });
   command.group("");
-  command.add_option("--name", options->name, "The server's name")->required();
-  command.add_option("--kind", options->kind, "ledger, queue or storage")->required();
   command.add_option("--site-file", options->site_file, "The site.toml whose text is the input")
       ->required();
   command.add_option("--owner", options->owner, "HOST:PORT of the node")->required();
-  command.add_option("--folder", options->folder, "The node's copy")->required();
   command.add_option("--ticket", options->ticket, "What the node knows this start by")->required();
 }
 

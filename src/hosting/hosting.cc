@@ -105,7 +105,11 @@ void Hosting::on_hand_over(ShardId shard, Task done) {
   ownership ? ownership->part(std::move(done)) : facilities_.loop.post(std::move(done));
 }
 
-void Hosting::prepare(ShardId shard) { members_.at(shard)->copies.flush(); }
+void Hosting::prepare(ShardId shard) {
+  ShardCopies& copies = members_.at(shard)->copies;
+  if (!copies.log().volumes().empty()) facilities_.launcher->prepare();
+  copies.flush();
+}
 
 void Hosting::serve(ShardId shard, const volumes::Request& request,
                     volumes::VolumeLog::Respond respond) {

@@ -10,7 +10,7 @@
 
 namespace perdure::hosting {
 
-/// Starts servers as this node's children. Destroying it waits for those that have been killed.
+/// Runs servers in this node's children. Destroying it waits for those that have been killed.
 class Launcher {
  public:
   struct Order {
@@ -29,7 +29,9 @@ class Launcher {
 
   virtual ~Launcher() = default;
 
-  /// Dropping the Hold kills the server.
+  /// Servers are likely to be launched soon.
+  virtual void prepare() {}
+  /// Dropping the Hold ends the server, as a crash would.
   virtual Hold launch(const Order& order, Events events) = 0;
   /// The file that has the messages of the servers of that name.
   [[nodiscard]] virtual Path log_of(const std::string& name) const = 0;

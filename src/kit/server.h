@@ -15,6 +15,9 @@
 #include "volumes/position_log.h"
 #include "volumes/record_log.h"
 
+namespace perdure::io {
+class Scheduler;
+}
 namespace perdure::metrics {
 class Page;
 }
@@ -48,6 +51,9 @@ struct ServerOptions {
   bool audit = false;
   /// A small batch may run on the loop. Turn it off if operations often block for long.
   bool batches_on_loop = true;
+  /// For a loop that servers share: another thread then carries it on if such a batch is slow, and
+  /// a server that stops closes its data before `on_fatal`, without holding the loop up.
+  io::Scheduler* scheduler = nullptr;
   /// If set, an idle server runs an empty batch this often, and so finds a database that has gone.
   std::optional<Duration> probe_period;
   /// How long the process has been frozen so far: FreezeWatch. No lease's term counts that.
@@ -57,6 +63,8 @@ struct ServerOptions {
   volumes::OpenPositionLog open_position_log;
   /// In its place, if the folder is a copy of a replicated volume: where its batches are logged.
   volumes::OpenRecordLog open_record_log;
+  /// As in names::Entry.
+  std::uint16_t trunk_port = 0;
   /// Optional: a new folder draws volume IDs until this takes one.
   std::function<bool(VolumeId)> suits_volume;
   /// Optional: the name service has accepted this incarnation.
@@ -81,10 +89,16 @@ class Server {
   /// Stops serving, and lets the service leave its data in order. Without this, it ends as in a
   /// crash.
   virtual Result<> finish() = 0;
+  /// Stops serving, as in a crash. `on_fatal` follows, with `why` unless it had stopped already.
+  virtual void abandon(const Error& why) = 0;
 };
 
 /// Syncs a new incarnation, on the calling thread, and then serves on `port`, with one more thread.
 Result<std::unique_ptr<Server>> serve(io::Loop& loop, io::Port& port, Program program,
                                       ServerOptions options);
+/// The same, but `opener` runs `open` and all else that blocks.
+void serve_when_open(io::Loop& loop, io::Port& port, io::Worker& opener,
+                     std::function<Result<Program>()> open, ServerOptions options,
+                     std::function<void(Result<std::unique_ptr<Server>>)> done);
 
 }  // namespace perdure::kit

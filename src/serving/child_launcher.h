@@ -7,9 +7,9 @@
 
 namespace perdure::serving {
 
-/// Runs replicated servers as `perdure serve copy`, with their logs in the node's servers/. Each
-/// reads `site_text` as its site.toml, so that a faulty edit of the file stops no failover. Both
-/// arguments must outlive it.
+/// Runs a node's replicated servers in one child, `perdure serve copies`, or each in one of its own
+/// after that has died. A child reads `site_text` as its site.toml, so that a faulty edit of the
+/// file stops no failover. Both arguments must outlive it.
 [[nodiscard]] std::unique_ptr<hosting::Launcher> make_child_launcher(const site::PartContext& node,
                                                                      const std::string& site_text);
 

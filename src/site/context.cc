@@ -9,6 +9,7 @@
 #include "control/local_store.h"
 #include "host/private_links.h"
 #include "io/priority.h"
+#include "io/trunks.h"
 #include "net/network.h"
 #include "site/cpu_match.h"
 #include "site/diagnosis/last_words.h"
@@ -44,7 +45,8 @@ Result<Context> Context::open(Site site, net::KeyRing::Rereads rereads) {
   const net::KeyRing keys = TRY(net::KeyRing::open(site.key_file, rereads));
   Context context{.site = std::move(site), .keys = keys};
   context.loop = std::make_unique<net::Loop>();
-  context.network = net::make_network(*context.loop, context.keys);
+  context.transport = net::make_network(*context.loop, context.keys);
+  context.network = io::accept_trunks(*context.loop, *context.transport);
   return context;
 }
 

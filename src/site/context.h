@@ -16,6 +16,8 @@ struct Context {
   Site site;
   net::KeyRing keys;
   std::unique_ptr<net::Loop> loop;
+  /// The second adds trunks to the first.
+  std::unique_ptr<io::Network> transport;
   std::unique_ptr<io::Network> network;
 
   /// Reads the key, and raises the limit on open files.

@@ -77,7 +77,7 @@ class Failovers(Trials):
             number, pids = self.rng.choice([signal.SIGKILL, signal.SIGSTOP]), []
             for pid in self.holder("primary").signal_all(0):
                 with contextlib.suppress(OSError):
-                    if b"\0serve\0copy\0" in Path(f"/proc/{pid}/cmdline").read_bytes():
+                    if b"\0serve\0copies\0" in Path(f"/proc/{pid}/cmdline").read_bytes():
                         os.kill(pid, number)
                         pids.append(pid)
             self.wait(0.2, 7 if number == signal.SIGSTOP else 1)

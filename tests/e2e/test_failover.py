@@ -75,8 +75,8 @@ def test_a_server_that_dies_is_started_again_whatever_site_toml_now_says(site):
     text = file.read_text()
 
     def registrations():
-        return sum(log.read_text().count("registered at")
-                   for log in site.dir.glob("node-*/servers/ledger-0.log"))
+        return sum(log.read_text().count("ledger-0 is registered at")
+                   for log in site.dir.glob("node-*/servers.log"))
 
     with in_use(site):
         ledger, before = serving(site), eventually(registrations)

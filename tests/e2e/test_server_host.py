@@ -1,0 +1,69 @@
+"""A node's replicated servers share one process, and still stop and fail one by one."""
+
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+from conftest import eventually, kill_and_wait
+from payments import open_accounts
+from test_failover import SERVERS, are_copies_whole, in_use, serving
+
+
+@pytest.fixture
+def site(empty_site):
+    """The first server of each kind is at home on node-0."""
+    empty_site.run("up", "--nodes", 4, "--storage", 4, "--queue", 4, "--replicated")
+    eventually(lambda: are_copies_whole(empty_site))
+    return open_accounts(empty_site)
+
+
+def places(site, names=SERVERS):
+    return {name: ((part := serving(site, name))["pid"], part["address"]) for name in names}
+
+
+def await_restart(site, before):
+    return eventually(lambda: all(places(site, [name])[name] != before[name] for name in before)
+                      and places(site, before))
+
+
+def test_a_server_stops_and_starts_without_the_others_in_its_process(site):
+    before = places(site)
+    assert len({pid for pid, _ in before.values()}) == 1
+    host, _ = before.pop("ledger-0")
+
+    with in_use(site):
+        site.run("down", "--only", "ledger-0")
+        site.run("storage", "put", "-", "note", input="meanwhile")
+        site.run("up", "--only", "ledger-0")
+
+    assert places(site, before) == before
+    assert serving(site)["pid"] == host
+
+
+def test_a_server_that_fails_leaves_the_others_in_its_process_running(site):
+    before = places(site, ["ledger-0", "queue-0"])
+    failing = places(site, ["storage-0"])
+    storage = serving(site, "storage-0")["replicated"]
+    [folder] = [copy["dir"] for copy in storage["copies"] if copy["node"] == storage["node"]]
+
+    Path(shutil.copy(Path(folder, "server.db"), site.work)).rename(Path(folder, "server.db"))
+
+    await_restart(site, failing)
+    assert places(site, before) == before
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP], ids=["dies", "hangs"])
+def test_servers_get_a_process_each_after_their_own(site, number):
+    with in_use(site):
+        before = places(site)
+        os.kill(before["ledger-0"][0], number)
+        apart = await_restart(site, before)
+    assert len({pid for pid, _ in apart.values()}) == len(SERVERS)
+
+    ledger = {"ledger-0": apart.pop("ledger-0")}
+    kill_and_wait([ledger["ledger-0"][0]])
+    await_restart(site, ledger)
+
+    assert places(site, apart) == apart
