@@ -130,7 +130,10 @@ void ShardLink::on_standing(Route route, const Standing& standing) {
   const bool is_owner = owner_and_ballot_ && owner_and_ballot_->first == route;
   if (is_owner) members_.clear();
   if (is_owner || !owner_and_ballot_) {
-    for (const auto& [member, text] : standing.members()) {
+    // A protobuf map's order differs from run to run, and a simulation's must not.
+    const std::map<std::uint64_t, std::string> members(standing.members().begin(),
+                                                       standing.members().end());
+    for (const auto& [member, text] : members) {
       const auto address = io::Address::parse(text);
       if (!address) continue;
       members_[NodeId{member}] = *address;

@@ -171,6 +171,21 @@ TEST(OldCopies, NoCopyIsAdmittedThatLacksAReplyWhichIsOnItsWay) {
   EXPECT_GT(lacking, 0);
 }
 
+TEST(OldCopies, TheSameSeedGivesTheSameRun) {
+  const auto run = [] {
+    Site site(1);
+    for (int start = 0; start < 10; ++start) {
+      site.stop_ledger();
+      site.ledger.disk().restore(site.ledger.disk().image());
+      site.start_ledger();
+      EXPECT_TRUE(site.await_exposed(20));
+    }
+    return site.load.exposed;
+  };
+
+  EXPECT_TRUE(run() == run());
+}
+
 TEST(OldCopies, ANodeWhoseDiskIsAsOldAsTheCopyIsOutvoted) {
   Site site(1);
   site.world.fabric.isolate(site.nodes[2].host());
