@@ -111,6 +111,8 @@ class Gate {
 
   io::Loop& loop_;
   Mark committed_;
+  /// Of the latest answer, or else of the start.
+  Instant answered_at_ = loop_.turn_time();
   bool has_log_;
   bool is_shut_ = false;
   boost::unordered_flat_map<HandleId, Lane, std::hash<HandleId>> lanes_;

@@ -65,6 +65,8 @@ struct Rpc {
   bool is_cancelled = false;
   /// It is to bar its route when it leaves.
   bool will_bar = false;
+  /// As in the message Call.
+  std::uint16_t patience_us = 0;
   /// A write leaves once this is committed.
   Mark causes;
   Route* route = nullptr;

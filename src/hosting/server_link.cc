@@ -42,6 +42,7 @@ void ServerLink::on_message(std::string_view bytes) {
   }
   if (message.question() != 0) log_.note_question(volume_.id());
   if (message.has_stamp()) return queue(message);
+  if (message.has_patience_us()) facilities_.store.hurry(message.patience_us() * 1us);
   if (message.question() == 0) return;
   facilities_.store.confirm(shard_, lifetime_.guard([this, question = message.question()] {
     confirmed_ = std::max(confirmed_, question);
@@ -52,6 +53,7 @@ void ServerLink::on_message(std::string_view bytes) {
 void ServerLink::queue(volumes::ToOwner& message) {
   Waiting& waiting = waiting_.emplace_back();
   waiting.question = message.question();
+  waiting.patience = message.patience_us() * 1us;
   waiting.record.set_volume(volume_.id());
   *waiting.record.mutable_stamp() = message.stamp();
   std::string& bytes = *message.mutable_record();
@@ -72,7 +74,7 @@ void ServerLink::queue(volumes::ToOwner& message) {
 // A start is never held back, since the volume may need removals.
 void ServerLink::append_waiting() {
   for (; !waiting_.empty() && (!has_served() || trimmer_.has_room_for(id_)); waiting_.pop_front()) {
-    auto& [record, question, unsaved, blob] = waiting_.front();
+    auto& [record, question, patience, unsaved, blob] = waiting_.front();
     if (unsaved) {
       if (!trimmer_.are_disks_full()) return;
       // A blob would wait for room, and the removals behind it too. The log may use the reserves.
@@ -82,6 +84,7 @@ void ServerLink::append_waiting() {
     const std::uint64_t number = record.stamp().index();
     const std::size_t size_bytes = record.bytes().size() + record.blob_bytes();
     appended_.push_back({log_.append(std::move(record)), number, question});
+    facilities_.store.hurry(patience);
     trimmer_.on_appended(size_bytes);
   }
 }

@@ -36,6 +36,7 @@ class ServerLink {
   struct Waiting {
     volumes::ServerRecord record;
     std::uint64_t question = 0;
+    Duration patience{};
     /// Its blob's, until a quorum has them.
     store::Bytes unsaved;
     Hold blob;

@@ -56,6 +56,8 @@ class RecordLog {
 
   virtual ~RecordLog() = default;
 
+  /// How long the records that the next replies need may wait for company, as in Store::hurry.
+  virtual void set_patience(Duration /*patience*/) {}
   /// It follows the one before, or `Start::base`. The server bounds what is uncommitted.
   virtual void append(Stamp stamp, std::string record) = 0;
   /// The index of the last record that is known to be committed.

@@ -212,7 +212,8 @@ store::LogIndex VolumeLog::append(ServerRecord record) {
   const std::optional<BlobId> blob = BlobId::parse(record.blob());
   Record whole = empty_record();
   *whole.mutable_server_record() = std::move(record);
-  return blob ? append(whole, {&*blob, 1}) : append(whole);
+  const auto blobs = blob ? std::span(&*blob, 1) : std::span<const BlobId>();
+  return appended_ = store_.append(shard_, whole.SerializeAsString(), blobs);
 }
 
 store::LogIndex VolumeLog::summarize(Record record) {
@@ -224,8 +225,8 @@ store::LogIndex VolumeLog::summarize(Record record) {
   return index;
 }
 
-store::LogIndex VolumeLog::append(const Record& record, std::span<const BlobId> blobs) {
-  appended_ = store_.append(shard_, record.SerializeAsString(), blobs);
+store::LogIndex VolumeLog::append(const Record& record) {
+  appended_ = store_.append(shard_, record.SerializeAsString(), {});
   store_.hurry(commit_patience);
   return appended_;
 }

@@ -56,6 +56,7 @@ class VolumeLog {
   /// Carries out a CREATE, or gives its refusal.
   [[nodiscard]] std::optional<Reply> create(const Request& request, std::uint64_t era);
   void change(const std::string& volume, Replication replication);
+  /// The caller hurries it.
   store::LogIndex append(ServerRecord record);
   /// Adds every volume to `record`. While one is replicated, the trim is left to the Host.
   store::LogIndex summarize(Record record);
@@ -83,7 +84,7 @@ class VolumeLog {
   void log_position(const Request& request, Respond respond);
   void retire(State& state, Respond respond);
   void append(State& state);
-  store::LogIndex append(const Record& record, std::span<const BlobId> blobs = {});
+  store::LogIndex append(const Record& record);
   /// Why the volume takes no position, or cannot be converted.
   [[nodiscard]] static Reply refusal_by(const Volume& volume);
   /// A refusal, if the log lacks a position that it once confirmed, and no operator has accepted

@@ -105,6 +105,9 @@ bool read_call(pbf_reader reader, Arrival& arrival) {
       case bytes_field(Call::kRequestFieldNumber):
         if (!read_request(reader.get_message(), arrival)) return false;
         break;
+      case number_field(Call::kPatienceUsFieldNumber):
+        arrival.header.patience = reader.get_uint32() * 1us;
+        break;
       case number_field(Call::kCancelledFieldNumber):
         arrival.header.is_ending = reader.get_uint64() != 0;
         break;

@@ -34,6 +34,7 @@ struct Arrival {
     /// Its message's place on the connection, from 1. It is 0 once that has had its credit back.
     std::uint64_t message = 0;
     std::uint64_t ticket = 0;
+    Duration patience{};
     ShardId shard;
     Ballot ballot;
     Holder holder;

@@ -16,6 +16,8 @@ constexpr std::size_t batch_calls_max = 512;
 constexpr std::size_t batch_bytes_max = 1 << 20;
 /// What a slice of a long read counts for.
 constexpr std::size_t slice_bytes = batch_bytes_max / 4;
+/// That of a batch which answers nobody.
+constexpr Duration patience_max = 10ms;
 
 /// While any lease is held, a crash takes back at most this much running time.
 constexpr Duration lease_tick = 250ms;
@@ -172,7 +174,8 @@ Engine::Report Engine::report() {
                 .due = next_due(),
                 .has_parked = inbox_.has_put_off() && !has_sequel_,
                 .wants_upkeep = volume_.backend.wants_upkeep(),
-                .is_full = executor_.is_full()};
+                .is_full = executor_.is_full(),
+                .patience = batch_patience_};
   if (report.is_full) bring_forward(report.due, look_at_);
   const std::optional<Duration> within = volume_.backend.flush_within();
   if (!within) {
@@ -212,6 +215,7 @@ void Engine::begin(Clocks clocks) {
   clocks_ = clocks;
   if (executor_.is_full()) look_for_room();
   batch_calls_ = batch_bytes_ = 0;
+  batch_patience_ = patience_max;
   has_sequel_ = false;
   inbox_.bring_back();
   volume_.backend.begin();
@@ -305,6 +309,7 @@ void Engine::answer(Arrivals one, Fate fate) {
     replies_.acknowledge(arrival);
   } else {
     ++batch_calls_;
+    batch_patience_ = std::min(batch_patience_, arrival.header.patience);
     batch_bytes_ += calls::string_bytes(arrival.operation) + executor_.outcome().size();
     const Answer::Kind kind = fate == Fate::fenced     ? Answer::FENCED
                               : fate == Fate::mismatch ? Answer::MISMATCH

@@ -53,6 +53,8 @@ class Engine {
     std::optional<Error> overflow;
     /// Until there is room, calls that add data wait or fail.
     bool is_full = false;
+    /// That of its least patient call.
+    Duration patience{};
   };
 
   /// Commits a new incarnation. The back end and the service must outlive the engine.
@@ -164,6 +166,7 @@ class Engine {
   bool is_staged_ = false;
   /// It has put off a call that the next batch can run.
   bool has_sequel_ = false;
+  Duration batch_patience_{};
   std::size_t batch_calls_ = 0;
   std::size_t batch_bytes_ = 0;
 

@@ -3,7 +3,7 @@
 namespace perdure::kit {
 namespace {
 
-constexpr std::size_t batches_in_flight_max = 4;
+constexpr std::size_t batches_in_flight_max = 8;
 constexpr Duration comparison_period = 24h;
 /// How often it looks whether that has passed. Its first look is at random within this, since
 /// servers that start together would all read their disks together.
@@ -38,6 +38,11 @@ void RecordSender::send() {
   in_flight_.push_back(last_sent_ = records.back().stamp.index);
   for (auto& [stamp, bytes] : records) log_->append(stamp, std::move(bytes));
   records.clear();
+}
+
+void RecordSender::hurry() {
+  log_->set_patience({});
+  log_->prepare_reply(last_sent_);
 }
 
 bool RecordSender::is_full() const { return in_flight_.size() >= batches_in_flight_max; }

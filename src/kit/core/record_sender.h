@@ -21,6 +21,8 @@ class RecordSender {
 
   /// After each batch, and after each flush.
   void send();
+  /// The records so far are to wait for no company.
+  void hurry();
   void note_flushed() { log_->note_flushed(flushed_ = replication_.flushed().index); }
 
   [[nodiscard]] volumes::RecordLog& log() const { return *log_; }

@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration complaint_after = 2s;
 constexpr Duration heartbeat_period = 1s;
+/// A reply that is this patient does not hurry the records of others.
+constexpr Duration hurry_below = 1ms;
 
 class OwnerLink final : public RecordLog {
  public:
@@ -33,10 +35,13 @@ class OwnerLink final : public RecordLog {
     beat();
   }
 
+  void set_patience(Duration patience) override { patience_ = patience; }
+
   void append(Stamp stamp, std::string record) override {
     ToOwner message;
     *message.mutable_stamp() = to_message(stamp);
     message.set_record(std::move(record));
+    add_patience(message);
     send_with_question(message);
   }
 
@@ -50,7 +55,12 @@ class OwnerLink final : public RecordLog {
   }
 
   // A busy server renews at half the lease, so that its reads never wait.
-  Instant prepare_reply(std::uint64_t /*index*/) override {
+  Instant prepare_reply(std::uint64_t index) override {
+    if (index > committed_ && patience_ < hurry_below && !is_hurried_) {
+      ToOwner message;
+      add_patience(message);
+      link_->send(message.SerializeAsString());
+    }
     const Instant now = loop_.now();
     if (now >= asked_.asked_at + lease / 2) {
       ToOwner message;
@@ -78,6 +88,11 @@ class OwnerLink final : public RecordLog {
   void beat() {
     link_->send({});
     heartbeat_.set_after(heartbeat_period, heartbeat_period / 2);
+  }
+
+  void add_patience(ToOwner& message) {
+    message.set_patience_us(patience_ / 1us);
+    is_hurried_ = patience_ < hurry_below;
   }
 
   void send_with_question(ToOwner& message) {
@@ -108,6 +123,9 @@ class OwnerLink final : public RecordLog {
   std::uint64_t committed_;
   bool has_started_ = false;
   bool has_room_ = true;
+  Duration patience_{};
+  /// No record is waiting long for company.
+  bool is_hurried_ = true;
   /// The latest that was asked, and that was confirmed. Those between are in `open_`.
   Question asked_;
   Question confirmed_;
