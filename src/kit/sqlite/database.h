@@ -177,6 +177,7 @@ class Database {
   [[nodiscard]] std::function<Result<>()> checkpoint_apart();
   /// Moves the log's pages into the main file, between transactions.
   Result<> checkpoint(Log log = Log::reused);
+  void skip_checkpoint_at_close();
   /// Between transactions, with nothing deferred.
   void vacuum();
   [[nodiscard]] bool has_logged_pages() const { return log_pages_ > 0; }

@@ -27,6 +27,13 @@ class ObjectFiles {
   Result<> apply(const Edit& edit);
   /// Makes the edits so far durable.
   Result<> sync();
+  /// Leaves that to the result's `sync`, which any thread may call.
+  [[nodiscard]] ObjectFiles split_off_unsynced() {
+    ObjectFiles other(folder_.parent_path());
+    other.unsynced_.swap(unsynced_);
+    other.is_folder_synced_ = is_folder_synced_;
+    return other;
+  }
 
  private:
   [[nodiscard]] Path path_of(std::uint64_t object) const;

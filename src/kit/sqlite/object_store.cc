@@ -175,6 +175,26 @@ void ObjectStore::undo(std::uint64_t first) {
   for (; end() > first; waiting_.pop_back()) forget(waiting_.back().edit);
 }
 
+std::shared_future<Result<>> ObjectStore::sync_ahead() {
+  if (!ahead_.valid() && std::exchange(synced_ahead_, first_) < first_) {
+    ahead_ = std::async(std::launch::deferred,
+                        [files = files_.split_off_unsynced()]() mutable { return files.sync(); });
+  }
+  return ahead_;
+}
+
+bool ObjectStore::has_synced_ahead() const {
+  return ahead_.valid() && ahead_.wait_for(0s) == std::future_status::ready;
+}
+
+Result<> ObjectStore::sync() {
+  // One that has failed is kept, and so fails every later sync.
+  if (ahead_.valid()) TRY(Result<>(ahead_.get()));
+  ahead_ = {};
+  synced_ahead_ = first_;
+  return files_.sync();
+}
+
 Result<> ObjectStore::settle(std::uint64_t end) {
   for (; first_ < end; ++first_, waiting_.pop_front()) {
     if (Result<> done = files_.apply(waiting_.front().edit); !done) {

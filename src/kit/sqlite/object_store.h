@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <future>
 #include <unordered_map>
 #include <vector>
 
@@ -38,7 +39,11 @@ class ObjectStore final : public Objects {
   void undo(std::uint64_t first);
   /// The edits before this one are committed, and go to the files. After ENOSPC the rest wait on.
   Result<> settle(std::uint64_t end);
-  Result<> sync() { return files_.sync(); }
+  Result<> sync();
+  /// Gives a sync of the edits that the files have, which any thread may run, and which `sync` then
+  /// waits for. Until that, it gives the same one. It is not valid if there is nothing to sync.
+  std::shared_future<Result<>> sync_ahead();
+  [[nodiscard]] bool has_synced_ahead() const;
 
  private:
   struct Waiting {
@@ -63,7 +68,10 @@ class ObjectStore final : public Objects {
   std::deque<Waiting> waiting_;
   std::uint64_t first_ = 0;
   std::unordered_map<std::uint64_t, std::vector<const Edit*>> waiting_for_;
-  /// What they may take on the disk.
+  /// It, or an earlier sync, has the edits before that number.
+  std::shared_future<Result<>> ahead_;
+  std::uint64_t synced_ahead_ = 0;
+  /// What the waiting edits may take on the disk.
   std::uint64_t waiting_bytes_ = 0;
   /// So much may be written before the disk is asked again what it has free.
   std::uint64_t room_bytes_ = 0;
