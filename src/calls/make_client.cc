@@ -32,7 +32,8 @@ class ChannelClient final : public Client {
   }
 
   Channel& channel_to(const std::string& server) override {
-    const auto [found, is_new] = channels_.try_emplace(server, loop_, network_, server, paths_, &trunks_);
+    const auto [found, is_new] =
+        channels_.try_emplace(server, loop_, network_, server, paths_, &trunks_);
     if (is_new) on_change({server});
     return found->second;
   }

@@ -48,9 +48,10 @@ Result<int> serve(const Options& options) {
 
 void add_copy_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  CLI::App& command = add_command(*app.get_subcommand("serve"),
-                                  {"copies", "Serve replicated volumes for the node that owns them"},
-                                  [options] { return serve(*options); });
+  CLI::App& command =
+      add_command(*app.get_subcommand("serve"),
+                  {"copies", "Serve replicated volumes for the node that owns them"},
+                  [options] { return serve(*options); });
   command.group("");
   command.add_option("--site-file", options->site_file, "The site.toml whose text is the input")
       ->required();

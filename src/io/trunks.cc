@@ -47,8 +47,9 @@ using Services = std::map<std::pair<std::uint16_t, std::string>, Accept>;
 /// One end. It is shared by its streams, by its running callback, and by the port that accepted it.
 class Trunk : public std::enable_shared_from_this<Trunk> {
  public:
-  Trunk(Loop& loop, std::unique_ptr<Link> link, std::shared_ptr<const Services> services = nullptr,
-        std::function<void()> on_end = [] {})
+  Trunk(
+      Loop& loop, std::unique_ptr<Link> link, std::shared_ptr<const Services> services = nullptr,
+      std::function<void()> on_end = [] {})
       : loop_(loop),
         link_(std::move(link)),
         services_(std::move(services)),
@@ -73,10 +74,9 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   }
 
  private:
-  struct Stream final
-      : Link,
-        boost::intrusive::list_base_hook<
-            boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  struct Stream final : Link,
+                        boost::intrusive::list_base_hook<
+                            boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     Stream(std::shared_ptr<Trunk> carrier, std::uint32_t own_number)
         : trunk(std::move(carrier)), number(own_number) {
       trunk->streams_.emplace(number, this);

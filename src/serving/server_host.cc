@@ -130,7 +130,8 @@ class ServerHost {
       : shared_(shared), node_(shared.trunks.dial(shared.owner, host_service)) {
     node_->start({.on_message = std::bind_front(&ServerHost::on_order, this),
                   .on_close = [](const Error& error) {
-                    spdlog::info("exiting, since the link to the node has ended: {}", error.message);
+                    spdlog::info("exiting, since the link to the node has ended: {}",
+                                 error.message);
                     ::_exit(0);
                   }});
     tell(ticket, "");

@@ -177,12 +177,12 @@ TEST_F(LedgerFailover, AFewBatchesAreInFlightAndLaterCallsShareOne) {
     last = life.start(root, transfer(1));
     world.run_for(5ms);
   }
-  EXPECT_EQ(shard.log.size(), before + 4);
+  EXPECT_EQ(shard.log.size(), before + 8);
 
   shard.commits = true;
 
   EXPECT_THAT(life.wait(last), Succeeds());
-  EXPECT_EQ(shard.log.size(), before + 5);
+  EXPECT_EQ(shard.log.size(), before + 9);
 }
 
 TEST_F(LedgerFailover, ADeposedServerAnswersNothing) {

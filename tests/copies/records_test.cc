@@ -64,6 +64,33 @@ struct Records : ::testing::Test {
   std::vector<kit::Replication::Record> log;
 };
 
+TEST_F(Records, AFlushHasEveryObjectWhetherOrNotTheirSyncAheadHasRun) {
+  const auto write = [&](std::uint64_t object, std::string_view bytes) {
+    ASSERT_THAT(writer->run([&](Database& db) { return db.objects().write(object, 0, bytes); }),
+                IsOk());
+    commit();
+  };
+  for (const std::string_view text : {"has run", "has not"}) {
+    write(0, text);
+    write(1, text);
+    kit::Backend::Job sync_ahead = writer->backend().flush_in_background();
+    ASSERT_TRUE(sync_ahead);
+    if (text == "has run") {
+      ASSERT_THAT(sync_ahead(), IsOk());
+      EXPECT_EQ(writer->backend().flush_within(), Duration{});
+    }
+    write(2, text);
+
+    ASSERT_THAT(writer->backend().flush(), IsOk());
+    disk.cut_power(serving);
+
+    EXPECT_THAT(Data::in(serving).objects,
+                ::testing::Each(::testing::StartsWith(std::string(text))));
+    fail_over();
+    commit();
+  }
+}
+
 TEST_F(Records, EachCopyHoldsJustWhatWasCommittedThroughRandomFaults) {
   std::minstd_rand random(1);
   Data committed = writer->data;

@@ -175,7 +175,8 @@ TEST(Trunks, ASmallMessagePassesAnotherStreamsLargeOnes) {
   Caller light(dialler, process, process.b->port->address());
   const std::string large = random_bytes(message_bytes_max - 1);
   std::size_t backlog_when_passed = 0;
-  light.link->start({.on_message = [&](auto) { backlog_when_passed = bulky.link->backlog_bytes(); }});
+  light.link->start(
+      {.on_message = [&](auto) { backlog_when_passed = bulky.link->backlog_bytes(); }});
 
   for (const std::string_view message : {std::string_view(large), {"between"}, {large}}) {
     bulky.link->send(message);
