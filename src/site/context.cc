@@ -1,5 +1,6 @@
 #include "site/context.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -26,6 +27,8 @@ void raise_open_file_limit() {
   if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
+  // Once there are threads, each doubling of the table stops their opens for an RCU grace period.
+  const Fd high(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, std::min<rlim_t>(limit.rlim_cur, 4096) - 1));
 }
 
 /// A part that was just killed gives up its folder a moment before its port.
