@@ -68,6 +68,9 @@ std::vector<Finding> examine(const Path& folder) {
   for (const guest::HostCheck& host : guest::check_host()) {
     findings.push_back({host.check, host.remedy});
   }
+  for (const guest::HostCheck& host : guest::check_optional_features()) {
+    findings.push_back({host.check, host.remedy, false});
+  }
   check_disk(folder, findings);
   rlimit files{};
   ::getrlimit(RLIMIT_NOFILE, &files);

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/cpu.h"
+#include "guest/host_features.h"
 #include "guest/saved.pb.h"
 
 namespace perdure::guest {
@@ -74,6 +75,28 @@ constexpr auto hints = std::to_array<Feature>({
     {"fsrm", more_features_leaf, edx, 4},
 });
 
+/// Hidden, but on a host that cannot trap cpuid, generated code sees them.
+constexpr auto extras = std::to_array<Feature>({
+    {"pclmulqdq", feature_leaf, ecx, 1},
+    {"aes", feature_leaf, ecx, 25},
+    {"avx512dq", more_features_leaf, ebx, 17},
+    {"adx", more_features_leaf, ebx, 19},
+    {"avx512ifma", more_features_leaf, ebx, 21},
+    {"sha_ni", more_features_leaf, ebx, 29},
+    {"avx512bw", more_features_leaf, ebx, 30},
+    {"avx512vl", more_features_leaf, ebx, 31},
+    {"avx512vbmi", more_features_leaf, ecx, 1},
+    {"avx512_vbmi2", more_features_leaf, ecx, 6},
+    {"gfni", more_features_leaf, ecx, 8},
+    {"vaes", more_features_leaf, ecx, 9},
+    {"vpclmulqdq", more_features_leaf, ecx, 10},
+    {"avx512_vnni", more_features_leaf, ecx, 11},
+    {"avx512_bitalg", more_features_leaf, ecx, 12},
+    {"avx512_vpopcntdq", more_features_leaf, ecx, 14},
+});
+/// Where a model keeps those. Their leaves have no such subleaf, so no program is told.
+constexpr std::uint32_t extras_subleaf = ~0U;
+
 /// The host's answer, with only the listed features and the bits of `mask`.
 CpuModel::Answer ask_host_features(std::uint32_t leaf, CpuModel::Answer mask) {
   const auto admit = [&](const Feature& feature) {
@@ -118,6 +141,7 @@ const CpuModel& CpuModel::of_this_machine() {
     cpu.add_identity();
     cpu.add_caches();
     cpu.add_xsave_layout();
+    if (!HostFeatures::get().traps_cpuid) cpu.add_unhidden_features();
     return cpu;
   }();
   return model;
@@ -177,6 +201,11 @@ void CpuModel::add_xsave_layout() {
   }
 }
 
+void CpuModel::add_unhidden_features() {
+  for (const std::uint32_t leaf : {feature_leaf, more_features_leaf})
+    entries_.push_back({leaf, extras_subleaf, host_cpuid(leaf)});
+}
+
 Result<CpuModel> CpuModel::restore(const SavedCpu& saved) {
   const auto& numbers = saved.answers();
   if (numbers.empty() || numbers.size() % numbers_per_entry != 0) {
@@ -211,7 +240,16 @@ CpuModel::Answer CpuModel::cpuid(std::uint32_t leaf, std::uint32_t subleaf) cons
 
 Result<> CpuModel::check_runs_on(const CpuModel& host) const {
   constexpr std::string_view way_out = "Resume it on a machine like the one that it started on";
-  const std::string names = lacking(host, [&](const Feature& each) { return has(*this, each); });
+  std::string names = lacking(host, [&](const Feature& each) { return has(*this, each); });
+  for (const Entry& entry : entries_) {
+    if (entry.subleaf != extras_subleaf) continue;
+    const Answer here = host_cpuid(entry.leaf);
+    for (const Feature& each : extras) {
+      const std::uint32_t lost = entry.answer[each.place] & ~here[each.place];
+      if (each.leaf == entry.leaf && (lost >> each.bit & 1) != 0)
+        names += fmt::format("{}{}", names.empty() ? "" : ", ", each.name);
+    }
+  }
   if (!names.empty()) {
     return fail(ENOTSUP, "this CPU lacks {}, which the program has seen. {}", names, way_out);
   }

@@ -42,6 +42,7 @@ class CpuModel {
   void add_identity();
   void add_caches();
   void add_xsave_layout();
+  void add_unhidden_features();
 
   /// Whatever is not here is answered with zeros.
   std::vector<Entry> entries_;

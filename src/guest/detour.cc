@@ -116,7 +116,9 @@ std::optional<Detour> Detour::plan(Address site, std::string_view code, std::siz
   relocator.add_jump("\xe9", site + displaced->end);
   std::optional<std::string> trampoline = relocator.code();
   if (!trampoline) return std::nullopt;
-  return Detour{"\xe9" + operand_bytes(*offset), displaced->end, address, std::move(*trampoline)};
+  std::string jump = "\xe9" + operand_bytes(*offset);
+  jump.resize(displaced->end, '\x90');
+  return Detour{std::move(jump), address, std::move(*trampoline)};
 }
 
 }  // namespace perdure::guest

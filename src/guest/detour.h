@@ -25,10 +25,8 @@ struct Detour {
   static std::optional<Detour> plan(Address site, std::string_view code, std::size_t replaced_bytes,
                                     std::string_view prologue, const MemoryMap& map);
 
-  /// Replaces the first bytes at the site.
+  /// Replaces the displaced instructions. It ends in nops, so that the code can still be decoded.
   std::string jump;
-  /// From the site to where the trampoline jumps back.
-  std::size_t displaced_bytes = 0;
   Address trampoline_address = 0;
   /// Each displaced instruction starts as far from the first as it did.
   std::string trampoline;

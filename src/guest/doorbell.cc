@@ -2,12 +2,15 @@
 
 #include <linux/seccomp.h>
 #include <poll.h>
+#include <sys/epoll.h>
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
 #include <utility>
 
+#include "guest/host_features.h"
 #include "io/expected_waker.h"
 
 namespace perdure::guest {
@@ -24,11 +27,23 @@ bool send(int listener, seccomp_notif_resp reply) {
 
 }  // namespace
 
+Result<> Doorbell::watch_for_death(pid_t stub) {
+  if (HostFeatures::get().listener_tells_of_death) return {};
+  process_ = Fd(static_cast<int>(::syscall(SYS_pidfd_open, stub, 0)));
+  if (process_) either_ = Fd(::epoll_create1(EPOLL_CLOEXEC));
+  epoll_event readable{.events = EPOLLIN};
+  for (const int source : {listener_.get(), process_.get()}) {
+    if (!either_ || ::epoll_ctl(either_.get(), EPOLL_CTL_ADD, source, &readable) != 0)
+      return fail_errno("cannot watch the host process");
+  }
+  return {};
+}
+
 bool Doorbell::wait(Duration patience) {
-  pollfd watched{.fd = fd(), .events = POLLIN};
+  std::array<pollfd, 2> watched{{{listener_.get(), POLLIN}, {process_.get(), POLLIN}}};
   const timespec timeout{patience / 1s, patience % 1s / 1ns};
-  ::ppoll(&watched, 1, &timeout, nullptr);
-  events_ = watched.revents;
+  ::ppoll(watched.data(), process_ ? 2 : 1, &timeout, nullptr);
+  events_ = watched[1].revents != 0 ? short{POLLHUP} : watched[0].revents;
   return events_ != 0;
 }
 
@@ -38,23 +53,24 @@ Doorbell::Heard Doorbell::listen() {
   const short events = std::exchange(events_, 0);
   if ((events & POLLHUP) != 0) return {Heard::Kind::death};
   seccomp_notif call{};
-  if ((events & POLLIN) == 0 || ::ioctl(fd(), SECCOMP_IOCTL_NOTIF_RECV, &call) != 0) return {};
+  if ((events & POLLIN) == 0 || ::ioctl(listener_.get(), SECCOMP_IOCTL_NOTIF_RECV, &call) != 0)
+    return {};
   return {call.data.nr == SYS_clone ? Heard::Kind::wish_for_thread : Heard::Kind::ring,
           static_cast<pid_t>(call.pid), call.id};
 }
 
 void Doorbell::answer(std::uint64_t ring, Cpu cpu) {
   if (std::exchange(cpu_, cpu) != cpu) {
-    ::ioctl(fd(), set_flags, cpu == Cpu::same ? sync_wake_up : 0);
+    ::ioctl(listener_.get(), set_flags, cpu == Cpu::same ? sync_wake_up : 0);
   }
   // It fails only if the stub is dead or frozen, and the next `listen` tells which.
-  send(fd(), {.id = ring});
+  send(listener_.get(), {.id = ring});
   io::expected_waker = cpu == Cpu::same ? fd() : -1;
 }
 
 bool Doorbell::grant(std::uint64_t wish) {
   // The filter has checked the flags, which are in a register and so cannot have changed.
-  return send(fd(), {.id = wish, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE});
+  return send(listener_.get(), {.id = wish, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE});
 }
 
 }  // namespace perdure::guest

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/fd.h"
+#include "base/result.h"
 #include "base/time.h"
 
 namespace perdure::guest {
@@ -28,6 +29,8 @@ class Doorbell {
   enum class Cpu : std::uint8_t { any, same };
 
   explicit Doorbell(Fd listener) : listener_(std::move(listener)) {}
+  /// Comes first. It does nothing if the listener itself would tell of that.
+  Result<> watch_for_death(pid_t stub);
 
   /// True once `listen` has something to say.
   bool wait(Duration patience);
@@ -38,10 +41,13 @@ class Doorbell {
   bool grant(std::uint64_t wish);
 
   /// Readable when `listen` has something to say.
-  [[nodiscard]] int fd() const { return listener_.get(); }
+  [[nodiscard]] int fd() const { return either_ ? either_.get() : listener_.get(); }
 
  private:
   Fd listener_;
+  /// Only on an older Linux: the stub's pidfd, and an epoll of that and the listener.
+  Fd process_;
+  Fd either_;
   /// What `wait` has seen, and `listen` has not yet taken.
   short events_ = 0;
   Cpu cpu_ = Cpu::any;

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include "guest/address_space.h"
+#include "guest/host_features.h"
 
 namespace perdure::guest {
 namespace {
@@ -52,9 +53,27 @@ std::vector<HostCheck> check_host() {
   };
   Trials trials;
   if (passes("an x86-64-v3 CPU", CpuModel::of_this_machine().check_baseline()) &&
-      passes("seccomp, userfaultfd, and traps on cpuid and rdtsc", trials.start_stub()) &&
+      passes("seccomp, userfaultfd, and a trap on rdtsc", trials.start_stub()) &&
       passes("access to a program's memory", trials.reach_memory())) {
     passes("dirty-page tracking", trials.track_writes());
+  }
+  return checks;
+}
+
+std::vector<HostCheck> check_optional_features() {
+  const HostFeatures& features = HostFeatures::get();
+  std::vector<HostCheck> checks{
+      {"tracking of writes by the kernel", features.tracks_writes,
+       "each checkpoint stops a program to hash all its memory, for about 0.3 s a GiB, and a "
+       "resume reads it all first; Linux 6.7 avoids that"},
+      {"cpuid faulting", features.traps_cpuid,
+       "code is patched as it loads, each system call takes longer, and a process that starts here "
+       "resumes only on a CPU with all of this one's features; a CPU that lists cpuid_fault in "
+       "/proc/cpuinfo avoids that"},
+      {"word of a program's death from seccomp", features.listener_tells_of_death,
+       "each process takes three of its node's descriptors, not one; Linux 6.11 avoids that"}};
+  for (HostCheck& check : checks) {
+    if (check.ok) check.remedy.clear();
   }
   return checks;
 }

@@ -46,12 +46,9 @@ Refusal explain(stub::Step step) {
       return {"to change to the program's user", "Give the node CAP_SETUID and CAP_SETGID"};
     case stub::Step::track_writes:
       return {"userfaultfd write protection",
-              "Use a kernel with CONFIG_USERFAULTFD, and in a container allow the userfaultfd "
-              "system call"};
+              "Use a kernel with CONFIG_USERFAULTFD, and in a container Perdure's seccomp.json"};
     case stub::Step::trap_cpuid:
-      return {"cpuid faulting",
-              "Use a machine that lists cpuid_fault in /proc/cpuinfo: Intel since Ivy Bridge, or "
-              "AMD since Zen 4 with Linux 6.17"};
+      return {"cpuid faulting", "In a container, use Perdure's seccomp.json"};
     case stub::Step::trap_rdtsc:
       return {"to trap rdtsc", "Use a kernel that has PR_SET_TSC"};
     case stub::Step::filter_calls:
@@ -136,7 +133,7 @@ Result<> HostProcess::fetch_doorbell(int channel) {
   char byte = 0;
   if (::recv(channel, &byte, 1, MSG_DONTWAIT) != 1) return std::unexpected(cause_of_exit());
   doorbell_ = Doorbell(TRY(borrow(stub::listener_fd)));
-  return {};
+  return doorbell_.watch_for_death(pid_);
 }
 
 Result<Fd> HostProcess::borrow(int descriptor) {

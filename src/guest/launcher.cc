@@ -3,12 +3,10 @@
 #include <fcntl.h>
 #include <spawn.h>
 #include <sys/mman.h>
-#include <sys/utsname.h>
 #include <sys/wait.h>
 
 #include <array>
 #include <csignal>
-#include <cstring>
 #include <span>
 #include <vector>
 
@@ -21,22 +19,17 @@
 namespace perdure::guest {
 namespace {
 
-/// MFD_EXEC, which Debian 12's headers lack.
+/// MFD_EXEC, from Linux 6.3. Before that every memfd is executable.
 constexpr unsigned memfd_executable = 0x10;
 /// Where the child finds the stub's file. The stub closes it.
 constexpr int executable_fd = stub::shared_fd + 1;
 
 Path path_of(int fd) { return fmt::format("/proc/self/fd/{}", fd); }
 
-/// An older one would not say that a stub has died until it had been reaped.
-Result<> check_linux() {
-  utsname host{};
-  if (::uname(&host) == 0 && ::strverscmp(host.release, "6.11") >= 0) return {};
-  return fail(ENOTSUP, "this is Linux {}. Use 6.11 or later", host.release);
-}
-
 Result<Fd> make_stub_file() {
-  Fd file(::memfd_create("perdure-stub", MFD_CLOEXEC | MFD_ALLOW_SEALING | memfd_executable));
+  constexpr unsigned flags = MFD_CLOEXEC | MFD_ALLOW_SEALING;
+  Fd file(::memfd_create("perdure-stub", flags | memfd_executable));
+  if (!file && errno == EINVAL) file = Fd(::memfd_create("perdure-stub", flags));
   if (!file) {
     return fail_errno("cannot make an executable memfd, which takes vm.memfd_noexec below 2");
   }
@@ -90,7 +83,6 @@ Result<pid_t> spawn_with(std::span<const int> sources) {
 }  // namespace
 
 Result<std::unique_ptr<Launcher>> Launcher::create() {
-  TRY(check_linux());
   Fd stub = TRY(make_stub_file());
   std::array<int, 2> ends{};
   if (::pipe2(ends.data(), O_CLOEXEC) != 0) return fail_errno("cannot make a pipe");

@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "guest/memory_map.h"
 #include "guest/open_pages.h"
+#include "guest/page_hashes.h"
 #include "guest/use_survey.h"
 #include "guest/written_pages.h"
 #include "image/page_store.h"
@@ -74,6 +75,7 @@ class PageKeeper {
   Result<WrittenPages> take_written(std::uint64_t pages_max = 0);
   /// On the loop. True if it found all the dirty pages.
   Result<bool> scan(std::uint64_t pages_max);
+  [[nodiscard]] image::Ranges private_ranges() const;
   [[nodiscard]] image::Ranges take_owed();
   [[nodiscard]] bool should_begin_survey(Instant now) const;
   Result<> fetch(Range range);
@@ -85,6 +87,8 @@ class PageKeeper {
   image::PageStore store_;
   UseSurvey survey_;
   OpenPages open_;
+  /// Only on a host that cannot track writes. That has no rounds, surveys or absent pages.
+  PageHashes hashes_;
   bool is_frugal_ = false;
 
   std::shared_ptr<image::AbsentPages> absent_;

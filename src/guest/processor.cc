@@ -7,6 +7,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "guest/cpuid_sites.h"
 #include "guest/host_process.h"
 
 namespace perdure::guest {
@@ -19,6 +20,7 @@ Processor::Processor(HostProcess& host, HostThread& thread, Memory& memory, cons
 
 void Processor::resume() {
   interrupt_wanted_ = false;
+  std::ignore = patch_new_code(host_, memory_);
   memory_.pages().on_resume();
   host_.resume(thread_, registers_);
 }
@@ -86,7 +88,7 @@ std::optional<Stop> Processor::explain_protection_fault() {
       memory_.accessible(registers_.rip, rdtscp_instruction.size(), PROT_READ);
   const std::string code = memory_.read_bytes(registers_.rip, size).value_or("");
 
-  if (code.starts_with(cpuid_instruction)) {
+  if (code.starts_with(cpuid_instruction) || code.starts_with(patched_cpuid_instruction)) {
     const CpuModel::Answer answer = cpu_.cpuid(static_cast<std::uint32_t>(registers_.rax),
                                                static_cast<std::uint32_t>(registers_.rcx));
     registers_.rax = answer[0];

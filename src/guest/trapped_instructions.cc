@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "guest/host_features.h"
+
 namespace perdure::guest {
 namespace {
 
@@ -37,8 +39,12 @@ bool sets_protection(Kind kind) {
 }  // namespace
 
 void TrappedInstructions::before_change(const stub::Command& change, const CodeSurvey* survey) {
-  if (stay_on_ || !sets_protection(change.kind)) return;
   const bool is_code = (change.protection & PROT_EXEC) != 0;
+  if ((is_code || change.kind == Kind::discard) && !HostFeatures::get().traps_cpuid) {
+    const image::Address start = change.kind == Kind::move ? change.argument : change.address;
+    new_code_.push_back({start, start + change.size});
+  }
+  if (stay_on_ || !sets_protection(change.kind)) return;
   const image::Range offsets{change.argument, change.argument + change.size};
   if (is_code &&
       (change.kind != Kind::map || (change.protection & PROT_WRITE) != 0 || survey == nullptr ||

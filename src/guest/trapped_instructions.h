@@ -4,8 +4,10 @@
 #include <functional>
 #include <map>
 #include <string_view>
+#include <utility>
 
 #include "guest/code_survey.h"
+#include "image/ranges.h"
 #include "stub/abi.h"
 
 namespace perdure::guest {
@@ -36,6 +38,9 @@ class TrappedInstructions {
   void on_trapped(std::uint8_t trap);
   /// True if this was the cause of an access fault there. The program should then just go on.
   [[nodiscard]] bool on_fault(image::Address address);
+  /// On a host that cannot trap cpuid: the pages that may have become code since this was last
+  /// asked, in any order.
+  [[nodiscard]] image::Ranges take_new_code() { return std::exchange(new_code_, {}); }
 
  private:
   struct Page {
@@ -56,6 +61,7 @@ class TrappedInstructions {
   std::map<image::Address, Page> pages_;
   std::array<Trap, 2> traps_{{{stub::traps_cpuid}, {stub::traps_rdtsc}}};
   std::uint8_t host_traps_ = stub::traps_cpuid | stub::traps_rdtsc;
+  image::Ranges new_code_;
   bool has_new_pages_ = false;
   bool stay_on_ = false;
 };

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <sstream>
 
 #include "base/file.h"
 #include "guest/memory_map.h"
@@ -40,7 +41,7 @@ Result<bool> scan(int pagemap, ScanRequest request, Take take) {
   request.vec_len = found.size();
   do {
     const int count = ::ioctl(pagemap, pagemap_scan, &request);
-    if (count < 0) return fail_errno("PAGEMAP_SCAN, which takes Linux 6.7, failed");
+    if (count < 0) return fail_errno("PAGEMAP_SCAN failed");
     if (request.walk_end <= request.start) return fail(ESRCH, "the host killed the process");
     std::ranges::for_each(std::span(found).first(count), take);
     request.start = request.walk_end;
@@ -86,7 +87,29 @@ bool fit(Range& piece, std::span<const Range> ranges) {
   return is_inside;
 }
 
+/// The host's mappings that hold any page of their own.
+Result<image::Ranges> find_used_mappings(pid_t pid) {
+  std::istringstream text(TRY(read_file(fmt::format("/proc/{}/smaps", pid))));
+  image::Ranges used;
+  Range mapping;
+  for (std::string label, rest; text >> label && std::getline(text, rest);) {
+    if (const std::size_t dash = label.find('-'); dash != std::string::npos) {
+      mapping = {std::strtoull(label.c_str(), nullptr, 16),
+                 std::strtoull(&label[dash + 1], nullptr, 16)};
+    } else if ((label == "Anonymous:" || label == "Swap:") && !rest.ends_with(" 0 kB")) {
+      image::extend(used, mapping);
+    }
+  }
+  return used;
+}
+
 }  // namespace
+
+bool Pagemap::can_scan() {
+  const Result<Fd> own = open_file("/proc/self/pagemap", O_RDONLY);
+  ScanRequest nothing{.size = sizeof nothing};
+  return own && ::ioctl(own->get(), pagemap_scan, &nothing) == 0;
+}
 
 Result<Pagemap> Pagemap::open(pid_t pid) {
   return Pagemap(TRY(open_file(fmt::format("/proc/{}/pagemap", pid), O_RDONLY)));
@@ -119,6 +142,36 @@ Result<image::Ranges> Pagemap::list_own() const {
   WrittenPages pages;
   TRY(scan_own(file_.get(), {.start = user_range.start, .end = user_range.end}, true, pages));
   return std::move(pages.dirty);
+}
+
+Result<image::Ranges> Pagemap::list_own_among(std::span<const Range> mappings, pid_t pid) const {
+  constexpr std::uint64_t present_or_swapped = 3ULL << 62;
+  constexpr std::uint64_t of_file = 1ULL << 61;
+  // So much is mostly reservations.
+  constexpr std::uint64_t many_pages = 1 << 18;
+  image::Ranges used;
+  if (image::count_pages(mappings) > many_pages)
+    mappings = used = image::intersect(mappings, TRY(find_used_mappings(pid)));
+
+  image::Ranges own;
+  std::vector<std::uint64_t> entries(4096);
+  for (Range rest : mappings) {
+    while (rest.size() > 0) {
+      const auto part =
+          std::span(entries).first(std::min(entries.size(), rest.size() / page_bytes));
+      const auto offset = static_cast<off_t>(rest.start / page_bytes * sizeof part[0]);
+      if (std::cmp_not_equal(::pread(file_.get(), part.data(), part.size_bytes(), offset),
+                             part.size_bytes())) {
+        return fail(ESRCH, "the host killed the process");
+      }
+      for (const std::uint64_t entry : part) {
+        if ((entry & present_or_swapped) != 0 && (entry & of_file) == 0)
+          image::extend(own, image::page_at(rest.start));
+        rest.start += page_bytes;
+      }
+    }
+  }
+  return own;
 }
 
 }  // namespace perdure::guest

@@ -23,6 +23,8 @@ struct WrittenPages {
 class Pagemap {
  public:
   static Result<Pagemap> open(pid_t pid);
+  /// False if this Linux lacks PAGEMAP_SCAN, which all but `list_own_among` need.
+  [[nodiscard]] static bool can_scan();
 
   /// The pages that the program or the node has written since they were last protected. They are
   /// protected again, but for those in `left_open`. A page that still shows its file is never among
@@ -32,6 +34,9 @@ class Pagemap {
                                                   std::uint64_t pages_max = 0) const;
   /// Every page that differs from what its mapping starts with. Changes nothing.
   [[nodiscard]] Result<image::Ranges> list_own() const;
+  /// The same, for the private mappings of process `pid`. It looks at each of their pages.
+  [[nodiscard]] Result<image::Ranges> list_own_among(std::span<const image::Range> mappings,
+                                                     pid_t pid) const;
 
  private:
   explicit Pagemap(Fd file) : file_(std::move(file)) {}

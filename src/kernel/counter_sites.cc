@@ -17,7 +17,7 @@ constexpr std::uint32_t stops_before_patch = 4;
 constexpr std::uint32_t faults_before_undoing = 256;
 
 Result<> patch(System& system, Space& space, Address address, CounterSite& site) {
-  if (!is_file_code(space, {address, address + Detour::jump_bytes})) return fail(EACCES);
+  if (!is_file_code(space, {address, address + Detour::code_bytes})) return fail(EACCES);
   halt_threads(system, space);
   space.notes.probes.remove(space, {address, address + Detour::code_bytes});
   const std::string code = code_for_detour(space, address);
@@ -25,7 +25,7 @@ Result<> patch(System& system, Space& space, Address address, CounterSite& site)
   if (!detour) return fail(ENOTSUP);
   TRY(install_detour(space, address, *detour));
   site.trampoline = detour->trampoline_address;
-  site.original = code.substr(0, Detour::jump_bytes);
+  site.original = code.substr(0, detour->jump.size());
   site.jump = detour->jump;
   return {};
 }
@@ -51,11 +51,11 @@ bool follow_moved_instruction(System& system, Thread& thread) {
   auto& [address, site] = *found;
   // Other code may have been mapped there since. Or the fault came just before the patch was
   // undone.
-  const Result<std::string> code = space.memory().read_bytes(address, Detour::jump_bytes);
+  const Result<std::string> code = space.memory().read_bytes(address, site.jump.size());
   if (!code || (*code != site.jump && *code != site.original)) return false;
   thread.registers.rip = site.trampoline + CounterPatch::moved_offset(place - address);
   if (++site.faults == faults_before_undoing &&
-      is_file_code(space, {address, address + Detour::jump_bytes})) {
+      is_file_code(space, {address, address + site.jump.size()})) {
     halt_threads(system, space);
     std::ignore = write_code(space, address, site.original);
   }

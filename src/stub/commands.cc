@@ -130,8 +130,10 @@ void run_commands(Mailbox& mailbox) {
 }
 
 void trap_instructions(std::uint64_t traps) {
-  require(Step::trap_cpuid,
-          system_call(SYS_arch_prctl, ARCH_SET_CPUID, (traps & traps_cpuid) != 0 ? 0 : 1));
+  const long result =
+      system_call(SYS_arch_prctl, ARCH_SET_CPUID, (traps & traps_cpuid) != 0 ? 0 : 1);
+  // The node has had the same answer, and patches the instruction instead.
+  if (result != -ENODEV) require(Step::trap_cpuid, result);
   require(Step::trap_rdtsc,
           system_call(SYS_prctl, PR_SET_TSC,
                       (traps & traps_rdtsc) != 0 ? PR_TSC_SIGSEGV : PR_TSC_ENABLE));

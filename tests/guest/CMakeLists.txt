@@ -15,3 +15,9 @@ guest_subject(static_pie -static-pie)
 guest_subject(dynamic -no-pie)
 guest_subject(dynamic_pie -pie)
 target_compile_definitions(guest_test PRIVATE SUBJECTS="${CMAKE_CURRENT_BINARY_DIR}/subjects")
+
+# Those that do not ask for a quick path also pass where the host has none.
+add_test(NAME LesserHost.AddressSpaces
+         COMMAND ${PROJECT_SOURCE_DIR}/tools/confined ${CMAKE_CURRENT_SOURCE_DIR}/lesser_host.json
+                 $<TARGET_FILE:guest_test> --gtest_filter=-PagingTest.*:AddressSpaceTest.Cpuid*:*HugeReservation*)
+set_tests_properties(LesserHost.AddressSpaces PROPERTIES TIMEOUT 600)

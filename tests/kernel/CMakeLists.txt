@@ -23,3 +23,8 @@ foreach(source IN LISTS sources)
 endforeach()
 kernel_program(hello_dynamic programs/hello.c)
 kernel_program(instructions_dynamic programs/instructions.c)
+
+add_test(NAME LesserHost.Programs
+         COMMAND ${PROJECT_SOURCE_DIR}/tools/confined ${PROJECT_SOURCE_DIR}/tests/guest/lesser_host.json
+                 $<TARGET_FILE:kernel_test> --gtest_filter=Instructions.*:*/memory:*/children:Counters.*)
+set_tests_properties(LesserHost.Programs PROPERTIES TIMEOUT 600)

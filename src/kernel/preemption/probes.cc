@@ -71,12 +71,12 @@ void Probes::plant(Space& space, std::span<const Address> sites) {
     const std::size_t slot = free_slot();
     const std::string code = code_for_detour(space, site);
     const auto detour = ProbePatch::plan(site, code, slot, space.memory().layout());
-    if (!detour || is_patched(space, {site, site + detour->displaced_bytes}) ||
+    if (!detour || is_patched(space, {site, site + detour->jump.size()}) ||
         !install_detour(space, site, *detour)) {
       continue;
     }
     const Address start = detour->trampoline_address;
-    probes_[site] = {.original = code.substr(0, detour->displaced_bytes),
+    probes_[site] = {.original = code.substr(0, detour->jump.size()),
                      .jump = detour->jump,
                      .trampoline = {start, start + detour->trampoline.size()},
                      .slot = slot,

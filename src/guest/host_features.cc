@@ -1,0 +1,57 @@
+#include "guest/host_features.h"
+
+#include <asm/prctl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <poll.h>
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "base/fd.h"
+#include "base/lifetime.h"
+#include "guest/written_pages.h"
+
+namespace perdure::guest {
+namespace {
+
+/// A child makes a listener among this process's descriptors, and exits.
+bool try_listener() {
+  void* const page =
+      ::mmap(nullptr, sizeof(int), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (page == MAP_FAILED) return false;
+  const Hold unmap([&] { ::munmap(page, sizeof(int)); });
+  int& descriptor = *static_cast<int*>(page) = -1;
+
+  const auto child = static_cast<pid_t>(::syscall(SYS_clone, CLONE_FILES | SIGCHLD, 0, 0, 0, 0));
+  if (child < 0) return false;
+  if (child == 0) {
+    sock_filter allow{.code = BPF_RET | BPF_K, .k = SECCOMP_RET_ALLOW};
+    const sock_fprog filter{1, &allow};
+    ::syscall(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    descriptor = static_cast<int>(
+        ::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_NEW_LISTENER, &filter));
+    ::syscall(SYS_exit, 0);
+  }
+  const Hold reap([&] { ::waitpid(child, nullptr, 0); });
+  siginfo_t ending{};
+  if (TEMP_FAILURE_RETRY(::waitid(P_PID, child, &ending, WEXITED | WNOWAIT)) != 0) return false;
+  const Fd listener(descriptor);
+  pollfd watched{.fd = listener.get()};
+  return ::poll(&watched, 1, 0) == 1 && (watched.revents & POLLHUP) != 0;
+}
+
+}  // namespace
+
+const HostFeatures& HostFeatures::get() {
+  static const HostFeatures features{
+      .tracks_writes = Pagemap::can_scan(),
+      .traps_cpuid = ::syscall(SYS_arch_prctl, ARCH_SET_CPUID, 1) == 0 || errno != ENODEV,
+      .listener_tells_of_death = try_listener()};
+  return features;
+}
+
+}  // namespace perdure::guest

@@ -1,0 +1,85 @@
+"""A site on an older Linux with no cpuid faulting, and in a container. Seccomp stands in for both.
+
+tools/on-debian-kernel runs tests on the real one.
+"""
+
+import subprocess
+
+import pytest
+from conftest import PERDURE, ROOT, SANITIZED
+from crashes import await_life, crash
+
+LESSER_HOST = [ROOT / "tools" / "confined", ROOT / "tests" / "guest" / "lesser_host.json"]
+CONTAINER = [ROOT / "tools" / "confined", ROOT / "packaging" / "seccomp.json"]
+
+# std::random_device uses rdseed if cpuid shows it, and no replay could repeat that.
+GAMBLER = """#include <unistd.h>
+#include <iostream>
+#include <numeric>
+#include <random>
+int main() {
+  std::vector<unsigned long> heap(1 << 20);
+  for (std::random_device chance;; usleep(20000)) {
+    const unsigned drawn = chance();
+    heap[drawn % heap.size()] += drawn;
+    std::cout << drawn << ' ' << std::reduce(heap.begin(), heap.end()) << std::endl;
+  }
+}"""
+
+
+def start_gambler(site, folder):
+    subprocess.run(["c++", "-O1", "-xc++", "-", "-o", folder / "gambler"], input=GAMBLER, text=True,
+                   check=True)
+    site.run("run", "--detach", "--name", "gambler", "--", folder / "gambler")
+
+
+def await_more_draws(site, resumes):
+    """Every sum must be that of all the draws that were ever shown."""
+    await_life(site, "gambler", resumes, 0)
+    site.run("checkpoint", "gambler")
+    site.wait_for_lines("gambler", site.run("logs", "gambler").stdout.count("\n") + 3)
+    total = 0
+    for line in site.run("logs", "gambler").stdout.splitlines():
+        drawn, shown = map(int, line.split())
+        total += drawn
+        assert shown == total
+    return await_life(site, "gambler", resumes, 0)
+
+
+@pytest.mark.parametrize("host", [LESSER_HOST, CONTAINER], ids=["lesser", "container"])
+def test_a_process_survives_crashes(empty_site, host_folder, host):
+    if SANITIZED and host == CONTAINER:
+        pytest.skip("the sanitizers make system calls that the profile refuses")
+    empty_site.command = [*host, PERDURE]
+    site = empty_site.up(nodes=3)
+    site.command = [PERDURE]
+    start_gambler(site, host_folder)
+
+    crash(site, await_more_draws(site, 0), "process")
+    process = await_more_draws(site, 1)
+    site.command = [*host, PERDURE]
+    crash(site, process, "site")
+
+    await_more_draws(site, 2)
+
+
+def test_a_process_goes_from_a_host_with_every_feature_to_one_with_none_and_back(lone, host_folder):
+    start_gambler(lone, host_folder)
+
+    for resumes, host in enumerate([LESSER_HOST, LESSER_HOST, []]):
+        process = await_more_draws(lone, resumes)
+        lone.command = [*host, PERDURE]
+        crash(lone, process, "site")
+        lone.command = [PERDURE]
+
+    await_more_draws(lone, 3)
+
+
+def test_doctor_passes_a_lesser_host_and_states_each_price(empty_site):
+    empty_site.command = [*LESSER_HOST, PERDURE]
+
+    report = empty_site.json("doctor")
+
+    prices = " ".join(check["remedy"] for check in report["checks"])
+    assert report["ok"]
+    assert "hash all its memory" in prices and "patched" in prices and "descriptors" in prices
