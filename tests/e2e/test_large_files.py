@@ -27,6 +27,9 @@ for turn in itertools.count():
     else:
         print(zlib.crc32(view[wanted << 20:wanted + 1 << 20]), flush=True)
 """
+MAP = """
+import mmap, os, signal
+view = mmap.mmap(os.open("/data/matrix", os.O_RDONLY), 0, access=mmap.ACCESS_READ)"""
 
 
 class Readers:
@@ -108,6 +111,48 @@ def test_a_shared_folders_file_is_held_once_and_freed_when_it_is_unmapped(lone):
     eventually(lambda: lazy_bytes(lone) == [])
     eventually(lambda: len(lone.query(
         "storage-0", "SELECT 1 FROM holds JOIN objects ON object = id WHERE kept")) <= 1)
+
+
+@pytest.mark.pinned
+def test_a_page_waits_for_its_server_and_ps_says_so(lone):
+    put(lone, b"m" * MIB)
+    lone.run("run", "--detach", "--name", "read", "--mount", "/data=storage-0",
+             "--", "/usr/bin/python3", "-Suc", MAP + """
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+print("mapped"); signal.sigwait([signal.SIGUSR1]); print(view[-1:])""")
+    lone.wait_for_lines("read", 1)
+    lone.kill("storage-0")
+    lone.run("kill", "--signal", "USR1", "read")
+    lone.wait_for("read", lambda process: process["waiting_for"] == "storage-0, for a mapped file")
+
+    lone.up()
+
+    lone.run("wait", "read")
+    assert lone.run("logs", "read").stdout == "mapped\nb'm'\n"
+
+
+def test_a_file_that_is_larger_than_its_nodes_memory_is_read_twice(empty_site):
+    site = empty_site
+    site.run("up", "--nodes", 1, "--only", "names-0")
+    described = site.dir / "site.toml"
+    described.write_text(
+        described.read_text().replace("[[machine]]\n", "[[machine]]\nmemory_mib = 128\n"))
+    site.up()
+    with (site.dir / "storage-0/files/matrix").open("wb") as file:
+        for number in range(200):
+            file.seek(number * MIB)
+            file.write(bytes([number]))
+    site.run("run", "--detach", "--name", "read", "--mount", "/data=storage-0",
+             "--", "/usr/bin/python3", "-Suc", MAP + """
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+while True: print(sum(view[::1 << 16])); signal.sigwait([signal.SIGUSR1])""")
+    site.wait_for_lines("read", 1)
+    eventually(lambda: sum(lazy_bytes(site)) <= 128 * MIB)
+
+    site.run("kill", "--signal", "USR1", "read")
+
+    site.wait_for_lines("read", 2)
+    assert site.run("logs", "read").stdout.split() == [str(sum(range(200)))] * 2
 
 
 def bytes_written_by(pid):

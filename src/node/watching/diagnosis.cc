@@ -218,6 +218,12 @@ std::optional<Stuck> diagnose(const Life& life, const process::Facilities& facil
                               ShardId shard, Duration after) {
   const std::optional<Suspect> suspect = find_suspect(life, facilities, after);
   if (!suspect) {
+    if (const auto wait = life.page_wait(); wait && facilities.loop.now() - wait->since >= after) {
+      Stuck stuck = make_stuck(Stuck::server, "waits for " + life.waiting_for(),
+                               facilities.loop.now() - wait->since);
+      stuck.set_server_name(wait->server);
+      return stuck;
+    }
     const Duration still = facilities.loop.now() - life.stirred_at();
     return still >= after && life.kernel() != nullptr ? find_deadlock(life, still) : std::nullopt;
   }

@@ -68,7 +68,12 @@ class Life {
   // The rest need a live one.
 
   [[nodiscard]] std::uint64_t resumes() const { return outside_.clocks().resumes().count; }
-  [[nodiscard]] std::string waiting_for() const { return outside_.dispatcher()->waiting_for(); }
+  /// Set while a file that it maps lacks a page, and its server is away.
+  [[nodiscard]] std::optional<PageWait> page_wait() const { return outside_.host().page_wait(); }
+  [[nodiscard]] std::string waiting_for() const {
+    const std::optional<PageWait> wait = page_wait();
+    return wait ? wait->server + ", for a mapped file" : outside_.dispatcher()->waiting_for();
+  }
   [[nodiscard]] const Dispatcher& dispatcher() const { return *outside_.dispatcher(); }
   /// What its queues are to be told if it ends now.
   [[nodiscard]] calls::Parting parting() const { return outside_.parting(); }
@@ -102,7 +107,10 @@ class Life {
   void checkpoint(Task done);
   /// Asks for one that nobody waits for.
   void checkpoint_early() { checkpointer_.want(store::Urgency::background); }
-  [[nodiscard]] bool has_unsaved_work() const { return checkpointer_.is_pending(); }
+  [[nodiscard]] bool has_unsaved_work() const {
+    // A checkpoint may wait for that page, which is no sign of overload.
+    return checkpointer_.is_pending() && !page_wait();
+  }
   /// The program gets no further than its next checkpoint.
   void hold() { is_held_ = true; }
   [[nodiscard]] bool is_held() const { return is_held_; }

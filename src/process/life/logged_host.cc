@@ -28,6 +28,10 @@ void LoggedHost::save(const CallTable& table, Image& image, CheckpointWriter::Dr
   }
 }
 
+std::optional<PageWait> LoggedHost::page_wait() const {
+  return snapshots_ != nullptr ? snapshots_->find_wait(files_) : std::nullopt;
+}
+
 bool LoggedHost::is_fresh() {
   tape_.catch_up();
   return tape_.is_live();

@@ -36,6 +36,7 @@ class LoggedHost final : public outside::Host {
   /// Names the files that the draft's snapshot, the spec or a call uses, and lets go of the rest.
   void save(const CallTable& table, Image& image, CheckpointWriter::Draft& draft);
   [[nodiscard]] PinnedFiles& files() { return files_; }
+  [[nodiscard]] std::optional<PageWait> page_wait() const;
 
   std::uint64_t read_resident_bytes() override;
   std::string read_random(std::size_t count) override;

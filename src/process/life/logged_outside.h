@@ -53,6 +53,7 @@ class LoggedOutside {
 
   [[nodiscard]] Tape& tape() { return tape_; }
   [[nodiscard]] const Tape& tape() const { return tape_; }
+  [[nodiscard]] const LoggedHost& host() const { return host_; }
   [[nodiscard]] const LoggedClocks& clocks() const { return clocks_; }
   [[nodiscard]] LoggedCalls& calls() { return calls_; }
   [[nodiscard]] const LoggedCalls& calls() const { return calls_; }

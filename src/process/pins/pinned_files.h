@@ -16,4 +16,10 @@ struct HeldFile {
 /// The pinned files that a life may use.
 using PinnedFiles = std::map<FileId, HeldFile>;
 
+/// Some process of the node waits for a page of a snapshot.
+struct PageWait {
+  std::string server;
+  Instant since;
+};
+
 }  // namespace perdure::process

@@ -55,7 +55,9 @@ class Snapshots::Source final : public image::LazyFile::Source {
 };
 
 Snapshots::Snapshots(io::Loop& loop, calls::Client& client, image::LazyFile::Pool& pool)
-    : pool_(pool),
+    : loop_(loop),
+      client_(client),
+      pool_(pool),
       queue_(std::make_shared<Queue>()),
       watching_(loop.watch_eventfd(queue_->bell(),
                                    [this] {
@@ -84,6 +86,17 @@ Result<std::shared_ptr<const Pin>> Snapshots::open(const SavedSnapshot& snapshot
   return file;
 }
 
+std::optional<PageWait> Snapshots::find_wait(const PinnedFiles& files) const {
+  for (const auto& [call, read] : sent_) {
+    const std::string& server = read.snapshot->server();
+    if (files.contains(stored_id<FileId>(read.snapshot->id())) &&
+        !client_.state_of(server).trouble.empty()) {
+      return PageWait{server, read.sent_at};
+    }
+  }
+  return std::nullopt;
+}
+
 void Snapshots::send(Read read) {
   auto request = std::make_shared<calls::Request>();
   request->set_process(reader_id.bytes());
@@ -94,6 +107,7 @@ void Snapshots::send(Read read) {
       {static_cast<std::int64_t>(read.offset), static_cast<std::int64_t>(read.size)});
   last_call_ = last_call_.next();
   session_->send(last_call_, read.snapshot->server(), std::move(request));
+  read.sent_at = loop_.now();
   sent_.emplace(last_call_, std::move(read));
 }
 

@@ -7,7 +7,7 @@
 #include "calls/client.h"
 #include "io/loop.h"
 #include "process/life/image.pb.h"
-#include "process/pins/pins.h"
+#include "process/pins/pinned_files.h"
 
 namespace perdure::process {
 
@@ -21,6 +21,9 @@ class Snapshots {
   /// The node's one copy. Safe on any thread.
   Result<std::shared_ptr<const Pin>> open(const SavedSnapshot& snapshot);
 
+  /// The oldest read of one of these files, if its server is away. Call it on the loop.
+  [[nodiscard]] std::optional<PageWait> find_wait(const PinnedFiles& files) const;
+
  private:
   struct Read {
     std::shared_ptr<const SavedSnapshot> snapshot;
@@ -28,6 +31,7 @@ class Snapshots {
     std::uint64_t offset = 0;
     std::size_t size = 0;
     image::LazyFile::Source::Done done;
+    Instant sent_at;
   };
   class Queue;
   class Source;
@@ -35,6 +39,8 @@ class Snapshots {
   void send(Read read);
   void on_outcome(CallId call, calls::Outcome outcome);
 
+  io::Loop& loop_;
+  calls::Client& client_;
   image::LazyFile::Pool& pool_;
   std::shared_ptr<Queue> queue_;
   Hold watching_;
