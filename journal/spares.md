@@ -45,3 +45,20 @@ A restart with one member of a shard dark now takes 200 ms and one handshake lon
 - Followers exchange heartbeats only once a second. So when the owner and a follower died together, the survivors would have counted on the dead one for 1.5 s. A member that does not report the owner's absence within 200 ms now counts as gone.
 
 The random faults found one more in their first 1,200 seeds: a node that held only spares never erased a damaged log, so a purge left a trace (seed 1000030197).
+9,000 further seeds passed, as did 200 with replicated volumes. The random faults catch a proof that skips the spares in 4 seeds of 300, since they gained a fault that swaps a shard's halves.
+
+## Measured
+
+The lab at `box`, at `d78a93c9`, on 32 cores that ran nothing else, with disks in memory. Two racks of ten lost power after 24 s, and stayed off. Every promise held, and no call timed out.
+
+| Seed | Shards on spares, of 180 | Most that one node fetched | All processes and servers back, s | Full service | p99 before the cut, ms |
+|---|--:|---|--:|---|--:|
+| 1775 | 23 | 350 MiB in 1.8 s | 2.7 | never settled | 30 |
+| 10200 | 35 | 636 MiB in 3.0 s | 4.1 | never settled | 28 |
+| 17863 | 19 | 370 MiB in 1.7 s | 71.4 | never settled | 92 |
+
+- **So the target of full service in 10 s is missed.** In no run did p99 stay within 50 ms for 30 s. It did not after the loss of one rack either, in the last such run.
+- In the third run the host withheld 45 s of CPU time, against 4 and 5. Its slow calls ended 3 s after the cut, so we take the 71.4 s for a later failover, during the repair that began at 60 s. The record was not kept.
+- A spare copied about 200 MiB a second, which is most of the time. The goal of 2 s would need a commit that does not wait for old checkpoints.
+
+Six racks with 30 processes had full service after 1.0 s, in one run on a busy host. No steady call's cost was timed with and without spares.

@@ -16,10 +16,14 @@ Each row is one run, at `tiny` unless it says otherwise.
 | `5cb95565` | `dark-rack` | pinned | Passed. The earlier breaks of P3, P7 and P11 did not recur in either mode, and are still unexplained |
 | `5cb95565` | `random` for 600 s | pinned | **P10 broken** 1,370 times: "plan-11 call 3357 (append on storage-0, handle 116) ended 47.3 s after it could have". Two servers answered nobody through a cut between their rack and another |
 | `fd043371` | `full-disks` of `test_lab.py` | pinned | **No verdict.** A running ledger whose disk had just filled condemned its own folder: "process … is at write 5 of its handle 2, but only 3 are here" |
+| About `3a1c4c74` | `cut-between-racks`, seed 11 | pinned | Passed, with no timeout. The run does not show whether a server was cut off from its shard's owner |
+| The same | `random` for 420 s on seven racks, seed 31 | replicated | Passed, with no false timeout |
+| `f4d2090b` | `random` for 600 s, seed 202 | replicated | Passed, with no false timeout |
+| `f4d2090b` | `late-machines` at `ten` | replicated | Passed, with 5,236 timeouts. None was on [a server that answered other calls](../false-timeouts.md#what-the-checker-excused) |
 
-Changes for both followed: `de6b0cae`, which the lab has not run, and the one in [this note](../bugs/write-passes-a-held-refusal.md).
+Changes for both failures followed: `de6b0cae`, and the one in [this note](../bugs/write-passes-a-held-refusal.md).
 
-With every disk 150 ms slower, **P13 broke** 461 times before `d0fb7350`, and held after it. The later run still **broke P9** 82 times, and had 10,553 false timeouts.
+With every disk 150 ms slower, **P13 broke** 461 times before `d0fb7350`, and held after it. The later run still **broke P9** 82 times, and had 10,553 false timeouts. Both [have been mended](../false-timeouts.md#slow-disks).
 
 ## Cost
 
