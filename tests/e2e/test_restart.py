@@ -91,6 +91,7 @@ job.ack()
     lone.run("queue", "enqueue", "jobs", "--lines", "-", input="1\n10\n")
 
     lone.run("run", *ON_FAILURE, "--grant", "queue-0", "--grant", "ledger-0", "--bundle",
-             BUILD / "python", "-e", f"PYTHONPATH={BUILD / 'python'}", "--", "python3", "-c", worker)
+             BUILD / "python", "-e", f"PYTHONPATH={BUILD / 'python'}",
+             "--", "python3", "-c", worker)
 
     assert lone.run("ledger", "balance", "carrier").stdout.split()[0] == "11"
