@@ -19,6 +19,7 @@ Each row is one run, at `tiny` unless it says otherwise.
 | About `3a1c4c74` | `cut-between-racks`, seed 11 | pinned | Passed, with no timeout. The run does not show whether a server was cut off from its shard's owner |
 | The same | `random` for 420 s on seven racks, seed 31 | replicated | Passed, with no false timeout |
 | `f4d2090b` | `random` for 600 s, seed 202 | replicated | Passed, with no false timeout |
+| `f4d2090b` | A rack is drained, and then two racks are cut apart for 40 s; seeds 1 to 6 | pinned | All passed, with no timeout. With seed 5 the drain had put a volume shard of that rack beyond the cut |
 | `f4d2090b` | `late-machines` at `ten` | replicated | Passed, with 5,236 timeouts. None was on [a server that answered other calls](../false-timeouts.md#what-the-checker-excused) |
 
 Changes for both failures followed: `de6b0cae`, and the one in [this note](../bugs/write-passes-a-held-refusal.md).
