@@ -12,6 +12,7 @@
 #include "metrics/page.h"
 #include "node/command_handler.h"
 #include "node/reception.h"
+#include "node/speed_meter.h"
 #include "node/successions.h"
 #include "node/watching/overload_watch.h"
 #include "node/watching/server_watch.h"
@@ -99,6 +100,7 @@ class Node final : public store::Owner {
   Options options_;
   EventLog events_{loop_, options_.self, options_.folder};
   ServerWatch server_watch_{loop_, events_};
+  mutable SpeedMeter speed_meter_;
   OverloadWatch overload_watch_{[this](std::string_view kind, std::string_view text) {
     events_.note(kind, fmt::format("node-{}", options_.self.value()), text);
   }};

@@ -25,8 +25,6 @@ constexpr Duration turn_wait_max = 40s;
 constexpr std::uint64_t carrying_divisor = 64;
 constexpr std::uint64_t erasing_divisor = 4;
 constexpr std::size_t reclaims_before_weighing = 10;
-/// About what the node itself spends on a record, and on the call or the answer that it is for.
-constexpr Duration record_cost = 100us;
 constexpr std::uint64_t large_process_bytes = 32 << 20;
 /// Half of the time that the store allows for a hand-over.
 constexpr Duration early_checkpoints_max = 1500ms;
@@ -174,8 +172,7 @@ bool Shard::part() {
 
 std::optional<store::Resources> Shard::use() const {
   if (progress_.size() < reclaims_before_weighing) return std::nullopt;
-  const auto records = static_cast<double>(progress_.back().value() - progress_.front().value());
-  double cores = records * record_cost / (reclaim_every * (progress_.size() - 1));
+  double cores = 0;
   store::Resources use;
   use.set_memory_bytes(idle_.totals().resident_bytes);
   for (const Process* process : awake_) {
