@@ -25,7 +25,6 @@ constexpr Duration turn_wait_max = 40s;
 constexpr std::uint64_t carrying_divisor = 64;
 constexpr std::uint64_t erasing_divisor = 4;
 constexpr std::size_t reclaims_before_weighing = 10;
-constexpr std::uint64_t large_process_bytes = 32 << 20;
 /// Half of the time that the store allows for a hand-over.
 constexpr Duration early_checkpoints_max = 1500ms;
 
@@ -162,7 +161,7 @@ bool Shard::part() {
     stop_by_ = facilities_.loop.now() + early_checkpoints_max;
     for (const auto& [id, process] : processes_) {
       process::Life* life = process->live();
-      if (life == nullptr || life->weight().resident_bytes() < large_process_bytes) continue;
+      if (life == nullptr || !life->has_unsaved_work()) continue;
       ++early_checkpoints_;
       life->checkpoint(lifetime_.guard([this] { --early_checkpoints_; }));
     }
