@@ -1,6 +1,5 @@
 #include "stub/clock_cache.h"
 
-#include <algorithm>
 #include <csignal>
 
 namespace perdure::stub {
@@ -16,14 +15,14 @@ void follow(ClockCache::Rate& rate, std::int64_t now) {
   const std::int64_t age = now - rate.window_began_at;
   const bool is_quick = age >= 0 && age < window_ns_max;
   if (is_quick && ++rate.reads_in_window < window_reads) return;
-  rate.reuses = is_quick ? std::min(reuses_max, reuse_ns * window_reads / (age + 1)) : 0;
+  const std::int64_t reuses = is_quick ? reuse_ns * window_reads / (age + 1) : 0;
+  rate.reuses = reuses < reuses_max ? reuses : reuses_max;
   rate.window_began_at = now;
   rate.reads_in_window = 0;
 }
 
 bool set_timer() {
-  const std::atomic_ref is_set(common_cache().is_timer_set);
-  if (is_set != 0 || is_set.exchange(1) != 0) return true;
+  if (__atomic_exchange_n(&common_cache().is_timer_set, 1, __ATOMIC_SEQ_CST) != 0) return true;
   // Linux looks at a timer of CPU time only at its ticks.
   const itimerspec once{.it_value = {0, 200'000}};
   if (system_call(SYS_timer_settime, clock_timer_id, 0, address_of(&once)) == 0) return true;
@@ -41,13 +40,15 @@ void make_clock_timer() {
 
 std::int64_t take_reading(HostClock clock) {
   ClockCache& own = shared().state.clock_cache;
-  own.valid_in_epoch = std::atomic_ref(common_cache().epoch);
-  const std::atomic_ref<std::int64_t> latest = latest_reading(clock);
+  own.valid_in_epoch = cache_epoch();
+  std::int64_t* const latest = &common_cache().latest[std::to_underlying(clock)];
   // This one is older than ours, even if the wall clock has been set back since. Others may not be.
-  std::int64_t other = latest;
+  std::int64_t other = latest_reading(clock);
   const std::int64_t now =
       read_host_clock(clock == HostClock::wall ? CLOCK_REALTIME : CLOCK_MONOTONIC);
-  while (!latest.compare_exchange_strong(other, now) && other < now) {
+  while (!__atomic_compare_exchange_n(latest, &other, now, false, __ATOMIC_SEQ_CST,
+                                      __ATOMIC_SEQ_CST) &&
+         other < now) {
   }
   for (ClockCache::Rate& rate : own.rates) rate.reuses_left = 0;
   ClockCache::Rate& rate = rate_of(clock);
@@ -56,10 +57,10 @@ std::int64_t take_reading(HostClock clock) {
   return now;
 }
 
-void spoil_readings() { ++std::atomic_ref(common_cache().epoch); }
+void spoil_readings() { __atomic_add_fetch(&common_cache().epoch, 1, __ATOMIC_SEQ_CST); }
 
 void on_clock_timer() {
-  std::atomic_ref(common_cache().is_timer_set).store(0);
+  __atomic_store_n(&common_cache().is_timer_set, 0, __ATOMIC_SEQ_CST);
   spoil_readings();
 }
 

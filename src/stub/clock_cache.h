@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <utility>
 
@@ -28,15 +27,18 @@ inline ClockCache::Rate& rate_of(HostClock clock) {
   return shared().state.clock_cache.rates[std::to_underlying(clock)];
 }
 
-inline std::atomic_ref<std::int64_t> latest_reading(HostClock clock) {
-  return std::atomic_ref(common_cache().latest[std::to_underlying(clock)]);
+inline std::int64_t latest_reading(HostClock clock) {
+  return __atomic_load_n(&common_cache().latest[std::to_underlying(clock)], __ATOMIC_SEQ_CST);
+}
+
+inline std::uint64_t cache_epoch() {
+  return __atomic_load_n(&common_cache().epoch, __ATOMIC_SEQ_CST);
 }
 
 /// Counts one more use of the latest reading. False if the host must be asked.
 [[nodiscard]] inline bool reuse_reading(HostClock clock) {
   ClockCache::Rate& rate = rate_of(clock);
-  if (rate.reuses_left == 0 ||
-      shared().state.clock_cache.valid_in_epoch != std::atomic_ref(common_cache().epoch)) {
+  if (rate.reuses_left == 0 || shared().state.clock_cache.valid_in_epoch != cache_epoch()) {
     return false;
   }
   --rate.reuses_left;

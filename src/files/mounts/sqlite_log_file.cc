@@ -19,7 +19,7 @@ void SqliteLogFile::add_kind(Restorer& restorer, Services& services, const Mount
   NamedFile::add_kind(
       restorer, services, log_kind,
       [&](Opening opening, const SavedNamedFile& saved) -> Result<std::shared_ptr<NamedFile>> {
-        const auto file = TRY(restore<SqliteLogFile>(std::move(opening), saved.mounted(), mounts));
+        auto file = TRY(restore<SqliteLogFile>(std::move(opening), saved.mounted(), mounts));
         file->end_ = saved.mounted().written_end();
         file->held_ = saved.mounted().held_pieces();
         return file;

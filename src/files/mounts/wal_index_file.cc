@@ -72,7 +72,7 @@ void WalIndexFile::add_kinds(Restorer& restorer, Services& services, const Mount
   NamedFile::add_kind(
       restorer, services, file_kind,
       [&](Opening opening, const SavedNamedFile& saved) -> Result<std::shared_ptr<NamedFile>> {
-        const auto file = TRY(restore<WalIndexFile>(std::move(opening), saved.mounted(), mounts));
+        auto file = TRY(restore<WalIndexFile>(std::move(opening), saved.mounted(), mounts));
         if (saved.mounted().has_wal_index()) {
           file->index_ =
               std::dynamic_pointer_cast<WalIndex>(TRY(restorer.file(saved.mounted().wal_index())));
