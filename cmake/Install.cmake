@@ -9,6 +9,7 @@ install(TARGETS perdure perdure-planner)
 install(FILES examples/planner/towns.vrp examples/python/courier.py packaging/site.toml
         DESTINATION ${CMAKE_INSTALL_DATADIR}/perdure/examples)
 install(DIRECTORY examples/prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/perdure/examples)
+install(FILES packaging/seccomp.json DESTINATION ${CMAKE_INSTALL_DATADIR}/perdure)
 install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/perdure)
 install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/perdure)
 

@@ -37,7 +37,7 @@ It costs nothing in the usual case, where the write already waits for the answer
 
 The design called for a checkpoint at each pre-empted instruction. At a 20 ms slice that is 50 checkpoints
 a second for a threaded solver that outputs nothing. Instead the log is marked broken, and the checkpoint
-is put off until an output needs it or the interval ends.
+is put off until an output needs it or the interval ends. That is now only [the fall-back](preemption.md).
 
 ## Names without etcd
 

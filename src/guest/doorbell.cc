@@ -59,10 +59,13 @@ Doorbell::Heard Doorbell::listen() {
           static_cast<pid_t>(call.pid), call.id};
 }
 
+bool Doorbell::wake_on(Cpu cpu) {
+  cpu_ = cpu;
+  return ::ioctl(listener_.get(), set_flags, cpu == Cpu::same ? sync_wake_up : 0) == 0;
+}
+
 void Doorbell::answer(std::uint64_t ring, Cpu cpu) {
-  if (std::exchange(cpu_, cpu) != cpu) {
-    ::ioctl(listener_.get(), set_flags, cpu == Cpu::same ? sync_wake_up : 0);
-  }
+  if (cpu != cpu_) wake_on(cpu);
   // It fails only if the stub is dead or frozen, and the next `listen` tells which.
   send(listener_.get(), {.id = ring});
   io::expected_waker = cpu == Cpu::same ? fd() : -1;

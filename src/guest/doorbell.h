@@ -37,6 +37,8 @@ class Doorbell {
   /// Never blocks. A thread that was frozen and thawed rings again, answered or not.
   Heard listen();
   void answer(std::uint64_t ring, Cpu cpu);
+  /// False if Linux offers no such choice.
+  bool wake_on(Cpu cpu);
   /// Lets the stub start a thread. False if it has withdrawn the wish, which it will repeat.
   bool grant(std::uint64_t wish);
 

@@ -64,12 +64,14 @@ std::vector<HostCheck> check_optional_features() {
   const HostFeatures& features = HostFeatures::get();
   std::vector<HostCheck> checks{
       {"tracking of writes by the kernel", features.tracks_writes,
-       "each checkpoint stops a program to hash all its memory, for about 0.3 s a GiB, and a "
+       "each checkpoint stops a program to hash all its memory, for about 0.6 s a GiB, and a "
        "resume reads it all first; Linux 6.7 avoids that"},
       {"cpuid faulting", features.traps_cpuid,
        "code is patched as it loads, each system call takes longer, and a process that starts here "
        "resumes only on a CPU with all of this one's features; a CPU that lists cpuid_fault in "
        "/proc/cpuinfo avoids that"},
+      {"quick wakes from seccomp", features.listener_wakes_quickly,
+       "a system call takes several times as long; Linux 6.6 avoids that"},
       {"word of a program's death from seccomp", features.listener_tells_of_death,
        "each process takes three of its node's descriptors, not one; Linux 6.11 avoids that"}};
   for (HostCheck& check : checks) {

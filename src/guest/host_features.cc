@@ -3,7 +3,6 @@
 #include <asm/prctl.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
-#include <poll.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -13,21 +12,22 @@
 
 #include "base/fd.h"
 #include "base/lifetime.h"
+#include "guest/doorbell.h"
 #include "guest/written_pages.h"
 
 namespace perdure::guest {
 namespace {
 
 /// A child makes a listener among this process's descriptors, and exits.
-bool try_listener() {
+void try_listener(HostFeatures& features) {
   void* const page =
       ::mmap(nullptr, sizeof(int), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (page == MAP_FAILED) return false;
+  if (page == MAP_FAILED) return;
   const Hold unmap([&] { ::munmap(page, sizeof(int)); });
   int& descriptor = *static_cast<int*>(page) = -1;
 
   const auto child = static_cast<pid_t>(::syscall(SYS_clone, CLONE_FILES | SIGCHLD, 0, 0, 0, 0));
-  if (child < 0) return false;
+  if (child < 0) return;
   if (child == 0) {
     sock_filter allow{.code = BPF_RET | BPF_K, .k = SECCOMP_RET_ALLOW};
     const sock_fprog filter{1, &allow};
@@ -38,19 +38,22 @@ bool try_listener() {
   }
   const Hold reap([&] { ::waitpid(child, nullptr, 0); });
   siginfo_t ending{};
-  if (TEMP_FAILURE_RETRY(::waitid(P_PID, child, &ending, WEXITED | WNOWAIT)) != 0) return false;
-  const Fd listener(descriptor);
-  pollfd watched{.fd = listener.get()};
-  return ::poll(&watched, 1, 0) == 1 && (watched.revents & POLLHUP) != 0;
+  if (TEMP_FAILURE_RETRY(::waitid(P_PID, child, &ending, WEXITED | WNOWAIT)) != 0) return;
+  Doorbell doorbell{Fd(descriptor)};
+  features.listener_tells_of_death = doorbell.listen().kind == Doorbell::Heard::Kind::death;
+  features.listener_wakes_quickly = doorbell.wake_on(Doorbell::Cpu::same);
 }
 
 }  // namespace
 
 const HostFeatures& HostFeatures::get() {
-  static const HostFeatures features{
-      .tracks_writes = Pagemap::can_scan(),
-      .traps_cpuid = ::syscall(SYS_arch_prctl, ARCH_SET_CPUID, 1) == 0 || errno != ENODEV,
-      .listener_tells_of_death = try_listener()};
+  static const HostFeatures features = [] {
+    HostFeatures found{
+        .tracks_writes = Pagemap::can_scan(),
+        .traps_cpuid = ::syscall(SYS_arch_prctl, ARCH_SET_CPUID, 1) == 0 || errno != ENODEV};
+    try_listener(found);
+    return found;
+  }();
   return features;
 }
 

@@ -14,6 +14,8 @@ struct HostFeatures {
   /// A seccomp listener says that its process has died before that is reaped, from Linux 6.11.
   /// Without that, a Doorbell has a pidfd too.
   bool listener_tells_of_death = false;
+  /// It can wake a stub on the node's own CPU, from Linux 6.6.
+  bool listener_wakes_quickly = false;
 };
 
 }  // namespace perdure::guest

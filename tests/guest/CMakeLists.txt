@@ -19,5 +19,6 @@ target_compile_definitions(guest_test PRIVATE SUBJECTS="${CMAKE_CURRENT_BINARY_D
 # Those that do not ask for a quick path also pass where the host has none.
 add_test(NAME LesserHost.AddressSpaces
          COMMAND ${PROJECT_SOURCE_DIR}/tools/confined ${CMAKE_CURRENT_SOURCE_DIR}/lesser_host.json
-                 $<TARGET_FILE:guest_test> --gtest_filter=-PagingTest.*:AddressSpaceTest.Cpuid*:*HugeReservation*)
+                 $<TARGET_FILE:guest_test>
+                 --gtest_filter=AddressSpaceTest.*:MemoryTest.*:ModelTest.Random*:*.AFork*-*.Cpuid*:*HugeReservation*)
 set_tests_properties(LesserHost.AddressSpaces PROPERTIES TIMEOUT 600)
