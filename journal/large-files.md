@@ -24,3 +24,5 @@ A neighbour still paused for up to 6.6 s, because each checkpoint hashes every s
 
 **Shared mappings of mounted and host files** are refused. Refreshing a copy by polling would show another's write late, which is a
 wrong answer to a reader that has been told of it. Installed software is exempt, since Java cannot start without sharing its `modules`.
+
+Mounted files have since got [snapshots](lazy-files.md), which replace this copying and allow read-only shared mappings.
