@@ -121,7 +121,8 @@ Result<> Memory::restore(const SavedMemory& saved, image::Source& source) {
 
   TRY(pages_.restore(saved.pages(), source));
   builder.finish();
-  return {};
+  // Otherwise the loop would wait for that, at the program's first system call.
+  return host_.flush();
 }
 
 Result<> Memory::copy_from(Memory& original, const FileFinder& find_file) {
