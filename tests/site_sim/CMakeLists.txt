@@ -2,7 +2,7 @@ file(GLOB model CONFIGURE_DEPENDS model/*.cc)
 add_library(site_model STATIC ${model})
 target_include_directories(site_model PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(site_model PUBLIC perdure::lab_check perdure::lab_scenario perdure::kit
-                                        perdure::serving perdure::sim)
+                                        perdure::process perdure::serving perdure::sim)
 
 perdure_tests(site_sim DEPENDS site_model)
 

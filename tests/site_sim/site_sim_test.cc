@@ -39,10 +39,10 @@ TEST(SiteRestart, SendsNoMoreForEightTimesTheHandles) {
   EXPECT_GT(many["server"]["probes"], 6 * few["server"]["probes"].get<int>());
   for (const Json& run : {few, many}) {
     EXPECT_EQ(run["server"]["connections"], 10);
-    EXPECT_LE(run["server"]["without_calls"], 10);
+    EXPECT_LE(run["server"]["without_calls"], 10 * run["server"]["servers"].get<int>());
     // Each server announces itself, vouches for its past, and says that its start is logged. A node
     // sends nothing.
-    EXPECT_LE(run["names"]["connections"], 10 + 30 + 2);
+    EXPECT_LE(run["names"]["connections"], 10 + 10 + 2);
     EXPECT_LE(run["names"]["messages"], 3 * 30);
   }
 }
@@ -51,7 +51,7 @@ TEST(SiteRestart, SendsMoreForMoreNodesAndServers) {
   const Json larger = arrivals(idle_site(20, 400, 20));
 
   EXPECT_EQ(larger["server"]["connections"], 20);
-  EXPECT_GT(larger["names"]["connections"], 10 + 30 + 2);
+  EXPECT_GT(larger["names"]["connections"], 10 + 10 + 2);
   EXPECT_GT(larger["names"]["messages"], 3 * 30);
 }
 

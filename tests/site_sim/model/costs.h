@@ -54,8 +54,19 @@ inline constexpr Duration node_step = 35us;
 /// With its three other copies, which are charged to the same machine.
 inline constexpr Duration checkpoint = 2400us;
 inline constexpr std::uint64_t checkpoint_bytes = 512 << 10;
+/// A replicated server's copy takes the last 3 s of its log, and the server opens it.
+inline constexpr Duration open_copy = 20ms;
+inline constexpr std::uint64_t open_copy_bytes = 2600 << 10;
 inline constexpr Duration serve_call = 150us;
 inline constexpr Duration serve_probe = 25us;
 
 }  // namespace cost
+
+/// Linux's weights for the priorities of site/precedence.cc, over a program's.
+namespace weight {
+
+inline constexpr double loop = 28;
+inline constexpr double server = 9;
+
+}  // namespace weight
 }  // namespace perdure::site_sim

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <ranges>
+#include <set>
 
 #include "names/bindings.h"
 #include "names/replica/replica.h"
@@ -17,6 +18,7 @@ using site::Kind;
 constexpr const char* site_file = "/srv/perdure/site.toml";
 /// Far smaller than a real one, since all of it is in memory here.
 constexpr std::uint64_t log_file_bytes = 64 << 10;
+constexpr std::uint16_t server_host_port = 20000;
 
 site::Site describe(const lab::Layout& layout) {
   std::string text = "version = 1\n";
@@ -38,10 +40,12 @@ Duration time_reading(const site::Site& site, const Hardware& hardware) {
 
 struct NamesProgram {
   NamesProgram(Floor::Part& part, testing::ControlData& data, names::Replica::Options options)
-      : port(part.network.listen(part.described.address).value()),
+      : network(io::accept_trunks(part.loop, part.network)),
+        port(network->listen(part.described.address).value()),
         control(part.loop, data),
         replica(part.loop, part.network, *port, control, std::move(options)) {}
 
+  std::unique_ptr<io::Network> network;
   std::unique_ptr<io::Port> port;
   testing::MemoryStore control;
   names::Replica replica;
@@ -106,24 +110,28 @@ Floor::Floor(Remains& remains, const Hardware& hardware, Fleet* fleet)
 
   std::map<Host*, std::vector<Part*>> by_host;
   std::map<std::string, Host*> host_of_part;
+  std::set<std::string> hosting;
   for (const site::Part& part : remains.site.parts) {
     if (part.kind == Kind::etcd || (fleet == nullptr && part.kind == Kind::names)) continue;
     Host* host = host_of_part[part.name] = directory_.hosts.at(part.machine->host);
+    if (fleet != nullptr && is_server(part.kind) && !hosting.insert(part.machine->name).second)
+      continue;
     by_host[host].push_back(&parts.emplace_back(*this, part, *host));
   }
   if (fleet != nullptr) {
     for (Fleet::Server& server : fleet->servers) server.host = host_of_part.at(server.name);
   }
 
-  const Duration reading = time_reading(remains.site, hardware);
+  reading_ = time_reading(remains.site, hardware);
   for (Host& host : hosts) {
     // `perdure up` comes first, and brings the program into the cache.
-    host.use_disk(cost::program_bytes, [this, &host, reading, own = by_host[&host]] {
-      host.compute(cost::start_part + reading, [this, reading, own] {
+    host.use_disk(cost::program_bytes, [this, &host, own = by_host[&host]] {
+      host.compute(cost::start_part + reading_, [this, own] {
         for (Part* part : own) {
+          if (fleet_ != nullptr && is_server(part->described.kind)) continue;
           const bool is_names = part->described.kind == Kind::names;
           clock.after(is_names ? part->loop.host.hardware.names_delay : 0s,
-                      [=, this] { launch(*part, reading); });
+                      [=, this] { launch(*part); });
         }
       });
     });
@@ -135,11 +143,11 @@ Floor::~Floor() {
   for (Part& part : parts) part.program.reset();
 }
 
-void Floor::launch(Part& part, Duration reading_site_file) {
+void Floor::launch(Part& part) {
   const bool has_log = part.described.kind == Kind::node && fleet_ != nullptr;
   const std::int64_t processes =
       has_log ? std::ssize(fleet_->handles) / std::ssize(remains_.layout) : 0;
-  part.loop.host.compute(cost::start_part + reading_site_file, [this, &part, processes] {
+  part.loop.host.compute(cost::start_part + reading_, [this, &part, processes] {
     part.loop.host.use_disk(
         cost::sync_bytes + processes * cost::log_bytes_of_process, [this, &part, processes] {
           part.loop.enqueue(processes * cost::read_log_of_process, [this, &part] { start(part); });
@@ -172,6 +180,13 @@ void Floor::start(Part& part) {
                       std::move(names),
                       fleet_ != nullptr ? cached() : names::Cached{}});
     part.node = node.get();
+    part.loop.weight = weight::loop;
+    node->on_first_volume_shard = [this, &self] {
+      for (Part& other : parts) {
+        if (is_server(other.described.kind) && other.described.machine == self.machine)
+          launch(other);
+      }
+    };
     part.program = std::move(node);
   } else if (self.kind == Kind::coordinator) {
     part.program = std::make_shared<CoordinatorProgram>(part, remains_.control, site);
@@ -190,15 +205,23 @@ void Floor::start(Part& part) {
     log->begin();
     part.program = std::move(log);
   } else {
-    const auto port = static_cast<std::uint16_t>(20000 + directory_.ports.size());
-    auto server = std::make_shared<Server>(
-        part.loop, part.network, remains_.table.at(self.name),
-        io::Address{self.machine->host, port},
-        Server::Surroundings{std::move(names), site.addresses_of(Kind::node),
-                             remains_.volume_layout});
-    part.server = server.get();
-    part.program = std::move(server);
+    start_servers(part);
   }
+}
+
+void Floor::start_servers(Part& part) {
+  const site::Site& site = remains_.site;
+  const auto& machine = part.described.machine;
+  auto host = std::make_shared<ServerHost>(
+      part.loop, part.network, io::Address{machine->host, server_host_port},
+      Server::Surroundings{site.addresses_of(Kind::names), site.addresses_of(Kind::node),
+                           remains_.volume_layout});
+  for (const site::Part& one : site.parts) {
+    if (is_server(one.kind) && one.machine == machine) host->start(remains_.table.at(one.name));
+  }
+  part.loop.weight = weight::loop;
+  part.servers = host.get();
+  part.program = std::move(host);
 }
 
 int Floor::cut_power(const std::string& rack) {

@@ -31,7 +31,8 @@ struct Remains {
 /// A site's hosts and parts, from one start until the power goes.
 class Floor {
  public:
-  /// One OS process. Its program is null until it has started.
+  /// One OS process. Its program is null until it has started. With a fleet, a machine's first
+  /// server stands for its server host.
   struct Part {
     Part(Floor& floor, const site::Part& described, Host& host)
         : described(described),
@@ -43,7 +44,7 @@ class Floor {
     Network network;
     std::shared_ptr<void> program;
     Node* node = nullptr;
-    Server* server = nullptr;
+    ServerHost* servers = nullptr;
   };
 
   /// Launches every part, with cold caches. With no fleet, no names start, and servers only log
@@ -59,13 +60,16 @@ class Floor {
   std::size_t first_starts = 0;
 
  private:
-  void launch(Part& part, Duration reading_site_file);
+  void launch(Part& part);
   void start(Part& part);
+  void start_servers(Part& part);
   [[nodiscard]] names::Cached cached() const;
 
   Remains& remains_;
   Fleet* fleet_;
   Directory directory_;
+  /// Of site.toml.
+  Duration reading_{};
 
  public:
   std::deque<Part> parts;

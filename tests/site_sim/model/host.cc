@@ -11,11 +11,12 @@ double count_of(Duration duration) { return static_cast<double>(duration.count()
 
 }  // namespace
 
-void Host::compute(Duration cost, Task done) {
+void Host::compute(Duration cost, Task done, double weight) {
   catch_up();
   const double work = count_of(cost) * slowness_;
   cpu_time_ += nanoseconds(work);
-  jobs_.emplace(progress_ + work, std::move(done));
+  jobs_.insert(std::ranges::upper_bound(jobs_, weight, std::greater{}, &Job::weight),
+               {weight, work, std::move(done)});
   arm();
 }
 
@@ -41,27 +42,36 @@ Duration Host::transmit(std::uint64_t bytes) {
   return card_free_at_ + hardware.latency - clock.now();
 }
 
-double Host::share(int cores) const {
-  return std::min(1.0, cores / static_cast<double>(jobs_.size()));
+void Host::share_out(int cores, auto visit) {
+  double weights = 0;
+  for (const Job& job : jobs_) weights += job.weight;
+  double free = cores;
+  for (Job& job : jobs_) {
+    const double share = std::min(1.0, free * job.weight / weights);
+    visit(job, share);
+    free -= share;
+    weights -= job.weight;
+  }
 }
 
 void Host::catch_up() {
   const Instant from = std::exchange(progress_at_, clock.now());
-  if (jobs_.empty()) return;
   const Instant freed = std::clamp(kernel_free_at_, from, clock.now());
-  progress_ += count_of(freed - from) * share(hardware.cores - 1) +
-               count_of(clock.now() - freed) * share(hardware.cores);
+  const auto run = [&](int cores, Duration time) {
+    if (time > 0s)
+      share_out(cores, [&](Job& job, double share) { job.left -= share * count_of(time); });
+  };
+  run(hardware.cores - 1, freed - from);
+  run(hardware.cores, clock.now() - freed);
 }
 
-// An alarm may be early, since work that comes later only slows the rest.
+// An alarm may be early, since packets and work that comes later only slow the rest.
 void Host::arm() {
   if (jobs_.empty()) return;
-  const double left = std::max(0.0, jobs_.begin()->first - progress_);
-  const double busy = std::max(0.0, count_of(kernel_free_at_ - clock.now()));
-  const double meanwhile = busy * share(hardware.cores - 1);
-  const Duration wait =
-      nanoseconds(left < meanwhile ? left / share(hardware.cores - 1)
-                                   : busy + (left - meanwhile) / share(hardware.cores));
+  double soonest = HUGE_VAL;
+  share_out(hardware.cores,
+            [&](const Job& job, double share) { soonest = std::min(soonest, job.left / share); });
+  const Duration wait = nanoseconds(std::max(0.0, soonest));
   if (clock.now() + wait >= alarm_) return;
   alarm_ = clock.now() + wait;
   clock.after(wait, [this] {
@@ -71,8 +81,12 @@ void Host::arm() {
 
 void Host::finish_due() {
   catch_up();
-  while (!jobs_.empty() && jobs_.begin()->first <= progress_ + 1) {
-    jobs_.extract(jobs_.begin()).mapped()();
+  const auto is_done = [](const Job& job) { return job.left <= 1; };
+  for (auto job = std::ranges::find_if(jobs_, is_done); job != jobs_.end();
+       job = std::ranges::find_if(jobs_, is_done)) {
+    Task done = std::move(job->done);
+    jobs_.erase(job);
+    done();
   }
   alarm_ = Instant::max();
   arm();

@@ -1,14 +1,14 @@
 #pragma once
 
-#include <map>
+#include <vector>
 
 #include "sim/clock.h"
 #include "tests/site_sim/model/costs.h"
 
 namespace perdure::site_sim {
 
-/// Cores, a disk and a network card. All threads that have work share the cores equally, after the
-/// kernel's work on packets, which takes one. The disk and the card serve in order of arrival.
+/// Cores, a disk and a network card. All threads that have work share the cores by weight, after
+/// the kernel's work on packets, which takes one. The disk and the card serve in order of arrival.
 class Host {
  public:
   /// `slowness` multiplies all CPU time.
@@ -16,7 +16,7 @@ class Host {
       : clock(clock), hardware(hardware), slowness_(slowness) {}
 
   /// As one thread.
-  void compute(Duration cost, Task done);
+  void compute(Duration cost, Task done, double weight = 1);
   void use_disk(std::uint64_t bytes, Task done);
   void handle_packets(double count);
   /// How long from now until these bytes have reached another host.
@@ -32,8 +32,15 @@ class Host {
   const Hardware& hardware;
 
  private:
-  /// Of a core, for each thread.
-  [[nodiscard]] double share(int cores) const;
+  struct Job {
+    double weight;
+    /// CPU time, in ns.
+    double left;
+    Task done;
+  };
+
+  /// Calls `visit(job, share)` with the part of a core that each gets of so many.
+  void share_out(int cores, auto visit);
   void catch_up();
   void arm();
   void finish_due();
@@ -41,11 +48,9 @@ class Host {
   double slowness_;
   bool is_on_ = true;
   Duration cpu_time_{};
-  /// The CPU time, in ns, of a thread that had always had work. Jobs are keyed by when it ends
-  /// them.
-  double progress_ = 0;
   Instant progress_at_;
-  std::multimap<double, Task> jobs_;
+  /// The heaviest first.
+  std::vector<Job> jobs_;
   Instant alarm_ = Instant::max();
   Instant kernel_free_at_;
   Instant disk_free_at_;

@@ -35,6 +35,8 @@ class Loop final : public io::Loop {
   void after_turn(Task task) { outputs_.push_back(std::move(task)); }
 
   Host& host;
+  /// As in Host::compute.
+  double weight = 1;
   /// What all its turns have cost on a host of mean speed.
   Duration cpu_time{};
 

@@ -1,22 +1,26 @@
 #include "tests/site_sim/model/process.h"
 
 #include "calls/protocol.h"
+#include "process/checkpoint/redo_budget.h"
 
 namespace perdure::site_sim {
 namespace {
+
+constexpr double early_period = 0.6;
 
 Duration seconds(double count) { return std::chrono::duration_cast<Duration>(count * 1s); }
 lab::Time time_of(Instant instant) { return instant.time_since_epoch().count(); }
 
 }  // namespace
 
-Process::Process(Fleet& fleet, std::uint32_t index, Loop& loop, calls::Client& client, Log log,
-                 ShardId shard, Ballot ballot)
+Process::Process(Fleet& fleet, std::uint32_t index, Loop& loop, calls::Client& client,
+                 process::ReplayBarrier& barrier, Log log, ShardId shard, Ballot ballot)
     : fleet_(fleet),
       index_(index),
       handles_(fleet.handles.at(index)),
       loop_(loop),
       log_(std::move(log)),
+      place_(barrier, [this] { loop_.post(lifetime_.guard([this] { on_caught_up(); })); }),
       session_(client.open_session(
           {.process = ProcessId{1, index}, .shard = shard, .ballot = ballot},
           {.on_outcome = [this](CallId call, const calls::Outcome&) { on_outcome(call); }})) {
@@ -26,8 +30,18 @@ Process::Process(Fleet& fleet, std::uint32_t index, Loop& loop, calls::Client& c
 void Process::on_restored() {
   is_restored_ = true;
   fleet_.restored.pass(loop_.now());
-  const double age_s = draw_fraction() * fleet_.plan.process.checkpoint_interval_s;
-  replay(static_cast<int>(age_s * steps_per_s()));
+  place_.on_restored();
+  const double age_s =
+      draw_fraction() * checkpoint_period() * fleet_.plan.process.checkpoint_interval_s;
+  replay(static_cast<int>(age_s * steps_per_s()), {});
+}
+
+/// In intervals. Real early ones also come just after a burst, which leaves less to redo.
+double Process::checkpoint_period() const {
+  const lab::Plan& plan = fleet_.plan;
+  const double redo_s = early_period * plan.process.checkpoint_interval_s * plan.process.cpu_share *
+                        plan.scale.processes / plan.scale.machines;
+  return seconds(redo_s) > process::RedoBudget::total ? early_period : 1;
 }
 
 void Process::go_down() {
@@ -56,8 +70,12 @@ void Process::step(Duration cost, Task then) {
   });
 }
 
-void Process::replay(int steps) {
-  step(draw_step(), [this, steps] { steps > 0 ? replay(steps - 1) : on_caught_up(); });
+void Process::replay(int steps, Duration spent) {
+  const Duration cost = draw_step();
+  step(cost, [this, steps, spent = spent + cost] {
+    if (steps > 0) return replay(steps - 1, spent);
+    if (!place_.must_wait(spent)) on_caught_up();
+  });
 }
 
 void Process::on_caught_up() {
@@ -125,7 +143,7 @@ void Process::checkpoint_after(double intervals) {
         loop_.after_turn([&host = loop_.host] {
           host.compute(cost::checkpoint, [&host] { host.use_disk(cost::checkpoint_bytes, [] {}); });
         });
-        checkpoint_after(1);
+        checkpoint_after(checkpoint_period());
       });
 }
 

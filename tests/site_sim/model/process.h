@@ -3,6 +3,7 @@
 #include <map>
 
 #include "calls/client.h"
+#include "process/life/replay_barrier.h"
 #include "tests/site_sim/model/fleet.h"
 #include "tests/site_sim/model/loop.h"
 
@@ -15,8 +16,8 @@ class Process {
   /// Appends a record. If given `then`, it hurries the record, and runs that once it is committed.
   using Log = std::function<void(Task then)>;
 
-  Process(Fleet& fleet, std::uint32_t index, Loop& loop, calls::Client& client, Log log,
-          ShardId shard, Ballot ballot);
+  Process(Fleet& fleet, std::uint32_t index, Loop& loop, calls::Client& client,
+          process::ReplayBarrier& barrier, Log log, ShardId shard, Ballot ballot);
 
   void on_restored();
   /// It is to start again elsewhere, so the stages that it has passed are owed again.
@@ -27,7 +28,8 @@ class Process {
   /// The program computes, and then its node serves it.
   void step(Duration cost, Task then);
   [[nodiscard]] Duration draw_step();
-  void replay(int steps);
+  [[nodiscard]] double checkpoint_period() const;
+  void replay(int steps, Duration spent);
   void on_caught_up();
   void on_proof();
   void offer();
@@ -43,6 +45,7 @@ class Process {
   const std::vector<std::uint32_t>& handles_;
   Loop& loop_;
   Log log_;
+  process::ReplayBarrier::Place place_;
   std::unique_ptr<calls::Session> session_;
   /// All but the probes.
   std::map<CallId, Fleet::Call*> pending_;

@@ -92,23 +92,28 @@ class Watch {
 };
 
 Json arrivals_of(const Floor& floor) {
-  const auto busiest = [&](auto is_of_kind) -> const Floor::Part& {
-    return *std::ranges::max_element(floor.parts, {}, [&](const Floor::Part& part) {
-      return is_of_kind(part.described.kind) ? part.network.arrivals.messages : 0;
-    });
+  const auto sum_of = [](const Floor::Part& part, std::uint64_t Server::* count) {
+    std::uint64_t sum = 0;
+    if (part.servers == nullptr) return sum;
+    for (const Server& one : part.servers->servers()) sum += one.*count;
+    return sum;
   };
-  const auto& names = busiest([](site::Kind kind) { return kind == site::Kind::names; });
-  const auto& server = busiest(site::is_server);
+  const auto& names = *std::ranges::max_element(floor.parts, {}, [](const Floor::Part& part) {
+    return part.described.kind == site::Kind::names ? part.network.arrivals.messages : 0;
+  });
+  const auto& server = *std::ranges::max_element(
+      floor.parts, {}, [&](const Floor::Part& part) { return sum_of(part, &Server::probes); });
   const Arrivals& at_server = server.network.arrivals;
   return {{"names",
            {{"connections", names.network.arrivals.connections},
             {"messages", names.network.arrivals.messages},
             {"mib_sent", rounded(static_cast<double>(names.network.bytes_sent) / (1 << 20))}}},
           {"server",
-           {{"connections", at_server.connections},
+           {{"servers", server.servers->servers().size()},
+            {"connections", at_server.connections},
             {"messages", at_server.messages},
-            {"without_calls", at_server.messages - server.server->messages_with_calls},
-            {"probes", server.server->probes}}}};
+            {"without_calls", at_server.messages - sum_of(server, &Server::messages_with_calls)},
+            {"probes", sum_of(server, &Server::probes)}}}};
 }
 
 /// For each kind of part, the most that one has spent on its loop since the last call, in `unit`s.
@@ -154,7 +159,8 @@ std::uint64_t most_dials_of_a_node(const Floor& floor) {
 Instant last_admission(const Floor& floor) {
   Instant last;
   for (const Floor::Part& part : floor.parts) {
-    if (part.server != nullptr) last = std::max(last, part.server->admitted_at);
+    if (part.servers == nullptr) continue;
+    for (const Server& server : part.servers->servers()) last = std::max(last, server.admitted_at);
   }
   return last;
 }
