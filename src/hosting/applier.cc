@@ -15,6 +15,7 @@ Result<Applier::Outcome> Applier::run(const Errand& errand) {
   Outcome outcome{.state = copy_->state(), .fetch_index_min = copy_->fetch_index_min()};
   outcome.is_closed = errand.closes && outcome.state.phase == Copy::Phase::whole;
   if (outcome.is_closed) {
+    copy_->skip_checkpoint_at_close();
     close();
   } else {
     outcome.job = copy_->take_job();

@@ -82,6 +82,10 @@ class DiskCopy final : public Copy {
     });
   }
 
+  void skip_checkpoint_at_close() override {
+    if (applier_) applier_->database().skip_checkpoint_at_close();
+  }
+
   Result<> condemn(const std::string& why) override {
     return step([&] { return applier_ ? give_up(why) : Result<>(); });
   }

@@ -67,6 +67,8 @@ class Copy {
   /// Makes all that it has taken durable. Call it every few seconds. `apply` calls it when much
   /// has gathered.
   virtual Result<> flush() = 0;
+  /// Its destruction is to leave SQLite's log as it is, since a server waits for the folder.
+  virtual void skip_checkpoint_at_close() = 0;
 
   /// It needs a seeding whatever it has, as when its digest is the odd one.
   virtual Result<> condemn(const std::string& why) = 0;
