@@ -16,6 +16,7 @@
 #include "cli/watching/resume_progress.h"
 #include "health/examiner.h"
 #include "site/layout.h"
+#include "site/node_size.h"
 #include "site/part_folder.h"
 #include "site/ports.h"
 #include "site/server_marks.h"
@@ -30,6 +31,8 @@ namespace {
 using site::Kind;
 
 constexpr int nodes_max = 1000;
+/// A busy loop keeps about so many cores at work, with its programs and their servers.
+constexpr int cores_per_node = 3;
 constexpr int servers_of_a_kind_max = 5000;
 constexpr int usual_racks = 4;
 
@@ -85,6 +88,7 @@ struct UpOptions {
   std::string postgres;
   std::string redis;
   std::string proxy;
+  bool one_machine = false;
   bool audit = false;
   bool pinned = false;
   bool replicated = false;
@@ -96,9 +100,11 @@ Result<site::Shape> shape_for(const UpOptions& options) {
   const bool is_sized = options.nodes || options.racks || options.storage || options.queue ||
                         options.ledger || options.audit || !options.postgres.empty() ||
                         !options.redis.empty() || !options.proxy.empty() || options.pinned ||
-                        options.replicated;
+                        options.replicated || options.one_machine;
   if (!is_sized && options.selection.location.is_personal()) return site::personal_shape;
-  const int nodes = options.nodes.value_or(options.racks.value_or(1));
+  const int cores = static_cast<int>(site::size_of_host().millicores() / 1000);
+  const int nodes = options.nodes.value_or(
+      options.one_machine ? std::max((cores + 1) / cores_per_node, 1) : options.racks.value_or(1));
   if (options.racks > nodes) {
     return fail(EINVAL, "--racks {} needs at least as many --nodes", *options.racks);
   }
@@ -109,7 +115,7 @@ Result<site::Shape> shape_for(const UpOptions& options) {
   if (!options.postgres.empty()) TRY(check_url(Kind::ledger, options.postgres));
   if (!options.redis.empty()) TRY(check_url(Kind::queue, options.redis));
   if (!options.proxy.empty()) TRY(check_url(Kind::proxy, options.proxy));
-  const int racks = options.racks.value_or(std::min(nodes, usual_racks));
+  const int racks = options.one_machine ? 1 : options.racks.value_or(std::min(nodes, usual_racks));
   if (options.replicated && std::cmp_less(racks, site::replication_racks_min)) {
     return fail(EINVAL, "--replicated needs --racks {} or more", site::replication_racks_min);
   }
@@ -118,6 +124,7 @@ Result<site::Shape> shape_for(const UpOptions& options) {
   if (options.replicated) pinned.emplace();
   return site::Shape{.nodes = nodes,
                      .racks = racks,
+                     .is_one_machine = options.one_machine,
                      .storage = options.storage.value_or(1),
                      .queue = options.queue.value_or(1),
                      .ledger = options.ledger.value_or(1),
@@ -165,6 +172,11 @@ Result<> check_sizes(const site::Site& site, const UpOptions& options) {
                 "no proxy has that URL; in {}, add \"proxy-0\" to a machine's parts, and its URL "
                 "to a [proxies] table",
                 site.file.string());
+  }
+  if (options.one_machine && site.machines.size() > 1) {
+    return fail(EEXIST,
+                "the site in {} has {} machines; leave --one-machine out, or use another --dir",
+                site.file.string(), site.machines.size());
   }
   if (options.audit && !site.audit) {
     return fail(EEXIST, "the site exists; set audit = true in {}", site.file.string());
@@ -397,6 +409,15 @@ void add_up(CLI::App& app, std::span<char*> typed) {
   };
   add_size("--nodes", options->nodes, "Default: 1", 1, nodes_max);
   add_size("--racks", options->racks, "Default: one for each node, up to 4", 1, nodes_max);
+  // A node's loop is one thread, so more nodes make more calls a second: journal/one-machine.md. It
+  // is off because each node adds memory and syncs, and none starts without the others. Turn it on
+  // when a large host's only node keeps a core busy.
+  command
+      .add_flag("--one-machine", options->one_machine,
+                "The nodes share this host's cores, and keep one copy of everything. Default: a "
+                "node for every 3 cores")
+      ->excludes("--racks")
+      ->group("For a new site");
   add_size("--storage", options->storage, "Storage servers. Default: 1", 0, servers_of_a_kind_max);
   add_size("--queue", options->queue, "Queue servers. Default: 1", 0, servers_of_a_kind_max);
   add_size("--ledger", options->ledger, "Ledger servers. Default: 1", 0, servers_of_a_kind_max);

@@ -25,13 +25,14 @@ Site lay_out(const Shape& shape, const Path& file, std::uint16_t first_port) {
             .personal = shape.personal,
             .shard_count = shape.nodes * coordinator::shards_per_node,
             .pinned = shape.pinned};
+  const int machines = shape.is_one_machine ? 1 : shape.nodes;
   int next_machine = 0;
   const auto deal = [&](Kind kind, int count) {
     for (int number = 0; number < count; ++number) {
       site.parts.push_back(
           {.name = fmt::format("{}-{}", name_of(kind), number),
            .kind = kind,
-           .machine = std::make_shared<Machine>(site.machines[next_machine++ % shape.nodes]),
+           .machine = std::make_shared<Machine>(site.machines[next_machine++ % machines]),
            .root = shape.personal && kind == Kind::storage ? "/" : "",
            .database = kind == Kind::ledger  ? shape.postgres
                        : kind == Kind::queue ? shape.redis
@@ -40,7 +41,7 @@ Site lay_out(const Shape& shape, const Path& file, std::uint16_t first_port) {
     }
   };
 
-  for (int number = 0; number < shape.nodes; ++number) {
+  for (int number = 0; number < machines; ++number) {
     site.machines.push_back(
         {.name = fmt::format("machine-{}", number),
          .rack = fmt::format("rack-{}", number % shape.racks),
@@ -54,7 +55,7 @@ Site lay_out(const Shape& shape, const Path& file, std::uint16_t first_port) {
   deal(Kind::ledger, shape.ledger);
   deal(Kind::proxy, shape.proxy.empty() ? 0 : 1);
   // The first machines are in different racks. Two members of etcd would be no safer than one.
-  const int copies = std::min(shape.nodes, 3);
+  const int copies = std::min(machines, 3);
   const bool has_five = std::min(shape.racks, shape.nodes) >= etcd_members_max;
   const int voters = has_five ? etcd_members_max : copies == 3 ? 3 : copies - 1;
   const int reserve =

@@ -8,6 +8,8 @@ namespace perdure::site {
 struct Shape {
   int nodes = 1;
   int racks = 1;
+  /// The nodes share one machine, so each shard has one replica.
+  bool is_one_machine = false;
   int storage = 1;
   int queue = 1;
   int ledger = 1;
@@ -25,8 +27,8 @@ struct Shape {
 
 inline const Shape personal_shape{.queue = 0, .ledger = 0, .personal = true};
 
-/// One machine for each node, with the racks and the servers dealt out in turn. Three nodes or more
-/// get three each of names, etcd and coordinators; one gets no etcd.
+/// The nodes, racks and servers are dealt out over the machines. Three machines or more get three
+/// each of names, etcd and coordinators; one gets no etcd.
 Site lay_out(const Shape& shape, const Path& file, std::uint16_t first_port);
 
 /// Reads the site, first writing one of this shape on free ports if there is none. Of several

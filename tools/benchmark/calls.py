@@ -2,6 +2,7 @@
 
 Usage: /usr/bin/python3 tools/benchmark/calls.py [PART...], where a part is commands, idle, peak or
 files. The site is made in TMPDIR. Run it under `taskset -c 0-15` to compare with a peer.
+UP has further options for `perdure up`, such as --one-machine.
 """
 
 import os
@@ -110,7 +111,7 @@ def files(site: Site) -> None:
 
 def main() -> None:
     parts = {part.__name__: part for part in (commands, idle, peak, files)}
-    with scratch_site("--ledger", LEDGERS) as site:
+    with scratch_site("--ledger", LEDGERS, *os.environ.get("UP", "").split()) as site:
         build_callers(site, LEDGERS)
         for name in sys.argv[1:] or parts:
             parts[name](site)
