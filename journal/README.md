@@ -110,6 +110,9 @@ One file for each key design decision: the problem, the options with their numbe
 
 - [Admitting processes by memory](memory-admission.md)
 - [Who waits for a core](weights.md)
+- [Where a replicated call's time goes](call-path.md)
+- [One process for a node's servers, and one link to it](server-host.md)
+- [A site on one large machine](one-machine.md)
 - [Copies that flush together, and servers that start last](copies-in-step.md)
 - [Balance by memory and load, and what a move costs](balance.md)
 - [Replacing lost members of etcd](etcd-reserve.md)

@@ -25,3 +25,5 @@ on separate hosts, where it has not been tried. Programs stay in `SCHED_BATCH` u
 microseconds, and a node that has no privilege.
 
 **Wrong guess.** We expected that lowering the programs would do as much as raising the servers, with no privilege. It did nothing: a program that has its answer needs a core too.
+
+[Later](call-path.md) we found that the servers' weight had no effect, since each had a session of its own.
