@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <atomic>
 #include <utility>
-#include "base/trial.h"
 
 namespace perdure::guest {
 namespace {
@@ -55,7 +54,7 @@ void HostThread::give_turn(Doorbell& doorbell, Doorbell::Cpu cpu) {
 void HostThread::resume(Doorbell& doorbell) {
   resumed_at_ = now();
   pass_turn(may_doze_ ? stub::may_doze : stub::stubs_turn, doorbell,
-            usual_run_ < long_run && !(trial::knob(4) && *resumed_at_ - stopped_at_ > 200us) ? Doorbell::Cpu::same : Doorbell::Cpu::any);
+            usual_run_ < long_run ? Doorbell::Cpu::same : Doorbell::Cpu::any);
 }
 
 void HostThread::rouse() {
@@ -80,7 +79,6 @@ void HostThread::on_ring(Doorbell& doorbell, std::uint64_t ring) {
     return doorbell.answer(ring, Doorbell::Cpu::any);
   }
   state_ = State::stopped;
-  stopped_at_ = now();
   const std::optional<Instant> start = std::exchange(resumed_at_, std::nullopt);
   if (start && shared_.mailbox.has_dozed == 0) {
     usual_run_ +=

@@ -58,7 +58,6 @@ class HostThread {
   std::optional<std::uint64_t> ring_;
   bool may_doze_ = false;
   std::optional<Instant> resumed_at_;
-  Instant stopped_at_;
   /// A moving average.
   Duration usual_run_{};
 };

@@ -1,6 +1,5 @@
 #include "hosting/server_link.h"
 
-#include "base/trial.h"
 namespace perdure::hosting {
 namespace {
 
@@ -85,7 +84,7 @@ void ServerLink::append_waiting() {
     const std::uint64_t number = record.stamp().index();
     const std::size_t size_bytes = record.bytes().size() + record.blob_bytes();
     appended_.push_back({log_.append(std::move(record)), number, question});
-    facilities_.store.hurry(trial::knob(1) ? 150us : patience);
+    facilities_.store.hurry(patience);
     trimmer_.on_appended(size_bytes);
   }
 }

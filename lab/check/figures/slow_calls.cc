@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <fstream>
 #include <map>
 
 #include "lab/check/figures/figures.h"
@@ -59,7 +58,6 @@ std::map<Time, Spell> spells_of(const History& history) {
     for (const std::string& machine : stall.machines) stalls.emplace(machine, &stall);
   }
   std::map<Time, Spell> spells;
-  std::ofstream all("/dev/shm/trial-calls");
   for (const Process& process : history.processes) {
     for (const Call& call : process.calls) {
       if (!call.issue->has(trace::Issue::offered) || call.due < run.load.from) continue;
@@ -67,7 +65,6 @@ std::map<Time, Spell> spells_of(const History& history) {
       if (!timing.has_latency()) continue;
       Spell& spell = spells[(call.due - run.load.from) / quarter];
       ++spell.timed;
-      all << timing.due << ' ' << timing.answered - timing.due << '\n';
       if (!timing.is_slow()) continue;
       const std::string server = name_of(call.issue->server);
       const std::string& from =

@@ -1,6 +1,5 @@
 #include "store/log/group_commit.h"
 
-#include "base/trial.h"
 #include <algorithm>
 #include <utility>
 
@@ -16,7 +15,7 @@ constexpr Duration wait_max = 3ms;
 }  // namespace
 
 void GroupCommit::hurry(Instant now, Duration patience) {
-  patience = std::min<Duration>(patience, trial::knob(0) ? trial::knob(0) * 1us : wait_max);
+  patience = std::min(patience, wait_max);
   const Duration gap = std::min(now - std::exchange(last_hurry_, now), gap_max);
   mean_gap_ = std::min(mean_gap_ + (gap - mean_gap_) / 16, gap_max);
   const bool expects_company = mean_gap_ < std::min(4 * patience, busy_gap_max);

@@ -1,6 +1,5 @@
 #include "store/log/partners.h"
 
-#include "base/trial.h"
 #include <algorithm>
 
 #include "base/invariant.h"
@@ -17,7 +16,7 @@ constexpr Duration distrust = 50ms;
 
 void CommitTime::note(Duration taken) { mean_ += (std::min(taken, limit()) - mean_) / 16; }
 
-Duration CommitTime::limit() const { return std::min(2 * mean_ + 1ms + trial::knob(2) * 1ms, commit_limit_max); }
+Duration CommitTime::limit() const { return std::min(2 * mean_ + 1ms, commit_limit_max); }
 
 void Partners::choose(Nodes voters, const ReplicaContext& context) {
   const auto rank = [&](NodeId node) {
@@ -46,13 +45,13 @@ void Partners::step(const Roster& roster, std::uint64_t committed, Instant now) 
   }
   for (Flight& flight : flights_) {
     if (flight.index > committed) break;
-    if (!std::exchange(flight.is_committed, true)) commit_time_.note(now - flight.began), trial::note(trial::commit, now - flight.began);
+    if (!std::exchange(flight.is_committed, true)) commit_time_.note(now - flight.began);
   }
   const Duration limit = commit_time_.limit();
   auto flight = flights_.begin();
   for (; flight != flights_.end() && flight->began + limit <= now; ++flight) {
     due_ = flight->index;
-    if (!flight->is_committed) commit_time_.note(limit), trial::note(trial::late, limit);
+    if (!flight->is_committed) commit_time_.note(limit);
   }
   flights_.erase(flights_.begin(), flight);
 
