@@ -11,10 +11,9 @@
 #include "cli/secrets.h"
 #include "site/standard_streams.h"
 
-/// For jemalloc: all threads share what is freed, and it goes back to the host within 3 s.
+/// For jemalloc: all threads share what is freed, and it goes back to the host within 0.5 s.
 extern "C" {
-const char* malloc_conf =
-    "narenas:1,tcache_max:4096,tcache_nslots_small_max:64,dirty_decay_ms:3000";
+const char* malloc_conf = "narenas:1,tcache_max:4096,tcache_nslots_small_max:64,dirty_decay_ms:500";
 }
 
 namespace {
