@@ -33,6 +33,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [The log's share of a resume, and of memory](log-resume.md)
 - [How saved pages are kept](page-store.md)
 - [Storing less of each page](patches.md)
+- [Sending less: recipes, groups, and what a node's bytes are](recipes.md)
 - [Who goes first: calls, small checkpoints, large ones](checkpoint-scheduling.md)
 - [How a process is laid out in its shard's log](process-log.md)
 - [Working set first, or all at once](restore-on-demand.md)
@@ -52,6 +53,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [The store's files](store-files.md)
 - [The store's protocol: reports instead of requests](store-protocol.md)
 - [Telling a torn last frame from a rotten one](torn-or-rotten.md)
+- [Writing the log once](stale-sectors.md)
 
 ## Calls and the network
 

@@ -39,6 +39,9 @@ time was averaged over 20 s, about as long as the start. It is now averaged over
 took half of its cores. Each move paused them for about 200 ms, and gained nothing. CPU time now counts only beyond that half. We rejected a switch
 that turns balancing on once some node is short: the moves would turn it off again, and the shards would come back.
 
+**Slow hosts kept a full share.** A record counted for 100 µs on any machine, servers for nothing, and stolen cores for whole ones. A node now shares its measured CPU time among its shards by their records,
+and reports only the cores' time that it is given. We rejected shrinking its size by all that its shards do not explain: much of that moves with them, so they would come back. Only unit tests have run this.
+
 ## The pause
 
 A rack's shards came home only after 36 to 58 s, and we took that for a slow hand-over. It is 20 s of calm, and then one
@@ -54,7 +57,17 @@ one takes a checkpoint first, while all still run. Six moves each, by `tools/ben
 | 256 MiB, rewriting 10 MiB/s | 198, 105, 56, 94, 51, 39 | 66, 53, 30, 34, 63, 26 |
 | 512 MiB, rewriting 40 MiB/s | 283, 243, 221, 146, 207, 72 | 100, 60, 33, 55, 37, 26 |
 
-Not built: having the heir dial the shard's servers beforehand. A process runs before its handles are connected.
+Now every process does so, since a shard also waited for any unhurried checkpoint that was under way. One of five nodes with 133 processes each was drained, in three rounds on a quiet machine:
+
+| | Median pause, ms | Longest |
+|---|--:|--:|
+| No early checkpoints | 109; 119; 140 | 185; 226; 264 |
+| One for each process | 103; 91; 83 | 154; 179; 162 |
+
+**The aim of 50 ms is missed.** A last checkpoint, an election and a restore of the whole shard are still inside the pause. A [rehearsal](rehearsals.md) would take out the first and the last, but a last checkpoint voids it.
+So processes would stop without one, and the heir would replay. That was not built: a move would then repeat steps, which is just how the checker tells a failure from a move.
+
+Not built either: having the heir dial the shard's servers beforehand. A process runs before its handles are connected.
 
 ## The checker's figure was wrong
 

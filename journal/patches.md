@@ -37,7 +37,7 @@ A throw-away build dumped every page that it stored, and a script tried each enc
 | **Each equal, aligned 4 MiB once** | Chosen, for a fork's children and for planners that load one matrix. It needs no index: the blob is named by its content |
 | A later fourth copy | Not built. The fourth replica is the planned successor, and stands in for a late partner within 10 ms. It can do neither without the blobs |
 | Two whole copies, and a half on each partner | Not built. It would send two thirds, but a partner alone could no longer restore anything |
-| Replicas copy the moved pages from their own disks | Not built. It would spare each 43 KB of network, for a read of the whole blob that is emptied |
+| Replicas copy the moved pages from their own disks | Built later, as [recipes](recipes.md) |
 | One blob for several processes | Not built. Their pages die at different times, and a purge must leave no trace of one |
 
 The reference load's random pages alone are 0.6 of its pages' bytes, and the moves 0.23. So with four whole copies, it can reach 0.75 only if a restore reads more dead pages.

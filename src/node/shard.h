@@ -60,7 +60,7 @@ class Shard {
   [[nodiscard]] bool quiesce();
   /// Undoes that, unless the shard is being handed over.
   void carry_on();
-  /// Quiesces before a hand-over. All wait for the slowest, so large processes first take a
+  /// Quiesces before a hand-over. All wait for the slowest, so each process first takes a
   /// checkpoint while everything still runs, which leaves little for their last.
   [[nodiscard]] bool part();
 
