@@ -10,6 +10,8 @@ One file for each key design decision: the problem, the options with their numbe
 - [Calls that the stub answers: clocks, output and `brk`](clock-reads.md)
 - [Where a computing program's time goes](compute-speed.md)
 - [`rdtsc` and other frequent calls without a trip to the node](counter-patches.md)
+- [Pre-emption that a replay can repeat](preemption.md)
+- [Older kernels, and CPUs with no `cpuid` faulting](lesser-hosts.md)
 - [Which clocks count an outage](choice-of-clock.md)
 - [Fewer trips to the node](dozing.md)
 - [Whose pid, and when a job ends](identity-and-endings.md)
