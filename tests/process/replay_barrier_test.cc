@@ -45,6 +45,12 @@ TEST_F(TenReplays, NoneWaitsLongForReplaysThatNeverEnd) {
   EXPECT_EQ(released, 2);
 }
 
+TEST_F(TenReplays, TheyAlsoWaitForThoseThatAreStillBeingRestored) {
+  for (int i = 0; i < 2; ++i) places.emplace_back(barrier, [] {});
+  for (int i = 0; i < 10; ++i) EXPECT_TRUE(places[i].must_wait(10ms));
+  EXPECT_EQ(released, 0);
+}
+
 TEST_F(TenReplays, NoneWaitsForLivesThatHaveEnded) {
   EXPECT_TRUE(places[0].must_wait(10ms));
   EXPECT_TRUE(places[9].must_wait(10ms));

@@ -8,8 +8,8 @@ namespace {
 /// Fewer would leave a core idle.
 constexpr int replays_worth_waiting_for = 2;
 /// A replay that was kept off the cores for some time justifies a wait of this many times that. So
-/// nobody waits on a machine with cores to spare, however many it shares with others.
-constexpr int wait_per_delay = 4;
+/// nobody waits on a machine with cores to spare, or for restores that only its disk holds up.
+constexpr int wait_per_delay = 8;
 constexpr int crowd = 8;
 /// About how long a crowd's first calls take.
 constexpr Duration rush_time = 500ms;
@@ -25,7 +25,6 @@ void ReplayBarrier::Place::on_restored() {
   if (stage_ != Stage::restoring) return;
   stage_ = Stage::replaying;
   restored_at_ = barrier_.loop_.now();
-  ++barrier_.replaying_;
 }
 
 bool ReplayBarrier::Place::must_wait(Duration cpu_time) {
@@ -34,12 +33,11 @@ bool ReplayBarrier::Place::must_wait(Duration cpu_time) {
   io::Timer& deadline = barrier_.deadline_;
   const Instant until = std::max(now + wait_per_delay * (now - restored_at_ - cpu_time),
                                  deadline.is_set() ? deadline.due() : now);
-  if (until == now || barrier_.replaying_ <= replays_worth_waiting_for) {
+  if (until == now || barrier_.behind() <= replays_worth_waiting_for) {
     leave();
     return false;
   }
   stage_ = Stage::waiting;
-  --barrier_.replaying_;
   barrier_.waiting_.push_back(this);
   if (!deadline.is_set()) barrier_.first_waited_at_ = now;
   deadline.set(std::min(until, barrier_.first_waited_at_ + wait_max));
@@ -51,7 +49,7 @@ void ReplayBarrier::Place::leave() {
   if (stage == Stage::past) return;
   if (barrier_.resuming_-- >= crowd) barrier_.crowded_until_ = barrier_.loop_.now() + rush_time;
   if (stage == Stage::waiting) std::erase(barrier_.waiting_, this);
-  if (stage == Stage::replaying && --barrier_.replaying_ < replays_worth_waiting_for) {
+  if (stage != Stage::waiting && barrier_.behind() < replays_worth_waiting_for) {
     barrier_.release_all();
   }
 }

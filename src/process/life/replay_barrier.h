@@ -45,12 +45,13 @@ class ReplayBarrier {
   [[nodiscard]] bool is_crowded() const;
 
  private:
+  /// Those that are being restored, or replay.
+  [[nodiscard]] int behind() const { return resuming_ - static_cast<int>(waiting_.size()); }
   void release_all();
 
   io::Loop& loop_;
-  /// Those that are not past it, and those of them that are replaying.
+  /// Those that are not past it.
   int resuming_ = 0;
-  int replaying_ = 0;
   std::vector<Place*> waiting_;
   Instant first_waited_at_;
   Instant crowded_until_;
