@@ -14,6 +14,7 @@
 #include "site/identity/names_identity.h"
 #include "site/monitoring/exporter.h"
 #include "site/monitoring/targets.h"
+#include "site/precedence.h"
 #include "site/site_file.h"
 #include "site/site_watch.h"
 #include "volumes/import.h"
@@ -109,6 +110,8 @@ Result<std::optional<SiteId>> serve_names(const site::PartContext& context, Site
 }
 
 Result<int> run_names(const site::PartContext& context) {
+  // After a restart every call waits for it, beside a node that outweighs it nine to one.
+  std::ignore = site::take_precedence();
   std::optional<SiteId> recorded = context.site.id;
   while (recorded) recorded = TRY(serve_names(context, *recorded));
   return 0;

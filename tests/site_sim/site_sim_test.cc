@@ -40,10 +40,10 @@ TEST(SiteRestart, SendsNoMoreForEightTimesTheHandles) {
   for (const Json& run : {few, many}) {
     EXPECT_EQ(run["server"]["connections"], 10);
     EXPECT_LE(run["server"]["without_calls"], 10 * run["server"]["servers"].get<int>());
-    // Each server announces itself, vouches for its past, and says that its start is logged. A node
-    // sends nothing.
+    // Each server opens a stream, announces itself, vouches for its past, and says that its start
+    // is logged. A node sends nothing.
     EXPECT_LE(run["names"]["connections"], 10 + 10 + 2);
-    EXPECT_LE(run["names"]["messages"], 3 * 30);
+    EXPECT_LE(run["names"]["messages"], 4 * 30);
   }
 }
 
@@ -52,7 +52,7 @@ TEST(SiteRestart, SendsMoreForMoreNodesAndServers) {
 
   EXPECT_EQ(larger["server"]["connections"], 20);
   EXPECT_GT(larger["names"]["connections"], 10 + 10 + 2);
-  EXPECT_GT(larger["names"]["messages"], 3 * 30);
+  EXPECT_GT(larger["names"]["messages"], 4 * 30);
 }
 
 TEST(SiteRestart, MovesNoProcessAndALostRackMovesOnlyItsOwn) {

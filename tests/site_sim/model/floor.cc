@@ -192,6 +192,7 @@ void Floor::start(Part& part) {
     part.program = std::make_shared<CoordinatorProgram>(part, remains_.control, site);
   } else if (self.kind == Kind::names) {
     std::erase(names, self.address);
+    part.loop.weight = weight::loop;
     part.program = std::make_shared<NamesProgram>(
         part, remains_.control,
         names::Replica::Options{.peers = std::move(names), .cached = cached()});
