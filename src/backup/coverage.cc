@@ -31,6 +31,12 @@ std::string reason_to_omit(const site::Part* part, const volumes::Volume& volume
   return "it is pinned to " + part->dir().string();
 }
 
+bool covers(const Manifest& manifest, const std::string& server) {
+  const auto binding = std::ranges::find(manifest.bindings(), server, &names::Entry::name);
+  return binding != manifest.bindings().end() && !binding->volume().empty() &&
+         std::ranges::count(manifest.omissions(), server, &Omission::server) == 0;
+}
+
 }  // namespace
 
 Result<> add_bindings(const site::Context& context, Manifest& manifest) {
@@ -69,6 +75,25 @@ Result<> add_omissions(const site::Site& site, const Archive& archive, Manifest&
     Omission& omission = *manifest.add_omissions();
     omission.set_server(binding.name());
     omission.set_reason(reason_to_omit(site.find(binding.name()), volume));
+  }
+  return {};
+}
+
+Result<> check_is_same_site(const Manifest& last, SiteId next) {
+  if (!are_different_sites(SiteId{last.site_id()}, next)) return {};
+  return fail(EEXIST,
+              "that folder holds the backup of another site, with the ID {}, so it is left as it "
+              "is; name another folder",
+              hex_of(SiteId{last.site_id()}));
+}
+
+Result<> check_keeps_servers(const Manifest& last, const Manifest& next) {
+  for (const Omission& omission : next.omissions()) {
+    if (!covers(last, omission.server())) continue;
+    return fail(EEXIST,
+                "the backup in that folder has {}, and a new one would not, since {}. So it is "
+                "left as it is; name another folder",
+                omission.server(), omission.reason());
   }
   return {};
 }

@@ -12,4 +12,9 @@ Result<> add_bindings(const site::Context& context, Manifest& manifest);
 /// the bindings do not agree with the logs.
 Result<> add_omissions(const site::Site& site, const Archive& archive, Manifest& manifest);
 
+/// These fail if the `last` backup in a folder may be all that is left of a site, or of a server,
+/// that the next would not have.
+Result<> check_is_same_site(const Manifest& last, SiteId next);
+Result<> check_keeps_servers(const Manifest& last, const Manifest& next);
+
 }  // namespace perdure::backup

@@ -17,10 +17,11 @@ constexpr Duration pause_between_tries = 1s;
 using OnProgress = std::function<void(std::string_view)>;
 
 Result<> add_seeds(const site::Context& context, Archive& archive, Manifest& manifest,
-                   Owners& owners, int turn, const OnProgress& on_progress) {
+                   Owners& owners, const std::vector<site::Part>& nodes, int turn,
+                   const OnProgress& on_progress) {
   volumes::Request request;
   request.set_kind(volumes::Request::LIST);
-  for (const site::Part& node : TRY(owners.follow())) {
+  for (const site::Part& node : nodes) {
     const auto reply =
         TRY(Connection(context, node, volumes::service_name).ask<volumes::Reply>(request));
     for (const volumes::VolumeStatus& status : reply.listing().volumes()) {
@@ -41,11 +42,15 @@ Result<Taken> copy_site(const site::Context& context, Archive& archive, int turn
   manifest.set_site_file(TRY(read_file(context.site.file)));
   manifest.set_secret(random_bytes(net::Key::secret_bytes));
   Owners owners(context, archive, manifest);
-  TRY(add_seeds(context, archive, manifest, owners, turn, on_progress));
+  const std::vector<site::Part> with_volumes = TRY(owners.follow());
+  const Manifest last = archive.read_manifest().value_or(Manifest());
+  TRY(check_is_same_site(last, SiteId{manifest.site_id()}));
+  TRY(add_seeds(context, archive, manifest, owners, with_volumes, turn, on_progress));
   const Duration pause = TRY(owners.cut());
   TRY(add_bindings(context, manifest));
   TRY(owners.finish([&] { on_progress("copying the processes"); }));
   TRY(add_omissions(context.site, archive, manifest));
+  TRY(check_keeps_servers(last, manifest));
   return Taken{std::move(manifest), pause};
 }
 

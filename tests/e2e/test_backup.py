@@ -9,8 +9,8 @@ import subprocess
 import pytest
 from conftest import eventually
 from payments import PAYER, assert_paid_once, open_accounts
-
-MIB = 1 << 20
+from test_large_files import MIB, Readers, put
+from test_replicated_servers import edit
 
 
 def pieces_of(backup):
@@ -68,6 +68,24 @@ def test_a_backup_copies_only_what_is_new_and_needs_no_dead_node(site, make_site
     restored.up().run("storage", "get", "/kept", "got")
     assert (restored.work / "got").read_bytes() == data
     assert "removed" not in restored.run("storage", "ls", "/").stdout
+
+
+@pytest.mark.parametrize("is_bundled", [False, True])
+def test_a_restored_process_reads_the_rest_of_a_file_that_it_had_mapped(site, make_site, backup,
+                                                                        is_bundled):
+    old = random.Random(2).randbytes(20 * MIB)
+    put(site, old)
+    place = (site.work / "matrix", "--bundle", site.work) if is_bundled else ("/data/matrix",)
+    readers = Readers(site, place[0], old, *place[1:])
+    put(site, bytes(MIB))
+    site.run("backup", backup)
+    site.kill()
+
+    readers.site = make_site()
+    readers.site.run("restore", backup)
+    readers.site.up()
+
+    readers.read(19)
 
 
 def test_machines_that_are_restored_one_by_one_make_one_site(backed_up, make_site, backup):
@@ -137,6 +155,30 @@ def test_a_backup_that_is_killed_leaves_the_last_one_whole(backed_up, backup):
 
     backed_up.run("backup", "--verify", backup)
     backed_up.run("ledger", "transfer", "customer", "carrier", 1)
+
+
+def test_a_site_that_was_founded_afresh_leaves_the_lost_ones_backup_alone(backed_up, backup):
+    before = pieces_of(backup), (backup / "manifest").read_bytes()
+    backed_up.run("down")
+    shutil.rmtree(backed_up.dir)
+
+    assert "of another site" in backed_up.up(nodes=1).refusal("backup", backup)
+
+    assert (pieces_of(backup), (backup / "manifest").read_bytes()) == before
+
+
+def test_a_backup_that_lacks_a_server_does_not_replace_one_that_has_it(backed_up, make_site,
+                                                                       backup):
+    backed_up.run("down", "--only", "ledger-0")
+    edit(backed_up, "\nshards =", '\npinned = ["ledger-0"]\nshards =')
+    backed_up.run("server", "rebind", "ledger-0")
+    backed_up.up()
+
+    assert "has ledger-0, and a new one would not" in backed_up.refusal("backup", backup)
+
+    restored = make_site()
+    restored.run("restore", backup)
+    assert balance(restored.up(), "carrier") == 7
 
 
 def test_a_folder_with_other_files_is_left_alone(lone):
