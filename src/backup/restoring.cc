@@ -72,6 +72,10 @@ class Restoration {
       if (is_volume_shard(log)) {
         TRY(rebuild_copies(archive_, manifest_, log, folder / "copies"));
         TRY(add_summary(archive_, log, span, *store));
+      } else if (log.slices().empty()) {
+        store::LogSlice nothing;
+        nothing.set_first_index(span.base().index() + 1);
+        TRY(store->add(span, nothing));
       } else {
         TRY(archive_.read(log, [&](const auto& slice) { return store->add(span, slice); }));
       }

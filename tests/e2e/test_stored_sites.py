@@ -169,3 +169,24 @@ def test_a_job_whose_taker_is_unknown_is_set_aside_though_its_server_missed_the_
     holders.run("up")
     eventually(lambda: holders.json("queue", "length", "thread")["taken"] == 0)
     assert holders.json("queue", "length", "thread") == {"waiting": 0, "taken": 0, "set_aside": 1}
+
+
+@pytest.mark.parametrize("unpack", [Site], indirect=True)
+def test_a_shard_whose_log_is_empty_is_restored_too(unpack, make_site):
+    """Only a process of release 0.1.0 leaves no record at all behind."""
+    site, restored = unpack(ARCHIVES[0]).up(), make_site()
+    names = list(site.processes())
+    site.run("kill", "--yes", *names)
+    site.run("rm", "--purge", "--yes", *names)
+
+    def are_logs_empty():
+        site.run("backup", "backup")
+        kept = b"".join(piece.read_bytes() for piece in site.work.glob("backup/pieces/*/*"))
+        return not any(name.encode() in kept for name in names)
+    eventually(are_logs_empty)
+
+    restored.run("restore", site.work / "backup")
+    restored.run("up", "--except", "ledger-0", "queue-0", "storage-0")
+
+    for name in names:
+        restored.run("run", "--name", name, "--", "true")
