@@ -27,6 +27,16 @@ def pay(site, cents):
     site.run("ledger", "transfer", "customer", "carrier", cents)
 
 
+def stop_with_whole_copies(site):
+    site.run("down", "--only", "ledger-0")
+
+    def has_every_copy_all():
+        ledger = site.parts()["ledger-0"]["replicated"]
+        return [copy["records"] for copy in ledger["copies"]] == [ledger["records"]] * 4
+    eventually(has_every_copy_all)
+    site.run("down")
+
+
 def edit(site, old, new):
     file = site.dir / "site.toml"
     assert old in file.read_text()
@@ -196,13 +206,7 @@ def test_a_rebind_goes_on_from_the_copies_or_from_a_backup(site):
 
 def test_after_an_accepted_loss_a_server_waits_for_a_rebind_and_keeps_what_is_left(site):
     pay(site, 5)
-    site.run("down", "--only", "ledger-0")
-
-    def has_every_copy_all():
-        ledger = site.parts()["ledger-0"]["replicated"]
-        return [copy["records"] for copy in ledger["copies"]] == [ledger["records"]] * 4
-    eventually(has_every_copy_all)
-    site.run("down")
+    stop_with_whole_copies(site)
     for number in range(3):
         shutil.rmtree(site.dir / f"node-{number}")
     site.run("up", "--no-wait")
@@ -217,6 +221,32 @@ def test_after_an_accepted_loss_a_server_waits_for_a_rebind_and_keeps_what_is_le
     site.run("server", "rebind", "ledger-0")
     site.run("up", "--only", "ledger-0")
     assert balance(site) == 5
+
+
+def test_old_copies_make_no_backup_and_a_rebind_takes_the_newest_and_says_so(empty_site):
+    site = open_accounts(empty_site.up(nodes=6, pinned=True))
+    # So its log alone cannot rebuild it.
+    site.run("server", "replicate", "ledger-0")
+    members = sorted(copies(site))
+    others = sorted({f"node-{number}" for number in range(6)} - set(members))
+    (copy,) = (site.dir / members[0] / "copies").iterdir()
+    for node in others:
+        pay(site.up(), 5)
+        stop_with_whole_copies(site)
+        shutil.copytree(copy, site.work / node)
+    pay(site.up(), 2)
+    stop_with_whole_copies(site)
+    for node in members:
+        shutil.rmtree(site.dir / node / "copies")
+    site.run("up", "--except", "ledger-0")
+    for node in others:
+        shutil.copytree(site.work / node, site.dir / node / "copies" / copy.name)
+
+    assert "no node has a whole copy" in site.refusal("server", "back-up", "ledger-0", "backup")
+    assert not list(site.work.glob("backup/*"))
+
+    assert "lacks the last" in site.run("server", "rebind", "ledger-0").stdout
+    assert balance(site.up()) == 10
 
 
 def test_a_rebind_pins_a_server_that_the_setting_names(site):

@@ -100,8 +100,10 @@ Result<int> back_up(const Options& options) {
   }
   const Path folder = absolute(options.folder, missing);
   TRY(make_folders(folder));
-  if (!TRY(fetch_volume(context, server.part, server.volume, folder))) {
-    return fail(ENODATA, "no node has a whole copy of {}", options.name);
+  if (!TRY(fetch_volume(context, server.part, server.volume, folder, Loss::refused))) {
+    return fail(ENODATA,
+                "no node has a whole copy of {} with its latest writes; see `perdure status`",
+                options.name);
   }
   fmt::print("Copied {} to {}.\n", options.name, options.folder.string());
   return 0;

@@ -80,8 +80,9 @@ Result<> transfer(const site::Context& context, VolumeId volume, const Sources& 
   return *outcome;
 }
 
-Result<> fetch_copy(const site::Context& context, VolumeId volume, const Sources& sources,
-                    const Path& folder) {
+/// Gives the last record that the copy has.
+Result<std::uint64_t> fetch_copy(const site::Context& context, VolumeId volume,
+                                 const Sources& sources, const Path& folder) {
   const auto copy = TRY(Copy::open(folder, volume));
   TRY(copy->condemn("it is being fetched"));
   TRY(transfer(context, volume, sources, folder));
@@ -92,41 +93,55 @@ Result<> fetch_copy(const site::Context& context, VolumeId volume, const Sources
   if (copy->state().phase != Copy::Phase::whole) {
     return fail(EBADMSG, "the fetched copy is not whole: {}", copy->state().trouble);
   }
-  return {};
+  return copy->state().flushed.index;
 }
 
-/// After an accepted loss, the only copy may be on a node that is no member any more.
-Result<bool> fetch_from_any_node(const site::Context& context, VolumeId volume, std::uint64_t last,
-                                 const Path& folder) {
-  for (const std::uint64_t index : {last, std::uint64_t{1}}) {
-    const Sources nodes{context.site.addresses_of(site::Kind::node), index, true};
-    const Result<> fetched = fetch_copy(context, volume, nodes, folder);
-    if (fetched) return true;
-    if (fetched.error().code != ENODATA) return std::unexpected(fetched.error());
+/// After an accepted loss, the only copy may be on a node that is no member any more. Gives the
+/// last record that it has, or 0 if there is none.
+Result<std::uint64_t> fetch_from_any_node(const site::Context& context, VolumeId volume,
+                                          std::uint64_t last, const Path& folder, Loss loss) {
+  const auto fetch = [&](std::uint64_t index_min) -> Result<std::uint64_t> {
+    const Sources nodes{context.site.addresses_of(site::Kind::node), index_min, true};
+    Result<std::uint64_t> fetched = fetch_copy(context, volume, nodes, folder);
+    if (!fetched && fetched.error().code == ENODATA) return 0;
+    return fetched;
+  };
+  std::uint64_t best = TRY(fetch(last));
+  if (best > 0 || loss == Loss::refused) return best;
+  for (;;) {
+    const std::uint64_t better = TRY(fetch(best + 1));
+    if (better == 0) break;
+    best = better;
   }
-  return false;
+  // The last try has condemned it.
+  return best == 0 ? 0 : fetch(best);
 }
 
 }  // namespace
 
 Result<bool> fetch_volume(const site::Context& context, const site::Part& server, VolumeId volume,
-                          const Path& folder) {
+                          const Path& folder, Loss loss) {
   Progress progress;
   progress.show("fetching a copy of " + server.name);
   const Sources sources = TRY(await_sources(context, server, volume));
   if (sources.index == 0) return false;
   const Draft draft(folder / "fetching");
-  if (!sources.addresses.empty()) {
-    TRY(fetch_copy(context, volume, sources, draft.path()));
-  } else if (!TRY(fetch_from_any_node(context, volume, sources.index, draft.path()))) {
-    return false;
-  }
+  const std::uint64_t fetched =
+      TRY(sources.addresses.empty()
+              ? fetch_from_any_node(context, volume, sources.index, draft.path(), loss)
+              : fetch_copy(context, volume, sources, draft.path()));
+  if (fetched == 0) return false;
   if (TRY(await_sources(context, server, volume)).index != sources.index) {
     return fail(EBUSY, "{} ran while it was copied; stop it, and repeat this", server.name);
   }
   // The files that make it a member's copy stay behind.
   TRY(move_data(draft.path(), folder,
                 [](const std::string& name) { return name.starts_with("copy"); }));
+  if (fetched < sources.index) {
+    progress.show("");
+    fmt::print("The best copy of {} that is left lacks the last {} of its {} records.\n",
+               server.name, sources.index - fetched, sources.index);
+  }
   return true;
 }
 

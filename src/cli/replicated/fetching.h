@@ -4,10 +4,13 @@
 
 namespace perdure::cli {
 
+/// Whether a copy that lacks the end of its log will do, if no node has a better one.
+enum class Loss : std::uint8_t { refused, accepted };
+
 /// Fetches the most complete copy of a replicated volume, whose server must not run, and puts it in
-/// `folder` as a pinned server's data. `server.db` appears last. Gives false if no member has a
-/// whole copy.
+/// `folder` as a pinned server's data. `server.db` appears last. Gives false if no node has a
+/// copy that will do.
 Result<bool> fetch_volume(const site::Context& context, const site::Part& server, VolumeId volume,
-                          const Path& folder);
+                          const Path& folder, Loss loss);
 
 }  // namespace perdure::cli
