@@ -20,3 +20,6 @@ On 16, with one member of a replicated ledger's shard copied a second late, 2 jo
 | A shard notices that two of its members lack a committed entry | One old disk and a lagging fourth member look the same, and must be survived |
 
 So that stays outside what the store survives. Use [`perdure backup`](../backups.md).
+
+**Not fixed: the last batch.** A folder that is copied between a batch's sync and the saving of its confirmation is just what a crash at that point leaves, and that must be admitted.
+The two cases differ only in the callers' logs, which leads back to the table above. Saving each confirmation before the reply would double a lone write's syncs, and only shorten the 250 ms to a round of the shard.
