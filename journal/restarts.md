@@ -10,3 +10,5 @@
 | Where does its program come from? | Uploaded again; or kept | Kept, until `rm`. An ended process used to let go of its files at once. That still holds for over 16 MiB after a success without `--restart`, or each one-off run would leave its bundle or its input behind |
 
 **A wrong guess.** The count of failures begins again after a minute's running time. That clock starts at 1,000 s, so at first every run looked long, and the limit was never reached. The limit's test caught it.
+
+**Signals.** A command asks again if its signal ends the process before the reply. That repeat met the next process: `kill --signal USR1` said that it had failed, and a later repeat would have been delivered twice. So a restart passes the signals' nonces on, as an upgrade does. And a program that fails at once is nearly always paused, so SIGTERM and Ctrl-C were refused. They now end it.

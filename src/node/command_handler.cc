@@ -411,6 +411,13 @@ void CommandHandler::signal(JobPtr job, Process& process) {
   const bool is_repeat =
       std::ranges::count(process.history().earlier_signals(), job->request.nonce()) > 0;
   if (process.has_ended() || is_repeat) return confirm(std::move(job), {});
+  const int number = job->request.signal();
+  // Otherwise Ctrl-C could hardly stop a program that fails as soon as it is restarted.
+  if (process.history().standing().resume_after_ns() > 0 &&
+      (number == SIGINT || number == SIGTERM)) {
+    job->request.set_command(Request::KILL);
+    return command(std::move(job), process);
+  }
   if (process.state() != Standing::RUNNING) {
     const std::string name = job->request.name();
     return confirm(
@@ -425,7 +432,6 @@ void CommandHandler::signal(JobPtr job, Process& process) {
   // It may end a new program through no fault of the program's own.
   shard_.upgrades().on_input(process, UpgradeInput::change);
   // If the life ends first, the job is dropped and the caller asks again.
-  const int number = job->request.signal();
   const std::uint64_t nonce = job->request.nonce();
   process.live()->signal(number, nonce,
                          [job = std::move(job)]() mutable { job->responder.reply({}); });

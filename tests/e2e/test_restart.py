@@ -52,6 +52,27 @@ def test_one_that_is_told_to_end_stays_ended(lone):
     assert [one["restarts"] for one in lone.processes().values()] == [0, 0]
 
 
+def test_a_signal_that_makes_it_fail_is_confirmed_and_does_not_reach_the_next_run(lone):
+    lone.run("run", "-d", "--name", "job", *ON_FAILURE, "--", "sh", "-c", COUNT + "exec sleep 1000")
+    lone.wait_for_lines("job", 1)
+
+    lone.run("kill", "--signal", "USR1", "job")
+
+    lone.wait_for_lines("job", 2)
+    assert lone.processes()["job"]["restarts"] == 1
+
+
+def test_a_signal_to_stop_ends_one_that_keeps_failing(lone):
+    lone.run("run", "-d", "--name", "job", *ON_FAILURE, "--restart-limit", 100, "--", "false")
+    # Its next pause is then over a minute long.
+    while lone.wait_for_state("job", "paused")["restarts"] < 7:
+        lone.run("resume", "--detach", "job")
+
+    lone.run("kill", "--signal", "TERM", "job")
+
+    assert lone.processes()["job"]["state"] == "exited"
+
+
 def test_restart_takes_only_ended_ones_and_needs_none_of_their_files(lone):
     script, jobs = lone.work / "job.sh", lone.work / "jobs"
     script.write_text("#!/bin/sh\ncat; [ $PERDURE_INDEX != 2 ] || sleep 1000; exit $PERDURE_INDEX")

@@ -229,7 +229,9 @@ void Checkpointer::add_lost_chunks(CheckpointWriter::Draft& draft) const {
 void Checkpointer::tell_commands(const Image& image, Checkpoint& checkpoint) const {
   checkpoint.set_input_digest(image.calls().input_digest());
   checkpoint.set_input_has_ended(image.calls().input_has_ended());
-  if (history_.is_at(Upgrade::ASKED)) *checkpoint.mutable_signals() = image.position().signals();
+  if (history_.is_at(Upgrade::ASKED) || history_.spec().restarts_max() > 0) {
+    *checkpoint.mutable_signals() = image.position().signals();
+  }
 }
 
 void Checkpointer::save_outside(Image image, CheckpointWriter::Draft& draft) {

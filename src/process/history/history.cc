@@ -220,6 +220,9 @@ Base History::next_base(const outside::Spec& spec) const {
     next.mutable_spec()->set_disk_bytes_max(retention().disk_bytes_max());
   }
   *next.mutable_checkpoint()->mutable_streams() = checkpoint().streams();
+  auto& signals = *next.mutable_earlier_signals() = earlier_signals();
+  signals.MergeFrom(checkpoint().signals());
+  signals.erase(signals.begin(), signals.end() - std::min(signals.size(), signals_remembered));
   return next;
 }
 
@@ -247,9 +250,6 @@ Base History::successor() const {
   base.set_running_ns(base_.running_ns());
   base.set_earlier_boot_lead_ns(checkpoint().boot_lead_ns());
   base.set_earlier_wall_ns(checkpoint().wall_ns());
-  auto& signals = *base.mutable_earlier_signals() = earlier_signals();
-  signals.MergeFrom(checkpoint().signals());
-  signals.erase(signals.begin(), signals.end() - std::min(signals.size(), signals_remembered));
   base.mutable_checkpoint()->set_has_dropped_bytes(checkpoint().has_dropped_bytes());
   *base.mutable_upgrade() = upgrade();
   base.mutable_upgrade()->set_stage(Upgrade::WATCHED);
