@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <functional>
 #include <vector>
 
 #include "kernel/bytes.h"
@@ -36,16 +37,27 @@ Result<std::string> read_content(const Syscall& call, files::File& file, files::
   return content;
 }
 
-/// Whatever the protection of the pages.
-Result<> store(guest::Memory& memory, Address address, std::string_view bytes) {
-  const guest::Range pages{guest::page_floor(address), guest::page_ceil(address + bytes.size())};
+/// Lifts the protection of those bytes' pages for `access`.
+Result<> unprotected(guest::Memory& memory, Address address, std::size_t size,
+                     const std::function<Result<>()>& access) {
+  const guest::Range pages{guest::page_floor(address), guest::page_ceil(address + size)};
   const std::vector<guest::Region> regions = memory.layout().within(pages);
   TRY(memory.protect(pages.start, pages.size(), PROT_READ | PROT_WRITE));
-  TRY(memory.write(address, bytes));
+  TRY(access());
   for (const guest::Region& region : regions) {
     TRY(memory.protect(region.range.start, region.range.size(), region.protection));
   }
   return {};
+}
+
+Result<> store(guest::Memory& memory, Address address, std::string_view bytes) {
+  return unprotected(memory, address, bytes.size(), [&] { return memory.write(address, bytes); });
+}
+
+Result<std::string> fetch(guest::Memory& memory, Address address, std::size_t size) {
+  std::string bytes(size, '\0');
+  TRY(unprotected(memory, address, size, [&] { return memory.read(address, bytes.data(), size); }));
+  return bytes;
 }
 
 }  // namespace
@@ -93,6 +105,23 @@ Result<> finish_loading(const Syscall& call) {
     }
   }
   return {};
+}
+
+Result<bool> matches_file(const Syscall& call, files::File& file, files::Key key,
+                          guest::FilePart part) {
+  files::Memo& memo = call.thread().memo;
+  for (std::uint64_t done = memo.first(key, 0); done < part.size;) {
+    TRY(memo.pace());
+    const std::size_t wanted = std::min<std::uint64_t>(part.size - done, files::transfer_bytes_max);
+    const std::string bytes = TRY(file.read(memo, wanted, part.offset + done));
+    memo.forget_calls();
+    memo.advance(wanted);
+    if (bytes != TRY(fetch(call.process().space->memory(), part.address + done, wanted)))
+      return false;
+    done += wanted;
+    memo.set_note(key, std::to_string(done));
+  }
+  return true;
 }
 
 }  // namespace perdure::kernel

@@ -33,5 +33,9 @@ void load_later(const Syscall& call, files::FileRef file, guest::FilePart part);
 [[nodiscard]] bool is_loading(const Syscall& call);
 /// Blocks until all those parts are in memory.
 Result<> finish_loading(const Syscall& call);
+/// Reads a loaded part again, and compares it with memory. It may block, and keeps its place under
+/// `key`.
+Result<bool> matches_file(const Syscall& call, files::File& file, files::Key key,
+                          guest::FilePart part);
 
 }  // namespace perdure::kernel

@@ -7,6 +7,7 @@
 #include "files/mounts/held_snapshots.h"
 #include "files/mounts/mounted_file.h"
 #include "host/paths.h"
+#include "kernel/bytes.h"
 #include "kernel/file_content.h"
 #include "kernel/system.h"
 #include "outside/quirks.h"
@@ -19,6 +20,7 @@ constexpr std::uint64_t small_mapping_bytes = 1 << 20;
 /// A server need not copy a file that is so many times as large as a private mapping of it.
 constexpr std::uint64_t window_ratio = 64;
 constexpr std::uint64_t window_bytes_max = 16 << 20;
+constexpr int copy_tries_max = 3;
 
 /// Package managers replace these files, and never write to them. The C library and Java cannot do
 /// without sharing theirs.
@@ -52,10 +54,12 @@ std::vector<guest::Region> regions_that_end(const Space& space, guest::Range ran
   return regions;
 }
 
+/// Under this a Memo keeps the address of a copy that is being loaded.
+files::Key address_key() { return files::Key("mapped at"); }
+
 Reply map_by_copying(const Syscall& call, guest::Mapping mapping, const files::FileRef& file) {
   Space& space = *call.process().space;
   files::Memo& memo = call.thread().memo;
-  const files::Key mapped_at("mapped at");
   if (!is_loading(call)) {
     const std::uint64_t offset = std::exchange(mapping.offset, 0);
     const Excerpt excerpt = TRY(
@@ -65,14 +69,92 @@ Reply map_by_copying(const Syscall& call, guest::Mapping mapping, const files::F
     TRY(end_mapping(call, mapping, address, excerpt.size));
     const std::uint64_t done = excerpt.start.size();
     if (done == excerpt.size) return address;
-    std::ignore = memo.first(mapped_at, address);
+    std::ignore = memo.first(address_key(), address);
     load_later(call, file, {address + done, offset + done, excerpt.size - done});
   }
-  const Address address = memo.first(mapped_at, 0);
+  const Address address = memo.first(address_key(), 0);
   const Result<> loaded = finish_loading(call);
   if (!loaded && !files::must_run_again(loaded.error())) TRY(space.unmap(address, mapping.size));
   TRY(loaded);
   return address;
+}
+
+/// One try at a copy, and the file's status as it began.
+struct CopyTry {
+  guest::FilePart part;
+  std::uint64_t file_size = 0;
+  Duration changed{};
+};
+
+/// It takes the place of an earlier try's mapping, in one step, so no other thread can.
+Result<CopyTry> begin_copy(const Syscall& call, guest::Mapping mapping,
+                           const files::FileRef& file) {
+  Space& space = *call.process().space;
+  files::Memo& memo = call.thread().memo;
+  // A process may have been converted in the middle of an unchecked copy.
+  TRY(finish_loading(call));
+  const files::Status status = TRY(file->stat(memo));
+  memo.forget_calls();
+  const std::uint64_t offset = std::exchange(mapping.offset, 0);
+  const std::uint64_t size =
+      std::min(status.size - std::min(status.size, offset), guest::page_ceil(mapping.size));
+  if (size > copied_bytes_max) return fail(ENOMEM);
+  if (is_loading(call)) {
+    mapping.address = memo.first(address_key(), 0);
+    mapping.placement = guest::Placement::fixed;
+    TRY(space.unmap(mapping.address, mapping.size));
+  }
+  TRY(call.system().check_memory_for(size));
+  const Address address = memo.first(address_key(), TRY(space.map_copy(mapping, {})));
+  const guest::FilePart part{address, offset, size};
+  load_later(call, file, part);
+  TRY(end_mapping(call, mapping, address, size));
+  return CopyTry{part, status.size, status.changed};
+}
+
+/// False if the copy may be of two versions. A host's times miss some writes, so the bytes are read
+/// twice. That misses a write which is undone, so the times must agree too. They need not if the
+/// file has grown, or a log could never be mapped.
+Result<bool> try_copy(const Syscall& call, const guest::Mapping& mapping,
+                      const files::FileRef& file, std::uint64_t number) {
+  files::Memo& memo = call.thread().memo;
+  const files::Key key("copy", number);
+  if (memo.note(key) == nullptr) memo.set_note(key, to_bytes(TRY(begin_copy(call, mapping, file))));
+  const auto begun = *leading<CopyTry>(*memo.note(key));
+  TRY(finish_loading(call));
+  if (!TRY(matches_file(call, *file, files::Key("compared", number), begun.part))) return false;
+  const files::Status status = TRY(file->stat(memo));
+  memo.forget_calls();
+  return status.size == begun.file_size ? status.changed == begun.changed
+                                        : status.size > begun.file_size;
+}
+
+Reply copy_until_still(const Syscall& call, const guest::Mapping& mapping,
+                       const files::FileRef& file) {
+  files::Memo& memo = call.thread().memo;
+  const files::Key failed("failed copies");
+  for (std::uint64_t tries = memo.first(failed, 0); tries < copy_tries_max;) {
+    if (TRY(try_copy(call, mapping, file, tries))) return memo.first(address_key(), 0);
+    memo.set_note(failed, std::to_string(++tries));
+  }
+  return call.unsupported("MAP_PRIVATE of a mounted file that keeps changing while it is copied",
+                          EAGAIN);
+}
+
+/// A call that began under release 0.2.0 is checked too, once its process is converted: it has
+/// spanned an outage, and its reads are harmless to repeat. An older one may be in a log of 0.2.0.
+bool checks_copies(const Syscall& call) {
+  return !call.has(quirk::no_snapshots) ||
+         (call.thread().progress->emulation && !call.has(quirk::unpaced_transfers));
+}
+
+/// For a mounted file that takes several calls to read, between which others may write to it.
+Reply map_checked_copy(const Syscall& call, const guest::Mapping& mapping,
+                       const files::FileRef& file) {
+  Reply reply = copy_until_still(call, mapping, file);
+  if (!reply && !files::must_run_again(reply.error()) && is_loading(call))
+    TRY(call.process().space->unmap(call.thread().memo.first(address_key(), 0), mapping.size));
+  return reply;
 }
 
 Reply map_snapshot(const Syscall& call, guest::Mapping mapping, const files::MountedFile& file,
@@ -145,8 +227,9 @@ Reply map_as_it_is(const Syscall& call, const guest::Mapping& mapping, const fil
   files::Memo& memo = call.thread().memo;
   const files::Key declined("snapshot declined");
   auto* mounted = dynamic_cast<files::MountedFile*>(file.get());
+  const bool is_large = mapping.size > small_mapping_bytes;
   if (mounted != nullptr && !call.has(quirk::no_snapshots) && memo.note(declined) == nullptr &&
-      (is_shared ? !mounted->expects_writes() : mapping.size > small_mapping_bytes)) {
+      (is_shared ? !mounted->expects_writes() : is_large)) {
     const bool is_window = !is_shared && mapping.size <= window_bytes_max;
     const auto worth = static_cast<std::int64_t>(is_window ? window_ratio * mapping.size : 0);
     const auto snapshot = mounted->take_snapshot(memo, is_shared, worth);
@@ -163,6 +246,8 @@ Reply map_as_it_is(const Syscall& call, const guest::Mapping& mapping, const fil
     memo.set_note(declined, {});
   }
   if (is_shared) TRY(check_unchanging(call, *file));
+  if (mounted != nullptr && is_large && checks_copies(call))
+    return map_checked_copy(call, mapping, file);
   return map_by_copying(call, mapping, file);
 }
 

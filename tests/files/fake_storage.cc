@@ -181,6 +181,7 @@ outside::Answer FakeStorage::attach(std::string_view folder) {
 }
 
 outside::Answer FakeStorage::run(HandleId handle, const Operation& operation) {
+  if (before_call) before_call(operation);
   ++counts[operation.code()];
   outside::Answer answer;
   const Fd& fd = handles_.at(handle);

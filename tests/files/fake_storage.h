@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 
@@ -34,6 +35,8 @@ class FakeStorage {
   std::int64_t promised_bytes = 0;
   /// By code, how many calls it has run.
   std::map<std::uint32_t, int> counts;
+  /// If set, it is called before each of them.
+  std::function<void(const calls::Operation&)> before_call;
 
   /// As release 0.1.0, which cannot start a path at an open object, nor say where one is.
   bool knows_only_names = false;

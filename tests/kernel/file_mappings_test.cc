@@ -1,6 +1,11 @@
 // Large transfers go piece by piece, and a shared mapping is true or is refused.
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <cstring>
 
 #include "perdure/ops.h"
 #include "tests/kernel/run.h"
@@ -131,6 +136,108 @@ TEST(Snapshots, APageThatCannotBeReadEndsTheLifeUnseenByTheProgram) {
     EXPECT_EQ(run.advance(), kernel::Kernel::State::lost);
     EXPECT_EQ(run.stream(outside::standard_output), "");
   }
+}
+
+/// It maps a table of 9 MiB, of which no snapshot can be taken, and prints the letters in it.
+/// `write` runs in the middle of each reading of the table, and is told how many came before.
+struct Copier : testing::Run {
+  static constexpr std::size_t table_bytes = 9 << 20;
+
+  Copier()
+      : Run({"/usr/bin/python3", "-Sc", R"(
+import errno, mmap
+with open("table") as file:
+    try: view = mmap.mmap(file.fileno(), 9 << 20, mmap.MAP_PRIVATE, mmap.PROT_READ)
+    except OSError as error:
+        print(errno.errorcode[error.errno])
+        for line in open("/proc/self/maps"):
+            start, end = (int(each, 16) for each in line.split()[0].split("-"))
+            assert end - start != 9 << 20, line
+    else: print(bytes(sorted(set(view[::4096]))).decode()))"}) {
+    fill('a');
+    outside.storage.has_room_for_snapshots = false;
+    outside.storage.before_call = [this, readings = 0](const calls::Operation& call) mutable {
+      if (call.code() == PERDURE_OP_SNAPSHOT) crash_every = 7;
+      if (call.code() == PERDURE_OP_READ && call.numbers(0) == 5 << 20) write(readings++);
+    };
+  }
+
+  [[nodiscard]] std::pair<std::int64_t, std::int64_t> changed_at() const {
+    struct stat status{};
+    EXPECT_EQ(::fstat(table.get(), &status), 0);
+    return {status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+  }
+  /// Until it shows in the file's times, which are coarse.
+  void fill(char letter) const {
+    for (const auto before = changed_at(); changed_at() == before;)
+      ASSERT_TRUE(write_at(table.get(), 0, std::string(table_bytes, letter)));
+  }
+
+  Fd table = open_file(folder.path() / "table", O_RDWR | O_CREAT).value();
+  std::function<void(int)> write;
+};
+
+TEST(CopiedMapping, IsMadeAgainIfItsFileChanges) {
+  Copier run;
+  run.write = [&](int readings) {
+    if (readings == 0) run.fill('b');
+  };
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "b\n"}));
+}
+
+TEST(CopiedMapping, IsMadeAgainAfterStoresThatLeaveTheTimesAlone) {
+  Copier run;
+  void* view = ::mmap(nullptr, Copier::table_bytes, PROT_WRITE, MAP_SHARED, run.table.get(), 0);
+  ASSERT_NE(view, MAP_FAILED);
+  std::memset(view, 'a', Copier::table_bytes);
+  run.write = [&](int readings) {
+    if (readings == 0) std::memset(view, 'b', Copier::table_bytes);
+  };
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "b\n"}));
+  ::munmap(view, Copier::table_bytes);
+}
+
+TEST(CopiedMapping, IsRefusedByNameIfItsFileKeepsChangingThoughEachReadingIsTheSame) {
+  Copier run;
+  run.outside.storage.before_call = [&](const calls::Operation& call) {
+    if (call.code() == PERDURE_OP_READ && call.numbers(0) % (5 << 20) == 0)
+      run.fill(call.numbers(0) == 0 ? 'a' : 'b');
+  };
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "EAGAIN\n"}));
+  EXPECT_THAT(run.outside.reports, ElementsAre(HasSubstr("keeps changing")));
+}
+
+TEST(CopiedMapping, IsNotDisturbedByAppends) {
+  Copier run;
+  run.write = [&](int readings) {
+    EXPECT_TRUE(write_at(run.table.get(), Copier::table_bytes + readings, "z"));
+  };
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "a\n"}));
+}
+
+TEST(CopiedMapping, IsStillReadOnceWhileAnOldLogIsReplayed) {
+  Copier run;
+  run.emulation = outside::Emulation(3);
+  run.write = [&](int) { run.fill('b'); };
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "ab\n"}));
+  EXPECT_EQ(run.outside.storage.counts[PERDURE_OP_READ], 9);
+}
+
+TEST(CopiedMapping, StartsOverIfItsProcessIsConvertedMidway) {
+  Copier run;
+  run.emulation = outside::Emulation(3);
+  run.write = [&](int readings) {
+    if (readings > 0) return;
+    run.kernel().convert();
+    run.fill('b');
+  };
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "b\n"}));
 }
 
 TEST(SharedMapping, OfTheProgramOrOfInstalledSoftwareIsGranted) {

@@ -1,0 +1,24 @@
+# A copied mapping could hold two versions of its file
+
+**How it showed.** With no snapshot, a `MAP_PRIVATE` of a mounted file was read in calls of 1 MiB. A write between two of them left a mapping
+with an old start and a new end, which the file had never held. Release 0.2.0 read every such mapping that way.
+
+**Found by.** Reading the fallbacks of [snapshots](../lazy-files.md).
+
+**Cause.** Nothing checked that the file stayed the same.
+
+**Fix.** The range is read again and compared with the copy, and the file's status is taken before and after. After three tries `mmap` fails with `EAGAIN`, by name.
+An old log replays the single reading. A process of 0.2.0 that is converted in the middle of one starts over.
+
+| Option | Verdict |
+|---|---|
+| Only the status | A host's times are coarse, and miss stores through a shared mapping |
+| Only the bytes | A writer that alternates two versions can give the same mix twice |
+| Both, always | A log that is being appended to could never be mapped |
+| **Both, but only the bytes if the file has grown** | Chosen |
+
+A mix can still pass if a writer changes bytes and changes them back between their two readings, while the file grows or its times miss the writes.
+
+**Test.** `CopiedMapping.*`. Four of them fail without the fix.
+
+**Cost.** Such a mapping sends twice its bytes through the log. That was not timed. It also fails if others keep overwriting another part of the file.
