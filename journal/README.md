@@ -32,6 +32,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [The pause, and what checkpoints cost a busy program](copying-off-the-loop.md)
 - [Writing fewer bytes](fewer-bytes.md)
 - [Mapping, running and holding large files](large-files.md)
+- [One copy of a large file for each node, read as it is used](lazy-files.md)
 - [The log's share of a resume, and of memory](log-resume.md)
 - [How saved pages are kept](page-store.md)
 - [Storing less of each page](patches.md)
