@@ -119,3 +119,4 @@ With every kind, for 600 s:
 |---|--:|---|
 | `5945d7d0` | 515237 | 73 held, and **`leases` and `lease-term` broke**: a jump in a server's running time ended a lease early, so two held it. Fixed in `1cac7750` |
 | `fd159184` | 515237 | 75 held and none broken: 1,221,657 calls, and 183 faults of 116 kinds |
+| `a60abffb` | 640911 | 75 held and none broken: 1,104,815 calls, and 179 faults of 116 kinds |

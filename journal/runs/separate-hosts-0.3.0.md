@@ -23,3 +23,28 @@ An empty one took its place. Then all five lost their power, with their unsynced
 It had no slack, and never settled. Before the fault p50 was 35 ms and p99 193 ms, with 14.4 of the 20 cores busy and 28 packets for each call.
 The 1,333 processes took 32 s to start. During the loss the survivors' p99 was 1,402 ms, and one machine had half the slow windows.
 The 295 planned moves paused for 376 ms at the median.
+
+## `thirty` still has no slack
+
+`site-restart`, seed 9311, with real power cuts. One run of each commit, in turn on the same 15 hosts, so these are no ratios to rely on.
+
+| | `d6e4b35f` | 0.2.0 |
+|---|--:|--:|
+| Checker | **P3, 248 times** | **P3, 1,292 times; P9, 4 times** |
+| False timeouts | 0 | 6,567 |
+| Restored; caught up; back, s | 2.3; 3.9; 8.1 | 31.6; 34.9; 34.9 |
+| Settled | never | never |
+| p50; p99 before the cut, ms | 39; 1,030 | 13; 932 |
+| CPU for a call in nodes; in servers, µs | 942; 96 | 629; 229 |
+| Packets for a call | 28.4 | 27.8 |
+| A node writes, MB/s | 46.9 | 28.7 |
+| Added KiB for a process | 1,013 | 793 |
+| Busy cores, of 60 | 43.8 | 40.4 |
+| All 4,000 started, s | 56 | 47 |
+
+- Both runs' first violations were gaps between checkpoints, such as "plan-52 had no checkpoint for 10.7 s of fault-free running".
+- **One host set both tails.** In a sample of 5 s during the first run it lost 67% of its time to other tenants. Its two nodes had 223 of that run's 269 slow
+  windows. They were put in quarantine at about the time of the cut, some 90 s after the start, which was too late for P3.
+- **The median is three times 0.2.0's.** The other hosts were 4 to 31% idle in that sample, and the tunnel took about 0.7 of a core on each.
+  A replicated write crosses the network twice more, and probably queues for a core at each hop.
+- The first run's worst delay from the parts' stop to a real cut was 11.4 s, at the last cut. The kernel may have written unsynced data by then.
