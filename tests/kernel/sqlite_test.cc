@@ -45,6 +45,19 @@ print(os.listdir(), count(connect()), connect().execute("PRAGMA integrity_check"
   EXPECT_THAT(run.outside.reports, ::testing::IsEmpty());
 }
 
+// Without powersafe overwrite, SQLite syncs at a sector's end, wherever in a frame that is.
+TEST(SqliteWal, AFrameThatIsSplitAroundASyncIsWrittenWhole) {
+  testing::Run run(in_mode("delete", R"py(
+db.executescript("PRAGMA page_size = 512; VACUUM; PRAGMA journal_mode = WAL")
+writer = sqlite3.connect("file:db?psow=0", uri=True, isolation_level=None)
+for turn in range(60):
+    writer.execute("REPLACE INTO t (rowid, x) VALUES (1, ?)", [turn])
+    assert db.execute("SELECT x FROM t").fetchall() == [(turn,)]
+)py"));
+
+  EXPECT_EQ(run.finish().status, 0) << run.stream(outside::standard_error);
+}
+
 class SqliteLogs : public ::testing::TestWithParam<const char*> {};
 
 TEST_P(SqliteLogs, SpilledPagesAreRolledBackOrCommittedThroughCrashes) {

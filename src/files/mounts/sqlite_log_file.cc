@@ -10,6 +10,8 @@ constexpr std::string_view log_kind = "mounted sqlite log";
 // A journal's record is a page's number, the page and a checksum. A WAL's is a header and the page.
 constexpr std::size_t page_number_bytes = 4;
 constexpr std::size_t frame_header_bytes = 24;
+/// A journal's headers begin at multiples of this, and its pages never do.
+constexpr std::size_t sector_bytes_min = 512;
 
 bool is_page(std::size_t size) { return std::has_single_bit(size) && size >= 512 && size <= 65536; }
 
@@ -28,25 +30,33 @@ void SqliteLogFile::add_kind(Restorer& restorer, Services& services, const Mount
 
 bool SqliteLogFile::leaves_record_open(std::size_t size, std::uint64_t offset) const {
   if (!held_.empty()) return offset == end_ && held_.size() == page_number_bytes && is_page(size);
-  if (offset == 0 || (flags() & (O_APPEND | O_DSYNC)) != 0 || !locks().holds_any_of_sqlites())
-    return false;
-  if (!path().text().ends_with("-wal")) return size == page_number_bytes;
-  // A frame's header is also written alone, to mend its checksum, but not where a write has ended.
-  return size == frame_header_bytes && offset == end_;
+  // A frame's header is also written alone, to mend its checksum, but not where a record has ended.
+  return offset != 0 && offset == end_ &&
+         size == (is_wal() ? frame_header_bytes : page_number_bytes) &&
+         (flags() & (O_APPEND | O_DSYNC)) == 0 && locks().holds_any_of_sqlites();
+}
+
+// A record's last piece may have the size of a first one: a journal's checksum always does, and so
+// may the rest of a page that SQLite has split around a sync.
+void SqliteLogFile::note_sent(std::size_t size, std::uint64_t offset) {
+  const bool ends_record =
+      is_wal() ? offset == 0 || is_page(size) : !is_page(size) || offset % sector_bytes_min == 0;
+  end_ = ends_record ? offset + size : 0;
 }
 
 Result<std::size_t> SqliteLogFile::write(Memo& memo, std::string_view bytes, Offset at) {
   if (at && unfinished_write(memo) == 0 && leaves_record_open(bytes.size(), *at)) {
     held_ += bytes;
+    end_ += bytes.size();
   } else if (!held_.empty() && at == end_ && held_.size() + bytes.size() <= piece_bytes_max) {
     TRY(send_held(memo, bytes));
+    note_sent(bytes.size(), *at);
   } else {
     TRY(send_held(memo));
     // The system call may take the outcome by `finish_write`.
-    end_ = at.value_or(cursor()) + bytes.size();
+    note_sent(bytes.size(), at.value_or(cursor()));
     return MountedFile::write(memo, bytes, at);
   }
-  end_ = *at + bytes.size();
   return bytes.size();
 }
 

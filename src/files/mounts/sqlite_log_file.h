@@ -24,12 +24,15 @@ class SqliteLogFile final : public MountedFile {
   Result<> wait_for_turn(Memo& memo) override;
   void save_own(SavedNamedFile& saved, Saver& saver) const override;
 
+  [[nodiscard]] bool is_wal() const { return path().text().ends_with("-wal"); }
   /// Whether SQLite follows a write of this size at once with more of the same record.
   [[nodiscard]] bool leaves_record_open(std::size_t size, std::uint64_t offset) const;
+  /// For a write that is not held.
+  void note_sent(std::size_t size, std::uint64_t offset);
   /// Writes what is held, if anything, and `rest` after it.
   Result<> send_held(Memo& memo, std::string_view rest = {});
 
-  /// The offset after the last write.
+  /// The offset after the last write, or 0 if that was sent and left its record unfinished.
   std::uint64_t end_ = 0;
   /// The pieces that come just before that, and have not been sent.
   std::string held_;
