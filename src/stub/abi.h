@@ -293,6 +293,7 @@ struct ClockCache {
   std::uint64_t epoch;
   std::int64_t latest[2];
   std::uint32_t is_timer_set;
+  std::uint32_t has_shared_memory;
 };
 
 /// What the stub, which has no data of its own, remembers from one system call to the next.

@@ -11,7 +11,8 @@
 ///
 /// It may stop reading at any time. So every trip to the node spoils the cache, as does the host's
 /// next tick at which the program is computing. All threads share the latest reading, so none sees
-/// an earlier time than another has seen.
+/// an earlier time than another has seen. Other address spaces do not, so one that shares memory
+/// with them, and runs beside them, uses no reading again.
 namespace perdure::stub {
 
 enum class HostClock : std::uint8_t { monotonic, wall };
@@ -47,6 +48,14 @@ inline std::uint64_t cache_epoch() {
 }
 
 [[nodiscard]] std::int64_t take_reading(HostClock clock);
+
+inline void note_shared_memory() {
+  __atomic_store_n(&common_cache().has_shared_memory, 1, __ATOMIC_SEQ_CST);
+}
+
+inline bool has_shared_memory() {
+  return __atomic_load_n(&common_cache().has_shared_memory, __ATOMIC_SEQ_CST) != 0;
+}
 
 /// Time may have passed.
 void spoil_readings();

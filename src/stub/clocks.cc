@@ -72,11 +72,10 @@ bool is_in_streak(Clock clock) {
 std::int64_t read_without_host(Clock clock) {
   const Loan& loan = shared().mailbox.loan;
   const bool is_logged = loan.mode != Loan::Mode::unlogged;
-  if (clock > Clock::wall ||
-      (is_logged && (!is_in_streak(clock) || shared().state.streak.length < exact_readings))) {
-    return not_served;
-  }
-  if (!reuse_reading(host_clock(clock))) return not_served;
+  const bool may_lag = is_logged
+                           ? is_in_streak(clock) && shared().state.streak.length >= exact_readings
+                           : !has_shared_memory();
+  if (clock > Clock::wall || !may_lag || !reuse_reading(host_clock(clock))) return not_served;
   if (!is_logged)
     return latest_reading(host_clock(clock)) + loan.offsets[static_cast<unsigned>(clock)];
   Record& last = *(&next_record() - 1);

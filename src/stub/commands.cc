@@ -8,6 +8,7 @@
 
 #include <cerrno>
 
+#include "stub/clock_cache.h"
 #include "stub/copy.h"
 #include "stub/linux.h"
 
@@ -74,6 +75,7 @@ void run(const Command& command) {
                          command.argument));
       return track_if_writable(command);
     case Command::Kind::share:
+      if (command.address < shared_address) note_shared_memory();
       return change(system_call(SYS_mmap, command.address, command.size, command.protection,
                                 shared_map_flags, command.file, command.argument));
     case Command::Kind::unmap:

@@ -2,7 +2,10 @@
 #include <pthread.h>
 #include <stdatomic.h>
 #include <stdint.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
 #include <time.h>
+#include <unistd.h>
 
 #include "show.h"
 
@@ -29,16 +32,15 @@ static void compute(void) {
   }
 }
 
-static _Atomic int64_t latest;
-
-static void* read_in_bursts(void* unused) {
+static void* read_in_bursts(void* common) {
+  _Atomic int64_t* latest = common;
   for (int i = 0; i < 100 * burst_reads; ++i) {
-    const int64_t seen = latest;
+    const int64_t seen = *latest;
     const int64_t own = now(CLOCK_MONOTONIC);
     CHECK(own >= seen);
-    latest = own;
+    *latest = own;
   }
-  return unused;
+  return NULL;
 }
 
 int main(void) {
@@ -52,9 +54,17 @@ int main(void) {
     compute();
     CHECK(now(CLOCK_MONOTONIC) - before >= 20 * millisecond);
   }
+  _Atomic int64_t latest = 0;
   pthread_t other;
-  pthread_create(&other, NULL, read_in_bursts, NULL);
-  read_in_bursts(NULL);
+  pthread_create(&other, NULL, read_in_bursts, &latest);
+  read_in_bursts(&latest);
   pthread_join(other, NULL);
+
+  void* page = mmap(NULL, sizeof latest, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  const pid_t child = fork();
+  read_in_bursts(page);
+  if (child == 0) return 0;
+  int status = 0;
+  CHECK(waitpid(child, &status, 0) == child && status == 0);
   puts("sound");
 }
