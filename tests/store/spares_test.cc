@@ -1,3 +1,4 @@
+#include "tests/store/blobs_on_disk.h"
 #include "tests/store/coordinated_site.h"
 #include "tests/store/scenario.h"
 
@@ -303,6 +304,34 @@ TEST_F(SparesAndCoordinator, ASiteGetsThemWithItsSixthRackAndPromotesThoseThatAr
   for (const int lost : {0, 2}) EXPECT_FALSE(has_role(config(), NodeId{before.members(lost)}));
   site.start_stopped_nodes();
   EXPECT_TRUE(comes_in_order());
+}
+
+/// Node 3 is a member of shard 0, and a spare of a shard that has none of its fellows.
+class MemberAndSpare : public Scenario {
+ protected:
+  MemberAndSpare() : Scenario({.nodes = 8, .shards = 2, .placement = placement()}) {}
+
+  static std::vector<ShardConfig> placement() {
+    std::vector configs{config_of({0, 1, 2, 3}, {}), config_of({4, 5, 6, 7}, {3, 2})};
+    for (ShardConfig& config : configs) config.set_shard_count(2);
+    configs[1].set_shard(1);
+    return configs;
+  }
+};
+
+TEST_F(MemberAndSpare, ItKeepsADamagedLogsBlobsThoughItHearsFirstThatItIsASpare) {
+  const BlobId blob{7, 1000};
+  owner().append_blob(shard, blob);
+  ASSERT_TRUE(all_commits() && settles());
+  cut_power({0, 1, 2, 3});
+  for (const auto& [name, bytes] : disk(3).image()) {
+    if (name.starts_with("log-")) disk(3).flip_bit(name, 8);
+  }
+
+  start({3});
+  site.run_for(30s);
+
+  EXPECT_EQ(read_blob_on(disk(3), blob), content_of(blob));
 }
 
 }  // namespace

@@ -16,9 +16,9 @@ DamagedFiles::DamagedFiles(io::Loop& loop, io::Disk& disk, std::vector<std::stri
       names_(std::move(names)),
       worker_(empty() ? nullptr : loop.make_worker("log-remove", 1)) {}
 
-void DamagedFiles::tick(bool is_in_order) {
+bool DamagedFiles::tick(bool is_in_order) {
   in_order_ = is_in_order ? in_order_ + 1 : 0;
-  if (in_order_ >= keep_ticks) remove();
+  return in_order_ >= keep_ticks;
 }
 
 void DamagedFiles::remove() {

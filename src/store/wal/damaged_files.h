@@ -20,7 +20,8 @@ class DamagedFiles {
 
   [[nodiscard]] bool empty() const { return names_.empty() && !is_removing_; }
   /// While there are any. `is_in_order` if the node has replicas, and each has been refilled.
-  void tick(bool is_in_order);
+  /// True once they have been kept for long enough.
+  [[nodiscard]] bool tick(bool is_in_order);
   void remove();
 
  private:
