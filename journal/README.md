@@ -40,6 +40,8 @@ One file for each key design decision: the problem, the options with their numbe
 - [Who goes first: calls, small checkpoints, large ones](checkpoint-scheduling.md)
 - [How a process is laid out in its shard's log](process-log.md)
 - [Working set first, or all at once](restore-on-demand.md)
+- [A restart with less to do](restart-work.md)
+- [A budget for what a node must redo](redo-budget.md)
 - [Replaying during the silence](rehearsals.md)
 - [Starting a fleet without making every checkpoint late](starting-a-fleet.md)
 

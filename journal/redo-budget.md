@@ -1,0 +1,23 @@
+# A budget for what a node must redo
+
+**Problem.** Each reference process computes for 2 ms a second, far under the 0.5 s that brings its checkpoint forward. But a node has 133, and redoing their bursts
+and steps took about 1,150 of [a restart's 4,149 core-ms](restart-work.md).
+
+| Option | Verdict |
+|---|---|
+| A checkpoint after a fixed 4 ms of CPU | A prototype on 0.2.0 gained 0.45 s, but took a node from 36 MB/s to 48, and would burden a node with few processes too |
+| Move the periodic one to just after a burst | Free, but by arithmetic it leaves 2.0 bursts of 2.5. Not built alone |
+| Share 0.5 s among a node's active processes. One that is over its share is saved every 3 s, just after it has computed | Chosen |
+
+It yields to a congested node, and spares checkpoints of over 2 MiB and intervals that a user has set.
+
+| Five machines on 8 cores of a busy host | Without | With |
+|---|--:|--:|
+| Bursts that a process redoes; steps | 2.4; 30 | 1.3; 20 |
+| Back, s | 2.27, 2.20 | 1.79, 1.66 |
+| Steady cores of a node and its programs | 0.909 | 0.927 |
+| MB/s that it writes; sends | 51.9; 27.3 | 56.4; 30.5 |
+
+The steady figures are of one run each, and understate the cost: the first seconds had no early checkpoints yet. Most of a checkpoint's cost follows its dirty pages, which follow time.
+
+**What failed.** The period was first counted from the last checkpoint. After a stall of the disks, all were saved in one second, and nothing would have parted them again. Each life now keeps to its own random point.
