@@ -10,6 +10,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Calls that the stub answers: clocks, output and `brk`](clock-reads.md)
 - [Where a computing program's time goes](compute-speed.md)
 - [`rdtsc` and other frequent calls without a trip to the node](counter-patches.md)
+- [Using a reading of the host's clock again](clock-cache.md)
 - [Pre-emption that a replay can repeat](preemption.md)
 - [Older kernels, and CPUs with no `cpuid` faulting](lesser-hosts.md)
 - [Which clocks count an outage](choice-of-clock.md)
@@ -38,6 +39,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Storing less of each page](patches.md)
 - [Sending less: recipes, groups, and what a node's bytes are](recipes.md)
 - [Who goes first: calls, small checkpoints, large ones](checkpoint-scheduling.md)
+- [A fleet of real planners: what to redo, and what to write](real-planners.md)
 - [How a process is laid out in its shard's log](process-log.md)
 - [Working set first, or all at once](restore-on-demand.md)
 - [A restart with less to do](restart-work.md)
@@ -96,6 +98,7 @@ One file for each key design decision: the problem, the options with their numbe
 ## Files, mounts and locks
 
 - [Letting a burst of writes return early](early-writes.md)
+- [SQLite on a mount: WAL mode, and fewer calls](sqlite-on-mounts.md)
 - [Storage that no other program shares](owned-storage.md)
 - [How file calls block, and how many calls a path costs](file-calls.md)
 - [File locks as leases](file-locks.md)

@@ -21,7 +21,7 @@ So the offset has a privileged instruction wherever one of them began. A jump th
 
 Each reading used to be logged, and 512 filled the stub's buffer. Readings, output and kept starts now share one buffer. After 64 readings of one clock in a row, a new one is noted only when time has moved by 1/64 of that streak's age, or by 100 µs. Those between gain a nanosecond each, and are only counted.
 
-The host's clock is still read every time. Skipping that for a predicted count would be far quicker, but a program that pauses after a burst would get a reading as old as its pause.
+The host's clock is still read every time. Skipping that for a predicted count would be far quicker, but a program that pauses after a burst would get a reading as old as its pause. [A timer now bounds that](clock-cache.md).
 
 Old logs need no flag for the new calls. All of a step's notes come before its trap, so an `rdtsc` that an old release served as a step finds none left.
 

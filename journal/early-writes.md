@@ -38,3 +38,9 @@ Each run of the new commit was cut off at 170 s, after these figures, and the ne
 - A write followed by output must wait, since that wait is what 0.2.0 wrongly left out.
 - **SQLite misses its target of 8 times native, at about 40.** On tmpfs, under load, a commit still took 28 ms, so the cost is round trips and not syncs. By reading, a commit is 9 locks, 10 writes, 3 opens and removals, and
   about 14 reads and syncs, nearly all under a lock. Unlocking without waiting would save 4 of those. The cure is to delegate a locked file to its holder, which was not tried.
+
+## A writer that computes
+
+`xz` computes for about 15 ms between writes, so it never had a burst, and each of its reads ended one too. Only idle time now counts as a pause, and a read ends a burst only if it must wait for a write.
+In one run each on a busy machine, `xz` spent 0.80 s off the CPU before, and 0.39 s after, of about 7 s. The price is that more programs are killed at a rebind, where they got `ESTALE`.
+SQLite's later changes are in [their own entry](sqlite-on-mounts.md).

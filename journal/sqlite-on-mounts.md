@@ -36,4 +36,16 @@ A transaction that only reads may then touch nothing but memory. After a lost lo
 | Unlock without waiting | It saves three of 18 commits, and every output would have to wait for it |
 | Keep the lock between transactions, as Lustre does | It needs a recall, which the host's programs cannot make. Nine commits would remain |
 
-None of the last four was built. Even all together they leave six calls in a row that each wait for two commits or more, where Linux makes four syncs. So a rollback journal cannot reach 8 times native by these means, and the manual recommends WAL mode.
+None of the last four was built. By count, even all together they leave six calls in a row that each wait for two commits or more, where Linux makes four syncs. So a rollback journal cannot reach 8 times native by these means, and the manual recommends WAL mode.
+
+## Results
+
+Three rounds in turn, on a shared folder of a one-node site. They had eight cores of a machine whose disk and other cores were busy.
+
+| | 0.2.0 | Before, at `fd159184` | After | Natively, beside those |
+|---|--:|--:|--:|--:|
+| A commit with a rollback journal, ms | 45; 32; 34 | 63; 57; 38 | 41; 46; 34 | 1.5; 2.5; 1.4 |
+| In WAL mode, ms | fails | fails | 6.1; 4.0; 2.7 | 1.1; 0.34; 0.23 |
+| Write 256 MiB by 8 KiB, s | 3.7; 4.3; 4.3 | 2.4; 2.5; 2.2 | 2.2; 2.3; 2.1 | |
+
+So a rollback journal takes 19 to 27 times its native time, and WAL mode 6 to 12.
