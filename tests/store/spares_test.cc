@@ -309,13 +309,19 @@ TEST_F(SparesAndCoordinator, ASiteGetsThemWithItsSixthRackAndPromotesThoseThatAr
 /// Node 3 is a member of shard 0, and a spare of a shard that has none of its fellows.
 class MemberAndSpare : public Scenario {
  protected:
-  MemberAndSpare() : Scenario({.nodes = 8, .shards = 2, .placement = placement()}) {}
+  MemberAndSpare() : Scenario({.nodes = 9, .shards = 2, .placement = placement()}) {}
 
   static std::vector<ShardConfig> placement() {
-    std::vector configs{config_of({0, 1, 2, 3}, {}), config_of({4, 5, 6, 7}, {3, 2})};
+    std::vector configs{config_of({0, 1, 2, 3}, {}), config_of({4, 5, 6, 7}, {3, 8})};
     for (ShardConfig& config : configs) config.set_shard_count(2);
     configs[1].set_shard(1);
     return configs;
+  }
+
+  void damage_log(std::size_t node) {
+    for (const auto& [name, bytes] : disk(node).image()) {
+      if (name.starts_with("log-")) disk(node).flip_bit(name, 8);
+    }
   }
 };
 
@@ -324,14 +330,24 @@ TEST_F(MemberAndSpare, ItKeepsADamagedLogsBlobsThoughItHearsFirstThatItIsASpare)
   owner().append_blob(shard, blob);
   ASSERT_TRUE(all_commits() && settles());
   cut_power({0, 1, 2, 3});
-  for (const auto& [name, bytes] : disk(3).image()) {
-    if (name.starts_with("log-")) disk(3).flip_bit(name, 8);
-  }
+  damage_log(3);
 
   start({3});
   site.run_for(30s);
 
   EXPECT_EQ(read_blob_on(disk(3), blob), content_of(blob));
+}
+
+TEST_F(MemberAndSpare, OneThatIsOnlyASpareErasesItsDamagedLogOnceTheSiteHasAnswered) {
+  ASSERT_TRUE(settles());
+  cut_power({8});
+  damage_log(8);
+  ASSERT_TRUE(disk(8).image().contains("last-log-0"));
+
+  start({8});
+  site.run_for(15s);
+
+  EXPECT_FALSE(disk(8).image().contains("last-log-0"));
 }
 
 }  // namespace
