@@ -136,8 +136,7 @@ void add_plan_options(CLI::App& command, RunOptions& options) {
       ->default_str(options.scenarios.front());
   command.add_option("--seed", options.seed, "In place of the file's seed");
   command.add_option("--solvers", options.solvers, "A folder whose bin/python3 has OR-Tools")
-      ->type_name("DIR")
-      ->envname("SOLVERS");
+      ->type_name("DIR");
   // It is site.toml's `pinned`, which saves the CPU and disk of three copies. It is off because a
   // lost rack then stops its servers. Use it to compare the two, and for steps that strike one
   // server's own disk or link. See journal/replicated-by-default.md.

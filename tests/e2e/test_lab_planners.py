@@ -20,7 +20,8 @@ def test_every_promise_holds_for_real_planners(tmp_path, scenario):
     workload.write_text(PLANNERS.read_text() + BRISK)
     out = tmp_path / "out"
 
-    run = lab("run", workload, "--scale", "six", "--scenario", scenario, "--out", out)
+    run = lab("run", workload, "--scale", "six", "--scenario", scenario, "--out", out,
+              "--solvers", os.environ["SOLVERS"])
 
     assert run.returncode == 0, run.stderr + run.stdout
     result = json.loads(run.stdout.splitlines()[-1])
