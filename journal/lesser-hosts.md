@@ -51,3 +51,13 @@ Most of a system call's is probably [the wake on another CPU](stub.md), which Li
 ## In QEMU
 
 QEMU 7.2 faults on the stub's `iretq` while SMAP is on, so `tools/on-debian-kernel` turns that off. Linux 6.8 is not in Debian, and was not run.
+
+These ran on Debian's 6.1.0-61, while the machine's 32 cores had a load of 70 to 230. The emulated ones got a fraction of a core each.
+
+| What | Outcome |
+|---|---|
+| `doctor`; a Python program through a crash of a one-node site | Passed |
+| Pre-emption of C++ through three crashes | Passed twice, and failed once at the highest load. That run's cause was lost |
+| The tests of address spaces | 25 of 26 passed. One lost its stub for taking over 100 ms of CPU time, and had passed before |
+| A move between hosts | Stopped twice before its end |
+| The demo, on four nodes | Never finished: `status` timed out twice, and a third run was stopped after it had queued its jobs. In another start, a node lost its trial stub in the same way and exited |
