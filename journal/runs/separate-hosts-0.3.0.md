@@ -43,7 +43,7 @@ The 295 planned moves paused for 376 ms at the median.
 | All 4,000 started, s | 56 | 47 |
 
 - Both runs' first violations were gaps between checkpoints, such as "plan-52 had no checkpoint for 10.7 s of fault-free running".
-- **One host set both tails.** In a sample of 5 s during the first run it lost 67% of its time to other tenants. Its two nodes had 223 of that run's 269 slow
+- **One host set the first run's tail, and probably both.** In a sample of 5 s during the first run it lost 67% of its time to other tenants. Its two nodes had 223 of that run's 269 slow
   windows. They were put in quarantine at about the time of the cut, some 90 s after the start, which was too late for P3.
 - **The median is three times 0.2.0's.** The other hosts were 4 to 31% idle in that sample, and the tunnel took about 0.7 of a core on each.
   A replicated write crosses the network twice more, and probably queues for a core at each hop.
