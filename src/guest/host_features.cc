@@ -50,7 +50,9 @@ const HostFeatures& HostFeatures::get() {
   static const HostFeatures features = [] {
     HostFeatures found{
         .tracks_writes = Pagemap::can_scan(),
-        .traps_cpuid = ::syscall(SYS_arch_prctl, ARCH_SET_CPUID, 1) == 0 || errno != ENODEV};
+        .traps_cpuid = ::syscall(SYS_arch_prctl, ARCH_SET_CPUID,
+                                 ::syscall(SYS_arch_prctl, ARCH_GET_CPUID, 0)) == 0 ||
+                       errno != ENODEV};
     try_listener(found);
     return found;
   }();
