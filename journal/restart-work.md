@@ -55,6 +55,8 @@ The simulator now has server hosts and trunks, Linux's weights, the real barrier
 | With those | 1.81 | 394 |
 | And the last row's two changes | 1.80 | 394 |
 
+A run at 1,000 nodes had given no result after 13 minutes of CPU and 17 GiB, and was stopped.
+
 ## What is left, in core-ms
 
 | Stage | Now | Floor | Idea, not tried |
