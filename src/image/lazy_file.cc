@@ -62,7 +62,7 @@ Result<std::shared_ptr<LazyFile>> LazyFile::Pool::open(std::uint64_t size,
   void* mapping =
       ::mmap(nullptr, mapped_bytes(size), PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
   if (mapping == MAP_FAILED) return failure();
-  const std::shared_ptr<LazyFile> file(new LazyFile(*this, size, std::move(source)));
+  std::shared_ptr<LazyFile> file(new LazyFile(*this, size, std::move(source)));
   file->mapping_ = static_cast<char*>(mapping);
   uffdio_register guard{.range = {reinterpret_cast<Address>(mapping), mapped_bytes(size)},
                         .mode = UFFDIO_REGISTER_MODE_MISSING};

@@ -78,7 +78,7 @@ void Reception::upload(const ConnectionPtr& connection, remote::Request request,
                        Responder responder) {
   if (request.upload().offset() == 0 || !connection->upload) {
     // One that is cut off may be large.
-    connection->upload.reset(
+    connection->upload = std::shared_ptr<Upload>(
         new Upload, [](Upload* upload) { destroy_in_background(std::unique_ptr<Upload>(upload)); });
     connection->upload->file = Fd(::memfd_create("upload", MFD_CLOEXEC));
   }

@@ -149,7 +149,7 @@ bool TurnEnds::may_yield_soon() const {
 void TurnEnds::force(Thread& thread) {
   Space& space = *thread.process.space;
   space.notes.probes.leave_trampoline(thread.registers);
-  if (!request_) request_.emplace();
+  if (!request_) request_ = Request{};
   if (request_->places.empty()) request_->places.push_back(thread.registers.rip);
   TurnEnd end;
   choose_probes(space, end);

@@ -59,7 +59,7 @@ class Locks {
   /// The table may now hold less of that file than it did.
   virtual void on_weakened(Key /*key*/) {}
   /// Its locks are about to leave the table, while other servers still make its changes.
-  virtual void keep_on_host(ProcessId /*process*/, Borrowers /*borrowers*/) {}
+  virtual void keep_on_host(ProcessId /*process*/, Borrowers&& /*borrowers*/) {}
   virtual void on_locked(ProcessId /*process*/, ObjectId /*id*/) {}
   /// It has no lock left on that file.
   virtual void on_unlocked(ProcessId /*process*/, ObjectId /*id*/) {}

@@ -90,7 +90,7 @@ void SharedLocks::after_batch() {
   }
 }
 
-void SharedLocks::keep_on_host(ProcessId process, Borrowers borrowers) {
+void SharedLocks::keep_on_host(ProcessId process, Borrowers&& borrowers) {
   Lent& lent = lent_.emplace_back(std::move(borrowers));
   database_.each<ObjectId, int, int, std::uint64_t, std::uint64_t>(
       "SELECT object, whole_file, type, start, finish FROM locks WHERE process = ?",

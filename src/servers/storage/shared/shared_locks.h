@@ -55,7 +55,7 @@ class SharedLocks final : public Locks {
   LockLender::Files files_on_host(ProcessId process) override;
   void on_awaited(ObjectId id) override { awaited_.insert(id.value()); }
   void on_weakened(Key key) override { touched_.insert(key); }
-  void keep_on_host(ProcessId process, Borrowers borrowers) override;
+  void keep_on_host(ProcessId process, Borrowers&& borrowers) override;
   void on_locked(ProcessId process, ObjectId id) override;
   void on_unlocked(ProcessId process, ObjectId id) override { sights_.note_unlocked(process, id); }
   void forget(ProcessId process) override;
