@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/commands.h"
+#include "cli/watching/target_list.h"
 #include "coordinator/coordinator.h"
 #include "health/alerting.h"
 #include "names/cache.h"
@@ -13,7 +14,6 @@
 #include "site/identity/manifest.h"
 #include "site/identity/names_identity.h"
 #include "site/monitoring/exporter.h"
-#include "site/monitoring/targets.h"
 #include "site/precedence.h"
 #include "site/site_file.h"
 #include "site/site_watch.h"
@@ -95,9 +95,9 @@ Result<std::optional<SiteId>> serve_names(const site::PartContext& context, Site
     other_id = site.id;
     context.loop->stop();
   });
-  const auto list_targets = [&] {
-    return site::list_targets(site::read_site(context.site.file).value_or(context.site),
-                              replica->entries());
+  TargetList targets(context);
+  const auto list_targets = [&](std::function<void(std::string)> done) {
+    targets.make(replica->entries(), std::move(done));
   };
   const site::Exporter exporter(
       context, *context.port, context.part,

@@ -38,9 +38,11 @@ Process::Process(process::Facilities& facilities, process::Uploads& uploads, Adm
       facilities_.loop.post(lifetime_.guard([this] { upgrades_.review(history_->spec().name()); }));
     }
     follow_state();
+    follow_publication();
     wake();
     watchers_.notify();
   });
+  follow_publication();
   if (has_ended()) remains_.say_farewell();
   if (const Duration pause(history_->standing().resume_after_ns()); pause > Duration{}) {
     back_off_ = facilities_.loop.after(pause, [this] {
@@ -63,6 +65,15 @@ void Process::follow_state() {
   process::ShardLog& log = history_->log();
   log.when_committed(log.appended(),
                      lifetime_.guard([this, state = state()] { saved_state_ = state; }));
+}
+
+void Process::follow_publication() {
+  if (!history_->spec().has_publication() || state() != Standing::RUNNING || is_dormant()) {
+    published_.reset();
+  } else if (!published_) {
+    published_ = std::make_unique<process::PublishedPort>(
+        facilities_, history_->id(), history_->spec(), std::bind_front(&Process::report, this));
+  }
 }
 
 bool Process::has_run() const {

@@ -14,6 +14,7 @@
 #include "node/room_wait.h"
 #include "node/watchers.h"
 #include "process/life/life.h"
+#include "process/targets/published_port.h"
 #include "remote/remote.pb.h"
 
 namespace perdure::node {
@@ -45,6 +46,8 @@ class Process {
   [[nodiscard]] const CheckpointAge& checkpoint_age() const { return checkpoint_age_; }
   [[nodiscard]] const Restarts& restarts() const { return restarts_; }
   [[nodiscard]] const RoomWait& room_wait() const { return room_wait_; }
+  /// Null unless it has `--publish`, and is running or resuming.
+  [[nodiscard]] const process::PublishedPort* published() const { return published_.get(); }
   /// Null unless it waits for memory.
   [[nodiscard]] const MemoryRoom::Claim* refused_claim() const {
     return memory_ && memory_->refused_since() ? &*memory_ : nullptr;
@@ -133,6 +136,7 @@ class Process {
   void stand(process::Standing::State state, std::string reason);
   void start_once_confirmed();
   void follow_state();
+  void follow_publication();
   void follow_retention();
   void follow_room(Instant now);
   void on_life_changed();
@@ -142,6 +146,7 @@ class Process {
   Admission& admission_;
   Upgrades& upgrades_;
   std::unique_ptr<process::History> history_;
+  std::unique_ptr<process::PublishedPort> published_;
   std::unique_ptr<process::Life> life_;
   /// As of the latest append.
   process::Standing::State appended_state_ = state();

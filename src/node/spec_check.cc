@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "outside/uploads.h"
+#include "process/targets/published_port.h"
 #include "remote/names.h"
 
 namespace perdure::node {
@@ -86,7 +87,7 @@ Result<> check_spawn(const remote::Request& request, const process::Facilities& 
   for (const std::string& grant : spec.grants()) {
     if (grant.find_first_of("*?[") == std::string::npos) TRY(check_server(grant, facilities));
   }
-  return {};
+  return process::PublishedPort::check(facilities, spec);
 }
 
 process::Base first_base_for(const remote::Request::Spawn& spawn, const process::History* earlier) {

@@ -37,10 +37,13 @@ enum NetworkCode : std::uint32_t {
   /// () -> (), once it has passed the gate. It stands for an effect that a server is about to make
   /// for the process: see calls/conversation.proto.
   network_confirm = 9,
+  /// () -> (; own address, peer), once a caller has connected to the process's published port.
+  /// It opens that connection's socket.
+  network_accept = 10 | PERDURE_OP_READ_BIT,
 };
 
-/// As setsockopt(2) takes it. A string of options is an array of these, and either of the calls
-/// that open a socket may have one as its second.
+/// As setsockopt(2) takes it. A string of options is an array of these, and `network_connect` or
+/// `network_open_datagrams` may have one as its second.
 struct SocketOption {
   std::int32_t level = 0;
   std::int32_t name = 0;

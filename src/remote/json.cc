@@ -72,6 +72,8 @@ Json json_of(const ProcessInfo& process) {
       {"waiting_for", unless(process.waiting_for().empty(), process.waiting_for())},
       {"exit_status", unless(process.state() != ProcessInfo::exited, process.exit_status())},
       {"reason", unless(process.reason().empty(), process.reason())},
+      {"published", text_or_null(process.published())},
+      {"publish_error", text_or_null(process.publish_error())},
       {"program", process.program()},
       {"upgrade",
        unless(!process.has_upgrade(), UpgradeInfo::Stage_Name(process.upgrade().stage()))},

@@ -134,6 +134,11 @@ void acknowledge(Fleet& fleet, const std::vector<Result<remote::Reply>>& replies
 Result<int> run(const RunOptions& options) {
   if (!options.name.empty()) TRY(remote::check_process_name(options.name));
   Program program = TRY(prepare_program(options.spec));
+  if (options.count > 1U && program.spec.publication().host_port() != 0) {
+    return fail(EINVAL,
+                "many processes cannot share a port; with --publish 0:{} each gets a free one",
+                program.spec.publication().port());
+  }
   Fleet fleet(TRY(site::Context::open(TRY(site::ensure_site(options.location)))));
   TRY(add_surroundings(program.spec, options.spec, fleet.site().personal));
   TRY(add_bundles(program, options.spec, fleet.site()));
@@ -314,6 +319,11 @@ void add_run_commands(CLI::App& app, std::span<char*> typed) {
            "Let it call this server, or those that match a pattern");
   add_list("--connect", spec.connections, "PORT=SERVER",
            "Lead its connections to localhost:PORT to a PostgreSQL proxy, so that they survive");
+  command
+      .add_option("--publish", spec.publication,
+                  "Let callers reach its listener on PORT, at its node's address. A NODE_PORT of 0 "
+                  "picks a free one")
+      ->type_name("[NODE_PORT:]PORT");
   add_env_option(command, spec.environment, "Set a variable, or pass one on", typed);
   command.add_option("--workdir", spec.working_folder, "Its working folder");
   add_memory_option(command, spec.memory_bytes, "The most that its memory and /tmp may hold")

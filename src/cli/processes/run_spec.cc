@@ -176,6 +176,29 @@ Result<> add_connection(outside::Spec& spec, const std::string& given) {
   return {};
 }
 
+std::optional<std::uint16_t> parse_port(std::string_view text) {
+  std::uint16_t port = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), port);
+  return error == std::errc{} && end == text.end() ? std::optional(port) : std::nullopt;
+}
+
+Result<> add_publication(outside::Spec& spec, std::string_view given) {
+  const std::size_t colon = given.find(':');
+  const auto host_port = parse_port(given.substr(0, colon));
+  const auto port =
+      colon == std::string_view::npos ? host_port : parse_port(given.substr(colon + 1));
+  if (!host_port || !port || *port == 0) {
+    return fail(EINVAL, "--publish '{}' is not PORT or NODE_PORT:PORT, with a PORT from 1 to 65535",
+                given);
+  }
+  if (std::ranges::count(spec.connections(), *port, &outside::Connection::port) > 0) {
+    return fail(EINVAL, "--publish and --connect both name port {}", *port);
+  }
+  spec.mutable_publication()->set_port(*port);
+  spec.mutable_publication()->set_host_port(*host_port);
+  return {};
+}
+
 }  // namespace
 
 Result<> add_variables(outside::Spec& spec, const RunSpecOptions& options) {
@@ -232,6 +255,7 @@ Result<Program> prepare_program(const RunSpecOptions& options) {
   spec.mutable_arguments()->Assign(options.command.begin(), options.command.end());
   spec.mutable_grants()->Assign(options.grants.begin(), options.grants.end());
   for (const std::string& given : options.connections) TRY(add_connection(spec, given));
+  if (options.publication) TRY(add_publication(spec, *options.publication));
 
   const bool is_root = ::getuid() == 0;
   spec.set_uid(is_root ? nobody : ::getuid());

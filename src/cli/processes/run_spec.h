@@ -21,6 +21,7 @@ struct RunSpecOptions {
   bool bundles_temporary_files = false;
   std::vector<std::string> grants;
   std::vector<std::string> connections;
+  std::optional<std::string> publication;
   std::vector<std::string> environment;
   std::string working_folder;
   std::uint64_t memory_bytes = std::uint64_t{8} << 30;

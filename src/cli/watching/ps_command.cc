@@ -31,6 +31,13 @@ std::string note_of(const ProcessInfo& process) {
       process.waiting_for().empty() ? process.reason() : "waiting for " + process.waiting_for());
 }
 
+std::string notes_of(const ProcessInfo& process) {
+  std::vector<std::string> notes{note_of(process), process.publish_error()};
+  if (!process.published().empty()) notes.push_back("published at " + process.published());
+  std::erase(notes, "");
+  return fmt::format("{}", fmt::join(notes, "; "));
+}
+
 void print_all(const std::vector<ProcessInfo>& processes) {
   std::vector<Row> rows{{"NAME", "STATE", "NODE", "PID", "RESUMES", "CHECKPOINT", "NOTE"}};
   for (const ProcessInfo& process : processes) {
@@ -42,7 +49,7 @@ void print_all(const std::vector<ProcessInfo>& processes) {
                     has_checkpoint ? fmt::format("{:.1f} s ago", remote::rounded_seconds(
                                                                      process.checkpoint_age_ns()))
                                    : "-",
-                    note_of(process)});
+                    notes_of(process)});
   }
   print_table(rows);
 }

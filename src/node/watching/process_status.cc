@@ -111,6 +111,13 @@ ProcessInfo describe(const Process& process, Duration stuck_after) {
   if (process.state() == Standing::RUNNING && life != nullptr) {
     info.set_waiting_for(life->waiting_for());
   }
+  if (const process::PublishedPort* port = process.published()) {
+    if (port->listener()) {
+      info.set_published(port->address());
+    } else {
+      info.set_publish_error(port->listener().error().message);
+    }
+  }
   if (auto stuck = find_stuck(process, stuck_after)) *info.mutable_stuck() = std::move(*stuck);
   return info;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -24,6 +25,7 @@ class Factory;
 
 namespace perdure::process {
 
+class PublishedPort;
 class Snapshots;
 
 /// What a node lends to all its processes. It outlives them, and its workers' jobs.
@@ -45,6 +47,9 @@ struct Facilities {
   std::set<std::string> planned_servers;
   /// How many sockets the node's processes have open on the host.
   std::size_t sockets = 0;
+  /// The node's numeric address, and the ports that its processes publish there.
+  std::string own_host;
+  std::map<ProcessId, const PublishedPort*> published;
   /// Without one, a restore brings in every page at once.
   image::Pager* pager = nullptr;
   /// Without it, no file of a mount can be mapped.

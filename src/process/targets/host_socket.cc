@@ -57,6 +57,19 @@ void HostSocket::open(const calls::Operation& operation, int epoll) {
   advance();
 }
 
+void HostSocket::adopt(Fd connection, int epoll) {
+  fd_ = std::move(connection);
+  is_incoming_ = true;
+  reset_at_close(fd_.get(), true);
+  AddressBuffer own;
+  AddressBuffer peer;
+  const bool is_open = join(epoll) && ::getsockname(fd_.get(), own.get(), &own.size) == 0 &&
+                       ::getpeername(fd_.get(), peer.get(), &peer.size) == 0;
+  const CallId opening = *std::exchange(opening_, std::nullopt);
+  if (!is_open) return answer_(opening, fail(ECONNABORTED));
+  answer_(opening, calls::success({}, {own.bytes(), peer.bytes()}));
+}
+
 Result<> HostSocket::start_connecting(const calls::Operation& operation, int epoll) {
   const std::int64_t family = operation.numbers(0);
   if (family != AF_INET && family != AF_INET6) return fail(EAFNOSUPPORT);
@@ -76,6 +89,10 @@ Result<> HostSocket::start_connecting(const calls::Operation& operation, int epo
       errno != EINPROGRESS) {
     return fail(errno);
   }
+  return join(epoll);
+}
+
+Result<> HostSocket::join(int epoll) {
   epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLET, .data = {.u64 = opening_->value()}};
   if (::epoll_ctl(epoll, EPOLL_CTL_ADD, fd_.get(), &event) != 0) return fail(ENOBUFS);
   return {};

@@ -29,6 +29,8 @@ class HostSocket {
 
   /// Adds the socket to `epoll`, edge-triggered and under the number of the opening call.
   void open(const calls::Operation& operation, int epoll);
+  /// The same, for a connection that a listener has accepted.
+  void adopt(Fd connection, int epoll);
   void add(Job job);
   /// Does all that can be done now.
   void advance();
@@ -38,6 +40,7 @@ class HostSocket {
   [[nodiscard]] bool has_output() const { return !output_.empty(); }
   /// Its output may go on after it is hung up: it is datagrams, or ends with `network_close`.
   [[nodiscard]] bool may_linger() const { return !is_stream_ || is_closing_; }
+  [[nodiscard]] bool is_incoming() const { return is_incoming_; }
   /// Rises whenever the host takes some.
   [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
   /// Unless the program has closed it in order, the peer gets a reset when this goes.
@@ -45,6 +48,7 @@ class HostSocket {
 
  private:
   Result<> start_connecting(const calls::Operation& operation, int epoll);
+  Result<> join(int epoll);
   /// These three give EAGAIN if it is too soon.
   Result<calls::Outcome> finish_connecting();
   Result<calls::Outcome> send(const calls::Operation& operation);
@@ -56,6 +60,7 @@ class HostSocket {
   std::optional<CallId> opening_;
   Answer answer_;
   bool is_stream_ = true;
+  bool is_incoming_ = false;
   bool is_closing_ = false;
   std::uint64_t bytes_sent_ = 0;
   std::deque<Job> output_;

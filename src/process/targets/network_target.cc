@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
@@ -9,6 +10,7 @@
 #include "calls/protocol.h"
 #include "outside/network.h"
 #include "process/calls/grants.h"
+#include "process/targets/published_port.h"
 
 namespace perdure::process {
 namespace {
@@ -59,15 +61,20 @@ void NetworkTarget::start(Call& call) {
   if (operation.code() == outside::network_connect && !may_connect(operation.strings(0))) {
     return answer(id, fail(EACCES));
   }
+  if (operation.code() == outside::network_accept) {
+    accepting_.push_back(id);
+    return accept_callers();
+  }
   if (opens(operation)) {
-    if (auto added = add_line(id); !added) return answer(id, std::unexpected(added.error()));
+    if (auto room = prepare_line(); !room) return answer(id, std::unexpected(room.error()));
+    add_line(id);
   }
   if (calls::is_read(operation)) return perform({id, std::move(request)});
   context_.output_commit.after_commit(
       [this, id, request = std::move(request)] { perform({id, request}); });
 }
 
-Result<> NetworkTarget::add_line(CallId opening) {
+Result<> NetworkTarget::prepare_line() {
   if (lines_.size() >= process_sockets_max || context_.facilities.sockets >= node_share()) {
     return fail(ENOBUFS);
   }
@@ -76,9 +83,45 @@ Result<> NetworkTarget::add_line(CallId opening) {
     if (!epoll_) return fail(ENOBUFS);
     watch_ = context_.facilities.loop.watch(epoll_.get(), [this] { on_ready(); });
   }
+  return {};
+}
+
+HostSocket& NetworkTarget::add_line(CallId opening) {
   lines_.emplace(opening, Line{HostSocket(opening, std::bind_front(&NetworkTarget::answer, this))});
   ++context_.facilities.sockets;
-  return {};
+  return lines_.at(opening).socket;
+}
+
+void NetworkTarget::accept_callers() {
+  for (; !accepting_.empty(); accepting_.pop_front()) {
+    Result<Fd> caller = next_caller();
+    if (!caller) {
+      if (caller.error().code == EAGAIN) return;
+      accept_again_ =
+          context_.facilities.loop.after(wait_check_every, [this] { accept_callers(); });
+      return;
+    }
+    add_line(accepting_.front()).adopt(std::move(*caller), epoll_.get());
+  }
+}
+
+Result<Fd> NetworkTarget::next_caller() {
+  const auto port = context_.facilities.published.find(context_.history.id());
+  if (port == context_.facilities.published.end() || !port->second->listener()) {
+    return fail(EADDRINUSE);
+  }
+  const auto is_incoming = [](const auto& entry) { return entry.second.socket.is_incoming(); };
+  if (std::ranges::count_if(lines_, is_incoming) >= incoming_sockets_max) return fail(ENOBUFS);
+  TRY(prepare_line());
+  const int listener = port->second->listener()->get();
+  // It is reported under a number that no call has.
+  epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.u64 = 0}};
+  if (::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, listener, &event) != 0 && errno != EEXIST) {
+    return fail(ENOBUFS);
+  }
+  Fd caller(::accept4(listener, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!caller) return fail(errno);
+  return caller;
 }
 
 void NetworkTarget::perform(HostSocket::Job job) {
@@ -91,7 +134,7 @@ void NetworkTarget::perform(HostSocket::Job job) {
 }
 
 void NetworkTarget::on_ready() {
-  std::array<epoll_event, process_sockets_max> ready{};
+  std::array<epoll_event, process_sockets_max + 1> ready{};
   const int count = ::epoll_wait(epoll_.get(), ready.data(), ready.size(), 0);
   for (int index = 0; index < count; ++index) {
     // One that has closed may still be reported while a child that is being started has a copy.
@@ -101,10 +144,12 @@ void NetworkTarget::on_ready() {
     line.socket.advance();
     if (line.linger && !line.socket.has_output()) close(found->first);
   }
+  accept_callers();
 }
 
 void NetworkTarget::on_forgotten(Call& call) {
   const CallId opening = call.id;
+  if (std::erase(accepting_, opening) > 0) return answer(opening, fail(ECANCELED));
   if (!lines_.contains(opening)) return;
   context_.output_commit.after_commit([this, opening] {
     Line& line = lines_.at(opening);
@@ -128,7 +173,10 @@ void NetworkTarget::linger(CallId opening) {
 }
 
 void NetworkTarget::close(CallId opening) {
-  lines_.extract(opening).mapped().socket.fail_output(ETIMEDOUT);
+  const auto line = lines_.extract(opening);
+  HostSocket& socket = line.mapped().socket;
+  // ETIMEDOUT would let a caller that stops reading change the process's exit status.
+  socket.fail_output(socket.is_incoming() ? ECONNRESET : ETIMEDOUT);
   --context_.facilities.sockets;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 
@@ -11,6 +12,8 @@ namespace perdure::process {
 /// Past either, a connect fails with ENOBUFS, so that programs cannot use up a node's descriptors.
 inline constexpr std::size_t process_sockets_max = 256;
 inline constexpr std::size_t node_sockets_max = 4096;
+/// Further callers of a published port wait, so that they leave the program sockets of its own.
+inline constexpr std::ptrdiff_t incoming_sockets_max = 128;
 
 /// Carries out one life's calls of outside/network.h. Its sockets die with it, and a later life has
 /// none of them, which is why no byte can be sent twice.
@@ -39,7 +42,13 @@ class NetworkTarget final : public CallTarget {
   /// was not granted.
   [[nodiscard]] bool may_connect(const std::string& address) const;
   void reset(CallId id) { answer(id, fail(ECONNRESET)); }
-  Result<> add_line(CallId opening);
+  /// Fails unless there is room for another socket.
+  Result<> prepare_line();
+  HostSocket& add_line(CallId opening);
+  /// Gives callers of the published port to the calls in `accepting_`.
+  void accept_callers();
+  /// EAGAIN if nobody is calling, and `on_ready` will run when somebody does.
+  Result<Fd> next_caller();
   void perform(HostSocket::Job job);
   void on_ready();
   /// Gives the peer more time to take a byte.
@@ -52,6 +61,8 @@ class NetworkTarget final : public CallTarget {
   Fd epoll_;
   Hold watch_;
   std::map<CallId, Line> lines_;
+  std::deque<CallId> accepting_;
+  Hold accept_again_;
 };
 
 }  // namespace perdure::process

@@ -92,7 +92,9 @@ void Exporter::answer(const web::Target& target, const web::Respond& respond) {
     return sources_.complete ? sources_.complete(page(), send) : send(page());
   }
   if (target.path == "/metrics/targets" && sources_.targets) {
-    return respond({.body = sources_.targets(), .type = "application/json"});
+    return sources_.targets([respond](std::string json) {
+      respond({.body = std::move(json), .type = "application/json"});
+    });
   }
   respond({web::Status::not_found, "Each part has /metrics, and a names part /metrics/targets.\n"});
 }

@@ -17,8 +17,8 @@ class Exporter {
  public:
   struct Sources {
     std::function<void(metrics::Page&)> report;
-    /// Optional: the JSON for /metrics/targets.
-    std::function<std::string()> targets;
+    /// Optional: makes the JSON for /metrics/targets, and passes it on.
+    std::function<void(std::function<void(std::string)>)> targets;
     /// Optional: adds to the page for /metrics what takes time to find, and passes it on.
     std::function<void(metrics::Page, std::function<void(const metrics::Page&)>)> complete;
   };

@@ -14,7 +14,8 @@ Json group_for(const std::string& name, std::string_view kind, const std::string
 
 }  // namespace
 
-std::string list_targets(const Site& site, const std::vector<names::Entry>& servers) {
+std::string list_targets(const Site& site, const std::vector<names::Entry>& servers,
+                         const std::vector<PublishedProcess>& processes) {
   std::map<std::string, const names::Entry*> unlisted;
   for (const names::Entry& server : servers) {
     if (!server.address().empty()) unlisted[server.name()] = &server;
@@ -28,6 +29,15 @@ std::string list_targets(const Site& site, const std::vector<names::Entry>& serv
     group["labels"]["machine"] = part.machine->name;
     group["labels"]["rack"] = part.machine->rack;
     groups.push_back(std::move(group));
+    for (const PublishedProcess& process : processes) {
+      if (part.kind != Kind::node || part.number != process.node) continue;
+      groups.push_back({{"targets", {process.address}},
+                        {"labels",
+                         {{"instance", process.name},
+                          {"kind", "process"},
+                          {"machine", part.machine->name},
+                          {"rack", part.machine->rack}}}});
+    }
   }
   for (const auto& [name, server] : unlisted) {
     groups.push_back(group_for(name, server->kind(), server->address()));

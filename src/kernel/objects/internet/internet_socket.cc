@@ -42,10 +42,11 @@ Result<std::shared_ptr<InternetSocket>> InternetSocket::make(const Syscall& call
   state.set_inode(first_inode + call.system().new_serial());
   state.set_family(family);
   state.set_type(type);
-  return std::make_shared<InternetSocket>(std::move(state), flags);
+  return std::make_shared<InternetSocket>(call.system(), std::move(state), flags);
 }
 
 InternetSocket::~InternetSocket() {
+  stop_publishing();
   if (inner_ && state_.resets_at_close()) stand_in().reset_peer();
   if (line_ && state_.resets_at_close()) line_->abort_at_close();
 }
@@ -109,18 +110,70 @@ Result<> InternetSocket::bind(const Syscall& call, std::string_view address) {
 Result<> InternetSocket::listen(const Syscall& call, int backlog) {
   if (!is_stream()) return fail(EOPNOTSUPP);
   if (!inner_) TRY(bind(call, InternetAddress::any(family()).bytes()));
-  if (TRY(InternetAddress::parse(family(), own_address())).is_any()) {
+  const InternetAddress own = TRY(InternetAddress::parse(family(), own_address()));
+  const bool is_published = own.port() == call.system().spec().publication().port();
+  if (own.is_any() && !is_published) {
     call.system().report_unsupported("listening for connections from outside the process");
   }
   // A real handshake would finish without the listener, so a short queue must not hold it up.
-  return inner_->listen(call, std::max(backlog, SOMAXCONN));
+  TRY(inner_->listen(call, std::max(backlog, SOMAXCONN)));
+  state_.set_is_published(is_published);
+  return {};
+}
+
+bool InternetSocket::has_caller() {
+  if (incoming_) {
+    const Result<> opened = incoming_->check_open();
+    if (opened || is_waiting(opened)) return opened.has_value();
+    // A resume has ended the wait.
+    take_incoming();
+  }
+  if (!state_.is_published()) return false;
+  // If the table of calls is full, each answer brings another try.
+  if (auto next = Line::accept(system_)) incoming_ = std::move(*next);
+  return false;
+}
+
+Result<std::unique_ptr<Line>> InternetSocket::take_caller() {
+  std::unique_ptr<Line> line = take_incoming();
+  has_caller();
+  // The node's address is not the process's own, and may be of the other family.
+  InternetAddress own = TRY(InternetAddress::parse(family(), own_address()));
+  if (own.is_any()) own = InternetAddress::loopback(family(), own.port());
+  const std::string& given = line->state().peer_address();
+  InternetAddress peer =
+      TRY(InternetAddress::parse(leading<sa_family_t>(given).value_or(AF_INET), given));
+  peer = peer.plain().as_seen_by(family());
+  if (peer.family() != family()) peer = InternetAddress::any(family());
+  line->set_addresses(own.bytes(), peer.bytes());
+  if (const std::string options = options_for_host(state_); !options.empty()) {
+    std::ignore = line->set_options(options);
+  }
+  return line;
+}
+
+std::unique_ptr<Line> InternetSocket::take_incoming() {
+  state_.set_changes(state_.changes() + incoming_->changes());
+  return std::move(incoming_);
+}
+
+void InternetSocket::stop_publishing() {
+  state_.clear_is_published();
+  if (incoming_) std::exchange(incoming_, nullptr)->abort_at_close();
 }
 
 Result<std::shared_ptr<Socket>> InternetSocket::accept(const Syscall& call, int flags) {
   if (!inner_) return fail(is_stream() ? EINVAL : EOPNOTSUPP);
-  std::shared_ptr<Socket> inner = TRY(if_ready(inner_->accept(call, 0)));
+  std::shared_ptr<Socket> inner;
+  std::unique_ptr<Line> line;
+  if (has_caller() && (inner_->poll() & POLLIN) == 0) {
+    line = TRY(take_caller());
+  } else {
+    inner = TRY(if_ready(inner_->accept(call, 0)));
+  }
   auto accepted = TRY(make(call, family(), type(), 0, flags));
   accepted->inner_ = std::move(inner);
+  accepted->line_ = std::move(line);
   *accepted->state_.mutable_options() = state_.options();
   accepted->state_.set_resets_at_close(state_.resets_at_close());
   accepted->timeouts = timeouts;
@@ -225,6 +278,7 @@ void InternetSocket::drop_line() {
 Result<> InternetSocket::shut_down(const Syscall& call, bool input, bool output) {
   if (line_) return line_->shut_down(input, output);
   if (!is_connected_inside() && !is_listening()) return fail(ENOTCONN);
+  if (input) stop_publishing();
   return inner_->shut_down(call, input, output);
 }
 
@@ -330,7 +384,7 @@ std::optional<std::uint64_t> InternetSocket::edges(int events) const {
 
 int InternetSocket::poll() {
   if (line_) return line_->poll();
-  if (inner_) return inner_->poll();
+  if (inner_) return inner_->poll() | (has_caller() ? POLLIN | POLLRDNORM : 0);
   return POLLOUT | POLLWRNORM | (is_stream() ? POLLHUP : 0);
 }
 
@@ -339,8 +393,15 @@ Result<std::uint64_t> InternetSocket::bytes_ready(files::Memo& memo) {
   return line_ ? line_->bytes_ready() : 0;
 }
 
+bool InternetSocket::has_arrival() const {
+  // What a caller sends before it is accepted is no news to the listener.
+  if (incoming_) return !incoming_->state().has_opening_error() && incoming_->has_arrival();
+  return line_ && line_->has_arrival();
+}
+
 std::uint64_t InternetSocket::changes() const {
-  return state_.changes() + (line_ ? line_->changes() : 0) + (inner_ ? inner_->changes() : 0);
+  return state_.changes() + (line_ ? line_->changes() : 0) + (inner_ ? inner_->changes() : 0) +
+         (incoming_ ? incoming_->changes() : 0);
 }
 
 std::string InternetSocket::name() const { return fmt::format("socket:[{}]", state_.inode()); }
@@ -350,6 +411,7 @@ std::string InternetSocket::save(files::Saver& saver) const {
   saved.set_receive_timeout_ns(timeouts.receive.count());
   saved.set_send_timeout_ns(timeouts.send.count());
   if (line_) *saved.mutable_line() = line_->state();
+  if (incoming_) *saved.mutable_incoming() = incoming_->state();
   if (inner_) saved.set_inner(saver.add(*inner_));
   return saved.SerializeAsString();
 }
@@ -357,11 +419,13 @@ std::string InternetSocket::save(files::Saver& saver) const {
 void InternetSocket::add_kind(files::Restorer& restorer, System& system) {
   restorer.add_kind("internet-socket", [&](const files::SavedFile& file) -> Result<files::FileRef> {
     const auto saved = TRY(files::parse_saved<SavedInternetSocket>(file.state()));
-    auto socket = std::make_shared<InternetSocket>(saved, file.flags());
+    auto socket = std::make_shared<InternetSocket>(system, saved, file.flags());
     socket->state_.clear_line();
     socket->state_.clear_inner();
+    socket->state_.clear_incoming();
     socket->timeouts = {Duration(saved.receive_timeout_ns()), Duration(saved.send_timeout_ns())};
     if (saved.has_line()) socket->line_ = std::make_unique<Line>(system, saved.line());
+    if (saved.has_incoming()) socket->incoming_ = std::make_unique<Line>(system, saved.incoming());
     if (saved.has_inner()) {
       socket->inner_ = std::dynamic_pointer_cast<Socket>(TRY(restorer.file(saved.inner())));
     }

@@ -13,7 +13,7 @@ namespace perdure::kernel {
 class UnixSocket;
 
 /// A TCP or UDP socket. It leads out through a Line, unless it listens or connects to a listener of
-/// its own image: see loopback.h. Nothing outside can connect to it.
+/// its own image: see loopback.h. A listener on the published port also accepts Lines.
 class InternetSocket final : public Socket {
  public:
   /// `flags` may hold O_NONBLOCK.
@@ -21,7 +21,8 @@ class InternetSocket final : public Socket {
                                                       int protocol, int flags);
   static void add_kind(files::Restorer& restorer, System& system);
 
-  InternetSocket(SavedInternetSocket state, int flags) : Socket(flags), state_(std::move(state)) {}
+  InternetSocket(System& system, SavedInternetSocket state, int flags)
+      : Socket(flags), system_(system), state_(std::move(state)) {}
   ~InternetSocket() override;
 
   [[nodiscard]] int family() const override { return state_.family(); }
@@ -43,7 +44,7 @@ class InternetSocket final : public Socket {
   Result<files::Status> stat(files::Memo& memo) override;
   int poll() override;
   [[nodiscard]] std::optional<std::uint64_t> edges(int events) const override;
-  [[nodiscard]] bool has_arrival() const override { return line_ && line_->has_arrival(); }
+  [[nodiscard]] bool has_arrival() const override;
   Result<std::uint64_t> bytes_ready(files::Memo& memo) override;
   [[nodiscard]] std::uint64_t changes() const override;
   [[nodiscard]] std::string name() const override;
@@ -66,6 +67,11 @@ class InternetSocket final : public Socket {
   Result<> connect_to_server(const Syscall& call, const InternetAddress& peer,
                              const std::string& server);
   Result<> connect_outside(const Syscall& call, const InternetAddress& peer);
+  /// Whether `incoming_` is connected. If not, a published listener goes on waiting for a caller.
+  bool has_caller();
+  Result<std::unique_ptr<Line>> take_caller();
+  std::unique_ptr<Line> take_incoming();
+  void stop_publishing();
   Result<> aim_datagrams(const Syscall& call, std::string_view address);
   Result<> open_line(const Syscall& call, std::string_view peer);
   void drop_line();
@@ -77,10 +83,13 @@ class InternetSocket final : public Socket {
   template <typename T>
   Result<T> if_ready(Result<T> result) const;
 
+  System& system_;
   SavedInternetSocket state_;
   /// At most one of these two is set.
   std::unique_ptr<Line> line_;
   std::shared_ptr<Socket> inner_;
+  /// A published listener's next connection from outside.
+  std::unique_ptr<Line> incoming_;
 };
 
 }  // namespace perdure::kernel

@@ -40,12 +40,27 @@ Result<std::unique_ptr<Line>> Line::open(System& system, int family, bool is_str
                                 TRY(start_opening(system.vfs(), family, is_stream, peer, options)));
 }
 
+Result<std::unique_ptr<Line>> Line::accept(System& system) {
+  const CallId call =
+      TRY(system.vfs().outside().calls.ask_network(files::make_operation(outside::network_accept)));
+  SavedLine state;
+  state.set_is_stream(true);
+  state.set_is_incoming(true);
+  state.set_opening(call.value());
+  return std::make_unique<Line>(system, std::move(state));
+}
+
 Line::Line(System& system, SavedLine state)
     : vfs_(system.vfs()), lines_(system.lines()), state_(std::move(state)) {
   lines_.add(CallId{state_.opening()}, *this);
 }
 
 Line::~Line() { release(); }
+
+void Line::set_addresses(const std::string& own, const std::string& peer) {
+  state_.set_own_address(own);
+  state_.set_peer_address(peer);
+}
 
 void Line::release() {
   for (const SavedLine::Send& send : state_.sends()) vfs_.release(CallId{send.call()});
@@ -54,8 +69,9 @@ void Line::release() {
   lines_.remove(opening);
   if (state_.is_stream() && state_.opening_error() == 0 && !aborts_ &&
       !vfs_.has(quirk::simple_sockets)) {
+    // A caller sees that its reply was cut, and asks again. That is no failure of the process.
     const bool is_sending =
-        !state_.has_told_error() &&
+        !state_.is_incoming() && !state_.has_told_error() &&
         (state_.has_cut_bytes() || std::ranges::any_of(state_.sends(), &SavedLine::Send::size));
     lines_.close_in_order(opening, is_sending ? std::optional(state_.resumes()) : std::nullopt,
                           has_unreaped_input_ || !state_.input().empty());
@@ -99,6 +115,11 @@ void Line::refresh() {
     if (opened == nullptr) return;
     state_.set_opening_error(opened->error());
     if (opened->error() == 0) state_.set_own_address(opened->strings(0));
+    if (opened->error() == 0 && state_.is_incoming()) {
+      state_.set_peer_address(opened->strings(1));
+      // If an earlier life took it, the host fails each call on it.
+      state_.set_resumes(vfs_.outside().time.resumes().count);
+    }
     note_change();
   }
   if (state_.opening_error() != 0) return;

@@ -23,6 +23,8 @@ class Line {
   /// `peer` may be empty for datagrams.
   static Result<std::unique_ptr<Line>> open(System& system, int family, bool is_stream,
                                             std::string_view peer, std::string_view options);
+  /// It is open once a caller has connected to the published port.
+  static Result<std::unique_ptr<Line>> accept(System& system);
   Line(System& system, SavedLine state);
   Line(const Line&) = delete;
   Line& operator=(const Line&) = delete;
@@ -35,6 +37,8 @@ class Line {
   Result<> reopen_if_resumed(int family, std::string_view options);
   /// The peer will get a reset when this goes.
   void abort_at_close() { aborts_ = true; }
+  /// For one that was accepted: the addresses that the program is shown.
+  void set_addresses(const std::string& own, const std::string& peer);
   /// For Lines::tidy.
   void tidy();
 
