@@ -20,6 +20,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [What `--memory` counts](memory-limit.md)
 - [Changing the emulation under old logs](old-emulation.md)
 - [Sockets to the outside](outside-sockets.md)
+- [Published ports](published-ports.md)
 - [Making a process repeatable: log its inputs, or checkpoint before each output](parallel-runs.md)
 - [Memory that an image's processes share](shared-memory.md)
 - [Standard input after its command has gone](standard-input.md)
