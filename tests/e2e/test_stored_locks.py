@@ -2,6 +2,7 @@
 what each of their holders has read, and is about to write."""
 
 import errno
+import tarfile
 from collections.abc import Callable
 from pathlib import Path
 
@@ -9,6 +10,7 @@ import pytest
 from conftest import ROOT, Site
 from test_stored_sites import resumed, unpack  # noqa: F401
 
+ARCHIVE = ROOT / "tests/stored_sites/locks/0.2.0.tar.xz"
 COUNTS = {"beside": "storage-0/files/beside/count", "within": "storage-0/files/within/count",
           "elsewhere": "storage-1/files/count"}
 
@@ -17,7 +19,7 @@ pytestmark = pytest.mark.parametrize("unpack", [Site], indirect=True)
 
 @pytest.fixture
 def stored(unpack: Callable[[Path], Site]) -> Site:  # noqa: F811
-    return unpack(ROOT / "tests/stored_sites/locks/0.2.0.tar.xz")
+    return unpack(ARCHIVE)
 
 
 def finish(site: Site, name: str) -> int:
@@ -26,9 +28,16 @@ def finish(site: Site, name: str) -> int:
     return site.run("wait", name, check=False).returncode
 
 
+def has_changed_since_the_crash(file: Path) -> bool:
+    with tarfile.open(ARCHIVE) as archive:
+        return file.stat().st_ctime > max(member.mtime for member in archive)
+
+
 def test_their_holders_carry_on_even_through_another_crash(stored: Site) -> None:
     stored.run("up")
-    assert finish(stored, "reader") == 0
+    # It reads this host's own file, which the install of any package may have changed.
+    is_refused = has_changed_since_the_crash(Path("/etc/group"))
+    assert finish(stored, "reader") == (errno.ENOLCK if is_refused else 0)
     stored.kill()
     stored.run("up")
 
