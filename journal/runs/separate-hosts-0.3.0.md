@@ -48,3 +48,10 @@ The 295 planned moves paused for 376 ms at the median.
 - **The median is three times 0.2.0's.** The other hosts were 4 to 31% idle in that sample, and the tunnel took about 0.7 of a core on each.
   A replicated write crosses the network twice more, and probably queues for a core at each hop.
 - The first run's worst delay from the parts' stop to a real cut was 11.4 s, at the last cut. The kernel may have written unsynced data by then.
+
+## `site-light`
+
+**Ten hosts of eight cores are too few.** With 30 nodes on each, neither commit started all 4,000 processes (seed 9321, the lab's own disks).
+Under `85bd63b6`, 1,218 shards had no owner and 1,853 starts failed, and six hosts' links to the judge timed out. Under 0.2.0 it was 303 and 13,
+with the hosts 11 to 22% idle. So the question stands, with a new one: does today's code start at 300 nodes at all?
+The next size is the one that [ran it before](growing-the-site.md): 30 hosts of four cores.
