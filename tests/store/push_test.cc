@@ -11,7 +11,7 @@ class Pushes : public Scenario {
 
   Hold put(BlobId id, PutHints hints) {
     return owner().store().put_blob(shard, id, std::make_shared<const std::string>(content_of(id)),
-                                    hints, [this] { ++done; });
+                                    std::move(hints), [this] { ++done; });
   }
   bool is_done_within(int count, Duration limit) {
     return site.run_until([&] { return done >= count; }, limit);

@@ -67,10 +67,11 @@ void TestNode::append(ShardId shard, std::size_t bytes, std::vector<BlobId> blob
 void TestNode::append_blob(ShardId shard, BlobId id, PutHints hints) {
   const std::uint64_t put = ++puts_made_;
   const auto bytes = std::make_shared<const std::string>(content_of(id));
-  tenures_.at(shard).puts[put] = store_->put_blob(shard, id, bytes, hints, [this, shard, id, put] {
-    append(shard, 20, {id});
-    tenures_.at(shard).puts.erase(put);
-  });
+  tenures_.at(shard).puts[put] =
+      store_->put_blob(shard, id, bytes, std::move(hints), [this, shard, id, put] {
+        append(shard, 20, {id});
+        tenures_.at(shard).puts.erase(put);
+      });
 }
 
 void TestNode::append_secret(ShardId shard) { append_blob(shard, secret_blob); }

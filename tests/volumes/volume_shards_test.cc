@@ -65,6 +65,7 @@ TEST(VolumeShards, AWholeCopyTakesOverAndTheOriginalIsToldSo) {
 TEST(VolumeShards, AFolderThatIsAheadOfAllTheNodesIsRefusedUntilTheirOwnDisksReturn) {
   Site site(1);
   std::vector<sim::Disk::Image> other_disks;
+  other_disks.reserve(node_count);
   for (sim::Machine& node : site.nodes) other_disks.push_back(node.disk().image());
   const auto restart_on_other_disks = [&] {
     for (std::size_t node = 0; node < node_count; ++node) {

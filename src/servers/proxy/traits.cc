@@ -117,7 +117,7 @@ bool has_untrusted_language(Tokens tokens) {
 /// The string at `at` begins a SET, and the name is filled in or appended later.
 bool begins_computed_set(Tokens tokens, std::size_t at) {
   if (!tokens[at - 1].is_any({"execute", ":=", "="}) &&
-      !(tokens[at - 2].is_any({"format", "concat"}) && !tokens[at - 3].is("||"))) {
+      (!tokens[at - 2].is_any({"format", "concat"}) || tokens[at - 3].is("||"))) {
     return false;
   }
   const std::string text = tokens[at].value();
