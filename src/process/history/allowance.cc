@@ -81,7 +81,8 @@ bool Allowance::has_credit() const {
 
 Hold Allowance::put_blob(BlobId id, store::Bytes bytes, store::PutHints hints, Task done) {
   const std::size_t size = bytes->size();
-  const auto put = puts_.insert(puts_.end(), {id, std::move(bytes), size, hints, std::move(done)});
+  const auto put =
+      puts_.insert(puts_.end(), {id, std::move(bytes), size, std::move(hints), std::move(done)});
   waiting_bytes_ += size;
   if (++waiting_ == 1) try_start(*put);
   return Hold(lifetime_.guard([this, put] {
