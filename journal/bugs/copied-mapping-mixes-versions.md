@@ -19,6 +19,9 @@ An old log replays the single reading. A process of 0.2.0 that is converted in t
 
 A mix can still pass if a writer changes bytes and changes them back between their two readings, while the file grows or its times miss the writes.
 
-**Test.** `CopiedMapping.*`. Four of them fail without the fix.
+`execve` of a mounted program had the same fault, and has the same check. It cannot start over, since the old program is gone, so a changed program ends with `SIGSEGV`.
+One that 0.2.0 had begun to load is finished unchecked.
+
+**Tests.** `CopiedMapping.*` and `CopiedProgram.*`. Four and two of them fail without the fix.
 
 **Cost.** Such a mapping sends twice its bytes through the log. That was not timed. It also fails if others keep overwriting another part of the file.

@@ -40,11 +40,14 @@ Result<> absorb_copy(const Syscall& call, Space& space, const Executable& execut
     const std::string bytes = TRY(space.memory().read_bytes(start, readable));
     TRY(space.map_copy({start, end - start, region.protection, guest::Placement::fixed}, bytes));
   }
+  bool is_whole = true;
   for (const auto [address, offset, size] : parts) {
     const std::uint64_t held = copied_end - std::min(copied_end, offset);
-    if (held < size)
-      load_later(call, executable.source, {address + held, offset + held, size - held});
+    if (held >= size) continue;
+    load_later(call, executable.source, {address + held, offset + held, size - held});
+    is_whole = false;
   }
+  if (!is_whole) check_later(call, executable, parts);
   return {};
 }
 
@@ -129,7 +132,8 @@ std::string reason_of(const Error& error) {
 }  // namespace
 
 Reply finish_executing(Syscall& call) {
-  const Result<> loaded = finish_loading(call);
+  Result<> loaded = finish_loading(call);
+  if (loaded) loaded = finish_checking(call);
   if (loaded) {
     call.thread().registers = *leading<guest::Registers>(*call.thread().memo.note(first_registers));
     return 0;

@@ -4,10 +4,12 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <climits>
 #include <limits>
 
 #include "base/file.h"
+#include "files/mounts/mounted_file.h"
 #include "files/tree/named_file.h"
 #include "guest/loader.h"
 #include "kernel/bytes.h"
@@ -58,6 +60,64 @@ Result<> add_headers(const Syscall& call, files::File& file, std::uint64_t place
   return {};
 }
 
+/// What is read of an executable before there is memory for it.
+struct Outline {
+  Pieces pieces;
+  std::uint64_t file_size = 0;
+};
+
+/// Within a system call, it reads only once for each `place`.
+Result<Outline> read_outline(const Syscall& call, files::File& file, std::uint64_t place) {
+  Excerpt excerpt = TRY(read_excerpt(call, file, files::Key("executable", place), 0,
+                                     std::numeric_limits<std::uint64_t>::max()));
+  Pieces pieces;
+  pieces[0] = std::move(excerpt.start);
+  if (pieces[0].size() < excerpt.size) TRY(add_headers(call, file, place, excerpt.size, pieces));
+  return Outline{std::move(pieces), excerpt.size};
+}
+
+Result<bool> matches_outline(const Syscall& call, files::File& file, files::Key key,
+                             std::uint64_t place) {
+  const Outline outline = TRY(read_outline(call, file, place));
+  for (const auto& [offset, bytes] : outline.pieces) {
+    const CopyReader read_piece = [&](std::uint64_t start, std::size_t size) {
+      return bytes.substr(start, size);
+    };
+    const files::Key piece("compared piece", key.value(), offset);
+    if (!TRY(matches_file(call, file, piece, offset, bytes.size(), read_piece))) return false;
+  }
+  return true;
+}
+
+/// Under this a Memo holds an executable that is yet to be checked, and notes its parts.
+files::Key unchecked_key(std::uint64_t place) { return files::Key("unchecked executable", place); }
+
+/// The old program's arguments are gone, so it cannot be loaded anew. But it is compared again,
+/// since renaming another file over this one changes its times too.
+Result<> check_copy(const Syscall& call, files::File& file, std::uint64_t place) {
+  files::Memo& memo = call.thread().memo;
+  std::vector<guest::FilePart> parts;
+  for (std::string_view rest = *memo.note(unchecked_key(place));
+       const auto part = leading<guest::FilePart>(rest);
+       rest.remove_prefix(sizeof(guest::FilePart))) {
+    parts.push_back(*part);
+  }
+  const files::Key failed("failed checks", place);
+  for (std::uint64_t tries = memo.first(failed, 0); tries < copy_tries_max;) {
+    const files::Key key("check", place, tries);
+    const files::Key same_outline("same outline", place, tries);
+    if (memo.note(key) == nullptr) memo.set_note(key, to_bytes(TRY(stamp_of(call, file))));
+    if (memo.note(same_outline) == nullptr) {
+      if (!TRY(matches_outline(call, file, key, place))) break;
+      memo.set_note(same_outline, {});
+    }
+    if (TRY(is_one_version(call, file, key, parts, *leading<FileStamp>(*memo.note(key)))))
+      return {};
+    memo.set_note(failed, std::to_string(++tries));
+  }
+  return fail(ETXTBSY, "{} changed while it was loaded", file.name());
+}
+
 /// `place` tells it from the other files of this system call.
 Result<Executable> read_executable(const Syscall& call, const files::FileRef& file,
                                    std::uint64_t place) {
@@ -65,19 +125,14 @@ Result<Executable> read_executable(const Syscall& call, const files::FileRef& fi
   if (mapping.kind == files::Mapping::Kind::pinned) {
     return Executable{file, {mapping.file, call.outside().host.pinned(mapping.file)}};
   }
-  Excerpt excerpt = TRY(read_excerpt(call, *file, files::Key("executable", place), 0,
-                                     std::numeric_limits<std::uint64_t>::max()));
-  const std::uint64_t copied_bytes = excerpt.start.size();
-  Pieces pieces;
-  pieces[0] = std::move(excerpt.start);
-  if (copied_bytes < excerpt.size) TRY(add_headers(call, *file, place, excerpt.size, pieces));
-  Result<Fd> copy = copy_to_host(pieces, excerpt.size);
+  const Outline outline = TRY(read_outline(call, *file, place));
+  Result<Fd> copy = copy_to_host(outline.pieces, outline.file_size);
   if (!copy) {
     call.system().lose(copy.error());
     return std::unexpected(copy.error());
   }
-  const guest::MappableFile mappable{FileId{0, place}, {copy->get(), excerpt.size}};
-  return Executable{file, mappable, std::move(*copy), copied_bytes};
+  const guest::MappableFile mappable{FileId{0, place}, {copy->get(), outline.file_size}};
+  return Executable{file, mappable, std::move(*copy), outline.pieces.at(0).size(), place};
 }
 
 Result<std::vector<std::string>> read_script_line(const Syscall& call, const Executable& script) {
@@ -140,6 +195,33 @@ Result<Program> find_program(const Syscall& call, files::FileRef file, std::stri
     file = TRY(open_interpreter(call, path));
   }
   return fail(ELOOP, "its #! lines lead through more than {} scripts", script_depth_max);
+}
+
+void check_later(const Syscall& call, const Executable& executable,
+                 std::vector<guest::FilePart> parts) {
+  const bool is_mounted = dynamic_cast<files::MountedFile*>(executable.source.get()) != nullptr;
+  if (!is_mounted || !checks_copies(call)) return;
+  std::string note;
+  for (auto part = parts.begin(); part != parts.end(); ++part) {
+    // A page that two segments share holds the later one's bytes.
+    if (const auto next = part + 1; next != parts.end() && next->address >= part->address)
+      part->size = std::min<std::uint64_t>(part->size, next->address - part->address);
+    note += to_bytes(*part);
+  }
+  const files::Key key = unchecked_key(executable.place);
+  call.thread().memo.hold(key, executable.source);
+  call.thread().memo.set_note(key, std::move(note));
+}
+
+Result<> finish_checking(const Syscall& call) {
+  files::Memo& memo = call.thread().memo;
+  for (std::uint64_t place = 0; place <= script_depth_max + 1; ++place) {
+    const files::FileRef file = memo.held(unchecked_key(place));
+    if (!file) continue;
+    TRY(check_copy(call, *file, place));
+    memo.drop(unchecked_key(place));
+  }
+  return {};
 }
 
 }  // namespace perdure::kernel

@@ -107,21 +107,48 @@ Result<> finish_loading(const Syscall& call) {
   return {};
 }
 
-Result<bool> matches_file(const Syscall& call, files::File& file, files::Key key,
-                          guest::FilePart part) {
+/// A call that began under release 0.2.0 is checked too, once its process is converted: it has
+/// spanned an outage, and its reads are harmless to repeat. An older one may be in a log of 0.2.0.
+bool checks_copies(const Syscall& call) {
+  return !call.has(quirk::no_snapshots) ||
+         (call.thread().progress->emulation && !call.has(quirk::unpaced_transfers));
+}
+
+Result<FileStamp> stamp_of(const Syscall& call, files::File& file) {
   files::Memo& memo = call.thread().memo;
-  for (std::uint64_t done = memo.first(key, 0); done < part.size;) {
+  const files::Status status = TRY(file.stat(memo));
+  memo.forget_calls();
+  return FileStamp{status.size, status.changed};
+}
+
+Result<bool> matches_file(const Syscall& call, files::File& file, files::Key key,
+                          std::uint64_t offset, std::uint64_t size, const CopyReader& read_copy) {
+  files::Memo& memo = call.thread().memo;
+  for (std::uint64_t done = memo.first(key, 0); done < size;) {
     TRY(memo.pace());
-    const std::size_t wanted = std::min<std::uint64_t>(part.size - done, files::transfer_bytes_max);
-    const std::string bytes = TRY(file.read(memo, wanted, part.offset + done));
+    const std::size_t wanted = std::min<std::uint64_t>(size - done, files::transfer_bytes_max);
+    const std::string bytes = TRY(file.read(memo, wanted, offset + done));
     memo.forget_calls();
     memo.advance(wanted);
-    if (bytes != TRY(fetch(call.process().space->memory(), part.address + done, wanted)))
-      return false;
+    if (bytes != TRY(read_copy(done, wanted))) return false;
     done += wanted;
     memo.set_note(key, std::to_string(done));
   }
   return true;
+}
+
+Result<bool> is_one_version(const Syscall& call, files::File& file, files::Key key,
+                            std::span<const guest::FilePart> parts, FileStamp before) {
+  for (std::size_t index = 0; index < parts.size(); ++index) {
+    const files::Key place("compared part", key.value(), index);
+    const guest::FilePart part = parts[index];
+    const CopyReader read_memory = [&](std::uint64_t start, std::size_t size) {
+      return fetch(call.process().space->memory(), part.address + start, size);
+    };
+    if (!TRY(matches_file(call, file, place, part.offset, part.size, read_memory))) return false;
+  }
+  const FileStamp after = TRY(stamp_of(call, file));
+  return after.size == before.size ? after.changed == before.changed : after.size > before.size;
 }
 
 }  // namespace perdure::kernel

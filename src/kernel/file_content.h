@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <span>
 #include <string>
 
 #include "files/file.h"
@@ -33,9 +35,34 @@ void load_later(const Syscall& call, files::FileRef file, guest::FilePart part);
 [[nodiscard]] bool is_loading(const Syscall& call);
 /// Blocks until all those parts are in memory.
 Result<> finish_loading(const Syscall& call);
-/// Reads a loaded part again, and compares it with memory. It may block, and keeps its place under
+
+/// How often a copy is checked before its file counts as one that keeps changing.
+inline constexpr std::uint64_t copy_tries_max = 3;
+
+/// What a file's status tells of its version.
+struct FileStamp {
+  std::uint64_t size = 0;
+  Duration changed{};
+};
+
+/// Gives bytes of a copy, counting from its start.
+using CopyReader = std::function<Result<std::string>(std::uint64_t start, std::size_t size)>;
+
+/// False while it replays a release that did not check its copies of mounted files.
+[[nodiscard]] bool checks_copies(const Syscall& call);
+/// It may block, and asks anew each time.
+Result<FileStamp> stamp_of(const Syscall& call, files::File& file);
+/// Reads a range again, and compares it with its copy. It may block, and keeps its place under
 /// `key`.
 Result<bool> matches_file(const Syscall& call, files::File& file, files::Key key,
-                          guest::FilePart part);
+                          std::uint64_t offset, std::uint64_t size, const CopyReader& read_copy);
+/// False if the loaded `parts` may be of two versions of the file. It may block, and keeps its
+/// place under `key`, but not its result.
+///
+/// A host's times miss some writes, so the bytes are read again. That misses a write which is
+/// undone, so the times must agree too. They need not if the file has grown, or a log could never
+/// be mapped.
+Result<bool> is_one_version(const Syscall& call, files::File& file, files::Key key,
+                            std::span<const guest::FilePart> parts, FileStamp before);
 
 }  // namespace perdure::kernel

@@ -20,7 +20,6 @@ constexpr std::uint64_t small_mapping_bytes = 1 << 20;
 /// A server need not copy a file that is so many times as large as a private mapping of it.
 constexpr std::uint64_t window_ratio = 64;
 constexpr std::uint64_t window_bytes_max = 16 << 20;
-constexpr int copy_tries_max = 3;
 
 /// Package managers replace these files, and never write to them. The C library and Java cannot do
 /// without sharing theirs.
@@ -82,8 +81,7 @@ Reply map_by_copying(const Syscall& call, guest::Mapping mapping, const files::F
 /// One try at a copy, and the file's status as it began.
 struct CopyTry {
   guest::FilePart part;
-  std::uint64_t file_size = 0;
-  Duration changed{};
+  FileStamp stamp;
 };
 
 /// It takes the place of an earlier try's mapping, in one step, so no other thread can.
@@ -93,11 +91,10 @@ Result<CopyTry> begin_copy(const Syscall& call, guest::Mapping mapping,
   files::Memo& memo = call.thread().memo;
   // A process may have been converted in the middle of an unchecked copy.
   TRY(finish_loading(call));
-  const files::Status status = TRY(file->stat(memo));
-  memo.forget_calls();
+  const FileStamp stamp = TRY(stamp_of(call, *file));
   const std::uint64_t offset = std::exchange(mapping.offset, 0);
   const std::uint64_t size =
-      std::min(status.size - std::min(status.size, offset), guest::page_ceil(mapping.size));
+      std::min(stamp.size - std::min(stamp.size, offset), guest::page_ceil(mapping.size));
   if (size > copied_bytes_max) return fail(ENOMEM);
   if (is_loading(call)) {
     mapping.address = memo.first(address_key(), 0);
@@ -109,12 +106,10 @@ Result<CopyTry> begin_copy(const Syscall& call, guest::Mapping mapping,
   const guest::FilePart part{address, offset, size};
   load_later(call, file, part);
   TRY(end_mapping(call, mapping, address, size));
-  return CopyTry{part, status.size, status.changed};
+  return CopyTry{part, stamp};
 }
 
-/// False if the copy may be of two versions. A host's times miss some writes, so the bytes are read
-/// twice. That misses a write which is undone, so the times must agree too. They need not if the
-/// file has grown, or a log could never be mapped.
+/// False if the copy may be of two versions.
 Result<bool> try_copy(const Syscall& call, const guest::Mapping& mapping,
                       const files::FileRef& file, std::uint64_t number) {
   files::Memo& memo = call.thread().memo;
@@ -122,11 +117,7 @@ Result<bool> try_copy(const Syscall& call, const guest::Mapping& mapping,
   if (memo.note(key) == nullptr) memo.set_note(key, to_bytes(TRY(begin_copy(call, mapping, file))));
   const auto begun = *leading<CopyTry>(*memo.note(key));
   TRY(finish_loading(call));
-  if (!TRY(matches_file(call, *file, files::Key("compared", number), begun.part))) return false;
-  const files::Status status = TRY(file->stat(memo));
-  memo.forget_calls();
-  return status.size == begun.file_size ? status.changed == begun.changed
-                                        : status.size > begun.file_size;
+  return is_one_version(call, *file, files::Key("compared", number), {&begun.part, 1}, begun.stamp);
 }
 
 Reply copy_until_still(const Syscall& call, const guest::Mapping& mapping,
@@ -139,13 +130,6 @@ Reply copy_until_still(const Syscall& call, const guest::Mapping& mapping,
   }
   return call.unsupported("MAP_PRIVATE of a mounted file that keeps changing while it is copied",
                           EAGAIN);
-}
-
-/// A call that began under release 0.2.0 is checked too, once its process is converted: it has
-/// spanned an outage, and its reads are harmless to repeat. An older one may be in a log of 0.2.0.
-bool checks_copies(const Syscall& call) {
-  return !call.has(quirk::no_snapshots) ||
-         (call.thread().progress->emulation && !call.has(quirk::unpaced_transfers));
 }
 
 /// For a mounted file that takes several calls to read, between which others may write to it.

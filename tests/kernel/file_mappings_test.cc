@@ -5,7 +5,9 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <csignal>
 #include <cstring>
+#include <filesystem>
 
 #include "perdure/ops.h"
 #include "tests/kernel/run.h"
@@ -238,6 +240,71 @@ TEST(CopiedMapping, StartsOverIfItsProcessIsConvertedMidway) {
   };
 
   EXPECT_EQ(run.finish(), (Outcome{0, "b\n"}));
+}
+
+/// It runs a mounted copy of Python, and prints how that ended. `meddle` runs in the middle of each
+/// reading of the copy, and is told how many came before.
+struct Executor : testing::Run {
+  Executor()
+      : Run({"/usr/bin/python3", "-Sc", R"(
+import os
+if os.fork() == 0: os.execv("program", ["/usr/bin/python3", "-Sc", ""])
+print(os.waitstatus_to_exitcode(os.wait()[1])))"}) {
+    std::filesystem::copy_file("/usr/bin/python3", program);
+    outside.storage.before_call = [this, readings = 0](const calls::Operation& call) mutable {
+      const bool is_midway = call.code() == PERDURE_OP_READ && call.numbers(0) == 2 << 20;
+      if (is_midway) meddle(readings++);
+    };
+  }
+
+  /// It writes to the padding of the ELF header, so either version would run.
+  void overwrite() const {
+    EXPECT_TRUE(write_at(open_file(program, O_WRONLY).value().get(), 15, "x"));
+  }
+
+  std::filesystem::path program = folder.path() / "program";
+  std::function<void(int)> meddle;
+};
+
+TEST(CopiedProgram, DoesNotRunIfItsFileChangesWhileItIsLoaded) {
+  Executor run;
+  run.meddle = [&](int) { run.overwrite(); };
+
+  EXPECT_EQ(run.finish(), (Outcome{0, fmt::format("{}\n", -SIGSEGV)}));
+}
+
+TEST(CopiedProgram, DoesNotRunWithBytesThatWereThereOnlyWhileItWasLoaded) {
+  Executor run;
+  const std::string sound = read_file(run.program).value().substr(2 << 20, 1);
+  const std::string spoiled(1, static_cast<char>(~sound[0]));
+  const Fd file = open_file(run.program, O_WRONLY).value();
+  run.outside.storage.before_call = [&, since = 0](const calls::Operation& call) mutable {
+    const bool is_midway = call.code() == PERDURE_OP_READ && call.numbers(0) == 2 << 20;
+    if (since == 1 || (since == 0 && is_midway)) {
+      EXPECT_TRUE(write_at(file.get(), 2 << 20, since++ == 0 ? spoiled : sound));
+    }
+  };
+
+  EXPECT_EQ(run.finish(), (Outcome{0, fmt::format("{}\n", -SIGSEGV)}));
+}
+
+TEST(CopiedProgram, RunsThroughCrashesThoughItsFileIsRemovedMeanwhile) {
+  Executor run;
+  run.meddle = [&](int) {
+    run.crash_every = 7;
+    std::filesystem::remove(run.program);
+  };
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "0\n"}));
+  EXPECT_FALSE(std::filesystem::exists(run.program));
+}
+
+TEST(CopiedProgram, IsNotCheckedWhileAnOldLogIsReplayed) {
+  Executor run;
+  run.emulation = outside::Emulation(3);
+  run.meddle = [&](int) { run.overwrite(); };
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "0\n"}));
 }
 
 TEST(SharedMapping, OfTheProgramOrOfInstalledSoftwareIsGranted) {
