@@ -16,6 +16,7 @@ class KeptExclusions {
 
   /// With those in quarantine, which the store treats alike.
   [[nodiscard]] const std::set<NodeId>& drained() const { return drained_; }
+  [[nodiscard]] const std::set<NodeId>& retired() const { return exclusions_.retired; }
   /// Takes the request's, unless that is older, and says if it did. It takes effect at once, and
   /// reaches the disk soon after.
   bool take(const AdminRequest& request);

@@ -105,8 +105,8 @@ class NodeStore final : public Store {
   void drain_if_due();
   void tend_disk();
   void tend_damaged_files();
-  /// Dials every node. True if too few are away to be all the other members of a shard.
-  [[nodiscard]] bool reach_every_shard();
+  /// Dials every node that is not retired. True if none is away.
+  [[nodiscard]] bool reach_every_node();
 
   void on_session(NodeId peer, bool restarted);
   void on_overdue(NodeId peer, bool is_overdue);
@@ -141,8 +141,8 @@ class NodeStore final : public Store {
   bool are_blobs_due_ = false;
   /// Blobs that no log names go once the logs that were read are known to be durable.
   bool strays_to_remove_;
-  /// How long it has reached every shard, and been told only that it is a spare.
-  Ticks only_spare_ticks_ = 0;
+  /// How long it has reached every node, with no replica left to refill.
+  Ticks reached_ticks_ = 0;
   DamagedFiles damaged_files_;
   Identity identity_;
   KeptExclusions exclusions_;

@@ -309,10 +309,11 @@ TEST_F(SparesAndCoordinator, ASiteGetsThemWithItsSixthRackAndPromotesThoseThatAr
 /// Node 3 is a member of shard 0, and a spare of a shard that has none of its fellows.
 class MemberAndSpare : public Scenario {
  protected:
-  MemberAndSpare() : Scenario({.nodes = 9, .shards = 2, .placement = placement()}) {}
+  explicit MemberAndSpare(const ShardConfig& second = config_of({4, 5, 6, 7}, {3, 8}))
+      : Scenario({.nodes = 9, .shards = 2, .placement = placement(second)}) {}
 
-  static std::vector<ShardConfig> placement() {
-    std::vector configs{config_of({0, 1, 2, 3}, {}), config_of({4, 5, 6, 7}, {3, 8})};
+  static std::vector<ShardConfig> placement(const ShardConfig& second) {
+    std::vector configs{config_of({0, 1, 2, 3}, {}), second};
     for (ShardConfig& config : configs) config.set_shard_count(2);
     configs[1].set_shard(1);
     return configs;
@@ -348,6 +349,57 @@ TEST_F(MemberAndSpare, OneThatIsOnlyASpareErasesItsDamagedLogOnceTheSiteHasAnswe
   site.run_for(15s);
 
   EXPECT_FALSE(disk(8).image().contains("last-log-0"));
+}
+
+/// Node 3 is a member of both shards, which have no other node in common.
+class MemberOfTwo : public MemberAndSpare {
+ protected:
+  MemberOfTwo() : MemberAndSpare(config_of({4, 5, 6, 3}, {})) {}
+
+  void SetUp() override {
+    MemberAndSpare::SetUp();
+    owner().append_blob(shard, blob);
+    ASSERT_TRUE(all_commits() && settles());
+    cut_power({0, 1, 2, 3});
+    damage_log(3);
+  }
+
+  /// A dropped blob can still be read until its space is used again.
+  void write_to_the_other_shard() {
+    constexpr ShardId other{1};
+    for (std::uint64_t each = 100; each < 120; ++each) {
+      site.node(site.owner_of(other).value()).append_blob(other, {each, 1000});
+    }
+    site.run_for(10s);
+  }
+
+  const BlobId blob{7, 1000};
+};
+
+TEST_F(MemberOfTwo, RefilledWithOneItKeepsTheBlobsOfTheOtherUntilItHearsOfIt) {
+  start({3});
+  site.run_for(11min);
+  write_to_the_other_shard();
+
+  ASSERT_EQ(site.node(3).store().status().size(), 1U);
+  EXPECT_EQ(read_blob_on(disk(3), blob), content_of(blob));
+  EXPECT_TRUE(disk(3).image().contains("last-log-0"));
+
+  start({0, 1, 2});
+  site.run_for(11min);
+
+  EXPECT_EQ(read_blob_on(disk(3), blob), content_of(blob));
+  EXPECT_FALSE(disk(3).image().contains("last-log-0"));
+}
+
+TEST_F(MemberOfTwo, ItKeepsThemThoughItReachesAFellowThatHasForgottenTheShardToo) {
+  damage_log(2);
+
+  start({2, 3});
+  site.run_for(30s);
+  write_to_the_other_shard();
+
+  EXPECT_EQ(read_blob_on(disk(3), blob), content_of(blob));
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ class DamagedFiles {
   DamagedFiles(io::Loop& loop, io::Disk& disk, std::vector<std::string> names);
 
   [[nodiscard]] bool empty() const { return names_.empty() && !is_removing_; }
-  /// While there are any. `is_in_order` if the node has replicas, and each has been refilled.
+  /// While there are any. `is_in_order` if the node has heard of all its shards, and is refilled.
   /// True once they have been kept for long enough.
   [[nodiscard]] bool tick(bool is_in_order);
   void remove();
