@@ -55,3 +55,18 @@ The 295 planned moves paused for 376 ms at the median.
 Under `85bd63b6`, 1,218 shards had no owner and 1,853 starts failed, and six hosts' links to the judge timed out. Under 0.2.0 it was 303 and 13,
 with the hosts 11 to 22% idle. So the question stands, with a new one: does today's code start at 300 nodes at all?
 The next size is the one that [ran it before](growing-the-site.md): 30 hosts of four cores.
+
+**On 30 hosts the site started, and then did not come back from its restart** (`85bd63b6`, seed 9322, one run; 0.2.0 was not run there).
+Before the cut it made 19,958 calls a second, with a p50 of 23 ms and a p99 of 92, on 86 of the 120 cores, at 84 packets a call. Its start took 89 s.
+After the cut 2,314 processes ran within 4.5 s, and then the site churned for the minute that was left: 5,923 failovers, 7,741 starts of servers, and 343,820 false timeouts.
+
+| Broken | Times | First violation |
+|---|--:|---|
+| P1 | 38 | plan-104 has 1024 bytes in its journal that it never wrote |
+| P3 | 861 | plan-7 restarted at step 680, 12.2 s before its crash |
+| P4, P11 | 119 | plan-104 call 582 took effect from step 1165 of life 4, which the last life does not follow |
+| P9 | 314,944 | plan-1 never drained: it took 1416 steps in 4 lives |
+| P10 | 40,142 | plan-1 call 338 ended 30.4 s after it could have, with its server running |
+| P13 | 431 | plan-528 call 555 was accepted under a lease which had ended |
+
+The logs were kept. The trace, of 903 MB, was not.
