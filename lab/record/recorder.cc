@@ -60,6 +60,8 @@ class SocketRecorder final : public Recorder {
     return std::ranges::any_of(scribes_, &Scribe::has_failed);
   }
 
+  /// A node restores no process without its trace socket, and logs "cannot be restored". That keeps
+  /// those that never drained from running unrecorded when the site starts again to be read.
   Result<> stop() override {
     doorman_ = {};
     listeners_.clear();

@@ -100,6 +100,12 @@ TEST_F(Recording, EachMessageWasSentWithinItsRecordedBounds) {
   }
 }
 
+TEST_F(Recording, LeavesNoSocketForALifeToBeginWithOnceItHasStopped) {
+  for (const Path& socket : sockets) ASSERT_TRUE(std::filesystem::is_socket(socket)) << socket;
+  ASSERT_TRUE(recorder->stop());
+  for (const Path& socket : sockets) EXPECT_FALSE(std::filesystem::exists(socket)) << socket;
+}
+
 TEST_F(Recording, AForeignMessageIsAGap) {
   EXPECT_TRUE(write_all(connect_life(0).get(), "hello"));
   ASSERT_TRUE(recorder->stop());
