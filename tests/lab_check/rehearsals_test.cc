@@ -93,5 +93,46 @@ TEST_F(OldReplays, ASuccessorMayRehearseTwiceAndThenRestoreAfresh) {
   EXPECT_THAT(verdict_after_resume_on(1), ::testing::IsEmpty());
 }
 
+/// The run ends while the process replays, short of a journal write that was acknowledged.
+class UnfinishedReplays : public Rehearsals {
+ public:
+  UnfinishedReplays() : checkpoint(start(0)) {
+    Actor actor = checkpoint;
+    step(actor);
+    const Sent sent = call(actor, {.op = trace::Op::journal, .size = 256}, {{256}});
+    evidence.journals[0].bytes = sent.payload();
+    restart_site(second);
+  }
+
+  Actor replay_one_step() {
+    Actor actor = restore(checkpoint);
+    step(actor);
+    return actor;
+  }
+
+  Actor checkpoint;
+};
+
+TEST_F(UnfinishedReplays, UndoNothing) {
+  replay_one_step();
+  restart_site(second);
+  replay_one_step();
+  EXPECT_THAT(broken(), ::testing::ElementsAre("P9"));
+}
+
+TEST_F(UnfinishedReplays, ExcuseNoLossFromTheFinalJournal) {
+  replay_one_step();
+  evidence.journals[0].bytes.clear();
+  EXPECT_THAT(broken(), ::testing::Contains("P1"));
+}
+
+TEST_F(UnfinishedReplays, ExcuseNoLifeThatResumedWithoutTheWrite) {
+  Actor forgetful = replay_one_step();
+  learn_of_resume(forgetful);
+  restart_site(second);
+  replay_one_step();
+  EXPECT_THAT(broken(), ::testing::IsSupersetOf({"P1", "P4"}));
+}
+
 }  // namespace
 }  // namespace perdure::lab::check

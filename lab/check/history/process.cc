@@ -109,13 +109,31 @@ void time_life(Process& process, std::uint32_t number, const Faults& faults) {
   }
 }
 
-/// The surviving history ends at the step that drained, or else at the one traced last.
-void find_chain(Process& process) {
-  const auto rank = [](const Life& life) {
-    const Message& last = life.traced->messages.back();
+bool follows_from(const Process& process, std::uint32_t node, std::uint32_t ancestor) {
+  while (node != Node::none && node > ancestor) node = process.nodes[node].parent;
+  return node == ancestor;
+}
+
+/// The surviving history has the step that drained, or else the one traced last. If that step was
+/// only a replay, its life undid nothing, and the history goes on as the latest life to pass it.
+std::uint32_t last_surviving_step(const Process& process) {
+  std::vector<const Life*> lives;
+  lives.reserve(process.lives.size());
+  for (const Life& life : process.lives) lives.push_back(&life);
+  std::ranges::stable_sort(lives, std::greater(), [](const Life* life) {
+    const Message& last = life->traced->messages.back();
     return std::pair(last.step->has(Step::drained), last.time);
-  };
-  std::uint32_t index = std::ranges::max_element(process.lives, {}, rank)->nodes.back();
+  });
+  std::uint32_t last = lives.front()->nodes.back();
+  for (const Life* life : lives) {
+    if (process.nodes[last].step->has(Step::drained)) break;
+    if (follows_from(process, life->nodes.back(), last)) last = life->nodes.back();
+  }
+  return last;
+}
+
+void find_chain(Process& process) {
+  std::uint32_t index = last_surviving_step(process);
   for (; index != Node::none; index = process.nodes[index].parent) {
     process.nodes[index].surviving = true;
     process.chain.push_back(&process.nodes[index]);
