@@ -197,8 +197,12 @@ class LeaseBook {
     }
     if (!effect.applied()) return;
 
-    if (lease == nullptr || surely_over(*lease, effect)) {
-      return findings_.add(p13, call, "was accepted under lease {}, which had ended",
+    if (lease == nullptr || lease->ended) {
+      return findings_.add(p13, call, "was accepted under lease {}, which was not held",
+                           call.issue->token);
+    }
+    if (surely_over(*lease, effect)) {
+      return findings_.add(p13, call, "was accepted under lease {}, after its term",
                            call.issue->token);
     }
     if (call.issue->op == Op::lease_renew) lease->renewed = &effect;
