@@ -18,7 +18,7 @@ By the two ledgers' audit tables, the old build left out about 180 ms on eight o
 
 **Set aside.** The first guess was a stall of 8 s, from a term of 12 s and a renewal every 4 s. Stopping a whole lab for 13 s did give the same message, which proved nothing.
 
-**Open: outages that no fault caused.** [An overloaded run](unfinished-replay-taken-for-loss.md) broke P13 431 times. Of the 20 violations that were kept, 19 are late uses of 7 leases, and one is a late refusal.
+**Open: outages that no fault caused.** [An overloaded run](unfinished-replay-taken-for-loss.md) broke P13 431 times. Of the 20 violations that were kept, 19 are late uses of 8 leases, and one is a late refusal.
 None is a grant within another's term. The shards of all seven ledgers that we followed were short of a quorum again and again, at times for seconds under one owner.
 A server's running time then stands still, as documented. The checker excuses that only during recorded faults in two racks, and we left that rule as it is.
 That this is the cause is inferred: the audit tables were not kept, and one message covered both a lease past its term and one that had been released or granted again.
