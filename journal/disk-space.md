@@ -62,6 +62,22 @@ The three changes of the last row were made together. Those runs had floods of 1
 A larger headroom would cost newcomers: beside one flood there is room for one of about 18 MiB on these disks, by arithmetic, where there was 24.
 A reservation for each process, summed over the node, was not built. Other nodes' processes write to the same disk, so the sum would need a new message between nodes.
 
+### What still took the headroom
+
+With eight runs at once on a busy machine, the neighbour was held beside 2 MiB of room in 3 runs of 40. It needs 5, and the headroom is 17.
+We suspected that day's changes to checkpoints, but the disks ran as low at fd159184. A trace of each blob showed four causes:
+
+| Cause | Seen | Now |
+|---|---|---|
+| Waits for room looked like congestion, which makes checkpoints frugal: they leave dead pages to save writes | The neighbour held 31 MiB, of which 15 were live | None is frugal in a tight room |
+| A few live pages kept a blob of 4 MiB | It still held 20 MiB | Such a blob is emptied, which stores a sixteenth of it again at most |
+| Each flood could pass its reservation by a sixteenth of the room | Five or six steps of about 1 MiB | A step that is large for the process itself is growth |
+| Nodes let growth through on the same news, whenever the neighbour's last checkpoint was freed | 7 MiB at once, with 4 above the headroom | Growth leaves room for three more blobs of its size |
+
+The first fix alone, and the first three, left the disks about as full, since the floods took what those freed. The fourth was not tried alone.
+With all four, 17 to 23 MiB were free in 14 runs once the neighbour was paused, where the failed runs had 7.
+The cost is that growth stops up to 12 MiB sooner. The last two rules spare a process's first checkpoint under each owner.
+
 ## The reserve
 
 A level of free space that blobs respect is no use once another program has filled the disk, so the space is held in a file.

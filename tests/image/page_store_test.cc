@@ -165,6 +165,13 @@ TEST_F(PageStoreTest, ScatteredWritesLeaveBlobsDeadPagesAndPausesBounded) {
   }
 }
 
+TEST(Tidying, EmptiesALargeBlobThatAFewPagesKeepAlive) {
+  const std::vector<Tally> tallies{{.is_hot = true, .stored = 1024, .live = 900, .wanted = 900},
+                                   {.is_hot = true, .stored = 1024, .live = 10, .wanted = 10}};
+
+  EXPECT_EQ(plan_tidying(tallies, 1024, 2048, Effort::usual).emptied, std::vector{1U});
+}
+
 TEST_F(PageStoreTest, AFrugalStoreCopiesLittleButWhatIsDirtyAndStaysBounded) {
   constexpr std::size_t live = 400;
   std::mt19937_64 random(2);

@@ -63,6 +63,23 @@ TEST_F(AllowanceTest, GrowthTakesNoneOfTheHeadroom) {
   EXPECT_EQ(store_.blobs.size(), 10);
 }
 
+TEST_F(AllowanceTest, GrowthLeavesTheHeadroomEvenIfOtherNodesGrowAtOnce) {
+  set_room(950 * kib);
+  EXPECT_FALSE(checkpoint(0, 1));
+
+  set_room(1050 * kib);
+  EXPECT_TRUE(checkpoint(0, 1));
+}
+
+TEST_F(AllowanceTest, ASmallProcessThatGrowsFastTakesNoneOfALargeHeadroom) {
+  store_.left = {.bytes = 16000 * kib, .share_bytes = 16000 * kib, .headroom_bytes = 17000 * kib};
+  log_.room().refresh();
+
+  EXPECT_FALSE(checkpoint(0, 5));
+  EXPECT_FALSE(allowance_.has_room(0));
+  EXPECT_TRUE(checkpoint(4, 5));
+}
+
 TEST_F(AllowanceTest, DeadPagesAreNoGrowth) {
   set_room(400 * kib);
 

@@ -153,7 +153,10 @@ bool Checkpointer::is_abandoned() const { return is_abandoned_ || io::is_job_can
 bool Checkpointer::start_copying(kernel::Kernel& kernel, bool is_computing) {
   if (held_since_ || copy_rounds_ == copy_rounds_max) return false;
   const Instant now = facilities_.loop.now();
-  const bool is_frugal = facilities_.checkpoints.must_be_frugal();
+  // Frugality spends space to save writes. Waits for room look like congestion, and the dead pages
+  // would then take the headroom that the next checkpoint needs.
+  const bool is_frugal =
+      facilities_.checkpoints.must_be_frugal() && !history_.log().room().reported().is_tight;
   std::vector<Task> chores;
   bool holds_program = false;
   bool is_short = true;

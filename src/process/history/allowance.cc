@@ -13,6 +13,18 @@ constexpr std::uint64_t little_bytes = 8 << 10;
 constexpr std::uint64_t little_blob_bytes = 64 << 10;
 /// At each checkpoint a process gives up this part of a reservation that it does not use.
 constexpr std::uint64_t release_divisor = 64;
+/// So many other nodes write to the same disks, and may act on the same news of the room.
+constexpr std::uint64_t rivals = 3;
+constexpr std::uint64_t jump_divisor = 16;
+constexpr std::uint64_t jump_bytes_min = 256 << 10;
+
+/// Whether its next checkpoint is much larger than it has been. Such a process is not steady,
+/// however much headroom is left: many small floods would each take a step, and use it up.
+bool jumps(std::uint64_t last, std::optional<std::uint64_t> reserved,
+           std::optional<std::uint64_t> next) {
+  const std::uint64_t usual = std::max(last, reserved.value_or(0));
+  return last > 0 && next > usual + std::max(usual / jump_divisor, jump_bytes_min);
+}
 
 }  // namespace
 
@@ -99,8 +111,11 @@ Hold Allowance::put_blob(BlobId id, store::Bytes bytes, store::PutHints hints, T
 bool Allowance::try_start(Put& put) {
   const ShardRoom& room = log_.room();
   const std::uint64_t kept = held_bytes() - std::min(held_bytes(), unlogged_cut_bytes_);
-  const bool is_within_share = room.affords(kept + put.size, put.size);
-  const bool is_steady = next_bytes_ && room.affords_steady(growth(), waiting_bytes_);
+  // A first checkpoint is exempt, so that a new process still fits beside a flood.
+  const bool leaves_room_for_rivals = live_bytes_ == 0 || room.affords(0, (1 + rivals) * put.size);
+  const bool is_within_share = room.affords(kept + put.size, put.size) && leaves_room_for_rivals;
+  const bool is_steady = next_bytes_ && !jumps(live_bytes_, reserved_bytes_, next_bytes_) &&
+                         room.affords_steady(growth(), waiting_bytes_);
   is_short_ = (!is_within_share && !is_steady) || unlogged_bytes_ > room.growth_bytes_max();
   if (is_short_) {
     put.turn.reset();
@@ -129,7 +144,8 @@ bool Allowance::has_room(std::uint64_t log_bytes) const {
   if (grown_bytes_ + log_bytes > room.growth_bytes_max()) return false;
   // A steady one goes on with its log, while its checkpoint waits for the last one's space.
   return (!is_short() && room.affords(held_bytes() + log_charge)) ||
-         room.affords_steady(growth() + unlogged_bytes_ + log_charge);
+         (!jumps(live_bytes_, reserved_bytes_, next_bytes_) &&
+          room.affords_steady(growth() + unlogged_bytes_ + log_charge));
 }
 
 bool Allowance::is_blocked() const {
