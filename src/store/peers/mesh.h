@@ -117,6 +117,8 @@ class Mesh {
     /// When something last came from it, and last left for it.
     Ticks heard = 0;
     Ticks sent = 0;
+    /// Until then it counts as late: it was heard after a gap that passes for silence.
+    Ticks late_until = 0;
 
     Presence presence = Presence::unheard;
     /// It is to get fast heartbeats.
@@ -158,7 +160,9 @@ class Mesh {
   void on_close(Moment opened, const Error& error);
   void hang_up(Peer& peer);
   void transmit(Peer& peer);
-  void watch(Peer& peer);
+  void hear(Peer& peer) const;
+  [[nodiscard]] bool suspects_overload() const;
+  void watch(Peer& peer, Ticks extra_patience);
   void send(NodeId to, int field, const google::protobuf::MessageLite& message);
   void on_queued(Peer& peer);
   void make_due(Peer& peer);
