@@ -70,3 +70,6 @@ After the cut 2,314 processes ran within 4.5 s, and then the site churned for th
 | P13 | 431 | plan-528 call 555 was accepted under a lease which had ended |
 
 The logs were kept. The trace, of 903 MB, was not.
+
+Two changes followed: [a longer wait for a silent peer](../bugs/restart-collapses-at-300-nodes.md), and [a fix to the checker](../bugs/unfinished-replay-taken-for-loss.md).
+The simulator has no load, so only the same run can say whether the site now comes back, and whether P1 and P4 hold.
