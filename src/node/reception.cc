@@ -1,6 +1,7 @@
 #include "node/reception.h"
 
 #include <sys/mman.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 
@@ -13,7 +14,7 @@ namespace {
 
 using PinPtr = std::shared_ptr<const process::Pin>;
 
-Result<PinPtr> add_piece(Fd& file, const remote::Request::Upload& piece, process::Pins& pins) {
+Result<PinPtr> write_piece(Fd& file, const remote::Request::Upload& piece, process::Pins& pins) {
   const std::uint64_t end = piece.offset() + piece.bytes().size();
   if (std::max(end, piece.offset()) > process::uploaded_bytes_max)
     return fail(EFBIG, "an uploaded file is over {} GiB", process::uploaded_bytes_max >> 30);
@@ -23,9 +24,25 @@ Result<PinPtr> add_piece(Fd& file, const remote::Request::Upload& piece, process
     file = TRY(pins.make_spool());
     TRY(write_all(file.get(), start));
   }
+  // The file must still be stored beside its spool.
+  struct statvfs disk{};
+  if (is_large && ::fstatvfs(file.get(), &disk) == 0 && disk.f_bavail * disk.f_frsize < end)
+    return fail(ENOSPC);
   TRY(write_at(file.get(), piece.offset(), piece.bytes()));
   if (!piece.last()) return nullptr;
   return is_large ? pins.pin_spool(std::move(file), end) : pins.pin(file.get());
+}
+
+/// An upload that does not fit frees its space before it is refused, and takes no later piece.
+Result<PinPtr> add_piece(Fd& file, const remote::Request::Upload& piece, process::Pins& pins) {
+  if (file || piece.offset() == 0) {
+    Result<PinPtr> pin = write_piece(file, piece, pins);
+    if (pin || pin.error().code != ENOSPC) return pin;
+    file = {};
+  }
+  return fail(ENOSPC,
+              "the room on a node's disk is too little for its files; `perdure retain` or "
+              "`perdure rm --purge` frees space");
 }
 
 }  // namespace
