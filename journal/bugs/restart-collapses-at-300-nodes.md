@@ -75,3 +75,5 @@ Smaller sites are left alone, since the collapse has not been seen on one.
 4. Cut the steady 84 packets a call.
 5. Keep one dial in flight to each peer, with a growing pause.
 6. Let spares linger when every member is back too, so that a second need copies nothing. Limit the seedings that a node runs at once.
+
+**Since.** [One more run](../runs/separate-hosts-0.3.0.md#site-light) with the longer wait came back in 34 s, with 467 failovers where there had been 5,923.

@@ -73,3 +73,22 @@ The logs were kept. The trace, of 903 MB, was not.
 
 Two changes followed: [a longer wait for a silent peer](../bugs/restart-collapses-at-300-nodes.md), and [a fix to the checker](../bugs/unfinished-replay-taken-for-loss.md).
 The simulator has no load, so only the same run can say whether the site now comes back, and whether P1 and P4 hold.
+
+It does come back, but too slowly. This is one run of each commit, with the same seed, in turn on 30 other hosts:
+
+| | `429177e6` | 0.2.0 |
+|---|--:|--:|
+| Checker | **P3, 32 times; P9, once; P13, 14 times** | **P3, 22 times; P9, 7,999; P10, 7,669** |
+| False timeouts | 7,929 | 272,213 |
+| Processes running after 2.5; 4.5; 8.5 s | 534; 3,012; 3,953 | 3,403; 3,885; 3,930 |
+| Back, with every later failover, s | 34.3 | 75.5 |
+| Settled | never | never |
+| p50; p99 before the cut, ms | 20; 62 | 10; 43 |
+| Packets for a call | 82 | 67 |
+| Busy cores, of 120 | 83 | 75 |
+| All 4,000 started, s | 50 | 22 |
+
+- P1, P4 and P11 held. All 14 breaks of P13 were leases that lasted past their term. None was a use of a lease that had been released or granted again.
+- The first violations were "plan-182 restarted at step 677, 18.1 s before its crash" and "plan-872 call 298 ended 30.3 s after it could have".
+- Most processes run later than under 0.2.0, whose tail is longer. Neither is near the 2.9 s of [an earlier run](growing-the-site.md), which had a p50 of 4.4 ms on quicker hosts.
+- A node here has 0.4 of a core, where the site's have two. `site` itself was not run, since neither this nor `thirty` passes.
