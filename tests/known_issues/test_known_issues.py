@@ -1,4 +1,4 @@
-"""Shows that each of the README's known issues is still there, as its script describes it.
+"""Shows that each scripted limit or known issue is still there, as its script describes it.
 
 Each script beside this file says in its first lines what is right. It exits with 0 if Perdure does
 that, with 1 if it shows the bug, and with 2 if its own set-up failed.
