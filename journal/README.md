@@ -25,9 +25,11 @@ One file for each key design decision: the problem, the options with their numbe
 - [Memory that an image's processes share](shared-memory.md)
 - [Standard input after its command has gone](standard-input.md)
 - [Keeping a slow process off the node's loop](strands.md)
+- [Splitting `Outside` by job](splitting-outside.md)
 - [How a program is trapped](stub.md)
 - [What /tmp is](temporary-folders.md)
 - [Upgrading a program, and what to do when the new one fails](upgrading-programs.md)
+- [Restarting a process that has failed](restarts.md)
 
 ## Checkpoints and resuming
 
@@ -52,6 +54,7 @@ One file for each key design decision: the problem, the options with their numbe
 
 - [The blob lane](blob-lane.md)
 - [Changing a shard's members](changing-members.md)
+- [Outliving two racks](spares.md)
 - [The path of a commit](commit-path.md)
 - [Disk space and erasure](disk-space.md)
 - [What a commit costs](log-commit-cost.md)
@@ -73,6 +76,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Letting a node's events gather](napping.md)
 - [One record for each call](one-record.md)
 - [A blocking call in one trip](one-trip-calls.md)
+- [Where a replicated call's time goes](call-path.md)
 - [Calls go round a cut between two racks](relay.md)
 - [Transport to servers](transport.md)
 - [Where calls wait behind a blocking dequeue](waiting-calls.md)
@@ -81,7 +85,6 @@ One file for each key design decision: the problem, the options with their numbe
 
 - [A ledger in PostgreSQL, and queues in Redis](external-databases.md)
 - [Jobs whose taker fails](failed-jobs.md)
-- [Restarting a process that has failed](restarts.md)
 - [A very fresh copy of a server's disk](fresh-copies.md)
 - [What a server writes for each commit](kit-commit-cost.md)
 - [Two name replicas for each client](name-replicas.md)
@@ -89,12 +92,13 @@ One file for each key design decision: the problem, the options with their numbe
 - [Taking SQLite off a server's usual call](redo-log.md)
 - [Whose data is it?](two-sites.md)
 - [Giving each server's volume a shard](volume-shards.md)
-- [Outliving two racks](spares.md)
 - [What a replicated volume logs, and how its copies are kept](copies.md)
 - [Flushing in the background](background-flush.md)
 - [PostgreSQL connections that survive](postgres-sessions.md)
 - [Making replicated servers the default](replicated-by-default.md)
 - [Running a replicated server on its shard's owner](failover.md)
+- [One process for a node's servers, and one link to it](server-host.md)
+- [Copies that flush together, and servers that start last](copies-in-step.md)
 
 ## Files, mounts and locks
 
@@ -121,10 +125,7 @@ One file for each key design decision: the problem, the options with their numbe
 
 - [Admitting processes by memory](memory-admission.md)
 - [Who waits for a core](weights.md)
-- [Where a replicated call's time goes](call-path.md)
-- [One process for a node's servers, and one link to it](server-host.md)
 - [A site on one large machine](one-machine.md)
-- [Copies that flush together, and servers that start last](copies-in-step.md)
 - [Balance by memory and load, and what a move costs](balance.md)
 - [Replacing lost members of etcd](etcd-reserve.md)
 - [One judgement of health](health.md)
@@ -151,3 +152,17 @@ One file for each key design decision: the problem, the options with their numbe
 - [A quicker run of the tests](quicker-tests.md)
 - [Running the lab on many hosts](separate-hosts.md)
 - [Slow machines in the lab](slow-machines.md)
+
+## Runs
+
+- [Bugs that the audit found](runs/audit.md)
+- [The baseline](runs/baseline.md)
+- [The main job at `box`, on the way to 0.3.0](runs/box-0.3.0.md)
+- [Runs of the fault cases before release 0.3.0](runs/cases.md)
+- [Runs of the outside check](runs/check.md)
+- [What the fixes of 0.3.0 cost](runs/costs-of-0.3.0.md)
+- [Growing the site on separate hosts](runs/growing-the-site.md)
+- [Faults on real processes, and on separate machines](runs/lab.md)
+- [The lab's first runs with replicated servers](runs/replicated-lab.md)
+- [Replicated servers on separate hosts](runs/separate-hosts-0.3.0.md)
+- [Runs of single parts](runs/single-parts.md)

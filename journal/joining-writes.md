@@ -36,4 +36,4 @@ In the runs before, an `open` and `close` took 1.1 ms, a `stat` 0.22 to 0.30 ms,
   another process's `unlink` would take it away. So only the log's commit would go, and an open from a
   history that was rolled back would hold the file with nobody to release it.
 - **Read-ahead.** It would hide another process's answered write, which nothing on a mount does today.
-  Programs that buffer already read 128 KiB at a time, because `stat` tells them to.
+  Programs that buffer already read 128 KiB at a time, because `stat` tells them to. It was [built later](early-writes.md).

@@ -35,8 +35,8 @@ This was a reading, with no new experiments.
 
 ## Left
 
-- A server that is killed during the very sync that fails still trusts the cache at its next start. Marking each sync
-  beforehand would close that, but most kills would then redo edits over other programs' later ones.
+- A server that is killed during the very sync that fails trusted the cache at its next start. Marking each sync
+  beforehand would have made most kills redo edits over other programs' later ones. It has since been fixed: see [below](#the-case-of-the-failed-sync), and `tests/storage/failed_sync_test.cc`.
 - A thief who holds the key is an operator, and no exchange that the key authenticates can shut one out. That
   would take a key for each machine. [Replacing the key by hand](../../docs/maintenance.md#if-the-key-has-been-stolen) works.
 - An identity does not name its file system, since few have a lasting ID. The tops of two ext4 disks that were made in

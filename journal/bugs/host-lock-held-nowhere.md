@@ -34,8 +34,9 @@ It costs a holder five numbers in the log for each folder of a path, and others 
 So such a folder now counts as swapped if it is older than the gap, and both have changed since the gap began. The folders above the locked file are recorded as the lock is taken, since they are often busy.
 `test_one_that_it_first_enters_after_the_gap_hides_no_swap_by_a_new_entry` failed without that, and the known issue's script exits with 0. It costs one more query for each lock but SQLite's. It has had no second reader.
 
-**Still open.** That turns a wrong answer into a false error: until it lets go, such a holder gets `ENOLCK` in a busy folder of a busy parent that it has not entered before (`tests/known_issues/busy-folder-fails-a-host-lock.sh`).
+**A false error, since narrowed.** That turns a wrong answer into a false error: until it lets go, such a holder gets `ENOLCK` in a busy folder of a busy parent that it has not entered before.
 The two cases leave the same times and names. Only a record from before the gap could tell them apart, and a lock may guard any of the host's folders. Recording the lock's neighbours too would narrow it, and was not built.
+Since `ac02299a`, such a folder is refused only if something that [the holder has seen](../holders-read-sets.md) has changed too.
 
 A further reader found that ten programs' locks could take all of a node's descriptors. They now have a share in all. `test_programs_share_a_part_of_their_nodes_descriptors_for_locks` failed without that.
 That reader also found a second SQLite connection refused its log after an outage, since it takes no lock of its own. Opening the database again now ends the gap. `test_a_lock_on_some_bytes_guards_a_log_until_its_file_is_opened_again` failed without that.

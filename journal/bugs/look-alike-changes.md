@@ -15,7 +15,8 @@ where a displaced one landed. Without that evidence, only whole lines or long re
 
 **Cost.** One more sync for each `mkdir` and `symlink`, and one unsynced write for each batch with appends or changes of names. Neither was measured.
 
-**Still open.** An equal append, when the crash falls after the server has begun its own, or cuts the power. Removals, renames and hard links were
+**Left by this fix.** An equal append, when the crash falls after the server has begun its own, or cuts the power.
+[The time of the server's death](../time-of-death.md) now settles most of those, and that entry says which cannot be decided. Removals, renames and hard links were
 [a bug of their own](equal-removal-taken-for-own.md).
 
 **Second reader.** Killed the server after a `mkdir`, a `symlink`, an exclusive create and a hard link, and let a program of the

@@ -15,5 +15,5 @@
 **Failed attempts.** None.
 
 **Second reader.** Ran a random holder through three or four power cuts a run. With one disk all 4 runs passed. With the root on another disk and a fresh uptime, as after a reboot, all 9 did.
-One case is still open. If both disks return with no reboot, the holder is refused a file that it wrote just before: in 12 of 18 runs, and in 4 of 6 before this fix. A shell script under `flock` shows it too, and passes on release 0.1.0.
-The likely cause is that the server's disk loses the time of its last mark, which `gap_since` allows for only after a boot. No fix was tried.
+One case was left, and [has since been fixed](power-cut-bars-a-holder-on-another-disk.md). If both disks return with no reboot, the holder is refused a file that it wrote just before: in 12 of 18 runs, and in 4 of 6 before this fix. A shell script under `flock` shows it too, and passes on release 0.1.0.
+The likely cause is that the server's disk loses the time of its last mark, which `gap_since` allows for only after a boot.

@@ -14,7 +14,8 @@ An open link counted as in touch, though it carried nothing.
 
 **Cost.** After a refused copy, a node with a poor link to the name service stays away from the original for longer.
 
-**Still open.** A node that was never asked. Three scripts cut such a node off both ways, and none showed a second payment.
+**Left by this fix.** A node that was never asked. Three scripts cut such a node off both ways, and none showed a second payment.
+[Volume shards](../volume-shards.md) have since closed that, as a replaced server answers nobody. `ReplacedServer.AnOwnerThatWasNotAskedLeavesTheOriginalAlone` covers it.
 
 **Second reader.** The case paid once in three runs of three. In one the name service was then started again, and the waiting transfer was refused at once for lack of funds.
 A payer also ran beside a copy that was refused, once in each setting. It went back to the original after about 3 s, also with one of three names replicas frozen.
