@@ -1,4 +1,7 @@
-"""Plans routes on a small site, kills all of it mid-plan, and checks that each job is paid once."""
+"""Plans routes on a small site, and checks that each job is paid once through two faults.
+
+Mid-plan, the whole site is killed and restarted. Then a rack is lost, with its disks and servers.
+"""
 
 import contextlib
 import json
@@ -7,6 +10,7 @@ import os
 import random
 import re
 import select
+import shutil
 import signal
 import subprocess
 import sys
@@ -15,17 +19,20 @@ import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 BIN = Path(os.environ.get("PERDURE_BUILD", Path(__file__).resolve().parents[1] / "build")) / "bin"
 NODES = 4
 PLANNERS = 3
-TOWNS = ["north", "south", "east", "west", "harbour", "hills"]
+SERVERS = ("storage", "queue", "ledger")
+TOWNS = ["north", "south", "east", "west", "harbour", "hills", "airport", "docks", "market"]
 CUSTOMERS = 200
 CAPACITY = 100
 SECONDS_PER_JOB = 4
 BUDGET_CENTS = 1_000_000
 PATIENCE_S = 90
+
+Answer = TypeVar("Answer")
 
 
 class Failure(Exception):
@@ -37,11 +44,12 @@ def require(condition: bool, complaint: str) -> None:
         raise Failure(complaint)
 
 
-def wait_until(condition: Callable[[], object], what: str) -> None:
+def wait_until(condition: Callable[[], Answer], what: str) -> Answer:
     deadline = time.monotonic() + PATIENCE_S
-    while not condition():
+    while not (answer := condition()):
         require(time.monotonic() < deadline, f"gave up waiting for {what}")
         time.sleep(0.05)
+    return answer
 
 
 def say(text: str) -> None:
@@ -106,7 +114,17 @@ class Site:
 
     def ports(self) -> dict[str, str]:
         return {part["name"]: part["address"].rpartition(":")[2] for part in self.parts()
-                if part["kind"] in ("storage", "queue", "ledger")}
+                if part["kind"] in SERVERS}
+
+    def racks(self) -> dict[str, str]:
+        """The rack of each server and planner that is running."""
+        parts = [part for part in self.parts() if part["state"] == "running"]
+        nodes = {part["name"]: part["rack"] for part in parts if part["kind"] == "node"}
+        places = {part["name"]: part["replicated"]["node"] for part in parts
+                  if part["kind"] in SERVERS}
+        places |= {process["name"]: process["node"] for process in self.processes()
+                   if process["state"] == "running"}
+        return {name: nodes[node] for name, node in places.items() if node in nodes}
 
     def processes(self) -> list[dict[str, Any]]:
         return list(self.json("ps")["processes"])
@@ -117,17 +135,18 @@ class Site:
     def journal(self, planner: int) -> str:
         return self.run("journal", f"plan-{planner}")
 
-    def kill(self) -> int:
-        """Sends SIGKILL to every part, and says how many there were once they are gone."""
-        parts = []
-        for pid in [part["pid"] for part in self.parts() if part["pid"]]:
-            with contextlib.suppress(ProcessLookupError):
-                parts.append(os.pidfd_open(pid))
-                signal.pidfd_send_signal(parts[-1], signal.SIGKILL)
-        for part in parts:
-            select.select([part], [], [], PATIENCE_S)
-            os.close(part)
-        return len(parts)
+
+def kill(parts: list[dict[str, Any]]) -> int:
+    """Sends SIGKILL to those that are running, and says how many there were once they are gone."""
+    victims = []
+    for pid in [part["pid"] for part in parts if part["pid"]]:
+        with contextlib.suppress(ProcessLookupError):
+            victims.append(os.pidfd_open(pid))
+            signal.pidfd_send_signal(victims[-1], signal.SIGKILL)
+    for victim in victims:
+        select.select([victim], [], [], PATIENCE_S)
+        os.close(victim)
+    return len(victims)
 
 
 @contextlib.contextmanager
@@ -140,7 +159,7 @@ def scratch_site() -> Iterator[Site]:
             # A second Ctrl-C must not leave parts running.
             signal.signal(signal.SIGINT, signal.SIG_IGN)
             if (site.folder / "site.toml").exists():
-                site.kill()
+                kill(site.parts())
 
 
 def plans_in(journal: str) -> list[tuple[str, str]]:
@@ -169,7 +188,7 @@ def crash_mid_plan(site: Site, jobs: list[Job]) -> list[str]:
     time.sleep(SECONDS_PER_JOB / 3)
     journals = [site.journal(planner) for planner in range(PLANNERS)]
     paid = {payment["memo"] for payment in site.payments()}
-    killed = site.kill()
+    killed = kill(site.parts())
     say(f"3. kill -9 to all {killed} parts (nodes, servers, name service, coordinators, etcd),"
         f" with {len(paid)} of {len(jobs)} jobs paid")
     for planner, journal in enumerate(journals):
@@ -194,6 +213,29 @@ def restart(site: Site, old_ports: dict[str, str]) -> None:
     say(f"     all {PLANNERS} planners were running again {took:.2f} s after `perdure up` began")
 
 
+def lose_rack_mid_plan(site: Site) -> None:
+    def all_running() -> dict[str, str]:
+        racks = site.racks()
+        return racks if len(racks) == len(SERVERS) + PLANNERS else {}
+
+    wait_until(lambda: len(site.payments()) >= 2 * PLANNERS, "the next payments")
+    time.sleep(SECONDS_PER_JOB / 3)
+    before = wait_until(all_running, "every server and planner to run")
+    rack = before["ledger-0"]
+    doomed = [part for part in site.parts() if before.get(part["name"], part["rack"]) == rack]
+    say(f"5. Destroying {rack}, which runs the ledger: kill -9, and its data is deleted")
+    began = time.monotonic()
+    kill(doomed)
+    for part in doomed:
+        if part["kind"] not in SERVERS:  # A server's data is in its node's folder.
+            shutil.rmtree(part["dir"])
+    after = wait_until(all_running, "the failover")
+    took = time.monotonic() - began
+    for name in (name for name in before if before[name] == rack):
+        say(f"     {name:<9}  {rack} -> {after[name]}")
+    say(f"     all were running again {took:.2f} s later, with no command given")
+
+
 def check_job(site: Site, job: Job, payments: list[dict[str, Any]], journals: list[str]) -> None:
     solution = site.run("storage", "cat", f"{job.name}.sol")
     cost = job.cost_of(solution)
@@ -210,9 +252,9 @@ def check_job(site: Site, job: Job, payments: list[dict[str, Any]], journals: li
 
 
 def check(site: Site, jobs: list[Job], journals_before: list[str]) -> None:
-    wait_until(lambda: site.json("queue", "length", "jobs") == {"waiting": 0, "taken": 0},
+    wait_until(lambda: not any(site.json("queue", "length", "jobs").values()),
                "every job to be acknowledged")
-    say("5. Checking the ledger, the files and the journals")
+    say("6. Checking the ledger, the files and the journals")
     payments = site.payments()
     journals = [site.journal(planner) for planner in range(PLANNERS)]
     require(all(map(str.startswith, journals, journals_before)), "a journal changed in the crash")
@@ -235,6 +277,7 @@ def main() -> int:
             ports = site.ports()
             journals = crash_mid_plan(site, jobs)
             restart(site, ports)
+            lose_rack_mid_plan(site)
             check(site, jobs, journals)
     except (Failure, OSError, subprocess.TimeoutExpired) as failure:
         print(f"FAILED: {failure}\n`perdure doctor` checks this machine.", file=sys.stderr)

@@ -1,6 +1,7 @@
 """tools/demo.py, which `./run demo` runs."""
 
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -30,7 +31,8 @@ def test_the_demo_passes_its_checks_and_leaves_nothing_behind(tmp_path):
         output, _ = demo.communicate(timeout=2 * PATIENCE_S)
 
     assert demo.returncode == 0, output
-    assert output.count("paid once") == 6
+    assert output.count("paid once") == 9
+    assert re.search(r"ledger-0 +(rack-\d) -> (?!\1)rack-\d", output), output
     assert list(tmp_path.iterdir()) == [] and processes_in(tmp_path) == []
 
 
