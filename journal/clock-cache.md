@@ -29,6 +29,6 @@ These are from eight cores of a machine whose other cores were busy. The last co
 | Its check inlined, and no division | 49 | 1.27, 1.28, 1.49 |
 | No `std::optional`, which GCC stored as a byte and loaded as a word | 40 | 1.29, 1.27, 1.26 |
 
-I suspected checkpoints of the rest. With none, the times were the same. [The manual](../docs/performance.md#solvers) has fresh models on a machine of their own.
+I suspected checkpoints of the rest. With none, the times were the same. [The record](runs/early-benchmarks.md#solvers) has fresh models on a machine of their own.
 
 **Cost.** Right after thousands of quick reads, a short computation may seem to take no time, up to one tick. Each process has one more timer.

@@ -67,7 +67,7 @@ use every core, while a ledger's transaction uses one. There are two ceilings:
   Running the next batch during a commit would raise that to 41,000. It is not built.
 
 [One system call for a blocking call](one-trip-calls.md) then raised the first. A later run on an otherwise idle machine
-is in [Performance](../docs/performance.md#postgresql).
+is in [the record](runs/early-benchmarks.md#postgresql).
 
 Where accounts are contended, plain PostgreSQL holds a row's lock through each sync, and Perdure is 17 times as fast.
 

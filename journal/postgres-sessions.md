@@ -61,7 +61,7 @@ CPU time in µs for a transaction of 16 pgbench clients, prepared, on that machi
 | `tpcb-like`: the same | 1,194; 1,458 | 1,421 | 1,618; 786 |
 
 With cores to spare, the rates were 0.97 and 1.04 of the plain socket's. With a load average of 79 on 32 cores they were 0.27 to 0.42: a statement
-wakes three more threads, and the checks take PostgreSQL's time. [Performance](../docs/performance.md#through-a-proxy) has the current rates.
+wakes three more threads, and the checks take PostgreSQL's time. [The record](runs/early-benchmarks.md#through-a-proxy) has later rates.
 Either way the node's one loop is the ceiling, at about 170 µs for a statement's system calls and its call. So no proxy brings a node near native clients.
 
 ## Under crashes

@@ -71,7 +71,7 @@ Someone who wrote none of them read every change to a test or checker rule since
 | The lab backs up only the disk that it restores | Yes. P3's age limit is for running free of faults. The copy of ten disks took every machine's writes from 3 ms to 0.1 to 5 s for 48 s, up to 2 s before the crash that showed the old checkpoints, and the record had no fault for it. | In every rule, draw and recorded fault, yes. But that stall was the lab's only slow disk, and it had found two real errors, in P12 and P13. Only their own tests now cover those. |
 | P13 excuses a hang that a crash ends | Yes. A server that is killed in a hang restarts on the same bytes as one that was killed before it. | **No.** A write that a partition had held for 14 s passed for a hang, so a lease could outlive its term by that much. A write now shows a hang only with no recorded fault in its way: `AWriteThatAFaultHeldUpShowsNoHang`. In the hour, no other fault touches the hangs. That was read from its list of faults, and its record was not checked again. |
 | The time to resume leaves out a planned move | Yes. The clock stops when its conditions first hold, and a hand-back 20 s later is no part of that. | For the promises, yes: no property uses it. The figure is smaller by definition, so it cannot be compared with earlier ones. A move that loses a step, follows a fault or takes over 1 s counts as before, and a pause now spoils its windows. |
-| `test_retention.py` forces the last cut before it takes its copy | Yes. A cut that was still due may fall between two reads. | Yes, with the same assertions. A parallel process now also takes a checkpoint first, which leaves a crash just after a cut to [the audit](../docs/guarantees.md#the-audit). |
+| `test_retention.py` forces the last cut before it takes its copy | Yes. A cut that was still due may fall between two reads. | Yes, with the same assertions. A parallel process now also takes a checkpoint first, which leaves a crash just after a cut to [the audit](runs/audit.md). |
 | A move's probes end with the load | Yes. It took the probes that a planner sends as it ends for those of a move in the last second. | Yes for every promise, as only figures use it. A move in the load's last instant is now timed by its journal write alone. |
 | A test of balance waits 500 s more for shards to come home | No. The design changed: CPU time is averaged over 100 s, where it was 20. | Looser in time, which is a cost and no fault or answer. Its assertions and its wait for the first spread are the same. |
 | Planted defect 5 has a new line of context | It no longer applied. | Yes: the same line is changed in the same way. |

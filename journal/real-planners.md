@@ -26,7 +26,7 @@ A longer one would write less, but a node's loss would then take about 2 s.
 
 ## Thirty planners
 
-[The manual](../docs/performance.md#solvers) has the figures. The first of three seeds, 3469, gave no verdict: its host made the cores wait 128 s, and both runs were still watching calls when a limit of 85 s ended them.
+[The record](runs/early-benchmarks.md#solvers) has the figures. The first of three seeds, 3469, gave no verdict: its host made the cores wait 128 s, and both runs were still watching calls when a limit of 85 s ended them.
 By the lab's log all thirty were running 2.4 s after the restart, and 1.7 s after the cut. One of the runs on one node never settled either, and one only after 6 s. The cause of those slow calls was not found.
 
 ## Bytes: both aims are missed

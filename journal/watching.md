@@ -3,7 +3,7 @@
 `ps` said "waiting for ledger-0" of a blocked dequeue and of a dead server alike, and left out the processes of
 a shard without a quorum, which are the most stuck of all. The only history was each part's log. The rule was
 that nothing may be added to a call's path or to a resume. Only the chosen options were built, so the others
-have reasons and no numbers. [docs/watching.md](../docs/watching.md#speed) has the figures.
+have reasons and no numbers. [The record](runs/early-benchmarks.md#watching) has the figures.
 
 | Question | Option | Verdict |
 |---|---|---|

@@ -69,3 +69,23 @@ Power cuts came with the new log and redo log, since `kill -9` loses no unsynced
 the first cut fails the run. Seed 92 failed twice by the bench's own mistakes. A cut spared a part that `status` did not list yet, so
 the disk could not be unmounted. Then the feeders left while it was unmounted, as they do when a site is deleted, and three workers rightly waited for input.
 A cut now ends every part and feeder, and the input is given again.
+
+## The last runs
+
+Two runs of it, at commits `39acdfe` and `be1dc10`, on a busy machine with memory for disks, gave:
+
+| What | Count |
+|---|--:|
+| **Violations** | **0** |
+| Faults and operations, of all 42 kinds in each run; seconds under them | 86; 428 |
+| Calls, of which some are several system calls | 333,179 |
+| Lives; those that began on another node; events that a replay repeated | 864; 183; 111,352 |
+| Calls cancelled; refused under an ended lease; under a lost lock | 3,253; 318; 20 |
+| Transfers with a key by programs; those that were repeats; payments by commands | 3,701; 1,043; 119 |
+| Reads of input; checks of identity; of a working folder; of a deadline; of an overwrite | 13,977; 3,758; 3,712; 3,730; 3,834 |
+| Takers' jobs set aside; `down`s cut short; writes of the host under a lock | 6; 2; 73 |
+| Programs that took over from another; blocking transfers under a timer | 19; 8,524 |
+| Operators' commands; those still running when a fault struck | 29; 19 |
+
+One at `14ee8f6`, with the later fixes, had 104,478 calls and no violation. A run of `--kinds cuts` had 53 power cuts, 80,156 calls and no violation. One other run
+[missed the deadline](audit.md#runs) before its first fault, on an overloaded machine.

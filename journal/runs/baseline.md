@@ -16,7 +16,7 @@ from 301 to 317. The checker passed all 16 runs.
 | Memory added to each process | 557 to 610 KiB | 581, 670 KiB |
 | False timeouts | 12 to 6,295 | 5,598, 15,731 |
 
-Compute speed was 0.98 to 1.00 of native. [docs/performance.md](../../docs/performance.md) has the targets
+Compute speed was 0.98 to 1.00 of native. [A later record](early-benchmarks.md) has the targets
 and the lab's caveats.
 
 ## What had to be fixed first

@@ -2,7 +2,7 @@
 
 A write on a mount now [waits for its outcome](../write-outcomes.md), and a storage server [syncs before it answers](../storage-sync-before-answer.md).
 These runs compare release 0.2.0 (`10651ee0`) with `4c6ed1b8`, so they hold every change between the two, and show the cost of no single one.
-[Performance](../../docs/performance.md#on-a-real-disk) has the summary.
+[Another record](early-benchmarks.md#on-a-real-disk) has the summary.
 
 ## Method
 

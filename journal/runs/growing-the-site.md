@@ -1,7 +1,7 @@
 # Growing the site on separate hosts
 
 What each step towards the full size showed. The scales are those of `workloads/growing.toml`, and the latest figures are in
-[docs/full-size.md](../../docs/full-size.md).
+[full-size.md](full-size.md).
 
 ## Up to sixty nodes
 

@@ -1,4 +1,4 @@
-"""The situations of docs/field-cases.md that no other end-to-end test covers."""
+"""The situations of tests/field-cases.md that no other end-to-end test covers."""
 
 import errno
 import os

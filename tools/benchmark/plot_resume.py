@@ -1,4 +1,4 @@
-"""Draws docs/sizing.svg, the time to resume against the size of the site, from docs/sizing.csv.
+"""Plots the time to resume against the size of the site, from journal/runs/plots/sizing.csv.
 
     python3 tools/benchmark/plot_resume.py
     python3 tools/benchmark/plot_resume.py --add results.jsonl --series measured --note "30 hosts"
@@ -18,8 +18,8 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 ROOT = pathlib.Path(__file__).resolve().parents[2]
-POINTS = ROOT / "docs/sizing.csv"
-PLOT = ROOT / "docs/sizing.svg"
+POINTS = ROOT / "journal/runs/plots/sizing.csv"
+PLOT = ROOT / "journal/runs/plots/sizing.svg"
 
 # By scenario: the title, and the target in seconds.
 PANELS = {"site-restart": ("Site restart", 5), "rack-loss": ("Rack loss", 3)}

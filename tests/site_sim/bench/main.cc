@@ -1,5 +1,5 @@
 // A site of any size through a restart and the loss of a rack, in simulated time.
-// docs/sizing.md says what runs and what is modelled.
+// ../README.md says what runs and what is modelled.
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>

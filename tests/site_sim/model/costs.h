@@ -24,7 +24,7 @@ struct Hardware {
   bool times_code = true;
 };
 
-/// What is charged for work that is not run. docs/sizing.md gives the benchmark behind each.
+/// What is charged for work that is not run. ../README.md gives the benchmark behind each.
 namespace cost {
 
 inline constexpr Duration wake = 25us;

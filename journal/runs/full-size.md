@@ -6,7 +6,7 @@ At two fifths of that size, with real power cuts, a site restart resumes in 2.6 
 All these runs are from before release 0.1.0, at commits `a13a8ae` and `50b830a`. No later build has run at these sizes.
 
 **Back** is when every process has caught up, written its journal and reached its running servers. **Resumed** also needs 30 s
-with p99 within 50 ms in every window of 250 ms. [The checker's page](design/checker.md) defines each figure.
+with p99 within 50 ms in every window of 250 ms. The checker's page defines each figure.
 
 ## Against the targets
 
@@ -37,17 +37,17 @@ sudo perdure-lab join $same --host 3 --out work      # on each host
 |---|---|---|
 | Processes, nodes, servers | 40,000, 300, 2,000 | 16,000, 120, 800 |
 | Hosts | 80 of 8 cores. Sixty have four nodes, and twenty have three | 60 of **5 cores, with two nodes each** |
-| Power cuts | **[The lab's own](design/lab.md#faults),** of each machine's disk image and network | Real (`--real-cuts`), within 0.8 s of the parts' stop |
+| Power cuts | **The lab's own,** of each machine's disk image and network | Real (`--real-cuts`), within 0.8 s of the parts' stop |
 | Commit | `a13a8ae` | `50b830a` |
 | Calls a second; in flight | 200,000; about 10,900 | 80,000; about 4,200 |
 | Busy cores: nodes with programs, servers, the lab, all | 197, 45, 3.2, 373 of 640 | 78, 19, 1.6, 161 of 300 |
 | Clock error | 7.9 ms at most | 9.3 ms at most |
 
-In both commits every node [raised its loop's priority](design/site.md), which is the default. Without that, on a slightly earlier commit, one
+In both commits every node raised its loop's priority, which is the default. Without that, on a slightly earlier commit, one
 restart and one rack loss at `two-fifths` never resumed. The hosts are virtual, with AMD EPYC cores and Linux 7.3. The slowest needs 1.7 times the CPU of the fastest.
 Their traffic goes through tunnels, whose CPU they pay for, and a round trip takes 1 to 2 ms. Latency, CPU and memory are taken before the first fault.
 
-These runs predate replicated servers. The latest code has [run on separate hosts](../journal/runs/separate-hosts-0.3.0.md) only at smaller sizes, and broke promises there.
+These runs predate replicated servers. The latest code has [run on separate hosts](separate-hosts-0.3.0.md) only at smaller sizes, and broke promises there.
 
 ## The whole site
 
@@ -68,8 +68,8 @@ These runs predate replicated servers. The latest code has [run on separate host
 - A returned rack had answered its waiting calls after 7.9, 6.3 and 4.5 s. No call failed.
 - **Not run at this size:** `storm`, `dark-rack`, and real power cuts.
 
-![A site restart at full size, seed 301](full-size-restart.svg)
-![A rack loss at full size, seed 312](full-size-rack-loss.svg)
+![A site restart at full size, seed 301](plots/full-size-restart.svg)
+![A rack loss at full size, seed 312](plots/full-size-rack-loss.svg)
 
 What spoils the 30 s:
 
@@ -116,4 +116,4 @@ Open connections and TCP segments received, from the launch until a second after
 | 300, 2,000, 800,000 | 8 | 986, 9,221 | 300, 7,899 |
 
 A replica gets 7 to 9 segments for each connection at every size. A server has one connection for each node.
-[Sizing a site](sizing.md) has the costs of a node, and [the journal](../journal/runs/growing-the-site.md) what broke at each step.
+[Sizing a site](sizing.md) has the costs of a node, and [the journal](growing-the-site.md) what broke at each step.
