@@ -166,3 +166,6 @@ One file for each key design decision: the problem, the options with their numbe
 - [The lab's first runs with replicated servers](runs/replicated-lab.md)
 - [Replicated servers on separate hosts](runs/separate-hosts-0.3.0.md)
 - [Runs of single parts](runs/single-parts.md)
+- [Benchmarks from before release 0.3.0](runs/early-benchmarks.md)
+- [At full size](runs/full-size.md)
+- [Costs and the time to resume, by the size of the site](runs/sizing.md)
