@@ -21,6 +21,15 @@ The logs have no log positions, so they cannot prove that spares kept every comm
 
 **Wrong guesses.** The checker did not order lives by their start, and it already left out dropped rehearsals.
 
-**Set aside.** Of 12,149 starts of servers, six repeated an incarnation's number, all in shard 2410. That is allowed only if the first starts were never committed, and the line is logged before the commit.
+**A repeated incarnation.** Of 12,149 starts of servers, six repeated an incarnation's number, all in shard 2410. That is allowed only if the first starts were never committed, and the line is logged before the commit.
 Their owner lasted 1.5 s, and released a spare. But it had found one member silent 160 ms before the starts, and a second had last heard from it about 150 ms before them.
 So it probably had no quorum by then. P6 and P7 held, so no process saw an answer that was later lost.
+
+Two starts can take one number, but they cannot both answer under it:
+
+1. A start's first record raises the incarnation. Every reply, a read's too, waits for the commit of all the records before it (`kit/core/outlet.cc`).
+   Names publishes its address only after that commit.
+2. An owner starts a server only on a copy that has every record of its log (`Standby::lend`, checked again in `Supervisor::admit`), and its log has every committed one.
+
+So once a start has answered, each later one has a higher number. One whose record was lost has left nothing behind, since a copy flushes only what is committed.
+Were a committed start ever lost, its twin would have another nonce, and names and every client that had seen the first would refuse it.
