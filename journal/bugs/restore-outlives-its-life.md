@@ -11,3 +11,6 @@ On a real node such a restore takes a thread, reads and memory just when the wan
 **Left as it is.** A restore that has begun runs to its end, and its result is thrown away. If it misses a blob, the scrub ignores that, since the store no longer holds the blob.
 
 **Test.** `Rehearsal.OneThatIsDroppedBeforeItsRestoreBeginsReadsNoBlob`, which failed before.
+
+**Found in a second reading.** Such a restore builds a kernel whose `Outside` has been freed, and one constructor copied a reference out of it. The copy was never used, but it was a read of freed memory.
+Every kernel test now builds its kernels while their `Outside` is unreadable, and crashed there before the fix.

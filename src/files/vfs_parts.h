@@ -46,7 +46,7 @@ struct Vfs::Parts {
   /// Over those of the mounts that have private temporaries.
   std::vector<std::unique_ptr<SharedTmp>> shared_tmps;
   /// It holds open files, so it must end before the rest.
-  PendingChanges changes{services.outside.calls};
+  PendingChanges changes{services.outside};
 
  private:
   void lay_out_tree();

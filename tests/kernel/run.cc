@@ -1,5 +1,6 @@
 #include "tests/kernel/run.h"
 
+#include <sys/mman.h>
 #include <sys/wait.h>
 
 #include <cstdio>
@@ -63,7 +64,11 @@ Run::Run(const std::vector<std::string>& command) : outside(folder.path(), 1) {
 }
 
 State Run::advance() {
-  if (!kernel_) adopt(kernel::Kernel::create(*launcher_, outside, spec, {}, {id, emulation}));
+  if (!kernel_) {
+    adopt([&](auto& hidden) {
+      return kernel::Kernel::create(*launcher_, hidden, spec, {}, {id, emulation});
+    });
+  }
   kernel_->wake();
   while (true) {
     switch (kernel_->state()) {
@@ -139,7 +144,9 @@ void Run::crash() {
   files_ = snapshot.files;
   // A restored Outside has no news.
   std::ignore = outside.take_news();
-  adopt(kernel::Kernel::restore(*launcher_, outside, spec, {}, saved, *this));
+  adopt([&](auto& hidden) {
+    return kernel::Kernel::restore(*launcher_, hidden, spec, {}, saved, *this);
+  });
 }
 
 void Run::convert_when_asleep(std::uint32_t version) {
@@ -151,7 +158,11 @@ void Run::convert_when_asleep(std::uint32_t version) {
   lets_time_pass = true;
 }
 
-void Run::adopt(Result<std::unique_ptr<kernel::Kernel>> made) {
+void Run::adopt(
+    const std::function<Result<std::unique_ptr<kernel::Kernel>>(outside::Outside&)>& make) {
+  INVARIANT(::mprotect(page_.get(), sizeof(Page), PROT_NONE) == 0);
+  auto made = make(page_->outside);
+  INVARIANT(::mprotect(page_.get(), sizeof(Page), PROT_READ | PROT_WRITE) == 0);
   kernel_ = checked(std::move(made));
   kernel_->attach(loop_, [this] { loop_.stop(); });
 }

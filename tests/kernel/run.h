@@ -76,7 +76,8 @@ class Run : private image::Source {
   void await_stop();
 
  private:
-  void adopt(Result<std::unique_ptr<kernel::Kernel>> made);
+  /// A kernel may be built after its Outside has gone, so `make` gets one that it cannot read.
+  void adopt(const std::function<Result<std::unique_ptr<kernel::Kernel>>(outside::Outside&)>& make);
   void execute();
   void watch_for_doze();
   void crash_if_due();
@@ -84,7 +85,12 @@ class Run : private image::Source {
   Result<std::string> blob(BlobId id) override;
   Result<image::PinnedFile> file(FileId id) override;
 
+  struct alignas(4096) Page {
+    outside::Outside outside;
+  };
+
   net::Loop loop_;
+  std::unique_ptr<Page> page_ = std::make_unique<Page>(Page{outside});
   std::unique_ptr<guest::Launcher> launcher_ = guest::Launcher::create().value();
   std::unique_ptr<kernel::Kernel> kernel_;
   /// Only what the last snapshot reaches.

@@ -100,11 +100,11 @@ void PendingChanges::adopt(Memo& memo) {
 
 void PendingChanges::reap() {
   std::erase_if(changes_, [&](const Change& change) {
-    const outside::Answer* answer = calls_.answer(change.call);
+    const outside::Answer* answer = outside_.calls.answer(change.call);
     if (answer == nullptr) return false;
     if (change.write) change.write->finish(answer->outcome);
-    if (answer->opened) calls_.close(*answer->opened);
-    calls_.forget(change.call);
+    if (answer->opened) outside_.calls.close(*answer->opened);
+    outside_.calls.forget(change.call);
     return true;
   });
 }

@@ -76,7 +76,7 @@ class PendingWrite final : public File {
 /// calls to that server wait for an abandoned one, and the end of a process waits for its writes.
 class PendingChanges {
  public:
-  explicit PendingChanges(outside::Calls& calls) : calls_(calls) {}
+  explicit PendingChanges(outside::Outside& outside) : outside_(outside) {}
 
   /// `device` is that of the server's mounts. It is abandoned once nobody else holds `write`.
   void add(CallId call, std::uint64_t device, int process, std::shared_ptr<PendingWrite> write);
@@ -105,7 +105,7 @@ class PendingChanges {
     [[nodiscard]] bool is_abandoned() const { return write.use_count() <= 1; }
   };
 
-  outside::Calls& calls_;
+  outside::Outside& outside_;
   /// Oldest first.
   std::vector<Change> changes_;
 };
