@@ -1,14 +1,15 @@
-# Hearing of one shard made a node drop its damaged log's blobs of the others
+# A node dropped its damaged log's blobs without evidence
 
-**How it showed.** From reading `NodeStore::tend_damaged_files`, and then in the simulator. A node started with an unreadable log while the other members of its shard were down. It deleted that shard's blobs, which may be the last copies.
+**How it showed.** From reading `NodeStore::tend_damaged_files`, and then in the simulator. A node started with an unreadable log, and deleted blobs that were the last copies.
 
-**Cause.** Such a node keeps the blobs that it finds until every shard that it has heard of is refilled. A dormant spare needs no refilling, so one report of such a role was enough. So was being refilled with any one shard.
-Once an erasure was due, the damaged log went too, which a later start might have read.
+**Cause.** It went by signs that it had heard enough: a role as a spare, one shard refilled, a link to every node. None says that anybody has the data. And a full disk freed everything at once, so that the node could be refilled.
+A blob also went if the node began to copy an entry that named it, and then lost its source.
 
-**Fix.** A node keeps both until it knows every shard of the site, or has reached every node that is not retired for 3 s. Time alone never frees them. The price is that an erasure on that node waits while another node is away.
+**Fix.** The node asks every other for its replicas, and the blobs that their logs name. It drops nothing until whole replicas that meet every quorum of every shard have answered, and then only blobs that none named.
+Dropping a named blob would gain nothing, as the refill needs its space again. On a full disk the damaged files then go too, but for the series' record, which makes the next start keep the remaining blobs.
 
-**Wrong at first.** The first fix covered only nodes that knew of nothing but spares. It also let two nodes be away, though the fellow that answers may have lost its log too, and gave up after 10 minutes.
+**Cost.** While any shard of the site lacks such answers, that node neither erases nor frees the space. One node that is away no longer holds it up.
 
-**Left as it is.** A full disk still frees both at once, or the node could not be refilled.
+**Wrong at first.** Two earlier fixes each added a better sign, and kept the full disk as an exception.
 
-**Tests.** `MemberAndSpare.*` and `MemberOfTwo.*`. Those that keep blobs failed before. A dropped blob stays readable until its space is reused, so `MemberOfTwo` writes others first.
+**Tests.** `DamagedAndFull.*`, `MemberAndSpare.*`, `MemberOfTwo.*`, `SmallDisks.ABlobOfADamagedLog*`, and `models/damaged_log.pml`.

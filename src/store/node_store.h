@@ -11,6 +11,7 @@
 #include "store/identity.h"
 #include "store/kept_exclusions.h"
 #include "store/log/group_commit.h"
+#include "store/log/inventory.h"
 #include "store/open.h"
 #include "store/peers/mesh.h"
 #include "store/replica_table.h"
@@ -105,8 +106,9 @@ class NodeStore final : public Store {
   void drain_if_due();
   void tend_disk();
   void tend_damaged_files();
-  /// Dials every node that is not retired. True if none is away.
-  [[nodiscard]] bool reach_every_node();
+  void review_inventory();
+  void ask_for_holdings(NodeId peer);
+  void send_holdings(NodeId peer);
 
   void on_session(NodeId peer, bool restarted);
   void on_overdue(NodeId peer, bool is_overdue);
@@ -141,8 +143,10 @@ class NodeStore final : public Store {
   bool are_blobs_due_ = false;
   /// Blobs that no log names go once the logs that were read are known to be durable.
   bool strays_to_remove_;
-  /// How long it has reached every node, with no replica left to refill.
-  Ticks reached_ticks_ = 0;
+  /// The latest round of answers, for as long as anything of a damaged log may be needed.
+  std::optional<Inventory> inventory_;
+  /// The shard that the round before did not cover.
+  std::optional<ShardId> uncovered_;
   DamagedFiles damaged_files_;
   Identity identity_;
   KeptExclusions exclusions_;

@@ -157,6 +157,83 @@ TEST_F(SmallDisks, ARefillGetsTheSpaceOfWhatTheDamagedLogNamed) {
   EXPECT_TRUE(read_blob_on(disk(1), {169, blob_bytes}));
 }
 
+/// Node 1 comes back with a damaged log and a full disk.
+class DamagedAndFull : public SmallDisks {
+ protected:
+  void SetUp() override {
+    SmallDisks::SetUp();
+    owner().append_blob(shard, blob);
+    ASSERT_TRUE(all_commits() && settles());
+    site.run_for(1s);
+    cut_power({0, 1, 2, 3});
+    damage_log(1);
+    use_up(1);
+  }
+
+  void damage_log(std::size_t node) {
+    for (const auto& [name, bytes] : disk(node).image()) {
+      if (name.starts_with("log-")) disk(node).flip_bit(name, 12);
+    }
+  }
+
+  const BlobId blob{7, blob_bytes};
+};
+
+TEST_F(DamagedAndFull, ItKeepsEverythingAndSaysSoUntilEnoughReplicasAnswer) {
+  damage_log(2);
+
+  start({0, 1, 2});
+  site.run_for(11min);
+
+  EXPECT_EQ(read_blob_on(disk(1), blob), content_of(blob));
+  EXPECT_TRUE(disk(1).image().contains("log-0-0"));
+  EXPECT_THAT(status(1).trouble(), HasSubstr("keeps a damaged log"));
+
+  start({3});
+  ASSERT_TRUE(settles());
+  site.run_for(10s);
+
+  EXPECT_FALSE(disk(1).image().contains("log-0-0"));
+  EXPECT_FALSE(disk(1).image().contains("last-log-0"));
+}
+
+TEST_F(DamagedAndFull, ItSuppliesABlobThatHasRottedOnAllTheOthers) {
+  for (const std::size_t node : {0, 2, 3}) {
+    rot_blob_on(disk(node), blob, 100);
+    site.rotten.insert({node, blob});
+  }
+  // It begins to copy the log, and loses its source.
+  start({0, 1});
+  ASSERT_TRUE(site.run_until([&] { return !site.node(1).store().status().empty(); }, 5s, 10us));
+  cut_power({0});
+  site.run_for(30s);
+
+  start({0, 2, 3});
+  ASSERT_TRUE(settles());
+  site.run_for(30s);
+
+  EXPECT_EQ(read_blob_on(disk(0), blob), content_of(blob));
+}
+
+TEST_F(SmallDisks, ABlobOfADamagedLogOutlivesTheEntriesThatNamedItForAWhile) {
+  DiskRoom room(site.machine(0).loop(), disk(0), site.options_of(0));
+  sim::Disk other(site.world.chance);
+  const BlobId id{7, blob_bytes};
+  const std::vector<Blob> blobs{{id, std::make_shared<const std::string>(content_of(id))}};
+  ASSERT_TRUE(pack_on(other)->write(blobs, Urgency::urgent));
+  BlobStore blob_store(site.machine(0).loop(), pack_on(other), room, {.on_stored = [](BlobId) {}});
+
+  for (int round = 0; round < 2; ++round) {
+    blob_store.retain(id, {});
+    ASSERT_TRUE(site.run_until([&] { return blob_store.has(id); }, 1s)) << round;
+    blob_store.release(id);
+    for (Ticks tick = 0; tick < ticks(5s); ++tick) {
+      blob_store.tick();
+      site.run_for(tick_length);
+    }
+  }
+}
+
 TEST_F(SmallDisks, DeadBlobsDoNotPileUpBehindAReplicaThatCannotCatchUp) {
   sim::Loop& loop = site.machine(0).loop();
   DiskRoom room(loop, disk(0), site.options_of(0));

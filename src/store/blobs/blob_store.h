@@ -39,6 +39,8 @@ class BlobStore {
   void finish_loading();
   /// Removes the other blobs that were found. Call it once the saved logs are known to be durable.
   void remove_strays();
+  /// Removes only those that are not needed, and returns whether any are left.
+  bool thin_strays(const std::function<bool(BlobId)>& is_needed);
 
   /// Some of the index could not be read at the start, so no space from before then is reused.
   [[nodiscard]] bool has_unread_pages() const { return pack_->has_unread_pages(); }
@@ -106,6 +108,7 @@ class BlobStore {
     bool is_awaited = false;
     /// It was here at the start, or has been retained for long. So it is likely to be named again.
     bool is_lasting = false;
+    bool was_stray = false;
     std::size_t retainers = 0;
     std::size_t size = 0;
     Ticks written = 0;
@@ -148,6 +151,8 @@ class BlobStore {
   ById<Item> items_;
   /// Those that the index lists and no saved log names, with their sizes.
   ById<std::size_t> strays_;
+  /// Until `remove_strays`, one that is retained and released is a stray again.
+  bool keeps_strays_ = true;
   /// Strays that are wanted after all. They count as being written, and the first is being checked.
   std::deque<BlobId> unchecked_;
   /// Those that could not be read. The fault may pass, so any that stay missing are tried again.
