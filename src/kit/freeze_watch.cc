@@ -4,6 +4,7 @@
 
 #include <cerrno>
 #include <csignal>
+#include <fstream>
 #include <utility>
 
 namespace perdure::kit {
@@ -22,6 +23,14 @@ long halts() {
   return usage.ru_nvcsw;
 }
 
+/// This thread's, in all. Zero if the kernel keeps no such count.
+Duration time_waited_for_core() {
+  Duration::rep ran = 0;
+  Duration::rep waited = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> ran >> waited;
+  return Duration(waited);
+}
+
 /// Unlike other sleeps, this one fails after a stop, even if that came before it began to wait.
 bool sleep_whole_period() {
   const sigset_t none{};
@@ -31,17 +40,24 @@ bool sleep_whole_period() {
 
 }  // namespace
 
+Duration WatchGap::time_frozen() const {
+  const Duration asleep = length - waited_for_core;
+  return asleep > (was_stopped ? stop_min : pause_min) ? asleep - period : Duration{};
+}
+
 FreezeWatch::FreezeWatch() : thread_([this](const std::stop_token& stop) { watch(stop); }) {}
 
 void FreezeWatch::watch(const std::stop_token& stop) {
+  Duration waited{};
   for (long halted = 0; !stop.stop_requested();) {
     const bool was_cut_short = !sleep_whole_period();
     const std::scoped_lock lock(mutex_);
     const long before = std::exchange(halted, halts());
     const bool was_stopped = was_cut_short || halted > before + 1;
     const auto now = Clock::now();
-    const Duration gap = now - std::exchange(looked_at_, now);
-    if (gap > (was_stopped ? stop_min : pause_min)) total_ += gap - period;
+    const Duration waited_before = std::exchange(waited, std::max(waited, time_waited_for_core()));
+    const WatchGap gap{now - std::exchange(looked_at_, now), waited - waited_before, was_stopped};
+    total_ += gap.time_frozen();
     looked_.notify_all();
   }
 }

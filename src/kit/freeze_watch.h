@@ -9,8 +9,18 @@
 
 namespace perdure::kit {
 
+/// The time between two looks of a FreezeWatch.
+struct WatchGap {
+  Duration length;
+  /// The part in which its thread could have run, but had no core.
+  Duration waited_for_core;
+  bool was_stopped = false;
+
+  [[nodiscard]] Duration time_frozen() const;
+};
+
 /// Measures how long this whole process has not run, as under SIGSTOP or in a paused virtual
-/// machine. It has a thread of its own, so a wait for a disk is no freeze.
+/// machine. It has a thread of its own, so a wait for a disk is no freeze. Nor is one for a core.
 class FreezeWatch {
  public:
   FreezeWatch();

@@ -215,7 +215,7 @@ TEST_F(LedgerFailover, ALeaseCrossesWithWhatWasLeftOfItsTerm) {
   EXPECT_THAT(reader.call(readers_root, acquire), Succeeds());
 }
 
-TEST_F(LedgerFailover, ASlowCommitLengthensNoLeaseButAnOutageOfTheShardDoes) {
+TEST_F(LedgerFailover, NoWaitForTheShardLengthensALease) {
   for (const auto& [wait, has_quorum] :
        {std::pair(1500ms, false), {5000ms, false}, {6000ms, true}}) {
     const auto acquire = make_operation(PERDURE_OP_LEASE_ACQUIRE, {Duration(10s).count()},
@@ -230,7 +230,7 @@ TEST_F(LedgerFailover, ASlowCommitLengthensNoLeaseButAnOutageOfTheShardDoes) {
 
     world.run_for(10s - wait + 20ms);
 
-    EXPECT_EQ(reader.call(readers_root, acquire).error(), wait < 2s || has_quorum ? 0 : EAGAIN);
+    EXPECT_THAT(reader.call(readers_root, acquire), Succeeds());
   }
 }
 

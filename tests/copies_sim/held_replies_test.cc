@@ -111,7 +111,7 @@ TEST_F(HeldReplies, ExcuseNothingOnceTheirServerHasDied) {
   EXPECT_GT(time_charged(), 900ms);
 }
 
-TEST_F(HeldReplies, UseUpNoLease) {
+TEST_F(HeldReplies, LengthenNoLease) {
   ASSERT_EQ(holder.try_for_lease(), 0);
   cut_ledger_from_its_shard();
   rival.ask_for_lease();
@@ -119,9 +119,6 @@ TEST_F(HeldReplies, UseUpNoLease) {
   site.mend();
   ASSERT_EQ(rival.wait().error(), EAGAIN);
 
-  site.world.clock.run_for(9s);
-  EXPECT_EQ(rival.try_for_lease(), EAGAIN);
-  site.world.clock.run_for(2s);
   EXPECT_EQ(rival.try_for_lease(), 0);
 }
 

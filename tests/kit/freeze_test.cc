@@ -29,6 +29,12 @@ TEST(FreezeWatch, SeesAStopOfItsProcess) { expect_to_see(1s, 1300ms); }
 
 TEST(FreezeWatch, SeesAStopOfUnderASecond) { expect_to_see(400ms, 500ms); }
 
+TEST(FreezeWatch, TakesNoWaitForACoreForAFreeze) {
+  EXPECT_EQ((kit::WatchGap{3s, 2900ms}).time_frozen(), 0s);
+  EXPECT_EQ((kit::WatchGap{3s, 2900ms, true}).time_frozen(), 0s);
+  EXPECT_EQ((kit::WatchGap{3s, 950ms}).time_frozen(), 2s);
+}
+
 using FrozenServer = WorldTest;
 
 TEST_F(FrozenServer, CountsNoneOfTheFreezeTowardsALeasesTerm) {

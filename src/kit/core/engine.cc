@@ -212,6 +212,7 @@ Duration Engine::take_time_not_running(const Clocks& clocks) {
 
 void Engine::begin(Clocks clocks) {
   volume_.history.leave_out(take_time_not_running(clocks));
+  const Duration stalled = clocks.stalled - clocks_.stalled;
   clocks_ = clocks;
   if (executor_.is_full()) look_for_room();
   batch_calls_ = batch_bytes_ = 0;
@@ -223,6 +224,7 @@ void Engine::begin(Clocks clocks) {
   volume_.history.set_time(clocks.now, clocks.wall_time);
   if (clocks.logged) volume_.history.set_logged(*clocks.logged);
   service_.confirm(executor_);
+  if (stalled > Duration{}) volume_.leases.extend_standing(stalled);
   if (volume_.leases.expire()) volume_.waiters.wake_everyone();
   volume_.history.flush_notes();
 }

@@ -28,6 +28,8 @@ class Engine {
     Duration frozen{};
     /// As in Progress, if the server logs its positions.
     std::optional<std::uint64_t> logged = std::nullopt;
+    /// As in Outlet. Running time goes on meanwhile, and only standing leases are extended.
+    Duration stalled{};
   };
 
   struct Start {

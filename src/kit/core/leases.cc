@@ -71,6 +71,16 @@ void Leases::revoke(ProcessId process) {
   if (const auto token = standing_token(process)) end(*token, audit_kind::lease_expired);
 }
 
+void Leases::extend_standing(Duration extra) {
+  for (auto& [token, lease] : leases_) {
+    if (lease.holder.handle != HandleId{} || by_expiry_.erase({lease.expires, token}) == 0)
+      continue;
+    lease.expires += extra;
+    by_expiry_.emplace(lease.expires, token);
+    backend_.save(lease);
+  }
+}
+
 std::optional<Leases::Token> Leases::standing_token(ProcessId process) const {
   const Holder holder{process, {}};
   const auto found = by_holder_.lower_bound({holder, 0});

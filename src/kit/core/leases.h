@@ -34,6 +34,8 @@ class Leases {
   std::uint64_t renew_standing(ProcessId process);
   [[nodiscard]] bool is_standing(ProcessId process) const;
   void revoke(ProcessId process);
+  /// Adds to the terms of those that have not lapsed.
+  void extend_standing(Duration extra);
 
   /// Call it at the start of each batch: nothing else looks at a lease's time. True if a standing
   /// lease has lapsed.

@@ -9,7 +9,7 @@ constexpr std::size_t held_bytes_max = 16 << 20;
 /// Far longer than a usual commit, and shorter than a usual timeout.
 constexpr Duration look_period = 50ms;
 constexpr int looks_before_stall = 4;
-/// A shorter wait is only a slow commit or an election, and counts as running time.
+/// A shorter wait is only a slow commit or an election.
 constexpr int looks_before_outage = 40;
 constexpr Duration pause_max = 15s;
 
@@ -75,11 +75,10 @@ void Outlet::look_at_held() {
   for (const Held& held : held_) {
     for (const Replies::Item& item : held.replies.items()) awaiting.insert(item.connection);
   }
-  // A slow shard that moves must not keep a dead holder's lease alive for ever.
+  // A slow shard that moves must not keep a dead holder's locks alive for ever.
   if (!front_.announce_hold(trouble(), awaiting) || held_.empty()) return;
   looks_in_vain_ = is_shard_only_slow() ? 0 : looks_in_vain_ + 1;
   if (looks_in_vain_ >= looks_before_outage) {
-    // Running time never goes back: it makes up for the outage's start by standing still longer.
     const bool has_begun = looks_in_vain_ == looks_before_outage;
     time_stalled_ += (has_begun ? looks_before_outage - looks_before_stall : 1) * look_period;
   }

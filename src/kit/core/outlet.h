@@ -36,7 +36,8 @@ class Outlet {
   void set_paused(bool is_paused);
   /// No batch should begin. Credit bounds the count of calls, but not the size of their replies.
   [[nodiscard]] bool is_full() const;
-  /// How long clients have waited in vain for the shard, in all. No lease's term counts that.
+  /// How long clients have waited in vain for the shard, in all. Nodes cannot renew standing
+  /// leases meanwhile, so those are extended by it.
   [[nodiscard]] Duration time_stalled() const { return time_stalled_; }
   /// Why replies have waited for over a few seconds. Empty if none has.
   [[nodiscard]] std::string trouble() const;
