@@ -170,3 +170,24 @@ A timeout now counts as false if its server gave other calls prompt answers in e
 
 A call to a silent replicated server was given 3 s more, however long the server had been gone. That now also ends 4.5 s after the first unanswered ping or failed link, so an allowance of 5.5 s
 is exact, or 7.5 s for a call that may wait. A shorter one is still late early in an outage. Otherwise it would fire at each failover.
+
+## Servers that are only slow
+
+[A restart of 300 nodes](runs/separate-hosts-0.3.0.md#site-light) on overloaded hosts had 7,929 more. Four of its 30 hosts were silent for seconds again and again, though nothing on them had died.
+The trace was not kept. The code gave three ways, and each has a case of `ReplicatedTimeouts` that failed before:
+
+1. Silence for 3 s past the allowance was taken for a server's death.
+2. An answered ping ended the wait at once, though the server had not got to the call.
+3. A server had ended with its owner, and its successor took over 4.5 s.
+
+| Option | Verdict |
+|---|---|
+| A longer fixed wait for all calls | `dequeue(timeout)` and calls to a stopped server would be as late. |
+| No timeout on a replicated server | A site without a quorum, or with a hung disk, would time nothing out. |
+| **Wait long only where nothing shows the server to be gone** | Chosen. Its shard replaces one that is lost, so silence is no reason to give up. |
+
+Such a call gets 15 allowances more, and at most 30 s, so a short poll stays short. A server whose port refuses connections is waited for as long only while
+some other replicated server has, in the last 10 s, answered this node or returned over a second late.
+
+The cost is that true timeouts are that late when a shard's quorum has gone silent. A pinned server's silence still times calls out, since nothing else shows that its machine is dead.
+The run has not been repeated.

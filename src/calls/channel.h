@@ -15,13 +15,19 @@
 
 namespace perdure::calls {
 
+/// Shared by a node's channels. While some replicated servers answer or return late, others that
+/// seem to be gone are probably late too.
+struct Lateness {
+  Instant lasts_until = Instant::min();
+};
+
 /// A node's way to one server: it keeps a connection to the announced incarnation for as long as
 /// there is work, and carries an Outbox over it.
 class Channel {
  public:
   /// Without `paths`, it uses no relay. Without `trunks`, its link is its own.
   Channel(io::Loop& loop, io::Network& network, std::string server, Paths* paths = nullptr,
-          io::Trunks* trunks = nullptr);
+          io::Trunks* trunks = nullptr, Lateness* lateness = nullptr);
 
   /// Calls and cancels leave together at the end of this turn of the loop.
   void send(Rpc& rpc) {
@@ -47,6 +53,9 @@ class Channel {
   /// Whether a replicated server has not been heard from since then, and its successor may yet be
   /// announced. It asks the server, so one that is up is not doubted for long.
   [[nodiscard]] bool suspects_failover(Instant since);
+  /// Whether a replicated server owes this node an answer, and nothing shows that it is gone for
+  /// good. Silence does not: its shard replaces one that is lost or hung.
+  [[nodiscard]] bool may_be_only_slow() const;
 
   [[nodiscard]] Instant rebuilt_at() const;
   [[nodiscard]] Instant served_at() const { return served_at_; }
@@ -71,6 +80,8 @@ class Channel {
   void test_link();
   void ping();
   void suspect();
+  /// It has answered, or has a successor.
+  void note_if_late();
   /// Before it is marked as unreachable or silent.
   void note_trouble();
   void flush();
@@ -130,6 +141,7 @@ class Channel {
   io::Network& network_;
   Paths* paths_;
   io::Trunks* trunks_;
+  Lateness* lateness_;
   names::Entry entry_;
   /// The highest commit that a resumed process had seen, by volume, incarnation and nonce.
   std::map<std::tuple<std::string, std::uint64_t, std::uint64_t>, std::uint64_t> recalled_;

@@ -7,7 +7,7 @@
 
 namespace perdure::testing {
 
-/// A client whose servers have no address, so that calls stay in their outboxes.
+/// A client whose links lead nowhere, so that calls stay in their outboxes.
 class UnconnectedClient final : public calls::Client, private io::Network {
  public:
   explicit UnconnectedClient(io::Loop& loop) : loop_(loop) {}
@@ -17,7 +17,8 @@ class UnconnectedClient final : public calls::Client, private io::Network {
   }
   calls::Channel& channel_to(const std::string& server) override {
     io::Network& network = *this;
-    return channels_.try_emplace(server, loop_, network, server).first->second;
+    return channels_.try_emplace(server, loop_, network, server, nullptr, nullptr, &lateness_)
+        .first->second;
   }
   void prepare(const std::string&) override {}
   ServerState state_of(const std::string&) const override { return state; }
@@ -25,12 +26,25 @@ class UnconnectedClient final : public calls::Client, private io::Network {
   void recall(const std::string&, const calls::Sighting&) override {}
 
   ServerState state{.volume = "volume"};
+  /// Those of the last link to each port.
+  std::map<std::uint16_t, io::Link::Events> links;
 
  private:
-  std::unique_ptr<io::Link> dial(const io::Address&, std::string_view) override { return nullptr; }
+  struct MuteLink final : io::Link {
+    explicit MuteLink(Events& events) : events(events) {}
+    void start(Events given) override { events = std::move(given); }
+    void send(std::string_view) override {}
+    std::size_t backlog_bytes() const override { return 0; }
+    Events& events;
+  };
+
+  std::unique_ptr<io::Link> dial(const io::Address& address, std::string_view) override {
+    return std::make_unique<MuteLink>(links[address.port]);
+  }
   Result<std::unique_ptr<io::Port>> listen(const io::Address&) override { return fail(ENOTSUP); }
 
   io::Loop& loop_;
+  calls::Lateness lateness_;
   std::map<std::string, calls::Channel> channels_;
 };
 

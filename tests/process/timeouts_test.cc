@@ -130,6 +130,87 @@ TEST_F(CallTimeouts, AWaitForACommitIsNotChargedOnceTheServerHasGoneDown) {
   EXPECT_THAT(expired, ElementsAre(write));
 }
 
+class ReplicatedTimeouts : public CallTimeouts {
+ protected:
+  ReplicatedTimeouts() {
+    announce("server", 1);
+    gate.on_committed(Mark{1});
+  }
+
+  calls::Channel& announce(const std::string& name, int port) {
+    names::Entry entry;
+    entry.set_name(name);
+    entry.set_volume("volume");
+    entry.set_address(fmt::format("host:{}", port));
+    entry.set_running(true);
+    entry.set_is_replicated(true);
+    client.channel_to(name).announce(entry);
+    return client.channel_to(name);
+  }
+
+  void answer_a_ping(int port) {
+    calls::ToClient pong;
+    pong.set_credit(calls::credit_min);
+    client.links.at(port).on_message(pong.SerializeAsString());
+  }
+
+  void end_server() {
+    clock.run_for(1ms);
+    calls::Channel& channel = client.channel_to("server");
+    names::Entry entry = channel.entry();
+    entry.set_running(false);
+    channel.announce(entry);
+    client.links.at(1).on_close({ECONNREFUSED, "refused"});
+  }
+};
+
+TEST_F(ReplicatedTimeouts, SilenceIsBorneWithForHalfAMinute) {
+  const CallId write = start(PERDURE_OP_APPEND);
+  clock.run_for(30s);
+  EXPECT_THAT(expired, IsEmpty());
+  clock.run_for(6s);
+  EXPECT_THAT(expired, ElementsAre(write));
+}
+
+TEST_F(ReplicatedTimeouts, SoIsAServerThatAnswersPingsButHasNotGotToTheCall) {
+  start(PERDURE_OP_APPEND);
+  for (int step = 0; step < 100; ++step) {
+    clock.run_for(100ms);
+    answer_a_ping(1);
+  }
+  EXPECT_THAT(expired, IsEmpty());
+}
+
+TEST_F(ReplicatedTimeouts, ACallThatWaitsByItsNatureGetsOnlyAFailoversTime) {
+  const CallId dequeue = start(PERDURE_OP_DEQUEUE_WAIT);
+  clock.run_for(9s);
+  EXPECT_THAT(expired, ElementsAre(dequeue));
+}
+
+TEST_F(ReplicatedTimeouts, SoDoesACallToAServerThatHasEnded) {
+  const CallId write = start(PERDURE_OP_APPEND);
+  end_server();
+  clock.run_for(5s);
+  EXPECT_THAT(expired, ElementsAre(write));
+}
+
+TEST_F(ReplicatedTimeouts, ASuccessorIsAwaitedLongerWhileOtherServersAreLate) {
+  const CallId write = start(PERDURE_OP_APPEND);
+  calls::Channel& other = announce("other", 2);
+  other.prepare();
+  end_server();
+  answer_a_ping(2);
+  clock.run_for(1ms);
+  ASSERT_TRUE(other.suspects_failover(clock.now()));
+  clock.run_for(2s);
+  answer_a_ping(2);
+
+  clock.run_for(9s);
+  EXPECT_THAT(expired, IsEmpty());
+  clock.run_for(2s);
+  EXPECT_THAT(expired, ElementsAre(write));
+}
+
 class FrozenNode : public CallTimeouts, public ::testing::WithParamInterface<int> {};
 
 TEST_P(FrozenNode, UsesNoneOfAnAllowance) {

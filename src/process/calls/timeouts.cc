@@ -13,6 +13,10 @@ constexpr Duration stall = 100ms;
 /// A server that no names replica answers tells the nodes so within this long of its launch.
 constexpr Duration news_wait_max = 4s;
 constexpr Duration news_check_every = 50ms;
+/// How much longer a call waits for a replicated server that may be only slow. A short allowance is
+/// a poll, whose program has other things to do.
+constexpr int slow_server_allowances = 15;
+constexpr Duration slow_server_wait_max = 30s;
 
 }  // namespace
 
@@ -64,6 +68,11 @@ std::optional<Instant> Timeouts::review(Call& call, Survey& survey) const {
   if (is_on_server && call.route != nullptr && call.route->channel.suspects_failover(due)) {
     return now + back_off(now - due, 1ms, news_check_every);
   }
+  if (is_on_server && call.route != nullptr && !call.cancelled &&
+      now - due < slow_server_wait_max && (now - due) / slow_server_allowances < call.allowance &&
+      call.route->channel.may_be_only_slow() && is_queueing(call, survey)) {
+    return now + back_off(now - due, 1ms, news_check_every);
+  }
   const bool awaits_news = is_on_server && now - started - news_wait_max < call.allowance &&
                            state_of(call, survey).may_have_restarted;
   return awaits_news ? std::optional(now + news_check_every) : std::nullopt;
@@ -86,24 +95,33 @@ Timeouts::Lanes Timeouts::lanes() const {
   return lanes;
 }
 
-Instant Timeouts::last_delayed(const Call& call, Survey& survey) const {
+const Timeouts::Lane* Timeouts::lane_of(const Call& call, Survey& survey) const {
   if (!survey.lanes) survey.lanes = lanes();
   auto found = survey.lanes->find(call.handle);
   if (const calls::Rpc* bar = gate_.bar_at_server(call.route);
       bar && found == survey.lanes->end()) {
     found = survey.lanes->find(bar->handle);
   }
-  // With nothing out on its handle, the gate can only be waiting for a commit.
-  if (found == survey.lanes->end()) return survey.now;
-  const Lane& lane = found->second;
+  return found == survey.lanes->end() ? nullptr : &found->second;
+}
+
+bool Timeouts::is_queueing(const Call& call, Survey& survey) const {
+  const Lane* lane = lane_of(call, survey);
   const ServerState& server = state_of(call, survey);
-  const Instant sent_at = call.is_in_outbox() ? call.released_at : lane.last_sent;
+  return lane != nullptr && server.refused_at <= lane->sent_at(call) &&
+         !(lane->waiter && *lane->waiter <= call.id) &&
+         (call.volume().empty() || call.volume() == server.volume);
+}
+
+Instant Timeouts::last_delayed(const Call& call, Survey& survey) const {
+  const Lane* lane = lane_of(call, survey);
+  // With nothing out on its handle, the gate can only be waiting for a commit.
+  if (lane == nullptr) return survey.now;
+  const ServerState& server = state_of(call, survey);
+  const Instant sent_at = lane->sent_at(call);
   if (server.refused_at > sent_at) return sent_at;
   const Instant since = std::max(sent_at, server.rebuilt_at);
-
-  const bool is_queueing = !(lane.waiter && *lane.waiter <= call.id) &&
-                           (call.volume().empty() || call.volume() == server.volume);
-  return is_queueing ? std::max(since, server.served_at) : since;
+  return is_queueing(call, survey) ? std::max(since, server.served_at) : since;
 }
 
 }  // namespace perdure::process

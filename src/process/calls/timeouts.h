@@ -14,7 +14,8 @@ namespace perdure::process {
 /// delays: a commit, a rebuilt connection, the queue for a server that is getting through its
 /// calls, a stalled node. Only the last holds it while the server is down. It starts afresh in each
 /// life. While the name service is away, a server that does not answer gets a few seconds more to
-/// show that it has started again. So does a replicated one at any time, to fail over.
+/// show that it has started again. So does a replicated one at any time, to fail over. One that
+/// may be only slow gets many allowances more, unless the call waits by its own nature.
 class Timeouts {
  public:
   /// `on_timeout` must not call back, nor change the table.
@@ -38,6 +39,10 @@ class Timeouts {
     Instant last_sent;
     /// A call that may wait at the server, and so holds up the rest.
     std::optional<CallId> waiter;
+
+    [[nodiscard]] Instant sent_at(const Call& call) const {
+      return call.is_in_outbox() ? call.released_at : last_sent;
+    }
   };
   using Lanes = std::map<HandleId, Lane>;
 
@@ -53,6 +58,10 @@ class Timeouts {
   [[nodiscard]] std::optional<Instant> review(Call& call, Survey& survey) const;
   [[nodiscard]] const ServerState& state_of(const Call& call, Survey& survey) const;
   [[nodiscard]] Lanes lanes() const;
+  /// The lane whose calls this one is among, or waits behind. Null if there is none.
+  [[nodiscard]] const Lane* lane_of(const Call& call, Survey& survey) const;
+  /// Whether it waits only for its server to get to it.
+  [[nodiscard]] bool is_queueing(const Call& call, Survey& survey) const;
   /// The last time at which the runtime, and not the server, was keeping the call waiting.
   [[nodiscard]] Instant last_delayed(const Call& call, Survey& survey) const;
 
