@@ -56,4 +56,7 @@ That reader also emptied etcd on four machines, and gave foreign tables to one m
 **A fourth fix.** [The site's ID](../site-id.md) replaced all of the above but the check of a replica's table from 0.1.0 or 0.2.0. A node saved its own such table under the site's ID, unchecked.
 A second reader upgraded a site with one node's table from another, whose ledger was retired. All was well until a names replica got an empty disk: it recalled that entry, and the ledger was refused as retired. 0.2.0 had dropped the table.
 A node now compares it with the first replica's, and waits for nothing. `ANodeKeepsATableThatHadNoIdOnlyIfItIsOfItsSitesVolumes` failed before.
-Still open: a replica that is already empty at the upgrade recalls the table before the node can check it.
+
+**A fifth fix.** A replica that was already empty at the upgrade recalled the table before the node could check it. On a real site of 0.2.0 with three nodes, `up` then refused the ledger as retired.
+A node now sends such a table as unchecked, and neither saves nor uses it. A replica believes it only if it shares a volume with the control store or a checked table, or, failing both, with most nodes' tables.
+The same site then served, also with etcd wiped. The tests are `OldTables.*`. If the only table left anywhere is another site's, it is still believed: nothing else records the bindings.

@@ -44,6 +44,11 @@ void Feed::set_complete() {
   snapshot_.clear();
 }
 
+void Feed::set_unchecked(bool unchecked) {
+  unchecked_ = unchecked;
+  snapshot_.clear();
+}
+
 void Feed::publish(const std::vector<std::string>& names) {
   snapshot_.clear();
   std::erase_if(links_, [](const auto& link) { return link->backlog_bytes() > backlog_bytes_max; });
@@ -56,6 +61,7 @@ std::vector<std::string> Feed::encode(const std::vector<std::string>& names) con
   std::vector<std::string> batches;
   Batch batch;
   batch.set_site(site_().value());
+  batch.set_unchecked(unchecked_);
   for (const std::string& name : names) {
     if (batch.entries_size() == entries_per_batch_max) {
       batches.push_back(batch.SerializeAsString());

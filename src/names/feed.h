@@ -30,6 +30,8 @@ class Feed {
   void publish(const std::vector<std::string>& names);
   /// Later batches say that the table holds every binding.
   void set_complete();
+  /// As in a Batch.
+  void set_unchecked(bool unchecked);
 
  private:
   void accept(std::unique_ptr<io::Link> link);
@@ -40,6 +42,7 @@ class Feed {
   std::uint32_t witnesses_;
   SiteIdSource site_;
   bool complete_ = false;
+  bool unchecked_ = false;
   /// The whole table as it was a moment ago, and no earlier than the last `publish`, or nothing.
   std::vector<std::string> snapshot_;
   Hold snapshot_expiry_;

@@ -56,7 +56,9 @@ class NodeTable final : public Subscriber {
                         std::bind_front(&NodeTable::on_live_change, this), site_)),
         was_lost_(cached.entries.empty()) {
     for (const Entry& entry : cached.entries) kept_.merge(entry, 0);
-    if (cached.lacked_site) unchecked_ = std::move(cached.entries);
+    const bool needs_check = cached.lacked_site && share_a_volume(cached.entries, cached.entries);
+    if (needs_check) unchecked_ = std::move(cached.entries);
+    recall_.set_unchecked(!unchecked_.empty());
     recall_.set_complete();
     look_later();
   }
@@ -90,7 +92,10 @@ class NodeTable final : public Subscriber {
   void on_live_change(const std::vector<std::string>& names) {
     has_heard_replica_ = true;
     if (live_->complete()) was_lost_ = false;
-    check_old_entries();
+    if (!unchecked_.empty()) {
+      for (const std::string& name : names) told_.push_back(*live_->find(name));
+      check_old_entries(live_->complete());
+    }
     for (const std::string& name : names) {
       const Entry& entry = *live_->find(name);
       kept_.merge(entry, 0);
@@ -100,22 +105,30 @@ class NodeTable final : public Subscriber {
         in_doubt_.erase(name);
       }
     }
-    if (!names.empty()) saver_.save_soon();
+    if (!names.empty()) save_soon();
     on_change_(names);
   }
 
-  /// Releases 0.1.0 and 0.2.0 saved no ID with the table. Another site's would be saved under this
-  /// one's, and spread from the first replica that lost its own. A replica has checked its table.
-  void check_old_entries() {
-    std::vector<Entry> live;
-    for (const Entry& entry : unchecked_) {
-      if (const Entry* found = live_->find(entry.name())) live.push_back(*found);
+  /// Releases 0.1.0 and 0.2.0 saved no ID with the table. It is another site's if it shares no
+  /// volume with a whole table that has been checked, as a replica's has.
+  void check_old_entries(bool is_told_whole) {
+    if (!share_a_volume(unchecked_, told_)) {
+      if (told_.empty() || !is_told_whole) return;
+      spdlog::error("this node kept another site's table of names; learning this site's");
+      for (const Entry& entry : unchecked_) kept_.erase(entry.name());
+      for (const Entry& entry : told_) kept_.merge(entry, 0);
     }
-    if (live.empty()) return;
-    const std::vector<Entry> old = std::exchange(unchecked_, {});
-    if (share_a_volume(old, live)) return;
-    spdlog::error("this node kept another site's table of names; learning this site's");
-    for (const Entry& entry : old) kept_.erase(entry.name());
+    unchecked_ = {};
+    told_ = {};
+    recall_.set_unchecked(false);
+    save_soon();
+  }
+
+  /// A site of release 0.1.0 has no ID for a while, so its tables are unchecked at every start.
+  [[nodiscard]] bool is_believed() const { return unchecked_.empty() || site_() == SiteId{}; }
+
+  void save_soon() {
+    if (is_believed()) saver_.save_soon();
   }
 
   /// The server's word is as good as that of another node, which also has it from a replica.
@@ -144,7 +157,7 @@ class NodeTable final : public Subscriber {
     // So it is dialled until a replica says otherwise.
     entry.set_running(true);
     kept_.merge(entry, 0);
-    saver_.save_soon();
+    save_soon();
     return true;
   }
 
@@ -180,11 +193,16 @@ class NodeTable final : public Subscriber {
   }
 
   void on_borrowed(const Batch& batch) {
+    if (!unchecked_.empty() && !batch.unchecked()) {
+      std::ranges::copy(batch.entries(), std::back_inserter(told_));
+      check_old_entries(batch.complete());
+    }
     std::vector<std::string> news;
     for (const Entry& entry : batch.entries()) {
+      if (batch.unchecked() && kept_.find(entry.name()) == nullptr) continue;
       if (take(entry)) news.push_back(entry.name());
     }
-    if (!stands_in_ && !has_heard_replica_ && borrowing_->is_done()) {
+    if (!stands_in_ && !has_heard_replica_ && is_believed() && borrowing_->is_done()) {
       stands_in_ = true;
       return on_change_(kept_.take_changes());
     }
@@ -198,8 +216,9 @@ class NodeTable final : public Subscriber {
   OnChange on_change_;
   SiteIdSource site_;
   Table kept_;
-  /// What a file with no ID held, until a replica has told of one of those names.
+  /// What a file with no ID held, until it is checked, and what checked tables have said meanwhile.
   std::vector<Entry> unchecked_;
+  std::vector<Entry> told_;
   bool stands_in_ = false;
   Feed recall_;
   BeaconWatch beacons_;

@@ -661,6 +661,105 @@ INSTANTIATE_TEST_SUITE_P(SameOtherOrNone, TwoTables,
                                            std::pair(SiteId{1}, SiteId{2}),
                                            std::pair(SiteId{1}, SiteId{})));
 
+/// The first start after an upgrade, with an empty replica. Of three nodes, "stray" has the table
+/// of another site, in which the name is retired.
+class OldTables : public ::testing::Test {
+ protected:
+  struct Program {
+    Program(sim::Machine& machine, testing::ControlData* data, std::vector<Entry>* disk)
+        : port(machine.network().listen({machine.host(), 1}).value()),
+          control(machine.loop(), *data) {
+      const std::vector<io::Address> nodes = {{"stray", 1}, {"first", 1}, {"second", 1}};
+      const auto save = [disk](std::vector<Entry> entries) {
+        *disk = std::move(entries);
+        return Result<>{};
+      };
+      const Cached cached{
+          .entries = *disk, .save = save, .site = [] { return SiteId{1}; }, .lacked_site = true};
+      if (machine.host() == "names") {
+        replica.emplace(machine.loop(), machine.network(), *port, control,
+                        Replica::Options{.nodes = nodes, .cached = cached});
+      } else {
+        table = subscribe_node(
+            machine.loop(), machine.network(), *port, {{"names", 1}}, cached, [](const auto&) {},
+            nodes);
+      }
+    }
+
+    std::unique_ptr<io::Port> port;
+    testing::MemoryStore control;
+    std::unique_ptr<Subscriber> table;
+    std::optional<Replica> replica;
+  };
+
+  OldTables() {
+    ours.set_name("ledger-0");
+    ours.set_binding(1);
+    ours.set_volume(std::string(16, 'v'));
+    theirs.set_name("ledger-0");
+    theirs.set_binding(2);
+    theirs.add_former_volumes(std::string(16, 'w'));
+  }
+
+  const Program& start(sim::Machine& machine, std::vector<Entry> table) {
+    const Program& program =
+        machine.start<Program>(&data, &(disks[machine.host()] = std::move(table)));
+    world.clock.run_for(10s);
+    return program;
+  }
+
+  Entry ours;
+  Entry theirs;
+  testing::ControlData data;
+  std::map<std::string, std::vector<Entry>> disks;
+  sim::World world{1};
+  sim::Machine names{world, "names"};
+  sim::Machine stray{world, "stray"};
+  sim::Machine first{world, "first"};
+  sim::Machine second{world, "second"};
+};
+
+TEST_F(OldTables, AnEmptyReplicaChecksThemAgainstTheControlStore) {
+  const Program& node = start(first, {});
+  testing::MemoryStore control(first.loop(), data);
+  names::bind(control, ours, [](const auto&) {});
+  start(stray, {theirs});
+
+  start(names, {});
+
+  EXPECT_EQ(node.table->find("ledger-0")->volume(), ours.volume());
+  EXPECT_EQ(disks["stray"].at(0).volume(), ours.volume());
+}
+
+TEST_F(OldTables, WithNoBindingsLeftItWaitsUntilMostAgree) {
+  start(stray, {theirs});
+  start(first, {ours});
+  EXPECT_TRUE(start(names, {}).replica->entries().empty());
+
+  start(second, {ours});
+
+  EXPECT_EQ(disks["names"].at(0).volume(), ours.volume());
+  EXPECT_EQ(disks["stray"].at(0).volume(), ours.volume());
+}
+
+TEST_F(OldTables, WithNoReplicaNoNodeGoesByAnUncheckedOne) {
+  const Program& holder = start(stray, {theirs});
+  const Program& borrower = start(first, {});
+
+  EXPECT_EQ(holder.table->find("ledger-0"), nullptr);
+  EXPECT_EQ(borrower.table->find("ledger-0"), nullptr);
+}
+
+TEST_F(OldTables, OneWithOnlyOtherNamesIsDroppedToo) {
+  theirs.set_name("ledger-1");
+  start(stray, {theirs});
+
+  start(names, {ours});
+
+  ASSERT_EQ(disks["stray"].size(), 1);
+  EXPECT_EQ(disks["stray"][0].name(), "ledger-0");
+}
+
 TEST(NamesCache, ANewerFormatIsRefusedAndNotRebuilt) {
   const testing::ScratchFolder scratch;
   const Path file = scratch.path() / "cache";

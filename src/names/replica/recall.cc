@@ -1,5 +1,7 @@
 #include "names/replica/recall.h"
 
+#include <algorithm>
+
 #include "names/feed.h"
 #include "names/protocol.h"
 
@@ -25,10 +27,49 @@ void Recall::on_message(std::size_t node, std::string_view message) {
   const std::optional<Batch> batch = read_batch(message, site_());
   if (!batch) return;
   if (batch->complete()) heard_.insert(node);
-  on_batch_(*batch);
-  loop_.post(lifetime_.guard([this, node] {
+  if (known_ != nullptr && batch->unchecked()) {
+    std::ranges::copy(batch->entries(), std::back_inserter(arriving_[node]));
+    if (batch->complete()) held_.insert(arriving_.extract(node));
+  } else {
+    on_batch_(*batch);
+  }
+  if (!batch->complete()) return;
+  judge_held_tables();
+  hang_up_soon();
+}
+
+void Recall::on_bindings_read() {
+  has_read_bindings_ = true;
+  judge_held_tables();
+  hang_up_soon();
+}
+
+void Recall::judge_held_tables() {
+  if (held_.empty()) return;
+  const std::vector<Entry> ours = known_->rows().empty() ? agreed_table() : known_->entries();
+  if (ours.empty()) return;
+  Batch believed;
+  for (const auto& [node, table] : std::exchange(held_, {})) {
+    if (share_a_volume(table, ours)) believed.mutable_entries()->Add(table.begin(), table.end());
+  }
+  on_batch_(believed);
+}
+
+std::vector<Entry> Recall::agreed_table() const {
+  const std::size_t enough = has_read_bindings_ ? held_.size() / 2 + 1 : needed_;
+  if (heard_.size() < needed_ || held_.size() < enough) return {};
+  for (const auto& held : held_) {
+    const std::size_t agreeing = std::ranges::count_if(
+        held_, [&](const auto& other) { return share_a_volume(held.second, other.second); });
+    if (agreeing >= enough) return held.second;
+  }
+  return {};
+}
+
+void Recall::hang_up_soon() {
+  loop_.post(lifetime_.guard([this] {
     if (is_done()) return links_.clear();
-    if (heard_.contains(node)) links_[node].reset();
+    for (const std::size_t node : heard_) links_[node].reset();
   }));
 }
 

@@ -40,6 +40,7 @@ Replica::Replica(io::Loop& loop, io::Network& network, io::Port& port, control::
       recall_(loop, network, had_cache_ ? std::vector<io::Address>() : options.nodes,
               std::bind_front(&Replica::on_recalled, this), options.cached.site),
       saver_(loop, table_, save_delay, std::move(options.cached.save)) {
+  recall_.check_against(table_);
   for (const Entry& entry : options.cached.entries) remember(entry);
   std::ignore = table_.take_changes();
   set_peers(options.peers);
@@ -172,6 +173,7 @@ void Replica::restore_next_binding() {
 }
 
 void Replica::set_complete() {
+  if (!recall_.is_done()) recall_.on_bindings_read();
   if (std::exchange(complete_, true)) return;
   subscribers_.set_complete();
   peers_.set_complete();
