@@ -24,6 +24,12 @@ def test_the_manuals_have_every_command_and_option_that_help_has(empty_site):
     assert check() == reference.count("\n## perdure ") + 1
 
 
+def test_a_values_name_is_whole_though_it_holds_a_colon(empty_site):
+    for command in (["run", "--help"], ["manual", "--markdown"]):
+        text = empty_site.run(*command).stdout
+        assert "--publish [NODE_PORT:]PORT" in text and "--mount /PATH=SERVER[:FOLDER]" in text
+
+
 @pytest.fixture
 def offered(empty_site):
     def ask(line):
