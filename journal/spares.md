@@ -46,8 +46,9 @@ A restart with one member of a shard dark now takes 200 ms and one handshake lon
 
 The random faults found one more in their first 1,200 seeds: a node that held only spares never erased a damaged log, so a purge left a trace (seed 1000030197).
 9,000 further seeds passed, as did 200 with replicated volumes. The random faults catch a proof that skips the spares in 4 seeds of 300, since they gained a fault that swaps a shard's halves.
-Seed 1000001143, one of 800 later ones, still ends with a shard that has no owner, though it loses nothing. Two disks are damaged just after a change has named two new spares.
-We infer from the trace that four of the six replicas then cannot say what they once held, so no proof can end. The change should be complete only once its spares have been released.
+Seed 1000001143, one of 800 later ones, ended with a shard that had no owner, though it lost nothing. Two disks were damaged just after a change had named two new spares.
+A new spare cannot tell that it never held anything, so four of the six replicas gave no answer, and no proof could end. One proven spare is enough, so the coordinator now names a spare only while the other is ready.
+Proving both before the change's joint step would also do, but that is a new rule of the protocol, and a repair would wait for a spare.
 
 ## Measured
 

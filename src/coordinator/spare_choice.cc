@@ -12,7 +12,8 @@ SpareChoice::SpareChoice(const Survey& survey, const Terrain& terrain,
   }
 }
 
-Nodes SpareChoice::choose(const store::ShardConfig& config, const Nodes& members) {
+Nodes SpareChoice::choose(const ShardView& shard, const Nodes& members) {
+  const store::ShardConfig& config = shard.config();
   if (members.size() != store::members_max || !terrain_.has_racks_for_spares()) return {};
   Nodes all = members;
   const auto has_place = [&] { return all.size() < store::members_max + store::spares_max; };
@@ -25,7 +26,11 @@ Nodes SpareChoice::choose(const store::ShardConfig& config, const Nodes& members
   };
 
   keep(false);
-  while (has_place()) {
+  const auto is_ready = [&](NodeId node) {
+    return store::is_spare(config, node) &&
+           std::ranges::count(shard.status.unready_spares(), node.value()) == 0;
+  };
+  while (has_place() && std::all_of(all.begin() + store::members_max, all.end(), is_ready)) {
     Nodes candidates = terrain_.candidates(all);
     std::erase_if(candidates, [&](NodeId node) {
       return !survey_.can_write(node) || is_unfit_(node) || store::takes_part(config, node);

@@ -16,7 +16,10 @@ class SpareChoice {
 
   /// Those that the shard should have beside `members`. It keeps its own where it can, as they may
   /// hold its log.
-  [[nodiscard]] Nodes choose(const store::ShardConfig& config, const Nodes& members);
+  ///
+  /// Until it is ready, a new spare is like one that has lost its disk. Two of those and two lost
+  /// members would be a quorum that no proof can meet. So one is named only if the other is ready.
+  [[nodiscard]] Nodes choose(const ShardView& shard, const Nodes& members);
 
  private:
   const Survey& survey_;

@@ -124,7 +124,7 @@ class Steward::Round {
   }
 
   void propose(const ShardView& shard, const Nodes& members) {
-    propose(shard, members, spare_choice_.choose(shard.config(), members));
+    propose(shard, members, spare_choice_.choose(shard, members));
   }
 
   void propose(const ShardView& shard, const Nodes& members, const Nodes& spares) {
@@ -183,7 +183,7 @@ class Steward::Round {
       return !shard.is_ailing(node) && !shard.lacks_copies(node);
     };
     if (survey_.recovering || !set.has_majority(is_ready)) return false;
-    const Nodes spares = spare_choice_.choose(shard.config(), set.members);
+    const Nodes spares = spare_choice_.choose(shard, set.members);
     if (std::ranges::is_permutation(spares, store::spares(shard.config()))) return false;
     propose(shard, set.members, spares);
     return true;

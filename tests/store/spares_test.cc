@@ -306,6 +306,26 @@ TEST_F(SparesAndCoordinator, ASiteGetsThemWithItsSixthRackAndPromotesThoseThatAr
   EXPECT_TRUE(comes_in_order());
 }
 
+TEST_F(SparesAndCoordinator, AShardOutlivesTwoLostDisksJustAfterItGetsThem) {
+  ASSERT_TRUE(comes_in_order());
+  site.set_racks(8);
+  ASSERT_TRUE(site.run_until([&] { return config().spares_size() == 2; }, 60s, 100us));
+  const ShardConfig named = config();
+
+  for (std::size_t node = 0; node < site.shape().nodes; ++node) {
+    if (!takes_part(named, NodeId{node})) site.machine(node).cut_power();
+  }
+  site.run_for(20ms);
+  for (const std::uint64_t node : {named.members(0), named.members(1)}) {
+    site.machine(node).cut_power();
+    site.machine(node).disk().restore({});
+  }
+  site.start_stopped_nodes();
+  site.run_for(20s);
+
+  EXPECT_TRUE(site.owner_of(ShardId{0}));
+}
+
 /// Node 3 is a member of shard 0, and a spare of a shard that has none of its fellows.
 class MemberAndSpare : public Scenario {
  protected:
