@@ -20,11 +20,16 @@ from pathlib import Path
 from failover import Failovers
 from faults import off, on
 from load import KEPT_BYTES, NAMES, Load
+from traced.load import TracedLoad
+from traced.operations import Operations
+from traced.sites import TracedWorld
 from trials import Trials
 from world import PATIENCE, Stuck, World
 
 OUT, END, SEED, KINDS = Path(sys.argv[1]), float(sys.argv[2]), sys.argv[3], sys.argv[4].split(",")
-IS_REPLICATED = "@" in KINDS[0]
+IS_CONVERTED, IS_TRACED = "@" in KINDS[0], "+" in KINDS[0]
+FAULTS = Operations if IS_TRACED else Failovers if IS_CONVERTED else Trials
+FIRST_ROUND = 300  # How long the turns may go on past END, until each kind has had one.
 OVERTIME = 240  # For the last fault and the last reading.
 ENDINGS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGALRM
 OUT.mkdir(0o755)
@@ -38,16 +43,16 @@ def note(kind, /, **fields):
 
 def turns():
     """The seed deals the kinds, in rounds. Each turn goes to the first site that asks."""
-    if IS_REPLICATED:
+    if IS_CONVERTED:
         yield "convert", random.Random(f"{SEED}/{OUT.name}")
     rng = random.Random(SEED)
     for number, kind in enumerate(
             itertools.chain.from_iterable(rng.sample(KINDS, len(KINDS))
                                           for _ in itertools.count())):
-        if time.time() > END:
+        if time.time() > END + FIRST_ROUND * (number < len(KINDS)):
             return
         try:
-            (OUT.parent / f"turns/{'r' * IS_REPLICATED}{number}").mkdir()
+            (OUT.parent / f"turns/{KINDS[0]}-{number}").mkdir()
         except FileExistsError:
             continue
         yield kind, random.Random(f"{SEED}/{number}")
@@ -57,9 +62,9 @@ def cause_faults():
     for kind, rng in turns():
         note("fault", name=kind)
         print(f"{END - time.time():5.0f} s left, {OUT.name}: {kind}", flush=True)
-        faults = (Failovers if IS_REPLICATED else Trials)(world, load, rng)
+        faults = FAULTS(world, load, rng)
         try:
-            faults.strike(kind) if IS_REPLICATED else getattr(faults, kind)()
+            faults.strike(kind)
         finally:
             note("mended")
         # Or else the next one hits the recovery.
@@ -70,10 +75,9 @@ def cause_faults():
 def report(stuck):
     print(f"{OUT.name} is stuck: {stuck}", flush=True)
     note("stuck", promise=stuck.promise, what=str(stuck))
-    load.ask_health()
     note(
         "diagnosis", text="\n".join("".join(world.command(*words, timeout=5)[1:])
-                                    for words in (["ps"], ["shard", "list"])))
+                                    for words in (["ps"], ["shard", "list"], ["status"])))
 
 
 def restart_all():
@@ -100,7 +104,7 @@ def collect():
             note("queue", srv=server, q=queue, length=length, left=left, aside=aside["messages"])
     insist("storage", "ls", "--server", "storage-0")
     root = world.machines["files"].disk.folder / "storage-0/files"
-    if IS_REPLICATED:
+    if IS_CONVERTED:
         (root := OUT / "files").mkdir()
         insist("storage", "get", "--recursive", "--server", "storage-0", "/.", root)
     note(
@@ -152,6 +156,7 @@ def run():
     except Stuck as stuck:  # A power cycle may free it, so that its data can still be read.
         status = 1
         report(stuck)
+        load.ask_health()
         note("fault", name="rescue")
         world.mend()
         restart_all()
@@ -163,7 +168,24 @@ def run():
         status or await_parts()
     except Stuck as stuck:
         report(stuck)
+        load.ask_health()
     return status
+
+
+def run_traced():
+    try:
+        load.begin()
+        cause_faults()
+        load.finish(restart_all)
+        note("collected")
+        return 0
+    except Stuck as stuck:
+        report(stuck)
+        return 1
+    finally:
+        world.save_logs()
+        load.close()
+        note("traced", record=load.record)
 
 
 def give_up(number, _):
@@ -174,13 +196,17 @@ def give_up(number, _):
 
 for number in ENDINGS:
     signal.signal(number, give_up)
-signal.alarm(int(END - time.time()) + OVERTIME)
-note("run", seed=SEED, names=NAMES, kept_bytes=KEPT_BYTES)
+signal.alarm(int(END - time.time()) + FIRST_ROUND + OVERTIME)
+note("run", seed=SEED, names=[] if IS_TRACED else NAMES, kept_bytes=KEPT_BYTES)
 world, status = None, 2
 try:
-    world = World(OUT, note)
-    load = Load(world, SEED, random.Random(SEED + OUT.name))
-    status = run()
+    if IS_TRACED:
+        world = TracedWorld(OUT, note, is_replicated=KINDS[0].endswith("+replicated"))
+        load = TracedLoad(world)
+    else:
+        world = World(OUT, note)
+        load = Load(world, SEED, random.Random(SEED + OUT.name))
+    status = run_traced() if IS_TRACED else run()
     note("end")
 except Exception:
     traceback.print_exc()

@@ -19,7 +19,7 @@ full_then_power wipe_node wipe_two wipe_while_down old_node old_while_down old_s
 rebind freeze kill_programs cut_then_power pause disk_fails rot_node old_server_all_restart
 down_while_cut orphans duel old_after_repair amnesia cut_commands checkpoint_then_power
 restart_servers kill_parts slow_cpu nothing node_disks_fail_in_sync
-server_disks_fail_in_sync""".split()
+server_disks_fail_in_sync power_keeps_journal""".split()
 
 # The units that are shipped give each start of a part a mount namespace.
 NEW_MOUNT_NAMESPACE = ["unshare", "--mount", "--propagation", "slave"]
@@ -48,7 +48,10 @@ class Faults:
         self.world, self.load, self.rng, self.nodes = world, load, rng, world.nodes
         self.settle, self.start = load.settle, load.start
         self.all = list(world.machines.values())
-        self.stores = [world.machines[name] for name in ("files", "books", "pg", "redis")]
+        self.stores = [m for m in self.all if m.name in ("files", "locks", "books", "pg", "redis")]
+
+    def strike(self, kind):
+        getattr(self, kind)()
 
     def wait(self, low=1, high=5):
         time.sleep(self.rng.uniform(low, high))
@@ -154,6 +157,14 @@ class Faults:
         for _ in range(3):
             self.wait(0.1, 1.5)
             self.cycle(self.pick(self.all, self.rng.randint(2, len(self.all))), 0)
+
+    def power_keeps_journal(self):
+        """Files keep the names and sizes that were not synced, but not the bytes."""
+        for machine in self.all:
+            machine.disk.keeps_journal = True
+        self.power_in_recovery()
+        for machine in self.all:
+            machine.disk.keeps_journal = False
 
     def stall(self):
         machines = self.pick(self.all, 3)
@@ -371,9 +382,12 @@ class Faults:
     def old_server_all_restart(self):
         self.old_server(restart=self.all)
 
-    def wipe_server(self):
+    def wipe_server(self, restart=()):
         self.wrong_disk(self.pick([m for m in self.stores if m.name != "pg"], 2),
-                        lambda disk: disk.blank())
+                        lambda disk: disk.blank(), restart)
+
+    def wipe_server_all_restart(self):
+        self.wipe_server(restart=self.all)
 
     def rebind(self):
         scratch = self.world.machines["scratch"]

@@ -15,12 +15,14 @@ from collections import Counter, defaultdict
 from pathlib import Path
 from types import SimpleNamespace
 
-from spoil import SPOILERS
+from spoil import SPOILERS, TRACED_SPOILERS
+from traced.judge_operations import OperationsJudge
 
 PROMISES = dict(
     re.findall(r"^\| (\d+) \| `([\w-]+)` \|[^|]*\|[^|]*\| Judge",
                Path(__file__).resolve().with_name("promises.md").read_text(), re.M))
 PROMISES = {name: int(number) for number, name in PROMISES.items()}
+ONLY_TRACED = set(PROMISES) - {promise for promise, _ in SPOILERS.values()}
 # These say what happens at a resume, so a site at which there was none has not tested them.
 NEED_A_RESUME = """instant history results order handles clock sleeps input sockets signals identity
 grants""".split()
@@ -161,10 +163,14 @@ class Judge:
         self.step, self.steps, self.by_tag = None, defaultdict(set), record.by_tag
         self.failures = []
 
+    def applicable_steps(self):
+        if self.r.notes["traced"]:
+            return ["recoveries"] + ["traces"] * bool(self.r.notes["collected"])
+        return self.STEPS + [
+            step for step, roles in self.STEPS_ON_DATA.items() if self.r.explains(*roles.split())]
+
     def run(self, steps=None):
-        for self.step in steps or self.STEPS + [
-                step for step, roles in self.STEPS_ON_DATA.items()
-                if self.r.explains(*roles.split())]:
+        for self.step in steps or self.applicable_steps():
             try:
                 getattr(self, self.step)()
             except (LookupError, ValueError, TypeError, AttributeError) as error:
@@ -224,6 +230,13 @@ class Judge:
             for first, second in pairs(calls):
                 self.need(promise, first.n < second.n, where, "has", first.tag, "before",
                           second.tag)
+
+    def traces(self):
+        judge = OperationsJudge(self.r.notes["traced"][0]["record"])
+        for promise, count in judge.exercised().items():
+            self.need(promise, True, counts=count)
+        for promise, what in judge.violations():
+            self.need(promise, False, what, counts=False)
 
     def chains(self):
         seen = defaultdict(dict)
@@ -919,15 +932,14 @@ class Judge:
                       "effects of", note)
 
 
-def spoil_one(record, judge, name):
+def spoil_one(record, judge, promise, spoil):
     """In a child: 0 if that spoiled record shows a new violation, 1 if not, and 2 if the record has
     nothing to spoil so."""
-    promise, spoil = SPOILERS[name]
     try:
         spoil(record)
     except (StopIteration, LookupError):
         return 2
-    steps = [step for step in [*Judge.STEPS, *Judge.STEPS_ON_DATA] if step in judge.steps[promise]]
+    steps = [step for step in judge.applicable_steps() if step in judge.steps[promise]]
     return int(not any(
         set(Judge(record).run([step]).broken[promise]) - set(judge.broken[promise])
         for step in steps))
@@ -943,14 +955,15 @@ def judge_site(folder):
     for promise in NEED_A_RESUME * (not resumes):
         judge.checks[promise] = 0
     results, children = {}, {}
-    for name in [name for name, (promise, _) in SPOILERS.items() if judge.checks[promise]
+    spoilers = TRACED_SPOILERS if notes["traced"] else SPOILERS
+    for name in [name for name, (promise, _) in spoilers.items() if judge.checks[promise]
                  ] + [None] * 4:
         if children and (len(children) == 4 or not name):
             child, status = os.wait()
             results[children.pop(child)] = os.waitstatus_to_exitcode(status)
         if name and (child := os.fork()) == 0:  # It spoils its own copy.
             try:
-                os._exit(spoil_one(record, judge, name))
+                os._exit(spoil_one(record, judge, *spoilers[name]))
             finally:
                 os._exit(1)
         elif name:
@@ -959,9 +972,12 @@ def judge_site(folder):
              if not notes["end"] else "its final data could not be read" if not notes["collected"]
              else f"what {' '.join(record.unfinished[:5])} last did is not known"
              if record.unfinished else "; ".join(judge.failures))
+    traced_calls = {event["stamp"] for note in notes["traced"] for life in note["record"]["lives"]
+                    for event in life if "op" in event}
     return SimpleNamespace(
+        is_traced=bool(notes["traced"]),
         name=folder.name, checks=judge.checks, broken=dict(judge.broken), spoiled=results,
-        doubt=doubt, counts=Counter(calls=len(record.calls), resumes=resumes,
+        doubt=doubt, counts=Counter(calls=len(record.calls) + len(traced_calls), resumes=resumes,
                                     cuts=len(notes["boot"]), lost=sum(note["lost"]
                                                                       for note in notes["boot"]),
                                     hiccups=len(notes["hiccup"])),
@@ -970,8 +986,8 @@ def judge_site(folder):
 
 def main(out):
     gc.disable()
-    with multiprocessing.get_context("fork").Pool(3, maxtasksperchild=1) as pool:
-        sites = pool.map(judge_site, sorted(out.glob("site-*")), 1)
+    with multiprocessing.get_context("fork").Pool(4, maxtasksperchild=1) as pool:
+        sites = pool.map(judge_site, sorted(out.glob("site-*"), reverse=True), 1)[::-1]
 
     def total(field):
         return sum((getattr(site, field) for site in sites), Counter())
@@ -998,7 +1014,10 @@ def main(out):
             f"{checks[promise]} events"}.get(verdict, "")
         print(f"{number:3} {promise:20} {verdict}{': ' * bool(detail)}{' '.join(detail.split())}")
         verdicts[verdict] += 1
-        if verdict == "held" and not any(SPOILERS[name][0] == promise for name in caught):
+        needs_proof = promise in ONLY_TRACED or any(
+            site.checks[promise] for site in sites if not site.is_traced)
+        if verdict == "held" and needs_proof and not any(
+                (SPOILERS | TRACED_SPOILERS)[name][0] == promise for name in caught):
             doubts.append(f"no spoiled record tested the check of {promise}")
     (out /
      "violations").write_text("".join(f"{promise} at {site.name}: {report}\n" for site in sites

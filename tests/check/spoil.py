@@ -4,6 +4,9 @@ a new violation."""
 import copy
 from types import SimpleNamespace
 
+import traced.spoil
+import traced.spoil_operations
+
 
 def first(r, op, **fields):
     return r.of(op, **fields)[0]
@@ -295,3 +298,10 @@ SPOILERS = {
     expectation("abandoned-waits"),
     "an outcome lost to a handler":
     expectation("interrupted-calls"), }
+# Each needs the whole judge, so a run tries one for each promise that has none above.
+# test_traced.py tries them all.
+TRACED_SPOILERS = {
+    f"traced: {spoil.__name__}":
+    (promise, lambda r, spoil=spoil: spoil(r.notes["traced"][0]["record"]))
+    for promise, (spoil, *_) in (traced.spoil_operations.SPOILERS | traced.spoil.SPOILERS).items()
+    if promise not in dict(SPOILERS.values())}

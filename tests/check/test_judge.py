@@ -1,15 +1,11 @@
 """The judge, on records that are made up."""
 
 import json
-import runpy
-from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from judge import Judge, Record
 
-# The audit has a module of the same name, so this one is not imported.
-JUDGE = runpy.run_path(str(Path(__file__).with_name("judge.py")))
-Judge, Record = JUDGE["Judge"], JUDGE["Record"]
 DOWN = 100
 
 

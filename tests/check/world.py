@@ -15,9 +15,10 @@ import struct
 import subprocess
 import threading
 import time
+from collections import namedtuple
 from pathlib import Path
 
-PREFIX = Path(os.environ["PERDURE_PREFIX"]).resolve()
+PREFIX = Path(os.environ.get("PERDURE_PREFIX", "/usr/local")).resolve()
 PERDURE = str(PREFIX / "bin/perdure")
 DISK_MIB = int(os.environ.get("CHECK_DISK_MIB", 4000))
 CGROUP = os.environ.get("CHECK_CGROUP")
@@ -36,7 +37,8 @@ LAYOUT = {
     "scratch": ["storage-1", "ledger-2"],  # Its data is thrown away now and then.
     # For the trials, so that what they destroy hides nothing else.
     "annex": ["storage-2", "ledger-3", "queue-2"], }
-FREEZE, THAW, SHUTDOWN, NO_LOG_FLUSH = 0xC0045877, 0xC0045878, 0x8004587D, 2
+FREEZE, THAW, SHUTDOWN, LOG_FLUSH, NO_LOG_FLUSH = 0xC0045877, 0xC0045878, 0x8004587D, 1, 2
+Said = namedtuple("Said", "status output errors")
 
 
 class Stuck(Exception):
@@ -108,7 +110,7 @@ class Disk:
     def __init__(self, folder, shelf, options):
         self.folder, self.shelf, self.image, self.stalled = folder, shelf, shelf / "now.img", False
         self.options, self.throttled = options, None
-        self.failed = False
+        self.failed, self.keeps_journal = False, False
         folder.mkdir()
         shelf.mkdir()
         self._format(f"{shelf}.img", f"{3 * DISK_MIB}M", "-O", "^has_journal")
@@ -134,9 +136,10 @@ class Disk:
            self.folder)
 
     def lose_power(self):
-        """Drops all that was not synced."""
+        """Drops all that was not synced. With `keeps_journal`, names and sizes stay."""
         with contextlib.suppress(OSError):  # It has failed already.
-            control_loop_mount(self.folder, SHUTDOWN, argument=NO_LOG_FLUSH)
+            control_loop_mount(self.folder, SHUTDOWN,
+                               argument=LOG_FLUSH if self.keeps_journal else NO_LOG_FLUSH)
 
     def fail_in_sync(self):
         """The device stalls, and then fails all that waits and all that follows, until `unmount`.
@@ -209,7 +212,7 @@ class Machine:
 
     def __init__(self, world, number, name, parts):
         self.world, self.number, self.name, self.parts = world, number, name, parts
-        self.host = f"192.0.2.{number + 1}"
+        self.host, self.rack = f"192.0.2.{number + 1}", number % 5
         self.disk = Disk(world.site / name, world.memory / name, ",discard" * (name[0] == "n"))
         self.lock, self.running, self.started = threading.RLock(), {}, {}
         self.holder, self.supervised, self.probe = None, False, None
@@ -366,13 +369,68 @@ class Machine:
             self.world.note("on", machine=self.name)
 
 
-class World:
+class Site:
+    """Gives commands to the site in the folder `site`."""
+
+    program = PERDURE
+
+    def environment(self):
+        return {**os.environ, "PERDURE_DIR": str(self.site)}
+
+    def command(self, *words, timeout=30, on=None, text=None, stdin=subprocess.DEVNULL):
+        """Runs `perdure`, and gives its status, output and errors. The status is -1 if it took too
+        long."""
+        run = subprocess.Popen([*(on.enter() if on else []), self.program, *map(str, words)],
+                               encoding="latin-1", env=self.environment(),
+                               stdin=subprocess.PIPE if text else stdin, stdout=subprocess.PIPE,
+                               stderr=subprocess.PIPE)
+        try:
+            output, errors = run.communicate(text, timeout)
+            return Said(run.returncode, output, errors)
+        except subprocess.TimeoutExpired:
+            run.kill()  # It is not waited for, since a stalled disk may hold it.
+            return Said(-1, "", f"no answer in {timeout:.0f} s")
+
+    def insist(self, *words, promise="progress", patience=PATIENCE, **options):
+        """Repeats a command until it succeeds, and gives its output."""
+        deadline = time.time() + patience
+        while time.time() < deadline:
+            status, output, errors = self.command(*words, **options)
+            if status == 0:
+                return output
+            time.sleep(0.5)
+        raise Stuck(
+            promise,
+            f"`perdure {' '.join(map(str, words[:4]))}` has failed for {patience} s: {errors}")
+
+
+class World(Site):
 
     def __init__(self, out, note):
-        self.out, self.note, self.memory, self.site = out, note, out / "memory", out / "memory/site"
+        self._prepare(out, note)
         nobody = pwd.getpwnam("nobody")
         self.as_nobody = [
             "setpriv", f"--reuid={nobody.pw_uid}", f"--regid={nobody.pw_gid}", "--clear-groups"]
+        self.machines = {
+            name: Machine(self, number, name, LAYOUT[name])
+            for number, name in enumerate(LAYOUT)}
+        self.nodes = [self.machines[f"n{i}"] for i in range(5)]
+        data = self.machines["pg"].disk.folder / "db"
+        data.mkdir()
+        os.chown(data, nobody.pw_uid, nobody.pw_gid)
+        sh(*self.as_nobody, postgres_tool("initdb"), "-D", data, "-U", "check", "-E", "UTF8", "-A",
+           "trust", "--no-locale", "--no-sync", cwd="/")
+        (data / "pg_hba.conf").write_text("host all all 192.0.2.0/24 trust\n")
+        sh("sync", "-f", data)
+        self.new_key()
+        self.describe()
+        for machine in self.machines.values():
+            machine.plug_in()
+            machine.power_on()
+        threading.Thread(target=self._supervise, daemon=True).start()
+
+    def _prepare(self, out, note):
+        self.out, self.note, self.memory, self.site = out, note, out / "memory", out / "memory/site"
         (out / "logs").mkdir()
         self.memory.mkdir()
         sh("mount", "-t", "tmpfs", "-o", "size=20G,mode=755", "check", self.memory)
@@ -385,42 +443,27 @@ class World:
             "ip", "-batch", "-",
             input="link set lo up\nlink add hub address 02:00:00:00:00:fe type bridge\n"
             f"addr add {HUB}/24 dev hub\nlink set hub up\n")
-        self.machines = {
-            name: Machine(self, number, name, LAYOUT[name])
-            for number, name in enumerate(LAYOUT)}
-        self.nodes = [self.machines[f"n{i}"] for i in range(5)]
-        data = self.machines["pg"].disk.folder / "db"
-        data.mkdir()
-        os.chown(data, nobody.pw_uid, nobody.pw_gid)
-        sh(*self.as_nobody, postgres_tool("initdb"), "-D", data, "-U", "check", "-E", "UTF8", "-A",
-           "trust", "--no-locale", "--no-sync", cwd="/")
-        (data / "pg_hba.conf").write_text("host all all 192.0.2.0/24 trust\n")
-        sh("sync", "-f", data)
-        self._describe()
-        for machine in self.machines.values():
-            machine.plug_in()
-            machine.power_on()
-        threading.Thread(target=self._supervise, daemon=True).start()
 
-    def _describe(self):
+    def new_key(self):
         (self.site / "key").touch(0o600)
         (self.site / "key").write_text(secrets.token_hex(32) + "\n")
-        text = 'version = 1\nkey = "key"\nshards = 10\nrepair_after_s = 8\nbalance_after_s = 5\n'
-        text += "pinned = true\n"
-        for m in self.machines.values():
-            if m.name not in ("pg", "redis"):
-                text += (f'[[machine]]\nname = "{m.name}"\nrack = "rack-{m.number % 5}"\n'
-                         f'host = "{m.host}"\n'
-                         f'port = 11000\ndir = "{m.name}"\nparts = {m.parts}\n')
-        text += (f'[postgres]\nledger-1 = "postgresql://check@{self.machines["pg"].host}/postgres'
-                 '?sslmode=disable"\n')
-        text += f'[redis]\nqueue-1 = "redis://{self.machines["redis"].host}:6379/0"\n'
-        (self.site / "site.toml").touch(0o600)
-        (self.site / "site.toml").write_text(text)
-        os.environ["PERDURE_DIR"] = str(self.site)
 
-    def environment(self):
-        return {**os.environ, "PERDURE_DIR": str(self.site)}
+    def write_site_file(self, settings, machines, more=lambda machine: "", tables=""):
+        (draft := self.site / "site.new").touch(0o600)
+        draft.write_text(f'version = 1\nkey = "key"\n{settings}\n' + "".join(
+            f'[[machine]]\nname = "{m.name}"\nrack = "rack-{m.rack}"\nhost = "{m.host}"\n'
+            f'port = 11000\ndir = "{m.name}"\nparts = {m.parts}\n{more(m)}'
+            for m in machines) + tables)
+        draft.rename(self.site / "site.toml")
+
+    def describe(self):
+        self.write_site_file(
+            "shards = 10\nrepair_after_s = 8\nbalance_after_s = 5\npinned = true",
+            [m for m in self.machines.values() if m.name not in ("pg", "redis")],
+            tables=f'[postgres]\nledger-1 = "postgresql://check@{self.machines["pg"].host}/postgres'
+            '?sslmode=disable"\n'
+            f'[redis]\nqueue-1 = "redis://{self.machines["redis"].host}:6379/0"\n')
+        os.environ["PERDURE_DIR"] = str(self.site)
 
     def _supervise(self):
         while machines := list(self.machines.values()):
@@ -442,32 +485,6 @@ class World:
             input="add table bridge cuts\ndelete table bridge cuts\ntable bridge cuts {\n"
             f"chain cuts {{\ntype filter hook forward priority 0\n{rules}}}\n"
             f"chain answers {{\ntype filter hook input priority 0\n{answers}}}\n}}\n")
-
-    def command(self, *words, timeout=30, on=None, text=None, stdin=subprocess.DEVNULL):
-        """Runs `perdure`, and gives its status, output and errors. The status is -1 if it took too
-        long."""
-        run = subprocess.Popen([*(on.enter() if on else []), PERDURE, *map(str, words)],
-                               encoding="latin-1", env=self.environment(),
-                               stdin=subprocess.PIPE if text else stdin, stdout=subprocess.PIPE,
-                               stderr=subprocess.PIPE)
-        try:
-            output, errors = run.communicate(text, timeout)
-            return run.returncode, output, errors
-        except subprocess.TimeoutExpired:
-            run.kill()  # It is not waited for, since a stalled disk may hold it.
-            return -1, "", f"no answer in {timeout:.0f} s"
-
-    def insist(self, *words, promise="progress", patience=PATIENCE, **options):
-        """Repeats a command until it succeeds, and gives its output."""
-        deadline = time.time() + patience
-        while time.time() < deadline:
-            status, output, errors = self.command(*words, **options)
-            if status == 0:
-                return output
-            time.sleep(0.5)
-        raise Stuck(
-            promise,
-            f"`perdure {' '.join(map(str, words[:4]))}` has failed for {patience} s: {errors}")
 
     def mend(self):
         """Ends every fault that a stuck site has left in place, but for power cuts."""
@@ -511,17 +528,8 @@ class SmallSite(World):
         self.machines[name] = machine
         return machine
 
-    def new_key(self):
-        (self.site / "key").touch(0o600)
-        (self.site / "key").write_text(secrets.token_hex(32) + "\n")
-
     def describe(self):
-        (self.site / "site.toml").touch(0o600)
-        (self.site /
-         "site.toml").write_text('version = 1\nkey = "key"\nshards = 6\npinned = true\n' +
-                                 "".join(f'[[machine]]\nname = "{m.name}"\nrack = "rack-{m.rack}"\n'
-                                         f'host = "{m.host}"\nport = 11000\ndir = "{m.name}"\n'
-                                         f'parts = {m.parts}\n' for m in self.machines.values()))
+        self.write_site_file("shards = 6\npinned = true", self.machines.values())
 
     def shards_have(self, patience, fits=lambda shard: shard["state"] == "ok"):
         """Whether every shard is `ok`, or fits, within that time."""

@@ -18,70 +18,70 @@ def options_for(limits):
 
 
 class Relays:
-    def __init__(self, bench):
-        self.bench = bench
+    def __init__(self, load):
+        self.load, self.world = load, load.world
         self.runs = {}
         self.followers = {}
         self.limits = dict.fromkeys(NAMES[2:], FIRST_LIMITS)
 
     def command(self, fails):
-        return ["/usr/bin/python3", "-B", self.bench.folder / "code" / "relay.py", fails]
+        return [*self.load.program("relay"), fails]
 
     @contextlib.contextmanager
     def changing_limits(self, name, limits):
         change = {"name": name, "start": time.time(), "limits": limits}
         yield options_for(limits)
         self.limits[name] = limits
-        self.bench.record["limits"].append({**change, "end": time.time()})
+        self.load.record["limits"].append({**change, "end": time.time()})
 
     def launch(self, name, *options):
-        options += ("--env", f"AUDIT_NAME={name}", "--env", "AUDIT_RELEASE=0")
+        options += ("--env", f"CLIENT={name}", "--env", "RELEASE=0")
         if NAMES.index(name) % 2:
             options += ("--parallel=2",)
         with (self.changing_limits(name, self.limits[name]) if name in self.limits
               else contextlib.nullcontext([])) as kept:
-            self.runs[name] = self.bench.start(name, [*options, *kept], self.command("never"))
-        with (self.bench.folder / f"{name}.out").open("w") as out:
-            with (self.bench.folder / f"{name}.err").open("w") as err:
-                self.followers[name] = self.bench.spawn("logs", "-f", name, stdout=out, stderr=err)
+            self.runs[name] = self.load.start(name, [*options, *kept], self.command("never"))
+        with (self.load.folder / f"{name}.out").open("w") as out:
+            with (self.load.folder / f"{name}.err").open("w") as err:
+                self.followers[name] = self.load.spawn("logs", "-f", name, stdout=out, stderr=err)
 
     def sample(self, name, **more):
         """Gives whether all could be read."""
         sample = {"name": name, "run": self.runs[name], "start": time.time(), **more}
-        folder = self.bench.folder / "saved"
-        results = [self.bench.attempt(*words) for words in (
+        folder = self.load.folder / "saved"
+        results = [self.world.attempt(*words) for words in (
             ["retain", name, "--json"], ["logs", name], ["journal", name, "log", "--into", folder])]
-        if any(result.returncode for result in results):
+        if any(result.status for result in results):
             return False
         shown, logs, journal = results
-        self.bench.record["kept"].append({
-            **sample, "end": time.time(), "shown": json.loads(shown.stdout)["processes"][0],
-            "output": logs.stdout, "errors": logs.stderr,
-            "offset": json.loads(journal.stdout)["start"],
+        self.load.record["kept"].append({
+            **sample, "end": time.time(), "shown": json.loads(shown.output)["processes"][0],
+            "output": logs.output, "errors": logs.errors,
+            "offset": json.loads(journal.output)["start"],
             "journal": (folder / name / "log").read_text()})
         return True
 
     def finish(self, name):
         """Once it has ended."""
-        status = self.bench.attempt("wait", name).returncode
+        status = self.world.attempt("wait", name).status
         follower = self.followers[name]
-        self.bench.until(lambda: follower.poll() is not None, f"`logs -f {name}` to end")
-        self.bench.until(lambda: self.sample(name, is_last=True), f"the streams of {name}")
-        self.bench.record["relays"].append({
+        self.load.until(lambda: follower.poll() is not None, f"`logs -f {name}` to end")
+        self.load.until(lambda: self.sample(name, is_last=True), f"the streams of {name}")
+        self.load.record["relays"].append({
             "name": name, "run": self.runs[name], "status": status, "end": time.time(),
             "follower": follower.returncode,
-            "output": (self.bench.folder / f"{name}.out").read_text(),
-            "errors": (self.bench.folder / f"{name}.err").read_text()})
+            "output": (self.load.folder / f"{name}.out").read_text(),
+            "errors": (self.load.folder / f"{name}.err").read_text()})
 
     def await_limits(self, name):
         """Of an ended relay, an age leaves nothing, and a size at most half as much again."""
         def is_within():
-            shown = self.bench.json("retain", name)["processes"][0]
+            shown = self.world.json("retain", name)["processes"][0]
             limits = self.limits[name]
             return all(shown[f"{kind}_bytes"] <= (0 if limits[f"keep_{kind}_s"]
                                                   else 1.5 * limits[f"keep_{kind}_bytes"])
                        for kind in ("output", "journal"))
-        self.bench.until(is_within, f"{name} to come within its limits")
+        self.load.until(is_within, f"{name} to come within its limits")
 
     def stop_following(self):
         for follower in self.followers.values():

@@ -1,4 +1,4 @@
-"""Checks a record against the promises. docs/guarantees.md says what each name means.
+"""Checks the record of a traced load against promises.md.
 
 A run is one `perdure run`. Its *history* is the chain of events that ends with its last one. For a
 run that was killed, the chain ends with the last event that the outside has seen.
@@ -9,9 +9,13 @@ from collections import Counter, defaultdict
 
 # The promise that each kind of effect falls under.
 PROMISES = {"print": "output", "print_error": "output", "journal": "journals",
-            "journal_file": "journals", "append": "once", "child": "once", "create": "once",
-            "transfer": "once", "flock": "locks", "lockf": "locks", "send": "sockets",
-            "orphan": "children"}
+            "journal_file": "journals", "append": "once-files", "child": "once-files",
+            "create": "once-names", "transfer": "once-transfers", "flock": "locks",
+            "lockf": "locks", "send": "sockets", "orphan": "children"}
+# The promise that each other kind of request tests.
+TESTED_BY = {"held": "handles", "overwrite": "order", "enqueue": "queues", "acquire": "leases",
+             "sleep": "sleeps", "borrow": "poison-job", "read": "input", "identity": "identity",
+             "deadline": "wall-clock", "move": "working-folder"}
 # The only errors that are right answers. The site's disks are never lost or full.
 ALLOWED = {"transfer": {"ECANCELED", "ENOLCK", "EALREADY", "EEXIST"},
            "take": {"ETIMEDOUT"}, "dequeue": {"ETIMEDOUT"},
@@ -114,7 +118,7 @@ class Judge:
             ask, error = self.events[stamp], answer.get("error")
             has_cause = ask.get(CAUSES.get(error, "op"))
             if error and not (has_cause and error in ALLOWED.get(ask["op"], ())):
-                yield "progress", f"{error} for {ask}"
+                yield "refusals", f"{error} for {ask}"
 
     def check_one_history(self):
         for event in self.exposed():
@@ -136,7 +140,7 @@ class Judge:
                     yield PROMISES[op], f"{place} has {stamp!r} twice, or unasked: {ask}"
                     continue
                 if "error" in self.outcomes.get(stamp, {}) and op not in UNKNOWN:
-                    yield "once", f"a refused call had its effect: {ask}"
+                    yield PROMISES[op], f"a refused call had its effect: {ask}"
                 writer = ask["run"], ask["thread"]
                 if op not in ("create", "send") and latest.get(writer, 0) > self.depth[stamp]:
                     yield "order", f"{place} is out of order at {ask}"
@@ -165,10 +169,10 @@ class Judge:
                 yield PROMISES[place.split("/")[0]], f"{place} lost bytes that had been read"
             seen[place] = text
         if OUTSIDE_LINE.findall(self.record["final"]["append"]) != self.record["outside"]:
-            yield "once", "another program's appends were overwritten"
+            yield "host-appends", "another program's appends were overwritten"
         for stamp in self.record["drafts"]:
             if self.events.get(stamp, {}).get("run") in [None, *self.record["exits"]]:
-                yield "once", f"the draft {stamp} was left"
+                yield "once-names", f"the draft {stamp} was left"
 
     def check_results(self):
         """In every life, a result is what the final data says that it was."""
@@ -177,9 +181,9 @@ class Judge:
             moved += self.events.get(entry["memo"], {}).get("cents", OUTSIDE_CENTS)
             truth[entry["memo"]] = [entry["id"], self.record["money"] - moved, moved]
         if self.record["balances"] != [self.record["money"] - moved, moved]:
-            yield "once", f"the balances {self.record['balances']} do not follow from the transfers"
+            yield "once-transfers", f"no transfers explain the balances {self.record['balances']}"
         if self.record["openings"] != [["bank", self.record["money"]]]:
-            yield "once", f"the opening balances are {self.record['openings']}"
+            yield "once-transfers", f"the opening balances are {self.record['openings']}"
         for place, text in self.record["final"].items():
             end = 0
             for line in text.splitlines(keepends=True) if place.startswith("journal/") else []:
@@ -274,13 +278,13 @@ class Judge:
         for run, history in self.histories.items():
             for before, event in zip(history, history[1:]):
                 if event["clock"] < before["clock"]:
-                    yield "time", f"the clock went back: {event}"
+                    yield "clock", f"the clock went back: {event}"
         for ask, answer in self.asks("sleep", "take", "dequeue"):
             if answer and (ask["op"] == "sleep" or answer.get("error") == "ETIMEDOUT"):
                 lengths = (answer["clock"] - ask["clock"]) / 1e9, answer["at"] - ask["at"]
                 is_short = lengths[1] < ask["seconds"] - CLOCK_ERROR_S and not ask.get("late")
                 if lengths[0] < ask["seconds"] or is_short:
-                    yield "time", f"it ended after only {lengths}: {ask}"
+                    yield "sleeps", f"it ended after only {lengths}: {ask}"
         for fault in self.record["faults"]:
             yield from self.charged_outages(*fault["dark"]) if "dark" in fault else ()
 
@@ -294,7 +298,7 @@ class Judge:
                 # The second's clock was read after the first was traced.
                 up_s = after[0]["at"] - before[0]["at"] - (end - start)
                 if (after[0]["clock"] - before[1]["clock"]) / 1e9 > up_s + CLOCK_ERROR_S:
-                    yield "time", f"an outage was charged to the clock: {after[0]}"
+                    yield "outage", f"an outage was charged to the clock: {after[0]}"
 
     def check_commands(self):
         commands = self.record["commands"]
@@ -302,12 +306,12 @@ class Judge:
             for run in command["runs"]:
                 if command["command"] in ("checkpoint", "pause", "down"):
                     yield from self.stale_restores(command, run)
-                if command["command"] in ("kill", "pause"):
+                if promise := {"kill": "ended", "pause": "paused"}.get(command["command"]):
                     ends = [later["start"] for later in commands[number:]
                             if later["command"] == "resume" and run in later["runs"]]
                     for event in self.histories.get(run, []):
                         if command["end"] < event["at"] < min(ends, default=float("inf")):
-                            yield "commands", f"it went on after {command}: {event}"
+                            yield promise, f"it went on after {command}: {event}"
                             break
 
     def check_signals(self):
@@ -316,7 +320,7 @@ class Judge:
             least = statuses.count(0) if run in self.record["exits"] else 0
             count = sum(event.get("mark") == "signal" for event in history)
             if not least <= count <= len(statuses):
-                yield "commands", f"{run} got {count} signals, from commands that gave {statuses}"
+                yield "signals", f"{run} got {count} signals, from commands that gave {statuses}"
 
     def stale_restores(self, command, run):
         floor = max((self.depth[event["stamp"]] for event in self.histories.get(run, [])
@@ -330,14 +334,18 @@ class Judge:
         return [violation for name in dir(self) if name.startswith("check_")
                 for violation in getattr(self, name)()]
 
-    def counts(self):
-        asks = [event for event in self.events.values() if "op" in event]
-        faults, lives = self.record["faults"], self.record["lives"]
-        return {"seconds": round(faults[-1]["start"] - faults[0]["start"]) if faults else 0,
-                "lives": len(lives), "calls": len(asks),
-                "repeated_events": sum(map(len, lives)) - len(self.events),
-                "lost_events": len(self.events) - len(self.kept),
-                "ops": Counter(ask["op"] for ask in asks),
-                "errors": Counter(answer["error"] for answer in self.outcomes.values()
-                                  if "error" in answer),
-                "faults": Counter(fault["kind"] for fault in faults)}
+    def exercised(self):
+        """How many events put each promise to the test."""
+        ops = Counter(event.get("op") for event in self.events.values())
+        commands = Counter(entry["command"] for entry in self.record["commands"])
+        counts = Counter({
+            "instant": len(self.record["lives"]), "history": len(self.effects),
+            "results": len(self.places["transfer"]), "clock": len(self.kept),
+            "checkpoints": commands["checkpoint"], "ended": commands["kill"],
+            "paused": commands["pause"], "signals": len(self.record["signals"]),
+            "host-appends": len(self.record["outside"]),
+            "refusals": sum("error" in answer for answer in self.outcomes.values()),
+            "outage": sum("dark" in fault for fault in self.record["faults"])})
+        for op, promise in (PROMISES | TESTED_BY).items():
+            counts[promise] += ops[op]
+        return counts

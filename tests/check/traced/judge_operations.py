@@ -7,8 +7,8 @@ found. All that the relay has done to the outside must lie on it.
 from collections import Counter
 from itertools import accumulate, pairwise
 
-from judge import PROMISES, UNKNOWN
-from judge_mishaps import MishapsJudge
+from .judge import PROMISES, UNKNOWN
+from .judge_mishaps import MishapsJudge
 
 # What a write to the output counts for, besides its bytes.
 FRAME_BYTES = 4
@@ -89,7 +89,7 @@ class OperationsJudge(MishapsJudge):
             yield "upgrades", f"it kept /tmp, or should have been taken back: {start}"
         if launch_of(start) == launch_of(baton):
             if start["clock"] < baton["clock"]:
-                yield "time", f"an upgrade set the clock back: {start}"
+                yield "clock", f"an upgrade set the clock back: {start}"
             if release_of(start) <= release_of(baton) or old[0]["fails"] != "never":
                 yield "upgrades", f"{start['run']} may not follow {baton['run']}"
         elif old[0]["fails"] != "late":
@@ -234,16 +234,9 @@ class OperationsJudge(MishapsJudge):
             if set(replacement["running"]) != {replacement["installed"]}:
                 yield "releases", f"a part runs another release: {replacement}"
 
-    def counts(self):
-        operations = self.record["operations"]
-        asks = [event for event in self.events.values() if "language" in event]
-        return {**super().counts(),
-                "handovers": sum(len(chains) - 1 for chains in self.lineages.values()),
-                "blocking_transfers": Counter(ask["language"] for ask in asks),
-                "interrupted": sum(event.get("mark") == "interrupted"
-                                   for event in self.events.values()),
-                "moves": len(list(self.moves())),
-                "cut_samples": sum(sample["offset"] > 0 for sample in self.record["kept"]),
-                "commands": Counter(entry["command"] for entry in operations),
-                "commands_struck": sum(entry.get("was_struck", False) for entry in operations),
-                "commands_repeated": sum(len(entry.get("tries", [])) > 1 for entry in operations)}
+    def exercised(self):
+        return super().exercised() + Counter({
+            "upgrades": sum(len(chains) - 1 for chains in self.lineages.values()),
+            "retention": sum(sample["offset"] > 0 for sample in self.record["kept"]),
+            "drains": len(self.record["vacancies"]), "keys": len(self.record["rotations"]),
+            "releases": len(self.record["replacements"])})

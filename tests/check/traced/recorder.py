@@ -27,7 +27,7 @@ def node_at(connection):
 class Recorder:
     """`lives` holds, for each life, its events with the time at which the kernel took them."""
 
-    def __init__(self, path):
+    def __init__(self, path, host):
         self.lives = []
         self.ended = 0
         # When each `perdure run` last asked for a journal write, or for the end of a relay's round.
@@ -38,7 +38,7 @@ class Recorder:
         traces.bind(str(path))
         traces.listen(256)
         self.selector.register(traces, selectors.EVENT_READ, self.accept_life)
-        plain = socket.create_server(("127.0.0.1", 0), backlog=256)
+        plain = socket.create_server((host, 0), backlog=256)
         self.port = plain.getsockname()[1]
         self.selector.register(plain, selectors.EVENT_READ, self.accept_peer)
         self.stopping = False

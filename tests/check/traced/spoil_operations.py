@@ -1,8 +1,7 @@
-"""The audit's short form for upgrades and maintenance, and the proof that their judge can fail."""
+"""Spoiled records of the relays and of maintenance."""
 
-import audit
-from judge_operations import OperationsJudge
-from test_audit import change, events, holds_and_fails_when_spoiled
+from .judge_operations import OperationsJudge
+from .spoil import change, events
 
 
 def handover(record, name="r0"):
@@ -124,7 +123,7 @@ SPOILERS = {
     "upgrades": [go_on_past_the_point, lose_the_transfer_in_flight, let_an_old_thread_pay_late,
                  hide_the_journals_end, keep_tmp, upgrade_a_paused_process,
                  return_before_the_upgrade, pass_a_failed_upgrade],
-    "time": [set_the_clock_back],
+    "clock": [set_the_clock_back],
     "queues": [give_the_new_program_another_parcel],
     "output": [stop_following],
     "journals": [cut_without_limits],
@@ -133,10 +132,3 @@ SPOILERS = {
     "keys": [accept_the_old_key, keep_the_old_key],
     "releases": [keep_the_old_release],
 }
-
-
-def test_each_promise_holds_through_operations_and_fails_on_a_spoiled_record(tmp_path):
-    kinds = ["upgrade", "upgrade_fails_early", "retain", "drain"]
-    record = audit.make_record(tmp_path / "run", seed=1, seconds=0, workers=1,
-                               weights=dict.fromkeys(kinds, 1))
-    holds_and_fails_when_spoiled(record, tmp_path / "run", SPOILERS)

@@ -16,10 +16,10 @@ from pathlib import Path
 import perdure
 from worker import Clerk, call, chance, draining, finish, line, note
 
-NAME = os.environ["AUDIT_NAME"]
+NAME = os.environ["CLIENT"]
 # With `early` it fails before its first change, and with `late` after one round.
 FAILS = sys.argv[1]
-CALLS = ctypes.CDLL(str(Path(__file__).with_name("libaudit_calls.so")))
+CALLS = ctypes.CDLL(str(Path(__file__).with_name("libcheck_calls.so")))
 BATON = Path(f"/data/baton-{NAME}")
 BATON_BYTES = 17
 # More than the buffer that a blocking call first offers for its reply.
@@ -43,7 +43,7 @@ def pay_in_cpp():
     out = (ctypes.c_int64 * 4)()
 
     def act(stamp):
-        if error := CALLS.audit_transfer(stamp.encode(), chance.randrange(2), out):
+        if error := CALLS.check_transfer(stamp.encode(), chance.randrange(2), out):
             raise OSError(error, "")
         return out[:3]
     call("transfer", act, cents=1, language="c++")

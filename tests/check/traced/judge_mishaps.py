@@ -3,8 +3,8 @@
 import zlib
 from collections import Counter, defaultdict
 
-import inputs
-from judge import DELIVERIES_MAX, Judge
+from . import inputs
+from .judge import DELIVERIES_MAX, Judge
 
 # How far the wall clock may have moved against running time before the node must notice.
 WALL_SLACK_NS = 100 * 10**6
@@ -46,11 +46,11 @@ class MishapsJudge(Judge):
                 count = DELIVERIES_MAX if " nothing " in body else 1
                 found = sorted(takes[body].values()), batch["set_aside"].get(body)
                 if found != (list(range(1, count + 1)), None if body.endswith("ack") else count):
-                    yield "jobs", f"{body!r} had these deliveries, and was set aside at: {found}"
+                    yield "poison-job", f"{body!r} was delivered, and set aside, at: {found}"
         paid = Counter(self.events.get(stamp, {}).get("job") for stamp in self.places["transfer"])
         for job, count in paid.items():
             if job and count > 1:
-                yield "jobs", f"the job {job} was paid {count} times"
+                yield "poison-job", f"the job {job} was paid {count} times"
 
     def check_children(self):
         for ask, answer in self.asks("orphan"):
@@ -88,19 +88,19 @@ class MishapsJudge(Judge):
     def check_deadlines(self):
         for ask, (before, has_expired, after) in self.answered("deadline"):
             if after < ask["due_ns"] if has_expired else before > ask["due_ns"] + WALL_SLACK_NS:
-                yield "time", f"{ask} was kept by another clock: {before, has_expired, after}"
+                yield "wall-clock", f"another clock kept {ask}: {before, has_expired, after}"
 
     def check_working_folders(self):
         for ask, owner in self.answered("move"):
             if owner != ask["run"]:
-                yield "handles", f"the working folder became another one: {ask}"
+                yield "working-folder", f"the working folder became another one: {ask}"
 
     def check_interrupted_downs(self):
         for down in self.record["downs"]:
             moved = {event["run"] for event in self.events.values()
                      if down["end"] < event["at"] < down["end"] + AFTER_DOWN_S}
             if frozen := set(down["runs"]) - moved:
-                yield "commands", f"{frozen} stayed frozen after {down}"
+                yield "down-interrupted", f"{frozen} stayed frozen after {down}"
 
     def check_purges(self):
         for path in self.record["remains"]:
@@ -109,13 +109,10 @@ class MishapsJudge(Judge):
     def check_health(self):
         for look in self.record["health"]:
             if missed := set(look["dead"]) - set(look["named"]):
-                yield "health", f"status named no problem of {missed}: {look}"
+                yield "status-true", f"status named no problem of {missed}: {look}"
 
-    def counts(self):
-        return {**super().counts(),
-                "keyed": sum("key" in ask for ask, _ in self.asks("transfer")),
-                "paid_outside": len(self.record["paid_outside"]),
-                "locked_outside": sum(self.record.get("final", {}).get(place, "").count("outside")
-                                      for place in ("flock", "lockf")),
-                "set_aside": sum(len(batch["set_aside"]) for batch in self.record["chores"]),
-                "downs_cut_short": sum(down["status"] != 0 for down in self.record["downs"])}
+    def exercised(self):
+        return super().exercised() + Counter({
+            "payments": sum("key" in ask for ask, _ in self.asks("transfer")),
+            "purges": len(self.record["chores"]), "status-true": len(self.record["health"]),
+            "down-interrupted": sum(down["status"] != 0 for down in self.record["downs"])})

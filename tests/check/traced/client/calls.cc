@@ -32,7 +32,7 @@ void on_alarm(int /*number*/) {
 }  // namespace
 
 /// Pays one cent. Gives 0 or an errno value, and in `out` the result and the count of signals.
-extern "C" int audit_transfer(const char* memo, int restart, std::int64_t* out) {
+extern "C" int check_transfer(const char* memo, int restart, std::int64_t* out) {
   static const auto ledger = perdure::Ledger::open("ledger-0").value();
   balance_request = {};
   balance_request.handle = ledger.handle().descriptor();

@@ -1,10 +1,6 @@
-"""The audit's short form, and the proof that its judge can fail."""
+"""Spoiled records of the workers, by the promise of which the judge must then find a violation."""
 
-import json
-import shutil
-
-import audit
-import judge
+from . import judge
 
 
 def events(record):
@@ -88,6 +84,10 @@ def drop_a_call(record):
     change(record, answered(record, "sleep")[0][1]["stamp"], answers=other)
 
 
+def refuse_with_no_cause(record):
+    change(record, answered(record, "hold")[0][1]["stamp"], error="EIO")
+
+
 def end_a_sleep_early(record):
     change(record, answered(record, "sleep")[0][0]["stamp"], seconds=1000)
 
@@ -157,6 +157,10 @@ def send_twice(record):
 
 def run_while_paused(record):
     record["commands"] = [dict(command="pause", runs=list(record["exits"]), start=0, end=0)]
+
+
+def run_while_killed(record):
+    record["commands"] = [dict(command="kill", runs=list(record["exits"]), start=0, end=0)]
 
 
 def signal_twice(record):
@@ -248,44 +252,31 @@ SPOILERS = {
     "instant": [mix_in_an_old_page],
     "checkpoints": [restore_an_older_checkpoint],
     "history": [let_a_zombie_write],
-    "once": [misstate_an_opening_balance, transfer_twice, apply_a_cancelled_transfer,
-             overwrite_an_outside_append],
+    "once-transfers": [misstate_an_opening_balance, transfer_twice, apply_a_cancelled_transfer],
+    "host-appends": [overwrite_an_outside_append],
     "results": [give_another_result],
-    "handles": [reach_the_new_file, follow_the_folders_name],
+    "handles": [reach_the_new_file],
+    "working-folder": [follow_the_folders_name],
     "order": [reverse_the_appends, lose_an_overwrite],
     "progress": [drop_a_call],
-    "time": [end_a_sleep_early, run_the_clock_fast, charge_an_outage, sleep_through_a_deadline],
+    "refusals": [refuse_with_no_cause],
+    "sleeps": [end_a_sleep_early, run_the_clock_fast],
+    "outage": [charge_an_outage],
+    "wall-clock": [sleep_through_a_deadline],
     "leases": [accept_an_expired_lease],
     "locks": [share_a_lock],
     "output": [print_twice, take_back_output],
     "queues": [deliver_twice, lose_the_messages, set_everything_aside, set_released_jobs_aside],
     "sockets": [send_twice],
-    "commands": [run_while_paused, signal_twice, lose_a_signal, stay_frozen_after_a_down],
-    "payments": [pay_a_key_twice, lose_a_commands_payment],
-    "jobs": [pay_a_job_twice, deliver_a_failed_job_again, lose_a_failed_job],
+    "paused": [run_while_paused],
+    "ended": [run_while_killed],
+    "signals": [lose_a_signal, signal_twice],
+    "down-interrupted": [stay_frozen_after_a_down],
+    "payments": [lose_a_commands_payment, pay_a_key_twice],
+    "poison-job": [lose_a_failed_job, pay_a_job_twice, deliver_a_failed_job_again],
     "children": [end_a_child_with_its_parent],
     "input": [repeat_some_input, end_the_input_early, accept_another_input],
     "identity": [change_a_pid, share_a_host_name],
     "purges": [leave_a_purged_secret],
-    "health": [call_a_dead_part_healthy],
+    "status-true": [call_a_dead_part_healthy],
 }
-
-
-def holds_and_fails_when_spoiled(record, folder, spoilers_by_promise):
-    assert audit.violations_of(record) == []
-    shutil.rmtree(folder)
-    for promise, spoilers in spoilers_by_promise.items():
-        for spoil in spoilers:
-            spoiled = json.loads(json.dumps(record))
-            spoil(spoiled)
-            assert promise in dict(audit.violations_of(spoiled)), spoil.__name__
-
-
-def test_each_promise_holds_through_faults_and_fails_on_a_spoiled_record(tmp_path):
-    """One test, so that a parallel pytest makes only one record."""
-    kinds = ["kill_site", "kill_during_recovery", "freeze_node", "kill_program", "wipe_node",
-             "checkpoint", "pause", "replace", "kill_parts", "fail_takers", "lose_feeder",
-             "interrupt_down"]
-    record = audit.make_record(tmp_path / "run", seed=1, seconds=0, workers=3,
-                               weights=dict.fromkeys(kinds, 1))
-    holds_and_fails_when_spoiled(record, tmp_path / "run", SPOILERS)

@@ -24,10 +24,10 @@ from pathlib import Path
 
 import perdure
 
-RUN = os.environ["AUDIT_RUN"]
+RUN = os.environ["RUN"]
 # One `perdure run` of a relay has many programs, and may try one release more than once.
-if "AUDIT_RELEASE" in os.environ:
-    RUN += f"+{os.environ['AUDIT_RELEASE']}+{os.urandom(4).hex()}"
+if "RELEASE" in os.environ:
+    RUN += f"+{os.environ['RELEASE']}+{os.urandom(4).hex()}"
 HOME = Path("/data/homes") / RUN
 PAGE = 4096
 PAGES = 256
@@ -196,7 +196,7 @@ class Clerk:
     def do_send(self):
         def act(stamp):
             with socket.socket() as peer:
-                peer.connect(("127.0.0.1", int(os.environ["AUDIT_PORT"])))
+                peer.connect((os.environ["RECORDER"], int(os.environ["RECORDER_PORT"])))
                 peer.sendall(line(stamp, 16))
                 peer.recv(1)
         call("send", act, size=16)
@@ -253,7 +253,7 @@ class Clerk:
 
     def run(self, between=lambda: None):
         kinds = [getattr(self, name) for name in dir(self) if name.startswith("do_")]
-        # The bench waits for one of these after most faults.
+        # The driver waits for one of these after most faults.
         kinds += [self.do_journal] * 3
         while not draining.is_set():
             chance.choice(kinds)()
