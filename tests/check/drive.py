@@ -19,16 +19,16 @@ from pathlib import Path
 
 from failover import Failovers
 from faults import off, on
+from features import Features
 from load import KEPT_BYTES, NAMES, Load
 from traced.load import TracedLoad
 from traced.operations import Operations
 from traced.sites import TracedWorld
-from trials import Trials
 from world import PATIENCE, Stuck, World
 
 OUT, END, SEED, KINDS = Path(sys.argv[1]), float(sys.argv[2]), sys.argv[3], sys.argv[4].split(",")
 IS_CONVERTED, IS_TRACED = "@" in KINDS[0], "+" in KINDS[0]
-FAULTS = Operations if IS_TRACED else Failovers if IS_CONVERTED else Trials
+FAULTS = Operations if IS_TRACED else Failovers if IS_CONVERTED else Features
 FIRST_ROUND = 300  # How long the turns may go on past END, until each kind has had one.
 OVERTIME = 240  # For the last fault and the last reading.
 ENDINGS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGALRM

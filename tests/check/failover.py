@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from faults import both_ways, off, on
-from trials import Trials
+from features import Features
 from world import PATIENCE, Stuck
 
 SERVERS = {"storage-0": "files", "ledger-0": "books", "queue-0": "books"}
@@ -19,24 +19,16 @@ old_while_down amnesia rot_copies""".split()
 KINDS = [f"{kind}@{role}" for kind in AIMED for role in ("primary", "standby")] + [
     f"{kind}@primary" for kind in """kill_servers power_two cut_then_power power_in_recovery
     stall_then_power wipe_two old_after_repair seeding_loses_power seeding_loses_primary
-    seeding_is_cut_off""".split()]
+    seeding_is_cut_off mapped_file restarts""".split()]
 
 
-class Failovers(Trials):
-    target = None
+class Failovers(Features):
 
     def strike(self, kind):
         action, _, role = kind.partition("@")
         if role:
             self.target = self.holder(role)
         getattr(self, action)()
-
-    def pick(self, machines, count=1):
-        if self.target not in machines:
-            return super().pick(machines, count)
-        first, self.target = self.target, None
-        return super().pick([first]) + super().pick([m for m in machines if m is not first],
-                                                    count - 1)
 
     def holder(self, role):
         """The machine of some server's primary, or of one of its standbys."""

@@ -43,6 +43,7 @@ def both_ways(these, those):
 
 
 class Faults:
+    target = None  # The machine that the next `pick` takes first.
 
     def __init__(self, world, load, rng):
         self.world, self.load, self.rng, self.nodes = world, load, rng, world.nodes
@@ -57,7 +58,10 @@ class Faults:
         time.sleep(self.rng.uniform(low, high))
 
     def pick(self, machines, count=1):
-        chosen = self.rng.sample(machines, count)
+        chosen = [machine for machine in machines if machine is self.target]
+        if chosen:
+            self.target = None
+        chosen += self.rng.sample([m for m in machines if m not in chosen], count - len(chosen))
         self.world.note("target", machines=[machine.name for machine in chosen])
         return chosen
 
@@ -320,7 +324,7 @@ class Faults:
                 rivals = [
                     subprocess.Popen([
                         *rival.enter(), *front.command(part), "--machine", rival.name], stdout=log,
-                                     stderr=log) for part in front.parts]
+                                     stderr=log) for part in ("ledger-1", "queue-1")]
             front.signal_all(self.rng.choice([signal.SIGSTOP, signal.SIGCONT]))
             self.wait(0.5, 2)
             front.signal_all(signal.SIGCONT)

@@ -15,6 +15,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 from types import SimpleNamespace
 
+from judge_features import FeatureSteps
 from spoil import SPOILERS, TRACED_SPOILERS
 from traced.judge_operations import OperationsJudge
 
@@ -149,11 +150,12 @@ class Record:
             role_of(name) in roles for name in self.unfinished)
 
 
-class Judge:
+class Judge(FeatureSteps):
     """Each method in STEPS checks some promises. A failed check never stops the others."""
 
     STEPS = """chains starts expectations outcomes clocks timeouts recoveries ages absences health
-    copies failed_disks trials steering upgrades staleness small_sites""".split()
+    copies failed_disks trials steering upgrades staleness small_sites restarts published_ports
+    proxied clock_modes books""".split()
     # Each of these needs the final data, and all that the clients of these roles did.
     STEPS_ON_DATA = dict(ledgers="", queues="producer taker", leases="leaser", locks="", appends="",
                          names="filer", streams="", typing="", clerk="")
@@ -256,7 +258,7 @@ class Judge:
         for frame, count in arrivals.items():
             self.need("sockets", count == 1, frame, "arrived", count, "times")
         for name, lives in grouped(self.r.events, name_of).items():
-            if role_of(name) != "relay":
+            if role_of(name) not in ("relay", "failer"):
                 allowed = 1 + len(self.r.notes["replace"]) * (name == "victim")
                 self.need("ended", len(lives) <= allowed, name, "started", len(lives), "times")
         started = [
@@ -952,7 +954,7 @@ def judge_site(folder):
     resumes = sum(second["t"] - first["t"] - second["mono"] + first["mono"] > 0.1
                   for events in record.events.values()
                   for first, second in pairs(events))
-    for promise in NEED_A_RESUME * (not resumes):
+    for promise in NEED_A_RESUME * (not resumes and not notes["traced"]):
         judge.checks[promise] = 0
     results, children = {}, {}
     spoilers = TRACED_SPOILERS if notes["traced"] else SPOILERS

@@ -98,9 +98,9 @@ class Load:
                 promise, f"{name} has got no further in {patience} s. "
                 f"{self.world.command('logs', name, timeout=5)[2][-300:]}")
 
-    def start(self, name, **waiting):
+    def start(self, name, *options, **waiting):
         """Returns once it is ready for its first cue, or done."""
-        self.world.insist(*self.launch(name, "--detach"))
+        self.world.insist(*self.launch(name, "--detach", *options))
         self.expect(name, 1, **waiting)
 
     def cue(self, name):

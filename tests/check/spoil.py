@@ -173,6 +173,11 @@ def tear_saves(r):
         save.name = "spoiled"
 
 
+def tear_books(promise):
+    return promise, lambda r: next(
+        note for note in r.notes["books"] if note["promise"] == promise)["places"]["ledger"].pop(0)
+
+
 SPOILERS = {
     "a journal write lost": ("journals", stream("payer-0", "journal", lambda ls: ls[1:])),
     "a journal write twice": ("journals", stream("payer-0", "journal", lambda ls: ls + ls[-1:])),
@@ -297,7 +302,16 @@ SPOILERS = {
     "a message given to a dead worker":
     expectation("abandoned-waits"),
     "an outcome lost to a handler":
-    expectation("interrupted-calls"), }
+    expectation("interrupted-calls"),
+    "a restart too many": ("restarts", notes("restarted", limit=2)),
+    "a journal lost at a restart": ("restarts", marks("run", found=[])),
+    "a reply that a crash undid": ("published-ports", marks("told", reply="spoiled")),
+    "a commit lost by a proxy": ("proxy", notes("proxied", rows=[])),
+    "a thread that keeps the core": expectation("pre-emption"),
+    "a mapping that shows a later version": expectation("mappings"),
+    "a clock of another mode": ("clock-modes", notes("clock-mode", mode="suspend")),
+    "a backup of two instants": tear_books("backups"),
+    "a payment lost with two racks": tear_books("spares"), }
 # Each needs the whole judge, so a run tries one for each promise that has none above.
 # test_traced.py tries them all.
 TRACED_SPOILERS = {

@@ -275,10 +275,10 @@ class Trials(Faults):
     # own.
 
     @contextlib.contextmanager
-    def small_site(self, nodes, *servers):
+    def small_site(self, nodes, *servers, is_pinned=True):
         """If its set-up fails, nothing is noted for the judge, and so the promise is not
         exercised."""
-        site = SmallSite(self.world, self.case("small"), nodes, servers)
+        site = SmallSite(self.world, self.case("small"), nodes, servers, is_pinned)
         try:
             on(*site.machines.values())
             yield site
@@ -306,13 +306,13 @@ class Trials(Faults):
         return together(lambda name: self.start_at(site, name),
                         [f"scribe-{case}x{i}-{i % 3}" for i in range(count)])
 
-    def scribes_work(self, names, seconds):
+    def let_work(self, names, seconds, patience=40):
         """Returns once each has had writes confirmed for that long."""
         for pause in (seconds, 0):
             since = time.time()
             while late := [name for name in names if self.load.heard[name] < since]:
-                if time.time() > since + 40:
-                    raise Stuck("progress", f"{late} are silent for 40 s")
+                if time.time() > since + patience:
+                    raise Stuck("progress", f"{late} are silent for {patience} s")
                 time.sleep(0.02)
             time.sleep(pause)
 
@@ -346,9 +346,9 @@ class Trials(Faults):
             on(*site.nodes)
             self.all_ok(site)
             off(lagging)
-            self.scribes_work(names, 1)
+            self.let_work(names, 1)
             line = site.insist("journal", names[0], "j", patience=30).split()[-1].encode()
-            self.scribes_work(names, 2)
+            self.let_work(names, 2)
             last = site.insist("journal", names[0], "j", patience=30).split()[-1].encode()
             off(*site.nodes)
             struck = 0
@@ -398,7 +398,7 @@ class Trials(Faults):
             site.new_key()
             on(*site.nodes)
             names = self.scribes(site)
-            self.scribes_work(names, 1)
+            self.let_work(names, 1)
             off(*site.nodes)
             os.rename(node.disk.image, node.disk.shelf / "right.img")
             os.rename(node.disk.shelf / "foreign.img", node.disk.image)
@@ -418,7 +418,7 @@ class Trials(Faults):
         one at a time."""
         with self.small_site(4) as site:
             names = self.scribes(site)
-            self.scribes_work(names, 1)
+            self.let_work(names, 1)
             off(*site.nodes)
             for node in site.nodes:
                 os.rename(node.disk.image, node.disk.shelf / "right.img")
@@ -443,7 +443,7 @@ class Trials(Faults):
         with self.small_site(3) as site:
             names = self.scribes(site)
             old, lagging, knowing = self.rng.sample(site.nodes, 3)
-            self.scribes_work(names, 0.5)
+            self.let_work(names, 0.5)
             old.supervised = False
             old.signal_all(signal.SIGSTOP)
             part = old.parts.pop(0)
@@ -458,7 +458,7 @@ class Trials(Faults):
             self.world.cut(both_ways([lagging], [knowing, new]))
             try:
                 self.wait(2, 2.5)
-                self.scribes_work(names, 2)
+                self.let_work(names, 2)
                 self.world.cut(both_ways([lagging, old], [knowing, new]))
                 struck = old.running[part].poll() is None
                 old.signal_all(signal.SIGCONT)

@@ -31,7 +31,7 @@ LAYOUT = {
     "n4": ["node-4"],
     "files": ["storage-0"],
     "books": ["ledger-0", "queue-0"],
-    "front": ["ledger-1", "queue-1"],
+    "front": ["ledger-1", "queue-1", "proxy-0"],
     "pg": ["postgres"],
     "redis": ["redis"],
     "scratch": ["storage-1", "ledger-2"],  # Its data is thrown away now and then.
@@ -253,7 +253,7 @@ class Machine:
                 "redis-server", "--bind", self.host, "--protected-mode", "no", "--dir",
                 str(self.disk.folder), "--appendonly", "yes", "--appendfsync", "always", "--save",
                 "", "--auto-aof-rewrite-min-size", "2mb"]
-        verb = ["serve", kind] if kind in ("storage", "queue", "ledger") else [kind]
+        verb = ["serve", kind] if kind in ("storage", "queue", "ledger", "proxy") else [kind]
         return [PERDURE, *verb, "--site", str(self.world.site / "site.toml"), "--name", part]
 
     def supervise(self):
@@ -415,6 +415,7 @@ class World(Site):
             name: Machine(self, number, name, LAYOUT[name])
             for number, name in enumerate(LAYOUT)}
         self.nodes = [self.machines[f"n{i}"] for i in range(5)]
+        self.postgres = f"postgresql://check@{self.machines['pg'].host}/postgres?sslmode=disable"
         data = self.machines["pg"].disk.folder / "db"
         data.mkdir()
         os.chown(data, nobody.pw_uid, nobody.pw_gid)
@@ -460,8 +461,8 @@ class World(Site):
         self.write_site_file(
             "shards = 10\nrepair_after_s = 8\nbalance_after_s = 5\npinned = true",
             [m for m in self.machines.values() if m.name not in ("pg", "redis")],
-            tables=f'[postgres]\nledger-1 = "postgresql://check@{self.machines["pg"].host}/postgres'
-            '?sslmode=disable"\n'
+            tables=f'[postgres]\nledger-1 = "{self.postgres}"\n'
+            f'[proxies]\nproxy-0 = "{self.postgres}"\n'
             f'[redis]\nqueue-1 = "redis://{self.machines["redis"].host}:6379/0"\n')
         os.environ["PERDURE_DIR"] = str(self.site)
 
@@ -509,13 +510,15 @@ class SmallSite(World):
     """A second site on the same network, for a fault that may destroy a whole site. It lasts for
     one turn."""
 
-    def __init__(self, world, name, nodes, servers):
+    def __init__(self, world, name, nodes, servers, is_pinned):
+        self.is_pinned = is_pinned
         self.out, self.memory = world.out / "logs" / name, world.memory / name
         self.site, self.machines = self.memory / "site", {}
         self.note = lambda kind, **fields: world.note(f"small-{kind}", site=name, **fields)
         (self.out / "logs").mkdir(parents=True)
         self.site.mkdir(parents=True)
-        self.nodes = [self.add(f"n{i}-small", LAYOUT[f"n{i}"], i) for i in range(nodes)]
+        self.nodes = [
+            self.add(f"n{i}-small", LAYOUT.get(f"n{i}", [f"node-{i}"]), i) for i in range(nodes)]
         self.servers = self.add("servers-small", servers, 0) if servers else None
         self.new_key()
         self.describe()
@@ -529,13 +532,15 @@ class SmallSite(World):
         return machine
 
     def describe(self):
-        self.write_site_file("shards = 6\npinned = true", self.machines.values())
+        self.write_site_file("shards = 6" + "\npinned = true" * self.is_pinned,
+                             self.machines.values())
 
     def shards_have(self, patience, fits=lambda shard: shard["state"] == "ok"):
         """Whether every shard is `ok`, or fits, within that time."""
         deadline = time.time() + patience
         while (left := deadline - time.time()) > 0:
-            status, text, _ = self.command("shard", "list", "--json", timeout=min(left + 1, 10))
+            status, text, _ = self.command("shard", "list", *["--all"] * (not self.is_pinned),
+                                           "--json", timeout=min(left + 1, 10))
             if status == 0 and all(map(fits, json.loads(text)["shards"])):
                 return True
             time.sleep(0.2)

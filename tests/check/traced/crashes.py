@@ -146,7 +146,7 @@ class Crashes(Faults):
         node = until(lambda: self.load.processes().get(name, {}).get("node"), name)
         pid = self.world.pids()[node]
         with ThreadPoolExecutor() as pool:
-            command = pool.submit(self.load.attempt, "kill", "--signal", "USR1", name)
+            command = pool.submit(self.world.attempt, "kill", "--signal", "USR1", name)
             self.wait(0, 0.05)
             send_signal([pid], signal.SIGKILL)
             self.world.up()
