@@ -144,6 +144,7 @@ One file for each key design decision: the problem, the options with their numbe
 ## Testing, and the example
 
 - [Checking the promises from outside](checker.md)
+- [One outside check, with two loads](one-outside-check.md)
 - [A thousand nodes, in simulated time](headroom.md)
 - [True faults on one host](lab-faults.md)
 - [What the Spin models found](models.md)
