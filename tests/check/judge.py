@@ -300,8 +300,8 @@ class Judge(FeatureSteps):
         for note in self.r.notes["stuck"]:
             kinds = [fault["name"] for fault in self.r.notes["fault"] if fault["t"] < note["t"]]
             self.need(note["promise"], False, "after", ", ".join(kinds[-2:]) + ":", note["what"])
-        for note in self.r.notes["on"]:
-            self.need("no-crash", True)
+        for note in self.r.notes["on"]:  # Only a part's supervisor learns how it ended.
+            self.need("no-crash", True, counts=not self.r.notes["traced"])
         for note in self.r.notes["part-exit"]:  # SIGILL, SIGABRT, SIGFPE and SIGSEGV
             self.need("no-crash", -note["status"] not in (4, 6, 8, 11)
                       or note["part"] in ("postgres", "redis"), note["part"], "died of signal",

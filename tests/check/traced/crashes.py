@@ -150,7 +150,7 @@ class Crashes(Faults):
             self.wait(0, 0.05)
             send_signal([pid], signal.SIGKILL)
             self.world.up()
-        self.load.record["signals"].append([self.load.runs[name], command.result().returncode])
+        self.load.record["signals"].append([self.load.runs[name], command.result().status])
         # Two that are pending at once would count as one.
         self.load.settle()
         return [name]
