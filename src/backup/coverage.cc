@@ -1,5 +1,8 @@
 #include "backup/coverage.h"
 
+#include <list>
+#include <set>
+
 #include "backup/connection.h"
 #include "backup/rebuilding.h"
 #include "names/protocol.h"
@@ -10,11 +13,12 @@ namespace {
 
 constexpr Duration replica_patience = 3s;
 
-Result<> learn_from(const site::Context& context, const site::Part& replica, names::Table& table) {
-  Connection connection(context, replica, names::table_service);
-  const Instant deadline = context.loop->now() + replica_patience;
+/// By ID. Each has its shard's era as its own.
+using Volumes = std::map<std::string, volumes::Volume>;
+
+Result<> learn_from(Connection& replica, Instant deadline, names::Table& table) {
   for (;;) {
-    const auto batch = TRY(connection.receive<names::Batch>(deadline));
+    const auto batch = TRY(replica.receive<names::Batch>(deadline));
     for (const names::Entry& entry : batch.entries()) table.learn(entry);
     if (batch.complete()) return {};
   }
@@ -37,14 +41,60 @@ bool covers(const Manifest& manifest, const std::string& server) {
          std::ranges::count(manifest.omissions(), server, &Omission::server) == 0;
 }
 
+void omit(Manifest& manifest, const std::string& server, const std::string& reason) {
+  Omission& omission = *manifest.add_omissions();
+  omission.set_server(server);
+  omission.set_reason(reason);
+}
+
+/// Only the names replica that admitted a new server need know of it, and that one may be away.
+Result<> add_unnamed(const site::Site& site, const Volumes& volumes, Manifest& manifest) {
+  std::set<std::string> names;
+  std::set<std::string> named;
+  for (const names::Entry& binding : manifest.bindings()) {
+    names.insert(binding.name());
+    named.insert(binding.volume());
+    named.insert(binding.former_volumes().begin(), binding.former_volumes().end());
+  }
+  bool has_pinned = false;
+  for (const auto& [id, volume] : volumes) {
+    if (volume.is_retired() || named.contains(id)) continue;
+    if (!volume.has_replication()) {
+      has_pinned = true;
+      continue;
+    }
+    const volumes::Settings& settings = volume.replication().settings();
+    if (!names.insert(settings.name()).second) {
+      return fail(EAGAIN, "the name service has yet to learn which volume is {}", settings.name());
+    }
+    names::Entry& binding = *manifest.add_bindings();
+    binding.set_name(settings.name());
+    binding.set_kind(settings.kind());
+    binding.set_volume(id);
+    binding.set_binding(1);
+    binding.set_is_replicated(true);
+  }
+  // The log does not say whose a pinned volume is.
+  for (const site::Part& part : site.parts) {
+    if (!has_pinned || !is_server(part.kind) || names.contains(part.name)) continue;
+    omit(manifest, part.name, reason_to_omit(&part, {}));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> add_bindings(const site::Context& context, Manifest& manifest) {
   names::Table table;
-  Result<> learnt;
-  for (const site::Part& replica : context.site.parts_of(site::Kind::names)) {
-    learnt = learn_from(context, replica, table);
-    if (learnt) break;
+  std::list<Connection> replicas;
+  for (const site::Part& part : context.site.parts_of(site::Kind::names)) {
+    replicas.emplace_back(context, part, names::table_service);
+  }
+  const Instant deadline = context.loop->now() + replica_patience;
+  Result<> learnt = fail(EAGAIN, "the site has no name service");
+  for (Connection& replica : replicas) {
+    Result<> outcome = learn_from(replica, deadline, table);
+    if (!learnt) learnt = std::move(outcome);
   }
   for (names::Entry& entry : table.entries()) {
     entry.clear_position();
@@ -55,7 +105,7 @@ Result<> add_bindings(const site::Context& context, Manifest& manifest) {
 }
 
 Result<> add_omissions(const site::Site& site, const Archive& archive, Manifest& manifest) {
-  std::map<std::string, volumes::Volume> volumes;
+  Volumes volumes;
   for (const SavedLog& log : manifest.logs()) {
     if (!is_volume_shard(log)) continue;
     volumes::Contents contents = TRY(read_volumes(archive, log));
@@ -63,6 +113,7 @@ Result<> add_omissions(const site::Site& site, const Archive& archive, Manifest&
       (volumes[id] = std::move(volume)).set_era(log.span().era());
     }
   }
+  TRY(add_unnamed(site, volumes, manifest));
   const auto is_covered = [&](const std::string& id) {
     return can_cover(volumes[id], volumes[id].era());
   };
@@ -72,9 +123,7 @@ Result<> add_omissions(const site::Site& site, const Archive& archive, Manifest&
       return fail(EAGAIN, "a rebind or a retirement of {} has not finished", binding.name());
     }
     if (binding.volume().empty() || is_covered(binding.volume())) continue;
-    Omission& omission = *manifest.add_omissions();
-    omission.set_server(binding.name());
-    omission.set_reason(reason_to_omit(site.find(binding.name()), volume));
+    omit(manifest, binding.name(), reason_to_omit(site.find(binding.name()), volume));
   }
   return {};
 }
@@ -85,6 +134,19 @@ Result<> check_is_same_site(const Manifest& last, SiteId next) {
               "that folder holds the backup of another site, with the ID {}, so it is left as it "
               "is; name another folder",
               hex_of(SiteId{last.site_id()}));
+}
+
+Result<> check_keeps_history(const Manifest& last, const Manifest& next) {
+  for (int shard = 0; shard < std::min(last.logs_size(), next.logs_size()); ++shard) {
+    const store::LogSpan& then = last.logs(shard).span();
+    const store::LogSpan& now = next.logs(shard).span();
+    if (now.era() == then.era() && now.last_index() >= then.last_index()) continue;
+    return fail(EEXIST,
+                "the backup in that folder may have work that the site has lost, since shard {} {} "
+                "after it was taken. So it is left as it is; name another folder",
+                shard, now.era() > then.era() ? "had its loss accepted" : "went back");
+  }
+  return {};
 }
 
 Result<> check_keeps_servers(const Manifest& last, const Manifest& next) {

@@ -47,6 +47,7 @@ Result<Taken> copy_site(const site::Context& context, Archive& archive, int turn
   TRY(check_is_same_site(last, SiteId{manifest.site_id()}));
   TRY(add_seeds(context, archive, manifest, owners, with_volumes, turn, on_progress));
   const Duration pause = TRY(owners.cut());
+  TRY(check_keeps_history(last, manifest));
   TRY(add_bindings(context, manifest));
   TRY(owners.finish([&] { on_progress("copying the processes"); }));
   TRY(add_omissions(context.site, archive, manifest));

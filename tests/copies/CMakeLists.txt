@@ -1,1 +1,1 @@
-perdure_tests(copies DEPENDS kit_test_support)
+perdure_tests(copies DEPENDS kit_test_support perdure::backup)

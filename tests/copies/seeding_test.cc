@@ -1,5 +1,7 @@
 #include "kit/copies/seeding.h"
 
+#include <fcntl.h>
+
 #include <deque>
 
 #include "kit/copies/transfer.h"
@@ -140,6 +142,40 @@ TEST_F(Seeding, ANewcomerIsSeededFromARunningServerWhileTheLogIsTrimmed) {
 
   expect_current(newcomer);
   EXPECT_EQ(newcomer.trouble, "");
+}
+
+// A process loses its POSIX locks on a file when it closes any descriptor of that file.
+TEST_F(Seeding, ASourceKeepsTheLocksOfItsOpenDatabase) {
+  write_large_object();
+  deliver(standby);
+  trim();
+  deliver(newcomer);
+  const Fd file = open_file(kit::copies::Folder(standby.folder).database(), O_RDWR).value();
+  const auto is_locked = [&] {
+    struct flock lock {
+      .l_type = F_WRLCK
+    };
+    return ::fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  };
+  ASSERT_TRUE(is_locked());
+
+  ASSERT_TRUE(fetch(newcomer, standby)) << newcomer.trouble;
+
+  EXPECT_TRUE(is_locked());
+}
+
+TEST_F(Seeding, NothingIsFetchedIntoACopyWhoseDatabaseIsBeingRead) {
+  deliver(standby);
+  trim();
+  const kit::copies::Folder folder(standby.folder);
+  auto reader = kit::copies::SeedSource::open(folder, volume, 0).value();
+  ASSERT_THAT(standby.copy->condemn("a test says so"), IsOk());
+
+  EXPECT_FALSE(fetch(standby, primary));
+  EXPECT_THAT(standby.trouble, HasSubstr("is in use"));
+
+  reader.reset();
+  expect_reseeding(standby);
 }
 
 TEST_F(Seeding, OnlyTheChunksThatDifferAreFetched) {

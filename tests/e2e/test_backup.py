@@ -181,6 +181,30 @@ def test_a_backup_that_lacks_a_server_does_not_replace_one_that_has_it(backed_up
     assert balance(restored.up(), "carrier") == 7
 
 
+@pytest.mark.parametrize("cause", ["had its loss accepted", "went back"])
+def test_a_site_that_has_lost_work_leaves_the_backup_that_has_it_alone(lone, backup, cause):
+    lone.run("down")
+    earlier = shutil.copytree(lone.dir, lone.work / "earlier", symlinks=True)
+    lone.up().run("run", "--name", "job", "--", "sh", "-c",
+                  "for n in $(seq 100); do echo $n >> /data/notes; done")
+    lone.run("backup", backup)
+    before = (backup / "manifest").read_bytes()
+    lone.run("down")
+    if cause == "went back":
+        shutil.rmtree(lone.dir)
+        earlier.rename(lone.dir)
+    else:
+        shutil.rmtree(lone.dir / "node-0")
+        lone.run("up", "--no-wait")
+        eventually(lambda: lone.run("shard", "accept-loss", "--yes", check=False).returncode == 0)
+
+    assert cause in lone.up().refusal("backup", backup)
+
+    assert (backup / "manifest").read_bytes() == before
+    lone.run("backup", "--verify", backup)
+    lone.run("backup", lone.work / "another")
+
+
 def test_a_folder_with_other_files_is_left_alone(lone):
     (lone.work / "manifest").write_text("mine")
 
