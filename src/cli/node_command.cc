@@ -8,6 +8,7 @@
 #include "node/allocator.h"
 #include "node/node.h"
 #include "serving/child_launcher.h"
+#include "site/hot_copy.h"
 #include "site/identity/node_identity.h"
 #include "site/lone_node.h"
 #include "site/monitoring/exporter.h"
@@ -19,7 +20,7 @@
 namespace perdure::cli {
 namespace {
 
-node::Options options_of(const site::PartContext& context, site::Vintage vintage,
+node::Options options_of(const site::PartContext& context, site::Vintage vintage, bool is_hot_copy,
                          site::NodeIdentity& identity, calls::Paths& paths,
                          const std::string& site_text) {
   const site::Site& site = context.site;
@@ -36,6 +37,7 @@ node::Options options_of(const site::PartContext& context, site::Vintage vintage
           .shard_count = site.shard_count,
           .folder = part.dir(),
           .is_old_copy = vintage == site::Vintage::old,
+          .is_hot_copy = is_hot_copy,
           .may_join = std::bind_front(&site::NodeIdentity::may_join, &identity),
           .site = [&identity] { return identity.id(); },
           .hidden = site.private_paths(*part.machine),
@@ -59,10 +61,15 @@ void set_relays(calls::Paths& paths, const site::Site& site, const site::Part& s
   paths.set_nodes(self.machine->rack, others);
 }
 
+/// A node must start on a full disk.
+void warn_unless(const Result<>& done) {
+  if (!done) spdlog::warn("{}", done.error().message);
+}
+
+/// The folder is the node's current one from now on.
 void count_start(const site::PartContext& context) {
-  // A node must start on a full disk.
-  const Result<> counted = site::count_start(context.site, context.part);
-  if (!counted) spdlog::warn("{}", counted.error().message);
+  warn_unless(site::mark_running(context.part.dir()));
+  warn_unless(site::count_start(context.site, context.part));
 }
 
 Result<int> run_node(const site::PartContext& context) {
@@ -73,18 +80,28 @@ Result<int> run_node(const site::PartContext& context) {
     spdlog::info("the node keeps the priority that it was started with: {}", taken.error().message);
   }
   const site::Vintage vintage = TRY(site::check_starts(context.site, context.part));
+  const bool is_hot_copy = site::is_hot_copy(context.part.dir());
+  if (is_hot_copy) {
+    spdlog::warn("{} was copied from a node that had not been stopped, so it must catch up first",
+                 context.part.dir().string());
+  }
   site::NodeIdentity identity(context);
   node::purge_in_background();
   const auto tunnels = net::make_tunnels(*context.loop, context.keys);
   calls::Paths paths(*context.loop, *context.network, *tunnels);
   set_relays(paths, context.site, context.part);
   std::string site_text = TRY(read_file(context.site.file));
-  const auto node = TRY(node::Node::open(*context.loop, *context.network, *context.port,
-                                         options_of(context, vintage, identity, paths, site_text)));
-  bool is_counted = vintage == site::Vintage::uncounted ||
-                    (vintage == site::Vintage::current && node->has_replicas());
-  if (is_counted) count_start(context);
-  const auto counter = is_counted ? nullptr : context.loop->make_worker("count", 1);
+  const auto node =
+      TRY(node::Node::open(*context.loop, *context.network, *context.port,
+                           options_of(context, vintage, is_hot_copy, identity, paths, site_text)));
+  bool is_counted = !is_hot_copy && (vintage == site::Vintage::uncounted ||
+                                     (vintage == site::Vintage::current && node->has_replicas()));
+  if (is_counted) {
+    count_start(context);
+  } else if (!is_hot_copy) {
+    warn_unless(site::mark_running(context.part.dir()));
+  }
+  auto counter = is_counted ? nullptr : context.loop->make_worker("count", 1);
   const site::Exporter exporter(context, *context.port, context.part,
                                 {.report = [&](metrics::Page& page) { node->report(page); }});
   // A store believes only the machine that it finds at a node's address.
@@ -107,6 +124,8 @@ Result<int> run_node(const site::PartContext& context) {
   context.run();
   node->finish();
   if (!is_counted && node->is_refilled()) count_start(context);
+  counter.reset();
+  if (!site::is_hot_copy(context.part.dir())) site::mark_stopped(context.part.dir());
   return 0;
 }
 

@@ -215,10 +215,11 @@ Result<int> vouch(const Options& options) {
   print_table(rows);
   if (!options.yes) {
     std::fflush(stdout);
-    return fail(ECANCELED,
-                "nothing shows that these disks are current. If one was restored from a backup or "
-                "a snapshot, confirmed work may be lost. Otherwise nothing is.\nAdd --yes to go "
-                "ahead.");
+    return fail(
+        ECANCELED,
+        "nothing shows that these disks are current. If one is a copy or a snapshot, and the "
+        "site ran on after it was made, confirmed work may be lost, and effects repeated. "
+        "Otherwise nothing is.\nAdd --yes to go ahead.");
   }
   TRY(order(nodes, requests));
   TRY(await_owners(context, nodes, shards));

@@ -163,6 +163,9 @@ class Judge {
     if (shards.recorded_count != shards.count) {
       add("shard-count", true, "site.toml has the wrong count of shards", {{"", shards.trouble}},
           "Put it back.");
+    } else if (!shards.hot_copies.empty()) {
+      add("no-quorum", true, "Too many nodes run on hot copies", {{"", shards.hot_copies}},
+          "If the whole site was down when they were made, `perdure shard vouch` loses nothing.");
     } else if (shards.without_quorum + volumes.without_quorum > 0) {
       add("no-quorum", true,
           count_of(shards.without_quorum, volumes.without_quorum) + " with no quorum",

@@ -29,8 +29,9 @@ struct Options {
   std::vector<io::Address> names;
   std::uint64_t shard_count = 0;
   Path folder;
-  /// These two are as in store::Options.
+  /// These three are as in store::Options.
   bool is_old_copy = false;
+  bool is_hot_copy = false;
   store::MayJoin may_join;
   /// For its table of names, as in names::open_cache.
   SiteIdSource site;

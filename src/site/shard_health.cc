@@ -34,6 +34,34 @@ std::string outlook(const ShardView& shard, NodeId away, const Survey& survey, c
                      away.value(), terrain.domain_name());
 }
 
+bool is_whole(const ShardView& shard, NodeId node) {
+  return shard.replicas.contains(node) && shard.replicas.at(node).whole();
+}
+
+Nodes hot_copies_of(const ShardView& shard) {
+  Nodes nodes;
+  for (const auto& [node, status] : shard.replicas) {
+    if (status.is_hot_copy()) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+/// Empty if the originals, with any that are away, are enough to prove the hot copies.
+std::string why_copies_wait(const ShardView& shard, const Survey& survey) {
+  const auto cannot_prove = [&](const store::DecidingSet& set) {
+    return set.has_quorum(
+        [&](NodeId node) { return survey.answered.contains(node) && !is_whole(shard, node); });
+  };
+  const Nodes copies = hot_copies_of(shard);
+  if (copies.empty() || std::ranges::none_of(store::deciding_sets(shard.config()), cannot_prove)) {
+    return "";
+  }
+  return fmt::format(
+      "the folders of {} were copied from nodes that had not been stopped, so they may lack "
+      "confirmed work. Put the originals back, use `perdure restore`, or see `perdure shard vouch`",
+      list_nodes(copies));
+}
+
 std::string first_disk_trouble(const Survey& survey) {
   for (const ShardView& shard : survey.shards) {
     for (const auto& [node, status] : shard.replicas) {
@@ -117,24 +145,33 @@ bool lacks_quorum(const ShardView& shard) {
 }
 
 Nodes members_to_vouch_for(const ShardView& shard, const Survey& survey) {
+  const Nodes copies = hot_copies_of(shard);
+  const auto runs = [&](NodeId node) { return survey.answered.contains(node); };
+  const auto has_data = [&](NodeId node) {
+    return is_whole(shard, node) || std::ranges::count(copies, node) > 0;
+  };
   const auto would_count = [&](NodeId node) {
-    if (!store::is_voter(shard.config(), node)) return survey.answered.contains(node);
-    return shard.replicas.contains(node) && shard.replicas.at(node).whole();
+    return store::is_voter(shard.config(), node) ? has_data(node) : runs(node);
   };
   const auto would_go_on = [&](const store::DecidingSet& set) {
-    return set.has_quorum(would_count);
+    const bool would_refill =
+        !copies.empty() && set.has_quorum(runs) && !set.has_quorum(std::not_fn(has_data));
+    return would_refill || set.has_quorum(would_count);
   };
   if (!shard.status.has_config() || !lacks_quorum(shard) ||
       !std::ranges::all_of(store::deciding_sets(shard.config()), would_go_on)) {
     return {};
   }
   Nodes nodes = store::voters(shard.config());
-  std::erase_if(
-      nodes, [&](NodeId node) { return !would_count(node) || shard.replicas.at(node).proven(); });
+  std::erase_if(nodes, [&](NodeId node) {
+    return !is_whole(shard, node) || shard.replicas.at(node).proven();
+  });
+  nodes.insert(nodes.end(), copies.begin(), copies.end());
   return nodes;
 }
 
 std::string why_waiting(const ShardView& shard, const Survey& survey) {
+  if (std::string why = why_copies_wait(shard, survey); !why.empty()) return why;
   std::string reason = "no running node holds it";
   for (const auto& [node, status] : shard.replicas) {
     const bool knows = !status.trouble().empty();
@@ -174,6 +211,9 @@ ShardHealth judge_shards(const Survey& survey, const Site& site) {
     const bool of_volumes = survey.is_volume_shard(number);
     if (shard.used && lacks_quorum(shard)) {
       ++(of_volumes ? health.volumes.without_quorum : health.without_quorum);
+    }
+    if (!shard.owner && health.hot_copies.empty()) {
+      health.hot_copies = why_copies_wait(shard, survey);
     }
     if (shard.owner) {
       ++(of_volumes ? health.volumes.owned : health.owned);

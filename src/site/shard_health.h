@@ -28,6 +28,8 @@ struct ShardHealth {
   std::size_t owned = 0;
   /// Why the first shard without an owner has none; or else a disk that fails; or else empty.
   std::string trouble;
+  /// Why some shard will have no owner until an operator vouches for hot copies, or empty.
+  std::string hot_copies;
   /// Shards that have too few replicas running to elect an owner.
   std::size_t without_quorum = 0;
   /// Owned shards with a member that is away, lacking or misplaced, and what is to become of the

@@ -229,6 +229,9 @@ class Vigil {
     });
     context_.loop->run();
     if (shards_.recorded_count != shards_.count) return fail(EINVAL, "{}", shards_.trouble);
+    if (nodes_ && !shards_.hot_copies.empty()) {
+      return fail(ESTALE, "the site waits: {}", shards_.hot_copies);
+    }
     return {};
   }
 

@@ -23,6 +23,9 @@ struct Options {
   Duration log_scrub_every = 10s;
   /// The disk is known to have missed a start, so it is believed for no shard's only member.
   bool is_old_copy = false;
+  /// The disk was copied from a node that had not been stopped. Other nodes' may have been too, so
+  /// its replicas help nobody's proof until they are proven themselves, or vouched for.
+  bool is_hot_copy = false;
   /// Asked before a blank store takes a site's ID. Without it, the store takes the first offered.
   MayJoin may_join;
   /// Without it, every blob is sent to this node whole.

@@ -69,7 +69,8 @@ def test_a_site_and_its_copy_never_share_a_database(make_site, make_database,  #
     pid = original.parts()[server]["pid"]
     copy_site(original, copy)
 
-    assert f"this site is a copy of {original.dir}" in copy.refusal("up")
+    refusal = copy.refusal("up", "--only", server)
+    assert f"this site is a copy of {original.dir}" in refusal
     write(original, server, "two")
     assert original.parts()[server]["pid"] == pid
 

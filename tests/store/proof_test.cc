@@ -59,6 +59,37 @@ TEST_F(Proof, TwoWipedDisksAndALaggardDoNotOutvoteTheData) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(Proof, TwoHotCopiesAndALaggardDoNotOutvoteTheData) {
+  const sim::Disk::Image first = disk(0).image();
+  const sim::Disk::Image second = disk(1).image();
+  commit_without_node_3();
+  disk(0).restore(first);
+  disk(1).restore(second);
+  site.hot_copies = {0, 1};
+  start({0, 1, 3});
+  EXPECT_FALSE(is_owned_within(10s));
+
+  start({2});
+  EXPECT_TRUE(settles());
+  EXPECT_FALSE(status(0).is_hot_copy());
+}
+
+TEST_F(Proof, ASiteOfHotCopiesWaitsForAnOperatorEvenAfterARestart) {
+  commit_without_node_3();
+  site.hot_copies = {0, 1, 2, 3};
+  start({0, 1, 2, 3});
+  EXPECT_FALSE(is_owned_within(10s));
+  cut_power({0, 1, 2, 3});
+  start({0, 1, 2, 3});
+  EXPECT_FALSE(is_owned_within(10s));
+
+  AdminRequest request;
+  request.add_vouch(shard.value());
+  for (const std::size_t node : {2, 3}) site.ask(node, request);
+
+  EXPECT_TRUE(settles());
+}
+
 TEST_F(Proof, ARepeatedCreationDoesNotVouchForAWipedDisk) {
   commit_without_node_3();
   disk(0).restore({});

@@ -178,6 +178,7 @@ Options SimulatedSite::options_of(std::size_t node) const {
                   .log_file_bytes = shape_.log_file_bytes,
                   .reserve_bytes = shape_.reserve * shape_.log_file_bytes,
                   .log_scrub_every = shape_.log_scrub_every,
+                  .is_hot_copy = hot_copies.contains(node),
                   .may_join = may_join};
   options.build_blob = [](std::span<const BlobPart> origins,
                           const ReadParts& read) -> Result<Bytes> {

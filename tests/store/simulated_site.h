@@ -150,6 +150,7 @@ class SimulatedSite {
   std::uint64_t records_made = 0;
   /// For the nodes that start from now on.
   MayJoin may_join;
+  std::set<std::size_t> hot_copies;
   /// Otherwise they are mostly spaces, so their sectors repeat.
   bool has_noisy_records = false;
   /// Blobs that the test has damaged on some disk, which may therefore fail to be read there.

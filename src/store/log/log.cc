@@ -90,7 +90,7 @@ void Log::raise_promise(Ballot ballot) {
 }
 
 void Log::make_whole() {
-  state_.is_only_learned = false;
+  state_.is_only_learned = state_.is_hot_copy = false;
   if (!std::exchange(state_.whole, true)) note_pressing_change();
 }
 
@@ -181,7 +181,7 @@ void Log::reset(ShardConfig config, std::uint64_t era, bool removed) {
   empty(std::move(config));
   state_.era = era;
   state_.removed = removed;
-  state_.whole = state_.is_only_learned = false;
+  state_.whole = state_.is_only_learned = state_.is_hot_copy = false;
   state_.floor = {};
   disclaim();
   on_config_changed();
@@ -298,6 +298,7 @@ std::string Log::encode_state() const {
   change.set_promise(promise().value());
   change.set_whole(whole());
   change.set_is_only_learned(state_.is_only_learned);
+  change.set_is_hot_copy(state_.is_hot_copy);
   change.set_erasure(erasure());
   change.set_is_erased(state_.is_erased);
   base().copy_to(change.mutable_base());

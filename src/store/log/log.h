@@ -34,6 +34,8 @@ struct SavedLog {
   bool whole = false;
   /// It was learned of from a peer, and has not been whole or emptied since.
   bool is_only_learned = false;
+  /// It was whole until its disk was found to be a hot copy, and has not been emptied since.
+  bool is_hot_copy = false;
   /// The last entry that was dropped. It was committed by the ballot that wrote it.
   Position base;
   /// How far members alone had committed when this replica, as a spare, last dropped its log.
@@ -87,6 +89,7 @@ class Log {
   [[nodiscard]] Ballot promise() const { return state_.promise; }
   [[nodiscard]] bool whole() const { return state_.whole; }
   [[nodiscard]] bool is_only_learned() const { return state_.is_only_learned; }
+  [[nodiscard]] bool is_hot_copy() const { return state_.is_hot_copy; }
   [[nodiscard]] Position base() const { return state_.base; }
   [[nodiscard]] Position head() const { return head_; }
   [[nodiscard]] Position floor() const { return state_.floor; }

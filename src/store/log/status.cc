@@ -45,6 +45,7 @@ ShardStatus status_of(const Replica& replica, const ReplicaContext& context) {
   status.set_owned(replica.owned());
   status.set_proven(replica.proof().is_proven());
   status.set_whole(log.whole());
+  status.set_is_hot_copy(log.is_hot_copy());
   status.set_ballot(log.promise().value());
   status.set_committed(replica.committed());
   status.set_trouble(trouble_of(replica, context));

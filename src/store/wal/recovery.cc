@@ -310,6 +310,9 @@ Result<Recovered> recover(io::Disk& disk, std::span<const std::string> files,
       if (!reread) break;
       take_back(std::move(reread->logs), recovered->logs);
     }
+    for (SavedLog& log : recovered->logs) {
+      if (options.is_hot_copy && std::exchange(log.whole, false)) log.is_hot_copy = true;
+    }
   }
   if (recovered || recovered.error().code != EIO) return recovered;
   if (options.nodes.size() <= 1) {

@@ -26,6 +26,7 @@ void take_state(const disk::Change& change, SavedLog& log) {
   log.erasure = change.erasure();
   log.is_erased = change.is_erased();
   log.is_only_learned = change.is_only_learned();
+  log.is_hot_copy = change.is_hot_copy();
 }
 
 }  // namespace
