@@ -185,7 +185,7 @@ def test_a_backup_that_lacks_a_server_does_not_replace_one_that_has_it(backed_up
 def test_a_site_that_has_lost_work_leaves_the_backup_that_has_it_alone(lone, backup, cause):
     lone.run("down")
     earlier = shutil.copytree(lone.dir, lone.work / "earlier", symlinks=True)
-    lone.up().run("run", "--name", "job", "--", "sh", "-c",
+    lone.up().run("run", "--mount", "/data=storage-0", "--", "sh", "-c",
                   "for n in $(seq 100); do echo $n >> /data/notes; done")
     lone.run("backup", backup)
     before = (backup / "manifest").read_bytes()

@@ -22,7 +22,7 @@ def marks(site):
 @pytest.mark.parametrize("nodes", [1, 2, 4, 6])
 def test_a_site_of_hot_copies_waits_until_it_is_vouched_for(empty_site, nodes):
     site = empty_site.up(nodes=nodes, racks=nodes)
-    if not marks(site):
+    if int(subprocess.check_output(["stat", "--format=%W", site.dir])) == 0:
         pytest.skip("the file system keeps no times of birth")
     with paying(site, 100):
         site.kill()

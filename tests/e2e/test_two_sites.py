@@ -55,7 +55,9 @@ def copy_site(original, copy):
     copy.up(nodes=1).run("down")
     port = re.search(r"port = \d+", (copy.dir / "site.toml").read_text())[0]
     shutil.rmtree(copy.dir)
-    shutil.copytree(original.dir, copy.dir, symlinks=True, copy_function=copy_if_present)
+    # As with a snapshot, its node cannot tell that it is a copy.
+    shutil.copytree(original.dir, copy.dir, symlinks=True, copy_function=copy_if_present,
+                    ignore=shutil.ignore_patterns("running-*"))
     file = copy.dir / "site.toml"
     file.write_text(re.sub(r"port = \d+", port, file.read_text()))
 
@@ -69,8 +71,7 @@ def test_a_site_and_its_copy_never_share_a_database(make_site, make_database,  #
     pid = original.parts()[server]["pid"]
     copy_site(original, copy)
 
-    refusal = copy.refusal("up", "--only", server)
-    assert f"this site is a copy of {original.dir}" in refusal
+    assert f"this site is a copy of {original.dir}" in copy.refusal("up")
     write(original, server, "two")
     assert original.parts()[server]["pid"] == pid
 
