@@ -9,7 +9,7 @@ and the other 4 paid 3 jobs again.
 so it is also right for PostgreSQL and Redis, which are not restored with the folder. A file beside the database would have needed no extra
 commit after a lone write, but would have missed those. Only an owner that a quorum confirms may refuse, since a deposed one's log is behind too.
 
-**Not fixed: running nodes that are copied at different times.** On 4 nodes that did no harm in 2 runs, since every shard takes the newest log.
+**Running nodes that are copied at different times.** On 4 nodes that did no harm in 2 runs, since every shard takes the newest log.
 On 16, with one member of a replicated ledger's shard copied a second late, 2 jobs were paid twice in 4 of the 7 runs that started.
 
 | Guard | Why not |
@@ -19,7 +19,8 @@ On 16, with one member of a replicated ledger's shard copied a second late, 2 jo
 | A server asks every caller's shard before it answers | That is sound, but it is the site-wide wait that [volume shards](../volume-shards.md) removed |
 | A shard notices that two of its members lack a committed entry | One old disk and a lagging fourth member look the same, and must be survived |
 
-So that stays outside what the store survives. Use [`perdure backup`](../backups.md).
+So no comparison of logs helps. But [a folder can tell that it is such a copy](../hot-copies.md), and a site of those now waits for an operator.
 
-**Not fixed: the last batch.** A folder that is copied between a batch's sync and the saving of its confirmation is just what a crash at that point leaves, and that must be admitted.
+**The last batch.** A folder that is copied between a batch's sync and the saving of its confirmation is just what a crash at that point leaves, and that must be admitted.
 The two cases differ only in the callers' logs, which leads back to the table above. Saving each confirmation before the reply would double a lone write's syncs, and only shorten the 250 ms to a round of the shard.
+The gap now matters only after an operator has vouched for hot copies, or has put back old disks that cannot tell.

@@ -53,7 +53,8 @@ def fill(site):
 
 
 def anonymous(entry):
-    if Path(entry.name).name in LEFT_OUT:
+    # Without the mark of a running node, it stands for the crashed folder and not for a copy.
+    if Path(entry.name).name in LEFT_OUT or Path(entry.name).match("node-*/running-*"):
         return None
     entry.uid = entry.gid = 0
     entry.uname = entry.gname = ""
