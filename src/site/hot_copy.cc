@@ -25,7 +25,7 @@ std::vector<Path> marks_in(const Path& folder) {
 
 /// What the file would be called as a mark, if it has a time of birth.
 std::optional<Path> name_by_birth(const Path& file) {
-  struct statx status {};
+  struct statx status{};
   if (::statx(AT_FDCWD, file.c_str(), AT_STATX_FORCE_SYNC, STATX_BTIME, &status) != 0 ||
       (status.stx_mask & STATX_BTIME) == 0) {
     return std::nullopt;
