@@ -29,6 +29,31 @@ class Proxy : public ::testing::Test, public Proxied {
   void await_one(const std::string& what) {
     while (count(what) == 0) std::this_thread::yield();
   }
+  /// With a fault at any turn, it adds one row to `effects`, or none and fails.
+  void expect_once(const Script& script, const std::string& effects) {
+    for (const auto strike : {&Program::crash, &Program::lose_proxy}) {
+      for (int turns = 0, has_ended = 0; has_ended == 0; ++turns) {
+        const std::int64_t before = count(effects);
+        Program program(*this, script);
+        for (int turn = 0; turn < turns; ++turn) program.take_turn();
+        if (program.prompt()) {
+          program.await_update();
+          (program.*strike)();
+        } else {
+          has_ended = 1;
+        }
+        const std::string transcript = program.finish();
+        const std::int64_t times = count(effects) - before;
+        EXPECT_THAT(transcript, EndsWith("Z I\n"));
+        EXPECT_TRUE(times == 1 || (times == 0 && has_ended == 0 && transcript.contains("40001")))
+            << times << " times after turn " << turns << ":\n"
+            << transcript;
+      }
+    }
+  }
+
+  const std::string copy = "COPY (SELECT 1) TO PROGRAM 'cat >> lines'";
+  const std::string lines = R"(string_to_table(pg_read_file('lines'), E'\n'))";
 };
 
 TEST_F(Proxy, RefusesByNameWhatCannotBeRebuiltAndCommitsNothingOfIt) {
@@ -200,29 +225,6 @@ TEST_F(Proxy, ANotifyThatTheClientsTextHidesIsRecordedToo) {
 }
 
 TEST_F(Proxy, NoCrashRepeatsWhatActsOutsideTheDatabase) {
-  const auto expect_once = [&](const Script& script, const std::string& effects) {
-    for (const auto strike : {&Program::crash, &Program::lose_proxy}) {
-      for (int turns = 0, has_ended = 0; has_ended == 0; ++turns) {
-        const std::int64_t before = count(effects);
-        Program program(*this, script);
-        for (int turn = 0; turn < turns; ++turn) program.take_turn();
-        if (program.prompt()) {
-          program.await_update();
-          (program.*strike)();
-        } else {
-          has_ended = 1;
-        }
-        const std::string transcript = program.finish();
-        const std::int64_t times = count(effects) - before;
-        EXPECT_THAT(transcript, EndsWith("Z I\n"));
-        EXPECT_TRUE(times == 1 || (times == 0 && has_ended == 0 && transcript.contains("40001")))
-            << times << " times after turn " << turns << ":\n"
-            << transcript;
-      }
-    }
-  };
-  const std::string copy = "COPY (SELECT 1) TO PROGRAM 'cat >> lines'";
-  const std::string lines = R"(string_to_table(pg_read_file('lines'), E'\n'))";
   sql(copy);
   expect_once(queries({copy}), lines);
   expect_once(queries({"BEGIN; INSERT INTO t VALUES (0); COMMIT; " + copy}), lines);
@@ -236,6 +238,72 @@ TEST_F(Proxy, NoCrashRepeatsWhatActsOutsideTheDatabase) {
       CREATE TRIGGER note AFTER INSERT ON t EXECUTE FUNCTION note())",
                   database.url()));
   expect_once(queries({"INSERT INTO t VALUES (1)"}), "audit");
+}
+
+constexpr const char* runs_jobs = R"(
+    CREATE TABLE jobs AS SELECT 'COPY (SELECT 1) TO PROGRAM ''cat >> lines''' AS code;
+    CREATE FUNCTION run(job jobs) RETURNS int LANGUAGE plpgsql AS
+      'BEGIN EXECUTE job.code; RETURN 1; END';
+    CREATE FUNCTION run_all() RETURNS int LANGUAGE sql AS 'SELECT run(jobs) FROM jobs';
+    SELECT run_all())";
+
+TEST_F(Proxy, NoCrashRepeatsWhatSqlFromDataDoesOutside) {
+  sql(runs_jobs);
+  for (const char* statement :
+       {"SELECT run_all()", "SELECT jobs.run FROM jobs", "DO 'BEGIN EXECUTE (TABLE jobs); END'",
+        "SELECT query_to_xml('SELECT run_' || 'all()', true, true, '')"}) {
+    SCOPED_TRACE(statement);
+    expect_once(queries({statement}), lines);
+  }
+  sql("CREATE CAST (jobs AS int) WITH FUNCTION run");
+  expect_once(queries({"SELECT jobs::int FROM jobs"}), lines);
+}
+
+TEST_F(Proxy, ARedoIsForbiddenOnlyByWhatMayLeadOutside) {
+  sql(runs_jobs);
+  const auto is_redone = [&](const std::string& statement) {
+    const std::string transcript = run_with_break(2, queries({"BEGIN", statement, "COMMIT"}));
+    EXPECT_THAT(transcript, Not(HasSubstr("Z E"))) << statement;
+    return !transcript.contains("40001");
+  };
+  for (const char* statement :
+       {R"(SELECT U&"r\0075n_all"())", R"(DO E'BEGIN PERFORM r\x75n_all(); END')",
+        "DO 'BEGIN PERFORM run_'\n'all(); END'",
+        "DO $$ BEGIN DO 'BEGIN PERFORM run_all(); END'; END $$",
+        "CREATE VIEW v AS SELECT run_all(); TABLE v", "SELECT pg_stat_reset()",
+        "COPY t TO '/dev/null'"}) {
+    EXPECT_FALSE(is_redone(statement)) << statement;
+  }
+  EXPECT_TRUE(
+      is_redone("INSERT INTO t VALUES (random()); COPY jobs TO STDOUT; SELECT pg_sleep(0)"));
+
+  sql(fmt::format("CREATE ROLE clerk LOGIN PASSWORD '{}'", login.password()));
+  const auto is_redone_for_clerk = [&] {
+    const Login owner = login;
+    login.set_parameters(text("user") + text("clerk") + text("database") + text("postgres") + '\0');
+    const bool answer = is_redone("SELECT run(ROW('SELECT 1'))");
+    login = owner;
+    return answer;
+  };
+  EXPECT_TRUE(is_redone_for_clerk());
+  sql("GRANT pg_execute_server_program TO clerk");
+  EXPECT_FALSE(is_redone_for_clerk());
+  sql("REVOKE pg_execute_server_program FROM clerk; ALTER FUNCTION run_all SECURITY DEFINER");
+  EXPECT_FALSE(is_redone_for_clerk());
+}
+
+TEST_F(Proxy, CodeThatAnotherSessionHasJustAddedIsNotRunAgain) {
+  Program program(*this,
+                  queries({"SELECT", "BEGIN; SELECT run_all()", "ROLLBACK", "SELECT run_all()"}));
+  program.run_steps(1);
+  sql(runs_jobs);
+  const std::int64_t before = count(lines);
+  program.prompt();
+  program.await_update();
+  program.lose_proxy();
+
+  EXPECT_THAT(program.finish(), ContainsRegex("40001.*D 1\nC SELECT 1\nZ I\n$"));
+  EXPECT_LE(count(lines), before + 2);
 }
 
 TEST_F(Proxy, AnExtensionThatStaysInTheDatabaseLeavesRedosOn) {

@@ -21,22 +21,6 @@ constexpr const char* function_bodies = R"(
     SELECT proname, coalesce(pg_catalog.pg_get_function_sqlbody(oid), prosrc), oid
     FROM pg_catalog.pg_proc WHERE oid >= 16384 AND prolang NOT IN (12, 13))";
 
-/// Gives a row if some function can reach beyond the database, as those of dblink and PL/Python do.
-/// Only a volatile one may have effects. A handler is not called from SQL.
-constexpr const char* unconfined_function = R"(
-    SELECT FROM pg_catalog.pg_proc AS p JOIN pg_catalog.pg_language AS l ON l.oid = prolang
-    WHERE p.oid >= 16384 AND NOT lanpltrusted AND lanname <> 'internal' AND provolatile = 'v'
-      AND prorettype::pg_catalog.regtype::pg_catalog.text NOT LIKE '%handler'
-      AND NOT EXISTS (
-        SELECT FROM pg_catalog.pg_depend JOIN pg_catalog.pg_extension AS e ON e.oid = refobjid
-        WHERE classid = 'pg_catalog.pg_proc'::pg_catalog.regclass AND objid = p.oid
-          AND deptype = 'e' AND extname IN (
-            'amcheck', 'dict_int', 'insert_username', 'isn', 'lo', 'moddatetime', 'pg_buffercache',
-            'pg_prewarm', 'pg_stat_statements', 'pg_trgm', 'pgcrypto', 'pgrouting', 'pgstattuple',
-            'postgis', 'postgis_topology', 'postgres_fdw', 'tablefunc', 'unaccent', 'uuid-ossp',
-            'vector'))
-    LIMIT 1)";
-
 /// What a read or a write of each relation runs, if that calls one of the functions in $1. Its name
 /// is `#`, the relation's number, and `w` for a write.
 constexpr const char* code_of_relations = R"sql(
@@ -88,8 +72,8 @@ void drop_plain(std::map<std::string, Traits>& functions) {
 }  // namespace
 
 Result<> Inspector::read_code() {
-  const std::vector<Rows> found =
-      TRY(backend_.run_all({{newest_code}, {function_bodies}, {unconfined_function}}));
+  const std::vector<Rows> found = TRY(backend_.run_all({{newest_code}, {function_bodies}}));
+  effects_ = TRY(OutsideEffects::read(backend_));
   newest_code_ = found[0].at(0).at(0);
   code_read_at_ = std::chrono::steady_clock::now();
   code_.clear();
@@ -105,9 +89,9 @@ Result<> Inspector::read_code() {
     code_[row.at(0)].add(traits_of_body(row.at(1)));
   }
 
-  Traits all{.acts_outside = !found[2].empty()};
+  Traits all;
   for (const auto& [name, traits] : code_) all.add(traits);
-  may_act_outside_ = all.acts_outside;
+  for (auto& [name, traits] : code_) traits.words.clear();
   settings_.learn(std::move(all.settings));
   return {};
 }

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "servers/proxy/backend.h"
+#include "servers/proxy/outside_effects.h"
 #include "servers/proxy/settings_watch.h"
 
 namespace perdure::servers::proxy {
@@ -33,8 +34,7 @@ class Inspector {
   /// With the traits of all that it calls.
   [[nodiscard]] Traits with_callees(Traits traits) const;
   void on_code_defined() { code_read_at_ = {}; }
-  /// Some code in the database does. Any statement might reach it.
-  [[nodiscard]] bool may_act_outside() const { return may_act_outside_; }
+  [[nodiscard]] const OutsideEffects& effects() const { return effects_; }
 
   [[nodiscard]] static Command probe();
   /// It may release session locks.
@@ -46,7 +46,7 @@ class Inspector {
   Backend& backend_;
   SettingsWatch& settings_;
   std::map<std::string, Traits> code_;
-  bool may_act_outside_ = false;
+  OutsideEffects effects_;
   std::string newest_code_;
   std::optional<std::chrono::steady_clock::time_point> code_read_at_;
 };

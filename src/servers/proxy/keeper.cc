@@ -38,6 +38,9 @@ Result<> Keeper::rebuild(Mailbox& mailbox) {
     client_.go_to_baseline();
   }
   TRY(inspector_.read_code());
+  const std::uint64_t digest = inspector_.effects().digest();
+  if (mark.effects_digest() == 0 || mark.cannot_redo()) mark.set_effects_digest(digest);
+  has_missed_code_ = mark.effects_digest() != digest;
   TRY(settings_.restore());
   return prepared_.restore();
 }
@@ -65,18 +68,26 @@ std::string Keeper::admit(const Traits& shown) {
                       fmt::format("Perdure keeps at most {} settings", watched_settings_max));
   }
   if (traits.defines_code) inspector_.on_code_defined();
+  may_act_outside_ |= inspector_.effects().may_follow_from(shown);
   shown_.add(shown);
   has_run_any_ = true;
   return {};
 }
 
-bool Keeper::must_forbid_redo() const {
-  return !has_forbidden_redo_ && (shown_.acts_outside || inspector_.may_act_outside());
-}
+bool Keeper::must_forbid_redo() const { return !has_forbidden_redo_ && may_act_outside_; }
 
-Result<> Keeper::forbid_redo() {
+Result<bool> Keeper::forbid_redo() {
   client_.mark().set_cannot_redo(true);
   has_forbidden_redo_ = true;
+  const bool is_first_run = !has_missed_code_;
+  TRY(confirm());
+  return is_first_run;
+}
+
+// No earlier backend has got past this point.
+Result<> Keeper::confirm() {
+  has_missed_code_ = false;
+  client_.mark().set_effects_digest(inspector_.effects().digest());
   return client_.confirm();
 }
 
@@ -99,6 +110,8 @@ Result<> Keeper::commit(Mark::Commit commit, bool chains) {
                      prepared_.probe(),
                      settings_.probe()}));
   const Inspector::Findings found = TRY(inspector_.judge(before[1]));
+  // That may have read code which another session has added.
+  if (!has_forbidden_redo_ && inspector_.effects().may_follow_from(shown_)) TRY(forbid_redo());
   if (!found.refusal.empty()) return refuse(make_refusal(found.refusal));
   if (!before[2].empty()) return refuse(make_refusal(hidden_prepare));
   shown_.calls.insert(found.relations.begin(), found.relations.end());
@@ -122,7 +135,7 @@ Result<> Keeper::commit(Mark::Commit commit, bool chains) {
     commands = std::move(*writing);
     if (changes_settings) TRY(settings_.foresee(commit));
     *mark.mutable_commit() = commit;
-    TRY(client_.confirm());
+    TRY(confirm());
   }
   const std::size_t commit_at = commands.size();
   commands.push_back({"COMMIT", {}, "commit"});
@@ -171,7 +184,7 @@ Result<std::string> Keeper::check_leftovers() {
 Result<> Keeper::set_baseline(Baseline baseline) {
   TRY(client_.set_baseline(std::move(baseline)));
   prepared_.settle();
-  has_run_any_ = has_forbidden_redo_ = false;
+  has_run_any_ = may_act_outside_ = has_forbidden_redo_ = false;
   shown_ = {};
   return {};
 }

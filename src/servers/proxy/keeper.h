@@ -23,8 +23,9 @@ class Keeper {
   [[nodiscard]] std::string admit(const Traits& traits);
   /// What has been admitted may act outside the database, so `forbid_redo` comes before it runs.
   [[nodiscard]] bool must_forbid_redo() const;
-  /// Once it returns, no crash makes the open transaction run again.
-  Result<> forbid_redo();
+  /// Once it returns, no crash makes the open transaction run again. False if it may have run once
+  /// already, and so must fail.
+  Result<bool> forbid_redo();
   /// Commits the open transaction, tells `commit.reply`, and sets the baseline. If it is
   /// `rejected`, nothing has been committed, and the transaction may still be open.
   Result<> commit(Mark::Commit commit, bool chains);
@@ -40,6 +41,7 @@ class Keeper {
 
  private:
   Result<bool> has_committed(Mailbox& mailbox);
+  Result<> confirm();
   Result<> take_commit(Mark::Commit commit);
   /// Passes on their notices, since they run the client's deferred triggers.
   Result<std::vector<Rows>> run_aloud(const std::vector<Command>& commands);
@@ -51,11 +53,14 @@ class Keeper {
   Prepared prepared_{backend_, client_};
   SettingsWatch settings_{backend_, client_};
   Inspector inspector_{backend_, settings_};
-  /// These three are of the statements since the baseline.
+  /// These four are of the statements since the baseline.
   bool has_run_any_ = false;
+  bool may_act_outside_ = false;
   bool has_forbidden_redo_ = false;
   /// By their own text. The Inspector may learn only afterwards what they have called.
   Traits shown_;
+  /// The rebuild has found code that the last backend may have run without knowing its effects.
+  bool has_missed_code_ = false;
   bool is_tainted_ = false;
   /// Empty, or an ErrorResponse.
   std::string last_word_;

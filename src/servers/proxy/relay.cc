@@ -113,7 +113,8 @@ Result<> Relay::on_query(Message message) {
   if (!TRY(collect())) return {};
   client_.place().set_phase(Mark::AWAITS_READY);
   if (message.type() == request::function_call) {
-    TRY(run_part({}, message, {}, here(true)));
+    const auto function = static_cast<std::uint32_t>(Fields(message.body()).int32());
+    TRY(run_part({.traits = {.words = {std::to_string(function)}}}, message, {}, here(true)));
     return say_ready();
   }
   const std::uint64_t start = client_.place().offset() - message.whole.size();
@@ -208,8 +209,7 @@ Result<bool> Relay::admit(const Statement& statement, Traits traits) {
   if (!error.empty()) return refuse(error);
   if (statement.kind > Kind::needs_block || !keeper_.must_forbid_redo()) return true;
   if (!TRY(collect())) return false;
-  TRY(keeper_.forbid_redo());
-  return true;
+  return TRY(keeper_.forbid_redo()) ? true : refuse(lost_transaction());
 }
 
 void Relay::wrap() {

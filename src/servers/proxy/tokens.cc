@@ -16,6 +16,7 @@ namespace {
 enum : protozero::pbf_tag_type { tokens_field = 2 };
 enum : protozero::pbf_tag_type { start_field = 1, end_field, kind_field = 4, key_word_field };
 enum : int { identifier = 258, string_constant = 261, line_comment = 275, block_comment = 276 };
+enum : int { unicode_identifier = 259, unicode_string = 262 };
 
 void add_token(std::string_view sql, protozero::pbf_reader found, std::vector<Token>& tokens) {
   std::array<int, key_word_field + 1> fields{};
@@ -26,9 +27,11 @@ void add_token(std::string_view sql, protozero::pbf_reader found, std::vector<To
   const int kind = fields[kind_field];
   if (kind == line_comment || kind == block_comment) return;
   const bool is_word = kind == identifier || fields[key_word_field] != 0;
+  const bool is_unicode = kind == unicode_identifier || kind == unicode_string;
   tokens.push_back({sql.substr(fields[start_field], fields[end_field] - fields[start_field]),
                     is_word                   ? Token::Type::word
                     : kind == string_constant ? Token::Type::string
+                    : is_unicode              ? Token::Type::unicode_escaped
                                               : Token::Type::other});
 }
 

@@ -9,7 +9,7 @@
 namespace perdure::servers::proxy {
 
 struct Token {
-  enum class Type : std::uint8_t { other, word, string };
+  enum class Type : std::uint8_t { other, word, unicode_escaped, string };
 
   /// It is this key word or sign, which is given in lower case.
   [[nodiscard]] bool is(std::string_view word) const;

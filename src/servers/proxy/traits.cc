@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/erase.hpp>
 #include <charconv>
 
 namespace perdure::servers::proxy {
@@ -98,10 +99,32 @@ void read_command(Tokens tokens, std::size_t at, Traits& traits) {
   traits.notifies |= tokens[at].is("notify");
 }
 
-/// As in COPY TO PROGRAM.
-bool runs_program(Tokens tokens) {
-  return tokens.has_pair("to", "program") ||
-         (tokens.has_pair("from", "program") && tokens.has_any({"copy"}));
+/// A COPY to a file, or to or from a program.
+bool copies_outside(Tokens tokens) {
+  bool is_in_copy = false;
+  for (std::size_t at = 0; at < tokens.all.size(); ++at) {
+    if (tokens[at].is_any({"copy", ";"})) is_in_copy = tokens[at].is("copy");
+    if (is_in_copy && ((tokens[at].is("to") && !tokens[at + 1].is_any({"stdout", "stdin"})) ||
+                       (tokens[at].is("from") && tokens[at + 1].is("program")))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void read_words(Tokens tokens, Traits& traits) {
+  for (const Token& token : tokens.all) {
+    if (token.type == Type::word) traits.words.insert(token.value());
+    // Its escapes could spell any name.
+    traits.makes_sql |= token.type == Type::unicode_escaped;
+  }
+}
+
+/// Token::value knows neither escapes nor a string that goes on after a line break.
+bool is_read_exactly(const Token& string) {
+  if (string.text.starts_with('$')) return true;
+  const std::string single_quotes = boost::erase_all_copy(std::string(string.text), "''");
+  return !string.text.contains('\\') && std::ranges::count(single_quotes, '\'') <= 2;
 }
 
 /// A function or a DO block that PostgreSQL does not confine to the database.
@@ -129,11 +152,17 @@ bool begins_computed_set(Tokens tokens, std::size_t at) {
 
 void read_body(const std::string& body, int nesting, Traits& traits) {
   // A body in another language may be no SQL at all.
-  const std::vector<Token> all = scan(body).value_or(std::vector<Token>());
+  const Result<std::vector<Token>> scanned = scan(body);
+  const std::vector<Token> all = scanned.value_or(std::vector<Token>());
   const Tokens tokens{all};
   read_calls(tokens, false, traits);
-  traits.acts_outside |= runs_program(tokens);
-  traits.makes_sql |= nesting == 0 && tokens.has_any({"execute"});
+  if (nesting == 0) {
+    read_words(tokens, traits);
+    traits.acts_outside |= copies_outside(tokens);
+    traits.makes_sql |= !scanned || tokens.has_any({"execute"}) ||
+                        (tokens.has_any({"create", "alter"}) &&
+                         tokens.has_any({"function", "procedure", "extension"}));
+  }
   for (std::size_t at = 0; at < all.size(); ++at) {
     if (all[at].type == Type::string && nesting < nesting_max) {
       read_body(all[at].value(), nesting + 1, traits);
@@ -141,6 +170,7 @@ void read_body(const std::string& body, int nesting, Traits& traits) {
     }
     if (at > 0 && !all[at - 1].is_any({";", "begin", "atomic", "then", "else", "loop"})) continue;
     read_command(tokens, at, traits);
+    traits.makes_sql |= nesting == 0 && all[at].is("do");
     if (nesting == 0 && all[at].is("listen") && (tokens[at + 2].is(";") || at + 2 == all.size())) {
       traits.refusal = "LISTEN";
     }
@@ -151,7 +181,9 @@ void read_body(const std::string& body, int nesting, Traits& traits) {
 Traits traits_of_bodies(Tokens tokens) {
   Traits traits{.acts_outside = has_untrusted_language(tokens)};
   for (const Token& token : tokens.all) {
-    if (token.type == Type::string) read_body(token.value(), 0, traits);
+    if (token.type != Type::string) continue;
+    read_body(token.value(), 0, traits);
+    traits.makes_sql |= !is_read_exactly(token);
   }
   return traits;
 }
@@ -181,6 +213,7 @@ void Traits::add(const Traits& other) {
   defines_code |= other.defines_code;
   for (const auto& [name, scope] : other.settings) settings[name] |= scope;
   calls.insert(other.calls.begin(), other.calls.end());
+  words.insert(other.words.begin(), other.words.end());
 }
 
 bool Traits::is_plain() const {
@@ -199,6 +232,7 @@ bool Tokens::has_pair(std::string_view first, std::string_view second) const {
 
 Traits traits_of_statement(Tokens tokens) {
   Traits traits{.refusal = refusal_of(tokens)};
+  read_words(tokens, traits);
   // These name functions, and do not run them, but for CREATE TABLE AS and its like.
   const bool fills_table =
       tokens[0].is("create") &&
@@ -206,14 +240,19 @@ Traits traits_of_statement(Tokens tokens) {
       tokens.has_any({"as"});
   if (!fills_table && tokens[0].is_any({"create", "alter", "drop", "grant", "revoke", "comment"})) {
     traits.defines_code = true;
-    if (!tokens[0].is("create")) return traits;
     // The same transaction may go on to call what it has made.
     traits.acts_outside = tokens[1].is("extension");
+    if (!tokens[0].is("create")) return traits;
     if (!tokens[tokens[1].is("or") ? 3 : 1].is_any({"function", "procedure"})) return traits;
-    traits.acts_outside = traits_of_bodies(tokens).acts_outside;
+    Traits made = traits_of_bodies(tokens);
+    traits.acts_outside = made.acts_outside;
+    traits.makes_sql |= made.makes_sql;
+    traits.words.merge(made.words);
     return traits;
   }
-  traits.acts_outside = runs_program(tokens);
+  traits.acts_outside = copies_outside(tokens);
+  // As in EXPLAIN ANALYZE EXECUTE.
+  traits.makes_sql |= tokens[0].is_any({"explain", "create"}) && tokens.has_any({"execute"});
   read_command(tokens, 0, traits);
   read_calls(tokens, !tokens[0].is("prepare"), traits);
   for (const char* name : {"pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock",

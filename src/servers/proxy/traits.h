@@ -25,7 +25,7 @@ struct Traits {
   std::string refusal;
   /// That is a change, though PostgreSQL gives it no transaction ID until the commit.
   bool notifies = false;
-  /// It runs SQL that it makes itself, which may notify.
+  /// It runs SQL that its text does not show, which may do anything.
   bool makes_sql = false;
   /// It may do what no rollback undoes, such as run a program.
   bool acts_outside = false;
@@ -36,6 +36,8 @@ struct Traits {
   std::map<int, int> setting_parameters;
   /// The functions that it may call, without their schemas.
   std::set<std::string> calls;
+  /// Every name in it. SQL can use a function with no brackets after it.
+  std::set<std::string> words;
 };
 
 /// One statement's tokens. Past their ends, there are empty ones.

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "servers/proxy/backend.h"
+#include "servers/proxy/traits.h"
+
+namespace perdure::servers::proxy {
+
+/// Decides whether a statement may do what no rollback undoes, and so must not be redone.
+///
+/// It does not try to read SQL that is made at run time. Such SQL may do all that the session's
+/// role could, so it counts unless that role can do nothing outside the database.
+class OutsideEffects {
+ public:
+  /// From the catalog, as it is now.
+  static Result<OutsideEffects> read(Backend& backend);
+
+  [[nodiscard]] bool may_follow_from(const Traits& statement) const;
+  /// Of all that the answers depend on.
+  [[nodiscard]] std::uint64_t digest() const { return digest_; }
+
+ private:
+  /// The session could act outside, with SQL of its choice.
+  bool has_rights_ = false;
+  /// Something that no statement need name, such as a trigger, may lead there.
+  bool is_everywhere_ = false;
+  /// The names and OIDs of the functions that may.
+  std::set<std::string> functions_;
+  std::uint64_t digest_ = 0;
+};
+
+}  // namespace perdure::servers::proxy
