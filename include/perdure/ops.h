@@ -111,6 +111,11 @@ enum {
    * nameless file that keeps the present bytes of the handle's. Equal capabilities with equal
    * versions have equal bytes. EAGAIN if the file changes too often. */
   PERDURE_OP_SNAPSHOT = 0x121,
+  /* (end) -> (1 if the host's programs can write the file all the same), and opens a guard. Until
+   * that is closed, a change to the file's bytes before `end` fails with ETXTBSY. */
+  PERDURE_OP_GUARD = 0x122,
+  /* On a guard. (a snapshot's object, end) -> (), once those bytes may differ from the file's. */
+  PERDURE_OP_AWAIT_CHANGE = 0x123 | PERDURE_OP_READ_BIT | PERDURE_OP_WAIT_BIT,
 
   /* File locks. LOCK stands for the numbers: an owner that the caller makes up, 1 for flock(2) or 0
    * for fcntl(2), F_RDLCK, F_WRLCK or F_UNLCK, the first byte, and the one after the last or -1.

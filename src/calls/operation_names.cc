@@ -42,6 +42,8 @@ constexpr std::pair<std::uint32_t, std::string_view> names[] = {
     {PERDURE_OP_PUNCH_HOLE, "punch-hole"},
     {PERDURE_OP_SYNC, "sync"},
     {PERDURE_OP_SNAPSHOT, "snapshot"},
+    {PERDURE_OP_GUARD, "guard"},
+    {PERDURE_OP_AWAIT_CHANGE, "await-change"},
     {PERDURE_OP_LOCK, "lock"},
     {PERDURE_OP_TEST_LOCK, "test-lock"},
     {PERDURE_OP_AWAIT_LOCK, "await-lock"},

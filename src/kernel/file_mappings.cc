@@ -154,19 +154,37 @@ Reply map_snapshot(const Syscall& call, guest::Mapping mapping, const files::Mou
   return TRY(call.process().space->map(mapping));
 }
 
+/// Any pinned file will do, at an offset past its own end.
+Result<> map_bus_errors(System& system, Space& space, guest::Range range, int protection) {
+  const FileId id = *FileId::parse(system.spec().executable());
+  const image::PinnedFile any = system.outside().host.pinned(id);
+  TRY(space.memory().map({range.start, range.size(), protection, guest::Placement::fixed,
+                          guest::MappableFile{id, any}, guest::page_ceil(any.size)}));
+  return {};
+}
+
+/// Its private ones may keep the old bytes, as POSIX allows.
+void end_shared_mappings(System& system, FileId snapshot) {
+  for (Space* space : system.spaces()) {
+    for (const guest::Range shared :
+         space->notes.marked(Mark::never_writable).within(guest::user_range)) {
+      for (const guest::Region& region : space->memory().layout().within(shared)) {
+        if (!region.file || region.file->id != snapshot) continue;
+        const Result<> ended = map_bus_errors(system, *space, region.range, region.protection);
+        if (!ended) return system.lose(ended.error());
+      }
+    }
+  }
+}
+
 }  // namespace
 
-// Any pinned file will do, at an offset past its own end.
 Result<> end_mapping(const Syscall& call, const guest::Mapping& mapping, Address start,
                      std::uint64_t file_bytes) {
   const std::uint64_t kept = guest::page_ceil(file_bytes);
   if (kept >= mapping.size || call.has(quirk::no_bus_errors)) return {};
-  const FileId id = *FileId::parse(call.system().spec().executable());
-  const image::PinnedFile any = call.outside().host.pinned(id);
-  TRY(call.process().space->memory().map({start + kept, mapping.size - kept, mapping.protection,
-                                          guest::Placement::fixed, guest::MappableFile{id, any},
-                                          guest::page_ceil(any.size)}));
-  return {};
+  return map_bus_errors(call.system(), *call.process().space, {start + kept, start + mapping.size},
+                        mapping.protection);
 }
 
 void follow_file_ends(const Syscall& call, Space& space, guest::Range range) {
@@ -214,9 +232,11 @@ Reply map_as_it_is(const Syscall& call, const guest::Mapping& mapping, const fil
   const bool is_large = mapping.size > small_mapping_bytes;
   if (mounted != nullptr && !call.has(quirk::no_snapshots) && memo.note(declined) == nullptr &&
       (is_shared ? !mounted->expects_writes() : is_large)) {
-    const bool is_window = !is_shared && mapping.size <= window_bytes_max;
+    const bool is_window = mapping.size <= window_bytes_max;
     const auto worth = static_cast<std::int64_t>(is_window ? window_ratio * mapping.size : 0);
-    const auto snapshot = mounted->take_snapshot(memo, is_shared, worth);
+    const auto end = static_cast<std::int64_t>(mapping.offset + mapping.size);
+    const auto snapshot =
+        is_shared ? mounted->share_snapshot(memo, end) : mounted->take_snapshot(memo, worth);
     if (snapshot) return map_snapshot(call, mapping, *mounted, *snapshot);
     const int code = snapshot.error().code;
     if (std::ranges::count(std::array{EAGAIN, EFBIG, ENOSPC, EDQUOT, ENOMEM, EOPNOTSUPP}, code) ==
@@ -238,16 +258,25 @@ Reply map_as_it_is(const Syscall& call, const guest::Mapping& mapping, const fil
 void tidy_snapshots(System& system) {
   files::HeldSnapshots& snapshots = system.vfs().snapshots();
   if (snapshots.empty() || system.ending) return;
+  for (const auto& [id, path] : snapshots.take_outdated()) {
+    system.outside().control.report(fmt::format(
+        "a program on its server's host has changed {} in place, so its shared mapping now raises "
+        "SIGBUS. Replace a mapped file by renaming a new one over it",
+        path));
+    end_shared_mappings(system, id);
+  }
   std::uint64_t revision = 0;
   for (const auto& [id, process] : system.processes()) {
     if (process.space)
       revision = hash64(process.space->memory().layout().files_revision(), revision);
   }
   snapshots.tidy(revision, [&] {
-    std::set<FileId> mapped;
+    std::map<FileId, bool> mapped;
     for (const Space* space : system.spaces()) {
       for (const auto& [start, region] : space->memory().layout().regions()) {
-        if (region.file) mapped.insert(region.file->id);
+        if (region.file)
+          mapped[region.file->id] |=
+              !space->notes.marked(Mark::never_writable).within(region.range).empty();
       }
     }
     return mapped;

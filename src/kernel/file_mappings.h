@@ -17,7 +17,7 @@ Result<> check_unchanging(const Syscall& call, const files::File& file);
 /// block.
 Reply map_as_it_is(const Syscall& call, const guest::Mapping& mapping, const files::FileRef& file,
                    bool is_shared);
-/// Lets go of the snapshots that are no longer mapped.
+/// Ends the shared mappings of files that have changed, and lets go of unmapped snapshots.
 void tidy_snapshots(System& system);
 
 /// For a private mapping that has just been made at `start`: has the pages after its file's last

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "files/mounts/early_writes.h"
+#include "files/mounts/held_snapshots.h"
 #include "kernel/cpu_time.h"
 #include "kernel/dispatch.h"
 #include "kernel/exit.h"
@@ -155,11 +156,12 @@ bool may_have_news(System& system, const Thread& thread) {
 }
 
 /// True if an answer may have come that no thread waits for, but that frees a lock, ends an exit or
-/// lets gathered writes leave.
+/// a mapping, or lets gathered writes leave.
 bool may_have_chores(System& system) {
   const auto awaits_writes = [](const auto& entry) { return entry.second.awaits_writes; };
   return !system.has(quirk::missed_wake_ups) && system.requests().outside_has_news() &&
          (system.vfs().is_releasing_locks() || system.vfs().early_writes().has_unsent() ||
+          system.vfs().snapshots().watches_any() ||
           std::ranges::any_of(system.processes(), awaits_writes));
 }
 

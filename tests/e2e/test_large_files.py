@@ -3,6 +3,7 @@
 import os
 import random
 import shutil
+import signal
 import zlib
 from pathlib import Path
 
@@ -102,8 +103,8 @@ def test_a_shared_folders_file_is_held_once_and_freed_when_it_is_unmapped(lone):
 
     lone.run("checkpoint", "read-0")
     lone.kill()
-    with matrix.open("r+b") as file:
-        file.write(bytes(len(old)))
+    (lone.dir / "draft").write_bytes(bytes(len(old)))
+    (lone.dir / "draft").rename(matrix)
     lone.up()
     readers.read(39)
 
@@ -111,6 +112,43 @@ def test_a_shared_folders_file_is_held_once_and_freed_when_it_is_unmapped(lone):
     eventually(lambda: lazy_bytes(lone) == [])
     eventually(lambda: len(lone.query(
         "storage-0", "SELECT 1 FROM holds JOIN objects ON object = id WHERE kept")) <= 1)
+
+
+def test_a_write_that_a_shared_mapping_would_miss_is_refused_until_that_is_unmapped(site):
+    def write(script):
+        return site.run("run", "--mount", "/data=storage-0", "--", "sh", "-c", script, check=False)
+
+    put(site, b"old")
+    readers = Readers(site, "/data/matrix", b"old")
+    site.kill()
+    site.up()
+
+    assert "Text file busy" in write("echo new > /data/matrix").stderr
+    assert write("echo more >> /data/matrix").returncode == 0
+    readers.read(0)
+    readers.ask(-1)
+    eventually(lambda: write("echo new > /data/matrix").returncode == 0)
+
+
+@pytest.mark.pinned
+@pytest.mark.parametrize("has_outage", [False, True])
+def test_the_hosts_write_ends_a_shared_mapping_but_its_touch_does_not(lone, has_outage):
+    matrix = lone.dir / "storage-0/files/matrix"
+    matrix.write_bytes(b"old")
+    readers = Readers(lone, "/data/matrix", b"old")
+    matrix.touch()
+    readers.read(0)
+
+    if has_outage:
+        lone.kill()
+    matrix.write_bytes(b"new")
+    os.link(matrix.with_name("ask-0"), matrix.with_name("ask-1"))
+    lone.up()
+
+    for name in readers.names:
+        assert lone.run("wait", name, check=False).returncode == 128 + signal.SIGBUS
+        assert "has changed /data/matrix in place" in lone.run("events", name).stdout
+    readers.check()
 
 
 @pytest.mark.pinned

@@ -49,7 +49,7 @@ int count_paths(std::uint32_t code) {
       PERDURE_OP_READ,      PERDURE_OP_WRITE,    PERDURE_OP_APPEND,        PERDURE_OP_LIST,
       PERDURE_OP_SPACE,     PERDURE_OP_ALLOCATE, PERDURE_OP_SYNC,          PERDURE_OP_LOCK,
       PERDURE_OP_TEST_LOCK, PERDURE_OP_PROBE,    PERDURE_OP_CONFIRM_LOCKS, PERDURE_OP_PUNCH_HOLE,
-      PERDURE_OP_SNAPSHOT};
+      PERDURE_OP_SNAPSHOT,  PERDURE_OP_GUARD};
   if (pathless.contains(code)) return 0;
   return code == PERDURE_OP_RENAME || code == PERDURE_OP_LINK ? 2 : 1;
 }
@@ -210,6 +210,10 @@ Result<> FakeStorage::serve(int own_fd, Operation operation, outside::Answer& an
       return keep(::open(full_path(fd, operation.strings(0)).c_str(),
                          static_cast<int>(operation.numbers(0)) | O_CLOEXEC, operation.numbers(1)),
                   answer);
+    case PERDURE_OP_GUARD:
+      TRY(keep(::dup(fd), answer));
+      outcome.set_numbers(0, 0);
+      return {};
     case PERDURE_OP_SNAPSHOT: {
       if (!has_room_for_snapshots) return fail(ENOSPC);
       const std::string bytes = TRY(read_at(fd, 0, size));

@@ -124,6 +124,31 @@ TEST_P(Snapshots, ALongCutOfALongFileKeepsItOrIsRefused) {
   EXPECT_TRUE(read_whole(snapshot) == bytes);
 }
 
+TEST_P(Snapshots, AGuardStopsEachChangeOfItsBytesUntilItsLastHolderHasGone) {
+  put("matrix", "0123");
+  ASSERT_EQ(ask(PERDURE_OP_LINK, {}, {"matrix", "alias"}), 0);
+  const Handle file = open("matrix");
+  const Handle own_guard = handle_of(call(file, PERDURE_OP_GUARD, {2}, {}));
+  const ProcessId writer = std::exchange(holder_.process, ProcessId::random());
+  handle_of(call(open("matrix", O_RDONLY), PERDURE_OP_GUARD, {5}, {}));
+  restart();
+
+  EXPECT_TRUE(would_wait(file, PERDURE_OP_WRITE, {4}, {"x"}));
+  EXPECT_TRUE(would_wait(file, PERDURE_OP_APPEND, {}, {"x"}));
+  EXPECT_TRUE(would_wait(file, PERDURE_OP_PUNCH_HOLE, {3, 1}, {}));
+  EXPECT_TRUE(would_wait(file, PERDURE_OP_TRUNCATE, {3}, {""}));
+  EXPECT_TRUE(would_wait(root_, PERDURE_OP_TRUNCATE, {3}, {"alias"}));
+  EXPECT_EQ(ask(PERDURE_OP_OPEN, {O_WRONLY | O_TRUNC}, {"alias"}), ETXTBSY);
+
+  end_process();
+  holder_.process = writer;
+  EXPECT_EQ(append(file, "4"), 0);
+  EXPECT_TRUE(would_wait(file, PERDURE_OP_WRITE, {1}, {"x"}));
+  close(own_guard);
+  write(file, 1, "x");
+  EXPECT_EQ(read(file), "0x234");
+}
+
 using SharedSnapshots = Snapshots;
 INSTANTIATE_TEST_SUITE_P(Owned, SharedSnapshots, ::testing::Values(false));
 

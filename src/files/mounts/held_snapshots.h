@@ -1,7 +1,7 @@
 #pragma once
 
 #include <functional>
-#include <set>
+#include <map>
 
 #include "files/state.pb.h"
 #include "files/tree/services.h"
@@ -22,15 +22,31 @@ class HeldSnapshots {
 
   /// Blocks while some are on their way out. ENOMEM if all are mapped.
   [[nodiscard]] Result<> check_room() const;
-  /// Takes over the handle. `shared` is the file's status, if it is mapped with MAP_SHARED.
-  void add(FileId id, HandleId handle, const Status* shared);
-  /// Such a mapping would not show a write, so the image may not make one.
+  /// Takes over the handle.
+  void add(FileId id, HandleId handle);
+
+  /// MAP_SHARED would not show a write, so a guard on its server refuses each.
+  struct Sharing {
+    Status file;
+    std::string path;
+    HandleId guard;
+    std::int64_t end = 0;
+    /// The snapshot's, if the host's programs can write the file in spite of that.
+    std::optional<std::uint64_t> watched_object;
+  };
+  /// After `add`. Takes over the guard.
+  void share(FileId id, const Sharing& sharing);
+  [[nodiscard]] bool shares(FileId id) const;
+  [[nodiscard]] bool watches_any() const;
+  /// The shared ones whose files have been changed, with their paths. The caller ends the mappings.
+  [[nodiscard]] std::map<FileId, std::string> take_outdated();
   [[nodiscard]] bool shares_any() const;
   [[nodiscard]] bool shares(const Status& file) const;
 
   [[nodiscard]] bool empty() const { return state_.held().empty() && state_.checkpoint() == 0; }
-  /// `mapped` lists the image's mapped files. It is asked only if `revision` is not the last one.
-  void tidy(std::uint64_t revision, const std::function<std::set<FileId>()>& mapped);
+  /// `mapped` lists the image's mapped files, and whether each has a shared mapping. It is asked
+  /// only if `revision` is not the last one.
+  void tidy(std::uint64_t revision, const std::function<std::map<FileId, bool>()>& mapped);
 
   [[nodiscard]] const SavedHeldSnapshots& save() const { return state_; }
   void restore(const SavedHeldSnapshots& saved) { state_ = saved; }
@@ -39,6 +55,9 @@ class HeldSnapshots {
   using Held = SavedHeldSnapshots::Held;
 
   void close_covered();
+  void watch(Held& held);
+  void end_watch(Held& held);
+  void unshare(Held& held);
 
   Services& services_;
   SavedHeldSnapshots state_;

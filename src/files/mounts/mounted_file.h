@@ -59,7 +59,9 @@ class MountedFile : public NamedFile, public std::enable_shared_from_this<Mounte
   /// The image has it open for writing, or it is SQLite's. A shared mapping must then show writes.
   [[nodiscard]] bool expects_writes() const;
   /// For a mapping that is made in this step. `copied_bytes_max` is as in PERDURE_OP_SNAPSHOT.
-  Result<Snapshot> take_snapshot(Memo& memo, bool is_shared, std::int64_t copied_bytes_max);
+  Result<Snapshot> take_snapshot(Memo& memo, std::int64_t copied_bytes_max);
+  /// The same for MAP_SHARED of the bytes before `end`, which it guards first.
+  Result<Snapshot> share_snapshot(Memo& memo, std::int64_t end);
 
  protected:
   /// For a checkpoint's index into Spec.mounts.

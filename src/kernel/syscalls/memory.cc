@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
+#include "files/mounts/held_snapshots.h"
 #include "files/tree/named_file.h"
 #include "kernel/file_content.h"
 #include "kernel/file_mappings.h"
@@ -262,6 +263,11 @@ Reply sys_mremap(Syscall& call, Address address, std::uint64_t old_size, std::ui
     // The new pages might be the archive's next file. Callers fall back to mapping it afresh.
     if (region->file && region->file->id == outside::bundle_archive(call.system().spec()) &&
         page_ceil(new_size) > page_ceil(old_size) && !call.has(quirk::unchecked_arguments)) {
+      return fail(ENOMEM);
+    }
+    // Nothing has guarded the new bytes.
+    if (region->file && call.vfs().snapshots().shares(region->file->id) &&
+        space_of(call).notes.marked(Mark::never_writable).contains(address)) {
       return fail(ENOMEM);
     }
     const std::uint64_t more = new_size - old_size;

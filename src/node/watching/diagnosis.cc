@@ -92,7 +92,7 @@ std::optional<Suspect> judge(const Life& life, const Call& call, bool is_behind_
     if (complaint.empty()) return std::nullopt;
     return Suspect{Stuck::call, &call, age, complaint};
   }
-  if (is_behind_waiter) return std::nullopt;
+  if (is_behind_waiter || call.code == PERDURE_OP_AWAIT_CHANGE) return std::nullopt;
   if (!life.dispatcher().servers().waits_for_server(call))
     return Suspect{Stuck::quorum, &call, age};
   const calls::Client::ServerState server = facilities.client.state_of(call.server->name);

@@ -380,7 +380,8 @@ void LoggedCalls::cancel_waits() {
 
 bool LoggedCalls::awaits_answer() const {
   const io::OnLoop lock;
-  return table_->has_unanswered([](const Call&) { return true; });
+  return table_->has_unanswered(
+      [](const Call& call) { return call.code != PERDURE_OP_AWAIT_CHANGE; });
 }
 
 bool LoggedCalls::awaits_host() const {

@@ -89,7 +89,7 @@ void ServerTarget::check_attaches() {
 std::string ServerTarget::waiting_for() const {
   std::string first;
   for (const Call& call : context_.table.unanswered()) {
-    if (!waits_for_server(call)) continue;
+    if (!waits_for_server(call) || call.code == PERDURE_OP_AWAIT_CHANGE) continue;
     const std::string trouble = context_.facilities.client.state_of(call.server->name).trouble;
     if (!trouble.empty()) return fmt::format("{}: {}", call.server->name, trouble);
     if (first.empty()) first = call.server->name;

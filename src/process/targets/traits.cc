@@ -15,6 +15,7 @@ bool leaves_no_trace_on_server(const calls::Operation& operation) {
     case PERDURE_OP_OPEN:
       return !operation.numbers().empty() && (operation.numbers(0) & (O_CREAT | O_TRUNC)) == 0;
     case PERDURE_OP_SNAPSHOT:
+    case PERDURE_OP_GUARD:
     case PERDURE_OP_OPEN_QUEUE:
     case PERDURE_OP_TAKE:
     case PERDURE_OP_TAKE_WAIT:

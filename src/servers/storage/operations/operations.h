@@ -137,6 +137,12 @@ class Operations {
     return request_.snapshot();
   }
 
+  Result<Outcome> guard() {
+    if (!request_.has(right_to_read)) return fail(EBADF);
+    if (request_.own.is_folder()) return fail(EISDIR);
+    return request_.guard(call_.number(0));
+  }
+
   /// Or an append.
   Result<Outcome> write() {
     if (!request_.has(right_to_write)) return fail(EBADF);
@@ -290,6 +296,7 @@ class Operations {
       {PERDURE_OP_PUNCH_HOLE, &Operations::punch_hole},
       {PERDURE_OP_SYNC, &Operations::sync},
       {PERDURE_OP_SNAPSHOT, &Operations::snapshot},
+      {PERDURE_OP_GUARD, &Operations::guard},
   };
 
   Request<Node>& request_;

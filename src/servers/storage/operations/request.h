@@ -13,6 +13,8 @@ inline constexpr std::uint32_t right_to_read = 1;
 inline constexpr std::uint32_t right_to_write = 2;
 /// Marks a handle that came from an attach.
 inline constexpr std::uint32_t right_of_a_mount = 4;
+/// Marks one that came from PERDURE_OP_GUARD.
+inline constexpr std::uint32_t right_of_a_guard = 8;
 /// For the flags of open(2).
 [[nodiscard]] std::uint32_t rights_of(int flags);
 
@@ -45,6 +47,7 @@ class Request {
   virtual Result<Outcome> stat(const Node& node) = 0;
   virtual Result<Outcome> read(std::int64_t offset, std::int64_t count_max) = 0;
   virtual Result<Outcome> snapshot() = 0;
+  virtual Result<Outcome> guard(std::int64_t end) = 0;
   virtual Result<Outcome> list() = 0;
   virtual Result<Outcome> space() = 0;
 

@@ -19,7 +19,7 @@ using kit::sqlite::Database;
 /// All but the kit's tables, and those that both kinds of volume have.
 constexpr const char* shared_tables = R"(
   SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT GLOB 'kit_*' AND name NOT GLOB 'sqlite_*'
-    AND name NOT IN ('versions', 'audit', 'holds', 'locks', 'stale_handles', 'visitors')
+    AND name NOT IN ('versions', 'audit', 'guards', 'holds', 'locks', 'stale_handles', 'visitors')
 )";
 
 /// A start brings old formats up to date, finishes unanswered changes, follows a moved folder, and

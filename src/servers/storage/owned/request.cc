@@ -64,6 +64,15 @@ Result<Outcome> OwnedRequest::snapshot() {
   return outcome;
 }
 
+Result<Outcome> OwnedRequest::guard(std::int64_t end) {
+  volume_.hold(call.holder.process, own.id);
+  guards_.add(call.holder.process, own.id, end);
+  Outcome outcome = kit::success({0});
+  *outcome.mutable_opened() =
+      call.context.grant({.id = own.id.value(), .rights = right_of_a_guard});
+  return outcome;
+}
+
 Result<Outcome> OwnedRequest::list() {
   locks_.note_sight(call, own.id);
   volume_.nodes().note_read(own, now_ns_);

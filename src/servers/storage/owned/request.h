@@ -1,5 +1,6 @@
 #pragma once
 
+#include "servers/storage/operations/guards.h"
 #include "servers/storage/owned/owned_locks.h"
 #include "servers/storage/owned/volume.h"
 
@@ -9,11 +10,12 @@ namespace perdure::servers::storage::owned {
 class OwnedRequest final : public Request<Node> {
  public:
   OwnedRequest(const kit::Call& call, const Node& own, kit::sqlite::Database& database,
-               OwnedLocks& locks, int disk)
+               OwnedLocks& locks, Guards& guards, int disk)
       : Request(call, own),
         database_(database),
         volume_(*own.volume),
         locks_(locks),
+        guards_(guards),
         disk_(disk),
         now_ns_(call.context.wall_time().count()) {}
 
@@ -27,6 +29,7 @@ class OwnedRequest final : public Request<Node> {
   Result<Outcome> read(std::int64_t offset, std::int64_t count_max) override;
   Result<Outcome> list() override;
   Result<Outcome> snapshot() override;
+  Result<Outcome> guard(std::int64_t end) override;
   Result<Outcome> space() override;
 
   Result<std::int64_t> size_before_write() override { return own.size; }
@@ -59,6 +62,7 @@ class OwnedRequest final : public Request<Node> {
   kit::sqlite::Database& database_;
   Volume& volume_;
   OwnedLocks& locks_;
+  Guards& guards_;
   int disk_;
   std::int64_t now_ns_;
 };

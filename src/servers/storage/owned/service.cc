@@ -24,6 +24,7 @@ class OwnedStorage final : public kit::Service {
     folder_ = TRY(open_file(database_.file().parent_path(), O_PATH));
     TRY(volume_.declare_tables());
     TRY(locks_.declare_table());
+    TRY(guards_.start());
     if (!volume_.has_root()) {
       Node root = volume_.make(S_IFDIR | S_IRWXU, context.wall_time().count());
       root.links = 2;
@@ -50,7 +51,7 @@ class OwnedStorage final : public kit::Service {
   bool must_wait(const kit::Call& call) override {
     const bool waits = is_promised(call) && !can_keep_promises(folder_.get());
     awaits_room_ |= waits;
-    return waits;
+    return waits || guards_.must_wait(call);
   }
 
   // New files would use up the reserve, since their rows are in the database.
@@ -60,9 +61,9 @@ class OwnedStorage final : public kit::Service {
     return adds_data ? kit::WhenFull::fail : Service::when_full(call);
   }
 
-  void close(kit::Context& /*context*/, const kit::Holder& holder,
-             const kit::Object& object) override {
+  void close(kit::Context& context, const kit::Holder& holder, const kit::Object& object) override {
     stale_.forget(holder, object);
+    guards_.close(context, holder, object);
     if ((object.rights & right_of_a_mount) == 0)
       volume_.release(holder.process, ObjectId{object.id});
   }
@@ -71,13 +72,15 @@ class OwnedStorage final : public kit::Service {
     locks_.release_process(context, process);
     locks_.end_visits(process);
     stale_.forget_all(process);
+    guards_.close_all(context, process);
     if (process != mounts) volume_.release_all(process);
   }
 
-  void end_all_processes(kit::Context& /*context*/) override {
+  void end_all_processes(kit::Context& context) override {
     locks_.release_all();
     locks_.end_visits(std::nullopt);
     stale_.forget_all(std::nullopt);
+    guards_.close_all(context, std::nullopt);
     volume_.release_all(std::nullopt);
   }
 
@@ -103,10 +106,11 @@ class OwnedStorage final : public kit::Service {
     locks_.after_batch();
     locks_.load();
     stale_.load();
+    guards_.load();
   }
 
   [[nodiscard]] bool has_chores() const override {
-    return awaits_room_ || volume_.nodes().has_unsaved_reads();
+    return awaits_room_ || guards_.has_waiters() || volume_.nodes().has_unsaved_reads();
   }
 
   Result<> do_chores(kit::Context& /*context*/) override {
@@ -133,17 +137,28 @@ class OwnedStorage final : public kit::Service {
       return fail(ESTALE, "this handle's file was missing for a time; open it again");
     const Node own = TRY(volume_.find(ObjectId{call.object.id}));
     if (!Operations<Node>::offers(call)) return locks_.perform(call);
-    OwnedRequest request(call, own, database_, locks_, folder_.get());
+    TRY(guards_.check(call));
+    OwnedRequest request(call, own, database_, locks_, guards_, folder_.get());
     return Operations<Node>::perform(request);
+  }
+
+  [[nodiscard]] Result<Place> walk(const kit::Call& call, std::string_view path) const {
+    OwnedRequest request(call, TRY(volume_.find(ObjectId{call.object.id})), database_, locks_,
+                         guards_, folder_.get());
+    return request.walk(path);
+  }
+
+  [[nodiscard]] Result<Guards::File> find_file(const kit::Call& call, std::string_view path) const {
+    const std::optional<Node> file =
+        path.empty() ? TRY(volume_.find(ObjectId{call.object.id})) : TRY(walk(call, path)).entry;
+    if (!file) return fail(ENOENT);
+    return Guards::File{file->id, file->size};
   }
 
   [[nodiscard]] Result<bool> would_create(const kit::Call& call) const {
     if (call.code() != PERDURE_OP_OPEN || (call.number(0) & (O_CREAT | O_PATH)) != O_CREAT)
       return false;
-    OwnedRequest request(call, TRY(volume_.find(ObjectId{call.object.id})), database_, locks_,
-                         folder_.get());
-    std::string_view path = call.string(0);
-    return !TRY(request.walk(path)).entry;
+    return !TRY(walk(call, call.string(0))).entry;
   }
 
   kit::sqlite::Database& database_;
@@ -155,6 +170,7 @@ class OwnedStorage final : public kit::Service {
   mutable OwnedLocks locks_;
   /// Only a conversion leaves any.
   StaleHandles stale_;
+  mutable Guards guards_{database_, std::bind_front(&OwnedStorage::find_file, this)};
 };
 
 }  // namespace

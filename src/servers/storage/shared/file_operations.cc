@@ -136,6 +136,14 @@ Result<Outcome> SharedRequest::snapshot() {
   return outcome;
 }
 
+Result<Outcome> SharedRequest::guard(std::int64_t end) {
+  parts_.objects.hold(call.holder.process, id_);
+  parts_.guards.add(call.holder.process, id_, end);
+  Outcome outcome = kit::success({1});
+  *outcome.mutable_opened() = call.context.grant({.id = id_.value(), .rights = right_of_a_guard});
+  return outcome;
+}
+
 Result<> SharedRequest::truncate(const Inode& file, std::int64_t size) {
   const Status status = TRY(file.status());
   TRY(may_overwrite(file));

@@ -4,7 +4,7 @@
 #include "servers/storage/files/syncer.h"
 #include "servers/storage/holders/lock_gaps.h"
 #include "servers/storage/log/recovery.h"
-#include "servers/storage/operations/request.h"
+#include "servers/storage/operations/guards.h"
 #include "servers/storage/shared/listings.h"
 #include "servers/storage/shared/snapshots.h"
 
@@ -43,6 +43,7 @@ class SharedRequest final : public Request<Inode> {
     Sights& sights;
     LockGaps& lock_gaps;
     Snapshots& snapshots;
+    Guards& guards;
   };
   SharedRequest(const kit::Call& call, Inode own, Parts parts)
       : Request(call, std::move(own)), parts_(parts), id_(call.object.id) {}
@@ -57,6 +58,7 @@ class SharedRequest final : public Request<Inode> {
   Result<Outcome> stat(const Inode& target) override;
   Result<Outcome> read(std::int64_t offset, std::int64_t count_max) override;
   Result<Outcome> snapshot() override;
+  Result<Outcome> guard(std::int64_t end) override;
   Result<Outcome> space() override;
   Result<std::int64_t> size_before_write() override;
   Result<> write(std::int64_t offset, std::string_view bytes) override;

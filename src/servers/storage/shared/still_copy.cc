@@ -25,12 +25,6 @@ constexpr std::uint64_t spare_bytes_max = 1 << 30;
 
 FileId hash_of(std::string_view bytes) { return std::make_from_tuple<FileId>(bulk_hash128(bytes)); }
 
-std::string times_of(const Inode& file) {
-  const Status status = file.status().value_or(Status{});
-  return fmt::format("{} {} {} {}", file.identity(), status.stx_size, to_ns(status.stx_mtime),
-                     to_ns(status.stx_ctime));
-}
-
 Result<FileId> version_by_bytes(std::string times, int file) {
   for (std::uint64_t offset = 0;; offset += hashed_bytes) {
     const std::string piece = TRY(read_at(file, offset, hashed_bytes));
@@ -77,6 +71,27 @@ Result<> copy_bytes(int source, int draft, const Status& status,
 }
 
 }  // namespace
+
+std::string times_of(const Inode& file) {
+  const Status status = file.status().value_or(Status{});
+  return fmt::format("{} {} {} {}", file.identity(), status.stx_size, to_ns(status.stx_mtime),
+                     to_ns(status.stx_ctime));
+}
+
+Result<> compare_with_copy(const Fd& source, const Fd& copy, std::int64_t end,
+                           const std::function<bool()>& is_unwanted) {
+  // After these two, a further change shows in the times.
+  wait_for_next_tick(TRY(TRY(Inode::of(Fd(::fcntl(source.get(), F_DUPFD_CLOEXEC, 0)))).status()));
+  TRY(checked(::sync_file_range(source.get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT)));
+  for (std::int64_t offset = 0; offset < end && !is_unwanted(); offset += hashed_bytes) {
+    const std::size_t count = std::min<std::size_t>(hashed_bytes, end - offset);
+    const std::string piece = TRY(read_at(source.get(), offset, count));
+    if (piece != TRY(read_at(copy.get(), offset, count)))
+      return fail(ESTALE, "another program has changed it");
+    if (piece.size() < count) break;
+  }
+  return {};
+}
 
 std::optional<FileId> version_by_times(const Inode& file) {
   if (!times_show_every_change(file.anchor())) return std::nullopt;

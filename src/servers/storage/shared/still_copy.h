@@ -16,6 +16,12 @@ struct StillCopy {
 
 [[nodiscard]] inline ObjectId object_of(FileId version) { return ObjectId{version.high >> 1}; }
 
+/// With its identity and size.
+[[nodiscard]] std::string times_of(const Inode& file);
+/// Fails unless their bytes before `end` are the same. It blocks, on any thread.
+Result<> compare_with_copy(const Fd& source, const Fd& copy, std::int64_t end,
+                           const std::function<bool()>& is_unwanted);
+
 /// Empty where only the bytes can tell.
 [[nodiscard]] std::optional<FileId> version_by_times(const Inode& file);
 
