@@ -37,6 +37,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Writing fewer bytes](fewer-bytes.md)
 - [Mapping, running and holding large files](large-files.md)
 - [One copy of a large file for each node, read as it is used](lazy-files.md)
+- [No shared mapping misses a write in silence](shared-mappings.md)
 - [The log's share of a resume, and of memory](log-resume.md)
 - [How saved pages are kept](page-store.md)
 - [Storing less of each page](patches.md)

@@ -19,7 +19,7 @@ Only the chosen ones were built. The rest were judged by reading.
 | How the node fills the memfd | `UFFDIO_COPY` | `pwrite`, which with huge pages shows zeros in the neighbouring holes |
 | The node's own access to a hole | Let it fail, fetch that page, and go on | Fetching first, which costs every access and races with eviction |
 | Knowing an unchanged bundle | A cache from an XXH3 of all its bytes to its SHA-256 | Files' times, which miss stores through a mapping. A tree hash, which renames the bundles of stored processes |
-| Writes under a shared mapping | The mapping keeps its version. Its own image gets `ENODEV` or `ETXTBSY` | Refusing all writers, which the host's programs would not heed |
+| Writes under a shared mapping | The mapping keeps its version. Its own image gets `ENODEV` or `ETXTBSY`. That was [a wrong answer](shared-mappings.md) | Refusing all writers, which the host's programs would not heed |
 
 ## Results
 
