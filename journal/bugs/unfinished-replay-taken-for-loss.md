@@ -33,3 +33,4 @@ Two starts can take one number, but they cannot both answer under it:
 
 So once a start has answered, each later one has a higher number. One whose record was lost has left nothing behind, since a copy flushes only what is committed.
 Were a committed start ever lost, its twin would have another nonce, and names and every client that had seen the first would refuse it.
+`LedgerFailover.NothingIsAnsweredBeforeTheStartIsCommittedEvenUnderALease` tests the first rule.

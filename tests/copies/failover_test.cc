@@ -131,6 +131,34 @@ TEST_F(LedgerFailover, NeitherAWriteNorAReadOfItIsAnsweredBeforeTheCommit) {
   EXPECT_THAT(reader.wait(read), HasNumbers(30));
 }
 
+// If that record were lost, the next start would take the same incarnation.
+TEST_F(LedgerFailover, NothingIsAnsweredBeforeTheStartIsCommittedEvenUnderALease) {
+  fail_over();
+  shard.commits = false;
+  const CallId read = reader.start(readers_root, balance("a"));
+  world.run_for(1s);
+  EXPECT_FALSE(reader.answered(read));
+
+  shard.commits = true;
+
+  EXPECT_THAT(reader.wait(read), HasNumbers(100));
+}
+
+TEST_F(LedgerFailover, AStartDoesNotReadTheWholeDatabase) {
+  fail_over();
+  fail_over();
+  const Path file = other_folder / "server.db";
+  const auto page = Database::open(file, Database::Mode::read_write)
+                        .value()
+                        ->value<std::uint64_t>(
+                            "SELECT rootpage FROM sqlite_schema WHERE name = 'entries_by_key'");
+  rot(file, (page.value() - 1) * 1024);
+
+  fail_over();
+
+  EXPECT_THAT(life.call(root, balance("a")), HasNumbers(100));
+}
+
 TEST_F(LedgerFailover, AWriteWithNoReplyRunsOnceWhetherOrNotItsRecordSurvives) {
   for (const bool survives : {true, false}) {
     shard.commits = false;

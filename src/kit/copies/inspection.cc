@@ -41,7 +41,7 @@ Result<std::shared_ptr<Inspection>> Inspection::start(const Folder& folder) {
 
 void Inspection::run(std::function<bool()> is_unwanted) {
   snapshot_->give_up_when(std::move(is_unwanted));
-  snapshot_->check_pages(INT64_MAX);
+  snapshot_->check_every_page();
   hash_rows();
   if (snapshot_->has_table("kit_checksums")) find_suspects();
   result_ = snapshot_->status();

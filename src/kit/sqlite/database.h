@@ -64,7 +64,8 @@ class Database {
   /// Runs one statement, and returns how many rows it changed.
   template <typename... Args>
   std::int64_t run(std::string_view sql, const Args&... args) {
-    each<>(sql, [] {}, args...);
+    each<>(
+        sql, [] {}, args...);
     return changed_rows();
   }
 
@@ -122,7 +123,8 @@ class Database {
   std::optional<std::tuple<Columns...>> row(std::string_view sql, const Args&... args) {
     std::optional<std::tuple<Columns...>> found;
     wants_one_row_ = true;
-    each<Columns...>(sql, [&](Columns... values) { found.emplace(std::move(values)...); }, args...);
+    each<Columns...>(
+        sql, [&](Columns... values) { found.emplace(std::move(values)...); }, args...);
     return found;
   }
 
@@ -142,8 +144,9 @@ class Database {
   /// Fails as a statement would, because a stored value makes no sense.
   void report_damage();
   /// Finds a damaged page now, and not only when a statement reads it. It reads every page, so it
-  /// leaves a larger database alone.
-  void check_pages(std::int64_t bytes_max = 32 << 20);
+  /// leaves alone a large database, and a replicated volume's copy, which is inspected daily.
+  void check_pages();
+  void check_every_page();
 
   /// Makes the tables of `owner` if it has none, and brings them to `version`, or refuses them.
   /// `schema` makes the oldest version that is read, and each migration the next from the last.
