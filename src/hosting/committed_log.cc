@@ -10,7 +10,7 @@ namespace perdure::hosting {
 void CommittedLog::follow(const store::FollowedShard& shard, Instant now,
                           const OnSummary& on_summary) {
   if (era_ != shard.era()) {
-    *this = {};
+    *this = CommittedLog(arrears_bytes_max_);
     era_ = shard.era();
   }
   if (shard.base() > base_) {
@@ -54,6 +54,7 @@ void CommittedLog::note(const volumes::Volume& volume) {
   const Stamp last = from_message(volume.replication().last());
   if (logged.last() == last) return;
   trim(logged, read_);
+  forget_arrears(logged);
   logged.trimmed = last;
 }
 
@@ -70,9 +71,29 @@ void CommittedLog::add(const volumes::ServerRecord& record, const store::Entry& 
 void CommittedLog::trim(LoggedVolume& logged, store::LogIndex through) {
   for (auto& records = logged.records; !records.empty() && records.front().index <= through;
        records.pop_front()) {
+    add_arrear(logged, records.front());
     logged.trimmed = records.front().stamp;
     logged.size_bytes -= records.front().size_bytes;
     size_bytes_ -= records.front().size_bytes;
+  }
+}
+
+void CommittedLog::add_arrear(LoggedVolume& logged, const LoggedVolume::Record& record) {
+  // A record's blob goes with the trim.
+  const bool has_blob = record.size_bytes > record.entry.weight();
+  if (has_blob || arrears_bytes_ + record.size_bytes > arrears_bytes_max_) {
+    return forget_arrears(logged);
+  }
+  if (logged.arrears.empty()) logged.arrears_after = logged.trimmed;
+  logged.arrears.push_back(record);
+  arrears_bytes_ += record.size_bytes;
+}
+
+void CommittedLog::forget_arrears(LoggedVolume& logged, std::uint64_t through) {
+  for (auto& arrears = logged.arrears; !arrears.empty() && arrears.front().stamp.index <= through;
+       arrears.pop_front()) {
+    logged.arrears_after = arrears.front().stamp;
+    arrears_bytes_ -= arrears.front().size_bytes;
   }
 }
 

@@ -27,7 +27,13 @@ struct LoggedVolume {
   Stamp trimmed;
   std::deque<Record> records;
   std::size_t size_bytes = 0;
+  /// Trimmed records that this node's copy has yet to flush: those after `arrears_after`, through
+  /// `trimmed`. A seeding would only add to the work of a disk that is already too slow.
+  std::deque<Record> arrears;
+  Stamp arrears_after;
 
+  /// This node still has the records after this one.
+  [[nodiscard]] Stamp forgotten() const { return arrears.empty() ? trimmed : arrears_after; }
   [[nodiscard]] Stamp last() const { return records.empty() ? trimmed : records.back().stamp; }
 };
 
@@ -43,8 +49,14 @@ class CommittedLog {
   };
   using OnSummary = std::function<void(const volumes::Record&)>;
 
+  explicit CommittedLog(std::size_t arrears_bytes_max) : arrears_bytes_max_(arrears_bytes_max) {}
+
   /// Takes up what the store has settled and trimmed since the last call.
   void follow(const store::FollowedShard& shard, Instant now, const OnSummary& on_summary);
+  /// This node's copy needs none of the volume's records through that one.
+  void forget_arrears(VolumeId volume, std::uint64_t through) {
+    forget_arrears(volumes_.at(volume), through);
+  }
 
   /// Retired ones too.
   [[nodiscard]] const std::map<VolumeId, LoggedVolume>& volumes() const { return volumes_; }
@@ -60,7 +72,11 @@ class CommittedLog {
   void note(const volumes::Volume& volume);
   void add(const volumes::ServerRecord& record, const store::Entry& entry);
   void trim(LoggedVolume& logged, store::LogIndex through);
+  void add_arrear(LoggedVolume& logged, const LoggedVolume::Record& record);
+  void forget_arrears(LoggedVolume& logged, std::uint64_t through = UINT64_MAX);
 
+  std::size_t arrears_bytes_max_;
+  std::size_t arrears_bytes_ = 0;
   std::uint64_t era_ = 0;
   store::LogIndex base_;
   store::LogIndex read_;

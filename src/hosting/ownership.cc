@@ -14,6 +14,8 @@ using volumes::CopyState;
 using volumes::Reply;
 using volumes::Request;
 
+constexpr Duration lag_max = 10s;
+
 Instant inherited_leases_end(const store::FollowedShard& shard, const volumes::VolumeLog& log) {
   return log.rested() == shard.former_ballot() ? Instant{}
                                                : shard.unopposed_since() + volumes::lease;
@@ -154,7 +156,7 @@ void Ownership::supervise() {
 
 bool Ownership::tend() {
   if (!is_parting_) finish_conversions();
-  const bool seeks_heir = !is_parting_ && hand_on();
+  const bool seeks_heir = !is_parting_ && (hand_on() || hand_on_if_stalled());
   supervise();
   const auto is_ending = [&](const Supervisor& supervisor) {
     return supervisor.has_process() && (is_parting_ || !supervisor.is_to_run());
@@ -206,6 +208,32 @@ bool Ownership::hand_on() {
     }
   }
   return seeks_heir;
+}
+
+bool Ownership::hand_on_if_stalled() {
+  const CopyReports& reports = copies_.reports();
+  const store::Nodes voters = store::voters(copies_.shard().config());
+  const Instant now = facilities_.loop.now();
+  for (const auto& [volume, supervisor] : supervisors_) {
+    const std::uint64_t flushed = reports.of(facilities_.self, volume).flushed();
+    const std::uint64_t due = copies_.log().summarized(volume);
+    const auto is_ahead = [&](NodeId node) { return reports.of(node, volume).flushed() > flushed; };
+    if (!supervisor.is_to_run() || flushed >= due || std::ranges::none_of(voters, is_ahead)) {
+      lags_.erase(volume);
+      continue;
+    }
+    Lag& lag = lags_.try_emplace(volume, Lag{flushed, now}).first->second;
+    if (lag.flushed < flushed) lag = {flushed, now};
+    if (now - lag.since < lag_max) continue;
+    for (const NodeId heir : voters) {
+      if (reports.of(heir, volume).flushed() >= due && copies_.shard().hand_over(heir)) {
+        spdlog::warn("shard {}: a copy here has not been flushed for {} s, so node-{} takes over",
+                     copies_.shard().id().value(), (now - lag.since) / 1s, heir.value());
+        return false;
+      }
+    }
+  }
+  return !lags_.empty();
 }
 
 }  // namespace perdure::hosting

@@ -38,6 +38,9 @@ class Ownership {
   void finish_conversions();
   /// Gives the shard to a member that can serve more of it. Returns whether it is still looking.
   [[nodiscard]] bool hand_on();
+  /// A server pauses for each flush, and starts only after one. So if this node's disk cannot make
+  /// those, the shard goes to a member whose disk can. Returns whether a flush is overdue.
+  [[nodiscard]] bool hand_on_if_stalled();
 
   Facilities& facilities_;
   ShardCopies& copies_;
@@ -46,6 +49,12 @@ class Ownership {
   Trimmer trimmer_{facilities_, copies_, log_};
   Supervisor::Shared shared_;
   std::map<VolumeId, Supervisor> supervisors_;
+  struct Lag {
+    std::uint64_t flushed = 0;
+    Instant since;
+  };
+  /// The volumes whose copy here owes a flush that another member has made.
+  std::map<VolumeId, Lag> lags_;
   std::vector<Task> awaiting_endings_;
   bool is_parting_ = false;
 };

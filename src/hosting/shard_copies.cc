@@ -65,6 +65,9 @@ void ShardCopies::tend() {
   reports_.update(shard_.notes());
   for (const auto& [volume, logged] : log_.volumes()) {
     Standby* standby = standby_of(volume);
+    if (!logged.arrears.empty()) {
+      log_.forget_arrears(volume, standby == nullptr ? UINT64_MAX : standby->state().flushed());
+    }
     if (standby == nullptr) continue;
     compare(volume, *standby);
     if (!must_yield()) standby->advance();

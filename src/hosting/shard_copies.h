@@ -43,7 +43,7 @@ class ShardCopies {
   Facilities& facilities_;
   store::FollowedShard shard_;
   std::function<void()> on_change_;
-  CommittedLog log_;
+  CommittedLog log_{facilities_.limits.untrimmed_bytes_max};
   /// A cache of the store's notes.
   mutable CopyReports reports_;
   std::map<VolumeId, Standby> standbys_;

@@ -16,6 +16,15 @@ constexpr Duration look_pause_min = 100ms;
 /// A failover applies so much in a few milliseconds.
 constexpr std::size_t waiting_bytes_max = 2 << 20;
 
+std::vector<LoggedVolume::Record> records_after(const LoggedVolume& logged, std::uint64_t index) {
+  const auto index_of = [](const LoggedVolume::Record& record) { return record.stamp.index; };
+  std::vector<LoggedVolume::Record> found;
+  for (const auto* part : {&logged.arrears, &logged.records}) {
+    found.insert(found.end(), std::ranges::upper_bound(*part, index, {}, index_of), part->end());
+  }
+  return found;
+}
+
 }  // namespace
 
 Standby::Standby(Facilities& facilities, const CommittedLog& log, VolumeId volume, Events events)
@@ -116,15 +125,13 @@ void Standby::on_done(Result<Applier::Outcome> outcome) {
 }
 
 Applier::Errand Standby::take_errand(const LoggedVolume& logged) {
-  const auto first = std::ranges::upper_bound(
-      logged.records, state_ ? state_->applied.index : 0, {},
-      [](const LoggedVolume::Record& record) { return record.stamp.index; });
+  auto records = records_after(logged, state_ ? state_->applied.index : 0);
   required_ = logged.trimmed;
   // It must not count as whole meanwhile.
   if (is_condemned()) state_.reset();
   return {.condemnation = std::exchange(condemnation_, {}),
-          .trimmed = logged.trimmed,
-          .records = {first, logged.records.end()},
+          .trimmed = logged.forgotten(),
+          .records = std::move(records),
           .is_fetched = std::exchange(is_fetched_, false),
           .mark = std::exchange(mark_, std::nullopt),
           .flushes = std::exchange(is_flush_due_, false) || is_behind_summary(),
@@ -257,9 +264,8 @@ void Standby::finish() {
   fetch_ = {};
   const LoggedVolume* logged = log_.find(volume_);
   if (logged == nullptr || (is_in(Copy::Phase::whole) && state_->flushed == logged->last())) return;
-  const auto outcome = applier_->run({.trimmed = logged->trimmed,
-                                      .records = {logged->records.begin(), logged->records.end()},
-                                      .closes = true});
+  const auto outcome = applier_->run(
+      {.trimmed = logged->forgotten(), .records = records_after(*logged, 0), .closes = true});
   if (!outcome) spdlog::warn("the copy of {} is left behind: {}", name_, outcome.error().message);
 }
 

@@ -25,10 +25,18 @@ Instant summary_due(ShardId shard, Instant last, Duration period) {
   return latest - (latest.time_since_epoch() - point) % period;
 }
 
+std::uint64_t Trimmer::kept_bytes() const {
+  return std::min(facilities_.store.disk().size_bytes() / kept_divisor, kept_bytes_max);
+}
+
+// One full disk must fail no write merely because another member has just restarted.
+bool Trimmer::are_disks_full() const {
+  return room_bytes() == 0 && copies_.shard().room_bytes_to_come() <= kept_bytes();
+}
+
 std::uint64_t Trimmer::room_bytes() const {
   const std::uint64_t room = facilities_.store.room(copies_.shard().id()).bytes;
-  return room -
-         std::min({room, facilities_.store.disk().size_bytes() / kept_divisor, kept_bytes_max});
+  return room - std::min(room, kept_bytes());
 }
 
 bool Trimmer::is_short_of_room() const { return copies_.log().size_bytes() > room_bytes() / 4; }

@@ -21,7 +21,7 @@ class Trimmer {
         summarized_at_(facilities.loop.now()) {}
 
   /// No volume should grow. What is left is for processes, and for the records that free space.
-  [[nodiscard]] bool are_disks_full() const { return room_bytes() == 0; }
+  [[nodiscard]] bool are_disks_full() const;
   /// The back-pressure on that volume's server.
   [[nodiscard]] bool has_room_for(VolumeId volume) const;
   void on_appended(std::size_t size_bytes);
@@ -35,6 +35,8 @@ class Trimmer {
  private:
   using Summary = CommittedLog::Summary;
 
+  /// Of a node's room, what no volume grows into.
+  [[nodiscard]] std::uint64_t kept_bytes() const;
   /// How much the volumes may grow, on a quorum.
   [[nodiscard]] std::uint64_t room_bytes() const;
   /// The copies have yet to take the log, so that must stay a small part of the room.

@@ -44,6 +44,18 @@ std::map<NodeId, Bytes> FollowedShard::notes() const {
   return notes;
 }
 
+std::uint64_t FollowedShard::room_bytes_to_come() const {
+  const auto room_of = [&](const Report& report) {
+    return report.fit ? replica_->room().room_of(report.node) : 0;
+  };
+  std::uint64_t most = 0;
+  for (const Report& one : replica_->roster().reports()) {
+    const auto has_as_much = [&](const Report& other) { return room_of(other) >= room_of(one); };
+    if (replica_->roster().most_members(has_as_much)) most = std::max(most, room_of(one));
+  }
+  return most;
+}
+
 bool FollowedShard::needs_spares() const { return replica_->spare_watch().needs_spares(); }
 Instant FollowedShard::unopposed_since() const { return replica_->election().unopposed_since(); }
 Ballot FollowedShard::former_ballot() const { return replica_->election().former(); }

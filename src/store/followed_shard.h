@@ -40,6 +40,8 @@ class FollowedShard {
   [[nodiscard]] bool is_failing(NodeId node) const;
   /// The latest note of each member, newcomer or spare that is in touch, this one included.
   [[nodiscard]] std::map<NodeId, Bytes> notes() const;
+  /// The room that most members have, if those that are still being refilled count too.
+  [[nodiscard]] std::uint64_t room_bytes_to_come() const;
 
   // The rest need this node to have been elected.
 

@@ -103,6 +103,21 @@ TEST_F(ReplicatedVolumes, OneThatKeepsCrashingMovesToAnotherMember) {
   EXPECT_THAT(site.status().failing(), ElementsAre(1));
 }
 
+TEST_F(ReplicatedVolumes, OneThatCannotFlushMovesToAMemberThatCan) {
+  const auto writes = [&] { return site.clients[0].shown.rbegin()->first; };
+  site.server_on(1, 0)->stall_disk();
+  site.run_for(9s);
+  EXPECT_THAT(site.owner(), Optional(1));
+  const std::int64_t before = writes();
+
+  EXPECT_TRUE(site.await([&] { return writes() > before; }, 5s));
+
+  EXPECT_THAT(site.owner(), Optional(2));
+  const std::uint64_t ballot = site.status().ballot();
+  site.run_for(15s);
+  EXPECT_EQ(site.status().ballot(), ballot);
+}
+
 TEST_F(ReplicatedVolumes, AMemberIsFailingForAsLongAsItsCopyCannotBeOpened) {
   site.block_copy(3, 0);
   site.mend();
@@ -193,6 +208,22 @@ TEST_F(ReplicatedVolumes, OneThatIsLongAwayHoldsUpNoTrimAndIsSeeded) {
   EXPECT_TRUE(site.await([&] { return site.owner() == 4; }) && site.await_replies());
 }
 
+TEST_F(ReplicatedVolumes, OneThatIsOnlySlowIsNotSeededThoughATrimPassesIt) {
+  site.nodes[4].set_job_latency({2s, 2s});
+  site.set_writes(100, 1000);
+  const auto trouble = [&] { return site.describe(0).copies().at(4).trouble(); };
+  ASSERT_TRUE(site.await([&] { return trouble() == "it is behind the log"; }));
+
+  for (int times = 0; times < 200; ++times) {
+    site.run_for(100ms);
+    ASSERT_FALSE(exists(site.folder_of(4, 0) / "copy-unsound"));
+  }
+  site.nodes[4].set_job_latency({100us, 1ms});
+  ASSERT_TRUE(site.await_copies());
+  site.hand_over(4);
+  EXPECT_TRUE(site.await([&] { return site.owner() == 4; }) && site.await_replies());
+}
+
 TEST_F(ReplicatedVolumes, WritesWaitWhileTooFewCopiesCanTakeThemButNotThoseOfAQuietVolume) {
   for (const std::size_t node : {3, 4}) {
     site.lose_copies(node);
@@ -231,6 +262,20 @@ TEST_F(ReplicatedVolumes, AServerHearsThatTheDisksAreFullAndItsLargeRecordsDoNot
   EXPECT_EQ(writes(), before);
   for (sim::Machine& node : site.nodes) ASSERT_TRUE(node.disk().remove("filler"));
   EXPECT_TRUE(site.await([&] { return writes() > before; }));
+}
+
+TEST_F(ReplicatedVolumes, OneFullDiskFailsNoWriteWhileAnotherMemberIsRefilled) {
+  site.wipe(3);
+  // Its proof needs the word of two others.
+  site.start_node(3);
+  site.world.fabric.cut("node-3", "node-2");
+  site.world.fabric.cut("node-3", "node-4");
+  site.run_for(1s);
+  fill(site.nodes[4].disk());
+  site.run_for(1s);
+
+  const std::int64_t before = site.clients[0].shown.rbegin()->first;
+  EXPECT_TRUE(site.await([&] { return site.clients[0].shown.rbegin()->first > before; }, 3s));
 }
 
 // With a full disk it hears of the new owner's commits, and takes none of its entries.

@@ -97,7 +97,7 @@ void ModelServer::flush_if_due() {
     backend_->replication()->set_committed(last_record_.index);
     INVARIANT(backend_->flush().has_value());
   }
-  if (!wants_flush_ || !sender_->is_all_committed()) return;
+  if (!wants_flush_ || is_disk_stalled_ || !sender_->is_all_committed()) return;
   wants_flush_ = false;
   INVARIANT(backend_->flush() && backend_->upkeep());
   if (kit::Backend::Job digest = backend_->background_upkeep()) INVARIANT(digest().has_value());

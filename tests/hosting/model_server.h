@@ -51,6 +51,8 @@ class ModelServer {
               Clients& clients, std::function<void(const Error&)> exit);
 
   void freeze(Duration duration) { loop_.pause(duration); }
+  /// No flush ends from now on.
+  void stall_disk() { is_disk_stalled_ = true; }
 
  private:
   struct Writes {
@@ -86,6 +88,7 @@ class ModelServer {
   Stamp last_record_;
   std::deque<Held> held_;
   bool wants_flush_ = false;
+  bool is_disk_stalled_ = false;
   Hold next_call_;
 };
 

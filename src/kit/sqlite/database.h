@@ -64,8 +64,7 @@ class Database {
   /// Runs one statement, and returns how many rows it changed.
   template <typename... Args>
   std::int64_t run(std::string_view sql, const Args&... args) {
-    each<>(
-        sql, [] {}, args...);
+    each<>(sql, [] {}, args...);
     return changed_rows();
   }
 
@@ -123,8 +122,7 @@ class Database {
   std::optional<std::tuple<Columns...>> row(std::string_view sql, const Args&... args) {
     std::optional<std::tuple<Columns...>> found;
     wants_one_row_ = true;
-    each<Columns...>(
-        sql, [&](Columns... values) { found.emplace(std::move(values)...); }, args...);
+    each<Columns...>(sql, [&](Columns... values) { found.emplace(std::move(values)...); }, args...);
     return found;
   }
 
