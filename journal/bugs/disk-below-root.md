@@ -12,8 +12,10 @@ need it wait, and others go on.
 
 **Test.** `DiskBelowTheRoot.ThatIsLateHoldsUpOnlyItsOwnCalls`, which failed without the fix. Its neighbour checks the way out.
 
-**Cost.** One more table. After a disk is taken away for good, its folder must be removed or given a file. A mount point that has stray files
-in it, or that only release 0.1.0 has crossed, is not noticed.
+**Cost.** One more table. After a disk is taken away for good, its folder must be removed or given a file. A mount point that only release 0.1.0 has crossed is not noticed.
+
+**A second fix.** A mount point with a stray file in it was still served, and `storage cat` called a confirmed file missing. Nothing can change a folder while a disk covers it.
+So one whose time of change is before the server last started or changed a file counts as bare too. The test is `ThatIsLateIsAwaitedThoughItsMountPointHasAnOldFile`.
 
 **Failed attempts.** None.
 

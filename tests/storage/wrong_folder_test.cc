@@ -188,6 +188,20 @@ TEST_F(DiskBelowTheRoot, ThatAHolderHasReadIsCheckedBeforeItsChangeElsewhereIsMa
   EXPECT_EQ(get("copy"), "");
 }
 
+TEST_F(DiskBelowTheRoot, ThatIsLateIsAwaitedThoughItsMountPointHasAnOldFile) {
+  kill();
+  ASSERT_TRUE(
+      shell("umount root/disk && touch root/disk/stray && mount -o loop root/disk.img root/disk"));
+  wait_for_file_clock();
+  restart();
+
+  restart_without_it();
+
+  EXPECT_TRUE(would_wait_to_create("disk/new"));
+  put("disk/new", "");
+  EXPECT_FALSE(would_wait_to_create("disk/new"));
+}
+
 TEST_F(DiskBelowTheRoot, ThatIsGoneForGoodIsGivenUpOnceItsFolderIsUsed) {
   restart_without_it();
   put("disk/new", "");

@@ -94,7 +94,8 @@ Result<> convert_database(kit::Backend& backend, Database& database, Tree tree,
   Objects objects(database, tree, numbers, source / "kept", [](ObjectId /*id*/) { return false; });
   MountPoints disks(database, tree, objects);
   TRY(objects.start());
-  TRY(disks.start(false));
+  // The start just before this has forgotten the disks that were given up.
+  TRY(disks.start(false, INT64_MAX));
   if (disks.has_missing() || database.value<int>("SELECT 1 FROM intents LIMIT 1")) {
     return fail(EBUSY,
                 "{} has unfinished changes, or waits for a disk. Start its server, see that it "

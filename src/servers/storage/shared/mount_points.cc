@@ -28,7 +28,8 @@ Result<std::set<std::string>> MountPoints::recorded() {
   return paths;
 }
 
-Result<bool> MountPoints::start(bool forgets) {
+Result<bool> MountPoints::start(bool forgets, std::int64_t last_served_ns) {
+  last_served_ns_ = last_served_ns;
   const std::set<std::string> rows = TRY(recorded());
   if (forgets) return !rows.empty();
   missing_ = rows;
@@ -37,7 +38,7 @@ Result<bool> MountPoints::start(bool forgets) {
   for (const std::string& path : missing_) {
     spdlog::error(
         "calls wait for the disk that was mounted at /{}. If it is gone for good, remove that "
-        "folder or put a file into it",
+        "folder or put a new file into it",
         path);
   }
   return !rows.empty();
@@ -54,6 +55,8 @@ MountPoints::State MountPoints::state_of(const std::string& path) {
     return std::ranges::any_of(missing_, is_above) ? State::bare : State::other;
   }
   if (!place->entry->shares_mount_with(place->folder)) return State::mounted;
+  // Whatever it holds lay hidden under the disk.
+  if (to_ns(place->entry->first_status().stx_ctime) < last_served_ns_) return State::bare;
   const auto entries = place->entry->entries(1);
   return entries && entries->empty() ? State::bare : State::other;
 }

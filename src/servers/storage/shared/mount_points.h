@@ -8,7 +8,7 @@
 namespace perdure::servers::storage {
 
 /// The table `mount_points`: where below the root the server has gone on to another file system. If
-/// a start finds an empty folder there instead, the calls that need it wait for the disk.
+/// a start finds only the folder that lay under it, the calls that need it wait for the disk.
 class MountPoints {
  public:
   /// It watches the walks of `tree` from now on.
@@ -19,9 +19,9 @@ class MountPoints {
   /// What the last server left in the table. It may be called before `start`.
   Result<std::set<std::string>> recorded();
   /// `forgets` is for a server that has been moved or rebound. Says whether there were any.
-  Result<bool> start(bool forgets);
+  Result<bool> start(bool forgets, std::int64_t last_served_ns);
   [[nodiscard]] bool has_missing() const { return !missing_.empty(); }
-  /// A disk is missing no more once anything but that empty folder is at its place.
+  /// A disk is missing no more once that folder has gone, or has been given a file.
   void look_again();
   [[nodiscard]] bool holds_up(const kit::Call& call);
   /// The root, and the top of each file system below it that the server has gone on to.
@@ -48,6 +48,7 @@ class MountPoints {
   std::set<std::string> missing_;
   /// What the table holds, if that is known.
   std::optional<std::set<std::string>> saved_;
+  std::int64_t last_served_ns_ = 0;
   bool is_looking_ = false;
 };
 
