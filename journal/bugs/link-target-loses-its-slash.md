@@ -10,7 +10,9 @@
 
 **Test.** `ALinkWhoseTargetEndsInASlashLeadsOnlyToAFolder` of `Mount` and of `HostQuery`, which failed without the fix. The finder's script passes.
 
-**Cost.** None. A host's link into a mount still loses its slash.
+**Cost.** None.
+
+**A second fix.** A host's link into a mount still lost its slash, since the node's answer left it out. The test is `ALinkIntoAMountKeepsItsFinalSlash`.
 
 **Failed attempts.** None.
 

@@ -54,7 +54,9 @@ class Lookup {
     TRY(go_to(path));
     bool wants_folder = false;
     while (!names_.empty()) {
-      if (heads_for_covered_path()) return Found{.path = path_ahead(names_.end())};
+      if (heads_for_covered_path()) {
+        return Found{.path = path_ahead(names_.end()) + (wants_folder ? "/" : "")};
+      }
       const std::string name = std::move(names_.front());
       names_.pop_front();
       Found next = TRY(open_child(name));

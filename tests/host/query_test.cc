@@ -51,6 +51,15 @@ TEST_F(HostQuery, ALinkWhoseTargetEndsInASlashLeadsOnlyToAFolder) {
   EXPECT_EQ(error_of(query_open, folder / "old"), ENOTDIR);
 }
 
+TEST_F(HostQuery, ALinkIntoAMountKeepsItsFinalSlash) {
+  fs::create_symlink("/mounted/f/", folder / "old");
+
+  const Reply reply = ask(query_open, folder / "old", std::string("/mounted") + '\0');
+
+  EXPECT_EQ(reply.outcome.error(), EXDEV);
+  EXPECT_EQ(reply.outcome.strings(0), "/mounted/f/");
+}
+
 TEST_F(HostQuery, AHiddenFolderOrFileCannotBeReachedByAnyName) {
   fs::create_directory(folder / "site");
   ASSERT_TRUE(replace_file(folder / "site/data", "secret"));
