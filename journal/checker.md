@@ -85,3 +85,10 @@ Nor does it show a hang during which nobody wrote, which would still be reported
 
 The old rule also took overlapping outages off a term once each, so a storm of restarts was excused
 several times over. They are now joined. The hour's record holds P13 with both changes.
+
+## A replicated server's new incarnation
+
+A replicated server also starts afresh with no recorded fault, as when its shard moves. P13 at first excused all the time between the last write before such a start and the first after it.
+So a server could be idle for a whole term, move, and still accept the lease. It now excuses only the time for which a write waited, with one second before that for the failover and one for unsaved time.
+The whole gap is excused only if two racks were harmed, since the callers may then have stood still too. A wait for a quorum under one incarnation is no longer excused, as running time goes on through it.
+To demand a recorded cause for each start was rejected: the promise is about running time, whatever stops it. The tests are `RenewalsAfterAMove.*`.

@@ -442,6 +442,50 @@ TEST_F(LateRenewals, TwoRestartsInARowGiveOneGrace) {
   EXPECT_TRUE(renewal_is_late());
 }
 
+/// The server is replicated, and moves with no recorded fault.
+class RenewalsAfterAMove : public LateRenewals {
+ public:
+  RenewalsAfterAMove() { evidence.run.replicated.insert("ledger-0"); }
+
+  void move_server() { begin_incarnation(disk(ledger)); }
+};
+
+TEST_F(RenewalsAfterAMove, AFailoverThatNobodySawDoesNotCount) {
+  sleep(actor, 13500 * millisecond);
+  move_server();
+  EXPECT_FALSE(renewal_is_late());
+}
+
+TEST_F(RenewalsAfterAMove, NorDoesAWritesWaitForTheNewIncarnation) {
+  sleep(actor, 11 * second);
+  const Sent waiting = issue_write();
+  sleep(actor, 8 * second);
+  move_server();
+  refuse(waiting);
+  EXPECT_FALSE(renewal_is_late());
+}
+
+TEST_F(RenewalsAfterAMove, IdleTimeBeforeItCounts) {
+  sleep(actor, 14500 * millisecond);
+  move_server();
+  EXPECT_TRUE(renewal_is_late());
+}
+
+TEST_F(RenewalsAfterAMove, SoDoesTheWaitOfAWriteThatAFaultHeldUp) {
+  const Sent waiting = issue_write();
+  evidence.run.faults.push_back({"cut_off", now, now + 15 * second, {"machine-0"}});
+  sleep(actor, 15 * second);
+  move_server();
+  refuse(waiting);
+  EXPECT_TRUE(renewal_is_late());
+}
+
+TEST_F(RenewalsAfterAMove, ARecordedCrashExcusesNoMoreThanForAPinnedServer) {
+  sleep(actor, 13500 * millisecond);
+  restart_server();
+  EXPECT_TRUE(renewal_is_late());
+}
+
 /// The other's node commits nothing for 3 s, and then a power cut undoes its write.
 class UndoneWrites : public LateRenewals {
  public:

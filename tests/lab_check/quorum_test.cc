@@ -38,11 +38,10 @@ class LostQuorums : public ::testing::Test, public Stage {
     return !broken().contains("P12");
   }
 
-  /// A write waits for 20 s, and then the lease of 12 s is renewed.
+  /// The server gets no write for 20 s and starts afresh, and then the lease of 12 s is renewed.
   bool excuses_a_long_lease() {
-    const Sent write = issue(actor, acquire);
     sleep(actor, 20 * second);
-    deliver(actor, serve(write, {.error = EINVAL}));
+    begin_incarnation(disk(ledger));
     call(actor, {.op = Op::lease_renew, .server = ledger, .handle = 3, .token = 1}, {});
     return !broken().contains("P13");
   }
@@ -55,6 +54,17 @@ TEST_F(LostQuorums, NodesOfTwoRacksAtOnceExcuseBoth) {
   stop("node-2", 1, 20);
   EXPECT_TRUE(excuses_a_timeout());
   EXPECT_TRUE(excuses_a_long_lease());
+}
+
+TEST_F(LostQuorums, ButNoLongLeaseOnAServerThatRanOn) {
+  stop("node-1", 0, 20);
+  stop("node-2", 1, 20);
+  const Sent write = issue(actor, acquire);
+  sleep(actor, 20 * second);
+  deliver(actor, serve(write, {.error = EINVAL}));
+  call(actor, {.op = Op::lease_renew, .server = ledger, .handle = 3, .token = 1}, {});
+
+  EXPECT_TRUE(broken().contains("P13"));
 }
 
 TEST_F(LostQuorums, ButNoTimeoutOnAServerThatAnswersOtherCallsMeanwhile) {

@@ -19,6 +19,8 @@ constexpr Time term_slack = 100 * millisecond;
 constexpr Time restart_grace = 1 * second;
 /// From the start of a fault until its last victim has stopped.
 constexpr Time strike_time = 1 * second;
+/// From the silence of a replicated server until its successor runs.
+constexpr Time failover_time = 1 * second;
 
 /// From just before each outage until the server was seen to serve again.
 std::vector<Span> downtimes(std::span<const Faults::Outage> outages, const Volume& volume) {
@@ -32,28 +34,43 @@ std::vector<Span> downtimes(std::span<const Faults::Outage> outages, const Volum
   return spans;
 }
 
-/// A replicated server also starts afresh when its shard moves for balance, or fails over because a
-/// busy host kept its owner silent. The record shows neither, and both stop its running time.
-std::vector<Span> changes_of_incarnation(const Volume& volume) {
+/// Since when a write had been waiting for the incarnation that begins with the first of these. A
+/// write from a machine that a fault had struck may have waited for that instead.
+Time awaited_since(const History& history, std::span<const Effect> effects) {
+  const Effect& first = effects.front();
+  Time since = first.latest;
+  for (const Effect& effect : effects) {
+    if (effect.row->incarnation != first.row->incarnation) break;
+    if (effect.call == nullptr) continue;
+    const Call& call = *effect.call;
+    const Time issued = call.not_before() - history.run.clock_error;
+    if (issued >= since) continue;
+    const Life& life = history.processes[call.process()].lives[call.issued_in->life];
+    if (!history.faults.was_harmed(life.traced->machine, issued, first.latest)) since = issued;
+  }
+  return since;
+}
+
+/// A replicated server also starts afresh when its shard moves, or fails over with no recorded
+/// fault. Its running time stands still then. That is taken to last for as long as a write waited,
+/// and for one failover before that, so the time for which the server was only idle counts.
+std::vector<Span> changes_of_incarnation(const History& history, const Volume& volume) {
+  const auto outages = history.faults.outages(volume.disk->server);
   std::vector<Span> spans;
   for (std::size_t i = 1; i < volume.effects.size(); ++i) {
     const Effect& last = volume.effects[i - 1];
     const Effect& next = volume.effects[i];
-    if (last.row->incarnation != next.row->incarnation)
-      spans.push_back({last.earliest - restart_grace, next.latest});
-  }
-  return spans;
-}
-
-/// A server's running time stands still while its shard has no quorum. That takes faults in two
-/// racks, and shows in a write that waits through them.
-std::vector<Span> waits_for_quorum(const History& history, const Volume& volume) {
-  std::vector<Span> spans;
-  for (const Effect& effect : volume.effects) {
-    if (effect.latest - effect.earliest > term_slack &&
-        history.faults.may_lack_quorum(effect.earliest, effect.latest)) {
-      spans.push_back({effect.earliest - restart_grace, effect.latest});
+    if (last.row->incarnation == next.row->incarnation) continue;
+    Time stopped = last.earliest;
+    // Without a quorum, the callers may have stood still too.
+    if (!history.faults.may_lack_quorum(last.earliest, next.latest)) {
+      const bool is_recorded = std::ranges::any_of(outages, [&](const Faults::Outage& outage) {
+        return outage.span.from > last.earliest && outage.span.from < next.latest;
+      });
+      const Time awaited = awaited_since(history, std::span(volume.effects).subspan(i));
+      stopped = std::max(stopped, awaited - (is_recorded ? 0 : failover_time));
     }
+    spans.push_back({stopped - restart_grace, next.latest});
   }
   return spans;
 }
@@ -118,9 +135,8 @@ std::vector<Span> last_hangs(const History& history, const Volume& volume) {
 std::vector<Span> not_serving(const History& history, const Volume& volume) {
   std::vector<Span> spans = downtimes(history.faults.outages(volume.disk->server), volume);
   std::ranges::copy(last_hangs(history, volume), std::back_inserter(spans));
-  std::ranges::copy(waits_for_quorum(history, volume), std::back_inserter(spans));
   if (history.faults.is_replicated(volume.disk->server)) {
-    std::ranges::copy(changes_of_incarnation(volume), std::back_inserter(spans));
+    std::ranges::copy(changes_of_incarnation(history, volume), std::back_inserter(spans));
   }
   std::ranges::sort(spans, {}, &Span::from);
   std::vector<Span> joined;
