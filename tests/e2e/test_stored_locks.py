@@ -2,7 +2,6 @@
 what each of their holders has read, and is about to write."""
 
 import errno
-import tarfile
 from collections.abc import Callable
 from pathlib import Path
 
@@ -28,16 +27,17 @@ def finish(site: Site, name: str) -> int:
     return site.run("wait", name, check=False).returncode
 
 
-def has_changed_since_the_crash(file: Path) -> bool:
-    with tarfile.open(ARCHIVE) as archive:
-        return file.stat().st_ctime > max(member.mtime for member in archive)
+def test_a_reader_of_the_host_is_refused_only_what_changed_while_it_was_away(stored: Site) -> None:
+    stored.run("up")
+    for name, status in (("reader", 0), ("stale-reader", errno.ENOLCK)):
+        stored.run("resume", "--detach", name)
+        assert finish(stored, name) == status, name
 
 
 def test_their_holders_carry_on_even_through_another_crash(stored: Site) -> None:
     stored.run("up")
-    # It reads this host's own file, which the install of any package may have changed.
-    is_refused = has_changed_since_the_crash(Path("/etc/group"))
-    assert finish(stored, "reader") == (errno.ENOLCK if is_refused else 0)
+    for name in COUNTS:
+        resumed(stored, name)
     stored.kill()
     stored.run("up")
 
