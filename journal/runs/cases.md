@@ -32,3 +32,34 @@ The other four, and two cases of other kinds, cannot set themselves up any more.
 | `upgrade-passes-a-failed-program` | As above | | Passes, without its wait for output during the freeze |
 
 `host-name-moves` had failed once on an earlier commit, and its output was not kept. It passed seven runs of seven here, so the cause is unknown.
+
+## Could the product make them pass as written?
+
+No. A second reader compared the adapted copies of these four with their originals, and found the same verdicts. They and `touch-uses-old-time` passed on the code of `290f41d0`.
+
+| Case | What it would take | Why not |
+|---|---|---|
+| The three that use `files/` | Pin servers when all racks share a host, or show a replicated volume through FUSE | The cases of failover need replicated servers from the same `up`. A view would need the right to mount, and one more part that can fail |
+| `upgrade-passes-a-failed-program` | Show output that follows an unanswered write | That is the wrong answer which [write outcomes](../write-outcomes.md) ended |
+
+`accepted-loss-condemns-server` asks for a transfer of which it has erased every copy.
+
+## Tests of pinned servers, tried on replicated ones
+
+Most of those tests swap or empty a server's own folder, which a replicated server does not use. These also apply to one, and ran on four nodes:
+
+| Fault | Result | In the suite |
+|---|---|---|
+| Every node's disk fills | Reported, and each payment was made once. The servers change nodes. With only 64 MiB free they count as full from the start, as documented | Yes |
+| etcd, all names replicas, one node and the servers' folders are wiped | Nothing was lost | Yes |
+| The server's node is killed | Prometheus is told its new address, and `events` shows the restart. Its labels keep the machine that lists it | Yes |
+| etcd comes back from before a rebind | The rebind held | No |
+| The server is frozen or stopped | `status` lists it. A frozen one is replaced | No |
+| Its shard has no quorum | `status` says so. `up --only ledger-0` gives 0 and does not call the site ready, where for a pinned server it fails | No |
+| The lab's `full-disks` and `other-steps` | No violation, but their steps that strike a server's own disk did nothing | No |
+| As the second, but every node's table of names is deleted too | Each server gets a second, empty volume, and either may win the name. That is beyond [what is assumed](../../docs/guarantees.md#what-is-assumed) | No |
+
+## The lab's `disaster`
+
+It had once broken P10 at `small`, with a load of over 200 on the host. On twelve cores of its own it broke nothing, with seeds 771 and 4417.
+In the second run the restored site gave full service after 1.8 s. So the cause of that one failure is unknown.

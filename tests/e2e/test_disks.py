@@ -73,9 +73,11 @@ def fill(disk):
             ballast.write(bytes(1 << 20))
 
 
-@pytest.mark.parametrize("nodes", [1, 4])
-@pytest.mark.pinned
-def test_a_full_disk_is_reported_and_work_resumes_unaided_once_there_is_room(empty_site, nodes):
+# A replicated server leaves more of its disk free than a pinned one does.
+@pytest.mark.parametrize("nodes, room_mib", [
+    (1, 64), pytest.param(4, 64, marks=pytest.mark.pinned), (4, 384)])
+def test_a_full_disk_is_reported_and_work_resumes_unaided_once_there_is_room(
+        empty_site, nodes, room_mib):
     site = empty_site
 
     def is_reported():
@@ -84,9 +86,11 @@ def test_a_full_disk_is_reported_and_work_resumes_unaided_once_there_is_room(emp
 
     with mounted(site, "-t", "tmpfs", "-o", "size=1g", "tmpfs") as disk:
         site.up(nodes=nodes)
-        subprocess.run(["mount", "-o", f"remount,size={used_bytes(disk) + (64 << 20)}", disk],
-                       check=True)
-        pids = {name: part["pid"] for name, part in site.parts().items() if "etcd" not in name}
+        size = used_bytes(disk) + (room_mib << 20)
+        subprocess.run(["mount", "-o", f"remount,size={size}", disk], check=True)
+        # A node whose disk is full hands its replicated servers on.
+        pids = {name: part["pid"] for name, part in site.parts().items()
+                if "etcd" not in name and not part["replicated"]}
         with paying(site, 400, "--checkpoint-every", 0.1):
             eventually(is_reported, "a report of the full disk")
             time.sleep(1)

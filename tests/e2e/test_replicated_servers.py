@@ -1,12 +1,14 @@
 """Replicated servers as an operator meets them: made, listed, stopped, converted and given up."""
 
+import json
 import shutil
 import signal
 
 import pytest
 from conftest import eventually
 from payments import open_accounts, paying
-from test_metrics import scrape
+from test_metrics import get, metrics_url, scrape
+from test_repair import ETCD, NAMES
 
 SERVERS = {"storage-0", "queue-0", "ledger-0"}
 
@@ -70,6 +72,12 @@ def test_status_and_the_metrics_show_the_copies_and_who_serves(site):
     whole = 'perdure_server_copies_whole{server="ledger-0"}'
     eventually(lambda: scrape(site, "coordinator-0").get(whole) == 3)
 
+    def prometheus_is_told():
+        targets = json.loads(get(metrics_url(site, "names-0") + "/targets"))
+        return [site.parts()["ledger-0"]["address"]] in [one["targets"] for one in targets]
+    eventually(prometheus_is_told)
+    eventually(lambda: "server-restarted" in site.run("events", "ledger-0").stdout)
+
 
 def test_a_stopped_server_stays_so_until_an_up_includes_it(empty_site):
     site = empty_site.up(nodes=4)
@@ -90,6 +98,18 @@ def test_a_server_whose_own_folder_is_lost_keeps_its_data(site):
     site.up()
 
     assert balance(site) == 5 and replicated(site) == SERVERS
+
+
+def test_so_does_one_whose_binding_only_the_nodes_remember(site):
+    pay(site, 5)
+    tables = [node / "names" for node in site.dir.glob("node-?")]
+    eventually(lambda: all(file.exists() and name.encode() in file.read_bytes()
+                           for file in tables for name in SERVERS))
+    site.run("down")
+    for name in (*ETCD, *NAMES, *SERVERS, "node-0"):
+        shutil.rmtree(site.dir / name)
+
+    assert balance(site.up()) == 5
 
 
 def test_the_setting_decides_only_for_new_servers(pinned):
