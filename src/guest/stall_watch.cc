@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <ctime>
 #include <sstream>
@@ -16,6 +17,8 @@ constexpr int idle_looks_max = 5;
 constexpr Duration cpu_time_base = 100ms;
 /// Unmapping and protecting take time in proportion to the pages that the process holds.
 constexpr Duration cpu_time_per_kib = 500ns;
+/// A pause of a virtual CPU can show as one leap in the CPU time of the thread that ran on it.
+constexpr Duration cpu_time_per_look_max = 2 * StallWatch::look_interval;
 
 /// Points past a label of /proc/PID/status, or at nothing.
 const char* field(const std::string& status, std::string_view label) {
@@ -47,9 +50,10 @@ Result<> StallWatch::look() {
   }
 
   const Duration cpu_time = cpu_time_in(read_file(folder / "stat").value_or(""));
-  if (!first_cpu_time_) first_cpu_time_ = cpu_time;
+  computed_ += std::min(cpu_time - last_cpu_time_.value_or(cpu_time), cpu_time_per_look_max);
+  last_cpu_time_ = cpu_time;
   const std::int64_t peak_kib = std::strtoll(field(status, "\nVmHWM:"), nullptr, 10);
-  if (cpu_time - *first_cpu_time_ <= cpu_time_base + cpu_time_per_kib * peak_kib) return {};
+  if (computed_ <= cpu_time_base + cpu_time_per_kib * peak_kib) return {};
   return fail(ETIMEDOUT, "the host process computes when it should answer");
 }
 

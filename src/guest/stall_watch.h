@@ -27,7 +27,9 @@ class StallWatch {
   pid_t pid_;
   pid_t thread_;
   int idle_looks_ = 0;
-  std::optional<Duration> first_cpu_time_;
+  std::optional<Duration> last_cpu_time_;
+  /// The CPU time that is held against the stub.
+  Duration computed_ = 0s;
 };
 
 /// What a child has used so far, or zero if it has gone.
