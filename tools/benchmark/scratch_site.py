@@ -52,7 +52,8 @@ class Site:
         parts = json.loads(self.perdure("status", "--json"))["parts"]
         handles = [os.pidfd_open(part["pid"]) for part in parts if part["pid"]]
         for handle in handles:
-            signal.pidfd_send_signal(handle, signal.SIGKILL)
+            with contextlib.suppress(ProcessLookupError):  # A server ends with its node.
+                signal.pidfd_send_signal(handle, signal.SIGKILL)
         for handle in handles:
             select.select([handle], [], [])
             os.close(handle)
