@@ -23,7 +23,8 @@
 namespace perdure::site {
 namespace {
 
-constexpr Duration node_patience = 500ms;
+constexpr Duration node_patience_min = 500ms;
+constexpr Duration node_patience_max = 5s;
 constexpr Duration names_patience = 2s;
 /// Most servers have registered by then.
 constexpr Duration explain_after = 1s;
@@ -159,6 +160,10 @@ class Vigil {
 
  private:
   [[nodiscard]] Duration waited() const { return context_.loop->now() - began_; }
+  /// For one round of questions. It grows, since parts that are slow would miss every round.
+  [[nodiscard]] Duration node_patience() const {
+    return std::clamp(waited() / 4, node_patience_min, node_patience_max);
+  }
 
   /// `first_awaited` gives what is still lacking, or nothing.
   Result<> await(const std::function<Result<std::string>()>& first_awaited) {
@@ -187,7 +192,7 @@ class Vigil {
         silent.push_back({part, part.address});
       }
     }
-    call_roll(context_, silent, {}, node_patience);
+    call_roll(context_, silent, {}, node_patience());
     std::string awaited;
     for (const Attendee& one : silent) {
       if (one.reply) answered_.insert(one.part.name);
@@ -203,7 +208,7 @@ class Vigil {
       if (starter_.expects(replica)) return true;
       if (!is_here(replica)) others.push_back({replica, replica.address});
     }
-    call_roll(context_, others, {}, node_patience);
+    call_roll(context_, others, {}, node_patience());
     return std::ranges::any_of(others, [](const Attendee& one) {
       std::error_code ignored;
       return one.reply || (!one.is_stopped() && !exists(one.part.dir(), ignored));
@@ -223,7 +228,7 @@ class Vigil {
   }
 
   Result<> survey_shards(coordinator::NodeAdmin& nodes) {
-    nodes.ask_all({}, node_patience, [this](const auto& replies) {
+    nodes.ask_all({}, node_patience(), [this](const auto& replies) {
       shards_ = judge_shards({replies, context_.site.shard_count}, context_.site);
       context_.loop->stop();
     });
@@ -238,8 +243,13 @@ class Vigil {
   void survey_replicated() {
     if (!names_ || std::ranges::none_of(starter_.members(), &Starter::Member::is_left_to_nodes))
       return;
-    replicated_ = survey_servers(context_, context_.site.addresses_of(Kind::node), node_patience);
-    starter_.check_marks(replicated_, shards_.are_all_owned() && waited() >= explain_after);
+    const Duration patience = node_patience();
+    const Duration deadline = waited() + patience;
+    replicated_ = survey_servers(context_, context_.site.addresses_of(Kind::node), patience);
+    // A node that has not answered may have a server that seems to be missing.
+    const bool is_cut_short = waited() >= deadline && patience < node_patience_max;
+    starter_.check_marks(replicated_,
+                         !is_cut_short && shards_.are_all_owned() && waited() >= explain_after);
   }
 
   /// Empty if that replicated server is ready, or if the nodes that it needs are not expected.

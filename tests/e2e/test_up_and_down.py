@@ -13,6 +13,15 @@ from hosts import Hosts
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
+SLOW_CONNECT = """
+#include <sys/syscall.h>
+#include <unistd.h>
+int connect(int socket, const void* address, unsigned size) {
+  usleep(150000);
+  return syscall(SYS_connect, socket, address, size);
+}
+"""
+
 # Holds a part's folder as one whose last thread is still in a sync, until its input ends.
 DYING_PART = """
 import ctypes, fcntl, json, os, sys, threading
@@ -188,3 +197,12 @@ def test_up_returns_only_once_its_parts_can_be_found(empty_site, how):
     assert len(list(site.dir.glob("queue-*/lock"))) == 30
     assert (done.returncode != 0) == (how == "fails")
     site.run("down")
+
+
+def test_up_sees_that_a_site_is_ready_though_its_nodes_are_slow_to_reach(site):
+    library = site.work / "slow.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=SLOW_CONNECT,
+                   text=True, check=True)
+    env = {**site.env, "LD_PRELOAD": str(library), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+
+    assert "The site is ready" in site.run("up", env=env).stdout
