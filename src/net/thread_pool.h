@@ -25,12 +25,16 @@ class ThreadPool final : public io::Worker {
     Task done;
   };
 
-  void serve();
+  void serve(std::condition_variable& wake_up);
+  void await_job(std::condition_variable& wake_up, std::unique_lock<std::mutex>& lock);
 
   Inbox& inbox_;
-  /// Guards `jobs_` and `is_ending_`, and `changed_` tells of them.
+  /// One for each thread.
+  std::vector<std::condition_variable> wake_ups_;
+  /// Guards the next three.
   std::mutex mutex_;
-  std::condition_variable changed_;
+  /// The last to fall asleep is woken first, so a light load keeps only one thread's caches in use.
+  std::vector<std::condition_variable*> sleepers_;
   Queue<Job> jobs_;
   bool is_ending_ = false;
   std::vector<std::jthread> threads_;

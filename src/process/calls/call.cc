@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/invariant.h"
+#include "base/thread_cache.h"
 #include "perdure/ops.h"
 
 namespace perdure::process {
@@ -10,10 +11,10 @@ namespace {
 
 constexpr std::size_t spares_max = 256;
 /// A record that has held more is not kept.
-constexpr std::size_t spare_bytes_max = 8 << 10;
+constexpr std::size_t spare_bytes_max = 4 << 10;
 
 /// The latest is the likeliest to be in the cache.
-thread_local std::vector<std::unique_ptr<Call>> spares;
+thread_local ThreadCache<std::vector<std::unique_ptr<Call>>> spares;
 
 }  // namespace
 
@@ -56,9 +57,9 @@ calls::Outcome outcome_of(std::string bytes) {
 }
 
 CallPtr blank_call() {
-  if (spares.empty()) return CallPtr(new Call);
-  CallPtr call(spares.back().release());
-  spares.pop_back();
+  if (spares->empty()) return CallPtr(new Call);
+  CallPtr call(spares->back().release());
+  spares->pop_back();
   return call;
 }
 
@@ -67,7 +68,7 @@ void RecycleCall::operator()(Call* call) const {
   INVARIANT(!call->in_gate.is_linked() && !call->in_outbox.is_linked());
   const std::size_t bytes =
       call->request.capacity() + call->reply.capacity() + calls::string_bytes(call->answer.outcome);
-  if (spares.size() == spares_max || bytes > spare_bytes_max) return;
+  if (spares->size() == spares_max || bytes > spare_bytes_max) return;
   static_cast<CallState&>(*call) = {};
   static_cast<CallProgress&>(*call) = {};
   call->stage = Call::Stage::idle;
@@ -76,7 +77,7 @@ void RecycleCall::operator()(Call* call) const {
   call->answer.outcome.Clear();
   call->answer.opened.reset();
   call->answer.pinned.reset();
-  spares.push_back(std::move(owned));
+  spares->push_back(std::move(owned));
 }
 
 }  // namespace perdure::process

@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "base/invariant.h"
+#include "base/thread_cache.h"
 
 namespace perdure::process {
 namespace {
@@ -26,6 +27,18 @@ constexpr std::size_t sampled_bytes_min = 768 << 10;
 constexpr std::size_t samples = 8;
 constexpr std::size_t sample_bytes = 4 << 10;
 
+struct FreeContext {
+  void operator()(ZSTD_CCtx* context) const { ZSTD_freeCCtx(context); }
+  void operator()(ZSTD_DCtx* context) const { ZSTD_freeDCtx(context); }
+};
+
+template <typename Context>
+Context* own_context(Context* (*create)()) {
+  thread_local ThreadCache<std::unique_ptr<Context, FreeContext>> context;
+  if (!*context) context->reset(create());
+  return context->get();
+}
+
 /// `out` has room for `block_bound`.
 std::size_t compress(Word format, std::string_view block, char* out) {
   if (format == lz4_format) {
@@ -34,10 +47,8 @@ std::size_t compress(Word format, std::string_view block, char* out) {
     INVARIANT(length > 0);
     return length;
   }
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
-                                                                                  &ZSTD_freeCCtx);
-  const std::size_t length =
-      ZSTD_compressCCtx(context.get(), out, block_bound, block.data(), block.size(), 1);
+  const std::size_t length = ZSTD_compressCCtx(own_context(ZSTD_createCCtx), out, block_bound,
+                                               block.data(), block.size(), 1);
   INVARIANT(ZSTD_isError(length) == 0);
   return length;
 }
@@ -48,10 +59,8 @@ bool decompress(Word format, std::string_view block, std::span<char> out) {
     return LZ4_decompress_safe(block.data(), out.data(), static_cast<int>(block.size()),
                                static_cast<int>(out.size())) == std::ssize(out);
   }
-  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
-                                                                                  &ZSTD_freeDCtx);
-  return ZSTD_decompressDCtx(context.get(), out.data(), out.size(), block.data(), block.size()) ==
-         out.size();
+  return ZSTD_decompressDCtx(own_context(ZSTD_createDCtx), out.data(), out.size(), block.data(),
+                             block.size()) == out.size();
 }
 
 constexpr std::size_t blocks_in(std::size_t size) { return (size + block_bytes - 1) / block_bytes; }
