@@ -30,6 +30,8 @@ struct Options {
   MayJoin may_join;
   /// Without it, every blob is sent to this node whole.
   BuildBlob build_blob = {};
+  /// Whether `open` may read on threads of its own while it decodes. A simulated disk allows none.
+  bool reads_ahead = false;
 };
 
 /// Reads the replicas on `disk`, which the store has to itself, and starts serving them on `port`.

@@ -1,8 +1,8 @@
 #include "store/blobs/index.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <set>
-#include <unordered_set>
 
 namespace perdure::store {
 
@@ -10,6 +10,7 @@ Index::Index(std::size_t page_bytes, std::string_view file,
              const std::function<bool(const Placement&)>& accept)
     : page_entries_(page_bytes / index_entry_bytes) {
   std::vector<Home> found;
+  found.reserve(file.size() / index_entry_bytes);
   for (std::size_t at = 0; at < file.size(); at += index_entry_bytes) {
     const auto placement = read_index_entry(file.substr(at, index_entry_bytes));
     if (placement) found.push_back({*placement, at / page_bytes});
@@ -17,7 +18,9 @@ Index::Index(std::size_t page_bytes, std::string_view file,
   std::ranges::stable_sort(found, std::greater{},
                            [](const Home& home) { return home.placement.serial; });
   if (!found.empty()) last_serial_ = found.front().placement.serial;
-  std::unordered_set<BlobId> seen;
+  boost::unordered_flat_set<BlobId, std::hash<BlobId>> seen;
+  seen.reserve(found.size());
+  homes_.reserve(found.size());
   for (const auto& [placement, page] : found) {
     if (seen.insert(placement.id).second && accept(placement)) settle(placement, page);
   }

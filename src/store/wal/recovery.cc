@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
+#include <future>
 #include <map>
 #include <ranges>
 #include <set>
@@ -111,7 +113,7 @@ Result<> apply_all(const WalFile& file, const Frames& frames, WalReplay& replay)
 
 /// `files` begin with the one that holds the last batch, and go back in time.
 Result<> replay_earlier(io::Disk& disk, std::span<const WalFile> files, std::uint64_t oldest_needed,
-                        WalReplay& replay) {
+                        std::launch reading, WalReplay& replay) {
   std::vector<const WalFile*> needed{&files.front()};
   const auto is_complete = [&] { return needed.back()->header.first_batch() <= oldest_needed; };
   for (const WalFile& file : files) {
@@ -121,17 +123,26 @@ Result<> replay_earlier(io::Disk& disk, std::span<const WalFile> files, std::uin
     }
   }
   if (!is_complete()) return fail(EIO, "a file of the store's log is missing");
-  std::string buffer;
+  // Each file is read and checked while the one before it is applied.
+  std::array<std::string, 2> buffers;
+  const auto start_reading = [&](std::size_t at) {
+    return std::async(reading, [&, at] {
+      return read_frames(disk, *needed[at], needed[at - 1]->header.first_batch(), buffers[at % 2]);
+    });
+  };
+  std::future<Result<Frames>> next;
   for (std::size_t at = needed.size() - 1; at > 0; --at) {
-    const std::uint64_t end = needed[at - 1]->header.first_batch();
-    TRY(apply_all(*needed[at], TRY(read_frames(disk, *needed[at], end, buffer)), replay));
+    if (!next.valid()) next = start_reading(at);
+    const Frames frames = TRY(next.get());
+    if (at > 1) next = start_reading(at - 1);
+    TRY(apply_all(*needed[at], frames, replay));
   }
   return {};
 }
 
 /// Fills in the logs and the last batch, and gives the generation that holds it, or 0. `files` go
 /// back in time.
-Result<std::uint64_t> read_logs(io::Disk& disk, std::span<const WalFile> files,
+Result<std::uint64_t> read_logs(io::Disk& disk, std::span<const WalFile> files, std::launch reading,
                                 Recovered& recovered) {
   std::string buffer;
   for (; !files.empty() && files.front().header.generation() > 0; files = files.subspan(1)) {
@@ -140,7 +151,7 @@ Result<std::uint64_t> read_logs(io::Disk& disk, std::span<const WalFile> files,
     TRY(parse(files.front(), frames, frames.size() - 1, recovered.last_batch));
     WalReplay replay;
     for (const std::string_view batch : frames) TRY(replay.foresee(batch));
-    TRY(replay_earlier(disk, files, recovered.last_batch.oldest_needed(), replay));
+    TRY(replay_earlier(disk, files, recovered.last_batch.oldest_needed(), reading, replay));
     TRY(apply_all(files.front(), frames, replay));
     recovered.logs = TRY(replay.finish());
     return files.front().header.generation();
@@ -213,7 +224,7 @@ Result<> check_was_never_recorded(std::span<const WalFile> files, std::uint64_t 
 }
 
 Result<Recovered> read_series(io::Disk& disk, std::uint64_t series,
-                              std::span<const std::string> names, NodeId self) {
+                              std::span<const std::string> names, const Options& options) {
   std::vector<WalFile> files;
   WalFileName next_name{series, 0};
   for (const std::string& text : names) {
@@ -225,7 +236,7 @@ Result<Recovered> read_series(io::Disk& disk, std::uint64_t series,
   // Damage to one file must not hide that the others are not ours to replace.
   Result<> headers;
   for (WalFile& file : files) {
-    Result<> header = read_header(disk, file, self);
+    Result<> header = read_header(disk, file, options.self);
     if (!header && header.error().code != EIO) TRY(header);
     if (headers) headers = std::move(header);
   }
@@ -234,7 +245,8 @@ Result<Recovered> read_series(io::Disk& disk, std::uint64_t series,
   Recovered recovered = empty_log(next_name);
   std::ranges::sort(files, std::greater{},
                     [](const auto& file) { return file.header.generation(); });
-  const std::uint64_t newest = TRY(read_logs(disk, files, recovered));
+  const std::launch reading = options.reads_ahead ? std::launch::async : std::launch::deferred;
+  const std::uint64_t newest = TRY(read_logs(disk, files, reading, recovered));
   if (std::ranges::none_of(files, &WalFile::is_recorded)) {
     const std::string record = last_file_record(series);
     TRY(check_was_never_recorded(files, recovered.last_batch.number(), record,
@@ -300,13 +312,13 @@ Result<Recovered> recover(io::Disk& disk, std::span<const std::string> files,
   }
   if (all_series.empty()) return empty_log({});
   const std::uint64_t series = *all_series.begin();
-  auto recovered = read_series(disk, series, files, options.self);
+  auto recovered = read_series(disk, series, files, options);
   if (recovered) {
     recovered->damaged_files = files_before(series, files);
     // What could not be read at one start may be sound. But a series that is not hides how far the
     // replicas got, and would make any before it an old disk.
     for (const std::uint64_t earlier : all_series | std::views::drop(1)) {
-      auto reread = read_series(disk, earlier, files, options.self);
+      auto reread = read_series(disk, earlier, files, options);
       if (!reread) break;
       take_back(std::move(reread->logs), recovered->logs);
     }
