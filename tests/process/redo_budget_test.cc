@@ -53,6 +53,15 @@ TEST(RedoBudget, ThoseThatComputeEvenlyAreSavedAsOften) {
   for (const auto& [time, count] : fleet.saved) EXPECT_EQ(count, 10);
 }
 
+TEST(RedoBudget, AResumedLifeWantsNoneBeforeItsBeginning) {
+  RedoBudget budget;
+  RedoBudget::Share share(budget, interval, 0);
+  share.begin_at(Instant(7s));
+  share.on_checkpoint(Instant(2s), {});
+  EXPECT_FALSE(share.wants_checkpoint(Instant(6900ms), 1s));
+  EXPECT_TRUE(share.wants_checkpoint(Instant(7s), 2s));
+}
+
 TEST(RedoBudget, TheFirstOfALifeIsNeverEarly) {
   EXPECT_TRUE(Fleet(150, 2ms, 1s, false).saved.empty());
 }

@@ -24,8 +24,14 @@ constexpr std::size_t cheap_bytes_max = 2 << 20;
 }  // namespace
 
 void Checkpointer::start() {
-  schedule_.emplace(interval(), facilities_.loop.now(), facilities_.loop.random());
-  if (history_.checkpoint().count() > 0) schedule_->start_quietly(facilities_.loop.now());
+  const Instant now = facilities_.loop.now();
+  schedule_.emplace(interval(), now, facilities_.loop.random());
+  if (history_.checkpoint().count() == 0) return;
+  schedule_->start_quietly(now);
+  // The first checkpoints after a resume are large. So the budget's begin only once the neighbours
+  // have all had theirs, and keep the same order.
+  const Instant firsts_from = now + interval() / 5;
+  redo_.begin_at(firsts_from + interval() + RedoBudget::period_for(schedule_->due() - firsts_from));
 }
 
 void Checkpointer::abandon() {

@@ -18,22 +18,30 @@ class RedoBudget {
   /// Shared among the processes that have run since their checkpoints.
   static constexpr Duration total = 500ms;
 
+  [[nodiscard]] static Duration period_for(Duration interval) {
+    return std::max(interval * 3 / 5, 1ns);
+  }
+
   /// One life's.
   class Share {
    public:
     /// Each keeps to a random point of its period, or one stall would put them all in step for
     /// good.
     Share(RedoBudget& budget, Duration interval, std::uint64_t chance)
-        : budget_(budget),
-          period_(std::max(interval * 3 / 5, 1ns)),
-          point_(chance % period_.count()) {}
+        : budget_(budget), period_(period_for(interval)), point_(chance % period_.count()) {}
     Share(const Share&) = delete;
     Share& operator=(const Share&) = delete;
     ~Share() { set_active(false); }
 
+    /// Makes this its point, and the first time at which it may want a checkpoint.
+    void begin_at(Instant first) {
+      first_ = first;
+      point_ = first.time_since_epoch() % period_;
+    }
+
     void on_checkpoint(Instant now, Duration cpu_time) {
       const Instant latest = now + period_ / 2 + period_;
-      due_ = latest - (latest.time_since_epoch() - point_) % period_;
+      due_ = std::max(first_, latest - (latest.time_since_epoch() - point_) % period_);
       cpu_when_saved_ = cpu_time;
       set_active(false);
     }
@@ -58,6 +66,7 @@ class RedoBudget {
     Duration period_;
     Duration point_;
     bool is_active_ = false;
+    Instant first_;
     Instant due_ = Instant::max();
     Duration cpu_when_saved_{};
     Duration cpu_when_asked_{};

@@ -11,8 +11,8 @@ constexpr int replays_worth_waiting_for = 2;
 /// nobody waits on a machine with cores to spare, or for restores that only its disk holds up.
 constexpr int wait_per_delay = 8;
 constexpr int crowd = 8;
-/// About how long a crowd's first calls take.
-constexpr Duration rush_time = 500ms;
+/// About how long a crowd's first calls take, with those of the site's slower nodes.
+constexpr Duration rush_time = 1s;
 
 }  // namespace
 
