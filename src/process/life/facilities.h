@@ -14,6 +14,7 @@
 #include "process/calls/stall_watch.h"
 #include "process/checkpoint/checkpoint_queue.h"
 #include "process/checkpoint/redo_budget.h"
+#include "process/checkpoint/restore_queue.h"
 #include "process/life/meters.h"
 #include "process/life/replay_barrier.h"
 #include "process/pins/host_file_check.h"
@@ -58,6 +59,7 @@ struct Facilities {
   std::unique_ptr<io::Scheduler> scheduler = std::make_unique<io::Scheduler>(loop);
   CheckpointQueue checkpoints{loop};
   RedoBudget redo;
+  RestoreQueue restores{restorer};
   ReplayBarrier replays{loop};
   StallWatch stalls{loop};
   HostFileCheck host_files{loop, reader, hidden};
