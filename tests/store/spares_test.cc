@@ -309,7 +309,8 @@ TEST_F(SparesAndCoordinator, ASiteGetsThemWithItsSixthRackAndPromotesThoseThatAr
 TEST_F(SparesAndCoordinator, AShardOutlivesTwoLostDisksJustAfterItGetsThem) {
   ASSERT_TRUE(comes_in_order());
   site.set_racks(8);
-  ASSERT_TRUE(site.run_until([&] { return config().spares_size() == 2; }, 60s, 100us));
+  ASSERT_TRUE(site.run_until([&] { return config().next_spares_size() == 2; }, 60s, 2ms));
+  ASSERT_TRUE(site.run_until([&] { return config().spares_size() == 2; }, 1s, 100us));
   const ShardConfig named = config();
 
   for (std::size_t node = 0; node < site.shape().nodes; ++node) {
