@@ -66,6 +66,51 @@ TEST_F(Bounds, ALongLogThatIsTrimmedLosesItsFilesAFewAtEachBatch) {
   EXPECT_TRUE(site.world.clock.run_until(has_shrunk, 2s));
 }
 
+/// Shard 1 is a volume shard.
+class BoundsWithVolumes : public Scenario {
+ protected:
+  BoundsWithVolumes()
+      : Scenario({.shards = 2, .log_file_bytes = 256 << 10, .placement = placement()}) {}
+
+  void SetUp() override {
+    AdminRequest request;
+    for (const ShardConfig& config : placement()) *request.add_create() = config;
+    for (const std::size_t node : {0, 1, 2, 3}) site.ask(node, request);
+    ASSERT_TRUE(site.run_until([&] { return site.owner_of(shard) && site.owner_of(ShardId{1}); }));
+  }
+
+  static std::vector<ShardConfig> placement() {
+    std::vector<ShardConfig> configs(2);
+    for (ShardConfig& config : configs) {
+      config.set_shard_count(1);
+      config.set_volume_shards(1);
+      config.set_version(1);
+      for (const std::uint64_t node : {0, 1, 2, 3}) config.add_members(node);
+    }
+    configs[1].set_shard(1);
+    return configs;
+  }
+};
+
+TEST_F(BoundsWithVolumes, ALogThatAwaitsItsTrimIsNotWrittenAgainWhileItGrows) {
+  const auto most_written_in_a_step = [&](int steps, std::size_t volume_bytes) {
+    std::uint64_t most = 0;
+    for (int step = 0; step < steps; ++step) {
+      const std::uint64_t before = disk(0).bytes_written();
+      if (volume_bytes > 0) owner().append(ShardId{1}, volume_bytes);
+      owner().append(shard, 40 << 10);
+      owner().trim(shard, 1);
+      site.run_for(50ms);
+      most = std::max(most, disk(0).bytes_written() - before);
+    }
+    return most;
+  };
+
+  EXPECT_LT(most_written_in_a_step(250, 8 << 10), 800 << 10);
+  most_written_in_a_step(600, 0);
+  EXPECT_LT(disk(0).used_bytes(), 32 << 20);
+}
+
 TEST(WalBatches, ALargeChangeIsLeftForAWorkerAndComesOutTheSame) {
   const std::string payload(1 << 20, 'x');
   const std::deque<SavedEntry> entries(3, {Entry(Ballot{1}, payload)});
