@@ -15,6 +15,11 @@ constexpr int moves_per_node = 1;
 /// A round pauses at most one shard in this many, so that no percentile of the site's calls shows
 /// it.
 constexpr std::size_t shards_per_pause = 200;
+/// A repair begins with a burst of copying, so a round begins few. A rack's take about 20 rounds.
+constexpr std::size_t shards_per_repair = 50;
+constexpr std::size_t repairs_per_round_min = 4;
+/// Balancing waits for repairs, unless they take longer than this.
+constexpr Duration repair_time_max = 5min;
 
 /// Hearing from only one rack of several says more of the coordinator's own link than of the nodes.
 /// If the rest were really down, their shards' new ballots will show it.
@@ -48,7 +53,8 @@ class Steward::Round {
         survey_(survey),
         terrain_(terrain),
         now_(now),
-        pauses_left_(std::max<std::size_t>(1, survey.shards.size() / shards_per_pause)) {
+        pauses_left_(std::max<std::size_t>(1, survey.shards.size() / shards_per_pause)),
+        repairs_left_(std::max(repairs_per_round_min, survey.shards.size() / shards_per_repair)) {
     for (const ShardView& shard : survey.shards) {
       const auto& config = shard.config();
       const auto& coming = config.next().empty() ? config.members() : config.next();
@@ -62,6 +68,8 @@ class Steward::Round {
       if (!shard.owner) continue;
       if (shard.status.changing()) {
         call_off_if_hopeless(shard);
+        is_repairing_ |= std::ranges::any_of(members_of(shard.config()),
+                                             [&](NodeId node) { return is_lost(shard, node); });
       } else if (!mend(shard) && !mend_spares(shard)) {
         sound.push_back(&shard);
       }
@@ -79,6 +87,10 @@ class Steward::Round {
       const bool is_home_right = ideal_of(*shard).front() == home_of(*shard);
       return (is_home_right || !seeks_ideal(*shard)) && hand_back(*shard);
     });
+    if (is_repairing_ &&
+        now_ - steward_.disturbed_at_ < steward_.patience_.repair + repair_time_max) {
+      return std::move(advice_);
+    }
     std::erase_if(sound, [&](const ShardView* shard) {
       if (!shard->status.ailing().empty()) return true;
       return seeks_ideal(*shard) ? approach_ideal(*shard) : even_out_replicas(*shard);
@@ -103,6 +115,10 @@ class Steward::Round {
   [[nodiscard]] bool is_away_for(NodeId node, Duration duration) const {
     const auto since = steward_.away_since_.find(node);
     return since != steward_.away_since_.end() && now_ - since->second >= duration;
+  }
+
+  [[nodiscard]] bool is_lost(const ShardView& shard, NodeId member) const {
+    return is_away_for(member, steward_.patience_.repair) && shard.is_ailing(member);
   }
 
   /// The absences of a node that keeps dropping out add up, whether or not the quarantine has room.
@@ -190,17 +206,20 @@ class Steward::Round {
   }
 
   /// Replaces a member that is lost, retired or sick, or adds one that is lacking. Says if it began
-  /// to.
+  /// to, or has left that for a later round.
   bool mend(const ShardView& shard) {
     Nodes members = members_of(shard.config());
     for (const NodeId member : members) {
-      const bool is_lost =
-          is_away_for(member, steward_.patience_.repair) && shard.is_ailing(member);
       // Without two of its members, a change can end only if it replaces one of those.
       const bool may_leave = !shard.status.needs_spares() || shard.is_ailing(member);
-      if ((is_lost || (terrain_.is_retired(member) && may_leave)) && replace(shard, member)) {
-        return true;
-      }
+      if (terrain_.is_retired(member) && may_leave && replace(shard, member)) return true;
+      if (!is_lost(shard, member)) continue;
+      // One that runs on its spares cannot wait, and they have its data already.
+      const bool takes_turn = !shard.status.needs_spares();
+      if (takes_turn && repairs_left_ == 0) return true;
+      if (!replace(shard, member)) continue;
+      if (takes_turn) --repairs_left_;
+      return is_repairing_ = true;
     }
     if (members.size() > terrain_.members_possible()) return drop_surplus(shard);
     if (members.size() == terrain_.members_possible()) return replace_sick(shard);
@@ -250,7 +269,11 @@ class Steward::Round {
     const Nodes members = members_of(shard.config());
     const Nodes others = without(members, leaver);
     if (const auto newcomer = choose_newcomer(shard, others, repairs_per_node)) {
-      propose(shard, replacing(members, leaver, *newcomer));
+      Nodes next = replacing(members, leaver, *newcomer);
+      // A shard that has left its home already stays where it is, or it would pause once more.
+      const auto owner = std::ranges::find(next, *shard.owner);
+      if (leaver == members.front() && owner != next.end()) std::iter_swap(next.begin(), owner);
+      propose(shard, next);
       return true;
     }
     const Nodes candidates = without(terrain_.candidates(others), leaver);
@@ -418,6 +441,9 @@ class Steward::Round {
   const Terrain& terrain_;
   Instant now_;
   std::size_t pauses_left_;
+  std::size_t repairs_left_;
+  /// Some lost member is being replaced.
+  bool is_repairing_ = false;
   bool is_ideal_in_reach_ = false;
   std::map<NodeId, Replicas> loads_;
   std::optional<int> least_load_;

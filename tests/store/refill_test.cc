@@ -1,3 +1,4 @@
+#include "store/log/refill_pace.h"
 #include "tests/store/blobs_on_disk.h"
 #include "tests/store/scenario.h"
 
@@ -86,6 +87,31 @@ TEST_F(Refill, AfterDamageToTheLogFetchesOnlyTheBlobsThatAreDamagedToo) {
   ASSERT_TRUE(settles());
   EXPECT_LT(mebibytes_sent(), 4);
   EXPECT_EQ(read_blob_on(disk(3), rotten), content_of(rotten));
+}
+
+TEST(RefillPace, IsSlowerForANewcomerWhileCommitsAreSlow) {
+  SimulatedSite site(1, {});
+  sim::Disk disk(site.world.chance);
+  const BlobId id{7, 256 << 10};
+  const std::vector<Blob> blobs{{id, std::make_shared<const std::string>(content_of(id))}};
+  ASSERT_TRUE(pack_on(disk)->write(blobs, Urgency::urgent));
+  DiskRoom room(site.machine(0).loop(), disk, site.options_of(0));
+  BlobStore blob_store(site.machine(0).loop(), pack_on(disk), room, {});
+  blob_store.retain(id, {});
+  CommitTime commit_time;
+  const auto mebibytes_a_second = [&](bool is_for_newcomer) {
+    RefillPace pace(blob_store, commit_time);
+    int admitted = 0;
+    for (Ticks tick = 0; tick < ticks(20s); ++tick, pace.tick()) {
+      while (pace.admit(id, is_for_newcomer)) ++admitted;
+    }
+    return admitted / 4 / 20;
+  };
+
+  EXPECT_EQ(mebibytes_a_second(true), 32);
+  for (int commit = 0; commit < 100; ++commit) commit_time.note(1s);
+  EXPECT_EQ(mebibytes_a_second(true), 8);
+  EXPECT_EQ(mebibytes_a_second(false), 32);
 }
 
 TEST_F(Refill, ThatEveryQuorumWaitsForGoesAtFullSpeed) {

@@ -94,6 +94,27 @@ TEST_F(Repair, ALostMachineIsReplacedAfterAMinuteAndGetsItsShareWhenItReturns) {
   EXPECT_GE(owned()[2], 3);
 }
 
+TEST_F(Repair, OfALostMachineBeginsAFewShardsAtATimeAndMovesNoneAgain) {
+  make_site(9, 9);
+  cut_power(2);
+  site->run_for(5s);
+  const auto tenures = [&] {
+    std::size_t sum = 0;
+    for (std::size_t shard = 0; shard < 36; ++shard) sum += site->history(ShardId{shard}).owners();
+    return sum;
+  };
+  const std::size_t after_failover = tenures();
+  const int lost = replicas()[2];
+
+  ASSERT_TRUE(site->run_until([&] { return replicas()[2] < lost; }, 70s, 100ms));
+  site->run_for(500ms);
+  EXPECT_GE(replicas()[2], lost - 4);
+  site->run_for(40s);
+
+  EXPECT_EQ(replicas()[2], 0);
+  EXPECT_EQ(tenures(), after_failover);
+}
+
 TEST_F(Repair, ANodeThatCannotWriteIsReplacedAndGetsItsShareOnceItCan) {
   make_site(5, 5);
   site->machine(2).disk().fail_syncs(UINT64_MAX);

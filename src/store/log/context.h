@@ -30,7 +30,7 @@ struct ReplicaContext {
   const std::set<NodeId>& drained;
   /// As in Options.
   bool is_old_copy = false;
-  RefillPace pace{blob_store};
+  RefillPace pace{blob_store, commit_time};
   /// Asks for a `step` soon.
   std::function<void(ShardId)> stir;
   /// Runs before Owner::on_lost.

@@ -127,10 +127,11 @@ void Intake::seek_blobs(bool urgent) {
   });
   Nodes sources = log_.participants();
   sources.insert(sources.begin(), *source_);
+  const bool is_newcomer = !is_voter(log_.config(), self_);
   for (; !unsought_.empty(); unsought_.pop_front()) {
     const BlobId id = unsought_.front();
     if (blob_store_.misses(id)) {
-      if (sought_.size() >= sought_max || !(urgent || pace_.admit(id))) {
+      if (sought_.size() >= sought_max || !(urgent || pace_.admit(id, is_newcomer))) {
         return blob_store_.keep_released();
       }
       sought_.push_back(id);

@@ -14,18 +14,22 @@ constexpr std::size_t awaited_max = 16;
 /// A blob that has been trimmed never comes, and must not keep its place.
 constexpr Ticks patience_ticks = ticks(2s);
 constexpr Ticks pause_ticks = ticks(100ms);
+/// CommitTime::limit when commits take a millisecond.
+constexpr Duration quick_commit_limit = 3ms;
+constexpr std::int64_t weight_max = 4;
 
 }  // namespace
 
-RefillPace::RefillPace(const BlobStore& blob_store)
-    : blob_store_(blob_store), credit_bytes_(credit_bytes_max) {}
+RefillPace::RefillPace(const BlobStore& blob_store, const CommitTime& commit_time)
+    : blob_store_(blob_store), commit_time_(commit_time), credit_bytes_(credit_bytes_max) {}
 
-bool RefillPace::admit(BlobId id) {
+bool RefillPace::admit(BlobId id, bool is_for_newcomer) {
   settle();
   // The pause slows the others without stopping them, since that replica may wait for ever.
   const bool is_giving_way = gave_way_ && now_ - *gave_way_ <= pause_ticks;
   if (credit_bytes_ <= 0 || awaited_.size() >= (is_giving_way ? 1 : awaited_max)) return false;
-  awaited_.push_back({id, now_});
+  const std::int64_t slowness = 1 + (commit_time_.limit() - quick_commit_limit) / 1ms;
+  awaited_.push_back({id, now_, is_for_newcomer ? std::clamp(slowness, 1L, weight_max) : 1});
   return true;
 }
 
@@ -33,8 +37,8 @@ void RefillPace::settle() {
   std::erase_if(awaited_, [&](const Admitted& blob) {
     if (!blob_store_.has(blob.id))
       return now_ - blob.at >= patience_ticks && !blob_store_.is_writing(blob.id);
-    credit_bytes_ -=
-        static_cast<std::int64_t>(std::max(blob_store_.size_of(blob.id), charge_bytes_min));
+    credit_bytes_ -= blob.weight * static_cast<std::int64_t>(
+                                       std::max(blob_store_.size_of(blob.id), charge_bytes_min));
     return true;
   });
 }

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "store/blobs/blob_store.h"
+#include "store/log/partners.h"
 
 namespace perdure::store {
 
@@ -10,10 +11,13 @@ namespace perdure::store {
 /// refilling a disk leaves room for the log and for restores.
 class RefillPace {
  public:
-  explicit RefillPace(const BlobStore& blob_store);
+  RefillPace(const BlobStore& blob_store, const CommitTime& commit_time);
 
   /// Whether the blob may be fetched now. If so, it is charged for once it has come.
-  [[nodiscard]] bool admit(BlobId id);
+  ///
+  /// After a rack's loss every node builds newcomers at once. So their blobs are charged up to four
+  /// times over, the slower this node's commits are (journal/settling.md).
+  [[nodiscard]] bool admit(BlobId id, bool is_for_newcomer);
   /// A replica that a quorum does wait for lacks blobs, so the others pause.
   void give_way() { gave_way_ = now_; }
   void tick();
@@ -22,11 +26,13 @@ class RefillPace {
   struct Admitted {
     BlobId id;
     Ticks at;
+    std::int64_t weight;
   };
 
   void settle();
 
   const BlobStore& blob_store_;
+  const CommitTime& commit_time_;
   Ticks now_ = 0;
   std::optional<Ticks> gave_way_;
   std::int64_t credit_bytes_;
