@@ -106,7 +106,11 @@ void Dashboard::follow_site_file() {
   timer_ = context_.loop->after(1s, [this] { follow_site_file(); });
   // So that its links outlast a rotation of the key.
   context_.keys.reread();
-  if (auto edited = site_file_.look()) view_ = std::make_unique<View>(context_, std::move(*edited));
+  auto edited = site_file_.look();
+  if (!edited) return;
+  auto next = std::make_unique<View>(context_, std::move(*edited));
+  next->overview.inherit(view_->overview);
+  view_ = std::move(next);
 }
 
 void Dashboard::accept() {

@@ -1,5 +1,8 @@
 #include "dashboard/events.h"
 
+#include "dashboard/search.h"
+#include "node/watching/event_files.h"
+
 namespace perdure::dashboard {
 namespace {
 
@@ -13,8 +16,15 @@ void list_events(remote::Client& client, const web::Target& target, const Answer
   remote::EventQuery query;
   query.set_count(
       std::clamp<std::size_t>(target.number("count").value_or(count_max), 1, count_max));
-  if (const std::string subject = target.parameter("subject"); !subject.empty()) {
-    query.add_subjects(subject);
+  if (target.query.contains("process")) {
+    // A server, a node or a shard may have the same name.
+    query.add_subjects(target.parameter("process"));
+    query.add_kinds("parked");
+    for (const node::EventKind& kind : node::event_kinds()) {
+      if (kind.file == "processes") query.add_kinds(kind.name);
+    }
+  } else {
+    query.add_subjects(Search(target.parameter("match")).pattern());
   }
   if (target.query.contains("notable")) {
     for (const char* kind : notable_kinds) query.add_kinds(kind);

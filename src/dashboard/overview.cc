@@ -16,11 +16,18 @@ Overview::Overview(const site::Context& context, const site::Site& site)
     : loop_(*context.loop),
       site_(site),
       nodes_(site.parts_of(Kind::node)),
+      coordinators_(site.parts_of(Kind::coordinator)),
       shards_(context, site),
       examiner_(context, site) {
   std::ranges::sort(nodes_, {}, &site::Part::number);
   sample();
   examine();
+}
+
+void Overview::inherit(const Overview& earlier) {
+  shards_.inherit(earlier.shards_);
+  history_ = earlier.history_;
+  moves_ = earlier.moves_;
 }
 
 void Overview::sample() {
@@ -32,6 +39,7 @@ void Overview::sample() {
 void Overview::examine() {
   examiner_.examine([this](const health::Examiner::Findings& found) {
     findings_ = found;
+    moves_.follow(found.replicated, loop_.now());
     afflictions_.clear();
     for (const health::Problem& problem : found.problems) {
       for (const auto& cause : problem.causes) afflictions_.emplace(problem.kind, cause.part);
@@ -42,6 +50,45 @@ void Overview::examine() {
 
 bool Overview::has_problem(std::string_view kind, const std::string& part) const {
   return afflictions_.contains({kind, part});
+}
+
+const site::ReplicatedServer* Overview::copies_of(const std::string& server) const {
+  if (!findings_) return nullptr;
+  const auto found = findings_->replicated.find(server);
+  return found == findings_->replicated.end() ? nullptr : &found->second;
+}
+
+bool Overview::is_retired(const site::Part& node) const {
+  return std::ranges::any_of(coordinators_, [&](const site::Part& coordinator) {
+    const metrics::Page* page = page_of(coordinator);
+    return page != nullptr && page->value("perdure_node_retired", node.name) != 0;
+  });
+}
+
+health::Problems Overview::problems() const {
+  if (!findings_) return {};
+  health::Problems problems = findings_->problems;
+  std::vector<health::Problem::Cause> silent;
+  std::set<std::string> silent_racks;
+  for (const site::Part& node : nodes_) {
+    const std::string& trouble = shards_.trouble_of(NodeId{node.number});
+    const auto is_known = [&](const char* kind) { return has_problem(kind, node.name); };
+    if (trouble.empty() || is_retired(node)) continue;
+    silent_racks.insert(node.machine->rack);
+    if (std::ranges::none_of(std::array{"site-down", "node-down", "drained-node-off"}, is_known)) {
+      silent.push_back({node.name, trouble});
+    }
+  }
+  // It takes the nodes a moment to find that they have no quorum.
+  const auto recovering = std::ranges::find(problems, "recovering", &health::Problem::kind);
+  if (recovering != problems.end() && silent_racks.size() > 1)
+    recovering->headline = "Shards with no owner";
+  if (silent.empty()) return problems;
+  std::string headline =
+      fmt::format("{} node{} silent", silent.size(), silent.size() == 1 ? "" : "s");
+  problems.insert(problems.begin(), {"node-silent", true, std::move(headline), std::move(silent),
+                                     "The site is being examined again."});
+  return problems;
 }
 
 const metrics::Page* Overview::page_of(const site::Part& part) const {
@@ -73,6 +120,8 @@ Json Overview::node_json(const site::Part& part) const {
                {"machine", part.machine->name},
                {"rack", part.machine->rack},
                {"up", shards_.map().answers(id)},
+               {"stopped", shards_.is_stopped(id)},
+               {"retired", is_retired(part)},
                {"drained", findings_ && findings_->drained.contains(id)},
                {"trouble", has_problem("disk-failing", part.name) ? "it cannot write to its disk"
                                                                   : shards_.trouble_of(id)}};
@@ -132,7 +181,7 @@ Json Overview::json() {
   }
   return {{"site", site_.file.parent_path().string()},
           {"has_looked", findings_ && shards_.has_looked()},
-          {"problems", health::json_of(findings_ ? findings_->problems : health::Problems{})},
+          {"problems", health::json_of(problems())},
           {"nodes", std::move(nodes)},
           {"control", std::move(control)},
           {"shards", shards_json()},

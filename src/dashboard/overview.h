@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "dashboard/server_moves.h"
 #include "dashboard/shard_watch.h"
 #include "health/examiner.h"
 
@@ -12,11 +13,17 @@ namespace perdure::dashboard {
 class Overview {
  public:
   Overview(const site::Context& context, const site::Site& site);
+  /// Goes on from what was seen before site.toml changed.
+  void inherit(const Overview& earlier);
 
   [[nodiscard]] Json json();
   [[nodiscard]] const health::Examiner& examiner() const { return examiner_; }
   /// Whether the latest judgement has that problem for that part.
   [[nodiscard]] bool has_problem(std::string_view kind, const std::string& part) const;
+
+  /// Null unless that server is replicated.
+  [[nodiscard]] const site::ReplicatedServer* copies_of(const std::string& server) const;
+  [[nodiscard]] const ServerMoves& moves() const { return moves_; }
 
  private:
   struct Moment {
@@ -29,6 +36,9 @@ class Overview {
 
   void sample();
   void examine();
+  /// The latest judgement, which may be seconds old, less what a later silence puts in doubt.
+  [[nodiscard]] health::Problems problems() const;
+  [[nodiscard]] bool is_retired(const site::Part& node) const;
   [[nodiscard]] const metrics::Page* page_of(const site::Part& part) const;
   [[nodiscard]] Moment measure() const;
   [[nodiscard]] Json node_json(const site::Part& part) const;
@@ -39,6 +49,7 @@ class Overview {
   io::Loop& loop_;
   const site::Site& site_;
   std::vector<site::Part> nodes_;
+  std::vector<site::Part> coordinators_;
   ShardWatch shards_;
   health::Examiner examiner_;
   /// Empty until the first round has ended.
@@ -46,6 +57,7 @@ class Overview {
   /// The kind and the part of each of those problems.
   std::set<std::pair<std::string_view, std::string>> afflictions_;
   std::deque<Moment> history_;
+  ServerMoves moves_;
   Hold sample_timer_;
   Hold examine_timer_;
 };

@@ -1,6 +1,8 @@
 #include "dashboard/process_list.h"
 
 #include "dashboard/paging.h"
+#include "dashboard/search.h"
+#include "health/ownerless.h"
 
 namespace perdure::dashboard {
 namespace {
@@ -14,14 +16,14 @@ constexpr Duration freshness_per_process = 100us;
 constexpr Duration staleness_max = 1500ms;
 
 Rows select(const std::vector<ProcessInfo>& processes, const web::Target& target) {
-  const std::string match = target.parameter("match");
+  const Search search(target.parameter("match"));
   const std::string state = target.parameter("state");
   const std::string node = target.parameter("node");
   Rows rows;
   for (const ProcessInfo& process : processes) {
     const bool has_state = state.empty() || state == ProcessInfo::State_Name(process.state()) ||
                            (state == "stuck" && process.has_stuck());
-    if (has_state && process.name().contains(match) &&
+    if (has_state && search.matches(process.name()) &&
         (node.empty() || node == fmt::format("node-{}", process.node()))) {
       rows.push_back(&process);
     }
@@ -52,12 +54,29 @@ void ProcessList::refresh() {
   remote::Request::Survey survey;
   survey.set_pattern("*");
   client_.survey(survey, [this](remote::Census census) {
-    census.sort_by_name();
-    census_ = std::move(census);
-    taken_at_ = loop_.now();
-    is_refreshing_ = false;
-    for (const auto& [target, answer] : std::exchange(waiting_, {})) answer(page_for(target));
+    if (census.missing.empty()) return show(std::move(census));
+    const remote::Request request = health::ownerless_request(census.missing, "*");
+    client_.ask_every_node([&](NodeId) { return request; },
+                           std::bind_front(&ProcessList::add_ownerless, this, std::move(census)));
   });
+}
+
+void ProcessList::add_ownerless(remote::Census census, const remote::NodeReplies& replies) {
+  health::Ownerless ownerless = health::find_ownerless(census.missing, replies);
+  for (ProcessInfo& process : ownerless.processes) {
+    if (process.state() == ProcessInfo::paused) process.clear_stuck();
+    census.processes.push_back(std::move(process));
+  }
+  census.shards_missing = ownerless.unknown.size();
+  show(std::move(census));
+}
+
+void ProcessList::show(remote::Census census) {
+  census.sort_by_name();
+  census_ = std::move(census);
+  taken_at_ = loop_.now();
+  is_refreshing_ = false;
+  for (const auto& [target, answer] : std::exchange(waiting_, {})) answer(page_for(target));
 }
 
 Json ProcessList::page_for(const web::Target& target) const {

@@ -18,6 +18,8 @@ class ProcessList {
 
  private:
   void refresh();
+  void add_ownerless(remote::Census census, const remote::NodeReplies& replies);
+  void show(remote::Census census);
   [[nodiscard]] Json page_for(const web::Target& target) const;
 
   io::Loop& loop_;

@@ -9,11 +9,21 @@ constexpr Duration hand_over_max = 1500ms;
 constexpr Duration same_moment = 100ms;
 constexpr std::size_t points_max = 400;
 
+Json names_of(const std::set<NodeId>& nodes) {
+  Json names = Json::array();
+  for (const NodeId node : nodes) names.push_back(name_of(node));
+  return names;
+}
+
 }  // namespace
 
 void Recovery::on_loss(NodeId node, const ShardMap::Claims& shards, Instant since) {
   for (const auto& [shard, ballot] : shards) include(shard, ballot, since);
   if (!shards.empty()) under_way_->lost.insert(node);
+}
+
+void Recovery::on_stopped(NodeId node) {
+  if (under_way_) under_way_->stopped.insert(under_way_->lost.extract(node));
 }
 
 void Recovery::include(std::size_t shard, std::uint64_t ballot, Instant since) {
@@ -28,6 +38,7 @@ void Recovery::follow(const ShardMap& map, Instant now) {
     const ShardMap::Shard& shard = map.shards()[number];
     if (now - shard.unowned_since.value_or(now) > hand_over_max) {
       include(number, shard.ballot, *shard.unowned_since);
+      under_way_->has_unseen_start |= !shard.node;
     }
   }
   if (!under_way_) return;
@@ -82,8 +93,6 @@ Json Recovery::json(Instant now) const {
   if (!episode) return {};
   const Instant began = episode->course.front().first;
   const auto& [last_change, latest] = episode->course.back();
-  Json lost = Json::array();
-  for (const NodeId node : episode->lost) lost.push_back(fmt::format("node-{}", node.value()));
   Json course = Json::array();
   for (const auto& [at, counts] : episode->course) {
     course.push_back({{"at_s", rounded_s(at - began)},
@@ -94,7 +103,9 @@ Json Recovery::json(Instant now) const {
   return {{"over", !under_way_},
           {"took_s", rounded_s((under_way_ ? now : last_change) - began)},
           {"began_ago_s", rounded_s(now - began)},
-          {"lost", std::move(lost)},
+          {"began_unseen", episode->has_unseen_start},
+          {"lost", names_of(episode->lost)},
+          {"stopped", names_of(episode->stopped)},
           {"shards", episode->shards.size()},
           {"shards_unowned", latest.shards_unowned},
           {"course", std::move(course)}};

@@ -14,6 +14,8 @@ class Recovery {
  public:
   /// The node was last known to run at `since`, and these were its shards.
   void on_loss(NodeId node, const ShardMap::Claims& shards, Instant since);
+  /// A node that was taken for lost had been told to stop.
+  void on_stopped(NodeId node);
   /// Call it several times a second.
   void follow(const ShardMap& map, Instant now);
 
@@ -33,6 +35,9 @@ class Recovery {
 
   struct Episode {
     std::set<NodeId> lost;
+    std::set<NodeId> stopped;
+    /// Some shard had no owner when the dashboard began.
+    bool has_unseen_start = false;
     /// With the ballots that they had before.
     ShardMap::Claims shards;
     /// Those that `follow` has yet to count, and when each was lost.

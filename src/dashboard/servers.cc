@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "dashboard/paging.h"
+#include "dashboard/search.h"
 
 namespace perdure::dashboard {
 namespace {
@@ -49,10 +50,15 @@ std::string_view Servers::state_of(const std::string& name) const {
 }
 
 std::vector<const Servers::Row*> Servers::select(const std::string& match) const {
+  const Search search(match);
   std::vector<const Row*> rows;
   for (const Row& row : servers_) {
-    if (row.first.contains(match) || row.second.kind == match) rows.push_back(&row);
+    if (search.matches(row.first) || search.matches(row.second.kind)) rows.push_back(&row);
   }
+  std::ranges::stable_partition(rows, [&](const Row* row) {
+    const site::ReplicatedServer* replicated = overview_.copies_of(row->first);
+    return replicated != nullptr && replicated->whole_copies() < replicated->copies.size();
+  });
   std::ranges::stable_partition(rows,
                                 [&](const Row* row) { return state_of(row->first) != "running"; });
   return rows;
@@ -72,6 +78,16 @@ Json Servers::view(const Row& row) const {
   if (const health::Probe* probe = overview_.examiner().probe_of(name)) {
     json["calls_per_s"] = or_null(probe->rate("perdure_server_answers_total"));
     json["batch_p99_s"] = or_null(probe->gain("perdure_server_batch_seconds").quantile_s(0.99));
+  }
+  if (const site::ReplicatedServer* replicated = overview_.copies_of(name)) {
+    json["machine"] = nullptr;
+    json["node"] = replicated->node ? Json(name_of(*replicated->node)) : Json();
+    json["trouble"] = replicated->trouble;
+    json["moves"] = overview_.moves().json(name, now);
+    for (const site::ReplicatedServer::Copy& copy : replicated->copies) {
+      json["copies"].push_back(
+          {{"node", name_of(copy.node)}, {"state", copy.state}, {"trouble", copy.trouble}});
+    }
   }
   return json;
 }

@@ -17,7 +17,8 @@ class Servers {
 
   /// How many there are, how many are down, and the first few.
   [[nodiscard]] Json summary();
-  /// A page of those whose name or kind holds `match`. The ones that are down come first.
+  /// A page of those whose name or kind fits `match`. The ones that are down come first, and then
+  /// those that are short of a copy.
   [[nodiscard]] Json list(const web::Target& target);
 
  private:

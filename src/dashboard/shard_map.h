@@ -10,6 +10,8 @@
 
 namespace perdure::dashboard {
 
+inline std::string name_of(NodeId node) { return "node-" + std::to_string(node.value()); }
+
 /// Who owns each shard, and how its processes are, from the nodes' answers as they come.
 class ShardMap {
  public:

@@ -1,5 +1,7 @@
 #include "dashboard/shard_watch.h"
 
+#include "site/part_folder.h"
+
 namespace perdure::dashboard {
 namespace {
 
@@ -15,13 +17,27 @@ constexpr Duration silence_max = 1500ms;
 
 ShardWatch::ShardWatch(const site::Context& context, const site::Site& site)
     : loop_(*context.loop), map_(site.shard_count, loop_.now()) {
-  for (const auto& [id, address] : site.node_addresses()) {
-    Node& node =
-        nodes_.try_emplace(id, remote::Peer(loop_, *context.network, address)).first->second;
+  for (const site::Part& part : site.parts_of(site::Kind::node)) {
+    const NodeId id{part.number};
+    Node& node = nodes_.try_emplace(id, remote::Peer(loop_, *context.network, part.address), part)
+                     .first->second;
     node.peer.on_loss(
         [this, id, &node](const Error& error) { on_silence(id, node, error.message); });
   }
   poll();
+}
+
+void ShardWatch::inherit(const ShardWatch& earlier) {
+  if (earlier.map_.shards().size() != map_.shards().size()) return;
+  map_ = earlier.map_;
+  recovery_ = earlier.recovery_;
+  for (const auto& [id, node] : earlier.nodes_) {
+    if (nodes_.contains(id)) {
+      nodes_.at(id).heard_at = node.heard_at;
+    } else {
+      map_.on_silence(id, loop_.now());
+    }
+  }
 }
 
 Json ShardWatch::recovery_json() {
@@ -52,6 +68,8 @@ void ShardWatch::poll() {
   if (!is_eager && now - polled_at_ < calm_period) return;
   polled_at_ = now;
   for (auto& [id, node] : nodes_) {
+    node.is_stopped = !map_.answers(id) && site::was_stopped(node.part);
+    if (node.is_stopped) recovery_.on_stopped(id);
     if (!node.asked_at) ask(id, node);
   }
 }

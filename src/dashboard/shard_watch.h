@@ -11,6 +11,8 @@ namespace perdure::dashboard {
 class ShardWatch {
  public:
   ShardWatch(const site::Context& context, const site::Site& site);
+  /// Goes on from what was seen before site.toml changed.
+  void inherit(const ShardWatch& earlier);
 
   [[nodiscard]] const ShardMap& map() const { return map_; }
   /// It agrees with the map as that is now.
@@ -19,13 +21,17 @@ class ShardWatch {
   [[nodiscard]] bool has_looked() const;
   /// Why the node does not answer.
   [[nodiscard]] const std::string& trouble_of(NodeId node) const { return nodes_.at(node).trouble; }
+  /// It is silent because it was told to stop. Only its own machine can tell.
+  [[nodiscard]] bool is_stopped(NodeId node) const { return nodes_.at(node).is_stopped; }
 
  private:
   struct Node {
     remote::Peer peer;
+    site::Part part;
     std::optional<Instant> asked_at;
     Instant heard_at;
     std::string trouble;
+    bool is_stopped = false;
   };
 
   void poll();

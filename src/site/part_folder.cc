@@ -225,6 +225,10 @@ std::string explain_last_ending(const Part& part) {
          "the kernel did that for lack of memory";
 }
 
+bool was_stopped(const Part& part) {
+  return read_record(part)["ending"] == text_of(Ending::stopped);
+}
+
 std::optional<std::string> published_address(const Part& part, pid_t pid) {
   return published(part, pid, "address");
 }

@@ -44,6 +44,8 @@ Result<> publish(const Part& part, const std::string& address);
 
 /// For a part that is not running: why, if its last run here was not told to stop. Or empty.
 std::string explain_last_ending(const Part& part);
+/// Its last run was on this machine, and has ended because it was told to.
+bool was_stopped(const Part& part);
 
 /// These two are from part.json, if that process wrote it.
 std::optional<std::string> published_address(const Part& part, pid_t pid);

@@ -53,7 +53,8 @@ TEST_F(RecoveryTest, FollowsALostNodesProcessesUntilAllAreBack) {
   pass(1min);
 
   EXPECT_EQ(shown(), Json::parse(R"({"over": true, "took_s": 0.3, "began_ago_s": 60.3,
-      "lost": ["node-0"], "shards": 1, "shards_unowned": 0, "course": [
+      "began_unseen": false, "lost": ["node-0"], "stopped": [],
+      "shards": 1, "shards_unowned": 0, "course": [
       {"at_s": 0.0, "back": 0, "resuming": 0, "waiting": 10},
       {"at_s": 0.2, "back": 4, "resuming": 6, "waiting": 0},
       {"at_s": 0.3, "back": 10, "resuming": 0, "waiting": 0}]})"));
@@ -121,6 +122,15 @@ TEST_F(RecoveryTest, ANodeThatIsStoppedJustAfterItsDrainIsNoLoss) {
   answer(1, {{0, 2, 4, 6, true}, {1, 1, 20}});
 
   EXPECT_TRUE(shown().is_null());
+}
+
+TEST_F(RecoveryTest, OneThatBeganBeforeTheDashboardSaysSo) {
+  map = ShardMap(2, now);
+  pass(2s);
+  answer(0, {{0, 2, 10}, {1, 2, 20}});
+
+  EXPECT_TRUE(shown()["over"]);
+  EXPECT_TRUE(shown()["began_unseen"]);
 }
 
 TEST_F(RecoveryTest, ALongOneKeepsABoundedCourseFromItsStartToItsEnd) {

@@ -73,6 +73,8 @@ def test_the_overview_follows_a_site_through_an_outage(site, browser):
         eventually(lambda: browser.texts(".node.down b") == ["node-0", "node-1"])
         assert browser.texts("[data-state=unowned] b") != ["0"]
         assert browser.texts("#processes .figure b") == ["33"]
+        eventually(lambda: any("no quorum" in row["stuck"]["why"] for row in
+                               api(url, "processes?state=stuck&match=IDLE-*")["rows"]))
 
         site.run("up")
         browser.wait_for("#recovery", "recovered", "0 without a node")
@@ -83,6 +85,28 @@ def test_the_overview_follows_a_site_through_an_outage(site, browser):
         browser.wait_for("#list td", "ledger-0")
         eventually(lambda: set(browser.texts("#list td:nth-child(3)")) == {"ledger-0"})
     browser.wait_for("#health", "Not connected")
+
+
+def test_it_shows_copies_and_a_failover_and_takes_no_planned_stop_for_a_loss(site, browser):
+    site.run("run", "--detach", "--name", "queue-0", "--", "sleep", "inf")
+
+    with dashboard(site) as url:
+        browser.get(url)
+        browser.element("nav a[href='#/servers']").click()
+        browser.element("input").send_keys("Q*-0")
+        eventually(lambda: browser.texts(".copies") == ["4 of 4"])
+        node = eventually(lambda: api(url, "servers?match=queue")["rows"][0].get("node"))
+        site.kill(node)
+        browser.wait_for("#list td", f"3 of 4 · {node} away", f"failed over from {node}")
+        eventually(lambda: api(url, "events?match=QUEUE-0&notable=1")["events"])
+        own = eventually(lambda: api(url, "events?process=queue-0")["events"])
+        assert not any(event["kind"].startswith("server-") for event in own)
+
+        site.run("up")
+        browser.element("nav a[href='#/']").click()
+        site.run("down")
+        browser.wait_for("#health", "Stopped")
+        assert browser.texts(".node.down, #recovery") == []
 
 
 def test_a_process_is_found_in_the_list_and_its_page_shows_text_as_text(lone, browser):
@@ -175,8 +199,12 @@ def test_it_waits_for_a_stopped_site_and_follows_its_site_file(lone):
         assert {server["state"] for server in stopped["servers"]["rows"]} == {"unknown"}
         assert fetch(url, "api/output?name=x")[0] == 503
 
+        before = eventually(lambda: (site := api(url, "site"))["recovery"] and site)
         file = lone.dir / "site.toml"
         file.write_text(file.read_text().replace('"queue-0"', '"queue-0", "queue-1"'))
+        after = eventually(lambda: (site := api(url, "site"))["servers"]["total"] == 4 and site)
+        assert len(after["history"]) >= len(before["history"])
+        assert after["recovery"]["began_unseen"]
         lone.run("up")
         eventually(lambda: api(url, "site")["servers"]["up"] == 4)
         eventually(lambda: all(shard["owned"] for shard in api(url, "site")["shards"]))

@@ -7,16 +7,12 @@
 
 #include "base/lock_ranges.h"
 #include "cli/watching/holdings.h"
-#include "remote/words.h"
-#include "site/shard_health.h"
-#include "store/log/config.h"
 
 namespace perdure::cli {
 namespace {
 
 using Lock = calls::Holdings::Lock;
 using remote::ProcessInfo;
-using Remembered = remote::Reply::RememberedShard;
 
 constexpr std::size_t named_holders_max = 3;
 
@@ -80,55 +76,9 @@ void name_lock_holders(Fleet& fleet, std::span<ProcessInfo> processes) {
 
 Ownerless find_ownerless(Fleet& fleet, const std::vector<ShardId>& shards,
                          const std::string& pattern) {
-  Ownerless found;
-  if (shards.empty()) return found;
-  remote::Request request;
-  request.mutable_survey()->set_pattern(pattern);
-  for (const ShardId shard : shards) request.mutable_survey()->add_unowned(shard.value());
-  const remote::NodeReplies replies = fleet.ask_every_node([&](NodeId) { return request; });
-
-  const auto head = [](const Remembered& shard) {
-    return std::pair(shard.head_ballot(), shard.head_index());
-  };
-  std::map<ShardId, const Remembered*> best;
-  for (const auto& [node, reply] : replies) {
-    if (!reply) continue;
-    for (const Remembered& shard : reply->remembered()) {
-      const Remembered*& known = best[ShardId{shard.shard()}];
-      if (known == nullptr || head(shard) > head(*known)) known = &shard;
-    }
-  }
-  for (const ShardId id : shards) {
-    const Remembered* shard = best[id];
-    if (shard == nullptr) {
-      found.unknown.push_back(id);
-      continue;
-    }
-    std::vector<NodeId> away;
-    for (const std::uint64_t member : shard->members()) {
-      const auto reply = replies.find(NodeId{member});
-      if (reply == replies.end() || !reply->second) away.emplace_back(member);
-    }
-    std::ranges::sort(away);
-    const std::size_t members = shard->members_size();
-    remote::Stuck stuck;
-    stuck.set_cause(remote::Stuck::quorum);
-    if (shard->for_ns() > 0) stuck.set_for_ns(shard->for_ns());
-    stuck.set_why(
-        members - away.size() < store::quorum_of(members)
-            ? fmt::format("shard {} has no quorum: it needs {} of its {} replicas, and there is no "
-                          "answer from {}",
-                          id.value(), store::quorum_of(members), members, site::list_nodes(away))
-            : fmt::format("shard {} has no owner: {}{}", id.value(),
-                          shard->trouble().empty() ? "a failover is under way" : shard->trouble(),
-                          away.empty() ? "" : "; no answer from " + site::list_nodes(away)));
-    for (const ProcessInfo& process : shard->processes()) {
-      ProcessInfo& listed = found.processes.emplace_back(process);
-      listed.set_node(remote::no_node);
-      *listed.mutable_stuck() = stuck;
-    }
-  }
-  return found;
+  if (shards.empty()) return {};
+  const auto request = [&](NodeId) { return health::ownerless_request(shards, pattern); };
+  return health::find_ownerless(shards, fleet.ask_every_node(request));
 }
 
 }  // namespace perdure::cli

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cli/processes/fleet.h"
+#include "health/ownerless.h"
 
 /// The parts of "why is it stuck" that no one node knows.
 namespace perdure::cli {
@@ -13,12 +14,7 @@ namespace perdure::cli {
 /// `why`.
 void name_lock_holders(Fleet& fleet, std::span<remote::ProcessInfo> processes);
 
-struct Ownerless {
-  /// As their best replica remembers them. Each is stuck, and has no node.
-  std::vector<remote::ProcessInfo> processes;
-  /// The shards of which no running node has a replica.
-  std::vector<ShardId> unknown;
-};
+using health::Ownerless;
 
 /// The processes of shards that have no owner.
 [[nodiscard]] Ownerless find_ownerless(Fleet& fleet, const std::vector<ShardId>& shards,

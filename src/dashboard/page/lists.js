@@ -23,7 +23,8 @@ export const stateBadge = (process) =>
     : badge(process.exit_status ? "bad" : "exited", `exited (${process.exit_status})`);
 
 export const noteOn = (process) =>
-  process.stuck ? [badge("warn", "stuck"), " ", visible(process.stuck.why)]
+  process.stuck ? [badge("warn", process.stuck.for_s ? `stuck for ${duration(process.stuck.for_s)}` : "stuck"),
+                   " ", visible(process.stuck.why)]
     : visible(process.waiting_for ? `waiting for ${process.waiting_for}` : process.reason ?? "");
 
 export const checkpointOf = (process) =>
@@ -32,7 +33,7 @@ export const checkpointOf = (process) =>
 const processColumns = [
   ["Name", (process) => link(process.name, "process", { name: process.name })],
   ["State", stateBadge],
-  ["Node", (process) => process.node],
+  ["Node", (process) => process.node ?? none],
   ["Resumes", (process) => count(process.resumes), "number"],
   ["Checkpoint", checkpointOf, "number"],
   ["Note", noteOn, "wide"]];
@@ -41,16 +42,31 @@ export const processes = {
   title: () => "Processes",
   sources: (parameters) => ({ list: ["processes", parameters] }),
   render: ({ site, list }, parameters) => card("list", "Processes",
-    [search(parameters, "Name contains"),
+    [search(parameters, "Name or pattern"),
      choice(parameters, "state", [["", "Any state"], ["stuck"], ["running"], ["resuming"], ["paused"], ["parked"], ["exited"]]),
      choice(parameters, "node", [["", "Any node"], ...site.nodes.map((node) => [node.name])]),
      choice(parameters, "sort", [["", "By name"], ["checkpoint", "Oldest checkpoint first"], ["resumes", "Most resumes first"]])],
     !list?.rows ? pending(list) : [
       html("p", { class: "notice warn", hidden: !list.shards_missing && "" },
-        `${count(list.shards_missing)} shards have no owner just now, so their processes are not listed.`),
+        `No replica of ${counted(list.shards_missing, "shard")} answers, so any processes there are not listed.`),
       table(processColumns, list.rows, "No process matches."),
       pager("processes", parameters, list)]),
 };
+
+function copiesOf({ copies }, isBrief) {
+  if (!copies) return none;
+  const tones = { whole: "good", seeding: "warn", opening: "warn", failed: "bad", away: "bad" };
+  const words = ({ node, state, trouble }) => `${node} ${state}${trouble && `: ${trouble}`}`;
+  const lacking = copies.filter(({ state }) => state !== "whole");
+  return [html("span", { class: "key copies" },
+            copies.map((copy) => html("i", { class: tones[copy.state], title: words(copy) })),
+            ` ${copies.length - lacking.length} of ${copies.length}`),
+          !isBrief && lacking.map(({ node, state }) => quiet(` · ${node} ${state}`))];
+}
+
+const lastMove = ({ moves }) =>
+  moves && `${moves.is_failover ? "failed over" : "moved"} from ${moves.from} ${duration(moves.ago_s)} ago` +
+           (moves.count > 1 ? `; ${count(moves.count)} moves seen` : "");
 
 export function serverTable(rows, isBrief = false) {
   const kinds = { running: "running", down: "bad", waiting: "bad", unknown: "exited" };
@@ -59,25 +75,32 @@ export function serverTable(rows, isBrief = false) {
     ["Name", (server) => server.name],
     ["State", (server) => badge(kinds[server.state], server.state)],
     ["Incarnation", (server) => [server.incarnation || none, restart(server)]],
-    ...(isBrief ? [] : [["Kind", (server) => server.kind], ["Machine", (server) => server.machine ?? none],
-                        ["Address", (server) => server.address || none]]),
+    ["Runs on", (server) => html("span", { title: lastMove(server) }, server.node ?? server.machine ?? none)],
+    ["Whole copies", (server) => copiesOf(server, isBrief)],
     ["Calls/s", (server) => count(server.calls_per_s), "number"],
-    ["Batch p99", (server) => duration(server.batch_p99_s), "number"]], rows, "No server.");
+    ...(isBrief ? [] : [
+      ["Batch p99", (server) => duration(server.batch_p99_s), "number"],
+      ["Kind", (server) => server.kind],
+      ["Address", (server) => server.address || none],
+      ["Note", (server) => server.trouble || lastMove(server), "wide"]])], rows, "No server.");
 }
 
 export const servers = {
   title: () => "Servers",
   sources: (parameters) => ({ list: ["servers", parameters] }),
-  render: ({ list }, parameters) => card("list", "Servers", search(parameters, "Name contains"),
+  render: ({ list }, parameters) => card("list", "Servers", search(parameters, "Name, kind or pattern"),
     !list?.rows ? pending(list) : [serverTable(list.rows), pager("servers", parameters, list)]),
 };
+
+const clock = new Intl.DateTimeFormat("en-GB",
+  { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit", second: "2-digit" });
 
 export function eventTable(answer, withSubject = true) {
   if (!answer?.events) return pending(answer);
   const when = (event) => new Date(event.time);
   const silence = answer.silent > 0 && html("p", {}, quiet(`The events of ${counted(answer.silent, "silent node")} are missing.`));
   return [table([
-    ["Time", (event) => html("time", { title: when(event).toString() }, when(event).toLocaleTimeString("en-GB"))],
+    ["Time", (event) => html("time", { title: when(event).toString() }, clock.format(when(event)))],
     ["Event", (event) => event.kind],
     ...(withSubject ? [["Subject", (event) => event.subject]] : []),
     ["Details", (event) => visible(event.text), "wide"]], answer.events.toReversed(), "No event."), silence];
@@ -85,6 +108,6 @@ export function eventTable(answer, withSubject = true) {
 
 export const events = {
   title: () => "Events",
-  sources: ({ match }) => ({ list: ["events", { count: 200, subject: match && `*${match}*` }] }),
-  render: ({ list }, parameters) => card("list", "The latest events", search(parameters, "Subject contains"), eventTable(list)),
+  sources: ({ match }) => ({ list: ["events", { count: 200, match }] }),
+  render: ({ list }, parameters) => card("list", "The latest events", search(parameters, "Subject or pattern"), eventTable(list)),
 };

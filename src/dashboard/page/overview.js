@@ -25,9 +25,12 @@ const parts = (counts) => shown.map((state) => [state, counts[state]]);
 
 const key = (kind, ...text) => html("span", { class: "key" }, html("i", { class: kind }), text);
 
+const isStopped = (site) => site.nodes.every((node) => node.stopped);
+
 /** What is wrong, the worst first, as [class, headline, detail]. */
 export const problems = (site) =>
-  site.problems.map(({ urgent, headline, details, advice }) =>
+  isStopped(site) ? [["exited", "Stopped", "The site has been stopped. `perdure up` starts it."]]
+  : site.problems.map(({ urgent, headline, details, advice }) =>
     [urgent ? "bad" : "warn", headline, `${headline}. ${advice} (${details.join("; ")})`]);
 
 function processCard(site) {
@@ -59,24 +62,28 @@ function chartCards({ history }) {
       timeline("Checkpoint age", history, [["checkpoint_age_s", "first"]], duration, 10))];
 }
 
-function recoveryCard({ recovery, problems }) {
-  if (!recovery) return html("div", { hidden: "" });
+function recoveryCard(site) {
+  const { recovery, problems } = site;
+  if (!recovery || isStopped(site)) return html("div", { hidden: "" });
   const { back, resuming, waiting } = recovery.course.at(-1);
-  const lost = recovery.lost.length > 4 ? counted(recovery.lost.length, "node") : recovery.lost.join(", ");
+  const told = (verb, nodes) =>
+    nodes.length > 0 && `${verb} ${nodes.length > 4 ? counted(nodes.length, "node") : nodes.join(", ")}. `;
+  const isPlanned = recovery.lost.length === 0 && recovery.stopped.length > 0;
   const all = counted(back + resuming + waiting, "process", "processes");
-  return card("recovery", recovery.over ? "Last recovery" : "Recovery",
+  return card("recovery", isPlanned ? "Planned stop" : recovery.over ? "Last recovery" : "Recovery",
     [key("running", `${count(back)} back`), key("resuming", `${count(resuming)} resuming`),
      key("unowned", `${count(waiting)} without a node`)],
     html("div", { class: "recovery" },
       html("div", {},
-        html("div", { class: "figure" }, html("b", {}, duration(recovery.took_s)),
+        html("div", { class: "figure" }, html("b", {}, recovery.began_unseen && "at least ", duration(recovery.took_s)),
           recovery.over ? badge("good", "recovered")
             : badge("bad", problems.some(({ problem }) => ["no-quorum", "site-down"].includes(problem)) ? "no quorum" : "under way")),
-        html("p", {}, lost && `Lost ${lost}. `, recovery.over
+        html("p", {}, told("Lost", recovery.lost), told("Stopped", recovery.stopped), recovery.over
           ? `${all} in ${counted(recovery.shards, "shard")} came back.`
           : `${count(back)} of ${all} are back, and ${recovery.shards_unowned} of ` +
             `${counted(recovery.shards, "shard")} have no owner.`),
-        recovery.over && html("p", {}, quiet(`It began ${duration(recovery.began_ago_s)} ago.`))),
+        recovery.began_unseen ? html("p", {}, quiet("It began before this dashboard did."))
+          : recovery.over && html("p", {}, quiet(`It began ${duration(recovery.began_ago_s)} ago.`))),
       steps("The recovery's course", recovery.course, recovery.took_s,
         [["back", "running"], ["resuming", "resuming"], ["waiting", "unowned"]], count, duration)));
 }
@@ -90,14 +97,14 @@ function shardBar(shard) {
 
 function nodeTile(node, shards, hasLooked) {
   const isOff = hasLooked && !node.up;
-  const isDown = isOff && !node.drained;
+  const isDown = isOff && !node.drained && !node.retired && !node.stopped;
   const details = [node.machine, node.trouble,
                    node.cores != null && `${node.cores.toFixed(2)} cores for the node itself`,
                    node.disk_free_bytes != null && `${size(node.disk_free_bytes)} of disk free`];
   return html("a", { class: isDown ? "node down" : "node", "data-node": node.name,
                      href: route("processes", { node: node.name }), title: details.filter(Boolean).join("\n") },
     html("div", { class: "node-head" }, html("b", {}, node.name),
-      node.drained && badge("paused", "drained"),
+      node.retired ? badge("exited", "retired") : node.drained && badge("paused", "drained"),
       isDown ? badge("bad", "down") : isOff ? badge("exited", "off") : node.trouble ? badge("bad", "disk fails")
         : quiet(`${count(tally(shards).all)} proc · ${node.calls_per_s == null ? none : count(node.calls_per_s)}/s`)),
     html("div", { class: "shards" }, shards.map(shardBar)));

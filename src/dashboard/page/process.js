@@ -52,7 +52,7 @@ export const process = {
   sources: ({ name }, { output }) => ({
     process: ["process", { name }],
     output: ["output", { name, version: output?.version }],
-    events: ["events", { subject: name, count: 20 }] }),
+    events: ["events", { process: name, count: 20 }] }),
   render: ({ process, output, events }, { name = "" }) => [
     html("div", { class: "title" }, html("h1", {}, name), process?.state && [stateBadge(process), html("span", {}, noteOn(process))]),
     html("div", { class: "row two" },
