@@ -1,29 +1,72 @@
 #include "servers/proxy/outside_effects.h"
 
 #include <fmt/ranges.h>
+#include <fnmatch.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/hash.h"
 
 namespace perdure::servers::proxy {
 namespace {
 
+/// The volatile built-in functions that stay in the database. Any other is taken to act outside.
+/// As a regular expression in the query, this took 15 ms of each login.
+constexpr std::array harmless{"amvalidate",
+                              "array_s*",
+                              "clock_timestamp",
+                              "curr*",
+                              "cursor_to_xml*",
+                              "gen_random_uuid",
+                              "lastval",
+                              "lo_[!e]*",
+                              "loread",
+                              "lowrite",
+                              "nextval",
+                              "pg_*_pids",
+                              "pg_*_size",
+                              "pg_*_status",
+                              "pg_*_version",
+                              "pg_*advisory_*",
+                              "pg_control_*",
+                              "pg_current_*",
+                              "pg_export_snapshot",
+                              "pg_get_*",
+                              "pg_hba_file_rules",
+                              "pg_ident_file_mappings",
+                              "pg_is_*",
+                              "pg_jit_available",
+                              "pg_last_*",
+                              "pg_ls_*",
+                              "pg_notif*",
+                              "pg_partition_*",
+                              "pg_prepared_xact",
+                              "pg_read_*",
+                              "pg_sequence_last_value",
+                              "pg_show_*",
+                              "pg_sleep*",
+                              "pg_stat_clear_snapshot",
+                              "pg_stat_file",
+                              "pg_stat_get_*",
+                              "pg_xact_*",
+                              "random*",
+                              "set_config",
+                              "setseed",
+                              "setval",
+                              "timeofday",
+                              "txid_status",
+                              "uuidv?"};
+/// Those that run an argument as SQL.
+constexpr std::array interpreters{"query_to_xml*", "ts_rewrite", "ts_stat"};
+
 /// Name, OID, kind and body. Built-in functions are below 10000, and users' from 16384. Only a
-/// volatile one may have effects, and each built-in one is taken to, unless it is known to stay in
-/// the database.
+/// volatile one may have effects.
 constexpr const char* functions = R"sql(
-    SELECT proname, oid,
-           CASE WHEN proname ~ '^(query_to_xml|ts_rewrite|ts_stat)' THEN 'makes sql' ELSE 'acts' END, ''
+    SELECT proname, oid, 'built in', ''
       FROM pg_catalog.pg_proc WHERE oid < 10000 AND provolatile = 'v'
         AND prorettype <> 'pg_catalog.trigger'::pg_catalog.regtype
         AND 'pg_catalog.internal'::pg_catalog.regtype <> ALL (proargtypes)
-        AND proname !~ ('^(amvalidate|clock_timestamp|curr.*|cursor_to_xml.*|gen_random_uuid|uuidv.'
-          '|(last|next|set)val|lo(read|write|_(?!export).*)|random.*|array_(sample|shuffle)|set_config'
-          '|setseed|timeofday|txid_status|pg_((try_)?advisory_.*|.*_(size|pids|version|status)|notify'
-          '|(control|current|get|is|last|ls|partition|read|show|stat_get|xact)_.*|export_snapshot'
-          '|jit_available|notification_queue_usage|prepared_xact|sequence_last_value|sleep.*'
-          '|hba_file_rules|ident_file_mappings|stat_(clear_snapshot|file)))$')
     UNION ALL SELECT proname, p.oid,
            CASE WHEN lanname IN ('sql', 'plpgsql') THEN 'text'
                 WHEN lanname = 'internal' THEN 'acts' ELSE 'makes sql' END,
@@ -133,7 +176,12 @@ Result<OutsideEffects> OutsideEffects::read(Backend& backend) {
   std::vector<Function> all;
   std::vector<std::string> built_in;
   for (const Row& row : found[0]) {
-    const std::string& kind = row.at(2);
+    const auto fits = [&](const char* glob) { return ::fnmatch(glob, row.at(0).c_str(), 0) == 0; };
+    std::string_view kind = row.at(2);
+    if (kind == "built in") {
+      if (std::ranges::any_of(harmless, fits)) continue;
+      kind = std::ranges::any_of(interpreters, fits) ? "makes sql" : "acts";
+    }
     if (kind == "acts") built_in.push_back(row.at(1));
     all.push_back({row.at(0), row.at(1),
                    kind == "text" ? traits_of_body(row.at(3))
