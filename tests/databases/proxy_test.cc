@@ -336,7 +336,13 @@ TEST_F(Proxy, ACancelReachesTheRebuiltSessionAndIsNotRedone) {
 }
 
 TEST_F(Proxy, AStatementThatAlwaysEndsItsBackendIsGivenUp) {
-  EXPECT_THAT(run(queries({"SELECT pg_terminate_backend(pg_backend_pid()), pg_sleep(1000)"})),
+  const std::jthread ender([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      database.sql(
+          "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE wait_event = 'PgSleep'");
+    }
+  });
+  EXPECT_THAT(run(queries({"SELECT pg_sleep(1000)"})),
               HasSubstr("E FATAL 08006 Perdure has given up a statement"));
 }
 
