@@ -120,3 +120,21 @@ With every kind, for 600 s:
 | `5945d7d0` | 515237 | 73 held, and **`leases` and `lease-term` broke**: a jump in a server's running time ended a lease early, so two held it. Fixed in `1cac7750` |
 | `fd159184` | 515237 | 75 held and none broken: 1,221,657 calls, and 183 faults of 116 kinds |
 | `a60abffb` | 640911 | 75 held and none broken: 1,104,815 calls, and 179 faults of 116 kinds |
+
+## With the traced load and the newer features
+
+[The audit became part of the check](../one-outside-check.md) during these runs. The load average was mostly 300 to 450, on 20 cores.
+
+| System | Seed | Kinds | Result |
+|---|--:|---|---|
+| `d056e9a7` | 16742 | All 116 of before | Inconclusive: 71 held, none broken, and 4 not exercised, since 16 kinds had no turn. 842,642 calls |
+| | 82120 | Traced | `progress` broke in the set-up of 29 sites, by the check's own mistake: it took `up --machine` to wait for the site |
+| | 267617, 400922, 579864 | Traced | Inconclusive: mistakes in the kind `signal` ended five sites. The others broke nothing |
+| | 158755 | The eight of `features.py` | Six held. Two broke by the check's own mistakes: the client of `published_port` failed on a timeout, and machines restored into a folder that they shared |
+| | 830507 | Those two, and the 16 | Status 0, with 158,229 calls |
+| `1097fb14` | 404480 | `signal` | Status 0 |
+| | 723077 | All 217 | Inconclusive: 77 held, none broken, and 12 not exercised, since 43 kinds had no turn. 1,168,810 calls |
+| | 679045 | `pause` | Status 0 |
+
+In run 723077 one site ran out of time while it emptied its queues, one command at a time. Those now run side by side. It was the only site with an `upgrade`
+of the untraced load, so its ledger was not judged, and the spoiled record of a lost last write was missed.

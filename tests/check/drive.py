@@ -18,7 +18,7 @@ import traceback
 from pathlib import Path
 
 from failover import Failovers
-from faults import off, on
+from faults import off, on, together
 from features import Features
 from load import KEPT_BYTES, NAMES, Load
 from traced.load import TracedLoad
@@ -97,9 +97,8 @@ def collect():
     for server in ("queue-0", "queue-1"):
         for queue in ("jobs", "fifo"):
             length = json.loads(insist("queue", "length", "--json", "--server", server, queue))
-            left = [
-                json.loads(insist("queue", "dequeue", "--json", "--server", server, queue))
-                for _ in range(length["waiting"])]
+            dequeue = ("queue", "dequeue", "--json", "--server", server, queue)
+            left = together(lambda words: json.loads(insist(*words)), [dequeue] * length["waiting"])
             aside = json.loads(insist("queue", "list", "--json", "--server", server, queue))
             note("queue", srv=server, q=queue, length=length, left=left, aside=aside["messages"])
     insist("storage", "ls", "--server", "storage-0")
