@@ -56,6 +56,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [The blob lane](blob-lane.md)
 - [Changing a shard's members](changing-members.md)
 - [Outliving two racks](spares.md)
+- [Why latency did not settle after a rack's loss](settling.md)
 - [The path of a commit](commit-path.md)
 - [Disk space and erasure](disk-space.md)
 - [What a commit costs](log-commit-cost.md)
