@@ -55,7 +55,7 @@ void ProcessList::refresh() {
   survey.set_pattern("*");
   client_.survey(survey, [this](remote::Census census) {
     if (census.missing.empty()) return show(std::move(census));
-    const remote::Request request = health::ownerless_request(census.missing, "*");
+    remote::Request request = health::ownerless_request(census.missing, "*");
     client_.ask_every_node([&](NodeId) { return request; },
                            std::bind_front(&ProcessList::add_ownerless, this, std::move(census)));
   });
