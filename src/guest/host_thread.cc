@@ -9,8 +9,6 @@
 #include <atomic>
 #include <utility>
 
-#include "io/expected_waker.h"
-
 namespace perdure::guest {
 namespace {
 
@@ -55,12 +53,8 @@ void HostThread::give_turn(Doorbell& doorbell, Doorbell::Cpu cpu) {
 // than another CPU could be woken. But one that computes loses more by leaving its caches behind.
 void HostThread::resume(Doorbell& doorbell) {
   resumed_at_ = now();
-  const auto way = std::chrono::system_clock::now().time_since_epoch() / 1300ms % 4;
-  const bool has_blocked = *resumed_at_ - rang_at_ > long_run;
-  const bool has_rival = io::expected_waker >= 0 && io::expected_waker != doorbell.fd();
-  const bool goes_elsewhere = (way == 1 && has_blocked) || way == 2 || (way == 3 && has_rival);
   pass_turn(may_doze_ ? stub::may_doze : stub::stubs_turn, doorbell,
-            usual_run_ < long_run && !goes_elsewhere ? Doorbell::Cpu::same : Doorbell::Cpu::any);
+            usual_run_ < long_run ? Doorbell::Cpu::same : Doorbell::Cpu::any);
 }
 
 void HostThread::rouse() {
@@ -85,7 +79,6 @@ void HostThread::on_ring(Doorbell& doorbell, std::uint64_t ring) {
     return doorbell.answer(ring, Doorbell::Cpu::any);
   }
   state_ = State::stopped;
-  rang_at_ = now();
   const std::optional<Instant> start = std::exchange(resumed_at_, std::nullopt);
   if (start && shared_.mailbox.has_dozed == 0) {
     usual_run_ +=

@@ -59,7 +59,6 @@ class HostThread {
   bool may_doze_ = false;
   std::optional<Instant> resumed_at_;
   /// A moving average.
-  Instant rang_at_;
   Duration usual_run_{};
 };
 
