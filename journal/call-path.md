@@ -64,3 +64,35 @@ Only the last clearly helps. We did not take it: by the weights' arithmetic, a p
 Moving those aside too needs a storage server's lookups to do without the rows that are being flushed.
 
 **Wrong guesses.** The shorter wait and `SCHED_OTHER` had looked best in the earlier trial, and gained nothing here. We also expected that a loop mostly waits behind the programs that it wakes on its own CPU.
+
+## A second look
+
+**It gained nothing, and the targets for latency, CPU and bytes are still missed.** The profile and the trace are each from one run of d056e9a7, with six machines, 798 processes and 40 servers on ten cores beside other work.
+Those had a p50 of 7.3 and 7.2 ms, a p99 of 28 and 30, and 7.3 packets for each call.
+
+| CPU for a call, by samples | µs | Of which |
+|---|--:|---|
+| A node's loop, in user code | 340 | `memmove` 19. No class has over 8 |
+| The same, in Linux | 280 | `send` 105, `recv` 35, `epoll` 30 |
+| The server host | 200 | user code 125, `send` 39 |
+| Checkpoints' workers; standbys' | 95; 60 | |
+
+So no one function is worth removing. The cost is the number of hops.
+
+**The tail is not the flushes.** Writes had a p99 of 29.2, 28.6 and 29.2 ms at storage, queue and ledger servers. Slow calls came in bursts, each spread over many servers and machines.
+A machine's programs waited 985 ms a second for a core, its node's loop 262, and its server host 89. When a wait of over 1 ms ended, another core was idle in 83 to 86% of cases.
+
+We guessed that this comes from waking each program on its node's core. So the commit "Try four ways of waking programs inside one run of the lab" changed that every 1.3 s.
+It ran three times at `box`, on 32 cores that ran nothing else, with about ten phases of each way in a run. The checker passed all three. Each cell has the median phase of each run.
+
+| A program wakes on any core | p50, ms | p99, ms | Busy cores |
+|---|---|---|---|
+| If it usually computes for long (kept) | 6.8; 6.3; 8.9 | 19.8; 16.1; 26.0 | 24.2; 23.4; 23.4 |
+| Also if it has blocked | 7.1; 6.2; 9.0 | 20.7; 15.8; 24.4 | 24.2; 23.3; 23.6 |
+| Also if another has just been woken on the node's | 6.8; 6.2; 8.9 | 20.4; 16.0; 25.2 | 24.2; 23.4; 23.6 |
+| Always | 6.9; 6.2; 8.7 | 19.2; 15.7; 24.7 | 24.2; 23.1; 23.5 |
+
+The guess was wrong. The last row's p99 is 2 to 5% lower, but single phases ranged from 10 to 65 ms, and it would slow programs that make many system calls.
+The whole runs had a p99 of 39, 19 and 30 ms.
+
+**Not tried.** Giving each of the lab's machines its own cores would show how much of the tail real machines have. Servers inside the node would save two hops of each write, [at a price](server-host.md).

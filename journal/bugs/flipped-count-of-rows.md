@@ -10,7 +10,7 @@
 
 **Test.** `LedgerRot.InThePagesCountOfRows`, which without the fix had the repeat answered.
 
-**Cost.** A start reads the whole database; not measured. So one of over 32 MiB is not checked.
+**Cost.** A start reads the whole database; not measured. So one of over 32 MiB is not checked. Nor is a replicated server's copy, after that [kept ledgers down](slow-disks-kept-servers-down.md).
 
 **Failed attempts.** None.
 
