@@ -59,6 +59,12 @@ Result<site::Context> open_site(const site::Location& location) {
   return site::Context::open(std::move(site));
 }
 
+Result<site::Context> open_site_to_look(const site::Location& location) {
+  site::Site site = TRY(site::find_site(location));
+  TRY(site::check_takes_commands(site));
+  return site::Context::open_to_look(std::move(site));
+}
+
 void add_part_options(CLI::App& command, PartChoice& choice) {
   add_site_options(command, choice.location);
   command.add_option("--name", choice.name, "Which part to run, if the site has several")

@@ -30,6 +30,8 @@ void add_site_options(CLI::App& command, site::Location& location);
 
 /// Finds the site and gets ready to talk to it.
 Result<site::Context> open_site(const site::Location& location);
+/// The same for a command that a viewer key may give.
+Result<site::Context> open_site_to_look(const site::Location& location);
 
 /// Runs the loop until `ask` has had its answer.
 template <typename T>

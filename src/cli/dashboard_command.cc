@@ -37,7 +37,7 @@ std::string draw_token() {
 }
 
 Result<int> run(Options options) {
-  const site::Context context = TRY(open_site(options.location));
+  const site::Context context = TRY(open_site_to_look(options.location));
   Fd listener = TRY(listen(options));
   const io::Address bound = net::bound_address(listener.get());
   const std::string token = options.no_token ? "" : draw_token();

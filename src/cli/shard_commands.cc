@@ -62,7 +62,7 @@ std::string state_of(const ShardView& shard, const Survey& survey,
 
 Result<int> list(const Options& options) {
   using Json = nlohmann::ordered_json;
-  const site::Context context = TRY(open_site(options.location));
+  const site::Context context = TRY(open_site_to_look(options.location));
   const Survey survey = TRY(Shards(context).survey());
   const coordinator::Terrain terrain = site::terrain_of(survey, context.site);
   Json lists{{"shards", Json::array()}};

@@ -386,7 +386,7 @@ Result<int> show_status(const site::Location& location, bool json) {
   // Unlike other commands, it also takes a site that runs another release.
   site::Site site = TRY(site::find_site(location));
   TRY(site::check_no_twin_runs(site, site::Purpose::command));
-  const site::Context context = TRY(site::Context::open(std::move(site)));
+  const site::Context context = TRY(site::Context::open_to_look(std::move(site)));
   site::Status status = site::read_status(context);
   site::ask_distant_parts(context, status);
   const health::Examiner::Findings found = health::examine(context);

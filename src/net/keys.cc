@@ -52,6 +52,10 @@ Result<KeySet> KeySet::parse(std::string text) {
     words = std::istringstream(text);
   }
   for (std::string word; words >> word;) {
+    if (set.keys.empty() && word == "viewer") {
+      set.is_viewer = true;
+      continue;
+    }
     if (set.keys.size() == 2 && (word == "new" || word == "old")) {
       set.second_is_old = word == "old";
       continue;
@@ -73,7 +77,7 @@ Result<KeySet> KeySet::parse(std::string text) {
 }
 
 std::string KeySet::text() const {
-  std::string first = to_hex(keys.front().secret_) + "\n";
+  std::string first = (is_viewer ? "viewer " : "") + to_hex(keys.front().secret_) + "\n";
   if (keys.size() == 1) return first;
   return fmt::format("{}{} {}\n", first, to_hex(keys[1].secret_), second_is_old ? "old" : "new");
 }

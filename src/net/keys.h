@@ -19,6 +19,8 @@ class Key {
   [[nodiscard]] std::string derive(std::string_view purpose) const;
   /// 16 hexadecimal digits that name it, and are no secret.
   [[nodiscard]] std::string id() const;
+  /// The key that can only look at a site that has this one.
+  [[nodiscard]] Key viewer() const { return Key(derive("viewer/1")); }
 
   friend bool operator==(const Key&, const Key&) = default;
 
@@ -54,8 +56,11 @@ struct KeySet {
   Keys keys;
   /// Otherwise a second key is the next one.
   bool second_is_old = false;
+  /// Its key is a `Key::viewer`. Parts know that by the key itself: this is for clear errors.
+  bool is_viewer = false;
 
   /// A key is 64 hexadecimal digits on a line. A second may be followed by "new" or "old".
+  /// A viewer key follows the word "viewer".
   static Result<KeySet> parse(std::string text);
   [[nodiscard]] std::string text() const;
   [[nodiscard]] KeyIds ids() const;

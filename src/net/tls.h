@@ -21,6 +21,8 @@ class TlsContext {
     std::string identity;
     std::string secret;
     Key key;
+    /// The identity and the secret are those of that key's viewer key.
+    bool is_viewer = false;
   };
   using Credentials = std::vector<std::shared_ptr<const Credential>>;
 
@@ -29,6 +31,9 @@ class TlsContext {
   TlsContext(const TlsContext&) = delete;
   TlsContext& operator=(const TlsContext&) = delete;
   ~TlsContext();
+
+  /// From now on a server takes viewer keys too. Its caller must heed `TlsStream::is_viewers`.
+  void admit_viewers();
 
   [[nodiscard]] SSL_CTX* get() const { return context_; }
   [[nodiscard]] const KeyRing& keys() const { return keys_; }
@@ -39,6 +44,7 @@ class TlsContext {
 
   KeyRing keys_;
   std::uint64_t records_per_key_;
+  bool admits_viewers_ = false;
   Credentials credentials_;
   Hold watch_;
   SSL_CTX* context_;
@@ -76,6 +82,8 @@ class TlsStream {
   [[nodiscard]] const Key* handshake_key() const {
     return credential_ ? &credential_->key : nullptr;
   }
+  /// The client holds only that key's viewer key.
+  [[nodiscard]] bool is_viewers() const { return credential_ && credential_->is_viewer; }
   /// What shows the peer that this end holds `key`, and the peer's to this end. They are of no use
   /// on another stream, or in the other direction. Both need `established`.
   [[nodiscard]] std::string own_proof(const Key& key) const { return proof(key, out_); }

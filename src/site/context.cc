@@ -11,6 +11,7 @@
 #include "host/private_links.h"
 #include "io/priority.h"
 #include "io/trunks.h"
+#include "net/key_file.h"
 #include "net/network.h"
 #include "site/cpu_match.h"
 #include "site/diagnosis/last_words.h"
@@ -18,6 +19,7 @@
 #include "site/mount_watch.h"
 #include "site/part_folder.h"
 #include "site/passwords.h"
+#include "site/viewers.h"
 
 namespace perdure::site {
 namespace {
@@ -41,16 +43,33 @@ Result<std::unique_ptr<io::Port>> listen_patiently(const Context& context, const
   }
 }
 
-}  // namespace
-
-Result<Context> Context::open(Site site, net::KeyRing::Rereads rereads) {
+Result<Context> open_with_any_key(Site site, net::KeyRing::Rereads rereads) {
   raise_open_file_limit();
   const net::KeyRing keys = TRY(net::KeyRing::open(site.key_file, rereads));
   Context context{.site = std::move(site), .keys = keys};
   context.loop = std::make_unique<net::Loop>();
-  context.transport = net::make_network(*context.loop, context.keys);
+  context.transport = net::make_network(*context.loop, context.keys, viewer_rules());
   context.network = io::accept_trunks(*context.loop, *context.transport);
   return context;
+}
+
+}  // namespace
+
+Result<> check_may_change(const Site& site) {
+  const Result<net::KeySet> keys = net::read_keys(site.key_file);
+  if (!keys || !keys->is_viewer) return {};
+  return fail(EPERM, "{} is a viewer key, which can only look; this needs the site's own key",
+              site.key_file.string());
+}
+
+Result<Context> Context::open(Site site, net::KeyRing::Rereads rereads) {
+  Context context = TRY(open_with_any_key(std::move(site), rereads));
+  if (context.keys.held().is_viewer) TRY(check_may_change(context.site));
+  return context;
+}
+
+Result<Context> Context::open_to_look(Site site) {
+  return open_with_any_key(std::move(site), net::KeyRing::Rereads::before_dials);
 }
 
 std::unique_ptr<control::Store> Context::control_store() const {
@@ -71,6 +90,7 @@ void Context::run_for(Duration duration) const {
 
 Result<PartContext> PartContext::open(Site site, Part part) {
   log_how_it_ends();
+  TRY(check_may_change(site));
   TRY(check_user(site, part));
   // A part must start on a full disk.
   if (const auto hidden = host::make_private(part.machine->dir, part.dir()); !hidden) {

@@ -11,6 +11,9 @@
 
 namespace perdure::site {
 
+/// Fails if the site's key file holds only a viewer key.
+Result<> check_may_change(const Site& site);
+
 /// What a command needs in order to talk to a site. Destroy it after all that uses it.
 struct Context {
   Site site;
@@ -20,9 +23,11 @@ struct Context {
   std::unique_ptr<io::Network> transport;
   std::unique_ptr<io::Network> network;
 
-  /// Reads the key, and raises the limit on open files.
+  /// Reads the key, and raises the limit on open files. It refuses a viewer key.
   static Result<Context> open(Site site,
                               net::KeyRing::Rereads rereads = net::KeyRing::Rereads::before_dials);
+  /// The same for a command that only looks, which a viewer key may give.
+  static Result<Context> open_to_look(Site site);
 
   /// The site's etcd, or a folder beside site.toml if it has none.
   [[nodiscard]] std::unique_ptr<control::Store> control_store() const;

@@ -381,6 +381,7 @@ Result<> launch_and_await(const Site& site, Starter& starter, const StartOptions
 Result<std::size_t> start_parts(const Site& site, std::vector<Part> parts,
                                 const StartOptions& options) {
   TRY(net::make_key_file(site.key_file));
+  TRY(check_may_change(site));
   TRY(await_dying(parts, options.patience));
   for (const Part& part : parts) {
     if (!holder_of(part)) TRY(check_user(site, part));

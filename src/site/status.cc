@@ -33,12 +33,13 @@ PartStatus inspect(const Part& part, bool is_here) {
   return status;
 }
 
-std::vector<PartStatus> inspect_all(const Site& site) {
+/// A viewer has no part's folder, even on that part's machine.
+std::vector<PartStatus> inspect_all(const Site& site, bool is_viewer) {
   LocalHosts local;
   std::vector<PartStatus> parts;
   parts.reserve(site.parts.size());
   for (const Part& part : site.parts) {
-    parts.push_back(inspect(part, local.contains(part.machine->host)));
+    parts.push_back(inspect(part, !is_viewer && local.contains(part.machine->host)));
   }
   std::ranges::sort(parts, {}, [](const PartStatus& status) {
     return std::pair(status.part.kind, status.part.number);
@@ -136,7 +137,7 @@ void ask_names(const Context& context, Status& status) {
 }  // namespace
 
 Status read_status(const Context& context) {
-  Status status{.parts = inspect_all(context.site)};
+  Status status{.parts = inspect_all(context.site, context.keys.held().is_viewer)};
   ask_nodes(context, status);
   ask_for_replicated(context, status);
   ask_names(context, status);
@@ -159,6 +160,7 @@ void ask_distant_parts(const Context& context, Status& status) {
     const Result<PartReply>& reply = attendees[i].reply;
     if (reply) distant[i]->version = reply->version();
     distant[i]->state = state_by(reply);
+    if (context.keys.held().is_viewer) continue;
     if (attendees[i].is_at_odds_with(own)) distant[i]->state = "locked-out";
   }
 }

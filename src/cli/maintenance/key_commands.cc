@@ -1,4 +1,4 @@
-// key add, key use, key retire and key list.
+// key add, key use, key retire, key list and key viewer.
 
 #include <fmt/format.h>
 
@@ -9,6 +9,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "site/rotation.h"
+#include "site/viewers.h"
 
 namespace perdure::cli {
 namespace {
@@ -18,6 +19,7 @@ using site::Rotation;
 struct Options {
   site::Location location;
   std::set<std::string> without;
+  Path folder;
   bool undo = false;
   bool json = false;
 };
@@ -55,7 +57,7 @@ Result<int> take_step(const Options& options, Step step, std::string_view sequel
 
 Result<int> list(const Options& options) {
   using Json = nlohmann::ordered_json;
-  const site::Context context = TRY(open_site(options.location));
+  const site::Context context = TRY(open_site_to_look(options.location));
   std::vector<site::Attendee> attendees = site::find_attendees(context);
   site::call_roll(context, attendees, {}, 2s);
   std::ranges::stable_sort(attendees, {}, [](const site::Attendee& one) {
@@ -86,6 +88,18 @@ Result<int> list(const Options& options) {
   return 0;
 }
 
+Result<int> make_viewer(const Options& options) {
+  const site::Context context = TRY(open_site(options.location));
+  std::error_code ignored;
+  const Path folder = absolute(options.folder, ignored);
+  TRY(site::make_viewer_folder(context.site, context.keys.keys().front(), folder));
+  fmt::print(
+      "Whoever has a copy of {0} can look at the site, as with `perdure ps --dir {0}`, until "
+      "key {1} is retired.\n",
+      folder.string(), context.keys.held().ids().in_use);
+  return 0;
+}
+
 }  // namespace
 
 void add_key_commands(CLI::App& app) {
@@ -111,6 +125,17 @@ void add_key_commands(CLI::App& app) {
       [options] { return take_step(*options, &Rotation::use, "Next: `perdure key retire`."); });
   add("retire", "Have every part refuse the old key, and end the connections that have no other",
       [options] { return take_step(*options, &Rotation::retire, "They accept no other."); });
+  CLI::App& viewer = add_command(
+      group,
+      {"viewer",
+       "Make a folder with a key that can only look at the site, its processes, their output and "
+       "their journals",
+       "perdure key viewer ~/viewer && perdure ps --dir ~/viewer"},
+      [options] { return make_viewer(*options); });
+  viewer.add_option("folder", options->folder, "A new or empty folder, or an earlier viewer's")
+      ->type_name("DIR")
+      ->required();
+  add_site_options(viewer, options->location);
   add("list", "List the keys that each part holds, by their IDs", [options] {
     return list(*options);
   })->add_flag("--json", options->json, "Print one JSON object");

@@ -72,7 +72,7 @@ Result<> add_values(const CLI::Option& option, const site::Location& location,
   const std::string value = value_name(option);
   if (std::set<std::string>{"NAME", "NAMES", "PATTERN", "SUBJECTS"}.contains(value) &&
       !option.nonpositional()) {
-    Fleet fleet(TRY(open_site(location)));
+    Fleet fleet(TRY(open_site_to_look(location)));
     for (const auto& process : fleet.survey(start + "*").processes) found.insert(process.name());
   }
   const site::Site site = TRY(site::find_site(location));

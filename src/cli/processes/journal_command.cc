@@ -139,7 +139,7 @@ void print_list(const std::vector<Journal>& journals, bool json) {
 }
 
 Result<int> journal(const Options& options) {
-  Fleet fleet(TRY(open_site(options.location)));
+  Fleet fleet(TRY(open_site_to_look(options.location)));
   std::vector<Journal> journals = TRY(find_journals(fleet, options));
   if (!options.into.empty()) TRY(save_all(fleet, journals, options.into));
   if (options.list || options.json || !options.into.empty()) {

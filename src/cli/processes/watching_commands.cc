@@ -13,7 +13,7 @@ struct Options {
 };
 
 Result<int> wait(const Options& options) {
-  Fleet fleet(TRY(open_site(options.selection.location)));
+  Fleet fleet(TRY(open_site_to_look(options.selection.location)));
   fleet.be_patient();
   std::vector<remote::Request> requests;
   for (const std::string& name : TRY(fleet.expand(options.selection.patterns))) {
@@ -41,7 +41,7 @@ Result<int> wait(const Options& options) {
 }
 
 Result<int> logs(const Options& options) {
-  Fleet fleet(TRY(open_site(options.selection.location)));
+  Fleet fleet(TRY(open_site_to_look(options.selection.location)));
   const auto mode = options.follow ? Follower::Mode::to_the_end : Follower::Mode::so_far;
   TRY(Follower(fleet, options.name, mode).run());
   return 0;

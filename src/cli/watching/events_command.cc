@@ -64,7 +64,7 @@ void print_events(const remote::Chronicle& chronicle, const Options& options) {
 }
 
 Result<int> events(const Options& options) {
-  Fleet fleet(TRY(open_site(options.location)));
+  Fleet fleet(TRY(open_site_to_look(options.location)));
   const remote::EventQuery query = TRY(query_for(options, fleet.loop().wall_time()));
   EventReader reader(fleet, query);
   std::vector<NodeId> silent;

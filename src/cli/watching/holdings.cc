@@ -22,7 +22,12 @@ Result<calls::Holdings> read_holdings(const calls::Outcome& outcome) {
 std::map<std::string, Result<calls::Holdings>> ask_holdings(
     const site::Context& context, const std::map<std::string, calls::HoldingsQuery>& queries) {
   std::map<std::string, Result<calls::Holdings>> answers;
-  if (queries.empty()) return answers;
+  if (queries.empty() || context.keys.held().is_viewer) {
+    for (const auto& [server, query] : queries) {
+      answers[server] = fail(EPERM, "a viewer key cannot ask servers");
+    }
+    return answers;
+  }
   const auto client = calls::make_client(*context.loop, *context.network,
                                          context.site.addresses_of(site::Kind::names));
   const calls::Caller caller{ProcessId::random(), "(command line)", calls::no_shard, {}};

@@ -148,7 +148,7 @@ void print_report(const Findings& findings, const Json& report) {
 }
 
 Result<int> inspect(const Options& options) {
-  Fleet fleet(TRY(open_site(options.location)));
+  Fleet fleet(TRY(open_site_to_look(options.location)));
   const Findings findings = TRY(look_into(fleet, options.name, options.after));
   const Json report = report_of(findings);
   options.json ? print_json(report) : print_report(findings, report);

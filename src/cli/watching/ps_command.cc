@@ -81,7 +81,7 @@ std::vector<std::uint64_t> complete_stuck(Fleet& fleet, remote::Census& census,
 }
 
 Result<int> ps(const Options& options) {
-  Fleet fleet(TRY(open_site(options.location)));
+  Fleet fleet(TRY(open_site_to_look(options.location)));
   remote::Request::Survey survey;
   survey.set_pattern(options.patterns.size() == 1 ? options.patterns.front() : "*");
   survey.set_only_stuck(options.stuck);
