@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "base/hash.h"
+#include "outside/grants.h"
 #include "outside/uploads.h"
 #include "process/targets/published_port.h"
 #include "remote/names.h"
@@ -85,7 +86,8 @@ Result<> check_spawn(const remote::Request& request, const process::Facilities& 
   }
   for (const outside::Mount& mount : spec.mounts()) TRY(check_server(mount.server(), facilities));
   for (const std::string& grant : spec.grants()) {
-    if (grant.find_first_of("*?[") == std::string::npos) TRY(check_server(grant, facilities));
+    const std::string servers = TRY(outside::Grant::parse(grant)).servers;
+    if (servers.find_first_of("*?[") == std::string::npos) TRY(check_server(servers, facilities));
   }
   return process::PublishedPort::check(facilities, spec);
 }

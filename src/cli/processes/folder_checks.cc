@@ -6,6 +6,7 @@
 #include "calls/blocking_client.h"
 #include "calls/make_client.h"
 #include "host/paths.h"
+#include "outside/grants.h"
 
 namespace perdure::cli {
 namespace {
@@ -86,15 +87,22 @@ Result<> check_working_folder(Folders& folders, const site::Site& site, const ou
 
 }  // namespace
 
+Result<> check_grants(const site::Site& site, const std::vector<std::string>& grants) {
+  for (const std::string& text : grants) {
+    const outside::Grant grant = TRY(outside::Grant::parse(text));
+    if (grant.right == outside::Grant::Right::all) continue;
+    const site::Kind kind =
+        grant.right == outside::Grant::Right::queue ? site::Kind::queue : site::Kind::ledger;
+    if (const site::Part* part = site.find(grant.servers); part != nullptr && part->kind != kind) {
+      return fail(EINVAL, "--grant {}: {} is not a {} server", text, part->name, name_of(kind));
+    }
+  }
+  return {};
+}
+
 Result<> check_folders(const site::Context& context, const outside::Spec& spec,
                        const RunSpecOptions& options) {
-  for (const std::string& text : options.mounts) {
-    if (!text.ends_with(":ro") && !text.ends_with(":rw")) continue;
-    return fail(EINVAL,
-                "--mount {}: a mount takes no mode, and is always writable. --bundle shows a tree "
-                "read-only, and a folder of that name is written with a final /",
-                text);
-  }
+  TRY(check_grants(context.site, options.grants));
   Folders folders(context);
   // Any further mount is the current folder's.
   for (const outside::Mount& mount : spec.mounts() | std::views::take(options.mounts.size())) {

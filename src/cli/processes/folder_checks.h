@@ -10,4 +10,7 @@ namespace perdure::cli {
 Result<> check_folders(const site::Context& context, const outside::Spec& spec,
                        const RunSpecOptions& options);
 
+/// Fails if one is malformed, or names a right that its server does not have.
+Result<> check_grants(const site::Site& site, const std::vector<std::string>& grants);
+
 }  // namespace perdure::cli

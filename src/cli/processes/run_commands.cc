@@ -311,12 +311,15 @@ void add_run_commands(CLI::App& app, std::span<char*> typed) {
                             const char* text) {
     command.add_option(name, list, text)->type_name(form)->allow_extra_args(false);
   };
-  add_list("--mount", spec.mounts, "/PATH=SERVER[:FOLDER]",
-           "Show a storage server's files at PATH");
+  add_list("--mount", spec.mounts, "/PATH=SERVER[:FOLDER][:ro]",
+           "Show a storage server's files at PATH. With :ro they cannot be changed there");
   add_list("--bundle", spec.bundles, "DIR",
            "Upload this tree and show it read-only at its own path, so that no node needs it");
-  add_list("--grant", spec.grants, "SERVER",
-           "Let it call this server, or those that match a pattern");
+  add_list(
+      "--grant", spec.grants, "SERVER[:RIGHT=NAME]",
+      "Let it call this server, or those that match a pattern. A RIGHT limits that to the "
+      "accounts or queues that match NAME: account (read, pay from and into), payee (pay into), "
+      "open (open an account) or queue");
   add_list("--connect", spec.connections, "PORT=SERVER",
            "Lead its connections to localhost:PORT to a PostgreSQL proxy, so that they survive");
   command

@@ -83,15 +83,18 @@ std::string normal(const Path& absolute) {
   return (path.has_filename() ? path : path.parent_path()).string();
 }
 
-Result<outside::Mount> parse_mount(const std::string& text) {
+Result<outside::Mount> parse_mount(const std::string& given) {
+  const bool has_mode = given.ends_with(":ro") || given.ends_with(":rw");
+  const std::string text = has_mode ? given.substr(0, given.rfind(':')) : given;
   const std::size_t equals = text.find('=');
   if (!text.starts_with('/') || equals == std::string::npos || equals + 1 == text.size() ||
       text.find(':', equals) + 1 == text.size()) {
-    return fail(EINVAL, "--mount {} is not /PATH=SERVER or /PATH=SERVER:FOLDER", text);
+    return fail(EINVAL, "--mount {} is not /PATH=SERVER or /PATH=SERVER:FOLDER", given);
   }
   const std::string source = text.substr(equals + 1);
   const std::size_t colon = source.find(':');
   outside::Mount mount;
+  mount.set_is_read_only(given.ends_with(":ro"));
   mount.set_path(normal(text.substr(0, equals)));
   mount.set_server(source.substr(0, colon));
   if (colon != std::string::npos)

@@ -7,6 +7,7 @@
 
 #include "base/seconds.h"
 #include "cli/commands.h"
+#include "cli/processes/folder_checks.h"
 #include "cli/processes/rollout.h"
 #include "cli/processes/selection.h"
 #include "cli/secrets.h"
@@ -141,6 +142,7 @@ Result<int> upgrade(const Options& options) {
   if (options.cancel) return cancel(options);
   Program program = TRY(prepare_program(options.spec));
   Fleet fleet(TRY(open_site(options.selection.location)));
+  TRY(check_grants(fleet.site(), options.spec.grants));
   TRY(add_variables(program.spec, options.spec));
   const std::vector<std::string> names = TRY(fleet.expand(options.selection.patterns));
   // So that a mistyped name stops it before any process is asked.

@@ -102,6 +102,7 @@ std::uint64_t Mount::device_changed_by(const calls::Operation& operation) const 
 Result<Mount::Reply> Mount::ask_server(Memo& memo, Key key, const calls::Operation& operation,
                                        const std::function<Result<HandleId>()>& handle,
                                        const std::function<void(HandleId)>& on_start) {
+  if (spec().is_read_only() && changes_something(operation)) return fail(EROFS);
   for (std::uint32_t refusals = 0;; ++refusals, key = Key("again", key.value())) {
     const auto start = [&]() -> Result<CallId> {
       const bool is_change = changes_something(operation);
@@ -298,6 +299,7 @@ Result<Status> Mount::stat(Place& place) { return status_from(*TRY(ask_status(pl
 
 Result<> Mount::access(Place& place, int mode) {
   const calls::Outcome& status = *TRY(ask_status(place)).outcome;
+  if (spec().is_read_only() && (mode & W_OK) != 0) return fail(EROFS);
   if (!tells_rights(status)) return check_owner_access(TRY(status_from(status)), mode);
   for (int index = refusals_index; const int how : {R_OK, W_OK, X_OK}) {
     const auto refusal = static_cast<int>(status.numbers(index++));
@@ -337,6 +339,13 @@ Result<Mount::Reply> Mount::ask_to_open(Place& place, int flags, std::uint32_t m
 }
 
 Result<FileRef> Mount::open(Place& place, int flags, std::uint32_t mode) {
+  if (spec().is_read_only() && writes(flags)) return refuse_to_write(place, flags);
+  if (spec().is_read_only() && (flags & O_CREAT) != 0) {
+    const Result<Status> existing = stat(place);
+    if (!existing && existing.error().code == ENOENT) return fail(EROFS);
+    TRY(check_existing(TRY(existing), flags));
+    flags &= ~O_CREAT;
+  }
   if ((flags & O_TMPFILE) == O_TMPFILE) {
     TRY(stat(place));
     return fail(EOPNOTSUPP);
@@ -356,7 +365,7 @@ Result<Space> Mount::space(Memo& memo) {
   const calls::Outcome& outcome = *TRY(ask_folder(memo, make_operation(PERDURE_OP_SPACE)));
   if (outcome.numbers_size() < 2) return fail(EIO);
   return Space{NFS_SUPER_MAGIC, static_cast<std::uint64_t>(outcome.numbers(0)),
-               static_cast<std::uint64_t>(outcome.numbers(1))};
+               static_cast<std::uint64_t>(outcome.numbers(1)), spec().is_read_only()};
 }
 
 Result<std::string> Mount::read_link(Place& place) {
@@ -386,6 +395,7 @@ std::vector<calls::Operation> Mount::operations_for(const Change& change, std::s
 }
 
 Result<> Mount::change(Place& place, const Change& change) {
+  if (spec().is_read_only()) return FileSystem::change(place, change);
   if (change.size) TRY(guards_.allow_destroying(place, *change.size));
   const Route route = route_to(place);
   for (const calls::Operation& operation : operations_for(change, route.path, place.follow)) {
@@ -395,6 +405,7 @@ Result<> Mount::change(Place& place, const Change& change) {
 }
 
 Result<> Mount::make_folder(Place& place, std::uint32_t mode) {
+  if (spec().is_read_only()) return FileSystem::make_folder(place, mode);
   TRY(refuse_on_trial(place, EEXIST));
   const Route route = route_to(place);
   TRY(ask({route}, make_operation(PERDURE_OP_MAKE_FOLDER, {mode}, {route.path})));
@@ -402,6 +413,7 @@ Result<> Mount::make_folder(Place& place, std::uint32_t mode) {
 }
 
 Result<> Mount::make_symlink(Place& place, std::string_view target) {
+  if (spec().is_read_only()) return FileSystem::make_symlink(place, target);
   TRY(refuse_on_trial(place, EEXIST));
   const Route route = route_to(place);
   TRY(ask({route}, make_operation(PERDURE_OP_SYMLINK, {}, {route.path, target})));
@@ -409,6 +421,7 @@ Result<> Mount::make_symlink(Place& place, std::string_view target) {
 }
 
 Result<> Mount::remove(Place& place, bool folder) {
+  if (spec().is_read_only()) return FileSystem::remove(place, folder);
   TRY(refuse_on_trial(place, ENOENT));
   const std::optional<Status> victim = folder ? std::nullopt : TRY(guards_.allow_destroying(place));
   const Route route = route_to(place);
@@ -418,6 +431,7 @@ Result<> Mount::remove(Place& place, bool folder) {
 }
 
 Result<> Mount::rename(Place& from, Place& to, unsigned flags) {
+  if (spec().is_read_only()) return FileSystem::rename(from, to, flags);
   TRY(guards_.check_not_spoiled(from));
   const std::optional<Status> victim = TRY(guards_.allow_destroying(to));
   TRY(ask_about_two(from, to, make_operation(PERDURE_OP_RENAME, {flags})));
@@ -426,6 +440,7 @@ Result<> Mount::rename(Place& from, Place& to, unsigned flags) {
 }
 
 Result<> Mount::link(Place& from, Place& to) {
+  if (spec().is_read_only()) return FileSystem::link(from, to);
   TRY(guards_.check_not_spoiled(from));
   return ask_about_two(from, to, make_operation(PERDURE_OP_LINK));
 }

@@ -218,8 +218,8 @@ std::string mounts(const Subject& subject) {
     text += fmt::format("tmpfs {} tmpfs rw 0 0\n", folder);
   const outside::Spec& spec = subject.system.spec();
   for (const outside::Mount& mount : spec.mounts()) {
-    text += fmt::format("{}:/{} {} perdure rw 0 0\n", mount.server(), escaped(mount.folder()),
-                        escaped(mount.path()));
+    text += fmt::format("{}:/{} {} perdure {} 0 0\n", mount.server(), escaped(mount.folder()),
+                        escaped(mount.path()), mount.is_read_only() ? "ro" : "rw");
   }
   for (const auto& root : spec.bundles().roots())
     text += fmt::format("bundle {} perdure ro 0 0\n", escaped(root.name()));

@@ -14,6 +14,7 @@
 #include "kernel/syscalls/families.h"
 #include "kernel/system.h"
 #include "kernel/waiting.h"
+#include "outside/grants.h"
 #include "outside/quirks.h"
 #include "perdure/abi.h"
 
@@ -23,12 +24,20 @@ namespace {
 /// Of a server or a journal, with its zero byte.
 constexpr std::size_t name_bytes_max = NAME_MAX + 1;
 
+/// The Outside opens the folder of any mount, and cannot tell that it is the program that asks.
+Result<CallId> start_attach(const Syscall& call, const std::string& server) {
+  const outside::Spec& spec = call.vfs().spec();
+  if (std::ranges::any_of(spec.mounts(), &outside::Mount::is_read_only)) {
+    TRY(outside::Grants(spec).check_attach(server));
+  }
+  return call.outside().calls.attach(server, "");
+}
+
 Reply sys_attach(Syscall& call, Address server_at) {
   const std::string server = TRY(call.read_string(server_at, name_bytes_max));
   files::Memo& memo = call.thread().memo;
   const files::Key key("attach");
-  const outside::Answer* answer =
-      TRY(memo.ask(key, [&] { return call.outside().calls.attach(server, ""); }));
+  const outside::Answer* answer = TRY(memo.ask(key, [&] { return start_attach(call, server); }));
   if (answer->outcome.error() != 0) return fail(answer->outcome.error());
   const auto handle =
       std::make_shared<Handle>(memo.take_handle(key), call.vfs(), call.system().requests());
@@ -39,7 +48,7 @@ Reply sys_attach_start(Syscall& call, Address server_at) {
   const std::string server = TRY(call.read_string(server_at, name_bytes_max));
   Requests& requests = call.system().requests();
   if (requests.full(call.system().emulation())) return fail(EAGAIN);
-  const CallId id = TRY(call.outside().calls.attach(server, ""));
+  const CallId id = TRY(start_attach(call, server));
   requests.add(id, {.owner = call.process().id});
   return id.value();
 }

@@ -7,7 +7,6 @@
 #include "io/loop_lock.h"
 #include "outside/quirks.h"
 #include "perdure/ops.h"
-#include "process/calls/grants.h"
 #include "process/life/emulation.h"
 
 namespace perdure::process {
@@ -15,15 +14,6 @@ namespace {
 
 constexpr std::size_t stream_read_bytes_max = 1 << 20;
 constexpr std::ptrdiff_t abandoned_calls_max = 1024;
-
-bool may_attach(const outside::Spec& spec, const std::string& server, std::string_view folder) {
-  const auto mounts = [&](const outside::Mount& mount) {
-    return mount.server() == server && mount.folder() == folder;
-  };
-  // The name goes into text fields, and fnmatch would stop at a zero.
-  const bool is_plain = std::ranges::all_of(server, [](char c) { return c > ' ' && c <= '~'; });
-  return is_plain && (is_granted(spec, server) || std::ranges::any_of(spec.mounts(), mounts));
-}
 
 bool is_runtimes_own(std::uint32_t code) {
   return code == PERDURE_OP_ATTACH || code == PERDURE_OP_CLOSE || code == PERDURE_OP_END_PROCESS ||
@@ -91,10 +81,17 @@ Result<> LoggedCalls::check_room() const {
                                                                : outside::calls_max);
 }
 
+const outside::Grants& LoggedCalls::grants() {
+  return grants_ ? *grants_ : grants_.emplace(history_.spec());
+}
+
 Result<CallId> LoggedCalls::attach(std::string_view server, std::string_view folder) {
   const io::OnLoop lock;
-  if (!may_attach(history_.spec(), std::string(server), folder)) {
-    return fail(EACCES, "{} was not granted; run with --grant {}", server, server);
+  const auto is_it = [&](const outside::Mount& mount) {
+    return mount.server() == server && mount.folder() == folder;
+  };
+  if (std::ranges::none_of(history_.spec().mounts(), is_it)) {
+    TRY(grants().check_attach(std::string(server)));
   }
   return start(SavedCall::SERVER, server, calls::make_operation(PERDURE_OP_ATTACH, {}, {folder}));
 }
@@ -103,6 +100,10 @@ Result<CallId> LoggedCalls::call(HandleId handle, const calls::Operation& operat
   const io::OnLoop lock;
   if (is_runtimes_own(operation.code())) return fail(EINVAL);
   TRY(check_room());
+  if (const Handle& used = table_->handles().at(handle); used.is_root) {
+    const Result<> allowed = grants().check_call(used.server->name, operation);
+    if (!allowed) return start(answered_call(calls::refusal(EACCES, allowed.error().message)));
+  }
   release_held(handle);
   CallPtr call = table_->prepare(handle, operation);
   if (call->is_dequeue() && !emulation_.has(quirk::messages_not_given_back)) {

@@ -7,6 +7,7 @@
 
 #include "outside/calls.h"
 #include "outside/emulation.h"
+#include "outside/grants.h"
 #include "process/calls/dispatcher.h"
 #include "process/claims/takes.h"
 #include "process/log/tape.h"
@@ -89,6 +90,7 @@ class LoggedCalls final : public outside::Calls {
 
   void save_closes(Image& image) const;
   [[nodiscard]] Result<> check_room() const;
+  [[nodiscard]] const outside::Grants& grants();
   /// A call that needs no handle.
   Result<CallId> start(Target target, std::string_view server, const calls::Operation& operation);
   CallId start(CallPtr prepared);
@@ -111,6 +113,7 @@ class LoggedCalls final : public outside::Calls {
   UpgradePoint& upgrade_point_;
   LoadedFiles& loaded_files_;
 
+  std::optional<outside::Grants> grants_;
   KnownServers servers_;
   std::optional<CallTable> table_;
   /// For the next `take_news`, and from the last.

@@ -8,8 +8,8 @@
 #include <array>
 
 #include "calls/protocol.h"
+#include "outside/grants.h"
 #include "outside/network.h"
-#include "process/calls/grants.h"
 #include "process/targets/published_port.h"
 
 namespace perdure::process {
@@ -44,7 +44,7 @@ CallReport NetworkTarget::report_on(const Call& call) const {
 
 bool NetworkTarget::may_connect(const std::string& address) const {
   for (const std::string& server : context_.facilities.client.servers_open_at(address)) {
-    if (is_granted(context_.history.spec(), server)) continue;
+    if (outside::Grants(context_.history.spec()).has_all_of(server)) continue;
     context_.report(fmt::format(
         "a connection to the database of {0} was refused, since that asks for no password. Have "
         "it ask for one and restart {0}, or run with --grant {0}",
