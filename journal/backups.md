@@ -47,10 +47,11 @@ It takes the instant from the command. A wrong one would show as lost or phantom
 |---|---|--:|--:|
 | `tiny`: 120 processes, 8 machines | passed | 381 MiB | 12 ms |
 | `small`: 1,000 processes, 10 machines, seed 771 | **failed P10, 11 times.** The other twelve properties held | 4,536 MiB | 31 ms |
+| The same, on 12 cores of its own | passed, over 578,952 calls. Some cases of P11 never arose | 4.0 GiB | not noted |
 
 The second host had a load average of over 200 on 32 cores, and calls had a p99 of 13 s before the backup began. Its first violation was
-"plan-347 call 115 (append on storage-0, handle 2) ended 30.5 s after it could have, with its server running", against a deadline of 30 s. That run has not been
-repeated on a quiet host. Its backup took over two minutes, of which 77 s followed the cut.
+"plan-347 call 115 (append on storage-0, handle 2) ended 30.5 s after it could have, with its server running", against a deadline of 30 s.
+Its backup took over two minutes, of which 77 s followed the cut. In the third run all processes ran 2 s after the start, but p99 latency, 66 ms before the backup, did not settle below 50.
 
 Five Python workers that take jobs, rewrite files of up to 1.6 MB and pay went through five backups and restores in a row, on seven racks, with a node killed during two
 of the backups. None of 1,435 jobs was paid twice, and each worker found its file as it had left it.

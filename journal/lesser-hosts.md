@@ -52,12 +52,19 @@ Most of a system call's is probably [the wake on another CPU](stub.md), which Li
 
 QEMU 7.2 faults on the stub's `iretq` while SMAP is on, so `tools/on-debian-kernel` turns that off. Linux 6.8 is not in Debian, and was not run.
 
-These ran on Debian's 6.1.0-61, while the machine's 32 cores had a load of 70 to 230. The emulated ones got a fraction of a core each.
+At first the demo never finished on Debian's 6.1.0-61. On a busy host, `/proc/PID/task/*/schedstat` showed each emulated CPU waiting 4 s for every second that it ran, and `up` ran out of time.
+`renice` did not help, since Linux shares CPUs among sessions, and each part of the host's other sites is one. A session of its own, with -15 in `/proc/self/autogroup`, did.
+
+These then ran on four cores. A command takes about 1 s there, and a new site of four nodes 17 to 53 s.
 
 | What | Outcome |
 |---|---|
-| `doctor`; a Python program through a crash of a one-node site | Passed |
-| Pre-emption of C++ through three crashes | Passed twice, and failed once at the highest load. That run's cause was lost |
-| The tests of address spaces | 25 of 26 passed. One lost its stub for taking over 100 ms of CPU time, and had passed before |
-| A move between hosts | Stopped twice before its end |
-| The demo, on four nodes | Never finished: `status` timed out twice, and a third run was stopped after it had queued its jobs. In another start, a node lost its trial stub in the same way and exited |
+| The demo | Passed twice, in about 150 s. The planners outrun its commands, so only one run's crash came mid-plan |
+| Pre-emption of C++, Python, Java and Go; `test_other_hosts.py` | All 8 passed. An earlier failure of C++, on a starved guest, did not recur, and its cause is not known |
+| Tests of address spaces and memory | All 34 passed, four times, with QEMU paused for 200 ms in every 500 |
+| 13 crash tests of memory, paging, replay, payments, failover, `--parallel` and the planner | Passed |
+| `test_no_small_program_diverges_in_replay`, two of its three cases | **Failed:** after the crashes, the program did not end within 120 s. It has 8 or 14 rounds, and with no crash one took over 100 s. The third case was stopped |
+| `test_each_transfer_happens_once_whichever_parts_are_killed` | **Failed twice.** First [`up` gave up](bugs/up-misses-slow-nodes.md). With that fixed it came through its five crashes, but the last 550 or more payments of a process did not end within 120 s. The first 400 had taken about 190 s |
+
+No run gave a wrong answer, but the failed ones never reached their last checks. They need a run on this kernel without emulation.
+Earlier runs also [lost stubs to pauses](bugs/paused-machine-loses-a-stub.md).

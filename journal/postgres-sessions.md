@@ -68,3 +68,6 @@ Either way the node's one loop is the ceiling, at about 170 µs for a statement'
 
 `tests/check/proxy_crashes.py`, seed 117193: ten crashes each of the programs, a node, the proxy, PostgreSQL, and all at once. Twenty sessions of psql, psycopg2
 and pgbench were told of 29,983 commits. Each was there once, there was no other, and no client saw an error. Seed 675736 gave the same, with 19,223.
+
+After the rule against redoing SQL from data, seed 342798 passed too, with 10,443 commits. `tools/benchmark/proxy.py 16 4` then gave these shares of a plain socket's rate, in two runs on 12 cores beside other load:
+1.27 and 1.07 for `tpcb-like`, 0.93 and 1.10 if prepared, 1.24 and 1.11 for `select-only`, and 0.52 and 0.58 for lone inserts. That is 0.02 to 0.15 of the native rates, with all 16 clients on one node.
