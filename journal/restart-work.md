@@ -68,3 +68,38 @@ A run at 1,000 nodes had given no result after 13 minutes of CPU and 17 GiB, and
 | Servers, their copies and `up` | about 250 | | |
 
 Each node still gets the whole table of names from two replicas, and every server's beacon from each neighbour.
+
+## The tail, the start and the aftermath
+
+A later profile of the same five machines showed one process that was restored 0.6 s before it caught up. Its replay began last, and then ran among neighbours that had gone live.
+
+| Change | What shows it | Cost |
+|---|---|---|
+| The longest replay is restored first (`restore_queue.h`) | From the last restore to back: 0.39 s to 0.25 | The last restore is later |
+| The blobs' index and the next file of the log are read while the log is decoded | About 30 core-ms left the loop's thread. The first restore came no sooner | Two threads during the start |
+| Standby copies wait 1 s after the crowd, not 0.5 | Their 75 core-ms no longer fall in the 0.5 s after back | A failover in that time opens its copy first |
+| The redo budget's checkpoints begin once every first one is due | Not measured. By arithmetic the peak, 6 s after a resume, falls from 2.3 times the steady bytes to 1.7 | A second crash within 9 s redoes more |
+
+These are one run of each build with one seed, on 8 otherwise idle cores of a busy host. The checker passed both.
+
+| | Before (`d056e9a7`) | After |
+|---|--:|--:|
+| Restored; caught up; back, s | 1.14; 1.44; 1.53 | 1.26; 1.42; 1.51 |
+| Resumed, s | 32.5 | 1.51 |
+| Bursts that a process redid | 1.15 | 1.30 |
+| p99 before the cut, ms | 43 | 33 |
+| Added KiB a process | 752 | 730 |
+
+**So no gain in the whole is shown,** and the runs differed too much before the cut to credit the settling. None of this was run at `box`, and no change was timed alone.
+
+The cores are full from 0.3 s to 1.2 s. Redone bursts take about 400 core-ms, and their steps about 250. Restores take about 550, of which only 127 fill pages and 62 decompress.
+The rest is spread thinly: no other part has over 45. By arithmetic, a redo period of 2 s would save 260 more. We left it, since steady p99 has little room under 50 ms.
+
+## Memory
+
+A node's memory followed its count of threads: 83 MB with 67, and 138 MB with 155, in one run on crowded cores. The loop gets a further thread whenever a job overstays.
+Each kept 276 KiB of stack, and its own spare call records and buffers. A thread that has been idle for 0.5 s now gives those up (`base/thread_cache.h`), and a worker wakes the thread that slept last.
+
+That was not measured again on crowded cores. On idle ones, with about 53 threads, it took a node only from 69 MB to 66. **The target of 600 KiB a process is still missed.**
+We had guessed at the allocator's slack, but about 50 of those MB are allocated. One heap profile had 11 MB of log entries, 7 of checkpoints on their way, 6 for standby copies and about 5 of calls' requests and replies.
+Of the copies' share, 3 MB are buffers that `log_vfs.cc` keeps between commits.
