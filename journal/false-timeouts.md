@@ -184,10 +184,11 @@ The trace was not kept. The code gave three ways, and each has a case of `Replic
 |---|---|
 | A longer fixed wait for all calls | `dequeue(timeout)` and calls to a stopped server would be as late. |
 | No timeout on a replicated server | A site without a quorum, or with a hung disk, would time nothing out. |
-| **Wait long only where nothing shows the server to be gone** | Chosen. Its shard replaces one that is lost, so silence is no reason to give up. |
+| Wait long for any silent server (`1097fb14`) | One that never failed over timed calls out 30 s late, which broke P12 in `LateStart`. |
+| **Wait long only on a sign of slowness** | Chosen. |
 
-Such a call gets 15 allowances more, and at most 30 s, so a short poll stays short. A server whose port refuses connections is waited for as long only while
+Such a call gets 15 allowances more, and at most 30 s, so a short poll stays short. That holds for a server that is in touch. One that is silent or has ended is waited for as long only while
 some other replicated server has, in the last 10 s, answered this node or returned over a second late.
 
-The cost is that true timeouts are that late when a shard's quorum has gone silent. A pinned server's silence still times calls out, since nothing else shows that its machine is dead.
+The cost is that true timeouts are that late on a site that is also slow. A lone server that is silent for 3 s past an allowance still times the call out. A pinned server's silence still times calls out, since nothing else shows that its machine is dead.
 The run has not been repeated.

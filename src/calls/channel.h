@@ -53,8 +53,8 @@ class Channel {
   /// Whether a replicated server has not been heard from since then, and its successor may yet be
   /// announced. It asks the server, so one that is up is not doubted for long.
   [[nodiscard]] bool suspects_failover(Instant since);
-  /// Whether a replicated server owes this node an answer, and nothing shows that it is gone for
-  /// good. Silence does not: its shard replaces one that is lost or hung.
+  /// Whether a replicated server owes this node an answer, and either is in touch or may be as
+  /// late as others have just been.
   [[nodiscard]] bool may_be_only_slow() const;
 
   [[nodiscard]] Instant rebuilt_at() const;

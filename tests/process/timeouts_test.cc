@@ -154,6 +154,15 @@ class ReplicatedTimeouts : public CallTimeouts {
     client.links.at(port).on_message(pong.SerializeAsString());
   }
 
+  void have_another_answer_after(Duration delay) {
+    calls::Channel& other = announce("other", 2);
+    other.prepare();
+    clock.run_for(1ms);
+    ASSERT_TRUE(other.suspects_failover(clock.now()));
+    clock.run_for(delay);
+    answer_a_ping(2);
+  }
+
   void end_server() {
     clock.run_for(1ms);
     calls::Channel& channel = client.channel_to("server");
@@ -164,11 +173,11 @@ class ReplicatedTimeouts : public CallTimeouts {
   }
 };
 
-TEST_F(ReplicatedTimeouts, SilenceIsBorneWithForHalfAMinute) {
+TEST_F(ReplicatedTimeouts, SilenceIsBorneWithForHalfAMinuteWhileOtherServersAreLate) {
   const CallId write = start(PERDURE_OP_APPEND);
-  clock.run_for(30s);
+  for (int times = 0; times < 15; ++times) have_another_answer_after(2s);
   EXPECT_THAT(expired, IsEmpty());
-  clock.run_for(6s);
+  for (int times = 0; times < 3; ++times) have_another_answer_after(2s);
   EXPECT_THAT(expired, ElementsAre(write));
 }
 
@@ -196,14 +205,8 @@ TEST_F(ReplicatedTimeouts, SoDoesACallToAServerThatHasEnded) {
 
 TEST_F(ReplicatedTimeouts, ASuccessorIsAwaitedLongerWhileOtherServersAreLate) {
   const CallId write = start(PERDURE_OP_APPEND);
-  calls::Channel& other = announce("other", 2);
-  other.prepare();
   end_server();
-  answer_a_ping(2);
-  clock.run_for(1ms);
-  ASSERT_TRUE(other.suspects_failover(clock.now()));
-  clock.run_for(2s);
-  answer_a_ping(2);
+  have_another_answer_after(2s);
 
   clock.run_for(9s);
   EXPECT_THAT(expired, IsEmpty());
