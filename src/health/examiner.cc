@@ -46,6 +46,8 @@ void Examiner::begin_round() {
   std::map<NodeId, io::Address> nodes;
   for (const site::Part& part : site_.parts) {
     if (is_server(part.kind)) continue;
+    // It would refuse a viewer key, and so pass for down.
+    if (part.kind == Kind::etcd && context_.keys.held().is_viewer) continue;
     const Result<io::Address> address = locate(part);
     if (address && part.kind == Kind::node) nodes.emplace(part.number, *address);
     if (address && part.kind == Kind::etcd) {

@@ -45,6 +45,7 @@ def test_a_viewer_sees_every_part_of_a_larger_site(site):
     site.run("key", "viewer", "viewer")
 
     eventually(lambda: states() == {"running"})
+    assert "etcd has no quorum" not in site.run("status", "--dir", "viewer").stdout
 
 
 def test_a_viewer_key_ends_with_the_key_that_it_was_made_from(lone, viewer):
