@@ -92,3 +92,11 @@ It does come back, but too slowly. This is one run of each commit, with the same
 - The first violations were "plan-182 restarted at step 677, 18.1 s before its crash" and "plan-872 call 298 ended 30.3 s after it could have".
 - Most processes run later than under 0.2.0, whose tail is longer. Neither is near the 2.9 s of [an earlier run](growing-the-site.md), which had a p50 of 4.4 ms on quicker hosts.
 - A node here has 0.4 of a core, where the site's have two. `site` itself was not run, since neither this nor `thirty` passes.
+
+## The release
+
+Two questions are left for `9e8caa25`, and neither fault has shown on one host that had cores to spare.
+
+1. **Do leases now end on time, and do false timeouts stop, in a restart of 300 nodes?** Their fixes were made from the code and the simulator.
+   Only `site-light` has shown them, and it needs 30 hosts of four cores.
+2. **Does a real power cut still lose nothing, now that the log's rewriting and its recovery have changed, and does P3 hold?** That is `thirty`, on 15 of the same hosts.
