@@ -100,3 +100,19 @@ Two questions are left for `9e8caa25`, and neither fault has shown on one host t
 1. **Do leases now end on time, and do false timeouts stop, in a restart of 300 nodes?** Their fixes were made from the code and the simulator.
    Only `site-light` has shown them, and it needs 30 hosts of four cores.
 2. **Does a real power cut still lose nothing, now that the log's rewriting and its recovery have changed, and does P3 hold?** That is `thirty`, on 15 of the same hosts.
+
+Each is one run of `site-restart`, with no run of 0.2.0 beside it.
+
+| | `site-light`, seed 9422 | `thirty`, seed 9411, real cuts |
+|---|--:|--:|
+| Checker | **P3, 1,758 times; P9, 921; P10, 691** | Every promise held, in 2,859,297 calls |
+| False timeouts | 239 | 0 |
+| All 4,000 processes running, s | 21.4, and 3,795 by 6.5 | 2.4 |
+| Back, with every later failover or move, s | 63.5 | 30.9 |
+| Settled | never | never |
+| p50; p99 before the cut, ms | 29; 151 | 23; 74 |
+| Busy cores | 87 of 120 | 44 of 60 |
+
+- At `site-light` P13 now held, and false timeouts fell from 7,929. But it was back later than before, and broke the other promises about time more often. The hosts were others, so the cause is not known.
+- Its first violations were "plan-0 had no checkpoint for 15.2 s of fault-free running" and "plan-7 call 316 ended 32.3 s after it could have". The lab counted 11,579 stalls of the network, 962 of disks and 16 of CPUs.
+- At `thirty`, 193 processes were moved after the restart, which probably explains the 30.9 s. One real cut came 18.7 s after the parts had stopped, so the kernel may have written unsynced data by then.
