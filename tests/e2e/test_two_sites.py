@@ -52,7 +52,9 @@ def copy_site(original, copy):
             shutil.copy2(source, target)
 
     shutil.rmtree(copy.dir, ignore_errors=True)
-    copy.up(nodes=1).run("down")
+    if not (copy.dir / "site.toml").exists():  # An earlier copy's log may be torn.
+        copy.up(nodes=1)
+    copy.run("down")
     port = re.search(r"port = \d+", (copy.dir / "site.toml").read_text())[0]
     shutil.rmtree(copy.dir)
     # As with a snapshot, its node cannot tell that it is a copy.

@@ -35,7 +35,7 @@ def fill(site):
     subprocess.run(["mkfs.ext4", "-q", "-b", "4096", "storage-0.ext4", "256M"], cwd=site.dir,
                    check=True)
     site.mount()
-    site.up(nodes=4)
+    site.run("up", "--nodes", 4, "--pinned")
     for name in NAMES:
         site.run("storage", "mkdir", f"/{name}")
         site.run("run", "--detach", "--name", name, "--mount", f"/data=storage-0:/{name}",

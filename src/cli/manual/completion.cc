@@ -77,7 +77,7 @@ Result<> add_values(const CLI::Option& option, const site::Location& location,
   }
   const site::Site site = TRY(site::find_site(location));
   for (const site::Part& part : site.parts) {
-    const bool is_server_wanted = name == "server" || value == "SERVER";
+    const bool is_server_wanted = name == "server" || value.starts_with("SERVER");
     if (value == "PART" || value == "SUBJECTS" || (is_server_wanted && is_server(part.kind)) ||
         (value.contains("NODE") && part.kind == site::Kind::node)) {
       found.insert(part.name);
