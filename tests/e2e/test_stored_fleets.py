@@ -64,7 +64,9 @@ class SiteApart(Site):
 @pytest.mark.parametrize("archive", ARCHIVES, ids=lambda archive: archive.name)
 def test_a_stored_fleet_carries_on(tmp_path, archive, state):
     with SiteApart(tmp_path) as site:
-        subprocess.run(["tar", "-xf", archive, state], cwd=tmp_path, check=True)
+        # These stand for the original disks, so the nodes must not see that they are copies.
+        subprocess.run(["tar", "--exclude=running-*", "-xf", archive, state], cwd=tmp_path,
+                       check=True)
         (tmp_path / state).rename(site.dir)
         site.mount()
         site.run("up")

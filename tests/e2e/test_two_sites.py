@@ -52,9 +52,7 @@ def copy_site(original, copy):
             shutil.copy2(source, target)
 
     shutil.rmtree(copy.dir, ignore_errors=True)
-    if not (copy.dir / "site.toml").exists():  # An earlier copy's log may be torn.
-        copy.up(nodes=1)
-    copy.run("down")
+    copy.up(nodes=1).run("down")
     port = re.search(r"port = \d+", (copy.dir / "site.toml").read_text())[0]
     shutil.rmtree(copy.dir)
     # As with a snapshot, its node cannot tell that it is a copy.
@@ -80,6 +78,7 @@ def test_a_site_and_its_copy_never_share_a_database(make_site, make_database,  #
     # As if the copy were on another machine, where it cannot be told from a move. The first
     # would be refused anyway, since the database is ahead of its logs.
     original.run("down")
+    copy = make_site()  # The first one's log may be torn.
     copy_site(original, copy)
     token = original.dir / server / "token"
     aside = token.rename(original.work / "token")
