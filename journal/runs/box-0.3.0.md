@@ -41,3 +41,13 @@ and [the redo budget](../redo-budget.md). In its third run the machine waited lo
 Two more runs of `f79a814a` gave no verdict within a limit of 230 s.
 
 Latency takes over a minute to settle. Each run moved about 300 processes besides the rack's 266, so repair and balancing are the likely cause. That has not been checked.
+
+## The release
+
+[Performance](../../docs/performance.md) has the figures of `5577fd47`.
+
+- [The work on settling](../settling.md) brought a lost rack from 68 s to 0.65 s. Its parts were not timed alone.
+- [The later work on a restart](../restart-work.md) gained nothing that shows: back in 1.79 to 1.89 s. Settling was worse than at `85bd63b6`, but the two did not run in turn.
+  In the release's three turns the cores waited 643, 65 and 21 s for their host, against 268, 2 and 3 s in the shorter turns of 0.2.0.
+- At `small`, the release (seeds 22525, 27408, 12823) was back in 1.19, 1.04 and 1.04 s. [The baseline](baseline.md), in turn (seeds 22419, 31946, 6006),
+  was back in 2.77, 2.57 and 2.80 s, and resumed in 2.77 s, 2.75 s and never. Its p99 was 24, 24 and 22 ms, and its CPU 1,510, 1,546 and 1,529 µs a call.

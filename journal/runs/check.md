@@ -138,3 +138,11 @@ With every kind, for 600 s:
 
 In run 723077 one site ran out of time while it emptied its queues, one command at a time. Those now run side by side. It was the only site with an `upgrade`
 of the untraced load, so its ledger was not judged, and the spoiled record of a lost last write was missed.
+
+## Release 0.3.0
+
+A whole run on `9e8caa25`, with seed 205027, printed `87 promises held, 1 BROKEN, 1 not exercised`. It had 1,249,619 calls and 215 faults, and caught all 101 spoiled records.
+No time was left for `wipe_node`, `orphans`, `clean_stop`, `upgrade` and `rotate_key`.
+
+**Open:** `progress` broke twice, both times in `mapped_file`. The check repeated a `perdure run` of `dd` for 90 s, and was told that it "has already run and exited".
+That kind is older than the rule that a write under a shared mapping fails with `ETXTBSY`, so the check is probably out of date. That has not been confirmed.
