@@ -14,6 +14,8 @@ from test_stored_fleets import ARCHIVES, SiteApart
 from test_stored_sites import unpack  # noqa: F401
 
 COPIES = ROOT / "tests/stored_sites/copies/0.2.0.tar.xz"
+# Later releases have volume shards, and so nothing to import.
+IMPORTED = [each for each in ARCHIVES if each.name in ("0.1.0.tar.xz", "0.2.0.tar.xz")]
 as_this_user = pytest.mark.parametrize("unpack", [Site], indirect=True)
 
 
@@ -62,7 +64,7 @@ def test_a_position_outlasts_trims_and_a_crash_before_the_import(unpack):  # noq
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda archive: archive.name)
+@pytest.mark.parametrize("archive", IMPORTED, ids=lambda archive: archive.name)
 def test_the_import_waits_for_a_missing_node_until_it_is_retired(tmp_path, archive):
     with SiteApart(tmp_path) as site:
         subprocess.run(["tar", "-xf", archive, "crashed"], cwd=tmp_path, check=True)
