@@ -171,6 +171,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [The lab's first runs with replicated servers](runs/replicated-lab.md)
 - [Replicated servers on separate hosts](runs/separate-hosts-0.3.0.md)
 - [Random faults before release 0.3.0](runs/random-faults-0.3.0.md)
+- [The independent check of release 0.3.0](runs/release-0.3.0.md)
 - [Runs of single parts](runs/single-parts.md)
 - [Benchmarks from before release 0.3.0](runs/early-benchmarks.md)
 - [At full size](runs/full-size.md)
