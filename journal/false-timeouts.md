@@ -174,7 +174,7 @@ is exact, or 7.5 s for a call that may wait. A shorter one is still late early i
 ## Servers that are only slow
 
 [A restart of 300 nodes](runs/separate-hosts-0.3.0.md#site-light) on overloaded hosts had 7,929 more. Four of its 30 hosts were silent for seconds again and again, though nothing on them had died.
-The trace was not kept. The code gave three ways, and each has a case of `ReplicatedTimeouts` that failed before:
+The trace was not kept. The code gave three ways:
 
 1. Silence for 3 s past the allowance was taken for a server's death.
 2. An answered ping ended the wait at once, though the server had not got to the call.
@@ -185,10 +185,14 @@ The trace was not kept. The code gave three ways, and each has a case of `Replic
 | A longer fixed wait for all calls | `dequeue(timeout)` and calls to a stopped server would be as late. |
 | No timeout on a replicated server | A site without a quorum, or with a hung disk, would time nothing out. |
 | Wait long for any silent server (`1097fb14`) | One that never failed over timed calls out 30 s late, which broke P12 in `LateStart`. |
-| **Wait long only on a sign of slowness** | Chosen. |
+| Wait long for a silent or ended server while others answer or return late (`f6bb31d2`) | A second run, on other hosts, had 239 false timeouts. But any return from an outage looked late, so after a power cut no call to a server that stayed down timed out. That broke P12 in `storm`, 539 and 5 times in two runs. |
+| **Wait long only on a sign of slowness, and never against a sign of death** | Chosen. |
 
-Such a call gets 15 allowances more, and at most 30 s, so a short poll stays short. That holds for a server that is in touch. One that is silent or has ended is waited for as long only while
-some other replicated server has, in the last 10 s, answered this node or returned over a second late.
+Such a call gets 15 allowances more, and at most 30 s, so a short poll stays short. That holds for a server that is in touch. A silent one is waited for as long only while
+another replicated server has, in the last 10 s, answered this node over a second late. A refused dial ends the wait, and so does the name service's word that the server is not running.
 
-The cost is that true timeouts are that late on a site that is also slow. A lone server that is silent for 3 s past an allowance still times the call out. A pinned server's silence still times calls out, since nothing else shows that its machine is dead.
-The run has not been repeated.
+So the third way is open again, on purpose. No server runs between an owner's end and its successor's first signal, and a node cannot tell that gap from an outage.
+How many of the 7,929 it caused is not known, since the run has not been repeated with this rule.
+
+The cost is that on a slow site a machine that dies in silence times calls out only once the name service has noticed. A lone server that is silent for 3 s past an allowance still times the call out.
+A pinned server's silence still times calls out, since nothing else shows that its machine is dead.

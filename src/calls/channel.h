@@ -15,8 +15,8 @@
 
 namespace perdure::calls {
 
-/// Shared by a node's channels. While some replicated servers answer or return late, others that
-/// seem to be gone are probably late too.
+/// Shared by a node's channels. While some replicated servers answer late, others that are silent
+/// are probably late too.
 struct Lateness {
   Instant lasts_until = Instant::min();
 };
@@ -54,7 +54,7 @@ class Channel {
   /// announced. It asks the server, so one that is up is not doubted for long.
   [[nodiscard]] bool suspects_failover(Instant since);
   /// Whether a replicated server owes this node an answer, and either is in touch or may be as
-  /// late as others have just been.
+  /// late as others have just been. One that refuses a dial, or is not listed as running, is not.
   [[nodiscard]] bool may_be_only_slow() const;
 
   [[nodiscard]] Instant rebuilt_at() const;
@@ -80,7 +80,7 @@ class Channel {
   void test_link();
   void ping();
   void suspect();
-  /// It has answered, or has a successor.
+  /// It has answered.
   void note_if_late();
   /// Before it is marked as unreachable or silent.
   void note_trouble();

@@ -154,22 +154,33 @@ class ReplicatedTimeouts : public CallTimeouts {
     client.links.at(port).on_message(pong.SerializeAsString());
   }
 
-  void have_another_answer_after(Duration delay) {
+  calls::Channel& suspect_another() {
     calls::Channel& other = announce("other", 2);
     other.prepare();
     clock.run_for(1ms);
-    ASSERT_TRUE(other.suspects_failover(clock.now()));
+    EXPECT_TRUE(other.suspects_failover(clock.now()));
+    return other;
+  }
+
+  void have_another_answer_after(Duration delay) {
+    suspect_another();
     clock.run_for(delay);
     answer_a_ping(2);
   }
 
-  void end_server() {
-    clock.run_for(1ms);
+  void list_as_not_running() {
     calls::Channel& channel = client.channel_to("server");
     names::Entry entry = channel.entry();
     entry.set_running(false);
     channel.announce(entry);
-    client.links.at(1).on_close({ECONNREFUSED, "refused"});
+  }
+
+  void refuse_the_dial() { client.links.at(1).on_close({ECONNREFUSED, "refused"}); }
+
+  void end_server() {
+    clock.run_for(1ms);
+    list_as_not_running();
+    refuse_the_dial();
   }
 };
 
@@ -203,14 +214,37 @@ TEST_F(ReplicatedTimeouts, SoDoesACallToAServerThatHasEnded) {
   EXPECT_THAT(expired, ElementsAre(write));
 }
 
-TEST_F(ReplicatedTimeouts, ASuccessorIsAwaitedLongerWhileOtherServersAreLate) {
+TEST_F(ReplicatedTimeouts, ARefusedDialOutweighsTheLatenessOfOthers) {
   const CallId write = start(PERDURE_OP_APPEND);
-  end_server();
   have_another_answer_after(2s);
+  for (int step = 0; step < 40; ++step) {
+    refuse_the_dial();
+    clock.run_for(100ms);
+  }
+  EXPECT_THAT(expired, ElementsAre(write));
+}
 
-  clock.run_for(9s);
+TEST_F(ReplicatedTimeouts, SoDoesTheWordOfTheNameService) {
+  const CallId write = start(PERDURE_OP_APPEND);
+  for (int times = 0; times < 5; ++times) have_another_answer_after(2s);
   EXPECT_THAT(expired, IsEmpty());
+
+  list_as_not_running();
+  clock.run_for(100ms);
+
+  EXPECT_THAT(expired, ElementsAre(write));
+}
+
+TEST_F(ReplicatedTimeouts, AnotherServersReturnFromAnOutageIsNoSignOfSlowness) {
+  const CallId write = start(PERDURE_OP_APPEND);
+  calls::Channel& other = suspect_another();
   clock.run_for(2s);
+  names::Entry successor = other.entry();
+  successor.mutable_position()->set_incarnation(2);
+  other.announce(successor);
+
+  clock.run_for(7s);
+
   EXPECT_THAT(expired, ElementsAre(write));
 }
 
