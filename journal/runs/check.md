@@ -144,5 +144,12 @@ of the untraced load, so its ledger was not judged, and the spoiled record of a 
 A whole run on `9e8caa25`, with seed 205027, printed `87 promises held, 1 BROKEN, 1 not exercised`. It had 1,249,619 calls and 215 faults, and caught all 101 spoiled records.
 No time was left for `wipe_node`, `orphans`, `clean_stop`, `upgrade` and `rotate_key`.
 
-**Open:** `progress` broke twice, both times in `mapped_file`. The check repeated a `perdure run` of `dd` for 90 s, and was told that it "has already run and exited".
-That kind is older than the rule that a write under a shared mapping fails with `ETXTBSY`, so the check is probably out of date. That has not been confirmed.
+`progress` broke twice, both times in `mapped_file`. The check repeated a `perdure run` of `dd` for 90 s, and was told that it "has already run and exited".
+That kind is older than the rule that a write under a shared mapping fails with `ETXTBSY`, so the check was out of date.
+It now demands that error and an unchanged file, before and after a crash, and overwrites a second file that is mapped only privately.
+Rows 129 to 132 were added with it, for that guard, rights, viewers and hot copies.
+
+| System | Seed | Kinds | Result |
+|---|--:|---|---|
+| `a597b208` | 118613 | The five that had had no turn | 36 held and none broken: 71,971 calls and 8 faults |
+| `a597b208` | 861832 | Both of `mapped_file`, and the six new ones | 37 held and none broken: 147,361 calls and 9 faults. All four writes under a shared mapping gave `ETXTBSY` |

@@ -18,6 +18,7 @@ Since `78b3995e` such a write [waits 2 s and fails with `ETXTBSY`](../../docs/de
 Both `dd`s exited with status 1, after 3.1 and 2.6 s. But a search of the record did not find that error, and the failure was not reproduced, so the cause is unconfirmed.
 
 A replacement as strict would demand `ETXTBSY` and an unchanged file under a shared mapping, and overwrite a second file that is only mapped privately.
+That was [done later](check.md#release-030), which confirmed the error and added the promises below.
 
 ## Promises that the check's list lacks
 

@@ -19,7 +19,7 @@ old_while_down amnesia rot_copies""".split()
 KINDS = [f"{kind}@{role}" for kind in AIMED for role in ("primary", "standby")] + [
     f"{kind}@primary" for kind in """kill_servers power_two cut_then_power power_in_recovery
     stall_then_power wipe_two old_after_repair seeding_loses_power seeding_loses_primary
-    seeding_is_cut_off mapped_file restarts""".split()]
+    seeding_is_cut_off mapped_file restarts narrow_rights""".split()]
 
 
 class Failovers(Features):

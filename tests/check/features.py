@@ -4,18 +4,27 @@ import contextlib
 import itertools
 import json
 import shutil
+import signal
 import socket
 import threading
 import time
 
 import trials
 from faults import off, on, together
-from load import background
+from load import PYTHON, background
 from trials import Trials
 from world import PATIENCE, Stuck, postgres_tool, sh
 
 KINDS = trials.KINDS + """restarts published_port proxied_sessions busy_threads mapped_file
-clock_modes backup_and_restore two_racks_lost""".split()
+host_rewrites_mapping narrow_rights viewer clock_modes backup_and_restore two_racks_lost
+two_hot_copies all_hot_copies""".split()
+MAPPER = """
+import mmap, os, sys, time
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, mmap.MAP_SHARED, mmap.PROT_READ)
+print(mapping[:3].decode(), flush=True)
+while not os.path.exists(sys.argv[1] + ".rewritten"):
+    time.sleep(0.01)
+print(mapping[:3].decode())"""
 
 
 class Features(Trials):
@@ -112,18 +121,78 @@ class Features(Trials):
             self.cycle(self.pick(self.nodes), 1)
         self.finish([name], "pre-emption")
 
+    def overwrite(self, path):
+        """Gives the status and the errors of a durable program that zeroes a file in place."""
+        self.insist("run", "--detach", "--name", name := self.case("dd-"), "--mount",
+                    "/m=storage-0", "--", "/bin/dd", "if=/dev/zero", f"of=/m/{path}", "bs=1M",
+                    "count=20", "conv=notrunc,fsync")
+        status = self.command("wait", name, timeout=PATIENCE).status
+        self.insist("logs", name)
+        return status, self.command("logs", name).errors
+
     def mapped_file(self):
+        """Of two mapped files, only the one with no shared mapping may be overwritten, before a
+        crash and after it. Then both are replaced."""
         case = self.case()
-        self.settle()
-        self.start(name := self.client("surveyor", case))
-        for change in (
-                ["run", "--name", f"dd-{case}", "--mount", "/m=storage-0", "--", "/bin/dd",
-                 "if=/dev/zero", f"of=/m/{case}", "bs=1M", "count=20", "conv=notrunc,fsync"],
-                ["storage", "put", "--server", "storage-0", "-", case]):
-            self.insist(*change)
+        paths = {how: f"{case}.{how}" for how in ("shared", "private")}
+
+        def crash():
             self.aim_at(name)
             self.crash()
+
+        self.settle()
+        self.start(name := self.client("surveyor", case))
+        for _ in range(2):
+            for how, path in paths.items():
+                status, errors = self.overwrite(path)
+                holds = self.insist("storage", "cat", "--server", "storage-0", path)
+                self.note(f"overwritten-{how}", status=status, errors=errors,
+                          zeros=holds.count("\0"))
+            crash()
+        for path in paths.values():
+            self.insist("storage", "put", "--server", "storage-0", "-", path)
+        crash()
         self.finish([name], "mappings")
+
+    def host_rewrites_mapping(self):
+        """After a crash, the host changes a file that is mapped shared, and says so in another."""
+        name, deadline = self.case("lookout-"), time.time() + PATIENCE
+        self.insist("storage", "put", "--server", "storage-2", "-", name, text="old" * 10**6)
+        self.insist("run", "--detach", "--name", name, "--mount", "/x=storage-2", "--", PYTHON,
+                    "-BSc", MAPPER, f"/x/{name}")
+        while not self.insist("logs", name):
+            if time.time() > deadline:
+                raise Stuck("mapping-guard", f"{name} has mapped nothing in {PATIENCE} s")
+            time.sleep(0.1)
+        self.aim_at(name)
+        self.crash()
+        self.settle()
+        with open(self.served / name, "r+b", 0) as file:
+            file.write(b"new")
+        (self.served / f"{name}.rewritten").touch()
+        self.note("host-rewrote", status=self.command("wait", name, timeout=PATIENCE).status,
+                  read=self.insist("logs", name).split())
+
+    def narrow_rights(self):
+        self.start(name := self.client("outsider", self.case()))
+        for fault in (self.crash, self.power_all):
+            self.let_work([name], 0.5, PATIENCE)
+            fault()
+        self.finish([name], "rights")
+
+    def viewer(self):
+        """Any change that went through would also break a promise to the load."""
+        folder = self.world.memory / self.case("viewer")
+        self.settle()
+        self.insist("key", "viewer", folder, promise="viewers")
+        self.crash()
+        self.settle()
+        self.insist("logs", "payer-0", "--dir", folder, promise="viewers")
+        for words in ("kill payer-0", "pause payer-0", "drain node-0", "key add",
+                      "ledger transfer --server ledger-0 bank a4 1",
+                      "queue dequeue --server queue-0 fifo", "storage rm --server storage-0 log0",
+                      "storage cat --server storage-0 log0"):
+            self.note("viewer", words=words, said=self.command(*words.split(), "--dir", folder))
 
     def clock_modes(self):
         names = {mode: f"sundial-{self.case(mode)}-0" for mode in ("suspend", "paused", "wall")}
@@ -214,3 +283,36 @@ class Features(Trials):
             self.all_ok(site)
             with self.then_read_books(site, names, "spares", float("inf")):
                 off(*self.rng.sample(site.nodes, 2))
+
+    def hot_copies(self, count):
+        """Some nodes' folders are copied in turn under load, and put back after a power cut. Of the
+        nodes that two copies leave, one has missed the last writes and the other is late."""
+        with self.small_site(4) as site:
+            names = self.scribes(site)
+            *_, lagging, late = nodes = self.rng.sample(site.nodes, 4)
+            folders = {node: node.disk.folder / node.parts[0] for node in nodes[:count]}
+            for node, folder in folders.items():
+                node.signal_all(signal.SIGSTOP)
+                sh("cp", "-a", folder, f"{folder}.copy")
+                node.signal_all(signal.SIGCONT)
+                sh("sync", "-f", node.disk.folder)
+                self.let_work(names, 0.3)
+            self.all_ok(site)
+            off(lagging)
+            self.let_work(names, 1)
+            off(*nodes)
+            for node, folder in folders.items():
+                node.power_on(start=False)
+                shutil.rmtree(folder)
+                sh("mv", f"{folder}.copy", folder)
+            on(*nodes[:-1])
+            site.shards_have(8, lambda shard: shard.get("owner"))
+            on(late)
+            self.read_scribes(site, names, "hot-copies", f"{count} hot copies were put back", True,
+                              may_refuse=count == 4)
+
+    def two_hot_copies(self):
+        self.hot_copies(2)
+
+    def all_hot_copies(self):
+        self.hot_copies(4)

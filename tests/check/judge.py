@@ -155,7 +155,7 @@ class Judge(FeatureSteps):
 
     STEPS = """chains starts expectations outcomes clocks timeouts recoveries ages absences health
     copies failed_disks trials steering upgrades staleness small_sites restarts published_ports
-    proxied clock_modes books""".split()
+    proxied mapped_files viewers clock_modes books""".split()
     # Each of these needs the final data, and all that the clients of these roles did.
     STEPS_ON_DATA = dict(ledgers="", queues="producer taker", leases="leaser", locks="", appends="",
                          names="filer", streams="", typing="", clerk="")

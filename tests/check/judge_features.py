@@ -1,6 +1,7 @@
 """The judge's steps for the kinds of features.py."""
 
 import json
+import signal
 
 # Whether the time of day, and the monotonic clock, count an outage.
 CLOCK_MODES = dict(suspend=dict(t=True, mono=False), paused=dict(t=False, mono=False),
@@ -38,6 +39,24 @@ class FeatureSteps:
             for count, call in enumerate(calls):
                 self.need("proxy", call.ok and call.val == count, "it had made", count, "rows:",
                           call, counts=False)
+
+    def mapped_files(self):
+        for note in self.r.notes["overwritten-private"]:
+            self.need("mappings", note["status"] == 0 and note["zeros"] == 20 << 20,
+                      "a private mapping kept a write out:", note, counts=False)
+        for note in self.r.notes["overwritten-shared"]:
+            self.need("mapping-guard", note["status"] == 1 and "Text file busy" in note["errors"]
+                      and not note["zeros"], "a write under a shared mapping gave", note)
+        for note in self.r.notes["host-rewrote"]:
+            self.need("mapping-guard",
+                      note["status"] == 128 + signal.SIGBUS and note["read"] == ["old"],
+                      "after the host's write, a shared mapping gave", note)
+
+    def viewers(self):
+        for note in self.r.notes["viewer"]:
+            status, output, errors = note["said"]
+            self.need("viewers", status > 0 and not output and "can only look" in errors,
+                      f"a viewer's `{note['words']}` gave", note["said"])
 
     def clock_modes(self):
         for note in self.r.notes["clock-mode"]:

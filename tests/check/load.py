@@ -17,10 +17,11 @@ PYTHON = shutil.which("python3", path=os.defpath)  # Programs run as nobody.
 CAST = dict(payer=3, producer=2, taker=3, leaser=3, locker=3, filer=3, family=2, banker=3, staler=2,
             timer=4, relay=2, chatty=1)
 NAMES = [f"{role}-{i}" for role, count in CAST.items() for i in range(count)]
-MOUNTS = dict(staler="/s=storage-1",
+MOUNTS = dict(staler="/s=storage-1", outsider="/m=storage-0:ro",
               **dict.fromkeys(["spender", "writer", "keeper", "sharer", "counter", "mapper"],
                               "/x=storage-2"),
               scribe=None)
+GRANTS = dict(outsider=["ledger-0:account=bank", "ledger-0:payee=a3", "queue-0:queue=outsider-*"])
 KEPT_BYTES = 4096
 DONE = 99  # The stage of a client that has finished.
 
@@ -80,8 +81,9 @@ class Load:
         variables = [f"SEED={self.seed}", f"CLIENT={name}", f"RECORDER={HUB}", "RELEASE=0"]
         return list(
             map(str, [
-                "run", "--name", name, *options, "--bundle", self.out / "app", "--grant",
-                "ledger-*", "--grant", "queue-*", *["--mount", mount] * bool(mount),
+                "run", "--name", name, *options, "--bundle", self.out / "app",
+                *(f"--grant={grant}" for grant in GRANTS.get(role, ["ledger-*", "queue-*"])),
+                *["--mount", mount] * bool(mount),
                 *(word for variable in variables for word in ("--env", variable)), "--lock-term",
                 3600 if role in ("holder", "sharer", "counter") else 2, "--checkpoint-every",
                 interval, "--", *self.program]))

@@ -309,6 +309,13 @@ SPOILERS = {
     "a commit lost by a proxy": ("proxy", notes("proxied", rows=[])),
     "a thread that keeps the core": expectation("pre-emption"),
     "a mapping that shows a later version": expectation("mappings"),
+    "a refused write that landed": ("mapping-guard", notes("overwritten-shared", zeros=1)),
+    "a write that a mapping missed": ("mapping-guard", notes("overwritten-shared", status=0)),
+    "a host's write that a mapping missed": ("mapping-guard",
+                                             notes("host-rewrote", read=["old", "old"])),
+    "a right that was not granted": expectation("rights"),
+    "a viewer that changes something": ("viewers", notes("viewer", said=[0, "", ""])),
+    "a write lost to a hot copy": scribes("hot-copies"),
     "a clock of another mode": ("clock-modes", notes("clock-mode", mode="suspend")),
     "a backup of two instants": tear_books("backups"),
     "a payment lost with two racks": tear_books("spares"), }

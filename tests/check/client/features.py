@@ -100,7 +100,8 @@ def spinner():
 
 
 def surveyor():
-    """Maps a file in both ways, and reads most of it only after others have changed it."""
+    """Maps one file in both ways and another privately, and reads most of them only after others
+    have changed them."""
 
     def page(number):
         return f"{CASE} {number}".encode().ljust(PAGE, b".")
@@ -110,13 +111,45 @@ def surveyor():
             T.expect("mappings", "pages of another version", [],
                      [n for n in numbers if mapping[n * PAGE:(n + 1) * PAGE] != page(n)][:5])
 
-    Path(f"/m/{CASE}").write_bytes(b"".join(map(page, range(MAPPED_PAGES))))
-    with open(f"/m/{CASE}", "rb") as file:
-        mappings = [mmap.mmap(file.fileno(), 0, flags, mmap.PROT_READ)
-                    for flags in (mmap.MAP_SHARED, mmap.MAP_PRIVATE)]
+    mappings = []
+    for how, ways in dict(shared=[mmap.MAP_SHARED, mmap.MAP_PRIVATE],
+                          private=[mmap.MAP_PRIVATE]).items():
+        Path(f"/m/{CASE}.{how}").write_bytes(b"".join(map(page, range(MAPPED_PAGES))))
+        with open(f"/m/{CASE}.{how}", "rb") as file:
+            mappings += [mmap.mmap(file.fileno(), 0, flags, mmap.PROT_READ) for flags in ways]
     for _ in T.until_cue(0.3):
         look([rng.randrange(MAPPED_PAGES // 3)])
     look(range(MAPPED_PAGES))
+
+
+def outsider():
+    """Uses its few rights, and asks for what lies beside each, on handles old and new."""
+    ledger, queue = perdure.Ledger.open("ledger-0"), perdure.Queue.open("queue-0", NAME)
+    file = os.open("/m/log0", os.O_RDONLY)
+    refused = {
+        "an append": ("EROFS", lambda: open("/m/log0", "a")),
+        "a new file": ("EROFS", lambda: open(f"/m/{NAME}", "x")),
+        "a truncation": ("EROFS", lambda: os.truncate("/m/log0", 0)),
+        "a removal": ("EROFS", lambda: os.remove("/m/log1")),
+        "a rename": ("EROFS", lambda: os.rename("/m/log2", f"/m/{NAME}")),
+        "a change of mode": ("EROFS", lambda: os.chmod(file, 0)),
+        "a handle past the mount": ("EACCES", lambda: perdure.Handle.attach("storage-0")),
+        "its payee's money": ("EACCES", lambda: ledger.transfer("a3", "bank", 1, NAME)),
+        "another payee": ("EACCES", lambda: ledger.transfer("bank", "a2", 1, NAME)),
+        "another balance": ("EACCES", lambda: perdure.Ledger.open("ledger-0").balance("a2")),
+        "a new account": ("EACCES", lambda: ledger.open_account(NAME, 5)),
+        "another queue": ("EACCES", lambda: perdure.Queue.open("queue-0", "jobs"))}
+
+    def ask():
+        for what, (error, action) in refused.items():
+            T.expect("rights", what, error, str(attempt(action)))
+        T.do("transfer", lambda tag: ledger.transfer("bank", "a3", 1, tag), srv="ledger-0", h=0,
+             src="bank", dst="a3", cents=1)
+        T.expect("rights", "its own queue's length", 0, attempt(lambda: queue.length().waiting))
+
+    for _ in T.until_cue():
+        ask()
+    ask()
 
 
 def sundial():
