@@ -8,9 +8,6 @@
 #include <algorithm>
 #include <atomic>
 #include <utility>
-#include <sched.h>
-#include "base/knob.h"
-#include "io/priority.h"
 
 namespace perdure::guest {
 namespace {
@@ -56,13 +53,8 @@ void HostThread::give_turn(Doorbell& doorbell, Doorbell::Cpu cpu) {
 // than another CPU could be woken. But one that computes loses more by leaving its caches behind.
 void HostThread::resume(Doorbell& doorbell) {
   resumed_at_ = now();
-  if (const bool idle = knob(0) != 0; std::exchange(is_idle_, idle) != idle) {
-    const sched_param none{};
-    ::sched_setscheduler(id, idle ? SCHED_IDLE : SCHED_BATCH, &none);
-  }
-  const bool elsewhere = knob(1) == 2 || (knob(1) == 1 && *resumed_at_ - rang_at_ > long_run);
   pass_turn(may_doze_ ? stub::may_doze : stub::stubs_turn, doorbell,
-            usual_run_ < long_run && !elsewhere ? Doorbell::Cpu::same : Doorbell::Cpu::any);
+            usual_run_ < long_run ? Doorbell::Cpu::same : Doorbell::Cpu::any);
 }
 
 void HostThread::rouse() {
@@ -87,7 +79,6 @@ void HostThread::on_ring(Doorbell& doorbell, std::uint64_t ring) {
     return doorbell.answer(ring, Doorbell::Cpu::any);
   }
   state_ = State::stopped;
-  rang_at_ = now();
   const std::optional<Instant> start = std::exchange(resumed_at_, std::nullopt);
   if (start && shared_.mailbox.has_dozed == 0) {
     usual_run_ +=

@@ -57,8 +57,6 @@ class HostThread {
   /// What the stub waits for: an answer to this ring, or after `rouse` a wake on its futex.
   std::optional<std::uint64_t> ring_;
   bool may_doze_ = false;
-  bool is_idle_ = false;
-  Instant rang_at_;
   std::optional<Instant> resumed_at_;
   /// A moving average.
   Duration usual_run_{};

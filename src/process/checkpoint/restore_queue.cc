@@ -2,9 +2,6 @@
 
 #include <map>
 #include <mutex>
-#include <sched.h>
-#include "base/knob.h"
-#include "io/priority.h"
 
 namespace perdure::process {
 
@@ -37,12 +34,6 @@ void RestoreQueue::run(std::size_t replay_length, Task work, Task done) {
   worker_.compute(
       [waiting = waiting_] {
         Waiting::Job job = waiting->pop();
-        if (knob(2) != 0) {
-          io::Priority own = io::Priority::of(0);
-          own.flags |= 1;
-          own.nice = -knob(2);
-          own.give_to(0);
-        }
         job.work();
         return job;
       },

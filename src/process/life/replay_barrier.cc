@@ -1,9 +1,6 @@
 #include "process/life/replay_barrier.h"
 
 #include <algorithm>
-#include <sched.h>
-#include "base/knob.h"
-#include "io/priority.h"
 
 namespace perdure::process {
 namespace {
@@ -34,7 +31,7 @@ bool ReplayBarrier::Place::must_wait(Duration cpu_time) {
   if (stage_ != Stage::replaying) return stage_ == Stage::waiting;
   const Instant now = barrier_.loop_.now();
   io::Timer& deadline = barrier_.deadline_;
-  const Instant until = std::max(now + knob(4) * 1s + wait_per_delay * (now - restored_at_ - cpu_time),
+  const Instant until = std::max(now + wait_per_delay * (now - restored_at_ - cpu_time),
                                  deadline.is_set() ? deadline.due() : now);
   if (until == now || barrier_.behind() <= replays_worth_waiting_for) {
     leave();
