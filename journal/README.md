@@ -47,6 +47,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [How a process is laid out in its shard's log](process-log.md)
 - [Working set first, or all at once](restore-on-demand.md)
 - [A restart with less to do](restart-work.md)
+- [Why some restarts do not settle](bad-windows.md)
 - [A budget for what a node must redo](redo-budget.md)
 - [Replaying during the silence](rehearsals.md)
 - [Starting a fleet without making every checkpoint late](starting-a-fleet.md)
