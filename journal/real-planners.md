@@ -46,3 +46,33 @@ I expected 2.3 MB/s of the longer period, from the 2.88 that two planners wrote 
 | One window for a whole blob | 0.96 | Not built |
 | Lines of 64 bytes | 0.82 | Not built: [four times the hashes](patches.md) |
 | Compress the libraries | | Not built. A blob's ID must always name the same bytes, so they would need new IDs, and two nodes' compressors may differ |
+
+## Fresh models at `d35ce0ca`
+
+The lab ran the scale `six` with seed 8102 and disks in memory, once for each scenario. The checker passed both, though no case of P11 arose.
+The time to resume was 1.15 s in `site-restart`, and 0.57 s in `rack-loss`.
+
+`SEED=8101 tools/benchmark/programs.py 3 solvers` ran at a load of 25 to 270 on 32 cores. Ratios as low as 0.78 show the noise, so **these show neither a pass nor a miss**.
+
+| Search | Median over native |
+|---|--:|
+| Routing with loads; with time windows | 1.07; 1.32 |
+| CP-SAT, a job shop; a tour | 1.45; 1.12 |
+| The same with four workers and `--parallel` | 0.83; 1.16 |
+| HiGHS; `glpsol`; `cbc` | 0.78; 0.96; 1.07 |
+
+**`xz` misses its aim of 1.1.** These are three rounds in turn on fresh words, at a load of 40 to 48:
+
+| | Wall time, s | CPU time, s |
+|---|--:|--:|
+| Natively | 8.5; 8.2; 9.1 | 8.5; 8.2; 9.1 |
+| On a mount | 11.1; 10.5; 9.8 | 10.3; 9.9; 9.2 |
+| In its private `/tmp` | 10.2; 9.9; 10.4 | 9.5; 9.3; 9.7 |
+
+So the mount is not the main cause. In each second it had one checkpoint, 9,400 page faults, 140 context switches and under two moves between CPUs.
+The host's kernel had only 3% of its samples. Why its own code runs slower is [still not known](compute-speed.md).
+
+**SQLite misses its aim of 8.** In one run of `files.py` on a busy disk, a commit took 41.8 ms against 2.05 natively, and in WAL mode 3.56 against 0.36. Writing 1 GiB by 8 KiB took 9.6 s.
+Beside a computing thread and a changing heap of 200 MiB, the median of 124 transfers was 4 ms.
+
+The bytes of checkpoints and the 4 GiB matrix were not measured again: `checkpoints.py routing` printed nothing in 40 minutes, and the matrix was to follow it.
