@@ -135,4 +135,12 @@ inline constexpr Quirk no_heap_room{.until = 3};
 /// A mapping of a mounted file was a copy, and could not be shared.
 inline constexpr Quirk no_snapshots{.until = 3};
 
+// Version 4 (release 0.3.0): ends of programs, and upgrades.
+
+// Version 4 (release 0.3.0): files and mappings.
+
+// Version 4 (release 0.3.0): calls, locks and leases.
+
+// Version 4 (release 0.3.0): other system calls.
+
 }  // namespace perdure::quirk
