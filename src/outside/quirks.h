@@ -139,6 +139,23 @@ inline constexpr Quirk no_snapshots{.until = 3};
 
 // Version 4 (release 0.3.0): files and mappings.
 
+/// The first pieces of what looked like a record of SQLite's logs were sent with the last.
+inline constexpr Quirk held_sqlite_records{.until = 4};
+/// SQLite was recognised only by the locks of one descriptor or thread.
+inline constexpr Quirk sqlite_by_handle{.until = 4};
+/// An image kept others out of a database in WAL mode until its last descriptor was closed.
+inline constexpr Quirk wal_lock_by_descriptor{.until = 4};
+/// Leftovers had no folders, links or empty files.
+inline constexpr Quirk only_bytes_left_over{.until = 4};
+/// A name in a shared temporary folder was private by its mode and flags alone.
+inline constexpr Quirk temporary_by_mode{.until = 4};
+/// A mapping kept no lock of its open file, but for the first shared one of a private file.
+inline constexpr Quirk lockless_mappings{.until = 4};
+/// A shared mapping's guard left out the rest of its last page, and files that looked installed.
+inline constexpr Quirk lax_mapping_guards{.until = 4};
+/// A call that a snapshot stood in the way of failed at once, even if that had been unmapped.
+inline constexpr Quirk unawaited_snapshots{.until = 4};
+
 // Version 4 (release 0.3.0): calls, locks and leases.
 
 // Version 4 (release 0.3.0): other system calls.
