@@ -151,7 +151,8 @@ inline constexpr Quirk only_bytes_left_over{.until = 4};
 inline constexpr Quirk temporary_by_mode{.until = 4};
 /// A mapping kept no lock of its open file, but for the first shared one of a private file.
 inline constexpr Quirk lockless_mappings{.until = 4};
-/// A shared mapping's guard left out the rest of its last page, and files that looked installed.
+/// A shared mapping's guard left out the rest of its last page, and files that looked installed. A
+/// copy of a file that had grown was checked only by its bytes.
 inline constexpr Quirk lax_mapping_guards{.until = 4};
 /// A call that a snapshot stood in the way of failed at once, even if that had been unmapped.
 inline constexpr Quirk unawaited_snapshots{.until = 4};
