@@ -137,6 +137,15 @@ inline constexpr Quirk no_snapshots{.until = 3};
 
 // Version 4 (release 0.3.0): ends of programs, and upgrades.
 
+/// A serial image's thread never waited at an upgrade point for a child or a proxy.
+inline constexpr Quirk points_never_wait{.until = 4};
+/// A queue's close let go of its taken messages at once, whatever the program did next.
+inline constexpr Quirk close_returns_jobs{.until = 4};
+/// A status above 128 was taken for a death by that signal.
+inline constexpr Quirk status_names_signal{.until = 4};
+/// Every unanswered send took up its socket's room.
+inline constexpr Quirk oldest_send_takes_room{.until = 4};
+
 // Version 4 (release 0.3.0): files and mappings.
 
 /// The first pieces of what looked like a record of SQLite's logs were sent with the last.
