@@ -1,1 +1,1 @@
-perdure_library(backup DEPENDS perdure::kit perdure::site)
+perdure_library(backup DEPENDS perdure::kit perdure::serving perdure::site)

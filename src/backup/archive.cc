@@ -1,14 +1,18 @@
 #include "backup/archive.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
+
+#include <unordered_set>
 
 #include "backup/folders.h"
 #include "base/bulk_hash.h"
 #include "base/formats.h"
 #include "base/hash.h"
+#include "store/backup/store_writer.h"
 
 namespace perdure::backup {
 namespace {
@@ -24,7 +28,9 @@ std::string checksum_of(const Path& file, std::string_view bytes) {
   return fmt::format("{:016x}", hash64(file.filename().native(), bulk_hash64(bytes)));
 }
 
-bool is_piece_name(const std::string& name) {
+/// Or that of a draft, which was to replace a piece.
+bool is_piece_name(const Path& file) {
+  const std::string name = file.stem();
   return name.size() == 2 * sizeof(PieceId) &&
          name.find_first_not_of("0123456789abcdef") == std::string::npos;
 }
@@ -50,8 +56,16 @@ Result<Archive> Archive::open_to_write(const Path& folder) {
   }
   TRY(make_folders(folder / pieces_name));
   Archive archive = TRY(open(folder, LOCK_EX));
-  const Result<Manifest> last = archive.read_manifest();
-  if (!last && last.error().code == ENOTSUP) return std::unexpected(last.error());
+  if (Result<Manifest> last = archive.read_manifest()) {
+    archive.last_ = *std::move(last);
+  } else if (last.error().code != ENOENT) {
+    return fail(last.error().code,
+                "{}. It may be all that is left of a site, so it stays as it is; repeat this, or "
+                "name another folder",
+                last.error().message);
+  }
+  // A backup that was killed leaves it, and the next may need the room.
+  const Hold removal = use_as_scratch(archive.scratch());
   return archive;
 }
 
@@ -116,9 +130,16 @@ bool Archive::reuse(PieceId id) {
 Result<> Archive::add(PieceId id, std::string_view bytes) {
   const Path file = file_of(id);
   ::mkdir(file.parent_path().c_str(), 0700);
-  const Fd opened = TRY(open_file(file, O_WRONLY | O_CREAT | O_TRUNC));
-  if (!write_all(opened.get(), bytes) || !write_all(opened.get(), checksum_of(file, bytes))) {
-    return fail_errno("cannot write {}", file.string());
+  const Result<Fd> opened = open_file(file, O_WRONLY | O_CREAT | O_EXCL);
+  if (!opened) {
+    if (opened.error().code != EEXIST) return std::unexpected(opened.error());
+    // It may be a sound piece of the last backup, which has only failed one read.
+    TRY(replace_file(file, std::string(bytes) + checksum_of(file, bytes)));
+  } else if (!write_all(opened->get(), bytes) ||
+             !write_all(opened->get(), checksum_of(file, bytes))) {
+    auto error = fail_errno("cannot write {}", file.string());
+    ::unlink(file.c_str());
+    return error;
   }
   kept_.emplace(id.hex(), bytes.size());
   written_bytes_ += bytes.size();
@@ -144,17 +165,53 @@ Result<> Archive::commit(Manifest manifest) {
   const Path file = folder_ / manifest_name;
   const std::string bytes = manifest.SerializeAsString();
   TRY(replace_file(file, bytes + checksum_of(file, bytes)));
-  return remove_unused();
+  const Result<> removed = remove_pieces([&](const auto& name) { return !kept_.contains(name); });
+  if (!removed) spdlog::warn("pieces of older backups are left: {}", removed.error().message);
+  return {};
 }
 
-Result<> Archive::remove_unused() const {
-  for (const std::string& group : TRY(names_in(folder_ / pieces_name))) {
-    const Path folder = folder_ / pieces_name / group;
-    for (const std::string& name : names_in(folder).value_or(std::vector<std::string>())) {
-      if (is_piece_name(name) && !kept_.contains(name)) ::unlink((folder / name).c_str());
+Result<bool> Archive::roll_back() {
+  // A commit that has failed may have replaced the manifest all the same.
+  const Result<Manifest> found = read_manifest();
+  const Manifest manifest = !found && found.error().code == ENOENT ? Manifest() : TRY(found);
+  TRY(sync_folder(folder_));
+  std::unordered_set<std::string> named;
+  for (const SavedLog& log : manifest.logs()) {
+    for (const std::string& id : log.slices()) named.insert(to_hex(id));
+    TRY(read(log, [&](const store::LogSlice& slice) -> Result<> {
+      for (const BlobId id : store::blobs_of(slice)) named.insert(id.hex());
+      return {};
+    }));
+  }
+  for (const Seed& seed : manifest.seeds()) {
+    for (const auto& chunk : seed.chunks()) {
+      named.insert(PieceId{chunk.hash_high(), chunk.hash_low()}.hex());
     }
   }
-  return {};
+  bool had_leftovers = false;
+  TRY(remove_pieces([&](const std::string& name) {
+    had_leftovers |= !named.contains(name) && !kept_.contains(name);
+    return !named.contains(name);
+  }));
+  return had_leftovers;
+}
+
+Result<> Archive::remove_pieces(const std::function<bool(const std::string&)>& is_unused) const {
+  Result<> outcome;
+  for (const std::string& group : TRY(names_in(folder_ / pieces_name))) {
+    const Path folder = folder_ / pieces_name / group;
+    const Result<std::vector<std::string>> names = names_in(folder);
+    if (!names) {
+      if (names.error().code != ENOTDIR) outcome = std::unexpected(names.error());
+      continue;
+    }
+    for (const std::string& name : *names) {
+      if (is_piece_name(name) && is_unused(name) && ::unlink((folder / name).c_str()) != 0) {
+        outcome = fail_errno("cannot remove {}", (folder / name).string());
+      }
+    }
+  }
+  return outcome;
 }
 
 }  // namespace perdure::backup

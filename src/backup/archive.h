@@ -18,12 +18,15 @@ using PieceId = BlobId;
 /// whole whatever happens to the next.
 class Archive {
  public:
-  /// Fails unless the folder is new, empty or a backup's. Nobody else can open it meanwhile.
+  /// Fails unless the folder is new, empty or a backup's whose manifest can be read. Nobody else
+  /// can open it meanwhile.
   static Result<Archive> open_to_write(const Path& folder);
   /// Nobody can write to it meanwhile.
   static Result<Archive> open_to_read(const Path& folder);
 
   [[nodiscard]] Result<Manifest> read_manifest() const;
+  /// Of the backup that the folder held when it was opened to write. Blank if there was none.
+  [[nodiscard]] const Manifest& last() const { return last_; }
   [[nodiscard]] Result<std::string> read(PieceId id) const;
   /// Shows the slices in order, and fails if they do not make up the log's span.
   Result<> read(const SavedLog& log,
@@ -38,7 +41,11 @@ class Archive {
   void start_over() { kept_.clear(); }
   /// Makes the new backup durable, and then removes the pieces that it does not need.
   Result<> commit(Manifest manifest);
+  /// Removes the pieces that the folder's manifest does not name. Gives whether an earlier failure
+  /// had left some of them, which the new backup had no use for.
+  Result<bool> roll_back();
 
+  [[nodiscard]] const Path& folder() const { return folder_; }
   /// A folder for the writer's temporary files.
   [[nodiscard]] Path scratch() const;
   /// Of the new backup's pieces: all, and those that had to be written.
@@ -51,11 +58,13 @@ class Archive {
   static Result<Archive> open(const Path& folder, int lock);
   [[nodiscard]] Path file_of(PieceId id) const;
   [[nodiscard]] Result<std::string> read_checked(const Path& file) const;
-  Result<> remove_unused() const;
+  /// `is_unused` is given the name of each file.
+  Result<> remove_pieces(const std::function<bool(const std::string&)>& is_unused) const;
 
   Path folder_;
   /// Of the folder. `syncfs` reports the failures since it was opened.
   Fd lock_;
+  Manifest last_;
   /// The sizes of the new backup's pieces, by their files' names.
   std::unordered_map<std::string, std::uint64_t> kept_;
   std::uint64_t written_bytes_ = 0;

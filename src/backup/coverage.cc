@@ -5,6 +5,7 @@
 
 #include "backup/connection.h"
 #include "backup/rebuilding.h"
+#include "backup/receipt.h"
 #include "names/protocol.h"
 #include "names/table.h"
 
@@ -58,7 +59,7 @@ Result<> add_unnamed(const site::Site& site, const Volumes& volumes, Manifest& m
   }
   bool has_pinned = false;
   for (const auto& [id, volume] : volumes) {
-    if (volume.is_retired() || named.contains(id)) continue;
+    if (volume.is_retired() || is_receipt(volume) || named.contains(id)) continue;
     if (!volume.has_replication()) {
       has_pinned = true;
       continue;
@@ -150,12 +151,20 @@ Result<> check_keeps_history(const Manifest& last, const Manifest& next) {
 }
 
 Result<> check_keeps_servers(const Manifest& last, const Manifest& next) {
-  for (const Omission& omission : next.omissions()) {
-    if (!covers(last, omission.server())) continue;
-    return fail(EEXIST,
-                "the backup in that folder has {}, and a new one would not, since {}. So it is "
-                "left as it is; name another folder",
-                omission.server(), omission.reason());
+  for (const names::Entry& then : last.bindings()) {
+    if (!covers(last, then.name())) continue;
+    const auto omission = std::ranges::find(next.omissions(), then.name(), &Omission::server);
+    const bool is_omitted = omission != next.omissions().end();
+    if (!is_omitted &&
+        std::ranges::count(next.bindings(), then.volume(), &names::Entry::volume) > 0) {
+      continue;
+    }
+    return fail(
+        EEXIST,
+        "the backup in that folder has {}, and a new one would not, since {}. So it is "
+        "left as it is; name another folder",
+        then.name(),
+        is_omitted ? omission->reason() : "a rebind or a retirement has given that data up");
   }
   return {};
 }

@@ -30,7 +30,7 @@ Result<std::vector<site::Part>> choose_parts(const site::Site& site, const std::
               site.file.string());
 }
 
-Result<> check_places(const std::vector<site::Part>& parts) {
+Result<> check_places(const std::vector<site::Part>& parts, bool is_begun) {
   for (const site::Part& part : parts) {
     if (!site::holder_of(part)) continue;
     return fail(EBUSY, "a site is running there, with {} in {}; restore into an empty folder",
@@ -40,6 +40,9 @@ Result<> check_places(const std::vector<site::Part>& parts) {
     std::vector<std::string> names = TRY(names_in(part.dir()));
     std::erase(names, draft_name);
     std::erase(names, site::log_file(part).filename());
+    std::erase_if(names, [&](const std::string& name) {
+      return is_begun && std::ranges::count(restored_names, name) > 0;
+    });
     if (!names.empty()) {
       return fail(EEXIST, "{} is not empty; restore into an empty folder, or move that away",
                   part.dir().string());
@@ -74,13 +77,14 @@ Result<> check_fits(const Manifest& manifest, const site::Site& site) {
 
 /// Machines that are restored one by one must agree without speaking. A restore of the same backup
 /// at other addresses, such as a drill, is another site.
-net::Key secret_of(const Manifest& manifest, const site::Site& site, bool is_whole_site) {
-  if (is_whole_site) return net::Key(random_bytes(net::Key::secret_bytes));
+std::string secret_of(const Manifest& manifest, const site::Site& site, bool is_whole_site,
+                      const std::optional<site::Intent>& begun) {
+  if (is_whole_site) return begun ? begun->secret() : random_bytes(net::Key::secret_bytes);
   std::uint64_t addresses = 0;
   for (const auto& [node, address] : site.node_addresses()) {
     addresses = hash64(address.text(), addresses);
   }
-  return net::Key(net::Key(manifest.secret()).derive(std::to_string(addresses)));
+  return net::Key(manifest.secret()).derive(std::to_string(addresses));
 }
 
 }  // namespace
@@ -91,7 +95,9 @@ Result<NewSite> plan_site(const Manifest& manifest, const Path& file, const std:
       TRY(is_present(file) ? read_file(file) : site::text_for_sibling(manifest.site_file(), file));
   site::Site site = TRY(site::parse_site(text, file));
   std::vector<site::Part> parts = TRY(choose_parts(site, machine));
-  TRY(check_places(parts));
+  const site::IntentFile intent_file(file, machine);
+  const std::optional<site::Intent> begun = TRY(intent_file.read());
+  TRY(check_places(parts, begun.has_value()));
   // Another machine's restore may be editing the same site.toml, by way of that folder.
   std::vector<std::string> controls = TRY(names_in(site.control_folder()));
   std::erase_if(controls, [](const auto& name) { return name.starts_with(site::site_file_name); });
@@ -100,7 +106,9 @@ Result<NewSite> plan_site(const Manifest& manifest, const Path& file, const std:
                 site.control_folder().string());
   }
 
-  const net::Key secret = secret_of(manifest, site, parts.size() == site.parts.size());
+  site::Intent intent;
+  intent.set_secret(secret_of(manifest, site, parts.size() == site.parts.size(), begun));
+  const net::Key secret(intent.secret());
   const SiteId id{hash64(secret.derive("the site's ID")) | 1};
   const net::KeySet keys{.keys = {net::Key(secret.derive("the site's key"))}};
   if ((site.id != SiteId{} && site.id != id) || !site.former_ids.empty()) {
@@ -115,7 +123,8 @@ Result<NewSite> plan_site(const Manifest& manifest, const Path& file, const std:
   TRY(check_fits(manifest, site));
   std::string with_id = site.id == id ? text : TRY(site::with_id(text, file, id));
   site.id = id;
-  return NewSite{std::move(site), std::move(with_id), keys, std::move(parts)};
+  return NewSite{std::move(site),   std::move(with_id), keys, std::move(parts), intent_file,
+                 std::move(intent), begun.has_value()};
 }
 
 }  // namespace perdure::backup

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
+
 #include "backup/manifest.pb.h"
 #include "net/keys.h"
-#include "site/site.h"
+#include "site/intent.h"
 
 namespace perdure::backup {
 
@@ -15,14 +17,20 @@ struct NewSite {
   net::KeySet keys;
   /// Those that are restored here.
   std::vector<site::Part> parts;
+  site::IntentFile intent_file;
+  site::Intent intent;
+  /// An interrupted restore has left that file, and perhaps some of the site.
+  bool is_begun = false;
 };
 
 /// Goes by `file` if that exists, and otherwise by the first site's. It takes the parts of
 /// `machine` or, if that is empty, of this host. It changes nothing, and fails unless their places
-/// are free.
+/// are free, but for what an interrupted restore has left there.
 Result<NewSite> plan_site(const Manifest& manifest, const Path& file, const std::string& machine);
 
 /// In a part's folder, until the restore is done.
 inline constexpr const char* draft_name = "restoring";
+/// All that a restore may put in a part's folder.
+inline constexpr std::array restored_names{"store", "copies", "cache", "manifest"};
 
 }  // namespace perdure::backup

@@ -109,6 +109,11 @@ Result<> save_site(const NewSite& target) {
 
 Result<> move_into_place(const Path& draft) {
   const Path folder = draft.parent_path();
+  for (const char* name : restored_names) {
+    std::error_code error;
+    remove_all(folder / name, error);
+    if (error) return fail(error.value(), "cannot empty {}: {}", folder.string(), error.message());
+  }
   for (const std::string& name : TRY(names_in(draft))) {
     if (::rename((draft / name).c_str(), (folder / name).c_str()) != 0) {
       return fail_errno("cannot make {}", (folder / name).string());
@@ -118,11 +123,9 @@ Result<> move_into_place(const Path& draft) {
   return {};
 }
 
-}  // namespace
-
-Result<> restore(const Archive& archive, const Manifest& manifest, const NewSite& target,
-                 const std::function<void(std::string_view)>& on_progress) {
-  const Restoration restoration(archive, manifest, target.site);
+/// Sets `has_changes` before it makes anything that outlasts a failure.
+Result<> make_site(const Restoration& restoration, const NewSite& target, bool& has_changes,
+                   const std::function<void(std::string_view)>& on_progress) {
   const Hold removal_if_empty([&] {
     for (const site::Part& part : target.parts) ::rmdir(part.dir().c_str());
   });
@@ -132,9 +135,21 @@ Result<> restore(const Archive& archive, const Manifest& manifest, const NewSite
     drafts.push_back(use_as_scratch(part.dir() / draft_name));
     TRY(restoration.fill(part, part.dir() / draft_name));
   }
+  has_changes = true;
   TRY(save_site(target));
   for (const site::Part& part : target.parts) TRY(move_into_place(part.dir() / draft_name));
   return {};
+}
+
+}  // namespace
+
+Result<> restore(const Archive& archive, const Manifest& manifest, const NewSite& target,
+                 const std::function<void(std::string_view)>& on_progress) {
+  TRY(target.intent_file.save(target.intent));
+  bool has_changes = target.is_begun;
+  Result<> made = make_site({archive, manifest, target.site}, target, has_changes, on_progress);
+  if (made || !has_changes) TRY(target.intent_file.clear());
+  return made;
 }
 
 }  // namespace perdure::backup

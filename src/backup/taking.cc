@@ -1,8 +1,11 @@
 #include "backup/taking.h"
 
+#include <spdlog/spdlog.h>
+
 #include "backup/coverage.h"
 #include "backup/owners.h"
 #include "backup/rebuilding.h"
+#include "backup/receipt.h"
 #include "backup/seeds.h"
 #include "volumes/layout.h"
 
@@ -43,7 +46,7 @@ Result<Taken> copy_site(const site::Context& context, Archive& archive, int turn
   manifest.set_secret(random_bytes(net::Key::secret_bytes));
   Owners owners(context, archive, manifest);
   const std::vector<site::Part> with_volumes = TRY(owners.follow());
-  const Manifest last = archive.read_manifest().value_or(Manifest());
+  const Manifest& last = archive.last();
   TRY(check_is_same_site(last, SiteId{manifest.site_id()}));
   TRY(add_seeds(context, archive, manifest, owners, with_volumes, turn, on_progress));
   const Duration pause = TRY(owners.cut());
@@ -52,6 +55,8 @@ Result<Taken> copy_site(const site::Context& context, Archive& archive, int turn
   TRY(owners.finish([&] { on_progress("copying the processes"); }));
   TRY(add_omissions(context.site, archive, manifest));
   TRY(check_keeps_servers(last, manifest));
+  TRY(check_has_receipt(archive, manifest));
+  TRY(leave_receipt(context, archive, manifest));
   return Taken{std::move(manifest), pause};
 }
 
@@ -69,9 +74,7 @@ Result<Taken> try_backup(const site::Context& context, Archive& archive, int tur
   return taken;
 }
 
-}  // namespace
-
-Result<Taken> take_backup(const site::Context& context, Archive& archive,
+Result<Taken> keep_trying(const site::Context& context, Archive& archive,
                           const OnProgress& on_progress) {
   Instant deadline = Instant::max();
   for (int turn = 0;; ++turn) {
@@ -84,6 +87,22 @@ Result<Taken> take_backup(const site::Context& context, Archive& archive,
     }
     on_progress("waiting for the site: " + taken.error().message);
     context.run_for(pause_between_tries);
+  }
+}
+
+}  // namespace
+
+Result<Taken> take_backup(const site::Context& context, Archive& archive,
+                          const OnProgress& on_progress) {
+  for (bool is_first = true;; is_first = false) {
+    Result<Taken> taken = keep_trying(context, archive, on_progress);
+    const int code = taken ? 0 : taken.error().code;
+    const bool is_full = code == ENOSPC || code == EDQUOT;
+    // After any other failure, a repeat can use what has been copied.
+    if (!is_full && code != EEXIST) return taken;
+    const Result<bool> had_leftovers = archive.roll_back();
+    if (!had_leftovers) spdlog::warn("its pieces are left: {}", had_leftovers.error().message);
+    if (!is_first || !is_full || had_leftovers != true) return taken;
   }
 }
 

@@ -26,6 +26,13 @@ Result<Reply> VolumeRequests::create(Request request) const {
   return ask(Request::CREATE, std::move(request));
 }
 
+Result<> VolumeRequests::advance(const names::Position& position) const {
+  Request request;
+  *request.mutable_position() = position;
+  if (TRY(ask(Request::ADVANCE, std::move(request))).is_done()) return {};
+  return fail(ESTALE, "the shard of volume {} refuses its position", volume_.hex());
+}
+
 Result<> VolumeRequests::set_stopped(bool is_stopped) const {
   Request request;
   request.mutable_settings()->set_is_stopped(is_stopped);

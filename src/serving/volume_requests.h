@@ -26,6 +26,8 @@ class VolumeRequests {
   Result<std::optional<volumes::VolumeStatus>> describe() const;
   /// `request` may have a conversion's source.
   Result<volumes::Reply> create(volumes::Request request = {}) const;
+  /// Logs a later position of a pinned volume.
+  Result<> advance(const names::Position& position) const;
   /// A stop returns once the server has ended.
   Result<> set_stopped(bool is_stopped) const;
 

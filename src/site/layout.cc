@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include "coordinator/placement.h"
+#include "site/intent.h"
 #include "site/ports.h"
 #include "site/site_disk.h"
 #include "site/site_file.h"
@@ -71,6 +72,7 @@ Site lay_out(const Shape& shape, const Path& file, std::uint16_t first_port) {
 }
 
 Result<Site> read_or_make_site(const Path& file, const Shape& shape) {
+  TRY(check_is_restored(file));
   if (::access(file.c_str(), F_OK) == 0) return read_site(file);
   TRY(check_disk_is_mounted(file));
   TRY(make_folders(file.parent_path()));

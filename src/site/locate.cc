@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "host/dots.h"
+#include "site/intent.h"
 #include "site/layout.h"
 #include "site/part_folder.h"
 #include "site/site_disk.h"
@@ -45,6 +46,7 @@ Result<Path> Location::site_file() const {
 
 Result<Site> find_site(const Location& location) {
   const Path file = TRY(location.site_file());
+  TRY(check_is_restored(file));
   if (is_missing(file)) {
     TRY(check_disk_is_mounted(file));
     return fail(ENOENT,

@@ -8,6 +8,7 @@ import subprocess
 
 import pytest
 from conftest import eventually
+from injection import Kills, run_with_fault
 from payments import PAYER, assert_paid_once, open_accounts
 from test_large_files import MIB, Readers, put
 from test_replicated_servers import edit
@@ -203,6 +204,80 @@ def test_a_site_that_has_lost_work_leaves_the_backup_that_has_it_alone(lone, bac
     assert (backup / "manifest").read_bytes() == before
     lone.run("backup", "--verify", backup)
     lone.run("backup", lone.work / "another")
+
+
+def test_a_site_that_went_back_is_refused_however_long_its_logs_have_grown(lone, backup):
+    lone.run("down")
+    earlier = shutil.copytree(lone.dir, lone.work / "earlier", symlinks=True)
+    open_accounts(lone.up()).run("backup", backup)
+    lone.run("down")
+    shutil.rmtree(lone.dir)
+    earlier.rename(lone.dir)
+    for _ in range(3):
+        lone.up().run("down")
+    open_accounts(lone.up())
+
+    assert "the site went back" in lone.refusal("backup", backup)
+
+
+@pytest.mark.parametrize("command", ["rebind", "retire"])
+def test_the_backup_of_data_that_was_given_up_is_left_alone(backed_up, backup, command):
+    before = pieces_of(backup)
+    backed_up.run("down", "--only", "ledger-0")
+    backed_up.run("server", command, "ledger-0", "--yes")
+
+    assert "has given that data up" in backed_up.refusal("backup", backup)
+
+    assert set(pieces_of(backup)) == set(before)
+
+
+def test_a_disk_that_fails_for_a_while_costs_no_backup(backed_up, backup):
+    manifest = backup / "manifest"
+    before = manifest.read_bytes()
+    unread = run_with_fault(backed_up, "read", "error=EIO", "backup", backup, paths=(manifest,))
+    assert "Input/output error" in unread.stderr and manifest.read_bytes() == before
+
+    failed = run_with_fault(backed_up, "read,write", "error=EIO", "backup", backup,
+                            paths=tuple(pieces_of(backup)))
+
+    assert "Input/output error" in failed.stderr
+    backed_up.run("backup", "--verify", backup)
+
+
+@pytest.mark.parametrize("is_still_full", [False, True])
+def test_a_full_disk_is_rid_of_what_failed_backups_left(backed_up, backup, is_still_full):
+    leftover = backup / "pieces/00" / ("0" * 32)
+    leftover.parent.mkdir(exist_ok=True)
+    leftover.write_text("of a backup that was killed")
+
+    done = run_with_fault(backed_up, "syncfs", "error=ENOSPC:when=1" + "+" * is_still_full,
+                          "backup", backup, paths=(backup,))
+
+    assert (done.returncode != 0) == is_still_full and not leftover.exists()
+    backed_up.run("backup", "--verify", backup)
+
+
+@pytest.mark.parametrize("call", ["rename", "fsync", "syncfs"])
+def test_a_restore_that_is_killed_starts_nothing_until_a_repeat(lone, make_site, backup, call):
+    lone.run("run", "--name", "job", "--", "sh", "-c", "echo kept > /perdure/journal/notes")
+    omitted = lone.json("backup", backup)["not_covered"]
+    lone.run("down")
+    site = make_site()
+    for _ in (kills := Kills(call)):
+        kills.run(site, "restore", backup)
+
+        if any(site.dir.glob("*/*.intent")):
+            for command in ("up", "status"):
+                assert "`perdure restore` has not finished" in site.refusal(command)
+            site.run("restore", backup)
+        elif not (site.dir / "site.toml").exists():
+            assert not any(site.dir.glob("*-0"))
+            site.run("restore", backup)
+
+        site.run("up", "--except", *omitted)
+        assert site.run("journal", "job", "notes").stdout == "kept\n"
+        site.kill()
+        shutil.rmtree(site.dir)
 
 
 def test_a_folder_with_other_files_is_left_alone(lone):
