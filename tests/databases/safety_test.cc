@@ -193,6 +193,14 @@ TEST_F(LaterRedis, ALogThatWasSwitchedOnAgainIsWaitedForThoughTheStatisticsWereR
   EXPECT_THAT(complaint(server.restart()), HasSubstr("its first append-only file"));
 }
 
+TEST_F(LaterRedis, NoWriteIsConfirmedByAReplicaThatTakesWrites) {
+  database.command({"CONFIG", "SET", "replica-read-only", "no"});
+  database.command({"REPLICAOF", "127.0.0.1", "0"});
+
+  EXPECT_THAT(complaint(server.call(handle, subject.write(1))), HasSubstr("is a replica"));
+  EXPECT_THAT(complaint(server.restart()), HasSubstr("is a replica"));
+}
+
 TEST_F(LaterRedis, AnOrdinaryRewriteOfTheLogHoldsNothingUp) {
   database.command({"CONFIG", "SET", "rdb-key-save-delay", "100000000"});
   must(server.call(handle, subject.write(1)));

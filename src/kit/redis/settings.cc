@@ -37,10 +37,14 @@ Result<> SettingsCheck::run_after(Connection& connection, std::vector<Command> c
                 "Redis has {0} {1}, and so may lose confirmed writes; set {0} {2}", setting, found,
                 safe);
   }
+  const std::string info = replies.back().at(0).value_or("");
+  // A replica that takes writes drops them at its next copy from the primary.
+  if (field_of(info, "role") != "master") {
+    return fail(external::outage, "Redis is a replica; name its primary, or promote it");
+  }
   // Once it is switched on, the log keeps nothing until it has been written for the first time.
   // That looks like any other rewrite, except that it follows a change of settings, or a copy from
   // a primary. What came before this connection is not known.
-  const std::string info = replies.back().at(0).value_or("");
   // CONFIG RESETSTAT wipes the count of those, and so stands for one.
   const std::string changes = fmt::format("{}{}", field_of(info, "cmdstat_config|set"),
                                           field_of(info, "cmdstat_config|resetstat"));
