@@ -201,6 +201,32 @@ TEST_F(Postgres, AMigrationMayBeSilentForLongerThanACommit) {
   EXPECT_TRUE(other->declare("notes", 2, "", {slow.c_str()}));
 }
 
+TEST_F(Postgres, OneAccountsOrProcesssEntriesAreFoundWithoutReadingTheOthers) {
+  constexpr int entries = 50'000;
+  must(server.call(handle, transfer(1)));
+  must(server.call(handle, make_operation(PERDURE_OP_OPEN_ACCOUNT, {0}, {"c"})));
+  database.sql(fmt::format(
+      "INSERT INTO subject.entries SELECT n, process, handle, n, process_name, wall_ns, source, "
+      "target, cents, memo, key FROM subject.entries, generate_series(2, {}) AS n",
+      entries));
+  database.sql("ANALYZE subject.entries");
+  must(server.restart());
+
+  EXPECT_EQ(must(server.call(handle, make_operation(PERDURE_OP_ENTRIES, {0, 0}, {"c"}))).error(),
+            0);
+  EXPECT_EQ(
+      must(server.call(handle, make_operation(PERDURE_OP_ENTRIES, {0, 0}, {"", "other"}))).error(),
+      0);
+
+  // A session has reported what it read by the time that it has gone.
+  database.sql(
+      "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity "
+      "WHERE application_name = 'perdure subject'");
+  const auto read = database.sql(
+      "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_user_tables WHERE relname = 'entries'");
+  EXPECT_LT(read.at(0).number(0), entries / 10);
+}
+
 TEST_F(Postgres, TablesReadPlainly) {
   must(server.call(handle, transfer(7, "a", "b", "Zoë's C:\\dock\n\xff")));
 

@@ -36,7 +36,7 @@ constexpr const char* session_settings = R"(
     ('enable_seqscan', 'off'), ('enable_hashjoin', 'off'), ('enable_mergejoin', 'off'),
     ('jit', 'off'), ('tcp_keepalives_idle', '10'), ('tcp_keepalives_interval', '5'),
     ('tcp_keepalives_count', '4'), ('tcp_user_timeout', '30000'),
-    ('row_security', 'off')) AS settings (name, value)
+    ('enable_bitmapscan', 'off'), ('row_security', 'off')) AS settings (name, value)
   HAVING count(set_config(name, value, $2 = 1)) < 0)";
 
 // A server that has vanished holds its place, and any locks, until TCP gives up on it.

@@ -44,14 +44,19 @@ constexpr const char* opening_of_account = R"(
   SELECT after_entry, name, opening, process_name, wall_ns FROM accounts
   WHERE name > $1 AND name = $2 LIMIT $3)";
 
-// Each takes ($1 after, $2 most, $3 account, $4 process name), and walks indexes in ID order.
+// Each takes ($1 after, $2 most, $3 account, $4 process name), and walks indexes in ID order. Given
+// `source = $3`, PostgreSQL may walk the primary key instead and filter the whole table. Only one
+// index can give a range of pairs in order.
 constexpr const char* all_entries = "SELECT * FROM entries WHERE id > $1 ORDER BY id LIMIT $2";
 constexpr const char* entries_of_account = R"(
-  (SELECT * FROM entries WHERE source = $3 AND id > $1 ORDER BY id LIMIT $2) UNION ALL
-  (SELECT * FROM entries WHERE target = $3 AND source <> $3 AND id > $1 ORDER BY id LIMIT $2)
+  (SELECT * FROM entries WHERE (source, id) > ($3, $1) AND source <= $3
+   ORDER BY source, id LIMIT $2) UNION ALL
+  (SELECT * FROM entries WHERE (target, id) > ($3, $1) AND target <= $3 AND source <> $3
+   ORDER BY target, id LIMIT $2)
   ORDER BY id LIMIT $2)";
 constexpr const char* entries_of_process = R"(
-  SELECT * FROM entries WHERE process_name = $4 AND id > $1 ORDER BY id LIMIT $2)";
+  SELECT * FROM entries WHERE (process_name, id) > ($4, $1) AND process_name <= $4
+  ORDER BY process_name, id LIMIT $2)";
 
 // If someone has changed a balance with psql, the commit fails and the next incarnation reads it.
 constexpr const char* update_balances = R"(
