@@ -169,8 +169,9 @@ Result<kit::Program> open_proxy(const site::Site& site, const std::string& name,
                                 const Path& folder) {
   const site::Part* part = site.find(name);
   if (part == nullptr) return fail(ENOENT, "{} does not list {}", site.file.string(), name);
-  // libpq would lend it to any program that gives none.
+  // libpq would lend the password of either to any program that gives none.
   ::unsetenv("PGPASSWORD");
+  ::unsetenv("PGSERVICE");
   const auto url = [given = part->upstream,
                     base = site.file.parent_path()]() -> Result<std::string> {
     if (!given.starts_with(url_file_prefix)) return given;
@@ -180,7 +181,7 @@ Result<kit::Program> open_proxy(const site::Site& site, const std::string& name,
     TRY(servers::check_proxy_url(*first));
     for (const Path& file : secret_files(part->kind, *first)) TRY(hide(*part, file));
   }
-  return servers::open_proxy(folder, url);
+  return servers::open_proxy(folder, url, hex_of(site.id));
 }
 
 }  // namespace perdure::cli

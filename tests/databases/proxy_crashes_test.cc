@@ -23,9 +23,7 @@ enum class Fault { proxy_is_cut_off, program_crashes, backend_is_ended };
 bool strike(Proxied& proxied, Program& program, Fault fault, int turn) {
   for (; turn > 0; --turn) program.take_turn();
   if (fault == Fault::backend_is_ended) {
-    proxied.sql(
-        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname IS NOT NULL AND "
-        "pid <> pg_backend_pid()");
+    proxied.end_backends();
     return program.take_turn();
   }
   if (!program.prompt()) return false;
@@ -35,9 +33,10 @@ bool strike(Proxied& proxied, Program& program, Fault fault, int turn) {
   return true;
 }
 
-void expect_as_direct(const Script& script) {
+void expect_as_direct(const Script& script, const char* more_schema = "") {
   Proxied proxied;
   proxied.sql(schema);
+  ASSERT_THAT(proxied.sql(more_schema), ::testing::Not(HasSubstr("ERROR")));
   const std::string transcript = proxied.run_direct(script);
   const std::string rows = proxied.sql(take_rows);
   ASSERT_EQ(Program(proxied, script).finish(), transcript);
@@ -88,6 +87,49 @@ TEST(ProxyCrashes, DeferredConstraintsChainsAndReaders) {
                "COMMIT AND CHAIN", "SHOW transaction_isolation; INSERT INTO log VALUES (4)",
                "ROLLBACK AND CHAIN", "COMMIT",
                "BEGIN READ ONLY; SELECT count(*), pg_current_xact_id() > '0' FROM log", "COMMIT"}));
+}
+
+TEST(ProxyCrashes, AChainKeepsItsModesAfterAnError) {
+  expect_as_direct(
+      queries({"BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO log VALUES (1)", "COMMIT AND CHAIN",
+               "SELECT 1/0", "ROLLBACK AND CHAIN", "SHOW transaction_isolation", "END"}));
+}
+
+TEST(ProxyCrashes, DeferredTriggersRunInTheirOrderAsTheClientsRole) {
+  expect_as_direct(queries({"SET ROLE clerk", "INSERT INTO t VALUES (1)"}), R"(
+      GRANT ALL ON t TO clerk;
+      CREATE FUNCTION add_lines() RETURNS trigger LANGUAGE plpgsql AS
+        'BEGIN INSERT INTO log VALUES (5); INSERT INTO log VALUES (7); RETURN NULL; END';
+      CREATE FUNCTION bill() RETURNS trigger LANGUAGE plpgsql AS
+        'BEGIN UPDATE t SET note = current_user || (SELECT sum(n) FROM log) WHERE note IS NULL;
+         RETURN NULL; END';
+      CREATE CONSTRAINT TRIGGER late AFTER INSERT ON t INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION add_lines();
+      CREATE CONSTRAINT TRIGGER late AFTER INSERT ON log INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION bill())");
+}
+
+TEST(ProxyCrashes, AFirstStatementThatFailsAtItsParse) {
+  expect_as_direct({{extended("TABLE none") + sync_message},
+                    {extended("INSERT INTO log VALUES (1)") + sync_message}});
+}
+
+TEST(ProxyCrashes, ASyntaxErrorStopsAWholeString) {
+  expect_as_direct(queries({"BEGIN; SELCT; COMMIT",
+                            "BEGIN; SAVEPOINT s; INSERT INTO log VALUES (1); SAVEPOINT s",
+                            "RELEASE s; SELCT", "ROLLBACK; SELCT", "ROLLBACK TO s", "COMMIT"}));
+}
+
+// The second byte of this letter is that of a backslash.
+#define SJIS_LETTER "\x95\x5c"
+
+TEST(ProxyCrashes, AnotherEncoding) {
+  expect_as_direct(queries({"SET client_encoding = SJIS",
+                            "BEGIN; INSERT INTO t VALUES (1, E'; " SJIS_LETTER "'); END",
+                            "PREPARE " SJIS_LETTER " AS SELECT " SJIS_LETTER "(); SELECT nonsense",
+                            "EXECUTE " SJIS_LETTER, "SHOW app.sheet"}),
+                   "CREATE FUNCTION 表() RETURNS text LANGUAGE sql AS $$ SELECT "
+                   "set_config('app.sheet', 'x', false) -- 🙂 $$");
 }
 
 TEST(ProxyCrashes, Settings) {

@@ -90,11 +90,19 @@ class Proxied {
     return transcript;
   }
   std::string sql(std::string_view text) { return run_direct(queries({text})); }
+  Upstream upstream_of(const char* site) {
+    return {*must(kit::postgres::Library::load()),
+            [this] { return std::regex_replace(database.url(), password_, ""); }, site};
+  }
+  void end_backends() {
+    sql("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname IS NOT NULL AND "
+        "pid <> pg_backend_pid()");
+  }
 
-  ScratchDatabase database{Kind::postgres, {"-c", "fsync=off"}};
+  /// An analysis in another database is a commit, which may fail a redo.
+  ScratchDatabase database{Kind::postgres, {"-c", "fsync=off", "-c", "autovacuum=off"}};
   Login login;
-  Upstream upstream{*must(kit::postgres::Library::load()),
-                    [this] { return std::regex_replace(database.url(), password_, ""); }};
+  Upstream upstream = upstream_of("site");
 
  private:
   std::regex password_{R"(\w+:(\w+)@)"};
@@ -110,6 +118,9 @@ class Program {
                    {{int32(startup.size() + 4) + startup, 1, reply::authentication},
                     {frame(request::password, text(proxied.login.password()))}});
   }
+  /// A backup of `original`, restored in another site.
+  Program(const Program& original, Upstream& upstream)
+      : upstream_(upstream), script_(original.script_), image_(original.image_) {}
   ~Program() { stop(Mailbox::Stop::for_now); }
 
   /// Sends the next Prompt. False if the script is over.
@@ -165,6 +176,11 @@ class Program {
     return image_.transcript;
   }
 
+  /// Between two steps, its kernel says that it has been away.
+  void resume() {
+    mailbox_->put_prompt({});
+    take(await_update().value());
+  }
   /// Its session runs on, as on a machine that is cut off.
   void lose_proxy() { mailbox_ = nullptr; }
   /// It goes back to its latest commit of the log.

@@ -1,60 +1,11 @@
 // Where a proxy's session differs from a direct one.
 
 #include "servers/proxy/client.h"
-#include "tests/databases/proxy_program.h"
+#include "tests/databases/proxy_fixture.h"
 
 // NOLINTBEGIN(bugprone-suspicious-missing-comma): long statements span lines.
 namespace perdure::testing {
 namespace {
-
-using ::testing::ContainsRegex;
-using ::testing::EndsWith;
-using ::testing::Not;
-
-class Proxy : public ::testing::Test, public Proxied {
- protected:
-  Proxy() { sql("CREATE TABLE t (n serial)"); }
-
-  std::string run(const Script& script) { return Program(*this, script).finish(); }
-  /// Its proxy is lost after that many steps.
-  std::string run_with_break(std::size_t steps, const Script& script) {
-    Program program(*this, script);
-    program.run_steps(steps);
-    program.lose_proxy();
-    return program.finish();
-  }
-  std::int64_t count(const std::string& what) {
-    return database.sql("SELECT count(*) FROM " + what).at(0).number(0);
-  }
-  void await_one(const std::string& what) {
-    while (count(what) == 0) std::this_thread::yield();
-  }
-  /// With a fault at any turn, it adds one row to `effects`, or none and fails.
-  void expect_once(const Script& script, const std::string& effects) {
-    for (const auto strike : {&Program::crash, &Program::lose_proxy}) {
-      for (int turns = 0, has_ended = 0; has_ended == 0; ++turns) {
-        const std::int64_t before = count(effects);
-        Program program(*this, script);
-        for (int turn = 0; turn < turns; ++turn) program.take_turn();
-        if (program.prompt()) {
-          program.await_update();
-          (program.*strike)();
-        } else {
-          has_ended = 1;
-        }
-        const std::string transcript = program.finish();
-        const std::int64_t times = count(effects) - before;
-        EXPECT_THAT(transcript, EndsWith("Z I\n"));
-        EXPECT_TRUE(times == 1 || (times == 0 && has_ended == 0 && transcript.contains("40001")))
-            << times << " times after turn " << turns << ":\n"
-            << transcript;
-      }
-    }
-  }
-
-  const std::string copy = "COPY (SELECT 1) TO PROGRAM 'cat >> lines'";
-  const std::string lines = R"(string_to_table(pg_read_file('lines'), E'\n'))";
-};
 
 TEST_F(Proxy, RefusesByNameWhatCannotBeRebuiltAndCommitsNothingOfIt) {
   sql(R"(CREATE FUNCTION run(code text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE code; END';
@@ -94,6 +45,11 @@ TEST_F(Proxy, RefusesByNameWhatCannotBeRebuiltAndCommitsNothingOfIt) {
       {add + "TABLE kept", "computed name"},
       {add + "INSERT INTO ears DEFAULT VALUES", "LISTEN, in the function hear"},
       {add + "SET TRANSACTION READ ONLY", "READ ONLY"},
+      {"CREATE SCHEMA s; SET TRANSACTION READ ONLY", "READ ONLY"},
+      {add + "DO 'BEGIN PERFORM pg_advisory_xact_lock(1), pg_advisory_lock(1); END'",
+       "session lock"},
+      {add + "DO $$ DECLARE c text := 'SET ' || 'app.x = 1'; BEGIN EXECUTE c; END $$",
+       "computed name"},
       {add + "PREPARE TRANSACTION 'x'", "two-phase"}};
   for (const auto& [statement, name] : cases) {
     const std::string transcript = run(queries(
@@ -123,19 +79,127 @@ TEST_F(Proxy, ASyntaxErrorAfterARollbackInTheSameStringLeavesTheTransactionFaile
 }
 
 TEST_F(Proxy, AForeignTableMayBeReadButNotWrittenSinceItsCommitHasNoRecord) {
-  sql(fmt::format(R"(
-      CREATE EXTENSION postgres_fdw;
-      DO $$ BEGIN EXECUTE format(
-          'CREATE SERVER self FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host %L, port %L, dbname %L)',
-          '127.0.0.1', current_setting('port'), 'postgres'); END $$;
-      CREATE USER MAPPING FOR perdure SERVER self OPTIONS (user 'perdure', password '{}');
-      CREATE FOREIGN TABLE far (n int) SERVER self OPTIONS (table_name 't'))",
-                  login.password()));
+  add_foreign_table();
 
   const std::string transcript = run(queries({"INSERT INTO far VALUES (1)", "TABLE far"}));
 
   EXPECT_THAT(transcript, ContainsRegex("E ERROR 0A000 [^\n]*a write to a foreign table"));
   EXPECT_THAT(transcript, EndsWith("C SELECT 0\nZ I\n"));
+}
+
+TEST_F(Proxy, NorMayItBeTruncatedThoughItMayBeAltered) {
+  add_foreign_table();
+  sql("INSERT INTO t VALUES (1)");
+
+  for (const char* statement :
+       {"TRUNCATE far", "DO $$ BEGIN EXECUTE 'TRUNCATE ' || 'far'; END $$"}) {
+    EXPECT_THAT(run(queries({statement})), HasSubstr("a write to a foreign table"));
+  }
+  EXPECT_EQ(count("t"), 1);
+  EXPECT_THAT(run(queries({"ALTER FOREIGN TABLE far ADD m int"})), Not(HasSubstr("ERROR")));
+}
+
+TEST_F(Proxy, WhatADeferredTriggerWouldLeaveFailsTheCommit) {
+  add_foreign_table();
+  sql(R"(CREATE TABLE orders ();
+         CREATE FUNCTION late() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+         CREATE CONSTRAINT TRIGGER late AFTER INSERT ON orders INITIALLY DEFERRED
+           FOR EACH ROW EXECUTE FUNCTION late())");
+  const auto insert_with = [&](const char* body) {
+    sql(
+        fmt::format("CREATE OR REPLACE FUNCTION late() RETURNS trigger LANGUAGE plpgsql AS $$ "
+                    "BEGIN {}; RETURN NULL; END $$",
+                    body));
+    return run(queries({"INSERT INTO orders DEFAULT VALUES"}));
+  };
+  for (const char* body : {"PERFORM pg_advisory_lock(1)", "CREATE TEMP TABLE u ()", "LISTEN news",
+                           "INSERT INTO far VALUES (1)", "EXECUTE 'PREPARE p AS SELECT'"}) {
+    EXPECT_THAT(insert_with(body), HasSubstr("E ERROR 0A000")) << body;
+  }
+  EXPECT_EQ(count("orders") + count("t"), 0);
+  EXPECT_THAT(insert_with("EXECUTE 'CREATE TE' || 'MP TABLE u ()'"),
+              HasSubstr("C INSERT 0 1\nZ I\nE FATAL 0A000"));
+}
+
+TEST_F(Proxy, WhatOnlyLooksLikeSomethingRefusedIsNot) {
+  sql(R"(
+      CREATE MATERIALIZED VIEW totals AS SELECT count(*) FROM t;
+      CREATE UNIQUE INDEX ON totals (count);
+      CREATE FUNCTION set_config(k text, v text) RETURNS text RETURN k || v;
+      CREATE FUNCTION clear(field text) RETURNS void LANGUAGE plpgsql AS $$ DECLARE clause text;
+        BEGIN clause := 'SET ' || field || ' = 0'; EXECUTE 'UPDATE t ' || clause; END $$)");
+  const Script script =
+      queries({"REFRESH MATERIALIZED VIEW CONCURRENTLY totals", "SELECT clear('n')"});
+  EXPECT_EQ(run(script), run_direct(script));
+}
+
+TEST_F(Proxy, DeferredChecksDoNotCountAgainstTheStatementTimeout) {
+  sql(R"(CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS
+           'BEGIN PERFORM pg_sleep(5.5); RETURN NULL; END';
+         CREATE CONSTRAINT TRIGGER late AFTER INSERT ON t INITIALLY DEFERRED
+           FOR EACH ROW EXECUTE FUNCTION slow())");
+  EXPECT_THAT(
+      run(queries({"SET statement_timeout = '5s'", "BEGIN; INSERT INTO t VALUES (1)", "COMMIT"})),
+      EndsWith("C COMMIT\nZ I\n"));
+}
+
+TEST_F(Proxy, TheProxysOwnStatementsCannotBeReplaced) {
+  const std::string replace =
+      R"(DEALLOCATE "perdure:session"; PREPARE "perdure:session" AS SELECT 1)";
+  EXPECT_THAT(run(queries({"SELECT", replace, "SELECT"})),
+              ContainsRegex("E ERROR 42939.*C SELECT 1\nZ I\n$"));
+  EXPECT_THAT(run(queries({"SELECT", fmt::format("DO $$ BEGIN EXECUTE '{}'; END $$", replace)})),
+              HasSubstr("E FATAL 08006"));
+}
+
+TEST_F(Proxy, AStringMayNotChangeHowItsOwnRestIsRead) {
+  for (const char* change : {"standard_conforming_strings = off", "client_encoding = LATIN1"}) {
+    const std::string start = fmt::format("SET {}; BEGIN; INSERT INTO t ", change);
+    EXPECT_THAT(run(queries({start + R"(VALUES (length('é\n')); COMMIT)"})), HasSubstr("0A000"));
+    EXPECT_THAT(run(queries({start + "VALUES (0); COMMIT"})), Not(HasSubstr("ERROR")));
+  }
+  EXPECT_EQ(count("t WHERE n > 0"), 0);
+}
+
+TEST_F(Proxy, ACancelReachesADeferredCheck) {
+  sql("ALTER TABLE t ADD UNIQUE (n) INITIALLY DEFERRED");
+  Program rival(*this, queries({"BEGIN; INSERT INTO t VALUES (1)"}));
+  rival.finish();
+  Program program(*this, queries({"SET lock_timeout = '1min'", "INSERT INTO t VALUES (1)"}));
+  program.run_steps(1);
+  const std::jthread canceller([&, key = program.cancel_key()] {
+    await_one("pg_stat_activity WHERE wait_event = 'transactionid'");
+    upstream.cancel(key);
+  });
+  EXPECT_THAT(program.finish(), ContainsRegex("E ERROR 57014[^\n]*\nZ I\n$"));
+}
+
+TEST_F(Proxy, TransactionsThatShareASnapshotEachCommitOnce) {
+  Program leader(*this,
+                 queries({"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot()"}));
+  std::smatch name;
+  const std::string exported = leader.finish();
+  ASSERT_TRUE(std::regex_search(exported, name, std::regex("\nD (.*)")));
+  const std::string work = fmt::format(
+      "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{}'; INSERT INTO t VALUES "
+      "(1)",
+      name.str(1));
+  const char* plain = "INSERT INTO t VALUES (1)";
+  const Script script = queries({plain, work, "COMMIT", work, "COMMIT", plain});
+
+  for (std::size_t steps = 1; steps <= script.size(); ++steps) {
+    Program worker(*this, script);
+    worker.run_steps(steps);
+    worker.crash();
+    EXPECT_THAT(worker.finish(), Not(ContainsRegex("ERROR|FATAL")));
+    EXPECT_EQ(count("t"), 4 * steps);
+  }
+}
+
+TEST_F(Proxy, ALoginThatFailsHasPostgresOwnCode) {
+  log_in_as_clerk();
+  database.sql("ALTER ROLE clerk NOLOGIN");
+  EXPECT_THAT(run({}), HasSubstr("E FATAL 28000"));
 }
 
 TEST_F(Proxy, ARedoWithOtherResultsFailsTheTransactionAndKeepsTheSession) {

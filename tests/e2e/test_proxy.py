@@ -1,10 +1,14 @@
 """Unchanged PostgreSQL clients behind a proxy. tests/databases tries each fault at each step."""
 
+import os
+import pwd
 import re
 import subprocess
+import tempfile
 
 from conftest import PATIENCE_S, eventually, kill_and_wait
 from test_databases import make_database, postgres  # noqa: F401
+from test_open_databases import admit_by
 
 CLIENT = """
 import os, psycopg2, signal
@@ -116,6 +120,49 @@ cursor.execute("SELECT pg_sleep(2000)")
     eventually(lambda: database.sql(sleepers) == ["SELECT pg_sleep(2000)"], "the second sleep")
     site.run("kill", "client")
     eventually(lambda: not database.sql(sleepers), "its backend to stop")
+
+
+def psql_with_no_password(statement, role="perdure"):
+    return ["run", "--connect", "5432=proxy-0", "--", "psql", "-XAtwc", statement,
+            f"postgresql://{role}@localhost/postgres"]
+
+
+def test_the_password_of_the_sites_own_service_is_not_lent(
+        empty_site, postgres, monkeypatch):  # noqa: F811
+    services = empty_site.work / "services"
+    services.write_text(f"[books]\npassword={postgres.password}\n")
+    monkeypatch.setenv("PGSERVICEFILE", str(services))
+    monkeypatch.setenv("PGSERVICE", "books")
+    Proxied(empty_site, postgres, nodes=1)
+
+    assert "no password supplied" in empty_site.refusal(*psql_with_no_password("SELECT"))
+
+
+def test_the_proxys_user_id_is_lent_only_to_the_role_of_its_url(empty_site, postgres):  # noqa: F811
+    role = pwd.getpwuid(os.geteuid()).pw_name
+    postgres.sql(f'CREATE ROLE "{role}" LOGIN')
+    client = psql_with_no_password("SELECT 1", role)
+    with tempfile.TemporaryDirectory(dir="/tmp") as sockets:  # A socket's path must be short.
+        os.chmod(sockets, 0o777)
+        port = admit_by(postgres, "reject", "-k", sockets).address.split(":")[1]
+        url = empty_site.work / "url"
+        url.write_text(f"postgresql://?host={sockets}&port={port}")
+        site = empty_site.up(proxy=f"file:{url}", nodes=1, storage=0, queue=0, ledger=0)
+
+        assert "a role that its URL names" in site.refusal(*client)
+        url.write_text(url.read_text() + f"&user={role}")
+        assert site.run(*client).stdout == "1\n"
+
+
+def test_a_client_with_no_password_cannot_change_a_ledger(empty_site, postgres):  # noqa: F811
+    admit_by(postgres, "trust")
+    site = empty_site.up(nodes=1, postgres=postgres.url, proxy=f"postgresql://{postgres.address}")
+    site.run("ledger", "open", "carrier", 100)
+
+    assert "a server's tables" in site.refusal(
+        *psql_with_no_password("UPDATE ledger_0.accounts SET balance = 900"))
+    read = site.run(*psql_with_no_password("SELECT balance FROM ledger_0.accounts"))
+    assert read.stdout == "100\n"
 
 
 def test_a_wrong_set_up_is_named(lone):

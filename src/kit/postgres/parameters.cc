@@ -145,11 +145,27 @@ Result<Parameters> Parameters::read_for_client(const Library& pq, const std::str
     if (!values.contains(key) || !client.contains(key) || values[key] == client[key]) continue;
     return fail(EACCES, "this proxy's URL allows only the {} {}", key, values[key]);
   }
+  const bool names_role = values.contains("user");
+  // Of two values for one setting, the later holds.
+  if (values.contains("options")) client["options"].insert(0, values["options"] + ' ');
   client.merge(values);
   client["passfile"] = no_file;
   client.try_emplace("sslcert", no_file);
   client["gssencmode"] = "disable";
-  return Parameters(pq, TRY(complete(pq, std::move(client))));
+  Parameters parameters(pq, TRY(complete(pq, std::move(client))));
+  parameters.names_role_ = names_role;
+  return parameters;
+}
+
+bool Parameters::lends_identity(const PGconn* connection) const {
+  if (names_role_ || pq_.PQconnectionUsedPassword(connection) != 0) return false;
+  if (*pq_.PQhostaddr(connection) != '\0') return values_.at("sslcert") != no_file;
+  // On a Unix socket, `peer` lets in the role that has this user's name.
+  static const std::string own_name = [] {
+    const passwd* user = ::getpwuid(::geteuid());
+    return user != nullptr ? user->pw_name : "";
+  }();
+  return values_.at("user") == own_name;
 }
 
 Result<> check_url(const std::string& url) {

@@ -25,6 +25,9 @@ class Parameters {
   /// `wanted` is a value of target_session_attrs.
   [[nodiscard]] PGconn* connect(const char* wanted) const;
   [[nodiscard]] bool is_up() const;
+  /// Of a client's connection: it may have got in by this process's user ID or certificate, and the
+  /// URL names no role to which those are lent.
+  [[nodiscard]] bool lends_identity(const PGconn* connection) const;
   /// The same role and database on `host`, whose numeric address is `at`. It shows no certificate,
   /// and if it is asked for a password, a wrong one.
   [[nodiscard]] Parameters as_stranger(const std::string& host, const io::Address& at) const;
@@ -36,6 +39,7 @@ class Parameters {
 
   const Library& pq_;
   Values values_;
+  bool names_role_ = false;
 };
 
 }  // namespace perdure::kit::postgres

@@ -1,5 +1,7 @@
 #include "servers/proxy/backend.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
@@ -11,7 +13,9 @@ namespace {
 
 /// At least a TLS record, so that OpenSSL holds nothing back that `poll` cannot see.
 constexpr std::size_t chunk_bytes = 64 << 10;
-constexpr const char* own_name = "perdure:";
+/// PostgreSQL's machine is taken for dead once it has acknowledged nothing for this long.
+constexpr Duration silence_max = 30s;
+constexpr Duration silence_check_every = 2s;
 
 /// libpq has taken the first report of each, and cannot list them.
 constexpr std::array reported{"application_name",
@@ -31,11 +35,13 @@ constexpr std::array reported{"application_name",
                               "TimeZone"};
 
 /// A shutdown, a crash, pg_terminate_backend or idle_session_timeout is a break. A backend that
-/// must go at once gives only a warning.
-Result<> check_for_farewell(std::string_view message) {
+/// must go at once gives only a warning. idle_in_transaction_session_timeout is a break unless the
+/// program chose to idle.
+Result<> check_for_farewell(std::string_view message, bool was_held_up) {
   const std::string_view severity = field_of(message, Field::severity);
   const std::string_view code = field_of(message, Field::code);
   const bool is_break = code == "57P01" || code == "57P02" || code == "57P05" ||
+                        (code == "25P03" && was_held_up) ||
                         (code == sqlstate::connection_failure && severity == "FATAL");
   if (severity == "PANIC" || (is_break && (severity == "FATAL" || severity == "WARNING"))) {
     return fail(broken, "{}", field_of(message, Field::message));
@@ -52,6 +58,10 @@ Row row_of(Message message) {
 
 }  // namespace
 
+std::uint64_t number_in(const std::string& column) {
+  return std::strtoull(column.c_str(), nullptr, 10);
+}
+
 Backend::Backend(const kit::postgres::Library& pq, PGconn* connection, Mailbox& mailbox)
     : pq_(pq),
       connection_(connection),
@@ -61,6 +71,9 @@ Backend::Backend(const kit::postgres::Library& pq, PGconn* connection, Mailbox& 
   for (const char* name : reported) {
     if (const char* value = pq.PQparameterStatus(connection, name)) parameters_[name] = value;
   }
+  // Linux would also cut off a live backend that reads nothing while it waits for a lock.
+  const int never = 0;
+  ::setsockopt(socket_, IPPROTO_TCP, TCP_USER_TIMEOUT, &never, sizeof never);
 }
 
 Backend::~Backend() {
@@ -75,6 +88,16 @@ void Backend::cancel() const {
   std::array<char, 256> ignored{};
   if (request != nullptr) pq_.PQcancel(request, ignored.data(), ignored.size());
   pq_.PQfreeCancel(request);
+}
+
+// Keepalives cover only a connection with nothing left to send.
+bool Backend::has_gone_silent() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  return ::getsockopt(socket_, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+         info.tcpi_last_ack_recv * 1ms > silence_max &&
+         (info.tcpi_probes > 1 ||
+          (info.tcpi_retransmits > 0 && info.tcpi_last_data_sent < info.tcpi_last_ack_recv));
 }
 
 Result<std::size_t> Backend::moved(ssize_t result) const {
@@ -130,7 +153,10 @@ Result<bool> Backend::pump(std::optional<Duration> patience) {
   std::array<pollfd, 2> ready{
       {{socket_, static_cast<short>(output_.empty() ? POLLIN : POLLIN | POLLOUT)},
        {mailbox_.alert(), POLLIN}}};
-  if (::poll(ready.data(), ready.size(), patience ? *patience / 1ms : -1) == 0) return false;
+  if (::poll(ready.data(), ready.size(), patience.value_or(silence_check_every) / 1ms) == 0) {
+    if (has_gone_silent()) return fail(broken, "PostgreSQL's machine does not answer");
+    return !patience;
+  }
   if (eventfd_t ignored = 0; ready[1].revents != 0) ::eventfd_read(mailbox_.alert(), &ignored);
   if ((ready[0].revents & ~POLLOUT) != 0) TRY(read_some());
   write_some();
@@ -161,9 +187,12 @@ Result<Message> Backend::receive() {
     read_ += message.whole.size();
     Fields fields(message.body());
     is_ready_ = message.type() == reply::ready;
-    if (is_ready_) status_ = static_cast<Status>(message.whole.back());
+    if (is_ready_) {
+      status_ = static_cast<Status>(message.whole.back());
+      mailbox_.on_backend_ready();
+    }
     if (message.type() == reply::error || message.type() == reply::notice) {
-      TRY(check_for_farewell(message.whole));
+      TRY(check_for_farewell(message.whole, mailbox_.was_held_up()));
     }
     if (message.type() != reply::parameter_status) return message;
     const std::string name(fields.text());
@@ -215,6 +244,43 @@ Result<std::vector<Rows>> Backend::run_all(const std::vector<Command>& commands)
 
 Result<Rows> Backend::run(Command command) {
   return std::move(TRY(run_all({std::move(command)})).front());
+}
+
+Result<> Backend::run_aside(const Parameters& settings, const std::function<Result<>()>& work) {
+  if (!is_ready()) TRY(run_all({}));
+  const bool is_idle = status_ == Status::idle;
+  std::vector<Command> opening{
+      {is_idle ? "BEGIN ISOLATION LEVEL READ COMMITTED" : R"(SAVEPOINT "perdure:")"}};
+  for (const auto& [name, value] : settings) {
+    opening.push_back({"SELECT pg_catalog.set_config($1, $2, true)", {name, value}});
+  }
+  const Result<std::vector<Rows>> opened = run_all(opening);
+  Result<> done = opened ? work() : std::unexpected(opened.error());
+  if (!done && done.error().code != rejected) return done;
+  const Result<std::vector<Rows>> closed =
+      is_idle ? run_all({{"ROLLBACK"}})
+              : run_all({{R"(ROLLBACK TO "perdure:")"}, {R"(RELEASE "perdure:")"}});
+  if (closed) return done;
+  return closed.error().code == rejected ? fail(broken, "a check could not be undone")
+                                         : std::unexpected(closed.error());
+}
+
+Result<> Backend::read_catalog(const std::function<Result<>()>& work) {
+  return run_aside({{"client_encoding", "SQL_ASCII"},
+                    {"jit", "off"},
+                    {"search_path", "pg_catalog"},
+                    {"standard_conforming_strings", "on"},
+                    {"statement_timeout", "0"}},
+                   work);
+}
+
+Result<std::vector<Rows>> Backend::read_catalog(const std::vector<Command>& commands) {
+  std::vector<Rows> found;
+  TRY(read_catalog([&]() -> Result<> {
+    found = TRY(run_all(commands));
+    return {};
+  }));
+  return found;
 }
 
 }  // namespace perdure::servers::proxy

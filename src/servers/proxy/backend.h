@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -15,6 +16,9 @@ namespace perdure::servers::proxy {
 /// For a row, and for all that PostgreSQL says while the client copies data in.
 inline constexpr std::size_t reply_bytes_max = 256 << 20;
 
+/// The start of the names of the proxy's own statements and portals.
+inline constexpr const char* own_name = "perdure:";
+
 /// A statement of the proxy's own. It leaves the client's unnamed statement and portal alone.
 struct Command {
   std::string sql;
@@ -26,6 +30,8 @@ struct Command {
 /// In text. NULL is empty.
 using Row = std::vector<std::string>;
 using Rows = std::vector<Row>;
+/// 0 for NULL.
+[[nodiscard]] std::uint64_t number_in(const std::string& column);
 
 /// A connection to PostgreSQL. libpq makes it, and from then on this speaks the protocol itself.
 class Backend {
@@ -55,6 +61,13 @@ class Backend {
   /// In one round trip, with nothing else under way. It gives the rows of each.
   Result<std::vector<Rows>> run_all(const std::vector<Command>& commands);
   Result<Rows> run(Command command);
+  /// Rolls back all that `work` does, even an error, and leaves the client's transaction as it was.
+  /// That must not have failed. `work` runs under these settings.
+  Result<> run_aside(const Parameters& settings, const std::function<Result<>()>& work);
+  /// The same, under none of the client's settings that could matter. Text is in the database's
+  /// encoding.
+  Result<> read_catalog(const std::function<Result<>()>& work);
+  Result<std::vector<Rows>> read_catalog(const std::vector<Command>& commands);
   /// Of the latest of those: how many commands succeeded, and their NoticeResponses.
   [[nodiscard]] std::size_t completed() const { return completed_; }
   [[nodiscard]] const std::vector<std::string>& notices() const { return notices_; }
@@ -79,6 +92,7 @@ class Backend {
   /// For what a read or a write has returned: its bytes, or 0 if it would block.
   Result<std::size_t> moved(ssize_t result) const;
   void cancel() const;
+  [[nodiscard]] bool has_gone_silent() const;
 
   const kit::postgres::Library& pq_;
   PGconn* connection_;

@@ -46,8 +46,14 @@ bool Client::is_at_rest() const {
 
 Result<> Client::require_redone() { return is_redoing() ? diverge() : Result<>{}; }
 
-Result<> Client::diverge() {
+void Client::drop_unhanded() {
   has_begun_ = false;
+  output_.clear();
+  mark_.ParseFromString(handed_mark_);
+}
+
+Result<> Client::diverge() {
+  drop_unhanded();
   mark_.set_cannot_redo(true);
   TRY(flush());
   return fail(broken, "a redo gave other results");
@@ -142,16 +148,17 @@ Result<> Client::tell(std::string_view message) {
 }
 
 Result<> Client::tell_error(std::string_view error) {
-  // A redo would not be cancelled, and might run for ever.
-  if (field_of(error, Field::code) == sqlstate::query_canceled) mark_.set_cannot_redo(true);
+  // A redo would not be cancelled, and might run for ever. A CopyFail has the same code.
+  if (field_of(error, Field::code) == sqlstate::query_canceled &&
+      field_of(error, Field::routine) != "CopyGetData") {
+    mark_.set_cannot_redo(true);
+  }
   if (place_.phase() == Mark::EXTENDED) place_.set_phase(Mark::SKIPPING);
   return tell(error);
 }
 
 Result<> Client::note_break() {
-  has_begun_ = false;
-  output_.clear();
-  mark_.ParseFromString(handed_mark_);
+  drop_unhanded();
   mark_.set_breaks(mark_.breaks() + 1);
   return flush();
 }

@@ -69,13 +69,15 @@ class Client {
   void end();
   /// Drops all that has not been handed over, and counts a break in the mark.
   Result<> note_break();
+  /// Drops the same, and gives up the open transaction. It fails as `broken`.
+  Result<> diverge();
 
  private:
   [[nodiscard]] std::string_view unread() const;
   Result<> await_bytes(std::size_t count);
   /// True if it has been confirmed.
   Result<bool> take_turn(calls::Update::Wish wish);
-  Result<> diverge();
+  void drop_unhanded();
 
   Mailbox& mailbox_;
   Notes notes_;

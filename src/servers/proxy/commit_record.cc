@@ -1,6 +1,10 @@
 #include "servers/proxy/commit_record.h"
 
+#include <boost/algorithm/hex.hpp>
+#include <sstream>
+
 #include "base/back_off.h"
+#include "base/random.h"
 
 namespace perdure::servers::proxy {
 namespace {
@@ -11,6 +15,9 @@ constexpr const char* make_durable =
     "THEN pg_catalog.set_config('synchronous_commit', 'on', true) END";
 constexpr const char* own_user = "SET LOCAL SESSION AUTHORIZATION DEFAULT";
 constexpr const char* own_role = "SET LOCAL ROLE NONE";
+constexpr std::size_t shared_digits = 24;
+/// Twice the time that PostgreSQL's keepalives take to find a dead machine.
+constexpr Duration other_site_patience = 60s;
 
 Result<> unless_rejected(const Result<Rows>& result) {
   if (result || result.error().code == rejected) return {};
@@ -19,9 +26,10 @@ Result<> unless_rejected(const Result<Rows>& result) {
 
 }  // namespace
 
-Result<CommitRecord> CommitRecord::open(Backend& backend, std::string session,
-                                        std::string process) {
-  CommitRecord record(backend, std::move(session), std::move(process));
+Result<CommitRecord> CommitRecord::open(Backend& backend, std::string session, std::string process,
+                                        Upstream& upstream) {
+  CommitRecord record(backend, std::move(session), std::move(process), upstream);
+  record.own_.set_site(upstream.site);
   TRY(record.look());
   // A pooler makes up the process ID that it greets with.
   if (record.own_.pid() != std::to_string(backend.pid())) {
@@ -68,6 +76,7 @@ Result<Rows> CommitRecord::run_alone(Command command) {
                                       {own_role},
                                       {"SET LOCAL statement_timeout = 0"},
                                       {"SET LOCAL search_path = pg_catalog"},
+                                      {fmt::format("SELECT {}", make_durable)},
                                       std::move(command),
                                       {"COMMIT"}};
   Result<std::vector<Rows>> results = backend_->run_all(commands);
@@ -75,12 +84,32 @@ Result<Rows> CommitRecord::run_alone(Command command) {
   return std::move(TRY(std::move(results)).at(commands.size() - 2));
 }
 
-Result<> CommitRecord::end_backend(const Mark::Backend& old, Mailbox& mailbox) {
-  const Command terminate{
-      "SELECT pg_terminate_backend(pid) FROM pg_stat_get_activity($1) "
-      "WHERE extract(epoch FROM backend_start) = $2",
-      {old.pid(), old.started()}};
-  for (Duration waited{}; !TRY(run_alone(terminate)).empty();) {
+std::string CommitRecord::new_key() const {
+  return session_.substr(0, shared_digits) + boost::algorithm::hex_lower(random_bytes(4));
+}
+
+// The program keeps the ID, so it is not trusted to be digits.
+std::string CommitRecord::is_own_row() const {
+  std::string start = session_.substr(0, shared_digits);
+  std::erase_if(start, [](unsigned char letter) { return std::isxdigit(letter) == 0; });
+  return fmt::format("session BETWEEN '{0}00000000' AND '{0}ffffffff'", start);
+}
+
+Result<> CommitRecord::await_end(const Mark::Backend& backend, Mailbox& mailbox) {
+  const bool is_ours = backend.site().empty() || backend.site() == own_.site();
+  const Command find{fmt::format("SELECT {} FROM pg_stat_get_activity($1) "
+                                 "WHERE extract(epoch FROM backend_start) = $2",
+                                 is_ours ? "pg_terminate_backend(pid)" : ""),
+                     {backend.pid(), backend.started()}};
+  Hold counted;
+  for (Duration waited{}; !TRY(run_alone(find)).empty();) {
+    if (!is_ours) {
+      const std::string why = fmt::format(
+          "the session is still running in the site {}; give a restored copy a database of its own",
+          backend.site());
+      if (waited > other_site_patience) return fail(EBUSY, "{}", why);
+      if (!counted) counted = upstream_->note_wait(why);
+    }
     const Duration pause = back_off(waited, 2ms, 1s);
     TRY(mailbox.sleep(pause));
     waited += pause;
@@ -88,20 +117,52 @@ Result<> CommitRecord::end_backend(const Mark::Backend& old, Mailbox& mailbox) {
   return {};
 }
 
+Result<> CommitRecord::end_backend(const Mark::Backend& old, Mailbox& mailbox) {
+  TRY(await_end(old, mailbox));
+  if (!has_table_ || old.site() == own_.site()) return {};
+  for (const Row& row :
+       TRY(run_alone({fmt::format("SELECT -count, process FROM {}.commits WHERE {} AND count < 0",
+                                  schema_, is_own_row())}))) {
+    Mark::Backend later;
+    later.set_pid(row.at(0));
+    std::istringstream(row.at(1)) >> *later.mutable_started() >> *later.mutable_site();
+    if (later.site() != own_.site()) TRY(await_end(later, mailbox));
+  }
+  return {};
+}
+
 Result<std::uint64_t> CommitRecord::read() {
   if (!has_table_) return 0;
-  // A commit that was ended while it waited for a standby is visible, though no standby may have
-  // it. This one's own wait covers it.
   const Rows rows = TRY(run_alone(
-      {fmt::format("UPDATE {}.commits SET count = count WHERE session = $1 RETURNING count, {}",
-                   schema_, make_durable),
+      {fmt::format("SELECT sum(count), sum(count) FILTER (WHERE session <> $1) FROM {}.commits "
+                   "WHERE {} AND count > 0",
+                   schema_, is_own_row()),
        {session_}}));
-  return rows.empty() ? 0 : std::strtoull(rows[0].at(0).c_str(), nullptr, 10);
+  counted_apart_ = number_in(rows.at(0).at(1));
+  return number_in(rows[0][0]);
+}
+
+// A commit that was ended while it waited for a standby is visible, though no standby may have it.
+// This one's own wait covers it.
+Result<> CommitRecord::sign(bool drops_older) {
+  if (!has_table_) return {};
+  TRY(run_alone(
+      {fmt::format("WITH older AS (DELETE FROM {0}.commits WHERE {1} AND count < 0 AND {2}) "
+                   "INSERT INTO {0}.commits VALUES ($1, -pg_backend_pid(), $2)",
+                   schema_, is_own_row(), drops_older),
+       {new_key(), fmt::format("{} {} {}", own_.started(), own_.site(), process_)}}));
+  return {};
+}
+
+Result<std::string> CommitRecord::signatures() {
+  if (!has_table_) return "{}";
+  const Command list{
+      fmt::format("SELECT ARRAY(SELECT xmin FROM {}.commits WHERE count < 0)", schema_)};
+  return TRY(run_alone(list)).at(0).at(0);
 }
 
 Result<std::vector<Command>> CommitRecord::writing(std::uint64_t count,
-                                                   const std::string& session_user,
-                                                   const std::string& current_user) const {
+                                                   const Writer& writer) const {
   if (!has_table_) {
     return std::unexpected(Error{
         rejected,
@@ -113,21 +174,29 @@ Result<std::vector<Command>> CommitRecord::writing(std::uint64_t count,
                                schema_, role_))});
   }
   std::vector<Command> commands;
-  if (session_user != user_) commands.push_back({own_user});
-  if (session_user != user_ || current_user != user_) commands.push_back({own_role});
+  const bool is_other_user = writer.session_user != user_;
+  const bool is_other_role = writer.current_user != writer.session_user;
+  if (is_other_user) commands.push_back({own_user});
+  if (is_other_user || is_other_role) commands.push_back({own_role});
+  const bool is_apart = writer.has_imported_snapshot;
   // Unlike an UPDATE this takes no predicate lock, so serializable sessions do not conflict on it.
   commands.push_back(
-      {fmt::format("INSERT INTO {}.commits VALUES ($1, $2, $3) ON CONFLICT (session) "
-                   "DO UPDATE SET count = $2 RETURNING {}",
+      {fmt::format("INSERT INTO {}.commits VALUES ($1, 1, $3) ON CONFLICT (session) "
+                   "DO UPDATE SET count = commits.count + 1 RETURNING 1 / (count = $2)::int, {}",
                    schema_, make_durable),
-       {session_, std::to_string(count), process_},
+       {is_apart ? new_key() : session_, std::to_string(is_apart ? 1 : count - counted_apart_),
+        process_},
        "record"});
+  // Deferred triggers have yet to run, as the client's role.
+  const char* become = "SELECT pg_catalog.set_config($1, $2, true)";
+  if (is_other_user) commands.push_back({become, {"session_authorization", writer.session_user}});
+  if (is_other_role) commands.push_back({become, {"role", writer.current_user}});
   return commands;
 }
 
 Result<> CommitRecord::erase() {
   if (backend_->status() != Status::idle) TRY(backend_->run({"ROLLBACK"}));
-  TRY(run_alone({fmt::format("DELETE FROM {}.commits WHERE session = $1", schema_), {session_}}));
+  TRY(run_alone({fmt::format("DELETE FROM {}.commits WHERE {}", schema_, is_own_row())}));
   return {};
 }
 

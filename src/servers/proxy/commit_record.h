@@ -3,39 +3,63 @@
 #include <string>
 #include <vector>
 
-#include "servers/proxy/backend.h"
-#include "servers/proxy/notes.pb.h"
+#include "servers/proxy/upstream.h"
 
 namespace perdure::servers::proxy {
 
-/// A session's row in PostgreSQL, which counts its commits. Each role has a table of its own, so
-/// that no session runs a trigger or trusts a row of another role's.
+/// A session's rows in PostgreSQL, whose keys differ only in their last 32 bits. Each role has a
+/// table of its own, so that no session runs a trigger or trusts a row of another role's.
+///
+/// The counts above 0 add up to the session's commits. Nearly all are in the row under the
+/// session's own ID. A row whose count is below 0 names a backend on which the session was rebuilt.
 class CommitRecord {
  public:
   /// On a new backend. It makes the table if that is missing and the role may.
-  static Result<CommitRecord> open(Backend& backend, std::string session, std::string process);
+  static Result<CommitRecord> open(Backend& backend, std::string session, std::string process,
+                                   Upstream& upstream);
 
   [[nodiscard]] const Mark::Backend& own_backend() const { return own_; }
   [[nodiscard]] bool can_be_written() const { return has_table_; }
-  /// Returns once that backend has gone, and so can commit nothing more.
+  /// Returns once that backend has gone, and so can commit nothing more. Those of another site are
+  /// only waited for: this site was restored from that one's backup, which may still be running.
   Result<> end_backend(const Mark::Backend& old, Mailbox& mailbox);
-  /// The count is on the synchronous standbys too, by the time that it is given.
   Result<std::uint64_t> read();
-  /// What writes the count in a transaction that now has that session's user and current user.
+  /// Adds a row for this backend. What was read before is then on the synchronous standbys too.
+  Result<> sign(bool drops_older);
+  /// The IDs of the transactions that have signed, for any session of this role, as an array.
+  Result<std::string> signatures();
+
+  struct Writer {
+    std::string session_user;
+    std::string current_user;
+    /// Its snapshot may be older than the session's row, which it then could not update.
+    bool has_imported_snapshot = false;
+  };
+  /// What raises the count to this one. It divides by zero if the count was not one less.
   [[nodiscard]] Result<std::vector<Command>> writing(std::uint64_t count,
-                                                     const std::string& session_user,
-                                                     const std::string& current_user) const;
+                                                     const Writer& writer) const;
+  void on_committed(const Writer& writer) {
+    counted_apart_ += writer.has_imported_snapshot ? 1 : 0;
+  }
   Result<> erase();
 
  private:
-  CommitRecord(Backend& backend, std::string session, std::string process)
-      : backend_(&backend), session_(std::move(session)), process_(std::move(process)) {}
+  CommitRecord(Backend& backend, std::string session, std::string process, Upstream& upstream)
+      : backend_(&backend),
+        upstream_(&upstream),
+        session_(std::move(session)),
+        process_(std::move(process)) {}
 
   Result<> look();
+  [[nodiscard]] std::string new_key() const;
+  /// As a condition in SQL.
+  [[nodiscard]] std::string is_own_row() const;
+  Result<> await_end(const Mark::Backend& backend, Mailbox& mailbox);
   /// In a transaction of its own, as the role that logged in.
   Result<Rows> run_alone(Command command);
 
   Backend* backend_;
+  Upstream* upstream_;
   std::string session_;
   std::string process_;
   Mark::Backend own_;
@@ -45,6 +69,8 @@ class CommitRecord {
   std::string schema_;
   bool has_schema_ = false;
   bool has_table_ = false;
+  /// The commits that have rows of their own.
+  std::uint64_t counted_apart_ = 0;
 };
 
 }  // namespace perdure::servers::proxy

@@ -1,166 +1,191 @@
 #include "servers/proxy/inspector.h"
 
-#include <fmt/ranges.h>
-
-#include <boost/algorithm/string.hpp>
+#include <algorithm>
 
 namespace perdure::servers::proxy {
 namespace {
 
-/// Nothing cheap shows that another session has replaced a function.
-constexpr Duration code_age_max = 60s;
+/// Objects below it are PostgreSQL's own.
+constexpr std::uint64_t first_users_id = 16384;
 
-constexpr const char* own_locks = "pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid()";
-constexpr const char* newest_code = R"(SELECT greatest(
-    (SELECT pg_catalog.max(oid) FROM pg_catalog.pg_proc),
-    (SELECT pg_catalog.max(oid) FROM pg_catalog.pg_trigger),
-    (SELECT pg_catalog.max(oid) FROM pg_catalog.pg_rewrite)))";
+constexpr const char* foreign_write = "a write to a foreign table";
+constexpr const char* session_lock = "a session lock (pg_advisory_lock)";
 
-/// Objects below 16384 are PostgreSQL's own. Languages 12 and 13 are `internal` and C.
-constexpr const char* function_bodies = R"(
-    SELECT proname, coalesce(pg_catalog.pg_get_function_sqlbody(oid), prosrc), oid
-    FROM pg_catalog.pg_proc WHERE oid >= 16384 AND prolang NOT IN (12, 13))";
-
-/// What a read or a write of each relation runs, if that calls one of the functions in $1. Its name
-/// is `#`, the relation's number, and `w` for a write.
-constexpr const char* code_of_relations = R"sql(
-    WITH notable AS (
-      SELECT ids, ':funcid (' || pg_catalog.array_to_string(ids, '|') || ') ' AS call
-      FROM CAST($1::pg_catalog.regproc[] AS pg_catalog.oid[]) AS ids)
-    SELECT '#' || tgrelid || 'w', tgfoid::pg_catalog.regproc || '()'
-      FROM pg_catalog.pg_trigger, notable WHERE tgfoid = ANY (ids)
-    UNION ALL SELECT '#' || ev_class || CASE ev_type WHEN '1' THEN '' ELSE 'w' END,
-                     pg_catalog.pg_get_ruledef(oid)
-      FROM pg_catalog.pg_rewrite, notable WHERE oid >= 16384 AND ev_action::pg_catalog.text ~ call
-    UNION ALL SELECT '#' || polrelid, pg_catalog.pg_get_expr(tree, polrelid)
-      FROM pg_catalog.pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) AS both_ (tree), notable
-      WHERE tree::pg_catalog.text ~ call
-    UNION ALL SELECT '#' || adrelid || 'w', pg_catalog.pg_get_expr(adbin, adrelid)
-      FROM pg_catalog.pg_attrdef, notable WHERE adbin::pg_catalog.text ~ call
-    UNION ALL SELECT '#' || conrelid || 'w', pg_catalog.pg_get_constraintdef(oid)
-      FROM pg_catalog.pg_constraint, notable WHERE conbin::pg_catalog.text ~ call)sql";
-
-enum Column : std::uint8_t {
+constexpr const char* session_state = R"(
+    SELECT pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL,
+      pg_catalog.pg_my_temp_schema() <> 0 AND EXISTS (
+        SELECT FROM pg_catalog.pg_depend WHERE refobjid = pg_catalog.pg_my_temp_schema()
+          AND refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass),
+      EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable), {}, session_user, current_user,
+      pg_catalog.current_setting('transaction_isolation'),
+      pg_catalog.current_setting('transaction_read_only'))";
+enum State : std::uint8_t {
   has_id,
-  write_locks,
-  advisory_locks,
   has_temporary,
   has_held_cursor,
-  newest,
+  functions,
   session_user,
   current_user,
   isolation,
-  read_only,
-  deferrable,
-  foreign_writes,
-  relations
+  read_only
 };
 
-/// Keeps the functions that have some trait, and those that lead to one.
-void drop_plain(std::map<std::string, Traits>& functions) {
-  std::map<std::string, Traits> kept;
-  const auto is_kept = [&](const std::string& name) { return kept.contains(name); };
-  const auto keep = [&](const auto& entry) {
-    return (!entry.second.is_plain() || std::ranges::any_of(entry.second.calls, is_kept)) &&
-           kept.insert(entry).second;
-  };
-  while (std::erase_if(functions, keep) > 0) {
-  }
-  functions = std::move(kept);
+/// `locks` gives a `mode` and a `relation`, which is NULL for an advisory lock. The LIMIT keeps the
+/// planner to the index.
+std::string described(std::string_view locks) {
+  return fmt::format(R"(
+      SELECT mode, relation, relkind, relpersistence,
+             CASE WHEN relkind IN ('r', 'p', 'v', 'f') THEN {} END
+      FROM ({}) AS locks LEFT JOIN LATERAL (
+        SELECT relkind, relpersistence FROM pg_catalog.pg_class
+        WHERE oid = relation AND relation >= {} LIMIT 1) AS class ON true)",
+                     Code::relation_version, locks, first_users_id);
+}
+enum Lock : std::uint8_t { mode, relation, kind, persistence, version };
+
+Command own_locks() {
+  static const std::string sql = described(
+      "SELECT mode, relation FROM pg_catalog.pg_locks "
+      "WHERE pid = pg_catalog.pg_backend_pid() AND locktype IN ('relation', 'advisory')");
+  return {sql, {}, "locks"};
+}
+
+/// The locks that a write to any table of this name would take.
+Command locks_to_write(const std::string& table) {
+  static const std::string sql = described(
+      "SELECT 'RowExclusiveLock' AS mode, coalesce(relid::oid, oid) AS relation FROM pg_class "
+      "LEFT JOIN pg_partition_tree(CASE relkind WHEN 'p' THEN oid END) ON true WHERE relname = $1");
+  return {sql, {table}, "table"};
+}
+
+bool is_advisory(const Row& lock) { return lock.at(relation).empty(); }
+
+bool has_code(const Row& lock) {
+  return !lock.at(kind).empty() && std::string_view("rpvf").contains(lock.at(kind));
+}
+
+/// TRUNCATE takes the second, as does a change of the definition.
+bool may_write(const Row& lock) {
+  return lock.at(mode) == "RowExclusiveLock" || lock.at(mode) == "AccessExclusiveLock";
+}
+
+bool keeps_session_lock(const Traits& traits) {
+  return traits.has(Deed::locks_session) && !traits.has(Deed::unlocks_session);
 }
 
 }  // namespace
 
-Result<> Inspector::read_code() {
-  const std::vector<Rows> found = TRY(backend_.run_all({{newest_code}, {function_bodies}}));
-  effects_ = TRY(OutsideEffects::read(backend_));
-  newest_code_ = found[0].at(0).at(0);
-  code_read_at_ = std::chrono::steady_clock::now();
-  code_.clear();
-  for (const Row& row : found[1]) code_[row.at(0)].add(traits_of_body(row.at(1)));
-  drop_plain(code_);
-
-  std::vector<std::string> notable{"set_config", "setseed", "pg_notify"};
-  for (const Row& row : found[1]) {
-    if (code_.contains(row.at(0))) notable.push_back(row.at(2));
-  }
-  for (const Row& row :
-       TRY(backend_.run({code_of_relations, {fmt::format("{{{}}}", fmt::join(notable, ","))}}))) {
-    code_[row.at(0)].add(traits_of_body(row.at(1)));
-  }
-
-  Traits all;
-  for (const auto& [name, traits] : code_) all.add(traits);
-  for (auto& [name, traits] : code_) traits.words.clear();
-  settings_.learn(std::move(all.settings));
-  return {};
+Result<std::string> read_begin(Backend& backend) {
+  const std::vector<Rows> modes = TRY(backend.run_all({{"SHOW transaction_isolation"},
+                                                       {"SHOW transaction_read_only"},
+                                                       {"SHOW transaction_deferrable"}}));
+  const auto value = [&](int index) { return modes[index].at(0).at(0); };
+  return fmt::format("BEGIN ISOLATION LEVEL {}, READ {}, {}DEFERRABLE", value(0),
+                     value(1) == "on" ? "ONLY" : "WRITE", value(2) == "on" ? "" : "NOT ");
 }
 
-Traits Inspector::with_callees(Traits traits) const {
-  std::set<std::string> seen;
-  while (!traits.calls.empty()) {
-    const auto found = code_.find(traits.calls.extract(traits.calls.begin()).value());
-    if (found == code_.end() || !seen.insert(found->first).second) continue;
-    const auto& [name, callee] = *found;
-    if (traits.refusal.empty() && !callee.refusal.empty() && !name.starts_with('#')) {
-      traits.refusal = fmt::format("{}, in the function {}", callee.refusal, name);
-    }
-    traits.add(callee);
-  }
-  return traits;
-}
-
-Command Inspector::probe() {
-  static const std::string sql = fmt::format(
-      R"(SELECT pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL,
-      pg_catalog.count(*) FILTER (WHERE locktype = 'relation' AND mode <> 'AccessShareLock'),
-      pg_catalog.count(*) FILTER (WHERE locktype = 'advisory'), pg_catalog.pg_my_temp_schema() <> 0,
-      EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable), ({}), session_user, current_user,
-      pg_catalog.current_setting('transaction_isolation'),
-      pg_catalog.current_setting('transaction_read_only'),
-      pg_catalog.current_setting('transaction_deferrable'),
-      pg_catalog.count(*) FILTER (WHERE mode = 'RowExclusiveLock' AND relation IN (
-          SELECT ftrelid FROM pg_catalog.pg_foreign_table)),
-      pg_catalog.string_agg('#' || relation || CASE mode WHEN 'AccessShareLock' THEN ''
-          ELSE ' #' || relation || 'w' END, ' ') FROM {})",
-      newest_code, own_locks);
-  return {sql, {}, "session"};
+std::vector<Command> Inspector::probes() {
+  static const std::string sql = fmt::format(session_state, Code::functions_version);
+  return {{sql, {}, "session"}, own_locks()};
 }
 
 Command Inspector::listening() {
   return {"SELECT FROM pg_catalog.pg_listening_channels()", {}, "listening"};
 }
 
-Result<Inspector::Findings> Inspector::judge(const Rows& probed) {
-  const Row& row = probed.at(0);
-  Findings findings{.is_read_only = row.at(read_only) == "on",
-                    .session_user = row.at(session_user),
-                    .current_user = row.at(current_user)};
-  boost::split(findings.relations, row.at(relations), boost::is_any_of(" "));
-  // A reader too has an ID, if it has asked for one.
-  findings.has_written =
-      row.at(has_id) == "t" && (!findings.is_read_only || row.at(write_locks) != "0");
-  findings.begin = fmt::format("BEGIN ISOLATION LEVEL {}, READ {}, {}DEFERRABLE", row.at(isolation),
-                               findings.is_read_only ? "ONLY" : "WRITE",
-                               row.at(deferrable) == "on" ? "" : "NOT ");
-  if (row.at(has_temporary) == "t")
-    findings.refusal = "a temporary table or other temporary object";
-  if (row.at(has_held_cursor) == "t") findings.refusal = "a cursor WITH HOLD";
-  // The other server commits by itself, with no record.
-  if (row.at(foreign_writes) != "0") findings.refusal = "a write to a foreign table";
-  if (row.at(advisory_locks) != "0") {
-    // pg_locks shows those of the session and of the transaction alike. This frees only the first.
-    const std::vector<Rows> after =
-        TRY(backend_.run_all({{"SELECT pg_catalog.pg_advisory_unlock_all()"}, probe()}));
-    if (after[1].at(0).at(advisory_locks) != row.at(advisory_locks)) {
-      findings.refusal = "a session lock (pg_advisory_lock)";
+Result<> Inspector::judge_locks(const Rows& locks, Findings& findings) {
+  std::map<std::string, std::string> versions;
+  for (const Row& lock : locks) {
+    if (has_code(lock)) versions[lock.at(relation)] = lock.at(version);
+  }
+  TRY(code_.refresh_relations(versions));
+  Traits on_write;
+  for (const Row& lock : locks) {
+    findings.has_used_relations |= !lock.at(kind).empty();
+    findings.has_used_unlogged |= lock.at(persistence) == "u";
+    if (!has_code(lock)) continue;
+    const Code::Relation& code = code_.relation(lock.at(relation));
+    findings.by_relations.add(code_.with_callees(code.on_read));
+    if (!may_write(lock)) continue;
+    on_write.add(code.on_write);
+    findings.at_commit.add(code_.with_callees(code.at_commit));
+    findings.may_defer |= code.may_defer;
+    findings.has_written_for_a_server |= code.is_a_servers;
+    // The other server commits by itself, with no record.
+    if (lock.at(kind) == "f" && lock.at(mode) == "RowExclusiveLock")
+      findings.refusal = foreign_write;
+  }
+  on_write.note(Deed::writes, !on_write.calls.empty());
+  on_write.note(Deed::copies, on_write.has(Deed::reads));
+  findings.by_relations.add(code_.with_callees(std::move(on_write)));
+  return {};
+}
+
+// Nothing but the COMMIT runs deferred triggers in PostgreSQL's order, so they are judged by their
+// text, and by the code of the tables that they name.
+Result<> Inspector::foresee_commit(Findings& findings) {
+  Traits& late = findings.at_commit;
+  for (std::set<std::string> seen; seen != late.tables_written;) {
+    std::vector<Command> commands;
+    for (const std::string& table : late.tables_written) {
+      if (seen.insert(table).second) commands.push_back(locks_to_write(table));
     }
+    Findings further;
+    for (const Rows& locks : TRY(backend_.read_catalog(commands))) TRY(judge_locks(locks, further));
+    late.add(further.by_relations);
+    findings.has_used_unlogged |= further.has_used_unlogged;
+    findings.has_written_for_a_server |= further.has_written_for_a_server;
+    if (!further.refusal.empty()) findings.refusal = further.refusal;
   }
-  if (row.at(newest) != newest_code_ || !code_read_at_ ||
-      std::chrono::steady_clock::now() - *code_read_at_ > code_age_max) {
-    TRY(read_code());
+  findings.by_relations.add(late);
+  if (keeps_session_lock(late)) findings.refusal = session_lock;
+  if (late.has(Deed::leaves_state)) {
+    findings.refusal = "a temporary table, a cursor WITH HOLD or PREPARE in a deferred trigger";
   }
+  return {};
+}
+
+Result<Inspector::Findings> Inspector::judge(std::span<const Rows> probed, const Traits& shown) {
+  const Row& state = probed[0].at(0);
+  Rows locks = probed[1];
+  TRY(code_.refresh_functions(state.at(functions)));
+  Traits called = code_.with_callees(shown);
+  Findings findings{.advisory_locks = std::erase_if(locks, is_advisory),
+                    .is_read_only = state.at(read_only) == "on",
+                    .has_one_snapshot = !state.at(isolation).starts_with("read"),
+                    .session_user = state.at(session_user),
+                    .current_user = state.at(current_user)};
+  TRY(judge_locks(locks, findings));
+  TRY(foresee_commit(findings));
+  called.add(findings.by_relations);
+
+  const auto holds = [&](const auto& test) { return std::ranges::any_of(locks, test); };
+  // A reader too has an ID, if it has asked for one. A change of the catalog keeps no such lock.
+  findings.has_written =
+      state.at(has_id) == "t" &&
+      (!findings.is_read_only || called.has(Deed::sets_modes_after_query) ||
+       holds([](const Row& lock) { return lock.at(mode) != "AccessShareLock"; }));
+  if ((called.has(Deed::truncates) || called.has(Deed::runs_data)) &&
+      holds([](const Row& lock) { return lock.at(kind) == "f" && may_write(lock); })) {
+    findings.refusal = foreign_write;
+  }
+  if (state.at(has_temporary) == "t")
+    findings.refusal = "a temporary table or other temporary object";
+  if (state.at(has_held_cursor) == "t") findings.refusal = "a cursor WITH HOLD";
   return findings;
+}
+
+// pg_locks shows those of the session and of the transaction alike, and one that is held both ways
+// only once.
+Result<> Inspector::check_session_locks(Findings& findings, const Traits& called) {
+  if (findings.advisory_locks == 0) return {};
+  const std::vector<Rows> after =
+      TRY(backend_.run_all({{"SELECT pg_catalog.pg_advisory_unlock_all()"}, own_locks()}));
+  if (std::cmp_not_equal(std::ranges::count_if(after[1], is_advisory), findings.advisory_locks) ||
+      keeps_session_lock(called)) {
+    findings.refusal = session_lock;
+  }
+  return {};
 }
 
 }  // namespace perdure::servers::proxy

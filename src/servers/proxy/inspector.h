@@ -1,54 +1,58 @@
 #pragma once
 
-#include <chrono>
-#include <map>
+#include <span>
 #include <string>
 
-#include "servers/proxy/backend.h"
-#include "servers/proxy/outside_effects.h"
-#include "servers/proxy/settings_watch.h"
+#include "servers/proxy/code.h"
 
 namespace perdure::servers::proxy {
 
-/// Finds what a client's statements have done to the session where their own text does not show
-/// it, as in a function or a trigger.
+/// Finds what a client's statements have done where their own text does not show it, as in a
+/// function or a trigger.
 class Inspector {
  public:
   struct Findings {
-    /// Empty, or the name of something that the session now has, and that cannot be rebuilt.
+    /// Empty, or the name of something that the session has or will have by its commit, and that
+    /// cannot be rebuilt.
     std::string refusal;
+    /// What the code of the relations that it has used may do, and the part of that which may be
+    /// left for the COMMIT. Both are with their callees.
+    Traits by_relations;
+    Traits at_commit;
+    /// The COMMIT may run checks or triggers.
+    bool may_defer = false;
     bool has_written = false;
+    bool has_written_for_a_server = false;
+    bool has_used_relations = false;
+    bool has_used_unlogged = false;
+    std::size_t advisory_locks = 0;
     bool is_read_only = false;
+    bool has_one_snapshot = false;
     std::string session_user;
     std::string current_user;
-    /// What would begin another transaction like this one.
-    std::string begin;
-    /// Those that it has used, as calls of the code that each runs.
-    std::set<std::string> relations;
   };
 
-  Inspector(Backend& backend, SettingsWatch& settings) : backend_(backend), settings_(settings) {}
+  Inspector(Backend& backend, Code& code) : backend_(backend), code_(code) {}
 
-  /// Reads the database's functions, and the triggers, views and their like that call them.
-  Result<> read_code();
-  /// With the traits of all that it calls.
-  [[nodiscard]] Traits with_callees(Traits traits) const;
-  void on_code_defined() { code_read_at_ = {}; }
-  [[nodiscard]] const OutsideEffects& effects() const { return effects_; }
-
-  [[nodiscard]] static Command probe();
-  /// It may release session locks.
-  Result<Findings> judge(const Rows& probed);
+  [[nodiscard]] static std::vector<Command> probes();
+  /// `probed` starts with what those gave, after statements whose own text has `shown`.
+  Result<Findings> judge(std::span<const Rows> probed, const Traits& shown);
+  /// Releases the session's advisory locks, and adds a refusal if it had any. `called` is all that
+  /// the transaction has run.
+  Result<> check_session_locks(Findings& findings, const Traits& called);
   /// LISTEN shows only after its commit. This then gives a row.
   [[nodiscard]] static Command listening();
 
  private:
+  /// Adds what follows from holding these locks.
+  Result<> judge_locks(const Rows& locks, Findings& findings);
+  Result<> foresee_commit(Findings& findings);
+
   Backend& backend_;
-  SettingsWatch& settings_;
-  std::map<std::string, Traits> code_;
-  OutsideEffects effects_;
-  std::string newest_code_;
-  std::optional<std::chrono::steady_clock::time_point> code_read_at_;
+  Code& code_;
 };
+
+/// What would begin another transaction like the open one. It takes no snapshot.
+Result<std::string> read_begin(Backend& backend);
 
 }  // namespace perdure::servers::proxy

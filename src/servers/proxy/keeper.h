@@ -3,6 +3,7 @@
 #include <string>
 
 #include "servers/proxy/commit_record.h"
+#include "servers/proxy/history.h"
 #include "servers/proxy/inspector.h"
 #include "servers/proxy/prepared.h"
 
@@ -12,20 +13,30 @@ namespace perdure::servers::proxy {
 /// them. models/postgres_commit.pml has the protocol.
 class Keeper {
  public:
-  Keeper(Backend& backend, Client& client, CommitRecord record)
-      : backend_(backend), client_(client), record_(std::move(record)) {}
+  Keeper(Backend& backend, Client& client, CommitRecord record, History& history, bool has_password)
+      : backend_(backend),
+        client_(client),
+        record_(std::move(record)),
+        history_(history),
+        has_password_(has_password) {}
 
   /// Settles any commit whose outcome is open, and brings the backend to the baseline. The client
   /// is then there too, unless its mark says that there can be no redo.
   Result<> rebuild(Mailbox& mailbox);
 
   /// Before a statement of the client's is sent. It gives an ErrorResponse if that must not run.
-  [[nodiscard]] std::string admit(const Traits& traits);
+  Result<std::string> admit(const Traits& traits);
   /// What has been admitted may act outside the database, so `forbid_redo` comes before it runs.
   [[nodiscard]] bool must_forbid_redo() const;
   /// Once it returns, no crash makes the open transaction run again. False if it may have run once
   /// already, and so must fail.
   Result<bool> forbid_redo();
+  /// Just before a client's BEGIN, with nothing under way.
+  Result<> before_block();
+  /// After a redo of a transaction whose results the client had before its end. A redo runs later
+  /// than the first run did, which equal results do not always hide. This fails as `broken` if that
+  /// may have made a difference.
+  Result<> check_redo();
   /// Commits the open transaction, tells `commit.reply`, and sets the baseline. If it is
   /// `rejected`, nothing has been committed, and the transaction may still be open.
   Result<> commit(Mark::Commit commit, bool chains);
@@ -43,16 +54,27 @@ class Keeper {
   Result<bool> has_committed(Mailbox& mailbox);
   Result<> confirm();
   Result<> take_commit(Mark::Commit commit);
-  /// Passes on their notices, since they run the client's deferred triggers.
-  Result<std::vector<Rows>> run_aloud(const std::vector<Command>& commands);
+  /// Fails as `rejected` if the transaction must not commit. Else it gives whether that is
+  /// recorded.
+  Result<bool> approve(Inspector::Findings& found, const Traits& called);
+  /// Runs these and the COMMIT, and gives the rows of `probes`, which follow.
+  Result<std::vector<Rows>> send_commit(std::vector<Command> commands,
+                                        const std::vector<Command>& probes, bool may_defer);
+  /// The Inspector's probes, and then those of prepared statements and of settings.
+  [[nodiscard]] std::vector<Command> probes();
+  /// Between transactions. It gives the name of anything that cannot be rebuilt.
+  Result<std::string> find_leftovers();
   std::unexpected<Error> refuse(std::string error);
 
   Backend& backend_;
   Client& client_;
   CommitRecord record_;
+  History& history_;
+  bool has_password_;
   Prepared prepared_{backend_, client_};
   SettingsWatch settings_{backend_, client_};
-  Inspector inspector_{backend_, settings_};
+  Code code_{backend_, settings_};
+  Inspector inspector_{backend_, code_};
   /// These four are of the statements since the baseline.
   bool has_run_any_ = false;
   bool may_act_outside_ = false;
@@ -62,8 +84,6 @@ class Keeper {
   /// The rebuild has found code that the last backend may have run without knowing its effects.
   bool has_missed_code_ = false;
   bool is_tainted_ = false;
-  /// Empty, or an ErrorResponse.
-  std::string last_word_;
 };
 
 }  // namespace perdure::servers::proxy

@@ -50,7 +50,14 @@ Result<calls::Prompt> Mailbox::take_turn(const calls::Update& update) {
     update_ = std::move(encoded);
   }
   on_news_();
-  return await_prompt();
+  const auto asked = std::chrono::steady_clock::now();
+  calls::Prompt prompt = TRY(await_prompt());
+  if (update.wish() == calls::Update::INPUT ? prompt.input().empty()
+                                            : std::chrono::steady_clock::now() - asked > 100ms) {
+    // One ReadyForQuery may have been sent before the delay.
+    answers_in_doubt_ = 2;
+  }
+  return prompt;
 }
 
 Result<> Mailbox::sleep(Duration time) {

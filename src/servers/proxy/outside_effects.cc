@@ -53,7 +53,6 @@ constexpr std::array harmless{"amvalidate",
                               "random*",
                               "set_config",
                               "setseed",
-                              "setval",
                               "timeofday",
                               "txid_status",
                               "uuidv?"};
@@ -75,6 +74,21 @@ constexpr const char* functions = R"sql(
       WHERE p.oid >= 16384 AND CASE lanname
         WHEN 'internal' THEN provolatile = 'v' AND prokind = 'f'
         WHEN 'c' THEN probin ~ 'tablefunc|pgrouting|pgxml' ELSE true END)sql";
+
+/// The names of the foreign tables, and of the relations through which one is used: its parents,
+/// and those whose rules or policies name it. A read may make the other server do anything.
+constexpr const char* foreign_relations = R"sql(
+    WITH RECURSIVE uses (used, id) AS (
+      SELECT inhrelid, inhparent FROM pg_catalog.pg_inherits
+      UNION ALL SELECT refobjid, ev_class FROM pg_catalog.pg_depend
+        JOIN pg_catalog.pg_rewrite AS r ON classid = r.tableoid AND objid = r.oid
+      UNION ALL SELECT refobjid, polrelid FROM pg_catalog.pg_depend
+        JOIN pg_catalog.pg_policy AS p ON classid = p.tableoid AND objid = p.oid),
+    far (id) AS (
+      SELECT ftrelid FROM pg_catalog.pg_foreign_table
+      UNION SELECT uses.id FROM far JOIN uses ON used = far.id)
+    SELECT relname FROM pg_catalog.pg_class JOIN far ON oid = id
+    WHERE EXISTS (SELECT FROM pg_catalog.pg_foreign_table))sql";
 
 /// Gives a row if some function can reach beyond the database, as those of dblink and PL/Python do.
 /// A handler is not called from SQL.
@@ -106,6 +120,7 @@ constexpr const char* rights = R"sql(
     WHERE pg_catalog.pg_has_role(id, r.oid, 'MEMBER') AND (
       rolsuper OR rolcreaterole OR rolreplication
       OR rolname IN ('pg_execute_server_program', 'pg_write_server_files', 'pg_signal_backend')
+      OR EXISTS (SELECT FROM pg_catalog.pg_foreign_table)
       OR EXISTS (
         SELECT FROM pg_catalog.pg_proc AS p
         WHERE p.oid = ANY ($2) AND pg_catalog.has_function_privilege(r.oid, p.oid, 'EXECUTE') AND (
@@ -142,18 +157,19 @@ struct Function {
 };
 
 bool leads_to(const std::set<std::string>& functions, const Traits& traits, bool has_rights) {
-  return traits.acts_outside || (traits.makes_sql && has_rights) ||
+  return traits.has(Deed::acts_outside) || (traits.has(Deed::makes_sql) && has_rights) ||
          std::ranges::any_of(traits.words,
                              [&](const auto& word) { return functions.contains(word); });
 }
 
-/// The functions that may act outside, and those that name one.
+/// The functions and relations that may act outside, and the functions that name one.
 struct Reach {
-  Reach(const std::vector<Function>& all, bool has_rights) {
+  Reach(const std::vector<Function>& all, const Rows& foreign, bool has_rights) {
+    for (const Row& row : foreign) names.insert({row.at(0), outline_of(row.at(0))});
     for (bool has_grown = true; std::exchange(has_grown, false);) {
       for (const auto& [name, id, traits] : all) {
         if (names.contains(id) || !leads_to(names, traits, has_rights)) continue;
-        names.insert({name, id});
+        names.insert({name, outline_of(name), id});
         ids.push_back(id);
         has_grown = true;
       }
@@ -172,7 +188,8 @@ std::string array_of(const std::vector<std::string>& ids) {
 }  // namespace
 
 Result<OutsideEffects> OutsideEffects::read(Backend& backend) {
-  const std::vector<Rows> found = TRY(backend.run_all({{functions}, {unconfined_function}}));
+  const std::vector<Rows> found =
+      TRY(backend.run_all({{functions}, {unconfined_function}, {foreign_relations}}));
   std::vector<Function> all;
   std::vector<std::string> built_in;
   for (const Row& row : found[0]) {
@@ -183,16 +200,17 @@ Result<OutsideEffects> OutsideEffects::read(Backend& backend) {
       kind = std::ranges::any_of(interpreters, fits) ? "makes sql" : "acts";
     }
     if (kind == "acts") built_in.push_back(row.at(1));
-    all.push_back({row.at(0), row.at(1),
-                   kind == "text" ? traits_of_body(row.at(3))
-                                  : Traits{.makes_sql = true, .acts_outside = kind == "acts"}});
+    Traits traits = kind == "text" ? traits_of_body(row.at(3)) : Traits{};
+    traits.note(Deed::makes_sql, kind != "text");
+    traits.note(Deed::acts_outside, kind == "acts");
+    all.push_back({row.at(0), row.at(1), std::move(traits)});
   }
 
   OutsideEffects effects;
-  Reach reach(all, true);
+  Reach reach(all, found[2], true);
   effects.has_rights_ =
       !TRY(backend.run({rights, {array_of(reach.ids), array_of(built_in)}})).empty();
-  if (!effects.has_rights_) reach = Reach(all, false);
+  if (!effects.has_rights_) reach = Reach(all, found[2], false);
   effects.functions_ = std::move(reach.names);
   const std::string every_id = array_of(reach.ids);
   std::erase_if(reach.ids, [](const std::string& id) { return std::stoul(id) >= 16384; });

@@ -14,7 +14,7 @@ namespace perdure::servers::proxy {
 /// role could, so it counts unless that role can do nothing outside the database.
 class OutsideEffects {
  public:
-  /// From the catalog, as it is now.
+  /// From the catalog as it is now, within Backend::read_catalog.
   static Result<OutsideEffects> read(Backend& backend);
 
   [[nodiscard]] bool may_follow_from(const Traits& statement) const;
@@ -26,7 +26,7 @@ class OutsideEffects {
   bool has_rights_ = false;
   /// Something that no statement need name, such as a trigger, may lead there.
   bool is_everywhere_ = false;
-  /// The names and OIDs of the functions that may.
+  /// The names and OIDs of the functions that may, and the names of such relations.
   std::set<std::string> functions_;
   std::uint64_t digest_ = 0;
 };

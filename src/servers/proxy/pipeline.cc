@@ -48,6 +48,14 @@ void Pipeline::send(Message message, Change change, bool is_quiet) {
                    .is_quiet = is_quiet,
                    .undo = std::move(change),
                    .message = std::string(message.type() == request::parse ? message.whole : "")});
+  if (message.type() != request::parse) return;
+  send_own(frame(request::describe, 'S' + text(sent_.back().undo.name)), {});
+  sent_.back().describes_parse = true;
+}
+
+void Pipeline::send_own(std::string_view message, Change change) {
+  send({message}, std::move(change));
+  sent_.back().is_own = true;
 }
 
 void Pipeline::begin() {
@@ -76,6 +84,7 @@ Result<bool> Pipeline::collect(std::string* last_reply) {
         TRY(client_.tell(answer.whole));
       }
     }
+    if (sent_.front().describes_parse) prepared_.on_described(answer);
     if (type == reply::copy_in) TRY(copy_in());
     if (is_last_answer(sent_.front().type, type)) on_answered();
   }
@@ -103,7 +112,15 @@ Result<> Pipeline::on_error(Message error) {
   if (ends_with_ready(sent_.front().type)) return {};
   // PostgreSQL now skips all before the next Sync.
   if (sent_.back().type != request::sync) backend_.send(frame(request::sync));
-  for (Sent& skipped : sent_ | std::views::reverse) apply(skipped.undo);
+  for (Sent& skipped : sent_ | std::views::reverse) {
+    apply(skipped.undo);
+    if (skipped.is_own && skipped.type == request::parse) backend_.forget_commands();
+  }
+  // Even a Parse that fails has dropped the unnamed statement.
+  if (const Sent& failed = sent_.front(); !failed.message.empty() && failed.undo.name.empty()) {
+    prepared_.plans().erase("");
+    prepared_.note("", {});
+  }
   sent_.assign(1, {request::sync});
   return {};
 }

@@ -26,6 +26,8 @@ class Pipeline {
   /// If `is_quiet`, its notices are dropped.
   void send(Message message, Change change, bool is_quiet = false);
   void send(Message message) { send(message, {}); }
+  /// The client is told only an error.
+  void send_own(std::string_view message, Change change);
   /// Begins a transaction block, and tells the client nothing. If that fails, so does what follows.
   void begin();
   [[nodiscard]] std::size_t size() const { return sent_.size(); }
@@ -44,6 +46,8 @@ class Pipeline {
     Change undo;
     /// If it is a Parse.
     std::string message;
+    /// It is the proxy's own Describe of the Parse before it.
+    bool describes_parse = false;
   };
 
   Result<Message> next_answer();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <set>
@@ -25,18 +26,31 @@ using PlanRef = std::shared_ptr<const Plan>;
 /// By name. A missing one is null.
 using Plans = std::map<std::string, PlanRef>;
 
-Result<std::vector<Statement>> split_for(const Backend& backend, std::string_view sql);
+/// The settings by which PostgreSQL reads a statement's text and constants. It reports each change.
+inline constexpr std::array reading_settings{"client_encoding", "standard_conforming_strings",
+                                             "DateStyle", "IntervalStyle", "TimeZone"};
+
+[[nodiscard]] Dialect dialect_of(const Backend::Parameters& parameters);
 /// For the text of a Parse.
-Result<PlanRef> make_plan(const Backend& backend, std::string_view sql);
+Result<PlanRef> make_plan(std::string_view sql, const Dialect& dialect);
 
 /// The notes of a session's prepared statements. No rollback undoes one. So a redo starts from
 /// those of the baseline, and a transaction that is given up keeps those that it has made since.
+///
+/// The client goes on using each with the types that it had at first. So one that a new backend
+/// cannot prepare just as it was gets a stand-in, which holds its name, and is tried again at each
+/// use.
 class Prepared {
  public:
   Prepared(Backend& backend, Client& client) : backend_(backend), client_(client) {}
 
   /// Gives a new backend those of the baseline.
   Result<> restore();
+  [[nodiscard]] bool has_stand_in(const std::string& name) const {
+    return stood_in_.contains(name);
+  }
+  /// Replaces the stand-in. If that is `rejected`, the error is that of the statement's use.
+  Result<> try_again(const std::string& name);
   /// Takes the changes that an earlier session had made since the baseline for its own.
   void adopt_changes();
   /// At a new baseline.
@@ -44,8 +58,14 @@ class Prepared {
 
   /// PostgreSQL has done it. `message` is the Parse, or empty for a Close.
   void note(const std::string& name, std::string_view message);
-  /// The same for any statement. `sql` is its text.
-  void on_done(const Statement& statement, std::string_view sql);
+  /// Takes each answer to a Describe of the statement that was noted last.
+  void on_described(Message answer);
+  /// As `note`, for any statement, with nothing else under way. `sql` is its text.
+  Result<> on_done(const Statement& statement, std::string_view sql);
+
+  /// By PostgreSQL's own judgement. It gives an ErrorResponse or nothing, and runs none of the
+  /// text.
+  Result<std::string> find_syntax_error(std::string_view sql);
 
   /// Each is here from when its Parse is sent.
   [[nodiscard]] Plans& plans() { return plans_; }
@@ -54,6 +74,9 @@ class Prepared {
 
  private:
   [[nodiscard]] std::vector<std::string> names_under(char prefix) const;
+  /// Reads up to a ReadyForQuery.
+  Result<Description> await_description();
+  void note_description(Description description);
 
   Backend& backend_;
   Client& client_;
@@ -61,6 +84,10 @@ class Prepared {
   /// By this session, since the baseline.
   std::set<std::string> changed_;
   std::set<std::string> from_sql_;
+  std::set<std::string> stood_in_;
+  /// The name and message of the latest `note`, and what is known so far of that statement.
+  std::pair<std::string, std::string> latest_;
+  Description described_;
 };
 
 }  // namespace perdure::servers::proxy

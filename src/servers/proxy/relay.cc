@@ -17,6 +17,27 @@ std::string lost_transaction() {
                     "The transaction might succeed if retried.");
 }
 
+/// What PostgreSQL says to a COMMIT or ROLLBACK outside a block, which the wrapper hides from it.
+std::string no_transaction_warning() {
+  std::string warning = make_error(sqlstate::no_transaction, "there is no transaction in progress");
+  warning[0] = reply::notice;
+  return with_field(with_field(warning, Field::shown_severity, "WARNING"), Field::severity,
+                    "WARNING");
+}
+
+std::string outside_block(const Statement& statement) {
+  const auto says = [&](const char* word) { return statement.traits.words.contains(word); };
+  const char* command = "SAVEPOINT";
+  if (says("release")) command = "RELEASE SAVEPOINT";
+  if (says("rollback")) command = "ROLLBACK TO SAVEPOINT";
+  if (statement.kind == Kind::commit) command = "COMMIT AND CHAIN";
+  if (statement.kind == Kind::rollback) command = "ROLLBACK AND CHAIN";
+  if (statement.kind == Kind::needs_block)
+    command = says("declare") ? "DECLARE CURSOR" : "LOCK TABLE";
+  return make_error(sqlstate::no_transaction,
+                    fmt::format("{} can only be used in transaction blocks", command));
+}
+
 std::string completion(std::string_view tag) { return frame(reply::command_complete, text(tag)); }
 
 /// PostgreSQL knows more, such as the portal of a DECLARE, and those are ordinary.
@@ -38,6 +59,18 @@ Traits with_parameters(Traits traits, Fields bind) {
   return traits;
 }
 
+bool goes_on_after_commit(const std::vector<Statement>& parts) {
+  return std::ranges::count(parts.begin(), parts.end() - 1, Kind::commit, &Statement::kind) > 0;
+}
+
+bool may_change_reading(const Scopes& changes) {
+  return !changes.empty() && (changes.contains(any_setting) ||
+                              std::ranges::any_of(reading_settings, [&](std::string name) {
+                                boost::to_lower(name);
+                                return changes.contains(name);
+                              }));
+}
+
 }  // namespace
 
 Relay::Relay(Backend& backend, Client& client, Keeper& keeper)
@@ -50,14 +83,32 @@ Result<> Relay::serve() {
   TRY(client_.mark().cannot_redo() ? give_up_transaction() : go_on_from_baseline());
   while (true) {
     if (!client_.has_message() || pipeline_.size() >= unanswered_max) TRY(collect());
+    TRY(check_redo());
     TRY(handle(TRY(client_.read())));
   }
+}
+
+Result<> Relay::check_redo() {
+  if (!must_check_redo_ || client_.is_redoing()) return {};
+  TRY(collect());
+  // A failed one is checked if a savepoint saves it.
+  if (status() == Status::failed) return {};
+  must_check_redo_ = false;
+  const Result<> checked = status() == Status::idle ? Result<>{} : keeper_.check_redo();
+  return !checked && checked.error().code == rejected ? client_.diverge() : checked;
+}
+
+// An error undoes the modes that a BEGIN has set, but not those that a chain has passed on.
+Result<> Relay::begin_like(const std::string& begin) {
+  TRY(backend_.run_all({{begin}, {"COMMIT AND CHAIN"}}));
+  client_.place().set_begin(begin);
+  return {};
 }
 
 Result<> Relay::go_on_from_baseline() {
   const Baseline baseline = client_.mark().baseline();
   parts_done_ = baseline.parts_done();
-  if (!baseline.begin().empty()) TRY(backend_.run({baseline.begin()}));
+  if (!baseline.begin().empty()) TRY(begin_like(baseline.begin()));
   note_status();
   return baseline.owes_ready() ? say_ready() : Result<>{};
 }
@@ -65,11 +116,10 @@ Result<> Relay::go_on_from_baseline() {
 Result<> Relay::give_up_transaction() {
   const Mark::Phase phase = client_.place().phase();
   if (client_.place().is_in_block()) {
-    TRY(backend_.run({"BEGIN"}));
-    TRY(fail_transaction());
-    // Any error that it has had may be one that it means to undo with a savepoint.
-    owes_failure_ = phase == Mark::BETWEEN_REQUESTS || phase == Mark::SKIPPING;
-    has_lost_savepoints_ = true;
+    const std::string begin = client_.place().begin();
+    TRY(begin_like(begin.empty() ? "BEGIN" : begin));
+    if (phase != Mark::BETWEEN_REQUESTS) TRY(fail_transaction());
+    is_lost_ = true;
   }
   if (phase == Mark::AWAITS_READY || phase == Mark::EXTENDED) {
     TRY(client_.tell_error(lost_transaction()));
@@ -83,6 +133,7 @@ Result<> Relay::handle(Message message) {
     TRY(collect());
     return fail(fatal);
   }
+  must_check_redo_ |= type == request::flush && client_.is_redoing();
   if (type == request::sync) return on_sync(message);
   // All is passed on whenever the input runs out, so a Flush needs nothing. The others are left
   // over from a COPY that has failed.
@@ -97,16 +148,10 @@ Result<> Relay::handle(Message message) {
   if (type == request::parse) return on_parse(message);
   if (type == request::bind) return on_bind(message);
   if (type == request::execute) return on_execute(message);
-  if (type == request::describe) {
-    pipeline_.send(message);
-  } else if (Fields fields(message.body()); type == request::close) {
-    Plans& table = fields.bytes(1) == "S" ? keeper_.prepared().plans() : portals_;
-    pipeline_.send(message, {&table, std::string(fields.name())});
-  } else {
-    return end_with(make_error(sqlstate::protocol_violation,
-                               fmt::format("invalid frontend message type {}", int{type})));
-  }
-  return {};
+  if (type == request::describe) return on_describe(message);
+  if (type == request::close) return on_close(message);
+  return end_with(make_error(sqlstate::protocol_violation,
+                             fmt::format("invalid frontend message type {}", int{type})));
 }
 
 Result<> Relay::on_query(Message message) {
@@ -114,23 +159,27 @@ Result<> Relay::on_query(Message message) {
   client_.place().set_phase(Mark::AWAITS_READY);
   if (message.type() == request::function_call) {
     const auto function = static_cast<std::uint32_t>(Fields(message.body()).int32());
-    TRY(run_part({.traits = {.words = {std::to_string(function)}}}, message, {}, here(true)));
+    Statement call{.traits = {.words = {std::to_string(function)}}};
+    call.traits.note(Deed::takes_snapshot);
+    TRY(run_part(call, message, {}, here(true)));
     return say_ready();
   }
   const std::uint64_t start = client_.place().offset() - message.whole.size();
   const std::string sql(Fields(message.body()).text());
-  const Result<std::vector<Statement>> parts = split_for(backend_, sql);
+  // PostgreSQL drops it at a Query, and may never see this one.
+  if (Plans& plans = keeper_.prepared().plans(); plans.contains("")) {
+    pipeline_.send_own(frame(request::close, 'S' + text("")), {&plans});
+    pipeline_.send({frame(request::sync)});
+    TRY(collect());
+  }
+  const Dialect dialect = dialect_of(backend_.parameters());
+  const Result<std::vector<Statement>> parts = split(sql, dialect);
   if (!parts) {
     TRY(refuse(make_error(sqlstate::syntax_error, parts.error().message)));
     return say_ready();
   }
-  if (std::ranges::count(parts->begin(), parts->end() - 1, Kind::commit, &Statement::kind) > 0) {
-    if (std::ranges::count(*parts, Kind::copy_in, &Statement::kind) > 0) {
-      TRY(refuse(make_refusal("COPY FROM STDIN in a query string that goes on after a COMMIT")));
-      return say_ready();
-    }
-    client_.pin(start);
-  }
+  if (!TRY(check_string(sql, *parts))) return say_ready();
+  if (goes_on_after_commit(*parts)) client_.pin(start);
 
   const std::uint32_t first = std::exchange(parts_done_, 0);
   for (std::uint32_t index = 0; index < parts->size(); ++index) {
@@ -143,15 +192,37 @@ Result<> Relay::on_query(Message message) {
       next.set_owes_ready(false);
     }
     TRY(keeper_.check_can_go_on());
+    // PostgreSQL would have read the whole string by now.
+    if (!dialect.reads_as(dialect_of(backend_.parameters()),
+                          std::string_view(sql).substr(part.begin))) {
+      TRY(refuse(make_error(sqlstate::not_supported,
+                            "Perdure runs this query string in parts, so it must not change the "
+                            "client_encoding or standard_conforming_strings by which it is read",
+                            "Send the SET by itself.")));
+      break;
+    }
     if (index >= first && !TRY(run_part(part, {frame(request::query, text(own))}, own, next)))
       break;
-    // All but UTF-8's continuation bytes.
-    characters_before_ +=
-        std::ranges::count_if(own, [](char byte) { return (byte & 0xc0) != 0x80; });
+    characters_before_ += dialect.count_characters(own);
   }
   characters_before_ = 0;
   client_.pin(std::nullopt);
   return say_ready();
+}
+
+// PostgreSQL runs nothing of a string with any syntax error, and never sees a COMMIT's own text.
+Result<bool> Relay::check_string(const std::string& sql, const std::vector<Statement>& parts) {
+  if (goes_on_after_commit(parts) &&
+      std::ranges::count(parts, Kind::copy_in, &Statement::kind) > 0) {
+    return refuse(make_refusal("COPY FROM STDIN in a query string that goes on after a COMMIT"));
+  }
+  if ((parts.size() == 1 && parts[0].kind != Kind::commit) ||
+      check_syntax(sql, dialect_of(backend_.parameters()))) {
+    return true;
+  }
+  // A later version of PostgreSQL accepts more.
+  const std::string error = TRY(keeper_.prepared().find_syntax_error(sql));
+  return error.empty() ? true : refuse(error);
 }
 
 // As in PostgreSQL, the last statement is complete only once its implicit transaction has
@@ -173,16 +244,15 @@ Result<bool> Relay::run(const Statement& statement, Message message, std::string
                         const Baseline& next, std::string* last_reply) {
   const Kind kind = statement.kind;
   if (is_wrapped_ && (kind == Kind::savepoint || statement.chains)) {
-    return refuse(make_error(sqlstate::no_transaction,
-                             fmt::format("{} can only be used in transaction blocks",
-                                         statement.chains ? "AND CHAIN" : "SAVEPOINT")));
+    return refuse(outside_block(statement));
   }
-  if (kind == Kind::commit && status() == Status::in_block) {
-    return commit(completion("COMMIT"), next, statement.chains);
-  }
-  if (kind == Kind::commit && owes_failure_) {
+  if (kind == Kind::commit && is_lost_) {
     TRY(roll_back());
     return refuse(lost_transaction());
+  }
+  if (statement.ends_transaction() && is_wrapped_) TRY(client_.tell(no_transaction_warning()));
+  if (kind == Kind::commit && status() == Status::in_block) {
+    return commit(completion("COMMIT"), next, statement.chains);
   }
   // A BEGIN takes the wrapper over, and PostgreSQL would warn of that.
   pipeline_.send(message, {}, kind == Kind::begin && is_wrapped_);
@@ -194,22 +264,65 @@ Result<bool> Relay::run(const Statement& statement, Message message, std::string
     return fail(EIO, "a statement has ended its transaction, which Perdure did not foresee");
   }
   if (kind == Kind::begin || statement.ends_transaction()) is_wrapped_ = false;
+  if (statement.ends_transaction()) {
+    is_lost_ = false;
+    portals_.clear();
+  }
   note_status();
-  keeper_.prepared().on_done(statement, sql);
+  TRY(keeper_.prepared().on_done(statement, sql));
   return true;
 }
 
 Result<bool> Relay::admit(const Statement& statement, Traits traits) {
+  if (is_lost_ && status() == Status::in_block && statement.kind != Kind::savepoint &&
+      !statement.ends_transaction()) {
+    return refuse(lost_transaction());
+  }
+  if (!TRY(check_name(statement.name))) return false;
+  if (traits.words.contains("execute")) {
+    std::set<std::string> names = traits.words;
+    if (statement.kind == Kind::execute) names = {statement.name};
+    for (const std::string& name : names) {
+      if (!TRY(before_use(name))) return false;
+    }
+  }
+  // A Sync would drop any portal.
+  if (statement.kind == Kind::begin && status() == Status::idle && portals_.empty()) {
+    if (!TRY(collect())) return false;
+    const Result<> noted = keeper_.before_block();
+    if (!noted)
+      return noted.error().code == rejected ? refuse(noted.error().message)
+                                            : std::unexpected(noted.error());
+  }
+  has_new_modes_ |= statement.chains || traits.has(Deed::sets_modes);
   if (statement.kind == Kind::execute) {
     const PlanRef target = plan_in(keeper_.prepared().plans(), statement.name);
     traits.add(target->statement.traits);
     if (target->statement.kind != Kind::ordinary) traits.refusal = "EXECUTE of a utility statement";
   }
-  const std::string error = keeper_.admit(traits);
+  const std::string error = TRY(keeper_.admit(traits));
   if (!error.empty()) return refuse(error);
   if (statement.kind > Kind::needs_block || !keeper_.must_forbid_redo()) return true;
   if (!TRY(collect())) return false;
   return TRY(keeper_.forbid_redo()) ? true : refuse(lost_transaction());
+}
+
+Result<bool> Relay::check_name(std::string_view name) {
+  if (!name.starts_with(own_name)) return true;
+  return refuse(
+      make_error(sqlstate::reserved_name,
+                 fmt::format("names that start with \"{}\" are Perdure's own", own_name)));
+}
+
+Result<bool> Relay::before_use(const std::string& statement) {
+  Prepared& prepared = keeper_.prepared();
+  // A Close or a Parse of it may be under way.
+  if (prepared.has_stand_in(statement) && !TRY(collect())) return false;
+  const Result<> tried =
+      prepared.has_stand_in(statement) ? prepared.try_again(statement) : Result<>{};
+  if (tried) return true;
+  return tried.error().code == rejected ? refuse(reword(tried.error().message))
+                                        : std::unexpected(tried.error());
 }
 
 void Relay::wrap() {
@@ -219,6 +332,7 @@ void Relay::wrap() {
 }
 
 Result<bool> Relay::commit(std::string reply, const Baseline& next, bool chains) {
+  TRY(check_redo());
   client_.place().set_is_in_block(false);
   Mark::Commit commit;
   commit.set_reply(std::move(reply));
@@ -227,7 +341,7 @@ Result<bool> Relay::commit(std::string reply, const Baseline& next, bool chains)
   if (!committed && committed.error().code != rejected) return std::unexpected(committed.error());
   if (!committed) TRY(client_.tell_error(committed.error().message));
   TRY(roll_back());
-  if (committed && chains) TRY(backend_.run({client_.mark().baseline().begin()}));
+  if (committed && chains) TRY(begin_like(client_.mark().baseline().begin()));
   note_status();
   return committed.has_value();
 }
@@ -248,7 +362,8 @@ Result<bool> Relay::refuse(const std::string& error) {
 Result<> Relay::on_parse(Message message) {
   Fields fields(message.body());
   const std::string name(fields.name());
-  const Result<PlanRef> plan = make_plan(backend_, fields.text());
+  if (!TRY(check_name(name))) return {};
+  const Result<PlanRef> plan = make_plan(fields.text(), dialect_of(backend_.parameters()));
   if (!plan) {
     TRY(refuse(make_error(sqlstate::syntax_error, plan.error().message)));
   } else if (!name.empty() && client_.note_bytes() + message.whole.size() > prepared_bytes_max) {
@@ -265,7 +380,9 @@ Result<> Relay::on_parse(Message message) {
 Result<> Relay::on_bind(Message message) {
   Fields fields(message.body());
   const std::string portal(fields.name());
-  const PlanRef plan = plan_in(keeper_.prepared().plans(), fields.name());
+  const std::string name(fields.name());
+  if (!TRY(check_name(portal)) || !TRY(check_name(name)) || !TRY(before_use(name))) return {};
+  const PlanRef plan = plan_in(keeper_.prepared().plans(), name);
   const Statement& statement = plan->statement;
   if (!TRY(admit(statement, with_parameters(statement.traits, fields)))) return {};
   if (statement.needs_wrapper()) wrap();
@@ -273,12 +390,41 @@ Result<> Relay::on_bind(Message message) {
   return {};
 }
 
-Result<> Relay::on_execute(Message message) {
-  const PlanRef plan = plan_in(portals_, Fields(message.body()).name());
-  if (plan->statement.kind == Kind::ordinary) {
+Result<> Relay::on_describe(Message message) {
+  Fields fields(message.body());
+  if (fields.bytes(1) != "S" || TRY(before_use(std::string(fields.name()))))
     pipeline_.send(message);
-  } else if (TRY(collect())) {
-    TRY(run(plan->statement, message, plan->text, here(false), nullptr));
+  return {};
+}
+
+Result<> Relay::on_close(Message message) {
+  Fields fields(message.body());
+  Plans& table = fields.bytes(1) == "S" ? keeper_.prepared().plans() : portals_;
+  const std::string name(fields.name());
+  if (TRY(check_name(name))) pipeline_.send(message, {&table, name});
+  return {};
+}
+
+Result<> Relay::on_execute(Message message) {
+  const std::string_view portal = Fields(message.body()).name();
+  const PlanRef plan = plan_in(portals_, portal);
+  const Statement& statement = plan->statement;
+  if (statement.kind == Kind::ordinary) {
+    pipeline_.send(message);
+    if (!may_change_reading(statement.traits.settings)) return {};
+    // PostgreSQL reports the change only at a Sync, which ends no block.
+    pipeline_.send({frame(request::sync)});
+    TRY(collect());
+    return {};
+  }
+  // A Query or a rollback to a savepoint may have dropped the portal.
+  if (!statement.needs_wrapper())
+    pipeline_.send_own(frame(request::describe, 'P' + text(portal)), {});
+  if (!TRY(collect())) return {};
+  if (statement.kind == Kind::needs_block && is_wrapped_) {
+    TRY(refuse(outside_block(statement)));
+  } else {
+    TRY(run(statement, message, plan->text, here(false), nullptr));
   }
   return {};
 }
@@ -296,6 +442,10 @@ Result<> Relay::say_ready() {
     const std::string error = TRY(keeper_.check_leftovers());
     if (!error.empty() && !client_.has_just_failed()) TRY(client_.tell_error(error));
   }
+  if (status() == Status::in_block && std::exchange(has_new_modes_, false)) {
+    client_.place().set_begin(TRY(read_begin(backend_)));
+  }
+  must_check_redo_ |= !is_idle && client_.is_redoing();
   // A rebuild may have reached another version of PostgreSQL, so it tells them all again.
   if (!client_.is_redoing() && told_parameters_ != backend_.parameters()) {
     for (const auto& [name, value] : backend_.parameters()) {
@@ -326,15 +476,14 @@ Result<> Relay::fail_transaction() {
 Result<> Relay::roll_back() {
   if (backend_.status() != Status::idle || !backend_.is_ready()) TRY(backend_.run({"ROLLBACK"}));
   is_wrapped_ = false;
+  portals_.clear();
   note_status();
   return {};
 }
 
 std::string Relay::reword(std::string_view error) {
   const std::string_view code = field_of(error, Field::code);
-  if (std::exchange(owes_failure_, false) || (has_lost_savepoints_ && code == "3B001")) {
-    return lost_transaction();
-  }
+  if (is_lost_ && code != sqlstate::in_failed_transaction) return lost_transaction();
   if (is_wrapped_ && code == "2D000")
     return make_refusal("COMMIT or ROLLBACK in a procedure or a DO block");
   if (is_wrapped_ && field_of(error, Field::routine) == "PreventInTransactionBlock") {
@@ -359,7 +508,9 @@ Status Relay::status() const { return is_wrapped_ ? Status::in_block : backend_.
 
 void Relay::note_status() {
   client_.place().set_is_in_block(!is_wrapped_ && status() != Status::idle);
-  if (status() != Status::failed) owes_failure_ = has_lost_savepoints_ = false;
+  if (status() != Status::idle) return;
+  is_lost_ = false;
+  client_.place().clear_begin();
 }
 
 }  // namespace perdure::servers::proxy

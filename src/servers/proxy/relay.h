@@ -17,15 +17,20 @@ class Relay {
  private:
   Result<> give_up_transaction();
   Result<> go_on_from_baseline();
+  Result<> begin_like(const std::string& begin);
+  Result<> check_redo();
   Result<> handle(Message message);
 
   Result<> on_query(Message message);
   /// These give false if the client has been told an error. `next` is the baseline after a commit.
+  Result<bool> check_string(const std::string& sql, const std::vector<Statement>& parts);
   Result<bool> run_part(const Statement& statement, Message message, std::string_view sql,
                         const Baseline& next);
   Result<bool> run(const Statement& statement, Message message, std::string_view sql,
                    const Baseline& next, std::string* last_reply);
   Result<bool> admit(const Statement& statement, Traits traits);
+  Result<bool> check_name(std::string_view name);
+  Result<bool> before_use(const std::string& statement);
   Result<bool> commit(std::string reply, const Baseline& next, bool chains = false);
   Result<bool> collect(std::string* last_reply = nullptr);
   /// Fails the statement, and with it the transaction.
@@ -33,6 +38,8 @@ class Relay {
 
   Result<> on_parse(Message message);
   Result<> on_bind(Message message);
+  Result<> on_describe(Message message);
+  Result<> on_close(Message message);
   Result<> on_execute(Message message);
   Result<> on_sync(Message message);
   Result<> say_ready();
@@ -52,9 +59,13 @@ class Relay {
   Pipeline pipeline_;
   Plans portals_;
   bool is_wrapped_ = false;
-  /// The open transaction could not be redone; and the client has yet to hear that.
-  bool has_lost_savepoints_ = false;
-  bool owes_failure_ = false;
+  /// The open transaction could not be redone. An empty one stands for it, in which all but
+  /// SAVEPOINT and ROLLBACK fails. Drivers do not allow for a SAVEPOINT that fails.
+  bool is_lost_ = false;
+  /// The redo has passed a point at which the client had results of its open transaction.
+  bool must_check_redo_ = false;
+  /// `Place.begin` may be out of date.
+  bool has_new_modes_ = false;
   /// Of the Query that is running: the parts to pass over, and the characters before this one.
   std::uint32_t parts_done_ = 0;
   std::size_t characters_before_ = 0;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/formats.h"
+#include "servers/proxy/defaults.h"
 #include "servers/proxy/login.h"
 #include "servers/proxy/relay.h"
 
@@ -20,7 +21,7 @@ class Session {
         client_(mailbox, std::move(first)) {}
 
   void run() {
-    const Error ending = serve().error();
+    const Error ending = serve_safely().error();
     if (ending.code == broken) {
       drop_backend();
       if (is_rebuilt_) std::ignore = client_.note_break();
@@ -31,6 +32,15 @@ class Session {
   }
 
  private:
+  /// A client's functions can replace the proxy's own statements, whose rows may then be short.
+  Result<> serve_safely() {
+    try {
+      return serve();
+    } catch (const std::logic_error& error) {
+      return fail(EIO, "PostgreSQL gave Perdure an unexpected answer: {}", error.what());
+    }
+  }
+
   Result<> serve() {
     const bool is_new = client_.note(login_note).empty();
     if (!is_new) login_.ParseFromString(client_.note(login_note));
@@ -38,8 +48,11 @@ class Session {
     const Hold enrolment = upstream_.enrol(login_.cancel_key(), mailbox_);
     if (!is_new) TRY(log_in_again());
 
-    record_ = TRY(CommitRecord::open(*backend_, login_.session(), process_));
-    Keeper keeper(*backend_, client_, *record_);
+    TRY(keep_defaults());
+    History history(*backend_, client_);
+    TRY(history.check());
+    TRY(open_record());
+    Keeper keeper(*backend_, client_, *record_, history, !login_.password().empty());
     if (is_new) TRY(welcome());
     TRY(keeper.rebuild(mailbox_));
     if (client_.mark().breaks() >= tries_max) {
@@ -79,6 +92,22 @@ class Session {
     return {};
   }
 
+  Result<> keep_defaults() {
+    const std::string lacking = TRY(compare_defaults(*backend_, client_));
+    if (lacking.empty()) return {};
+    // Where both give a setting, the client's own is the later, and holds.
+    Login login = login_;
+    login.mutable_parameters()->insert(0, lacking);
+    drop_backend();
+    backend_ = TRY(upstream_.connect(login, mailbox_));
+    return {};
+  }
+
+  Result<> open_record() {
+    record_ = TRY(CommitRecord::open(*backend_, login_.session(), process_, upstream_));
+    return {};
+  }
+
   void hang_up(const Error& cause) {
     if (!cause.message.empty()) {
       const bool is_encoded = cause.code == fatal || cause.code == rejected;
@@ -99,11 +128,13 @@ class Session {
   /// A row that stays does no harm.
   Result<> erase_record() {
     if (client_.mark().commits() == 0 && !client_.mark().has_commit()) return {};
+    const std::string& site = client_.mark().backend().site();
+    if (!site.empty() && site != upstream_.site) return {};
     if (backend_ && !backend_->is_ready()) drop_backend();
     mailbox_.go_on();
     if (!record_) {
       backend_ = TRY(upstream_.try_to_connect(login_, mailbox_));
-      record_ = TRY(CommitRecord::open(*backend_, login_.session(), process_));
+      TRY(open_record());
     }
     return record_->erase();
   }

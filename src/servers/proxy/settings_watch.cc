@@ -4,10 +4,13 @@
 
 #include <algorithm>
 
+#include "servers/proxy/defaults.h"
+
 namespace perdure::servers::proxy {
 namespace {
 
 constexpr const char* settings_note = "settings";
+constexpr const char* known_note = "known";
 constexpr std::size_t custom_name_bytes_max = 256;
 
 /// The transaction's own are in pg_settings too.
@@ -23,13 +26,20 @@ bool is_custom(const std::string& name) {
 }
 
 /// The other values are in the client's encoding, and a role may lack the right to set them.
-int turn_of(const Settings::Setting& setting) {
-  if (setting.name() == "client_encoding") return 0;
-  if (setting.name() == "session_authorization") return 2;
-  return setting.name() == "role" ? 3 : 1;
+int turn_of(const std::pair<std::string, std::string>& setting) {
+  if (setting.first == "client_encoding") return 0;
+  if (setting.first == "session_authorization") return 2;
+  return setting.first == "role" ? 3 : 1;
 }
 
-Settings encode(const std::map<std::string, std::string>& values) {
+int scope_in(const Scopes& scopes, const std::string& name) {
+  const auto at = [&](const std::string& key) { return scopes.contains(key) ? scopes.at(key) : 0; };
+  return at(name) | at(any_setting);
+}
+
+}  // namespace
+
+Settings encode(const SettingValues& values) {
   Settings settings;
   for (const auto& [name, value] : values) {
     Settings::Setting& one = *settings.add_all();
@@ -39,12 +49,13 @@ Settings encode(const std::map<std::string, std::string>& values) {
   return settings;
 }
 
-int scope_in(const Scopes& scopes, const std::string& name) {
-  const auto at = [&](const std::string& key) { return scopes.contains(key) ? scopes.at(key) : 0; };
-  return at(name) | at(any_setting);
+SettingValues decode(const std::string& note) {
+  Settings settings;
+  settings.ParseFromString(note);
+  SettingValues values;
+  for (const Settings::Setting& one : settings.all()) values[one.name()] = one.value();
+  return values;
 }
-
-}  // namespace
 
 void note_settings(Client& client, const Settings& settings) {
   client.set_note(settings_note, settings.SerializeAsString());
@@ -63,17 +74,28 @@ Result<> SettingsWatch::restore() {
   watched_.insert({"role", "session_authorization"});
   for (const auto& [name, scope] : by_functions_) watch(name);
 
-  Settings noted;
-  noted.ParseFromString(client_.note(settings_note));
-  std::vector<Settings::Setting> all(noted.all().begin(), noted.all().end());
+  known_ = decode(client_.note(known_note));
+  Mark& mark = client_.mark();
+  mark.set_may_have_lost_settings(mark.may_have_unseen_settings());
+
+  const Values noted = decode(client_.note(settings_note));
+  std::vector<std::pair<std::string, std::string>> all(noted.begin(), noted.end());
   std::ranges::stable_sort(all, {}, turn_of);
-  std::vector<Command> commands;
-  for (const Settings::Setting& one : all) {
-    watch(one.name());
-    commands.push_back({"SELECT pg_catalog.set_config($1, $2, false)", {one.name(), one.value()}});
+  // The session's role may have a right that the login's lacks.
+  Values refused;
+  for (const auto& [name, value] : all) {
+    watch(name);
+    const Result<> done = set(name, value);
+    if (!done && done.error().code != rejected) return done;
+    if (!done) refused[name] = value;
   }
-  commands.push_back(probe());
-  return settle(TRY(backend_.run_all(commands)).back());
+  for (const auto& [name, value] : refused) TRY(set(name, value));
+  return settle(TRY(backend_.run(probe())));
+}
+
+Result<> SettingsWatch::set(const std::string& name, const std::string& value) {
+  TRY(backend_.run({"SELECT pg_catalog.set_config($1, $2, false)", {name, value}}));
+  return {};
 }
 
 void SettingsWatch::watch(const std::string& name) {
@@ -94,16 +116,69 @@ bool SettingsWatch::expect(const Scopes& changes) {
   return true;
 }
 
-void SettingsWatch::learn(Scopes changes) {
-  by_functions_ = std::move(changes);
+void SettingsWatch::learn(Traits code) {
+  by_functions_ = std::move(code.settings);
+  read_by_code_ = std::move(code.settings_read);
   for (const auto& [name, scope] : by_functions_) watch(name);
+}
+
+Result<> SettingsWatch::check_reads(const std::set<std::string>& names) const {
+  if (!client_.mark().may_have_lost_settings()) return {};
+  for (const std::string& name : names) {
+    if (known_.contains(name) || scope_in(expected_, name) != 0) continue;
+    return fail(
+        EIO,
+        "Perdure has rebuilt this session, and cannot tell whether SQL that was made at run "
+        "time had set {}",
+        name == any_setting ? "a setting that is now read by a computed name" : name);
+  }
+  return {};
+}
+
+Result<> SettingsWatch::watch_reads(const Traits& called) {
+  Mark& mark = client_.mark();
+  if (called.has(Deed::makes_sql)) mark.set_may_have_unseen_settings(true);
+  if (!mark.may_have_unseen_settings()) return {};
+  for (const auto* names : {&called.settings_read, &std::as_const(read_by_code_)}) {
+    for (const std::string& name : *names) {
+      if (!is_custom(name) || watched_.contains(name) ||
+          reads_watched_.size() >= watched_settings_max / 2 ||
+          !reads_watched_.insert(name).second) {
+        continue;
+      }
+      // An extension's may be for superusers only, and would then fail each probe.
+      const auto found = backend_.read_catalog({Command{
+          "SELECT current_setting($1, true) WHERE $1 NOT IN (SELECT lower(name) FROM pg_settings)",
+          {name}}});
+      if (!found && found.error().code != rejected) return std::unexpected(found.error());
+      if (found && !found->front().empty()) {
+        watch(name);
+      } else {
+        known_.try_emplace(name);
+        probe_sql_.clear();
+      }
+    }
+  }
+  return {};
+}
+
+// Once some may have been lost, it says nothing that one is not set.
+void SettingsWatch::note_known() {
+  for (const std::string& name : watched_) {
+    if (name.contains('.') &&
+        (values_.contains(name) || !client_.mark().may_have_lost_settings())) {
+      known_.try_emplace(name);
+    }
+  }
+  client_.set_note(known_note, encode(known_).SerializeAsString());
 }
 
 Command SettingsWatch::probe() {
   if (probe_sql_.empty()) {
     probe_sql_ = fmt::format(
         "SELECT ARRAY(SELECT "
-        "pg_catalog.current_setting(pg_catalog.unnest('{{{}}}'::pg_catalog.text[]), true))",
+        "pg_catalog.current_setting(pg_catalog.unnest('{{{}}}'::pg_catalog.text[]), true)), "
+        "extract(epoch FROM pg_catalog.pg_conf_load_time())",
         fmt::join(watched_, ","));
   }
   return {probe_sql_, {}, "settings"};
@@ -157,6 +232,9 @@ Result<> SettingsWatch::settle(const Rows& probed) {
   if (may_have_changed(probed)) {
     values_ = TRY(read());
     note_settings(client_, encode(values_));
+    note_known();
+    const bool has_reloaded = !probed_.empty() && probed_[0].at(1) != probed.at(0).at(1);
+    if (has_reloaded) TRY(refresh_defaults(backend_, client_));
     probed_ = probed;
   }
   expected_.clear();

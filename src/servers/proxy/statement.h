@@ -35,13 +35,27 @@ struct Statement {
   std::size_t end = 0;
   /// The prepared statement that it names. Empty for DEALLOCATE ALL.
   std::string name;
+  /// Of a PREPARE: where the prepared statement starts.
+  std::size_t body = 0;
   /// AND CHAIN.
   bool chains = false;
   Traits traits;
 };
 
-/// At least one, and together they cover the text. It fails on a syntax error that could make
-/// running them one by one differ from running the text whole.
-Result<std::vector<Statement>> split(std::string_view text, bool has_standard_strings = true);
+/// How PostgreSQL reads a client's text.
+struct Dialect {
+  [[nodiscard]] bool reads_as(const Dialect& other, std::string_view text) const;
+  [[nodiscard]] std::size_t count_characters(std::string_view text) const;
+
+  bool has_standard_strings = true;
+  std::string encoding = "UTF8";
+  /// The database has another encoding.
+  bool is_converted = false;
+};
+
+/// At least one, and together they cover the text. It fails if their ends cannot be found.
+Result<std::vector<Statement>> split(std::string_view text, const Dialect& dialect = {});
+/// By the parser of PostgreSQL 15.
+Result<> check_syntax(std::string_view text, const Dialect& dialect);
 
 }  // namespace perdure::servers::proxy

@@ -4,6 +4,7 @@
 #include <set>
 #include <span>
 #include <string>
+#include <utility>
 
 #include "servers/proxy/tokens.h"
 
@@ -15,27 +16,59 @@ enum Scope : std::uint8_t { local_scope = 1, session_scope = 2 };
 using Scopes = std::map<std::string, int>;
 inline constexpr const char* any_setting = "*";
 
+/// What some SQL may do.
+enum class Deed : std::uint8_t {
+  /// That is a change, though PostgreSQL gives it no transaction ID until the commit.
+  notifies,
+  /// It runs SQL that its text does not show, which may do anything.
+  makes_sql,
+  /// Not even that SQL's first word is shown.
+  runs_data,
+  /// It does what no rollback undoes, such as run a program.
+  acts_outside,
+  /// It changes what runs unseen: a function, a trigger, a view or their like.
+  defines_code,
+  /// It reads a table, other than the rows that it changes.
+  reads,
+  writes,
+  /// What it writes depends on what it reads, and the client is not shown that.
+  copies,
+  truncates,
+  locks_table,
+  locks_session,
+  unlocks_session,
+  /// It makes a temporary object, a held cursor or a prepared statement.
+  leaves_state,
+  takes_snapshot,
+  imports_snapshot,
+  /// The transaction's modes are its isolation level, READ ONLY and DEFERRABLE.
+  sets_modes,
+  sets_modes_after_query,
+};
+
 /// What a text of SQL shows of its effects on the session.
 struct Traits {
+  /// `other` runs after this, or inside it.
   void add(const Traits& other);
+  void note(Deed deed, bool holds = true) {
+    deeds |= (holds ? 1U : 0U) << std::to_underlying(deed);
+  }
+  [[nodiscard]] bool has(Deed deed) const { return (deeds >> std::to_underlying(deed) & 1) != 0; }
   /// It has none but its calls.
   [[nodiscard]] bool is_plain() const;
 
   /// Empty, or the name of something in it that cannot be rebuilt.
   std::string refusal;
-  /// That is a change, though PostgreSQL gives it no transaction ID until the commit.
-  bool notifies = false;
-  /// It runs SQL that its text does not show, which may do anything.
-  bool makes_sql = false;
-  /// It may do what no rollback undoes, such as run a program.
-  bool acts_outside = false;
-  /// It may change what runs unseen: a function, a trigger, a view or their like.
-  bool defines_code = false;
+  /// A bit for each Deed.
+  std::uint32_t deeds = 0;
   Scopes settings;
   /// For each set_config whose name is a parameter, by its number from 0.
   std::map<int, int> setting_parameters;
-  /// The functions that it may call, without their schemas.
+  /// The custom settings that it reads, or `any_setting`.
+  std::set<std::string> settings_read;
+  /// The functions that it may call, and the tables that it may write, without their schemas.
   std::set<std::string> calls;
+  std::set<std::string> tables_written;
   /// Every name in it. SQL can use a function with no brackets after it.
   std::set<std::string> words;
 };
@@ -54,5 +87,11 @@ struct Tokens {
 [[nodiscard]] Traits traits_of_statement(Tokens tokens);
 /// For a function or a DO block. It looks into strings too, which EXECUTE may run.
 [[nodiscard]] Traits traits_of_body(const std::string& body);
+
+[[nodiscard]] bool is_ascii(std::string_view text);
+/// What a name has in common with itself in any other encoding.
+[[nodiscard]] std::string outline_of(std::string_view name);
+/// For SQL that was not read in the client's encoding, so that such a name could not be sent back.
+void refuse_unspellable_settings(Traits& traits);
 
 }  // namespace perdure::servers::proxy

@@ -28,9 +28,11 @@ std::string escaped(std::string_view word) {
 Parameters::Values keywords_of(const Login& login) {
   Parameters::Values keywords{{"tcp_user_timeout", "30000"}};
   std::map<std::string, std::string> given = parameters_of(login);
-  // So that PostgreSQL lets go of a dead machine's locks.
+  // So that PostgreSQL lets go of a dead machine's locks, and a redo scans a large table in the
+  // same order.
   std::string options =
-      "-c tcp_keepalives_idle=10 -c tcp_keepalives_interval=5 -c tcp_keepalives_count=4 " +
+      "-c tcp_keepalives_idle=10 -c tcp_keepalives_interval=5 -c tcp_keepalives_count=4 "
+      "-c synchronize_seqscans=off " +
       given["options"];
   keywords["dbname"] = given["database"].empty() ? given["user"] : given["database"];
   for (const auto& [name, value] : given) {
@@ -43,6 +45,20 @@ Parameters::Values keywords_of(const Login& login) {
   keywords["options"] = options;
   if (!login.password().empty()) keywords["password"] = login.password();
   return keywords;
+}
+
+/// libpq keeps only the text of PostgreSQL's error.
+std::string_view code_of_refusal(std::string_view why) {
+  if (why.contains("password authentication failed")) return sqlstate::invalid_password;
+  if (why.contains("pg_hba.conf") || why.contains(":  role \"")) {
+    return sqlstate::invalid_authorization;
+  }
+  if (why.contains("too many c") || why.contains("connection slots")) {
+    return sqlstate::too_many_connections;
+  }
+  return why.contains(":  database \"") && why.contains("does not exist")
+             ? sqlstate::unknown_database
+             : sqlstate::connection_rejected;
 }
 
 }  // namespace
@@ -64,6 +80,11 @@ Result<std::unique_ptr<Backend>> Upstream::try_to_connect(const Login& login, Ma
   std::unique_ptr<PGconn, decltype(pq_.PQfinish)> connection(parameters->connect("primary"),
                                                              pq_.PQfinish);
   if (pq_.PQstatus(connection.get()) == CONNECTION_OK) {
+    if (login.session().empty() && parameters->lends_identity(connection.get())) {
+      return end_with(make_error(sqlstate::invalid_authorization,
+                                 "PostgreSQL asked for no password, and Perdure's proxy lends its "
+                                 "own user ID or certificate only to a role that its URL names"));
+    }
     return std::make_unique<Backend>(pq_, connection.release(), mailbox);
   }
   const auto why = [&] {
@@ -77,9 +98,7 @@ Result<std::unique_ptr<Backend>> Upstream::try_to_connect(const Login& login, Ma
   if (!parameters->is_up()) return away;
   connection.reset(parameters->connect("any"));
   if (pq_.PQstatus(connection.get()) == CONNECTION_OK || !parameters->is_up()) return away;
-  const bool is_password = why().contains("password authentication failed");
-  return end_with(
-      make_error(is_password ? sqlstate::invalid_password : sqlstate::connection_rejected, why()));
+  return end_with(make_error(code_of_refusal(why()), why()));
 }
 
 Result<std::unique_ptr<Backend>> Upstream::connect(const Login& login, Mailbox& mailbox) {
@@ -97,15 +116,17 @@ Result<std::unique_ptr<Backend>> Upstream::connect(const Login& login, Mailbox& 
     const Duration pause = back_off(waited, 20ms, 1s);
     refused = error.code == EAGAIN ? Duration{} : refused + pause;
     if (error.code != EAGAIN && (is_new || refused > refusal_patience)) return backend;
-    complain(error.code == fatal ? std::string(field_of(error.message, Field::message))
-                                 : error.message);
-    if (!counted) {
-      ++waiting;
-      counted = Hold([this] { --waiting; });
-    }
+    counted = note_wait(error.code == fatal ? std::string(field_of(error.message, Field::message))
+                                            : error.message);
     TRY(mailbox.sleep(pause));
     waited += pause;
   }
+}
+
+Hold Upstream::note_wait(const std::string& why) {
+  complain(why);
+  ++waiting;
+  return Hold([this] { --waiting; });
 }
 
 void Upstream::complain(const std::string& why) {

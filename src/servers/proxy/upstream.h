@@ -17,8 +17,9 @@ namespace perdure::servers::proxy {
 class Upstream {
  public:
   /// `url` is asked before each connection, so that PostgreSQL can move.
-  Upstream(const kit::postgres::Library& pq, std::function<Result<std::string>()> url)
-      : pq_(pq), url_(std::move(url)) {}
+  Upstream(const kit::postgres::Library& pq, std::function<Result<std::string>()> url,
+           std::string site)
+      : site(std::move(site)), pq_(pq), url_(std::move(url)) {}
 
   /// Waits for as long as PostgreSQL is away. ENOKEY if it asks a new session for a password, and
   /// that has none.
@@ -26,10 +27,15 @@ class Upstream {
   /// One try. EAGAIN if PostgreSQL is away.
   Result<std::unique_ptr<Backend>> try_to_connect(const Login& login, Mailbox& mailbox);
 
+  /// Logs why a session waits, and counts it while the result lasts.
+  [[nodiscard]] Hold note_wait(const std::string& why);
+
   /// While the result lasts, a CancelRequest with this key goes to that session.
   [[nodiscard]] Hold enrol(const std::string& cancel_key, Mailbox& mailbox);
   void cancel(const std::string& cancel_key);
 
+  /// The site's ID, as one word. A site that is restored from a backup has another.
+  const std::string site;
   std::atomic<std::int64_t> waiting = 0;
   std::atomic<std::uint64_t> rebuilds = 0;
   std::atomic<std::uint64_t> lost_transactions = 0;

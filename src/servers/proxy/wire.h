@@ -30,8 +30,8 @@ namespace reply {
 inline constexpr char authentication = 'R', bind_complete = '2', close_complete = '3',
                       command_complete = 'C', copy_in = 'G', data_row = 'D', empty_query = 'I',
                       error = 'E', key_data = 'K', negotiate_version = 'v', no_data = 'n',
-                      notice = 'N', parameter_status = 'S', parse_complete = '1', ready = 'Z',
-                      row_description = 'T', suspended = 's';
+                      notice = 'N', parameter_description = 't', parameter_status = 'S',
+                      parse_complete = '1', ready = 'Z', row_description = 'T', suspended = 's';
 }
 /// As ReadyForQuery gives it.
 enum class Status : char { idle = 'I', in_block = 'T', failed = 'E' };
@@ -42,7 +42,10 @@ inline constexpr std::string_view connection_failure = "08006", connection_rejec
                                   limit_exceeded = "54000", no_transaction = "25P01",
                                   not_supported = "0A000", protocol_violation = "08P01",
                                   query_canceled = "57014", serialization_failure = "40001",
-                                  syntax_error = "42601";
+                                  syntax_error = "42601", invalid_authorization = "28000",
+                                  too_many_connections = "53300", unknown_database = "3D000",
+                                  in_failed_transaction = "25P02", reserved_name = "42939",
+                                  division_by_zero = "22012";
 }
 
 inline constexpr std::size_t header_bytes = 5;

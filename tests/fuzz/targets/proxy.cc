@@ -8,7 +8,8 @@ namespace {
 
 bool split_sql(std::string_view input) {
   const std::string_view sql = input.substr(0, input.find('\0'));
-  const auto parts = servers::proxy::split(sql, sql.size() % 2 == 0);
+  const auto parts = servers::proxy::split(
+      sql, {sql.size() % 2 == 0, sql.size() % 3 == 0 ? "SJIS" : "UTF8", true});
   if (!parts) return false;
   std::size_t covered = 0;
   for (const auto& part : *parts) {
