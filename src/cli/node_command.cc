@@ -2,7 +2,9 @@
 
 #include "cli/command.h"
 #include "cli/commands.h"
+#include "cli/private_files.h"
 #include "guest/host_check.h"
+#include "host/private_links.h"
 #include "io/timer.h"
 #include "net/tunnels.h"
 #include "node/allocator.h"
@@ -40,7 +42,7 @@ node::Options options_of(const site::PartContext& context, site::Vintage vintage
           .is_hot_copy = is_hot_copy,
           .may_join = std::bind_front(&site::NodeIdentity::may_join, &identity),
           .site = [&identity] { return identity.id(); },
-          .hidden = site.private_paths(*part.machine),
+          .hidden = private_paths(site, *part.machine),
           .trace_socket = part.machine->trace_socket,
           .planned_servers = std::move(servers),
           .size = size,
@@ -115,6 +117,8 @@ Result<int> run_node(const site::PartContext& context) {
     if (const std::optional<site::Site> site = file.look()) {
       node->set_addresses(site->node_addresses());
       set_relays(paths, *site, context.part);
+      for (const Path& secret : secret_files(*site))
+        warn_unless(host::make_private(context.part.machine->dir, secret));
       // The file may have been edited again since that look.
       Result<std::string> text = read_file(site->file);
       if (text && text != site_text && site::parse_site(*text, site->file)) site_text = *text;

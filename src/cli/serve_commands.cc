@@ -6,7 +6,9 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/databases.h"
+#include "cli/private_files.h"
 #include "host/private_links.h"
+#include "host/site_data.h"
 #include "servers/ledger/ledger.h"
 #include "servers/queue/queue.h"
 #include "servers/storage/storage.h"
@@ -55,8 +57,12 @@ Result<site::Part> choose_server(const site::Site& site, const Options& options,
 Result<kit::Program> open_in_folder(const site::Site& site, const site::Part& part) {
   if (part.kind == Kind::storage) {
     if (part.root.empty()) return servers::open_storage(part.dir());
-    const host::HiddenPaths hidden(site.private_paths(*part.machine));
-    return servers::open_storage(part.dir(), part.root, {}, [hidden] { return hidden.current(); });
+    const host::HiddenPaths hidden(private_paths(site, *part.machine));
+    const auto recognise = [](int folder, const std::string& name) {
+      return host::holds_site_data(folder) || host::is_site_data(folder, name);
+    };
+    return servers::open_storage(part.dir(), part.root, {},
+                                 {[hidden] { return hidden.current(); }, recognise});
   }
   if (part.kind == Kind::proxy) return open_proxy(site, part.name, part.dir());
   if (part.kind == Kind::queue) return servers::open_queue(part.dir());

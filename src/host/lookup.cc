@@ -4,6 +4,7 @@
 #include <linux/magic.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <climits>
@@ -12,6 +13,7 @@
 #include "base/hash.h"
 #include "host/identity.h"
 #include "host/paths.h"
+#include "host/site_data.h"
 
 namespace perdure::host {
 namespace {
@@ -108,7 +110,8 @@ class Lookup {
   }
 
   [[nodiscard]] Result<Found> open_child(const std::string& name) const {
-    if (bounds_.hides(here_)) return fail(EACCES);
+    if (bounds_.hides(here_) || (S_ISDIR(here_.status.st_mode) && bounds_.denies(here_, X_OK)))
+      return fail(EACCES);
     Found child;
     child.fd = Fd(::openat(here_.fd.get(), name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
     if (!child.fd || ::fstat(child.fd.get(), &child.status) != 0) return fail(errno);
@@ -118,6 +121,10 @@ class Lookup {
     if (child.status.st_dev != here_.status.st_dev && shows_host_internals(child.fd.get())) {
       return fail(EACCES);
     }
+    // What is hidden anyway is not opened, since closing it could end this process's locks on it.
+    child.is_site_data =
+        !bounds_.hides(child) &&
+        (is_site_data(here_.fd.get(), name) || (S_ISDIR(mode) && holds_site_data(child.fd.get())));
     child.path = name == ".." ? here_.path.substr(0, here_.path.rfind('/'))
                               : fmt::format("{}/{}", here_.path, name);
     return child;
@@ -153,10 +160,15 @@ Result<FileId> FileId::at(int folder, const char* path) {
 }
 
 bool Bounds::hides(const Found& found) const {
-  return std::ranges::any_of(hidden, [&](const FileId& id) {
-    return id.device == found.status.st_dev && id.inode == found.status.st_ino &&
-           FileId::at(found.fd.get(), "").value_or(id) == id;
-  });
+  return found.is_site_data || std::ranges::any_of(hidden, [&](const FileId& id) {
+           return id.device == found.status.st_dev && id.inode == found.status.st_ino &&
+                  FileId::at(found.fd.get(), "").value_or(id) == id;
+         });
+}
+
+bool Bounds::denies(const Found& found, int how) const {
+  static_assert(R_OK == S_IROTH && W_OK == S_IWOTH && X_OK == S_IXOTH);
+  return is_stranger && (how & ~found.status.st_mode & S_IRWXO) != 0;
 }
 
 Result<Found> look_up(std::string_view path, bool follow, const Bounds& bounds, bool notes_way) {

@@ -32,8 +32,12 @@ struct Bounds {
   std::vector<std::string_view> covered;
   /// So no other name for them helps.
   std::vector<FileId> hidden;
+  /// The thread has more rights than the process, which may do only what every user may.
+  bool is_stranger = false;
 
   [[nodiscard]] bool hides(const Found& found) const;
+  /// `how` as for access(2).
+  [[nodiscard]] bool denies(const Found& found, int how) const;
 };
 
 /// A link or folder that a look-up has passed.
@@ -59,6 +63,8 @@ struct Found {
   /// Opened with O_PATH: a regular file, a folder or a link.
   Fd fd;
   struct stat status{};
+  /// As site_data.h finds.
+  bool is_site_data = false;
   /// If asked for: the steps to it, itself included, with their paths.
   std::vector<std::pair<std::string, Step>> way;
 };

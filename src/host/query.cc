@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <sys/file.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <chrono>
@@ -139,11 +140,20 @@ Result<> describe(const calls::Operation& query, const Found& found, Reply& repl
   }
 }
 
+/// As for access(2).
+int rights_needed(const calls::Operation& query) {
+  if (query.code() == query_access) return static_cast<int>(query.numbers(1));
+  return query.code() == query_stat || query.code() == query_read_link ? F_OK : R_OK;
+}
+
 Result<Reply> try_to_answer(const calls::Operation& query, const Viewer& viewer) {
   if (query.strings_size() < 2 || query.numbers_size() < 2) {
     return fail(EINVAL, "a host query needs two strings and two numbers");
   }
-  const Bounds bounds{.covered = split(query.strings(1), '\0'), .hidden = viewer.hidden.files()};
+  const Bounds bounds{
+      .covered = split(query.strings(1), '\0'),
+      .hidden = viewer.hidden.files(),
+      .is_stranger = viewer.uid == nobody && ::geteuid() != 0 && ::geteuid() != nobody};
 
   // Not every user may ask this for the first time.
   std::ignore = own_machine();
@@ -165,6 +175,7 @@ Result<Reply> try_to_answer(const calls::Operation& query, const Viewer& viewer)
     return reply;
   }
   if (bounds.hides(found) && query.code() != query_stat) return fail(EACCES);
+  if (bounds.denies(found, rights_needed(query))) return fail(EACCES);
   TRY(describe(query, found, reply));
   if (tells_way) {
     reply.outcome.add_numbers(began_ns);

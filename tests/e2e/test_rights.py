@@ -112,3 +112,34 @@ def test_a_wrong_grant_starts_and_upgrades_nothing(lone):
             assert cause in lone.refusal(*command, "--grant", grant, "--", "true")
 
     assert list(lone.processes()) == ["sleeper"]
+
+
+def test_the_current_folder_overrides_no_mount_or_bundle_above_it(empty_site):
+    site = empty_site
+    live, trial = site.work / "live", site.work / "trial"
+    for folder in (live, trial):
+        (folder / "year").mkdir(parents=True)
+        (folder / "year/orders").write_text(folder.name)
+
+    def rewrite(*options):
+        return site.run("run", *options, "--", "sh", "-c", "cat orders; printf new > orders",
+                        cwd=live / "year", check=False)
+
+    assert "Read-only" in rewrite("--mount", f"{live}=storage-0:{live}:ro").stderr
+    assert "Read-only" in rewrite("--bundle", live).stderr
+    assert rewrite("--mount", f"{live}=storage-0:{trial}").stdout == "trial"
+    assert [(one / "year/orders").read_text() for one in (live, trial)] == ["live", "new"]
+
+
+def test_a_key_that_is_taken_tells_nothing_of_another_accounts_payment(lone):
+    for account in ("payroll", "director", "mine"):
+        lone.run("ledger", "open", account, 10000)
+    lone.run("ledger", "transfer", "payroll", "director", 4321, "--key", "k")
+    setup = """def pay():
+        try: perdure.Ledger.open("ledger-0").transfer_once("k", "mine", "mine", 1)
+        except OSError as error: return str(error)"""
+
+    start_trier(lone, ["--grant", "ledger-0:account=mine"], setup,
+                {"[one for one in ('payroll', 'director', '4321') if one in pay()]": []})
+
+    assert "4321" in lone.refusal("ledger", "transfer", "mine", "director", 1, "--key", "k")

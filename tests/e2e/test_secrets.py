@@ -106,3 +106,63 @@ def test_a_part_that_is_added_under_a_served_root_is_not_served(lone):
     assert lone.run("storage", "cat", "--server", "storage-1", "plain").stdout == "no secret"
     assert "the site itself" in lone.refusal("storage", "cat", "--server", "storage-1",
                                              "ledger-1/part.json")
+
+
+def test_a_password_file_is_hidden_where_its_server_has_never_run(open_site):
+    passwords = open_site.work / "passwords"
+    passwords.write_text("*:*:*:*:secret")
+    assert read_by_a_program(open_site, passwords) != ""
+
+    with open(open_site.dir / "site.toml", "a") as file:
+        file.write(f'[postgres]\nledger-0 = "postgresql://127.0.0.1:1/b?passfile={passwords}"\n')
+
+    eventually(lambda: read_by_a_program(open_site, passwords) == "", "the node to hide it")
+    open_site.run("down")
+    shutil.rmtree(open_site.dir / ".private")
+    open_site.run("up", "--except", "ledger-0")
+    assert read_by_a_program(open_site, passwords) == ""
+
+
+def test_backups_and_copies_of_a_site_are_hidden_wherever_they_are(site, make_site, host_folder):
+    site.run("ledger", "open", "a-secret", 1)
+    site.run("run", "--detach", "--env", "TOKEN=a-secret", "--", "sleep", 1000)
+    site.run("backup", "whole")
+    site.run("down", "--only", "ledger-0")
+    site.run("server", "back-up", "ledger-0", "ledger")
+    site.run("down")
+    site.run("up", "--nodes=1", "--dir", "other")
+    site.run("down", "--dir", "other")
+    plain = ["own/server.db", "own/manifest", "own/key", "own/" + "0" * 32]
+    (site.work / "own").mkdir()
+    for name in [*plain, "other/node-0/store/note"]:
+        (site.work / name).write_text("a-secret 0123456789abcdef")
+    secrets = ["-e", "a-secret", "-e", (site.work / "other/key").read_text().split()[-1]]
+    copy = host_folder / "copy"
+    subprocess.run(["mv", site.work, copy], check=True)
+    site.work.mkdir()
+    subprocess.run(["chmod", "-R", "a+rX", copy], check=True)
+    personal = make_site()
+
+    for way in ([], ["--bundle", copy], ["--mount", f"{copy}=storage-0:{copy}"]):
+        found = personal.run("run", *way, "--", "grep", "-rl", *secrets, copy, check=False).stdout
+        assert sorted(found.split()) == sorted(str(copy / name) for name in plain), way
+    assert "own folders" in personal.refusal("run", "--bundle", personal.dir / "node-0/store",
+                                             "--", "true")
+
+
+def test_no_mount_shows_the_key_after_a_link_on_its_way_has_changed(empty_site):
+    site, work = empty_site, empty_site.work
+    site.run("run", "--", "true")
+    site.run("down")
+    (work / "1").mkdir()
+    (site.dir / "key").rename(work / "1/key")
+    (work / "current").symlink_to("1")
+    (site.dir / "key").symlink_to(work / "current/key")
+    assert "Permission denied" in site.refusal("run", "--", "cat", "current/key")
+
+    shutil.copytree(work / "1", work / "2")
+    (work / "next").symlink_to("2")
+    (work / "next").rename(work / "current")
+
+    for folder in ("current", "1"):
+        assert "Permission denied" in site.refusal("run", "--", "cat", f"{folder}/key")

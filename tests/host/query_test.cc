@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
+#include "base/lifetime.h"
 #include "host/entries.h"
 #include "tests/base/scratch_folder.h"
 
@@ -138,6 +139,24 @@ TEST_F(HostQuery, RootLooksWithTheViewersRightsAndThenHasItsOwnBack) {
   EXPECT_EQ(error_of(query_access, folder / "roots"), EACCES);
   EXPECT_EQ(error_of(query_open, folder / "anyones"), 0);
   EXPECT_TRUE(read_file(folder / "roots"));
+}
+
+TEST_F(HostQuery, RootsProgramDoesNotGetTheRightsOfAnOrdinaryUsersNode) {
+  constexpr uid_t owner = 61234;
+  const bool is_root = ::geteuid() == 0;
+  ASSERT_TRUE(!is_root || (::chown(folder.c_str(), owner, 0) == 0 && ::seteuid(owner) == 0));
+  const Hold restore([&] { EXPECT_TRUE(!is_root || ::seteuid(0) == 0); });
+  ASSERT_TRUE(make_folders(folder / "closed"));
+  ASSERT_TRUE(replace_file(folder / "closed/inner", "secret", 0644));
+  ASSERT_TRUE(replace_file(folder / "owners", "secret", 0640));
+  ASSERT_TRUE(replace_file(folder / "anyones", "text", 0644));
+  viewer = {65534, 65534};
+
+  EXPECT_EQ(error_of(query_open, folder / "owners"), EACCES);
+  EXPECT_EQ(error_of(query_access, folder / "owners"), EACCES);
+  EXPECT_EQ(error_of(query_list, folder / "closed"), EACCES);
+  EXPECT_EQ(error_of(query_open, folder / "closed/inner"), EACCES);
+  EXPECT_EQ(error_of(query_open, folder / "anyones"), 0);
 }
 
 TEST_F(HostQuery, ALargeFolderIsListedInPages) {

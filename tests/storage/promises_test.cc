@@ -35,5 +35,28 @@ TEST_P(AnyVolume, PromisesOnlyWhileRoomIsAmpleAndThenWaitsRatherThanRefuses) {
   EXPECT_THAT(write(2, PERDURE_WRITE_IS_PROMISED).numbers(), ElementsAre(3));
 }
 
+TEST_F(StorageTest, APromisedWriteIsPutBackIfItsRoomIsTakenAfterItsCommit) {
+  const Path disk = scratch_.path() / "disk";
+  std::filesystem::create_directory(disk);
+  if (!enter_new_mount_namespace() || ::mount("tmpfs", disk.c_str(), "tmpfs", 0, "size=2g") != 0) {
+    GTEST_SKIP() << "a disk of its own needs the right to mount";
+  }
+  const Hold unmount([&] { ::umount2(disk.c_str(), MNT_DETACH); });
+  serve(disk);
+  const Handle file = open("file");
+  const std::string bytes(512 << 10, 'x');
+  ASSERT_EQ(perform(file, PERDURE_OP_WRITE, {0, PERDURE_WRITE_IS_PROMISED}, {bytes}).error(), 0);
+  commit();
+
+  ASSERT_EQ(::mount("", disk.c_str(), "", MS_REMOUNT, "size=64k"), 0);
+  apply();
+  ASSERT_EQ(::mount("", disk.c_str(), "", MS_REMOUNT, "size=2g"), 0);
+  answer();
+
+  EXPECT_THAT(overruled_, ElementsAre(::testing::Property(&kit::Outcome::error, 0)));
+  EXPECT_EQ(call(file, PERDURE_OP_WRITE, {0, PERDURE_WRITE_IS_PROMISED}, {bytes}).error(), 0);
+  EXPECT_EQ(get("file"), bytes);
+}
+
 }  // namespace
 }  // namespace perdure::testing

@@ -12,6 +12,7 @@
 #include "base/time.h"
 #include "cli/processes/archive_ids.h"
 #include "host/private_links.h"
+#include "host/site_data.h"
 #include "outside/uploads.h"
 #include "process/pins/pins.h"
 
@@ -36,6 +37,8 @@ std::unexpected<Error> too_large(std::string_view limit) {
   return fail(EFBIG, "a process's bundles hold at most {}; use --mount for more", limit);
 }
 
+Fd anchor_of(const Path& folder) { return Fd(::open(folder.c_str(), O_PATH | O_CLOEXEC)); }
+
 class Packer {
  public:
   /// Takes the archive's bytes, in order.
@@ -52,8 +55,15 @@ class Packer {
     struct stat status{};
     if (::stat(folder.c_str(), &status) != 0) return cannot_bundle(folder, errno);
     if (!S_ISDIR(status.st_mode) && !may_be_file) return cannot_bundle(folder, ENOTDIR);
-    if (!is_wanted(status))
-      return fail(EACCES, "{} is one of the site's own folders", folder.string());
+    std::error_code error;
+    for (Path step = fs::canonical(folder, error); step.has_relative_path();
+         step = step.parent_path()) {
+      struct stat found{};
+      if (::stat(step.c_str(), &found) != 0) return cannot_bundle(folder, errno);
+      if (!is_wanted(anchor_of(step.parent_path()), step, found))
+        return fail(EACCES, "{} is one of the site's own folders", folder.string());
+    }
+    if (error) return cannot_bundle(folder, error.value());
     BundleEntry root = TRY(add(folder, status));
     root.set_name(folder.string());
     return root;
@@ -62,9 +72,13 @@ class Packer {
   [[nodiscard]] std::uint64_t size() const { return end_; }
 
  private:
-  [[nodiscard]] bool is_wanted(const struct stat& status) const {
-    return (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode) || S_ISLNK(status.st_mode)) &&
-           !hidden_.contains({status.st_dev, status.st_ino});
+  [[nodiscard]] bool is_wanted(const Fd& folder, const Path& path,
+                               const struct stat& status) const {
+    if (hidden_.contains({status.st_dev, status.st_ino}) ||
+        host::is_site_data(folder.get(), path.filename()))
+      return false;
+    if (S_ISDIR(status.st_mode)) return !host::holds_site_data(anchor_of(path).get());
+    return S_ISREG(status.st_mode) || S_ISLNK(status.st_mode);
   }
 
   Result<BundleEntry> add(const Path& path, const struct stat& status) {
@@ -118,10 +132,12 @@ class Packer {
     }
     if (error) return cannot_bundle(path, error.value());
     outside::BundleFolder folder;
+    const Fd anchor = anchor_of(path);
     for (const std::string& name : names) {
       struct stat status{};
       if (::lstat((path / name).c_str(), &status) != 0) return cannot_bundle(path / name, errno);
-      if (is_wanted(status)) *folder.add_entries() = TRY(add(path / name, status));
+      if (is_wanted(anchor, path / name, status))
+        *folder.add_entries() = TRY(add(path / name, status));
     }
     return folder.SerializeAsString();
   }

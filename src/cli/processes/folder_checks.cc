@@ -112,7 +112,9 @@ Result<> check_folders(const site::Context& context, const outside::Spec& spec,
     }
     TRY(folders.check(mount.server(), mount.folder(), "--mount " + mount.path(), false));
   }
-  if (options.working_folder.empty()) return {};
+  // On a personal site the current folder may lie within one of those mounts.
+  if (options.working_folder.empty() && (!context.site.personal || options.mounts.empty()))
+    return {};
   return check_working_folder(folders, context.site, spec);
 }
 

@@ -10,10 +10,13 @@
 #include <ranges>
 
 #include "base/seconds.h"
+#include "cli/private_files.h"
 #include "cli/processes/bundles.h"
 #include "cli/processes/temporary_folders.h"
 #include "host/dots.h"
+#include "host/paths.h"
 #include "host/private_links.h"
+#include "host/rights.h"
 #include "outside/variables.h"
 #include "process/pins/pins.h"
 
@@ -22,8 +25,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Who a program runs as when root starts it.
-constexpr uid_t nobody = 65534;
 constexpr const char* default_path = "/usr/local/bin:/usr/bin:/bin";
 
 Result<Path> find_program(const std::string& name) {
@@ -117,6 +118,45 @@ Result<std::string> resolve_working_folder(const Path& wanted, const RunSpecOpti
   return host::without_dots(wanted).string();
 }
 
+Result<std::string> bundled_folder(const std::string& given) {
+  std::error_code error;
+  std::string folder = host::without_dots(fs::absolute(given, error));
+  if (error || folder == "/")
+    return fail(EINVAL, "--bundle '{}' must name a folder below /", given);
+  return folder;
+}
+
+/// The innermost mount wins, so one that is added within `named` must show just what that does.
+bool would_override(const outside::Mount& added, const outside::Mount& named) {
+  if (!host::is_within(added.path(), named.path())) return false;
+  const Path shown =
+      Path("/") / named.folder() / Path(added.path()).lexically_relative(named.path());
+  return added.path() == named.path() || named.is_read_only() || named.server() != added.server() ||
+         normal(shown) != "/" + added.folder();
+}
+
+/// A personal site shows the temporary folders and the current one, unless the user has put
+/// something else there.
+Result<> add_personal_mounts(outside::Spec& spec, const RunSpecOptions& options,
+                             const std::string& current) {
+  std::vector<outside::Mount> added = mounts_of_temporary_folders();
+  if (std::ranges::count(added, current, &outside::Mount::path) == 0) {
+    outside::Mount& here = added.emplace_back();
+    here.set_path(current);
+    here.set_server("storage-0");
+    here.set_folder(current.substr(1));
+  }
+  for (const outside::Mount& named : spec.mounts())
+    std::erase_if(added, [&](const outside::Mount& one) { return would_override(one, named); });
+  for (const std::string& given : options.bundles) {
+    const std::string bundle = TRY(bundled_folder(given));
+    std::erase_if(added,
+                  [&](const outside::Mount& one) { return host::is_within(one.path(), bundle); });
+  }
+  spec.mutable_mounts()->Add(added.begin(), added.end());
+  return {};
+}
+
 Result<> add_mounts(outside::Spec& spec, const RunSpecOptions& options, bool is_personal) {
   std::string working_folder = "/tmp";
   if (is_personal) {
@@ -131,14 +171,7 @@ Result<> add_mounts(outside::Spec& spec, const RunSpecOptions& options, bool is_
     }
     *spec.add_mounts() = std::move(mount);
   }
-  if (is_personal) mount_temporary_folders(spec);
-  if (is_personal &&
-      std::ranges::count(spec.mounts(), working_folder, &outside::Mount::path) == 0) {
-    outside::Mount& here = *spec.add_mounts();
-    here.set_path(working_folder);
-    here.set_server("storage-0");
-    here.set_folder(working_folder.substr(1));
-  }
+  if (is_personal) TRY(add_personal_mounts(spec, options, working_folder));
   const Path folder = Path(working_folder) / options.working_folder;
   spec.set_working_folder(TRY(resolve_working_folder(folder, options)));
   return {};
@@ -224,10 +257,7 @@ Result<> add_surroundings(outside::Spec& spec, const RunSpecOptions& options, bo
 Result<> add_bundles(Program& program, const RunSpecOptions& options, const site::Site& site) {
   std::vector<Path> folders;
   for (const std::string& given : options.bundles) {
-    std::error_code error;
-    const std::string folder = host::without_dots(fs::absolute(given, error));
-    if (error || folder == "/")
-      return fail(EINVAL, "--bundle '{}' must name a folder below /", given);
+    const std::string folder = TRY(bundled_folder(given));
     for (const std::string& mount : options.mounts) {
       if (TRY(parse_mount(mount)).path() == folder) {
         return fail(EINVAL, "{} is both a mount and a bundle", folder);
@@ -237,7 +267,7 @@ Result<> add_bundles(Program& program, const RunSpecOptions& options, const site
   }
   std::vector<Path> hidden;
   for (const site::Machine& machine : site.machines) {
-    std::ranges::move(site.private_paths(machine), std::back_inserter(hidden));
+    std::ranges::move(private_paths(site, machine), std::back_inserter(hidden));
   }
   std::vector<Path> files;
   if (options.bundles_temporary_files) {
@@ -261,8 +291,8 @@ Result<Program> prepare_program(const RunSpecOptions& options) {
   if (options.publication) TRY(add_publication(spec, *options.publication));
 
   const bool is_root = ::getuid() == 0;
-  spec.set_uid(is_root ? nobody : ::getuid());
-  spec.set_gid(is_root ? nobody : ::getgid());
+  spec.set_uid(is_root ? host::nobody : ::getuid());
+  spec.set_gid(is_root ? host::nobody : ::getgid());
   spec.set_umask(::umask(0));
   ::umask(spec.umask());
   spec.set_memory_bytes_max(options.memory_bytes);

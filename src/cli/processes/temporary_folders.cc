@@ -16,17 +16,19 @@ constexpr std::array temporary_folders{"/tmp", "/var/tmp"};
 
 }  // namespace
 
-void mount_temporary_folders(outside::Spec& spec) {
+std::vector<outside::Mount> mounts_of_temporary_folders() {
+  std::vector<outside::Mount> mounts;
   for (const char* path : temporary_folders) {
     std::error_code absent;
     const Path real = fs::canonical(path, absent);
-    if (absent || std::ranges::count(spec.mounts(), path, &outside::Mount::path) > 0) continue;
-    outside::Mount& mount = *spec.add_mounts();
+    if (absent) continue;
+    outside::Mount& mount = mounts.emplace_back();
     mount.set_path(path);
     mount.set_server("storage-0");
     mount.set_folder(real.string().substr(1));
     mount.set_has_private_temporaries(true);
   }
+  return mounts;
 }
 
 std::vector<Path> temporary_files_named(const outside::Spec& spec, std::vector<Path> passed_over) {

@@ -8,9 +8,8 @@
 /// What a process sees of /tmp and /var/tmp on the machine of the command.
 namespace perdure::cli {
 
-/// For a personal site: mounts each, unless the user has put something else there. Call it before
-/// the current folder is mounted.
-void mount_temporary_folders(outside::Spec& spec);
+/// The mounts by which a personal site shows them.
+[[nodiscard]] std::vector<outside::Mount> mounts_of_temporary_folders();
 
 /// The files in them that the arguments name, and that the process would not find in its private
 /// ones. None is under a path in `passed_over`.

@@ -182,6 +182,10 @@ class Ledger final : public kit::Service {
       outcome.add_numbers(0);
       return outcome;
     }
+    // A program may read the entries of an account that it pays from, and perhaps of no other.
+    if (first->source != call.string(0) && !call.is_command)
+      return fail(EEXIST, "the key '{}' is that of entry {}, which is from another account", key,
+                  first->id);
     if (first->source != call.string(0) || first->target != call.string(1) ||
         first->cents != call.number(0)) {
       return fail(EEXIST,

@@ -8,14 +8,20 @@
 
 namespace perdure::servers {
 
-/// Gives what is to be hidden by now. It is asked at each look at a path, on any thread.
-using ListHidden = std::function<std::shared_ptr<const std::vector<Path>>()>;
+/// What no caller may reach in a folder of the host. These are asked at each look at a path, on any
+/// thread, and either may be null.
+struct Secrets {
+  /// The paths that are to be hidden by now.
+  std::function<std::shared_ptr<const std::vector<Path>>()> list;
+  /// Whether this entry of an open folder is to be, wherever that is.
+  std::function<bool(int folder, const std::string& name)> recognise;
+};
 
 /// Files and folders. They are plain files under `root`, or under files/ in the server's own
 /// `folder` if `root` is empty. No caller can reach `folder` itself, or anything in `hidden`, or
-/// that `list_hidden` comes to name. A folder that holds an owned volume is served as that.
+/// that is among `secrets`. A folder that holds an owned volume is served as that.
 Result<kit::Program> open_storage(const Path& folder, const Path& root = {},
-                                  std::vector<Path> hidden = {}, ListHidden list_hidden = nullptr);
+                                  std::vector<Path> hidden = {}, Secrets secrets = {});
 
 /// The same operations on an owned volume, whose files no other program can reach.
 Result<kit::Program> open_owned_storage(const Path& folder);

@@ -1,6 +1,7 @@
 #include "servers/storage/files/tree.h"
 
 #include <linux/magic.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
@@ -24,13 +25,13 @@ bool belongs_to_kernel(const Inode& inode) {
 
 }  // namespace
 
-Result<Tree> Tree::open(const Path& root, const std::vector<Path>& hidden, ListHidden list_hidden) {
+Result<Tree> Tree::open(const Path& root, const std::vector<Path>& hidden, Secrets secrets) {
   const Inode top = TRY(Inode::at(root));
   if (!top.is_folder()) return fail(ENOTDIR, "cannot serve {}: it is no folder", root.string());
   const std::string real_path = TRY(top.real_path());
   Tree tree(top, real_path == "/" ? "" : real_path);
   for (const Path& path : hidden) tree.hide(path);
-  tree.hidden_->list = std::move(list_hidden);
+  tree.hidden_->secrets = std::move(secrets);
   tree.hide_newcomers();
   if (tree.hides(top)) {
     return fail(EINVAL, "cannot serve {}: it is one of the site's own folders", root.string());
@@ -39,7 +40,16 @@ Result<Tree> Tree::open(const Path& root, const std::vector<Path>& hidden, ListH
 }
 
 void Tree::hide(const Path& path) const {
-  if (!hidden_->given.insert(path).second) return;
+  struct stat status{};
+  const Target now =
+      ::stat(path.c_str(), &status) == 0 ? Target{status.st_dev, status.st_ino} : Target{};
+  const std::scoped_lock lock(hidden_->mutex);
+  const auto [last, is_new] = hidden_->given.try_emplace(path.native(), now);
+  if (std::exchange(last->second, now) == now && !is_new) return;
+  std::erase_if(hidden_->inodes, [](const Inode& one) {
+    const Result<Status> found = one.status();
+    return found && found->stx_nlink == 0;
+  });
   if (const auto inode = Inode::at(path)) hidden_->inodes.push_back(*inode);
   // A link may lead to what has yet to be made.
   std::error_code no_link;
@@ -47,14 +57,13 @@ void Tree::hide(const Path& path) const {
   std::error_code ignored;
   const Path real =
       std::filesystem::weakly_canonical(no_link ? path : path.parent_path() / target, ignored);
-  if (auto inside = from_root(real.native())) hidden_->paths.push_back(*inside);
+  const auto inside = from_root(real.native());
+  if (inside && std::ranges::count(hidden_->paths, *inside) == 0) hidden_->paths.push_back(*inside);
 }
 
 void Tree::hide_newcomers() const {
-  if (!hidden_->list) return;
-  const auto listed = hidden_->list();
-  const std::scoped_lock lock(hidden_->mutex);
-  if (std::exchange(hidden_->last_list, listed) == listed) return;
+  if (!hidden_->secrets.list) return;
+  const auto listed = hidden_->secrets.list();
   for (const Path& path : *listed) hide(path);
 }
 
@@ -146,7 +155,10 @@ Result<> Tree::admit(const Inode& folder, const std::string& name, const Inode& 
     const auto above = path_of(folder);
     hidden = above && is_hidden(join_path(*above, name));
   }
-  if (hidden) return fail(EACCES, "{} belongs to the site itself, and is not served", name);
+  // Asked last, since closing this server's own database would end its locks on that.
+  const auto& recognise = hidden_->secrets.recognise;
+  if (hidden || (recognise && recognise(folder.anchor(), name)))
+    return fail(EACCES, "{} belongs to the site itself, and is not served", name);
   return watch_ ? watch_(folder, entry) : Result<>();
 }
 

@@ -1,9 +1,9 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -22,8 +22,7 @@ using Place = PlaceOf<Inode>;
 /// The part of the host's files that a server serves. No walk leaves it.
 class Tree {
  public:
-  static Result<Tree> open(const Path& root, const std::vector<Path>& hidden,
-                           ListHidden list_hidden = nullptr);
+  static Result<Tree> open(const Path& root, const std::vector<Path>& hidden, Secrets secrets = {});
 
   /// `watch` sees each step of a walk, and may refuse it.
   using Watch = std::function<Result<>(const Inode& folder, const Inode& entry)>;
@@ -51,12 +50,15 @@ class Tree {
   /// `is_start` if the folder was not opened by this walk.
   using Step = Result<Inode> (*)(const Inode& folder, const std::string& name, bool is_start);
 
-  /// It only grows.
+  /// A device and an inode's number, or zeros.
+  using Target = std::pair<dev_t, ino_t>;
+
+  /// Whatever has once been hidden stays so.
   struct Hidden {
-    ListHidden list;
+    Secrets secrets;
     std::mutex mutex;
-    std::shared_ptr<const std::vector<Path>> last_list;
-    std::set<Path> given;
+    /// Where each path led when it was last looked at.
+    std::map<std::string, Target> given;
     /// By inode, for when one is mounted elsewhere too, and by path, for when one is replaced.
     std::vector<Inode> inodes;
     std::vector<std::string> paths;
@@ -67,7 +69,7 @@ class Tree {
 
   [[nodiscard]] Result<Place> walk(const Inode& start, std::string_view path, Step step) const;
   [[nodiscard]] std::optional<std::string> from_root(std::string_view real_path) const;
-  /// The caller holds the mutex, or has the only reference.
+  /// Hides what the path leads to now.
   void hide(const Path& path) const;
   void hide_newcomers() const;
   [[nodiscard]] bool hides(const Inode& inode) const;

@@ -129,6 +129,8 @@ Result<> Editor::note_outcome(Unanswered& edit, const Result<std::int64_t>& offs
     if (is_fault(offset.error()) && !lacks_room(offset.error()))
       return cannot_change(edit.intent, offset.error());
     edit.correction = refusal_for(offset.error());
+    edit.is_put_back = edit.intent.caller().is_promised() &&
+                       (lacks_room(offset.error()) || offset.error().code == made_in_part);
     return {};
   }
   const Status left = TRY(edit.file->status());
@@ -227,6 +229,12 @@ void Editor::confirm(kit::Context& context) {
     log_.drop(edit.number);
     marked = std::max(marked, edit.marked);
     changed_ns[edit.id()] = std::max(changed_ns[edit.id()], edit.changed_ns);
+    if (edit.is_put_back) {
+      const kit::Holder holder = holder_of(edit.intent.caller());
+      context.overrule(holder, edit.intent.caller().sequence(), std::nullopt);
+      put_back_.insert(holder);
+      continue;
+    }
     if (!edit.correction) continue;
     correct(context, edit.intent, *edit.correction);
     if (const Intent::Caller& caller = edit.intent.caller();

@@ -24,6 +24,7 @@ struct Span {
 /// drops the intent and sends the reply. So a start finds only edits that nobody has been told of.
 ///
 /// That batch also corrects the outcome, if a write found no room or an append landed elsewhere.
+/// A promised write that found none is **put back**: its call counts as not yet run.
 class Editor {
  public:
   Editor(Objects& objects, IntentLog& log, Attempts& attempts, Syncer& syncer, FileJobs& jobs)
@@ -51,6 +52,8 @@ class Editor {
   [[nodiscard]] bool is_full() const;
   /// Whether an earlier batch has this handle's edit, whose reply must wait.
   [[nodiscard]] bool holds(const kit::Holder& holder) const { return held_.contains(holder); }
+  /// True, once, if this handle's write has been put back.
+  bool take_put_back(const kit::Holder& holder) { return put_back_.erase(holder) > 0; }
 
   Result<> after_commit();
   /// Ends the edits that are synced, or have failed.
@@ -68,6 +71,7 @@ class Editor {
     std::size_t bytes = 0;
     /// It is made on another thread, and that has not ended.
     bool is_long = false;
+    bool is_put_back = false;
     /// In place of the outcome that was foretold.
     std::optional<kit::Outcome> correction;
     /// The file's time of change before its sync, if that sync covers it.
@@ -111,6 +115,7 @@ class Editor {
   std::unordered_map<ObjectId, File> files_;
   std::size_t bytes_ = 0;
   std::multiset<kit::Holder> held_;
+  std::set<kit::Holder> put_back_;
   const std::size_t files_max_ = within_descriptor_limit(256);
 };
 

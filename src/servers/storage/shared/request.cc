@@ -3,6 +3,7 @@
 #include <cstdio>
 
 #include "servers/storage/files/set_ids.h"
+#include "servers/storage/operations/promises.h"
 #include "servers/storage/operations/rules.h"
 
 namespace perdure::servers::storage {
@@ -18,6 +19,7 @@ void name_caller(const kit::Call& call, Intent& intent) {
   caller.set_handle(call.holder.handle.value());
   caller.set_sequence(call.sequence);
   caller.set_opens(call.code() == PERDURE_OP_OPEN);
+  caller.set_is_promised(is_promised(call));
   if (holds_lock(call)) caller.set_locked_at_ns(call.context.wall_time().count());
   const calls::Operation::Locks& locks = call.operation.locks();
   caller.set_rests_on_other_servers(locks.has_checked_gap_ns() || !locks.proofs().empty());
