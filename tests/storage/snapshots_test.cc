@@ -5,6 +5,7 @@
 #include <random>
 
 #include "tests/storage/fixture.h"
+#include "tests/storage/loop_disk.h"
 
 namespace perdure::testing {
 namespace {
@@ -180,6 +181,99 @@ TEST_P(SharedSnapshots, AStoreThroughTheHostsMappingShowsInTheNext) {
   }
   ::munmap(byte, 1);
   EXPECT_LE(count_own_files(), 1);
+}
+
+/// Shared mappings of files that the host can write.
+class WatchedFiles : public Snapshots {
+ protected:
+  struct Mapping {
+    Handle file;
+    Handle guard;
+    Handle snapshot;
+  };
+
+  Mapping map(const char* name) {
+    put(name, "old");
+    const Handle file = open(name, O_RDONLY);
+    return {file, handle_of(call(file, PERDURE_OP_GUARD, {3}, {})), snapshot_of(file)};
+  }
+  bool is_ended(const Mapping& mapping) {
+    const auto await = [&] {
+      const auto snapshot = static_cast<std::int64_t>(mapping.snapshot.id);
+      return call(mapping.guard, PERDURE_OP_AWAIT_CHANGE, {snapshot, 3}, {}).error() == 0;
+    };
+    // The mapper's other calls wait for as long as the bytes are being compared.
+    while (!await()) {
+      if (!would_wait(root_, PERDURE_OP_STAT, {0}, {""})) return false;
+    }
+    return true;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Owned, WatchedFiles, ::testing::Values(false));
+
+TEST_P(WatchedFiles, AConversionHidesNoChange) {
+  const Mapping same = map("same");
+  const Mapping changed = map("changed");
+  stop();
+  put("changed", "new");
+  ASSERT_TRUE(convert());
+
+  EXPECT_FALSE(is_ended(same));
+  EXPECT_TRUE(is_ended(changed));
+}
+
+TEST_P(WatchedFiles, AMoveHidesNoChange) {
+  const Mapping same = map("same");
+  const Mapping replaced = map("replaced");
+  const Mapping changed = map("changed");
+  put("draft", "new");
+  fs::rename(files() / "draft", files() / "replaced");
+  stop();
+  put("changed", "new");
+  ASSERT_TRUE(shell("mv server from && cp -a from server"));
+  restart();
+
+  EXPECT_FALSE(is_ended(same));
+  EXPECT_FALSE(is_ended(replaced));
+  EXPECT_TRUE(is_ended(changed));
+}
+
+TEST_P(WatchedFiles, APowerCutThatTakesBackTheTimesHidesNoChange) {
+  LoopDisk disk(scratch_.path() / "disk");
+  if (!enter_new_mount_namespace() || !disk.make()) GTEST_SKIP() << "it needs a loop device";
+  serve(disk.folder());
+  const Mapping same = map("same");
+  const Mapping changed = map("changed");
+  kill();
+  ASSERT_TRUE(
+      shell("sync -f disk && printf new | dd of=disk/changed conv=notrunc,fdatasync status=none"));
+  disk.cut_power(Keeps::nothing);
+  ASSERT_TRUE(disk.remount());
+  restart();
+
+  EXPECT_FALSE(is_ended(same));
+  EXPECT_TRUE(is_ended(changed));
+  EXPECT_EQ(read(snapshot_of(changed.file)), "new");
+}
+
+TEST_P(WatchedFiles, OnAnOverlayEachStoreThroughTheHostsMappingIsSeen) {
+  LoopDisk disk(scratch_.path() / "disk");
+  if (!enter_new_mount_namespace() || !disk.make() ||
+      !shell("mkdir top disk/l disk/u disk/w && mount -t overlay -o "
+             "lowerdir=disk/l,upperdir=disk/u,workdir=disk/w overlay top")) {
+    GTEST_SKIP() << "it needs a loop device and an overlay";
+  }
+  const Hold unmount([&] { ::umount2(files().c_str(), MNT_DETACH); });
+  serve(scratch_.path() / "top");
+  const Mapping mapping = map("matrix");
+  const Fd host = open_file(files() / "matrix", O_RDWR).value();
+  void* page = ::mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, host.get(), 0);
+  const Hold unmap([&] { ::munmap(page, 1); });
+
+  *static_cast<volatile char*>(page) = 'o';
+  EXPECT_FALSE(is_ended(mapping));
+  *static_cast<volatile char*>(page) = 'n';
+  EXPECT_TRUE(is_ended(mapping));
 }
 
 }  // namespace

@@ -28,6 +28,8 @@ struct ObjectState {
   /// 0 for never.
   std::int64_t synced_ns = 0;
   std::int64_t missed_ns = 0;
+  /// For that, if a copy of the server's files has another version in its place.
+  static constexpr std::int64_t missed_in_copy = INT64_MAX;
 
   friend bool operator==(const ObjectState&, const ObjectState&) = default;
 };

@@ -4,6 +4,7 @@
 #include "servers/storage/operations/dead_disk.h"
 #include "servers/storage/operations/operations.h"
 #include "servers/storage/operations/stale_handles.h"
+#include "servers/storage/owned/mapping_check.h"
 #include "servers/storage/owned/request.h"
 #include "servers/storage/storage.h"
 
@@ -131,6 +132,7 @@ class OwnedStorage final : public kit::Service {
   }
 
   Result<Outcome> carry_out(const kit::Call& call) {
+    if (call.operation.code() == PERDURE_OP_AWAIT_CHANGE) return check_mapping(call, volume_);
     if (std::optional<Outcome> refusal = TRY(locks_.screen(call))) return std::move(*refusal);
     if (!Operations<Node>::needs_its_file(call)) return locks_.perform(call);
     if (stale_.has(call))

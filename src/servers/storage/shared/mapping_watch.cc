@@ -34,7 +34,13 @@ Result<std::shared_ptr<MappingWatch::Watch>> MappingWatch::find_or_make(const ki
 }
 
 Result<kit::Outcome> MappingWatch::await_change(const kit::Call& call) {
-  const std::shared_ptr<Watch> watch = TRY(find_or_make(call));
+  Result<std::shared_ptr<Watch>> found = find_or_make(call);
+  // A file that has been removed can change no more, unlike one that is there in another version.
+  if (!found && found.error().code == ESTALE &&
+      objects_.state_of(ObjectId{call.object.id}).missed_ns != 0) {
+    return kit::success();
+  }
+  const std::shared_ptr<Watch> watch = TRY(std::move(found));
   if (watch->has_changed) return kit::success();
   watches_[call.holder] = watch;
   look(watch);

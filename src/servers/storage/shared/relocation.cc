@@ -247,6 +247,11 @@ std::optional<Inode> Relocation::find_copy(const Record& record, Edits edits) {
       return place->entry;
     spdlog::warn("/{} is not the file that was open under that name, whose handles are stale",
                  path);
+    if (record.missed_ns == 0 && record.stamp.value_or(Stamp{}).size != Objects::size_if_gone) {
+      Record changed = record;
+      changed.missed_ns = ObjectState::missed_in_copy;
+      objects_.update(record.id, changed);
+    }
   }
   return std::nullopt;
 }

@@ -74,15 +74,16 @@ Result<> copy_bytes(int source, int draft, const Status& status,
 
 std::string times_of(const Inode& file) {
   const Status status = file.status().value_or(Status{});
-  return fmt::format("{} {} {} {}", file.identity(), status.stx_size, to_ns(status.stx_mtime),
-                     to_ns(status.stx_ctime));
+  return fmt::format("{} {} {} {} {}", file.identity(), file.cache_epoch(), status.stx_size,
+                     to_ns(status.stx_mtime), to_ns(status.stx_ctime));
 }
 
 Result<> compare_with_copy(const Fd& source, const Fd& copy, std::int64_t end,
                            const std::function<bool()>& is_unwanted) {
-  // After these two, a further change shows in the times.
+  // After these two, a further change shows in the times. sync_file_range(2) would do nothing on
+  // an overlay.
   wait_for_next_tick(TRY(TRY(Inode::of(Fd(::fcntl(source.get(), F_DUPFD_CLOEXEC, 0)))).status()));
-  TRY(checked(::sync_file_range(source.get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT)));
+  if (times_show_every_change(source.get())) TRY(checked(::fdatasync(source.get())));
   for (std::int64_t offset = 0; offset < end && !is_unwanted(); offset += hashed_bytes) {
     const std::size_t count = std::min<std::size_t>(hashed_bytes, end - offset);
     const std::string piece = TRY(read_at(source.get(), offset, count));

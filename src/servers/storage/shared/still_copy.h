@@ -16,7 +16,8 @@ struct StillCopy {
 
 [[nodiscard]] inline ObjectId object_of(FileId version) { return ObjectId{version.high >> 1}; }
 
-/// With its identity and size.
+/// With its identity and size. A power cut can take back a file's times and keep its bytes, so the
+/// times of one boot and mount never equal those of another.
 [[nodiscard]] std::string times_of(const Inode& file);
 /// Fails unless their bytes before `end` are the same. It blocks, on any thread.
 Result<> compare_with_copy(const Fd& source, const Fd& copy, std::int64_t end,
