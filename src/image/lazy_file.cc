@@ -10,7 +10,6 @@
 #include <algorithm>
 #include <cmath>
 #include <future>
-#include <span>
 
 #include "base/background.h"
 #include "base/file.h"
@@ -27,6 +26,8 @@ constexpr std::size_t ahead_pieces_max = 16 * read_pieces_max;
 /// Other calls to the file's server wait behind so many.
 constexpr std::size_t reads_ahead_max = 4;
 constexpr Duration cancel_check_every = 10ms;
+/// The node maps each file whole, and needs the rest of its 128 TiB of addresses for itself.
+constexpr std::uint64_t all_files_bytes_max = 96ULL << 40;
 
 class Promise final : public LazyFile::Waiter {
  public:
@@ -56,6 +57,11 @@ Result<> LazyFile::Pool::make_filler() {
 Result<std::shared_ptr<LazyFile>> LazyFile::Pool::open(std::uint64_t size,
                                                        std::shared_ptr<Source> source) {
   TRY(make_filler());
+  std::uint64_t all_bytes = size;
+  for (const auto& file : files()) all_bytes += file->size_;
+  if (all_bytes > all_files_bytes_max)
+    return fail(ENOMEM, "a node's processes may map files of {} TiB in all",
+                all_files_bytes_max >> 40);
   const auto failure = [] { return fail_errno("cannot make room for a mapped file"); };
   const Fd memory(::memfd_create("lazy", MFD_CLOEXEC));
   if (!memory || ::ftruncate(memory.get(), static_cast<off_t>(size)) != 0) return failure();
@@ -105,15 +111,12 @@ void LazyFile::Pool::shrink_to(std::uint64_t bytes) {
 }
 
 LazyFile::LazyFile(Pool& pool, std::uint64_t size, std::shared_ptr<Source> source)
-    : pool_(pool),
-      size_(size),
-      source_(std::move(source)),
-      states_((size + piece_bytes - 1) / piece_bytes) {}
+    : pool_(pool), size_(size), source_(std::move(source)) {}
 
 // Its last holder may be the node's loop.
 LazyFile::~LazyFile() {
   Hold mapping([start = mapping_, size = mapped_bytes(size_)] { ::munmap(start, size); });
-  if (states_.size() > ahead_pieces_max)
+  if (piece_count() > ahead_pieces_max)
     destroy_in_background(std::move(mapping), std::move(fd_), std::move(source_));
 }
 
@@ -126,19 +129,24 @@ PinnedFile LazyFile::pinned() {
 
 void LazyFile::request(std::uint64_t offset, const std::shared_ptr<Waiter>& waiter) {
   const std::size_t piece = offset / piece_bytes;
-  if (piece >= states_.size()) return waiter->wake(fail(EFAULT, "a page lies past its file's end"));
+  if (piece >= piece_count()) return waiter->wake(fail(EFAULT, "a page lies past its file's end"));
   std::unique_lock lock(mutex_);
-  if (states_[piece] == State::present) {
+  if (state_of(piece) == State::present) {
     lock.unlock();
     return waiter->wake({});
   }
   waiters_[piece].insert(waiter);
-  if (states_[piece] == State::loading) return;
+  if (state_of(piece) == State::loading) return;
   queue_around(piece);
   std::vector runs{take_run(piece)};
   take_from_queue(runs);
   lock.unlock();
   for (const Pieces run : runs) load(run);
+}
+
+LazyFile::State LazyFile::state_of(std::size_t piece) const {
+  const auto found = states_.find(piece);
+  return found == states_.end() ? State::absent : found->second;
 }
 
 /// It takes the largest aligned stretch of which a quarter has been asked for. So scattered reads
@@ -148,32 +156,27 @@ void LazyFile::queue_around(std::size_t piece) {
   Pieces wanted{piece, piece + 1};
   for (std::size_t count = 4; count <= count_max; count *= 4) {
     const std::size_t first = piece / count * count;
-    const auto stretch = std::span(states_).subspan(first, std::min(count, states_.size() - first));
-    const std::size_t asked = stretch.size() - std::ranges::count(stretch, State::absent);
-    if (4 * asked >= stretch.size()) wanted = {first, first + stretch.size()};
+    const std::size_t end = std::min(first + count, piece_count());
+    const std::size_t asked = std::distance(states_.lower_bound(first), states_.lower_bound(end));
+    if (4 * asked >= end - first) wanted = {first, end};
   }
   for (std::size_t next = wanted.first; next < wanted.end; ++next) {
-    if (states_[next] != State::absent) continue;
-    states_[next] = State::queued;
-    queue_.push_back(next);
+    if (states_.try_emplace(next, State::queued).second) queue_.push_back(next);
   }
 }
 
 LazyFile::Pieces LazyFile::take_run(std::size_t piece) {
   Pieces run{piece, piece + 1};
-  while (run.first % read_pieces_max != 0 && states_[run.first - 1] == State::queued) --run.first;
-  while (run.end % read_pieces_max != 0 && run.end < states_.size() &&
-         states_[run.end] == State::queued) {
-    ++run.end;
-  }
-  std::fill_n(&states_[run.first], run.end - run.first, State::loading);
+  while (run.first % read_pieces_max != 0 && state_of(run.first - 1) == State::queued) --run.first;
+  while (run.end % read_pieces_max != 0 && state_of(run.end) == State::queued) ++run.end;
+  for (std::size_t next = run.first; next < run.end; ++next) states_[next] = State::loading;
   ++reads_in_flight_;
   return run;
 }
 
 void LazyFile::take_from_queue(std::vector<Pieces>& runs) {
   for (; !queue_.empty() && reads_in_flight_ < reads_ahead_max; queue_.pop_front()) {
-    if (states_[queue_.front()] == State::queued) runs.push_back(take_run(queue_.front()));
+    if (state_of(queue_.front()) == State::queued) runs.push_back(take_run(queue_.front()));
   }
 }
 
@@ -196,8 +199,12 @@ void LazyFile::on_read(Pieces pieces, Result<std::string> bytes) {
   {
     const std::scoped_lock lock(mutex_);
     for (std::size_t piece = pieces.first; piece < pieces.end; ++piece) {
-      states_[piece] = loaded ? State::present : State::absent;
-      if (loaded) ++present_count_;
+      if (loaded) {
+        states_[piece] = State::present;
+        ++present_count_;
+      } else {
+        states_.erase(piece);
+      }
       if (auto waiting = waiters_.extract(piece)) woken.merge(waiting.mapped());
     }
     --reads_in_flight_;
@@ -234,11 +241,14 @@ void LazyFile::punch(Pieces pieces) {
 
 // The node cannot see which pieces are in use, so they go in turn.
 void LazyFile::evict(std::size_t count) {
-  for (std::size_t step = 0; step < states_.size() && count > 0; ++step) {
+  while (count > 0) {
     const std::scoped_lock lock(mutex_);
-    const std::size_t piece = next_to_evict_++ % states_.size();
-    if (states_[piece] != State::present) continue;
-    states_[piece] = State::absent;
+    if (present_count_ == 0) return;
+    const auto next = states_.lower_bound(next_to_evict_);
+    const auto [piece, state] = next == states_.end() ? *states_.begin() : *next;
+    next_to_evict_ = piece + 1;
+    if (state != State::present) continue;
+    states_.erase(piece);
     punch({piece, piece + 1});
     --present_count_;
     --count;
@@ -263,7 +273,7 @@ Result<std::string> LazyFile::read(std::uint64_t offset, std::size_t size) {
   while (bytes.size() < size) {
     const std::uint64_t next = offset + bytes.size();
     std::unique_lock lock(mutex_);
-    if (states_[next / piece_bytes] == State::present) {
+    if (state_of(next / piece_bytes) == State::present) {
       const std::size_t count = std::min(size - bytes.size(), piece_bytes - next % piece_bytes);
       bytes += TRY(read_at(fd_.get(), next, count));
     } else {

@@ -94,8 +94,10 @@ class LazyFile : public std::enable_shared_from_this<LazyFile> {
   void punch(Pieces pieces);
   void evict(std::size_t count);
   [[nodiscard]] std::uint64_t bytes_in(Pieces pieces) const;
+  [[nodiscard]] std::size_t piece_count() const { return (size_ + piece_bytes - 1) / piece_bytes; }
 
   // These need the lock.
+  [[nodiscard]] State state_of(std::size_t piece) const;
   void queue_around(std::size_t piece);
   /// The queued pieces that can be read together with this one. They are then loading.
   [[nodiscard]] Pieces take_run(std::size_t piece);
@@ -110,7 +112,8 @@ class LazyFile : public std::enable_shared_from_this<LazyFile> {
   char* mapping_ = nullptr;
 
   std::mutex mutex_;
-  std::vector<State> states_;
+  /// Of the pieces that are not absent, since a sparse file may have very many.
+  std::map<std::size_t, State> states_;
   std::size_t present_count_ = 0;
   std::size_t reads_in_flight_ = 0;
   /// To be read ahead. Some may have been taken since.

@@ -1,6 +1,7 @@
 #include "image/lazy_file.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <future>
 #include <random>
@@ -75,6 +76,15 @@ TEST_F(LazyFiles, ALargeOneIsNotFreedOnTheThreadThatDropsIt) {
   auto freed_on = std::exchange(source_, nullptr)->freed_on.get_future();
   file_.reset();
   EXPECT_NE(freed_on.get(), std::this_thread::get_id());
+}
+
+TEST_F(LazyFiles, AHugeOneCostsOnlyWhatIsRead) {
+  constexpr std::uint64_t huge = 1ULL << 38;
+  const std::size_t before = ::mallinfo2().hblkhd + ::mallinfo2().uordblks;
+  const auto file = pool_.open(huge, source_).value();
+
+  EXPECT_EQ(file->read(huge - 1, 1).value(), CountingSource::bytes_at(huge - 1, 1));
+  EXPECT_LT(::mallinfo2().hblkhd + ::mallinfo2().uordblks, before + (1 << 20));
 }
 
 }  // namespace
