@@ -1,6 +1,7 @@
 #include "net/network.h"
 
 #include <gmock/gmock.h>
+#include <netinet/in.h>
 #include <poll.h>
 #include <sys/resource.h>
 
@@ -80,6 +81,16 @@ TEST_F(Links, TheOldestOfTooManySilentCallersMakesWay) {
   };
   const std::ptrdiff_t before = open_files();
 
+  const Fd from_elsewhere(::socket(AF_INET, SOCK_STREAM, 0));
+  const sockaddr_in source{AF_INET, 0, {htonl(INADDR_LOOPBACK + 1)}};
+  const sockaddr_in target{AF_INET, htons(address.port), {htonl(INADDR_LOOPBACK)}};
+  ASSERT_EQ(::bind(from_elsewhere.get(), reinterpret_cast<const sockaddr*>(&source), sizeof source),
+            0);
+  ASSERT_EQ(
+      ::connect(from_elsewhere.get(), reinterpret_cast<const sockaddr*>(&target), sizeof target),
+      0);
+  ASSERT_TRUE(write_all(from_elsewhere.get(), "\x16"));
+
   std::vector<Fd> silent;
   while (silent.size() < 400) {
     silent.push_back(start_connecting(*resolve(address.host), address.port).value());
@@ -93,6 +104,8 @@ TEST_F(Links, TheOldestOfTooManySilentCallersMakesWay) {
   }
 
   EXPECT_LT(open_files() - before - std::ssize(silent), 200);
+  pollfd closed{.fd = from_elsewhere.get(), .events = POLLIN};
+  EXPECT_EQ(::poll(&closed, 1, 0), 0) << "one host's flood has closed another's connection";
 }
 
 TEST_F(Links, ManyDialsInOneTurnAllConnectButForThoseGivenUp) {
