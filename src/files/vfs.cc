@@ -8,6 +8,7 @@
 #include <array>
 
 #include "files/mounts/mounted_file.h"
+#include "files/mounts/wal_index_file.h"
 #include "files/private/leftovers.h"
 #include "files/private/private_file.h"
 #include "files/systems/devices.h"
@@ -132,6 +133,7 @@ void Vfs::tidy() {
   if (WriteBehind* old = write_behind()) old->reap();
   parts_->changes.reap();
   early_writes().tidy();
+  WalIndexFile::release_unused(services);
   for (auto& [server, locks] : parts_->locks) locks.tidy();
   parts_->host.locks().tidy();
   for (const CallId call : std::exchange(services.released_calls, {})) outside().calls.forget(call);
@@ -258,10 +260,12 @@ Result<> Vfs::drain(Memo& memo) {
 }
 
 Result<> Vfs::keep_leftovers(Memo& memo) {
-  return archive_leftovers(memo, parts_->private_files.inodes(), outside());
+  return archive_leftovers(memo, parts_->private_files.inodes(), parts_->services);
 }
 
-std::string Vfs::name_leftovers() { return files::name_leftovers(parts_->private_files.inodes()); }
+std::string Vfs::name_leftovers() {
+  return files::name_leftovers(parts_->private_files.inodes(), parts_->services);
+}
 
 bool Vfs::has_untold_failure() const {
   return write_behind() != nullptr && write_behind()->has_untold_failure();

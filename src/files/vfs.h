@@ -38,6 +38,8 @@ struct PathAt {
   bool follow = true;
   /// An empty text means the file that `folder` has open, whatever that is.
   bool may_be_empty = false;
+  /// Its last name is known not to have been made up at random.
+  bool is_given = false;
 };
 
 /// What statfs(2) tells.

@@ -127,7 +127,7 @@ Result<FileRef> Vfs::open(const Caller& caller, PathAt path, int flags, std::uin
   if (unnamed && (flags & O_ACCMODE) == O_RDONLY) return fail(EINVAL);
   constexpr int temporary_flags = O_RDWR | O_CREAT | O_EXCL;
   const bool is_temporary =
-      (flags & temporary_flags) == temporary_flags && mode == (S_IRUSR | S_IWUSR);
+      (flags & temporary_flags) == temporary_flags && mode == (S_IRUSR | S_IWUSR) && !path.is_given;
   if (creates || unnamed) mode &= ~caller.memo.first(Key("umask"), caller.context.umask);
   mode = creates || unnamed ? mode & ALLPERMS : 0;
 
@@ -202,7 +202,7 @@ Result<> Vfs::change(const Caller& caller, PathAt path, const Change& change) {
 
 Result<> Vfs::make_folder(const Caller& caller, PathAt path, std::uint32_t mode) {
   const MountTable& mounts = parts_->services.mounts;
-  const bool is_temporary = mode == S_IRWXU;
+  const bool is_temporary = mode == S_IRWXU && !path.is_given;
   mode &= (ACCESSPERMS | S_ISVTX) & ~caller.memo.first(Key("umask"), caller.context.umask);
   Walk walk(parts_->services, caller, "make folder", not_following(path));
   if (ends_in_dots(walk)) {

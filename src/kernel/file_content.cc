@@ -148,7 +148,8 @@ Result<bool> is_one_version(const Syscall& call, files::File& file, files::Key k
     if (!TRY(matches_file(call, file, place, part.offset, part.size, read_memory))) return false;
   }
   const FileStamp after = TRY(stamp_of(call, file));
-  return after.size == before.size ? after.changed == before.changed : after.size > before.size;
+  if (after.size > before.size && call.has(quirk::lax_mapping_guards)) return true;
+  return after.size == before.size && after.changed == before.changed;
 }
 
 }  // namespace perdure::kernel

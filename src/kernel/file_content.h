@@ -60,8 +60,7 @@ Result<bool> matches_file(const Syscall& call, files::File& file, files::Key key
 /// place under `key`, but not its result.
 ///
 /// A host's times miss some writes, so the bytes are read again. That misses a write which is
-/// undone, so the times must agree too. They need not if the file has grown, or a log could never
-/// be mapped.
+/// undone, so the times must agree too.
 Result<bool> is_one_version(const Syscall& call, files::File& file, files::Key key,
                             std::span<const guest::FilePart> parts, FileStamp before);
 

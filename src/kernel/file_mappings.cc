@@ -128,17 +128,7 @@ Reply copy_until_still(const Syscall& call, const guest::Mapping& mapping,
     if (TRY(try_copy(call, mapping, file, tries))) return memo.first(address_key(), 0);
     memo.set_note(failed, std::to_string(++tries));
   }
-  return call.unsupported("MAP_PRIVATE of a mounted file that keeps changing while it is copied",
-                          EAGAIN);
-}
-
-/// For a mounted file that takes several calls to read, between which others may write to it.
-Reply map_checked_copy(const Syscall& call, const guest::Mapping& mapping,
-                       const files::FileRef& file) {
-  Reply reply = copy_until_still(call, mapping, file);
-  if (!reply && !files::must_run_again(reply.error()) && is_loading(call))
-    TRY(call.process().space->unmap(call.thread().memo.first(address_key(), 0), mapping.size));
-  return reply;
+  return fail(EAGAIN);
 }
 
 Reply map_snapshot(const Syscall& call, guest::Mapping mapping, const files::MountedFile& file,
@@ -152,6 +142,39 @@ Reply map_snapshot(const Syscall& call, guest::Mapping mapping, const files::Mou
   if ((mapping.protection & PROT_WRITE) != 0)
     TRY(call.system().check_memory_for(std::min(mapping.size, snapshot.size)));
   return TRY(call.process().space->map(mapping));
+}
+
+/// For a mounted file that takes several calls to read, between which others may write to it. If
+/// they keep doing so, a snapshot is worth taking however large the file is.
+Reply map_checked_copy(const Syscall& call, const guest::Mapping& mapping,
+                       const files::FileRef& file) {
+  files::Memo& memo = call.thread().memo;
+  const files::Key given_up("copying given up");
+  if (memo.note(given_up) == nullptr) {
+    Reply reply = copy_until_still(call, mapping, file);
+    if (reply || files::must_run_again(reply.error())) return reply;
+    if (is_loading(call))
+      TRY(call.process().space->unmap(memo.first(address_key(), 0), mapping.size));
+    if (reply.error().code != EAGAIN) return reply;
+    memo.set_note(given_up, {});
+  }
+  if (!call.has(quirk::lax_mapping_guards)) {
+    auto& mounted = dynamic_cast<files::MountedFile&>(*file);
+    const auto snapshot = mounted.take_snapshot(memo, 0);
+    if (snapshot || files::must_run_again(snapshot.error()))
+      return map_snapshot(call, mapping, mounted, TRY(snapshot));
+  }
+  return call.unsupported("MAP_PRIVATE of a mounted file that keeps changing while it is copied",
+                          EAGAIN);
+}
+
+/// A mapping shows whole pages. What lies past the file's end is left out, so that it can grow.
+Result<std::int64_t> guarded_end(const Syscall& call, const guest::Mapping& mapping,
+                                 files::File& file) {
+  const std::uint64_t asked = mapping.offset + mapping.size;
+  const std::uint64_t shown = guest::page_ceil(asked);
+  if (shown <= asked || call.has(quirk::lax_mapping_guards)) return asked;
+  return std::clamp(TRY(file.stat(call.thread().memo)).size, asked, shown);
 }
 
 /// Any pinned file will do, at an offset past its own end.
@@ -213,8 +236,9 @@ void lift_file_ends(const Syscall& call, guest::Range range) {
 
 Result<> check_unchanging(const Syscall& call, const files::File& file) {
   const auto& named = dynamic_cast<const files::NamedFile&>(file);
+  const bool may_be_installed = !named.is_outward() || call.has(quirk::lax_mapping_guards);
   if (call.has(quirk::unreported_unsupported) || named.is_uploaded() ||
-      is_installed(named.path().text(), call.process().context.executable)) {
+      (may_be_installed && is_installed(named.path().text(), call.process().context.executable))) {
     return {};
   }
   return call.unsupported(
@@ -231,12 +255,12 @@ Reply map_as_it_is(const Syscall& call, const guest::Mapping& mapping, const fil
   auto* mounted = dynamic_cast<files::MountedFile*>(file.get());
   const bool is_large = mapping.size > small_mapping_bytes;
   if (mounted != nullptr && !call.has(quirk::no_snapshots) && memo.note(declined) == nullptr &&
-      (is_shared ? !mounted->expects_writes() : is_large)) {
+      (is_shared ? !mounted->expects_writes(call.caller()) : is_large)) {
     const bool is_window = mapping.size <= window_bytes_max;
     const auto worth = static_cast<std::int64_t>(is_window ? window_ratio * mapping.size : 0);
-    const auto end = static_cast<std::int64_t>(mapping.offset + mapping.size);
     const auto snapshot =
-        is_shared ? mounted->share_snapshot(memo, end) : mounted->take_snapshot(memo, worth);
+        is_shared ? mounted->share_snapshot(memo, TRY(guarded_end(call, mapping, *mounted)))
+                  : mounted->take_snapshot(memo, worth);
     if (snapshot) return map_snapshot(call, mapping, *mounted, *snapshot);
     const int code = snapshot.error().code;
     if (std::ranges::count(std::array{EAGAIN, EFBIG, ENOSPC, EDQUOT, ENOMEM, EOPNOTSUPP}, code) ==

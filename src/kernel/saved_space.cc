@@ -24,6 +24,7 @@ Result<> save_space(const Space& space, SavedSpace& saved, files::Saver& saver) 
     entry.set_file(saver.add(*file));
   }
   space.notes.origins.save(saved);
+  space.notes.mapping_locks.save(saved, saver);
   save_range(space.notes.arguments, *saved.mutable_arguments());
   save_range(space.notes.environment, *saved.mutable_environment());
   for (const auto range : space.notes.marked(Mark::copied).within())
@@ -56,6 +57,7 @@ Result<MemoryNotes> restore_notes(const SavedSpace& saved, files::Restorer& rest
                     .arguments = range_of(saved.arguments()),
                     .environment = range_of(saved.environment())};
   notes.origins.restore(saved);
+  TRY(notes.mapping_locks.restore(saved, restorer));
   for (const auto& entry : saved.shared())
     notes.shared[entry.window()] = TRY(restorer.file(entry.file()));
   for (const SavedRange& range : saved.copied()) notes.marked(Mark::copied).add(range_of(range));

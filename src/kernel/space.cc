@@ -185,9 +185,11 @@ Result<Address> Space::remap(Address address, std::uint64_t old_size, std::uint6
     }
   }
   notes.origins.move(pages_at(address, old_size), range);
+  const files::FileRef file = notes.mapping_locks.at(address);
   forget_notes(pages_at(address, old_size));
   forget_notes(range);
   for (const auto& [marked, part] : kept) marked->add(part);
+  if (file) notes.mapping_locks.add(range, file);
   return moved_to;
 }
 
@@ -284,6 +286,7 @@ void Space::forget_notes(guest::Range range) {
   for (RangeSet& marked : notes.marks) {
     if (!marked.empty()) marked.remove(range);
   }
+  notes.mapping_locks.remove(range);
   for (const Address window : memory().take_dropped_windows()) notes.shared.erase(window);
 }
 

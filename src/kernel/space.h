@@ -10,6 +10,7 @@
 #include "base/lifetime.h"
 #include "files/file.h"
 #include "guest/address_space.h"
+#include "kernel/mapping_locks.h"
 #include "kernel/origins.h"
 #include "kernel/preemption/probe_budget.h"
 #include "kernel/preemption/probes.h"
@@ -63,6 +64,7 @@ struct MemoryNotes {
   guest::Range arguments;
   guest::Range environment;
   Origins origins;
+  MappingLocks mapping_locks;
   /// By Mark.
   std::array<RangeSet, std::to_underlying(Mark::count)> marks;
   std::map<Address, CounterSite> counter_sites;

@@ -223,3 +223,17 @@ def test_a_large_bundle_is_read_as_it_is_used_and_is_not_sent_again(lone):
     os.utime(app / "matrix", ns=(before.st_atime_ns, before.st_mtime_ns))
     assert run_tail() == (b"new", True)
     readers.read(38)
+
+
+def test_what_has_been_unmapped_stops_neither_a_truncation_nor_a_new_version(site):
+    site.run("run", "--mount", "/data=storage-0", "--workdir", "/data", "--", "python3", "-c", """
+import mmap, os
+def read_end():
+    with open("log") as log, mmap.mmap(log.fileno(), 0, access=mmap.ACCESS_READ) as view:
+        return view[-1]
+with open("log", "w") as log: log.truncate(8 << 20)
+read_end()
+os.truncate("log", 3 << 20)
+for turn in range(40):
+    with open("log", "ab") as log: log.write(bytes([turn]))
+    assert read_end() == turn""")

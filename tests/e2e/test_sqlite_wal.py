@@ -74,3 +74,39 @@ def test_it_and_a_program_of_the_host_keep_each_other_out(empty_site):
         # Every user of the index begins with this lock.
         with open(f"{path}-shm") as index, pytest.raises(BlockingIOError):
             fcntl.lockf(index, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, 128)
+
+
+def test_a_forked_child_does_not_keep_others_out(site, puppet):  # noqa: F811
+    parent = puppet("parent")
+    assert parent(OPEN) == "[(1,)]"
+    parent("__import__('os').fork() or __import__('signal').pause()")
+    parent("db.close()")
+
+    site.run("run", *ON_MOUNT, "--", "sqlite3", "db", "INSERT INTO t VALUES (2)")
+
+    again = "__import__('sqlite3').connect('db').execute('SELECT * FROM t')"
+    assert parent(f"list({again})") == "[(1,), (2,)]"
+
+
+def test_no_thread_is_told_that_a_sound_database_is_malformed(site):  # noqa: F811
+    site.run("run", *ON_MOUNT, "--", "sqlite3", "db", "CREATE TABLE t AS SELECT zeroblob(30000)")
+    site.run("run", "--detach", "--name", "old", *ON_MOUNT, "--lock-term", 1, "--",
+             "python3", "-uc", """
+import signal, sqlite3, threading
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+first, second = pool = [sqlite3.connect("db", check_same_thread=False) for _ in range(2)]
+for db in pool: db.executescript("BEGIN; SELECT count(*) FROM t")
+print("reading")
+signal.sigwait([signal.SIGUSR1])
+def read():
+    try: second.execute("SELECT * FROM t").fetchall()
+    except sqlite3.Error as why: print(why)
+threading.Thread(target=read).start()""")
+    site.wait_for_lines("old", 1)
+    site.run("pause", "old")
+    site.run("run", *ON_MOUNT, "--", "sh", "-c", INSERT)
+    site.run("resume", "--detach", "old")
+    site.run("kill", "--signal", "USR1", "old")
+
+    site.run("wait", "old")
+    assert site.run("logs", "old").stdout == "reading\ndisk I/O error\n"

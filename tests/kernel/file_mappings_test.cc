@@ -77,6 +77,86 @@ print(old[:], new[:]); new.close(); put("table", "end"); print(share()[:]))"});
   EXPECT_EQ(run.finish(), (Outcome{0, "ETXTBSY\nb'old' b'new'\nb'end'\n"}));
 }
 
+/// `share` maps so many bytes of a descriptor's file, and keeps no copy of that, as Python's own
+/// would.
+std::vector<std::string> with_share(const std::string& rest) {
+  return {"/usr/bin/python3", "-Sc", R"(
+import ctypes, fcntl, os
+libc = ctypes.CDLL(None)
+libc.mmap.restype = libc.mremap.restype = ctypes.c_long
+def share(fd, size): return libc.mmap(None, ctypes.c_long(size), 1, 1, fd, ctypes.c_long(0))
+def unmap(start, size): assert libc.munmap(ctypes.c_long(start), ctypes.c_long(size)) == 0
+with open("table", "wb") as out: out.write(bytes(10000))
+)" + rest};
+}
+
+TEST(SharedMapping, IsGuardedToTheEndOfItsLastPageOrOfItsFile) {
+  testing::Run run(with_share("for size in 100, 9000: share(os.open('table', os.O_RDONLY), size)"));
+  std::vector<std::int64_t> ends;
+  run.outside.storage.before_call = [&](const calls::Operation& call) {
+    if (call.code() == PERDURE_OP_GUARD) ends.push_back(call.numbers(0));
+  };
+
+  ASSERT_EQ(run.finish().status, 0);
+  EXPECT_THAT(ends, ElementsAre(4096, 10000));
+}
+
+TEST(SharedMapping, OfAMountedFileIsNeverTakenForInstalledSoftware) {
+  testing::Run run({"/usr/bin/python3", "-c", share, "open"});
+  run.spec.mutable_mounts(0)->set_path("/usr/share/work");
+  run.spec.set_working_folder("/usr/share/work");
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "ENODEV\n"}));
+}
+
+TEST(MappedFile, KeepsTheLocksOfItsOwnOpenFileAsOnLinux) {
+  const auto command = with_share(R"(
+import struct
+def by_flock(fd): fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+def by_range(fd): fcntl.fcntl(fd, fcntl.F_OFD_SETLK, struct.pack("hhqqq", fcntl.F_WRLCK, 0, 0, 0, 0))
+def look():
+    with open("table", "r+") as file:
+        try: lock(file.fileno()); print("free")
+        except BlockingIOError: print("held")
+for lock in by_flock, by_range:
+    for locks_first in True, False:
+        fd = os.open("table", os.O_RDWR)
+        if locks_first: lock(fd)
+        start = share(fd, 12288)
+        if not locks_first: lock(fd)
+        other = share(os.open("table", os.O_RDONLY), 4096)
+        os.close(fd), look()
+        unmap(start + 4096, 4096), unmap(start, 4096), look()
+        moved = libc.mremap(*map(ctypes.c_long, (start + 8192, 4096, 4096, 3, start))); look()
+        unmap(moved, 4096), look()
+        unmap(other, 4096))");
+  const Outcome native = run_natively(command);
+  ASSERT_THAT(native.output, ::testing::StartsWith("held\nheld\nheld\nfree\n"));
+  testing::Run run(command);
+  run.spec.set_working_folder("/tmp");
+  run.crash_every = 11;
+
+  EXPECT_EQ(run.finish(), native) << run.stream(outside::standard_error);
+}
+
+TEST(MappedFile, OnAMountIsUnlockedByItsUnmappingAndNotByItsClose) {
+  testing::Run run(with_share(R"(
+fd = os.open("table", os.O_RDONLY)
+fcntl.flock(fd, fcntl.LOCK_EX)
+start = share(fd, 4096)
+os.close(fd), os.mkdir("closed"), unmap(start, 4096), os.mkdir("unmapped"))"));
+  std::vector<std::string> steps;
+  run.outside.storage.before_call = [&](const calls::Operation& call) {
+    if (call.code() == PERDURE_OP_MAKE_FOLDER) steps.push_back(call.strings(0));
+    if (call.code() == PERDURE_OP_LOCK)
+      steps.emplace_back(call.numbers(2) == F_UNLCK ? "free" : "held");
+  };
+  run.crash_every = 11;
+
+  ASSERT_EQ(run.finish().status, 0);
+  EXPECT_THAT(steps, ElementsAre("held", "closed", "free", "unmapped"));
+}
+
 class Snapshot : public ::testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(CrashEvery, Snapshot, ::testing::Values(0, 1, 3));
 
@@ -212,9 +292,22 @@ TEST(CopiedMapping, IsRefusedByNameIfItsFileKeepsChangingThoughEachReadingIsTheS
   EXPECT_THAT(run.outside.reports, ElementsAre(HasSubstr("keeps changing")));
 }
 
-TEST(CopiedMapping, IsNotDisturbedByAppends) {
+TEST(CopiedMapping, IsRefusedAlsoIfItsFileGrowsMeanwhile) {
+  Copier run;
+  run.outside.storage.before_call =
+      [&, end = Copier::table_bytes](const calls::Operation& call) mutable {
+        if (call.code() != PERDURE_OP_READ || call.numbers(0) % (5 << 20) != 0) return;
+        run.fill(call.numbers(0) == 0 ? 'a' : 'b');
+        EXPECT_TRUE(write_at(run.table.get(), end++, "z"));
+      };
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "EAGAIN\n"}));
+}
+
+TEST(CopiedMapping, OfAFileThatKeepsGrowingTurnsToASnapshot) {
   Copier run;
   run.write = [&](int readings) {
+    run.outside.storage.has_room_for_snapshots = true;
     EXPECT_TRUE(write_at(run.table.get(), Copier::table_bytes + readings, "z"));
   };
 

@@ -58,6 +58,71 @@ for turn in range(60):
   EXPECT_EQ(run.finish().status, 0) << run.stream(outside::standard_error);
 }
 
+/// It writes what looks like the start of a record, to a file that is named like a journal.
+std::vector<std::string> clerk(const std::string& rest) {
+  return in_mode("wal", R"py(
+import time
+fd = os.open("orders-journal", os.O_RDWR | os.O_CREAT)
+os.pwrite(fd, b"order 1;", 0), os.pwrite(fd, b"sum!", 8)
+)py" + rest);
+}
+
+TEST(SqliteWal, AWriteBesideItIsStoredOnceItHasReturned) {
+  testing::Run run(clerk("os._exit(0)"));
+
+  ASSERT_EQ(run.finish().status, 0);
+  EXPECT_EQ(read_file(run.folder.path() / "orders-journal"), "order 1;sum!");
+}
+
+TEST(SqliteWal, AChildDoesNotRepeatItsDeadParentsWrite) {
+  testing::Run run(clerk(R"py(
+ended, alive = os.pipe()
+if os.fork(): os._exit(0)
+os.close(alive), os.read(ended, 1)
+os.pwrite(os.open("orders-journal", os.O_WRONLY), b"new!", 8)
+os.close(fd)
+os._exit(0))py"));
+
+  ASSERT_EQ(run.finish().status, 0);
+  EXPECT_EQ(read_file(run.folder.path() / "orders-journal"), "order 1;new!");
+}
+
+TEST(SqliteWal, AConvertedProcessSendsThePieceThatItHeld) {
+  testing::Run run(clerk("time.sleep(1), os.pwrite(fd, b'p' * 512, 12), os._exit(0)"));
+  run.convert_when_asleep(4);
+  ASSERT_EQ(read_file(run.folder.path() / "orders-journal"), "order 1;");
+
+  ASSERT_EQ(run.finish().status, 0);
+  EXPECT_EQ(read_file(run.folder.path() / "orders-journal"),
+            "order 1;sum!" + std::string(512, 'p'));
+}
+
+TEST(SqliteWal, AChildGoesOnWithTheConnectionOfAParentThatHasEnded) {
+  testing::Run run(in_mode("wal", R"py(
+insert(db)
+ended, alive = os.pipe()
+if os.fork(): os._exit(0)
+os.close(alive), os.read(ended, 1)
+insert(db)
+print(count(db), count(connect()))
+)py"));
+  run.crash_every = 19;
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "[('wal',)]\n[(2,)] [(2,)]\n"}))
+      << run.stream(outside::standard_error);
+}
+
+TEST(SqliteMapping, OfNoConnectionKeepsWritersOut) {
+  testing::Run run(in_mode("delete", R"py(
+insert(db), db.close()
+pool = [sqlite3.connect("file:db?mode=ro", uri=True) for _ in range(2)]
+for db in pool: db.execute("PRAGMA mmap_size = 1000000"), count(db)
+)py"));
+
+  ASSERT_EQ(run.finish().status, 0) << run.stream(outside::standard_error);
+  EXPECT_EQ(run.outside.storage.counts[PERDURE_OP_GUARD], 0);
+}
+
 class SqliteLogs : public ::testing::TestWithParam<const char*> {};
 
 TEST_P(SqliteLogs, SpilledPagesAreRolledBackOrCommittedThroughCrashes) {
@@ -78,10 +143,12 @@ os.system("mkdir copy; cp db* copy; sqlite3 copy/db 'PRAGMA integrity_check' .sh
   EXPECT_EQ(run.finish(), native) << run.stream(outside::standard_error);
 }
 
-TEST_P(SqliteLogs, EachRecordIsOneCall) {
+TEST_P(SqliteLogs, EachRecordIsStillOneCallWhileAnOldLogIsReplayed) {
   testing::Run run(in_mode(GetParam(), ""));
+  run.emulation = outside::Emulation(4);
   ASSERT_EQ(run.finish().status, 0);
   testing::Run longer(in_mode(GetParam(), "insert(db)"));
+  longer.emulation = outside::Emulation(4);
   ASSERT_EQ(longer.finish().status, 0);
 
   // One frame; or else a journal's header twice, two records and their two pages.

@@ -4,6 +4,7 @@
 
 #include "files/memo.h"
 #include "host/query.h"
+#include "outside/quirks.h"
 #include "perdure/ops.h"
 
 namespace perdure::files {
@@ -11,6 +12,22 @@ namespace perdure::files {
 Result<> HeldSnapshots::check_room() const {
   if (state_.held_size() < count_max) return {};
   return state_.checkpoint() != 0 ? blocked() : fail(ENOMEM);
+}
+
+HandleId HeldSnapshots::last_unmapped(Memo& memo) const {
+  if (services_.has(quirk::unawaited_snapshots)) return {};
+  std::uint64_t last = 0;
+  for (const Held& held : state_.held()) {
+    if (held.stage() != Held::MAPPED) last = std::max(last, held.handle());
+  }
+  return HandleId{memo.first(Key("last unmapped"), last)};
+}
+
+Result<> HeldSnapshots::wait_until_closed(HandleId last) const {
+  const bool is_any_left = std::ranges::any_of(state_.held(), [&](const Held& held) {
+    return held.stage() != Held::MAPPED && held.handle() <= last.value();
+  });
+  return is_any_left ? blocked() : Result<>();
 }
 
 void HeldSnapshots::add(FileId id, HandleId handle) {

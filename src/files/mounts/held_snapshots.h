@@ -22,6 +22,11 @@ class HeldSnapshots {
 
   /// Blocks while some are on their way out. ENOMEM if all are mapped.
   [[nodiscard]] Result<> check_room() const;
+  /// A server counts an unmapped snapshot until it is closed, and may refuse a call for it. This
+  /// gives the newest handle among those when the system call first asked, or 0.
+  [[nodiscard]] HandleId last_unmapped(Memo& memo) const;
+  /// Blocks until each unmapped one up to that handle is closed.
+  [[nodiscard]] Result<> wait_until_closed(HandleId last) const;
   /// Takes over the handle.
   void add(FileId id, HandleId handle);
 

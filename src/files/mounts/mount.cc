@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "files/mounts/held_snapshots.h"
 #include "files/mounts/mounted_file.h"
 #include "files/mounts/sqlite_log_file.h"
 #include "files/mounts/wal_index_file.h"
@@ -98,11 +99,14 @@ std::uint64_t Mount::device_changed_by(const calls::Operation& operation) const 
   return changes_something(operation) && !services_.has(quirk::writes_behind) ? device_ : 0;
 }
 
-/// A change that its server refuses after a gap has had no effect, and is made again.
+/// A change that its server refuses after a gap has had no effect, and is made again. So is a
+/// truncation that may have been refused for a snapshot which the image no longer maps.
 Result<Mount::Reply> Mount::ask_server(Memo& memo, Key key, const calls::Operation& operation,
                                        const std::function<Result<HandleId>()>& handle,
                                        const std::function<void(HandleId)>& on_start) {
   if (spec().is_read_only() && changes_something(operation)) return fail(EROFS);
+  HandleId unmapped;
+  if (operation.code() == PERDURE_OP_TRUNCATE) unmapped = services_.snapshots->last_unmapped(memo);
   for (std::uint32_t refusals = 0;; ++refusals, key = Key("again", key.value())) {
     const auto start = [&]() -> Result<CallId> {
       const bool is_change = changes_something(operation);
@@ -117,7 +121,11 @@ Result<Mount::Reply> Mount::ask_server(Memo& memo, Key key, const calls::Operati
     };
     const calls::Outcome& outcome =
         TRY(memo.ask(key, start, device_changed_by(operation)))->outcome;
-    if (!ServerLocks::is_refusal(outcome.error())) return Reply{key, &outcome};
+    if (outcome.error() == ETXTBSY && unmapped != HandleId{}) {
+      TRY(services_.snapshots->wait_until_closed(std::exchange(unmapped, {})));
+    } else if (!ServerLocks::is_refusal(outcome.error())) {
+      return Reply{key, &outcome};
+    }
   }
 }
 
@@ -219,7 +227,8 @@ std::shared_ptr<MountedFile> Mount::make_file(Opening opening, HandleId handle,
   if ((opening.flags & O_ACCMODE) == O_RDWR && opening.path.ends_with("-shm")) {
     return std::make_shared<WalIndexFile>(std::move(opening), *this, handle, object);
   }
-  if ((opening.flags & O_ACCMODE) == O_RDWR && SqliteLogFile::is_its_name(opening.path)) {
+  if (services_.has(quirk::held_sqlite_records) && (opening.flags & O_ACCMODE) == O_RDWR &&
+      SqliteLogFile::is_its_name(opening.path)) {
     return std::make_shared<SqliteLogFile>(std::move(opening), *this, handle, object);
   }
   return std::make_shared<MountedFile>(std::move(opening), *this, handle, object);

@@ -47,6 +47,7 @@ class MountedFile : public NamedFile, public std::enable_shared_from_this<Mounte
   Result<std::optional<RecordLock>> find_conflict(const Caller& caller, LockRange wanted) override;
   Result<> lock_records(const Caller& caller, LockRange lock, bool waits) override;
   [[nodiscard]] std::uint64_t lock_domain() const override;
+  [[nodiscard]] bool has_flock() const override;
   [[nodiscard]] Mapping mapping() const override;
   [[nodiscard]] bool is_outward() const override { return true; }
   [[nodiscard]] std::string_view kind() const override;
@@ -57,7 +58,7 @@ class MountedFile : public NamedFile, public std::enable_shared_from_this<Mounte
     calls::Capability capability;
   };
   /// The image has it open for writing, or it is SQLite's. A shared mapping must then show writes.
-  [[nodiscard]] bool expects_writes() const;
+  [[nodiscard]] bool expects_writes(const Caller& caller);
   /// For a mapping that is made in this step. `copied_bytes_max` is as in PERDURE_OP_SNAPSHOT.
   Result<Snapshot> take_snapshot(Memo& memo, std::int64_t copied_bytes_max);
   /// The same for MAP_SHARED of the bytes before `end`, which it guards first.

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "outside/quirks.h"
+
 namespace perdure::files {
 namespace {
 
@@ -29,6 +31,7 @@ void SqliteLogFile::add_kind(Restorer& restorer, Services& services, const Mount
 }
 
 bool SqliteLogFile::leaves_record_open(std::size_t size, std::uint64_t offset) const {
+  if (!services().has(quirk::held_sqlite_records)) return false;
   if (!held_.empty()) return offset == end_ && held_.size() == page_number_bytes && is_page(size);
   // A frame's header is also written alone, to mend its checksum, but not where a record has ended.
   return offset != 0 && offset == end_ &&

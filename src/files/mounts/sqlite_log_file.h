@@ -4,9 +4,9 @@
 
 namespace perdure::files {
 
-/// The `-journal` or `-wal` of an SQLite database. SQLite writes each of their records in two or
-/// three pieces, and each write would cost a commit. This sends a record as one call, at its last
-/// piece. To SQLite the failure of any piece is that of the record, so no outcome changes.
+/// A `-journal` or `-wal` that was opened under quirk::held_sqlite_records. SQLite writes each of
+/// their records in two or three pieces, which this sends as one call, at the last. Once its
+/// process is converted it sends what it still holds, and holds nothing more.
 class SqliteLogFile final : public MountedFile {
  public:
   using MountedFile::MountedFile;

@@ -1,7 +1,9 @@
 #include "files/mounts/wal_index_file.h"
 
 #include "files/caller.h"
+#include "files/private/private_file.h"
 #include "files/private/private_system.h"
+#include "outside/quirks.h"
 #include "perdure/ops.h"
 
 namespace perdure::files {
@@ -19,53 +21,80 @@ constexpr std::size_t header_bytes = 96;
 /// What an image's WalIndexFiles of one database share. It is a File only so that they can save it.
 class WalIndex final : public File {
  public:
-  WalIndex(Services& services, Mount& mount, std::uint64_t domain, LockOwner owner, FileRef bytes)
+  WalIndex(Services& services, Mount& mount, FileRef bytes, SavedWalIndex state)
       : File(O_PATH),
         services_(services),
         mount_(mount),
-        domain_(domain),
-        owner_(owner),
-        bytes_(std::move(bytes)) {}
+        bytes_(std::move(bytes)),
+        state_(std::move(state)) {}
   WalIndex(const WalIndex&) = delete;
   WalIndex& operator=(const WalIndex&) = delete;
   ~WalIndex() override {
-    services_.wal_indexes.erase(domain_);
-    mount_.locks().drop_owner(owner_);
+    services_.wal_indexes.erase(state_.domain());
+    drop_owner();
   }
 
-  Result<> lock_out_others(Memo& memo) {
-    return bytes() != nullptr ? Result<>() : mount_.locks().set(memo, owner_, {all_locks}, false);
+  Result<> lock_out_others(Memo& memo, HandleId handle) {
+    if (locks_out_others()) return {};
+    if (state_.owner() == 0) state_.set_owner(mount_.locks().add_owner(handle, false).value());
+    TRY(mount_.locks().set(memo, owner(), {all_locks}, false));
+    if (has_let_others_in()) TRY(discard(memo));
+    state_.clear_has_let_others_in();
+    return {};
   }
-  /// Null until others are locked out.
+  void release_if_unused() {
+    const bool has_users = !dynamic_cast<PrivateFile&>(*bytes_).inode().record_locks.empty();
+    if (state_.had_users() && !has_users && !services_.has(quirk::wal_lock_by_descriptor)) {
+      drop_owner();
+      state_.set_has_let_others_in(true);
+    }
+    state_.set_had_users(has_users);
+  }
+  /// With no header, SQLite builds the index again from its log.
+  Result<std::size_t> discard(Memo& memo) {
+    return bytes_->write(memo, std::string(header_bytes, '\0'), 0);
+  }
+
+  [[nodiscard]] bool has_let_others_in() const { return state_.has_let_others_in(); }
+  /// Null until others are first locked out.
   [[nodiscard]] File* bytes() const {
-    return mount_.locks().held_by(owner_).empty() ? nullptr : bytes_.get();
+    return locks_out_others() || has_let_others_in() ? bytes_.get() : nullptr;
   }
 
   [[nodiscard]] std::string_view kind() const override { return index_kind; }
   [[nodiscard]] std::string save(Saver& saver) const override {
-    SavedWalIndex saved;
+    SavedWalIndex saved = state_;
     saved.set_mount(mount_.index());
-    saved.set_domain(domain_);
-    saved.set_owner(owner_.value());
     saved.set_bytes(saver.add(*bytes_));
     return saved.SerializeAsString();
   }
 
  private:
+  [[nodiscard]] LockOwner owner() const { return LockOwner{state_.owner()}; }
+  [[nodiscard]] bool locks_out_others() const {
+    return state_.owner() != 0 && !mount_.locks().held_by(owner()).empty();
+  }
+  void drop_owner() {
+    if (state_.owner() != 0) mount_.locks().drop_owner(owner());
+    state_.clear_owner();
+  }
+
   Services& services_;
   Mount& mount_;
-  std::uint64_t domain_;
-  LockOwner owner_;
   FileRef bytes_;
+  SavedWalIndex state_;
 };
+
+void WalIndexFile::release_unused(Services& services) {
+  for (const auto& [domain, index] : services.wal_indexes) index.lock()->release_if_unused();
+}
 
 void WalIndexFile::add_kinds(Restorer& restorer, Services& services, const Mounts& mounts) {
   restorer.add_kind(index_kind, [&](const SavedFile& outer) -> Result<FileRef> {
     const auto saved = TRY(parse_saved<SavedWalIndex>(outer.state()));
     Mount& mount = *TRY(find_mount(mounts, saved.mount()));
     FileRef bytes = TRY(restorer.file(saved.bytes()));
-    auto index = std::make_shared<WalIndex>(services, mount, saved.domain(),
-                                            LockOwner{saved.owner()}, std::move(bytes));
+    auto index = std::make_shared<WalIndex>(services, mount, std::move(bytes), saved);
     services.wal_indexes[saved.domain()] = index;
     return index;
   });
@@ -84,7 +113,9 @@ void WalIndexFile::add_kinds(Restorer& restorer, Services& services, const Mount
 File* WalIndexFile::own() const { return index_ ? index_->bytes() : nullptr; }
 
 Result<> WalIndexFile::take_over(Memo& memo, const LockRange& lock) {
-  if (lock.type == F_UNLCK || lock.end != all_locks.end || lock.start + 1 != lock.end) return {};
+  const bool begins = lock.end == all_locks.end && lock.start + 1 == lock.end;
+  const bool goes_on = index_ && index_->has_let_others_in();
+  if (lock.type == F_UNLCK || (!begins && !goes_on)) return {};
   if (!index_) {
     const std::uint64_t domain = MountedFile::lock_domain();
     auto& all = services().wal_indexes;
@@ -93,12 +124,13 @@ Result<> WalIndexFile::take_over(Memo& memo, const LockRange& lock) {
     } else {
       FileRef bytes =
           TRY(services().private_files->open_unnamed(path().text(), O_RDWR | O_EXCL, 0600));
-      index_ = std::make_shared<WalIndex>(services(), mount(), domain,
-                                          locks().add_owner(handle(), false), std::move(bytes));
+      SavedWalIndex state;
+      state.set_domain(domain);
+      index_ = std::make_shared<WalIndex>(services(), mount(), std::move(bytes), state);
       all[domain] = index_;
     }
   }
-  Result<> taken = index_->lock_out_others(memo);
+  Result<> taken = index_->lock_out_others(memo, handle());
   if (!taken && taken.error().code == EAGAIN) {
     services().outside.control.report(fmt::format(
         "another process is using {}, and only one at a time can have a database open in WAL mode",
@@ -124,8 +156,7 @@ Result<> WalIndexFile::lock_records(const Caller& caller, LockRange lock, bool w
     // A transaction begins so. It may read only SQLite's cache, which is stale if the locks are
     // lost. With no header SQLite turns to its log, and so meets the error, in place of retrying.
     const auto held = mount().ask_file(caller.memo, handle(), make_operation(PERDURE_OP_PROBE));
-    if (!held && !must_run_again(held.error()))
-      TRY(own()->write(caller.memo, std::string(header_bytes, '\0'), 0));
+    if (!held && !must_run_again(held.error())) TRY(index_->discard(caller.memo));
     TRY(held);
   }
   return own()->lock_records(caller, lock, waits);

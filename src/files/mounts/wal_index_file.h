@@ -17,6 +17,9 @@ class WalIndexFile final : public MountedFile {
   using MountedFile::MountedFile;
 
   static void add_kinds(Restorer& restorer, Services& services, const Mounts& mounts);
+  /// Lets others into each database that none of the image's processes has locked any more. A
+  /// forked child may still have the file open, but has inherited no lock.
+  static void release_unused(Services& services);
 
   Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset at) override;
   Result<Status> stat(Memo& memo) override;
@@ -32,7 +35,8 @@ class WalIndexFile final : public MountedFile {
   Result<std::string> fetch(Memo& memo, std::uint64_t offset, std::size_t size) override;
   void save_own(SavedNamedFile& saved, Saver& saver) const override;
 
-  /// Does so if SQLite begins its use with that lock. EAGAIN if another process has the database.
+  /// Does so if SQLite begins its use with that lock, or goes on after others were let in. EAGAIN
+  /// if another process has the database.
   Result<> take_over(Memo& memo, const LockRange& lock);
   /// The private file, or null until then.
   [[nodiscard]] File* own() const;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <tar.h>
 
 #include <algorithm>
 #include <climits>
@@ -10,6 +11,7 @@
 #include <vector>
 
 #include "files/systems/streams.h"
+#include "outside/quirks.h"
 
 namespace perdure::files {
 namespace {
@@ -22,32 +24,53 @@ struct Leftover {
   const Inode* inode;
 };
 
-std::vector<Leftover> find_leftovers(Inodes& inodes) {
+bool is_folder(const Leftover& one) { return S_ISDIR(one.inode->status.mode); }
+
+/// Not one of the private folders themselves, nor one above them.
+bool is_programs(const std::string& path) {
+  return std::ranges::any_of(private_folders, [&](const char* folder) {
+    return ("/" + path).starts_with(fmt::format("{}/", folder));
+  });
+}
+
+/// `only_bytes` is for quirk::only_bytes_left_over.
+std::vector<Leftover> find_leftovers(Inodes& inodes, bool only_bytes) {
   std::vector<Leftover> found;
   for (std::deque<Leftover> folders{{"", &inodes.root()}}; !folders.empty(); folders.pop_front()) {
     const auto& [path, folder] = folders.front();
     for (const auto& [name, number] : folder->names) {
       const Inode* inode = inodes.find(number);
-      if (S_ISDIR(inode->status.mode) && path.size() < PATH_MAX) {
+      const Status& status = inode->status;
+      if (S_ISDIR(status.mode) && path.size() < PATH_MAX) {
         folders.push_back({path + name + "/", inode});
-      } else if (S_ISREG(inode->status.mode) && inode->status.size > 0) {
+        if (!only_bytes && is_programs(path)) found.push_back(folders.back());
+      } else if (only_bytes ? S_ISREG(status.mode) && status.size > 0
+                            : S_ISREG(status.mode) || S_ISLNK(status.mode)) {
         found.push_back({path + name, inode});
       }
     }
   }
+  if (std::ranges::all_of(found, is_folder)) return {};
+  // tar gives a folder its mode at the first entry outside it, and may then be unable to add to it.
+  if (!only_bytes) std::ranges::sort(found, {}, &Leftover::path);
   return found;
+}
+
+std::uint64_t size_of(const Leftover& one) {
+  return S_ISREG(one.inode->status.mode) ? one.inode->status.size : 0;
 }
 
 std::string padding_after(std::uint64_t size) {
   return std::string((block_bytes - (size % block_bytes)) % block_bytes, '\0');
 }
 
-/// A ustar header. The name and the size that count are in a pax header before it.
+/// A ustar header. The names and the size that count are in a pax header before it.
 std::string header_block(char type, std::uint32_t mode, std::uint64_t size) {
   std::string block = "leftover";
   block.resize(100);
   block += fmt::format("{:07o} {:07o} {:07o} {:011o} {:011o} {:8}{}", mode, 0, 0,
                        size % (1ULL << 33), 0, "", type);
+  if (type == SYMTYPE) block += "target";
   block.resize(257);
   block += fmt::format("ustar{}00", '\0');
   block.resize(block_bytes);
@@ -64,18 +87,24 @@ std::string pax_record(std::string_view key, const auto& value) {
   return std::to_string(with_digits_of(with_digits_of(rest.size()))) + rest;
 }
 
-std::string header_of(const Leftover& file) {
+std::string header_of(const Leftover& file, Inodes& inodes) {
   const Status& status = file.inode->status;
-  const std::string records = pax_record("path", file.path) + pax_record("size", status.size) +
-                              pax_record("mtime", status.modified / 1s);
+  const char type = is_folder(file) ? DIRTYPE : S_ISLNK(status.mode) ? SYMTYPE : REGTYPE;
+  std::string records = pax_record("path", file.path);
+  if (type == SYMTYPE) records += pax_record("linkpath", inodes.read(*file.inode, 0, status.size));
+  records += pax_record("size", size_of(file)) + pax_record("mtime", status.modified / 1s);
   return header_block('x', S_IRUSR, records.size()) + records + padding_after(records.size()) +
-         header_block('0', status.mode & ACCESSPERMS, status.size);
+         header_block(type, status.mode & ACCESSPERMS, size_of(file));
 }
 
 }  // namespace
 
 // Each run passes over the part of the archive that Memo::progress says is written.
-Result<> archive_leftovers(Memo& memo, Inodes& inodes, outside::Outside& outside) {
+Result<> archive_leftovers(Memo& memo, Inodes& inodes, const Services& services) {
+  outside::Outside& outside = services.outside;
+  // A process that is converted midway finishes the archive as it began it.
+  const bool is_old = services.has(quirk::only_bytes_left_over) || memo.progress() > 0;
+  const bool only_bytes = memo.first(Key("only bytes are left over"), is_old ? 1 : 0) != 0;
   std::uint64_t end = 0;
   const auto add = [&](std::uint64_t size, const auto& read) -> Result<> {
     const std::uint64_t start = std::exchange(end, end + size);
@@ -91,20 +120,21 @@ Result<> archive_leftovers(Memo& memo, Inodes& inodes, outside::Outside& outside
     return add(text.size(),
                [&](std::size_t at, std::size_t size) { return text.substr(at, size); });
   };
-  for (const Leftover& file : find_leftovers(inodes)) {
-    TRY(add_text(header_of(file)));
-    TRY(add(file.inode->status.size, [&](std::uint64_t at, std::size_t size) {
+  for (const Leftover& file : find_leftovers(inodes, only_bytes)) {
+    TRY(add_text(header_of(file, inodes)));
+    TRY(add(size_of(file), [&](std::uint64_t at, std::size_t size) {
       return inodes.read(*file.inode, at, size);
     }));
-    TRY(add_text(padding_after(file.inode->status.size)));
+    TRY(add_text(padding_after(size_of(file))));
   }
   return end == 0 ? Result<>{} : add_text(std::string(2 * block_bytes, '\0'));
 }
 
-std::string name_leftovers(Inodes& inodes) {
+std::string name_leftovers(Inodes& inodes, const Services& services) {
   constexpr std::size_t named_max = 3;
   std::vector<std::string> paths;
-  for (const Leftover& file : find_leftovers(inodes)) {
+  for (const Leftover& file : find_leftovers(inodes, services.has(quirk::only_bytes_left_over))) {
+    if (is_folder(file)) continue;
     paths.push_back(paths.size() < named_max ? "/" + file.path : "and more");
     if (paths.size() > named_max) break;
   }

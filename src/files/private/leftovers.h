@@ -7,11 +7,12 @@
 
 namespace perdure::files {
 
-/// For an image that ends: appends the private files that hold any bytes, as a tar archive, to
-/// outside::leftovers. It fails with EDQUOT past the process's limit.
-Result<> archive_leftovers(Memo& memo, Inodes& inodes, outside::Outside& outside);
+/// For an image that ends: appends the private files, links and folders, as a tar archive, to
+/// outside::leftovers. Folders alone make no archive. It fails with EDQUOT past the process's
+/// limit.
+Result<> archive_leftovers(Memo& memo, Inodes& inodes, const Services& services);
 
 /// The paths of the first few of those files, for the user. Empty if there are none.
-[[nodiscard]] std::string name_leftovers(Inodes& inodes);
+[[nodiscard]] std::string name_leftovers(Inodes& inodes, const Services& services);
 
 }  // namespace perdure::files

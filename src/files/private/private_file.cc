@@ -53,6 +53,12 @@ Result<FileRef> PrivateFile::reopen(int flags) {
   return open({services(), flags, path().text(), inode_.status, true}, inodes_, inode_);
 }
 
+FileRef PrivateFile::twin() const {
+  return std::make_shared<PrivateFile>(
+      Opening{services(), flags(), path().text(), inode_.status, path().removed()}, inodes_,
+      inode_);
+}
+
 Result<std::size_t> PrivateFile::write(Memo&, std::string_view bytes, Offset at) {
   const bool appends = (flags() & O_APPEND) != 0;
   const std::uint64_t offset = appends ? inode_.status.size : at.value_or(cursor());

@@ -18,6 +18,8 @@ class PrivateFile final : public NamedFile {
   static void add_kind(Restorer& restorer, Services& services, Inodes& inodes);
 
   [[nodiscard]] Inode& inode() const { return inode_; }
+  /// Another open file like this one, with none of its locks.
+  [[nodiscard]] FileRef twin() const;
 
   /// One with no name may never have had a path in its file system.
   [[nodiscard]] bool anchors_paths() const override { return is_folder() || !path().removed(); }
@@ -31,6 +33,7 @@ class PrivateFile final : public NamedFile {
   Result<std::optional<RecordLock>> find_conflict(const Caller& caller, LockRange wanted) override;
   Result<> lock_records(const Caller& caller, LockRange lock, bool waits) override;
   [[nodiscard]] std::uint64_t lock_domain() const override { return inode_.status.inode; }
+  [[nodiscard]] bool has_flock() const override { return lock_ != 0; }
   [[nodiscard]] Mapping mapping() const override;
   Result<std::uint64_t> share() override { return inodes_.share(inode_); }
   [[nodiscard]] std::optional<std::uint64_t> named_pipe() const override;

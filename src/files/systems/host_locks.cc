@@ -95,6 +95,15 @@ void HostLocks::release(Owner owner, const LockRange& range) {
   }
 }
 
+LockRanges HostLocks::held_by(Owner owner) const {
+  LockRanges held;
+  for (const Lock& lock : state_.locks()) {
+    if (lock.owner() == owner)
+      std::ranges::copy(restore_ranges(lock.ranges()), std::back_inserter(held));
+  }
+  return held;
+}
+
 Result<> HostLocks::allow_reading(Memo& memo, std::string_view path,
                                   const std::vector<HostChange>& changes) {
   tidy();

@@ -36,6 +36,7 @@ class HostLocks {
                 const std::function<Result<bool>(const calls::Outcome&)>& vouches);
   /// The node lets go of a lock once none of its bytes is left. This calls nothing in Outside.
   void release(Owner owner, const LockRange& range = {});
+  [[nodiscard]] LockRanges held_by(Owner owner) const;
 
   /// Blocks while locks are being taken again. ENOLCK if one may have failed to guard this file
   /// at one of the times when it, or the way to it, changed.

@@ -124,6 +124,7 @@ class ProcessLocks final : public File {
   ~ProcessLocks() override { locks_.release(owner_); }
 
   [[nodiscard]] HostLocks::Owner owner() const { return owner_; }
+  [[nodiscard]] LockRanges held_locks() const override { return locks_.held_by(owner_); }
   [[nodiscard]] std::string_view kind() const override { return record_locks_kind; }
   [[nodiscard]] std::string save(Saver&) const override {
     SavedLockOwner saved;
@@ -164,6 +165,9 @@ class HostFile final : public NamedFile {
     return is_uploaded()
                ? 0
                : Key("host", first_status().device, first_status().inode).value() | (1ULL << 63);
+  }
+  [[nodiscard]] bool has_flock() const override {
+    return lock_owner_ != 0 && !locks_->held_by(lock_owner_).empty();
   }
   Result<> lock(Memo& memo, int operation) override {
     if (is_uploaded() || services().has(quirk::plain_host_files)) return {};

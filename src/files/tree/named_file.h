@@ -54,6 +54,11 @@ class NamedFile : public File {
 
   /// What holds its open-file-description locks, which end with it. Null until the first.
   [[nodiscard]] FileRef& own_record_locks() { return record_locks_; }
+  /// Whether its last close would end a lock: one of those, or of flock(2).
+  [[nodiscard]] bool has_own_locks() const {
+    return has_flock() || (record_locks_ && !record_locks_->held_locks().empty());
+  }
+  [[nodiscard]] virtual bool has_flock() const { return false; }
 
   /// Of a folder: the entry at the cursor, or null at the end.
   Result<const host::Entry*> peek_entry(Memo& memo);

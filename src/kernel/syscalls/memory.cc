@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 
 #include "files/mounts/held_snapshots.h"
+#include "files/private/private_file.h"
 #include "files/tree/named_file.h"
 #include "kernel/file_content.h"
 #include "kernel/file_mappings.h"
@@ -65,7 +66,10 @@ Reply map_shared(const Syscall& call, guest::Mapping mapping, const files::FileR
   mapping.offset += window;
   mapping.file = {image::shared_pages_id, call.vfs().shared_pages().file()};
   if (call.system().lost()) return fail(ESRCH);
-  return TRY(space_of(call).map_shared(mapping, file));
+  // All mappings of a file share what holds its window, which must keep none of their locks.
+  const auto* own = dynamic_cast<const files::PrivateFile*>(file.get());
+  const bool takes_twin = own != nullptr && !call.has(quirk::lockless_mappings);
+  return TRY(space_of(call).map_shared(mapping, takes_twin ? own->twin() : file));
 }
 
 Reply map_anonymous(const Syscall& call, guest::Mapping mapping, int flags) {
@@ -198,6 +202,7 @@ Reply sys_mmap(Syscall& call, Address address, std::uint64_t size, int protectio
   if (file) {
     mark_file(space_of(call), range, *file, protection, flags);
     space_of(call).notes.origins.add(range, *file, offset);
+    if (!call.has(quirk::lockless_mappings)) space_of(call).notes.mapping_locks.add(range, file);
   }
   if (is_new && (flags & MAP_GROWSDOWN) != 0)
     space_of(call).notes.marked(Mark::grows_down).add(range);
@@ -206,9 +211,18 @@ Reply sys_mmap(Syscall& call, Address address, std::uint64_t size, int protectio
 }
 
 Reply sys_munmap(Syscall& call, Address address, std::uint64_t size) {
-  yield_heap_room(space_of(call), address, size);
-  TRY(space_of(call).unmap(address, size));
-  return 0;
+  files::Memo& memo = call.thread().memo;
+  const files::Key unlocks("unmapping ends a lock");
+  if (memo.note(unlocks) == nullptr) {
+    const bool was_releasing = call.vfs().is_releasing_locks();
+    yield_heap_room(space_of(call), address, size);
+    TRY(space_of(call).unmap(address, size));
+    if (was_releasing || call.has(quirk::lockless_mappings)) return 0;
+  }
+  // As after close(2), whoever is told afterwards finds the lock free.
+  if (!call.vfs().is_releasing_locks()) return 0;
+  memo.set_note(unlocks, {});
+  return files::blocked();
 }
 
 /// PROT_GROWSDOWN: where the stack that holds the address starts.

@@ -93,6 +93,10 @@ Result<> begin_waiting(Syscall& call, const FileRef& file, const LockRange& want
   return {};
 }
 
+void tell_mappings_of_locks(const Syscall& call, const FileRef& file) {
+  for (Space* space : call.system().spaces()) space->notes.mapping_locks.follow_locks(file);
+}
+
 }  // namespace
 
 Reply sys_flock(Syscall& call, int descriptor, int operation) {
@@ -104,7 +108,9 @@ Reply sys_flock(Syscall& call, int descriptor, int operation) {
     return call.unsupported("exclusive flock of a read-only file, which would exclude nobody",
                             ENOLCK);
   }
-  return zero_or_error(file->lock(call.caller().memo, operation));
+  const Result<> locked = file->lock(call.caller().memo, operation);
+  tell_mappings_of_locks(call, file);
+  return zero_or_error(locked);
 }
 
 Reply lock_records(Syscall& call, const FileRef& opened, int command, Address address) {
@@ -140,6 +146,7 @@ Reply lock_records(Syscall& call, const FileRef& opened, int command, Address ad
     return fail(EBADF);
   }
   const Result<> locked = file.lock_records(caller, wanted, waits);
+  if (caller.locks_as_open_file) tell_mappings_of_locks(call, opened);
   // Linux looks for no deadlock among the locks of open files.
   if (!locked && locked.error().code == files::waiting_code && !is_old &&
       !caller.locks_as_open_file) {
