@@ -165,6 +165,10 @@ inline constexpr Quirk lockless_mappings{.until = 4};
 inline constexpr Quirk lax_mapping_guards{.until = 4};
 /// A call that a snapshot stood in the way of failed at once, even if that had been unmapped.
 inline constexpr Quirk unawaited_snapshots{.until = 4};
+/// Bytes that were read ahead, and pauses between writes, were timed by the program's own clock.
+inline constexpr Quirk ages_by_own_clock{.until = 4};
+/// A write to a journal was appended after a seek back to where its cursor had rested.
+inline constexpr Quirk unnoticed_journal_seeks{.until = 4};
 
 // Version 4 (release 0.3.0): calls, locks and leases.
 
