@@ -5,6 +5,7 @@
 #include <cerrno>
 #include <chrono>
 #include <cstdint>
+#include <cstdio>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -31,7 +32,8 @@ class Message {
 
 /// A taken message. If the queue closes, or the process ends, before `ack`, it returns to its
 /// place. It is set aside for an operator instead if the process has changed anything since it took
-/// it, or if it has been taken as often as the queue allows.
+/// it, or if it has been taken as often as the queue allows. A change after the close counts too,
+/// so give it back with `release`.
 class Job : public Message {
  public:
   Job(Reply reply, Handle queue)
@@ -186,20 +188,25 @@ class Queue {
     return handle_.start<Message>(
         {code}, [](Reply reply) { return Message(std::move(reply)); },
         [queue = *this](const Reply& reply) {
-          queue.call_apart({PERDURE_OP_ENQUEUE, {1}, {reply.strings.at(0)}});
+          queue.give_back(reply, {PERDURE_OP_ENQUEUE, {1}, {reply.strings.at(0)}});
         });
   }
   Call<Job> take_by(std::uint32_t code) const {
     return handle_.start<Job>(
         {code}, [queue = handle_](Reply reply) { return Job(std::move(reply), queue); },
         [queue = *this](const Reply& reply) {
-          queue.call_apart({PERDURE_OP_RELEASE, {reply.numbers.at(0), 1}});
+          queue.give_back(reply, {PERDURE_OP_RELEASE, {reply.numbers.at(0), 1}});
         });
   }
   /// This queue's own handle may be under an ended lease, or held up by a wait.
-  void call_apart(const Request& request) const {
+  void give_back(const Reply& message, const Request& request) const {
     const Expected<Queue> again = open(server_, name_);
-    std::ignore = (again ? again->handle_ : handle_.under(0)).call(request);
+    const Expected<Reply> done = (again ? again->handle_ : handle_.under(0)).call(request);
+    if (done) return;
+    // A destructor has nobody to return this to.
+    const std::string text = "perdure: message " + std::to_string(message.numbers.at(0)) +
+                             " could not go back to " + name_ + ": " + done.error().message + "\n";
+    std::fputs(text.c_str(), stderr);
   }
 
   Handle handle_;

@@ -196,7 +196,11 @@ class Call(Unique, Generic[T]):
         flight, and a later wait gets its outcome.
         """
         if not self.in_flight:
-            raise CallError(errno.EALREADY, "the call's outcome has been given already")
+            # A handler may have raised as that was returned, so this must not deny its effect.
+            given = self._receiver.result
+            had_effect = self._receiver.has_outcome() and given.error == 0
+            raise CallError(errno.EALREADY, "the call's outcome has been given already",
+                            had_effect or bool(given.flags & _library.EFFECT_UNKNOWN))
         # A handler that raises should find a message still with the runtime.
         self._collect(timeout, self._may_wait_for_ever or self._give_back is not None)
         result = self._receiver.result
@@ -223,7 +227,11 @@ class Call(Unique, Generic[T]):
         return value
 
     def wait_or_cancel(self, timeout: float | None) -> T:
-        """Like `wait`, but ETIMEDOUT means that the call had no effect and never will."""
+        """Like `wait`, but ETIMEDOUT means that the call had no effect and never will.
+
+        If a signal's handler raises, the call is cancelled. A message that it has got goes back,
+        and any other outcome is kept for a later `wait`.
+        """
         try:
             try:
                 return self.wait(timeout)
@@ -238,7 +246,10 @@ class Call(Unique, Generic[T]):
                     raise
             raise CallError(errno.ETIMEDOUT)
         except BaseException:
-            self.close()
+            if self._give_back is None:
+                self.cancel()
+            else:
+                self.close()
             raise
 
     def cancel(self) -> None:
@@ -343,8 +354,8 @@ class Handle:
     def call(self, code: int, numbers: Sequence[int] = (), strings: Sequence[Data] = (), *,
              tag: Data = b"") -> Reply:
         if code & _library.WAIT_BIT:
-            started = self.start(code, numbers, strings, decode=lambda reply: reply, tag=tag)
-            return started.wait_or_cancel(None)
+            with self.start(code, numbers, strings, decode=lambda reply: reply, tag=tag) as started:
+                return started.wait_or_cancel(None)
         request, _texts = self._request(code, numbers, strings, tag)
         receiver = _Receiver()
         receiver.receive(functools.partial(_library.call, request))
@@ -376,5 +387,5 @@ class Handle:
         return self._descriptor.number
 
     def close(self) -> None:
-        """Gives up its leases and its taken messages. Dropping the handle does the same."""
+        """Gives up its leases, and its taken messages as `Job` says. So does dropping it."""
         self._descriptor.close()

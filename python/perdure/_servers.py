@@ -28,7 +28,8 @@ class Job(Message):
 
     If its queue closes, or the process ends, before `ack`, it returns to its place. It is set aside
     for an operator instead if the process has changed anything since it took it, or if it has been
-    taken as often as the queue allows. `deliveries` counts this time too.
+    taken as often as the queue allows. A change after the close counts too, so give it back
+    with `release`. `deliveries` counts this time too.
     """
 
     _queue: Handle = field(repr=False)
@@ -192,7 +193,8 @@ class Queue(_Client):
 
     def _await_message(self, timeout: float) -> None:
         try:
-            self.handle.start(Op.AWAIT_MESSAGE, decode=bool).wait_or_cancel(timeout)
+            with self.handle.start(Op.AWAIT_MESSAGE, decode=bool) as wait:
+                wait.wait_or_cancel(timeout)
             return
         except CallError as error:
             if error.errno != errno.ETIMEDOUT:

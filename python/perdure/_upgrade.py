@@ -1,3 +1,4 @@
+import contextlib
 import sys
 
 from . import _library
@@ -9,9 +10,11 @@ def upgrade_point() -> None:
     If `perdure upgrade` has asked for that, this never returns, and no `finally` runs. It first
     flushes standard output and error, but no other file. Outside Perdure it does nothing more.
     """
-    for stream in (sys.stdout, sys.stderr):
-        if stream is not None and not stream.closed:
-            stream.flush()
+    for stream in (sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__):
+        # One that is closed or detached raises this.
+        with contextlib.suppress(ValueError):
+            if flush := getattr(stream, "flush", None):
+                flush()
     _library.upgrade_point()
 
 

@@ -166,6 +166,21 @@ print(message.body, getattr(message, "deliveries", 1))
     assert last_words(lone) == "b'invoice' 1"
 
 
+def test_a_handler_that_raises_in_wait_or_cancel_leaves_the_outcome(lone):
+    open_accounts(lone)
+    start(lone, """
+call = ledger.start_transfer("customer", "carrier", 100)
+ledger.balance("carrier")
+decode, call._decode = call._decode, lambda _: signal.raise_signal(signal.SIGUSR2)
+try: call.wait_or_cancel(3600)
+except Rang: call._decode = decode
+print(call.wait().to_balance, end=" ")
+try: call.wait()
+except perdure.CallError as error: print(error.effect_unknown)
+""")
+    assert last_words(lone) == "100 True"
+
+
 def test_a_second_wait_gives_the_outcome_that_the_handler_came_before(lone):
     open_accounts(lone)
     start(lone, """
