@@ -12,6 +12,7 @@ mtype = {
   aside_if_changed,   /* A message is set aside if its taker has changed anything since the take. */
   mark_at_sending,    /* A write counts as a change when it is sent, and not when it is answered. */
   mark_open_files,    /* So does a close of the queue while a file is open for writing. */
+  keep_after_close,   /* Any other close leaves it taken, until a change or the taker's end. */
   aside_if_unknown,   /* It is set aside if its taker was ended with writes in an unreplayed log. */
   aside_at_rebind,    /* And if its server is rebound. */
   delivery_limit      /* And once it has been delivered LIMIT times. */
@@ -43,7 +44,7 @@ inline send() {
 }
 
 active [WORKERS] proctype worker() {
-  bool marked, sent, buffered, closed;
+  bool marked, sent, buffered, closed, opened_late, moved_on;
 
 end_idle:
   atomic {
@@ -51,14 +52,23 @@ end_idle:
     check(takers_are_bounded, deliveries <= LIMIT)
   }
   do
-  :: atomic { !sent && !buffered && !closed -> send() }
-  :: atomic { !sent && !buffered && !closed -> buffered = true }
+  :: atomic { !sent && !buffered && !moved_on -> send() }
+  :: atomic { !sent && !buffered && !moved_on -> buffered = true; opened_late = closed }
   :: atomic { buffered -> buffered = false; send() }
   :: atomic { sent && !marked -> marked = true }                       /* The write is answered. */
   :: atomic { sent && message == TAKEN && holder == _pid -> message = DONE; break }
   :: atomic {
        !closed -> closed = true;
-       give_up(keeps(aside_if_changed) && (marked || keeps(mark_open_files) && buffered))
+       marked = marked || keeps(mark_open_files) && buffered;
+       if
+       :: marked || !keeps(keep_after_close) -> give_up(keeps(aside_if_changed) && marked)
+       :: else
+       fi
+     }
+  :: atomic { closed && marked -> give_up(keeps(aside_if_changed)) }
+  :: atomic {                                          /* It looks at the queue for other work. */
+       closed && !moved_on && (marked || !opened_late) -> moved_on = true;
+       give_up(keeps(aside_if_changed) && marked)
      }
   :: atomic { give_up(keeps(aside_if_changed) && marked); break }      /* It ends. */
   :: atomic { give_up(keeps(aside_if_unknown) && sent); break }        /* It is ended, unreplayed. */

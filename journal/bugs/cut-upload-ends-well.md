@@ -23,3 +23,5 @@ went through five crashes and five pauses, and each ended with 0.
 At first that missed a close whose answer came while the program was held at its point, which the tester's case showed. To bar the upgrade instead would have barred every later one.
 
 **Second reader.** The note passed through two upgrades and a crash to status 74, and `run --replace` cleared it. A successor that ends with 0 within its watch gets 74 too, so that upgrade is undone.
+
+**Later.** Bytes that the host had taken [now count too](upgrade-cuts-a-sent-report.md), while the connection is open.

@@ -23,3 +23,7 @@ No later replacement of a service took effect, and the repeat of a job that had 
 Another ended a foreground replacement in several ways, edited its script and gave it again. It started afresh after a closed
 pipe, Ctrl-C, a failure and a signal to the process. After `SIGTERM` or `SIGHUP` to the command it said that it was a repeat, and
 the old script ran on.
+
+**Later.** An outside tester showed that last case with status 0. `run --replace` now stores [a digest of its scripts](skip-same-skips-too-much.md), and a command with another digest is no repeat
+(`test_a_replace_with_an_edited_script_is_no_repeat`, which failed before). Only files with `#!` or a script's extension count: a digest of every named file would include the job's own output, and its repeat would pay twice.
+If the script cannot be read, or only an imported module was edited, the command is still taken for a repeat, and says so.

@@ -25,3 +25,7 @@ That costs a needless restart if an interrupted command is first repeated withou
 
 **Second reader.** In 46 rounds of edits, interrupted and overlapping commands and pauses, followed by one or two `--skip-same`, every process ran the newest script within 4 s.
 Of overlapping commands, one sometimes failed with "another command has replaced it".
+
+**A command that left no mark.** An outside tester had the first command fail on a dead node, and the repeat skipped the edited script. An upgrade now stores a digest of the mounted and host scripts that its
+arguments name (`src/cli/processes/scripts.cc`), and `--skip-same` skips a process only if that is known to be the same. `test_a_script_on_a_mount_is_started_again` failed before.
+It costs one more request for each process, and a read of each such file. A process that a plain `run` started from such a script has no digest, and is never skipped. An edit to an imported module is still unseen.

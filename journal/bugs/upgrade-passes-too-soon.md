@@ -29,3 +29,6 @@ or else a worker that is busy with calls, and uses little CPU time itself, would
 
 **Second reader.** Every watch ended, and a failing program was undone. On a busy machine the default watch took 2.3 to 3.2 s for sleeping, spinning and idle programs.
 For those with no upgrade point it took 4.4 s with a loop of shell commands, 4.8 s of calls, 9.1 s of `getppid` and 12.5 s of journal appends, where each had taken about 2.2 s (one run each).
+
+**After the first point.** An outside tester had a program pass its point, compute for 0.5 s on a crowded core, and fail. It passed its watch. Time now counts only as far as the program was given CPU time
+whenever two reviews in a row find it at work, which is seldom so for a worker that is busy with calls. `test_a_freeze_does_not_count_for_the_watch` has such a case, which failed before.

@@ -33,3 +33,8 @@ A job whose `ack` another thread had started, and never read, barred every point
 
 **Second reader.** Workers whose children or threads left jobs behind, or never read their acks, went through about 170 upgrades amid crashes and stalls. Each job was paid once or set aside.
 But a job that a dead child or another thread had taken under release 0.1.0 returned at the first upgrade of its program, and was paid again: that release's checkpoints name no holders. [That is mended](upgrade-repays-a-job-held-since-0.1.0.md).
+
+**A job that was passed on.** An outside tester had the thread with the point take a job, and another pay for it. It was paid twice. The kernel now notes whether anybody but a job's taker has changed something since the take.
+If so, the taker's point does not count while it holds the job. Once it is the only thread again, the job is treated like that of an ended thread.
+`test_a_point_does_not_count_while_another_thread_acts_on_the_takers_job` failed before. The cost: a point in the middle of a job does not count if a logging thread or a `tee` has written since the take, so such a program is upgraded between jobs.
+A taker that makes the change itself, and leaves only the ack to another thread, still vouches for the job. While a job is held, each system call asks twice whether anything has changed. That was not measured.

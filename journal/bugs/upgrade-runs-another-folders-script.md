@@ -15,3 +15,6 @@
 **Failed attempts.** None. To move the process to the new folder would move its data files too.
 
 **Second reader.** Upgrades from the process's folder, through a link to it, and by a whole path were accepted. One from another folder was refused, also if only a data file's name was relative.
+
+**Later.** An outside tester showed it with `sh -c`. The command now also looks at the words inside each argument, and at Python's modules of those names. Both are in the test, and failed before.
+For code that no word names, it says where the process's folder is whenever that is not the current one.

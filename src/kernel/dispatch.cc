@@ -8,6 +8,7 @@
 #include "kernel/old_calls.h"
 #include "kernel/signals/delivery.h"
 #include "kernel/syscalls/families.h"
+#include "kernel/upgrade_point.h"
 #include "kernel/waiting.h"
 #include "kernel/write_behind/hearing.h"
 #include "outside/quirks.h"
@@ -65,7 +66,9 @@ bool attempt_system_call(System& system, Thread& thread) {
   system.vfs().set_emulation(thread.progress->emulation.value_or(emulation));
   system.vfs().set_author({thread.process.id, thread.id});
   const bool may_hear = may_outdate_read_ahead(call);
+  attribute_changes(system, 0);
   const Reply reply = run_handler(call);
+  attribute_changes(system, thread.id);
   if (may_hear && (reply || reply.error().code != files::waiting_code))
     system.vfs().read_ahead().drop();
   if (system.vfs().shared_pages().take_resize()) follow_file_ends(call);

@@ -19,9 +19,6 @@
 namespace perdure::kernel {
 namespace {
 
-/// A shell's exit status for a death by signal 0.
-constexpr int signal_status_base = 128;
-
 /// Only the threads of another process could still be waiting for this one's.
 bool shares_memory(const Process& process) {
   return process.space.use_count() > 1 || !process.space->notes.shared.empty();
@@ -136,6 +133,18 @@ std::string describe_processes(System& system) {
   return fmt::to_string(fmt::join(names, ", "));
 }
 
+Ending ending_of(const System& system, int wait_status, std::string reason) {
+  Ending ending{.reason = std::move(reason)};
+  ending.status = WIFEXITED(wait_status) ? WEXITSTATUS(wait_status)
+                                         : signal_status_base + WTERMSIG(wait_status);
+  const int named = signal_named_by(ending.status);
+  const bool was_sent = is_signal(named) && (system.operators_signals & signal_bit(named)) != 0;
+  if (!WIFEXITED(wait_status) || was_sent || system.has(quirk::status_names_signal)) {
+    ending.signal = named;
+  }
+  return ending;
+}
+
 /// The first process has just ended, and others have not.
 void begin_aftermath(System& system, int wait_status) {
   const int signal = WIFSIGNALED(wait_status) ? WTERMSIG(wait_status) : 0;
@@ -174,6 +183,7 @@ void signal_from_operator(System& system, int signal) {
   const int first = system.identity().first_process;
   const bool to_all = signal == SIGKILL && !system.has(quirk::ends_with_first_process);
   system.operators_signal = signal;
+  system.operators_signals |= signal_bit(signal);
   for (auto& [id, process] : system.processes()) {
     if (system.aftermath) {
       signal_leftover(system, process, signal);
@@ -238,11 +248,7 @@ void end_process(System& system, Process& process, int wait_status, std::string 
 
   wait_status = process.exiting_with.value_or(wait_status);
   const bool is_first = &process == system.first_process();
-  if (is_first) {
-    const int status = WIFEXITED(wait_status) ? WEXITSTATUS(wait_status)
-                                              : signal_status_base + WTERMSIG(wait_status);
-    system.aftermath = {{status, std::move(reason)}};
-  }
+  if (is_first) system.aftermath = {ending_of(system, wait_status, std::move(reason))};
   if (!(system.has(quirk::ends_with_first_process) ? is_first : is_last(system, process))) {
     release(system, process, wait_status);
     hang_up_stopped_groups(system, process);
@@ -276,11 +282,12 @@ bool finish_ending(System& system) {
   if (!sent && files::must_run_again(sent.error()) && !system.killed_while_ending) return false;
   if (system.conversations().has_calls() && !system.killed_while_ending) return false;
   Ending& ending = *system.ending;
-  const bool keeps = !system.has(quirk::no_leftovers) && !system.killed_while_ending &&
-                     ending.status != signal_status_base + SIGKILL;
+  const bool keeps =
+      !system.has(quirk::no_leftovers) && !system.killed_while_ending && ending.signal != SIGKILL;
   const Result<> kept = keeps ? system.vfs().keep_leftovers(system.ending_memo()) : fail(ECANCELED);
   if (!kept && files::must_run_again(kept.error())) return false;
   system.ending_memo().clear();
+  ending.has_succeeded = ending.status == 0;
   const auto add_reason = [&](const std::string& text) {
     if (!text.empty()) ending.reason += (ending.reason.empty() ? "" : ", and ") + text;
   };
@@ -289,7 +296,9 @@ bool finish_ending(System& system) {
     add_reason("a write to a mount failed: " +
                std::generic_category().message(drained.error().code));
   } else if (!drained && ending.status == 0) {
-    ending = {signal_status_base + SIGKILL, "SIGKILL, before its last writes were answered"};
+    ending.signal = SIGKILL;
+    ending.status = signal_status_base + SIGKILL;
+    ending.reason = "SIGKILL, before its last writes were answered";
   }
   if (!sent && !files::must_run_again(sent.error())) {
     if (ending.status == 0) ending.status = EX_IOERR;

@@ -20,6 +20,8 @@ class HeldMessages {
     int process = 0;
     /// A server of release 0.1.0 gives every message back.
     bool can_be_set_aside = false;
+    /// Another thread has changed something since, and may have been passed the job.
+    bool may_be_shared = false;
   };
 
   void on_taken(std::int64_t message, Holder holder) { holders_.emplace(message, holder); }
@@ -46,6 +48,15 @@ class HeldMessages {
     std::erase_if(holders_, [&](const auto& held) { return held.second.handle == handle; });
   }
 
+  void on_change_by(int thread) {
+    for (auto& [message, holder] : holders_) holder.may_be_shared |= holder.thread != thread;
+  }
+
+  /// The thread that closed each handle whose messages outside::Messages keeps.
+  [[nodiscard]] std::map<HandleId, int>& closers() { return closers_; }
+  [[nodiscard]] const std::map<HandleId, int>& closers() const { return closers_; }
+
+  [[nodiscard]] bool empty() const { return holders_.empty(); }
   [[nodiscard]] bool are_all(const std::predicate<Holder> auto& test) const {
     return std::ranges::all_of(holders_, [&](const auto& held) { return test(held.second); });
   }
@@ -58,17 +69,22 @@ class HeldMessages {
       entry.set_thread(holder.thread);
       entry.set_process(holder.process);
       entry.set_can_be_set_aside(holder.can_be_set_aside);
+      entry.set_may_be_shared(holder.may_be_shared);
     }
+    for (const auto& [handle, thread] : closers_)
+      (*saved.mutable_queue_closers())[handle.value()] = thread;
   }
   void restore(const SavedKernel& saved) {
     for (const SavedHeldMessage& entry : saved.held_messages()) {
       on_taken(entry.message(), {HandleId{entry.handle()}, entry.thread(), entry.process(),
-                                 entry.can_be_set_aside()});
+                                 entry.can_be_set_aside(), entry.may_be_shared()});
     }
+    for (const auto& [handle, thread] : saved.queue_closers()) closers_[HandleId{handle}] = thread;
   }
 
  private:
   std::multimap<std::int64_t, Holder> holders_;
+  std::map<HandleId, int> closers_;
 };
 
 }  // namespace perdure::kernel

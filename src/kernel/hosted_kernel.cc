@@ -8,6 +8,7 @@
 #include "kernel/exit.h"
 #include "kernel/scheduler.h"
 #include "kernel/signals/sending.h"
+#include "kernel/upgrade_point.h"
 #include "outside/quirks.h"
 
 namespace perdure::kernel {
@@ -29,17 +30,9 @@ void HostedKernel::signal(int number) {
   signal_from_operator(system_, number);
 }
 
-bool HostedKernel::has_untaken_signal() const {
-  if (system_.operators_signal == 0) return false;
-  const Process* first = system_.find_process(system_.identity().first_process);
-  return first != nullptr && std::ranges::any_of(first->pending, [&](const siginfo_t& info) {
-           const int signal = info.si_signo;
-           // Its own timers and limits send these in the same way.
-           const bool may_be_own =
-               signal == SIGALRM || signal == SIGVTALRM || signal == SIGPROF || signal == SIGXCPU;
-           return info.si_code == SI_KERNEL && (!may_be_own || signal == system_.operators_signal);
-         });
-}
+bool HostedKernel::has_untaken_signal() const { return kernel::has_untaken_signal(system_); }
+
+Stance HostedKernel::stance() const { return stance_of(system_); }
 
 Result<std::string> HostedKernel::save(image::Snapshot& snapshot) {
   INVARIANT(state() != State::executing && state() != State::trapped);

@@ -36,6 +36,8 @@ class HostedKernel : public Kernel {
   [[nodiscard]] bool has_dropped_bytes() const override {
     return system_.lines().has_dropped_bytes();
   }
+  [[nodiscard]] bool has_cut_stream() const override { return system_.lines().has_cut_stream(); }
+  [[nodiscard]] Stance stance() const override;
   [[nodiscard]] bool has_untaken_signal() const override;
   [[nodiscard]] Duration host_cpu_time() const override { return system_.host_cpu_time(); }
   [[nodiscard]] int host_pid() const override;

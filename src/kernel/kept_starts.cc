@@ -8,6 +8,7 @@
 #include "kernel/objects/handle.h"
 #include "kernel/start_request.h"
 #include "kernel/system.h"
+#include "kernel/upgrade_point.h"
 #include "perdure/abi.h"
 
 namespace perdure::kernel {
@@ -60,6 +61,7 @@ void KeptStarts::serve_next(System& system, Thread& thread) {
       return system.lose({EPROTO, "the program has tampered with its stub"});
     }
   }
+  attribute_changes(system, thread.id);
 }
 
 }  // namespace perdure::kernel

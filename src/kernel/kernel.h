@@ -23,6 +23,14 @@ class PageKeeper;
 
 namespace perdure::kernel {
 
+/// A shell's exit status for a death by signal 0.
+inline constexpr int signal_status_base = 128;
+
+/// The signal for which a shell would give this status, or 0.
+[[nodiscard]] constexpr int signal_named_by(int status) {
+  return status > signal_status_base ? status - signal_status_base : 0;
+}
+
 struct Ending {
   /// As a shell gives it: the exit code, or 128 plus the signal.
   int status = 0;
@@ -30,6 +38,25 @@ struct Ending {
   std::string reason;
   /// While `lost`: the errno value behind that.
   int error = 0;
+  /// The signal that ended the first process, or an operator's that its own status names, as a
+  /// shell's or Java's does. Otherwise 0.
+  int signal = 0;
+  /// The program itself gave 0. Any other `status` then says that something of its work was lost.
+  bool has_succeeded = false;
+};
+
+/// What an upgrade would find in an image at this instant.
+struct Stance {
+  /// A thread waits at an upgrade point.
+  bool waits_at_point = false;
+  /// The latest point is no longer true of every thread and child.
+  bool is_barred = false;
+  /// A proxy has yet to finish what it was sent.
+  bool has_requests = false;
+  /// Another process may still be passing on what the one with the point wrote to it.
+  bool has_busy_reader = false;
+  /// Of that output, in pipes.
+  std::uint64_t unread_bytes = 0;
 };
 
 /// What a new kernel needs besides its Spec.
@@ -127,6 +154,9 @@ class Kernel {
   [[nodiscard]] virtual bool has_untold_failure() const = 0;
   /// A socket that it had closed was reset with bytes unsent.
   [[nodiscard]] virtual bool has_dropped_bytes() const { return false; }
+  /// The same has happened to one that is still open, and the program has not been told.
+  [[nodiscard]] virtual bool has_cut_stream() const { return false; }
+  [[nodiscard]] virtual Stance stance() const { return {}; }
   /// The program has yet to take a signal that `signal` gave it.
   [[nodiscard]] virtual bool has_untaken_signal() const { return false; }
   /// What the host has charged to the program in this life.

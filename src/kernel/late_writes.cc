@@ -4,6 +4,7 @@
 #include <map>
 
 #include "kernel/objects/handle.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -27,6 +28,16 @@ bool may_have_helpers(System& system, const Process& process) {
   return others > 0;
 }
 
+/// What was sent to a proxy is no change until it is about to commit.
+bool may_commit_later(System& system) {
+  return system.conversations().has_calls() || system.conversations().await_program();
+}
+
+bool can_keep_messages(System& system, HandleId handle) {
+  return !system.has(quirk::close_returns_jobs) &&
+         !system.requests().held().are_all([&](const auto& one) { return one.handle != handle; });
+}
+
 /// The handles that close with all of its descriptors, or with those that are close-on-exec.
 std::vector<HandleId> closing_handles(const Process& process, bool is_exec) {
   std::map<HandleId, long> dropped;
@@ -46,13 +57,33 @@ void prepare_to_close(System& system, const Process& process, const files::FileR
   if (handle == nullptr || file.use_count() > 1) return;
   if (may_hold_writes(system) || may_have_helpers(system, process)) {
     system.outside().messages.expect_late_writes(handle->id());
+  } else if (can_keep_messages(system, handle->id())) {
+    system.outside().messages.keep_messages(handle->id());
+    system.requests().held().closers()[handle->id()] = system.calling_thread->id;
   }
 }
 
 void prepare_handles_for_exit(System& system, const Process& process) {
-  const std::vector<HandleId> closing = closing_handles(process, false);
-  if (closing.empty() || !may_have_helpers(system, process)) return;
-  for (const HandleId id : closing) system.outside().messages.expect_late_writes(id);
+  for (const HandleId id : closing_handles(process, false)) {
+    if (may_have_helpers(system, process)) {
+      system.outside().messages.expect_late_writes(id);
+    } else if (may_commit_later(system) && can_keep_messages(system, id)) {
+      system.outside().messages.keep_messages(id);
+      system.requests().held().closers()[id] = 0;
+    }
+  }
+  for (const auto& [id, closer] : system.requests().held().closers()) {
+    if (system.find_thread(closer) == nullptr && may_have_helpers(system, process)) {
+      system.outside().messages.expect_late_writes(id);
+    }
+  }
+}
+
+void review_kept_messages(System& system) {
+  std::erase_if(system.requests().held().closers(), [&](const auto& entry) {
+    const bool is_over = system.find_thread(entry.second) == nullptr && !may_commit_later(system);
+    return !system.outside().messages.review_kept(entry.first, is_over);
+  });
 }
 
 void prepare_handles_for_exec(System& system, const Process& process) {

@@ -1,5 +1,6 @@
 // A queue's handle may close before the work on a taken message is over. The message must then not
-// go to another taker, so whatever may yet be written counts as written.
+// go to another taker, so whatever may yet be written counts as written. With no sign of such a
+// write, the message stays taken until the thread that closed the queue has shown what it does.
 #pragma once
 
 #include "kernel/system.h"
@@ -11,5 +12,8 @@ void prepare_to_close(System& system, const Process& process, const files::FileR
 /// Before its descriptors close.
 void prepare_handles_for_exit(System& system, const Process& process);
 void prepare_handles_for_exec(System& system, const Process& process);
+
+/// Call after each step. It lets go of the messages whose fate is now known.
+void review_kept_messages(System& system);
 
 }  // namespace perdure::kernel

@@ -222,6 +222,9 @@ struct Thread {
   /// The system calls that it has made since.
   std::uint64_t calls_uncharged = 0;
 
+  /// Since its latest upgrade point it has been given a message that no queue has any more.
+  bool has_dequeued = false;
+
   /// These four are hints, which only the program is told of.
   int nice = 0;
   /// A bit for each core, or 0 for all.

@@ -204,6 +204,7 @@ void Requests::save(SavedKernel& saved) const {
     if (request.lets_go_of) entry.set_lets_go_of(*request.lets_go_of);
     if (request.holds) entry.set_holds(*request.holds);
     entry.set_is_take(request.is_take);
+    entry.set_is_dequeue(request.is_dequeue);
     entry.set_is_let_go(request.is_let_go);
     entry.set_is_waiting_take(request.is_waiting_take);
     entry.set_is_waiting_dequeue(request.is_waiting_dequeue);
@@ -221,6 +222,7 @@ void Requests::restore(const SavedKernel& saved) {
     if (entry.has_lets_go_of()) request.lets_go_of = entry.lets_go_of();
     if (entry.has_holds()) request.holds = entry.holds();
     request.is_take = entry.is_take();
+    request.is_dequeue = entry.is_dequeue() || entry.is_waiting_dequeue();
     request.is_let_go = entry.is_let_go();
     request.is_waiting_take = entry.is_waiting_take();
     request.is_waiting_dequeue = entry.is_waiting_dequeue();

@@ -34,6 +34,7 @@ struct Request {
   /// The message of a take, once the program has read it.
   std::optional<std::int64_t> holds;
   bool is_take = false;
+  bool is_dequeue = false;
   /// A take whose handle has closed. That lets go of its message, which another taker may now have.
   bool is_let_go = false;
   bool is_waiting_take = false;

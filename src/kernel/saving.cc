@@ -112,6 +112,7 @@ void save_thread(const Thread& thread, SavedThread& saved, files::Saver& saver) 
   saved.set_timer_slack_ns(thread.timer_slack_ns);
   saved.set_first_timer_slack_ns(thread.first_timer_slack_ns);
   saved.set_cores(thread.cores);
+  saved.set_has_dequeued(thread.has_dequeued);
 }
 
 Result<> restore_thread(Thread& thread, const SavedThread& saved, files::Restorer& restorer) {
@@ -132,6 +133,7 @@ Result<> restore_thread(Thread& thread, const SavedThread& saved, files::Restore
   thread.timer_slack_ns = saved.timer_slack_ns();
   thread.first_timer_slack_ns = saved.first_timer_slack_ns();
   thread.cores = saved.cores();
+  thread.has_dequeued = saved.has_dequeued();
   // Finds out now, rather than at its turn, whether this CPU takes its registers.
   return thread.process.space->load(thread);
 }
@@ -277,6 +279,18 @@ Schedule restore_schedule(const SavedKernel& saved) {
   return schedule;
 }
 
+void save_ending(const Ending& ending, auto& saved) {
+  saved.set_status(ending.status);
+  saved.set_reason(ending.reason);
+  saved.set_signal(ending.signal);
+}
+
+Ending restore_ending(const auto& saved) {
+  return {.status = saved.status(),
+          .reason = saved.reason(),
+          .signal = saved.has_signal() ? saved.signal() : signal_named_by(saved.status())};
+}
+
 void save_load(const Load& load, SavedLoad& saved) {
   saved.mutable_averages()->Assign(load.averages.begin(), load.averages.end());
   saved.set_measured_at_ns(load.measured_at.count());
@@ -329,9 +343,10 @@ Result<std::string> System::save(image::Snapshot& snapshot) {
   saved.mutable_identity()->set_first_process(identity_.first_process);
   saved.mutable_identity()->set_machine_id(identity_.machine_id);
   saved.set_operators_signal(operators_signal);
+  saved.set_operators_signals(operators_signals);
+  saved.set_point_thread(point_thread);
   if (aftermath) {
-    saved.mutable_aftermath()->set_status(aftermath->ending.status);
-    saved.mutable_aftermath()->set_reason(aftermath->ending.reason);
+    save_ending(aftermath->ending, *saved.mutable_aftermath());
     saved.mutable_aftermath()->set_terminating(aftermath->is_terminating);
   }
   saved.set_starting(starting);
@@ -340,8 +355,7 @@ Result<std::string> System::save(image::Snapshot& snapshot) {
   save_schedule(schedule, saved);
   if (load.measured_at != 0ns) save_load(load, *saved.mutable_load());
   if (ending) {
-    saved.mutable_ending()->set_status(ending->status);
-    saved.mutable_ending()->set_reason(ending->reason);
+    save_ending(*ending, *saved.mutable_ending());
     saved.mutable_ending()->set_killed(killed_while_ending);
     *saved.mutable_ending()->mutable_memo() = ending_memo_.save(saver);
   }
@@ -397,9 +411,12 @@ Result<> System::restore(std::string_view bytes, image::Source& source, int trac
   for (const SavedConversation& one : saved.conversations()) conversations_.add(one);
 
   operators_signal = saved.operators_signal();
+  operators_signals =
+      saved.operators_signals() | (operators_signal == 0 ? 0 : signal_bit(operators_signal));
+  point_thread = saved.point_thread();
   if (saved.has_aftermath()) {
     const SavedAftermath& entry = saved.aftermath();
-    aftermath = {{entry.status(), entry.reason()}, entry.terminating()};
+    aftermath = {restore_ending(entry), entry.terminating()};
   }
   starting = saved.starting();
   last_id_ = saved.last_id();
@@ -407,7 +424,7 @@ Result<> System::restore(std::string_view bytes, image::Source& source, int trac
   schedule = restore_schedule(saved);
   load = restore_load(saved.load());
   if (!saved.has_ending()) return {};
-  ending = Ending{saved.ending().status(), saved.ending().reason()};
+  ending = restore_ending(saved.ending());
   killed_while_ending = saved.ending().killed();
   return ending_memo_.restore(saved.ending().memo(), restorer);
 }

@@ -8,9 +8,11 @@
 #include "kernel/dispatch.h"
 #include "kernel/exit.h"
 #include "kernel/file_mappings.h"
+#include "kernel/late_writes.h"
 #include "kernel/objects/timer_file.h"
 #include "kernel/signals/delivery.h"
 #include "kernel/timers.h"
+#include "kernel/upgrade_point.h"
 #include "outside/quirks.h"
 
 namespace perdure::kernel {
@@ -125,6 +127,8 @@ bool is_deadlocked(System& system) {
 void tidy(System& system) {
   tidy_snapshots(system);
   system.vfs().tidy();
+  review_kept_messages(system);
+  attribute_changes(system, 0);
   // A death closes sockets amid a burst, which their peers must not see yet.
   if (!system.has(quirk::simple_sockets) && system.vfs().early_writes().are_answered())
     system.lines().tidy();

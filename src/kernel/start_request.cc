@@ -56,6 +56,7 @@ Result<CallId> start_request(const Syscall& call, const perdure_request& request
                     .timeout = std::max(Duration{request.timeout_ns}, 0ns),
                     .lets_go_of = lets_go ? std::optional(request.numbers[0]) : std::nullopt,
                     .is_take = (request.code | PERDURE_OP_WAIT_BIT) == PERDURE_OP_TAKE_WAIT,
+                    .is_dequeue = (request.code | PERDURE_OP_WAIT_BIT) == PERDURE_OP_DEQUEUE_WAIT,
                     .is_waiting_take = request.code == PERDURE_OP_TAKE_WAIT &&
                                        !call.has(quirk::messages_not_given_back),
                     .is_waiting_dequeue = request.code == PERDURE_OP_DEQUEUE_WAIT &&

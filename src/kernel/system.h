@@ -154,6 +154,10 @@ class System {
   std::optional<Aftermath> aftermath;
   /// The latest signal from an operator, or 0.
   int operators_signal = 0;
+  /// And all of them.
+  SignalSet operators_signals = 0;
+  /// Whose upgrade point last counted, or 0.
+  int point_thread = 0;
   /// Set once the last process has ended. The image ends when its last writes are answered.
   std::optional<Ending> ending;
   /// SIGKILL has come since, and cuts that wait short.

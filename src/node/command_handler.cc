@@ -465,6 +465,7 @@ void CommandHandler::follow(JobPtr job, Process& process) {
       reply.set_wanted_input_offset(*wanted);
       reply.set_input_digest(process.live()->dispatcher().table().input_digest());
       reply.set_input_is_typed(process.history().spec().input_is_typed());
+      reply.set_may_be_fed_again(may_be_fed_again(process.history().spec()));
     }
   }
   const bool has_output = follow.has_output_offset() && output != nullptr &&
@@ -476,7 +477,9 @@ void CommandHandler::follow(JobPtr job, Process& process) {
 
   *reply.mutable_process() = describe(process);
   reply.mutable_process()->set_input_bytes(process.history().checkpoint().input_bytes());
-  if (follow.feeds() && process.has_ended()) *reply.mutable_input() = input_of(process);
+  if (follow.feeds() && (process.has_ended() || input_of(process).has_ended())) {
+    *reply.mutable_input() = input_of(process);
+  }
   const std::uint64_t offset = follow.output_offset();
   send_stream(std::move(job), std::move(reply), has_output ? output : nullptr, offset);
 }

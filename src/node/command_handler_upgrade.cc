@@ -35,6 +35,12 @@ bool are_same(outside::Spec one, outside::Spec other) {
   return one.SerializeAsString() == other.SerializeAsString();
 }
 
+/// In doubt they count as edited, since a needless upgrade does no harm.
+bool has_other_scripts(const outside::Spec& running, const outside::Spec& asked) {
+  return !asked.circumstances().has_scripts_digest() ||
+         asked.circumstances().scripts_digest() != running.circumstances().scripts_digest();
+}
+
 Result<> check(const remote::Request& request, const outside::Spec& spec,
                const process::Facilities& facilities) {
   const Duration watch(request.upgrade().watch_ns());
@@ -73,7 +79,8 @@ void CommandHandler::upgrade(JobPtr job, Process& process) {
   const bool has_failed = !is_running && history.is_at(Upgrade::FAILED) &&
                           history.upgrade().successor() == history.id().bytes();
   // The command waits out a watch, and then asks again.
-  const bool is_due = history.is_outdated() && !history.is_at(Upgrade::WATCHED);
+  const bool is_due = (history.is_outdated() || has_other_scripts(history.spec(), spec)) &&
+                      !history.is_at(Upgrade::WATCHED);
   const bool is_redone = (asked.even_if_same() || is_due) && !process.has_ended() && !has_failed;
   if (!is_repeat && !is_redone && are_same(spec, history.spec())) {
     shard_.upgrades().on_input(process, UpgradeInput::withdrawal);

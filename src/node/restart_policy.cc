@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <csignal>
 
+#include "kernel/kernel.h"
+
 namespace perdure::node {
 namespace {
 
@@ -15,10 +17,17 @@ constexpr std::uint32_t doublings_max = 6;
 constexpr Duration healthy_time = 1min;
 
 /// As for systemd, the signals that ask a program to stop make no failure.
-bool is_failure(int status) {
-  const int signal = status - 128;
-  return status != 0 && signal != SIGHUP && signal != SIGINT && signal != SIGTERM &&
-         signal != SIGPIPE;
+bool is_failure(const Standing& ending) {
+  const int signal = signal_of(ending);
+  return ending.exit_status() != 0 && !ending.has_succeeded() && signal != SIGHUP &&
+         signal != SIGINT && signal != SIGTERM && signal != SIGPIPE;
+}
+
+/// To run it again would repeat whatever made its upgrade fail.
+bool has_failed_its_watch(const History& history) {
+  const process::Upgrade& upgrade = history.upgrade();
+  return history.is_at(process::Upgrade::WATCHED) ||
+         (upgrade.has_ended_program() && upgrade.successor() == history.id().bytes());
 }
 
 std::uint32_t count_earlier_failures(const History& history) {
@@ -27,6 +36,10 @@ std::uint32_t count_earlier_failures(const History& history) {
 }
 
 }  // namespace
+
+int signal_of(const Standing& ending) {
+  return ending.has_signal() ? ending.signal() : kernel::signal_named_by(ending.exit_status());
+}
 
 Result<> check_can_restart(const History& history) {
   const std::string& name = history.spec().name();
@@ -41,14 +54,19 @@ Result<> check_can_restart(const History& history) {
               name);
 }
 
+bool may_be_fed_again(const outside::Spec& spec) {
+  return spec.restarts_max() > 0 && spec.has_input() && !spec.has_stored_input() &&
+         spec.input_source() == outside::Spec::REGULAR_FILE;
+}
+
 bool is_restart_due(const History& history) {
   const outside::Spec& spec = history.spec();
-  // Nobody could give it those bytes again.
-  const bool was_fed = !spec.has_stored_input() && history.checkpoint().input_bytes() > 0;
-  return history.standing().state() == Standing::ENDED &&
-         is_failure(history.standing().exit_status()) &&
+  const bool is_file = spec.input_source() == outside::Spec::REGULAR_FILE ||
+                       (spec.input_source() == outside::Spec::OTHER && spec.has_stored_input());
+  const bool has_used_up_input = !is_file && history.checkpoint().input_bytes() > 0;
+  return history.standing().state() == Standing::ENDED && is_failure(history.standing()) &&
          count_earlier_failures(history) < spec.restarts_max() && !history.is_killed() &&
-         !history.is_at(process::Upgrade::WATCHED) && !was_fed && check_can_restart(history);
+         !has_failed_its_watch(history) && !has_used_up_input && check_can_restart(history);
 }
 
 process::Base base_after_failure(const History& failed) {

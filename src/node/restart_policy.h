@@ -7,8 +7,14 @@
 
 namespace perdure::node {
 
+/// As kernel::Ending::signal.
+[[nodiscard]] int signal_of(const process::Standing& ending);
+
 /// Why a command cannot restart it.
 Result<> check_can_restart(const process::History& history);
+
+/// A command that feeds its standard input may have to give all of that again, after a restart.
+[[nodiscard]] bool may_be_fed_again(const outside::Spec& spec);
 
 /// Whether it has failed, and its `--restart` says to start it again.
 [[nodiscard]] bool is_restart_due(const process::History& history);

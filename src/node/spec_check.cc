@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "base/hash.h"
+#include "node/restart_policy.h"
 #include "outside/grants.h"
 #include "outside/uploads.h"
 #include "process/targets/published_port.h"
@@ -60,6 +61,7 @@ bool is_same_run(const process::History& earlier, const remote::Request::Spawn& 
     spec->clear_has_input();
     spec->clear_stored_input();
     spec->clear_input_is_typed();
+    spec->clear_input_source();
   }
   return one.SerializeAsString() == other.SerializeAsString();
 }
@@ -118,7 +120,13 @@ bool is_repeat(const remote::Request::Spawn& spawn, const process::History& earl
   const bool has_ended = standing.state() >= Standing::ENDED;
   if (!spawn.replace()) return !has_ended && is_same_run(earlier, spawn);
   // To replace one of these is the way to mend it.
-  if (standing.state() == Standing::PARKED || standing.exit_status() == 128 + SIGKILL) return false;
+  if (standing.state() == Standing::PARKED || signal_of(standing) == SIGKILL) return false;
+  const outside::Circumstances& then = earlier.spec().circumstances();
+  const outside::Circumstances& now = spawn.spec().circumstances();
+  if (then.has_scripts_digest() && now.has_scripts_digest() &&
+      then.scripts_digest() != now.scripts_digest()) {
+    return false;
+  }
   const process::Launch& launch = earlier.launch();
   const bool may_repeat = launch.is_followed() ? spawn.telling() == remote::Request::Spawn::FOLLOWS
                                                : spawn.telling() != remote::Request::Spawn::UNSAID;

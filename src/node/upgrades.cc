@@ -47,11 +47,12 @@ std::string failure_of(const Process& process) {
                      reason.empty() ? "" : fmt::format(" ({})", reason));
 }
 
+/// `news` has the fields that the new stage adds.
 void record(History& history, Upgrade::Stage stage, std::string failure = {},
-            bool holds_messages = false) {
+            const Upgrade& news = {}) {
   Upgrade moved = history.upgrade();
+  moved.MergeFrom(news);
   moved.set_stage(stage);
-  if (stage == Upgrade::REACHED) moved.set_holds_messages(holds_messages);
   moved.set_failure(std::move(failure));
   if (stage != Upgrade::ASKED && stage != Upgrade::REACHED) moved.clear_spec();
   history.append(std::move(moved));
@@ -82,11 +83,13 @@ Instant Upgrades::follow_watch(const Process& process) {
     watch.stalled += now - watch.looked_at - awake;
     const process::Life& life = *process.live();
     Duration waited = life.awaits_host() ? awake : 0ns;
-    // A start counts only for the CPU time that it is given, which a busy host stretches.
-    if (!life.upgrade_point().has_arrived()) {
-      const Duration cpu_time = life.kernel() ? life.kernel()->host_cpu_time() : watch.cpu_time;
-      const Duration used = std::max(cpu_time - std::exchange(watch.cpu_time, cpu_time), 0ns);
-      if (life.may_be_loading()) waited = awake - used;
+    // Work counts only for the CPU time that it is given, which a busy host stretches. A program
+    // that is past its start must be found at work twice, or it may just be busy with calls.
+    const Duration cpu_time = life.kernel() ? life.kernel()->host_cpu_time() : watch.cpu_time;
+    const Duration used = std::max(cpu_time - std::exchange(watch.cpu_time, cpu_time), 0ns);
+    const bool was_computing = std::exchange(watch.was_computing, life.may_be_loading());
+    if (watch.was_computing && (was_computing || !life.upgrade_point().has_arrived())) {
+      waited = awake - used;
     }
     watch.loading = std::clamp<Duration>(watch.loading + waited, 0ns, loading_max);
   }
@@ -174,7 +177,7 @@ void Upgrades::on_input(Process& process, UpgradeInput input, Upgrade detail) {
     case UpgradeStep::record_point:
       INVARIANT(process.is_at_rest());
       process.note_event("upgraded", "to " + history.upgrade().spec().executable_path());
-      return record(history, Upgrade::REACHED, {}, detail.holds_messages());
+      return record(history, Upgrade::REACHED, {}, detail);
     case UpgradeStep::start_successor:
       return shard_.adopt(History::create(
           history.log(), process::stored_id<ProcessId>(history.upgrade().successor()),
@@ -183,12 +186,15 @@ void Upgrades::on_input(Process& process, UpgradeInput input, Upgrade detail) {
       return commit(process);
     case UpgradeStep::finish:
       if (phase == UpgradePhase::on_trial) commit(process);
-      return record(history, Upgrade::DONE);
+      record(history, Upgrade::DONE);
+      if (process.live()) process.live()->follow_retention();
+      return;
     case UpgradeStep::go_back:
       return go_back(process);
     case UpgradeStep::give_up:
+      detail.set_has_ended_program(process.state() != Standing::PARKED);
       return record(history, Upgrade::FAILED,
-                    failure_of(process) + ", too late to go back to the old one");
+                    failure_of(process) + ", too late to go back to the old one", detail);
   }
 }
 

@@ -37,6 +37,7 @@ class Upgrades {
     Duration loading{};
     /// The program's, as last read.
     Duration cpu_time{};
+    bool was_computing = false;
     /// Its later end, if a server has held it up.
     Instant extended_to{};
   };

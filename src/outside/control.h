@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -17,9 +18,10 @@ inline constexpr std::string_view refusal_prefix = "refused ";
 /// What passes between a process and its operator: upgrades and reports.
 class Control {
  public:
-  /// The program is at an upgrade point. True if the thread must wait there, which only that of a
-  /// parallel process can be asked to: any other is simply not run on.
-  virtual bool pass_upgrade_point(Takers takers) = 0;
+  /// A thread is at an upgrade point, which does not count if there are no `takers`. True if it
+  /// must wait there. A serial image is simply not run on, unless it `has_backlog` that its other
+  /// threads or its kernel must first pass on. That costs a log entry.
+  virtual bool pass_upgrade_point(std::optional<Takers> takers, bool has_backlog) = 0;
   /// Costs a log entry.
   virtual bool read_upgrade_wanted() = 0;
   /// An upgrade has started the program, and can be undone until that first asks for a change. It

@@ -19,7 +19,8 @@ enum NetworkCode : std::uint32_t {
   network_connect = 1,
   /// (family; peer, or nothing) -> (; own address)
   network_open_datagrams = 2 | PERDURE_OP_READ_BIT,
-  /// (socket; bytes, address or nothing) -> (), once the host has taken them all.
+  /// (socket; bytes, address or nothing) -> (), once the host has taken them all. A stream's
+  /// latest send also waits until the peer has acknowledged it, or until `network_close`.
   network_send = 3,
   /// (socket) -> (). Ends the output.
   network_finish = 4,

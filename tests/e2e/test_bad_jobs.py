@@ -4,6 +4,7 @@ import errno
 import fcntl
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -13,6 +14,7 @@ import urllib.request
 
 import pytest
 from conftest import BUILD, PROGRAMS, eventually
+from test_databases import make_database, postgres  # noqa: F401
 
 TAKE = """
 import os, perdure, sys, time
@@ -54,6 +56,8 @@ def at_rest(site):
     ("pay(); os.abort()", ()),
     ("pay(); sys.exit(0)", ()),
     ("pay(); 1 / 0", ("--parallel=2",)),
+    ("jobs.handle.close(); time.sleep(0.1); pay(); 1 / 0", ()),
+    ("jobs.handle.close(); perdure.Queue.open('queue-0', 'done').enqueue('x')", ()),
     ("ledger.start_transfer('firm', 'carrier', 10).wait(); jobs.handle.close(); pay()", ()),
     ("perdure.journal('j').append('x'); os._exit(1)", ()),
     ("os.system('echo x >> /m/file'); os._exit(1)", ())])
@@ -147,6 +151,51 @@ def test_a_takers_parent_and_its_ended_children_do_not_keep_a_job_from_returning
              TAKE + "os.system('/bin/true'); os._exit(1)")
 
     assert at_rest(site) == (1, 0, 0)
+
+
+@pytest.mark.parametrize("rest, expected", [
+    ("pay()", (0, 0, 1)),
+    ("assert perdure.Queue.open('queue-0', 'jobs').length() == (1, 0)", (1, 0, 0))])
+def test_what_follows_a_close_decides_its_jobs_fate_even_after_a_resume(site, rest, expected):
+    site.run("queue", "enqueue", "jobs", "bad")
+    work(site, f"jobs.handle.close(); print(flush=True)\n"
+               f"while not os.path.exists('/m/go'): time.sleep(0.02)\n{rest}; linger()")
+    site.wait_for_lines("w", 1)
+    site.run("pause", "w")
+    site.run("resume", "--detach", "w")
+    (site.dir / "storage-0/files/go").touch()
+    site.wait_for_lines("w", 2)
+
+    assert at_rest(site) == expected
+
+
+def test_a_job_returns_when_the_thread_that_closed_its_queue_ends(site):
+    site.run("queue", "enqueue", "jobs", "bad")
+    work(site, "import threading; threading.Thread(target=jobs.handle.close).start(); linger()")
+    site.wait_for_lines("w", 1)
+
+    assert at_rest(site) == (1, 0, 0)
+
+
+@pytest.mark.parametrize("statement, expected", [
+    ("INSERT INTO paid VALUES (17)", (0, 0, 1)), ("SELECT 17", (1, 0, 0))])
+def test_a_statement_that_is_committed_after_its_senders_end_counts(
+        empty_site, postgres, statement, expected):  # noqa: F811
+    site = empty_site.up(nodes=1, proxy=re.sub(r"//.*@", "//", postgres.url))
+    shutil.copytree(BUILD / "python" / "perdure", site.work / "app" / "perdure")
+    postgres.sql("CREATE TABLE paid (n int)")
+    site.run("queue", "enqueue", "jobs", "--lines", "-", input="good\nbad")
+    work(site, f"""import psycopg2.extras
+link = psycopg2.connect("postgresql://perdure:{postgres.password}@localhost/postgres", async_=True)
+psycopg2.extras.wait_select(link)
+job.ack()
+job = jobs.take()
+cursor = link.cursor()
+cursor.execute("{statement}")
+os._exit(0)""", "--connect", "5432=proxy-0")
+    site.run("wait", "w")
+
+    assert at_rest(site) == expected
 
 
 def test_a_rebind_hands_out_no_job_that_was_paid_for(site):

@@ -146,6 +146,21 @@ def test_dropped_bytes_are_not_forgotten_at_an_upgrade(lone, listener):
     assert lone.run("wait", "job", check=False).returncode == 74
 
 
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_bytes_that_only_the_host_had_taken_count_as_dropped(lone, listener, is_upgraded):
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    start(lone, listener.getsockname()[1],
+          f"line = socket.create_connection(peer); line.sendall(bytes(100000))\n{AWAIT_RESUME}"
+          + AT_POINTS * is_upgraded, *LIBRARY)
+    with accept(listener) as line:
+        line.recv(1)
+        interrupt(lone, "pause")
+    if is_upgraded:
+        lone.run("upgrade", "job", "--", "sh", "-c", "echo >> /perdure/journal/j", check=False)
+
+    assert lone.run("wait", "job", check=False).returncode == 74
+
+
 def test_a_program_that_a_peer_holds_at_its_upgrade_point_is_stuck(lone, listener):
     def stuck():
         return lone.run("ps", "--stuck", "--after", 0.1).stdout

@@ -1,5 +1,8 @@
 """`run --restart on-failure`, and `perdure restart`."""
 
+import os
+
+import pytest
 from conftest import BUILD, eventually
 
 # Each run adds a line to its journal, and prints how many that has.
@@ -116,3 +119,51 @@ job.ack()
              "--", "python3", "-c", worker)
 
     assert lone.run("ledger", "balance", "carrier").stdout.split()[0] == "11"
+
+
+@pytest.mark.parametrize("status", [129, 130, 141, 143])
+def test_a_status_that_only_looks_like_a_signal_is_a_failure(lone, status):
+    result = lone.run("run", *ON_FAILURE, "--", "sh", "-c", COUNT + f"[ $n = 2 ] || exit {status}")
+    assert result.stdout == "run 1\nrun 2\n"
+
+
+def test_one_that_reports_an_operators_signal_in_its_status_stays_ended(lone):
+    lone.run("run", "-d", "--name", "job", *ON_FAILURE, "--", "sh", "-c",
+             "trap 'exit 143' TERM; echo; while sleep 0.05; do :; done")
+    lone.wait_for_lines("job", 1)
+    lone.run("kill", "--signal", "TERM", "job")
+    assert lone.run("wait", "job", check=False).returncode == 143
+
+
+def test_a_success_is_not_run_again_for_what_perdure_could_not_keep(lone):
+    result = lone.run("run", *ON_FAILURE, "--restart-limit", 1, "--disk", "1MiB", "--", "sh", "-c",
+                      COUNT + "head -c 2M /dev/urandom > /tmp/left", check=False)
+    assert (result.returncode, result.stdout) == (74, "run 1\n")
+
+
+def test_one_that_exits_with_137_by_itself_keeps_its_leftovers(lone):
+    lone.run("run", "--name", "job", "--", "sh", "-c", "echo tour > /tmp/best; exit 137",
+             check=False)
+    assert "tour" in lone.run("leftovers", "job").stdout
+
+
+def test_one_that_has_read_a_finished_pipe_is_not_restarted(lone):
+    reader, writer = os.pipe()
+    with open(writer, "w") as pipe:
+        pipe.write("invoice\n")
+    with open(reader) as pipe:
+        result = lone.run("run", *ON_FAILURE, "--restart-limit", 1, "--", "sh", "-c", "cat; exit 3",
+                          stdin=pipe, check=False)
+    assert (result.returncode, result.stdout) == (3, "invoice\n")
+
+
+@pytest.mark.parametrize("options", [(), ("--detach",)])
+def test_a_file_that_is_too_large_to_store_is_fed_again(lone, options):
+    with open(lone.work / "orders", "w+") as orders:
+        orders.write("first\n")
+        orders.truncate(300 << 20)
+        orders.seek(0)
+        lone.run("run", "--name", "job", *options, *ON_FAILURE, "--", "sh", "-c",
+                 COUNT + "head -c 2M | tr -d '\\0'; [ $n = 2 ]", stdin=orders)
+    lone.run("wait", "job")
+    assert lone.run("logs", "job").stdout == "run 1\nfirst\nrun 2\nfirst\n"

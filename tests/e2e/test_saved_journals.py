@@ -44,6 +44,17 @@ def test_a_trimmed_journal_is_saved_beside_the_whole_copy(lone):
         assert copies(lone) == {"j.~1~": LINES, "j": LINES[start:]}
 
 
+def test_a_trimmed_journal_that_begins_like_its_copy_is_saved_beside_it(lone):
+    journal(lone, "echo toll")
+    save(lone)
+    journal(lone, "for i in $(seq 2000); do echo toll; done", "--replace")
+    lone.run("retain", "p", "--keep-journals", "1KiB")
+    eventually(lambda: lone.json("journal", "p")["start"], "the trim")
+
+    save(lone)
+    assert copies(lone).get("j.~1~") == "toll\n"
+
+
 def test_another_run_of_the_same_name_overwrites_nothing(lone):
     for text in ("abc", "ab", "xyzw"):
         journal(lone, f"printf {text}")

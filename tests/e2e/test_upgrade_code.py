@@ -104,6 +104,9 @@ def test_a_name_that_means_another_file_in_the_working_folder_is_refused(empty_s
 
     assert "keeps its working folder" in site.refusal("upgrade", "p", "--watch", 0,
                                                       *command("pay.py"), cwd=elsewhere)
+    for words in (["sh", "-c", "exec python3 pay.py"], ["python3", "-m", "pay"]):
+        assert "not the pay.py here" in site.refusal("upgrade", "p", "--watch", 0, "--", *words,
+                                                     cwd=elsewhere)
     assert upgraded(site, *command("pay.py")) == "v1\n"
     assert upgraded(site, *command("next/pay.py")) == "v2\n"
 
@@ -129,6 +132,20 @@ def test_a_script_on_a_mount_is_started_again_under_the_same_command_line(lone, 
 
     lone.run("storage", "put", "-", "app/pay.py", input=SCRIPT.format("v2"))
     assert upgraded(lone, *command("pay.py")) == "v2\n"
+    lone.run("storage", "put", "-", "app/pay.py", input=SCRIPT.format("v3"))
+    assert upgraded(lone, "--skip-same", *command("pay.py")) == "v3\n"
+
+
+@pytest.mark.parametrize("edited, output", [("job.sh", "v2\n"), ("result.txt", "v1\n")])
+def test_a_replace_with_an_edited_script_is_no_repeat(lone, edited, output):
+    words = ["run", "--replace", "--name", "p", "--mount", "/m=storage-0", "--", "sh", "/m/job.sh",
+             "/m/result.txt"]
+    for name, version, first_line in ("job.sh", "v1", "v1\n"), (edited, "v2", output):
+        lone.run("storage", "put", "-", name, input=f"echo {version}; sleep 1d")
+        with lone.start(*words) as front:
+            line = front.stdout.readline()
+            front.kill()
+        assert line == first_line
 
 
 @pytest.mark.parametrize("words", [("/usr/bin/python3", "-c", "import pay"),

@@ -378,14 +378,16 @@ def test_a_program_does_not_pass_its_watch_while_it_waits_for_a_server(lone):
         assert command.wait(PATIENCE_S) == 1 or not has_called_in_time
 
 
-@pytest.mark.parametrize("frozen", ["node", "program"])
-def test_a_freeze_does_not_count_for_the_watch(lone, frozen):
+@pytest.mark.parametrize("frozen, has_point", [
+    ("node", False), ("program", False), ("program", True)])
+def test_a_freeze_does_not_count_for_the_watch(lone, frozen, has_point):
     """A frozen program stands for one that a busy host gives no core."""
     start(lone, IDLE)
     watch_s, asked_at = 3, time.monotonic()
     failing = "while not os.path.exists('/d/go'): sum(range(10**6))\ntime.sleep(0.3)\nsys.exit(3)"
+    failing = "perdure.upgrade_point()\n" * has_point + f"print('computing')\n{failing}"
     with upgrading(lone, "v2", failing, watch_s) as command:
-        printed(lone, "v2")
+        printed(lone, "computing")
         pid = (lone.parts()["node-0"] if frozen == "node" else lone.wait_for("p", bool))["pid"]
         os.kill(pid, signal.SIGSTOP)
         try:

@@ -115,6 +115,9 @@ class FakeOutside : public outside::Time,
   void note_peek(CallId) override {}
   void expect_work_on(CallId) override {}
   void expect_late_writes(HandleId) override {}
+  void keep_messages(HandleId) override {}
+  bool review_kept(HandleId, bool) override { return false; }
+  bool take_change() override { return false; }
 
   Result<std::uint64_t> append(std::string_view stream, std::string_view bytes) override;
   Result<std::uint64_t> append_more(std::string_view stream, std::string_view bytes) override {
@@ -124,7 +127,7 @@ class FakeOutside : public outside::Time,
   [[nodiscard]] std::optional<std::uint64_t> stream_end(std::string_view stream) const override;
   [[nodiscard]] std::vector<std::string> journals() const override;
 
-  bool pass_upgrade_point(outside::Takers) override { return false; }
+  bool pass_upgrade_point(std::optional<outside::Takers>, bool) override { return false; }
   bool read_upgrade_wanted() override { return false; }
   bool read_is_on_trial() override { return false; }
   void report(std::string event) override {

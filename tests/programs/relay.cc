@@ -4,6 +4,7 @@
 // with its release in the journal "paid" and on standard output. A new release learns from that
 // journal where to go on. Only the first does not, so starting it afresh would pay twice.
 
+#include <cstdio>
 #include <fstream>
 #include <iostream>
 #include <perdure/perdure.hpp>
@@ -61,6 +62,15 @@ void take_jobs(const std::string& release, std::string_view mode) {
   for (;; std::this_thread::sleep_for(10ms)) perdure::upgrade_point();
 }
 
+[[noreturn]] void idle_with_full_buffers() {
+  std::ios::sync_with_stdio(false);
+  std::cout << "cout\n";
+  std::fputs("stdio\n", std::fopen("/perdure/journal/notes", "a"));
+  // A thread that waits in fgets holds its stream's lock like this.
+  std::thread([] { ::flockfile(stdin); }).join();
+  idle();
+}
+
 }  // namespace
 
 int main(int /*count*/, char** words) {
@@ -68,6 +78,7 @@ int main(int /*count*/, char** words) {
   const std::string_view mode = words[2];
   std::cerr << release << " starts\n";
   if (mode == "take" || mode == "dequeue") take_jobs(release, mode);
+  if (mode == "buffer") idle_with_full_buffers();
   if (mode == "read-input" && std::cin.get() != EOF) idle();
   if (mode == "save-when-wanted") {
     while (!perdure::upgrade_wanted()) std::this_thread::sleep_for(10ms);

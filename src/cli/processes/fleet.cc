@@ -74,7 +74,9 @@ void Fleet::look_at(const std::string& name, const std::shared_ptr<Hold>& timer)
           cause != remote::Stuck::parked) {
         say(fmt::format("{}: {}", name, process.stuck().why()));
       } else if (process.state() == remote::ProcessInfo::paused) {
-        say(fmt::format("{0} is paused, until `perdure resume {0}`", name));
+        say(process.reason().empty()
+                ? fmt::format("{0} is paused, until `perdure resume {0}`", name)
+                : fmt::format("{} is paused {}", name, process.reason()));
       }
       look_at(name, timer);
     });

@@ -12,6 +12,8 @@ namespace {
 using remote::ProcessInfo;
 
 constexpr Duration pause_max = 2s;
+/// Its writes never fail, so a program that ignores SIGPIPE may run on for good.
+constexpr Duration closed_pipe_patience = 3s;
 
 }  // namespace
 
@@ -22,6 +24,16 @@ int exit_status_of(const ProcessInfo& process) {
                "and `perdure kill {0}` ends it.\n",
                process.name(), process.reason());
     return parked_status;
+  }
+  if (process.state() < ProcessInfo::exited) {
+    // Standard error may be the pipe that has closed.
+    std::ignore = write_all(
+        STDERR_FILENO,
+        fmt::format(
+            "perdure: {0} runs on, though nothing reads its output here. `perdure logs {0}` "
+            "shows that, and `perdure kill {0}` ends it\n",
+            process.name()));
+    return 128 + SIGPIPE;
   }
   // As in a shell, these two need no words.
   const int signal = process.exit_status() - 128;
@@ -95,7 +107,7 @@ Result<bool> Follower::take(const remote::Reply& reply) {
   if (origin_.empty()) origin_ = origin;
   if (origin != origin_) return fail(ESTALE, "{} has been replaced", name_);
   // After an upgrade, the reports are another process's.
-  const bool is_another = std::exchange(process_id_, reply.process().id()) != reply.process().id();
+  const bool is_another = std::exchange(process_, reply.process()).id() != reply.process().id();
   if (is_another && reports_ > 0) {
     reports_ = 0;
     return false;
@@ -117,8 +129,11 @@ Result<bool> Follower::take(const remote::Reply& reply) {
     is_feeding_ = true;
     feed();
   }
-  if (mode_ == Mode::input_only) return reply.process().state() == ProcessInfo::exited;
-  if (is_output_closed_ && mode_ != Mode::foreground) return true;
+  if (mode_ == Mode::input_only) {
+    return reply.process().state() == ProcessInfo::exited ||
+           (reply.input().has_ended() && !may_feed_again());
+  }
+  if (is_output_closed_ && input_.role() != InputFeed::Role::starter) return true;
   const ProcessInfo::State state = reply.process().state();
   // A new program that is parked while it is watched may yet give way to the old one.
   const bool is_parked = state == ProcessInfo::parked &&
@@ -144,7 +159,9 @@ Result<> Follower::show(std::string_view bytes) {
       return fail(written.error().code, "{}; `perdure logs {}` still has the output",
                   written.error().message, name_);
     }
-    if (!std::exchange(is_output_closed_, true) && mode_ == Mode::foreground) signal(SIGPIPE);
+    // Any other command only looks at the output, and to stop looking must end nothing.
+    const bool is_starter = input_.role() == InputFeed::Role::starter;
+    if (!std::exchange(is_output_closed_, true) && is_starter) signal(SIGPIPE);
   }
   partial_.erase(0, partial_.size() - rest.size());
   return {};
@@ -161,29 +178,32 @@ void Follower::feed() {
   remote::Request request = new_request();
   *request.mutable_feed() = std::move(**piece);
   const std::uint64_t offset = request.feed().offset();
-  fleet_.client().ask(std::move(request),
-                      lifetime_.guard([this, offset](const Result<remote::Reply>& reply) {
-                        if (want_->wanted_input_offset() != offset || result_) return;
-                        if (mode_ == Mode::input_only && reply && reply->has_extent()) {
-                          return finish(want_->process());
-                        }
-                        // Should the process want this offset again, that is news.
-                        is_feeding_ = false;
-                        ask();
-                      }));
+  fleet_.client().ask(
+      std::move(request), lifetime_.guard([this, offset](const Result<remote::Reply>& reply) {
+        if (want_->wanted_input_offset() != offset || result_) return;
+        if (mode_ == Mode::input_only && reply && reply->has_extent() && !may_feed_again()) {
+          return finish(want_->process());
+        }
+        // Should the process want this offset again, that is news.
+        is_feeding_ = false;
+        ask();
+      }));
 }
 
 void Follower::signal(int number) {
   remote::Request request = new_request();
   request.set_signal(number);
-  fleet_.client().ask(std::move(request),
-                      lifetime_.guard([this, number](const Result<remote::Reply>& reply) {
-                        if (reply) return;
-                        // Its next output tries again.
-                        if (number == SIGPIPE) return static_cast<void>(is_output_closed_ = false);
-                        finish(fail(reply.error().code, "Ctrl-C has ended only this command: {}",
-                                    reply.error().message));
-                      }));
+  fleet_.client().ask(
+      std::move(request), lifetime_.guard([this, number](const Result<remote::Reply>& reply) {
+        if (reply && number == SIGPIPE) {
+          parting_timer_ = fleet_.loop().after(closed_pipe_patience, [this] { finish(process_); });
+        }
+        if (reply) return;
+        // Its next output tries again.
+        if (number == SIGPIPE) return static_cast<void>(is_output_closed_ = false);
+        finish(fail(reply.error().code, "Ctrl-C has ended only this command: {}",
+                    reply.error().message));
+      }));
 }
 
 void Follower::finish(Result<ProcessInfo> result) {

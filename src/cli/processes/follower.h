@@ -17,7 +17,8 @@ class Follower {
   enum class Mode : std::uint8_t {
     so_far,      ///< What there is now.
     to_the_end,  ///< Until it exits or is parked.
-    /// The same, as if the program ran here: it gets standard input, Ctrl-C and a closed pipe.
+    /// The same, as if the program ran here: it gets standard input and Ctrl-C. If this command
+    /// has started it, it gets a closed pipe too.
     foreground,
     /// Only feeds it, until it or its input ends. It waits out a site that has stopped.
     input_only,
@@ -41,6 +42,7 @@ class Follower {
   void watch_site();
   void feed();
   void signal(int number);
+  [[nodiscard]] bool may_feed_again() const { return want_ && want_->may_be_fed_again(); }
   void finish(Result<remote::ProcessInfo> result);
 
   Fleet& fleet_;
@@ -49,7 +51,7 @@ class Follower {
   std::optional<Result<remote::ProcessInfo>> result_;
 
   std::string origin_;
-  std::string process_id_;
+  remote::ProcessInfo process_;
   std::uint64_t output_offset_ = 0;
   /// The start of a frame whose rest has not arrived.
   std::string partial_;
@@ -59,19 +61,21 @@ class Follower {
   InputFeed input_;
   /// The latest reply that asked for input.
   std::optional<remote::Reply> want_;
-  /// Once it has exited.
+  /// Once it or its input has ended.
   std::optional<remote::InputSoFar> had_;
   bool is_feeding_ = false;
   Duration pause_ = 10ms;
   Hold pause_timer_;
   Hold site_timer_;
+  Hold parting_timer_;
   Hold input_watch_;
   Lifetime lifetime_;
   /// Only the latest question's answer counts.
   Lifetime question_;
 };
 
-/// Says on standard error why a process was parked or died, and gives the status to exit with.
+/// Says on standard error why a process was parked or died, or that it outlives this command's
+/// output, and gives the status to exit with.
 int exit_status_of(const remote::ProcessInfo& process);
 
 }  // namespace perdure::cli

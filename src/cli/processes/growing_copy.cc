@@ -3,11 +3,23 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 namespace perdure::cli {
+namespace {
 
-Result<GrowingCopy> GrowingCopy::open(const Path& path) {
+/// After a trim, the stream's new bytes may look just like those of the old copy.
+constexpr const char* start_attribute = "user.perdure.start";
+
+std::uint64_t start_of(const Fd& copy) {
+  std::uint64_t start = 0;
+  return ::fgetxattr(copy.get(), start_attribute, &start, sizeof start) == sizeof start ? start : 0;
+}
+
+}  // namespace
+
+Result<GrowingCopy> GrowingCopy::open(const Path& path, std::uint64_t start) {
   const Path parent = path.parent_path();
   if (::mkdir(parent.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
     return fail_errno("cannot make the folder {}", parent.string());
@@ -29,6 +41,9 @@ Result<GrowingCopy> GrowingCopy::open(const Path& path) {
   if (!S_ISREG(status.st_mode) || status.st_nlink > 1) return fail(EEXIST);
   // Its owner could read all that is added. Some file systems give a new file to another, though.
   if (status.st_uid != ::geteuid() && !is_new) return fail(EEXIST);
+  if (!is_new && start_of(file) != start) return fail(EEXIST);
+  // Where this fails, the next save finds another start, and keeps this copy beside its own.
+  if (start > 0) ::fsetxattr(file.get(), start_attribute, &start, sizeof start, 0);
   return GrowingCopy(path, std::move(file), status.st_size);
 }
 

@@ -11,8 +11,8 @@ namespace perdure::cli {
 /// changed nothing, if what is at the path is not the start of the bytes that it is given.
 class GrowingCopy {
  public:
-  /// Makes its folder too, but not that one's parent.
-  static Result<GrowingCopy> open(const Path& path);
+  /// Makes its folder too, but not that one's parent. `start` is the stream's first offset.
+  static Result<GrowingCopy> open(const Path& path, std::uint64_t start);
 
   /// The stream's next bytes, from its start.
   Result<> add(std::string_view bytes);

@@ -88,7 +88,15 @@ Result<> InputFeed::check_at_exit(const std::string& name, const remote::InputSo
     if (!had.has_ended() || !has_bytes(idle_pipe_patience)) return {};
     return fail(EEXIST, "the standard input of {} had ended, so nothing can follow", name);
   }
-  if (!is_meant && !has_read_) return {};
+  if (!is_meant && !has_read_) {
+    if (had.bytes() > 0 && has_bytes({})) {
+      fmt::print(stderr,
+                 "perdure: {} asked for no more than the standard input that it had before, so "
+                 "this command's was neither read nor checked\n",
+                 name);
+    }
+    return {};
+  }
   const bool is_fed = had.kind() == remote::InputSoFar::fed && (had.bytes() > 0 || had.has_ended());
   if (!is_fed && !had.has_ended()) return {};
   return has_bytes(idle_pipe_patience) ? check(name, had) : Result<>{};
@@ -112,6 +120,7 @@ Result<std::optional<remote::Request::Feed>> InputFeed::piece_for(const remote::
   const std::uint64_t offset = want.wanted_input_offset();
   if (follows_on_ && offset == position_ + buffer_.size()) pass(buffer_.size());
   if (follows_on_) position_ = offset;
+  if (offset < position_ && want.may_be_fed_again()) rewind();
   while (position_ < offset) {
     if (!TRY(fill(piece_bytes))) return std::nullopt;
     if (buffer_.empty()) return refuse(want, "this input is shorter than that");
@@ -148,6 +157,13 @@ Result<bool> InputFeed::fill(std::uint64_t bytes_max) {
 Result<> InputFeed::await_and_fill(std::uint64_t bytes_max) {
   while (!TRY(fill(bytes_max))) is_readable_within(-1);
   return {};
+}
+
+void InputFeed::rewind() {
+  if (::lseek(STDIN_FILENO, -static_cast<off_t>(position_ + buffer_.size()), SEEK_CUR) < 0) return;
+  position_ = 0;
+  digest_.clear();
+  buffer_.clear();
 }
 
 void InputFeed::pass(std::size_t bytes) {

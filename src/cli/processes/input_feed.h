@@ -27,6 +27,8 @@ class InputFeed {
 
   explicit InputFeed(Role role = Role::whole) : role_(role) {}
 
+  [[nodiscard]] Role role() const { return role_; }
+
   /// Goes on from another command's `place`, with the same standard input.
   static InputFeed resumed_at(const std::string& place);
   /// Only while nothing has been read but by `check`.
@@ -53,6 +55,8 @@ class InputFeed {
   Result<bool> fill(std::uint64_t bytes_max);
   Result<> await_and_fill(std::uint64_t bytes_max);
   void pass(std::size_t bytes);
+  /// Goes back to the first byte, if standard input is a file.
+  void rewind();
 
   Role role_;
   std::function<void()> at_end_;

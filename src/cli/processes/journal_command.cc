@@ -81,7 +81,7 @@ Result<> copy(Fleet& fleet, Journal& journal, const Sink& sink,
 Result<> save(Fleet& fleet, Journal& journal, const Path& folder, const remote::Reply& first) {
   const Path path = folder / journal.process / journal.extent.stream();
   const auto fill = [&]() -> Result<> {
-    GrowingCopy file = TRY(GrowingCopy::open(path));
+    GrowingCopy file = TRY(GrowingCopy::open(path, first.offset()));
     TRY(copy(fleet, journal, std::bind_front(&GrowingCopy::add, &file), first));
     return file.finish();
   };

@@ -37,10 +37,11 @@ bool is_failed_successor(const ProcessInfo& process) {
 
 }  // namespace
 
-Rollout::Rollout(Fleet& fleet, const Program& program, Pace pace,
+Rollout::Rollout(Fleet& fleet, const Program& program, Circumstances circumstances, Pace pace,
                  const std::vector<std::string>& names)
     : fleet_(fleet),
       program_(program),
+      circumstances_(std::move(circumstances)),
       pace_(pace),
       total_(names.size()),
       waiting_(names.begin(), names.end()),
@@ -53,6 +54,9 @@ Request Rollout::request_to_upgrade(const std::string& name) const {
   upgrade.set_even_if_same(pace_.even_if_same);
   upgrade.set_watch_ns(pace_.watch.count());
   *upgrade.mutable_program() = program_.spec;
+  if (const auto own = circumstances_.find(name); own != circumstances_.end()) {
+    *upgrade.mutable_program()->mutable_circumstances() = own->second;
+  }
   return request;
 }
 

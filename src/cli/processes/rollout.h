@@ -39,7 +39,11 @@ class Rollout {
     std::size_t left = 0;
   };
 
-  Rollout(Fleet& fleet, const Program& program, Pace pace, const std::vector<std::string>& names);
+  /// By name, in place of the program's. A script is found through each one's own mounts.
+  using Circumstances = std::map<std::string, outside::Circumstances>;
+
+  Rollout(Fleet& fleet, const Program& program, Circumstances circumstances, Pace pace,
+          const std::vector<std::string>& names);
 
   /// Says on standard error what goes wrong with each process.
   Result<Tally> run();
@@ -71,6 +75,7 @@ class Rollout {
 
   Fleet& fleet_;
   const Program& program_;
+  Circumstances circumstances_;
   Pace pace_;
   std::size_t total_;
   std::deque<std::string> waiting_;

@@ -14,6 +14,7 @@
 #include "cli/processes/repeated_input.h"
 #include "cli/processes/retention.h"
 #include "cli/processes/run_spec.h"
+#include "cli/processes/scripts.h"
 #include "cli/processes/selection.h"
 #include "cli/processes/standard_input.h"
 #include "cli/processes/uploads.h"
@@ -143,6 +144,8 @@ Result<int> run(const RunOptions& options) {
   TRY(add_surroundings(program.spec, options.spec, fleet.site().personal));
   TRY(add_bundles(program, options.spec, fleet.site()));
   TRY(check_folders(fleet.context(), program.spec, options.spec));
+  // Only a replacement is told from its repeat by that, and a plain start should cost no call.
+  if (options.replace) Scripts(fleet.context()).add_digest(program.spec, program.spec);
   TRY(add_input(program, options.detach));
   if (options.restart != "no") program.spec.set_restarts_max(options.restarts_max);
   const std::vector<Request> requests = spawn_requests(options, program.spec);

@@ -85,6 +85,8 @@ Result<> add_input(Program& program, bool is_detached) {
   struct stat status{};
   Fd copy = TRY(make_input_copy());
   if (::fstat(STDIN_FILENO, &status) != 0) return fail_errno("cannot keep standard input");
+  if (S_ISREG(status.st_mode)) spec.set_input_source(outside::Spec::REGULAR_FILE);
+  if (S_ISFIFO(status.st_mode)) spec.set_input_source(outside::Spec::PIPE);
   const bool is_whole =
       (S_ISREG(status.st_mode) && TRY(copy_file(status, copy.get()))) ||
       (S_ISFIFO(status.st_mode) && TRY(copy_pipe(is_detached ? pipe_patience_ms : 0, copy.get())));

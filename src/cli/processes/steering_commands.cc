@@ -1,4 +1,5 @@
 // kill, rm, restart, pause and checkpoint: the commands that act on processes.
+#include <algorithm>
 #include <csignal>
 #include <cstring>
 
@@ -32,10 +33,13 @@ Result<int> parse_signal(const std::string& text) {
 Result<int> kill(Options options) {
   // The option parser takes the -9 of `kill -9 NAME` for a name.
   std::vector<std::string>& patterns = options.selection.patterns;
-  if (patterns.size() > 1 && patterns.front().starts_with('-') &&
-      parse_signal(patterns.front().substr(1))) {
-    options.signal = patterns.front().substr(1);
-    patterns.erase(patterns.begin());
+  const auto is_option = [](const std::string& word) { return word.starts_with('-'); };
+  if (const auto word = std::ranges::find_if(patterns, is_option); word != patterns.end()) {
+    options.signal = word->substr(1);
+    patterns.erase(word);
+  }
+  if (patterns.empty() || std::ranges::any_of(patterns, is_option)) {
+    return fail(EINVAL, "write `perdure kill [--signal SIGNAL] NAME...`");
   }
   const int signal = TRY(parse_signal(options.signal));
   Fleet fleet(TRY(open_site(options.selection.location)));

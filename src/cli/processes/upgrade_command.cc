@@ -9,6 +9,7 @@
 #include "cli/commands.h"
 #include "cli/processes/folder_checks.h"
 #include "cli/processes/rollout.h"
+#include "cli/processes/scripts.h"
 #include "cli/processes/selection.h"
 #include "cli/secrets.h"
 
@@ -104,22 +105,35 @@ Result<> add_new_bundles(Fleet& fleet, Program& program, RunSpecOptions options,
   return fail(added.error().code, "{}; {}", added.error().message, advice);
 }
 
-/// On a personal site `run` reads a relative name from here, but a process keeps its own folder.
-Result<> check_relative_names(Fleet& fleet, const std::vector<std::string>& command,
-                              const std::vector<std::string>& names) {
-  namespace fs = std::filesystem;
-  std::error_code ignored;
-  std::vector<Path> files;
-  for (const Path word : std::span(command).subspan(1)) {
-    if (word.is_relative() && fs::is_regular_file(word, ignored)) files.push_back(word);
-  }
-  if (files.empty()) return {};
+/// Of those that have not exited.
+std::vector<outside::Spec> specs_of(Fleet& fleet, const std::vector<std::string>& names) {
   std::vector<remote::Request> requests;
   for (const std::string& name : names) requests.emplace_back(request_for(name)).mutable_inspect();
+  std::vector<outside::Spec> specs;
   for (const auto& reply : fleet.ask_all(std::move(requests))) {
     // Its own turn meets any failure again.
     if (!reply || reply->process().state() >= remote::ProcessInfo::exited) continue;
-    const Path folder = reply->inspection().spec().working_folder();
+    specs.push_back(reply->inspection().spec());
+  }
+  return specs;
+}
+
+/// On a personal site `run` reads a relative name from here, but a process keeps its own folder.
+Result<> check_relative_names(const outside::Spec& program,
+                              const std::vector<outside::Spec>& specs) {
+  namespace fs = std::filesystem;
+  std::error_code ignored;
+  std::vector<Path> files;
+  for (const Path& word : words_of(program)) {
+    // As for `python3 -m worker`.
+    for (const Path& file : {word, Path(word) += ".py", word / "__main__.py"}) {
+      if (file.is_relative() && fs::is_regular_file(file, ignored)) files.push_back(file);
+    }
+  }
+  const outside::Spec* elsewhere = nullptr;
+  for (const outside::Spec& spec : specs) {
+    const Path folder = spec.working_folder();
+    if (!fs::equivalent(folder, ".", ignored)) elsewhere = &spec;
     for (const Path& file : files) {
       if (!fs::exists(folder / file, ignored) || fs::equivalent(folder / file, file, ignored)) {
         continue;
@@ -127,10 +141,25 @@ Result<> check_relative_names(Fleet& fleet, const std::vector<std::string>& comm
       return fail(EINVAL,
                   "{0} keeps its working folder, so it would get {1}/{2} and not the {2} here; "
                   "give the whole path, or upgrade from that folder",
-                  reply->process().name(), folder.string(), file.string());
+                  spec.name(), folder.string(), file.string());
     }
   }
+  if (elsewhere != nullptr) {
+    fmt::print(stderr, "perdure: {} keeps its working folder, so its relative names start at {}\n",
+               elsewhere->name(), elsewhere->working_folder());
+  }
   return {};
+}
+
+Rollout::Circumstances circumstances_for(Fleet& fleet, outside::Spec program,
+                                         const std::vector<outside::Spec>& specs) {
+  Scripts scripts(fleet.context());
+  Rollout::Circumstances all;
+  for (const outside::Spec& spec : specs) {
+    scripts.add_digest(program, spec);
+    all[spec.name()] = program.circumstances();
+  }
+  return all;
 }
 
 Result<int> upgrade(const Options& options) {
@@ -152,13 +181,15 @@ Result<int> upgrade(const Options& options) {
   });
   const auto describe = [](remote::Request& one) { one.set_command(remote::Request::DESCRIBE); };
   if (const int status = ask_each(fleet, plain, describe); status != 0) return status;
-  if (fleet.site().personal) TRY(check_relative_names(fleet, options.spec.command, names));
+  const std::vector<outside::Spec> specs = specs_of(fleet, names);
+  if (fleet.site().personal) TRY(check_relative_names(program.spec, specs));
   if (!options.keep_bundles) TRY(add_new_bundles(fleet, program, options.spec, names));
 
   Rollout::Pace pace{.batch = options.batch, .watch = from_seconds(options.watch_s)};
   pace.even_if_same = !options.skip_same;
   if (options.timeout_s) pace.timeout = from_seconds(*options.timeout_s);
-  const Rollout::Tally tally = TRY(Rollout(fleet, program, pace, names).run());
+  const Rollout::Tally tally = TRY(
+      Rollout(fleet, program, circumstances_for(fleet, program.spec, specs), pace, names).run());
   fmt::print("{}\n", summary_of(tally));
   return tally.failed + tally.stopped + tally.left == 0 ? 0 : 1;
 }

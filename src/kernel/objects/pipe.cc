@@ -251,7 +251,9 @@ int PipeEnd::poll() {
   return events;
 }
 
-Result<std::uint64_t> PipeEnd::bytes_ready(files::Memo&) { return pipe_->state().bytes().size(); }
+std::size_t PipeEnd::unread_bytes() const { return pipe_->state().bytes().size(); }
+
+Result<std::uint64_t> PipeEnd::bytes_ready(files::Memo&) { return unread_bytes(); }
 
 std::uint64_t PipeEnd::changes() const { return pipe_->state().changes(); }
 

@@ -49,6 +49,7 @@ class PipeEnd final : public files::File, public EdgeSource {
   [[nodiscard]] files::FileRef reopen(int flags) const;
 
   [[nodiscard]] std::size_t capacity() const;
+  [[nodiscard]] std::size_t unread_bytes() const;
   /// F_SETPIPE_SZ, which rounds up to a power of two.
   Result<> set_capacity(std::size_t size);
 

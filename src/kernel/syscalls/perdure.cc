@@ -13,6 +13,7 @@
 #include "kernel/start_request.h"
 #include "kernel/syscalls/families.h"
 #include "kernel/system.h"
+#include "kernel/upgrade_point.h"
 #include "kernel/waiting.h"
 #include "outside/grants.h"
 #include "outside/quirks.h"
@@ -279,37 +280,6 @@ Reply sys_get_status(Syscall& call, Address status) {
 Reply sys_open_resumed(Syscall& call) {
   const files::FileRef file = TRY(call.vfs().open(call.caller(), {"/perdure/resumed"}, O_RDONLY));
   return TRY(call.process().descriptors.add(file, true));
-}
-
-/// Nothing if the point does not count. A thread can vouch only for its own messages.
-std::optional<outside::Takers> takers_at_point(const Syscall& call) {
-  using Holder = HeldMessages::Holder;
-  System& system = call.system();
-  const HeldMessages& held = system.requests().held();
-  const auto is_own = [&](const Holder& holder) { return holder.thread == call.thread().id; };
-  const auto has_ended = [&](const Holder& holder) {
-    return holder.can_be_set_aside && system.find_thread(holder.thread) == nullptr;
-  };
-  const auto is_of_ended_process = [&](const Holder& holder) {
-    const Process* process = system.find_process(holder.process);
-    return process == nullptr || process->wait_status;
-  };
-  const int first = system.identity().first_process;
-  if (system.last_id() == first && call.thread().id == first && held.are_all(is_own)) {
-    return outside::Takers::only_thread;
-  }
-  if (!held.are_all(is_own)) system.requests().follow_unread_acks();
-  if (held.are_all(is_own)) return outside::Takers::this_thread;
-  if (!held.are_all(has_ended)) return std::nullopt;
-  return held.are_all(is_of_ended_process) ? outside::Takers::ended_processes
-                                           : outside::Takers::ended_threads;
-}
-
-Reply sys_upgrade_point(Syscall& call) {
-  const std::optional<outside::Takers> takers = takers_at_point(call);
-  if (takers && call.outside().control.pass_upgrade_point(*takers))
-    return waiting_through_signals();
-  return 0;
 }
 
 Reply sys_upgrade_wanted(Syscall& call) {

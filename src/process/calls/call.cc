@@ -24,6 +24,11 @@ bool Call::is_dequeue() const {
   return server != nullptr && (code & ~PERDURE_OP_WAIT_BIT) == PERDURE_OP_DEQUEUE;
 }
 
+bool Call::counts_messages() const {
+  return code == PERDURE_OP_QUEUE_LENGTH || code == PERDURE_OP_QUEUE_STATUS ||
+         (code | PERDURE_OP_WAIT_BIT) == PERDURE_OP_AWAIT_MESSAGE;
+}
+
 bool Call::has_message() const {
   const calls::Outcome& got = answer.outcome;
   return is_answered && server != nullptr && !request.empty() && (is_take() || is_dequeue()) &&

@@ -73,6 +73,7 @@ struct Call : calls::Rpc, CallState, CallProgress {
   [[nodiscard]] bool may_wait() const { return is_to_server() && is_waiter(); }
   [[nodiscard]] bool is_take() const;
   [[nodiscard]] bool is_dequeue() const;
+  [[nodiscard]] bool counts_messages() const;
   /// It is a take or a dequeue, and has been answered with one.
   [[nodiscard]] bool has_message() const;
   /// Also frees a large request or reply, since the program may be slow to take the answer. One

@@ -220,6 +220,12 @@ HandleId CallTable::add_handle_like(const Call& call) {
       {.server = call.server, .capability = calls::encode(call.decode_request().capability())});
 }
 
+HandleId CallTable::add_handle_like(HandleId original) {
+  const Handle& handle = handles_.at(original);
+  return add_handle(
+      {.server = handle.server, .capability = handle.capability, .is_stale = handle.is_stale});
+}
+
 HandleId CallTable::add_handle(Handle handle) {
   last_handle_ = last_handle_.next();
   handles_.emplace_hint(handles_.end(), last_handle_, std::move(handle));

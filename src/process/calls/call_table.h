@@ -67,6 +67,7 @@ class CallTable {
   [[nodiscard]] CallPtr prepare_close(HandleId handle, const calls::Parting& parting = {});
   /// Another handle to the object of a call that still has its request.
   [[nodiscard]] HandleId add_handle_like(const Call& call);
+  [[nodiscard]] HandleId add_handle_like(HandleId original);
   /// Gives it its ID.
   Call& add(CallPtr call);
 

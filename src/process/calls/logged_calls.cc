@@ -106,6 +106,8 @@ Result<CallId> LoggedCalls::call(HandleId handle, const calls::Operation& operat
   }
   release_held(handle);
   CallPtr call = table_->prepare(handle, operation);
+  if (call->is_take() || call->is_dequeue() || call->counts_messages())
+    return_kept_messages(handle);
   if (call->is_dequeue() && !emulation_.has(quirk::messages_not_given_back)) {
     calls::Parting parting;
     *parting.mutable_claims() = takes_.claims(*table_);
@@ -371,6 +373,23 @@ void LoggedCalls::close(HandleId handle) {
   if (CallPtr call = table_->prepare_close(handle, takes_.parting_with(handle, *table_))) {
     start(std::move(call));
   }
+}
+
+void LoggedCalls::return_kept_messages(HandleId queue) {
+  for (const HandleId id : takes_.keepers(*table_)) {
+    const Handle& keeper = table_->handles().at(id);
+    const Handle& used = table_->handles().at(queue);
+    if (keeper.server != used.server || keeper.object() != used.object()) continue;
+    CallPtr call = table_->prepare_close(id, takes_.parting_with(id, *table_));
+    if (!call) continue;
+    call->gives_back = true;
+    start(std::move(call));
+  }
+}
+
+std::optional<CallId> LoggedCalls::foreseen_call() const {
+  // The close of a keeper would take a number.
+  return takes_.keepers(*table_).empty() ? table_->foreseen_call() : std::nullopt;
 }
 
 void LoggedCalls::cancel_waits() {

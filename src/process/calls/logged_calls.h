@@ -64,6 +64,11 @@ class LoggedCalls final : public outside::Calls {
   [[nodiscard]] bool has_room_to_abandon() const override;
   void close(HandleId handle) override;
 
+  /// Another to the same object, of which the program knows nothing.
+  [[nodiscard]] HandleId copy_handle(HandleId handle) { return table_->add_handle_like(handle); }
+  /// As outside::LoanTerms::next_call.
+  [[nodiscard]] std::optional<CallId> foreseen_call() const;
+
   /// For a program that has ended: withdraws its calls that could wait for ever.
   void cancel_waits();
 
@@ -95,6 +100,8 @@ class LoggedCalls final : public outside::Calls {
   Result<CallId> start(Target target, std::string_view server, const calls::Operation& operation);
   CallId start(CallPtr prepared);
   void release_held(HandleId handle);
+  /// The program looks at this queue again, so it has done with the jobs that it left there.
+  void return_kept_messages(HandleId queue);
   void log_sending(const Call& call, std::uint64_t fingerprint);
   /// Null in a replay, and once the process has diverged.
   [[nodiscard]] Dispatcher* live() const {

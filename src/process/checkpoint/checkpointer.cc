@@ -145,6 +145,7 @@ void Checkpointer::take(kernel::Kernel& kernel) {
   image.set_kernel(std::move(*saved));
   draft.checkpoint.set_has_dropped_bytes(history_.checkpoint().has_dropped_bytes() ||
                                          kernel.has_dropped_bytes());
+  draft.checkpoint.set_has_cut_stream(kernel.has_cut_stream());
   save_outside(std::move(image), draft);
   pause_ = std::max(pause_, facilities_.loop.now() - start);
   const Duration faults = write_fault_time * static_cast<std::int64_t>(draft.snapshot.write_faults);

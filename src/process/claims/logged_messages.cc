@@ -39,4 +39,28 @@ void LoggedMessages::expect_late_writes(HandleId handle) {
   takes_.on_change_for(handle);
 }
 
+void LoggedMessages::keep_messages(HandleId handle) {
+  const io::OnLoop lock;
+  // The close of another handle could overtake an ack.
+  const auto may_let_go = [&](const Call& call) {
+    return call.handle == handle && call.is_write() && !call.is_take();
+  };
+  if (!takes_.is_untouched(handle) || calls_.table().has_unanswered(may_let_go)) return;
+  takes_.keep(handle, calls_.copy_handle(handle));
+}
+
+bool LoggedMessages::review_kept(HandleId handle, bool is_over) {
+  const io::OnLoop lock;
+  const std::optional<HandleId> keeper = takes_.keeper_of(handle, calls_.table());
+  if (!keeper) return false;
+  if (!is_over && takes_.is_untouched(handle)) return true;
+  calls_.close(*keeper);
+  return false;
+}
+
+bool LoggedMessages::take_change() {
+  const io::OnLoop lock;
+  return takes_.take_change();
+}
+
 }  // namespace perdure::process

@@ -10,7 +10,7 @@ namespace perdure::process {
 /// to Takes.
 class LoggedMessages final : public outside::Messages {
  public:
-  LoggedMessages(const LoggedCalls& calls, Takes& takes) : calls_(calls), takes_(takes) {}
+  LoggedMessages(LoggedCalls& calls, Takes& takes) : calls_(calls), takes_(takes) {}
 
   [[nodiscard]] bool is_take(CallId id) const override;
   [[nodiscard]] bool is_immediate_dequeue(CallId id) const override;
@@ -18,9 +18,12 @@ class LoggedMessages final : public outside::Messages {
   void note_peek(CallId id) override;
   void expect_work_on(CallId id) override;
   void expect_late_writes(HandleId handle) override;
+  void keep_messages(HandleId handle) override;
+  bool review_kept(HandleId handle, bool is_over) override;
+  bool take_change() override;
 
  private:
-  const LoggedCalls& calls_;
+  LoggedCalls& calls_;
   Takes& takes_;
 };
 

@@ -21,6 +21,11 @@ void drop_unread(calls::Parting::Takes& takes, std::uint64_t take) {
   if (found != unread.cend()) unread.erase(found);
 }
 
+/// The handle whose close decides what becomes of these messages.
+HandleId last_handle_of(const calls::Parting::Takes& takes) {
+  return HandleId{takes.kept_by() != 0 ? takes.kept_by() : takes.handle()};
+}
+
 }  // namespace
 
 void Takes::restore(const Checkpoint& checkpoint, const CallTable& table) {
@@ -64,6 +69,7 @@ bool Takes::changes_something(const Call& call) {
 }
 
 void Takes::on_change() {
+  has_changed_ = true;
   while (!peeked_.empty()) expect_work_on(*peeked_.begin());
   if (!std::exchange(has_fresh_, false)) return;
   for (auto& [id, takes] : handles_) mark_acted_on(takes);
@@ -76,7 +82,10 @@ void Takes::on_change_for(HandleId handle) {
 
 void Takes::on_answered(const Call& call, const calls::Outcome& outcome) {
   if (!call.is_to_server()) return;
-  if (call.code == PERDURE_OP_CLOSE) handles_.erase(call.handle);
+  if (call.code == PERDURE_OP_CLOSE) {
+    std::erase_if(handles_,
+                  [&](const auto& one) { return last_handle_of(one.second) == call.handle; });
+  }
   if (call.undoes) forget_peek(*call.undoes);
   const std::uint32_t code = call.code & ~PERDURE_OP_WAIT_BIT;
   if (outcome.error() == 0) {
@@ -127,6 +136,32 @@ void Takes::on_undone(const Call& take) {
   if (found != handles_.end()) drop_unread(found->second, take.sequence);
 }
 
+std::optional<HandleId> Takes::keeper_of(HandleId handle, const CallTable& table) const {
+  const auto found = handles_.find(handle);
+  const HandleId keeper{found == handles_.end() ? 0 : found->second.kept_by()};
+  return table.handles().contains(keeper) ? std::optional(keeper) : std::nullopt;
+}
+
+std::vector<HandleId> Takes::keepers(const CallTable& table) const {
+  std::vector<HandleId> keepers;
+  for (const auto& [id, takes] : handles_) {
+    const HandleId keeper{takes.kept_by()};
+    if (keeper != HandleId{} && table.handles().contains(keeper)) keepers.push_back(keeper);
+  }
+  return keepers;
+}
+
+bool Takes::is_untouched(HandleId handle) const {
+  const auto found = handles_.find(handle);
+  return found != handles_.end() && found->second.acted_on() < found->second.seen();
+}
+
+bool Takes::may_set_aside(const Call& call) const {
+  return call.code == PERDURE_OP_CLOSE && std::ranges::any_of(handles_, [&](const auto& one) {
+           return last_handle_of(one.second) == call.handle && one.second.acted_on() > 0;
+         });
+}
+
 calls::Claims Takes::claims(const CallTable& table) const {
   calls::Claims claims;
   claims.set_latest(latest_claim_.value());
@@ -156,8 +191,8 @@ calls::Parting Takes::parting_with(HandleId handle, const CallTable& table) cons
   calls::Parting parting;
   parting.set_manner(calls::Parting::TRACKED);
   *parting.mutable_claims() = claims(table);
-  if (const auto found = handles_.find(handle); found != handles_.end()) {
-    *parting.add_takes() = found->second;
+  for (const auto& [id, takes] : handles_) {
+    if (id == handle || last_handle_of(takes) == handle) *parting.add_takes() = takes;
   }
   return parting;
 }

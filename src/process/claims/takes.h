@@ -2,7 +2,9 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
+#include <vector>
 
 #include "calls/call.pb.h"
 #include "process/calls/call_table.h"
@@ -26,10 +28,11 @@ class Takes {
 
   /// A call that may have an effect is about to be made.
   void on_call(const Call& call) {
-    if ((has_fresh_ || !peeked_.empty()) && changes_something(call)) on_change();
+    if (changes_something(call)) on_change();
   }
   void on_change();
   void on_change_for(HandleId handle);
+  bool take_change() { return std::exchange(has_changed_, false); }
   void on_answered(const Call& call, const calls::Outcome& outcome);
   /// The program has read the answer of a call that is still in the table.
   void on_given(CallId id, const CallTable& table);
@@ -49,6 +52,16 @@ class Takes {
   void on_undone(const Call& take);
   /// The call has left the table.
   void on_claimed(CallId dequeue) { latest_claim_ = std::max(latest_claim_, dequeue); }
+
+  /// The messages that were given on a handle are to outlast its close, until that of `keeper`.
+  void keep(HandleId handle, HandleId keeper) { handles_.at(handle).set_kept_by(keeper.value()); }
+  /// Nothing unless that is still open.
+  [[nodiscard]] std::optional<HandleId> keeper_of(HandleId handle, const CallTable& table) const;
+  [[nodiscard]] std::vector<HandleId> keepers(const CallTable& table) const;
+  /// Nothing has changed since the latest message of this handle was given.
+  [[nodiscard]] bool is_untouched(HandleId handle) const;
+  /// It is a close that tells its queue of a change, which an upgrade's farewell would not.
+  [[nodiscard]] bool may_set_aside(const Call& call) const;
 
   [[nodiscard]] calls::Claims claims(const CallTable& table) const;
   /// It holds no more messages than this.
@@ -75,6 +88,7 @@ class Takes {
   std::function<void(CallId)> on_dequeue_acted_on_;
   /// A message has been given since the last change.
   bool has_fresh_ = false;
+  bool has_changed_ = false;
 };
 
 }  // namespace perdure::process

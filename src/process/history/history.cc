@@ -1,6 +1,7 @@
 #include "process/history/history.h"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "base/invariant.h"
@@ -223,6 +224,11 @@ Base History::next_base(const outside::Spec& spec) const {
   auto& signals = *next.mutable_earlier_signals() = earlier_signals();
   signals.MergeFrom(checkpoint().signals());
   signals.erase(signals.begin(), signals.end() - std::min(signals.size(), signals_remembered));
+  // The command that fed it an empty input has gone.
+  if (!spec.has_stored_input() && checkpoint().input_has_ended() &&
+      checkpoint().input_bytes() == 0) {
+    next.mutable_spec()->clear_has_input();
+  }
   return next;
 }
 
@@ -236,11 +242,8 @@ Base History::restarted() const {
   auto& streams = *base.mutable_checkpoint()->mutable_streams();
   const auto leftovers = std::ranges::find(streams, outside::leftovers, &Stream::name);
   if (leftovers != streams.end()) streams.erase(leftovers);
-  // The command that fed it an empty input has gone.
-  if (!spec().has_stored_input() && checkpoint().input_has_ended() &&
-      checkpoint().input_bytes() == 0) {
-    base.mutable_spec()->clear_has_input();
-  }
+  // A command that still follows the upgrade must learn how that went.
+  if (is_at(Upgrade::DONE) || is_at(Upgrade::FAILED)) *base.mutable_upgrade() = upgrade();
   return base;
 }
 
@@ -248,9 +251,13 @@ Base History::successor() const {
   INVARIANT(is_at(Upgrade::REACHED) && batches_.empty());
   Base base = next_base(upgrade().spec());
   base.set_running_ns(base_.running_ns());
+  if (const std::uint64_t most = base.spec().disk_bytes_max(); most > streams_.kept_bytes()) {
+    base.set_trial_disk_bytes_max(std::midpoint(most, streams_.kept_bytes()));
+  }
   base.set_earlier_boot_lead_ns(checkpoint().boot_lead_ns());
   base.set_earlier_wall_ns(checkpoint().wall_ns());
-  base.mutable_checkpoint()->set_has_dropped_bytes(checkpoint().has_dropped_bytes());
+  base.mutable_checkpoint()->set_has_dropped_bytes(checkpoint().has_dropped_bytes() ||
+                                                   checkpoint().has_cut_stream());
   *base.mutable_upgrade() = upgrade();
   base.mutable_upgrade()->set_stage(Upgrade::WATCHED);
   base.mutable_upgrade()->clear_spec();

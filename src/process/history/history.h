@@ -66,6 +66,7 @@ class History {
   [[nodiscard]] std::uint64_t memory_bytes_max() const {
     return base_.has_memory_bytes_max() ? base_.memory_bytes_max() : spec().memory_bytes_max();
   }
+  [[nodiscard]] std::uint64_t trial_disk_bytes_max() const { return base_.trial_disk_bytes_max(); }
   [[nodiscard]] bool is_successor() const { return !base_.origin().empty(); }
   [[nodiscard]] std::uint64_t restarts() const { return base_.restarts(); }
   [[nodiscard]] std::uint32_t failures_in_a_row() const { return base_.failures_in_a_row(); }

@@ -11,6 +11,7 @@
 #include "process/claims/holding_check.h"
 #include "process/life/logged_outside.h"
 #include "process/life/weight.h"
+#include "process/upgrade/reader_wait.h"
 
 namespace perdure::process {
 
@@ -170,9 +171,11 @@ class Life {
 
   /// Holds a program that is at its upgrade point, and ends the life there.
   void follow_upgrade();
+  /// The point is true of every thread and child, and only the outside has work left to do.
+  [[nodiscard]] bool can_stop_for_upgrade();
   /// Why an upgrade from here would lose something, or null.
   [[nodiscard]] const char* upgrade_obstacle() const;
-  /// One of these servers may have lent it a message whose taker is unknown.
+  void request_parting_checkpoint();
   void on_parting_checkpoint();
   /// After a checkpoint at the point, for a program that has not counted its messages.
   void check_holdings();
@@ -244,6 +247,7 @@ class Life {
   std::vector<std::string> lock_servers_;
   bool holds_host_locks_ = false;
   std::optional<HoldingCheck> holding_check_;
+  ReaderWait reader_wait_{facilities_.loop, [this] { run(); }};
   Lifetime lifetime_;
 };
 

@@ -5,19 +5,33 @@ namespace perdure::process {
 
 void Life::on_upgrade_changed() {
   outside_.on_upgrade_changed();
+  reader_wait_.reset();
   run();
 }
 
+bool Life::can_stop_for_upgrade() {
+  const kernel::Stance stance = kernel_->stance();
+  if (stance.waits_at_point || outside_.is_parallel()) point_.set_standing(stance.waits_at_point);
+  if (!stance.has_busy_reader) reader_wait_.reset();
+  const bool is_waiting = point_.is_held() || kernel_->state() == State::blocked;
+  if (stance.is_barred || stance.has_requests ||
+      !point_.is_reached(outside_.calls().table(), is_waiting)) {
+    return false;
+  }
+  return !stance.has_busy_reader || reader_wait_.is_over(stance.unread_bytes);
+}
+
 void Life::follow_upgrade() {
-  const State state = kernel_->state();
-  // A parallel program may be waiting at its point.
-  if (point_.note_untaken_signal(kernel_->has_untaken_signal())) on_upgrade_changed();
-  point_.update_hold(outside_.dispatcher()->table(), history_.is_at(Upgrade::ASKED),
-                     state == State::blocked);
-  if (state == State::executing || outside_.calls().has_writes_outstanding()) return;
+  point_.set_held(history_.is_at(Upgrade::ASKED) && can_stop_for_upgrade());
+  if (!point_.is_held() || kernel_->state() == State::executing) return;
+  const LoggedCalls& calls = outside_.calls();
+  if (calls.has_writes_outstanding() ||
+      calls.table().has_unanswered(std::bind_front(&Takes::may_set_aside, &outside_.takes()))) {
+    return;
+  }
   if (!point_.begin_saving(recorder_.mark())) return;
   facilities_.loop.post(lifetime_.guard([this] {
-    if (!has_stopped_) checkpointer_.request(lifetime_.guard([this] { on_parting_checkpoint(); }));
+    if (!has_stopped_) request_parting_checkpoint();
   }));
 }
 
@@ -27,6 +41,9 @@ const char* Life::upgrade_obstacle() const {
   }
   if (kernel_->has_untold_failure()) {
     return "a write of its own to a mount has failed, and it has not been told";
+  }
+  if (kernel_->stance().unread_bytes > 0) {
+    return "a child has stopped reading a pipe, and what the program wrote there would be lost";
   }
   return nullptr;
 }
@@ -38,12 +55,17 @@ void Life::check_holdings() {
       if (has_stopped_) return;
       if (!may_hold && point_.is_saving(recorder_.mark())) outside_.takes().on_none_held();
       outside_.control().on_holdings_checked(outside_.takes());
-      checkpointer_.request(lifetime_.guard([this] { on_parting_checkpoint(); }));
+      request_parting_checkpoint();
     });
   };
   const auto& servers = history_.checkpoint().servers();
   holding_check_.emplace(facilities_.loop, facilities_.client, history_,
                          std::set(servers.begin(), servers.end()), std::move(done));
+}
+
+void Life::request_parting_checkpoint() {
+  checkpointer_.request(
+      lifetime_.guard([this] { when_settled([this] { on_parting_checkpoint(); }); }));
 }
 
 void Life::on_parting_checkpoint() {

@@ -9,7 +9,7 @@ outside::LoanTerms LoggedLoans::lend() {
   streams_.on_loan();
   outside::LoanTerms terms = clocks_.lend();
   if (has_change_()) terms.doze_until.reset();
-  if (terms.offsets) terms.next_call = calls_.table().foreseen_call();
+  if (terms.offsets) terms.next_call = calls_.foreseen_call();
   terms.is_live = tape_.is_live();
   terms.is_awaited = tape_.is_awaited();
   if (const Entry* next = tape_.foresee_step(); next != nullptr && next->has_turn_end())

@@ -97,8 +97,11 @@ bool LoggedStreams::has_room_for(std::size_t bytes) const {
 std::vector<Entry> LoggedStreams::retention_events(Duration now) const {
   const outside::Retention& retention = history_.retention();
   std::vector<Entry> events = expiries(streams_, retention, now);
-  if (retention.has_disk_bytes_max() && retention.disk_bytes_max() != disk_bytes_max_) {
-    events.emplace_back().set_disk_bytes_max(retention.disk_bytes_max());
+  const std::uint64_t first = history_.spec().disk_bytes_max();
+  const std::uint64_t most = retention.has_disk_bytes_max() ? retention.disk_bytes_max() : first;
+  const bool is_on_trial = history_.is_at(Upgrade::WATCHED) && upgrade_point_.is_on_trial();
+  if (most != disk_bytes_max_ && (most != first || !is_on_trial)) {
+    events.emplace_back().set_disk_bytes_max(most);
   }
   return events;
 }

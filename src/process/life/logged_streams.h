@@ -24,7 +24,8 @@ class LoggedStreams final : public outside::Output {
         upgrade_point_(upgrade_point),
         on_report_(std::move(on_report)),
         streams_(history.checkpoint().streams()),
-        disk_bytes_max_(history.spec().disk_bytes_max()) {}
+        disk_bytes_max_(history.trial_disk_bytes_max() > 0 ? history.trial_disk_bytes_max()
+                                                           : history.spec().disk_bytes_max()) {}
 
   void restore(const Image& image);
   void save(Image& image, Checkpoint& checkpoint) const;

@@ -1,9 +1,11 @@
 #include "process/targets/host_socket.h"
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <cstring>
@@ -110,11 +112,38 @@ void HostSocket::add(Job job) {
 
 void HostSocket::advance() {
   if (opening_ && conclude(*opening_, finish_connecting())) opening_.reset();
-  while (has_output() && conclude(output_.front().id, send(output_.front().request->operation()))) {
+  while (has_output() && advance_output()) {
     output_.pop_front();
     sent_ = 0;
   }
+  if (unacknowledged_ && !has_bytes_in_flight()) confirm_send();
   if (receiving_ && conclude(*receiving_, receive())) receiving_.reset();
+}
+
+bool HostSocket::advance_output() {
+  const Job& job = output_.front();
+  const std::uint32_t code = job.request->operation().code();
+  Result<calls::Outcome> sent = send(job.request->operation());
+  if (!sent && sent.error().code == EAGAIN) return false;
+  const bool has_bytes = code == outside::network_send || code == outside::network_send_more;
+  if (has_bytes || code == outside::network_close) confirm_send();
+  if (!has_bytes || !sent || !is_stream_) return conclude(job.id, std::move(sent));
+  unacknowledged_ = job.id;
+  return true;
+}
+
+bool HostSocket::has_bytes_in_flight() const {
+  int bytes = 0;
+  if (::ioctl(fd_.get(), SIOCOUTQ, &bytes) != 0 || bytes == 0) return false;
+  // A connection that has failed keeps its count.
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  return ::getsockopt(fd_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+         info.tcpi_state != TCP_CLOSE;
+}
+
+void HostSocket::confirm_send() {
+  if (unacknowledged_) answer_(*std::exchange(unacknowledged_, std::nullopt), calls::success());
 }
 
 bool HostSocket::conclude(CallId id, Result<calls::Outcome> result) {
@@ -181,6 +210,7 @@ void HostSocket::reset_unless_closed() {
 }
 
 void HostSocket::fail_output(int error) {
+  confirm_send();
   for (const Job& job : std::exchange(output_, {})) answer_(job.id, fail(error));
 }
 

@@ -38,6 +38,8 @@ class HostSocket {
   void stop_listening();
   void fail_output(int error);
   [[nodiscard]] bool has_output() const { return !output_.empty(); }
+  /// Nothing tells of an acknowledgement, so `advance` must be called now and then.
+  [[nodiscard]] bool awaits_acknowledgement() const { return unacknowledged_.has_value(); }
   /// Its output may go on after it is hung up: it is datagrams, or ends with `network_close`.
   [[nodiscard]] bool may_linger() const { return !is_stream_ || is_closing_; }
   [[nodiscard]] bool is_incoming() const { return is_incoming_; }
@@ -53,6 +55,10 @@ class HostSocket {
   Result<calls::Outcome> finish_connecting();
   Result<calls::Outcome> send(const calls::Operation& operation);
   Result<calls::Outcome> receive();
+  /// False if the first job of the output must wait on.
+  bool advance_output();
+  [[nodiscard]] bool has_bytes_in_flight() const;
+  void confirm_send();
   /// False if the call must wait on.
   bool conclude(CallId id, Result<calls::Outcome> result);
 
@@ -67,6 +73,8 @@ class HostSocket {
   /// How much of the first of those the host has taken.
   std::size_t sent_ = 0;
   std::optional<CallId> receiving_;
+  /// The latest send, which the host has taken. A reset would drop what the peer has yet to get.
+  std::optional<CallId> unacknowledged_;
 };
 
 }  // namespace perdure::process

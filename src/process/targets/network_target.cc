@@ -17,6 +17,7 @@ namespace {
 
 /// A process does not end before its bytes have left, so a peer that reads nothing gets this long.
 constexpr Duration linger_max = 60s;
+constexpr Duration acknowledgement_pause_max = 50ms;
 
 /// Pins may take half of the node's descriptors, and it needs some for itself.
 std::size_t node_share() {
@@ -131,6 +132,21 @@ void NetworkTarget::perform(HostSocket::Job job) {
   const auto line = lines_.find(CallId{static_cast<std::uint64_t>(operation.numbers(0))});
   if (line == lines_.end()) return reset(job.id);
   line->second.socket.add(std::move(job));
+  if (line->second.socket.awaits_acknowledgement()) watch_acknowledgements();
+}
+
+void NetworkTarget::watch_acknowledgements(Duration pause) {
+  if (acknowledgement_check_) return;
+  acknowledgement_check_ = context_.facilities.loop.after(pause, [this, pause] {
+    const Duration next = std::min(2 * pause, acknowledgement_pause_max);
+    acknowledgement_check_ = {};
+    for (auto& [opening, line] : lines_) {
+      // One that lingers has output left, and so hears from the host.
+      if (line.linger || !line.socket.awaits_acknowledgement()) continue;
+      line.socket.advance();
+      if (line.socket.awaits_acknowledgement()) watch_acknowledgements(next);
+    }
+  });
 }
 
 void NetworkTarget::on_ready() {
@@ -142,6 +158,7 @@ void NetworkTarget::on_ready() {
     if (found == lines_.end()) continue;
     Line& line = found->second;
     line.socket.advance();
+    if (line.socket.awaits_acknowledgement()) watch_acknowledgements();
     if (line.linger && !line.socket.has_output()) close(found->first);
   }
   accept_callers();

@@ -51,6 +51,8 @@ class NetworkTarget final : public CallTarget {
   Result<Fd> next_caller();
   void perform(HostSocket::Job job);
   void on_ready();
+  /// Looks after this pause, and then after ever longer ones, for what peers have acknowledged.
+  void watch_acknowledgements(Duration pause = 2ms);
   /// Gives the peer more time to take a byte.
   void linger(CallId opening);
   void close(CallId opening);
@@ -63,6 +65,7 @@ class NetworkTarget final : public CallTarget {
   std::map<CallId, Line> lines_;
   std::deque<CallId> accepting_;
   Hold accept_again_;
+  Hold acknowledgement_check_;
 };
 
 }  // namespace perdure::process

@@ -4,16 +4,25 @@
 
 namespace perdure::process {
 
-// The program cannot tell whether it was held here, so nothing need be logged.
-bool LoggedControl::pass_upgrade_point(outside::Takers takers) {
+bool LoggedControl::pass_upgrade_point(std::optional<outside::Takers> takers, bool has_backlog) {
   const io::OnLoop lock;
-  has_only_thread_ = takers == outside::Takers::only_thread;
-  takers_have_ended_ = !has_only_thread_ && takers != outside::Takers::this_thread;
-  upgrade_point_.on_arrival();
+  if (takers) {
+    has_only_thread_ = takers == outside::Takers::only_thread;
+    takers_have_ended_ = !has_only_thread_ && takers != outside::Takers::this_thread;
+    upgrade_point_.on_arrival();
+  }
   // An ended thread may have handed its job to another, so only a wait for more work counts.
   if (takers == outside::Takers::ended_threads) upgrade_point_.on_proceed();
-  return !tape_.is_logged() && history_.is_at(Upgrade::ASKED) &&
-         upgrade_point_.is_reached(calls_.table(), false);
+  const auto must_wait = [&] {
+    return takers && history_.is_at(Upgrade::ASKED) &&
+           upgrade_point_.is_reached(calls_.table(), false);
+  };
+  if (!tape_.is_logged()) return must_wait();
+  // The program cannot tell whether all of it was held here, so nothing need be logged.
+  if (!has_backlog) return false;
+  const Entry* entry = tape_.observe(Entry::kUpgradeWanted, 0,
+                                     [&](Entry& fresh) { fresh.set_upgrade_wanted(must_wait()); });
+  return entry != nullptr && entry->upgrade_wanted();
 }
 
 bool LoggedControl::read_upgrade_wanted() {

@@ -28,7 +28,7 @@ class LoggedControl final : public outside::Control {
     has_unknown_takers_ = takes.is_uncounted() && !has_only_thread_;
   }
 
-  bool pass_upgrade_point(outside::Takers takers) override;
+  bool pass_upgrade_point(std::optional<outside::Takers> takers, bool has_backlog) override;
   bool read_upgrade_wanted() override;
   bool read_is_on_trial() override;
   void report(std::string event) override;

@@ -1,5 +1,7 @@
 #include "process/upgrade/upgrade_point.h"
 
+#include <set>
+
 #include "perdure/ops.h"
 
 namespace perdure::process {
@@ -15,6 +17,17 @@ bool is_waiting_change(const Call& call) {
 }
 
 bool is_uncollected_dequeue(const Call& call) { return call.has_message() && !call.is_take(); }
+
+/// Only the program can end that wait, so to hold it until the write is answered would freeze it.
+bool has_write_behind_a_wait(const CallTable& table) {
+  std::set<HandleId> waiting;
+  for (const Call& call : table.unanswered()) {
+    const bool must_be_answered = call.is_write() && !is_waiting_take(call);
+    if (must_be_answered && waiting.contains(call.handle)) return true;
+    if (call.may_wait() && !call.cancelled) waiting.insert(call.handle);
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -33,11 +46,6 @@ void UpgradePoint::on_change() {
   end_trial();
 }
 
-bool UpgradePoint::counts_messages(const Call& call) {
-  return call.code == PERDURE_OP_QUEUE_LENGTH || call.code == PERDURE_OP_QUEUE_STATUS ||
-         (call.code | PERDURE_OP_WAIT_BIT) == PERDURE_OP_AWAIT_MESSAGE;
-}
-
 bool UpgradePoint::asks_about_a_lock(const Call& call) { return call.code == PERDURE_OP_TEST_LOCK; }
 
 void UpgradePoint::end_trial() {
@@ -52,7 +60,7 @@ bool UpgradePoint::begin_saving(Mark mark) {
 
 bool UpgradePoint::is_reached(const CallTable& table, bool is_waiting) const {
   const bool is_idle = is_waiting && is_idle_since_point_ && table.has_unanswered(is_waiting_take);
-  return (stands_at_point_ || is_idle) && !has_untaken_signal_ &&
+  return (stands_at_point_ || is_idle) && !has_write_behind_a_wait(table) &&
          !table.has_unanswered(is_waiting_change) &&
          std::ranges::none_of(table.calls(), is_uncollected_dequeue);
 }

@@ -22,13 +22,12 @@ class UpgradePoint {
   void save(Image& image) const;
 
   /// The program has come to a point.
-  void on_arrival() {
-    stands_at_point_ = !has_untaken_signal_;
-    is_idle_since_point_ = has_arrived_ = true;
-  }
+  void on_arrival() { stands_at_point_ = is_idle_since_point_ = has_arrived_ = true; }
   /// At any point, in this life.
   [[nodiscard]] bool has_arrived() const { return has_arrived_; }
   void on_proceed() { stands_at_point_ = false; }
+  /// For a program whose other threads may run on while one waits at its point.
+  void set_standing(bool stands) { stands_at_point_ = stands; }
   /// Before a call with an effect is recorded.
   void on_call(const Call& call) {
     if ((is_idle_since_point_ || is_on_trial_) && !call.leaves_no_trace) on_change();
@@ -37,7 +36,7 @@ class UpgradePoint {
   /// Before a read starts. A count of a queue would miss the old program's messages, as a take
   /// would, and a query of a lock would find the old program's.
   void on_read(const Call& call) {
-    if (is_on_trial_ && is_take_a_change_ && counts_messages(call)) end_trial();
+    if (is_on_trial_ && is_take_a_change_ && call.counts_messages()) end_trial();
     if (is_on_trial_ && asks_about_a_lock(call)) end_trial();
   }
   /// Before any other change is recorded.
@@ -54,15 +53,9 @@ class UpgradePoint {
   // A hold is no part of the image, since the program cannot tell.
 
   [[nodiscard]] bool is_held() const { return is_held_; }
-  /// Holds a program that is at its point while an upgrade is asked for, and lets any other go.
-  void update_hold(const CallTable& table, bool is_asked, bool is_blocked) {
-    is_held_ = is_asked && is_reached(table, is_held_ || is_blocked);
-  }
-  /// It must first run on, and act on the signal.
-  void on_signal() { is_held_ = stands_at_point_ = false; }
-  /// No point counts while the program has such a signal. It would be lost, or else reach the next
-  /// program before that has a handler. True if this is news.
-  bool note_untaken_signal(bool has) { return std::exchange(has_untaken_signal_, has) != has; }
+  void set_held(bool is_held) { is_held_ = is_held; }
+  /// It must first run on to its next point, since its handler may only set a flag.
+  void on_signal() { is_held_ = stands_at_point_ = is_idle_since_point_ = false; }
   /// True if the checkpoint to end with should be asked for now. `mark` is the recorder's.
   bool begin_saving(Mark mark);
   /// That checkpoint has been appended. True if the program is still held, with nothing after it.
@@ -75,13 +68,11 @@ class UpgradePoint {
   [[nodiscard]] bool is_saving(Mark mark) const { return saving_at_ == mark && is_held_; }
 
  private:
-  [[nodiscard]] static bool counts_messages(const Call& call);
   [[nodiscard]] static bool asks_about_a_lock(const Call& call);
   void end_trial();
 
   bool is_held_ = false;
   bool has_arrived_ = false;
-  bool has_untaken_signal_ = false;
   /// How far it had come when that checkpoint was asked for.
   std::optional<Mark> saving_at_;
   /// It has not run on from its latest point.

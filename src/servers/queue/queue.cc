@@ -35,6 +35,17 @@ Parting::Takes takes_on(const Parting& parting, HandleId handle) {
   return found == parting.takes().end() ? Parting::Takes{} : *found;
 }
 
+bool is_covered(const Taken& taken, std::uint64_t latest, const auto& exceptions) {
+  return taken.sequence <= latest && std::ranges::count(exceptions, taken.sequence) == 0;
+}
+
+/// The handle whose close lets go of it.
+HandleId keeper_of(const Taken& taken, const Parting& parting) {
+  const Parting::Takes takes = takes_on(parting, taken.holder.handle);
+  const bool is_kept = takes.kept_by() != 0 && is_covered(taken, takes.seen(), takes.unread());
+  return is_kept ? HandleId{takes.kept_by()} : taken.holder.handle;
+}
+
 class Queues final : public kit::Service {
  public:
   explicit Queues(std::unique_ptr<MessageStore> messages) : messages_(std::move(messages)) {}
@@ -99,7 +110,9 @@ class Queues final : public kit::Service {
 
   void on_parting(const Call& call) override {
     for (const Taken& taken : messages_->taken_by(call.holder.process)) {
-      if (call.code() == PERDURE_OP_CLOSE && taken.holder != call.holder) continue;
+      if (call.code() == PERDURE_OP_CLOSE && keeper_of(taken, call.parting) != call.holder.handle) {
+        continue;
+      }
       recall(call.context, taken, call.parting);
     }
     const ProcessId process = call.holder.process;
@@ -321,15 +334,12 @@ class Queues final : public kit::Service {
     messages_->erase_taken(taken.holder.process, taken.queue, taken.id);
     const Parting::Takes takes = takes_on(parting, taken.holder.handle);
     const bool is_tracked = parting.manner() == Parting::TRACKED;
-    const auto is_covered = [&](std::uint64_t latest, const auto& exceptions) {
-      return taken.sequence <= latest && std::ranges::count(exceptions, taken.sequence) == 0;
-    };
     if (parting.manner() == Parting::UNKNOWN) {
       set_aside(context, taken, "its taker was ended, and may have changed something");
-    } else if (is_tracked && is_covered(takes.acted_on(), takes.untouched())) {
+    } else if (is_tracked && is_covered(taken, takes.acted_on(), takes.untouched())) {
       set_aside(context, taken, "its taker changed something, and left without an ack");
     } else if (parting.manner() == Parting::UPGRADED ||
-               (is_tracked && !is_covered(takes.seen(), takes.unread()))) {
+               (is_tracked && !is_covered(taken, takes.seen(), takes.unread()))) {
       --taken.deliveries;
       put_back(context, taken);
     } else {

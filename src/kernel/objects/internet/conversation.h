@@ -21,6 +21,9 @@ class Conversation {
   [[nodiscard]] bool has_news() const;
   [[nodiscard]] bool is_over() const { return state_.endpoint() == 0; }
   [[nodiscard]] bool has_call() const { return state_.call() != 0; }
+  [[nodiscard]] bool awaits_program() const {
+    return !has_call() && state_.wish() == calls::Update::ROOM;
+  }
   [[nodiscard]] SavedConversation save() const;
 
  private:

@@ -15,4 +15,8 @@ bool Conversations::has_news() const { return std::ranges::any_of(all_, &Convers
 
 bool Conversations::has_calls() const { return std::ranges::any_of(all_, &Conversation::has_call); }
 
+bool Conversations::await_program() const {
+  return std::ranges::any_of(all_, &Conversation::awaits_program);
+}
+
 }  // namespace perdure::kernel

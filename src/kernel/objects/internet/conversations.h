@@ -19,6 +19,8 @@ class Conversations {
   [[nodiscard]] bool has_news() const;
   /// An image does not end while this is true.
   [[nodiscard]] bool has_calls() const;
+  /// A server cannot finish what it was sent until the program reads its output.
+  [[nodiscard]] bool await_program() const;
   [[nodiscard]] const std::list<Conversation>& all() const { return all_; }
 
  private:

@@ -62,6 +62,12 @@ void Line::set_addresses(const std::string& own, const std::string& peer) {
   state_.set_peer_address(peer);
 }
 
+bool Line::is_sending() const {
+  // A caller sees that its reply was cut, and asks again. That is no failure of the process.
+  return state_.is_stream() && !state_.is_incoming() && !state_.has_told_error() &&
+         (state_.has_cut_bytes() || std::ranges::any_of(state_.sends(), &SavedLine::Send::size));
+}
+
 void Line::release() {
   for (const SavedLine::Send& send : state_.sends()) vfs_.release(CallId{send.call()});
   if (state_.receiving() != 0) vfs_.release(CallId{state_.receiving()});
@@ -69,11 +75,7 @@ void Line::release() {
   lines_.remove(opening);
   if (state_.is_stream() && state_.opening_error() == 0 && !aborts_ &&
       !vfs_.has(quirk::simple_sockets)) {
-    // A caller sees that its reply was cut, and asks again. That is no failure of the process.
-    const bool is_sending =
-        !state_.is_incoming() && !state_.has_told_error() &&
-        (state_.has_cut_bytes() || std::ranges::any_of(state_.sends(), &SavedLine::Send::size));
-    lines_.close_in_order(opening, is_sending ? std::optional(state_.resumes()) : std::nullopt,
+    lines_.close_in_order(opening, is_sending() ? std::optional(state_.resumes()) : std::nullopt,
                           has_unreaped_input_ || !state_.input().empty());
   } else {
     vfs_.release(opening);
@@ -185,7 +187,12 @@ std::size_t Line::input_bytes() const {
 
 std::size_t Line::output_room() const {
   std::size_t room = state_.sends_size() < sends_max ? output_bytes_max : 0;
-  for (const SavedLine::Send& send : state_.sends()) room -= std::min(room, send.size());
+  // The host may have taken the oldest already, and wait only for the peer to acknowledge it.
+  bool skips = state_.is_stream() && !vfs_.has(quirk::oldest_send_takes_room);
+  for (const SavedLine::Send& send : state_.sends()) {
+    if (send.size() > 0 && std::exchange(skips, false)) continue;
+    room -= std::min(room, send.size());
+  }
   return room;
 }
 

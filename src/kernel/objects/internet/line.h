@@ -39,6 +39,8 @@ class Line {
   void abort_at_close() { aborts_ = true; }
   /// For one that was accepted: the addresses that the program is shown.
   void set_addresses(const std::string& own, const std::string& peer);
+  /// A resume has dropped bytes that it had sent, and the program has been given no error.
+  [[nodiscard]] bool was_cut_unnoticed() const { return is_sending() && has_been_resumed(); }
   /// For Lines::tidy.
   void tidy();
 
@@ -65,6 +67,8 @@ class Line {
   void ask_for_input();
   Result<CallId> start(std::uint32_t code, std::initializer_list<std::string_view> strings = {});
   [[nodiscard]] const calls::Outcome* outcome_of(std::uint64_t call) const;
+  /// The peer may lack some of its bytes, and the program cannot know that.
+  [[nodiscard]] bool is_sending() const;
   [[nodiscard]] std::size_t input_bytes() const;
   [[nodiscard]] std::size_t output_room() const;
   [[nodiscard]] bool has_been_resumed() const {

@@ -46,6 +46,11 @@ bool Lines::has_dropped_bytes() const {
          std::ranges::any_of(closing_, [&](const Closing& one) { return loss_of(one) != nullptr; });
 }
 
+bool Lines::has_cut_stream() const {
+  return std::ranges::any_of(open_,
+                             [](const auto& one) { return one.second->was_cut_unnoticed(); });
+}
+
 Result<> Lines::check_drained() const {
   if (!closing_.empty()) return files::blocked();
   return has_dropped_bytes_ ? fail(ETIMEDOUT) : Result<>{};

@@ -37,6 +37,8 @@ class Lines {
   [[nodiscard]] Result<> check_drained() const;
   /// It does not block, and need not follow a `tidy`.
   [[nodiscard]] bool has_dropped_bytes() const;
+  /// The same, for the streams that are still open.
+  [[nodiscard]] bool has_cut_stream() const;
 
   [[nodiscard]] SavedLines save() const;
   void restore(const SavedLines& saved);

@@ -1,0 +1,17 @@
+# An upgrade or a resume dropped bytes that the host had accepted, and the status was 0
+
+**How it showed.** A worker sent 200 kB to a busy peer, and was upgraded. The peer got 24 kB and a reset. Another sent 300 kB, was paused and resumed, and ended with 0.
+
+**Found by.** An outside tester of the client libraries.
+
+**Cause.** A send was answered once the host's kernel had the bytes. The end of a life resets its sockets, which drops what the peer has yet to get.
+
+**Fix.** A stream's latest send is answered only once the peer has acknowledged it (`SIOCOUTQ`), or a later send or an orderly close follows. So an upgrade waits for it like any other write, and a resume fails it, which gives status 74.
+An upgrade also passes on that a stream which is still open was cut.
+
+**Test.** `test_a_peer_gets_what_was_sent_before_the_point`, `test_bytes_that_only_the_host_had_taken_count_as_dropped`.
+
+**Cost.** One or two more system calls of the node for each send, and a timer of 2 to 50 ms while bytes are unacknowledged. A resume in those milliseconds gives 74 though the bytes have arrived.
+A power cut after an orderly close can still drop what the host held, as on Linux.
+
+**Failed attempts.** None. To answer every send that late was rejected, since a program could then have had only 512 KiB in flight.

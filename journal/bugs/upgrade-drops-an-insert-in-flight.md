@@ -1,0 +1,15 @@
+# An upgrade dropped a statement that was on its way through the proxy
+
+**How it showed.** A worker sent each INSERT in pipeline mode, acked, and read the result after its next take. An upgrade lost one row.
+
+**Found by.** An outside tester of the client libraries.
+
+**Cause.** An exit waits for the proxy's conversations. An upgrade waited only for writes, and a conversation's turn is a read.
+
+**Fix.** A point counts only while no conversation has a call. Only the kernel can move a conversation on, so the thread now waits at its point inside the kernel, and that decision is logged.
+
+**Test.** `test_a_statement_that_was_sent_before_the_point_is_committed`.
+
+**Cost.** A log entry for each point that is passed with a statement in flight. Other threads run on during the wait, so if they never leave the proxy idle, the upgrade waits until its timeout.
+
+**Failed attempts.** None.

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+
+#include "kernel/system.h"
+
+namespace perdure::kernel {
+
+/// What one process has written for others of its image, as in `worker | tee log`, and they have
+/// yet to pass on.
+struct PipeBacklog {
+  /// Another process is at work, or one of those pipes has no reader that waits for more.
+  bool has_busy_reader = false;
+  /// It leaves out the pipes that the process could read itself.
+  std::uint64_t unread_bytes = 0;
+};
+
+[[nodiscard]] PipeBacklog backlog_of(System& system, const Process& writer);
+
+}  // namespace perdure::kernel

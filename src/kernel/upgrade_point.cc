@@ -1,0 +1,106 @@
+#include "kernel/upgrade_point.h"
+
+#include <algorithm>
+
+#include "kernel/pipe_backlog.h"
+#include "kernel/waiting.h"
+#include "outside/quirks.h"
+#include "perdure/abi.h"
+
+namespace perdure::kernel {
+namespace {
+
+using outside::Takers;
+
+/// Nothing in a serial image's log would wake a waiting thread when its upgrade is withdrawn.
+constexpr Duration look_every = 200ms;
+
+/// Nothing if a point of this thread does not count. It can vouch only for its own messages.
+std::optional<Takers> takers_at_point(System& system, int thread) {
+  using Holder = HeldMessages::Holder;
+  const auto has_dequeued = [](const auto& entry) { return entry.second.has_dequeued; };
+  if (has_untaken_signal(system) || std::ranges::any_of(system.threads(), has_dequeued) ||
+      system.conversations().await_program()) {
+    return std::nullopt;
+  }
+  const HeldMessages& held = system.requests().held();
+  const auto is_own = [&](const Holder& holder) {
+    return holder.thread == thread && !holder.may_be_shared;
+  };
+  if (held.are_all(is_own)) {
+    if (!held.closers().empty()) return Takers::ended_processes;
+    const int first = system.identity().first_process;
+    return system.last_id() == first && thread == first ? Takers::only_thread : Takers::this_thread;
+  }
+  const auto is_left = [&](const Holder& holder) {
+    const bool has_outlived_helpers = holder.may_be_shared && system.threads().size() == 1;
+    return holder.can_be_set_aside &&
+           (system.find_thread(holder.thread) == nullptr || has_outlived_helpers);
+  };
+  if (!held.are_all(is_left)) return std::nullopt;
+  const auto is_of_ended_process = [&](const Holder& holder) {
+    const Process* process = system.find_process(holder.process);
+    return process == nullptr || process->wait_status;
+  };
+  return held.are_all(is_of_ended_process) ? Takers::ended_processes : Takers::ended_threads;
+}
+
+bool waits_at_point(const Thread& thread) {
+  return thread.progress && !thread.progress->call_in_flight &&
+         thread.registers.rax == PERDURE_SYS_UPGRADE_POINT;
+}
+
+}  // namespace
+
+Reply sys_upgrade_point(Syscall& call) {
+  System& system = call.system();
+  Thread& thread = call.thread();
+  thread.has_dequeued = false;
+  if (!system.requests().held().empty()) system.requests().follow_unread_acks();
+  const std::optional<Takers> takers = takers_at_point(system, thread.id);
+  if (takers) system.point_thread = thread.id;
+  const bool has_backlog =
+      !call.has(quirk::points_never_wait) &&
+      (system.conversations().has_calls() || backlog_of(system, call.process()).has_busy_reader);
+  if (!call.outside().control.pass_upgrade_point(takers, has_backlog)) return 0;
+  std::optional<Deadline>& next_look = thread.progress->deadline;
+  outside::Time& time = call.outside().time;
+  if (!system.is_parallel() && (!next_look || next_look->is_due(time.last_clocks()))) {
+    next_look = Deadline{time.read_clocks().running + look_every};
+  }
+  return waiting_through_signals();
+}
+
+Stance stance_of(System& system) {
+  Stance stance{.has_requests = system.conversations().has_calls()};
+  // A checkpoint of release 0.3.0 does not say whose its latest point was.
+  stance.is_barred = system.point_thread == 0 ? has_untaken_signal(system)
+                                              : !takers_at_point(system, system.point_thread);
+  const Thread* thread = system.find_thread(system.point_thread);
+  if (thread == nullptr) return stance;
+  stance.waits_at_point = waits_at_point(*thread);
+  const PipeBacklog backlog = backlog_of(system, thread->process);
+  stance.has_busy_reader = backlog.has_busy_reader;
+  stance.unread_bytes = backlog.unread_bytes;
+  return stance;
+}
+
+bool has_untaken_signal(System& system) {
+  if (system.operators_signal == 0) return false;
+  const Process* first = system.find_process(system.identity().first_process);
+  return first != nullptr && std::ranges::any_of(first->pending, [&](const siginfo_t& info) {
+           const int signal = info.si_signo;
+           // Its own timers and limits send these in the same way.
+           const bool may_be_own =
+               signal == SIGALRM || signal == SIGVTALRM || signal == SIGPROF || signal == SIGXCPU;
+           return info.si_code == SI_KERNEL && (!may_be_own || signal == system.operators_signal);
+         });
+}
+
+void attribute_changes(System& system, int thread) {
+  HeldMessages& held = system.requests().held();
+  if (held.empty() || !system.outside().messages.take_change()) return;
+  if (system.threads().size() > 1) held.on_change_by(thread);
+}
+
+}  // namespace perdure::kernel

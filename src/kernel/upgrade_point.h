@@ -1,0 +1,20 @@
+// What an upgrade point says of a whole image, given that only one thread has come to it.
+#pragma once
+
+#include "kernel/syscall.h"
+#include "kernel/system.h"
+
+namespace perdure::kernel {
+
+Reply sys_upgrade_point(Syscall& call);
+
+[[nodiscard]] Stance stance_of(System& system);
+
+/// The first process has yet to take a signal from an operator.
+[[nodiscard]] bool has_untaken_signal(System& system);
+
+/// Puts any change that the image has made since the last such call down to this thread, or to an
+/// unknown one if that is 0.
+void attribute_changes(System& system, int thread);
+
+}  // namespace perdure::kernel

@@ -1,0 +1,238 @@
+"""An upgrade point must be true of every thread, child, pipe and socket of its program."""
+
+import socket
+
+import pytest
+from conftest import BUILD, PATIENCE_S, PROGRAMS, eventually
+from test_databases import make_database, postgres  # noqa: F401
+from test_proxy import Proxied
+from test_upgrade_watch import IDLE, PAY, printed, python, raise_flag, start, upgrading
+
+AWAIT_GO = "while not os.path.exists('/d/go'): time.sleep(0.02)"
+
+
+def is_refused(site):
+    return "reached no upgrade point" in site.refusal("upgrade", "p", "--timeout", 1,
+                                                      *python("v2", IDLE))
+
+
+def test_a_parallel_program_that_has_left_its_point_is_not_upgraded(lone):
+    """While a child computes, the runtime never has to tell the program to go on."""
+    lone.kill("ledger-0")
+    start(lone, f"""
+if os.fork() == 0:
+    while True: pass
+print("forked")
+{AWAIT_GO}
+perdure.upgrade_point()
+perdure.Ledger.open("ledger-0")""", "--parallel=2", "--checkpoint-every", 3600)
+    printed(lone, "forked")
+    raise_flag(lone, "go")
+    lone.wait_for("p", lambda one: "ledger-0" in (one["waiting_for"] or ""))
+    assert is_refused(lone)
+
+
+def test_an_upgrade_waits_for_the_close_that_sets_a_dead_childs_job_aside(lone):
+    lone.run("queue", "enqueue", "jobs", "invoice")
+    start(lone, f"""
+if os.fork() == 0:
+    job = perdure.Queue.open("queue-0", "jobs").take()
+    {PAY}
+    print("paid")
+    {AWAIT_GO}
+    os._exit(1)
+os.wait()
+print("reaped")
+{IDLE}""")
+    printed(lone, "paid")
+    lone.kill("queue-0")
+    raise_flag(lone, "go")
+    printed(lone, "reaped")
+    assert is_refused(lone)
+
+    lone.run("up")
+    lone.run("upgrade", "p", "--watch", 0, *python("v2", IDLE))
+    assert lone.json("queue", "length", "jobs")["set_aside"] == 1
+
+
+@pytest.mark.parametrize("options", [(), ("--parallel=2",)])
+def test_a_point_does_not_count_while_another_thread_acts_on_the_takers_job(lone, options):
+    lone.run("queue", "enqueue", "jobs", "invoice")
+    start(lone, f"""
+import threading
+def work(job):
+    {PAY}
+    print("paid")
+    {AWAIT_GO}
+    job.ack()
+threading.Thread(target=work, args=[perdure.Queue.open("queue-0", "jobs").take()]).start()
+{IDLE}""", *options)
+    printed(lone, "paid")
+    lone.run("pause", "p")
+    lone.run("resume", "--detach", "p")
+    assert is_refused(lone)
+
+    raise_flag(lone, "go")
+    lone.run("upgrade", "p", "--watch", 0, *python("v2", IDLE))
+    assert lone.json("queue", "length", "jobs") == {"waiting": 0, "taken": 0}
+
+
+def test_a_point_does_not_count_while_another_thread_has_a_dequeued_message(lone):
+    lone.run("queue", "enqueue", "jobs", "invoice")
+    start(lone, f"""
+import threading
+def work():
+    print(perdure.Queue.open("queue-0", "jobs").dequeue().body.decode())
+    {AWAIT_GO}
+    print("done")
+    {IDLE}
+threading.Thread(target=work).start()
+{IDLE}""")
+    printed(lone, "invoice")
+    assert is_refused(lone)
+
+    raise_flag(lone, "go")
+    lone.run("upgrade", "p", "--watch", 0, *python("v2", IDLE))
+    printed(lone, "done")
+
+
+@pytest.mark.parametrize("options", [(), ("--parallel=2",)])
+def test_a_child_passes_on_what_was_piped_to_it_before_the_point(lone, options):
+    start(lone, """
+import subprocess
+script = "while read line; do sleep 0.05; echo $line; done"
+child = subprocess.Popen(script, shell=True, stdin=subprocess.PIPE, bufsize=0)
+while not perdure.upgrade_wanted(): time.sleep(0.02)
+child.stdin.write(b"one\\ntwo\\n\\n")
+perdure.upgrade_point()""", *options)
+    lone.run("upgrade", "p", "--watch", 3600, *python("v2", ""))
+    assert lone.run("logs", "p").stdout.split() == ["v1", "one", "two", "v2"]
+
+
+def test_a_thread_that_waits_for_a_pipe_goes_on_when_its_upgrade_is_withdrawn(lone):
+    start(lone, """
+import subprocess
+child = subprocess.Popen(["sleep", "1d"], stdin=subprocess.PIPE, bufsize=0)
+child.stdin.write(b"unread")
+while not perdure.upgrade_wanted(): time.sleep(0.02)
+print("arriving")
+perdure.upgrade_point()
+print("passed")""", "--checkpoint-every", 3600)
+    with upgrading(lone, "v2", IDLE):
+        printed(lone, "arriving")
+    lone.kill("node-0")
+    lone.run("up")
+    lone.run("upgrade", "p", "--cancel")
+    printed(lone, "passed")
+
+
+def test_a_peer_gets_what_was_sent_before_the_point(lone):
+    with socket.socket() as listener:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        listener.bind(("127.0.0.1", 0))
+        listener.listen()
+        start(lone, f"import socket\nline = socket.create_connection({listener.getsockname()})\n"
+                    f"line.sendall(bytes(100000))\nprint('sent')\n{IDLE}")
+        printed(lone, "sent")
+        assert is_refused(lone)
+
+        with upgrading(lone, "v2", "") as command, listener.accept()[0] as line:
+            line.settimeout(PATIENCE_S)
+            with line.makefile("rb") as stream:
+                assert stream.read(100000) == bytes(100000)
+            assert command.wait(PATIENCE_S) == 0
+
+
+def test_a_statement_that_was_sent_before_the_point_is_committed(empty_site,
+                                                                 postgres):  # noqa: F811
+    site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1)
+    postgres.sql("CREATE TABLE paid (n int)")
+    site.run("run", "--detach", "--name", "p", "--bundle", BUILD / "python", "--env",
+             f"PYTHONPATH={BUILD / 'python'}", *proxied.options, *python("v1", """
+import psycopg2.extras
+connection = psycopg2.connect(os.environ["URL"], async_=True)
+psycopg2.extras.wait_select(connection)
+while not perdure.upgrade_wanted(): time.sleep(0.02)
+cursor = connection.cursor()
+cursor.execute("INSERT INTO paid SELECT 17 FROM pg_sleep(0.3)")
+perdure.upgrade_point()"""))
+    site.run("upgrade", "p", "--watch", 3600, *python("v2", ""))
+    assert postgres.sql("TABLE paid") == ["17"]
+
+
+def test_a_write_behind_a_waiting_take_does_not_freeze_the_program(lone):
+    start(lone, """
+jobs = perdure.Queue.open("queue-0", "jobs")
+while not perdure.upgrade_wanted(): time.sleep(0.02)
+take, write = jobs.start_take(), jobs.start_enqueue("behind")
+perdure.upgrade_point()
+take.close()
+perdure.upgrade_point()""")
+    assert lone.run("upgrade", "p", "--watch", 3600, *python("v2", "")).stdout == "1 upgraded\n"
+    assert lone.json("queue", "length", "jobs")["waiting"] == 1
+
+
+def test_an_idle_worker_that_has_handled_a_signal_must_reach_its_point_again(lone):
+    start(lone, """
+signal.signal(signal.SIGTERM, lambda *_: print("told"))
+jobs = perdure.Queue.open("queue-0", "jobs")
+perdure.upgrade_point()
+print("idle")
+jobs.take()""")
+    printed(lone, "idle")
+    lone.run("kill", "--signal", "TERM", "p")
+    printed(lone, "told")
+    assert is_refused(lone)
+
+
+def test_a_point_flushes_every_stream_though_another_thread_reads_one(lone):
+    lone.run("run", "--detach", "--name", "p", "--", PROGRAMS / "relay", "v1", "buffer")
+    lone.run("upgrade", "p", "--watch", 3600, "--", "true")
+    assert lone.run("logs", "p").stdout == "cout\n"
+    assert lone.run("journal", "p", "notes").stdout == "stdio\n"
+
+
+def test_a_point_flushes_the_real_output_behind_a_wrapper(lone):
+    start(lone, f"""
+class Wrapper:
+    def write(self, text): pass
+    def flush(self): pass
+sys.stdout, sys.__stdout__ = Wrapper(), open(1, "w", closefd=False)
+print("buffered", file=sys.__stdout__)
+{IDLE}""")
+    assert lone.run("upgrade", "p", "--watch", 3600, *python("v2", "")).stdout == "1 upgraded\n"
+    assert lone.run("logs", "p").stdout.split() == ["v1", "buffered", "v2"]
+
+
+def test_an_input_that_had_ended_has_ended_for_the_new_program_too(lone):
+    near, far = socket.socketpair()
+    with near, far:
+        lone.run("run", "--detach", "--name", "p", "--bundle", BUILD / "python", "--env",
+                 f"PYTHONPATH={BUILD / 'python'}", *python("v1", f"sys.stdin.read()\n{IDLE}"),
+                 stdin=far)
+    lone.run("upgrade", "p", "--watch", 3600, *python("v2", "sys.stdin.read()"))
+
+
+def test_a_new_program_that_fills_its_output_leaves_the_old_one_some_room(lone):
+    start(lone, "while not os.path.exists('/d/go'): perdure.upgrade_point(); time.sleep(0.02)\n"
+                "perdure.journal('plans').append(bytes(100000))", "--disk", "1MiB")
+    assert "carries on" in lone.refusal("upgrade", "p", "--watch", 3600, "--", "yes")
+    raise_flag(lone, "go")
+    lone.run("wait", "p")
+
+
+@pytest.mark.parametrize("change, watch", [(PAY, 3600), (AWAIT_GO, 0)])
+def test_a_new_program_has_all_the_room_once_the_old_one_is_gone(lone, change, watch):
+    start(lone, IDLE, "--disk", "1MiB")
+    lone.run("upgrade", "p", "--watch", watch, *python("v2", f"{change}\nprint(' ' * 900000)"))
+    raise_flag(lone, "go")
+    lone.run("wait", "p")
+    eventually(lambda: len(lone.run("logs", "p").stdout) > 900000)
+
+
+def test_a_program_that_fails_its_watch_after_a_change_is_not_restarted(lone):
+    start(lone, IDLE, "--restart", "on-failure")
+    assert "too late to go back" in lone.refusal("upgrade", "p", "--watch", 3600,
+                                                 *python("v2", f"{PAY}\nsys.exit(3)"))
+    assert lone.run("wait", "p", check=False).returncode == 3
+    assert lone.processes()["p"]["restarts"] == 0
