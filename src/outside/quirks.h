@@ -145,6 +145,8 @@ inline constexpr Quirk close_returns_jobs{.until = 4};
 inline constexpr Quirk status_names_signal{.until = 4};
 /// Every unanswered send took up its socket's room.
 inline constexpr Quirk oldest_send_takes_room{.until = 4};
+/// Once the first process had ended, those that waited for an operator or a resume were killed.
+inline constexpr Quirk daemons_are_deadlocked{.until = 4};
 
 // Version 4 (release 0.3.0): files and mappings.
 
