@@ -1,8 +1,5 @@
 #include "backup/seeds.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <set>
 
 #include "backup/connection.h"
@@ -70,13 +67,8 @@ Result<Seed> fetch_seed(const site::Context& context, Archive& archive,
 
 Result<> unpack_seed(const Archive& archive, const Seed& seed, const Path& folder) {
   for (const Chunk& chunk : seed.chunks()) {
-    const Path path = kit::copies::file_of(kit::copies::Folder(folder), chunk);
-    const std::string bytes = TRY(archive.read(piece_of(chunk)));
-    const Fd file = TRY(open_file(path, O_WRONLY | O_CREAT));
-    if (::ftruncate(file.get(), static_cast<off_t>(chunk.file_size())) != 0 ||
-        !write_at(file.get(), chunk.offset(), bytes)) {
-      return fail_errno("cannot write {}", path.string());
-    }
+    TRY(kit::copies::write_chunk(kit::copies::Folder(folder), chunk,
+                                 TRY(archive.read(piece_of(chunk)))));
   }
   return {};
 }

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 
 #include "base/version.h"
 #include "cli/commands.h"
@@ -94,5 +95,7 @@ int run(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   perdure::site::fill_standard_streams();
+  // A write past `ulimit -f` is to fail, and not to end a node with all its processes.
+  std::ignore = std::signal(SIGXFSZ, SIG_IGN);
   return perdure::cli::with_output_checked([&] { return run(argc, argv); });
 }

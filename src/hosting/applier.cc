@@ -12,7 +12,9 @@ Result<Applier::Outcome> Applier::run(const Errand& errand) {
     if (done.error().code != ENOSPC) close();
     return std::unexpected(done.error());
   }
-  Outcome outcome{.state = copy_->state(), .fetch_index_min = copy_->fetch_index_min()};
+  Outcome outcome{.state = copy_->state(),
+                  .fetch_index_min = copy_->fetch_index_min(),
+                  .flaws = copy_->take_flaws()};
   outcome.is_closed = errand.closes && outcome.state.phase == Copy::Phase::whole;
   if (outcome.is_closed) {
     copy_->skip_checkpoint_at_close();
@@ -32,7 +34,9 @@ Result<> Applier::carry_out(const Errand& errand) {
     // Its own last one shows whether it has the log's history.
     if (record.stamp.index >= copy_->state().applied.index) TRY(apply(record));
   }
-  if (errand.is_fetched) TRY(copy_->on_fetched());
+  if (errand.remedy == Remedy::fetched) TRY(copy_->on_fetched());
+  if (errand.remedy == Remedy::mended) TRY(copy_->on_mended());
+  if (errand.remedy == Remedy::appeal) TRY(copy_->appeal());
   if (errand.mark) copy_->set_mark(*errand.mark);
   return errand.flushes || errand.closes ? copy_->flush() : Result<>();
 }

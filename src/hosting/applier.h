@@ -14,13 +14,16 @@ using kit::copies::Copy;
 /// Does a Standby's work on its disk. It blocks, and is for one thread at a time.
 class Applier {
  public:
+  /// How a copy that needs a fetch is to go on.
+  enum class Remedy : std::uint8_t { none, fetched, mended, appeal };
+
   /// It is carried out in this order.
   struct Errand {
     /// Unless it is empty: why the copy is to be seeded again.
     std::string condemnation;
     Stamp trimmed;
     std::vector<LoggedVolume::Record> records;
-    bool is_fetched = false;
+    Remedy remedy = Remedy::none;
     std::optional<std::uint64_t> mark;
     bool flushes = false;
     /// If the copy is whole, so that a server can open it.
@@ -30,6 +33,7 @@ class Applier {
   struct Outcome {
     Copy::State state;
     std::uint64_t fetch_index_min = 0;
+    std::vector<kit::copies::Flaw> flaws;
     Copy::Job job;
     bool is_closed = false;
   };

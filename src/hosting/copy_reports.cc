@@ -14,6 +14,7 @@ void CopyReports::update(const std::map<NodeId, store::Bytes>& notes) {
     member.copies.clear();
     volumes::MemberNote note;
     if (!note.ParseFromString(*bytes)) continue;
+    member.lacks_inodes = note.lacks_inodes();
     for (CopyState& copy : *note.mutable_copies()) {
       if (const auto volume = VolumeId::parse(copy.volume())) {
         member.copies.emplace(*volume, std::move(copy));

@@ -12,6 +12,9 @@ class CopyReports {
   void update(const std::map<NodeId, store::Bytes>& notes);
 
   [[nodiscard]] bool is_in_touch(NodeId node) const { return members_.contains(node); }
+  [[nodiscard]] bool lacks_inodes(NodeId node) const {
+    return is_in_touch(node) && members_.at(node).lacks_inodes;
+  }
   /// Its phase is UNKNOWN if the node has said nothing of it.
   [[nodiscard]] const volumes::CopyState& of(NodeId node, VolumeId volume) const;
   /// Whether that node's copy is whole, and meets the log.
@@ -27,6 +30,7 @@ class CopyReports {
  private:
   struct Member {
     store::Bytes note;
+    bool lacks_inodes = false;
     std::map<VolumeId, volumes::CopyState> copies;
   };
 

@@ -50,7 +50,10 @@ Hosting::Hosting(io::Loop& loop, io::Network& network, io::Port& port, store::St
       serving_records_(port.serve(std::string(volumes::records_service),
                                   std::bind_front(&Hosting::accept, this))),
       serving_seeds_(kit::copies::serve_seeds(
-          loop, port, std::bind_front(&Facilities::folder_of, &facilities_))) {
+          loop, port, std::bind_front(&Facilities::folder_of, &facilities_), [this] {
+            // A flush looks for the mark, which an idle copy would not see.
+            for (auto& [shard, member] : members_) member->copies.flush();
+          })) {
   store.set_follower(this);
 }
 

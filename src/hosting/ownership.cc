@@ -46,6 +46,7 @@ bool Ownership::is_complete(NodeId node) const {
 }
 
 bool Ownership::may_inherit(NodeId node) const {
+  if (alone_lacks_inodes(node)) return false;
   return std::ranges::all_of(supervisors_, [&](const auto& entry) {
     return !entry.second.is_to_run() || lacks_own_copy(entry.first) ||
            copies_.reports().can_serve(node, entry.first, copies_.log());
@@ -156,7 +157,8 @@ void Ownership::supervise() {
 
 bool Ownership::tend() {
   if (!is_parting_) finish_conversions();
-  const bool seeks_heir = !is_parting_ && (hand_on() || hand_on_if_stalled());
+  const bool seeks_heir =
+      !is_parting_ && (hand_on() || hand_on_if_stalled() || hand_on_for_inodes());
   supervise();
   const auto is_ending = [&](const Supervisor& supervisor) {
     return supervisor.has_process() && (is_parting_ || !supervisor.is_to_run());
@@ -208,6 +210,17 @@ bool Ownership::hand_on() {
     }
   }
   return seeks_heir;
+}
+
+bool Ownership::alone_lacks_inodes(NodeId node) const {
+  return copies_.reports().lacks_inodes(node) && !copies_.quorum_lacks_inodes();
+}
+
+bool Ownership::hand_on_for_inodes() {
+  if (!alone_lacks_inodes(facilities_.self)) return false;
+  return std::ranges::none_of(store::voters(copies_.shard().config()), [&](NodeId heir) {
+    return may_inherit(heir) && copies_.shard().hand_over(heir);
+  });
 }
 
 bool Ownership::hand_on_if_stalled() {

@@ -41,6 +41,9 @@ class Ownership {
   /// A server pauses for each flush, and starts only after one. So if this node's disk cannot make
   /// those, the shard goes to a member whose disk can. Returns whether a flush is overdue.
   [[nodiscard]] bool hand_on_if_stalled();
+  /// That node's disk lacks inodes, and a quorum's do not.
+  [[nodiscard]] bool alone_lacks_inodes(NodeId node) const;
+  [[nodiscard]] bool hand_on_for_inodes();
 
   Facilities& facilities_;
   ShardCopies& copies_;

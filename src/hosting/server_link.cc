@@ -22,6 +22,7 @@ ServerLink::ServerLink(Facilities& facilities, ShardId shard, volumes::VolumeLog
       committed_(volume.replication().last().index()),
       flushing_(committed_) {
   told_.set_committed(committed_);
+  told_.set_room_bytes(trimmer.room().bytes);
   if (facilities.loop.now() < leases_from) lease_wait_.set(leases_from);
   link_->start({.on_message = std::bind_front(&ServerLink::on_message, this),
                 .on_close = [then = events_.on_close](const Error&) { then(); }});
@@ -76,7 +77,7 @@ void ServerLink::append_waiting() {
   for (; !waiting_.empty() && (!has_served() || trimmer_.has_room_for(id_)); waiting_.pop_front()) {
     auto& [record, question, patience, unsaved, blob] = waiting_.front();
     if (unsaved) {
-      if (!trimmer_.are_disks_full()) return;
+      if (!trimmer_.room().is_full) return;
       // A blob would wait for room, and the removals behind it too. The log may use the reserves.
       record.set_bytes(*unsaved);
       record.clear_blob_bytes();
@@ -108,12 +109,16 @@ void ServerLink::ask_for_digests() {
 void ServerLink::tell() {
   const std::uint64_t confirmed = lease_wait_.is_set() ? 0 : confirmed_;
   const bool wants_flush = trimmer_.flush_through(id_) > flushing_;
-  const bool are_disks_full = trimmer_.are_disks_full();
+  const volumes::Room room = trimmer_.room();
+  const auto [less, more] = std::minmax({room.bytes, told_.room_bytes()});
   if (told_.committed() == committed_ && told_.confirmed() == confirmed && !wants_flush &&
-      told_.are_disks_full() == are_disks_full) {
+      told_.are_disks_full() == room.is_full && told_.lacks_inodes() == room.lacks_inodes &&
+      more - less <= less / 16) {
     return;
   }
-  told_.set_are_disks_full(are_disks_full);
+  told_.set_are_disks_full(room.is_full);
+  told_.set_lacks_inodes(room.lacks_inodes);
+  told_.set_room_bytes(room.bytes);
   if (wants_flush) flushing_ = committed_;
   told_.set_committed(committed_);
   told_.set_confirmed(confirmed);

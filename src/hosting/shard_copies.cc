@@ -5,6 +5,7 @@
 #include <set>
 
 #include "hosting/sweep.h"
+#include "kit/sqlite/object_room.h"
 #include "store/log/config.h"
 #include "volumes/layout.h"
 
@@ -29,7 +30,8 @@ Standby* ShardCopies::standby_of(VolumeId volume) {
   if (const auto found = standbys_.find(volume); found != standbys_.end()) return &found->second;
   if (is_sweeping_ && swept_.first) return nullptr;
   Standby::Events events{.on_change = on_change_,
-                         .sources = [this, volume] { return sources_of(volume); }};
+                         .sources = [this, volume] { return sources_of(volume); },
+                         .peers = [this, volume] { return peers_of(volume); }};
   return &standbys_.try_emplace(volume, facilities_, log_, volume, std::move(events)).first->second;
 }
 
@@ -72,7 +74,27 @@ void ShardCopies::tend() {
     compare(volume, *standby);
     if (!must_yield()) standby->advance();
   }
+  if (!standbys_.empty()) count_inodes();
   publish();
+}
+
+void ShardCopies::count_inodes() {
+  constexpr Duration count_period = 500ms;
+  quorum_lacks_inodes_ = !std::ranges::all_of(
+      store::deciding_sets(shard_.config()), [&](const store::DecidingSet& set) {
+        return set.has_majority([&](NodeId node) { return !reports_.lacks_inodes(node); });
+      });
+  if (lacks_inodes_ && !recount_.is_set()) recount_.set_after(count_period);
+  if (facilities_.loop.now() < next_count_ || std::exchange(is_counting_inodes_, true)) return;
+  next_count_ = facilities_.loop.now() + count_period;
+  facilities_.applier->compute(
+      [folder = facilities_.folder] { return kit::sqlite::lacks_inodes(folder); },
+      [this](bool lacks_inodes) {
+        is_counting_inodes_ = false;
+        if (std::exchange(lacks_inodes_, lacks_inodes) == lacks_inodes) return;
+        publish();
+        on_change_();
+      });
 }
 
 bool ShardCopies::must_yield() {
@@ -98,6 +120,7 @@ void ShardCopies::compare(VolumeId volume, Standby& standby) const {
 
 void ShardCopies::publish() {
   volumes::MemberNote note;
+  note.set_lacks_inodes(lacks_inodes_);
   bool stands_last = false;
   bool is_failing = has_crashed_.is_set();
   for (const auto& [volume, standby] : standbys_) {
@@ -125,13 +148,29 @@ std::vector<io::Address> ShardCopies::sources_of(VolumeId volume) const {
   return sources;
 }
 
+kit::copies::Peers ShardCopies::peers_of(VolumeId volume) const {
+  kit::copies::Peers peers{.has_whole = !sources_of(volume).empty(), .are_all_known = true};
+  std::map<NodeId, std::string> addresses = facilities_.store.addresses();
+  for (const NodeId node : store::named_nodes(shard_.config())) {
+    if (node == facilities_.self) continue;
+    auto address = io::Address::parse(addresses[node]);
+    if (address && reports().of(node, volume).phase() != CopyState::UNKNOWN) {
+      peers.addresses.push_back(std::move(*address));
+    } else if (!store::is_spare(shard_.config(), node)) {
+      peers.are_all_known = false;
+    }
+  }
+  return peers;
+}
+
 void ShardCopies::sweep() {
   const auto lingers = [&](const auto& standby) { return !is_needed(standby.first); };
   if (is_sweeping_ || std::ranges::any_of(standbys_, lingers)) return;
   const auto is_retired = [](const auto& entry) { return entry.second.volume.is_retired(); };
   const decltype(swept_) now{shard_.is_removed(),
                              std::ranges::count_if(log_.volumes(), is_retired)};
-  if (std::exchange(swept_, now) == now) return;
+  if (std::exchange(swept_, now) == now && !is_sweep_due_) return;
+  is_sweep_due_ = false;
 
   Sweep sweep{.folder = facilities_.folder};
   std::set<VolumeId> of_this_era;
@@ -150,7 +189,10 @@ void ShardCopies::sweep() {
   is_sweeping_ = true;
   facilities_.applier->compute([sweep = std::move(sweep)] { return sweep.run(); },
                                [this](const Result<>& done) {
-                                 if (!done) spdlog::warn("{}", done.error().message);
+                                 if (!done) {
+                                   spdlog::warn("{}", done.error().message);
+                                   next_sweep_.set_after(1min);
+                                 }
                                  is_sweeping_ = false;
                                  on_change_();
                                });

@@ -17,6 +17,8 @@ class ShardCopies {
   [[nodiscard]] store::FollowedShard shard() const { return shard_; }
   [[nodiscard]] const CommittedLog& log() const { return log_; }
   [[nodiscard]] const CopyReports& reports() const;
+  /// As of the last `tend`.
+  [[nodiscard]] bool quorum_lacks_inodes() const { return quorum_lacks_inodes_; }
   /// Null unless the committed log has the volume, and it is not retired.
   [[nodiscard]] Standby* standby_of(VolumeId volume);
   /// The part of it that every member knows.
@@ -35,6 +37,8 @@ class ShardCopies {
  private:
   [[nodiscard]] bool is_needed(VolumeId volume) const;
   [[nodiscard]] std::vector<io::Address> sources_of(VolumeId volume) const;
+  [[nodiscard]] kit::copies::Peers peers_of(VolumeId volume) const;
+  void count_inodes();
   void compare(VolumeId volume, Standby& standby) const;
   [[nodiscard]] bool must_yield();
   void publish();
@@ -51,6 +55,17 @@ class ShardCopies {
   std::pair<bool, std::size_t> swept_;
   /// No copy is opened while one may be erased.
   bool is_sweeping_ = false;
+  bool lacks_inodes_ = false;
+  bool quorum_lacks_inodes_ = false;
+  bool is_counting_inodes_ = false;
+  Instant next_count_;
+  io::Timer recount_{facilities_.loop, [this] { on_change_(); }};
+  /// After a sweep has failed.
+  bool is_sweep_due_ = false;
+  io::Timer next_sweep_{facilities_.loop, [this] {
+                          is_sweep_due_ = true;
+                          on_change_();
+                        }};
   /// Empty once the standbys have begun.
   std::optional<Instant> waiting_since_ = facilities_.loop.now();
   io::Timer next_look_{facilities_.loop, [this] { on_change_(); }};

@@ -9,9 +9,12 @@ namespace perdure::hosting {
 namespace {
 
 using volumes::CopyState;
+using Remedy = Applier::Remedy;
 
 /// The server of the node's last run may take this long to let go of the folder.
 constexpr Duration busy_patience = 2s;
+/// An appeal reads the whole copy.
+constexpr Duration appeal_pause = 1min;
 constexpr Duration look_pause_min = 100ms;
 /// A failover applies so much in a few milliseconds.
 constexpr std::size_t waiting_bytes_max = 2 << 20;
@@ -44,6 +47,7 @@ CopyState Standby::state() const {
   } else if (is_in(Copy::Phase::whole)) {
     state.set_phase(CopyState::WHOLE);
     state.set_flushed(state_->flushed.index);
+    state.set_trouble(state_->trouble);
     state.set_digest_at(state_->digest.index);
     if (state_->digest.index > 0) state.set_digest(fmt::format("{:016x}", state_->digest.hash));
   } else if (state_) {
@@ -84,10 +88,23 @@ bool Standby::has_work(const LoggedVolume& logged) const {
   return (state_->applied.index < logged.last().index && !may_wait) ||
          (required_ != logged.trimmed && state_->applied.index <= logged.trimmed.index &&
           state_->applied != logged.trimmed) ||
-         is_condemned() || is_fetched_ || is_flush_due_ || is_behind_summary() || is_wanted_;
+         is_condemned() || remedy_ != Remedy::none || is_flush_due_ || is_behind_summary() ||
+         is_wanted_;
+}
+
+void Standby::appeal_if_alone() {
+  if (!fetch_ || is_mending_ || !state_ || !state_->may_appeal ||
+      facilities_.loop.now() < next_appeal_ || !events_.sources().empty()) {
+    return;
+  }
+  fetch_ = {};
+  fetch_trouble_.clear();
+  remedy_ = Remedy::appeal;
+  next_appeal_ = facilities_.loop.now() + appeal_pause;
 }
 
 void Standby::advance() {
+  appeal_if_alone();
   const LoggedVolume* logged = log_.find(volume_);
   if (is_busy_ || is_lent_ || retry_.is_set() || logged == nullptr || !has_work(*logged)) return;
   is_busy_ = true;
@@ -132,9 +149,10 @@ Applier::Errand Standby::take_errand(const LoggedVolume& logged) {
   return {.condemnation = std::exchange(condemnation_, {}),
           .trimmed = logged.forgotten(),
           .records = std::move(records),
-          .is_fetched = std::exchange(is_fetched_, false),
+          .remedy = std::exchange(remedy_, Remedy::none),
           .mark = std::exchange(mark_, std::nullopt),
-          .flushes = std::exchange(is_flush_due_, false) || is_behind_summary(),
+          .flushes = std::exchange(is_flush_due_, false) || is_behind_summary() ||
+                     (failure_ && failure_->code == ENOSPC),
           .closes = std::exchange(is_wanted_, false)};
 }
 
@@ -150,14 +168,20 @@ void Standby::on_outcome(Applier::Outcome outcome) {
       spdlog::info("the copy of {} is whole", name_);
     }
   }
-  if (phase == Copy::Phase::whole) fetches_ = 0;
+  if (phase == Copy::Phase::whole) {
+    fetches_ = 0;
+    next_appeal_ = {};
+  }
   if (phase == Copy::Phase::whole && outcome.state.flushed.index >= failed_before_) {
     failed_before_.reset();
   }
   failure_.reset();
   state_ = std::move(outcome.state);
   is_closed_ = outcome.is_closed;
-  if (phase == Copy::Phase::needs_fetch && !fetch_ && !is_fetched_) fetch(outcome.fetch_index_min);
+  if (phase == Copy::Phase::needs_fetch && !fetch_ && remedy_ == Remedy::none) {
+    is_mending_ = !outcome.flaws.empty();
+    is_mending_ ? mend(std::move(outcome.flaws)) : fetch(outcome.fetch_index_min);
+  }
   if (!outcome.job) return;
   facilities_.inspector->run(std::move(outcome.job), lifetime_.guard([this] {
     is_flush_due_ = true;
@@ -196,11 +220,28 @@ void Standby::fetch(std::uint64_t index_min) {
                                .sources = sources,
                                .on_trouble = on_trouble,
                                .on_done = [this] {
-                                 is_fetched_ = true;
+                                 remedy_ = Remedy::fetched;
                                  fetch_trouble_.clear();
                                  events_.on_change();
                                  fetch_ = {};
                                }});
+}
+
+void Standby::mend(std::vector<kit::copies::Flaw> flaws) {
+  const auto on_done = [this](bool is_mended) {
+    if (is_mended) remedy_ = Remedy::mended;
+    // Otherwise this errand's outcome begins a fetch.
+    is_flush_due_ = true;
+    next_appeal_ = {};
+    events_.on_change();
+    fetch_ = {};
+  };
+  fetch_ = kit::copies::mend(facilities_.loop, facilities_.network,
+                             {.folder = facilities_.folder_of(volume_),
+                              .volume = volume_,
+                              .flaws = std::move(flaws),
+                              .peers = events_.peers,
+                              .on_done = on_done});
 }
 
 Hold Standby::lend(Stamp last) {

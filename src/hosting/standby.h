@@ -8,6 +8,7 @@
 #include "hosting/applier.h"
 #include "hosting/facilities.h"
 #include "io/timer.h"
+#include "kit/copies/mending.h"
 
 namespace perdure::hosting {
 
@@ -20,6 +21,7 @@ class Standby {
     std::function<void()> on_change;
     /// As in kit::copies::Fetch.
     std::function<std::vector<io::Address>()> sources;
+    std::function<kit::copies::Peers()> peers;
   };
 
   Standby(Facilities& facilities, const CommittedLog& log, VolumeId volume, Events events);
@@ -74,6 +76,9 @@ class Standby {
   void on_outcome(Applier::Outcome outcome);
   void on_failure(const Error& error);
   void fetch(std::uint64_t index_min);
+  void mend(std::vector<kit::copies::Flaw> flaws);
+  /// A verdict of damage must not cost the last copy, so one that has no source is checked again.
+  void appeal_if_alone();
   [[nodiscard]] bool is_in(Copy::Phase phase) const { return state_ && state_->phase == phase; }
 
   Facilities& facilities_;
@@ -95,12 +100,15 @@ class Standby {
 
   /// These are for the next errand.
   std::string condemnation_;
-  bool is_fetched_ = false;
+  Applier::Remedy remedy_ = Applier::Remedy::none;
   std::optional<std::uint64_t> mark_;
   bool is_flush_due_ = false;
   bool is_wanted_ = false;
 
+  /// Or a mending.
   Hold fetch_;
+  bool is_mending_ = false;
+  Instant next_appeal_;
   std::string fetch_trouble_;
   /// Since it was last whole.
   int fetches_ = 0;

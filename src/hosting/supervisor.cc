@@ -140,8 +140,9 @@ std::string Supervisor::trouble() const {
                        volume_.replication().source());
   }
   if (!is_to_run() || (link_ && link_->has_served())) return "";
-  if (const std::string why = standby != nullptr ? standby->state().trouble() : ""; !why.empty()) {
-    return "the owner's copy cannot serve: " + why;
+  const volumes::CopyState copy = standby != nullptr ? standby->state() : volumes::CopyState();
+  if (copy.phase() != volumes::CopyState::WHOLE && !copy.trouble().empty()) {
+    return "the owner's copy cannot serve: " + copy.trouble();
   }
   return last_ending_.empty() ? "it is starting" : "it is starting again, since it " + last_ending_;
 }

@@ -49,6 +49,9 @@ Result<> Sweep::run() const {
        entry.increment(error)) {
     copies.push_back(entry->path());
   }
+  if (error && error.value() != ENOENT) {
+    return fail(error.value(), "cannot list {}: {}", folder.string(), error.message());
+  }
   for (const Path& copy : copies) {
     const std::optional<VolumeId> volume = volume_named(copy.stem());
     if (!volume || (copy.has_extension() && copy.extension() != erasing_suffix)) continue;

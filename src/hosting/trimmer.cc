@@ -11,9 +11,6 @@ using volumes::CopyState;
 
 /// The period of summaries while a seeding or a full disk waits for one.
 constexpr Duration urgent_summary_period = 200ms;
-/// No volume grows into this much of a node's room, or this part of a small disk.
-constexpr std::uint64_t kept_bytes_max = 256 << 20;
-constexpr std::uint64_t kept_divisor = 6;
 
 }  // namespace
 
@@ -26,12 +23,14 @@ Instant summary_due(ShardId shard, Instant last, Duration period) {
 }
 
 std::uint64_t Trimmer::kept_bytes() const {
-  return std::min(facilities_.store.disk().size_bytes() / kept_divisor, kept_bytes_max);
+  return volumes::kept_bytes(facilities_.store.disk().size_bytes());
 }
 
 // One full disk must fail no write merely because another member has just restarted.
-bool Trimmer::are_disks_full() const {
-  return room_bytes() == 0 && copies_.shard().room_bytes_to_come() <= kept_bytes();
+volumes::Room Trimmer::room() const {
+  const std::uint64_t to_come = copies_.shard().room_bytes_to_come();
+  const std::uint64_t bytes = std::max(room_bytes(), to_come - std::min(to_come, kept_bytes()));
+  return {.is_full = bytes == 0, .lacks_inodes = copies_.quorum_lacks_inodes(), .bytes = bytes};
 }
 
 std::uint64_t Trimmer::room_bytes() const {

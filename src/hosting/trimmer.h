@@ -20,8 +20,8 @@ class Trimmer {
         log_(log),
         summarized_at_(facilities.loop.now()) {}
 
-  /// No volume should grow. What is left is for processes, and for the records that free space.
-  [[nodiscard]] bool are_disks_full() const;
+  /// What is left beyond it is for processes, and for the records that free space.
+  [[nodiscard]] volumes::Room room() const;
   /// The back-pressure on that volume's server.
   [[nodiscard]] bool has_room_for(VolumeId volume) const;
   void on_appended(std::size_t size_bytes);

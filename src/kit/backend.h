@@ -106,6 +106,8 @@ class Backend {
   [[nodiscard]] virtual bool has_room() { return true; }
   /// The last commit was saved, and has left no room.
   [[nodiscard]] virtual bool has_filled() const { return false; }
+  /// Another copy has room, and will take over if this one's disk is full.
+  [[nodiscard]] virtual bool has_room_elsewhere() const { return false; }
   /// Even a transaction that added no data has found no room. Frees a little, if it can.
   virtual void draw_on_reserve() {}
 

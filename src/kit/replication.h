@@ -29,8 +29,7 @@ class Replication {
   // These are safe while a batch runs on another thread.
 
   virtual void set_committed(std::uint64_t index) = 0;
-  /// As in RecordLog::has_room.
-  virtual void set_shard_has_room(bool has_room) = 0;
+  virtual void set_shard_room(volumes::Room room) = 0;
   /// The next batch asks every copy for a digest.
   virtual void compare_copies() = 0;
   /// When this copy last took one, since 1970. At first, when it was made.

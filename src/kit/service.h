@@ -82,6 +82,8 @@ class Context {
   /// Replaces the outcome of such a write. With none, the write counts as not yet run.
   virtual void overrule(const Holder& holder, std::uint64_t sequence,
                         const std::optional<Outcome>& outcome) = 0;
+  /// For a write that has failed with ENOSPC: it waits instead, as with WhenFull::wait.
+  virtual void wait_for_room() = 0;
   /// Stops the server, with nothing in this batch committed or answered. For a failed sync.
   virtual void halt(Error error) = 0;
 };

@@ -38,7 +38,7 @@ void PositionLog::begin() {
 
 // A busy server renews at half the lease, so that its reads never wait.
 Instant PositionLog::prepare_reply(std::uint64_t commit) {
-  const Instant now = loop_.now();
+  const Instant now = clock_.now();
   if (commit > asked_.commit || now >= asked_.asked_at + lease / 2) {
     asked_.commit = std::max(asked_.commit, commit);
     ask();
@@ -49,8 +49,8 @@ Instant PositionLog::prepare_reply(std::uint64_t commit) {
 void PositionLog::ask() {
   if (!has_begun_ || is_refused_) return;
   ++asked_.number;
-  asked_.asked_at = loop_.now();
-  if (open_.empty()) waiting_since_ = asked_.asked_at;
+  asked_.asked_at = clock_.now();
+  if (open_.empty()) waiting_since_ = loop_.now();
   open_.push_back(asked_);
 
   Request request;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "volumes/lease_clock.h"
 #include "volumes/shard_link.h"
 
 namespace perdure::volumes {
@@ -75,6 +76,7 @@ class PositionLog {
   void complain();
 
   io::Loop& loop_;
+  LeaseClock clock_{loop_};
   Start start_;
   Events events_;
   bool has_begun_ = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -22,6 +23,20 @@ struct Stamp {
   /// Of this record and all before it.
   std::uint64_t hash = 0;
   friend bool operator==(const Stamp&, const Stamp&) = default;
+};
+
+/// No volume grows into this much of a node's room.
+constexpr std::uint64_t kept_bytes(std::uint64_t disk_bytes) {
+  return std::min<std::uint64_t>(disk_bytes / 6, 256 << 20);
+}
+
+/// What a quorum of a shard's members can take.
+struct Room {
+  /// No volume is to grow.
+  bool is_full = false;
+  /// No object is to get a new file.
+  bool lacks_inodes = false;
+  std::uint64_t bytes = UINT64_MAX;
 };
 
 /// A replicated server's end of its volume's shard. Its records are committed in order, or the
@@ -62,8 +77,7 @@ class RecordLog {
   virtual void append(Stamp stamp, std::string record) = 0;
   /// The index of the last record that is known to be committed.
   [[nodiscard]] virtual std::uint64_t committed() const = 0;
-  /// False while the members' disks are too full for the volume to grow.
-  [[nodiscard]] virtual bool has_room() const { return true; }
+  [[nodiscard]] virtual Room room() const { return {}; }
   /// The server's copy has the records up to this one on its disk.
   virtual void note_flushed(std::uint64_t /*index*/) {}
 

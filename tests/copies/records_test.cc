@@ -240,11 +240,10 @@ TEST_F(Records, ACopyOnAFullDiskSaysSoAndLosesNothing) {
   int refusals = 0;
   for (const auto& record : log) {
     fake_disk().full = true;
-    refusals += standby->apply(record.bytes) ? 0 : 1;
-    fake_disk().full = false;
     ASSERT_THAT(standby->apply(record.bytes), IsOk());
-    fake_disk().full = true;
-    EXPECT_THAT(standby->flush(), IsError(ENOSPC, "is full, so this copy falls behind"));
+    const Result<> flushed = standby->flush();
+    ASSERT_THAT(flushed, IsError(ENOSPC, "is full, so this copy falls behind"));
+    refusals += flushed.error().message.contains("/objects/") ? 1 : 0;
     EXPECT_EQ(standby->state().flushed.index, 0);
     fake_disk().full = false;
   }
@@ -287,11 +286,11 @@ TEST_F(Records, AFolderHasOneWriterAtATime) {
 
 TEST_F(Records, ACopyOfANewerFormatIsLeftAlone) {
   standby.reset();
-  ASSERT_THAT(replace_file(standing_by / "copy", "2 something else"), IsOk());
+  ASSERT_THAT(replace_file(standing_by / "copy", "3 something else"), IsOk());
 
-  EXPECT_THAT(Copy::open(standing_by, volume), IsError(ENOTSUP, "format 2"));
+  EXPECT_THAT(Copy::open(standing_by, volume), IsError(ENOTSUP, "format 3"));
 
-  EXPECT_EQ(read_file(standing_by / "copy"), "2 something else");
+  EXPECT_EQ(read_file(standing_by / "copy"), "3 something else");
 }
 
 }  // namespace

@@ -35,6 +35,9 @@ Result<> ModelServer::open(const io::Address& owner, const Launcher::Order& orde
                          "CREATE TABLE writes (one INTEGER PRIMARY KEY, count, hash, bytes)", {}));
   database_->each<std::int64_t, std::int64_t>("SELECT count, hash FROM writes",
                                               [this](auto... both) { writes_ = {both...}; });
+  if (const std::string bytes = std::exchange(clients_.next_object, {}); !bytes.empty()) {
+    TRY(database_->objects().write(1, 0, bytes));
+  }
   TRY(backend_->commit());
   write();
   note_records();
@@ -51,7 +54,8 @@ Result<> ModelServer::open(const io::Address& owner, const Launcher::Order& orde
 
 void ModelServer::take_call() {
   next_call_ = loop_.after(loop_.random() % 40'000 * 1us, [this] { take_call(); });
-  const bool writes = loop_.random() % 100 < clients_.write_percent && sender_->log().has_room();
+  const bool writes =
+      loop_.random() % 100 < clients_.write_percent && !sender_->log().room().is_full;
   if (writes && (wants_flush_ || sender_->is_full())) return;
   if (writes) {
     write();

@@ -22,6 +22,8 @@ struct Clients {
   /// The most that a write stores.
   std::size_t write_bytes_max = 100;
   Defect defect = Defect::none;
+  /// The next server to start writes it as its object 1.
+  std::string next_object;
 
   std::uint64_t replies = 0;
   Instant replied_at;

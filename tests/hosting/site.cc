@@ -173,10 +173,11 @@ Site::Site(std::uint64_t seed, Defect defect, bool has_spares) : world(seed) {
   administer(members, request);
   INVARIANT(await([&] { return owner().has_value(); }));
   for (std::size_t volume = 0; volume < volume_count; ++volume) {
-    clients[volume].defect = defect;
     ask(volumes::Request::CREATE, volume);
   }
   INVARIANT(await_replies() && await_copies());
+  // Only now, since a defect may stop a volume for good.
+  for (Clients& each : clients) each.defect = defect;
 }
 
 Site::~Site() {

@@ -3,7 +3,7 @@
 namespace perdure::testing {
 namespace {
 
-enum Code : std::uint32_t { plain = 0x900, barrier, follower, halting, chore, doubtful };
+enum Code : std::uint32_t { plain = 0x900, barrier, follower, halting, chore, doubtful, restless };
 
 /// Writes down what the kit asks of it.
 struct Recorder final : kit::Service {
@@ -20,6 +20,10 @@ struct Recorder final : kit::Service {
     }
     chores |= call.code() == chore;
     TRY(note(call.string(0)));
+    if (call.code() == restless && trace.size() < 1000) {
+      call.context.wake_all(7);
+      return fail(EAGAIN);
+    }
     return kit::success();
   }
   void close(kit::Context&, const kit::Holder&, const kit::Object& object) override {
@@ -79,6 +83,16 @@ TEST_F(Hooks, BarrierEndsItsBatchAndAFollowerStartsOne) {
   life.wait(start(follower, "e"));
 
   EXPECT_EQ(trace, "start | a b | c d | e | ");
+}
+
+TEST_F(Hooks, CallsThatWaitDoNotWakeEachOther) {
+  Handle second = life.attach(server.name);
+
+  life.start(root, make_operation(+restless | PERDURE_OP_WAIT_BIT, {}, {"a"}));
+  life.start(second, make_operation(+restless | PERDURE_OP_WAIT_BIT, {}, {"b"}));
+  world.run_for(1s);
+
+  EXPECT_EQ(trace, "start | a b | ");
 }
 
 TEST_F(Hooks, OtherHandlesPassACallThatIsPutOffButItsOwnAndItsEndingDoNot) {

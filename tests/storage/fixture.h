@@ -113,6 +113,7 @@ class StorageTest : public ::testing::Test, private kit::Context {
   std::function<void()> waker() override {
     return [] {};
   }
+  void wait_for_room() override {}
   void answer_later() override { holds_reply_ = true; }
   void overrule(const kit::Holder& /*holder*/, std::uint64_t /*sequence*/,
                 const std::optional<kit::Outcome>& outcome) override {

@@ -21,7 +21,8 @@ struct Pair {
                            },
                        .on_close = [](const Error&) {}});
     });
-    log = link_to_owner(machine.loop(), machine.network(), {port->address()}, {"host", 2})({}, {});
+    log = link_to_owner(machine.loop(), machine.network(), {port->address()}, {"host", 2})(
+        {}, {.on_progress = [] {}});
   }
 
   std::unique_ptr<io::Port> port;
@@ -45,6 +46,23 @@ TEST(OwnerLink, OnlyAnImpatientReplyHurriesAPatientRecord) {
   world.clock.run_for(100ms);
 
   EXPECT_THAT(pair.heard, ::testing::ElementsAre(5000, 20));
+}
+
+TEST(OwnerLink, ALeaseRunsOutWhileOnlyTheWallClockRuns) {
+  sim::World world(1);
+  sim::Machine machine(world, "host");
+  Pair& pair = machine.start<Pair>();
+  pair.log->prepare_reply(0);
+  world.clock.run_for(20ms);
+  ToServer answer;
+  answer.set_confirmed(1);
+  pair.accepted->send(answer.SerializeAsString());
+  world.clock.run_for(20ms);
+  ASSERT_TRUE(pair.log->allows(0, pair.log->prepare_reply(0)));
+
+  machine.loop().step_wall_time(1min);
+
+  EXPECT_FALSE(pair.log->allows(0, pair.log->prepare_reply(0)));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "kit/copies/applier.h"
 
 #include "base/invariant.h"
+#include "kit/sqlite/object_store.h"
 
 namespace perdure::kit::copies {
 namespace {
@@ -23,13 +24,12 @@ Result<std::unique_ptr<Applier>> Applier::open(const Folder& folder) {
   // A killed process may have written its last commit, and not synced it.
   TRY(database->sync_logs());
   database->reserve_log_index();
-  return std::make_unique<Applier>(folder, std::move(database), std::move(progress));
+  return std::make_unique<Applier>(std::move(database), std::move(progress));
 }
 
-Applier::Applier(const Folder& folder, std::unique_ptr<sqlite::Database> database,
-                 Progress progress)
+Applier::Applier(std::unique_ptr<sqlite::Database> database, Progress progress)
     : db_(std::move(database)),
-      files_(folder.path()),
+      files_(db_->object_store().committed()),
       progress_(std::move(progress)),
       flushed_(progress_.stamp) {}
 
@@ -53,7 +53,8 @@ Result<bool> Applier::apply(const sqlite::Record& record) {
 
 Result<bool> Applier::take(std::string_view batch) {
   const auto changes = TRY(sqlite::Changes::decode(batch));
-  TRY(sqlite::for_each_edit(changes.edits, std::bind_front(&sqlite::ObjectFiles::apply, &files_)));
+  TRY(sqlite::for_each_edit(changes.edits,
+                            std::bind_front(&sqlite::CommittedObjects::apply, &files_)));
   batches_.emplace_back(changes.fields);
   all_bytes_ += batch.size();
   statement_bytes_ += changes.fields.size();
@@ -102,6 +103,7 @@ Result<> Applier::commit() {
     texts.clear();
     db_->run_encoded(fields, texts, is_skipped);
   }
+  files_.save();
   progress_.save(*db_);
   db_->count_commit();
   db_->run("COMMIT");

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "kit/copies/folder.h"
-#include "kit/sqlite/object_files.h"
+#include "kit/sqlite/committed_objects.h"
 #include "kit/sqlite/record.h"
 
 namespace perdure::kit::copies {
@@ -16,7 +16,7 @@ class Applier {
  public:
   /// A folder with no database gets an empty one.
   static Result<std::unique_ptr<Applier>> open(const Folder& folder);
-  Applier(const Folder& folder, std::unique_ptr<sqlite::Database> database, Progress progress);
+  Applier(std::unique_ptr<sqlite::Database> database, Progress progress);
 
   [[nodiscard]] Stamp applied() const { return progress_.stamp; }
   [[nodiscard]] Stamp flushed() const { return flushed_; }
@@ -34,7 +34,7 @@ class Applier {
   Result<> commit();
 
   std::unique_ptr<sqlite::Database> db_;
-  sqlite::ObjectFiles files_;
+  sqlite::CommittedObjects& files_;
   Progress progress_;
   Stamp flushed_;
   /// The StatementFields of each batch since the flush, and whether each statement is superseded.

@@ -13,33 +13,43 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// It keeps holes. A missing file is left out.
-Result<> copy_sparse_file(const Path& from, const Path& to) {
-  constexpr off_t step_bytes = 1 << 20;
+constexpr std::uint64_t step_bytes = 1 << 20;
+
+/// A missing file is left out.
+Result<> copy_plain_file(const Path& from, const Path& to) {
   const auto source = open_file(from, O_RDONLY);
   if (!source) return source.error().code == ENOENT ? Result<>() : std::unexpected(source.error());
   const Fd target = TRY(open_file(to, O_WRONLY | O_CREAT | O_EXCL));
-  for (off_t at = 0; (at = ::lseek(source->get(), at, SEEK_DATA)) >= 0; at += step_bytes) {
-    TRY(write_at(target.get(), at, TRY(read_at(source->get(), at, step_bytes))));
+  for (std::uint64_t at = 0;; at += step_bytes) {
+    const std::string bytes = TRY(read_at(source->get(), at, step_bytes));
+    if (bytes.empty()) return {};
+    TRY(write_at(target.get(), at, bytes));
   }
-  if (errno != ENXIO || ::ftruncate(target.get(), ::lseek(source->get(), 0, SEEK_END)) != 0) {
-    return fail_errno("cannot copy {}", from.string());
+}
+
+Result<> copy_object(sqlite::ObjectFiles& from, sqlite::ObjectFiles& to, std::uint64_t object) {
+  const std::uint64_t size = TRY(from.size_of(object));
+  for (auto at = TRY(from.find_data(object, 0)); at;) {
+    TRY(to.write_sparsely(object, *at,
+                          TRY(from.read(object, *at, std::min(step_bytes, size - *at)))));
+    at = TRY(from.find_data(object, *at + step_bytes));
   }
   return {};
 }
 
 Result<> copy_data(const Path& from, const Path& to) {
-  for (const char* suffix : {"", "-wal", "-redo"}) {
-    TRY(copy_sparse_file(sqlite::database_file(from) += suffix,
-                         sqlite::database_file(to) += suffix));
-  }
-  const Path objects = sqlite::ObjectFiles::folder_in(to);
-  TRY(make_folders(objects));
-  for (const std::uint64_t object : TRY(sqlite::ObjectFiles::list(from))) {
-    const std::string name = std::to_string(object);
-    TRY(copy_sparse_file(sqlite::ObjectFiles::folder_in(from) / name, objects / name));
-  }
+  // `syncfs` reports the failures since its descriptor was opened.
   const Fd folder = TRY(open_file(to, O_RDONLY | O_DIRECTORY));
+  for (const char* suffix : {"", "-wal", "-redo", "-seals"}) {
+    TRY(copy_plain_file(sqlite::database_file(from) += suffix,
+                        sqlite::database_file(to) += suffix));
+  }
+  TRY(make_folders(sqlite::ObjectFiles::folder_in(to)));
+  sqlite::ObjectFiles source(from, O_RDONLY);
+  sqlite::ObjectFiles target(to);
+  for (const std::uint64_t object : TRY(sqlite::ObjectFiles::list(from))) {
+    TRY(copy_object(source, target, object));
+  }
   return ::syncfs(folder.get()) == 0 ? Result<>() : fail_errno("cannot sync {}", to.string());
 }
 

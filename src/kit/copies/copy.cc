@@ -6,6 +6,7 @@
 #include "base/invariant.h"
 #include "kit/copies/applier.h"
 #include "kit/copies/inspection.h"
+#include "kit/copies/losses.h"
 #include "kit/copies/spool.h"
 
 namespace perdure::kit::copies {
@@ -13,14 +14,25 @@ namespace {
 
 using sqlite::Record;
 
+/// Such a file can be neither opened nor replaced.
+bool has_damaged_inode(const Folder& folder) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(folder.path(), error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (::access(entry->path().c_str(), F_OK) != 0 && (errno == EBADMSG || errno == EUCLEAN))
+      return true;
+  }
+  return error.value() == EBADMSG || error.value() == EUCLEAN;
+}
+
 /// Makes the folder this volume's. Other data may be the last of its kind, so it is moved aside.
 Result<> claim(const Folder& folder, VolumeId volume) {
-  const Result<VolumeId> found = folder.volume();
-  if (found == volume) return {};
+  const Result<VolumeId> found = has_damaged_inode(folder) ? fail(EBADMSG) : folder.volume();
+  if (found == volume) return folder.upgrade();
   if (!found && found.error().code != ENOENT && found.error().code != EBADMSG) {
     return std::unexpected(found.error());
   }
-  if (found || ::access(folder.database().c_str(), F_OK) == 0) {
+  if (found || found.error().code == EBADMSG || ::access(folder.database().c_str(), F_OK) == 0) {
     const Path aside = Path(folder.path()) += ".foreign-" + to_hex(random_bytes(4));
     if (::rename(folder.path().c_str(), aside.c_str()) != 0) {
       return fail_errno("cannot move {} aside", folder.path().string());
@@ -45,6 +57,7 @@ class DiskCopy final : public Copy {
       if (state_.phase == Phase::needs_fetch) return begin_spooling();
       ::unlink(folder_.spool().c_str());
       applier_ = TRY(Applier::open(folder_));
+      losses_ = Losses::of(folder_).summary();
       return {};
     });
   }
@@ -76,7 +89,7 @@ class DiskCopy final : public Copy {
     return step([&]() -> Result<> {
       if (!applier_) return spool_->sync();
       // A reader may have found damage.
-      if (folder_.phase() == Phase::needs_fetch) return begin_spooling();
+      if (!is_appealing_ && folder_.phase() == Phase::needs_fetch) return begin_spooling();
       TRY(flush_data());
       return advance();
     });
@@ -109,6 +122,16 @@ class DiskCopy final : public Copy {
     });
   }
 
+  Result<> appeal() override { return folder_.may_appeal() ? on_mended() : Result<>(); }
+
+  std::vector<Flaw> take_flaws() override { return inspector_.take_flaws(); }
+
+  Result<> on_mended() override {
+    if (applier_) return {};
+    is_appealing_ = true;
+    return on_fetched();
+  }
+
   void set_mark(std::uint64_t committed) override {
     if (state_.phase == Phase::replaying && !mark_) mark_ = committed;
   }
@@ -127,7 +150,9 @@ class DiskCopy final : public Copy {
       state_.applied = applier_->applied();
       state_.flushed = applier_->flushed();
       state_.spooled = is_whole ? 0 : state_.flushed.index;
-      state_.trouble = is_whole ? "" : "it is catching up after a seeding";
+      state_.trouble = is_whole        ? losses_
+                       : is_appealing_ ? "it is being checked"
+                                       : "it is catching up after a seeding";
     } else if (spool_) {
       state_.applied = spool_->last();
       state_.flushed = {};
@@ -158,6 +183,7 @@ class DiskCopy final : public Copy {
     close_data();
     state_.phase = Phase::needs_fetch;
     state_.trouble = folder_.trouble();
+    state_.may_appeal = folder_.may_appeal();
     return {};
   }
 
@@ -165,7 +191,7 @@ class DiskCopy final : public Copy {
     inspector_.cancel();
     applier_.reset();
     mark_.reset();
-    is_digest_due_ = false;
+    is_digest_due_ = is_appealing_ = false;
   }
 
   Result<> take(const Record& record) {
@@ -193,7 +219,7 @@ class DiskCopy final : public Copy {
     }));
     TRY(flush_data());
     if (!inspector_.is_busy()) TRY(inspector_.start(false));
-    return folder_.mark_fetched();
+    return is_appealing_ ? Result<>() : folder_.mark_fetched();
   }
 
   /// Just after a flush. Until the mark, fetched objects may be ahead of the rows.
@@ -203,6 +229,8 @@ class DiskCopy final : public Copy {
     if (is_replaying && (!mark_ || applier_->flushed().index < *mark_)) return {};
     if (!TRY(inspector_.conclude(applier_->database()))) return {};
     state_.digest = folder_.digest();
+    losses_ = Losses::of(folder_).summary();
+    if (std::exchange(is_appealing_, false)) TRY(folder_.mark_fetched());
     if (is_replaying) TRY(folder_.mark_whole());
     state_.phase = Phase::whole;
     return {};
@@ -217,6 +245,9 @@ class DiskCopy final : public Copy {
   /// The last record has asked for one, and no other may be taken before the flush.
   bool is_digest_due_ = false;
   std::optional<std::uint64_t> mark_;
+  /// It is replaying in a folder that is still marked as unsound.
+  bool is_appealing_ = false;
+  std::string losses_;
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/file.h"
 #include "volumes/record_log.h"
@@ -20,6 +21,19 @@ struct Digest {
   std::uint64_t index = 0;
   std::uint64_t hash = 0;
   friend bool operator==(const Digest&, const Digest&) = default;
+};
+
+/// 4 KiB of an object.
+struct Block {
+  std::uint64_t object = 0;
+  std::uint64_t number = 0;
+  friend auto operator<=>(const Block&, const Block&) = default;
+};
+
+/// One that fails its checksum.
+struct Flaw {
+  Block block;
+  std::uint32_t sum = 0;
 };
 
 /// One member's copy of a volume, in a folder of its own. It needs none of the service's code.
@@ -47,9 +61,11 @@ class Copy {
     Stamp flushed;
     /// Unless it is whole: the last record that is durable in its spool or its data.
     std::uint64_t spooled = 0;
-    /// Why it is not whole.
+    /// Why it is not whole, or else what is lost: losses.h.
     std::string trouble;
     Digest digest;
+    /// As in Folder, when it came to need a fetch.
+    bool may_appeal = false;
   };
 
   /// A missing or empty folder becomes a whole copy of the empty volume, which is merely late.
@@ -76,6 +92,13 @@ class Copy {
   [[nodiscard]] virtual std::uint64_t fetch_index_min() const = 0;
   /// A Fetch has succeeded. This replays the spool, or finds that it needs another.
   virtual Result<> on_fetched() = 0;
+  /// In place of a Fetch, if there is no source: it goes on in the same way with its own data, if
+  /// Folder::may_appeal. The folder stays marked until that has passed every check.
+  virtual Result<> appeal() = 0;
+  /// If it needs a fetch only because an inspection has found these. They are given once.
+  [[nodiscard]] virtual std::vector<Flaw> take_flaws() = 0;
+  /// They have been mended, so it appeals: mending.h.
+  virtual Result<> on_mended() = 0;
   /// The volume's last committed record, by the owner's word at some time after `on_fetched`.
   virtual void set_mark(std::uint64_t committed) = 0;
 

@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "base/formats.h"
+#include "base/hash.h"
 #include "kit/sqlite/open.h"
 
 namespace perdure::kit::copies {
@@ -16,6 +17,18 @@ namespace {
 constexpr const char* unsound_file = "copy-unsound";
 constexpr const char* partial_file = "copy-partial";
 constexpr const char* digest_file = "copy-digest";
+/// The reason has this word if a check has failed, and not if the copy is behind or was outvoted.
+constexpr std::string_view word_for_damage = "damaged";
+
+constexpr std::size_t format_1_bytes = 36;
+
+std::string with_checksum(std::string_view fields) {
+  return fmt::format("{} {:016x}\n", fields, hash64(fields));
+}
+
+std::string text_for(VolumeId volume) {
+  return with_checksum(fmt::format("{} {:016x} {:016x}", Folder::format, volume.high, volume.low));
+}
 
 }  // namespace
 
@@ -28,17 +41,33 @@ bool Folder::has(const char* name) const {
 
 Result<VolumeId> Folder::volume() const {
   const Path file = path_ / "copy";
-  std::istringstream text(TRY(read_file(file)));
+  const std::string text = TRY(read_file(file));
+  std::istringstream fields(text);
   std::uint64_t version = 0;
   VolumeId volume;
-  if (text >> version && version > format) TRY(check_format(file.string(), version, format));
-  if (text >> std::hex >> volume.high >> volume.low) return volume;
+  fields >> version;
+  // Rot may have raised the version of a text that has the length of a known format's.
+  const bool is_known_length = text.size() == text_for({}).size() || text.size() == format_1_bytes;
+  if ((version <= format && text.size() == format_1_bytes) ||
+      (version > format && !is_known_length) ||
+      text == with_checksum(text.substr(0, text.rfind(' ')))) {
+    if (version > format) TRY(check_format(file.string(), version, format));
+    if (fields >> std::hex >> volume.high >> volume.low) return volume;
+  }
   return fail(EBADMSG, "{} is damaged", file.string());
 }
 
 Result<> Folder::set_volume(VolumeId volume) const {
-  return replace_file(path_ / "copy",
-                      fmt::format("{} {:016x} {:016x}\n", format, volume.high, volume.low));
+  return replace_file(path_ / "copy", text_for(volume));
+}
+
+// In place, since the file may be locked and the disk full. A power cut may leave the new text cut
+// to the old length, which is read too.
+Result<> Folder::upgrade() const {
+  const std::string text = text_for(TRY(volume()));
+  if (read_file(path_ / "copy") == text) return {};
+  const Fd file = TRY(open_file(path_ / "copy", O_WRONLY | O_SYNC));
+  return write_all(file.get(), text);
 }
 
 Result<Hold> Folder::lock(const char* name, int flags, int operation) const {
@@ -87,6 +116,15 @@ Result<> Folder::unmark(const char* name) const {
 }
 
 Result<> Folder::mark_unsound(std::string_view why) const { return mark(unsound_file, why); }
+
+Result<> Folder::mark_damaged(std::string_view why) const {
+  if (why.contains(word_for_damage)) return mark_unsound(why);
+  return mark_unsound(fmt::format("it is {}: {}", word_for_damage, why));
+}
+
+bool Folder::may_appeal() const {
+  return !has(partial_file) && trouble().contains(word_for_damage);
+}
 
 Result<> Folder::mark_partial() const {
   TRY(mark(partial_file, ""));

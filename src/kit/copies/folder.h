@@ -10,17 +10,19 @@ namespace perdure::kit::copies {
 
 /// What a copy's folder has besides a pinned server's files.
 ///
-/// | `copy` | Its format and its volume. Readers share a lock on it, and a fetch takes that alone |
+/// | `copy` | Its format, its volume and their checksum. Readers and fetches lock it |
 /// | `copy-writer` | Locked by the Copy or the server that has it open |
 /// | `copy-unsound` | It needs a fetch. The text says why |
 /// | `copy-partial` | A fetch has begun, and it has not been whole since |
 /// | `copy-digest` | Its latest |
+/// | `copy-losses` | losses.h |
 /// | `copy-spool` | spool.h |
 /// | The table `kit_copy` | The last record that the database and the objects have |
 class Folder {
  public:
-  /// It also covers the records: sqlite/record.h.
-  static constexpr std::uint64_t format = 1;
+  /// It also covers the records: sqlite/record.h. 2 brought the checksum, and format 2 of the
+  /// objects.
+  static constexpr std::uint64_t format = 2;
 
   explicit Folder(Path path) : path_(std::move(path)) {}
 
@@ -36,6 +38,8 @@ class Folder {
   /// Fails with EBADMSG if that file is damaged.
   [[nodiscard]] Result<VolumeId> volume() const;
   Result<> set_volume(VolumeId volume) const;
+  /// Brings it to the present format.
+  Result<> upgrade() const;
 
   // These fail with EBUSY, and do not wait.
   [[nodiscard]] Result<Hold> lock_to_write() const;
@@ -48,6 +52,10 @@ class Folder {
   Result<> check_whole() const;
   /// The first reason stands.
   Result<> mark_unsound(std::string_view why) const;
+  /// The same, for a check that has failed.
+  Result<> mark_damaged(std::string_view why) const;
+  /// It has that mark, and no fetch has touched it. So it is whole if it passes every check.
+  [[nodiscard]] bool may_appeal() const;
   Result<> mark_partial() const;
   Result<> mark_fetched() const;
   Result<> mark_whole() const;

@@ -1,30 +1,28 @@
 #include "kit/copies/inspection.h"
 
 #include "base/hash.h"
+#include "kit/copies/losses.h"
+#include "kit/sqlite/committed_objects.h"
 #include "kit/sqlite/object_checksums.h"
-#include "kit/sqlite/object_files.h"
 
 namespace perdure::kit::copies {
 namespace {
 
 using Checksums = sqlite::ObjectChecksums;
 
-Result<bool> passes(sqlite::ObjectFiles& files, std::uint64_t object, std::uint64_t span,
-                    const Checksums::Sums& sums) {
-  // Nobody reads a block whose checksum says that it is zeros.
-  std::size_t blocks = sums.size();
-  while (blocks > 0 && sums[blocks - 1] == 0) --blocks;
-  const auto bytes =
-      files.read(object, span * Checksums::span_bytes, blocks * Checksums::block_bytes);
-  if (!bytes) {
-    return bytes.error().code == EIO ? Result<bool>(false) : std::unexpected(bytes.error());
+Result<std::vector<Flaw>> flaws_in(sqlite::CommittedObjects& objects, Block first,
+                                   std::span<const Checksums::Sum> sums) {
+  while (!sums.empty() && sums.back() == 0) sums = sums.first(sums.size() - 1);
+  auto found = objects.read(first.object, first.number * Checksums::block_bytes,
+                            sums.size() * Checksums::block_bytes);
+  if (!found && !sqlite::ObjectFiles::is_damage(found.error()))
+    return std::unexpected(found.error());
+  std::string bytes = std::move(found).value_or("");
+  std::vector<Flaw> flaws;
+  for (const std::size_t i : Checksums::check(bytes, sums)) {
+    flaws.push_back({{first.object, first.number + i}, sums[i]});
   }
-  for (std::size_t i = 0; i < blocks; ++i) {
-    const auto block =
-        std::string_view(*bytes).substr(i * Checksums::block_bytes, Checksums::block_bytes);
-    if (sums[i] != 0 && sums[i] != Checksums::sum_of(block)) return false;
-  }
-  return true;
+  return flaws;
 }
 
 }  // namespace
@@ -50,37 +48,54 @@ void Inspection::run(std::function<bool()> is_unwanted) {
   has_run_ = true;
 }
 
-// Copies flush at different records, so their pages and hidden row IDs differ.
+// Copies flush at different records, so their pages and hidden row IDs differ. So do their
+// backlogs.
 void Inspection::hash_rows() {
   digest_.hash = snapshot_->hash_rows("SELECT sql FROM sqlite_schema");
   for (const auto& [table] : snapshot_->rows<std::string>(
            "SELECT printf('\"%w\"', name) FROM sqlite_schema WHERE type = 'table' AND rootpage > 0 "
            "AND name NOT LIKE 'sqlite_stat%' ORDER BY name")) {
-    digest_.hash = hash64(snapshot_->hash_rows("SELECT * FROM " + table), digest_.hash);
+    const bool is_backlog = table == "\"kit_edits\"";
+    digest_.hash =
+        hash64(is_backlog ? 0 : snapshot_->hash_rows("SELECT * FROM " + table), digest_.hash);
   }
 }
 
 void Inspection::find_suspects() {
-  sqlite::ObjectFiles files(folder_.path());
+  sqlite::CommittedObjects objects(*snapshot_, folder_.path());
   snapshot_->each<std::uint64_t, std::uint64_t, std::string_view>(
       "SELECT object, span, sums FROM kit_checksums",
       [&](std::uint64_t object, std::uint64_t span, std::string_view sums) {
-        const Result<bool> passed = passes(files, object, span, Checksums::parse(sums));
-        if (!passed) return snapshot_->fail_with(passed.error());
-        if (!*passed) suspects_.push_back({object, span});
+        const auto flaws =
+            flaws_in(objects, {object, span * Checksums::span_blocks}, Checksums::parse(sums));
+        if (!flaws) return snapshot_->fail_with(flaws.error());
+        if (!flaws->empty()) suspects_.push_back({object, span});
       });
 }
 
 Result<Digest> Inspection::conclude(sqlite::Database& database) {
   TRY(result_);
-  sqlite::ObjectFiles files(folder_.path());
+  sqlite::CommittedObjects objects(database, folder_.path());
+  TRY(objects.load());
+  const Losses known = Losses::of(folder_);
+  Losses still_lost;
+  std::vector<Flaw> flaws;
   for (const auto [object, span] : suspects_) {
-    if (TRY(passes(files, object, span, Checksums::read(database, object, span)))) continue;
-    database.fail_as_damaged(fmt::format("{}/{} is damaged: a block after byte {} fails its check",
-                                         sqlite::ObjectFiles::folder_in(folder_.path()).string(),
-                                         object, span * Checksums::span_bytes));
+    for (const Flaw& flaw : TRY(flaws_in(objects, {object, span * Checksums::span_blocks},
+                                         Checksums::read(database, object, span)))) {
+      known.has(flaw.block) ? still_lost.add(flaw.block) : flaws.push_back(flaw);
+    }
   }
   TRY(database.status());
+  flaws_ = std::move(flaws);
+  if (!flaws_.empty()) {
+    const Block first = flaws_.front().block;
+    database.fail_as_damaged(fmt::format("{}/{} is damaged: the block at byte {} fails its check",
+                                         sqlite::ObjectFiles::folder_in(folder_.path()).string(),
+                                         first.object, first.number * Checksums::block_bytes));
+  }
+  TRY(database.status());
+  TRY(still_lost.save(folder_));
   return digest_;
 }
 
@@ -102,7 +117,10 @@ Result<> Inspector::start(bool saves_digest) {
 
 Result<bool> Inspector::conclude(sqlite::Database& database) {
   if (!inspection_ || !inspection_->has_run()) return false;
-  const Digest digest = TRY(std::exchange(inspection_, nullptr)->conclude(database));
+  const auto inspection = std::exchange(inspection_, nullptr);
+  const Result<Digest> concluded = inspection->conclude(database);
+  flaws_ = std::move(inspection->flaws());
+  const Digest digest = TRY(concluded);
   if (saves_digest_) TRY(folder_.set_digest(digest));
   return true;
 }

@@ -24,6 +24,8 @@ class Inspection {
   [[nodiscard]] bool has_run() const { return has_run_; }
   /// Then, just after a flush of `database`, when the objects' files are not ahead of it.
   Result<Digest> conclude(sqlite::Database& database);
+  /// If those are why it has failed.
+  [[nodiscard]] std::vector<Flaw>& flaws() { return flaws_; }
 
  private:
   struct Span {
@@ -38,8 +40,10 @@ class Inspection {
   Hold lock_;
   std::unique_ptr<sqlite::Database> snapshot_;
   Digest digest_;
-  /// They fail the snapshot's checksums, but may only have been written since.
+  /// They fail the snapshot's checksums, but may only have been written since, or be in the
+  /// backlog.
   std::vector<Span> suspects_;
+  std::vector<Flaw> flaws_;
   Result<> result_;
   std::atomic<bool> has_run_ = false;
 };
@@ -61,6 +65,7 @@ class Inspector {
   [[nodiscard]] Copy::Job take_job() { return std::exchange(job_, nullptr); }
   /// As Inspection::conclude, if it has run. Returns whether one has passed.
   Result<bool> conclude(sqlite::Database& database);
+  [[nodiscard]] std::vector<Flaw> take_flaws() { return std::exchange(flaws_, {}); }
 
  private:
   Folder folder_;
@@ -69,6 +74,7 @@ class Inspector {
   std::stop_source stop_;
   std::stop_source cancel_;
   Copy::Job job_;
+  std::vector<Flaw> flaws_;
   bool saves_digest_ = false;
 };
 

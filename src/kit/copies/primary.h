@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <mutex>
 
 #include "kit/copies/inspection.h"
 #include "kit/replication.h"
@@ -24,8 +25,14 @@ class Primary final : public Replication {
   std::vector<Record>& records() override { return records_; }
   [[nodiscard]] bool is_all_committed() const override { return committed_ >= last_.index; }
   void set_committed(std::uint64_t index) override { committed_ = index; }
-  void set_shard_has_room(bool has_room) override { shard_has_room_ = has_room; }
-  [[nodiscard]] bool shard_has_room() const { return shard_has_room_; }
+  void set_shard_room(volumes::Room room) override {
+    const std::scoped_lock lock(room_mutex_);
+    shard_room_ = room;
+  }
+  [[nodiscard]] volumes::Room shard_room() const {
+    const std::scoped_lock lock(room_mutex_);
+    return shard_room_;
+  }
   void compare_copies() override { wants_digest_ = true; }
   [[nodiscard]] Duration compared_at() const override { return folder_.digest_time(); }
   void interrupt() override { inspector_.interrupt(); }
@@ -60,7 +67,8 @@ class Primary final : public Replication {
   /// For each batch that may be uncommitted: its last record, and the end of its edits.
   std::deque<std::pair<std::uint64_t, std::uint64_t>> edits_ends_;
   std::uint64_t committed_edits_ = 0;
-  std::atomic<bool> shard_has_room_ = true;
+  mutable std::mutex room_mutex_;
+  volumes::Room shard_room_;
   std::atomic<bool> wants_digest_ = false;
   std::optional<std::uint64_t> digest_index_;
   Inspector inspector_;

@@ -5,6 +5,7 @@
 
 #include "base/back_off.h"
 #include "io/timer.h"
+#include "kit/copies/mending.h"
 #include "kit/copies/transfer.h"
 
 namespace perdure::kit::copies {
@@ -23,9 +24,11 @@ bool parse(Message& message, std::string_view bytes) {
 
 class SeedService {
  public:
-  SeedService(io::Loop& loop, io::Port& port, std::function<Path(VolumeId)> folder_of)
+  SeedService(io::Loop& loop, io::Port& port, std::function<Path(VolumeId)> folder_of,
+              std::function<void()> on_damage)
       : loop_(loop),
         folder_of_(std::move(folder_of)),
+        on_damage_(std::move(on_damage)),
         serving_(
             port.serve(std::string(service_name), std::bind_front(&SeedService::accept, this))) {}
 
@@ -67,25 +70,29 @@ class SeedService {
     worker_->compute(
         [source = caller->source, request, folder, volume] {
           const auto answer = [&]() -> Result<SeedReply> {
+            if (!request.blocks().empty()) return serve_blocks(Folder(folder), request);
             if (!*source)
               *source = TRY(SeedSource::open(Folder(folder), volume, request.index_min()));
             return (*source)->serve(request);
           };
           Result<SeedReply> reply = answer();
-          if (reply) return reply->SerializeAsString();
+          if (reply) return std::pair(reply->SerializeAsString(), false);
           source->reset();
           SeedReply refusal;
           refusal.set_refusal(reply.error().message);
-          return refusal.SerializeAsString();
+          return std::pair(refusal.SerializeAsString(), reply.error().code == EIO);
         },
-        caller->lifetime.guard([this, caller](const std::string& reply) {
+        caller->lifetime.guard([this, caller](const std::pair<std::string, bool>& answer) {
+          const auto& [reply, is_damaged] = answer;
           caller->link->send(reply);
           await(caller);
+          if (is_damaged) on_damage_();
         }));
   }
 
   io::Loop& loop_;
   std::function<Path(VolumeId)> folder_of_;
+  std::function<void()> on_damage_;
   std::list<Caller> callers_;
   std::unique_ptr<io::Worker> worker_;
   Hold serving_;
@@ -180,8 +187,10 @@ class Fetcher {
 
 }  // namespace
 
-Hold serve_seeds(io::Loop& loop, io::Port& port, std::function<Path(VolumeId)> folder_of) {
-  return Hold([service = std::make_unique<SeedService>(loop, port, std::move(folder_of))] {});
+Hold serve_seeds(io::Loop& loop, io::Port& port, std::function<Path(VolumeId)> folder_of,
+                 std::function<void()> on_damage) {
+  return Hold([service = std::make_unique<SeedService>(loop, port, std::move(folder_of),
+                                                       std::move(on_damage))] {});
 }
 
 Hold fetch(io::Loop& loop, io::Network& network, Fetch what) {

@@ -16,8 +16,10 @@ namespace perdure::kit::copies {
 inline constexpr std::string_view service_name = "copies/1";
 
 /// Offers this node's whole copies, while the Hold lasts. It reads only their folders, so a Copy or
-/// a server may be at work there.
-Hold serve_seeds(io::Loop& loop, io::Port& port, std::function<Path(VolumeId)> folder_of);
+/// a server may be at work there. It calls `on_damage` when it has found one of them unsound.
+Hold serve_seeds(
+    io::Loop& loop, io::Port& port, std::function<Path(VolumeId)> folder_of,
+    std::function<void()> on_damage = [] {});
 
 struct Fetch {
   /// Of a Copy in Phase::needs_fetch, which may go on spooling.

@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include "base/bulk_hash.h"
-#include "kit/sqlite/object_files.h"
+#include "kit/copies/losses.h"
 
 namespace perdure::kit::copies {
 namespace {
@@ -16,6 +16,10 @@ constexpr std::uint64_t chunk_bytes = 1 << 20;
 constexpr std::uint64_t listing_bytes_max = 4 << 20;
 constexpr int listing_chunks_max = 256;
 
+std::size_t size_of(const Chunk& chunk) {
+  return std::min(chunk_bytes, chunk.file_size() - chunk.offset());
+}
+
 Result<> remove_file(const Path& file) {
   if (::unlink(file.c_str()) == 0 || errno == ENOENT) return {};
   return fail_errno("cannot remove {}", file.string());
@@ -23,9 +27,19 @@ Result<> remove_file(const Path& file) {
 
 }  // namespace
 
-Path file_of(const Folder& folder, const Chunk& chunk) {
-  if (!chunk.has_object()) return folder.database();
-  return ObjectFiles::folder_in(folder.path()) / std::to_string(chunk.object());
+Result<> write_chunk(const Folder& folder, const Chunk& chunk, std::string_view bytes) {
+  if (chunk.has_object()) {
+    return ObjectFiles(folder.path()).write_sparsely(chunk.object(), chunk.offset(), bytes);
+  }
+  const Fd file = TRY(open_file(folder.database(), O_WRONLY | O_CREAT));
+  if (const Result<> written = write_at(file.get(), chunk.offset(), bytes); !written) {
+    return fail(written.error().code, "{}: {}", folder.database().string(),
+                written.error().message);
+  }
+  // Gigabytes that were left to one sync would hold up the node's log.
+  ::sync_file_range(file.get(), static_cast<off_t>(chunk.offset()), chunk_bytes,
+                    SYNC_FILE_RANGE_WRITE);
+  return {};
 }
 
 Result<std::unique_ptr<SeedSource>> SeedSource::open(const Folder& folder, VolumeId volume,
@@ -49,9 +63,8 @@ Result<std::unique_ptr<SeedSource>> SeedSource::open(const Folder& folder, Volum
 
 Result<std::string> SeedSource::read(const Chunk& chunk) {
   if (chunk.has_object()) {
-    const auto file = open_file(file_of(folder_, chunk), O_RDONLY);
-    if (file) return read_at(file->get(), chunk.offset(), chunk_bytes);
-    return file.error().code == ENOENT ? Result<std::string>() : std::unexpected(file.error());
+    return ObjectFiles(folder_.path(), O_RDONLY)
+        .read(chunk.object(), chunk.offset(), size_of(chunk));
   }
   if (!database_ || chunk.offset() % chunk_bytes != 0 || chunk.offset() >= database_bytes_) {
     return fail(EPROTO, "that chunk was not in the last listing");
@@ -70,18 +83,15 @@ Result<std::optional<Chunk>> SeedSource::next_chunk() {
     return chunk;
   }
   for (; !objects_.empty(); objects_.pop_front(), offset_ = 0) {
+    ObjectFiles files(folder_.path(), O_RDONLY);
+    if (offset_ == 0) object_bytes_ = TRY(files.size_of(objects_.front()));
+    if (offset_ >= object_bytes_) continue;
+    const auto data = TRY(files.find_data(objects_.front(), offset_));
+    if (!data || *data >= object_bytes_) continue;
     chunk.set_object(objects_.front());
-    const auto file = open_file(file_of(folder_, chunk), O_RDONLY);
-    if (!file && file.error().code == ENOENT) continue;
-    if (!file) return std::unexpected(file.error());
-    const off_t data = ::lseek(file->get(), static_cast<off_t>(offset_), SEEK_DATA);
-    if (data < 0 && errno == ENXIO) continue;
-    if (data < 0) return fail_errno("cannot read {}", file_of(folder_, chunk).string());
-    chunk.set_offset(data - (data % chunk_bytes));
-    chunk.set_file_size(::lseek(file->get(), 0, SEEK_END));
+    chunk.set_offset(*data - *data % chunk_bytes);
+    chunk.set_file_size(object_bytes_);
     offset_ = chunk.offset() + chunk_bytes;
-    // The records have what is added from now on, and a file may grow faster than it is fetched.
-    if (offset_ >= chunk.file_size()) offset_ = sqlite::Objects::size_max;
     return chunk;
   }
   return std::nullopt;
@@ -93,10 +103,6 @@ Result<SeedReply> SeedSource::serve(const SeedRequest& request) {
   for (const Chunk& wanted : request.reads()) {
     Chunk& chunk = *reply.add_reads() = wanted;
     chunk.set_data(TRY(read(wanted)));
-    // The records have what has been added since the listing.
-    if (chunk.data().size() > wanted.file_size() - wanted.offset()) {
-      chunk.mutable_data()->resize(wanted.file_size() - wanted.offset());
-    }
     bytes += chunk.data().size();
     if (bytes > listing_bytes_max + chunk_bytes) return fail(EPROTO, "that is over one listing");
   }
@@ -110,8 +116,9 @@ Result<SeedReply> SeedSource::serve(const SeedRequest& request) {
     Chunk& chunk = *reply.add_listing() = *next;
     chunk.set_hash_high(high);
     chunk.set_hash_low(low);
-    bytes += std::min(chunk_bytes, chunk.file_size() - chunk.offset());
+    bytes += size_of(chunk);
   }
+  if (reply.listing().empty()) reply.set_losses(Losses::of(folder_).text());
   TRY(folder_.check_whole());
   return reply;
 }
@@ -125,8 +132,9 @@ Result<std::unique_ptr<SeedSink>> SeedSink::open(const Folder& folder) {
   // `syncfs` reports the failures since its descriptor was opened.
   sink->directory_ = TRY(open_file(folder.path(), O_RDONLY | O_DIRECTORY));
   TRY(folder.mark_partial());
-  for (const char* suffix : {"-wal", "-shm", "-redo"})
+  for (const char* suffix : {"-wal", "-shm", "-redo", "-seals"})
     TRY(remove_file(folder.database() += suffix));
+  TRY(ObjectFiles(folder.path()).drop_unreadable());
   TRY(make_folders(ObjectFiles::folder_in(folder.path())));
   const auto objects = TRY(ObjectFiles::list(folder.path()));
   sink->old_objects_.assign(objects.begin(), objects.end());
@@ -134,8 +142,9 @@ Result<std::unique_ptr<SeedSink>> SeedSink::open(const Folder& folder) {
 }
 
 Result<std::optional<SeedRequest>> SeedSink::take(const SeedReply& reply) {
-  for (const Chunk& chunk : reply.reads()) TRY(write(chunk));
+  for (const Chunk& chunk : reply.reads()) TRY(write_chunk(folder_, chunk, chunk.data()));
   if (reply.listing().empty()) {
+    TRY(Losses::parse(reply.losses()).save(folder_));
     TRY(finish());
     return std::nullopt;
   }
@@ -154,31 +163,34 @@ Result<bool> SeedSink::compare(const Chunk& chunk) {
   TRY(skip_to(chunk.offset()));
   offset_ = chunk.offset() + chunk_bytes;
   // What cannot be read is written afresh.
-  const auto data = read_at(file_.get(), chunk.offset(), chunk_bytes);
+  const auto data =
+      chunk.has_object()
+          ? ObjectFiles(folder_.path()).read(chunk.object(), chunk.offset(), size_of(chunk))
+          : read_at(database_.get(), chunk.offset(), chunk_bytes);
   return data && bulk_hash128(*data) == std::pair(chunk.hash_high(), chunk.hash_low());
 }
 
 Result<> SeedSink::begin_file(const Chunk& chunk) {
   TRY(skip_to(sqlite::Objects::size_max));
-  if (chunk.has_object()) TRY(pass_object(chunk.object()));
   listed_ = chunk;
   offset_ = 0;
-  const Path path = file_of(folder_, chunk);
-  file_ = TRY(open_file(path, O_RDWR | O_CREAT));
-  // The cache may hide what the disk has lost.
-  posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
-  if (::ftruncate(file_.get(), static_cast<off_t>(chunk.file_size())) == 0) return {};
-  return fail_errno("cannot set the size of {}", path.string());
+  // The cache may hide what the disk has lost, so it is dropped.
+  if (chunk.has_object()) {
+    TRY(pass_object(chunk.object()));
+    ObjectFiles files(folder_.path());
+    TRY(files.forget_cache(chunk.object()));
+    return files.apply(
+        {chunk.object(), chunk.file_size(), sqlite::Objects::size_max - chunk.file_size()});
+  }
+  database_ = TRY(open_file(folder_.database(), O_RDWR | O_CREAT));
+  posix_fadvise(database_.get(), 0, 0, POSIX_FADV_DONTNEED);
+  if (::ftruncate(database_.get(), static_cast<off_t>(chunk.file_size())) == 0) return {};
+  return fail_errno("cannot set the size of {}", folder_.database().string());
 }
 
 Result<> SeedSink::skip_to(std::uint64_t offset) {
   if (!listed_ || !listed_->has_object() || offset <= offset_ || offset_ >= listed_->file_size())
     return {};
-  if (::fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                  static_cast<off_t>(offset_),
-                  static_cast<off_t>(std::min(offset, listed_->file_size()) - offset_)) == 0) {
-    return {};
-  }
   return ObjectFiles(folder_.path()).apply({listed_->object(), offset_, offset - offset_});
 }
 
@@ -186,20 +198,8 @@ Result<> SeedSink::pass_object(std::optional<std::uint64_t> object) {
   for (; !old_objects_.empty() && old_objects_.front() <= object.value_or(UINT64_MAX);
        old_objects_.pop_front()) {
     if (old_objects_.front() == object) continue;
-    TRY(remove_file(ObjectFiles::folder_in(folder_.path()) / std::to_string(old_objects_.front())));
+    TRY(ObjectFiles(folder_.path()).apply({old_objects_.front(), 0, sqlite::Objects::size_max}));
   }
-  return {};
-}
-
-Result<> SeedSink::write(const Chunk& chunk) {
-  const Path path = file_of(folder_, chunk);
-  const Fd file = TRY(open_file(path, O_WRONLY));
-  if (const Result<> written = write_at(file.get(), chunk.offset(), chunk.data()); !written) {
-    return fail(written.error().code, "{}: {}", path.string(), written.error().message);
-  }
-  // Gigabytes that were left to one sync would hold up the node's log.
-  ::sync_file_range(file.get(), static_cast<off_t>(chunk.offset()), chunk_bytes,
-                    SYNC_FILE_RANGE_WRITE);
   return {};
 }
 

@@ -6,11 +6,13 @@
 
 #include "kit/copies/folder.h"
 #include "kit/copies/seeding.pb.h"
+#include "kit/sqlite/object_files.h"
 
 /// The work on the disks at both ends of a fetch. Every call blocks.
 namespace perdure::kit::copies {
 
-[[nodiscard]] Path file_of(const Folder& folder, const Chunk& chunk);
+/// Its blocks of zeros take no space, if it is an object's. Nothing is synced.
+Result<> write_chunk(const Folder& folder, const Chunk& chunk, std::string_view bytes);
 
 /// A whole copy's rows as of one flush, and its objects as they are when each is read, which is no
 /// earlier. The records after that flush make the two agree.
@@ -35,6 +37,9 @@ class SeedSource {
   bool is_database_listed_ = false;
   std::deque<std::uint64_t> objects_;
   std::uint64_t offset_ = 0;
+  /// That object's size at its first chunk. The records have what is added later, and it may grow
+  /// faster than it is fetched.
+  std::uint64_t object_bytes_ = 0;
 };
 
 /// Makes a copy's files the same as a source's.
@@ -49,7 +54,6 @@ class SeedSink {
  private:
   /// Whether the file has it already.
   Result<bool> compare(const Chunk& chunk);
-  Result<> write(const Chunk& chunk);
   Result<> begin_file(const Chunk& chunk);
   /// Makes zeros of what the listing has passed over in the present file.
   Result<> skip_to(std::uint64_t offset);
@@ -64,7 +68,7 @@ class SeedSink {
   std::deque<std::uint64_t> old_objects_;
   /// The file that the listing is in, and how far.
   std::optional<Chunk> listed_;
-  Fd file_;
+  Fd database_;
   std::uint64_t offset_ = 0;
 };
 

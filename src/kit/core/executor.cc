@@ -41,6 +41,10 @@ bool poses_as_runtime(const Call& call) {
          (needs_no_handle(call) || call.code() == PERDURE_OP_CLOSE);
 }
 
+bool waits(const Call& call, const Outcome& outcome) {
+  return outcome.error() == EAGAIN && calls::may_wait(call.operation);
+}
+
 bool has_handle(const Call& call) { return !needs_no_handle(call) || poses_as_runtime(call); }
 
 }  // namespace
@@ -191,13 +195,14 @@ Executor::Fate Executor::run(const Call& call, Records::Run turn, bool is_cancel
   } else if (way == WhenFull::run) {
     outcome = attempt(call);
     note_if_full(outcome);
-  } else if (way == WhenFull::fail) {
+    if (std::exchange(waits_for_room_, false) && outcome.error() == ENOSPC) return Fate::lacks_room;
+  } else if (way == WhenFull::fail && !volume_.backend.has_room_elsewhere()) {
     outcome = refusal(ENOSPC, disk_is_full(volume_.identity.name()));
   } else {
     return Fate::lacks_room;
   }
   if (std::exchange(continues_later_, false) && is_read) return Fate::sliced;
-  if (outcome.error() == EAGAIN && calls::may_wait(call.operation)) return Fate::waits;
+  if (waits(call, outcome)) return Fate::waits;
 
   answer_with(outcome);
   if (!is_read) {
@@ -244,7 +249,13 @@ bool Executor::must_put_off(const Call& call) {
   return !std::exchange(first_in_batch_, false) && service_.must_follow_commit(call);
 }
 
+void Executor::add_wake(Wake wake) {
+  if (wakes_) return wakes_->push_back(wake);
+  wake.is_for_all ? volume_.waiters.wake_all(wake.object) : volume_.waiters.wake(wake.object);
+}
+
 Outcome Executor::attempt(const Call& call) {
+  wakes_.emplace();
   continues_later_ = false;
   volume_.backend.begin_operation();
   Result<Outcome> result = perform(call);
@@ -257,6 +268,9 @@ Outcome Executor::attempt(const Call& call) {
       result ? std::move(*result) : refusal(result.error().code, result.error().message);
   volume_.backend.end_operation(outcome.error() == 0);
   if (outcome.error() != 0) volume_.history.discard_notes();
+  const std::vector<Wake> wakes = std::exchange(wakes_, std::nullopt).value();
+  if (waits(call, outcome)) return outcome;
+  for (const Wake wake : wakes) add_wake(wake);
   return outcome;
 }
 

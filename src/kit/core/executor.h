@@ -72,8 +72,8 @@ class Executor final : public Context {
 
   [[nodiscard]] Duration wall_time() const override { return volume_.history.wall_time(); }
   [[nodiscard]] calls::Capability grant(const Object& object) override;
-  void wake(std::uint64_t object) override { volume_.waiters.wake(object); }
-  void wake_all(std::uint64_t object) override { volume_.waiters.wake_all(object); }
+  void wake(std::uint64_t object) override { add_wake({object, false}); }
+  void wake_all(std::uint64_t object) override { add_wake({object, true}); }
   Result<std::uint64_t> stand(ProcessId process, Duration term) override {
     return volume_.leases.stand(process, term);
   }
@@ -90,9 +90,16 @@ class Executor final : public Context {
   void answer_later() override { answers_later_ = true; }
   void overrule(const Holder& holder, std::uint64_t sequence,
                 const std::optional<Outcome>& outcome) override;
+  void wait_for_room() override { waits_for_room_ = true; }
   void halt(Error error) override { halted_ = std::move(error); }
 
  private:
+  struct Wake {
+    std::uint64_t object = 0;
+    bool is_for_all = false;
+  };
+
+  void add_wake(Wake wake);
   [[nodiscard]] Call call_of(Arrival& arrival);
   Fate execute_call(Arrival& arrival);
   Fate execute_without_handle(const Call& call);
@@ -113,6 +120,9 @@ class Executor final : public Context {
   std::string outcome_;
   /// Of the call that runs.
   std::any* progress_ = nullptr;
+  /// That call's own. If it waits, it has changed nothing, and two such would wake each other for
+  /// ever.
+  std::optional<std::vector<Wake>> wakes_;
   /// The handles with an answer that waits for this batch's sync.
   std::vector<Holder> awaiting_sync_;
   /// The handles with a call that this batch has put off.
@@ -124,6 +134,7 @@ class Executor final : public Context {
   bool batch_ended_ = false;
   bool answers_later_ = false;
   bool continues_later_ = false;
+  bool waits_for_room_ = false;
   std::optional<std::string> disproof_;
   std::optional<Error> halted_;
 };

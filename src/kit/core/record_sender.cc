@@ -22,7 +22,7 @@ RecordSender::RecordSender(io::Loop& loop, Replication& replication,
   events.on_progress = [this, then = std::move(events.on_progress)] {
     const std::uint64_t committed = log_->committed();
     replication_.set_committed(committed);
-    replication_.set_shard_has_room(log_->has_room());
+    replication_.set_shard_room(log_->room());
     while (!in_flight_.empty() && in_flight_.front() <= committed) in_flight_.pop_front();
     then();
   };

@@ -12,7 +12,7 @@ const Result<>& BackgroundFlush::finish() {
 
 Result<> BackgroundFlush::commit() {
   const std::scoped_lock lock(connection_->mutex);
-  if (!connection_->database) connection_->database = TRY(Database::join(connection_->file));
+  if (!connection_->database) connection_->database = TRY(connection_->join());
   Database& database = *connection_->database;
   database.run("BEGIN IMMEDIATE");
   std::vector<std::string_view> texts;

@@ -15,7 +15,7 @@ class BackgroundFlush {
  public:
   /// One flush after another uses it, and so finds its cache warm.
   struct Connection {
-    Path file;
+    Database::Join join;
     std::mutex mutex;
     std::unique_ptr<Database> database;
   };

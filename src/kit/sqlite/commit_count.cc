@@ -90,6 +90,19 @@ Result<> check_log_fits(const Path& path, sqlite3_file* main, sqlite3_file* log,
   return is_before(stored, first - 1) ? is_from_another_time(path) : Result<>();
 }
 
+Result<> MainFileWatch::look(const Path& path, sqlite3_file* main) {
+  const std::scoped_lock lock(mutex_);
+  // A read beside a checkpoint's write may be torn.
+  std::uint32_t stored = TRY(number_at(main, count_at));
+  for (auto before = count_; stored != before; stored = TRY(number_at(main, count_at)))
+    before = stored;
+  if (count_ && is_before(stored, *count_)) {
+    return fail(EIO, "{} is damaged: an older copy has been written over it", path.string());
+  }
+  count_ = stored;
+  return {};
+}
+
 // A log that has no start leaves the main file's incarnation, which the site then refuses as old.
 Result<> check_old_log_fits(const Path& path, sqlite3_file* main, sqlite3_file* log,
                             std::uint32_t page, const std::string& latest) {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <mutex>
+#include <optional>
+
 #include "base/file.h"
 #include "base/result.h"
 
@@ -14,8 +17,20 @@ namespace perdure::kit::sqlite {
 Result<> check_log_fits(const Path& path, sqlite3_file* main, sqlite3_file* log,
                         std::int32_t latest);
 
-/// The same for a log of release 0.1.0, which counted no commits. But each start rewrote the kit's
-/// identity, the one row in that page. `latest` is the identity that SQLite finds.
+/// Notices that an older main file has been copied over the one in use. A writer's connections
+/// share it, and look before and after each checkpoint.
+class MainFileWatch {
+ public:
+  Result<> look(const Path& path, sqlite3_file* main);
+
+ private:
+  std::mutex mutex_;
+  std::optional<std::uint32_t> count_;
+};
+
+/// As `check_log_fits`, for a log of release 0.1.0, which counted no commits. But each start
+/// rewrote the kit's identity, the one row in that page. `latest` is the identity that SQLite
+/// finds.
 Result<> check_old_log_fits(const Path& path, sqlite3_file* main, sqlite3_file* log,
                             std::uint32_t page, const std::string& latest);
 

@@ -3,6 +3,7 @@
 #include <concepts>
 #include <cstdint>
 #include <functional>
+#include <list>
 #include <memory>
 #include <optional>
 #include <string>
@@ -19,6 +20,7 @@
 #include "base/time.h"
 #include "kit/sqlite/objects.h"
 #include "kit/sqlite/statement_queue.h"
+#include "kit/sqlite/statement_watch.h"
 
 struct sqlite3;
 struct sqlite3_file;
@@ -26,6 +28,7 @@ struct sqlite3_stmt;
 
 namespace perdure::kit::sqlite {
 
+class MainFileWatch;
 class ObjectStore;
 
 /// One SQLite connection in WAL mode, for one thread at a time. It caches prepared statements.
@@ -52,8 +55,6 @@ class Database {
   /// It has all that its redo log has. If that is anything, a reader gets a copy in memory, and a
   /// writer, which must be the only one, commits it.
   static Result<std::unique_ptr<Database>> open(const Path& file, Mode mode);
-  /// A further connection of that writer.
-  static Result<std::unique_ptr<Database>> join(const Path& file);
   Database(const Database&) = delete;
   Database& operator=(const Database&) = delete;
   ~Database();
@@ -74,7 +75,7 @@ class Database {
   template <typename... Args>
   Ticket defer(const char* sql, const Args&... args) {
     (deferred_.add_argument(stored(args)), ...);
-    return deferred_.add(sql);
+    return deferred_.add(sql, sizeof...(Args));
   }
   /// What has just been deferred makes that statement moot, so it may be skipped. The tables must
   /// end up the same either way.
@@ -154,10 +155,17 @@ class Database {
   // The rest is the kit's.
 
   [[nodiscard]] const Path& file() const { return file_; }
+  /// Makes a further connection of the same writer, on any thread.
+  using Join = std::function<Result<std::unique_ptr<Database>>()>;
+  [[nodiscard]] Join joiner() const;
   [[nodiscard]] StatementQueue& deferred() { return deferred_; }
   [[nodiscard]] ObjectStore& object_store() { return *objects_; }
   [[nodiscard]] bool has_objects() const { return has_objects_; }
-  void before_statements(Prologue prologue) { prologue_ = std::move(prologue); }
+  [[nodiscard]] StatementWatch& watch() { return watch_; }
+  /// For a server's own connection, which is watched from then on.
+  void before_statements(Prologue prologue);
+  /// Fails as running it with so many arguments would, if that needs no rows to show.
+  void check_compiles(std::string_view sql, int arguments);
   /// Runs the statements among StatementFields, with no such preparation. It adds their texts to
   /// `texts`. `is_skipped`, if any, is asked for each in turn.
   void run_encoded(std::string_view fields, std::vector<std::string_view>& texts,
@@ -166,7 +174,9 @@ class Database {
   [[nodiscard]] std::uint64_t hash_rows(std::string_view query);
   /// Statements ask it now and then, and fail if it is true.
   void give_up_when(std::function<bool()> condition);
-  void fail_with(Error error) { failure_ = std::move(error); }
+  void fail_with(Error error) {
+    if (!failure_ || failure_->code == ENOSPC) failure_ = std::move(error);
+  }
   /// If the folder is a copy of a replicated volume, it is also marked as needing a seeding.
   void fail_as_damaged(std::string message);
   void roll_back();
@@ -192,6 +202,10 @@ class Database {
   [[nodiscard]] bool has_seals();
   /// Its path no longer leads to the file that it has open.
   [[nodiscard]] bool has_moved();
+  /// Fails if an older file has been copied over it.
+  Result<> check_main_file();
+  /// For a writer with no other connection, between transactions: seal_table.h.
+  Result<> recover_seals();
   /// Once in each transaction that writes: commit_count.h.
   void count_commit();
   /// Moves the main file on, so that no later log fits a copy of it as it is now. Such a mix would
@@ -221,17 +235,20 @@ class Database {
   std::int32_t commit_count();
   std::int64_t size_bytes();
   sqlite3_file* main_file();
+  sqlite3_file* log_file();
   sqlite3_stmt* compile(std::string_view sql);
   /// The same, once the deferred statements that it could see have run.
   Prepared prepare(std::string_view sql);
   /// Resets the statement when it returns false.
   bool step(sqlite3_stmt* statement);
   void check(int code);
+  /// That statement from a log has just failed.
+  void on_failed_redo(std::string_view sql);
   [[nodiscard]] std::int64_t changed_rows() const;
 
-  static void bind(sqlite3_stmt* statement, int index, std::int64_t number);
-  static void bind(sqlite3_stmt* statement, int index, std::string_view text);
-  static void bind(sqlite3_stmt* statement, int index, Blob blob);
+  void bind(sqlite3_stmt* statement, int index, std::int64_t number);
+  void bind(sqlite3_stmt* statement, int index, std::string_view text);
+  void bind(sqlite3_stmt* statement, int index, Blob blob);
 
   static std::int64_t stored(std::int64_t number) { return number; }
   static std::string_view stored(std::string_view text) { return text; }
@@ -260,9 +277,14 @@ class Database {
 
   sqlite3* connection_;
   Path file_;
-  /// Each key is the statement's own copy of its text.
+  /// Each key views one of `texts_`.
   std::unordered_map<std::string_view, sqlite3_stmt*> statements_;
+  std::list<std::string> texts_;
   std::optional<Error> failure_;
+  /// It is the statement's own, and would come again on any disk.
+  bool is_failure_of_sql_ = false;
+  StatementWatch watch_;
+  std::shared_ptr<MainFileWatch> main_file_watch_;
   int log_pages_ = 0;
   StatementQueue deferred_;
   bool ignores_deferred_ = false;

@@ -1,5 +1,6 @@
 #include "kit/sqlite/edit.h"
 
+#include <algorithm>
 #include <protozero/pbf_writer.hpp>
 #include <utility>
 
@@ -40,6 +41,17 @@ Result<Edit> decode(std::string_view message) {
 }
 
 }  // namespace
+
+void Edit::lay_over(std::string& target, std::uint64_t at) const {
+  const std::uint64_t from = std::max(at, offset);
+  const std::uint64_t to = std::min(at + target.size(), end());
+  if (from >= to || is_allocation) return;
+  if (bytes.empty()) {
+    std::fill_n(&target[from - at], to - from, '\0');
+  } else {
+    bytes.copy(&target[from - at], to - from, from - offset);
+  }
+}
 
 void Edit::append_to(std::string& fields) const {
   protozero::pbf_writer outer(fields);

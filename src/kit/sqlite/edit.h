@@ -25,6 +25,8 @@ struct Edit {
 
   [[nodiscard]] std::uint64_t end() const { return offset + size; }
   [[nodiscard]] bool is_truncation() const { return bytes.empty() && end() == Objects::size_max; }
+  /// `target` has its object's bytes from `at` on.
+  void lay_over(std::string& target, std::uint64_t at) const;
   void append_to(std::string& fields) const;
 };
 

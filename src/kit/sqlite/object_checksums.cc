@@ -20,6 +20,19 @@ std::uint32_t ObjectChecksums::sum_of(std::string_view block) {
   return hash == of_zeros ? 0 : std::max(static_cast<std::uint32_t>(hash), 1U);
 }
 
+std::vector<std::size_t> ObjectChecksums::check(std::string& blocks, std::span<const Sum> sums) {
+  std::vector<std::size_t> failed;
+  blocks.resize(sums.size() * block_bytes);
+  for (std::size_t i = 0; i < sums.size(); ++i) {
+    if (sums[i] == 0) {
+      std::fill_n(&blocks[i * block_bytes], block_bytes, '\0');
+    } else if (sums[i] != sum_of(std::string_view(blocks).substr(i * block_bytes, block_bytes))) {
+      failed.push_back(i);
+    }
+  }
+  return failed;
+}
+
 ObjectChecksums::Sums ObjectChecksums::parse(std::string_view row) {
   Sums sums{};
   row.copy(reinterpret_cast<char*>(sums.data()), sizeof sums);

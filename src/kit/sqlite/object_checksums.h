@@ -4,6 +4,7 @@
 #include <boost/endian/arithmetic.hpp>
 #include <map>
 #include <optional>
+#include <span>
 #include <unordered_map>
 
 #include "kit/sqlite/database.h"
@@ -18,10 +19,15 @@ class ObjectChecksums {
   /// A row covers a **span** of blocks. One that is missing, or ends early, stands for zeros.
   static constexpr std::uint64_t span_blocks = 32;
   static constexpr std::uint64_t span_bytes = span_blocks * block_bytes;
-  using Sums = std::array<boost::endian::little_uint32_at, span_blocks>;
+  using Sum = boost::endian::little_uint32_at;
+  using Sums = std::array<Sum, span_blocks>;
 
   /// 0 only for a block of zeros.
   [[nodiscard]] static std::uint32_t sum_of(std::string_view block);
+  /// Gives the places of those blocks that fail their checksums. One whose checksum is 0 cannot: it
+  /// becomes zeros, whatever the file had there.
+  [[nodiscard]] static std::vector<std::size_t> check(std::string& blocks,
+                                                      std::span<const Sum> sums);
   [[nodiscard]] static Sums parse(std::string_view row);
   [[nodiscard]] static Sums read(Database& database, std::uint64_t object, std::uint64_t span);
 

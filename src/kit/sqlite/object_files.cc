@@ -6,126 +6,292 @@
 
 #include <algorithm>
 #include <future>
+#include <set>
 
+#include "base/id.h"
 #include "io/disk.h"
+#include "kit/sqlite/object_room.h"
 
 namespace perdure::kit::sqlite {
 namespace {
 
-/// A node keeps dozens of copies.
-constexpr std::size_t open_files_max = 32;
 /// Each sync of a file empties the device's cache, so past this one `syncfs` is quicker.
 constexpr std::size_t single_syncs_max = 32;
+/// A node keeps dozens of copies. But a file that is to be synced singly must stay open, since the
+/// kernel may forget the failed write-back of a closed one.
+constexpr std::size_t open_files_max = single_syncs_max + 1;
 /// Past this, a sync is worth a thread.
 constexpr auto quick_sync_time_max = std::chrono::milliseconds(2);
 
 /// Returns an errno, or 0. Syncs that run together share a commit of the file system's journal.
-int sync_files(const std::vector<Fd>& files) {
+int sync_files(const std::vector<int>& files) {
   const auto sync = [](int file) { return ::fdatasync(file) == 0 ? 0 : errno; };
   std::vector<std::future<int>> together;
   bool is_slow = false;
   int error = 0;
-  for (const Fd& file : files) {
+  for (const int file : files) {
     if (is_slow) {
-      together.push_back(std::async(sync, file.get()));
+      together.push_back(std::async(sync, file));
       continue;
     }
     const auto began = std::chrono::steady_clock::now();
-    error = std::max(error, sync(file.get()));
+    error = std::max(error, sync(file));
     is_slow = std::chrono::steady_clock::now() - began > quick_sync_time_max;
   }
   for (std::future<int>& one : together) error = std::max(error, one.get());
   return error;
 }
 
+/// The names in that folder which are numbers, in order.
+Result<std::vector<std::uint64_t>> numbers_in(const Path& folder, std::string_view suffix = "") {
+  std::set<std::uint64_t> numbers;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;
+       entry.increment(error)) {
+    std::string name = entry->path().filename();
+    if (name.ends_with(suffix)) name.resize(name.size() - suffix.size());
+    const std::uint64_t number = std::strtoull(name.c_str(), nullptr, 10);
+    if (name == std::to_string(number)) numbers.insert(number);
+  }
+  if (error && error.value() != ENOENT) {
+    return fail(error.value(), "cannot list {}: {}", folder.string(), error.message());
+  }
+  return std::vector(numbers.begin(), numbers.end());
+}
+
+bool is_zeros(std::string_view bytes) {
+  return bytes.find_first_not_of('\0') == std::string_view::npos;
+}
+
+constexpr std::string_view far_suffix = ".far";
+
 }  // namespace
 
 Result<std::vector<std::uint64_t>> ObjectFiles::list(const Path& parent) {
-  std::vector<std::uint64_t> objects;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(folder_in(parent), error), end;
-       !error && entry != end; entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    const std::uint64_t object = std::strtoull(name.c_str(), nullptr, 10);
-    if (name == std::to_string(object)) objects.push_back(object);
-  }
-  if (error && error.value() != ENOENT) {
-    return fail(error.value(), "cannot list {}: {}", folder_in(parent).string(), error.message());
-  }
-  std::ranges::sort(objects);
-  return objects;
+  return numbers_in(folder_in(parent), far_suffix);
 }
 
-Path ObjectFiles::path_of(std::uint64_t object) const { return folder_ / std::to_string(object); }
+// ext4 and XFS give EBADMSG for a bad checksum of their own, and EUCLEAN for other corruption.
+bool ObjectFiles::is_damage(const Error& error) {
+  constexpr std::array codes{EIO, EBADMSG, EUCLEAN, ENODATA, EILSEQ, EACCES, EPERM, EISDIR};
+  return std::ranges::count(codes, error.code) > 0;
+}
 
-Result<int> ObjectFiles::open(std::uint64_t object, bool may_create) {
-  if (const auto found = open_.find(object); found != open_.end()) return found->second.get();
-  const int flags = O_RDWR | (may_create ? O_CREAT : 0);
-  auto file = open_file(path_of(object), flags);
-  if (!file && file.error().code == ENOENT) {
+Path ObjectFiles::far_folder_of(std::uint64_t object) const {
+  return folder_ / fmt::format("{}{}", object, far_suffix);
+}
+
+Path ObjectFiles::path_of(File file) const {
+  const auto [object, part] = file;
+  return part == 0 ? folder_ / std::to_string(object)
+                   : far_folder_of(object) / std::to_string(part);
+}
+
+Result<std::vector<std::uint64_t>> ObjectFiles::parts_of(std::uint64_t object) const {
+  auto parts = TRY(numbers_in(far_folder_of(object)));
+  parts.insert(parts.begin(), 0);
+  return parts;
+}
+
+Result<ObjectFiles::Extent> ObjectFiles::locate(std::uint64_t object, std::uint64_t offset,
+                                                std::uint64_t end) {
+  std::uint64_t first_end = part_bytes;
+  if (end > part_bytes) first_end = std::max(part_bytes, TRY(size_of(File(object, 0))));
+  if (offset < first_end) return Extent{{object, 0}, offset, std::min(end, first_end) - offset};
+  const std::uint64_t within = offset % part_bytes;
+  return Extent{{object, offset / part_bytes}, within, std::min(end - offset, part_bytes - within)};
+}
+
+Result<int> ObjectFiles::open(File file, bool may_create) {
+  if (const auto found = open_.find(file); found != open_.end()) return found->second.get();
+  auto opened = open_file(path_of(file), access_);
+  if (!opened && opened.error().code == ENOENT) {
     if (!may_create) return -1;
-    if (::mkdir(folder_.c_str(), 0700) != 0) return fail_errno("cannot make {}", folder_.string());
-    file = open_file(path_of(object), flags);
+    opened = create(file);
   }
-  if (open_.size() >= open_files_max) open_.erase(open_.begin());
-  return open_.emplace(object, TRY(std::move(file))).first->second.get();
+  if (open_.size() >= open_files_max) {
+    const auto synced = std::ranges::find_if(
+        open_, [&](const auto& one) { return !unsynced_.contains(one.first); });
+    open_.erase(synced == open_.end() ? open_.begin() : synced);
+  }
+  return open_.emplace(file, TRY(std::move(opened))).first->second.get();
+}
+
+Result<Fd> ObjectFiles::create(File file) const {
+  if (lacks_inodes(folder_.parent_path())) return fail(ENOSPC, "the disk is short of inodes");
+  const Path path = path_of(file);
+  auto created = open_file(path, O_RDWR | O_CREAT);
+  if (created || created.error().code != ENOENT) return created;
+  for (const Path& folder : {folder_, path.parent_path()}) {
+    if (::mkdir(folder.c_str(), 0700) != 0 && errno != EEXIST) {
+      return fail_errno("cannot make {}", folder.string());
+    }
+  }
+  return open_file(path, O_RDWR | O_CREAT);
+}
+
+Result<std::uint64_t> ObjectFiles::size_of(File file) {
+  const int fd = TRY(open(file, false));
+  struct stat status{};
+  if (fd >= 0 && ::fstat(fd, &status) != 0) {
+    return fail_errno("cannot find the size of {}", path_of(file).string());
+  }
+  return status.st_size;
+}
+
+Result<std::uint64_t> ObjectFiles::size_of(std::uint64_t object) {
+  std::uint64_t size = 0;
+  for (const std::uint64_t part : TRY(parts_of(object))) {
+    size = std::max(size, part * part_bytes + TRY(size_of(File(object, part))));
+  }
+  return size;
+}
+
+Result<std::optional<std::uint64_t>> ObjectFiles::find_data(std::uint64_t object,
+                                                            std::uint64_t offset) {
+  while (offset < Objects::size_max) {
+    const Extent extent = TRY(locate(object, offset, Objects::size_max));
+    if (const int fd = TRY(open(extent.file, false)); fd >= 0) {
+      const off_t data = ::lseek(fd, static_cast<off_t>(extent.offset), SEEK_DATA);
+      if (data >= 0) return offset + (data - extent.offset);
+      if (errno != ENXIO) return fail_errno("cannot read {}", path_of(extent.file).string());
+    }
+    offset += extent.size;
+    const auto parts = TRY(parts_of(object));
+    const auto next = std::ranges::lower_bound(parts, offset / part_bytes);
+    if (next == parts.end()) break;
+    offset = std::max(offset, *next * part_bytes);
+  }
+  return std::nullopt;
 }
 
 Result<std::string> ObjectFiles::read(std::uint64_t object, std::uint64_t offset,
                                       std::size_t size) {
-  const int fd = TRY(open(object, false));
+  const Extent extent = TRY(locate(object, offset, offset + size));
+  const int fd = TRY(open(extent.file, false));
   std::string bytes;
-  if (fd >= 0) bytes = TRY(read_at(fd, offset, size));
-  bytes.resize(size);
+  if (fd >= 0) bytes = TRY(read_at(fd, extent.offset, extent.size));
+  bytes.resize(extent.size);
+  if (extent.size < size) bytes += TRY(read(object, offset + extent.size, size - extent.size));
   return bytes;
 }
 
+Result<> ObjectFiles::forget_cache(std::uint64_t object) {
+  for (const std::uint64_t part : TRY(parts_of(object))) {
+    posix_fadvise(TRY(open({object, part}, false)), 0, 0, POSIX_FADV_DONTNEED);
+  }
+  return {};
+}
+
+bool ObjectFiles::has_file_for(const Edit& edit) {
+  const auto last = locate(edit.object, edit.end() - 1, edit.end());
+  return last && open(last->file, false) != -1;
+}
+
+bool ObjectFiles::has_space_for(const Edit& edit) {
+  const auto last = locate(edit.object, edit.end() - 1, edit.end());
+  struct stat status{};
+  return last && ::fstat(open(last->file, false).value_or(-1), &status) == 0 &&
+         status.st_blocks * S_BLKSIZE >=
+             std::max(status.st_size, static_cast<off_t>(last->offset + 1));
+}
+
+Result<> ObjectFiles::note_change(File file) {
+  if (!disk_) disk_ = TRY(open_file(folder_.parent_path(), O_RDONLY | O_DIRECTORY));
+  unsynced_.insert(file);
+  return {};
+}
+
 Result<> ObjectFiles::apply(const Edit& edit) {
-  unsynced_.insert(edit.object);
   Result<> done = edit.is_allocation   ? allocate(edit)
                   : edit.bytes.empty() ? clear(edit)
                                        : write(edit);
   if (done) return {};
   return fail(done.error().code == EDQUOT ? ENOSPC : done.error().code, "{}: {}",
-              path_of(edit.object).string(), done.error().message);
+              path_of({edit.object, 0}).string(), done.error().message);
 }
 
 Result<> ObjectFiles::write(const Edit& edit) {
-  return write_at(TRY(open(edit.object, true)), edit.offset, edit.bytes);
+  for (std::uint64_t at = edit.offset; at < edit.end();) {
+    const Extent extent = TRY(locate(edit.object, at, edit.end()));
+    TRY(note_change(extent.file));
+    TRY(write_at(TRY(open(extent.file, true)), extent.offset,
+                 edit.bytes.substr(at - edit.offset, extent.size)));
+    at += extent.size;
+  }
+  return {};
 }
 
-bool ObjectFiles::has_space_up_to(std::uint64_t object, std::uint64_t end) {
-  struct stat status{};
-  return ::fstat(open(object, false).value_or(-1), &status) == 0 &&
-         status.st_blocks * S_BLKSIZE >= std::max(status.st_size, static_cast<off_t>(end));
+Result<> ObjectFiles::write_sparsely(std::uint64_t object, std::uint64_t offset,
+                                     std::string_view bytes) {
+  const auto is_hole = [&](std::size_t at) {
+    return is_zeros(bytes.substr(at, io::block_bytes_max));
+  };
+  for (std::size_t start = 0, end = 0; start < bytes.size(); start = end) {
+    const bool is_in_hole = is_hole(start);
+    while (end < bytes.size() && is_hole(end) == is_in_hole) end += io::block_bytes_max;
+    const std::string_view run = bytes.substr(start, end - start);
+    TRY(apply({object, offset + start, run.size(), is_in_hole ? "" : run}));
+  }
+  // Gigabytes that were left to one sync would hold up the node's log.
+  const Extent extent = TRY(locate(object, offset, offset + bytes.size()));
+  ::sync_file_range(TRY(open(extent.file, false)), static_cast<off_t>(extent.offset),
+                    static_cast<off_t>(extent.size), SYNC_FILE_RANGE_WRITE);
+  return {};
 }
 
-// One that fails keeps what it has taken, so it is not tried on a disk that it would fill.
+// A disk that lacks the room does without. It goes in steps, since other copies on the same disk
+// may be taking as much at the same time.
 Result<> ObjectFiles::allocate(const Edit& edit) {
-  const int fd = TRY(open(edit.object, true));
-  if (TRY(io::space_of(folder_)).free_bytes > edit.size) {
-    ::fallocate(fd, FALLOC_FL_KEEP_SIZE, static_cast<off_t>(edit.offset),
-                static_cast<off_t>(edit.size));
+  constexpr std::uint64_t step_bytes_min = 1 << 20;
+  for (std::uint64_t at = edit.offset; at < edit.end();) {
+    const std::uint64_t room = TRY(allocatable_bytes(folder_.parent_path()));
+    if (room < edit.end() - at) break;
+    const Extent extent =
+        TRY(locate(edit.object, at, std::min(edit.end(), at + std::max(room / 8, step_bytes_min))));
+    TRY(note_change(extent.file));
+    if (::fallocate(open(extent.file, true).value_or(-1), 0, static_cast<off_t>(extent.offset),
+                    static_cast<off_t>(extent.size)) != 0) {
+      break;
+    }
+    at += extent.size;
   }
   return {};
 }
 
 Result<> ObjectFiles::clear(const Edit& edit) {
-  if (edit.is_truncation() && edit.offset == 0) {
-    open_.erase(edit.object);
-    if (::unlink(path_of(edit.object).c_str()) == 0 || errno == ENOENT) return {};
+  TRY(clear({{edit.object, 0}, edit.offset, edit.size}, edit.is_truncation()));
+  if (edit.end() <= part_bytes) return {};
+  for (const std::uint64_t part : TRY(numbers_in(far_folder_of(edit.object)))) {
+    const std::uint64_t start = std::max(edit.offset, part * part_bytes);
+    const std::uint64_t end = std::min(edit.end(), (part + 1) * part_bytes);
+    if (start >= end) continue;
+    TRY(clear({{edit.object, part}, start % part_bytes, end - start}, end % part_bytes == 0));
+  }
+  // This fails unless it is empty.
+  ::rmdir(far_folder_of(edit.object).c_str());
+  return {};
+}
+
+Result<> ObjectFiles::clear(const Extent& extent, bool is_truncation) {
+  TRY(note_change(extent.file));
+  if (is_truncation && extent.offset == 0) {
+    open_.erase(extent.file);
+    if (::unlink(path_of(extent.file).c_str()) == 0 || errno == ENOENT) return {};
     return fail_errno("cannot remove it");
   }
-  const int fd = TRY(open(edit.object, false));
+  const int fd = TRY(open(extent.file, false));
   if (fd < 0) return {};
-  struct stat status{};
-  if (::fstat(fd, &status) != 0) return fail_errno("cannot find its size");
-  const auto start = static_cast<off_t>(edit.offset);
-  const off_t end = std::min(static_cast<off_t>(edit.end()), status.st_size);
-  if (start >= end) return {};
-  if (end == status.st_size) {
+  const auto size = static_cast<off_t>(TRY(size_of(extent.file)));
+  const off_t start = std::min(static_cast<off_t>(extent.offset), size);
+  const off_t end = std::min(static_cast<off_t>(extent.offset + extent.size), size);
+  // A file of format 1 may have space allocated beyond its end, which only this frees.
+  if (is_truncation)
     return ::ftruncate(fd, start) == 0 ? Result<>() : fail_errno("cannot truncate it");
-  }
+  if (start == end) return {};
+  // A lone block is cleared just before it is written, and should keep its space.
+  if (extent.size <= io::block_bytes_max && is_zeros(TRY(read_at(fd, start, end - start))))
+    return {};
   if (::fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, start, end - start) == 0)
     return {};
   if (errno != EOPNOTSUPP) return fail_errno("cannot make a hole in it");
@@ -136,33 +302,71 @@ Result<> ObjectFiles::clear(const Edit& edit) {
   return {};
 }
 
+// A file whose inode is damaged cannot be removed or replaced. So the others move to a new folder.
+Result<> ObjectFiles::drop_unreadable() {
+  const auto objects = list(folder_.parent_path());
+  if (!objects && !is_damage(objects.error())) return std::unexpected(objects.error());
+  std::vector<std::uint64_t> readable;
+  for (const std::uint64_t object : objects.value_or(std::vector<std::uint64_t>())) {
+    const auto size = size_of(object);
+    if (!size && !is_damage(size.error())) return std::unexpected(size.error());
+    if (size) readable.push_back(object);
+  }
+  if (objects == readable) return {};
+  open_.clear();
+  const Path aside = Path(folder_) += ".damaged-" + to_hex(random_bytes(4));
+  if (::rename(folder_.c_str(), aside.c_str()) != 0) {
+    return fail_errno("cannot move {} aside", folder_.string());
+  }
+  TRY(make_folders(folder_));
+  for (const std::uint64_t object : readable) {
+    // One that stays behind is dropped too.
+    for (const Path& path : {path_of({object, 0}), far_folder_of(object)}) {
+      std::ignore = ::rename((aside / path.filename()).c_str(), path.c_str());
+    }
+  }
+  std::error_code only_fsck_can;
+  std::filesystem::remove_all(aside, only_fsck_can);
+  return {};
+}
+
+ObjectFiles ObjectFiles::split_off_unsynced() {
+  ObjectFiles other = std::exchange(*this, ObjectFiles(folder_.parent_path(), access_));
+  is_folder_synced_ = other.is_folder_synced_;
+  return other;
+}
+
 Result<> ObjectFiles::sync() {
   if (unsynced_.empty()) return {};
-  // Whatever the cause, a later sync may succeed without these edits. So none may be tried.
-  const auto synced = [&](int result) -> Result<> {
-    if (result == 0) return {};
-    return fail(EIO, "{}", fail_errno("cannot sync {}", folder_.string()).error().message);
-  };
-  const auto folder = open_file(folder_, O_RDONLY | O_DIRECTORY);
-  if (!folder && folder.error().code != ENOENT) return std::unexpected(folder.error());
-  if (folder && unsynced_.size() > single_syncs_max) {
-    TRY(synced(::syncfs(folder->get())));
-  } else if (folder) {
-    std::vector<Fd> files;
-    for (const std::uint64_t object : unsynced_) {
-      const int fd = TRY(open(object, false));
-      if (fd >= 0 && files.emplace_back(::fcntl(fd, F_DUPFD_CLOEXEC, 0)).get() < 0) {
-        return fail_errno("cannot open {}", path_of(object).string());
-      }
-    }
-    errno = sync_files(files);
-    TRY(synced(errno));
-    // A process that was killed may have made the names, and not synced them.
-    TRY(synced(::fsync(folder->get())));
-    if (!is_folder_synced_) TRY(sync_folder(folder_.parent_path()));
-    is_folder_synced_ = true;
+  Result<> synced;
+  if (unsynced_.size() <= single_syncs_max) {
+    synced = sync_singly();
+  } else if (::syncfs(disk_.get()) != 0) {
+    synced = fail_errno("cannot sync {}", folder_.string());
   }
+  // Whatever the cause, a later sync may succeed without these edits. So none may be tried.
+  if (!synced) return fail(EIO, "{}", synced.error().message);
   unsynced_.clear();
+  disk_ = {};
+  return {};
+}
+
+Result<> ObjectFiles::sync_singly() {
+  std::vector<int> files;
+  // A process that was killed may have made the names, and not synced them.
+  std::set<Path> folders{folder_};
+  for (const File& file : unsynced_) {
+    if (const int fd = TRY(open(file, false)); fd >= 0) files.push_back(fd);
+    if (file.second > 0) folders.insert(far_folder_of(file.first));
+  }
+  errno = sync_files(files);
+  if (errno != 0) return fail_errno("cannot sync {}", folder_.string());
+  if (!files.empty() && !std::exchange(is_folder_synced_, true))
+    folders.insert(folder_.parent_path());
+  for (const Path& folder : folders) {
+    if (Result<> synced = sync_folder(folder); !synced && synced.error().code != ENOENT)
+      return synced;
+  }
   return {};
 }
 

@@ -1,10 +1,13 @@
 #include "kit/sqlite/object_store.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 
 #include "base/invariant.h"
 #include "io/disk.h"
-#include "kit/copies/folder.h"
+#include "kit/copies/losses.h"
+#include "kit/sqlite/object_room.h"
 
 namespace perdure::kit::sqlite {
 namespace {
@@ -18,22 +21,21 @@ std::uint64_t disk_bytes_of(const Edit& edit) {
   return io::round_up(edit.is_allocation ? edit.size : edit.bytes.size(), block_bytes);
 }
 
-/// `bytes` are those of the edit's object from `offset` on.
-void lay_over(std::string& bytes, std::uint64_t offset, const Edit& edit) {
-  const std::uint64_t start = std::max(offset, edit.offset);
-  const std::uint64_t end = std::min(offset + bytes.size(), edit.end());
-  if (start >= end || edit.is_allocation) return;
-  if (edit.bytes.empty()) {
-    std::fill_n(&bytes[start - offset], end - start, '\0');
-  } else {
-    edit.bytes.copy(&bytes[start - offset], end - start, start - edit.offset);
-  }
+std::uint64_t find_end_max() {
+  rlimit limit{};
+  const bool is_low =
+      ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < ObjectFiles::part_bytes;
+  return is_low ? limit.rlim_cur : Objects::size_max;
 }
 
 }  // namespace
 
 ObjectStore::ObjectStore(Database& database, Path parent)
-    : db_(database), parent_(std::move(parent)), files_(parent_), checksums_(database) {}
+    : db_(database),
+      parent_(std::move(parent)),
+      files_(database, parent_),
+      checksums_(database),
+      end_max_(find_end_max()) {}
 
 Result<std::string> ObjectStore::read(std::uint64_t object, std::uint64_t offset,
                                       std::size_t size) {
@@ -49,30 +51,45 @@ Result<std::string> ObjectStore::read(std::uint64_t object, std::uint64_t offset
 Result<std::string> ObjectStore::read_blocks(std::uint64_t object, std::uint64_t first,
                                              std::uint64_t end) {
   const std::size_t size = (end - first) * block_bytes;
-  std::vector<std::uint32_t> sums;
+  std::vector<ObjectChecksums::Sum> sums;
   for (std::uint64_t block = first; block < end; ++block) {
     sums.push_back(checksums_.get(object, block));
   }
   TRY(db_.status());
   if (std::ranges::max(sums) == 0) return std::string(size, '\0');
 
-  auto bytes = files_.read(object, first * block_bytes, size);
-  if (!bytes) return bytes.error().code == EIO ? damage(bytes.error().message) : bytes;
+  auto found = files_.read(object, first * block_bytes, size);
+  if (!found && !ObjectFiles::is_damage(found.error())) {
+    // The server stops, since the call may well succeed on another copy or after a restart.
+    db_.fail_with(found.error());
+    return found;
+  }
+  const std::string how = found ? "fails its check" : "cannot be read: " + found.error().message;
+  std::string bytes = std::move(found).value_or("");
+  bytes.resize(size);
   if (const auto edits = waiting_for_.find(object); edits != waiting_for_.end()) {
-    for (const Edit* edit : edits->second) lay_over(*bytes, first * block_bytes, *edit);
+    for (const Edit* edit : edits->second) edit->lay_over(bytes, first * block_bytes);
   }
-  for (std::size_t i = 0; i < sums.size(); ++i) {
-    const auto block = std::string_view(*bytes).substr(i * block_bytes, block_bytes);
-    if (ObjectChecksums::sum_of(block) == sums[i]) continue;
-    return damage(fmt::format("{}/{} is damaged: the block at byte {} fails its check",
-                              ObjectFiles::folder_in(parent_).string(), object,
-                              (first + i) * block_bytes));
-  }
-  return bytes;
+  std::vector<std::uint64_t> failed = ObjectChecksums::check(bytes, sums);
+  if (failed.empty()) return bytes;
+  for (std::uint64_t& block : failed) block += first;
+  return damage(object, failed, how);
 }
 
-std::unexpected<Error> ObjectStore::damage(std::string message) {
-  if (copies::Folder(parent_).is_copy()) db_.fail_as_damaged(message);
+std::unexpected<Error> ObjectStore::damage(std::uint64_t object,
+                                           const std::vector<std::uint64_t>& blocks,
+                                           std::string_view how) {
+  std::string message = fmt::format("{}/{} is damaged: the block at byte {} {}",
+                                    ObjectFiles::folder_in(parent_).string(), object,
+                                    blocks.front() * block_bytes, how);
+  if (const copies::Folder folder(parent_); folder.is_copy()) {
+    const auto losses = copies::Losses::of(folder);
+    if (std::ranges::all_of(blocks, [&](auto block) { return losses.has({object, block}); })) {
+      message += ", and no other copy has it";
+    } else {
+      db_.fail_as_damaged(message);
+    }
+  }
   return std::unexpected(Error{EIO, std::move(message)});
 }
 
@@ -100,18 +117,44 @@ Result<> ObjectStore::take_room(const Edit& edit) {
   if (edit.size > size_max || edit.offset > size_max - edit.size) {
     return fail(EFBIG, "a file holds at most {} TiB", size_max >> 40);
   }
-  const std::uint64_t bytes = disk_bytes_of(edit);
+  if (edit.end() > end_max_) return fail(EFBIG, "`ulimit -f` allows {} bytes", end_max_);
+  if (!may_add_files() && !files_.files().has_file_for(edit)) {
+    return fail(ENOSPC, "the disks have too few inodes for another large file");
+  }
+  const std::uint64_t bytes = edit.is_allocation ? block_bytes : disk_bytes_of(edit);
   if (bytes > room_bytes_) {
     const std::uint64_t free_bytes = TRY(io::space_of(parent_)).free_bytes;
-    const std::uint64_t needed = waiting_bytes_ + margin_bytes + bytes;
+    const std::uint64_t needed = waiting_bytes_ + files_.backlog_bytes() + margin_bytes + bytes;
     if (free_bytes < needed) {
-      if (files_.has_space_up_to(edit.object, edit.end())) return {};
-      return fail(ENOSPC, "the disk of {} is full", parent_.string());
+      if (files_.files().has_space_for(edit)) return {};
+      Error full{ENOSPC, fmt::format("the disk of {} is full", parent_.string())};
+      // The batch is undone, and its calls wait for the member that will take over.
+      if (shard_room_ && !shard_room_().is_full) db_.fail_with(full);
+      return std::unexpected(std::move(full));
     }
     room_bytes_ = bytes + std::min(free_bytes - needed, room_bytes_max);
   }
   room_bytes_ -= bytes;
-  return {};
+  return edit.is_allocation ? take_room_to_allocate(edit) : Result<>();
+}
+
+Result<> ObjectStore::take_room_to_allocate(const Edit& edit) {
+  bool fits = waiting_bytes_ + edit.size <= TRY(allocatable_bytes(parent_));
+  if (shard_room_) {
+    // This disk shows the latest allocations at once.
+    const std::uint64_t unseen = fits ? 0 : allocated_bytes_[0] + allocated_bytes_[1];
+    fits = unseen + edit.size <= shard_room_().bytes;
+  }
+  if (fits) allocated_bytes_[0] += edit.size;
+  if (fits || files_.files().has_space_for(edit)) return {};
+  return fail(ENOSPC, "the disks have no room to allocate {} bytes", edit.size);
+}
+
+// A copy whose own disk lacks inodes goes on with its backlog, until its node has handed it on.
+bool ObjectStore::may_add_files() const {
+  if (!shard_room_) return files_.backlog_bytes() == 0 || !lacks_inodes(parent_);
+  return !shard_room_().lacks_inodes &&
+         files_.backlog_bytes() < CommittedObjects::backlog_bytes_max / 2;
 }
 
 Result<> ObjectStore::make(const Edit& edit) {
@@ -126,7 +169,11 @@ Result<> ObjectStore::make(const Edit& edit) {
   }
   for (const auto& [bytes, block] : {std::pair(&head, first - 1), std::pair(&tail, end)}) {
     if (bytes->empty()) continue;
-    lay_over(*bytes, block * block_bytes, edit);
+    // No check has looked at what the files have there.
+    if (!edit.bytes.empty() && checksums_.get(edit.object, block) == 0) {
+      add({edit.object, block * block_bytes, block_bytes});
+    }
+    edit.lay_over(*bytes, block * block_bytes);
     checksums_.set(edit.object, block, *bytes);
   }
   if (first < end && edit.bytes.empty()) {
@@ -177,8 +224,9 @@ void ObjectStore::undo(std::uint64_t first) {
 
 std::shared_future<Result<>> ObjectStore::sync_ahead() {
   if (!ahead_.valid() && std::exchange(synced_ahead_, first_) < first_) {
-    ahead_ = std::async(std::launch::deferred,
-                        [files = files_.split_off_unsynced()]() mutable { return files.sync(); });
+    ahead_ = std::async(
+        std::launch::deferred,
+        [files = files_.files().split_off_unsynced()]() mutable { return files.sync(); });
   }
   return ahead_;
 }
@@ -188,6 +236,7 @@ bool ObjectStore::has_synced_ahead() const {
 }
 
 Result<> ObjectStore::sync() {
+  allocated_bytes_ = {0, allocated_bytes_[0]};
   // One that has failed is kept, and so fails every later sync.
   if (ahead_.valid()) TRY(Result<>(ahead_.get()));
   ahead_ = {};
@@ -203,6 +252,7 @@ Result<> ObjectStore::settle(std::uint64_t end) {
     }
     forget(waiting_.front().edit);
   }
+  if (files_.backlog_bytes() > 0) room_bytes_ = 0;
   return {};
 }
 

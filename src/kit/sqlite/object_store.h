@@ -5,8 +5,9 @@
 #include <unordered_map>
 #include <vector>
 
+#include "kit/sqlite/committed_objects.h"
 #include "kit/sqlite/object_checksums.h"
-#include "kit/sqlite/object_files.h"
+#include "volumes/record_log.h"
 
 namespace perdure::kit::sqlite {
 
@@ -14,8 +15,10 @@ namespace perdure::kit::sqlite {
 /// are numbered from 0, in the order in which they were made.
 class ObjectStore final : public Objects {
  public:
-  static constexpr std::int64_t format = 1;
-  /// `kit_edits` has the edits of a batch that was committed by a flush, until the next flush.
+  /// 2 brought the far parts and the backlog.
+  static constexpr std::int64_t format = 2;
+  /// Row 1 of `kit_edits` has the edits of a batch that was committed by a flush, until the next
+  /// flush.
   static constexpr const char* schema = R"(
     CREATE TABLE kit_checksums (
       object INT, span INT, sums BLOB, PRIMARY KEY (object, span)) WITHOUT ROWID;
@@ -23,6 +26,10 @@ class ObjectStore final : public Objects {
   )";
 
   ObjectStore(Database& database, Path parent);
+
+  /// For a replicated volume, whose edits must fit on a quorum of its members' disks.
+  void set_shard_room(std::function<volumes::Room()> room) { shard_room_ = std::move(room); }
+  [[nodiscard]] CommittedObjects& committed() { return files_; }
 
   Result<std::string> read(std::uint64_t object, std::uint64_t offset, std::size_t size) override;
   Result<> write(std::uint64_t object, std::uint64_t offset, std::string_view bytes) override;
@@ -53,7 +60,11 @@ class ObjectStore final : public Objects {
   };
 
   Result<> take_room(const Edit& edit);
-  std::unexpected<Error> damage(std::string message);
+  Result<> take_room_to_allocate(const Edit& edit);
+  [[nodiscard]] bool may_add_files() const;
+  /// Those blocks cannot be read. A copy gives way to another, unless none has them.
+  std::unexpected<Error> damage(std::uint64_t object, const std::vector<std::uint64_t>& blocks,
+                                std::string_view how);
   /// From the first up to, and without, `end`. They are checked.
   Result<std::string> read_blocks(std::uint64_t object, std::uint64_t first, std::uint64_t end);
   Result<> make(const Edit& edit);
@@ -62,7 +73,7 @@ class ObjectStore final : public Objects {
 
   Database& db_;
   Path parent_;
-  ObjectFiles files_;
+  CommittedObjects files_;
   ObjectChecksums checksums_;
   /// The edits that the files lack, the first one's number, and the same by object.
   std::deque<Waiting> waiting_;
@@ -75,6 +86,12 @@ class ObjectStore final : public Objects {
   std::uint64_t waiting_bytes_ = 0;
   /// So much may be written before the disk is asked again what it has free.
   std::uint64_t room_bytes_ = 0;
+  /// Less than `size_max` only if `ulimit -f` is less than a part.
+  std::uint64_t end_max_;
+  std::function<volumes::Room()> shard_room_;
+  /// What has been allocated since the last sync, and between that and the one before. The shard's
+  /// room may not show it yet.
+  std::array<std::uint64_t, 2> allocated_bytes_{};
 };
 
 }  // namespace perdure::kit::sqlite

@@ -31,7 +31,7 @@ Result<std::vector<std::string>> find_unfinished(Database& database, RedoLog::Re
     segments = TRY(log.read_from(std::make_from_tuple<RedoLog::Segment>(*first)));
   }
   if (!objects_version) return segments;
-  if (auto edits = database.value<std::string>("SELECT edits FROM kit_edits")) {
+  if (auto edits = database.value<std::string>("SELECT edits FROM kit_edits WHERE id = 1")) {
     segments.insert(segments.begin(), *std::move(edits));
   }
   return segments;
@@ -47,7 +47,8 @@ Result<> redo(Database& database, const std::vector<std::string>& segments, Data
     TRY(objects.sync());
   }
   database.run("BEGIN");
-  if (objects.end() > 0) database.run("DELETE FROM kit_edits");
+  if (objects.end() > 0) database.run("DELETE FROM kit_edits WHERE id = 1");
+  objects.committed().save();
   for (const std::string& fields : segments) {
     std::vector<std::string_view> texts;
     database.run_encoded(fields, texts);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <boost/endian/conversion.hpp>
 #include <climits>
 #include <cstring>
@@ -14,6 +15,7 @@
 #include "base/hash.h"
 #include "kit/sqlite/log_vfs.h"
 #include "kit/sqlite/reset_guard.h"
+#include "kit/sqlite/seal_table.h"
 
 namespace perdure::kit::sqlite {
 namespace {
@@ -28,7 +30,16 @@ constexpr int read_version_at = 19;
 constexpr int reserved_bytes_at = 20;
 constexpr int change_count_at = 24;
 constexpr int size_valid_for_at = 92;
+constexpr int user_version_at = 60;
+constexpr int log_header_bytes = 32;
+constexpr int log_salt_at = 16;
 constexpr int frame_header_bytes = 24;
+constexpr int frame_salt_at = 8;
+constexpr int index_region_bytes = 32 << 10;
+constexpr int index_frame_count_word = 4;
+constexpr int write_lock = 0;
+/// SQLite locks bytes of this page, and never reads or writes it.
+constexpr std::uint32_t lock_byte_page = (1 << 30) / sealed_page_bytes + 1;
 /// The header's counters and versions, which a backup rewrites.
 constexpr std::array<std::pair<int, int>, 4> unsealed_ranges{{{18, 2}, {24, 4}, {40, 4}, {92, 8}}};
 
@@ -82,6 +93,15 @@ struct Page {
   /// Of a first page.
   [[nodiscard]] bool has_seal() const { return body[reserved_bytes_at] != 0 && checksum[0] != 0; }
 
+  /// Of a first page.
+  [[nodiscard]] SealTable::Commit commit() const {
+    Page mended = *this;
+    mended.mend_header();
+    return {hash64({mended.body.data(), mended.body.size()}),
+            boost::endian::load_big_u32(
+                reinterpret_cast<const unsigned char*>(&body[user_version_at]))};
+  }
+
   /// Of a first page: puts right a flipped bit that hides the seal, or that the seal leaves out.
   void mend_header() {
     if (body[reserved_bytes_at] == 0) {
@@ -103,13 +123,69 @@ static_assert(sizeof(Page) == sealed_page_bytes);
 class alignas(8) File : public sqlite3_file {
  public:
   /// `main` is null for a main file.
-  explicit File(File* main) : main_(main == nullptr ? this : main) {}
+  File(File* main, const char* path) : main_(main == nullptr ? this : main), table_(path) {}
 
   static File& of(sqlite3_file* file) { return *static_cast<File*>(file); }
   sqlite3_file* inner() { return reinterpret_cast<sqlite3_file*>(this + 1); }
   [[nodiscard]] bool is_sealed() const { return main_->is_sealed_; }
 
-  int lock(int first, int count, int flags) { return resets_.lock(inner(), first, count, flags); }
+  int lock(int first, int count, int flags) {
+    if (first == write_lock) transaction_ = {};
+    is_table_synced_ = false;
+    return resets_.lock(inner(), first, count, flags);
+  }
+
+  // `log_vfs` holds a commit's last frame back until now.
+  int sync(int flags) {
+    const Transaction ending = is_log() ? std::exchange(main_->transaction_, {}) : Transaction();
+    if (ending.changes.empty()) return inner()->pMethods->xSync(inner(), flags);
+    SealTable& table = main_->table_;
+    table.prepare(ending.commit, ending.changes);
+    const int code = inner()->pMethods->xSync(inner(), flags);
+    code == SQLITE_OK&& ending.commit ? table.seek(*ending.commit) : table.retract();
+    return code;
+  }
+
+  bool recover_table(File& log, std::uint32_t pages, bool may_go_back) {
+    const auto reached = table_.reached();
+    if (!is_sealed() || reached == table_.sought()) {
+      if (is_sealed()) table_.retract();
+      return true;
+    }
+    bool meets_table = false;
+    std::vector<SealTable::Change> changes;
+    const auto note = [&](File& file, Offset offset, std::uint32_t number) {
+      Page page;
+      const bool is_sound =
+          file.get(&page, sizeof page, offset) == SQLITE_OK && page.passes_as(number);
+      changes.push_back({number, is_sound ? page.checksum[0] : 0});
+      meets_table |= is_sound && number == 1 && page.commit() == reached;
+    };
+    const auto note_log = [&] {
+      const auto frames = count_frames();
+      for (Offset frame = 0; frame < frames; ++frame) {
+        const Offset at = log_header_bytes + frame * (frame_header_bytes + sealed_page_bytes) +
+                          frame_header_bytes;
+        const auto number = log.number_in_frame(at);
+        if (!number) return false;
+        if (*number <= pages) note(log, at, *number);
+      }
+      return frames.has_value();
+    };
+    note(*this, 0, 1);
+    if (!note_log()) return true;
+    if (!meets_table) {
+      const bool went_back =
+          reached && static_cast<std::int32_t>(reached->count - table_.sought().count) > 0;
+      if (went_back && !may_go_back) return false;
+      changes.clear();
+      for (std::uint32_t page = 0; page < pages; ++page)
+        note(*this, Offset{page} * sealed_page_bytes, page + 1);
+      if (!note_log()) return true;
+    }
+    table_.rebuild(changes);
+    return true;
+  }
 
   int read(void* bytes, int size, Offset offset) {
     const int code = get(bytes, size, offset);
@@ -117,7 +193,8 @@ class alignas(8) File : public sqlite3_file {
     if (is_log()) {
       if (code != SQLITE_OK || size != sealed_page_bytes) return code;
       const auto number = number_in_frame(offset);
-      return number ? check(bytes, *number) : SQLITE_IOERR_READ;
+      if (!number) return SQLITE_IOERR_READ;
+      return is_of_earlier_log(offset) ? SQLITE_IOERR_DATA : check(bytes, *number);
     }
     if (offset + size <= header_bytes) {
       mend_header_fields(bytes, size, offset);
@@ -143,6 +220,7 @@ class alignas(8) File : public sqlite3_file {
     if (size != sealed_page_bytes) return put(bytes, size, offset);
     if (!is_log()) {
       number = number_at(offset);
+      if (!std::exchange(is_table_synced_, true)) table_.sync();
     } else if (!number || offset != end_of_write_) {
       number = number_in_frame(offset);
     }
@@ -150,11 +228,38 @@ class alignas(8) File : public sqlite3_file {
     Page page = Page::of(bytes);
     if (*number == 1 && page.has_seal()) main_->is_sealed_ = true;
     if (is_sealed()) page.seal(*number);
+    if (is_sealed() && is_log()) {
+      main_->transaction_.changes.push_back({*number, page.checksum[0]});
+      if (*number == 1) main_->transaction_.commit = page.commit();
+    }
     return put(&page, size, offset);
   }
 
  private:
+  struct Transaction {
+    std::optional<SealTable::Commit> commit;
+    std::vector<SealTable::Change> changes;
+  };
+
   [[nodiscard]] bool is_log() const { return main_ != this; }
+
+  /// Those of the log that are committed, by its index.
+  std::optional<std::uint32_t> count_frames() {
+    volatile void* index = nullptr;
+    inner()->pMethods->xShmMap(inner(), 0, index_region_bytes, 0, &index);
+    if (index == nullptr) return std::nullopt;
+    return std::uint32_t{static_cast<volatile std::uint32_t*>(index)[index_frame_count_word]};
+  }
+
+  /// The log is reused, so a write that the disk has dropped leaves a sound frame of another time.
+  bool is_of_earlier_log(Offset page_offset) {
+    std::uint64_t of_log = 0;
+    std::uint64_t of_frame = 0;
+    return get(&of_log, sizeof of_log, log_salt_at) == SQLITE_OK &&
+           get(&of_frame, sizeof of_frame, page_offset - frame_header_bytes + frame_salt_at) ==
+               SQLITE_OK &&
+           std::popcount(of_log ^ of_frame) > 1;
+  }
 
   static std::uint32_t number_at(Offset offset) { return offset / sealed_page_bytes + 1; }
   static std::uint32_t number_in(const void* frame_header) {
@@ -184,16 +289,23 @@ class alignas(8) File : public sqlite3_file {
       std::memcpy(bytes, &page, header_bytes);
       main_->is_sealed_ = page.has_seal();
     }
-    if (!is_sealed() || page.passes_as(number)) return SQLITE_OK;
-    if (!page.mend(number)) return SQLITE_IOERR_DATA;
-    std::memcpy(bytes, &page, sizeof page);
-    if (!std::exchange(has_warned_, true)) {
-      spdlog::warn(
-          "page {} of the database has a flipped bit, which is put right as it is read. "
-          "Check the disk",
-          number);
+    if (!is_sealed() || number == lock_byte_page) return SQLITE_OK;
+    if (!page.passes_as(number)) {
+      if (!page.mend(number)) return SQLITE_IOERR_DATA;
+      std::memcpy(bytes, &page, sizeof page);
+      warn_of_flip(number);
     }
-    return SQLITE_OK;
+    if (number == 1) main_->table_.seek(page.commit());
+    // A checkpoint reads frames of other commits than the one that its connection sees.
+    return is_log() || table_.allows({number, page.checksum[0]}) ? SQLITE_OK : SQLITE_IOERR_DATA;
+  }
+
+  void warn_of_flip(std::uint32_t number) {
+    if (std::exchange(has_warned_, true)) return;
+    spdlog::warn(
+        "page {} of the database has a flipped bit, which is put right as it is read. Check the "
+        "disk",
+        number);
   }
 
   int get(void* bytes, int size, Offset offset) {
@@ -212,6 +324,10 @@ class alignas(8) File : public sqlite3_file {
   std::optional<std::uint32_t> announced_;
   Offset end_of_write_ = 0;
   ResetGuard resets_;
+  /// These three are a main file's.
+  SealTable table_;
+  Transaction transaction_;
+  bool is_table_synced_ = false;
 };
 
 template <auto method, typename... Args>
@@ -223,13 +339,18 @@ auto pass(sqlite3_file* file, Args... args) {
 // Version 3 would let SQLite map pages into memory, unchecked.
 constexpr Methods methods{
     .iVersion = 2,
-    .xClose = pass<&Methods::xClose>,
+    .xClose =
+        [](sqlite3_file* file) {
+          const int code = pass<&Methods::xClose>(file);
+          std::destroy_at(&File::of(file));
+          return code;
+        },
     .xRead = [](sqlite3_file* file, void* bytes, int size,
                 Offset offset) { return File::of(file).read(bytes, size, offset); },
     .xWrite = [](sqlite3_file* file, const void* bytes, int size,
                  Offset offset) { return File::of(file).write(bytes, size, offset); },
     .xTruncate = pass<&Methods::xTruncate>,
-    .xSync = pass<&Methods::xSync>,
+    .xSync = [](sqlite3_file* file, int flags) { return File::of(file).sync(flags); },
     .xFileSize = pass<&Methods::xFileSize>,
     .xLock = pass<&Methods::xLock>,
     .xUnlock = pass<&Methods::xUnlock>,
@@ -251,9 +372,11 @@ int open(sqlite3_vfs* /*vfs*/, const char* path, sqlite3_file* file, int flags, 
   if (!is_log && (flags & SQLITE_OPEN_MAIN_DB) == 0) {
     return lower_vfs->xOpen(lower_vfs, path, file, flags, flags_used);
   }
-  auto* opened = new (file) File(is_log ? &File::of(sqlite3_database_file_object(path)) : nullptr);
+  auto* opened =
+      new (file) File(is_log ? &File::of(sqlite3_database_file_object(path)) : nullptr, path);
   const int code = lower_vfs->xOpen(lower_vfs, path, opened->inner(), flags, flags_used);
-  opened->pMethods = code == SQLITE_OK ? &methods : nullptr;
+  if (code != SQLITE_OK) std::destroy_at(opened);
+  file->pMethods = code == SQLITE_OK ? &methods : nullptr;
   return code;
 }
 
@@ -273,5 +396,10 @@ const char* seal_vfs() {
 }
 
 bool is_sealed(sqlite3_file* main) { return File::of(main).is_sealed(); }
+
+bool recover_seal_table(sqlite3_file* main, sqlite3_file* log, std::uint32_t pages,
+                        bool may_go_back) {
+  return File::of(main).recover_table(File::of(log), pages, may_go_back);
+}
 
 }  // namespace perdure::kit::sqlite

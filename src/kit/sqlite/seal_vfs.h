@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+
 struct sqlite3_file;
 
 namespace perdure::kit::sqlite {
@@ -17,10 +19,16 @@ inline constexpr int seal_bytes = 16;
 /// checkpoint or back up the database. A change that it makes is taken for damage. A database whose
 /// first page has no seal, as after another SQLite's VACUUM, is neither sealed nor checked.
 ///
-/// Each of its connections has a ResetGuard.
+/// Each of its connections has a ResetGuard and a SealTable.
 [[nodiscard]] const char* seal_vfs();
 
 /// Of a main file that this VFS has opened, as of the connection's last transaction.
 [[nodiscard]] bool is_sealed(sqlite3_file* main);
+
+/// For the only writer, between transactions: brings the SealTable's file up to the last commit,
+/// after which the database has so many pages. If that and the log do not suffice, it reads them
+/// all. False if the file is of a later time than the database, and `may_go_back` is not set.
+[[nodiscard]] bool recover_seal_table(sqlite3_file* main, sqlite3_file* log, std::uint32_t pages,
+                                      bool may_go_back);
 
 }  // namespace perdure::kit::sqlite

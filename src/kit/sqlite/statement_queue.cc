@@ -29,12 +29,13 @@ void StatementQueue::add_argument(Blob blob) {
   Writer(bytes_).add_bytes(StatementField::blob, blob.bytes.data(), blob.bytes.size());
 }
 
-Ticket StatementQueue::add(const char* sql) {
+Ticket StatementQueue::add(const char* sql, std::uint16_t arguments) {
   const std::size_t number =
       std::ranges::find(texts_, sql, &std::string_view::data) - texts_.begin();
   if (number == texts_.size()) texts_.emplace_back(sql);
   Writer(bytes_).add_uint64(StatementField::run, number);
-  statements_.push_back({.end = bytes_.size(), .text = static_cast<std::uint32_t>(number)});
+  statements_.push_back(
+      {.end = bytes_.size(), .text = static_cast<std::uint32_t>(number), .arguments = arguments});
   return Ticket{first_ticket_ + size() - 1};
 }
 

@@ -41,7 +41,7 @@ class StatementQueue {
   void add_argument(std::string_view text);
   void add_argument(Blob blob);
   /// With the arguments since the last. `sql` is known by its address.
-  Ticket add(const char* sql);
+  Ticket add(const char* sql, std::uint16_t arguments);
   /// The same for one that is not deferred, whose text may not last.
   void add_text(std::string_view sql);
   /// Those that have been added since make that one moot, unless one that was not deferred may
@@ -58,6 +58,7 @@ class StatementQueue {
   [[nodiscard]] const std::vector<std::string_view>& texts() const { return texts_; }
   /// Its number among those, unless it came by `add_text`.
   [[nodiscard]] std::optional<std::uint32_t> text_of(std::size_t index) const;
+  [[nodiscard]] int arguments_of(std::size_t index) const { return statements_[index].arguments; }
   /// The `sql` fields from the one numbered `first`.
   [[nodiscard]] std::string encode_texts(std::size_t first) const;
   /// Those that the statements from `first` on need. The others are empty.
@@ -87,6 +88,7 @@ class StatementQueue {
     /// The queue's size when it was superseded.
     std::uint32_t moot_from = never;
     std::uint32_t text = never;
+    std::uint16_t arguments = 0;
   };
 
   std::string bytes_;

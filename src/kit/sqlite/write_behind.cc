@@ -28,6 +28,7 @@ WriteBehind::WriteBehind(Database& database, copies::Primary* primary)
       primary_(primary),
       log_(database.file()),
       logged_edits_(objects_.end()) {
+  if (primary_ == nullptr && has_last_row_id(db_)) db_.watch().note_last_row_id();
   db_.before_statements(std::bind_front(&WriteBehind::before_statement, this));
 }
 
@@ -91,15 +92,15 @@ void WriteBehind::check_statement(std::string_view sql, bool is_change) {
 }
 
 void WriteBehind::check_deferred() {
-  if (!logs_all()) return;
-  is_text_repeatable_.resize(queue_.texts().size());
+  is_text_sound_.resize(queue_.texts().size());
   for (; checked_ < queue_.size(); ++checked_) {
     const auto text = queue_.text_of(checked_);
-    if (!text || is_text_repeatable_[*text]) continue;
+    if (!text || is_text_sound_[*text]) continue;
     finish_background();
     catch_up(visible_);
-    check_statement(queue_.texts()[*text], true);
-    is_text_repeatable_[*text] = db_.status() && (!operation_ || operation_->repeatable);
+    db_.check_compiles(queue_.texts()[*text], queue_.arguments_of(checked_));
+    if (logs_all()) check_statement(queue_.texts()[*text], true);
+    is_text_sound_[*text] = db_.status() && (!operation_ || operation_->repeatable);
   }
 }
 
@@ -171,6 +172,7 @@ bool WriteBehind::is_nearly_full() const {
 }
 
 bool WriteBehind::may_log_batch() const {
+  if (!db_.watch().pragma().empty() || db_.watch().has_last_row_id()) return false;
   return fits(weight_max_, {}) ||
          (is_roomy_ && queue_.weight_of(logged_, queue_.size()) <= weight_max_ &&
           fits(weight_max_ * weights_on_a_roomy_disk, {}));
@@ -201,6 +203,9 @@ void WriteBehind::note_logged() {
 
 Result<> WriteBehind::commit_as_record() {
   check_deferred();
+  if (const std::string& pragma = db_.watch().pragma(); !pragma.empty()) {
+    db_.fail_with({EINVAL, "a replicated server may not set PRAGMA " + pragma});
+  }
   TRY(db_.status());
   if (has_changes()) {
     const std::string edits = objects_.encode(logged_edits_);
@@ -249,8 +254,9 @@ void WriteBehind::save_edits() {
   if (objects_.end() > logged_edits_) {
     db_.run("REPLACE INTO kit_edits VALUES (1, ?)", Blob{objects_.encode(logged_edits_)});
   } else if (has_saved_edits_) {
-    db_.run("DELETE FROM kit_edits");
+    db_.run("DELETE FROM kit_edits WHERE id = 1");
   }
+  objects_.committed().save();
 }
 
 Result<> WriteBehind::flush() {
@@ -305,7 +311,7 @@ std::shared_ptr<BackgroundFlush> WriteBehind::flush_in_background() {
     logged_texts_ = 0;
   }
   if (!second_connection_)
-    second_connection_ = std::make_shared<BackgroundFlush::Connection>(db_.file());
+    second_connection_ = std::make_shared<BackgroundFlush::Connection>(db_.joiner());
   background_ = {std::make_shared<BackgroundFlush>(second_connection_, queue_.encode_live(), note),
                  queue_.size(), queue_.weight(), queue_.live_weight()};
   return background_->flush;

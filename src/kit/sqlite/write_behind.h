@@ -19,6 +19,8 @@ namespace perdure::kit::sqlite {
 /// flush. If it changes anything itself, its batch is committed by a flush, unless the database has
 /// objects or is a Primary's. Then it is logged like the deferred ones.
 ///
+/// Every batch is committed by a flush once a redo could do something else: statement_watch.h.
+///
 /// A Primary's records take the place of the redo log.
 class WriteBehind {
  public:
@@ -128,7 +130,7 @@ class WriteBehind {
   /// How many have been checked, and what was found for each text, by its hash and its number.
   std::size_t checked_ = 0;
   std::unordered_map<std::uint64_t, Result<>> verdicts_;
-  std::vector<bool> is_text_repeatable_;
+  std::vector<bool> is_text_sound_;
   bool is_in_transaction_ = false;
   /// The statement that runs now is this class's, and needs no preparation.
   bool is_own_ = false;

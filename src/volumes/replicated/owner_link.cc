@@ -5,6 +5,7 @@
 #include "base/invariant.h"
 #include "io/timer.h"
 #include "volumes/layout.h"
+#include "volumes/lease_clock.h"
 #include "volumes/replicated/records.pb.h"
 #include "volumes/replicated/stamps.h"
 
@@ -46,7 +47,7 @@ class OwnerLink final : public RecordLog {
   }
 
   [[nodiscard]] std::uint64_t committed() const override { return committed_; }
-  [[nodiscard]] bool has_room() const override { return has_room_; }
+  [[nodiscard]] Room room() const override { return room_; }
 
   void note_flushed(std::uint64_t index) override {
     ToOwner message;
@@ -61,7 +62,7 @@ class OwnerLink final : public RecordLog {
       add_patience(message);
       link_->send(message.SerializeAsString());
     }
-    const Instant now = loop_.now();
+    const Instant now = clock_.now();
     if (now >= asked_.asked_at + lease / 2) {
       ToOwner message;
       send_with_question(message);
@@ -75,7 +76,7 @@ class OwnerLink final : public RecordLog {
 
   [[nodiscard]] std::string trouble() const override {
     const bool is_waiting =
-        !open_.empty() && loop_.now() - open_.front().asked_at >= complaint_after;
+        !open_.empty() && clock_.now() - open_.front().asked_at >= complaint_after;
     return is_waiting ? "its shard has not confirmed it; see `perdure shard list`" : "";
   }
 
@@ -96,7 +97,7 @@ class OwnerLink final : public RecordLog {
   }
 
   void send_with_question(ToOwner& message) {
-    asked_ = {asked_.number + 1, loop_.now()};
+    asked_ = {asked_.number + 1, clock_.now()};
     open_.push_back(asked_);
     message.set_question(asked_.number);
     link_->send_encoded([&](std::string& buffer) { message.AppendToString(&buffer); });
@@ -106,7 +107,7 @@ class OwnerLink final : public RecordLog {
     ToServer message;
     INVARIANT(message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
     committed_ = message.committed();
-    has_room_ = !message.are_disks_full();
+    room_ = {message.are_disks_full(), message.lacks_inodes(), message.room_bytes()};
     for (; !open_.empty() && open_.front().number <= message.confirmed(); open_.pop_front()) {
       confirmed_ = open_.front();
     }
@@ -118,11 +119,12 @@ class OwnerLink final : public RecordLog {
   }
 
   io::Loop& loop_;
+  mutable LeaseClock clock_{loop_};
   Events events_;
   std::uint64_t base_;
   std::uint64_t committed_;
   bool has_started_ = false;
-  bool has_room_ = true;
+  Room room_;
   Duration patience_{};
   /// No record is waiting long for company.
   bool is_hurried_ = true;

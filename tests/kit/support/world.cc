@@ -55,6 +55,7 @@ void flip_under_seal(const Path& file, std::size_t at, char bits) {
   EXPECT_EQ(main->pMethods->xWrite(main, page.data(), size, static_cast<std::int64_t>(start)),
             SQLITE_OK);
   sqlite3_close(connection);
+  std::filesystem::remove(Path(file) += "-seals");
 }
 
 TestServer::TestServer(World& world, std::string name, Open open)

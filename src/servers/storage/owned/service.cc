@@ -41,7 +41,10 @@ class OwnedStorage final : public kit::Service {
   }
 
   Result<Outcome> perform(const kit::Call& call) override {
-    return halt_if_disk_is_dead(carry_out(call), call.context, folder_.get());
+    Result<Outcome> outcome = carry_out(call);
+    if (!outcome && outcome.error().code == ENOSPC && is_promised(call))
+      call.context.wait_for_room();
+    return halt_if_disk_is_dead(std::move(outcome), call.context, folder_.get());
   }
 
   bool is_unaffected(const kit::Call& call) override {

@@ -1,0 +1,60 @@
+#include "kit/copies/losses.h"
+
+#include <sstream>
+
+namespace perdure::kit::copies {
+namespace {
+
+Path file_in(const Folder& folder) { return folder.path() / "copy-losses"; }
+
+}  // namespace
+
+Losses Losses::of(const Folder& folder) { return parse(read_file(file_in(folder)).value_or("")); }
+
+Losses Losses::parse(const std::string& text) {
+  Losses losses;
+  std::istringstream lines(text);
+  Block first;
+  for (std::uint64_t length = 0; lines >> first.object >> first.number >> length;) {
+    losses.runs_.emplace(first, length);
+  }
+  return losses;
+}
+
+bool Losses::has(Block block) const {
+  const auto next = runs_.upper_bound(block);
+  if (next == runs_.begin()) return false;
+  const auto& [first, length] = *std::prev(next);
+  return first.object == block.object && block.number - first.number < length;
+}
+
+void Losses::add(Block block) {
+  if (has(block)) return;
+  if (block.number > 0 && has({block.object, block.number - 1})) {
+    ++std::prev(runs_.upper_bound(block))->second;
+  } else {
+    runs_[block] = 1;
+  }
+}
+
+std::string Losses::text() const {
+  std::string text;
+  for (const auto& [first, length] : runs_) {
+    text += fmt::format("{} {} {}\n", first.object, first.number, length);
+  }
+  return text;
+}
+
+std::string Losses::summary() const {
+  if (runs_.empty()) return "";
+  std::uint64_t blocks = 0;
+  for (const auto& [first, length] : runs_) blocks += length;
+  return fmt::format("{} KiB of its files are damaged in every copy, and reading them gives EIO",
+                     4 * blocks);
+}
+
+Result<> Losses::save(const Folder& folder) const {
+  return of(folder).runs_ == runs_ ? Result<>() : replace_file(file_in(folder), text());
+}
+
+}  // namespace perdure::kit::copies

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+
+#include "kit/copies/folder.h"
+
+namespace perdure::kit::copies {
+
+/// The blocks that were damaged in every copy: mending.h. They fail the calls that need them, and
+/// do not count against a copy. The file `copy-losses` has a line for each run of them: its object,
+/// its first block and its length.
+class Losses {
+ public:
+  /// If the file cannot be read, the blocks count as damage, and are looked for again.
+  [[nodiscard]] static Losses of(const Folder& folder);
+  [[nodiscard]] static Losses parse(const std::string& text);
+
+  [[nodiscard]] bool has(Block block) const;
+  void add(Block block);
+  [[nodiscard]] std::string text() const;
+  /// For an operator. Empty if there are none.
+  [[nodiscard]] std::string summary() const;
+  Result<> save(const Folder& folder) const;
+
+ private:
+  std::map<Block, std::uint64_t> runs_;
+};
+
+}  // namespace perdure::kit::copies

@@ -1,0 +1,163 @@
+#include "kit/copies/mending.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/timer.h"
+#include "kit/copies/losses.h"
+#include "kit/copies/seeding.h"
+#include "kit/sqlite/object_checksums.h"
+#include "kit/sqlite/object_files.h"
+
+namespace perdure::kit::copies {
+namespace {
+
+using sqlite::ObjectFiles;
+
+constexpr std::uint64_t block_bytes = sqlite::ObjectChecksums::block_bytes;
+constexpr std::size_t request_blocks_max = 1024;
+constexpr Duration peer_patience = 10s;
+constexpr Duration round_pause = 1s;
+
+class Mender {
+ public:
+  Mender(io::Loop& loop, io::Network& network, Mending what)
+      : loop_(loop),
+        network_(network),
+        what_(std::move(what)),
+        worker_(loop.make_worker("mend", 1)) {
+    next_round_.set_after({});
+  }
+
+ private:
+  void begin_round() {
+    peers_ = what_.peers();
+    ask_next_peer();
+  }
+
+  void ask_next_peer() {
+    link_.reset();
+    timeout_ = {};
+    if (what_.flaws.empty()) return finish(true);
+    if (peers_.addresses.empty()) return end_round();
+    asked_ = 0;
+    link_ = network_.dial(peers_.addresses.back(), service_name);
+    peers_.addresses.pop_back();
+    link_->start({.on_message = std::bind_front(&Mender::on_reply, this),
+                  .on_close = [this](const Error&) { pass_over_peer(); }});
+    ask();
+  }
+
+  void pass_over_peer() {
+    peers_.are_all_known = false;
+    this_peer_.renew();
+    ask_next_peer();
+  }
+
+  [[nodiscard]] std::span<const Flaw> wanted() const {
+    return std::span(what_.flaws)
+        .subspan(asked_, std::min(request_blocks_max, what_.flaws.size() - asked_));
+  }
+
+  void ask() {
+    if (wanted().empty()) return ask_next_peer();
+    SeedRequest request;
+    request.set_volume(what_.volume.bytes());
+    for (const Flaw& flaw : wanted()) {
+      Chunk& block = *request.add_blocks();
+      block.set_object(flaw.block.object);
+      block.set_offset(flaw.block.number * block_bytes);
+    }
+    link_->send(request.SerializeAsString());
+    timeout_ = loop_.after(peer_patience, [this] { pass_over_peer(); });
+  }
+
+  void on_reply(std::string_view bytes) {
+    timeout_ = {};
+    SeedReply reply;
+    if (!reply.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
+        std::cmp_not_equal(reply.reads_size(), wanted().size())) {
+      return pass_over_peer();
+    }
+    worker_->compute(
+        [this, reply = std::move(reply), flaws = std::vector(wanted().begin(), wanted().end())] {
+          return write(flaws, reply);
+        },
+        this_peer_.guard([this](const Result<std::vector<Flaw>>& left) {
+          // A Fetch also replaces a file that cannot be written.
+          if (!left) return pass_over_peer();
+          const auto first = what_.flaws.begin() + static_cast<std::ptrdiff_t>(asked_);
+          what_.flaws.erase(std::ranges::copy(*left, first).out, first + std::ssize(wanted()));
+          asked_ += left->size();
+          ask();
+        }));
+  }
+
+  /// Returns the flaws that are left.
+  [[nodiscard]] Result<std::vector<Flaw>> write(const std::vector<Flaw>& flaws,
+                                                const SeedReply& reply) const {
+    ObjectFiles files(what_.folder);
+    std::vector<Flaw> left;
+    for (int next = 0; const Flaw& flaw : flaws) {
+      const std::string& data = reply.reads(next++).data();
+      if (data.size() == block_bytes && sqlite::ObjectChecksums::sum_of(data) == flaw.sum) {
+        TRY(files.apply({flaw.block.object, flaw.block.number * block_bytes, block_bytes, data}));
+      } else {
+        left.push_back(flaw);
+      }
+    }
+    TRY(files.sync());
+    return left;
+  }
+
+  // A whole copy may have a later version of the block.
+  void end_round() {
+    if (what_.peers().has_whole) return finish(false);
+    if (peers_.has_whole || !peers_.are_all_known) return next_round_.set_after(round_pause);
+    worker_->compute(
+        [this] {
+          const Folder folder(what_.folder);
+          Losses losses = Losses::of(folder);
+          for (const Flaw& flaw : what_.flaws) losses.add(flaw.block);
+          spdlog::error("{}: {}", what_.folder.string(), losses.summary());
+          return losses.save(folder);
+        },
+        this_peer_.guard([this](const Result<>& saved) { finish(saved.has_value()); }));
+  }
+
+  void finish(bool is_mended) { std::exchange(what_.on_done, nullptr)(is_mended); }
+
+  io::Loop& loop_;
+  io::Network& network_;
+  Mending what_;
+  /// Those that this round has yet to ask, and whether all before them have answered.
+  Peers peers_;
+  std::unique_ptr<io::Link> link_;
+  /// The present peer lacks so many of the first flaws.
+  std::size_t asked_ = 0;
+  Hold timeout_;
+  Lifetime this_peer_;
+  std::unique_ptr<io::Worker> worker_;
+  io::Timer next_round_{loop_, [this] { begin_round(); }};
+};
+
+}  // namespace
+
+Hold mend(io::Loop& loop, io::Network& network, Mending what) {
+  return Hold([mender = std::make_unique<Mender>(loop, network, std::move(what))] {});
+}
+
+Result<SeedReply> serve_blocks(const Folder& folder, const SeedRequest& request) {
+  if (std::cmp_greater(request.blocks_size(), request_blocks_max)) {
+    return fail(EPROTO, "those are too many blocks");
+  }
+  ObjectFiles files(folder.path(), O_RDONLY);
+  SeedReply reply;
+  for (const Chunk& block : request.blocks()) {
+    auto data = files.read(block.object(), block.offset(), block_bytes);
+    if (!data && !ObjectFiles::is_damage(data.error())) return std::unexpected(data.error());
+    reply.add_reads()->set_data(std::move(data).value_or(""));
+  }
+  return reply;
+}
+
+}  // namespace perdure::kit::copies

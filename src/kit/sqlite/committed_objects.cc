@@ -1,0 +1,93 @@
+#include "kit/sqlite/committed_objects.h"
+
+namespace perdure::kit::sqlite {
+namespace {
+
+std::string saved_backlog(Database& database) {
+  return database.value<std::string>("SELECT edits FROM kit_edits WHERE id = 2").value_or("");
+}
+
+}  // namespace
+
+Result<> CommittedObjects::load() {
+  if (!db_.has_table("kit_edits")) return db_.status();
+  TRY(for_each_edit(saved_backlog(db_), [this](const Edit& edit) {
+    put_off(edit);
+    return Result<>();
+  }));
+  return db_.status();
+}
+
+Result<std::string> CommittedObjects::read(std::uint64_t object, std::uint64_t offset,
+                                           std::size_t size) {
+  std::string bytes = TRY(files_.read(object, offset, size));
+  if (const auto edits = backlog_.find(object); edits != backlog_.end()) {
+    TRY(for_each_edit(edits->second, [&](const Edit& edit) {
+      edit.lay_over(bytes, offset);
+      return Result<>();
+    }));
+  }
+  return bytes;
+}
+
+Result<> CommittedObjects::apply(const Edit& edit) {
+  if (edit.is_truncation() && edit.offset == 0) {
+    if (const auto moot = backlog_.extract(edit.object)) backlog_bytes_ -= moot.mapped().size();
+  }
+  // Zeros free space, so they are made now as well as in their turn.
+  const bool is_behind = backlog_.contains(edit.object);
+  if (!is_behind || (edit.bytes.empty() && !edit.is_allocation)) {
+    Result<> done = write_to_file(edit);
+    if (done ? !is_behind : done.error().code != ENOSPC) return done;
+  }
+  if (backlog_bytes_ >= backlog_bytes_max) {
+    return fail(ENOSPC, "{} MiB of edits wait for room or for inodes", backlog_bytes_ >> 20);
+  }
+  put_off(edit);
+  return {};
+}
+
+void CommittedObjects::put_off(const Edit& edit) {
+  std::string& fields = backlog_[edit.object];
+  backlog_bytes_ -= fields.size();
+  edit.append_to(fields);
+  backlog_bytes_ += fields.size();
+  has_had_backlog_ = true;
+}
+
+Result<> CommittedObjects::write_to_file(const Edit& edit) {
+  Result<> done = files_.apply(edit);
+  // A disk that fails a write may take it later.
+  if (!done && done.error().code != EIO && ObjectFiles::is_damage(done.error())) {
+    db_.fail_as_damaged(done.error().message);
+  }
+  return done;
+}
+
+Result<> CommittedObjects::sync() {
+  for (auto entry = backlog_.begin(); entry != backlog_.end();) {
+    bool lacks_file = false;
+    Result<> done = for_each_edit(entry->second, [&](const Edit& edit) {
+      Result<> written = write_to_file(edit);
+      lacks_file = !written && written.error().code == ENOSPC && !files_.has_file_for(edit);
+      return written;
+    });
+    if (!done && !lacks_file) return done;
+    if (done) backlog_bytes_ -= entry->second.size();
+    entry = done ? backlog_.erase(entry) : std::next(entry);
+  }
+  return files_.sync();
+}
+
+void CommittedObjects::save() {
+  if (!has_had_backlog_) return;
+  std::string all;
+  for (const auto& [object, fields] : backlog_) all += fields;
+  if (all.empty()) {
+    db_.run("DELETE FROM kit_edits WHERE id = 2");
+  } else if (all != saved_backlog(db_)) {
+    db_.run("REPLACE INTO kit_edits VALUES (2, ?)", Blob{all});
+  }
+}
+
+}  // namespace perdure::kit::sqlite

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+
+#include "kit/sqlite/database.h"
+#include "kit/sqlite/object_files.h"
+
+namespace perdure::kit::sqlite {
+
+/// A database's objects as the committed edits leave them: their files, and a **backlog** of the
+/// edits for which the disk has had no room. An edit waits only behind those of its own object, so
+/// a removal always frees its space.
+///
+/// An edit that lacks an inode does not hold up a flush either. That saves the backlog as row 2 of
+/// `kit_edits`.
+class CommittedObjects {
+ public:
+  /// More than a shard's log holds.
+  static constexpr std::size_t backlog_bytes_max = 128 << 20;
+
+  CommittedObjects(Database& database, const Path& parent) : db_(database), files_(parent) {}
+  /// Reads the backlog of the last flush.
+  Result<> load();
+
+  [[nodiscard]] ObjectFiles& files() { return files_; }
+  [[nodiscard]] std::size_t backlog_bytes() const { return backlog_bytes_; }
+
+  // These are as in ObjectFiles. After ENOSPC they may be repeated.
+
+  Result<std::string> read(std::uint64_t object, std::uint64_t offset, std::size_t size);
+  Result<> apply(const Edit& edit);
+  Result<> sync();
+  /// In the transaction that follows each `sync`.
+  void save();
+
+ private:
+  void put_off(const Edit& edit);
+  Result<> write_to_file(const Edit& edit);
+
+  Database& db_;
+  ObjectFiles files_;
+  /// The StatementFields of each object's edits.
+  std::map<std::uint64_t, std::string> backlog_;
+  std::size_t backlog_bytes_ = 0;
+  bool has_had_backlog_ = false;
+};
+
+}  // namespace perdure::kit::sqlite

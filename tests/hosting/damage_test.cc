@@ -1,0 +1,116 @@
+// Damage in every copy at once costs only what no copy has.
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include "kit/copies/folder.h"
+#include "tests/hosting/site.h"
+
+namespace perdure::hosting::testing {
+namespace {
+
+using kit::copies::Folder;
+using kit::sqlite::Database;
+
+constexpr std::size_t block_bytes = 4096;
+constexpr std::array members{1, 2, 3, 4};
+
+struct DamagedCopies : ::testing::Test {
+  DamagedCopies() {
+    site.clients[0].next_object = std::string(8 * block_bytes, 'x');
+    site.crash_server(1, 0);
+    site.run_for(3s);
+    for (sim::Machine& node : site.nodes) node.cut_power();
+  }
+  void TearDown() override { EXPECT_EQ(site.wrong_replies(), 0); }
+
+  [[nodiscard]] Folder folder(int node) const { return Folder(site.folder_of(node, 0)); }
+
+  void rot(int node, int block) const {
+    const Fd file = open_file(folder(node).path() / "objects/1", O_WRONLY).value();
+    ASSERT_TRUE(write_at(file.get(), block * block_bytes, "rotten"));
+  }
+
+  void mark_all(
+      std::string_view why = "server.db is damaged, or another program has written to it") const {
+    for (const int node : members) ASSERT_TRUE(folder(node).mark_unsound(why));
+  }
+
+  /// A letter for each block: its bytes, or '-' if it cannot be read.
+  [[nodiscard]] std::string blocks_of(int node) const {
+    const auto database = folder(node).open_database(Database::Mode::read_only).value();
+    std::string letters;
+    for (int block = 0; block < 8; ++block) {
+      letters += database->objects().read(1, block * block_bytes, 1).value_or("-");
+    }
+    return letters;
+  }
+
+  void expect_recovery(std::string_view blocks) {
+    site.mend();
+    ASSERT_TRUE(site.await_replies() && site.await_copies());
+    for (const int node : members) {
+      EXPECT_EQ(blocks_of(node), blocks);
+      EXPECT_TRUE(folder(node).check_whole());
+    }
+  }
+
+  Site site{1};
+};
+
+TEST_F(DamagedCopies, AFalseVerdictOnAllIsTakenBack) {
+  mark_all();
+
+  expect_recovery("xxxxxxxx");
+}
+
+TEST_F(DamagedCopies, ThatAreHalfFetchedOrOutvotedNeverServe) {
+  ASSERT_TRUE(folder(1).mark_unsound("it differs from the other copies at record 9"));
+  mark_all();
+  for (const int node : {2, 3, 4}) ASSERT_TRUE(folder(node).mark_partial());
+
+  site.mend();
+
+  EXPECT_FALSE(site.await_replies());
+}
+
+TEST_F(DamagedCopies, MendEachOther) {
+  for (const int node : members) rot(node, node);
+  mark_all();
+
+  expect_recovery("xxxxxxxx");
+}
+
+TEST_F(DamagedCopies, MakeAWholeNewcomerThoughEachSourceHasUnnoticedRot) {
+  for (const int node : members) rot(node, node);
+  ASSERT_TRUE(folder(4).mark_unsound("a test says so"));
+
+  site.mend();
+
+  ASSERT_TRUE(site.await_replies() && site.await_copies());
+  EXPECT_EQ(blocks_of(4), "xxxxxxxx");
+}
+
+TEST_F(DamagedCopies, ServeTheRestIfAllLackOneBlock) {
+  for (const int node : members) {
+    rot(node, node);
+    rot(node, 6);
+  }
+  mark_all();
+
+  expect_recovery("xxxxxx-x");
+  EXPECT_THAT(site.describe(0).copies().at(3).trouble(), ::testing::HasSubstr("4 KiB"));
+}
+
+TEST_F(DamagedCopies, GiveUpNoBlockWhileAMemberIsAway) {
+  for (const int node : {1, 2, 3}) rot(node, 6);
+  mark_all();
+
+  for (const int node : {1, 2, 3}) site.start_node(node);
+  site.run_for(30s);
+
+  expect_recovery("xxxxxxxx");
+}
+
+}  // namespace
+}  // namespace perdure::hosting::testing
