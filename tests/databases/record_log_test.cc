@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <ranges>
 
 namespace perdure::kit::external {
 namespace {
@@ -56,6 +57,18 @@ TEST(RecordLog, GivesBackTheRecordsAtAnyPointOfASweepAndStaysSmall) {
     ASSERT_TRUE(restarted.read(database).value() == records) << "after commit " << commit;
     ASSERT_LT(bytes_in(database.stored), 6 * bytes_in(records) + (1 << 20));
     if (random() % 10 == 0) log = restarted;
+  }
+}
+
+TEST(RecordLog, AnyFlippedBitIsDamage) {
+  Pages database;
+  ASSERT_TRUE(database.commit({}, {RecordLog().pages_for({{"key", "value"}}, {})}));
+  for (char& byte : database.stored.begin()->second) {
+    for (const char sound = byte; const int bit : std::views::iota(0, 8)) {
+      byte = static_cast<char>(sound ^ 1 << bit);
+      EXPECT_FALSE(RecordLog().read(database));
+      byte = sound;
+    }
   }
 }
 

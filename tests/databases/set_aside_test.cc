@@ -218,6 +218,10 @@ TEST_P(SetAside, DataInFormatOneIsKeptWhole) {
   server.stop();
   if (redis) {
     redis->command({"HSET", "perdure:{queue-0}:versions", "queue", "1"});
+    for (const auto& key : redis->command({"KEYS", "*:sums-*"})) {
+      redis->command({"DEL", key.value()});
+      redis->command({"HDEL", "perdure:{queue-0}:kit", key.value()});
+    }
     redis->command(
         {"HSET", "perdure:{queue-0}:taken", "1", fmt::format("2 {} 1 2", taker.id.value())});
   } else {

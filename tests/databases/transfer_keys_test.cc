@@ -76,6 +76,7 @@ TEST_P(Books, DataInFormatOneIsKeptWholeAndGainsItsOpenings) {
   server.stop();
   constexpr const char* to_format_1 = R"(
     UPDATE versions SET version = 1 WHERE owner = 'ledger'; DROP INDEX entries_by_key;
+    ALTER TABLE accounts DROP checksum; ALTER TABLE entries DROP checksum;
     ALTER TABLE entries DROP key; ALTER TABLE accounts DROP process_name;
     ALTER TABLE accounts DROP wall_ns; ALTER TABLE accounts DROP after_entry;)";
   if (postgres) {
@@ -85,9 +86,7 @@ TEST_P(Books, DataInFormatOneIsKeptWholeAndGainsItsOpenings) {
     const auto database =
         must(Database::open(kit::sqlite::database_file(folder.path()), Database::Mode::read_write));
     database->script(to_format_1);
-    database->script(R"(
-      ALTER TABLE accounts DROP opening_checksum; ALTER TABLE accounts DROP checksum;
-      ALTER TABLE entries DROP checksum)");
+    database->script("ALTER TABLE accounts DROP opening_checksum");
     must(database->status());
   }
 

@@ -37,12 +37,23 @@ constexpr const char* to_format_2 = R"(
   CREATE UNIQUE INDEX entries_by_key ON entries (key) WHERE key <> '';
 )";
 
-constexpr const char* openings = R"(
-  SELECT after_entry, name, opening, process_name, wall_ns FROM accounts
-  WHERE name > $1 ORDER BY name LIMIT $3)";
-constexpr const char* opening_of_account = R"(
-  SELECT after_entry, name, opening, process_name, wall_ns FROM accounts
-  WHERE name > $1 AND name = $2 LIMIT $3)";
+// PostgreSQL has no checksums by default. These are its own work, so a change by SQL keeps them
+// true. Hash partitions rest on the same function, which therefore does not change.
+constexpr const char* to_format_3 = R"(
+  ALTER TABLE accounts ADD checksum bigint GENERATED ALWAYS AS ({0}) STORED;
+  ALTER TABLE entries ADD checksum bigint GENERATED ALWAYS AS ({1}) STORED;
+)";
+constexpr const char* account_checksum = R"(hashtextextended(
+  name || ' ' || opening::text || ' ' || balance::text || ' ' || process_name || ' ' ||
+  wall_ns::text || ' ' || after_entry::text, 0))";
+constexpr const char* entry_checksum = R"(hashtextextended(
+  id::text || ' ' || encode(process, 'hex') || ' ' || handle::text || ' ' || sequence::text || ' ' ||
+  process_name || ' ' || wall_ns::text || ' ' || source || ' ' || target || ' ' || cents::text ||
+  ' ' || memo || ' ' || key, 0))";
+
+constexpr const char* openings = "SELECT * FROM accounts WHERE name > $1 ORDER BY name LIMIT $3";
+constexpr const char* opening_of_account =
+    "SELECT * FROM accounts WHERE name > $1 AND name = $2 LIMIT $3";
 
 // Each takes ($1 after, $2 most, $3 account, $4 process name), and walks indexes in ID order. Given
 // `source = $3`, PostgreSQL may walk the primary key instead and filter the whole table. Only one
@@ -59,10 +70,12 @@ constexpr const char* entries_of_process = R"(
   ORDER BY process_name, id LIMIT $2)";
 
 // If someone has changed a balance with psql, the commit fails and the next incarnation reads it.
+// So it does for a damaged row, which an update would give a new checksum.
 constexpr const char* update_balances = R"(
   WITH changed AS (
-    UPDATE accounts SET balance = next.after FROM unnest($1, $2, $3) AS next (name, before, after)
-    WHERE accounts.name = next.name AND balance = next.before RETURNING 1)
+    UPDATE accounts SET balance = next.after
+    FROM unnest($1, $2, $3) AS next (account, before, after)
+    WHERE name = next.account AND balance = next.before AND checksum = {} RETURNING 1)
   SELECT kit_require(count(*) = cardinality($1), 'another program has changed a balance')
   FROM changed)";
 
@@ -103,10 +116,14 @@ class PostgresBooks final : public Books {
   }
 
   Result<> open() override {
-    TRY(db_.declare("ledger", postgres_format, schema, {to_format_2}));
-    for (const Row& row : db_.query({"SELECT max(id) FROM entries"})) last_id_ = row.number(0);
-    for (const Row& row : db_.query({"SELECT name, balance FROM accounts LIMIT $1",
-                                     {Value::number(accounts_read_at_start)}})) {
+    const std::string add_checksums = fmt::format(to_format_3, account_checksum, entry_checksum);
+    TRY(db_.declare("ledger", postgres_format, schema, {to_format_2, add_checksums.c_str()}));
+    for (const Row& row :
+         read_entries("id", "SELECT * FROM entries ORDER BY id DESC LIMIT 1", {})) {
+      last_id_ = row.number(0);
+    }
+    for (const Row& row : read_accounts("name, balance", "SELECT * FROM accounts LIMIT $1",
+                                        {Value::number(accounts_read_at_start)})) {
       saved_.emplace(row.text(0), row.number(1));
     }
     knows_all_ = saved_.size() < accounts_read_at_start;
@@ -124,7 +141,7 @@ class PostgresBooks final : public Books {
       return std::nullopt;
     }
     const auto rows =
-        db_.query({"SELECT balance FROM accounts WHERE name = $1", {Value::text(name)}});
+        read_accounts("balance", "SELECT * FROM accounts WHERE name = $1", {Value::text(name)});
     if (rows.empty()) return std::nullopt;
     return saved_[name] = rows[0].number(0);
   }
@@ -161,9 +178,9 @@ class PostgresBooks final : public Books {
     Number after = search.after;
     for (Number left = search.most; left > 0; left -= entries_per_query) {
       const auto rows =
-          db_.query({sql,
-                     {Value::number(after), Value::number(std::min(left, entries_per_query)),
-                      Value::text(search.account), Value::text(search.process_name)}});
+          read_entries("*", sql,
+                       {Value::number(after), Value::number(std::min(left, entries_per_query)),
+                        Value::text(search.account), Value::text(search.process_name)});
       for (const Row& row : rows) {
         after = row.number(0);
         const kit::Holder holder{ProcessId::parse(row.columns[1]).value_or(ProcessId{}),
@@ -181,8 +198,8 @@ class PostgresBooks final : public Books {
   std::optional<Keyed> find_key(std::string_view key) override {
     if (const auto found = keys_.find(std::string(key)); found != keys_.end()) return found->second;
     const auto rows =
-        db_.query({"SELECT id, source, target, cents FROM entries WHERE key = $1 AND key <> ''",
-                   {Value::text(key)}});
+        read_entries("id, source, target, cents",
+                     "SELECT * FROM entries WHERE key = $1 AND key <> ''", {Value::text(key)});
     if (rows.empty()) return std::nullopt;
     return Keyed{rows[0].number(0), rows[0].text(1), rows[0].text(2), rows[0].number(3)};
   }
@@ -190,8 +207,9 @@ class PostgresBooks final : public Books {
   void find_openings(std::string_view last, std::string_view account, Number most,
                      const VisitOpening& visit) override {
     for (const Row& row :
-         db_.query({account.empty() ? openings : opening_of_account,
-                    {Value::text(last), Value::text(account), Value::number(most)}})) {
+         read_accounts("after_entry, name, opening, process_name, wall_ns",
+                       account.empty() ? openings : opening_of_account,
+                       {Value::text(last), Value::text(account), Value::number(most)})) {
       visit(row.number(0), {row.text(1), row.number(2), row.text(3), Duration(row.number(4))});
     }
   }
@@ -215,7 +233,8 @@ class PostgresBooks final : public Books {
       recalled_.erase(name);
     }
     opened.write(db_, "INSERT INTO accounts SELECT * FROM unnest($1, $2, $3, $4, $5, $6)");
-    updated.write(db_, update_balances);
+    static const std::string update = fmt::format(update_balances, account_checksum);
+    updated.write(db_, update.c_str());
 
     Columns<entry_width> appended;
     for (const auto& row : std::exchange(entries_, {})) appended.add(row);
@@ -237,6 +256,34 @@ class PostgresBooks final : public Books {
     Duration wall_time{};
     Number after_entry = 0;
   };
+
+  /// Those columns of the whole rows that `query` gives. A damaged row spoils the transaction.
+  std::vector<Row> read_checked(const char* columns, const char* query,
+                                std::vector<Value> arguments, const char* checksum,
+                                const char* title) {
+    std::vector<Row> rows = db_.query(
+        {fmt::format("SELECT {}, CASE WHEN checksum = {} THEN '' ELSE {} END FROM ({}) AS found",
+                     columns, checksum, title, query),
+         std::move(arguments)});
+    for (const Row& row : rows) {
+      if (row.columns.back().empty()) continue;
+      transaction_.checked<void>(fail(kit::external::outage,
+                                      "PostgreSQL's data is damaged: {} fails its checksum; put it "
+                                      "right with an UPDATE, or restore a backup",
+                                      row.columns.back()));
+    }
+    return rows;
+  }
+  std::vector<Row> read_accounts(const char* columns, const char* query,
+                                 std::vector<Value> arguments) {
+    return read_checked(columns, query, std::move(arguments), account_checksum,
+                        "concat('account ', name)");
+  }
+  std::vector<Row> read_entries(const char* columns, const char* query,
+                                std::vector<Value> arguments) {
+    return read_checked(columns, query, std::move(arguments), entry_checksum,
+                        "concat('entry ', id)");
+  }
 
   std::optional<kit::postgres::Statement> check_of_reads() {
     if (recalled_.empty()) return std::nullopt;

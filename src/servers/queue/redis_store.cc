@@ -3,6 +3,7 @@
 #include <sstream>
 #include <unordered_map>
 
+#include "kit/redis/checked_hashes.h"
 #include "servers/queue/message_store.h"
 
 namespace perdure::servers {
@@ -95,27 +96,29 @@ class RedisStore final : public MessageStore {
 
   Result<> open() override {
     TRY(db_.declare("queue", redis_format, oldest_readable));
-    last_id_ = number_in(db_.get(counters_hash, {last_id_field})[0]);
-    db_.scan(queues_hash, [this](std::string_view name, std::string_view id) {
+    hashes_.scan(counters_hash, [this](std::string_view name, std::string_view count) {
+      if (name == last_id_field) last_id_ = number_in(count);
+    });
+    hashes_.scan(queues_hash, [this](std::string_view name, std::string_view id) {
       queues_.emplace(name, number_in(id));
     });
-    db_.scan(limits_hash, [this](std::string_view queue, std::string_view deliveries) {
+    hashes_.scan(limits_hash, [this](std::string_view queue, std::string_view deliveries) {
       lines_[number_in(queue)].deliveries_max = number_in(deliveries);
     });
-    db_.scan(deliveries_hash, [this](std::string_view id, std::string_view deliveries) {
+    hashes_.scan(deliveries_hash, [this](std::string_view id, std::string_view deliveries) {
       deliveries_[number_in(id)] = number_in(deliveries);
     });
-    db_.scan(taken_hash, [this](std::string_view id, std::string_view text) {
+    hashes_.scan(taken_hash, [this](std::string_view id, std::string_view text) {
       const Taken& taken = taken_[number_in(id)] = parse_taken(number_in(id), text);
       takers_.emplace(taken.holder.process, taken.id);
       lines_[taken.queue].taken.insert(taken.id);
     });
-    db_.scan(dequeued_hash, [this](std::string_view id, std::string_view text) {
+    hashes_.scan(dequeued_hash, [this](std::string_view id, std::string_view text) {
       const Dequeued one = parse_dequeued(number_in(id), text);
       dequeued_[{one.process, one.call}] = one;
       lines_[one.queue].dequeued.insert(one.id);
     });
-    db_.scan(aside_hash, [this](std::string_view id, std::string_view text) {
+    hashes_.scan(aside_hash, [this](std::string_view id, std::string_view text) {
       const Aside& aside = aside_[number_in(id)] = parse_aside(number_in(id), text);
       lines_[aside.queue].aside.insert(aside.id);
     });
@@ -132,7 +135,7 @@ class RedisStore final : public MessageStore {
     if (const auto found = queues_.find(key); found != queues_.end()) return found->second;
     const Queue queue = first_queue + queues_.size();
     transaction_.put(queues_, key, queue);
-    db_.put(queues_hash, key, std::to_string(queue));
+    hashes_.put(queues_hash, key, std::to_string(queue));
     return queue;
   }
   std::string name_of(Queue queue) override {
@@ -142,13 +145,13 @@ class RedisStore final : public MessageStore {
   Number deliveries_max(Queue queue) override { return lines_[queue].deliveries_max; }
   void set_deliveries_max(Queue queue, Number deliveries) override {
     transaction_.set(lines_[queue].deliveries_max, deliveries);
-    db_.put(limits_hash, std::to_string(queue), std::to_string(deliveries));
+    hashes_.put(limits_hash, std::to_string(queue), std::to_string(deliveries));
   }
 
   Number add(Queue queue, std::string_view body) override {
     transaction_.set(last_id_, last_id_ + 1);
-    db_.put(counters_hash, last_id_field, std::to_string(last_id_));
-    db_.put(messages_hash(queue), std::to_string(last_id_), std::string(body));
+    hashes_.put(counters_hash, last_id_field, std::to_string(last_id_));
+    hashes_.put(messages_hash(queue), std::to_string(last_id_), std::string(body));
     transaction_.put(bodies_, last_id_, body);
     body_bytes_ += body.size() + sizeof(Message);
     return last_id_;
@@ -159,10 +162,12 @@ class RedisStore final : public MessageStore {
       return fail(ENOENT);
     }
     if (!bodies_.contains(id)) read_bodies(queue, {id});
-    return bodies_.at(id);
+    const std::optional<std::string>& body = bodies_.at(id);
+    if (!body) return fail(EBADMSG);
+    return *body;
   }
   void erase(Queue queue, Number id) override {
-    db_.put(messages_hash(queue), std::to_string(id), std::nullopt);
+    hashes_.put(messages_hash(queue), std::to_string(id), std::nullopt);
     transaction_.erase(bodies_, id);
   }
 
@@ -170,7 +175,7 @@ class RedisStore final : public MessageStore {
     transaction_.put(line_of(queue).waiting, id);
     if (deliveries == 0) return;
     transaction_.put(deliveries_, id, deliveries);
-    db_.put(deliveries_hash, std::to_string(id), std::to_string(deliveries));
+    hashes_.put(deliveries_hash, std::to_string(id), std::to_string(deliveries));
   }
   std::optional<Message> pop_waiting(Queue queue) override {
     std::set<Number>& waiting = line_of(queue).waiting;
@@ -182,7 +187,7 @@ class RedisStore final : public MessageStore {
     if (const auto found = deliveries_.find(id); found != deliveries_.end()) {
       message.deliveries = found->second;
       transaction_.erase(deliveries_, id);
-      db_.put(deliveries_hash, std::to_string(id), std::nullopt);
+      hashes_.put(deliveries_hash, std::to_string(id), std::nullopt);
     }
     return message;
   }
@@ -192,7 +197,7 @@ class RedisStore final : public MessageStore {
     transaction_.put(taken_, taken.id, taken);
     transaction_.put(takers_, {taken.holder.process, taken.id});
     transaction_.put(line_of(taken.queue).taken, taken.id);
-    db_.put(taken_hash, std::to_string(taken.id), text_of(taken));
+    hashes_.put(taken_hash, std::to_string(taken.id), text_of(taken));
   }
   std::optional<Taken> erase_taken(ProcessId process, Queue queue, Number id) override {
     if (!takers_.contains({process, id}) || taken_.at(id).queue != queue) return std::nullopt;
@@ -200,7 +205,7 @@ class RedisStore final : public MessageStore {
     transaction_.erase(line_of(queue).taken, id);
     transaction_.erase(takers_, {process, id});
     transaction_.erase(taken_, id);
-    db_.put(taken_hash, std::to_string(id), std::nullopt);
+    hashes_.put(taken_hash, std::to_string(id), std::nullopt);
     return taken;
   }
   std::vector<Taken> taken_by(std::optional<ProcessId> process) override {
@@ -219,12 +224,12 @@ class RedisStore final : public MessageStore {
   void add_dequeued(const Dequeued& one) override {
     transaction_.put(dequeued_, {one.process, one.call}, one);
     transaction_.put(line_of(one.queue).dequeued, one.id);
-    db_.put(dequeued_hash, std::to_string(one.id), text_of(one));
+    hashes_.put(dequeued_hash, std::to_string(one.id), text_of(one));
   }
   void erase_dequeued(const Dequeued& one) override {
     transaction_.erase(line_of(one.queue).dequeued, one.id);
     transaction_.erase(dequeued_, {one.process, one.call});
-    db_.put(dequeued_hash, std::to_string(one.id), std::nullopt);
+    hashes_.put(dequeued_hash, std::to_string(one.id), std::nullopt);
   }
   std::vector<Dequeued> dequeued_by(std::optional<ProcessId> process,
                                     std::uint64_t last_call) override {
@@ -234,14 +239,14 @@ class RedisStore final : public MessageStore {
   void add_aside(const Aside& aside) override {
     transaction_.put(aside_, aside.id, aside);
     transaction_.put(line_of(aside.queue).aside, aside.id);
-    db_.put(aside_hash, std::to_string(aside.id), text_of(aside));
+    hashes_.put(aside_hash, std::to_string(aside.id), text_of(aside));
   }
   std::optional<Aside> erase_aside(Queue queue, Number id) override {
     if (!line_of(queue).aside.contains(id)) return std::nullopt;
     Aside aside = aside_.at(id);
     transaction_.erase(line_of(queue).aside, id);
     transaction_.erase(aside_, id);
-    db_.put(aside_hash, std::to_string(id), std::nullopt);
+    hashes_.put(aside_hash, std::to_string(id), std::nullopt);
     return aside;
   }
   std::optional<Aside> next_aside(std::optional<Queue> queue, Number after) override {
@@ -271,7 +276,7 @@ class RedisStore final : public MessageStore {
   Line& line_of(Queue queue) {
     Line& line = lines_[queue];
     if (std::exchange(line.is_read, true)) return line;
-    for (const auto& id : db_.fields(messages_hash(queue))) line.waiting.insert(number_in(id));
+    for (const auto& id : hashes_.fields(messages_hash(queue))) line.waiting.insert(number_in(id));
     for (const Number id : line.taken) line.waiting.erase(id);
     for (const Number id : line.dequeued) line.waiting.erase(id);
     for (const Number id : line.aside) line.waiting.erase(id);
@@ -285,19 +290,20 @@ class RedisStore final : public MessageStore {
       if (ids.size() == bodies_per_read || bodies_.contains(id)) break;
       ids.push_back(std::to_string(id));
     }
-    kit::redis::Reply bodies = db_.get(messages_hash(queue), ids);
+    std::vector<Result<std::string>> bodies = hashes_.get(messages_hash(queue), ids);
     for (std::size_t index = 0; index < ids.size(); ++index) {
-      if (!bodies[index]) {
+      if (!bodies[index] && bodies[index].error().code == ENOENT) {
         transaction_.checked<void>(
             fail(kit::external::outage, "Redis no longer holds message {}", ids[index]));
       }
-      const std::string& body = bodies_[number_in(ids[index])] =
-          std::move(bodies[index]).value_or("");
-      body_bytes_ += body.size() + sizeof(Message);
+      std::optional<std::string>& body = bodies_[number_in(ids[index])];
+      if (bodies[index]) body = *std::move(bodies[index]);
+      body_bytes_ += (body ? body->size() : 0) + sizeof(Message);
     }
   }
 
   kit::redis::Database& db_;
+  kit::redis::CheckedHashes hashes_{db_};
   kit::external::Transaction& transaction_;
   Number last_id_ = 0;
   std::map<std::string, Queue> queues_;
@@ -308,7 +314,8 @@ class RedisStore final : public MessageStore {
   std::map<Number, Aside> aside_;
   /// Of the waiting messages that have come back.
   std::map<Number, Number> deliveries_;
-  std::unordered_map<Number, std::string> bodies_;
+  /// A damaged one is empty.
+  std::unordered_map<Number, std::optional<std::string>> bodies_;
   /// All that has gone into `bodies_` since it was last emptied.
   std::size_t body_bytes_ = 0;
 };

@@ -1,0 +1,51 @@
+"""A ledger in PostgreSQL, a queue in Redis and proxied sessions, as an earlier release left them at
+a crash. tests/stored_sites/make_databases.py says what is in them."""
+
+import re
+import shutil
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from conftest import ROOT, Site
+from test_databases import Database, make_database, postgres, redis  # noqa: F401
+from test_stored_sites import resumed, unpack  # noqa: F401
+
+ADD_CLERK = "CREATE ROLE clerk SUPERUSER LOGIN PASSWORD 'stored'"
+
+
+def write_urls(site: Site, postgres: Database, redis: Database) -> None:  # noqa: F811
+    for name, url in [("postgres", postgres.url), ("redis", redis.url),
+                      ("proxy", re.sub("//.*@", "//", postgres.url))]:
+        (site.work / name).touch(0o600)
+        (site.work / name).write_text(url)
+
+
+@pytest.mark.parametrize("unpack", [Site], indirect=True)
+def test_all_three_carry_on(
+        unpack: Callable[[Path], Site], postgres: Database, redis: Database) -> None:  # noqa: F811
+    site = unpack(ROOT / "tests/stored_sites/databases/0.3.0.tar.xz")
+    stored = site.dir.parent
+    postgres.sql(ADD_CLERK)
+    subprocess.run(["psql", "-Xqv", "ON_ERROR_STOP=1", "-f", stored / "dump", postgres.url],
+                   check=True)
+    redis.order("stop")
+    for file in (stored / "appendonlydir").iterdir():
+        shutil.copyfile(file, redis.data / "appendonlydir" / file.name)
+    write_urls(site, postgres, redis.start())
+    site.run("up")
+
+    site.run("ledger", "transfer", "customer", "carrier", 1)
+    assert site.run("ledger", "balance", "carrier").stdout == "8\n"
+    assert site.run("ledger", "entries").stdout.count("carrier") == 2
+    site.run("queue", "enqueue", "jobs", "third")
+    for job in ("first", "second", "third"):
+        assert site.run("queue", "dequeue", "jobs").stdout.strip() == job
+
+    site.run("resume", "--detach", "paused")
+    for name in ("paused", "running"):
+        resumed(site, name)
+        site.run("kill", "--signal", "USR1", name)
+        site.run("wait", name)
+    assert postgres.sql("TABLE legs ORDER BY n") == [f"{n} north" for n in range(1, 5)]
