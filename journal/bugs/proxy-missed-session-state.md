@@ -14,5 +14,4 @@
 **The rest of the kind.** A computed name was still missed in a trigger, a view, a default or a policy, and behind a function that only calls another.
 So was a `NOTIFY`, which a redo then sent twice. The proxy now reads every function, and a transaction's locks say which relations' code it may have run.
 
-**No fix is possible** for a `SET` whose whole text is data: PostgreSQL has no way to list a custom setting. Refusing every `EXECUTE` of a variable
-would refuse most real PL/pgSQL. It is a stated limit.
+**A `SET` whose whole text is data** has [an entry of its own](rebuild-lost-a-custom-setting.md).

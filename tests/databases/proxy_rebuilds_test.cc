@@ -263,6 +263,16 @@ TEST_F(ProxyRebuilds, ARestoredSiteLeavesTheOriginalsSessionAlone) {
   EXPECT_EQ(count("t"), 2);
 }
 
+TEST_F(ProxyRebuilds, AProxyThatIsCutOffInItsFirstTurnLeavesNoLock) {
+  Program program(*this, queries({"SET lock_timeout = '1min'", "BEGIN; LOCK t"}));
+  program.run_steps(1);
+  program.lose_proxy();
+  program.prompt();
+  program.await_update();
+  program.lose_proxy();
+  EXPECT_THAT(program.finish(), EndsWith("C LOCK TABLE\nZ T\n"));
+}
+
 TEST_F(ProxyRebuilds, ALargeTableIsScannedInTheSameOrder) {
   database.kill();
   database.start({"-c", "shared_buffers=2MB"});

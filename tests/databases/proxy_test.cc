@@ -421,6 +421,18 @@ TEST_F(Proxy, ATransactionPastTheLimitOfARedoCommitsUnlessItIsCutOff) {
               ContainsRegex("40001[^\n]*\nZ I\nT\nD\nC SELECT 1"));
 }
 
+TEST_F(Proxy, ACopyMayWaitForLongerThanADeadMachineIsGiven) {
+  sql("CREATE TABLE lines (line text)");
+  Script script{{query("COPY lines FROM STDIN WHERE line = 'wait' AND pg_sleep(45) IS NULL"), 1,
+                 reply::copy_in},
+                {frame(request::copy_data, "wait\n"), 0}};
+  script.insert(script.end(), 40, {frame(request::copy_data, std::string(1 << 20, 'x') + "\n"), 0});
+  script.push_back({frame(request::copy_done)});
+  Program program(*this, script);
+  while (program.take_turn()) ASSERT_EQ(upstream.rebuilds, 0);
+  EXPECT_THAT(program.finish(), EndsWith("C COPY 0\nZ I\n"));
+}
+
 TEST_F(Proxy, PostgresJudgesThePasswordAndARoleIsToldWhatItLacks) {
   sql(fmt::format("CREATE ROLE \"Clerk\" LOGIN PASSWORD '{}'; GRANT ALL ON t TO \"Clerk\"",
                   login.password()));

@@ -30,7 +30,8 @@ void doubt_late_changes(const Traits& at_commit, Mark::Commit& commit) {
 
 Result<> Keeper::rebuild(Mailbox& mailbox) {
   Mark& mark = client_.mark();
-  const bool is_committed = TRY(has_committed(mailbox));
+  const bool is_new = !mark.has_backend();
+  const bool is_committed = !is_new && TRY(has_committed(mailbox));
   *mark.mutable_backend() = record_.own_backend();
   if (history_.has_lost_unlogged_tables()) {
     mark.set_last_word(make_error(sqlstate::connection_failure,
@@ -53,8 +54,6 @@ Result<> Keeper::rebuild(Mailbox& mailbox) {
     TRY(take_commit(mark.commit()));
   } else {
     mark.clear_commit();
-    // So that the next rebuild knows of this backend, even if a redo never gets past some lock.
-    if (client_.is_redoing()) TRY(client_.flush());
   }
 
   if (mark.cannot_redo()) {
@@ -71,12 +70,13 @@ Result<> Keeper::rebuild(Mailbox& mailbox) {
   if (mark.effects_digest() == 0 || mark.cannot_redo()) mark.set_effects_digest(digest);
   has_missed_code_ = mark.effects_digest() != digest;
   TRY(settings_.restore());
-  return prepared_.restore();
+  TRY(prepared_.restore());
+  // So that the next rebuild knows of this backend, and frees any lock that it takes.
+  return is_new ? Result<>{} : client_.flush();
 }
 
 Result<bool> Keeper::has_committed(Mailbox& mailbox) {
   const Mark& mark = client_.mark();
-  if (!mark.has_backend()) return false;
   TRY(record_.end_backend(mark.backend(), mailbox));
   const std::uint64_t count = TRY(record_.read());
   if (count == mark.commits() || (count == mark.commits() + 1 && mark.has_commit())) {
@@ -101,6 +101,7 @@ Result<std::string> Keeper::admit(const Traits& shown) {
   may_act_outside_ |= code_.effects().may_follow_from(shown);
   shown_.add(shown);
   has_run_any_ = true;
+  has_queried_ |= shown.has(Deed::takes_snapshot);
   return "";
 }
 
@@ -124,6 +125,13 @@ Result<> Keeper::confirm() {
 Result<> Keeper::before_block() {
   history_.before_transaction(TRY(backend_.run(History::probe())));
   return {};
+}
+
+void Keeper::on_rolled_back() {
+  for (const Deed deed : {Deed::takes_snapshot, Deed::imports_snapshot,
+                          Deed::sets_modes_after_query, Deed::locks_table, Deed::copies}) {
+    shown_.forget(deed);
+  }
 }
 
 Result<> Keeper::check_redo() {
@@ -271,7 +279,7 @@ Result<std::string> Keeper::find_leftovers() {
   const std::vector<Rows> probed = TRY(backend_.run_all(commands));
   TRY(settings_.settle(probed[settings_probe]));
   history_.before_transaction(probed.back());
-  if (shown_.has(Deed::takes_snapshot)) history_.after_reading(probed.back());
+  if (has_queried_) history_.after_reading(probed.back());
   if (!probed[prepared_probe].empty()) return hidden_prepare;
   Inspector::Findings found = TRY(inspector_.judge(probed, {}));
   TRY(inspector_.check_session_locks(found, {}));
@@ -289,7 +297,7 @@ Result<std::string> Keeper::check_leftovers() {
 Result<> Keeper::set_baseline(Baseline baseline) {
   TRY(client_.set_baseline(std::move(baseline)));
   prepared_.settle();
-  has_run_any_ = may_act_outside_ = has_forbidden_redo_ = false;
+  has_run_any_ = has_queried_ = may_act_outside_ = has_forbidden_redo_ = false;
   shown_ = {};
   return {};
 }

@@ -33,6 +33,8 @@ class Keeper {
   Result<bool> forbid_redo();
   /// Just before a client's BEGIN, with nothing under way.
   Result<> before_block();
+  /// The next transaction may begin with no new baseline.
+  void on_rolled_back();
   /// After a redo of a transaction whose results the client had before its end. A redo runs later
   /// than the first run did, which equal results do not always hide. This fails as `broken` if that
   /// may have made a difference.
@@ -75,8 +77,9 @@ class Keeper {
   SettingsWatch settings_{backend_, client_};
   Code code_{backend_, settings_};
   Inspector inspector_{backend_, code_};
-  /// These four are of the statements since the baseline.
+  /// These five are of the statements since the baseline.
   bool has_run_any_ = false;
+  bool has_queried_ = false;
   bool may_act_outside_ = false;
   bool has_forbidden_redo_ = false;
   /// By their own text. The Inspector may learn only afterwards what they have called.

@@ -50,7 +50,7 @@ void Pipeline::send(Message message, Change change, bool is_quiet) {
                    .message = std::string(message.type() == request::parse ? message.whole : "")});
   if (message.type() != request::parse) return;
   send_own(frame(request::describe, 'S' + text(sent_.back().undo.name)), {});
-  sent_.back().describes_parse = true;
+  sent_.back().message = message.whole;
 }
 
 void Pipeline::send_own(std::string_view message, Change change) {
@@ -84,7 +84,10 @@ Result<bool> Pipeline::collect(std::string* last_reply) {
         TRY(client_.tell(answer.whole));
       }
     }
-    if (sent_.front().describes_parse) prepared_.on_described(answer);
+    if (const Sent& first = sent_.front();
+        first.type == request::describe && !first.message.empty()) {
+      prepared_.on_described({first.message}, answer);
+    }
     if (type == reply::copy_in) TRY(copy_in());
     if (is_last_answer(sent_.front().type, type)) on_answered();
   }
@@ -117,7 +120,8 @@ Result<> Pipeline::on_error(Message error) {
     if (skipped.is_own && skipped.type == request::parse) backend_.forget_commands();
   }
   // Even a Parse that fails has dropped the unnamed statement.
-  if (const Sent& failed = sent_.front(); !failed.message.empty() && failed.undo.name.empty()) {
+  if (const Sent& failed = sent_.front();
+      failed.type == request::parse && !failed.is_own && failed.undo.name.empty()) {
     prepared_.plans().erase("");
     prepared_.note("", {});
   }

@@ -44,10 +44,8 @@ class Pipeline {
     bool is_quiet = false;
     /// Its plan is the one that was replaced.
     Change undo;
-    /// If it is a Parse.
+    /// A Parse, if it is that or the proxy's own Describe after it.
     std::string message;
-    /// It is the proxy's own Describe of the Parse before it.
-    bool describes_parse = false;
   };
 
   Result<Message> next_answer();

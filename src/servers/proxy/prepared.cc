@@ -158,6 +158,7 @@ Result<> Prepared::restore() {
       if (!now && now.error().code != rejected) return std::unexpected(now.error());
       if (now && noted.fits(*now)) {
         if (noted.is_from_sql()) from_sql_.insert(name);
+        if (size == note.size()) client_.set_note(at_baseline + name, note + encode(*now));
         continue;
       }
     }
@@ -217,33 +218,31 @@ void Prepared::note(const std::string& name, std::string_view message) {
   changed_.insert(name);
   from_sql_.erase(name);
   stood_in_.erase(name);
-  latest_ = {name, std::string(message)};
 }
 
-void Prepared::on_described(Message answer) {
+void Prepared::on_described(Message parse, Message answer) {
   take_answer(answer, described_);
   if (answer.type() == reply::row_description || answer.type() == reply::no_data) {
-    note_description(std::exchange(described_, {}));
+    note(std::string(Fields(parse.body()).name()),
+         std::string(parse.whole) + encode(std::exchange(described_, {})));
   }
 }
 
-void Prepared::note_description(Description description) {
-  for (const char* setting : reading_settings)
+std::string Prepared::encode(Description description) const {
+  for (const char* setting : reading_settings) {
     description.add_settings(backend_.parameters().at(setting));
-  const auto [name, message] = std::move(latest_);
-  note(name, message + description.SerializeAsString());
-  latest_ = {};
+  }
+  return description.SerializeAsString();
 }
 
 Result<> Prepared::on_done(const Statement& statement, std::string_view sql) {
   if (statement.kind == Kind::prepare) {
-    note(statement.name, frame(request::query, text(sql)));
     backend_.send(describe(statement.name));
     const Result<Description> description = await_description();
     if (!description && description.error().code != rejected)
       return std::unexpected(description.error());
     if (!description) return fail(broken, "a statement could not be described");
-    note_description(*description);
+    note(statement.name, frame(request::query, text(sql)) + encode(*description));
     plans_[statement.name] = made_by(statement);
     from_sql_.insert(statement.name);
   } else if (statement.kind == Kind::deallocate && !statement.name.empty()) {

@@ -58,8 +58,8 @@ class Prepared {
 
   /// PostgreSQL has done it. `message` is the Parse, or empty for a Close.
   void note(const std::string& name, std::string_view message);
-  /// Takes each answer to a Describe of the statement that was noted last.
-  void on_described(Message answer);
+  /// Takes each answer to a Describe of the statement that this Parse has just made.
+  void on_described(Message parse, Message answer);
   /// As `note`, for any statement, with nothing else under way. `sql` is its text.
   Result<> on_done(const Statement& statement, std::string_view sql);
 
@@ -76,7 +76,8 @@ class Prepared {
   [[nodiscard]] std::vector<std::string> names_under(char prefix) const;
   /// Reads up to a ReadyForQuery.
   Result<Description> await_description();
-  void note_description(Description description);
+  /// With the settings as they are now.
+  [[nodiscard]] std::string encode(Description description) const;
 
   Backend& backend_;
   Client& client_;
@@ -85,8 +86,7 @@ class Prepared {
   std::set<std::string> changed_;
   std::set<std::string> from_sql_;
   std::set<std::string> stood_in_;
-  /// The name and message of the latest `note`, and what is known so far of that statement.
-  std::pair<std::string, std::string> latest_;
+  /// What the Describe under way has given so far.
   Description described_;
 };
 

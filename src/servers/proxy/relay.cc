@@ -133,7 +133,7 @@ Result<> Relay::handle(Message message) {
     TRY(collect());
     return fail(fatal);
   }
-  must_check_redo_ |= type == request::flush && client_.is_redoing();
+  must_check_redo_ |= type == request::flush && status() != Status::idle && client_.is_redoing();
   if (type == request::sync) return on_sync(message);
   // All is passed on whenever the input runs out, so a Flush needs nothing. The others are left
   // over from a COPY that has failed.
@@ -267,6 +267,7 @@ Result<bool> Relay::run(const Statement& statement, Message message, std::string
   if (statement.ends_transaction()) {
     is_lost_ = false;
     portals_.clear();
+    keeper_.on_rolled_back();
   }
   note_status();
   TRY(keeper_.prepared().on_done(statement, sql));

@@ -162,13 +162,12 @@ Result<> SettingsWatch::watch_reads(const Traits& called) {
   return {};
 }
 
-// Once some may have been lost, it says nothing that one is not set.
-void SettingsWatch::note_known() {
+// Once some may have been lost, it says nothing that one is absent.
+void SettingsWatch::note_known(const Values& now) {
   for (const std::string& name : watched_) {
-    if (name.contains('.') &&
-        (values_.contains(name) || !client_.mark().may_have_lost_settings())) {
-      known_.try_emplace(name);
-    }
+    const bool is_known =
+        now.contains(name) ? values_.contains(name) : !client_.mark().may_have_lost_settings();
+    if (is_known && name.contains('.')) known_.try_emplace(name);
   }
   client_.set_note(known_note, encode(known_).SerializeAsString());
 }
@@ -211,6 +210,8 @@ Result<SettingsWatch::Values> SettingsWatch::read() {
 // PostgreSQL does not show whether a value is a local one, so that is read from the SQL.
 Result<> SettingsWatch::foresee(Mark::Commit& commit) {
   const Values now = TRY(read());
+  // A custom setting cannot be removed, so one that is absent was absent before the transaction.
+  note_known(now);
   Values either = now;
   either.insert(values_.begin(), values_.end());
   Values after;
@@ -232,7 +233,7 @@ Result<> SettingsWatch::settle(const Rows& probed) {
   if (may_have_changed(probed)) {
     values_ = TRY(read());
     note_settings(client_, encode(values_));
-    note_known();
+    note_known(values_);
     const bool has_reloaded = !probed_.empty() && probed_[0].at(1) != probed.at(0).at(1);
     if (has_reloaded) TRY(refresh_defaults(backend_, client_));
     probed_ = probed;

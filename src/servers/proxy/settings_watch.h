@@ -51,7 +51,7 @@ class SettingsWatch {
   void watch(const std::string& name);
   Result<Values> read();
   Result<> set(const std::string& name, const std::string& value);
-  void note_known();
+  void note_known(const Values& now);
 
   Backend& backend_;
   Client& client_;

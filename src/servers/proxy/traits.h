@@ -53,6 +53,7 @@ struct Traits {
   void note(Deed deed, bool holds = true) {
     deeds |= (holds ? 1U : 0U) << std::to_underlying(deed);
   }
+  void forget(Deed deed) { deeds &= ~(1U << std::to_underlying(deed)); }
   [[nodiscard]] bool has(Deed deed) const { return (deeds >> std::to_underlying(deed) & 1) != 0; }
   /// It has none but its calls.
   [[nodiscard]] bool is_plain() const;

@@ -1,5 +1,5 @@
-/* Usage: client PASSWORD QUERY... It logs in to PostgreSQL on localhost and sends each query. For an
- * empty one it prints a line, and waits for a SIGUSR1. It ends with 1 at the first error. */
+/* Usage: client PASSWORD QUERY... It logs in to PostgreSQL on localhost and sends each query. For
+ * an empty one it prints a line, and waits for a SIGUSR1. It ends with 1 at the first error. */
 #include <arpa/inet.h>
 #include <signal.h>
 #include <stdlib.h>

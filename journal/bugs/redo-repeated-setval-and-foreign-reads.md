@@ -1,0 +1,15 @@
+# A redo repeated `setval`, and the effect of a foreign read
+
+**How it showed.** A redo set a sequence back, so three numbers were drawn twice. Another read a foreign view again, which booked a second truck.
+
+**Found by.** An outside tester of the proxy.
+
+**Cause.** `setval` was listed as harmless, and foreign tables were not listed at all.
+
+**Fix.** Both count as acting outside. So do the views, parents and tables with policies through which a foreign table is read, and functions that name any of those.
+
+**Test.** `ProxyRebuilds.NeitherASetvalNorAForeignReadIsRedone`.
+
+**Cost.** Such a transaction waits for one more commit of the log, and a crash gives it 40001. So does all dynamic SQL in a database with foreign tables. A `setval` that is wholly in data is still unseen for a role with no other rights.
+
+**Failed attempts.** None.
