@@ -95,10 +95,25 @@ NodeId best_survivor(const Survey& survey, std::uint64_t number) {
   }
   return std::ranges::max_element(replicas, {},
                                   [](const auto& replica) {
-                                    return std::pair(replica.second.head_ballot(),
-                                                     replica.second.head_index());
+                                    const store::ShardStatus& log = replica.second;
+                                    return std::tuple(log.head_index() > 0 && !log.is_partial(),
+                                                      log.head_ballot(), log.head_index());
                                   })
       ->first;
+}
+
+std::string describe_survivor(const Survey& survey, std::uint64_t number, NodeId node) {
+  const auto& replicas = survey.shards[number].replicas;
+  const bool is_of_volumes = survey.is_volume_shard(number);
+  if (replicas.empty() || replicas.at(node).head_index() == 0) {
+    return is_of_volumes ? "nothing: its servers' positions are lost"
+                         : "nothing: its processes and journals are lost";
+  }
+  if (replicas.at(node).is_partial()) {
+    return fmt::format("an unfinished copy on {}: {} may be lost altogether", name_of(node),
+                       is_of_volumes ? "its servers' positions" : "processes and journals");
+  }
+  return fmt::format("{}, at entry {}", name_of(node), replicas.at(node).head_index());
 }
 
 void print_loss(const Survey& survey, const std::vector<std::uint64_t>& shards) {
@@ -106,13 +121,8 @@ void print_loss(const Survey& survey, const std::vector<std::uint64_t>& shards) 
   for (const std::uint64_t number : shards) {
     const ShardView& shard = survey.shards[number];
     const NodeId best = best_survivor(survey, number);
-    const std::uint64_t head = shard.replicas.empty() ? 0 : shard.replicas.at(best).head_index();
     const auto others = coordinator::without(store::participants(shard.config()), best);
-    rows.push_back({std::to_string(number),
-                    head == 0 ? (number < survey.recorded_count
-                                     ? "nothing: its processes and journals are lost"
-                                     : "nothing: its servers' positions are lost")
-                              : fmt::format("{}, at entry {}", name_of(best), head),
+    rows.push_back({std::to_string(number), describe_survivor(survey, number, best),
                     others.empty() ? "any" : site::list_nodes(others)});
   }
   print_table(rows);

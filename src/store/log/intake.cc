@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t window_bytes = 2 << 20;
 /// Even urgent blobs are sought a few at a time. A node that has just started takes them for urgent
 /// until it has heard a quorum.
-constexpr std::size_t sought_max = 16;
+constexpr std::ptrdiff_t sought_max = 16;
 constexpr Ticks blob_wait_ticks = ticks(1s);
 
 }  // namespace
@@ -24,10 +24,8 @@ void Intake::start(NodeId source) {
 }
 
 void Intake::stop() {
-  for (const Arrival& arrival : queue_) {
-    for (const BlobId id : arrival.entry.blobs()) blob_store_.release(id);
-  }
-  queue_.clear();
+  while (!queue_.empty()) drop_first();
+  trims_.clear();
   unsought_.clear();
   sought_.clear();
   feed_ended_ = false;
@@ -73,21 +71,55 @@ bool Intake::may_replace_ours(Ballot leading, Position head) const {
   return leading == Ballot{} ? head > log_.head() : leading == log_.promise();
 }
 
-bool Intake::follow_base(const SliceHeader& slice) {
-  ShardConfig config;
-  if (!config.ParseFromString(std::string(*slice.base_config)) || !check_shape(config) ||
-      config.shard() != log_.shard().value() || slice.base > slice.head) {
+bool Intake::note_trim(const SliceHeader& slice) {
+  Trim trim{slice.base, slice.replaced_by, slice.erasure};
+  if (!trim.config.ParseFromString(std::string(*slice.base_config)) || !check_shape(trim.config) ||
+      trim.config.shard() != log_.shard().value() || slice.base > slice.head) {
     return false;
   }
-  log_.rebase(slice.base, std::move(config));
-  log_.erase_through(slice.erasure);
+  // What is queued up to the trim may have lost its blobs.
+  if (!log_.holds(trim.base) && !has_staged(trim.base.index)) {
+    while (!queue_.empty() && queue_.front().previous.index < trim.base.index) drop_first();
+    trims_.clear();
+  }
+  trims_.push_back(std::move(trim));
+  follow_trims();
   return true;
+}
+
+void Intake::follow_trims() {
+  for (; !trims_.empty(); trims_.pop_front()) {
+    auto& [base, replaced_by, erasure, config] = trims_.front();
+    const bool keeps_ours = log_.head().index > 0 && base.index > log_.base().index &&
+                            !log_.is_partial() && !is_short_of_room_;
+    const bool is_replaced = replaced_by <= base.index || log_.holds({base.ballot, replaced_by}) ||
+                             has_staged(replaced_by);
+    if (keeps_ours && !is_replaced) return;
+    log_.rebase(base, replaced_by, std::move(config));
+    log_.erase_through(erasure);
+    while (staged_ > 0 && take_first() == Outcome::taken) {
+    }
+  }
+}
+
+bool Intake::is_staging() const { return !trims_.empty() && !log_.holds(trims_.front().base); }
+
+bool Intake::has_staged(std::uint64_t index) const {
+  return staged_ > 0 && queue_[staged_ - 1].position().index >= index;
+}
+
+Nodes Intake::holders() const {
+  if (!is_staging()) return log_.participants();
+  for (std::size_t at = staged_; at-- > 0;) {
+    if (queue_[at].entry.is_config()) return participants(queue_[at].entry.config());
+  }
+  return participants(trims_.front().config);
 }
 
 void Intake::on_slice(NodeId from, Slice& slice) {
   if (from != source_ || slice.ticket != ticket_) return;
   INVARIANT(slice.leading <= log_.promise() && slice.head.ballot <= log_.promise());
-  if (slice.base_config && !follow_base(slice)) return stop();
+  if (slice.base_config && !note_trim(slice)) return stop();
   feed_ended_ = slice.is_last;
   if (slice.leading != Ballot{}) committed_ = slice.committed;
   log_.await(slice.awaited);
@@ -98,13 +130,14 @@ void Intake::on_slice(NodeId from, Slice& slice) {
     if (queue_.empty() && !is_paused_ && previous == log_.head() && !entry.is_config() &&
         may_replace_ours(slice.leading, slice.head) && log_.has_blobs_of(entry)) {
       taken_bytes_ += entry.weight();
-      has_taken_ = true;
+      has_progressed_ = true;
       log_.put(position.index, std::move(entry));
     } else {
       queue(from, {std::move(entry), previous, slice.leading, slice.head});
     }
     previous = position;
   }
+  follow_trims();
 }
 
 void Intake::queue(NodeId from, Arrival arrival) {
@@ -121,17 +154,22 @@ void Intake::queue(NodeId from, Arrival arrival) {
 }
 
 void Intake::seek_blobs(bool urgent) {
+  if (std::erase_if(sought_, [&](BlobId id) { return blob_store_.has(id); }) > 0) {
+    has_progressed_ = true;
+    waited_ = 0;
+  }
   if (unsought_.empty()) return;
   std::erase_if(sought_, [&](BlobId id) {
-    return !blob_store_.misses(id) || blob_store_.has_denied(id, *source_);
+    return !blob_store_.retains(id) || blob_store_.has_denied(id, *source_);
   });
-  Nodes sources = log_.participants();
+  auto awaited = std::ranges::count_if(sought_, [&](BlobId id) { return blob_store_.misses(id); });
+  Nodes sources = holders();
   sources.insert(sources.begin(), *source_);
   const bool is_newcomer = !is_voter(log_.config(), self_);
   for (; !unsought_.empty(); unsought_.pop_front()) {
     const BlobId id = unsought_.front();
     if (blob_store_.misses(id)) {
-      if (sought_.size() >= sought_max || !(urgent || pace_.admit(id, is_newcomer))) {
+      if (awaited++ >= sought_max || !(urgent || pace_.admit(id, is_newcomer))) {
         return blob_store_.keep_released();
       }
       sought_.push_back(id);
@@ -147,49 +185,72 @@ bool Intake::can_do_without(BlobId id, std::uint64_t index) const {
     return node == self_ || blob_store_.has_denied(id, node);
   };
   // An entry that is not committed may yet be given up, so it must bring no new loss.
-  return (index <= committed_ && std::ranges::all_of(log_.participants(), lacks_it)) ||
-         log_.names(id);
+  return (index <= committed_ && std::ranges::all_of(holders(), lacks_it)) || log_.names(id);
 }
 
-Intake::Outcome Intake::take(Arrival& arrival) {
-  const Position position{arrival.entry.ballot(), arrival.previous.index + 1};
-  const std::vector<BlobId> blobs = arrival.entry.blobs();
-  const std::size_t weight = arrival.entry.weight();
+bool Intake::has_blobs_of(const Arrival& arrival) const {
+  return std::ranges::all_of(arrival.entry.blobs(), [&](BlobId id) {
+    return blob_store_.has(id) || can_do_without(id, arrival.position().index);
+  });
+}
+
+Intake::Outcome Intake::stage_next() {
+  if (staged_ == queue_.size()) return Outcome::waiting;
+  const Arrival& arrival = queue_[staged_];
+  if (!may_replace_ours(arrival.leading, arrival.head)) return Outcome::refused;
+  if (is_paused_ || !has_blobs_of(arrival)) return Outcome::waiting;
+  has_progressed_ |= arrival.position() > furthest_staged_;
+  furthest_staged_ = std::max(furthest_staged_, arrival.position());
+  taken_bytes_ += arrival.entry.weight();
+  ++staged_;
+  return Outcome::taken;
+}
+
+Intake::Outcome Intake::take_first() {
+  const Arrival& arrival = queue_.front();
+  const Position position = arrival.position();
   if (position.index > log_.base().index && !log_.holds(position)) {
     if (!may_replace_ours(arrival.leading, arrival.head) || !log_.holds(arrival.previous)) {
       return Outcome::refused;
     }
-    const auto is_settled = [&](BlobId id) {
-      return blob_store_.has(id) || can_do_without(id, position.index);
-    };
-    if (is_paused_ || !std::ranges::all_of(blobs, is_settled)) return Outcome::waiting;
-    log_.put(position.index, std::move(arrival.entry));
+    if (is_paused_ || !has_blobs_of(arrival)) return Outcome::waiting;
+    log_.put(position.index, arrival.entry);
   }
-  for (const BlobId id : blobs) blob_store_.release(id);
-  taken_bytes_ += weight;
+  drop_first();
+  has_progressed_ = true;
   return Outcome::taken;
+}
+
+void Intake::drop_first() {
+  const Entry& entry = queue_.front().entry;
+  for (const BlobId id : entry.blobs()) blob_store_.release(id);
+  if (staged_ > 0) {
+    --staged_;
+  } else {
+    taken_bytes_ += entry.weight();
+  }
+  queue_.pop_front();
 }
 
 bool Intake::step(bool urgent) {
   Outcome outcome = Outcome::taken;
-  for (; !queue_.empty(); queue_.pop_front()) {
-    outcome = take(queue_.front());
+  for (follow_trims(); !queue_.empty(); follow_trims()) {
+    outcome = is_staging() ? stage_next() : take_first();
     if (outcome != Outcome::taken) break;
-    has_taken_ = true;
     waited_ = 0;
   }
   if (outcome == Outcome::refused || (queue_.empty() && feed_ended_)) stop();
   seek_blobs(urgent);
-  if (urgent && outcome == Outcome::waiting && !is_paused_) {
+  if (urgent && outcome == Outcome::waiting && !is_paused_ && staged_ < queue_.size()) {
     pace_.give_way();
-    blob_store_.await(queue_.front().entry.blobs());
+    blob_store_.await(queue_[staged_].entry.blobs());
   }
   // A slow disk holds the credit back, so memory stays bounded here too.
   if (taken_bytes_ >= window_bytes / 4 && log_.unwritten_bytes() < window_bytes) {
     send_fetch(std::exchange(taken_bytes_, 0), std::nullopt);
   }
   INVARIANT(source_ || queue_.empty());
-  return std::exchange(has_taken_, false);
+  return std::exchange(has_progressed_, false);
 }
 
 void Intake::tick() {

@@ -16,6 +16,10 @@ namespace perdure::store {
 /// Our entries give way only where they conflict with the log of the ballot that we have promised,
 /// or with a better log. Either holds every entry that we were ever counted for. An entry is taken
 /// only once its blobs are stored, but for those that waiting would not bring.
+///
+/// A trim is followed only once the entries that replace the dropped ones are here. If our log ends
+/// before the trim, those are *staged* meanwhile: they wait in memory, with their blobs stored. So
+/// our log stays a state that the shard once had, in case it becomes the last.
 class Intake {
  public:
   Intake(NodeId self, Log& log, BlobStore& blob_store, Mesh& mesh, RefillPace& pace)
@@ -40,12 +44,14 @@ class Intake {
   /// Our promise must already be as high as any ballot in the slice. Records that follow our
   /// head are taken at once, if their blobs are here.
   void on_slice(NodeId from, Slice& slice);
-  /// Takes what it can, and returns whether anything was taken since the last step. It stops at the
-  /// end of the feed, and at an entry that it may not take. Unless it is `urgent`, it fetches blobs
-  /// at the node's pace.
+  /// Takes what it can, and returns whether it has got an entry or a blob since the last step. It
+  /// stops at the end of the feed, and at an entry that it may not take. Unless it is `urgent`, it
+  /// fetches blobs at the node's pace.
   bool step(bool urgent);
   /// While it is paused, it follows only the trims.
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
+  /// With no room for both logs, it follows each trim at once.
+  void set_short_of_room(bool is_short) { is_short_of_room_ = is_short; }
   void tick();
 
  private:
@@ -58,14 +64,32 @@ class Intake {
     /// The sender's ballot, if it led, and its head.
     Ballot leading;
     Position head;
+
+    [[nodiscard]] Position position() const { return {entry.ballot(), previous.index + 1}; }
+  };
+
+  /// One of the source's. The fields are as in SavedLog.
+  struct Trim {
+    Position base;
+    std::uint64_t replaced_by = 0;
+    std::uint64_t erasure = 0;
+    ShardConfig config;
   };
 
   [[nodiscard]] bool may_replace_ours(Ballot leading, Position head) const;
-  [[nodiscard]] bool follow_base(const SliceHeader& slice);
+  [[nodiscard]] bool note_trim(const SliceHeader& slice);
+  void follow_trims();
+  [[nodiscard]] bool is_staging() const;
+  [[nodiscard]] bool has_staged(std::uint64_t index) const;
+  /// Who may have the queue's blobs.
+  [[nodiscard]] Nodes holders() const;
   void queue(NodeId from, Arrival arrival);
   void seek_blobs(bool urgent);
   [[nodiscard]] bool can_do_without(BlobId id, std::uint64_t index) const;
-  Outcome take(Arrival& arrival);
+  [[nodiscard]] bool has_blobs_of(const Arrival& arrival) const;
+  Outcome stage_next();
+  Outcome take_first();
+  void drop_first();
   void send_fetch(std::size_t credit_bytes, std::optional<Position> head);
 
   Log& log_;
@@ -76,12 +100,18 @@ class Intake {
   std::size_t taken_bytes_ = 0;
   /// How much of its log the source has committed, if it leads.
   std::uint64_t committed_ = 0;
-  bool has_taken_ = false;
+  bool has_progressed_ = false;
   /// The source has sent its last slice.
   bool feed_ended_ = false;
   bool is_paused_ = false;
-  /// The source's credit bounds it.
+  bool is_short_of_room_ = false;
+  /// The source's credit bounds all but the first `staged_`, which the source's log does.
   std::deque<Arrival> queue_;
+  std::size_t staged_ = 0;
+  /// Staging an entry again, after a new start, is no progress.
+  Position furthest_staged_;
+  /// Those that are yet to be followed, in order.
+  std::deque<Trim> trims_;
 
   NodeId self_;
   BlobStore& blob_store_;

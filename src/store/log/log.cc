@@ -114,7 +114,7 @@ void Log::put(std::uint64_t index, Entry entry) {
   on_config_changed();
 }
 
-void Log::rebase(Position base, ShardConfig config_at_base) {
+void Log::rebase(Position base, std::uint64_t replaced_by, ShardConfig config_at_base) {
   if (base.index <= state_.base.index && head().index > 0) return;
   INVARIANT(base.ballot <= promise() && config_at_base.shard() == shard_.value());
   if (!holds(base)) {
@@ -127,6 +127,7 @@ void Log::rebase(Position base, ShardConfig config_at_base) {
     state_.entries.pop_front();
   }
   state_.base = base;
+  state_.replaced_by = replaced_by;
   state_.config = std::move(config_at_base);
   configs_.erase(configs_.begin(), configs_.upper_bound(base.index));
   find_head();
@@ -170,7 +171,7 @@ void Log::empty(ShardConfig config) {
   cut_from(base().index + 1);
   state_.config = std::move(config);
   state_.base = {};
-  state_.erasure = 0;
+  state_.replaced_by = state_.erasure = 0;
   find_head();
   INVARIANT(bytes_ == 0);
   first_unwritten_ = 1;
@@ -215,6 +216,7 @@ void Log::begin_era(std::uint64_t era, Entry config) {
   INVARIANT(era > state_.era && config.is_config());
   state_.era = era;
   state_.removed = false;
+  state_.replaced_by = std::min(replaced_by(), head_.index);
   put(head().index + 1, std::move(config));
 }
 
@@ -300,6 +302,7 @@ std::string Log::encode_state() const {
   change.set_is_only_learned(state_.is_only_learned);
   change.set_is_hot_copy(state_.is_hot_copy);
   change.set_erasure(erasure());
+  change.set_replaced_by(replaced_by());
   change.set_is_erased(state_.is_erased);
   base().copy_to(change.mutable_base());
   if (floor().index > 0) floor().copy_to(change.mutable_floor());

@@ -38,6 +38,9 @@ struct SavedLog {
   bool is_hot_copy = false;
   /// The last entry that was dropped. It was committed by the ballot that wrote it.
   Position base;
+  /// The entries through this one, of the same ballot, make the dropped ones needless. A log that
+  /// ends before it is no earlier state of the shard, but a part of one. 0 if it is not known.
+  std::uint64_t replaced_by = 0;
   /// How far members alone had committed when this replica, as a spare, last dropped its log.
   Position floor;
   /// The dropped entries through this one are to leave no trace on any replica.
@@ -91,6 +94,8 @@ class Log {
   [[nodiscard]] bool is_only_learned() const { return state_.is_only_learned; }
   [[nodiscard]] bool is_hot_copy() const { return state_.is_hot_copy; }
   [[nodiscard]] Position base() const { return state_.base; }
+  [[nodiscard]] std::uint64_t replaced_by() const { return state_.replaced_by; }
+  [[nodiscard]] bool is_partial() const { return head_.index < replaced_by(); }
   [[nodiscard]] Position head() const { return head_; }
   [[nodiscard]] Position floor() const { return state_.floor; }
   /// From the base through the head.
@@ -111,7 +116,7 @@ class Log {
   /// Replaces the entries from `index` on, which is at most one past the head.
   void put(std::uint64_t index, Entry entry);
   /// Drops the entries through `base`, and all of them if the log does not hold it.
-  void rebase(Position base, ShardConfig config_at_base);
+  void rebase(Position base, std::uint64_t replaced_by, ShardConfig config_at_base);
   /// Empties the payloads in memory, if the log holds what makes them needless.
   void forget(const wire::Forget& forget);
   /// Raises the erasure, which is never beyond the base.

@@ -77,6 +77,7 @@ void SliceHeader::append_to(std::string& message) const {
   writer.add_bytes(wire::Slice::kBaseConfigFieldNumber, base_config->data(), base_config->size());
   write_position(writer, wire::Slice::kBaseFieldNumber, base);
   writer.add_uint64(wire::Slice::kErasureFieldNumber, erasure);
+  writer.add_uint64(wire::Slice::kReplacedByFieldNumber, replaced_by);
 }
 
 Result<> Slice::parse(std::string_view message) {
@@ -114,6 +115,9 @@ Result<> Slice::parse(std::string_view message) {
         break;
       case number_field(wire::Slice::kErasureFieldNumber):
         erasure = reader.get_uint64();
+        break;
+      case number_field(wire::Slice::kReplacedByFieldNumber):
+        replaced_by = reader.get_uint64();
         break;
       case bytes_field(wire::Slice::kEntriesFieldNumber):
         entries.push_back(TRY(Entry::read(reader.get_message())));

@@ -29,10 +29,11 @@ struct SliceHeader {
   std::uint64_t committed = 0;
   std::uint64_t awaited = 0;
   bool is_last = false;
-  /// An encoded ShardConfig. The other two count only with it.
+  /// An encoded ShardConfig. The other three count only with it.
   std::optional<std::string_view> base_config;
   Position base;
   std::uint64_t erasure = 0;
+  std::uint64_t replaced_by = 0;
 
   void append_to(std::string& message) const;
 };

@@ -41,8 +41,8 @@ class Proof {
   void on_released(const Log& log) { released_config_ = log.config_changes(); }
   /// An operator says that the disk is not old, so it needs no answers.
   void vouch() { is_vouched_for_ = true; }
-  /// The log has taken entries.
-  void on_progress() { idle_ticks_ = 0; }
+  /// Entries or their blobs have come.
+  void on_progress() { idle_ticks_ = starved_ticks_ = 0; }
   /// Marks the log as whole once the proof holds, and is proven once that is synced.
   void step(Log& log, const Roster& roster);
   void tick(const Log& log);
@@ -76,9 +76,9 @@ class Proof {
   NodeId self_;
   std::uint64_t removed_at_;
   std::map<NodeId, Answer> answers_;
-  /// Since the log last took an entry.
+  /// Since the last progress.
   Ticks idle_ticks_ = 0;
-  /// For how long there have been enough answers, and the head has stayed at `last_head_`.
+  /// For how long there have been enough answers, no progress, and a head at `last_head_`.
   Ticks starved_ticks_ = 0;
   Position last_head_;
 };

@@ -54,6 +54,7 @@ ShardStatus status_of(const Replica& replica, const ReplicaContext& context) {
   status.set_era(log.era());
   status.set_head_ballot(log.head().ballot.value());
   status.set_head_index(log.head().index);
+  status.set_is_partial(log.is_partial());
   status.set_lacks_quorum(lacks_quorum(replica));
   if (!replica.owned()) return status;
   const Election& election = replica.election();

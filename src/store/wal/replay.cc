@@ -20,6 +20,7 @@ void take_state(const disk::Change& change, SavedLog& log) {
   log.promise = Ballot{change.promise()};
   log.whole = change.whole();
   log.base = Position::from(change.base());
+  log.replaced_by = change.replaced_by();
   log.floor = Position::from(change.floor());
   log.era = change.era();
   log.removed = change.removed();
