@@ -113,6 +113,7 @@ Result<bool> try_to_record(const Options& options, const site::Context& context,
   if (options.undo) {
     retired.erase(leaver);
   } else if (retired.insert(leaver).second) {
+    TRY(site::check_nodes_are_listed(survey, context.site));
     TRY(check_retirement(options, leaver, survey, Terrain(context.site.node_places(), retired)));
     if (!options.yes) TRY(check_heirs_match({leaver}, context));
   }

@@ -202,8 +202,10 @@ Result<int> vouch(const Options& options) {
   Shards nodes(context);
   const Survey earlier = TRY(nodes.survey());
   TRY(choose_shards(options, earlier, earlier));
+  nodes.seek_missing(earlier);
   context.run_for(second_look);
   const Survey survey = TRY(nodes.survey());
+  TRY(nodes.check_is_complete(survey));
   const std::vector<std::uint64_t> stuck = TRY(choose_shards(options, earlier, survey));
 
   std::vector<std::uint64_t> shards;
@@ -252,8 +254,10 @@ Result<int> accept_loss(const Options& options) {
   };
   const Survey earlier = TRY(look());
   TRY(choose_shards(options, earlier, earlier));
+  nodes.seek_missing(earlier);
   context.run_for(second_look);
   const Survey survey = TRY(look());
+  TRY(nodes.check_is_complete(survey));
   const std::vector<std::uint64_t> shards = TRY(choose_shards(options, earlier, survey));
   print_loss(survey, shards);
   if (!options.yes) {

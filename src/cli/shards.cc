@@ -1,5 +1,7 @@
 #include "cli/shards.h"
 
+#include <ranges>
+
 #include "cli/command.h"
 #include "cli/wait_notice.h"
 
@@ -9,6 +11,8 @@ namespace {
 using Replies = coordinator::NodeAdmin::Replies;
 
 constexpr Duration patience = 3s;
+/// Each then keeps a link to every node that it has sought.
+constexpr std::size_t seekers_max = 3;
 
 }  // namespace
 
@@ -22,6 +26,28 @@ Result<coordinator::Survey> Shards::survey() {
     return std::unexpected(coordinator::wrong_shard_count(survey.recorded_count, count));
   }
   return survey;
+}
+
+void Shards::seek_missing(const coordinator::Survey& survey) {
+  store::AdminRequest request;
+  for (const NodeId node : survey.answered) request.mutable_seek_all_but()->add_nodes(node.value());
+  coordinator::NodeAdmin::Requests requests;
+  for (const NodeId node : survey.answered | std::views::take(seekers_max))
+    requests[node] = request;
+  ask(requests);
+}
+
+Result<> Shards::check_is_complete(const coordinator::Survey& survey) const {
+  if (survey.unreached.empty()) return {};
+  const auto [node, witness] = *survey.unreached.begin();
+  return fail(
+      ESTALE,
+      "node-{} runs, as node-{} is in touch with it, but {} {}. If that file is out of date, "
+      "copy the site.toml of a coordinator's machine over it",
+      node.value(), witness.value(),
+      survey.silent.contains(node) ? "this machine does not reach it at its address in"
+                                   : "it is not in",
+      context_.site.file.string());
 }
 
 Replies Shards::ask(const coordinator::NodeAdmin::Requests& requests) {

@@ -14,6 +14,11 @@ class Shards {
 
   /// Fails if no node answers, or if site.toml has another count of shards than the nodes.
   Result<coordinator::Survey> survey();
+  /// Has some nodes seek those that did not answer, so that a later survey shows any that run.
+  void seek_missing(const coordinator::Survey& survey);
+  /// Fails if a node runs that this machine does not reach, or that its site.toml lacks. The survey
+  /// is then no ground for calling a replica lost.
+  [[nodiscard]] Result<> check_is_complete(const coordinator::Survey& survey) const;
   /// Reaches only nodes that answered the last survey, and have not restarted since.
   coordinator::NodeAdmin::Replies ask(const coordinator::NodeAdmin::Requests& requests);
   /// Says if the nodes of the last survey had taken `exclusions`. If not, it reads that again,

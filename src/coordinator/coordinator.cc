@@ -299,6 +299,7 @@ void Coordinator::tend(const Survey& survey, const Replies& replies, StoredPlan 
         fmt::format("node-{} holds another site's store; give it its own folder, or an empty one",
                     survey.strangers.begin()->value());
   }
+  survey.announce_eras(roll.addresses, advice.requests);
   survey.announce_site(stored.plan.site_id(), advice.requests);
   survey.announce_exclusions(exclusions_, advice.requests);
   stored.set_quarantined(advice.quarantined);

@@ -84,6 +84,7 @@ Survey::Survey(const NodeAdmin::Replies& replies, std::size_t shard_count)
     if (exclusions_of[node].version > exclusions.version) exclusions = exclusions_of[node];
     if (reply->is_saving_exclusions()) ++saving_exclusions;
     recovering = recovering || reply->recovering();
+    for (const std::uint64_t peer : reply->peers()) unreached.try_emplace(NodeId{peer}, node);
     sizes[node] = reply->size();
     delays[node] = reply->delays();
     for (const store::ShardStatus& status : reply->shards()) {
@@ -109,9 +110,27 @@ Survey::Survey(const NodeAdmin::Replies& replies, std::size_t shard_count)
       if (node == witness || !answered.contains(node)) drained.insert(node);
     }
   }
+  for (const NodeId node : answered) unreached.erase(node);
   for (ShardView& view : shards) {
-    std::erase_if(view.replicas,
-                  [&](const auto& entry) { return entry.second.era() < view.status.era(); });
+    for (const auto& [node, status] : view.replicas) {
+      if (status.era() < view.status.era()) view.given_up.push_back(node);
+    }
+    for (const NodeId node : view.given_up) view.replicas.erase(node);
+  }
+}
+
+void Survey::announce_eras(const std::map<NodeId, io::Address>& addresses,
+                           NodeAdmin::Requests& requests) const {
+  for (const ShardView& shard : shards) {
+    for (const NodeId node : shard.given_up) {
+      for (const auto& [teller, status] : shard.replicas) {
+        store::AdminRequest& request = requests[teller];
+        (*request.mutable_addresses())[node.value()] = addresses.at(node).text();
+        store::VoidReplica& old = *request.add_tell_of_era();
+        old.set_shard(shard.config().shard());
+        old.set_node(node.value());
+      }
+    }
   }
 }
 

@@ -17,6 +17,8 @@ struct ShardView {
   store::ShardStatus status;
   /// Tombstones and replicas of an earlier era are left out.
   std::map<NodeId, store::ShardStatus> replicas;
+  /// The nodes that have one of an earlier era.
+  std::vector<NodeId> given_up;
   /// By node, the version of the members that its tombstone names.
   std::map<NodeId, std::uint64_t> tombstones;
   /// It has had a ballot, so it may hold data.
@@ -55,6 +57,11 @@ struct Survey {
   /// Whether every node that answered goes by it, and most have it on their disks.
   [[nodiscard]] bool has_taken(const store::Exclusions& wanted) const;
 
+  /// Adds to `requests` what makes the replicas that were given up hear of it. They may form a
+  /// quorum that no member of the new era knows of.
+  void announce_eras(const std::map<NodeId, io::Address>& addresses,
+                     NodeAdmin::Requests& requests) const;
+
   /// Adds to `requests` the next step towards a sealed mark on every node. A site that has no
   /// ID gets `planned_id`.
   void announce_site(std::uint64_t planned_id, NodeAdmin::Requests& requests) const;
@@ -67,6 +74,8 @@ struct Survey {
   std::vector<ShardView> shards;
   std::set<NodeId> answered;
   std::set<NodeId> silent;
+  /// Nodes that run but were not heard, each with one that answered and is in touch with it.
+  std::map<NodeId, NodeId> unreached;
   /// Those that answered, but cannot write to a disk that is not full.
   std::set<NodeId> failing;
   std::map<NodeId, store::Resources> sizes;

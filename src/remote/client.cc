@@ -15,6 +15,8 @@ namespace {
 constexpr Duration search_pause = 25ms;
 /// How long a survey waits for nodes that have gone quiet.
 constexpr Duration round_max = 2s;
+/// The first to claim a shard may be a replica that was given up, and has yet to hear of it.
+constexpr Duration rival_patience = 100ms;
 
 /// A node drops a connection on which it gets text that is not UTF-8, such as a server's name.
 bool is_readable(const Request& request) {
@@ -139,8 +141,9 @@ void Client::send(Pending pending, const Owner& owner) {
 void Client::find_owners(Duration delay) {
   if (search_) return;
   if (!searching_since_) searching_since_ = loop_.now();
-  search_ = loop_.after(
-      delay, [this] { survey({}, [this](const Census& census) { on_owners(census); }); });
+  search_ = loop_.after(delay, [this] {
+    begin_round({}, rival_patience, [this](const Census& census) { on_owners(census); });
+  });
 }
 
 void Client::on_owners(const Census& census) {
@@ -165,16 +168,25 @@ void Client::on_owners(const Census& census) {
 }
 
 void Client::survey(const Request::Survey& survey, std::function<void(Census)> done) {
+  begin_round(survey, {}, std::move(done));
+}
+
+void Client::begin_round(const Request::Survey& survey, Duration grace,
+                         std::function<void(Census)> done) {
   const auto round = std::make_shared<Round>(Round{.done = std::move(done)});
   limit(*round);
   Request request;
   *request.mutable_survey() = survey;
   for (auto& [node, peer] : peers_) {
-    peer.ask(request, [this, round, node](Result<Reply> reply) {
+    peer.ask(request, [this, round, node, grace](Result<Reply> reply) {
       if (!round->done) return;
       if (reply && reply->shard_count() > 0) shard_count_ = reply->shard_count();
+      const bool were_all_claimed = round->claims.size() == shard_count_;
       round->take(node, std::move(reply));
-      if (round->heard == peers_.size() || round->claims.size() == shard_count_) finish(*round);
+      if (round->heard == peers_.size()) return finish(*round);
+      if (were_all_claimed || round->claims.size() != shard_count_) return;
+      if (grace == Duration{}) return finish(*round);
+      round->timer = loop_.after(grace, [this, &round = *round] { finish(round); });
     });
   }
 }

@@ -75,6 +75,8 @@ class Client {
   void route(Pending pending);
   void send(Pending pending, const Owner& owner);
   void find_owners(Duration delay);
+  /// Once every shard is claimed, it waits for the other nodes for at most `grace`.
+  void begin_round(const Request::Survey& survey, Duration grace, std::function<void(Census)> done);
   void on_owners(const Census& census);
   void limit(Round& round);
   void finish(Round& round);

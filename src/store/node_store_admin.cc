@@ -55,6 +55,13 @@ Result<> NodeStore::carry_out(const AdminRequest& request, PendingReply& pending
   for (const ShardConfig& config : request.propose()) note(propose(config));
   for (const HandOver& wish : request.hand_over()) note(hand_over(wish));
   for (const ShardConfig& config : request.accept_loss()) note(accept_loss(config));
+  for (const VoidReplica& old : request.tell_of_era()) {
+    if (const auto replica = find_replica(old.shard())) (*replica)->approach(NodeId{old.node()});
+  }
+  if (!request.has_seek_all_but()) return {};
+  for (const NodeId node : mesh_.other_nodes()) {
+    if (std::ranges::count(request.seek_all_but().nodes(), node.value()) == 0) mesh_.meet(node);
+  }
   return {};
 }
 
@@ -164,6 +171,9 @@ void NodeStore::describe_node(AdminReply& reply) const {
   *reply.mutable_delays() = delay_meter_.delays();
   reply.set_recovering(context_.owner.is_recovering());
   exclusions_.describe(reply);
+  for (const NodeId node : mesh_.other_nodes()) {
+    if (mesh_.connected(node)) reply.add_peers(node.value());
+  }
   std::set<std::uint64_t> unknown;
   for (ShardStatus& shard : status()) {
     for (const NodeId node : named_nodes(shard.config())) {

@@ -62,6 +62,48 @@ class Repair : public ::testing::Test {
   std::size_t racks_ = 0;
 };
 
+TEST_F(Repair, AQuorumThatWasGivenUpIsErasedWhenItReturns) {
+  site.emplace(1, SimulatedSite::Shape{.nodes = 8}, 4);
+  const auto view = [&] { return site->survey().shards.at(0); };
+  ASSERT_TRUE(is_in_order_within(5s));
+  ShardConfig alone = view().config();
+  const Nodes lost = coordinator::members_of(alone);
+  for (const NodeId node : lost) cut_power(node.value());
+  const NodeId survivor = *site->survey().answered.begin();
+  alone.clear_members();
+  alone.add_members(survivor.value());
+  AdminRequest request;
+  *request.add_accept_loss() = alone;
+  site->run_for(3s);
+  site->ask(survivor.value(), request);
+  ASSERT_TRUE(site->run_until([&] { return view().config().members_size() == 4; }, 60s, 100ms));
+
+  site->start_stopped_nodes();
+  site->run_for(3s);
+
+  for (const NodeId node : lost) EXPECT_FALSE(site->node(node.value()).owns(ShardId{0}));
+  EXPECT_THAT(view().given_up, IsEmpty());
+  // The two eras' histories differ, as is meant.
+  site->violations.clear();
+}
+
+TEST_F(Repair, ASurveyShowsTheNodesThatRunButWereNotAsked) {
+  site.emplace(1, SimulatedSite::Shape{.nodes = 8}, 4);
+  ASSERT_TRUE(is_in_order_within(5s));
+  cut_power(6);
+  AdminRequest request;
+  request.mutable_seek_all_but();
+  site->ask(7, request);
+  site->run_for(2s);
+  const auto& reply = site->ask(7, {});
+  site->run_for(1s);
+
+  const coordinator::Survey survey({{NodeId{7}, reply.value()}}, 1);
+
+  EXPECT_EQ(survey.unreached.size(), 6);
+  EXPECT_FALSE(survey.unreached.contains(NodeId{6}));
+}
+
 TEST_F(Repair, AHealthySiteIsLeftAlone) {
   for (const auto& [nodes, racks] : {std::pair(5, 5), std::pair(7, 3), std::pair(9, 4)}) {
     make_site(nodes, racks);

@@ -122,6 +122,7 @@ class Drainer {
     }
     // A repeat is checked too, since the machines are stopped next.
     if (are_drained) {
+      TRY(site::check_nodes_are_listed(survey, context_.site));
       TRY(check_shards_outlast(drain, survey));
       TRY(check_etcd_outlasts(drain, context_));
       if (!is_forced_) TRY(check_heirs_match(nodes_, context_));

@@ -65,6 +65,8 @@ class Replica {
   [[nodiscard]] Result<> check_is_steady_owner() const;
 
   void on_new_addresses() { contacts_.meet_members(); }
+  /// Reports to a node that its log does not name.
+  void approach(NodeId node) { contacts_.approach(node); }
   void on_session(NodeId peer, bool restarted);
   void on_silence(NodeId peer) { on_session(peer, true); }
   void on_report(NodeId peer, const wire::Report& message);
