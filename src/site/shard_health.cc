@@ -57,7 +57,8 @@ std::string why_copies_wait(const ShardView& shard, const Survey& survey) {
     return "";
   }
   return fmt::format(
-      "the folders of {} were copied from nodes that had not been stopped, so they may lack "
+      "the folders of {} were copied from nodes that had not been stopped, or that have run on "
+      "since, so they may lack "
       "confirmed work. Put the originals back, use `perdure restore`, or see `perdure shard vouch`",
       list_nodes(copies));
 }

@@ -113,6 +113,7 @@ class NodeStore final : public Store {
   void on_session(NodeId peer, bool restarted);
   void on_overdue(NodeId peer, bool is_overdue);
   void on_silence(NodeId peer);
+  void on_old_disk(NodeId node);
   /// Null unless the report gives this node a part in the shard.
   Replica* learn_of_shard(const wire::Report& report);
   Result<> on_message(NodeId peer, int field, std::string_view message);
@@ -152,6 +153,7 @@ class NodeStore final : public Store {
   KeptExclusions exclusions_;
   ToldAddresses told_addresses_;
   DiskRoom room_;
+  Lineage lineage_;
   Mesh mesh_;
   BlobService blobs_;
   ReplicaContext context_;

@@ -37,9 +37,10 @@ class ReplacedMachine : public Scenario {
       part(site.machine(node).host(), replacement.host());
     }
     ASSERT_TRUE(site.run_until([&] { return site.node(0).owns(shard); }));
+    const std::size_t before = committed();
     site.node(0).append(shard);
     site.run_for(wakes_at + 10s - site.world.clock.now());
-    EXPECT_EQ(committed(), 1);
+    EXPECT_EQ(committed(), before + 1);
     EXPECT_FALSE(site.node(1).owns(shard) || site.node(2).owns(shard));
   }
 
@@ -65,6 +66,19 @@ TEST_F(ReplacedMachine, MakesNoQuorumWithALaggardThatHasForgottenIt) {
 TEST_F(ReplacedMachine, MakesNoQuorumEvenWithItsAddressBack) {
   ASSERT_TRUE(replace_node_1());
   site.move_node(1, site.machine(1).host());
+  wake_beside_a_laggard();
+}
+
+TEST_F(ReplacedMachine, MakesNoQuorumWithALaggardThatRestartsWithItsOldAddress) {
+  ASSERT_TRUE(replace_node_1());
+  ASSERT_TRUE(commits());
+  site.run_for(2s);
+  ASSERT_TRUE(commits());
+  site.run_for(1s);
+  cut_power({2});
+  site.move_node(1, site.machine(1).host());
+  start({2});
+  site.run_for(1s);
   wake_beside_a_laggard();
 }
 

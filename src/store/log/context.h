@@ -21,6 +21,7 @@ struct ReplicaContext {
   CommitTime commit_time;
 
   Mesh& mesh;
+  Lineage& lineage;
   BlobStore& blob_store;
   const DiskRoom& room;
   Owner& owner;

@@ -204,6 +204,11 @@ void Log::give_up_from(std::uint64_t index) {
   disclaim();
 }
 
+void Log::on_old_disk() {
+  state_.is_hot_copy |= std::exchange(state_.whole, false);
+  disclaim();
+}
+
 /// What is on the disk is about to go, so it is claimed no more.
 void Log::disclaim() {
   note_pressing_change();

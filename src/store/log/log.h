@@ -34,7 +34,7 @@ struct SavedLog {
   bool whole = false;
   /// It was learned of from a peer, and has not been whole or emptied since.
   bool is_only_learned = false;
-  /// It was whole until its disk was found to be a hot copy, and has not been emptied since.
+  /// It was whole until its disk was found to be old or a hot copy, and has not been emptied since.
   bool is_hot_copy = false;
   /// The last entry that was dropped. It was committed by the ballot that wrote it.
   Position base;
@@ -132,6 +132,8 @@ class Log {
   void release(Position floor, ShardConfig config_at_floor);
   /// Drops the entries from `index` on. It is then no longer whole.
   void give_up_from(std::uint64_t index);
+  /// Keeps the entries, but is no longer whole.
+  void on_old_disk();
   /// Keeps the entries, and adds one that names the members of the new era.
   void begin_era(std::uint64_t era, Entry config);
 

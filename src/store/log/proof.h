@@ -36,6 +36,7 @@ class Proof {
   [[nodiscard]] bool is_starved() const { return starved_ticks_ >= 2 * stuck_ticks; }
 
   void on_report(const Report& report);
+  void forget_answer(NodeId peer) { answers_.erase(peer); }
   /// The log has been given the members as of its floor. While it keeps them, that counts as its
   /// head, as if it had copied the entries before it dropped them.
   void on_released(const Log& log) { released_config_ = log.config_changes(); }

@@ -69,6 +69,8 @@ class Replica {
   void approach(NodeId node) { contacts_.approach(node); }
   void on_session(NodeId peer, bool restarted);
   void on_silence(NodeId peer) { on_session(peer, true); }
+  /// As in Mesh::Events.
+  void on_old_disk(NodeId node);
   void on_report(NodeId peer, const wire::Report& message);
   void on_no_replica(NodeId peer);
   void on_advance(NodeId peer, Position head);

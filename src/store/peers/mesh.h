@@ -14,6 +14,7 @@
 #include "io/network.h"
 #include "store/identity.h"
 #include "store/open.h"
+#include "store/peers/lineage.h"
 #include "store/timing.h"
 #include "store/wire.pb.h"
 
@@ -33,7 +34,8 @@ enum class Presence { unheard, present, silent };
 /// A machine that was replaced may still run, and dial. So a new boot must also have answered at
 /// the node's address, and one that has had a successor is never believed again.
 ///
-/// There is no session with a store of another site.
+/// There is no session with a store of another site, or with one whose disk is known to be old and
+/// has yet to own up to that. Hellos spread what each node has seen of the others' lineages.
 class Mesh {
  public:
   struct Events {
@@ -41,13 +43,16 @@ class Mesh {
     /// It has become overdue, or has been heard since.
     std::function<void(NodeId peer, bool is_overdue)> on_overdue;
     std::function<void(NodeId peer)> on_silence;
+    /// What that node has said so far came from an old disk. It may be this node, which then has a
+    /// new boot.
+    std::function<void(NodeId node)> on_old_disk;
     std::function<void(NodeId peer, std::uint64_t bytes)> on_room;
     /// For each message in a wire::Packet, with its field's number. A failure ends the session.
     std::function<Result<>(NodeId peer, int field, std::string_view message)> on_message;
   };
 
   Mesh(io::Loop& loop, io::Network& network, io::Port& port, const Options& options,
-       Identity& identity, Events events);
+       Identity& identity, Lineage& lineage, Events events);
 
   /// Keeps in touch with `node` from now on.
   void meet(NodeId node);
@@ -132,6 +137,9 @@ class Mesh {
     /// The last to answer a dial, and those that `boot` has replaced.
     std::uint64_t boot_at_address = 0;
     std::set<std::uint64_t> former_boots;
+    /// From the Hello of its last session, and the last of our stamps that it was sent in that.
+    wire::Lineage lineage;
+    std::uint64_t told_stamp = 0;
     /// The last reason that was logged for refusing a link.
     std::string refusal;
     /// As in wire::Hello.
@@ -146,10 +154,15 @@ class Mesh {
   [[nodiscard]] Peer* in_session(NodeId node) const;
   void dial(Peer& peer);
   void greet(std::unique_ptr<io::Link> link, std::optional<NodeId> dialled);
-  void send_hello(io::Link& link, std::uint64_t session) const;
+  [[nodiscard]] wire::Hello make_hello(std::uint64_t session) const;
   void on_hello(Moment opened, std::string_view message);
   void on_greeting(Moment opened, const wire::Hello& hello);
   [[nodiscard]] Result<> check_greeting(const Peer& peer, const wire::Hello& hello);
+  /// Acts on the stamps that a peer has seen. Returns whether this node's own disk is old.
+  [[nodiscard]] bool find_old_disks(const wire::Hello& witness);
+  /// A stamp of that node which somebody has seen, and which `theirs` lacks.
+  [[nodiscard]] std::optional<std::uint64_t> find_lost_stamp(NodeId node,
+                                                             const wire::Lineage& theirs) const;
   [[nodiscard]] static bool believes(const Peer& peer, std::uint64_t boot);
   static void refuse(Peer& peer, const std::string& reason);
   void proceed(Moment opened);
@@ -171,6 +184,7 @@ class Mesh {
   io::Network& network_;
   const Options& options_;
   Identity& identity_;
+  Lineage& lineage_;
   Events events_;
   std::uint64_t boot_;
   Ticks now_ = 0;

@@ -48,6 +48,15 @@ void WalBatch::add(const Log::Change& change) {
                       {change.entries.begin(), change.entries.end()}});
 }
 
+void WalBatch::add(const wire::Lineage& change) {
+  {
+    protozero::pbf_writer batch(encoded_);
+    const protozero::pbf_writer field(batch, disk::Batch::kLineageFieldNumber);
+    change.AppendToString(&encoded_);
+  }
+  changes_bytes_ = encoded_.size();
+}
+
 std::string_view WalBatch::encode(std::uint64_t oldest_generation) {
   INVARIANT(oldest_needed_ <= number_);
   encoded_.resize(changes_bytes_);

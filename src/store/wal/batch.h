@@ -17,6 +17,7 @@ class WalBatch {
   /// Empties it.
   void begin(std::uint64_t number);
   void add(const Log::Change& change);
+  void add(const wire::Lineage& change);
   void set_oldest_needed(std::uint64_t number) { oldest_needed_ = number; }
 
   [[nodiscard]] std::uint64_t number() const { return number_; }

@@ -154,6 +154,7 @@ Result<std::uint64_t> read_logs(io::Disk& disk, std::span<const WalFile> files, 
     TRY(replay_earlier(disk, files, recovered.last_batch.oldest_needed(), reading, replay));
     TRY(apply_all(files.front(), frames, replay));
     recovered.logs = TRY(replay.finish());
+    recovered.lineage = replay.lineage();
     return files.front().header.generation();
   }
   return 0;

@@ -10,6 +10,7 @@ namespace perdure::store {
 
 struct Recovered {
   std::vector<SavedLog> logs;
+  wire::Lineage lineage;
   WalLayout layout;
   /// It can be read, but its sync may have failed or never have run. So it is written again.
   disk::Batch last_batch;

@@ -2,6 +2,7 @@
 
 #include "base/fields.h"
 #include "store/log/entry_columns.h"
+#include "store/peers/lineage.h"
 #include "store/wal/wal.pb.h"
 
 namespace perdure::store {
@@ -70,6 +71,7 @@ Result<> WalReplay::read_change(std::string_view bytes) {
 
 Result<std::uint64_t> WalReplay::each_change(std::string_view batch, auto visit) {
   std::uint64_t number = 0;
+  lineage_change_ = {};
   const Result<> read = read_fields(batch, [&](protozero::pbf_reader& field) -> Result<> {
     switch (field.tag_and_type()) {
       case number_field(disk::Batch::kNumberFieldNumber):
@@ -78,6 +80,9 @@ Result<std::uint64_t> WalReplay::each_change(std::string_view batch, auto visit)
       case bytes_field(disk::Batch::kChangesFieldNumber):
         TRY(read_change(read_bytes(field)));
         return visit();
+      case bytes_field(disk::Batch::kLineageFieldNumber):
+        lineage_change_ = read_bytes(field);
+        return {};
       default:
         field.skip();
         return {};
@@ -97,7 +102,13 @@ Result<> WalReplay::foresee(std::string_view batch) {
 
 Result<> WalReplay::apply(std::string_view batch, std::uint64_t number) {
   const std::uint64_t found = TRY(each_change(batch, [&] { return apply_change(number); }));
-  return found == number ? Result<>() : nonsense();
+  wire::Lineage change;
+  if (found != number ||
+      !change.ParseFromArray(lineage_change_.data(), std::ssize(lineage_change_))) {
+    return nonsense();
+  }
+  if (!lineage_change_.empty()) Lineage::apply(change, lineage_);
+  return {};
 }
 
 Result<> WalReplay::apply_change(std::uint64_t batch) {

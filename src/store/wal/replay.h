@@ -18,6 +18,7 @@ class WalReplay {
   /// with gaps, which later changes trim away or rewrite.
   Result<> apply(std::string_view batch, std::uint64_t number);
   Result<std::vector<SavedLog>> finish();
+  [[nodiscard]] const wire::Lineage& lineage() const { return lineage_; }
 
  private:
   /// Views into a disk::Change.
@@ -40,13 +41,16 @@ class WalReplay {
     std::string state;
   };
 
-  /// Calls `visit` with `change_` set to each in turn, and gives the batch's number.
+  /// Calls `visit` with `change_` set to each in turn, and gives the batch's number. It also sets
+  /// `lineage_change_`.
   Result<std::uint64_t> each_change(std::string_view batch, auto visit);
   Result<> read_change(std::string_view bytes);
   Result<> apply_change(std::uint64_t batch);
 
   std::map<std::uint64_t, Shard> shards_;
   Change change_;
+  wire::Lineage lineage_;
+  std::string_view lineage_change_;
 };
 
 }  // namespace perdure::store

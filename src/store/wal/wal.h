@@ -6,6 +6,7 @@
 #include "io/loop.h"
 #include "store/log/log.h"
 #include "store/open.h"
+#include "store/peers/lineage.h"
 #include "store/wal/files.h"
 #include "store/wal/scrub.h"
 #include "store/wal/synced_writer.h"
@@ -19,8 +20,8 @@ class Wal {
   using OnSynced = std::function<void(std::span<Log* const> logs)>;
 
   /// Starts by writing `first_batch`. `on_synced` follows each batch, with the logs that it covers.
-  Wal(io::Loop& loop, io::Disk& disk, DiskRoom& room, const Options& options, WalLayout layout,
-      const disk::Batch& first_batch, OnSynced on_synced);
+  Wal(io::Loop& loop, io::Disk& disk, DiskRoom& room, Lineage& lineage, const Options& options,
+      WalLayout layout, const disk::Batch& first_batch, OnSynced on_synced);
 
   ~Wal();
 
@@ -82,6 +83,8 @@ class Wal {
   /// For how long it has lagged, and by about how many bytes.
   Ticks oldest_lag_ticks_ = 0;
   std::uint64_t oldest_lag_bytes_ = 0;
+  /// The last that was made to hold all of the lineage.
+  std::uint64_t lineage_batch_ = 0;
   /// As of the last batch.
   WalWriter::Usage usage_;
   std::optional<Erasing> erasing_;
@@ -92,6 +95,7 @@ class Wal {
   io::Loop& loop_;
   io::Disk& disk_;
   DiskRoom& room_;
+  Lineage& lineage_;
   std::uint64_t file_bytes_;
   OnSynced on_synced_;
   std::vector<Log*> logs_;
