@@ -261,17 +261,36 @@ TEST(StaleSectors, ThatAFrameRepeatsDoNotMakeItsRotLookLikeATear) {
   EXPECT_FALSE(is_unfinished(file, 2, 0, stale));
 }
 
-TEST_F(LoneDamage, IsNotFoundInALargeFrameThatWasTornUnderAnEarlierFormat) {
-  commit_three_records(70'000);
-  cut_power({0});
-  sim::Disk::Image image = disk(0).image();
-  const std::string& record = site.history(shard).committed().rbegin()->second;
+sim::Disk::Image in_earlier_format(sim::Disk::Image image) {
   for (auto& [name, bytes] : image) {
     const auto frame = series_of(name) ? read_frame(bytes, 0, 0) : std::nullopt;
     disk::FileHeader header;
     if (!frame || !header.ParseFromString(std::string(*frame))) continue;
     header.set_format(3);
     bytes.replace(0, sector_bytes, make_frame(header.SerializeAsString(), 0, 0));
+  }
+  return image;
+}
+
+TEST_F(LoneDamage, InASmallLastFrameOfAnEarlierFormatIsRefused) {
+  commit_three_records(3000);
+  cut_power({0});
+  sim::Disk::Image image = in_earlier_format(disk(0).image());
+  const std::string& record = site.history(shard).committed().rbegin()->second;
+  for (auto& [name, bytes] : image) {
+    if (const std::size_t at = bytes.find(record); at != std::string::npos) bytes[at] ^= 1;
+  }
+  disk(0).restore(image);
+
+  start_and_expect_refusal();
+}
+
+TEST_F(LoneDamage, IsNotFoundInALargeFrameThatWasTornUnderAnEarlierFormat) {
+  commit_three_records(70'000);
+  cut_power({0});
+  sim::Disk::Image image = in_earlier_format(disk(0).image());
+  const std::string& record = site.history(shard).committed().rbegin()->second;
+  for (auto& [name, bytes] : image) {
     // That format wrote such a frame over whatever the file had.
     if (const std::size_t at = bytes.find(record); at != std::string::npos) {
       overwrite(bytes, io::round_up(at + 50'000, sector_bytes), sector_bytes, 0);

@@ -20,6 +20,8 @@ namespace {
 /// of its newest file. The second may tear a large frame and leave no blank in it.
 constexpr std::uint32_t unrecorded_wal_format = 2;
 constexpr std::uint32_t old_wal_format = 3;
+/// After each smaller write, that format had at least so much of blanks.
+constexpr std::size_t old_blanks_bytes = 32 << 10;
 
 auto damage(const WalFile& file, std::string_view what) {
   return fail(EIO, "the store's file {} {}", file.name.text(), what);
@@ -60,18 +62,31 @@ Result<> read_header(io::Disk& disk, WalFile& file, NodeId self) {
   return {};
 }
 
+using Frames = std::vector<std::string_view>;
+
+/// Whether the frame at `offset`, which follows `frames`, may have been written over other things
+/// than blanks.
+bool may_outrun_blanks(const WalFile& file, std::string_view bytes, const Frames& frames,
+                       std::uint64_t offset) {
+  const std::size_t last = frame_bytes(guess_payload(bytes, offset).size());
+  // A file's header is written with its first frame.
+  const std::size_t before = frame_bytes(frames.back().size()) + sector_bytes;
+  return file.header.format() == old_wal_format && last > sector_bytes &&
+         std::max(before, last) >= old_blanks_bytes;
+}
+
 /// Whether a crash explains that there is no sound frame at `offset`.
-bool may_end_at(const WalFile& file, std::string_view bytes, std::string_view first_frame,
+bool may_end_at(const WalFile& file, std::string_view bytes, const Frames& frames,
                 std::uint64_t offset) {
+  const std::string_view first_frame = frames.front();
   const std::uint64_t salt = file.header.salt();
   disk::Batch first;
   if (!first.ParseFromArray(first_frame.data(), std::ssize(first_frame))) return false;
   const SectorSums stale(first.stale_sums().data(), first.stale_sums_size());
   return is_end_of_frames(bytes, salt, offset, stale) &&
-         (file.header.format() == old_wal_format || is_unfinished(bytes, salt, offset, stale));
+         (is_unfinished(bytes, salt, offset, stale) ||
+          may_outrun_blanks(file, bytes, frames, offset));
 }
-
-using Frames = std::vector<std::string_view>;
 
 /// The file's batches before `end`, which must all be there, or without `end` all that it has.
 /// They lie in `buffer`.
@@ -87,8 +102,7 @@ Result<Frames> read_frames(io::Disk& disk, const WalFile& file, std::optional<st
     frames.push_back(*payload);
     offset += frame_bytes(payload->size());
   }
-  if (!end && file.is_recorded &&
-      (frames.empty() || !may_end_at(file, bytes, frames.front(), offset))) {
+  if (!end && file.is_recorded && (frames.empty() || !may_end_at(file, bytes, frames, offset))) {
     return damage(file, "is damaged");
   }
   for (; !end && offset < bytes.size(); offset += sector_bytes) {

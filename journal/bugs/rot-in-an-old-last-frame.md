@@ -1,0 +1,20 @@
+# Rot in the last frame of 0.2.0 passed for a torn write
+
+**How it showed.** A one-node site of 0.2.0 crashed, and one bit of its last journal line flipped. The next release started it, and the line
+was replaced by another.
+
+**Found by.** A reading of the code and its stated limits. An outside tester then scripted it.
+
+**Cause.** That format could tear a large frame and leave no blank in it, so every unsound last frame was excused.
+
+**Fix.** It had at least 32 KiB of blanks ahead after every smaller write. So the excuse now holds only for a frame of several sectors that
+is that large, or follows one that is.
+
+**Test.** `LoneDamage.InASmallLastFrameOfAnEarlierFormatIsRefused`.
+
+**Cost.** None.
+
+**Failed attempts.** None.
+
+**Still open.** Those large frames, and the logs of 0.1.0, which have no blanks. Their bytes cannot tell rot from a tear, so no fix is
+possible.
