@@ -37,7 +37,7 @@ Nodes SpareChoice::choose(const ShardView& shard, const Nodes& members) {
     });
     if (candidates.empty()) break;
     all.push_back(std::ranges::min(candidates, {}, [&](NodeId node) {
-      return std::pair(survey_.drained.contains(node), roles_[node]);
+      return std::tuple(survey_.low.contains(node), survey_.drained.contains(node), roles_[node]);
     }));
     ++roles_[all.back()];
   }

@@ -20,6 +20,8 @@ constexpr std::size_t shards_per_repair = 50;
 constexpr std::size_t repairs_per_round_min = 4;
 /// Balancing waits for repairs, unless they take longer than this.
 constexpr Duration repair_time_max = 5min;
+/// A process that takes longer to resume waits for something else, such as a server.
+constexpr Duration recovery_time_max = 2min;
 
 /// Hearing from only one rack of several says more of the coordinator's own link than of the nodes.
 /// If the rest were really down, their shards' new ballots will show it.
@@ -108,7 +110,10 @@ class Steward::Round {
   }
 
   [[nodiscard]] bool is_calm() const {
-    return now_ - steward_.disturbed_at_ >= steward_.patience_.calm && !survey_.recovering &&
+    const bool is_recovering =
+        survey_.recovering &&
+        now_ - std::max(steward_.recovered_at_, steward_.disturbed_at_) < recovery_time_max;
+    return now_ - steward_.disturbed_at_ >= steward_.patience_.calm && !is_recovering &&
            std::ranges::all_of(survey_.shards, [](const auto& s) { return s.owner.has_value(); });
   }
 
@@ -134,7 +139,7 @@ class Steward::Round {
 
   [[nodiscard]] bool is_well(NodeId node) const {
     const auto unwell = steward_.unwell_at_.find(node);
-    return survey_.can_write(node) && !survey_.drained.contains(node) && !is_sick(node) &&
+    return survey_.can_take_more(node) && !survey_.drained.contains(node) && !is_sick(node) &&
            (unwell == steward_.unwell_at_.end() ||
             now_ - unwell->second >= steward_.patience_.calm);
   }
@@ -164,13 +169,13 @@ class Steward::Round {
                                         int arriving_max) {
     Nodes candidates = terrain_.candidates(others);
     std::erase_if(candidates, [&](NodeId node) {
-      return !survey_.can_write(node) || store::takes_part(shard.config(), node) ||
+      return !survey_.can_take_more(node) || store::takes_part(shard.config(), node) ||
              has_failed(shard, node);
     });
     const auto best = std::ranges::min_element(candidates, {}, [&](NodeId node) {
       return std::tuple(steward_.is_suspect(node), !shard.replicas.contains(node),
-                        terrain_.count_in_rack_of(node, others), survey_.drained.contains(node),
-                        loads_[node].count, loads_[node].arriving);
+                        terrain_.count_in_rack_of(node, others), survey_.low.contains(node),
+                        survey_.drained.contains(node), loads_[node].count, loads_[node].arriving);
     });
     if (best == candidates.end() || loads_[*best].arriving >= arriving_max) return std::nullopt;
     return *best;
@@ -184,8 +189,8 @@ class Steward::Round {
     };
     const NodeId last = store::participants(config).back();
     const bool lacks_newcomer =
-        !store::is_voter(config, last) &&
-        (!is_here(last) || !terrain_.may_hold(last) || shard.is_failing(last));
+        !store::is_voter(config, last) && (!is_here(last) || !terrain_.may_hold(last) ||
+                                           shard.is_failing(last) || survey_.full.contains(last));
     const store::DecidingSet next{.members = Nodes(config.next().begin(), config.next().end())};
     if (lacks_newcomer || (shard.status.needs_spares() && !next.has_majority(is_here))) {
       propose(shard, members_of(config), {});
@@ -198,7 +203,7 @@ class Steward::Round {
     const auto is_ready = [&](NodeId node) {
       return !shard.is_ailing(node) && !shard.lacks_copies(node);
     };
-    if (survey_.recovering || !set.has_majority(is_ready)) return false;
+    if (!set.has_majority(is_ready)) return false;
     const Nodes spares = spare_choice_.choose(shard, set.members);
     if (std::ranges::is_permutation(spares, store::spares(shard.config()))) return false;
     propose(shard, set.members, spares);
@@ -281,9 +286,11 @@ class Steward::Round {
       propose(shard, others);
       return true;
     }
-    if (std::ranges::none_of(candidates, [&](NodeId node) { return survey_.can_write(node); })) {
+    if (std::ranges::none_of(candidates,
+                             [&](NodeId node) { return survey_.can_take_more(node); })) {
       advice_.obstacle = fmt::format(
-          "the replicas of node-{} wait for it: no running node is in a {} that their shards lack",
+          "the replicas of node-{} wait for it: no running node with room is in a {} that their "
+          "shards lack",
           leaver.value(), terrain_.domain_name());
     }
     return false;
@@ -449,7 +456,8 @@ class Steward::Round {
   std::optional<int> least_load_;
   std::set<NodeId> receivers_;
   SpareChoice spare_choice_{survey_, terrain_, [this](NodeId node) {
-                              return is_away_for(node, steward_.patience_.repair) || is_sick(node);
+                              return is_away_for(node, steward_.patience_.repair) ||
+                                     is_sick(node) || survey_.full.contains(node);
                             }};
   Advice advice_;
 };
@@ -471,6 +479,7 @@ void Steward::observe(const Survey& survey, const Terrain& terrain, Instant now)
   Nodes changed;
   std::ranges::set_symmetric_difference(answered_, survey.answered, std::back_inserter(changed));
   answered_ = survey.answered;
+  if (!survey.recovering) recovered_at_ = now;
   if (!std::ranges::all_of(changed, std::bind_front(&Steward::is_suspect, this))) {
     disturbed_at_ = now;
   }

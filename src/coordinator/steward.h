@@ -55,6 +55,8 @@ class Steward {
   std::map<NodeId, Instant> unwell_at_;
   /// When a node that is no suspect last came, went, or lost a shard unasked.
   Instant disturbed_at_;
+  /// When every process had last resumed.
+  Instant recovered_at_;
   std::set<NodeId> answered_;
   /// By shard: the ballot of its last owner, and who was asked to have it next.
   std::map<std::uint64_t, std::uint64_t> ballots_;

@@ -85,6 +85,8 @@ Survey::Survey(const NodeAdmin::Replies& replies, std::size_t shard_count)
     if (reply->is_saving_exclusions()) ++saving_exclusions;
     recovering = recovering || reply->recovering();
     for (const std::uint64_t peer : reply->peers()) unreached.try_emplace(NodeId{peer}, node);
+    if (reply->disk().state() == store::DiskStatus::FULL) full.insert(node);
+    if (reply->disk().state() == store::DiskStatus::LOW) low.insert(node);
     sizes[node] = reply->size();
     delays[node] = reply->delays();
     for (const store::ShardStatus& status : reply->shards()) {

@@ -42,6 +42,10 @@ struct Survey {
     return answered.contains(node) && !failing.contains(node);
   }
 
+  [[nodiscard]] bool can_take_more(NodeId node) const {
+    return can_write(node) && !full.contains(node);
+  }
+
   [[nodiscard]] bool awaits_import() const { return volume_shards == 0; }
   [[nodiscard]] bool is_volume_shard(std::size_t number) const {
     return number + volume_shards >= shards.size();
@@ -78,6 +82,9 @@ struct Survey {
   std::map<NodeId, NodeId> unreached;
   /// Those that answered, but cannot write to a disk that is not full.
   std::set<NodeId> failing;
+  /// Those whose disk is full, and those where it is nearly so.
+  std::set<NodeId> full;
+  std::set<NodeId> low;
   std::map<NodeId, store::Resources> sizes;
   std::map<NodeId, store::Delays> delays;
   /// By their own word or, if they are silent, by any other node's.

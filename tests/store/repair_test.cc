@@ -249,6 +249,36 @@ TEST_F(Repair, AReturnedNodeGetsItsShardsBackOneByOneOnceTheSiteIsCalm) {
   EXPECT_THAT(owned(), Each(4));
 }
 
+TEST_F(Repair, OneProcessThatNeverResumesStopsNeitherTheSparesNorTheBalance) {
+  make_site(7, 7);
+  site->node(1).recovering = true;
+  cut_power(0);
+  site->run_for(100s);
+  for (const auto& shard : site->survey().shards) {
+    EXPECT_THAT(shard.config().spares(),
+                ::testing::ElementsAre(::testing::Ne(0), ::testing::Ne(0)));
+  }
+
+  site->start(0);
+
+  EXPECT_TRUE(site->run_until([&] { return owned()[0] > 0; }, 5min, 1s));
+}
+
+TEST_F(Repair, PassesOverANodeWhoseDiskIsFull) {
+  make_site(10, 5);
+  const int before = replicas()[4];
+  site->machine(4).disk().set_size(site->machine(4).disk().used_bytes());
+  site->run_for(3s);
+  cut_power(3);
+  cut_power(8);
+
+  site->run_for(2min);
+
+  const std::vector<int> after = replicas();
+  EXPECT_EQ(after[3] + after[8], 0);
+  EXPECT_LE(after[4], before);
+}
+
 TEST_F(Repair, ARetiredNodeIsEmptiedEvenIfTheControlStoreIsWipedMeanwhile) {
   make_site(5, 5);
 
