@@ -41,6 +41,8 @@ And a rebind makes every handle stale, whereas moving a dead machine's server lo
 
 ## What it cannot see
 
+The first two are now found by [the stamps that peers have seen](old-disks.md).
+
 - A snapshot of a block device, a file system or a virtual machine keeps times of birth. So does a copy made of hard links, or one that is written over the files of the same run.
 - Nodes that are stopped, copied and started one at a time leave copies of several instants, and none is hot. Counting those as hot would stop every site that systemd had stopped machine by machine.
 - Releases 0.1.0 and 0.2.0 left no mark.

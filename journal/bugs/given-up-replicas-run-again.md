@@ -1,0 +1,21 @@
+# Replicas that were given up ran again
+
+**How it showed.** All four machines of a shard were off, its loss was accepted, and they came back. They elected an owner of their own.
+Commands reached either owner, and 8 and 17 of 40 later `run`s gave 0 and were then gone.
+
+**Found by.** An outside tester of the store.
+
+**Cause.** The new era did not know the old members, so nobody told them. The coordinator saw them, and only left them out of its survey.
+Commands took the first owner that answered.
+
+**Fix.** The coordinator has the new era's replicas report to each node that shows an older one, which erases it by the existing rule. A
+command that looks for an owner waits up to 100 ms for the other nodes, and takes the highest ballot.
+
+**Test.** `Repair.AQuorumThatWasGivenUpIsErasedWhenItReturns`.
+
+**Cost.** A command takes 100 ms longer while some node is silent.
+
+**Failed attempts.** None.
+
+**Still open.** Until a coordinator has surveyed them, the old replicas still answer a command that cannot reach the new owner. They cannot
+know better: they are a whole quorum, and heard nothing.

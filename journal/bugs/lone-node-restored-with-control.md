@@ -1,0 +1,17 @@
+# An only node that was put back with `control/` lost a journal
+
+**How it showed.** `up` gave 0, and a process and its confirmed journal were gone, though the servers' folders were current.
+
+**Found by.** A reading of the code and its stated limits. An outside tester then scripted it.
+
+**Cause.** Both counts of the node's starts had gone back together.
+
+**Fix.** The count is also kept in the folders of that machine's servers. Removing the one in `control/` still accepts the loss.
+
+**Test.** `test_an_only_node_that_is_put_back_with_its_count_of_starts_is_refused`.
+
+**Cost.** A rename and a sync for each server, at each start of an only node.
+
+**Failed attempts.** None.
+
+**Still open.** A site whose folders all go back together. That is a consistent earlier site, and nothing can tell.
