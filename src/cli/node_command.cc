@@ -14,7 +14,9 @@
 #include "site/identity/node_identity.h"
 #include "site/lone_node.h"
 #include "site/monitoring/exporter.h"
+#include "site/mount_watch.h"
 #include "site/node_size.h"
+#include "site/part_folder.h"
 #include "site/precedence.h"
 #include "site/site_file.h"
 #include "site/site_watch.h"
@@ -41,6 +43,8 @@ node::Options options_of(const site::PartContext& context, site::Vintage vintage
           .is_old_copy = vintage == site::Vintage::old,
           .is_hot_copy = is_hot_copy,
           .may_join = std::bind_front(&site::NodeIdentity::may_join, &identity),
+          .check_folder =
+              [lock = site::FileWatch(site::lock_file(part))]() mutable { lock.exit_if_gone(); },
           .site = [&identity] { return identity.id(); },
           .hidden = private_paths(site, *part.machine),
           .trace_socket = part.machine->trace_socket,

@@ -29,10 +29,11 @@ struct Options {
   std::vector<io::Address> names;
   std::uint64_t shard_count = 0;
   Path folder;
-  /// These three are as in store::Options.
+  /// These four are as in store::Options.
   bool is_old_copy = false;
   bool is_hot_copy = false;
   store::MayJoin may_join;
+  std::function<void()> check_folder;
   /// For its table of names, as in names::open_cache.
   SiteIdSource site;
   /// What no process may see of the host: the site's folders and key.

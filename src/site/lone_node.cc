@@ -55,6 +55,26 @@ Path witness_of(const Site& site, const Part& node) {
   return usual;
 }
 
+/// The folders of this machine's servers, if they are of a lone node's site.
+std::vector<Path> further_witnesses(const Site& site, const Part& node) {
+  const SiteId id = site_of_folder(node);
+  std::vector<Path> folders;
+  if (!is_lone(site) || id == SiteId{}) return folders;
+  for (const Part& part : site.parts) {
+    if (is_server(part.kind) && part.machine->name == node.machine->name &&
+        read_manifest(part.dir()).site == id) {
+      folders.push_back(part.dir());
+    }
+  }
+  return folders;
+}
+
+Result<std::uint64_t> most_starts_in(const std::vector<Path>& folders) {
+  std::uint64_t most = 0;
+  for (const Path& folder : folders) most = std::max(most, TRY(starts_in(folder)));
+  return most;
+}
+
 Result<> set_starts(const Path& folder, std::uint64_t starts) {
   const std::set<std::uint64_t> before = TRY(numbers_in(folder, starts_prefix));
   if (starts == 0 || before == std::set{starts}) return {};
@@ -93,7 +113,7 @@ Result<> compare_starts(const Part& node, const Path& control, std::uint64_t kno
               "rebind` for each server, and remove {}. The rebind makes the old handles stale, but "
               "a process that had yet to attach when the copy was made would repeat its calls, so "
               "start the node before any server, and `perdure kill` such processes",
-              node.name, seen, known, mark_of(control, known).string());
+              node.name, seen, known, mark_of(control, TRY(starts_in(control))).string());
 }
 
 }  // namespace
@@ -103,7 +123,9 @@ Path spare_witness_of(const Part& node) { return node.machine->dir / (node.name 
 Result<Vintage> check_starts(const Site& site, const Part& node) {
   const Path control = witness_of(site, node);
   const auto judge = [&]() -> Result<Vintage> {
-    const std::uint64_t known = TRY(starts_in(control));
+    std::uint64_t known = TRY(starts_in(control));
+    // An operator accepts an old folder by removing that count.
+    if (known > 0) known = std::max(known, TRY(most_starts_in(further_witnesses(site, node))));
     TRY(compare_starts(node, control, known));
     return known == 0 ? Vintage::uncounted : Vintage::current;
   };
@@ -112,11 +134,15 @@ Result<Vintage> check_starts(const Site& site, const Part& node) {
 
 Result<> count_start(const Site& site, const Part& node) {
   const Path control = witness_of(site, node);
-  const std::uint64_t starts = std::max(TRY(starts_in(node.dir())), TRY(starts_in(control))) + 1;
+  const std::vector<Path> servers = further_witnesses(site, node);
+  const std::uint64_t starts =
+      std::max(TRY(most_starts_in({node.dir(), control})), TRY(most_starts_in(servers))) + 1;
   TRY(set_starts(node.dir(), starts));
   TRY(set_starts(control, starts));
   const SiteId id = site_of_folder(node);
-  return id == SiteId{} ? Result<>{} : write_manifest(control, {id, node.name});
+  if (id != SiteId{}) TRY(write_manifest(control, {id, node.name}));
+  for (const Path& folder : servers) TRY(set_starts(folder, starts));
+  return {};
 }
 
 void note_site_of_starts(const Site& site, const Part& node, SiteId id) {

@@ -4,7 +4,8 @@
 
 // A shard's only member has no other to tell it that its node's folder is old, and any node may
 // come to be one. So a node's starts are counted both there and in `control/NODE`, in the name of
-// an empty file, `starts-N`. A manifest beside each count says whose it is.
+// an empty file, `starts-N`. A manifest beside each count says whose it is. A site's only node
+// counts them in its servers' folders too, in case `control/` goes back with it.
 
 namespace perdure::site {
 

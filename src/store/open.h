@@ -28,6 +28,9 @@ struct Options {
   bool is_hot_copy = false;
   /// Asked before a blank store takes a site's ID. Without it, the store takes the first offered.
   MayJoin may_join;
+  /// Runs before anything that a sync made durable is acknowledged. It ends the process if the
+  /// disk's files can no longer be found by a later start.
+  std::function<void()> check_folder = {};
   /// Without it, every blob is sent to this node whole.
   BuildBlob build_blob = {};
   /// Whether `open` may read on threads of its own while it decodes. A simulated disk allows none.
