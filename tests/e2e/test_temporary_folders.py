@@ -181,17 +181,18 @@ def test_a_lock_that_is_made_like_a_temporary_file_excludes_others(empty_site, p
 
 
 def test_a_leftover_overwrites_nothing_that_has_taken_its_name(empty_site, prefix):
-    script = f"""mkdir -m 700 {prefix}.d; echo mine > {prefix}.d/x
-        echo; until [ -e go ]; do sleep 0.05; done"""
+    script = f"""made=$(mktemp -d {prefix}.XXXXXX); echo mine > $made/x
+        echo $made; until [ -e go ]; do sleep 0.05; done"""
     empty_site.run("run", "--detach", "--name", "job", "--", "sh", "-c", script)
     empty_site.wait_for_lines("job", 1)
-    Path(f"{prefix}.d").write_text("theirs")
+    made = empty_site.run("logs", "job").stdout.strip()
+    Path(made).write_text("theirs")
 
     (empty_site.work / "go").touch()
     empty_site.run("wait", "job")
 
-    assert Path(f"{prefix}.d").read_text() == "theirs"
-    assert Path(f"{prefix}.d.1/x").read_text() == "mine\n"
+    assert Path(made).read_text() == "theirs"
+    assert Path(f"{made}.1/x").read_text() == "mine\n"
 
 
 def test_the_folder_in_which_java_maps_its_counters_is_never_the_hosts(empty_site):
@@ -259,3 +260,40 @@ def test_a_limit_on_journals_spares_the_files_that_are_left(lone):
 
     subprocess.run(["tar", "x"], input=archive, cwd=lone.work, check=True)
     assert (lone.work / "tmp/plan").read_text().endswith("\n100000\n")
+
+
+def test_links_empty_files_and_the_modes_of_folders_are_kept(lone):
+    lone.run("run", "--name", "job", "--", "sh", "-ec", """
+        cd /tmp; mkdir -m 700 out; mkdir out/refused out/none; : > out/refused/17; : > out.done
+        echo tour > out/plan; ln -s plan out/latest; chmod 500 out/refused""")
+
+    archive = lone.run("leftovers", "job", text=False).stdout
+
+    subprocess.run(["tar", "x"], input=archive, cwd=lone.work, check=True)
+    out = lone.work / "tmp/out"
+    assert sorted(path.name for path in out.rglob("*")) == [
+        "17", "latest", "none", "plan", "refused"]
+    assert os.readlink(out / "latest") == "plan"
+    assert [stat.S_IMODE(one.stat().st_mode) for one in (out, out / "refused")] == [0o700, 0o500]
+
+
+def test_a_name_that_the_user_gave_is_the_hosts_whatever_its_mode(empty_site, prefix):
+    claim = f"import os; os.open('{prefix}.run', os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)"
+    empty_site.run("run", "--detach", "--name", "job", "--", "sh", "-ec", f"""
+        mkdir -m 700 {prefix}.results; python3 -c "{claim}"; mktemp -d {prefix}.XXXXXX
+        sleep 1000""")
+    empty_site.wait_for_lines("job", 1)
+
+    made = prefix.parent.glob(prefix.name + ".*")
+    assert sorted(path.suffix for path in made) == [".results", ".run"]
+
+
+def test_named_pipes_in_a_closed_folder_of_the_hosts_are_as_on_linux(empty_site, prefix):
+    script = f"""cd {prefix.parent}; one={prefix.name}.1 two={prefix.name}.2
+        mkdir -m 700 $one; mkdir $one/sub; mkfifo $one/sub/a; ln $one/sub/a $one/b
+        mv $one/sub/a $one/sub/c; mv $one $two; find $two -printf '%p %y\\n' | sort
+        echo sent > $two/b & cat $two/sub/c
+        mkfifo $two/b $two/none/d 2>&1 || rmdir $two/sub 2>&1 || rm -r $two"""
+    native = subprocess.check_output(["sh", "-ec", script], text=True, env=empty_site.env)
+
+    assert empty_site.run("run", "--", "sh", "-ec", script).stdout == native

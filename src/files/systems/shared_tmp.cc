@@ -13,6 +13,7 @@
 #include "files/private/private_file.h"
 #include "files/saving.h"
 #include "host/paths.h"
+#include "outside/quirks.h"
 #include "perdure/ops.h"
 
 namespace perdure::files {
@@ -28,6 +29,7 @@ bool names_a_lock(std::string_view name) {
   return std::ranges::any_of(words, [&](const char* word) { return name.contains(word); });
 }
 
+constexpr std::string_view mirror_name = "nested";
 constexpr std::size_t misses_max = 64;
 constexpr std::string_view move_kind = "temporary-move";
 
@@ -119,6 +121,40 @@ bool SharedTmp::is_own(Place& place) const {
   return place.caller.memo.first(Key("is own", path(), name), exists ? 1 : 0) != 0;
 }
 
+Place SharedTmp::mirror_of(const Place& place) const {
+  return {place.caller, place.walk, own_, fmt::format("/{}{}", mirror_name, place.path), false};
+}
+
+std::optional<Place> SharedTmp::find_nested(const Place& place) const {
+  Place mirror = mirror_of(place);
+  const Result<Status> status = own_.stat(mirror);
+  if (!status || S_ISDIR(status->mode)) return std::nullopt;
+  return mirror;
+}
+
+Result<Place> SharedTmp::prepare_nested(Place& place) {
+  const Result<Status> taken = mount_.stat(place);
+  if (taken) return fail(EEXIST);
+  if (taken.error().code != ENOENT) return std::unexpected(taken.error());
+  const auto mode_up_to = [&](std::size_t size) -> Result<std::uint32_t> {
+    Place folder{place.caller, place.walk, *this, place.path.substr(0, size), false};
+    return TRY(mount_.stat(folder)).mode;
+  };
+  TRY(mode_up_to(place.path.rfind('/')));
+  if ((TRY(mode_up_to(place.path.find('/', path().size() + 1))) & (S_IRWXG | S_IRWXO)) != 0)
+    return fail(EPERM);
+  Place mirror = mirror_of(place);
+  own_.prepare_folder(std::string_view(mirror.path).substr(0, mirror.path.rfind('/')), S_IRWXU);
+  return mirror;
+}
+
+void SharedTmp::prune(Place mirror) {
+  for (; !mirror.path.empty(); mirror.path.resize(mirror.path.rfind('/'))) {
+    const Result<> removed = own_.remove(mirror, true);
+    if (!removed && removed.error().code != ENOENT) return;
+  }
+}
+
 FileSystem& SharedTmp::system_for(Place& place) const {
   return is_own(place) ? static_cast<FileSystem&>(own_) : mount_;
 }
@@ -158,6 +194,7 @@ bool SharedTmp::has_missed(const Place& place, std::string_view call) const {
 
 Result<Status> SharedTmp::stat(Place& place) {
   TRY(wait_for_moves(place));
+  if (auto nested = find_nested(place)) return own_.stat(*nested);
   Result<Status> status = system_for(place).stat(place);
   if (!status && status.error().code == ENOENT) note_miss(place, "stat");
   return status;
@@ -175,6 +212,7 @@ void SharedTmp::restore(const SavedVfs::Misses& saved) {
 
 Result<FileRef> SharedTmp::open(Place& place, int flags, std::uint32_t mode) {
   TRY(wait_for_moves(place));
+  if (auto nested = find_nested(place)) return own_.open(*nested, flags, mode);
   if ((flags & O_TMPFILE) == O_TMPFILE && place.path == path())
     return own_.open(place, flags, mode);
   return TRY(system_to_make(place))->open(place, flags, mode);
@@ -182,9 +220,16 @@ Result<FileRef> SharedTmp::open(Place& place, int flags, std::uint32_t mode) {
 
 std::vector<host::Entry> SharedTmp::extra_entries(std::string_view folder) {
   std::vector<host::Entry> entries;
-  if (folder != path()) return entries;
-  for (const auto& [name, number] : top().names) {
-    const std::uint32_t mode = own_.inodes().find(number)->status.mode;
+  Inodes& inodes = own_.inodes();
+  const bool is_top = folder == path();
+  const Inode* holder = is_top ? &inodes.root() : inodes.child(inodes.root(), mirror_name);
+  for (const std::string_view name : host::split(folder, '/')) {
+    if (holder != nullptr) holder = inodes.child(*holder, name);
+  }
+  if (holder == nullptr) return entries;
+  for (const auto& [name, number] : holder->names) {
+    const std::uint32_t mode = inodes.find(number)->status.mode;
+    if (!is_top && S_ISDIR(mode)) continue;
     entries.push_back({name, static_cast<std::uint8_t>(IFTODT(mode)), number});
   }
   return entries;
@@ -192,16 +237,19 @@ std::vector<host::Entry> SharedTmp::extra_entries(std::string_view folder) {
 
 Result<> SharedTmp::access(Place& place, int mode) {
   TRY(wait_for_moves(place));
+  if (auto nested = find_nested(place)) return own_.access(*nested, mode);
   return system_for(place).access(place, mode);
 }
 
 Result<std::string> SharedTmp::read_link(Place& place) {
   TRY(wait_for_moves(place));
+  if (auto nested = find_nested(place)) return own_.read_link(*nested);
   return system_for(place).read_link(place);
 }
 
 Result<> SharedTmp::change(Place& place, const Change& change) {
   TRY(wait_for_moves(place));
+  if (auto nested = find_nested(place)) return own_.change(*nested, change);
   // `cp -a` looks for a name first, which mkdtemp(3) never does, and ends by setting its time.
   if (!change.modified || !is_own(place) || !has_missed(place, "stat")) {
     return system_for(place).change(place, change);
@@ -222,6 +270,7 @@ Result<> SharedTmp::change(Place& place, const Change& change) {
 
 Result<> SharedTmp::make_folder(Place& place, std::uint32_t mode) {
   TRY(wait_for_moves(place));
+  if (find_nested(place)) return fail(EEXIST);
   // mv(1) asks as mkdtemp(3) does.
   if (has_missed(place, "rename")) place.is_temporary = false;
   return TRY(system_to_make(place))->make_folder(place, mode);
@@ -229,23 +278,53 @@ Result<> SharedTmp::make_folder(Place& place, std::uint32_t mode) {
 
 Result<> SharedTmp::make_symlink(Place& place, std::string_view target) {
   TRY(wait_for_moves(place));
+  if (find_nested(place)) return fail(EEXIST);
   return system_for(place).make_symlink(place, target);
 }
 
 Result<Status> SharedTmp::make_special(Place& place, std::uint32_t mode) {
   TRY(wait_for_moves(place));
-  return TRY(system_to_add(place))->make_special(place, mode);
+  FileSystem* system = TRY(system_to_add(place));
+  if (system == &own_ || mount_.services().has(quirk::temporary_by_mode))
+    return system->make_special(place, mode);
+  Place nested = TRY(prepare_nested(place));
+  return own_.make_special(nested, mode);
 }
 
 Result<> SharedTmp::remove(Place& place, bool folder) {
   TRY(wait_for_moves(place));
+  // The mirror has a folder only while something is nested in it.
+  if (Place mirror = mirror_of(place); own_.stat(mirror)) {
+    TRY(own_.remove(mirror, folder));
+    prune(mirror);
+    return {};
+  }
   return system_for(place).remove(place, folder);
+}
+
+Result<> SharedTmp::rename_on_server(Place& from, Place& to, unsigned flags) {
+  Place source = mirror_of(from);
+  Place target = mirror_of(to);
+  if (find_nested(from)) {
+    if (!rest_of(to).contains('/')) return fail(EXDEV);
+    TRY(prepare_nested(to));
+  } else {
+    if (own_.stat(target)) return fail(EXDEV);
+    TRY(mount_.rename(from, to, flags));
+    if (!own_.stat(source)) return {};
+    own_.prepare_folder(target.path, S_IRWXU);
+    flags = 0;
+  }
+  const Result<> renamed = own_.rename(source, target, flags);
+  prune(renamed ? source : target);
+  return renamed;
 }
 
 Result<> SharedTmp::rename(Place& from, Place& to, unsigned flags) {
   TRY(wait_for_moves(from, true));
   TRY(wait_for_moves(to, true));
-  if (is_own(from) == is_own(to)) return system_for(from).rename(from, to, flags);
+  if (is_own(from) == is_own(to))
+    return is_own(from) ? own_.rename(from, to, flags) : rename_on_server(from, to, flags);
   // Links may yet lead either elsewhere.
   const Status source = TRY(stat(from));
   if (const Result<Status> target = stat(to); !target && target.error().code != ENOENT) {
@@ -348,6 +427,12 @@ Result<> SharedTmp::replace_with_copy(Memo& memo, Inode& file, const std::string
 Result<> SharedTmp::link(Place& from, Place& to) {
   TRY(wait_for_moves(from));
   TRY(wait_for_moves(to));
+  if (find_nested(to)) return fail(EEXIST);
+  if (auto nested = find_nested(from)) {
+    if (is_own(to) || !rest_of(to).contains('/')) return fail(EXDEV);
+    Place target = TRY(prepare_nested(to));
+    return own_.link(*nested, target);
+  }
   if (is_own(from) == is_own(to)) return system_for(from).link(from, to);
   TRY(stat(from));
   return fail(EXDEV);

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "files/mounts/mount.h"
@@ -14,6 +15,9 @@ namespace perdure::files {
 /// Those are what mkstemp(3) and mkdtemp(3) make right in that folder, and named pipes and sockets.
 /// As private files they are quick, can be mapped, and outlast a reboot that empties the host's
 /// folder. Every other name is the server's.
+///
+/// A named pipe or socket may also be **nested** in a folder of the server's that is closed to
+/// other users. It is then kept in a private tree that mirrors the paths of those folders.
 ///
 /// A move to the server takes several calls. Other threads wait for it to end before they use its
 /// name.
@@ -59,6 +63,15 @@ class SharedTmp final : public FileSystem {
   /// Its path from this folder.
   [[nodiscard]] std::string_view rest_of(const Place& place) const;
   [[nodiscard]] bool is_own(Place& place) const;
+  /// Its place in the tree of nested names.
+  [[nodiscard]] Place mirror_of(const Place& place) const;
+  /// That, if a nested name is there.
+  [[nodiscard]] std::optional<Place> find_nested(const Place& place) const;
+  /// The same for one that is to be added. EPERM if none may be.
+  [[nodiscard]] Result<Place> prepare_nested(Place& place);
+  /// Removes that and the mirror's folders above it, as far as they are empty.
+  void prune(Place mirror);
+  Result<> rename_on_server(Place& from, Place& to, unsigned flags);
   [[nodiscard]] FileSystem& system_for(Place& place) const;
   /// The place is a name right in this folder, which the server does not have.
   [[nodiscard]] Result<bool> is_free_at_top(Place& place) const;

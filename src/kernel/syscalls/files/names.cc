@@ -1,10 +1,13 @@
 // Opening, making, moving and removing names, and the working folder.
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <cstdio>
 
+#include "host/paths.h"
 #include "kernel/objects/pipe.h"
+#include "kernel/records.h"
 #include "kernel/syscalls/files/arguments.h"
 #include "kernel/syscalls/files/calls.h"
 #include "outside/quirks.h"
@@ -12,12 +15,40 @@
 namespace perdure::kernel {
 namespace {
 
+/// mkstemp(3) and mkdtemp(3) ask just as a careful program does for a fixed name. But a name that
+/// they have made up is in no constant, argument or variable.
+bool has_given_name(const Syscall& call, Address address, std::string_view path) {
+  const Space& space = *call.process().space;
+  const std::vector<std::string_view> names = host::split(path, '/');
+  if (names.empty() || space.memory().accessible(address, 1, PROT_WRITE) == 0) return true;
+  const auto has_name = [&](guest::Range words) {
+    const Result<std::string> text = space.memory().read_bytes(words.start, words.size());
+    return text && text->contains(names.back());
+  };
+  return has_name(space.notes.arguments) || has_name(space.notes.environment);
+}
+
+/// For a new file or folder of that mode.
+files::PathAt path_to_make(const Syscall& call, Address address, const PathArgument& path,
+                           std::uint32_t mode) {
+  files::PathAt at = path.at();
+  if ((mode & (S_IRWXG | S_IRWXO)) != 0 || call.has(quirk::temporary_by_mode)) return at;
+  files::Memo& memo = call.thread().memo;
+  const files::Key key("has given name");
+  at.is_given =
+      memo.first(
+          key, memo.note(key) == nullptr && has_given_name(call, address, path.text) ? 1 : 0) != 0;
+  return at;
+}
+
 Reply open_path(Syscall& call, int folder, Address address, int flags, std::uint32_t mode) {
   const files::Caller caller = call.caller();
   const PathArgument path = TRY(read_path(call, folder, address));
   // Nothing is made or truncated if there is no number for it.
   TRY(caller.descriptors.next_free());
-  Result<files::FileRef> opened = call.vfs().open(caller, path.at(), flags, mode);
+  const files::PathAt at =
+      (flags & O_EXCL) != 0 ? path_to_make(call, address, path, mode) : path.at();
+  Result<files::FileRef> opened = call.vfs().open(caller, at, flags, mode);
   if (!opened && opened.error().code == EOPNOTSUPP && (flags & O_TMPFILE) == O_TMPFILE)
     return call.refuse("O_TMPFILE outside the private folders", EOPNOTSUPP);
   if (!opened) return refusal_of_mode(call, opened.error(), (flags & O_CREAT) != 0 ? mode : 0);
@@ -55,7 +86,8 @@ Reply sys_mknodat(Syscall& call, int folder, Address address, std::uint32_t mode
 
 Reply sys_mkdirat(Syscall& call, int folder, Address address, std::uint32_t mode) {
   const PathArgument path = TRY(read_path(call, folder, address));
-  return zero_or_error(call.vfs().make_folder(call.caller(), path.at(), mode));
+  return zero_or_error(
+      call.vfs().make_folder(call.caller(), path_to_make(call, address, path, mode), mode));
 }
 
 Reply sys_unlinkat(Syscall& call, int folder, Address address, int flags) {
