@@ -1,12 +1,9 @@
 #include "cli/databases.h"
 
 #include <fmt/ranges.h>
-#include <pwd.h>
-
-#include <boost/url.hpp>
-#include <regex>
 
 #include "base/text.h"
+#include "cli/private_files.h"
 #include "cli/secrets.h"
 #include "host/private_links.h"
 #include "kit/postgres/url.h"
@@ -21,49 +18,6 @@ namespace perdure::cli {
 namespace {
 
 using site::url_file_prefix;
-
-/// What each match of `pattern` captures.
-std::vector<std::string> captures(const std::string& text, const std::regex& pattern) {
-  std::vector<std::string> found;
-  for (std::sregex_iterator match(text.begin(), text.end(), pattern), end; match != end; ++match) {
-    found.push_back(match->str(1) + match->str(2));
-  }
-  return found;
-}
-
-/// Where the database's client library may find a password or a key.
-std::vector<Path> secret_files(site::Kind kind, const std::string& url) {
-  std::vector<Path> files;
-  const std::regex in_url(R"((?:passfile|sslkey|[?&]key|[?&]cert) *= *(?:'([^']*)'|([^&' ]+)))");
-  for (const std::string& name : captures(url, in_url)) {
-    const auto encoded = boost::urls::make_pct_string_view(name);
-    files.emplace_back(url.contains("://") && encoded ? encoded->decode() : name);
-  }
-  if (kind == site::Kind::queue) return files;
-
-  const char* home = std::getenv("HOME");
-  const passwd* user = ::getpwuid(::geteuid());
-  if (home == nullptr && user != nullptr) home = user->pw_dir;
-  std::vector<Path> services;
-  if (const char* file = std::getenv("PGSERVICEFILE")) services.emplace_back(file);
-  if (const char* folder = std::getenv("PGSYSCONFDIR")) {
-    services.push_back(Path(folder) / "pg_service.conf");
-  }
-  for (const char* variable : {"PGPASSFILE", "PGSSLKEY"}) {
-    if (const char* file = std::getenv(variable)) files.emplace_back(file);
-  }
-  if (home != nullptr) {
-    services.push_back(Path(home) / ".pg_service.conf");
-    files.insert(files.end(), {Path(home) / ".pgpass", Path(home) / ".postgresql/postgresql.key"});
-  }
-  const std::regex in_service(R"((?:passfile|sslkey)=(.*\S))");
-  for (const Path& service : services) {
-    files.push_back(service);
-    std::ranges::copy(captures(read_file(service).value_or(""), in_service),
-                      std::back_inserter(files));
-  }
-  return files;
-}
 
 Result<> hide(const site::Part& part, const Path& file) {
   const Result<> hidden = host::make_private(part.machine->dir, std::filesystem::absolute(file));

@@ -88,3 +88,14 @@ def test_no_file_gets_the_number_of_an_inherited_descriptor_by_chance(lone):
     lone.run("wait", "opener")
 
     assert lone.run("logs", "opener").stdout.split() == ["ready", "False", "False", "True"]
+
+
+def test_a_program_runs_within_a_bundle_that_is_named_by_a_link(lone):
+    real, link = lone.work / "release-1", lone.work / "app"
+    real.mkdir()
+    link.symlink_to(real.name)
+    (real / "tariff.py").write_text("print(250)")
+    (real / "worker.py").write_text("#!/usr/bin/python3\nimport tariff")
+    (real / "worker.py").chmod(0o755)
+
+    assert lone.run("run", "--bundle", link, "--", link / "worker.py").stdout == "250\n"

@@ -254,6 +254,20 @@ Result<> add_surroundings(outside::Spec& spec, const RunSpecOptions& options, bo
   return add_environment(spec, options, is_personal);
 }
 
+void place_in_bundles(outside::Spec& spec, const std::vector<Path>& folders) {
+  const auto place = [&](std::string& path) {
+    const auto holds = [&](const Path& folder) { return host::is_within(path, folder.native()); };
+    for (const Path& folder : folders) {
+      std::error_code absent;
+      const Path real = fs::canonical(folder, absent);
+      if (!absent && holds(real) && std::ranges::none_of(folders, holds))
+        path = folder / Path(path).lexically_relative(real);
+    }
+  };
+  place(*spec.mutable_executable_path());
+  place(*spec.mutable_circumstances()->mutable_link());
+}
+
 Result<> add_bundles(Program& program, const RunSpecOptions& options, const site::Site& site) {
   std::vector<Path> folders;
   for (const std::string& given : options.bundles) {
@@ -265,6 +279,7 @@ Result<> add_bundles(Program& program, const RunSpecOptions& options, const site
     }
     folders.emplace_back(folder);
   }
+  place_in_bundles(program.spec, folders);
   std::vector<Path> hidden;
   for (const site::Machine& machine : site.machines) {
     std::ranges::move(private_paths(site, machine), std::back_inserter(hidden));

@@ -52,6 +52,10 @@ Result<Program> prepare_program(const RunSpecOptions& options);
 /// this environment, and the current folder mounted at its own path.
 Result<> add_surroundings(outside::Spec& spec, const RunSpecOptions& options, bool is_personal);
 
+/// A program's path has no links, and a bundle's may. If the program lies in one of these bundles,
+/// this gives it its path there, so that it finds what was uploaded beside it.
+void place_in_bundles(outside::Spec& spec, const std::vector<Path>& folders);
+
 /// Packs the bundles, without the site's own files. Each takes the place of a mount at its path.
 Result<> add_bundles(Program& program, const RunSpecOptions& options, const site::Site& site);
 
