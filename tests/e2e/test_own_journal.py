@@ -56,3 +56,14 @@ print(os.pread(first, 9, 0).decode())
 
 def test_a_write_that_aims_anywhere_but_at_the_end_is_refused(lone):
     assert lone.run("run", "--", "python3", "-Sc", SEEKER).stdout == "EPERM\nEPERM\naaacd\n"
+
+
+def test_a_write_after_a_seek_to_the_start_is_refused(lone):
+    said = lone.refusal("run", "--name", "job", "--", "python3", "-c", """
+import os
+with open("/perdure/journal/state", "a") as file: file.write("120")
+fd = os.open("/perdure/journal/state", os.O_RDWR)
+os.lseek(fd, 0, os.SEEK_SET), os.write(fd, b"125")""")
+
+    assert "PermissionError" in said
+    assert lone.run("journal", "job", "state").stdout == "120"

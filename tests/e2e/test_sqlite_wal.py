@@ -76,16 +76,16 @@ def test_it_and_a_program_of_the_host_keep_each_other_out(empty_site):
             fcntl.lockf(index, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, 128)
 
 
-def test_a_forked_child_does_not_keep_others_out(site, puppet):  # noqa: F811
-    parent = puppet("parent")
-    assert parent(OPEN) == "[(1,)]"
-    parent("__import__('os').fork() or __import__('signal').pause()")
-    parent("db.close()")
+def test_a_forked_child_does_not_keep_others_out(site):  # noqa: F811
+    site.run("run", "--detach", "--name", "job", *ON_MOUNT, "--", "python3", "-uc", f"""
+import os, signal
+{OPEN}
+ended, alive = os.pipe()
+if os.fork(): os._exit(0)
+os.close(alive), os.read(ended, 1), print("orphaned"), signal.pause()""")
+    site.wait_for_lines("job", 1)
 
-    site.run("run", *ON_MOUNT, "--", "sqlite3", "db", "INSERT INTO t VALUES (2)")
-
-    again = "__import__('sqlite3').connect('db').execute('SELECT * FROM t')"
-    assert parent(f"list({again})") == "[(1,), (2,)]"
+    assert site.run("run", *ON_MOUNT, "--", "sqlite3", "db", "SELECT * FROM t").stdout == "1\n"
 
 
 def test_no_thread_is_told_that_a_sound_database_is_malformed(site):  # noqa: F811

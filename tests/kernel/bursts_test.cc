@@ -231,5 +231,14 @@ TEST(ReadAhead, SoDoesAnOperatorsSignal) {
   EXPECT_EQ(run.finish(), (Outcome{0, "b'n'\n"}));
 }
 
+TEST(ReadAhead, SoDoesAnOutageThatItsClockHides) {
+  Process run("for _ in range(5): os.read(fd, 1)\nprint(os.read(fd, 1))");
+  run.put('o');
+  run.run_through(PERDURE_OP_READ, 4);
+  run.put('n');
+  run.outside.hidden += 1s;
+  EXPECT_EQ(run.finish(), (Outcome{0, "b'n'\n"}));
+}
+
 }  // namespace
 }  // namespace perdure::testing

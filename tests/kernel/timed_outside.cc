@@ -49,7 +49,7 @@ outside::Clocks TimedOutside::read_clocks() {
 
 outside::Clocks TimedOutside::last_clocks() const {
   const Duration boot = running_ + resumes_so_far.away;
-  return {running_, boot, 1'700'000'000s + boot};
+  return {running_, boot, 1'700'000'000s + boot, hidden};
 }
 
 Result<CallId> TimedOutside::attach(std::string_view server, std::string_view folder) {

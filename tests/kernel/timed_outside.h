@@ -28,6 +28,8 @@ class TimedOutside final : public FakeOutside {
     cpu_time_ += time;
   }
 
+  /// As in Clocks.
+  Duration hidden{};
   std::size_t echoes = 0;
   std::function<std::uint64_t()> weigh;
 

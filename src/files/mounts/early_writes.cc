@@ -16,7 +16,7 @@ constexpr std::size_t call_bytes = 512 << 10;
 
 /// A clock that stands still while the image computes. On many cores it runs backwards.
 Duration idle_time(const Services& services) {
-  const Duration wall = services.now();
+  const Duration wall = services.now_outside();
   return wall - services.outside.time.read_cpu_time();
 }
 

@@ -17,7 +17,7 @@ std::optional<std::string> ReadAhead::take(HandleId handle, std::uint64_t offset
                                            std::size_t size) {
   if (!goes_on(handle, offset) || size == 0 || state_.bytes().size() - state_.given() < size)
     return std::nullopt;
-  if (std::chrono::abs(services_.now() - Duration(state_.fetched_ns())) > age_max) {
+  if (std::chrono::abs(services_.now_outside() - Duration(state_.fetched_ns())) > age_max) {
     drop();
     return std::nullopt;
   }
@@ -45,7 +45,7 @@ void ReadAhead::keep_rest(HandleId handle, File file, std::uint64_t offset, std:
     state_.set_start(offset);
   } else if (fetched.size() > size) {
     state_.mutable_bytes()->assign(fetched, size);
-    state_.set_fetched_ns(services_.now().count());
+    state_.set_fetched_ns(services_.now_outside().count());
   }
   fetched.resize(std::min(fetched.size(), size));
   state_.set_offset(offset + fetched.size());

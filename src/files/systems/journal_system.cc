@@ -70,6 +70,10 @@ class JournalFile final : public NamedFile {
     });
   }
 
+  void on_aimed() override {
+    if (!services().has(quirk::unnoticed_journal_seeks)) resting_cursor_ = UINT64_MAX;
+  }
+
   Result<Page> list(Memo&, const std::string&) override {
     Page page;
     for (std::string& name : outside().output.journals()) {
@@ -83,7 +87,7 @@ class JournalFile final : public NamedFile {
     saved.set_resting_cursor(resting_cursor_);
   }
 
-  /// Where the opening or the last write left the cursor.
+  /// Where the opening or the last write left the cursor, unless it has been aimed since.
   std::uint64_t resting_cursor_;
 };
 

@@ -91,6 +91,7 @@ Result<std::uint64_t> NamedFile::seek(Memo& memo, std::int64_t offset, int whenc
       listing_ = std::make_unique<Listing>();
     listing_->seek(target);
   }
+  if (whence == SEEK_SET || offset != 0) on_aimed();
   cursor_ = target;
   return cursor_;
 }

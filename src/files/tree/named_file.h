@@ -90,6 +90,8 @@ class NamedFile : public File {
   virtual Result<std::string> read_at(Memo& memo, std::uint64_t offset, std::size_t size) = 0;
   virtual Result<Page> list(Memo& memo, const std::string& after) = 0;
   virtual void save_own(SavedNamedFile& saved, Saver& saver) const = 0;
+  /// A seek has named a place, and not only the cursor's own or the end.
+  virtual void on_aimed() {}
   /// Brings the cursor up to date before it is used.
   virtual Result<> settle_cursor(Memo&) { return {}; }
 

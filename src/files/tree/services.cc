@@ -9,4 +9,8 @@ Duration Services::now() const {
       .wall;
 }
 
+Duration Services::now_outside() const {
+  return has(quirk::ages_by_own_clock) ? now() : outside.time.read_clocks().host_wall();
+}
+
 }  // namespace perdure::files

@@ -53,6 +53,8 @@ struct Services {
   /// To stamp a file with. It costs a log entry, since the last reading may be hours of computing
   /// old.
   [[nodiscard]] Duration now() const;
+  /// The same by a clock that runs while the process is away, whatever its own does.
+  [[nodiscard]] Duration now_outside() const;
   /// The Spec's limit, or 1 GiB if it gives none.
   [[nodiscard]] std::uint64_t memory_bytes_max() const {
     return spec.memory_bytes_max() > 0 ? spec.memory_bytes_max() : 1 << 30;
