@@ -49,3 +49,7 @@ Three rounds in turn, on a shared folder of a one-node site. They had eight core
 | Write 256 MiB by 8 KiB, s | 3.7; 4.3; 4.3 | 2.4; 2.5; 2.2 | 2.2; 2.3; 2.1 | |
 
 So a rollback journal takes 19 to 27 times its native time, and WAL mode 6 to 12.
+
+## Later
+
+Sending a record's pieces together [lost data](bugs/killed-sqlite-writer-spoils-later-commits.md), and was taken out after 0.3.0. The writes are 10 and 2 again.

@@ -14,10 +14,10 @@ An old log replays the single reading. A process of 0.2.0 that is converted in t
 |---|---|
 | Only the status | A host's times are coarse, and miss stores through a shared mapping |
 | Only the bytes | A writer that alternates two versions can give the same mix twice |
-| Both, always | A log that is being appended to could never be mapped |
-| **Both, but only the bytes if the file has grown** | Chosen |
+| Both, but only the bytes if the file has grown | Chosen for 0.3.0. A host's program that moved a flag to and fro while it appended then gave a mix |
+| **Both, always, and then a snapshot however large the file is** | Chosen. A log that the host appends to without a pause gives `EAGAIN` |
 
-A mix can still pass if a writer changes bytes and changes them back between their two readings, while the file grows or its times miss the writes.
+A mix can still pass if a host's program changes bytes and changes them back between their two readings, through a mapping that sets no times.
 
 `execve` of a mounted program had the same fault, and has the same check. It cannot start over, since the old program is gone, so a changed program ends with `SIGSEGV`.
 One that 0.2.0 had begun to load is finished unchecked.

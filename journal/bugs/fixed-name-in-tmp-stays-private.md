@@ -1,0 +1,17 @@
+# A fixed name in `/tmp` stayed private
+
+**How it showed.** On a personal site, files in a folder from `mkdir -m 700 /tmp/results` reached the host only at the process's end. Two processes both made and locked `/tmp/nightly.run` with `O_EXCL` and mode 0600.
+
+**Found by.** A reading of the known limits.
+
+**Cause.** Those calls are just what `mkdtemp` and `mkstemp` make.
+
+**Fix.** A name is the host's if it is in read-only memory, or among its process's arguments or variables, where no random name can be. Named pipes and sockets can be made below such a folder, and are private.
+
+**Still open.** A fixed name that an interpreter reads from its script's file, or that is put together at run time, cannot be told from a random one.
+
+**Test.** `test_a_name_that_the_user_gave_is_the_hosts_whatever_its_mode`. It fails on release 0.3.0. `test_named_pipes_in_a_closed_folder_of_the_hosts_are_as_on_linux` guards what worked before.
+
+**Cost.** Such a folder has the speed of a mount, and takes no writable shared mappings.
+
+**Failed attempts.** The rule alone broke programs that make a closed folder for a socket. Dropped on paper: moving a folder at its first `fsync`, which would also move real temporary folders out of the checkpoint.
