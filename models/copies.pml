@@ -10,6 +10,7 @@
  *   CUTS     of power. With none, applying and flushing are one step, and so is a fetch
  *   AWAY     1 if some member is away, with its disk
  *   OLD      1 if a lost disk may come back as it was at first, and not empty
+ *   VERDICTS false ones, that a copy is damaged
  */
 
 #include "checking.pml"
@@ -27,6 +28,7 @@ mtype = {
   fetch_one_boot,     /* ... and begins again if that one restarts */
   rows_before_files,  /* it takes the rows first, so that the files are no older */
   meet_the_spool,     /* the rows that it takes reach the first record that it has */
+  appeal_untouched,   /* a marked copy goes on with its own data only if nothing was fetched into it */
   whole_at_mark       /* it is whole once it has flushed what was committed when the fetch ended */
 };
 
@@ -44,6 +46,7 @@ hidden byte served_copy_is_complete, committed_is_recoverable;
 typedef Member {
   unsigned phase : 2;
   unsigned was_whole : 1;  /* before this seeding, without mark_seeding */
+  unsigned may_appeal : 1;
   unsigned index : 2;      /* of the rows on its disk */
   unsigned synced : 3;     /* the records that its files have on its disk, as a mask */
   unsigned cached : 3;     /* ... and in memory */
@@ -58,7 +61,7 @@ typedef Member {
 };
 Member member[MEMBERS];
 
-byte committed, trimmed, losses, cuts;
+byte committed, trimmed, losses, cuts, verdicts;
 
 hidden byte i, copies, spools, others, enough;
 
@@ -189,6 +192,7 @@ inline fetch(n) {
   printf("%d begins to fetch from %d\n", _pid, n);
   me.source = n;
   me.phase = FETCHING;
+  me.may_appeal = me.may_appeal && !keeps(appeal_untouched);
   if
   :: keeps(rows_before_files) -> fetch_rows()
   :: else -> fetch_files()
@@ -199,12 +203,19 @@ inline fetch(n) {
   fi
 }
 
+inline appeal() {
+  printf("%d goes on with its own data\n", _pid);
+  me.target = committed;
+  me.phase = REPLAYING
+}
+
 #define may_finish (me.phase == REPLAYING && me.index >= me.target)
 
 inline become_whole() {
   printf("%d is whole at %d\n", _pid, me.index);
   me.phase = WHOLE;
   me.was_whole = false;
+  me.may_appeal = false;
   me.target = 0;
   me.lost = false
 }
@@ -233,6 +244,15 @@ inline cut() {
   me.phase = (me.was_whole -> WHOLE : (me.phase == FETCHING -> SPOOLING : me.phase))
 }
 
+inline mark_as_damaged() {
+  printf("%d is marked as damaged\n", _pid);
+  verdicts++;
+  hang_up();
+  me.applied = me.index;
+  begin_seeding();
+  me.may_appeal = true
+}
+
 /* One disk may be lost at any time. A second may, before the first is repaired, if none is away. */
 inline lose_disk_if_allowed(is_old) {
   others = 0;
@@ -243,6 +263,7 @@ inline lose_disk_if_allowed(is_old) {
      losses++;
      hang_up();
      me.lost = true;
+     me.may_appeal = false;
      me.index = 0;
      me.applied = 0;
      me.synced = 0;
@@ -273,7 +294,9 @@ end:
   step(may_fetch(2), fetch(2))
   step(may_fetch(3), fetch(3))
   step(me.phase == FETCHING, end_fetch())
+  step(me.phase == SPOOLING && me.may_appeal && me.index >= me.spool_from, appeal())
   step(may_finish, become_whole())
+  step(verdicts < VERDICTS && me.phase == WHOLE, mark_as_damaged())
   step(cuts < CUTS, cut())
   step(losses < LOSSES, lose_disk_if_allowed(false))
   step(losses < LOSSES && OLD, lose_disk_if_allowed(true))
