@@ -14,6 +14,8 @@ constexpr Duration tick_period = 1s;
 constexpr int hung_after_ticks = 5;
 constexpr int start_ticks_max = 30;
 constexpr int patience_max = 64;
+/// By then the call that took too long has been sent again, and has ended.
+constexpr int lively_ticks_min = 8;
 
 }  // namespace
 
@@ -58,7 +60,7 @@ void Supervisor::launch(Hold loan) {
   // The command line takes only signed numbers.
   ticket_ = loop_.random() >> 1;
   launched_at_ = loop_.now();
-  quiet_ticks_ = 0;
+  quiet_ticks_ = lively_ticks_ = 0;
   tick_.set_after(tick_period);
   process_ = shared_.facilities.launcher->launch(
       {volume_.replication().settings(), shared_.facilities.folder_of(id_), *ticket_},
@@ -118,6 +120,8 @@ void Supervisor::watch() {
   // Nothing else says that the disks have room again.
   on_committed();
   quiet_ticks_ = link_ && link_->take_sign_of_life() ? 0 : quiet_ticks_ + 1;
+  if (quiet_ticks_ == 0 && link_->has_served() && ++lively_ticks_ == lively_ticks_min)
+    patience_ = 1;
   if (quiet_ticks_ < patience_ * (ticket_ ? start_ticks_max : hung_after_ticks)) return;
   last_ending_ = fmt::format("was killed after {} s without a word", quiet_ticks_);
   spdlog::warn("{} {}", name(), last_ending_);

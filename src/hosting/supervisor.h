@@ -72,7 +72,9 @@ class Supervisor {
   io::Timer restart_{loop_, [this] { shared_.on_change(); }};
   /// Counted in ticks and not in time, so that a node that was stalled does not blame its servers.
   int quiet_ticks_ = 0;
-  /// It doubles with each server that is killed as hung, in case one call takes that long.
+  int lively_ticks_ = 0;
+  /// It doubles with each server that is killed as hung, in case one call takes that long, until
+  /// one has served for a while.
   int patience_ = 1;
   io::Timer tick_{loop_, [this] { watch(); }};
   Lifetime lifetime_;

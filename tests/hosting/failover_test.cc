@@ -338,6 +338,17 @@ TEST_F(ReplicatedVolumes, AnOwnerWhoseCopyCannotServeHandsTheShardOn) {
   EXPECT_NE(site.owner(), 1);
 }
 
+TEST_F(ReplicatedVolumes, AServerThatHangsAgainAfterServingIsRestartedAsSoon) {
+  for (int hangs = 0; hangs < 3; ++hangs) {
+    const std::size_t launches = site.launches;
+
+    site.server_on(1, 0)->freeze(1h);
+
+    EXPECT_TRUE(site.await([&] { return site.launches > launches; }, 8s));
+    site.run_for(15s);
+  }
+}
+
 TEST_F(ReplicatedVolumes, ARottenCopyIsSeededAgain) {
   write_much();
   for (sim::Machine& node : site.nodes) node.cut_power();
