@@ -202,6 +202,9 @@ class Service {
   [[nodiscard]] virtual bool keeps_watch() const { return false; }
   /// A failure stops the server.
   virtual Result<> do_chores(Context& /*context*/) { return {}; }
+
+  /// Whether its ESTALE voids the call's handle for good, as a rebind does.
+  [[nodiscard]] virtual bool voids_handles() const { return false; }
   /// The server has been told to stop. True asks for one more batch, with no calls in it.
   virtual Result<bool> before_stop() { return false; }
 };

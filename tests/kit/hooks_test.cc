@@ -3,7 +3,16 @@
 namespace perdure::testing {
 namespace {
 
-enum Code : std::uint32_t { plain = 0x900, barrier, follower, halting, chore, doubtful, restless };
+enum Code : std::uint32_t {
+  plain = 0x900,
+  barrier,
+  follower,
+  halting,
+  chore,
+  doubtful,
+  restless,
+  outdated
+};
 
 /// Writes down what the kit asks of it.
 struct Recorder final : kit::Service {
@@ -12,6 +21,7 @@ struct Recorder final : kit::Service {
   Result<> start(kit::Context&) override { return note("start"); }
   Result<kit::Object> attach(kit::Context&, std::string_view) override { return kit::Object{7}; }
   Result<Outcome> perform(const kit::Call& call) override {
+    if (call.code() == outdated) return fail(ESTALE);
     if (call.code() == barrier) call.context.end_batch();
     if (call.code() == halting) call.context.halt({ENOSPC, "a sync failed"});
     if (call.code() == doubtful) {
@@ -83,6 +93,13 @@ TEST_F(Hooks, BarrierEndsItsBatchAndAFollowerStartsOne) {
   life.wait(start(follower, "e"));
 
   EXPECT_EQ(trace, "start | a b | c d | e | ");
+}
+
+TEST_F(Hooks, AServicesOwnStaleRefusalSparesTheHandle) {
+  const Outcome outcome = life.wait(start(outdated, "a"));
+
+  EXPECT_THAT(outcome, FailsWith(ESTALE));
+  EXPECT_TRUE(outcome.spares_handle());
 }
 
 TEST_F(Hooks, CallsThatWaitDoNotWakeEachOther) {

@@ -85,6 +85,17 @@ TEST_F(Calls, AStaleHandleRefusesLaterCallsWithAKnownOutcome) {
   EXPECT_FALSE(table.prepare_close(handle));
 }
 
+TEST_F(Calls, ARefusalThatSparesItsHandleFailsNoOtherCall) {
+  const HandleId handle = attach();
+  calls::Outcome refusal = calls::refusal(ESTALE);
+  refusal.set_spares_handle(true);
+
+  answer(table.add(table.prepare(handle, operation(PERDURE_OP_TRANSFER))), refusal);
+
+  EXPECT_FALSE(table.prepare(handle, operation(PERDURE_OP_TRANSFER))->is_answered);
+  EXPECT_TRUE(table.prepare_close(handle));
+}
+
 TEST_F(Calls, ARecordThatIsUsedAgainKeepsNothingOfItsLastCall) {
   const HandleId handle = attach();
   Call* first =

@@ -266,6 +266,7 @@ Outcome Executor::attempt(const Call& call) {
   }
   Outcome outcome =
       result ? std::move(*result) : refusal(result.error().code, result.error().message);
+  if (outcome.error() == ESTALE) outcome.set_spares_handle(!service_.voids_handles());
   volume_.backend.end_operation(outcome.error() == 0);
   if (outcome.error() != 0) volume_.history.discard_notes();
   const std::vector<Wake> wakes = std::exchange(wakes_, std::nullopt).value();

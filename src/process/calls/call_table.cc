@@ -286,7 +286,7 @@ void CallTable::answer(Call& call, const Entry::Answered& answered) {
                                      .capability = calls::encode(outcome.opened()),
                                      .is_root = call.code == PERDURE_OP_ATTACH});
   }
-  if (outcome.error() == ESTALE) {
+  if (outcome.error() == ESTALE && !outcome.spares_handle()) {
     const auto handle = handles_.find(call.handle);
     if (handle != handles_.end()) handle->second.is_stale = true;
   }

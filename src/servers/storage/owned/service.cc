@@ -93,6 +93,8 @@ class OwnedStorage final : public kit::Service {
     locks_.list(context, query, holdings);
   }
 
+  [[nodiscard]] bool voids_handles() const override { return true; }
+
   [[nodiscard]] bool needs_commit() const override { return locks_.has_unsaved(); }
 
   Result<> before_commit() override {
