@@ -280,6 +280,7 @@ bool finish_ending(System& system) {
   if (waiting && !system.killed_while_ending) return false;
   const Result<> sent = system.lines().check_drained();
   if (!sent && files::must_run_again(sent.error()) && !system.killed_while_ending) return false;
+  if (system.ending->status != 0) system.conversations().abandon();
   if (system.conversations().has_calls() && !system.killed_while_ending) return false;
   Ending& ending = *system.ending;
   const bool keeps =

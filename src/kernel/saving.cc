@@ -336,7 +336,7 @@ Result<std::string> System::save(image::Snapshot& snapshot) {
   for (const auto& [id, thread] : threads_) save_thread(thread, *saved.add_threads(), saver);
   requests_.save(saved);
   *saved.mutable_lines() = lines_.save();
-  for (const Conversation& one : conversations_.all()) *saved.add_conversations() = one.save();
+  for (const Conversation& one : conversations_.all()) *saved.add_conversations() = one.save(saver);
   *saved.mutable_unix_network() = unix_network_.save(saver);
 
   saved.mutable_identity()->set_host_name(identity_.host_name);
@@ -408,7 +408,8 @@ Result<> System::restore(std::string_view bytes, image::Source& source, int trac
   }
   requests_.restore(saved);
   lines_.restore(saved.lines());
-  for (const SavedConversation& one : saved.conversations()) conversations_.add(one);
+  for (const SavedConversation& one : saved.conversations())
+    TRY(conversations_.add(one).restore(restorer));
 
   operators_signal = saved.operators_signal();
   operators_signals =

@@ -186,7 +186,7 @@ class System {
   Lines lines_{outside_};
   files::Vfs vfs_;
   UnixNetwork unix_network_;
-  Conversations conversations_{outside_, unix_network_};
+  Conversations conversations_{outside_, unix_network_, vfs_};
   std::map<int, Process> processes_;
   std::map<int, Thread> threads_;
   files::Memo ending_memo_;

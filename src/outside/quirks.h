@@ -176,4 +176,9 @@ inline constexpr Quirk unnoticed_journal_seeks{.until = 4};
 
 // Version 4 (release 0.3.0): other system calls.
 
+/// A proxy was told to commit with no check of the program's locks.
+inline constexpr Quirk unguarded_conversations{.until = 4};
+/// A request that was left at the close of a connection to a proxy had only 10 s.
+inline constexpr Quirk hasty_conversations{.until = 4};
+
 }  // namespace perdure::quirk

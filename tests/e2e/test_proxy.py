@@ -1,5 +1,6 @@
 """Unchanged PostgreSQL clients behind a proxy. tests/databases tries each fault at each step."""
 
+import contextlib
 import os
 import pwd
 import re
@@ -27,7 +28,7 @@ class Proxied:
     def __init__(self, site, database, **sizes):
         self.site, self.database = site, database
         self.follow()
-        site.up(proxy=f"file:{site.work / 'url'}", storage=0, queue=0, ledger=0, **sizes)
+        site.up(proxy=f"file:{site.work / 'url'}", queue=0, ledger=0, **{"storage": 0, **sizes})
         self.url = f"postgresql://perdure:{database.password}@localhost/postgres"
         self.options = ["--connect", "5432=proxy-0", "--env", f"URL={self.url}"]
 
@@ -120,6 +121,57 @@ cursor.execute("SELECT pg_sleep(2000)")
     eventually(lambda: database.sql(sleepers) == ["SELECT pg_sleep(2000)"], "the second sleep")
     site.run("kill", "client")
     eventually(lambda: not database.sql(sleepers), "its backend to stop")
+
+
+@contextlib.contextmanager
+def legs_locked(database):
+    database.sql("CREATE TABLE legs (n int)")
+    with subprocess.Popen(["psql", "-X", database.url], stdin=subprocess.PIPE, text=True) as rival:
+        print("BEGIN; LOCK legs;", file=rival.stdin, flush=True)
+        await_lock_on_legs(database, "granted")
+        yield
+
+
+def await_lock_on_legs(database, condition):
+    query = f"SELECT 1 FROM pg_locks WHERE relation = 'legs'::regclass AND {condition}"
+    eventually(lambda: database.sql(query), "a lock on the table")
+
+
+def test_a_request_left_at_a_close_finishes_however_long_it_waits(
+        empty_site, postgres):  # noqa: F811
+    proxied = Proxied(empty_site, postgres, nodes=1)
+    with legs_locked(postgres):
+        proxied.start(r"""
+query = b"INSERT INTO legs VALUES (1)\0"
+os.write(connection.fileno(), b"Q" + (len(query) + 4).to_bytes(4) + query)
+connection.close()
+""")
+        await_lock_on_legs(postgres, "waitstart < now() - interval '12 s'")
+    proxied.finish()
+    assert postgres.sql("TABLE legs") == ["1"]
+
+
+def test_nothing_is_committed_under_a_file_lock_that_was_lost(empty_site, postgres):  # noqa: F811
+    site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1, storage=1)
+    mount = ["--mount", "/data=storage-0"]
+    proxied.options += [*mount, "--lock-term", 5]
+    with legs_locked(postgres):
+        proxied.start("""
+import fcntl
+fcntl.flock(os.open("/data/lock", os.O_CREAT | os.O_WRONLY), fcntl.LOCK_EX)
+connection.autocommit = True
+try:
+    cursor.execute("INSERT INTO legs VALUES (1)")
+except psycopg2.OperationalError:
+    print("reset")
+""")
+        await_lock_on_legs(postgres, "NOT granted")
+        site.run("pause", "client")
+    site.run("run", *mount, "--", "flock", "/data/lock", "true")
+    site.run("resume", "--detach", "client")
+
+    assert proxied.finish() == "reset\n"
+    assert postgres.sql("TABLE legs") == []
 
 
 def psql_with_no_password(statement, role="perdure"):

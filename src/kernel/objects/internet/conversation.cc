@@ -5,33 +5,43 @@
 #include "calls/conversation.h"
 #include "files/tree/services.h"
 #include "outside/network.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
 
 using calls::Update;
 
-/// What a program sent before it closed its socket still runs, within these limits on the time of
-/// each call and on the output that nobody will read.
+/// What a program sent before it closed its socket still runs. The first limit is on each call that
+/// need not finish, and the second on the output that nobody will read.
 constexpr Duration linger_max = 10s;
 constexpr std::size_t unread_bytes_max = 1 << 20;
+/// PostgreSQL's Terminate.
+constexpr std::string_view goodbye{"X\0\0\0\4", 5};
 
 }  // namespace
 
-Conversation::Conversation(outside::Outside& outside, UnixNetwork& network, SavedConversation state)
-    : outside_(outside), network_(network), state_(std::move(state)) {
+Conversation::Conversation(outside::Outside& outside, UnixNetwork& network, files::Vfs& vfs,
+                           SavedConversation state)
+    : outside_(outside), network_(network), vfs_(vfs), state_(std::move(state)) {
   for (const calls::Note& note : state_.notes()) notes_.emplace(note.key(), note.value());
   state_.clear_notes();
 }
 
-SavedConversation Conversation::save() const {
+Result<> Conversation::restore(files::Restorer& restorer) {
+  const std::unique_ptr<files::SavedMemo> saved(state_.release_memo());
+  return saved ? memo_.restore(*saved, restorer) : Result<>{};
+}
+
+SavedConversation Conversation::save(files::Saver& saver) const {
   SavedConversation saved = state_;
+  if (memo_.has_calls()) *saved.mutable_memo() = memo_.save(saver);
   for (const auto& [key, value] : notes_) calls::add_note(saved, key, value);
   return saved;
 }
 
 bool Conversation::has_news() const {
-  if (state_.resumes() != outside_.time.resumes().count) return true;
+  if (state_.resumes() != outside_.time.resumes().count || memo_.has_calls()) return true;
   const CallId call{state_.call()};
   return has_call() && (outside_.calls.answer(call) != nullptr || outside_.calls.timed_out(call));
 }
@@ -47,16 +57,7 @@ bool Conversation::advance() {
   const std::size_t unsent = own_end().inbox_bytes;
   if (going && !has_call()) going = speak();
   has_changed |= own_end().inbox_bytes != unsent;
-  if (going && programs_end() == nullptr) {
-    if (has_call() && !state_.is_timed()) {
-      outside_.calls.set_timeout(CallId{state_.call()}, linger_max);
-      state_.set_is_timed(true);
-    }
-    if (state_.output().size() > unread_bytes_max ||
-        (has_call() && outside_.calls.timed_out(CallId{state_.call()}))) {
-      going = fail(ETIMEDOUT, "the program closed it with requests unfinished");
-    }
-  }
+  if (going && programs_end() == nullptr) going = linger();
   if (going && !has_run_out()) return has_changed;
   if (!going) {
     outside_.control.report(
@@ -65,6 +66,37 @@ bool Conversation::advance() {
   }
   end();
   return true;
+}
+
+bool Conversation::must_finish() const {
+  // The server keeps all bytes until the login is over.
+  if (state_.is_abandoned() || state_.kept_from() == 0 || vfs_.has(quirk::hasty_conversations))
+    return false;
+  std::string_view unanswered = state_.kept();
+  unanswered.remove_prefix(
+      std::clamp(state_.answered(), state_.kept_from(), state_.kept_from() + unanswered.size()) -
+      state_.kept_from());
+  return state_.answered() < state_.kept_from() || (!unanswered.empty() && unanswered != goodbye) ||
+         own_end().inbox_bytes > goodbye.size();
+}
+
+Result<> Conversation::linger() {
+  if (has_call() && !state_.is_timed() && !must_finish()) {
+    outside_.calls.set_timeout(CallId{state_.call()}, linger_max);
+    state_.set_is_timed(true);
+  }
+  if (state_.output().size() > unread_bytes_max ||
+      (has_call() && outside_.calls.timed_out(CallId{state_.call()}))) {
+    return fail(ETIMEDOUT, "the program closed it with requests unfinished");
+  }
+  return {};
+}
+
+void Conversation::abandon() {
+  if (!must_finish()) return;
+  state_.set_is_abandoned(true);
+  // `advance` acts on its failure.
+  std::ignore = linger();
 }
 
 Result<> Conversation::take_answer() {
@@ -122,6 +154,8 @@ Result<> Conversation::take_piece(const calls::Outcome& outcome) {
     state_.mutable_kept()->erase(0, update.keep_from() - state_.kept_from()).shrink_to_fit();
     state_.set_kept_from(update.keep_from());
   }
+  if (update.wish() == Update::INPUT)
+    state_.set_answered(state_.kept_from() + state_.kept().size());
   state_.set_wish(update.wish());
   return {};
 }
@@ -145,6 +179,14 @@ Result<> Conversation::speak() {
   if (state_.wish() == Update::CONFIRMATION && !state_.is_confirmed()) {
     return start(SavedConversation::CONFIRM,
                  calls.ask_network(files::make_operation(outside::network_confirm)));
+  }
+  // The request may have been sent long ago, under a lock that has since gone to a rival.
+  if (state_.is_confirmed() && !vfs_.has(quirk::unguarded_conversations)) {
+    vfs_.set_author({});
+    const Result<> held = vfs_.confirm_locks(memo_);
+    if (!held && files::must_run_again(held.error())) return {};
+    memo_.clear();
+    if (!held) return fail(held.error().code, "the program has lost a file lock");
   }
   if (!state_.has_prompt() && !make_prompt()) return {};
   const std::string_view rest = std::string_view(state_.prompt()).substr(state_.prompt_sent());
@@ -222,6 +264,7 @@ void Conversation::close_handles() {
 
 void Conversation::end() {
   if (has_call()) outside_.calls.forget(CallId{state_.call()});
+  memo_.clear();
   close_handles();
   network_.close(state_.endpoint());
   state_.Clear();

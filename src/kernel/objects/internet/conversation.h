@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "files/vfs.h"
 #include "kernel/objects/internet/internet.pb.h"
 #include "kernel/objects/unix_network.h"
 #include "outside/outside.h"
@@ -13,20 +14,28 @@ namespace perdure::kernel {
 /// connection, and this holds the other, so all of it lies in the image.
 class Conversation {
  public:
-  Conversation(outside::Outside& outside, UnixNetwork& network, SavedConversation state);
+  Conversation(outside::Outside& outside, UnixNetwork& network, files::Vfs& vfs,
+               SavedConversation state);
+  Result<> restore(files::Restorer& restorer);
 
   /// Acts on an answer, and starts the next call. True if the program's socket has changed.
   bool advance();
   /// `advance` has an answer or a resume to act on.
   [[nodiscard]] bool has_news() const;
   [[nodiscard]] bool is_over() const { return state_.endpoint() == 0; }
-  [[nodiscard]] bool has_call() const { return state_.call() != 0; }
+  [[nodiscard]] bool is_busy() const { return has_call() || memo_.has_calls(); }
+  /// The program has ended with a failure, so its last requests need not finish.
+  void abandon();
   [[nodiscard]] bool awaits_program() const {
     return !has_call() && state_.wish() == calls::Update::ROOM;
   }
-  [[nodiscard]] SavedConversation save() const;
+  [[nodiscard]] SavedConversation save(files::Saver& saver) const;
 
  private:
+  [[nodiscard]] bool has_call() const { return state_.call() != 0; }
+  [[nodiscard]] bool must_finish() const;
+  /// Once the program has closed its end.
+  Result<> linger();
   Result<> take_answer();
   Result<> take_piece(const calls::Outcome& outcome);
   /// Starts the next call, if one is due.
@@ -46,6 +55,8 @@ class Conversation {
 
   outside::Outside& outside_;
   UnixNetwork& network_;
+  files::Vfs& vfs_;
+  files::Memo memo_{outside_};
   SavedConversation state_;
   std::map<std::string, std::string> notes_;
 };

@@ -11,9 +11,11 @@ bool Conversations::advance() {
   return has_changed;
 }
 
+void Conversations::abandon() { std::ranges::for_each(all_, &Conversation::abandon); }
+
 bool Conversations::has_news() const { return std::ranges::any_of(all_, &Conversation::has_news); }
 
-bool Conversations::has_calls() const { return std::ranges::any_of(all_, &Conversation::has_call); }
+bool Conversations::has_calls() const { return std::ranges::any_of(all_, &Conversation::is_busy); }
 
 bool Conversations::await_program() const {
   return std::ranges::any_of(all_, &Conversation::awaits_program);

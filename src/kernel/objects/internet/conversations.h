@@ -10,12 +10,15 @@ namespace perdure::kernel {
 /// All of an image's Conversations. Only `advance` and `has_news` call anything in Outside.
 class Conversations {
  public:
-  Conversations(outside::Outside& outside, UnixNetwork& network)
-      : outside_(outside), network_(network) {}
+  Conversations(outside::Outside& outside, UnixNetwork& network, files::Vfs& vfs)
+      : outside_(outside), network_(network), vfs_(vfs) {}
 
-  void add(SavedConversation state) { all_.emplace_back(outside_, network_, std::move(state)); }
+  Conversation& add(SavedConversation state) {
+    return all_.emplace_back(outside_, network_, vfs_, std::move(state));
+  }
   /// Call after the threads have been served. True if they must be served again.
   bool advance();
+  void abandon();
   [[nodiscard]] bool has_news() const;
   /// An image does not end while this is true.
   [[nodiscard]] bool has_calls() const;
@@ -26,6 +29,7 @@ class Conversations {
  private:
   outside::Outside& outside_;
   UnixNetwork& network_;
+  files::Vfs& vfs_;
   std::list<Conversation> all_;
 };
 
