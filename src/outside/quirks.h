@@ -171,6 +171,11 @@ inline constexpr Quirk unawaited_snapshots{.until = 4};
 inline constexpr Quirk ages_by_own_clock{.until = 4};
 /// A write to a journal was appended after a seek back to where its cursor had rested.
 inline constexpr Quirk unnoticed_journal_seeks{.until = 4};
+/// If only one of a mounted file's times was set to the present, that was the program's own.
+inline constexpr Quirk touches_by_own_clock{.until = 4};
+/// A lock's holder could be told at an open that a file which the host removed in a gap was
+/// missing.
+inline constexpr Quirk unnoticed_removals{.until = 4};
 
 // Version 4 (release 0.3.0): calls, locks and leases.
 
