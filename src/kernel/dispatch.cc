@@ -5,6 +5,7 @@
 #include "kernel/bursts.h"
 #include "kernel/exec.h"
 #include "kernel/file_mappings.h"
+#include "kernel/late_writes.h"
 #include "kernel/old_calls.h"
 #include "kernel/signals/delivery.h"
 #include "kernel/syscalls/families.h"
@@ -67,6 +68,7 @@ bool attempt_system_call(System& system, Thread& thread) {
   system.vfs().set_author({thread.process.id, thread.id});
   const bool may_hear = may_outdate_read_ahead(call);
   attribute_changes(system, 0);
+  note_telling(system, thread);
   const Reply reply = run_handler(call);
   attribute_changes(system, thread.id);
   if (may_hear && (reply || reply.error().code != files::waiting_code))

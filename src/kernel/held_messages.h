@@ -22,6 +22,8 @@ class HeldMessages {
     bool can_be_set_aside = false;
     /// Another thread has changed something since, and may have been passed the job.
     bool may_be_shared = false;
+    /// Its process has since written to a pipe or a socket, which may lead to its parent.
+    bool may_be_passed_on = false;
   };
 
   void on_taken(std::int64_t message, Holder holder) { holders_.emplace(message, holder); }
@@ -51,6 +53,9 @@ class HeldMessages {
   void on_change_by(int thread) {
     for (auto& [message, holder] : holders_) holder.may_be_shared |= holder.thread != thread;
   }
+  void on_telling_by(int process) {
+    for (auto& [message, holder] : holders_) holder.may_be_passed_on |= holder.process == process;
+  }
 
   /// The thread that closed each handle whose messages outside::Messages keeps.
   [[nodiscard]] std::map<HandleId, int>& closers() { return closers_; }
@@ -70,14 +75,16 @@ class HeldMessages {
       entry.set_process(holder.process);
       entry.set_can_be_set_aside(holder.can_be_set_aside);
       entry.set_may_be_shared(holder.may_be_shared);
+      entry.set_may_be_passed_on(holder.may_be_passed_on);
     }
     for (const auto& [handle, thread] : closers_)
       (*saved.mutable_queue_closers())[handle.value()] = thread;
   }
   void restore(const SavedKernel& saved) {
     for (const SavedHeldMessage& entry : saved.held_messages()) {
-      on_taken(entry.message(), {HandleId{entry.handle()}, entry.thread(), entry.process(),
-                                 entry.can_be_set_aside(), entry.may_be_shared()});
+      on_taken(entry.message(),
+               {HandleId{entry.handle()}, entry.thread(), entry.process(), entry.can_be_set_aside(),
+                entry.may_be_shared(), entry.may_be_passed_on()});
     }
     for (const auto& [handle, thread] : saved.queue_closers()) closers_[HandleId{handle}] = thread;
   }

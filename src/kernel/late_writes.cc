@@ -1,5 +1,8 @@
 #include "kernel/late_writes.h"
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <map>
 
@@ -28,6 +31,15 @@ bool may_have_helpers(System& system, const Process& process) {
   return others > 0;
 }
 
+/// Or to those too, if it has written to them. Most parents only wait.
+bool may_have_helpers(System& system, const Process& process, HandleId handle) {
+  const auto is_untold = [&](const HeldMessages::Holder& holder) {
+    return holder.handle != handle || !holder.may_be_passed_on;
+  };
+  return may_have_helpers(system, process) || (system.find_process(process.parent) != nullptr &&
+                                               !system.requests().held().are_all(is_untold));
+}
+
 /// What was sent to a proxy is no change until it is about to commit.
 bool may_commit_later(System& system) {
   return system.conversations().has_calls() || system.conversations().await_program();
@@ -52,10 +64,25 @@ std::vector<HandleId> closing_handles(const Process& process, bool is_exec) {
 
 }  // namespace
 
+void note_telling(System& system, const Thread& thread) {
+  HeldMessages& held = system.requests().held();
+  const std::uint64_t call = thread.registers.rax;
+  const bool writes = call == SYS_write || call == SYS_writev || call == SYS_sendto ||
+                      call == SYS_sendmsg || call == SYS_sendmmsg || call == SYS_vmsplice;
+  const auto descriptor = static_cast<int>(thread.registers.rdi);
+  // That of standard error would get the last words of every taker that fails.
+  if (held.empty() || !writes || descriptor == STDERR_FILENO) return;
+  const Result<files::FileRef> file = thread.process.descriptors.get(descriptor);
+  if (file && (dynamic_cast<const PipeEnd*>(file->get()) != nullptr ||
+               dynamic_cast<const Socket*>(file->get()) != nullptr)) {
+    held.on_telling_by(thread.process.id);
+  }
+}
+
 void prepare_to_close(System& system, const Process& process, const files::FileRef& file) {
   const auto* handle = dynamic_cast<const Handle*>(file.get());
   if (handle == nullptr || file.use_count() > 1) return;
-  if (may_hold_writes(system) || may_have_helpers(system, process)) {
+  if (may_hold_writes(system) || may_have_helpers(system, process, handle->id())) {
     system.outside().messages.expect_late_writes(handle->id());
   } else if (can_keep_messages(system, handle->id())) {
     system.outside().messages.keep_messages(handle->id());
@@ -65,7 +92,7 @@ void prepare_to_close(System& system, const Process& process, const files::FileR
 
 void prepare_handles_for_exit(System& system, const Process& process) {
   for (const HandleId id : closing_handles(process, false)) {
-    if (may_have_helpers(system, process)) {
+    if (may_have_helpers(system, process, id)) {
       system.outside().messages.expect_late_writes(id);
     } else if (may_commit_later(system) && can_keep_messages(system, id)) {
       system.outside().messages.keep_messages(id);

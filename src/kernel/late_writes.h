@@ -7,6 +7,8 @@
 
 namespace perdure::kernel {
 
+/// Call before each system call.
+void note_telling(System& system, const Thread& thread);
 /// The process has taken the file out of its table, and is about to drop it.
 void prepare_to_close(System& system, const Process& process, const files::FileRef& file);
 /// Before its descriptors close.

@@ -5,6 +5,7 @@
 #include "files/mounts/early_writes.h"
 #include "files/mounts/held_snapshots.h"
 #include "kernel/cpu_time.h"
+#include "kernel/deadlock.h"
 #include "kernel/dispatch.h"
 #include "kernel/exit.h"
 #include "kernel/file_mappings.h"
@@ -115,13 +116,6 @@ Alarm next_alarm(System& system, const outside::Clocks& seen) {
   for (const Duration at : system.vfs().lock_deadlines()) consider(Deadline{at});
   if (const auto at = system.unix_network().next_uncorking()) consider(Deadline{*at});
   return alarm;
-}
-
-/// Only an operator's signal could ever make anything happen.
-bool is_deadlocked(System& system) {
-  return !system.schedule.wake_at && !system.outside().calls.awaits_answer() &&
-         std::ranges::none_of(system.threads(),
-                              [](const auto& entry) { return entry.second.can_run(); });
 }
 
 void tidy(System& system) {

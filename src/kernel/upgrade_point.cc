@@ -45,12 +45,12 @@ std::optional<Takers> takers_at_point(System& system, int thread) {
   return held.are_all(is_of_ended_process) ? Takers::ended_processes : Takers::ended_threads;
 }
 
+}  // namespace
+
 bool waits_at_point(const Thread& thread) {
   return thread.progress && !thread.progress->call_in_flight &&
          thread.registers.rax == PERDURE_SYS_UPGRADE_POINT;
 }
-
-}  // namespace
 
 Reply sys_upgrade_point(Syscall& call) {
   System& system = call.system();
@@ -87,14 +87,14 @@ Stance stance_of(System& system) {
 
 bool has_untaken_signal(System& system) {
   if (system.operators_signal == 0) return false;
-  const Process* first = system.find_process(system.identity().first_process);
-  return first != nullptr && std::ranges::any_of(first->pending, [&](const siginfo_t& info) {
-           const int signal = info.si_signo;
-           // Its own timers and limits send these in the same way.
-           const bool may_be_own =
-               signal == SIGALRM || signal == SIGVTALRM || signal == SIGPROF || signal == SIGXCPU;
-           return info.si_code == SI_KERNEL && (!may_be_own || signal == system.operators_signal);
-         });
+  const auto is_operators = [&](const siginfo_t& info) {
+    // Its own timers and limits send theirs in the same way.
+    return info.si_code == SI_KERNEL && (system.operators_signals & signal_bit(info.si_signo)) != 0;
+  };
+  return std::ranges::any_of(system.processes(), [&](const auto& entry) {
+    const bool is_addressed = system.aftermath || entry.first == system.identity().first_process;
+    return is_addressed && std::ranges::any_of(entry.second.pending, is_operators);
+  });
 }
 
 void attribute_changes(System& system, int thread) {

@@ -10,7 +10,9 @@ Reply sys_upgrade_point(Syscall& call);
 
 [[nodiscard]] Stance stance_of(System& system);
 
-/// The first process has yet to take a signal from an operator.
+[[nodiscard]] bool waits_at_point(const Thread& thread);
+
+/// A signal from an operator has yet to be taken.
 [[nodiscard]] bool has_untaken_signal(System& system);
 
 /// Puts any change that the image has made since the last such call down to this thread, or to an

@@ -198,6 +198,38 @@ os._exit(0)""", "--connect", "5432=proxy-0")
     assert at_rest(site) == expected
 
 
+def test_a_job_that_a_dead_child_has_passed_to_its_parent_is_set_aside(site):
+    site.run("queue", "enqueue", "jobs", "bad")
+    site.run("run", "--bundle", "app", "--grant", "*-0", "--env", f"PYTHONPATH={site.work / 'app'}",
+             "--", "sh", "-c", 'job=$(/usr/bin/python3 -c "$0"); echo $job >> /perdure/journal/j',
+             TAKE + "print(job.body, flush=True); os._exit(1)")
+
+    assert at_rest(site) == (0, 0, 1)
+
+
+def test_the_delivery_to_a_taker_that_is_parked_and_killed_counts(site):
+    site.run("queue", "enqueue", "jobs", "good")
+    work(site, """import mmap
+areas = [mmap.mmap(-1, 32 << 20, mmap.MAP_PRIVATE) for _ in range(8)]
+job.ack()
+coming = jobs.start_take()
+print(flush=True)
+print(coming.wait().deliveries, flush=True)
+while not os.path.exists("/m/go"): time.sleep(0.05)
+for area in areas: area[::4096] = b"x" * (len(area) // 4096)
+linger()""", "--memory", "128MiB", "--checkpoint-every", "3600")
+    site.wait_for_lines("w", 1)
+    site.run("checkpoint", "w")
+    site.run("queue", "limit", "jobs", 1)
+    site.run("queue", "enqueue", "jobs", "huge")
+    site.wait_for_lines("w", 2)
+    (site.dir / "storage-0/files/go").touch()
+    site.wait_for_state("w", "parked")
+    site.run("kill", "w")
+
+    assert at_rest(site) == (0, 0, 1)
+
+
 def test_a_rebind_hands_out_no_job_that_was_paid_for(site):
     site.run("queue", "enqueue", "jobs", "paid")
     work(site, "pay(); linger()")

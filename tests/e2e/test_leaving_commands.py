@@ -52,3 +52,8 @@ def test_a_signals_number_may_follow_the_names(lone):
     lone.refusal("kill", "--yes", "p", "-15", "-9")
     lone.run("kill", "p", "-15")
     assert lone.run("wait", "p", check=False).returncode == 128 + signal.SIGTERM
+
+
+def test_a_new_disk_limit_for_several_processes_needs_consent(lone):
+    lone.run("run", "-d", "--name", "p", "--count", 2, "--", "sleep", "1d")
+    assert "--yes" in lone.refusal("retain", "p-*", "--disk", "1KiB")

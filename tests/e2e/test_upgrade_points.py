@@ -185,6 +185,23 @@ jobs.take()""")
     assert is_refused(lone)
 
 
+@pytest.mark.parametrize("options", [(), ("--parallel=2",)])
+def test_a_daemon_takes_its_signal_and_is_then_upgraded(lone, options):
+    start(lone, """
+if os.fork(): os._exit(0)
+while os.getppid() != 1: time.sleep(0.02)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+print("blocked")
+while not perdure.upgrade_wanted(): time.sleep(0.02)
+perdure.upgrade_point()
+print(signal.sigwait([signal.SIGUSR1]).name)
+perdure.upgrade_point()""", *options)
+    printed(lone, "blocked")
+    lone.run("kill", "--signal", "USR1", "p")
+    lone.run("upgrade", "p", "--watch", 3600, *python("v2", ""))
+    assert lone.run("logs", "p").stdout.split() == ["v1", "blocked", "SIGUSR1", "v2"]
+
+
 def test_a_point_flushes_every_stream_though_another_thread_reads_one(lone):
     lone.run("run", "--detach", "--name", "p", "--", PROGRAMS / "relay", "v1", "buffer")
     lone.run("upgrade", "p", "--watch", 3600, "--", "true")

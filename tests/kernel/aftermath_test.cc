@@ -38,6 +38,29 @@ TEST(Aftermath, ThoseThatNothingCouldWakeAreAskedToEndAndThenMadeTo) {
   EXPECT_THAT(run.outside.reports, Contains(HasSubstr("nothing could ever wake")));
 }
 
+TEST(Aftermath, OneThatAnOperatorHasStoppedWaitsToBeContinued) {
+  Process run(shell("(sleep 5; echo child) &"));
+  run.lets_time_pass = false;
+  ASSERT_EQ(run.advance(), State::blocked);
+  run.kernel().signal(SIGSTOP);
+  run.kernel().wake();
+  ASSERT_EQ(run.advance(), State::blocked);
+  run.kernel().signal(SIGCONT);
+  run.crash();
+  run.lets_time_pass = true;
+  EXPECT_EQ(run.finish(), (Outcome{0, "child\n"}));
+}
+
+TEST(Aftermath, ADaemonMayWaitForAnOperatorsSignal) {
+  Process run(shell(R"(mkfifo /tmp/f; exec 3<> /tmp/f
+                       (trap 'echo told' USR1; read a <&3 & wait) &)"));
+  run.lets_time_pass = false;
+  ASSERT_EQ(run.advance(), State::blocked);
+  run.kernel().signal(SIGUSR1);
+  run.crash();
+  EXPECT_EQ(run.finish(), (Outcome{0, "told\n"}));
+}
+
 class Operator : public ::testing::TestWithParam<std::tuple<const char*, int, int>> {};
 
 TEST_P(Operator, EndsThemAllWithOneSignal) {

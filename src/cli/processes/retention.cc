@@ -114,6 +114,8 @@ Result<int> retain(const Options& options) {
   const auto drops = [&](const Limit& limit) { return limit.in(options.change) != no_limit; };
   if (std::ranges::any_of(limits, drops)) {
     TRY(check_consent(options.yes, "drop old output or journal bytes of", names));
+  } else if (options.change.has_disk_bytes_max()) {
+    TRY(check_consent(options.yes, "change the --disk of", names));
   }
   std::vector<remote::Request> requests;
   for (const std::string& name : names) {

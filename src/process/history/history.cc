@@ -183,11 +183,15 @@ Checkpoint History::remains() const {
   remains.set_input_has_ended(checkpoint().input_has_ended());
   calls::Claims& claims = *remains.mutable_parting()->mutable_claims();
   bool is_tracked = checkpoint().has_parting();
+  const bool has_unread =
+      std::ranges::any_of(remains.parting().takes(), &calls::Parting::Takes::unread_size);
   for (const LoggedBatch& logged : batches_) {
     const Batch batch = logged.batch.decode();
     for (const Entry& entry : batch.entries()) {
       if (!entry.sending().empty()) remains.add_servers(entry.sending());
       if (entry.has_claims()) claims = entry.claims();
+      if (has_unread || entry.has_answered())
+        remains.mutable_parting()->set_may_have_seen_more(true);
       if (entry.has_resumed_ns()) remains.set_resumes(remains.resumes() + 1);
       // Only a replay could tell what these were, and what had been taken by then.
       if (entry.has_sending() ||

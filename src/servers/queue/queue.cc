@@ -339,7 +339,8 @@ class Queues final : public kit::Service {
     } else if (is_tracked && is_covered(taken, takes.acted_on(), takes.untouched())) {
       set_aside(context, taken, "its taker changed something, and left without an ack");
     } else if (parting.manner() == Parting::UPGRADED ||
-               (is_tracked && !is_covered(taken, takes.seen(), takes.unread()))) {
+               (is_tracked && !parting.may_have_seen_more() &&
+                !is_covered(taken, takes.seen(), takes.unread()))) {
       --taken.deliveries;
       put_back(context, taken);
     } else {
