@@ -17,6 +17,7 @@ mtype = {
   compare_results,    /* A redo that gives another result fails the transaction. */
   forbid_redo_first,  /* What acts outside the database waits until the log forbids its redo. */
   force_sync,         /* synchronous_commit is on for the commit. */
+  check_at_commit,    /* A commit fails if the record is behind its notes. */
   refuse_old_database /* A record that is behind the notes ends the session. */
 };
 mtype:step = { no_session, connected, one_done, ready, forbidden, has_run, proposed, committing };
@@ -50,6 +51,7 @@ byte faults;
 #define is_in_step (step != no_session && (program.token == token || !keeps(check_token)))
 #define may_speak (is_in_step && backends[backend].is_alive)
 #define acts_outside (last_acts_outside && program.transaction == TRANSACTIONS - 1)
+#define is_miscounted(which) (keeps(check_at_commit) && record + 1 < backends[which].count)
 #define is_running (program.transaction < TRANSACTIONS && !has_ended)
 
 inline copy(to, from) {
@@ -171,7 +173,14 @@ end_idle:
   :: atomic {
        select (i : 1 .. FAULTS + 1);
        if
-       :: backends[i].work != 0 ->
+       :: backends[i].work != 0 && is_miscounted(i) ->
+          if
+          :: i == backend && may_speak -> check(no_false_alarm, is_restored); has_ended = true
+          :: else
+          fi;
+          end_backend(i)
+       :: backends[i].work != 0 && !is_miscounted(i) ->
+          check(told_commit_stays, record + 1 >= backends[i].count);
           check(at_most_once, effect[backends[i].transaction] == 0);
           check(outcome_is_true, program.told[backends[i].transaction] != told_failed);
           effect[backends[i].transaction] = backends[i].work; backends[i].work = 0;
@@ -190,6 +199,8 @@ end_idle:
        if
        :: copy(program, logged); has_ended = false
        :: step = no_session
+       /* A dump is restored under live backends. */
+       :: record > 0 -> lose_last_commit(); is_restored = true; last = 0
        :: each(i, 1, FAULTS + 1) { end_backend(i) }
           i = 0;
           if

@@ -6,7 +6,7 @@
 
 **Cause.** The digest covers only what the client was told, and a row count says nothing of values.
 
-**Fix.** The notes keep a snapshot from just before the `BEGIN`. A redo fails if anybody else has committed since, and the transaction is above READ COMMITTED, writes what it reads unseen,
+**Fix.** The notes keep a snapshot from just before the `BEGIN`. A redo fails if anybody else has committed since, and the transaction is above READ COMMITTED, has an open cursor, writes what it reads unseen,
 or has a table or advisory lock of its own asking. The rows that rebuilds write, and this database's automatic analyses, do not count.
 
 **Test.** `ProxyRebuilds.WhatDependsOnItsMomentIsRedoneOnlyIfNobodyElseHasCommitted`. `NeitherAnEarlierCommitNorAnotherRebuildIsARival` guards the other side.

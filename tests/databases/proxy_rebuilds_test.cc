@@ -165,7 +165,7 @@ TEST_F(ProxyRebuilds, WhatDependsOnItsMomentIsRedoneOnlyIfNobodyElseHasCommitted
         "INSERT INTO t VALUES (price())",
         "UPDATE t SET n = s.n FROM generate_series(1, 1), source AS s",
         "INSERT INTO priced VALUES (0)", "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT",
-        "LOCK source", "SELECT pg_advisory_xact_lock(1)"}) {
+        "LOCK source", "DECLARE c CURSOR FOR TABLE source", "SELECT pg_advisory_xact_lock(1)"}) {
     EXPECT_FALSE(is_redone(statement, rival)) << statement;
     EXPECT_TRUE(is_redone(statement, "TABLE source")) << statement;
   }
@@ -260,6 +260,17 @@ TEST_F(ProxyRebuilds, ARestoredSiteLeavesTheOriginalsSessionAlone) {
   copy.stop(Mailbox::Stop::for_good);
 
   EXPECT_THAT(original.finish(), EndsWith("C INSERT 0 1\nC COMMIT\nZ I\n"));
+  EXPECT_EQ(count("t"), 2);
+}
+
+TEST_F(ProxyRebuilds, ARestoredSessionWhoseOriginalHasClosedDoesNotBlameTheDatabase) {
+  Program original(*this, queries({"INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2)"}));
+  original.run_steps(1);
+  Program copy(original, upstream);
+  original.finish();
+  original.stop(Mailbox::Stop::for_good);
+
+  EXPECT_THAT(copy.finish(), ContainsRegex("E FATAL 08006 [^\n]*had since closed"));
   EXPECT_EQ(count("t"), 2);
 }
 

@@ -288,6 +288,12 @@ TEST_F(Proxy, ANotifyThatTheClientsTextHidesIsRecordedToo) {
   EXPECT_EQ(count("perdure_perdure.commits WHERE count = 3"), 1);
 }
 
+TEST_F(Proxy, SoIsOneInARule) {
+  sql("CREATE RULE tell AS ON DELETE TO t DO INSTEAD NOTIFY news");
+  run(queries({"DELETE FROM t"}));
+  EXPECT_EQ(count("perdure_perdure.commits WHERE count = 1"), 1);
+}
+
 TEST_F(Proxy, NoCrashRepeatsWhatActsOutsideTheDatabase) {
   sql(copy);
   expect_once(queries({copy}), lines);

@@ -17,7 +17,8 @@ constexpr const char* session_state = R"(
         SELECT FROM pg_catalog.pg_depend WHERE refobjid = pg_catalog.pg_my_temp_schema()
           AND refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass),
       EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable), {}, session_user, current_user,
-      pg_catalog.current_setting('transaction_isolation'),
+      pg_catalog.current_setting('transaction_isolation') NOT LIKE 'read %' OR
+        EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE name NOT IN ('', 'perdure:')),
       pg_catalog.current_setting('transaction_read_only'))";
 enum State : std::uint8_t {
   has_id,
@@ -26,7 +27,7 @@ enum State : std::uint8_t {
   functions,
   session_user,
   current_user,
-  isolation,
+  holds_snapshot,
   read_only
 };
 
@@ -152,7 +153,7 @@ Result<Inspector::Findings> Inspector::judge(std::span<const Rows> probed, const
   Traits called = code_.with_callees(shown);
   Findings findings{.advisory_locks = std::erase_if(locks, is_advisory),
                     .is_read_only = state.at(read_only) == "on",
-                    .has_one_snapshot = !state.at(isolation).starts_with("read"),
+                    .holds_snapshot = state.at(holds_snapshot) == "t",
                     .session_user = state.at(session_user),
                     .current_user = state.at(current_user)};
   TRY(judge_locks(locks, findings));

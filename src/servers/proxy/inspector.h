@@ -27,7 +27,8 @@ class Inspector {
     bool has_used_unlogged = false;
     std::size_t advisory_locks = 0;
     bool is_read_only = false;
-    bool has_one_snapshot = false;
+    /// By its isolation level, or in a cursor.
+    bool holds_snapshot = false;
     std::string session_user;
     std::string current_user;
   };

@@ -84,6 +84,13 @@ Result<bool> Keeper::has_committed(Mailbox& mailbox) {
     if (count > 0) TRY(record_.sign(!client_.is_redoing()));
     return count > mark.commits();
   }
+  if (count == 0) {
+    return fail(EIO,
+                "the database has no record of this session's {} commits. Either the program was "
+                "restored from a backup and had since closed this connection, or the database has "
+                "lost them. Check the data before you repeat any work",
+                mark.commits());
+  }
   return end_with(make_error(
       sqlstate::connection_failure,
       fmt::format("this session has made {} commits, but the database has {}: {}", mark.commits(),
@@ -143,7 +150,7 @@ Result<> Keeper::check_redo() {
         TRY(inspector_.judge(TRY(backend_.run_all(Inspector::probes())), shown_));
     Traits called = code_.with_callees(shown_);
     called.add(found.by_relations);
-    needs_its_moment = found.has_one_snapshot || found.advisory_locks > 0 ||
+    needs_its_moment = found.holds_snapshot || found.advisory_locks > 0 ||
                        called.has(Deed::locks_table) || called.has(Deed::copies) ||
                        (called.has(Deed::runs_data) && found.has_written);
   }
