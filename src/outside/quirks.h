@@ -179,6 +179,13 @@ inline constexpr Quirk unnoticed_removals{.until = 4};
 
 // Version 4 (release 0.3.0): calls, locks and leases.
 
+/// A write to another server went on when its locks were lost, and their release did not wait.
+inline constexpr Quirk unguarded_writes{.until = 4};
+/// A holder that had lost its lock could still change its journals.
+inline constexpr Quirk unfenced_journals{.until = 4};
+/// Under `--clock wall`, the running time of perdure.h counted the time away.
+inline constexpr Quirk outages_in_running_time{.until = 4};
+
 // Version 4 (release 0.3.0): other system calls.
 
 /// A proxy was told to commit with no check of the program's locks.
