@@ -176,6 +176,8 @@ inline constexpr Quirk touches_by_own_clock{.until = 4};
 /// A lock's holder could be told at an open that a file which the host removed in a gap was
 /// missing.
 inline constexpr Quirk unnoticed_removals{.until = 4};
+/// After "..", a path on a mount went on by the names that the folders above had just had.
+inline constexpr Quirk parents_by_name{.until = 4};
 
 // Version 4 (release 0.3.0): calls, locks and leases.
 
