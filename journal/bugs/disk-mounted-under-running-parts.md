@@ -11,10 +11,12 @@
 **Test.** `tests/e2e/test_late_mounts.py`, which failed without the fix.
 
 **Cost.** A sleeping thread and two descriptors in each part. Outside the store, a write by path in the instant between the mount and the exit still lands on the new disk.
-etcd is not watched, nor is a mount over `control/` alone or below a part's folder.
+A mount over `control/` alone, or below a part's folder, is not noticed.
 
 **Failed attempts.** None.
 
 **Second reader.** Thirty unrelated mounts, a remount and a bind of the site over itself stopped no part. When the real folder was mounted under a
 busy site of three nodes, every part but etcd ended, and none of its files had changed after 3 s. The members of etcd ran on, and `up` then failed on
 their ports.
+
+**A second fix.** The keeper of each member of etcd now watches for it, and kills it. The test is `test_etcd_ends_too_when_a_disk_is_mounted_over_its_folder`.

@@ -18,3 +18,6 @@ refuse every site in `/tmp` after one was made in a service's private `/tmp`.
 
 **Second reader.** Unmounted a site's disk, and named the site through links, by a relative path and as the mount point itself. No new site was made.
 The site started after it was copied back to the bare mount point, and another could be made beside it.
+
+**A second fix.** An outside tester gave the command with another state folder, as a timer would, and the job ran again. No site is now made below an entry of `/etc/fstab` that is not mounted.
+The test is `SiteDisk.NoSiteIsMadeBelowAListedDiskThatIsNotMounted`. A disk that only a systemd unit mounts is still known only by the note.

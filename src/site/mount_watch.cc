@@ -24,7 +24,7 @@ struct Place {
 };
 
 std::optional<Place> place_of(const Path& path) {
-  struct statx status{};
+  struct statx status {};
   if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_MNT_ID, &status) != 0) return {};
   return Place{status.stx_mnt_id, {status.stx_dev_major, status.stx_dev_minor, status.stx_ino}};
 }
@@ -35,15 +35,19 @@ std::optional<Place> place_of(const Path& path) {
   ::_exit(1);
 }
 
-void watch(const Fd& mounts, const Path& folder, const Place& first, FileWatch lock) {
+void watch(const Fd& mounts, const Path& folder, const Place& first, FileWatch lock,
+           const std::function<void()>& before_exit) {
   block_signals();
   pollfd change{.fd = mounts.get(), .events = POLLPRI};
   while (TEMP_FAILURE_RETRY(::poll(&change, 1, look_period_ms)) >= 0 &&
          (change.revents & POLLNVAL) == 0) {
     const std::optional<Place> now = place_of(folder);
     if (now && now->mount != first.mount && now->file != first.file) {
+      before_exit();
       exit_saying(fmt::format("a mount has made {} another folder", folder.string()));
     }
+    if (!lock.has_gone()) continue;
+    before_exit();
     lock.exit_if_gone();
   }
 }
@@ -68,11 +72,13 @@ void FileWatch::exit_if_gone() {
   if (has_gone()) exit_saying(fmt::format("{} has been removed or replaced", path_.string()));
 }
 
-Result<> exit_if_folder_goes(const Part& part) {
+Result<> exit_if_folder_goes(const Part& part, std::function<void()> before_exit) {
   Fd mounts = TRY(open_file("/proc/self/mountinfo", O_RDONLY));
   const std::optional<Place> first = place_of(part.dir());
   if (!first) return fail_errno("cannot examine {}", part.dir().string());
-  std::thread(watch, std::move(mounts), part.dir(), *first, FileWatch(lock_file(part))).detach();
+  std::thread(watch, std::move(mounts), part.dir(), *first, FileWatch(lock_file(part)),
+              std::move(before_exit))
+      .detach();
   return {};
 }
 

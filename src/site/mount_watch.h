@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <tuple>
 
@@ -29,6 +30,8 @@ class FileWatch {
 /// another one, and within a second of that folder's removal or move. It would otherwise write what
 /// it holds of the first folder into the second, or into files that have no name. The caller holds
 /// the folder's lock. A part that executes another program is no longer watched.
-Result<> exit_if_folder_goes(const Part& part);
+/// `before_exit` is called on another thread.
+Result<> exit_if_folder_goes(
+    const Part& part, std::function<void()> before_exit = [] {});
 
 }  // namespace perdure::site

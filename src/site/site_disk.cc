@@ -1,9 +1,14 @@
 #include "site/site_disk.h"
 
 #include <fcntl.h>
+#include <mntent.h>
 #include <pwd.h>
 #include <sys/stat.h>
 #include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <memory>
 
 #include "base/hash.h"
 #include "base/ownership.h"
@@ -18,7 +23,7 @@ Path real_path(const Path& path) {
 }
 
 bool is_mount_point(const Path& folder) {
-  struct statx status{};
+  struct statx status {};
   return ::statx(AT_FDCWD, folder.c_str(), 0, 0, &status) == 0 &&
          (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
 }
@@ -58,6 +63,24 @@ Result<> write_note(const Path& site_file) {
   return sync_folder(note.parent_path());
 }
 
+Result<> check_listed_disks(const Path& folder, const Path& fstab) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(::setmntent(fstab.c_str(), "re"), ::endmntent);
+  if (!table) return {};
+  mntent entry{};
+  std::array<char, 4UL * PATH_MAX> text;
+  while (::getmntent_r(table.get(), &entry, text.data(), text.size()) != nullptr) {
+    if (entry.mnt_dir[0] != '/') continue;
+    const Path disk = real_path(entry.mnt_dir) / "";
+    if (disk == "/" || !(folder / "").native().starts_with(disk.native()) || is_mount_point(disk))
+      continue;
+    return fail(ENOMEDIUM,
+                "{} is on a disk that is not mounted at {}, and may hold a site. Mount it. If that "
+                "disk is gone for good, take it out of {}",
+                folder.string(), entry.mnt_dir, fstab.string());
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<Path> state_folder() {
@@ -72,10 +95,11 @@ Result<Path> state_folder() {
 
 void note_disk(const Path& site_file) { std::ignore = write_note(site_file); }
 
-Result<> check_disk_is_mounted(const Path& site_file) {
+Result<> check_disk_is_mounted(const Path& site_file, const Path& fstab) {
   const Path note = note_of(site_file).value_or("");
   const Path disk = noted_in(note);
-  if (disk.empty() || is_mount_point(disk)) return {};
+  if (disk.empty() || is_mount_point(disk))
+    return check_listed_disks(real_path(site_file).parent_path(), fstab);
   return fail(ENOMEDIUM,
               "the site in {} is on a disk that is not mounted at {}. Mount it. If that site is "
               "gone for good, remove the link {} to make a new one",

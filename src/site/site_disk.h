@@ -13,7 +13,8 @@ Result<Path> state_folder();
 /// Notes where the disk of this site.toml is mounted, if the user's state folder can be written.
 void note_disk(const Path& site_file);
 
-/// Fails if there was a site at this path, on a disk that is not mounted now.
-Result<> check_disk_is_mounted(const Path& site_file);
+/// Fails if this path is on a disk that is not mounted now. Another user has no note of that, so
+/// the disks that `fstab` lists count too.
+Result<> check_disk_is_mounted(const Path& site_file, const Path& fstab = "/etc/fstab");
 
 }  // namespace perdure::site

@@ -64,6 +64,20 @@ def mounted(disk, folder, *options):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_etcd_ends_too_when_a_disk_is_mounted_over_its_folder(empty_site):
+    site = empty_site.up(nodes=3, storage=0, queue=0, ledger=0)
+    site.await_etcd()
+    disk = site.work / "disk"
+    disk.mkdir()
+    early = site.parts()["etcd-0"]["pid"]
+
+    with mounted(disk, site.dir / "etcd-0"):
+        eventually(lambda: not is_alive(early))
+
+    assert not list(disk.iterdir())
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
 def test_no_new_site_takes_the_place_of_one_whose_disk_is_not_mounted(empty_site):
     site, disk = empty_site, empty_site.work / "disk"
     disk.mkdir()

@@ -14,6 +14,7 @@
 #include "site/etcd/member.h"
 #include "site/etcd/promotion.h"
 #include "site/launch.h"
+#include "site/mount_watch.h"
 #include "site/part_folder.h"
 
 namespace perdure::site {
@@ -32,6 +33,10 @@ class Keeper {
       : context_(context), member_(member), keys_(std::move(keys)), etcd_(etcd) {}
 
   Result<> run() {
+    // etcd makes its next log files and snapshots by path.
+    TRY(exit_if_folder_goes(member_, [etcd = etcd_] {
+      if (::getppid() == etcd) ::kill(etcd, SIGKILL);
+    }));
     const Hold relaying = context_.loop->watch(STDIN_FILENO, [this] { relay(); });
     look();
     std::optional<Promotion> promotion(std::in_place, context_, member_);
