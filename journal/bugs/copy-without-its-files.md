@@ -10,7 +10,7 @@
 
 **Test.** `Root.ThatACopyOfTheServerLacksIsRefusedUntilItIsCopiedToo`, which failed without the fix. The finder's script passes.
 
-**Cost.** None. A copy that has only a part of `files/` is still served: the server keeps no list of its files.
+**Cost.** None. A copy that has only a part of `files/` has [an entry of its own](half-copied-storage-is-served.md).
 
 **Failed attempts.** None.
 

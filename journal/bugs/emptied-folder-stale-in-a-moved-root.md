@@ -10,7 +10,7 @@
 
 **Test.** `MovedFolderOfThisVersion.InARootElsewhereAnEmptiedFolderIsFoundButNoBareMountPoint`, which failed without the fix. The tester's script passed with it.
 
-**Cost.** A move forgets the mount points. So a second move, with a disk still missing, can give a handle to its bare mount point if that has a time from between the opening and the crash.
+**Cost.** None, now that [a move keeps the mount points](disk-below-root-is-forgotten.md).
 
 **Failed attempts.** None.
 

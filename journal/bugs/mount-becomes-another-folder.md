@@ -17,6 +17,6 @@ the job overwrote the next job's result there, with status 0.
 **Failed attempts.** None. A handle for the working folder alone would have left absolute paths wrong.
 
 **Second reader.** Moved a root with `cp -a`, as the runbook says, and a mount of a folder in it gave `ESTALE` for good. An attach now also names the
-root's identity, and the check holds only within one root (`tests/e2e/test_moved_roots.py`). So the first new attach after such a move is not checked.
+root's identity, and the check holds only within one root (`tests/e2e/test_moved_roots.py`). So the first new attach after such a move was not checked, until [folders got tags](copy-takes-a-look-alike.md).
 The move then passed, after a kill and after a `down`. With the first fix, a folder that was taken away and put back was found
 again.

@@ -24,7 +24,7 @@ struct Place {
 };
 
 std::optional<Place> place_of(const Path& path) {
-  struct statx status {};
+  struct statx status{};
   if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_MNT_ID, &status) != 0) return {};
   return Place{status.stx_mnt_id, {status.stx_dev_major, status.stx_dev_minor, status.stx_ino}};
 }

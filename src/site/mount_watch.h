@@ -31,7 +31,6 @@ class FileWatch {
 /// it holds of the first folder into the second, or into files that have no name. The caller holds
 /// the folder's lock. A part that executes another program is no longer watched.
 /// `before_exit` is called on another thread.
-Result<> exit_if_folder_goes(
-    const Part& part, std::function<void()> before_exit = [] {});
+Result<> exit_if_folder_goes(const Part& part, std::function<void()> before_exit = [] {});
 
 }  // namespace perdure::site

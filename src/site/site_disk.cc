@@ -23,7 +23,7 @@ Path real_path(const Path& path) {
 }
 
 bool is_mount_point(const Path& folder) {
-  struct statx status {};
+  struct statx status{};
   return ::statx(AT_FDCWD, folder.c_str(), 0, 0, &status) == 0 &&
          (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
 }

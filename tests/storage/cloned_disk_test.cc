@@ -2,6 +2,7 @@
 
 #include <sys/mount.h>
 
+#include "kit/sqlite/open.h"
 #include "tests/storage/fixture.h"
 
 namespace perdure::testing {
@@ -81,9 +82,51 @@ TEST_F(ClonedDisk, ButNotOnceItsProcessHasEnded) {
   EXPECT_EQ(read(open("live/f")), "monday");
 }
 
-TEST_F(ClonedDisk, ASnapshotInPlaceOfItsDiskIsNotTakenForIt) {
+TEST_F(ClonedDisk, AnOldSnapshotBelowTheRootIsRefusedUntilARebind) {
+  const auto use = [&](std::string_view image) {
+    unmount("live");
+    ASSERT_TRUE(shell(fmt::format("mount -o loop {}.img root/live", image)));
+  };
+  const auto would_wait_for_it = [&] {
+    return would_wait(root_, PERDURE_OP_STAT, {1}, {"live/f"});
+  };
+  const std::vector<std::function<void()>> changes{
+      [&] { append(open("live/f"), " tuesday"); },
+      [&] { ask(PERDURE_OP_RENAME, {0}, {"live/f", "live/g"}); }};
+  for (const auto& change : changes) {
+    ASSERT_TRUE(shell("fsfreeze -f root/live && cp live.img old.img; fsfreeze -u root/live"));
+    change();
+    answer();
+    end_process();
+    kill();
+
+    use("old");
+    const Result<> started = try_restart();
+    ASSERT_FALSE(started);
+    EXPECT_THAT(started.error().message, ::testing::HasSubstr("old snapshot"));
+    kill();
+
+    unmount("live");
+    restart();
+    use("old");
+    EXPECT_TRUE(would_wait_for_it());
+    use("live");
+    EXPECT_FALSE(would_wait_for_it());
+  }
+
+  kill();
+  use("old");
+  ASSERT_TRUE(start_unadmitted(true));
+  restart();
+}
+
+TEST_F(ClonedDisk, ASnapshotInPlaceOfADiskWithNoMarkIsNotTakenForIt) {
   const auto swap_disks = [&] {
     kill();
+    using kit::sqlite::Database;
+    Database::open(kit::sqlite::database_file(folder()), Database::Mode::read_write)
+        .value()
+        ->script("DELETE FROM disk_marks");
     for (const char* disk : {"live", "snap"}) unmount(disk);
     ASSERT_TRUE(shell("mv live.img was && mv snap.img live.img && mv was snap.img") &&
                 mount("live"));

@@ -336,11 +336,48 @@ TEST_P(MovedFolderOfThisVersion, InARootElsewhereAnEmptiedFolderIsFoundButNoBare
       shell("umount root/disk && mv root old && cp -a old root && touch -r root/spool root/disk"));
   restart();
   EXPECT_GT(number_of(spool), 0);
+  EXPECT_TRUE(would_wait(disk, PERDURE_OP_STAT, {1}, {""}));
+  put("disk/new", "");
   EXPECT_EQ(number_of(disk), -ESTALE);
+}
+
+TEST_P(MovedFolderOfThisVersion, AMountNeverReachesAFolderThatTookItsName) {
+  for (const char* name : {"run/input", "other/input"}) put(name, "ours");
+  const Handle run = attach("run").value();
+  const Handle other = attach("other").value();
+  end();
+  fs::rename(files() / "run", files() / "archived");
+  put("run/input", "theirs");
+  move();
+  restart();
+
+  EXPECT_EQ(number_of(run, "input"), -ESTALE);
+  EXPECT_GT(number_of(other, "input"), 0);
+  // By these a mount knows that it must not go on there.
+  const Handle successor = attach("run").value();
+  EXPECT_NE(successor.id, run.id);
+  EXPECT_EQ(successor.generation, run.generation);
 }
 
 INSTANTIATE_TEST_SUITE_P(Endings, MovedFolderOfThisVersion,
                          ::testing::Values(Ending::stop, Ending::kill));
+
+using StoppedAndMovedFolder = MovedFolder;
+
+TEST_P(StoppedAndMovedFolder, AHandleNeverReachesAFileThatDiffersOnlyInItsMiddle) {
+  const std::string pad(8192, '.');
+  put("table", pad + "monday " + pad);
+  const Handle table = open("table");
+  end();
+  fs::rename(files() / "table", files() / "table.1");
+  put("table", pad + "tuesday" + pad);
+  fs::last_write_time(files() / "table", fs::last_write_time(files() / "table.1"));
+  move();
+  restart();
+  EXPECT_EQ(append(table, "!"), ESTALE);
+}
+
+INSTANTIATE_TEST_SUITE_P(Endings, StoppedAndMovedFolder, ::testing::Values(Ending::stop));
 
 using CrashedAndMovedFolder = MovedFolder;
 
@@ -445,8 +482,6 @@ TEST_P(MovedAfterAKillInABatch, NorATwinOfOneThatTheBatchLeftAlone) {
 
 INSTANTIATE_TEST_SUITE_P(Endings, MovedAfterAKillInABatch, ::testing::Values(Ending::kill));
 
-using StoppedAndMovedFolder = MovedFolder;
-
 TEST_P(StoppedAndMovedFolder, ACopyWithoutTimesIsKnownByItsBytes) {
   const Handle same = open("same");
   const Handle other = open("other");
@@ -467,8 +502,6 @@ TEST_P(StoppedAndMovedFolder, WithNoMoveEvenAnExactCopyIsAnotherFile) {
   restart();
   EXPECT_EQ(read(plan), "ESTALE");
 }
-
-INSTANTIATE_TEST_SUITE_P(Endings, StoppedAndMovedFolder, ::testing::Values(Ending::stop));
 
 }  // namespace
 }  // namespace perdure::testing

@@ -296,6 +296,14 @@ TEST_F(HolderOfLongFile, LosesNothingByThatAlone) {
   EXPECT_THAT(overruled_, IsEmpty());
 }
 
+TEST_F(HolderOfLongFile, LosesByAChangeThatKeepsTheTimeButNotByANewMode) {
+  EXPECT_FALSE(loses_by("chmod g+w long"));
+  EXPECT_TRUE(loses_by(fmt::format(
+      "touch -r long time && echo | dd of=long bs=1 seek={} conv=notrunc status=none && "
+      "touch -r time long",
+      size - 2)));
+}
+
 TEST_F(HolderOfLongFile, LosesByAChangeBesideItsWrite) {
   die_in(PERDURE_OP_WRITE, {size - 1}, {"!"}, true);
   EXPECT_TRUE(loses_by_change_at(size - 2 * block_bytes));

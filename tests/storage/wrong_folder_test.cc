@@ -57,6 +57,40 @@ TEST_F(Root, ThatACopyOfTheServerLacksIsRefusedUntilItIsCopiedToo) {
   restart();
 }
 
+TEST_F(Root, WhoseCopyWasCutShortIsRefusedUntilThatIsFinished) {
+  serve();
+  for (const char* name : {"orders/monday", "orders/tuesday", "plan"}) put(name, "confirmed");
+  stop();
+  wait_for_file_clock();
+  ASSERT_TRUE(shell("mv server old"));
+  for (const char* cut : {"rm orders/tuesday", "rm -r orders", "truncate -s 4 orders/tuesday",
+                          "rm orders/tuesday && touch -r ../../old/files/orders orders"}) {
+    ASSERT_TRUE(
+        shell(fmt::format("rm -rf server && cp -a old server && cd server/files && {}", cut)));
+    const Result<> started = try_restart();
+    ASSERT_FALSE(started) << cut;
+    EXPECT_THAT(started.error().message, HasSubstr("unfinished copy"));
+    kill();
+  }
+  ASSERT_TRUE(shell("cp -a old/files server"));
+  restart();
+}
+
+TEST_F(Root, MayLoseFilesBeforeItIsCopiedAndAfterwardsIfTheOperatorSaysSo) {
+  for (const char* name : {"done/job", "logs/day", "cache/page"}) put(name, "bytes");
+  stop();
+  wait_for_file_clock();
+  ASSERT_TRUE(shell("rm disk/done/job && truncate -s 0 disk/logs/day && mv disk old"));
+  wait_for_file_clock();
+  ASSERT_TRUE(shell("cp -a old disk && rm disk/cache/page"));
+  EXPECT_FALSE(try_restart());
+  kill();
+
+  ASSERT_TRUE(shell("touch -d yesterday disk/cache"));
+  restart();
+  EXPECT_EQ(read(plan_), "confirmed");
+}
+
 TEST_F(Root, InTheServersOwnFolderIsRefusedToo) {
   serve();
   take_away(files());
@@ -200,6 +234,41 @@ TEST_F(DiskBelowTheRoot, ThatIsLateIsAwaitedThoughItsMountPointHasAnOldFile) {
   EXPECT_TRUE(would_wait_to_create("disk/new"));
   put("disk/new", "");
   EXPECT_FALSE(would_wait_to_create("disk/new"));
+}
+
+TEST_F(DiskBelowTheRoot, ThatIsLateIsAwaitedInACopyOfTheRoot) {
+  stop();
+  ASSERT_TRUE(shell("umount root/disk && mv root old && cp -a old root"));
+  restart();
+  EXPECT_TRUE(would_wait_to_create("disk/new"));
+
+  ASSERT_TRUE(shell("mount -o loop root/disk.img root/disk"));
+  ASSERT_FALSE(would_wait_to_create("disk/new"));
+  EXPECT_EQ(read(plan_), "confirmed");
+}
+
+TEST_F(DiskBelowTheRoot, MayBeCopiedIntoTheRoot) {
+  stop();
+  ASSERT_TRUE(shell("cp -a root new && umount root/disk && mv root old && mv new root"));
+  restart();
+  ASSERT_FALSE(would_wait_to_create("disk/new"));
+  EXPECT_EQ(read(plan_), "confirmed");
+}
+
+TEST_F(DiskBelowTheRoot, IsNotForgottenForAnError) {
+  kill();
+  ASSERT_EQ(::umount(disk_.folder().c_str()), 0);
+  {
+    // Once this is closed, the mount gives ENOTCONN.
+    const Result<Fd> fuse = open_file("/dev/fuse", O_RDWR);
+    if (!fuse) GTEST_SKIP() << "it needs FUSE";
+    const std::string options =
+        fmt::format("fd={},rootmode=40000,user_id=0,group_id=0", fuse->get());
+    ASSERT_EQ(::mount("dead", disk_.folder().c_str(), "fuse", 0, options.c_str()), 0);
+  }
+  restart();
+  ASSERT_EQ(::umount2(disk_.folder().c_str(), MNT_DETACH), 0);
+  EXPECT_TRUE(would_wait_to_create("disk/new"));
 }
 
 TEST_F(DiskBelowTheRoot, ThatIsGoneForGoodIsGivenUpOnceItsFolderIsUsed) {

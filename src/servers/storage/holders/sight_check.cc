@@ -29,7 +29,12 @@ struct Check {
   }
 
   [[nodiscard]] bool fits_file(const Inode& file) const {
-    const bool time_vouches = !evidence.is_copy && evidence.is_written_since(file).has_value();
+    // A writer can put the time of modification back, but not the time of change.
+    const Result<Status> status = file.status();
+    const bool is_untouched = status && file.identity() == sight.seen.identity() &&
+                              to_ns(status->stx_ctime) <= sight.seen.changed_ns();
+    const bool time_vouches =
+        is_untouched && !evidence.is_copy && evidence.is_written_since(file).has_value();
     return sight.fits_time(file, evidence.may_be_made, evidence.is_copy) &&
            sight.fits_bytes(file, evidence.may_have_written) &&
            (time_vouches || sight.fits_extents(file, evidence.may_have_written));

@@ -152,10 +152,14 @@ void Editor::start_sync(Unanswered& edit) {
           return sync_descriptor(other.get());
         });
   }
-  const Markers& markers = attempts_.markers();
+  Markers& markers = attempts_.markers();
   if (const Result<int> root = markers.guards(file) ? markers.root().reader() : fail(ENOENT)) {
     edit.marker_sync = syncer_.sync(markers.root(), *root);
     edit.marked = markers.ended();
+  } else if (auto raised = markers.below_root().raise(file)) {
+    edit.marker_sync =
+        syncer_.run([top = raised->top.reopen_for_sync()] { return sync_descriptor(top.get()); });
+    edit.disk_mark = std::move(raised->mark);
   }
 }
 
@@ -228,6 +232,7 @@ void Editor::confirm(kit::Context& context) {
   for (const Unanswered& edit : ended_) {
     log_.drop(edit.number);
     marked = std::max(marked, edit.marked);
+    if (edit.disk_mark) attempts_.markers().below_root().note_synced(*edit.disk_mark);
     changed_ns[edit.id()] = std::max(changed_ns[edit.id()], edit.changed_ns);
     if (edit.is_put_back) {
       const kit::Holder holder = holder_of(edit.intent.caller());

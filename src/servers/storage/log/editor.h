@@ -80,6 +80,8 @@ class Editor {
     /// For the root's marker, and Marks::ended as that covers it.
     Syncer::Ticket marker_sync;
     std::int64_t marked = 0;
+    /// What that sync covers instead, on a disk below the root.
+    std::optional<DiskMarks::Mark> disk_mark;
 
     [[nodiscard]] ObjectId id() const { return ObjectId{intent.object()}; }
     [[nodiscard]] bool has_ended() const;

@@ -128,9 +128,16 @@ Result<> NameChanges::find_stand_in(std::size_t index) {
 }
 
 std::vector<Fd> NameChanges::open_with_marker(std::vector<Inode> unsynced) {
-  const Markers& markers = attempts_.markers();
+  Markers& markers = attempts_.markers();
   const auto is_guarded = [&](const Inode& inode) { return markers.guards(inode); };
   marked_ = std::ranges::any_of(unsynced, is_guarded) ? markers.ended() : 0;
+  disk_marks_.clear();
+  for (const Inode& changed : std::vector(unsynced)) {
+    if (auto raised = markers.below_root().raise(changed)) {
+      unsynced.push_back(raised->top);
+      disk_marks_.push_back(std::move(raised->mark));
+    }
+  }
   if (marked_ != 0) unsynced.push_back(markers.root());
   return open_for_sync(unsynced);
 }
@@ -139,6 +146,7 @@ Result<> NameChanges::after_commit() {
   if (is_syncing()) return {};
   unconfirmed_.clear();
   marked_ = 0;
+  disk_marks_.clear();
   if (unapplied_.empty()) return {};
   ++batches_;
   unconfirmed_.swap(unapplied_);
@@ -163,6 +171,8 @@ void NameChanges::confirm(kit::Context& context) {
   }
   for (const Change& change : unconfirmed_) confirm(change, context);
   if (marked_ != 0) attempts_.markers().note_synced(marked_);
+  for (const DiskMarks::Mark& mark : disk_marks_)
+    attempts_.markers().below_root().note_synced(mark);
 }
 
 void NameChanges::confirm(const Change& change, kit::Context& context) {

@@ -76,7 +76,7 @@ class NameChanges {
   /// Makes it, unless that has been done, and adds to what is to be synced.
   Result<> make(std::size_t index, std::vector<Inode>& unsynced);
   Result<> find_stand_in(std::size_t index);
-  /// Adds the root, if its marker is to be synced with these.
+  /// Adds the folders whose markers are to be synced with these.
   [[nodiscard]] std::vector<Fd> open_with_marker(std::vector<Inode> unsynced);
   void confirm(const Change& change, kit::Context& context);
   void open_instead(const Intent& create, const StandIn& stand_in, kit::Context& context);
@@ -99,6 +99,8 @@ class NameChanges {
   std::uint64_t batches_ = 0;
   /// Marks::ended, if the root's marker is synced with `unconfirmed_`.
   std::int64_t marked_ = 0;
+  /// The same for the disks below the root.
+  std::vector<DiskMarks::Mark> disk_marks_;
   Job sync_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "servers/storage/operations/rules.h"
+
 namespace perdure::servers::storage {
 namespace {
 
@@ -84,10 +86,12 @@ void Guards::close_all(kit::Context& context, std::optional<ProcessId> process) 
   if (has_waiters()) context.waker()();
 }
 
-std::optional<Guards::Key> Guards::find_conflict(const kit::Call& call) const {
+Result<std::optional<Guards::Key>> Guards::find_conflict(const kit::Call& call) const {
   const auto path = guards_.empty() ? std::nullopt : changed_path(call);
   if (!path) return std::nullopt;
   const Result<File> file = find_(call, *path);
+  // A fault may pass before the call looks for its file. Any other error it finds for itself.
+  if (!file && is_fault(file.error())) return std::unexpected(file.error());
   if (!file) return std::nullopt;
   const std::int64_t start = call.code() == PERDURE_OP_OPEN     ? 0
                              : call.code() == PERDURE_OP_APPEND ? file->size
@@ -100,14 +104,14 @@ std::optional<Guards::Key> Guards::find_conflict(const kit::Call& call) const {
 }
 
 Result<> Guards::check(const kit::Call& call) const {
-  const std::optional<Key> guard = find_conflict(call);
+  const std::optional<Key> guard = TRY(find_conflict(call));
   if (!guard) return {};
   return fail(ETXTBSY, "process {} maps this file; write a new one, and rename that",
               guard->second.hex());
 }
 
 bool Guards::must_wait(const kit::Call& call) {
-  if (find_conflict(call)) {
+  if (find_conflict(call).value_or(std::nullopt)) {
     const Duration now = call.context.wall_time();
     const Duration since = waiters_.try_emplace(call.holder, now).first->second;
     if (since <= now && now < since + patience) return true;

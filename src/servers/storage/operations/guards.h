@@ -47,7 +47,7 @@ class Guards {
   using Key = std::pair<ObjectId, ProcessId>;
 
   void save(Key key, Guard guard);
-  [[nodiscard]] std::optional<Key> find_conflict(const kit::Call& call) const;
+  [[nodiscard]] Result<std::optional<Key>> find_conflict(const kit::Call& call) const;
 
   kit::sqlite::Database& database_;
   Find find_;

@@ -64,7 +64,7 @@ Result<> Markers::start(const Inode& own, const Path& configured, bool is_new_vo
                 root_.real_path().value_or(configured), on_root_.name());
   }
   if (own_.is_beside(root_)) on_root_.holder.reset();
-  return database_.status();
+  return below_root_.start(id, is_new_volume);
 }
 
 std::uint32_t Markers::id_for(const Inode& file, const Marks& marks) {

@@ -5,6 +5,7 @@
 
 #include "kit/sqlite/database.h"
 #include "servers/storage/files/inode.h"
+#include "servers/storage/shared/disk_marks.h"
 
 namespace perdure::servers::storage {
 
@@ -64,6 +65,8 @@ class Markers {
   /// Call it in a transaction, with `ended` as it was before that sync.
   void note_synced(std::int64_t ended);
 
+  [[nodiscard]] DiskMarks& below_root() { return below_root_; }
+
  private:
   struct Marker {
     std::optional<Inode> holder;
@@ -85,6 +88,7 @@ class Markers {
   Inode root_;
   Marker own_;
   Marker on_root_;
+  DiskMarks below_root_{database_, root_};
 };
 
 }  // namespace perdure::servers::storage

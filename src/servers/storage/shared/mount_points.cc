@@ -48,24 +48,29 @@ MountPoints::State MountPoints::state_of(const std::string& path) {
   is_looking_ = true;
   const Result<Place> place = tree_.find(path);
   is_looking_ = false;
+  if (!place && std::ranges::count(std::array{ENOENT, ENOTDIR, ELOOP}, place.error().code) == 0)
+    return State::unreadable;
   if (!place || !place->entry) {
     const auto is_above = [&](const std::string& one) {
       return one != path && is_within(path, one);
     };
     return std::ranges::any_of(missing_, is_above) ? State::bare : State::other;
   }
-  if (!place->entry->shares_mount_with(place->folder)) return State::mounted;
+  if (!place->entry->shares_mount_with(place->folder))
+    return is_old(path, *place->entry) ? State::old_snapshot : State::mounted;
   // Whatever it holds lay hidden under the disk.
   if (to_ns(place->entry->first_status().stx_ctime) < last_served_ns_) return State::bare;
+  if (!place->entry->is_folder()) return State::other;
   const auto entries = place->entry->entries(1);
-  return entries && entries->empty() ? State::bare : State::other;
+  if (!entries) return State::unreadable;
+  return entries->empty() ? State::bare : State::other;
 }
 
 // A folder comes before those below it.
 void MountPoints::look_again() {
   for (const std::string& path : std::set(missing_)) {
     const State state = state_of(path);
-    if (state != State::bare) missing_.erase(path);
+    if (state == State::mounted || state == State::other) missing_.erase(path);
     if (state == State::other) known_.erase(path);
   }
 }
@@ -80,7 +85,9 @@ std::vector<Inode> MountPoints::tops() const {
 
 void MountPoints::forget_unmounted() {
   std::erase_if(known_, [&](const std::string& path) {
-    return !missing_.contains(path) && state_of(path) != State::mounted;
+    if (missing_.contains(path)) return false;
+    const State state = state_of(path);
+    return state == State::bare || state == State::other;
   });
 }
 
@@ -91,6 +98,12 @@ Result<> MountPoints::on_step(const Inode& folder, const Inode& entry) {
   if (!path) return {};
   if (crosses) {
     known_.insert(*path);
+    if (is_old(*path, entry)) {
+      if (missing_.insert(*path).second)
+        spdlog::error("the disk at /{} is an old snapshot, so calls wait for the current one",
+                      *path);
+      return fail(ENOMEDIUM, "the disk at /{} is an old snapshot", *path);
+    }
   } else if (missing_.contains(*path)) {
     return fail(ENOMEDIUM, "the disk at /{} is not mounted", *path);
   }

@@ -4,11 +4,13 @@
 
 #include "kit/service.h"
 #include "servers/storage/files/objects.h"
+#include "servers/storage/shared/disk_marks.h"
 
 namespace perdure::servers::storage {
 
 /// The table `mount_points`: where below the root the server has gone on to another file system. If
-/// a start finds only the folder that lay under it, the calls that need it wait for the disk.
+/// a start finds only the folder that lay under it, or an old snapshot comes, the calls that need
+/// it wait for the disk.
 class MountPoints {
  public:
   /// It watches the walks of `tree` from now on.
@@ -18,7 +20,10 @@ class MountPoints {
 
   /// What the last server left in the table. It may be called before `start`.
   Result<std::set<std::string>> recorded();
-  /// `forgets` is for a server that has been moved or rebound. Says whether there were any.
+  /// By these it tells an old snapshot of a disk.
+  void check_against(const DiskMarks& marks) { marks_ = &marks; }
+  /// `forgets` is for a server that has been rebound. Says whether there were any. The time is 0 in
+  /// a copy of the root, where a folder's old files may be the copies of its disk's.
   Result<bool> start(bool forgets, std::int64_t last_served_ns);
   [[nodiscard]] bool has_missing() const { return !missing_.empty(); }
   /// A disk is missing no more once that folder has gone, or has been given a file.
@@ -34,15 +39,19 @@ class MountPoints {
   [[nodiscard]] bool is_on_missing_disk(ObjectId id) const;
 
  private:
-  enum class State : std::uint8_t { mounted, bare, other };
+  enum class State : std::uint8_t { mounted, bare, old_snapshot, unreadable, other };
 
   [[nodiscard]] State state_of(const std::string& path);
+  [[nodiscard]] bool is_old(const std::string& path, const Inode& top) const {
+    return marks_ != nullptr && marks_->is_old(path, top);
+  }
   Result<> on_step(const Inode& folder, const Inode& entry);
   [[nodiscard]] bool is_on_missing_disk(const Inode& start, std::string_view path) const;
 
   kit::sqlite::Database& database_;
   const Tree& tree_;
   Objects& objects_;
+  const DiskMarks* marks_ = nullptr;
   /// Each is a path from the root.
   std::set<std::string> known_;
   std::set<std::string> missing_;

@@ -5,16 +5,23 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "base/hash.h"
 #include "base/time.h"
 #include "kit/sqlite/open.h"
 #include "servers/storage/shared/edit_redo.h"
+#include "servers/storage/shared/inventory.h"
 
 namespace perdure::servers::storage {
 namespace {
 
-constexpr int format_version = 1;
+constexpr int format_version = 2;
 constexpr const char* schema =
     "CREATE TABLE last_alive (id INTEGER PRIMARY KEY, time INTEGER NOT NULL)";
+constexpr const char* to_version_2 =
+    "CREATE TABLE stop_hashes (object INTEGER PRIMARY KEY, hash INTEGER NOT NULL)";
+
+/// A clean stop reads so much of the open files, the smallest first.
+constexpr std::int64_t hashed_bytes_max = 256 << 20;
 
 constexpr std::int64_t second_ns = Duration(1s).count();
 
@@ -24,9 +31,12 @@ std::int64_t modified_ns(const Result<Inode>& inode) {
 
 std::int64_t whole_seconds(std::int64_t time_ns) { return time_ns / second_ns * second_ns; }
 
-/// Archives keep whole seconds, or about microseconds.
-bool is_same_time(std::int64_t original_ns, std::int64_t copy_ns) {
-  return std::abs(original_ns - copy_ns) <= 1000 || copy_ns == whole_seconds(original_ns);
+Result<std::uint64_t> hash_of_bytes(const Inode& file, std::int64_t size) {
+  constexpr std::int64_t piece_bytes = 1 << 20;
+  std::uint64_t hash = 0;
+  for (std::int64_t offset = 0; offset < size; offset += piece_bytes)
+    hash = hash64(TRY(file.peek(offset, std::min(piece_bytes, size - offset))), hash);
+  return hash;
 }
 
 /// The whole seconds of the birth time that follows an identity's number.
@@ -108,7 +118,8 @@ Relocation::Found Relocation::look_at(const Path& folder) {
 
 Result<> Relocation::start(std::set<std::string> mount_points) {
   mount_points_ = std::move(mount_points);
-  TRY(database_.declare("alive", format_version, schema));
+  TRY(database_.declare("alive", format_version, schema, {to_version_2}));
+  TRY(Inventory(database_).start());
   // An archive that is unpacked over the folder replaces the files, and keeps the folders.
   const std::string root = ' ' + tree_.root().identity();
   const std::string here =
@@ -120,7 +131,9 @@ Result<> Relocation::start(std::set<std::string> mount_points) {
   } else {
     has_root_moved_ = has_moved_ = convert_version_3() || found_.have_old_times;
   }
+  TRY(tags_.start(has_root_moved_));
   if (has_moved_) TRY(adopt_copies());
+  database_.run("DELETE FROM stop_hashes");
   database_.run("INSERT OR REPLACE INTO home VALUES (1, ?, 0)", here);
   return database_.status();
 }
@@ -146,7 +159,30 @@ void Relocation::note_clean_stop() {
     state.digest = digest_of(*inode);
     objects_.update(record.id, state);
   }
+  hash_open_files();
+  Inventory(database_).take(tree_);
   database_.run("UPDATE home SET stopped = 1");
+}
+
+void Relocation::hash_open_files() {
+  const auto size_of = [](const Record& record) { return record.stamp.value_or(Stamp{}).size; };
+  std::vector<Record> all = records();
+  std::ranges::sort(all, {}, size_of);
+  std::int64_t left = hashed_bytes_max;
+  for (const Record& record : all) {
+    if (record.is_folder || record.is_kept || size_of(record) <= 0) continue;
+    left -= size_of(record);
+    if (left < 0) return;
+    const Result<Inode> file = objects_.open(record.id);
+    if (const auto hash = file ? hash_of_bytes(*file, size_of(record)) : fail(ESTALE))
+      database_.run("REPLACE INTO stop_hashes VALUES (?, ?)", record.id.value(), *hash);
+  }
+}
+
+bool Relocation::has_bytes_of(ObjectId id, const Inode& file) const {
+  const auto hash =
+      database_.value<std::uint64_t>("SELECT hash FROM stop_hashes WHERE object = ?", id.value());
+  return !hash || hash_of_bytes(file, file.stamp().size) == *hash;
 }
 
 std::vector<Relocation::Record> Relocation::records() {
@@ -272,7 +308,8 @@ bool Relocation::is_copy(const Record& record, Edits edits, const Place& place) 
                           (has_copiers_time(entry) &&
                            whole_seconds(found.modified_ns) == whole_seconds(stamp->modified_ns));
     return found.size == stamp->size && (has_time || is_timeless) &&
-           (record.digest == 0 || digest_of(entry) == record.digest);
+           (record.digest == 0 || digest_of(entry) == record.digest) &&
+           has_bytes_of(record.id, entry);
   }
   if (is_timeless) return can_have_left(edits, entry);
 
@@ -301,14 +338,16 @@ bool Relocation::is_copy(const Record& record, Edits edits, const Place& place) 
 
 // Others may add and remove its files at any time. What must not pass is a bare mount point.
 bool Relocation::is_copy_of_folder(const Record& record, const Inode& folder) const {
+  if (const std::optional<bool> has_tag = tags_.is_copy(record.id, folder)) return *has_tag;
+  const std::string path = tree_.path_of(folder).value_or("");
+  const bool is_bare = folder.entries(1).value_or(std::vector<FolderEntry>{}).empty();
+  if (is_bare && mount_points_.contains(path)) return false;
   const std::int64_t modified = folder.stamp().modified_ns;
   if (record.stamp && is_same_time(record.stamp->modified_ns, modified)) return true;
-  const bool is_bare = folder.entries(1).value_or(std::vector<FolderEntry>{}).empty();
   const std::int64_t earliest =
       record.stamp ? whole_seconds(record.stamp->modified_ns) : born_ns(record.identity);
   if (owns_tree_) return !is_bare || modified >= earliest;
-  const std::string path = tree_.path_of(folder).value_or("");
-  const bool may_lack_disk = is_bare && (path.empty() || mount_points_.contains(path));
+  const bool may_lack_disk = is_bare && path.empty();
   return record.stamp && !may_lack_disk && modified >= earliest &&
          (modified <= found_.last_active_ns || has_copiers_time(folder));
 }

@@ -3,6 +3,7 @@
 #include "servers/storage/files/objects.h"
 #include "servers/storage/legacy/edits.h"
 #include "servers/storage/log/intent_log.h"
+#include "servers/storage/shared/folder_tags.h"
 
 namespace perdure::servers::storage {
 
@@ -48,6 +49,7 @@ class Relocation {
   [[nodiscard]] std::int64_t last_served_ns() const { return found_.last_served_ns; }
   /// Records every object as it is now. Only if nothing changes after this.
   void note_clean_stop();
+  [[nodiscard]] FolderTags& tags() { return tags_; }
 
  private:
   struct Record : ObjectState {
@@ -58,6 +60,9 @@ class Relocation {
   [[nodiscard]] std::vector<Record> records();
   /// Says whether the folder looks like a copy, since that version did not record where it was.
   bool convert_version_3();
+  void hash_open_files();
+  /// False if the last clean stop saw other bytes in that object.
+  [[nodiscard]] bool has_bytes_of(ObjectId id, const Inode& file) const;
   Result<> adopt_copies();
   /// Makes the unanswered changes of names refer to the copies. Gives the renames yet to be made.
   std::vector<Intent> carry_over(std::vector<Edit> changes);
@@ -71,6 +76,7 @@ class Relocation {
   Objects& objects_;
   InodeNumbers& numbers_;
   IntentLog& log_;
+  FolderTags tags_{database_, tree_};
   Found found_;
   bool owns_tree_;
   std::set<std::string> mount_points_;

@@ -7,20 +7,11 @@
 #include <algorithm>
 #include <bit>
 
+#include "servers/storage/shared/inventory.h"
 #include "servers/storage/shared/search.h"
 
 namespace perdure::servers::storage {
 namespace {
-
-/// The tops of two ext4 file systems that were made in the same second have one identity, so this
-/// adds the ID that ext4 derives from its UUID.
-std::string mark_of(const Inode& root) {
-  struct statfs system{};
-  if (::fstatfs(root.anchor(), &system) != 0 || system.f_type != EXT4_SUPER_MAGIC) {
-    return root.identity();
-  }
-  return fmt::format("{} {:x}", root.identity(), std::bit_cast<std::uint64_t>(system.f_fsid));
-}
 
 bool is_bare(const Inode& folder) {
   const auto entries = folder.entries(2);
@@ -51,8 +42,16 @@ bool has_own_past(const Inode& root, std::int64_t last_served_ns) {
 
 }  // namespace
 
+std::string mark_of(const Inode& root) {
+  struct statfs system{};
+  if (::fstatfs(root.anchor(), &system) != 0 || system.f_type != EXT4_SUPER_MAGIC) {
+    return root.identity();
+  }
+  return fmt::format("{} {:x}", root.identity(), std::bit_cast<std::uint64_t>(system.f_fsid));
+}
+
 Result<> RootRecord::check(Objects& objects, std::int64_t last_served_ns, bool is_new) const {
-  if (!is_missing(objects, last_served_ns, is_new)) return database_.status();
+  if (!is_missing(objects, last_served_ns, is_new)) return check_copy();
   const std::string path = root_.real_path().value_or(configured_);
   // The next start must miss it too.
   if (is_new) ::rmdir(path.c_str());
@@ -61,6 +60,14 @@ Result<> RootRecord::check(Objects& objects, std::int64_t last_served_ns, bool i
               "back. If it is a current copy, give it another path in [roots]. If they are gone "
               "for good, accept that with `perdure server rebind`",
               path);
+}
+
+Result<> RootRecord::check_copy() const {
+  const auto last = database_.row<std::string, std::string>("SELECT identity, path FROM root");
+  if (!last) return database_.status();
+  const auto& [identity, path] = *last;
+  if (identity == mark_of(root_)) return {};
+  return Inventory(database_).check(root_, path != configured_.native());
 }
 
 bool RootRecord::is_missing(Objects& objects, std::int64_t last_served_ns, bool is_new) const {

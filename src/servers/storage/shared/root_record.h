@@ -4,6 +4,10 @@
 
 namespace perdure::servers::storage {
 
+/// The tops of two ext4 file systems that were made in the same second have one identity, so this
+/// adds the ID that ext4 derives from its UUID.
+[[nodiscard]] std::string mark_of(const Inode& root);
+
 /// The table `root`: which folder was served last. It keeps a start from serving an empty folder in
 /// its place, another disk, or what lies under its disk's mount point.
 class RootRecord {
@@ -15,12 +19,13 @@ class RootRecord {
         root_(std::move(root)),
         configured_(std::move(configured)) {}
 
-  /// A root that has been given another path passes, as does a copy with files in it.
+  /// A root that has been given another path passes, as does a whole copy.
   /// `is_new` if this start has had to make it.
   [[nodiscard]] Result<> check(Objects& objects, std::int64_t last_served_ns, bool is_new) const;
   void save() const;
 
  private:
+  [[nodiscard]] Result<> check_copy() const;
   [[nodiscard]] bool is_missing(Objects& objects, std::int64_t last_served_ns, bool is_new) const;
 
   kit::sqlite::Database& database_;

@@ -73,7 +73,10 @@ Result<> copy_bytes(int source, int draft, const Status& status,
 }  // namespace
 
 std::string times_of(const Inode& file) {
-  const Status status = file.status().value_or(Status{});
+  const Result<Status> found = file.status();
+  // Times that cannot be read match no others.
+  if (!found) return random_bytes(16);
+  const Status& status = *found;
   return fmt::format("{} {} {} {} {}", file.identity(), file.cache_epoch(), status.stx_size,
                      to_ns(status.stx_mtime), to_ns(status.stx_ctime));
 }

@@ -1,0 +1,17 @@
+# After a move, a job wrote to the file or folder that had taken the name of its own
+
+**How it showed.** While the server was stopped, the host replaced a job's mounted folder, or its open file by one with the same size, time and ends. After a move with `cp -a`, the job overwrote the new one.
+
+**Found by.** An outside tester of the known issues.
+
+**Cause.** A copy knew a folder only by its path, and a file by samples. Each move also changed the generation of every attach, which turned off [the mount's own check](mount-becomes-another-folder.md).
+
+**Fix.** The first attach of a folder gives it a random tag in an attribute, which a copy must have. A seal on the root shows whether the copier kept attributes, and if so the generation stays (`shared/folder_tags.h`).
+A clean stop hashes the open files whole.
+
+**Test.** `MovedFolderOfThisVersion.AMountNeverReachesAFolderThatTookItsName` and `StoppedAndMovedFolder.AHandleNeverReachesAFileThatDiffersOnlyInItsMiddle`.
+
+**Cost.** One sync at a folder's first attach. A clean stop reads up to 256 MiB. Callers see the root's time of modification as its time of change.
+The old guesses remain for a file after a crash or past that limit, and for a folder that is only open, lies on another disk, or is copied without attributes.
+
+**Failed attempts.** None. Rejected: a tag on every open file and folder. Setting one changes the time of change, which `tar`, `git` and the checks of mappings take for a write.

@@ -1,0 +1,16 @@
+# An old snapshot of a disk below the root was served
+
+**How it showed.** The disk came back as an earlier snapshot while the server was stopped, and a confirmed `put` was undone with no error.
+
+**Found by.** An outside tester of the known issues.
+
+**Cause.** [Only the root](old-snapshot-of-the-root.md) had a counted marker.
+
+**Fix.** Each change on another disk raises a count in an attribute of that disk's top folder, which is synced with it (`shared/disk_marks.h`). A start refuses a disk that has less than was recorded, and calls wait at one that comes later.
+The record names the disk, so an operator may still mount several in turn at one place.
+
+**Test.** `ClonedDisk.AnOldSnapshotBelowTheRootIsRefusedUntilARebind`.
+
+**Cost.** One more `setxattr` and sync for each change on such a disk; not measured. Callers see its top's time of modification as its time of change. Still not noticed: a snapshot of a disk whose top takes no attribute from the server, and quite another disk.
+
+**Failed attempts.** None. Rejected: keeping the top open, as the root is, since that would make `umount` fail.
