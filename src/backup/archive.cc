@@ -6,12 +6,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <unordered_set>
-
 #include "backup/folders.h"
+#include "base/backup_checksum.h"
 #include "base/bulk_hash.h"
 #include "base/formats.h"
-#include "base/hash.h"
 #include "store/backup/store_writer.h"
 
 namespace perdure::backup {
@@ -21,11 +19,9 @@ constexpr std::uint32_t format_version = 1;
 constexpr const char* manifest_name = "manifest";
 constexpr const char* pieces_name = "pieces";
 constexpr const char* scratch_name = "scratch";
-constexpr std::size_t checksum_bytes = 16;
 
-/// It ends each file. It covers the file's name too, so that no piece can pass for another.
 std::string checksum_of(const Path& file, std::string_view bytes) {
-  return fmt::format("{:016x}", hash64(file.filename().native(), bulk_hash64(bytes)));
+  return backup_checksum(file.filename().native(), bytes);
 }
 
 /// Or that of a draft, which was to replace a piece.
@@ -64,6 +60,8 @@ Result<Archive> Archive::open_to_write(const Path& folder) {
                 "name another folder",
                 last.error().message);
   }
+  // The blobs that a damaged slice names are copied again.
+  std::ignore = archive.list_pieces(archive.last_, archive.reusable_);
   // A backup that was killed leaves it, and the next may need the room.
   const Hold removal = use_as_scratch(archive.scratch());
   return archive;
@@ -84,7 +82,7 @@ Result<std::string> Archive::read_checked(const Path& file) const {
   Result<std::string> bytes = read_file(file);
   if (!bytes && bytes.error().code == ENOENT) return damage(file.string() + " is missing");
   if (!bytes) return bytes;
-  const std::size_t size = bytes->size() - std::min(bytes->size(), checksum_bytes);
+  const std::size_t size = bytes->size() - std::min(bytes->size(), backup_checksum_bytes);
   if (!bytes->ends_with(checksum_of(file, std::string_view(*bytes).substr(0, size)))) {
     return damage(file.string() + " fails its checksum");
   }
@@ -122,6 +120,7 @@ Result<> Archive::read(const SavedLog& log,
 
 bool Archive::reuse(PieceId id) {
   if (kept_.contains(id.hex())) return true;
+  if (!reusable_.contains(id.hex())) return false;
   const Result<std::string> bytes = read(id);
   if (bytes) kept_.emplace(id.hex(), bytes->size());
   return bytes.has_value();
@@ -142,6 +141,7 @@ Result<> Archive::add(PieceId id, std::string_view bytes) {
     return error;
   }
   kept_.emplace(id.hex(), bytes.size());
+  reusable_.insert(id.hex());
   written_bytes_ += bytes.size();
   return {};
 }
@@ -170,24 +170,34 @@ Result<> Archive::commit(Manifest manifest) {
   return {};
 }
 
+Result<> Archive::list_pieces(const Manifest& manifest,
+                              std::unordered_set<std::string>& names) const {
+  Result<> outcome;
+  std::unordered_set<BlobId> blobs;
+  for (const SavedLog& log : manifest.logs()) {
+    for (const std::string& id : log.slices()) names.insert(to_hex(id));
+    Result<> listed = read(log, [&](const store::LogSlice& slice) -> Result<> {
+      for (const BlobId id : store::blobs_of(slice)) blobs.insert(id);
+      return {};
+    });
+    if (outcome) outcome = std::move(listed);
+  }
+  for (const BlobId id : blobs) names.insert(id.hex());
+  for (const Seed& seed : manifest.seeds()) {
+    for (const auto& chunk : seed.chunks()) {
+      names.insert(PieceId{chunk.hash_high(), chunk.hash_low()}.hex());
+    }
+  }
+  return outcome;
+}
+
 Result<bool> Archive::roll_back() {
   // A commit that has failed may have replaced the manifest all the same.
   const Result<Manifest> found = read_manifest();
   const Manifest manifest = !found && found.error().code == ENOENT ? Manifest() : TRY(found);
   TRY(sync_folder(folder_));
   std::unordered_set<std::string> named;
-  for (const SavedLog& log : manifest.logs()) {
-    for (const std::string& id : log.slices()) named.insert(to_hex(id));
-    TRY(read(log, [&](const store::LogSlice& slice) -> Result<> {
-      for (const BlobId id : store::blobs_of(slice)) named.insert(id.hex());
-      return {};
-    }));
-  }
-  for (const Seed& seed : manifest.seeds()) {
-    for (const auto& chunk : seed.chunks()) {
-      named.insert(PieceId{chunk.hash_high(), chunk.hash_low()}.hex());
-    }
-  }
+  TRY(list_pieces(manifest, named));
   bool had_leftovers = false;
   TRY(remove_pieces([&](const std::string& name) {
     had_leftovers |= !named.contains(name) && !kept_.contains(name);

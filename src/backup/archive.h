@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "backup/manifest.pb.h"
 #include "base/file.h"
@@ -58,6 +59,8 @@ class Archive {
   static Result<Archive> open(const Path& folder, int lock);
   [[nodiscard]] Path file_of(PieceId id) const;
   [[nodiscard]] Result<std::string> read_checked(const Path& file) const;
+  /// Adds the names of its pieces: all that it can, even if it fails.
+  Result<> list_pieces(const Manifest& manifest, std::unordered_set<std::string>& names) const;
   /// `is_unused` is given the name of each file.
   Result<> remove_pieces(const std::function<bool(const std::string&)>& is_unused) const;
 
@@ -65,6 +68,9 @@ class Archive {
   /// Of the folder. `syncfs` reports the failures since it was opened.
   Fd lock_;
   Manifest last_;
+  /// The last backup's pieces, and those written since. Any other may read well from the cache,
+  /// though its sync has failed, and no later sync would say so.
+  std::unordered_set<std::string> reusable_;
   /// The sizes of the new backup's pieces, by their files' names.
   std::unordered_map<std::string, std::uint64_t> kept_;
   std::uint64_t written_bytes_ = 0;

@@ -4,6 +4,7 @@
 
 #include "backup/folders.h"
 #include "base/hash.h"
+#include "base/ownership.h"
 #include "net/key_file.h"
 #include "net/socket.h"
 #include "site/identity/recorded_id.h"
@@ -32,6 +33,7 @@ Result<std::vector<site::Part>> choose_parts(const site::Site& site, const std::
 
 Result<> check_places(const std::vector<site::Part>& parts, bool is_begun) {
   for (const site::Part& part : parts) {
+    TRY(check_root_may_write(part.machine->dir));
     if (!site::holder_of(part)) continue;
     return fail(EBUSY, "a site is running there, with {} in {}; restore into an empty folder",
                 part.name, part.dir().string());
@@ -95,7 +97,7 @@ Result<NewSite> plan_site(const Manifest& manifest, const Path& file, const std:
       TRY(is_present(file) ? read_file(file) : site::text_for_sibling(manifest.site_file(), file));
   site::Site site = TRY(site::parse_site(text, file));
   std::vector<site::Part> parts = TRY(choose_parts(site, machine));
-  const site::IntentFile intent_file(file, machine);
+  const site::IntentFile intent_file(site, machine);
   const std::optional<site::Intent> begun = TRY(intent_file.read());
   TRY(check_places(parts, begun.has_value()));
   // Another machine's restore may be editing the same site.toml, by way of that folder.

@@ -102,7 +102,9 @@ Result<> save_site(const NewSite& target) {
   const site::Site& site = target.site;
   TRY(make_folders(site.key_file.parent_path()));
   TRY(replace_file(site.key_file, target.keys.text()));
-  if (::access(site.file.c_str(), F_OK) == 0) return site::record_id(site, site.id);
+  if (::access(site.file.c_str(), F_OK) == 0) {
+    return site::can_record_id(site) ? site::record_id(site, site.id) : Result<>();
+  }
   TRY(make_folders(site.file.parent_path()));
   return replace_file(site.file, target.text);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "names/cache.h"
 #include "site/part_folder.h"
 #include "site/ports.h"
 #include "site/roll_call.h"
@@ -18,7 +19,8 @@ NameWatch::NameWatch(const site::Context& context, std::string name)
 
 Result<names::Entry> NameWatch::await_entry() const {
   return persist(context_, [&]() -> Result<names::Entry> {
-    if (is_switched_off() || (table_->is_current() && !table_->may_be_behind())) return entry();
+    if (is_switched_off()) return saved_entry();
+    if (table_->is_current() && !table_->may_be_behind()) return entry();
     return fail(ETIMEDOUT, "no names replica says whether {} is running; start one, and try again",
                 name_);
   });
@@ -49,9 +51,26 @@ bool NameWatch::answers(const names::Entry& entry) const {
 
 bool NameWatch::is_switched_off() const {
   return std::ranges::all_of(context_.site.parts, [&](const site::Part& part) {
-    const bool matters = part.kind == Kind::names || part.name == name_;
-    return site::is_local(part.machine->host) && !(matters && site::holder_of(part));
+    if (!site::is_local(part.machine->host)) return false;
+    // Nodes run replicated servers, and let any other confirm its writes.
+    if (part.kind != Kind::names && part.kind != Kind::node && part.name != name_) return true;
+    const auto holder = site::find_holder(part);
+    return holder && !holder->has_value();
   });
+}
+
+Result<names::Entry> NameWatch::saved_entry() const {
+  names::Table table;
+  table.learn(entry());
+  for (const site::Part& part : context_.site.parts) {
+    if (part.kind != Kind::names && part.kind != Kind::node) continue;
+    const names::Cached cached =
+        TRY(names::open_cache(part.dir() / (part.kind == Kind::names ? names::replica_cache_name
+                                                                     : names::node_cache_name)));
+    if (are_different_sites(cached.site(), context_.site.id)) continue;
+    for (const names::Entry& saved : cached.entries) table.learn(saved);
+  }
+  return *table.find(name_);
 }
 
 names::Entry NameWatch::entry() const {

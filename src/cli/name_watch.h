@@ -26,7 +26,8 @@ class NameWatch {
  public:
   NameWatch(const site::Context& context, std::string name);
 
-  /// Waits until a server that runs has had the time to register.
+  /// Waits until a server that runs has had the time to register. If the site is switched off, it
+  /// goes by the saved tables.
   Result<names::Entry> await_entry() const;
   /// Waits until no node is sent to the server of `before`, and that has stopped.
   Result<> await_retirement(const names::Entry& before) const;
@@ -40,6 +41,7 @@ class NameWatch {
 
  private:
   [[nodiscard]] names::Entry entry() const;
+  [[nodiscard]] Result<names::Entry> saved_entry() const;
 
   const site::Context& context_;
   std::string name_;

@@ -15,6 +15,7 @@
 #include "serving/creation.h"
 #include "serving/serve.h"
 #include "site/diagnosis/last_words.h"
+#include "site/intent.h"
 #include "site/part_folder.h"
 #include "site/replicated_servers.h"
 #include "site/site_file.h"
@@ -134,10 +135,11 @@ Result<> serve(const Options& options, Kind kind) {
   if (TRY(serving::settle_mode(context)) == serving::Mode::done) return {};
   Result<> ending = serving::serve(context, *context.port, part,
                                    [&] { return open_in_folder(context.site, part); });
-  if (ending || ending.error().code != ESTALE || !context.site.check_can_replicate(part) ||
-      !site::survey_servers(context).contains(part.name)) {
+  if (ending || ending.error().code != ESTALE || !context.site.check_can_replicate(part))
     return ending;
-  }
+  const site::ReplicatedServers servers = site::survey_servers(context);
+  if (!servers.contains(part.name)) return ending;
+  if (servers.at(part.name).is_converting) return site::unfinished(part, site::Intent::REPLICATE);
   // The name service would advise a rebind, which gives up all that the copies have.
   return fail(ESTALE,
               "{0} is replicated, so the nodes have its data, and {1} holds an old copy. Go on "

@@ -7,6 +7,7 @@ namespace perdure::health {
 void judge_copies(const site::ReplicatedServers& servers, Problems& problems) {
   std::vector<Problem::Cause> causes;
   for (const auto& [name, server] : servers) {
+    if (server.is_converting) continue;
     std::vector<std::string> lacks;
     for (const auto& [node, state, folder, trouble, records] : server.copies) {
       if (state != "seeding" && state != "failed") continue;

@@ -48,8 +48,16 @@ std::uint64_t CommittedLog::summarized(VolumeId volume) const {
 }
 
 void CommittedLog::note(const volumes::Volume& volume) {
-  if (!volume.has_replication()) return;
-  LoggedVolume& logged = volumes_[VolumeId::parse(volume.id()).value()];
+  if (!volume.has_replication() && !volume.has_reverted()) return;
+  const VolumeId id = VolumeId::parse(volume.id()).value();
+  if (volume.has_reverted()) {
+    // It has no records to count out.
+    volumes_.erase(id);
+    reverted_[id] = from_message(volume.reverted());
+    return;
+  }
+  reverted_.erase(id);
+  LoggedVolume& logged = volumes_[id];
   logged.volume = volume;
   const Stamp last = from_message(volume.replication().last());
   if (logged.last() == last) return;

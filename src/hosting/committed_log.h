@@ -60,6 +60,8 @@ class CommittedLog {
 
   /// Retired ones too.
   [[nodiscard]] const std::map<VolumeId, LoggedVolume>& volumes() const { return volumes_; }
+  /// The conversions that were taken back, with what their copies had.
+  [[nodiscard]] const std::map<VolumeId, Stamp>& reverted() const { return reverted_; }
   /// Null if it has none. It lasts until the next `follow`.
   [[nodiscard]] const LoggedVolume* find(VolumeId volume) const;
   [[nodiscard]] const std::deque<Summary>& summaries() const { return summaries_; }
@@ -83,6 +85,7 @@ class CommittedLog {
   /// It has met a record that it cannot read, and reads no further.
   bool is_stuck_ = false;
   std::map<VolumeId, LoggedVolume> volumes_;
+  std::map<VolumeId, Stamp> reverted_;
   std::deque<Summary> summaries_;
   std::size_t size_bytes_ = 0;
 };

@@ -83,10 +83,11 @@ Supervisor* Ownership::expecting(std::uint64_t ticket) {
 }
 
 void Ownership::serve(const Request& request, volumes::VolumeLog::Respond respond) {
-  std::optional<Reply> refusal;
+  // Without one, the volume is described.
+  std::optional<Reply> answer;
   switch (request.kind()) {
     case Request::CREATE:
-      refusal = log_.create(request, copies_.shard().era());
+      answer = log_.create(request, copies_.shard().era());
       break;
     case Request::CONFIGURE:
       configure(request);
@@ -95,6 +96,18 @@ void Ownership::serve(const Request& request, volumes::VolumeLog::Respond respon
       if (const auto found = supervisors_.find(VolumeId::parse(request.volume()).value());
           found != supervisors_.end()) {
         found->second.ask_for_digests();
+      }
+      break;
+    case Request::REVERT:
+      if (log_.revert(request.volume())) {
+        supervisors_.erase(VolumeId::parse(request.volume()).value());
+      }
+      break;
+    case Request::FIND:
+      answer.emplace().mutable_listing();
+      for (const volumes::Volume* volume : log_.replicated()) {
+        if (volume->replication().settings().name() != request.settings().name()) continue;
+        answer->MergeFrom(describe(volume->id()));
       }
       break;
     case Request::DESCRIBE:
@@ -107,8 +120,8 @@ void Ownership::serve(const Request& request, volumes::VolumeLog::Respond respon
       return log_.serve(request, std::move(respond));
   }
   supervise();
-  after_endings([this, refusal, volume = request.volume(), respond = std::move(respond)]() mutable {
-    log_.settle([reply = refusal ? *refusal : describe(volume),
+  after_endings([this, answer, volume = request.volume(), respond = std::move(respond)]() mutable {
+    log_.settle([reply = answer ? *answer : describe(volume),
                  respond = std::move(respond)]() mutable { respond(std::move(reply)); });
   });
 }
@@ -175,7 +188,8 @@ void Ownership::finish_conversions() {
     const auto has_it = [&](NodeId node) {
       const CopyState& copy = copies_.reports().of(node, VolumeId::parse(volume->id()).value());
       return copy.phase() == CopyState::WHOLE &&
-             copy.flushed() == volume->replication().last().index();
+             copy.flushed() == volume->replication().last().index() &&
+             copy.flushed_hash() == volume->replication().last().hash();
     };
     const auto has_quorum = [&](const store::DecidingSet& set) { return set.has_majority(has_it); };
     const CopyState& own =

@@ -28,7 +28,7 @@ bool ShardCopies::is_needed(VolumeId volume) const {
 Standby* ShardCopies::standby_of(VolumeId volume) {
   if (!is_needed(volume)) return nullptr;
   if (const auto found = standbys_.find(volume); found != standbys_.end()) return &found->second;
-  if (is_sweeping_ && swept_.first) return nullptr;
+  if (is_sweeping_ && (swept_.first || swept_reverted_.contains(volume))) return nullptr;
   Standby::Events events{.on_change = on_change_,
                          .sources = [this, volume] { return sources_of(volume); },
                          .peers = [this, volume] { return peers_of(volume); }};
@@ -55,7 +55,8 @@ bool ShardCopies::follow() {
   log_.follow(shard_, facilities_.loop.turn_time(), [this](const volumes::Record& summary) {
     for (auto& [volume, standby] : standbys_) standby.on_summary(summary);
   });
-  return !log_.volumes().empty() || !standbys_.empty() || shard_.is_removed() != swept_.first;
+  return !log_.volumes().empty() || !standbys_.empty() || shard_.is_removed() != swept_.first ||
+         log_.reverted() != swept_reverted_;
 }
 
 void ShardCopies::tend() {
@@ -169,10 +170,11 @@ void ShardCopies::sweep() {
   const auto is_retired = [](const auto& entry) { return entry.second.volume.is_retired(); };
   const decltype(swept_) now{shard_.is_removed(),
                              std::ranges::count_if(log_.volumes(), is_retired)};
+  is_sweep_due_ |= std::exchange(swept_reverted_, log_.reverted()) != log_.reverted();
   if (std::exchange(swept_, now) == now && !is_sweep_due_) return;
   is_sweep_due_ = false;
 
-  Sweep sweep{.folder = facilities_.folder};
+  Sweep sweep{.folder = facilities_.folder, .reverted = swept_reverted_};
   std::set<VolumeId> of_this_era;
   for (const auto& [id, logged] : log_.volumes()) {
     const volumes::Replication& replication = logged.volume.replication();

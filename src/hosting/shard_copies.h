@@ -53,6 +53,7 @@ class ShardCopies {
   std::map<VolumeId, Standby> standbys_;
   /// As of the last sweep: whether the node had been removed, and how many volumes were retired.
   std::pair<bool, std::size_t> swept_;
+  std::map<VolumeId, Stamp> swept_reverted_;
   /// No copy is opened while one may be erased.
   bool is_sweeping_ = false;
   bool lacks_inodes_ = false;

@@ -47,6 +47,7 @@ CopyState Standby::state() const {
   } else if (is_in(Copy::Phase::whole)) {
     state.set_phase(CopyState::WHOLE);
     state.set_flushed(state_->flushed.index);
+    state.set_flushed_hash(state_->flushed.hash);
     state.set_trouble(state_->trouble);
     state.set_digest_at(state_->digest.index);
     if (state_->digest.index > 0) state.set_digest(fmt::format("{:016x}", state_->digest.hash));

@@ -3,6 +3,8 @@
 #include <boost/algorithm/hex.hpp>
 #include <vector>
 
+#include "kit/copies/folder.h"
+
 namespace perdure::hosting {
 namespace {
 
@@ -40,6 +42,16 @@ Result<> erase(const Path& copy) {
   return remove_tree(doomed);
 }
 
+/// A node that has just started may not yet know that a later conversion was committed.
+bool is_of_conversion(const Path& copy, volumes::Stamp first) {
+  using kit::copies::Copy;
+  const kit::copies::Folder folder(copy);
+  const auto database = folder.open_database(kit::sqlite::Database::Mode::read_only);
+  const auto progress = database ? kit::copies::Progress::read(**database) : fail(ENODATA);
+  if (progress && progress->stamp.index > first.index) return false;
+  return folder.phase() != Copy::Phase::whole || (progress && progress->stamp == first);
+}
+
 }  // namespace
 
 Result<> Sweep::run() const {
@@ -58,7 +70,9 @@ Result<> Sweep::run() const {
     if (retired.contains(*volume) && !copy.has_extension()) {
       TRY(move(copy,
                folder / "retired" / fmt::format("{}-{}", retired.at(*volume), volume->hex())));
-    } else if (is_surplus(*volume)) {
+    } else if (is_surplus(*volume) ||
+               (reverted.contains(*volume) &&
+                (copy.has_extension() || is_of_conversion(copy, reverted.at(*volume))))) {
       TRY(erase(copy));
     }
   }

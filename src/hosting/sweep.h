@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "base/id.h"
+#include "volumes/record_log.h"
 
 namespace perdure::hosting {
 
@@ -16,6 +17,8 @@ struct Sweep {
   /// With their servers' names. Their copies move to retired/NAME-VOLUME, for an operator to
   /// delete.
   std::map<VolumeId, std::string> retired;
+  /// As in CommittedLog. Their copies are erased.
+  std::map<VolumeId, volumes::Stamp> reverted;
   /// Whether the copy is to be erased, since other nodes have taken its place.
   std::function<bool(VolumeId)> is_surplus;
 

@@ -19,6 +19,7 @@ std::string encode(const Entry& entry) {
   binding.set_volume(entry.volume());
   binding.set_number(entry.binding());
   *binding.mutable_former_volumes() = entry.former_volumes();
+  if (entry.has_open_database()) *binding.mutable_open_database() = entry.open_database();
   return binding.SerializeAsString();
 }
 
@@ -34,6 +35,7 @@ Result<Entry> decode(const control::Item& item) {
   entry.set_volume(binding.volume());
   entry.set_binding(binding.number());
   *entry.mutable_former_volumes() = binding.former_volumes();
+  if (binding.has_open_database()) *entry.mutable_open_database() = binding.open_database();
   return entry;
 }
 
@@ -74,6 +76,10 @@ Entry succeed(const Entry& stored, const Entry& known, const std::string& volume
   entry.set_volume(volume);
   entry.set_binding(std::max(stored.binding(), known.binding()) + 1);
   for (const std::string& each : former) entry.add_former_volumes(each);
+  const Entry& latest = stored.binding() > known.binding() ? stored : known;
+  if (!volume.empty() && latest.has_open_database()) {
+    *entry.mutable_open_database() = latest.open_database();
+  }
   return entry;
 }
 

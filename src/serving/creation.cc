@@ -4,9 +4,11 @@
 
 #include <csignal>
 
+#include "names/bindings.h"
 #include "names/subscriber.h"
 #include "serving/volume_requests.h"
 #include "serving/volume_shards.h"
+#include "site/intent.h"
 #include "site/monitoring/exporter.h"
 #include "site/server_marks.h"
 #include "volumes/retirement.h"
@@ -47,6 +49,7 @@ class Creation {
  private:
   Result<Mode> settle() {
     while (entry() == nullptr && !table_->complete()) TRY(pause("it waits for the name service"));
+    if (entry() == nullptr) TRY(recover_binding());
     if (entry() == nullptr) {
       if (!is_to_be_replicated()) return Mode::pinned;
       TRY(create());
@@ -63,6 +66,10 @@ class Creation {
     // A rebind binds the name first.
     if (drawn == bound) TRY(shard_of(*bound).create());
     const auto status = TRY(shard_of(*bound).describe());
+    // An empty database in its folder would pass for the data that a rebind is to go on from.
+    if (!status && (entry()->is_replicated() || read_mark(part_, Mark::replicated) == bound)) {
+      return volume_is_lost();
+    }
     if (status && status->volume().replication().settings().is_stopped()) {
       TRY(shard_of(*bound).set_stopped(false));
     }
@@ -84,6 +91,30 @@ class Creation {
            (context_.site.creates_replicated(part_) && !exists(part_.dir() / "files", ignored));
   }
 
+  /// The control store and every table of names may be lost, while the nodes have the volume.
+  Result<> recover_binding() {
+    const auto found = TRY(find_volume(context_, part_, std::bind_front(&Creation::note, this)));
+    if (!found || VolumeId::parse(found->id()) == read_mark(part_, Mark::creating)) return {};
+    names::Entry binding;
+    binding.set_name(part_.name);
+    binding.set_kind(found->replication().settings().kind());
+    binding.set_volume(found->id());
+    binding.set_binding(1);
+    std::string trouble = "it waits for the name service";
+    bool is_asking = false;
+    const auto control = context_.control_store();
+    while (entry() == nullptr) {
+      if (!std::exchange(is_asking, true)) {
+        names::bind(*control, binding, [&](const Result<names::Entry>& bound) {
+          is_asking = bound.has_value();
+          if (!bound) trouble = bound.error().message;
+        });
+      }
+      TRY(pause(trouble));
+    }
+    return {};
+  }
+
   /// Returns once the name is bound. The volume's server does that by registering, so the name
   /// service judges it as it does any new server.
   Result<> create() {
@@ -96,15 +127,18 @@ class Creation {
     while (entry() == nullptr) {
       const auto status = TRY(shard_of(*volume).describe());
       if (entry() != nullptr) break;
-      if (!status) {
-        return fail(ESTALE,
-                    "{0} was replicated, but this site's nodes do not have its volume. Put their "
-                    "folders back, or let it start empty with `perdure server rebind {0}`",
-                    part_.name);
-      }
+      if (!status) return volume_is_lost();
       TRY(pause(status->trouble().empty() ? "it waits for the name service" : status->trouble()));
     }
     return {};
+  }
+
+  [[nodiscard]] std::unexpected<Error> volume_is_lost() const {
+    return fail(
+        ESTALE,
+        "{0} was replicated, but this site's nodes do not have its volume. Put their "
+        "folders back, or go on from any copy that is left with `perdure server rebind {0}`",
+        part_.name);
   }
 
   /// Another volume has the name.
@@ -157,6 +191,7 @@ VolumeId draw_volume(const site::Site& site, const site::Part& server) {
 }
 
 Result<Mode> settle_mode(const site::PartContext& context) {
+  TRY(site::check_is_settled(context.part));
   return may_be_replicated(context.site, context.part) ? Creation(context).run() : Mode::pinned;
 }
 

@@ -17,7 +17,7 @@ enum class Mode : std::uint8_t {
 /// What a listed server's part does before it opens its folder. One with no data there asks what
 /// its name means. For a new name it creates a replicated volume, unless the site pins it. A
 /// replicated server that was stopped is started. A pinned server whose data is missing goes on, to
-/// be refused as any other empty folder is.
+/// be refused as any other empty folder is. It fails while a rebind or a conversion is unfinished.
 Result<Mode> settle_mode(const site::PartContext& context);
 
 }  // namespace perdure::serving

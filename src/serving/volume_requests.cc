@@ -26,6 +26,14 @@ Result<Reply> VolumeRequests::create(Request request) const {
   return ask(Request::CREATE, std::move(request));
 }
 
+Result<bool> VolumeRequests::revert() const {
+  return TRY(ask(Request::REVERT, {})).listing().volumes().empty();
+}
+
+Result<volumes::Listing> VolumeRequests::find() const {
+  return TRY(ask(Request::FIND, {})).listing();
+}
+
 Result<> VolumeRequests::advance(const names::Position& position) const {
   Request request;
   *request.mutable_position() = position;
@@ -55,6 +63,24 @@ Result<Reply> VolumeRequests::ask(Request::Kind kind, Request request) const {
     if (reply) return *std::move(reply);
     TRY(waiter_(inquiry.trouble()));
   }
+}
+
+Result<std::optional<volumes::Volume>> find_volume(const site::Context& context,
+                                                   const site::Part& server, const Waiter& waiter) {
+  std::optional<volumes::Volume> best;
+  const auto records_of = [](const volumes::Volume& volume) {
+    return volume.replication().last().index();
+  };
+  const std::uint64_t shards = volumes::Layout::after(context.site.shard_count).count;
+  for (std::uint64_t number = 0; number < shards; ++number) {
+    // An ID's low half picks its shard.
+    const volumes::Listing found = TRY(VolumeRequests(context, server, {1, number}, waiter).find());
+    for (const volumes::VolumeStatus& status : found.volumes()) {
+      // A creation that loses the race for a name leaves a second volume until it has retired that.
+      if (!best || records_of(status.volume()) > records_of(*best)) best = status.volume();
+    }
+  }
+  return best;
 }
 
 }  // namespace perdure::serving

@@ -26,6 +26,10 @@ class VolumeRequests {
   Result<std::optional<volumes::VolumeStatus>> describe() const;
   /// `request` may have a conversion's source.
   Result<volumes::Reply> create(volumes::Request request = {}) const;
+  /// Takes a conversion back, unless its server has run. Gives whether the volume is pinned now.
+  Result<bool> revert() const;
+  /// The shard's replicated volumes that have the server's name.
+  Result<volumes::Listing> find() const;
   /// Logs a later position of a pinned volume.
   Result<> advance(const names::Position& position) const;
   /// A stop returns once the server has ended.
@@ -39,5 +43,9 @@ class VolumeRequests {
   VolumeId volume_;
   Waiter waiter_;
 };
+
+/// Asks every volume shard for a replicated volume with the server's name.
+Result<std::optional<volumes::Volume>> find_volume(const site::Context& context,
+                                                   const site::Part& server, const Waiter& waiter);
 
 }  // namespace perdure::serving

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/formats.h"
+#include "site/site_file.h"
 
 namespace perdure::site {
 namespace {
@@ -10,8 +11,9 @@ namespace {
 constexpr std::uint32_t intent_version = 1;
 constexpr std::string_view restore_suffix = ".intent";
 
-/// Machines that share a site.toml may be restored at once, so each has a file in it.
-Path restores_of(Path site_file) { return site_file += ".restoring"; }
+/// It is beside the key, since site.toml may be read-only. Machines that share that folder may be
+/// restored at once, so each has a file in it.
+constexpr std::string_view restores_name = "unfinished-restore";
 
 bool means_missing(int code) { return code == ENOENT || code == ENOTDIR; }
 
@@ -19,8 +21,9 @@ bool means_missing(int code) { return code == ENOENT || code == ENOTDIR; }
 
 IntentFile::IntentFile(const Part& server) : path_(server.dir() / intent_name) {}
 
-IntentFile::IntentFile(const Path& site_file, const std::string& machine)
-    : path_(restores_of(site_file) / fmt::format("of-{}{}", machine, restore_suffix)),
+IntentFile::IntentFile(const Site& site, const std::string& machine)
+    : path_(site.key_file.parent_path() / restores_name /
+            fmt::format("of-{}{}", machine, restore_suffix)),
       has_own_folder_(true) {}
 
 Result<std::optional<Intent>> IntentFile::read() const {
@@ -52,26 +55,36 @@ Result<> IntentFile::clear() const {
 Result<> check_is_settled(const Part& server) {
   const std::optional<Intent> intent = TRY(IntentFile(server).read());
   if (!intent) return {};
+  return unfinished(server, intent->command());
+}
+
+std::unexpected<Error> unfinished(const Part& server, Intent::Command command) {
   return fail(EINPROGRESS,
               "`perdure server {} {}` has not finished; repeat it. Keep {}, which may hold the "
               "only copy of its data",
-              intent->command() == Intent::REBIND ? "rebind" : "replicate", server.name,
+              command == Intent::REBIND ? "rebind" : "replicate", server.name,
               server.dir().string());
 }
 
-Result<> check_is_restored(const Path& site_file) {
-  const Path folder = restores_of(site_file);
+Result<> check_is_restored(const Path& key_folder) {
+  const Path folder = key_folder / restores_name;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;
        entry.increment(error)) {
     if (entry->path().extension() != restore_suffix) continue;
     return fail(EINPROGRESS, "`perdure restore` has not finished making the site in {}; repeat it",
-                site_file.string());
+                key_folder.string());
   }
-  // With no right to look for it, the site's file cannot be read either.
+  // With no right to look for it, the key cannot be read either.
   const bool is_out_of_sight = ::access(folder.c_str(), F_OK) != 0 && errno == EACCES;
   if (!error || means_missing(error.value()) || is_out_of_sight) return {};
   return fail(error.value(), "cannot list {}: {}", folder.string(), error.message());
+}
+
+Result<Site> read_whole_site(const Path& file) {
+  Site site = TRY(read_site(file));
+  TRY(check_is_restored(site.key_file.parent_path()));
+  return site;
 }
 
 }  // namespace perdure::site

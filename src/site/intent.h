@@ -14,7 +14,7 @@ class IntentFile {
   /// For a rebind or a conversion. The writer holds the server's folder.
   explicit IntentFile(const Part& server);
   /// For a restore of that machine or, if it is empty, of this host.
-  IntentFile(const Path& site_file, const std::string& machine);
+  IntentFile(const Site& site, const std::string& machine);
 
   /// Nothing only if the file is known to be missing.
   [[nodiscard]] Result<std::optional<Intent>> read() const;
@@ -29,8 +29,14 @@ class IntentFile {
 /// In a server's folder.
 inline constexpr std::string_view intent_name = "unfinished";
 
+/// Tells the operator to repeat that command.
+[[nodiscard]] std::unexpected<Error> unfinished(const Part& server, Intent::Command command);
+
 /// These fail, and say which command to repeat, if one is unfinished.
 Result<> check_is_settled(const Part& server);
-Result<> check_is_restored(const Path& site_file);
+/// A site with no site.toml yet has its key beside that.
+Result<> check_is_restored(const Path& key_folder);
+/// Reads site.toml, and makes that check.
+Result<Site> read_whole_site(const Path& file);
 
 }  // namespace perdure::site

@@ -72,8 +72,8 @@ Site lay_out(const Shape& shape, const Path& file, std::uint16_t first_port) {
 }
 
 Result<Site> read_or_make_site(const Path& file, const Shape& shape) {
-  TRY(check_is_restored(file));
-  if (::access(file.c_str(), F_OK) == 0) return read_site(file);
+  if (::access(file.c_str(), F_OK) == 0) return read_whole_site(file);
+  TRY(check_is_restored(file.parent_path()));
   TRY(check_disk_is_mounted(file));
   TRY(make_folders(file.parent_path()));
   const Fd folder = TRY(open_file(file.parent_path(), O_RDONLY | O_DIRECTORY));

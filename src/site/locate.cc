@@ -46,14 +46,14 @@ Result<Path> Location::site_file() const {
 
 Result<Site> find_site(const Location& location) {
   const Path file = TRY(location.site_file());
-  TRY(check_is_restored(file));
   if (is_missing(file)) {
+    TRY(check_is_restored(file.parent_path()));
     TRY(check_disk_is_mounted(file));
     return fail(ENOENT,
                 "there is no site at {}; make one with `perdure up`, or name another with --dir",
                 file.string());
   }
-  return read_site(file);
+  return read_whole_site(file);
 }
 
 Result<Site> ensure_site(const Location& location) {

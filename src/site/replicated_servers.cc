@@ -36,6 +36,7 @@ ReplicatedServer join(const VolumeStatus& best, const Views& views) {
                           .shard = ShardId{best.shard()},
                           .records = best.volume().replication().last().index(),
                           .is_stopped = best.volume().replication().settings().is_stopped(),
+                          .is_converting = !best.volume().replication().source().empty(),
                           .pid = static_cast<pid_t>(best.pid()),
                           .address = best.address(),
                           .log = best.log(),

@@ -28,6 +28,8 @@ struct ReplicatedServer {
   std::uint64_t records = 0;
   /// By `down`.
   bool is_stopped = false;
+  /// Its only whole copy may still be the folder that it was pinned to.
+  bool is_converting = false;
   /// The shard's owner, which runs the server.
   std::optional<NodeId> node;
   /// On that node's machine, or 0.

@@ -4,6 +4,7 @@
 
 #include "names/subscriber.h"
 #include "site/etcd/admission.h"
+#include "site/intent.h"
 #include "site/part_folder.h"
 #include "site/ports.h"
 #include "site/roll_call.h"
@@ -134,6 +135,15 @@ void ask_names(const Context& context, Status& status) {
   }
 }
 
+void note_unfinished_commands(const Site& site, Status& status) {
+  for (PartStatus& one : status.parts) {
+    if (!is_server(one.part.kind) || one.state != "stopped") continue;
+    const Result<> settled = check_is_settled(*site.find(one.part.name));
+    if (!settled && settled.error().code == EINPROGRESS)
+      one.ending = "waits: " + settled.error().message;
+  }
+}
+
 }  // namespace
 
 Status read_status(const Context& context) {
@@ -141,6 +151,7 @@ Status read_status(const Context& context) {
   ask_nodes(context, status);
   ask_for_replicated(context, status);
   ask_names(context, status);
+  note_unfinished_commands(context.site, status);
   return status;
 }
 

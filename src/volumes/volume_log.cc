@@ -179,8 +179,25 @@ std::optional<Reply> VolumeLog::create(const Request& request, std::uint64_t era
   *replication.mutable_last() = request.source_stamp();
   replication.set_source(request.source());
   replication.set_era(era);
+  replication.set_converted_at(request.source_stamp().index());
+  volume.clear_reverted();
   append(state);
   return {};
+}
+
+bool VolumeLog::revert(const std::string& id) {
+  const auto found = states_.find(id);
+  if (found == states_.end()) return false;
+  Volume& volume = found->second.volume;
+  const Replication& replication = volume.replication();
+  if (volume.is_retired() || !replication.settings().is_stopped() || replication.era() != era_ ||
+      replication.converted_at() == 0 || replication.last().index() != replication.converted_at()) {
+    return false;
+  }
+  *volume.mutable_reverted() = replication.last();
+  volume.clear_replication();
+  append(found->second);
+  return true;
 }
 
 void VolumeLog::change(const std::string& volume, Replication replication) {

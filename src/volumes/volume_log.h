@@ -55,6 +55,8 @@ class VolumeLog {
 
   /// Carries out a CREATE, or gives its refusal.
   [[nodiscard]] std::optional<Reply> create(const Request& request, std::uint64_t era);
+  /// As in Request::REVERT. Gives whether it has.
+  [[nodiscard]] bool revert(const std::string& id);
   void change(const std::string& volume, Replication replication);
   /// The caller hurries it.
   store::LogIndex append(ServerRecord record);

@@ -244,6 +244,31 @@ def test_a_disk_that_fails_for_a_while_costs_no_backup(backed_up, backup):
     backed_up.run("backup", "--verify", backup)
 
 
+def test_pieces_whose_sync_has_failed_are_written_again(site, backup):
+    (site.work / "data").write_bytes(random.Random(3).randbytes(4 * MIB))
+    site.run("storage", "put", "data", "/kept")
+    failed = run_with_fault(site, "syncfs", "error=EIO", "backup", backup, paths=(backup,))
+    assert "cannot sync" in failed.stderr
+
+    repeat = site.json("backup", backup)
+
+    assert repeat["new_bytes"] >= repeat["bytes"]
+
+
+def test_a_restore_asks_for_the_id_to_be_added_to_a_read_only_site_file(backed_up, backup):
+    file = backed_up.dir / "site.toml"
+    text = re.sub(r"\nid = .*", "", file.read_text())
+    backed_up.kill()
+    shutil.rmtree(backed_up.dir)
+    backed_up.dir.mkdir()
+    file.write_text(text)
+    file.chmod(0o444)
+
+    assert "add this line" in backed_up.run("restore", backup).stdout
+
+    assert balance(backed_up.up(), "carrier") == 7
+
+
 @pytest.mark.parametrize("is_still_full", [False, True])
 def test_a_full_disk_is_rid_of_what_failed_backups_left(backed_up, backup, is_still_full):
     leftover = backup / "pieces/00" / ("0" * 32)
@@ -305,3 +330,16 @@ def test_pinned_servers_are_named_and_wait_for_a_rebind(lone, make_site, backup)
         assert f"perdure server rebind {server}" in restored.refusal("up", "--only", server)
         restored.run("server", "rebind", server)
     assert balance(restored.up(), "carrier") == 7
+
+
+def test_a_rebind_takes_effect_before_a_restored_site_has_started(lone, make_site, backup):
+    omitted = open_accounts(lone).json("backup", backup)["not_covered"]
+    lone.run("down")
+    restored = make_site()
+    restored.run("restore", backup)
+    shutil.copytree(lone.dir / "ledger-0", restored.dir / "ledger-0", dirs_exist_ok=True)
+
+    for server in omitted:
+        restored.run("server", "rebind", server)
+
+    assert balance(restored.up(), "carrier") == 0

@@ -228,3 +228,14 @@ def test_a_run_does_not_hang_if_the_disks_fill_while_its_files_are_stored(empty_
 
         errors = run.communicate(timeout=PATIENCE_S)[1]
         assert run.returncode == 0 or "too little for" in errors
+
+
+def test_a_conversion_that_does_not_fit_on_the_nodes_costs_nothing(empty_site):
+    site = empty_site
+    with small_disks(site, 3, pinned=True) as folders:
+        (site.dir / "storage-0/files/archive").write_bytes(os.urandom(130 * MIB))
+
+        assert "no room for the copies" in site.refusal("server", "replicate", "storage-0")
+
+        assert least_free(folders) > 64 * MIB
+        assert "archive" in site.up().run("storage", "ls", "/").stdout

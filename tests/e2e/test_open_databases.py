@@ -5,6 +5,7 @@ import tempfile
 from urllib.parse import urlsplit
 
 import pytest
+from conftest import eventually
 from test_databases import make_database, postgres, redis  # noqa: F401
 
 CONNECT = """
@@ -36,6 +37,10 @@ def test_a_trusting_postgres_needs_the_ledgers_grant(empty_site, postgres):  # n
 
     site.run("down")
     site.run("up", "--except", "ledger-0")
+    assert connect(site, postgres) == ["EACCES"]
+
+    volume = bytes.fromhex(site.run("server", "rebind", "ledger-0").stdout.split("volume ")[1][:32])
+    eventually(lambda: volume in (site.dir / "node-0/names").read_bytes())
     assert connect(site, postgres) == ["EACCES"]
 
 

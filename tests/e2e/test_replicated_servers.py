@@ -5,9 +5,10 @@ import shutil
 import signal
 
 import pytest
-from conftest import eventually
+from conftest import PATIENCE_S, eventually
 from payments import open_accounts, paying
 from test_metrics import get, metrics_url, scrape
+from test_rebind import assert_waits
 from test_repair import ETCD, NAMES
 
 SERVERS = {"storage-0", "queue-0", "ledger-0"}
@@ -224,6 +225,21 @@ def test_a_rebind_goes_on_from_the_copies_or_from_a_backup(site):
     assert balance(site.up()) == 5 and replicated(site) == SERVERS
 
 
+def test_a_rebind_to_a_damaged_backup_gives_nothing_up(site):
+    site.run("storage", "put", "-", "large", input="x" * 100_000)
+    site.run("down", "--only", "storage-0")
+    folder = site.dir / "storage-0"
+    shutil.rmtree(folder)
+    site.run("server", "back-up", "storage-0", folder)
+    (large,) = (folder / "objects").iterdir()
+    large.write_bytes(large.read_bytes().replace(b"x", b"y"))
+
+    assert "is not rebound" in site.refusal("server", "rebind", "storage-0")
+
+    shutil.rmtree(folder)
+    assert site.up().run("storage", "cat", "large").stdout == "x" * 100_000
+
+
 def test_after_an_accepted_loss_a_server_waits_for_a_rebind_and_keeps_what_is_left(site):
     pay(site, 5)
     stop_with_whole_copies(site)
@@ -285,6 +301,77 @@ def test_a_retired_server_ends_and_starts_empty_after_a_rebind(site):
 
     eventually(lambda: site.parts()["ledger-0"]["pid"] is None)
     assert "has been retired" in site.refusal("up")
-    site.run("server", "rebind", "ledger-0")
+    assert "starts empty" in site.run("server", "rebind", "ledger-0").stdout
     assert "carrier" in site.up().refusal("ledger", "balance", "carrier")
     assert replicated(site) == SERVERS
+
+
+def test_a_conversion_is_taken_back_if_the_host_writes_while_the_nodes_receive(pinned):
+    files = pinned.dir / "storage-0/files"
+    (files / "orders").write_text("first")
+    # No node can take a copy until these are gone.
+    obstacles = [node / "copies" for node in pinned.dir.glob("node-?")]
+    for obstacle in obstacles:
+        obstacle.touch(exist_ok=False)
+
+    with pinned.start("server", "replicate", "storage-0") as command:
+        eventually(lambda: replicated(pinned))
+        (files / "orders").write_text("second")
+        for obstacle in obstacles:
+            obstacle.unlink()
+        assert "another program has changed" in command.communicate(timeout=PATIENCE_S)[1]
+
+    assert pinned.up().run("storage", "cat", "orders").stdout == "second"
+    eventually(lambda: not replicated(pinned) and not any(pinned.dir.glob("node-?/copies/*")))
+    pinned.run("server", "replicate", "storage-0")
+    assert pinned.run("storage", "cat", "orders").stdout == "second"
+
+
+def forget_the_names(site):
+    site.run("down")
+    for name in (*ETCD, *NAMES, *SERVERS):
+        shutil.rmtree(site.dir / name)
+    for table in site.dir.glob("node-?/names"):
+        table.unlink()
+
+
+def test_a_server_whose_name_only_its_shard_remembers_keeps_its_data(site):
+    pay(site, 5)
+    forget_the_names(site)
+    assert balance(site.up()) == 5
+
+    forget_the_names(site)
+    site.run("up", "--except", *SERVERS)
+    site.run("server", "rebind", "ledger-0")
+    assert balance(site.up()) == 5
+
+
+def test_a_rebind_finds_a_copy_that_the_shards_log_has_forgotten(site):
+    pay(site, 5)
+    stop_with_whole_copies(site)
+    for folder in ("node-0/store", "node-1", "node-2", "node-3"):
+        shutil.rmtree(site.dir / folder)
+    site.run("up", "--no-wait", *(f"--only={name}" for name in site.parts().keys() - SERVERS))
+    eventually(lambda: site.run("shard", "accept-loss", "--yes", check=False)
+               and site.json("status")["volume_shards"]["waiting"] == 0)
+    assert "server rebind" in site.refusal("up", "--only", "ledger-0")
+
+    site.run("server", "rebind", "ledger-0")
+
+    site.run("up", "--only", "ledger-0")
+    assert balance(site) == 5 and "ledger-0" in replicated(site)
+
+
+@pytest.mark.parametrize("command", ["rebind", "retire"])
+def test_a_replicated_server_is_not_given_up_behind_its_nodes_backs(site, command):
+    site.run("down", "--only", "ledger-0")
+    site.run("down", "--only", "names-*")
+    shutil.rmtree(site.dir / "ledger-0")
+
+    with site.start("server", command, "ledger-0", "--yes") as change:
+        assert_waits(change, 2)
+        change.kill()
+    site.run("down", "--only", "node-*")
+    assert "start them" in site.refusal("server", command, "ledger-0", "--yes")
+
+    assert balance(site.up()) == 0

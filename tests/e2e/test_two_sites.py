@@ -45,6 +45,28 @@ def test_a_second_site_does_not_take_over_a_database(make_site, make_database,  
     assert "belongs to another site" in first.refusal("up")
 
 
+@pytest.mark.parametrize("kind, server", KINDS)
+def test_a_drill_leaves_the_running_originals_database_alone(make_site, make_database,  # noqa: F811
+                                                             kind, server):
+    original, drill = make_site(), make_site()
+    original.run("up", "--nodes=1", f"--{kind}=file:{make_database(kind).start().folder}/url")
+    pid = original.parts()[server]["pid"]
+    omitted = original.json("backup", original.work / "backup")["not_covered"]
+    drill.run("restore", original.work / "backup")
+    drill.run("up", "--except", *omitted)
+
+    assert "another server is serving" in drill.refusal("server", "rebind", server)
+    shutil.rmtree(drill.dir / server)
+    assert "another server is serving" in drill.refusal("up", "--only", server)
+
+    write(original, server, "one")
+    assert original.parts()[server]["pid"] == pid
+    original.run("down")
+    eventually(lambda: drill.run("server", "rebind", server, check=False).returncode == 0)
+    drill.run("up", "--only", server)
+    assert read(drill, server, "one") == "1"
+
+
 def copy_site(original, copy):
     """The copy gets ports of its own. A running original may remove a file meanwhile."""
     def copy_if_present(source, target):

@@ -270,6 +270,10 @@ volumes::Reply Site::ask(volumes::Request::Kind kind, std::size_t volume, bool i
   request.set_kind(kind);
   request.mutable_settings()->set_name(std::to_string(volume));
   request.mutable_settings()->set_is_stopped(is_stopped);
+  return ask(request, volume);
+}
+
+volumes::Reply Site::ask(const volumes::Request& request, std::size_t volume) {
   std::optional<volumes::Reply> reply;
   console_.kill();
   console_.start<Inquirer>(id_of(volume), request, reply);

@@ -53,6 +53,7 @@ class Site {
 
   /// Each waits for its answer.
   volumes::Reply ask(volumes::Request::Kind kind, std::size_t volume, bool is_stopped = false);
+  volumes::Reply ask(const volumes::Request& request, std::size_t volume);
   [[nodiscard]] volumes::VolumeStatus describe(std::size_t volume);
   /// These only ask a node to begin.
   void hand_over(std::size_t heir);

@@ -1,6 +1,7 @@
 #include <fcntl.h>
 
 #include <fstream>
+#include <thread>
 
 #include "servers/storage/storage.h"
 #include "tests/kit/support/world.h"
@@ -148,8 +149,9 @@ TEST_P(FileLocks, ARangeOfNoBytesIsRefused) {
 struct ConvertedLocks : FileLocks {
   void convert() {
     const ScratchFolder scratch;
-    const Result<> converted = servers::convert_storage(storage.folder, {}, scratch.path() / "new");
+    auto converted = servers::convert_storage(storage.folder, {}, scratch.path() / "new");
     ASSERT_TRUE(converted) << converted.error().message;
+    *converted = nullptr;
     std::filesystem::rename(storage.folder, scratch.path() / "old");
     std::filesystem::rename(scratch.path() / "new", storage.folder);
     storage.restart();
@@ -172,6 +174,23 @@ TEST_P(ConvertedLocks, EndIfAnotherProgramHasWrittenToItMeanwhile) {
 
   EXPECT_THAT(write_under_lock(), FailsWith(ENOLCK));
   EXPECT_THAT(rival.call(rivals_file, lock(F_WRLCK)), Succeeds());
+}
+
+TEST_P(ConvertedLocks, OutlastATimeInAnOutageThatTheServerItselfHasSet) {
+  storage.stop();
+  std::this_thread::sleep_for(30ms);
+  const Duration meanwhile = std::chrono::system_clock::now().time_since_epoch();
+  std::this_thread::sleep_for(30ms);
+  storage.restart();
+  Handle root = rival.attach(storage.name);
+  rival.open(root, make_operation(PERDURE_OP_OPEN, {O_RDWR | O_CREAT, 0600}, {"report"}));
+  ASSERT_THAT(rival.call(root, make_operation(PERDURE_OP_SET_TIMES,
+                                              {1, INT64_MIN, meanwhile.count()}, {"report"})),
+              Succeeds());
+  storage.stop();
+  convert();
+
+  EXPECT_THAT(write_under_lock(), Succeeds());
 }
 
 INSTANTIATE_TEST_SUITE_P(Owned, ConvertedLocks, ::testing::Values(false));

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "servers/storage/storage.h"
 #include "tests/storage/fixture.h"
 
 namespace perdure::testing {
@@ -74,6 +75,29 @@ TEST_F(Conversion, AFailureOrAnInterruptionLeavesAFolderThatServesAndConverts) {
   ASSERT_TRUE(convert());
 
   EXPECT_EQ(read(log), "later");
+}
+
+TEST_F(Conversion, ALaterChangeIsNoticedThoughItKeepsTheSizeAndTheTime) {
+  put("prices", "old price");
+  ASSERT_TRUE(shell("cd server/files && echo closed > shut && ln shut twin && chmod 0 shut"));
+  kill();
+  auto check = servers::convert_storage(folder(), {}, scratch_.path() / "converted").value();
+  ASSERT_TRUE(check());
+
+  lose_bytes("prices", "new price");
+
+  ASSERT_FALSE(check());
+  EXPECT_EQ(check().error().code, EBUSY);
+}
+
+TEST_F(Conversion, AFileThatItsModeAloneDoesNotProtectIsRefused) {
+  put("rates", "sound");
+  if (!shell("chattr +a server/files/rates")) GTEST_SKIP() << "chattr needs root";
+  const Result<> converted = convert();
+  ASSERT_TRUE(shell("chattr -a */files/rates"));
+
+  ASSERT_FALSE(converted);
+  EXPECT_THAT(converted.error().message, ::testing::HasSubstr("files/rates is another user's"));
 }
 
 }  // namespace

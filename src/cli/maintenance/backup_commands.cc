@@ -10,6 +10,7 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "site/identity/recorded_id.h"
 #include "site/part_folder.h"
 #include "site/ports.h"
 
@@ -102,6 +103,10 @@ Result<int> restore(const Options& options) {
                   target.site.parts.size(), target.site.file.string(), time_of(manifest)));
   if (!manifest.omissions().empty()) {
     fmt::print("Put back the data of each of those, and run `perdure server rebind` for it.\n");
+  }
+  if (site::recorded_id(target.site) != target.site.id) {
+    fmt::print("{} is read-only, so add this line to it, below `version`: id = \"{}\"\n",
+               target.site.file.string(), hex_of(target.site.id));
   }
   const bool is_whole = target.parts.size() == target.site.parts.size();
   fmt::print("{}`perdure up` starts the site.\n",

@@ -7,6 +7,7 @@
 #include "cli/output.h"
 #include "cli/replicated/conversion.h"
 #include "cli/replicated/fetching.h"
+#include "cli/replicated/moving.h"
 #include "health/examiner.h"
 #include "serving/volume_requests.h"
 #include "site/part_folder.h"
@@ -48,15 +49,31 @@ Result<Server> look_up(const site::Context& context, const site::Part& part) {
   return Server{part, std::move(bound), *volume, TRY(shard.describe())};
 }
 
-Result<Path> stop_and_convert(const site::Context& context, const Server& server) {
+Result<> stop_and_convert(const site::Context& context, const Server& server) {
   const site::Part& part = server.part;
-  TRY(site::check_user(context.site, part));
-  TRY(site::stop_parts(context, {part}, site::Scope::named, [](const std::string&) {}));
-  const Fd lock = TRY(site::lock_folder(part));
-  Result<Path> old = convert_server(context, part, server.bound);
-  if (old) return old;
-  return fail(old.error().code, "{}.\n{} is stopped, and has lost nothing. Repeat this command",
-              old.error().message, part.name);
+  const std::optional<site::Intent> begun = TRY(site::IntentFile(part).read());
+  if (begun && begun->command() != site::Intent::REPLICATE) return site::check_is_settled(part);
+  Fd lock;
+  if (begun || has_own_data(part)) {
+    TRY(site::check_user(context.site, part));
+    // With an intent, only another such command can hold the folder for long.
+    if (!begun)
+      TRY(site::stop_parts(context, {part}, site::Scope::named, [](const std::string&) {}));
+    lock = TRY(site::lock_folder(part));
+    TRY(resume_intent(part));
+  }
+  if (has_own_data(part)) {
+    const Path old = TRY(convert_server(context, part, server.bound));
+    fmt::print("{} is now replicated, and its handles are still good. Its old folder is now {}.\n",
+               part.name, old.string());
+  } else if (server.status && server.status->volume().replication().source().empty()) {
+    if (begun) TRY(finish_conversion(part, server.volume));
+    fmt::print("{} is replicated already.\n", part.name);
+  } else {
+    return fail(ENOENT, "{} does not hold the data of {}; see that its disk is mounted",
+                part.dir().string(), part.name);
+  }
+  return {};
 }
 
 Result<int> replicate(const Options& options) {
@@ -67,17 +84,7 @@ Result<int> replicate(const Options& options) {
     return fail(EREMOTE, "the folder of {} is on {}; run this there", part.name,
                 part.machine->name);
   }
-  const Server server = TRY(look_up(context, part));
-  if (has_own_data(part)) {
-    const Path old = TRY(stop_and_convert(context, server));
-    fmt::print("{} is now replicated, and its handles are still good. Its old folder is now {}.\n",
-               part.name, old.string());
-  } else if (server.status && server.status->volume().replication().source().empty()) {
-    fmt::print("{} is replicated already.\n", part.name);
-  } else {
-    return fail(ENOENT, "{} does not hold the data of {}; see that its disk is mounted",
-                part.dir().string(), part.name);
-  }
+  TRY(stop_and_convert(context, TRY(look_up(context, part))));
   Progress progress;
   TRY(site::start_parts(context.site, {part},
                         {.on_progress = std::bind_front(&Progress::show, &progress),

@@ -2,6 +2,7 @@
 
 #include "cli/output.h"
 #include "cli/replicated/moving.h"
+#include "cli/replicated/room.h"
 #include "kit/copies/copy.h"
 #include "kit/copies/seeding.h"
 #include "kit/core/identity.h"
@@ -10,12 +11,17 @@
 #include "servers/storage/storage.h"
 #include "serving/volume_requests.h"
 #include "site/server_marks.h"
+#include "store/log/config.h"
 #include "volumes/position_log.h"
 
 namespace perdure::cli {
 namespace {
 
+using site::Intent;
+
 constexpr Duration shard_patience = 40s;
+/// A member with less has been filled by its copy.
+constexpr std::uint64_t room_bytes_min = 1 << 20;
 
 struct Past {
   kit::Lineage lineage;
@@ -23,8 +29,8 @@ struct Past {
   std::uint64_t logged = 0;
 };
 
-/// Fails unless the folder holds the volume that the name is bound to.
-Result<Past> read_past(const site::Part& server, const names::Entry& bound) {
+/// Fails unless the folder holds that volume.
+Result<Past> read_past(const site::Part& server, VolumeId volume) {
   using kit::sqlite::Database;
   const auto backend = TRY(kit::sqlite::make_backend(
       TRY(Database::open(kit::sqlite::database_file(server.dir()), Database::Mode::read_write))));
@@ -34,7 +40,7 @@ Result<Past> read_past(const site::Part& server, const names::Entry& bound) {
   const std::vector<names::Position> earlier = backend->lineage();
   TRY(backend->status());
   backend->roll_back();
-  if (!identity || identity->volume() != bound.volume()) {
+  if (!identity || identity->volume() != volume.bytes()) {
     return fail(ESTALE, "{} does not hold the data of {}; put its own folder back",
                 server.dir().string(), server.name);
   }
@@ -45,26 +51,82 @@ Result<Past> read_past(const site::Part& server, const names::Entry& bound) {
 
 class Conversion {
  public:
-  Conversion(const site::Context& context, const site::Part& server, const names::Entry& bound)
-      : context_(context),
-        server_(server),
-        bound_(bound),
-        volume_(VolumeId::parse(bound.volume()).value_or(VolumeId{})) {}
+  /// Only a rebind has `bind`.
+  Conversion(const site::Context& context, const site::Part& server, VolumeId volume,
+             std::function<Result<>()> bind = nullptr)
+      : context_(context), server_(server), volume_(volume), bind_(std::move(bind)) {
+    intent_.set_command(bind_ ? Intent::REBIND : Intent::REPLICATE);
+    intent_.set_volume(volume.bytes());
+  }
 
-  Result<Path> run() {
-    const Past past = TRY(read_past(server_, bound_));
+  /// The name service has heard of the position `known`.
+  Result<Path> run(const names::Position& known) {
+    const Past past = TRY(read_past(server_, volume_));
     {
       const Draft draft(server_.dir() / "converting");
       const auto status = TRY(shard().describe());
-      if (!status || has_source(*status)) TRY(seed(past, draft.path()));
+      if (!status || has_source(*status) || TRY(drop_unchecked_copies(*status, past))) {
+        TRY(check_has_passed(past.lineage, known));
+        TRY(make_folders(draft.path()));
+        const Path copy = draft.path() / "first";
+        const volumes::Stamp stamp = TRY(make_first_copy(copy));
+        // Otherwise the copies of an earlier try take up some of the room.
+        if (!status) TRY(check_room(TRY(bytes_in(copy))));
+        if (bind_) TRY(bind_());
+        TRY(seed(past, copy, stamp));
+      }
     }
-    Path old = TRY(set_folder_aside(server_));
-    TRY(set_mark(server_, site::Mark::stopped, volume_));
-    TRY(set_mark(server_, site::Mark::replicated, volume_));
+    Path old = TRY(set_data_aside(server_, intent_, [this]() -> Result<> {
+      if (check_unchanged_) TRY(std::exchange(check_unchanged_, nullptr)());
+      is_tentative_ = false;
+      return {};
+    }));
+    TRY(finish_conversion(server_, volume_));
     return old;
   }
 
+  /// After a failure. Fails unless the server can start again.
+  Result<> take_back() {
+    if (is_tentative_) {
+      TRY(resume_intent(server_));
+      if (TRY(shard().revert())) TRY(site::IntentFile(server_).clear());
+    }
+    return site::check_is_settled(server_);
+  }
+
  private:
+  [[nodiscard]] bool shares_its_files() const {
+    return server_.kind == site::Kind::storage && !servers::is_owned_storage(server_.dir());
+  }
+
+  /// The host may have changed the files since an interrupted command sent them.
+  Result<bool> drop_unchecked_copies(const volumes::VolumeStatus& status, const Past& past) {
+    if (!shares_its_files() || !TRY(site::IntentFile(server_).read()) ||
+        !past.lineage.contains(status.volume().position())) {
+      return false;
+    }
+    return shard().revert();
+  }
+
+  /// A rebind may be the only way back to service, so a majority will do for it.
+  Result<> check_room(std::uint64_t bytes, const volumes::VolumeStatus& status = {}) const {
+    const std::map<NodeId, std::uint64_t> members = ask_for_room(context_, volume_);
+    std::vector<std::string> lacks;
+    for (const auto& [node, room] : members) {
+      const auto copy = status.copies().find(node.value());
+      if (room >= bytes ||
+          (copy != status.copies().end() && copy->second.phase() == volumes::CopyState::WHOLE))
+        continue;
+      lacks.push_back(fmt::format("node-{} has {} MiB", node.value(), room >> 20));
+    }
+    if (lacks.empty() ||
+        (bind_ && members.size() - lacks.size() >= store::quorum_of(members.size()))) {
+      return {};
+    }
+    return fail(ENOSPC, "there is no room for the copies of {}: {}", server_.name,
+                fmt::join(lacks, ", "));
+  }
+
   static bool has_source(const volumes::VolumeStatus& status) {
     return !status.volume().replication().source().empty();
   }
@@ -82,20 +144,14 @@ class Conversion {
 
   Result<volumes::Stamp> make_first_copy(const Path& copy) {
     progress_.show("copying " + server_.dir().string());
-    if (server_.kind != site::Kind::storage || servers::is_owned_storage(server_.dir())) {
-      return kit::copies::make_first_copy(server_.dir(), copy);
-    }
+    if (!shares_its_files()) return kit::copies::make_first_copy(server_.dir(), copy);
     const Draft owned(copy.parent_path() / "owned");
-    TRY(servers::convert_storage(server_.dir(), {}, owned.path()));
+    check_unchanged_ = TRY(servers::convert_storage(server_.dir(), {}, owned.path()));
     return kit::copies::make_first_copy(owned.path(), copy);
   }
 
-  Result<> seed(const Past& past, const Path& draft) {
+  Result<> seed(const Past& past, const Path& copy, volumes::Stamp stamp) {
     const kit::Lineage& lineage = past.lineage;
-    TRY(check_has_passed(lineage, bound_.position()));
-    TRY(make_folders(draft));
-    const Path copy = draft / "first";
-    const volumes::Stamp stamp = TRY(make_first_copy(copy));
     const auto port = TRY(context_.network->listen({server_.machine->host, 0}));
     const Hold seeds =
         kit::copies::serve_seeds(*context_.loop, *port, [&copy](VolumeId) { return Path(copy); });
@@ -107,6 +163,8 @@ class Conversion {
     request.mutable_source_stamp()->set_hash(stamp.hash);
     *request.mutable_has_passed() = lineage.current();
     request.set_confirmed(past.logged);
+    TRY(site::IntentFile(server_).save(intent_));
+    is_tentative_ = true;
     volumes::Reply reply = TRY(shard().create(request));
     if (reply.has_logged()) {
       TRY(check_has_passed(lineage, reply.logged()));
@@ -123,10 +181,14 @@ class Conversion {
 
   /// It waits for as long as that takes, and says what for.
   Result<> await_copies() {
-    for (;; context_.run_for(50ms)) {
+    for (Instant next_look = context_.loop->now() + 1s;; context_.run_for(50ms)) {
       const auto status = TRY(shard().describe());
       if (!status) return fail(ESTALE, "{} has been retired or rebound meanwhile", server_.name);
       if (!has_source(*status)) return {};
+      if (context_.loop->now() >= next_look) {
+        TRY(check_room(room_bytes_min, *status));
+        next_look = context_.loop->now() + 1s;
+      }
       std::string trouble;
       for (const auto& [node, copy] : status->copies()) {
         if (copy.phase() != volumes::CopyState::FAILED) continue;
@@ -138,8 +200,12 @@ class Conversion {
 
   const site::Context& context_;
   const site::Part& server_;
-  const names::Entry& bound_;
   VolumeId volume_;
+  std::function<Result<>()> bind_;
+  Intent intent_;
+  servers::CheckUnchanged check_unchanged_;
+  /// The shard may have heard of this try, and the folder still has all the data.
+  bool is_tentative_ = false;
   Progress progress_;
 };
 
@@ -147,7 +213,27 @@ class Conversion {
 
 Result<Path> convert_server(const site::Context& context, const site::Part& server,
                             const names::Entry& bound) {
-  return Conversion(context, server, bound).run();
+  Conversion conversion(context, server, VolumeId::parse(bound.volume()).value());
+  Result<Path> old = conversion.run(bound.position());
+  if (old) return old;
+  return fail(old.error().code, "{}.\n{} is stopped, and has lost nothing. Repeat this command{}",
+              old.error().message, server.name,
+              conversion.take_back() ? ", or start it as it was with `perdure up`" : "");
+}
+
+Result<Path> convert_new_volume(const site::Context& context, const site::Part& server,
+                                VolumeId volume, std::function<Result<>()> bind) {
+  return Conversion(context, server, volume, std::move(bind)).run({});
+}
+
+Result<> finish_conversion(const site::Part& server, VolumeId volume) {
+  TRY(set_mark(server, site::Mark::stopped, volume));
+  TRY(set_mark(server, site::Mark::replicated, volume));
+  return site::IntentFile(server).clear();
+}
+
+bool holds_volume(const site::Part& server, VolumeId volume) {
+  return has_own_data(server) && read_past(server, volume);
 }
 
 }  // namespace perdure::cli

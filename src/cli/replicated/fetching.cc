@@ -1,9 +1,13 @@
 #include "cli/replicated/fetching.h"
 
+#include <list>
+
+#include "backup/connection.h"
 #include "cli/output.h"
 #include "cli/replicated/moving.h"
 #include "kit/copies/copy.h"
 #include "kit/copies/seeding.h"
+#include "kit/copies/seeding.pb.h"
 #include "serving/volume_requests.h"
 
 namespace perdure::cli {
@@ -13,13 +17,14 @@ using kit::copies::Copy;
 
 /// From its first failure. One that makes headway takes as long as it needs.
 constexpr Duration fetch_patience = 40s;
+constexpr Duration node_patience = 10s;
 
 struct Sources {
   std::vector<io::Address> addresses;
   /// The last record that they have or, if there are none, that the log has.
   std::uint64_t index = 0;
-  /// None is known to have a copy, so each is asked only once.
-  bool are_guesses = false;
+  /// A node that was asked, and did not answer.
+  std::optional<Error> silence;
 };
 
 Sources best_sources(const site::Site& site, const volumes::VolumeStatus& status) {
@@ -60,14 +65,9 @@ Result<> transfer(const site::Context& context, VolumeId volume, const Sources& 
                   const Path& folder) {
   std::optional<Result<>> outcome;
   serving::Waiter waiter;
-  std::size_t tries = 0;
   const auto on_trouble = [&](const std::string& reason) {
     if (!waiter) waiter = serving::wait_up_to(fetch_patience);
-    if (sources.are_guesses) {
-      if (++tries == sources.addresses.size()) outcome = fail(ENODATA, "{}", reason);
-    } else if (Result<> goes_on = waiter(reason); !goes_on) {
-      outcome = std::move(goes_on);
-    }
+    if (Result<> goes_on = waiter(reason); !goes_on) outcome = std::move(goes_on);
   };
   const Hold fetching = kit::copies::fetch(*context.loop, *context.network,
                                            {.folder = folder,
@@ -96,25 +96,45 @@ Result<std::uint64_t> fetch_copy(const site::Context& context, VolumeId volume,
   return copy->state().flushed.index;
 }
 
-/// After an accepted loss, the only copy may be on a node that is no member any more. Gives the
-/// last record that it has, or 0 if there is none.
-Result<std::uint64_t> fetch_from_any_node(const site::Context& context, VolumeId volume,
-                                          std::uint64_t last, const Path& folder, Loss loss) {
-  const auto fetch = [&](std::uint64_t index_min) -> Result<std::uint64_t> {
-    const Sources nodes{context.site.addresses_of(site::Kind::node), index_min, true};
-    Result<std::uint64_t> fetched = fetch_copy(context, volume, nodes, folder);
-    if (!fetched && fetched.error().code == ENODATA) return 0;
-    return fetched;
-  };
-  std::uint64_t best = TRY(fetch(last));
-  if (best > 0 || loss == Loss::refused) return best;
-  for (;;) {
-    const std::uint64_t better = TRY(fetch(best + 1));
-    if (better == 0) break;
-    best = better;
+/// Asks every node whether it has a whole copy with that record.
+Sources poll_nodes(const site::Context& context, VolumeId volume, std::uint64_t index) {
+  kit::copies::SeedRequest request;
+  request.set_volume(volume.bytes());
+  request.set_index_min(index);
+  const std::vector<site::Part> nodes = context.site.parts_of(site::Kind::node);
+  std::list<backup::Connection> links;
+  for (const site::Part& node : nodes) {
+    links.emplace_back(context, node, kit::copies::service_name).send(request);
   }
-  // The last try has condemned it.
-  return best == 0 ? 0 : fetch(best);
+  const Instant deadline = context.loop->now() + node_patience;
+  Sources sources{.index = index};
+  for (auto link = links.begin(); const site::Part& node : nodes) {
+    const auto reply = (link++)->receive<kit::copies::SeedReply>(deadline);
+    if (!reply) sources.silence = reply.error();
+    if (reply && !reply->has_refusal()) sources.addresses.push_back(node.address);
+  }
+  return sources;
+}
+
+/// After an accepted loss, the best copy may be ahead of the log, of a volume that the log lacks,
+/// or on a node that is no member any more. Gives its last record, or 0 if there is none.
+Result<std::uint64_t> fetch_best_copy(const site::Context& context, VolumeId volume,
+                                      const Sources& members, const Path& folder, Loss loss) {
+  Sources sources = members.addresses.empty()
+                        ? poll_nodes(context, volume, loss == Loss::refused ? members.index : 1)
+                        : members;
+  std::uint64_t best = 0;
+  while (!sources.addresses.empty()) {
+    best = TRY(fetch_copy(context, volume, sources, folder));
+    if (loss == Loss::refused) break;
+    sources = poll_nodes(context, volume, best + 1);
+  }
+  if (best > 0 || !sources.silence) return best;
+  return fail(
+      ETIMEDOUT,
+      "no node that answers has a whole copy, but another may: {}. Start it or, if its disk "
+      "is lost, start it empty or take it out of site.toml",
+      sources.silence->message);
 }
 
 }  // namespace
@@ -124,12 +144,8 @@ Result<bool> fetch_volume(const site::Context& context, const site::Part& server
   Progress progress;
   progress.show("fetching a copy of " + server.name);
   const Sources sources = TRY(await_sources(context, server, volume));
-  if (sources.index == 0) return false;
   const Draft draft(folder / "fetching");
-  const std::uint64_t fetched =
-      TRY(sources.addresses.empty()
-              ? fetch_from_any_node(context, volume, sources.index, draft.path(), loss)
-              : fetch_copy(context, volume, sources, draft.path()));
+  const std::uint64_t fetched = TRY(fetch_best_copy(context, volume, sources, draft.path(), loss));
   if (fetched == 0) return false;
   if (TRY(await_sources(context, server, volume)).index != sources.index) {
     return fail(EBUSY, "{} ran while it was copied; stop it, and repeat this", server.name);

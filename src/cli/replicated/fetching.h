@@ -9,7 +9,7 @@ enum class Loss : std::uint8_t { refused, accepted };
 
 /// Fetches the most complete copy of a replicated volume, whose server must not run, and puts it in
 /// `folder` as a pinned server's data. `server.db` appears last. Gives false if no node has a
-/// copy that will do.
+/// copy that will do, and fails if a node that may have one does not answer.
 Result<bool> fetch_volume(const site::Context& context, const site::Part& server, VolumeId volume,
                           const Path& folder, Loss loss);
 

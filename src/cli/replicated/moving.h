@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "site/site.h"
+#include "site/intent.h"
 
 namespace perdure::cli {
 
@@ -27,8 +27,17 @@ class Draft {
 Result<> move_data(const Path& from, const Path& to,
                    const std::function<bool(const std::string& name)>& stays);
 
-/// Renames the folder of a server that was pinned, and gives its new path. If it is the top of a
-/// disk, what it holds goes into a folder inside it. Programs cannot see either.
-Result<Path> set_folder_aside(const site::Part& server);
+/// Removes a server's database and objects, which must be no more than a copy.
+Result<> remove_data(const Path& folder);
+
+/// Moves a server's data out of its folder, and gives where it is then: beside that folder or, if
+/// that is the top of a disk, inside it. Programs cannot see either. `confirm` is called once the
+/// host's programs can no longer reach `files/` by that name, and before the rest is moved.
+Result<Path> set_data_aside(const site::Part& server, site::Intent intent,
+                            const std::function<Result<>()>& confirm);
+
+/// Gives the intent of a command that has not finished, if any, and first moves back what that has
+/// set aside inside the folder.
+Result<std::optional<site::Intent>> resume_intent(const site::Part& server);
 
 }  // namespace perdure::cli

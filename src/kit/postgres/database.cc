@@ -175,6 +175,15 @@ Result<Owner> Database::owner() {
                site.empty() ? 0 : site[0].number(0)};
 }
 
+Result<bool> Database::has_other_session() {
+  constexpr const char* others = R"(
+    SELECT FROM pg_stat_activity
+    WHERE application_name = current_setting('application_name') AND datname = current_database()
+      AND pid <> pg_backend_pid())";
+  if (connection_->is_pooled()) return false;
+  return !TRY(connection_->run({others})).empty();
+}
+
 // The update waits for the row's lock, which a commit holds from its first statement to its end.
 Result<> Database::take_over(const Owner& from, const Owner& to) {
   std::vector<Statement> statements;

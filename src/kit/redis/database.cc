@@ -64,6 +64,14 @@ std::string text_of(const Owner& owner) {
   return fmt::format("{} {} {};", owner.epoch, owner.holder, owner.commits);
 }
 
+/// For a command that the server can do without, and that its user may be denied.
+Result<Reply> run_if_allowed(Connection& connection, const Command& command) {
+  Result<Reply> reply = connection.run(command);
+  if (reply) return reply;
+  const std::string& complaint = reply.error().message;
+  return complaint.contains("NOPERM") || complaint.contains("unknown") ? Reply() : reply;
+}
+
 }  // namespace
 
 std::int64_t number_in(const std::optional<std::string_view>& text) {
@@ -151,7 +159,29 @@ Result<Owner> Database::owner() {
   return owner;
 }
 
+Result<bool> Database::has_other_session() {
+  const auto field = [](const std::string& line, std::string_view name) {
+    const std::size_t at = line.find(fmt::format(" {}=", name));
+    return at == std::string::npos ? 0
+                                   : number_in(std::string_view(line).substr(at + name.size() + 2));
+  };
+  const Reply own = TRY(run_if_allowed(connection_, {"CLIENT", "INFO"}));
+  const Reply all = TRY(run_if_allowed(connection_, {"CLIENT", "LIST"}));
+  if (own.empty() || all.empty()) return false;
+  std::istringstream lines(all[0].value_or(""));
+  for (std::string line; std::getline(lines, line);) {
+    // A server that runs probes its database. A dead machine's connection stays for minutes.
+    if (line.contains(fmt::format(" name={} ", prefix_)) &&
+        field(line, "db") == field(own[0].value_or(""), "db") &&
+        field(line, "idle") <= external::silence_max.count()) {
+      return true;
+    }
+  }
+  return false;
+}
+
 Result<> Database::take_over(const Owner& from, const Owner& to) {
+  TRY(run_if_allowed(connection_, {"CLIENT", "SETNAME", prefix_}));
   TRY(declare("kit", external::format));
   put("versions", external::token_row, std::to_string(to.token));
   transaction.keep();

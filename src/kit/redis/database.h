@@ -32,6 +32,7 @@ class Database final : public external::Database {
 
   Result<> check_version(const std::string& owner, std::int64_t version) override;
   Result<external::Owner> owner() override;
+  Result<bool> has_other_session() override;
   Result<> take_over(const external::Owner& from, const external::Owner& to) override;
   Result<> confirm(const external::Owner& owner) override;
   Result<> commit(const external::Owner& owner, const external::Changes& changes) override;

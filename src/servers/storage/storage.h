@@ -27,12 +27,16 @@ Result<kit::Program> open_storage(const Path& folder, const Path& root = {},
 Result<kit::Program> open_owned_storage(const Path& folder);
 [[nodiscard]] bool is_owned_storage(const Path& folder);
 
+/// Fails with EBUSY if another program has changed the files since they were copied. While it
+/// exists, their server's database is open, and its callers' locks are held on the host.
+using CheckUnchanged = std::move_only_function<Result<>()>;
+
 /// Makes `target`, which must be missing or empty, the folder of an owned volume with the files,
 /// the volume ID, the handles and the locks of `source`. The other arguments are as above.
 ///
 /// No server may use `source`, which is left as a start and a stop of one would leave it. `target`
 /// appears only once it is whole and synced, so after an interruption this can simply run again.
-Result<> convert_storage(const Path& source, const Path& root, const Path& target,
-                         std::vector<Path> hidden = {});
+Result<CheckUnchanged> convert_storage(const Path& source, const Path& root, const Path& target,
+                                       std::vector<Path> hidden = {});
 
 }  // namespace perdure::servers

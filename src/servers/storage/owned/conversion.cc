@@ -40,10 +40,11 @@ Result<> start_and_stop(kit::Program& program, bool audit) {
 
 Result<> copy_database(const Path& source, const Path& target) {
   std::error_code error;
-  for (const char* suffix : {"", "-wal"}) {
+  for (const char* suffix : {"", "-wal", "-seals"}) {
     std::filesystem::copy_file(kit::sqlite::database_file(source) += suffix,
                                kit::sqlite::database_file(target) += suffix, error);
-    if (error)
+    // The seals are made again if they are missing.
+    if (error && (error.value() != ENOENT || suffix != std::string_view("-seals")))
       return fail(error.value(), "cannot copy the database of {}: {}", source.string(),
                   error.message());
   }
@@ -57,13 +58,21 @@ class Holders {
   explicit Holders(Database& database)
       : database_(database),
         gaps_(database.rows<ProcessId, std::int64_t, std::int64_t>(
-            "SELECT process, began, ended FROM lock_gaps ORDER BY rowid")) {}
+            "SELECT process, began, ended FROM lock_gaps ORDER BY rowid")) {
+    for (auto& row :
+         database.rows<std::string, std::int64_t>("SELECT identity, modified FROM set_times")) {
+      own_times_.insert(std::move(row));
+    }
+  }
 
-  void see(const Status& file) {
-    const std::int64_t modified_ns = to_ns(file.stx_mtime);
+  void see(const Inode& file) {
+    if (!file.is_file()) return;
+    const std::int64_t modified_ns = to_ns(file.first_status().stx_mtime);
     for (const auto& [process, began_ns, ended_ns] : gaps_) {
-      if (S_ISREG(file.stx_mode) && began_ns < modified_ns && modified_ns < ended_ns)
+      if (began_ns < modified_ns && modified_ns < ended_ns &&
+          !own_times_.contains({file.identity(), modified_ns})) {
         losers_.insert(process);
+      }
     }
   }
 
@@ -84,10 +93,12 @@ class Holders {
  private:
   Database& database_;
   std::vector<std::tuple<ProcessId, std::int64_t, std::int64_t>> gaps_;
+  /// Times in a gap that the server itself gave to files, with their identities.
+  std::set<std::tuple<std::string, std::int64_t>> own_times_;
   std::set<ProcessId> losers_;
 };
 
-Result<> convert_database(kit::Backend& backend, Database& database, Tree tree,
+Result<> convert_database(kit::Backend& backend, Database& database, Tree tree, TreeWatch& watch,
                           const Path& source) {
   backend.begin();
   InodeNumbers numbers(database);
@@ -107,7 +118,8 @@ Result<> convert_database(kit::Backend& backend, Database& database, Tree tree,
   Volume volume(database);
   TRY(volume.declare_tables());
   Holders holders(database);
-  TRY(Import(backend, volume, tree, objects, std::bind_front(&Holders::see, &holders)).run());
+  TRY(Import(backend, volume, tree, objects, watch, std::bind_front(&Holders::see, &holders))
+          .run());
   holders.carry_over(backend);
   for (const auto& [table] : old_tables)
     database.script(fmt::format("DROP TABLE {}", table).c_str());
@@ -119,8 +131,8 @@ Result<> convert_database(kit::Backend& backend, Database& database, Tree tree,
 }  // namespace
 }  // namespace storage::owned
 
-Result<> convert_storage(const Path& source, const Path& root, const Path& target,
-                         std::vector<Path> hidden) {
+Result<CheckUnchanged> convert_storage(const Path& source, const Path& root, const Path& target,
+                                       std::vector<Path> hidden) {
   using kit::sqlite::Database;
   bool has_audit = false;
   {
@@ -130,7 +142,7 @@ Result<> convert_storage(const Path& source, const Path& root, const Path& targe
       return fail(EEXIST, "{} is an owned volume already", source.string());
     has_audit = database->value<int>("SELECT 1 FROM audit LIMIT 1").has_value();
   }
-  // It holds its callers' locks on the host until the files are copied.
+  // It holds its callers' locks on the host for as long as the result is kept.
   kit::Program shared = TRY(open_storage(source, root, hidden));
   TRY(storage::owned::start_and_stop(shared, has_audit));
 
@@ -141,6 +153,8 @@ Result<> convert_storage(const Path& source, const Path& root, const Path& targe
   TRY(make_folders(draft));
   TRY(storage::owned::copy_database(source, draft));
   hidden.insert(hidden.end(), {source, draft});
+  storage::Tree tree = TRY(storage::Tree::open(root.empty() ? source / "files" : root, hidden));
+  storage::owned::TreeWatch watch(tree.root());
   {
     Database* database = nullptr;
     const kit::Program owned =
@@ -148,15 +162,15 @@ Result<> convert_storage(const Path& source, const Path& root, const Path& targe
           database = &opened;
           return nullptr;
         }));
-    TRY(storage::owned::convert_database(
-        *owned.backend, *database,
-        TRY(storage::Tree::open(root.empty() ? source / "files" : root, hidden)), source));
+    TRY(storage::owned::convert_database(*owned.backend, *database, std::move(tree), watch,
+                                         source));
   }
   TRY(TRY(storage::Inode::at(kit::sqlite::database_file(draft))).sync());
   TRY(sync_folder(draft));
   if (::rename(draft.c_str(), target.c_str()) != 0)
     return fail_errno("cannot make {}", target.string());
-  return sync_folder(absolute(target).parent_path());
+  TRY(sync_folder(absolute(target).parent_path()));
+  return [shared = std::move(shared), watch = std::move(watch)] { return watch.check(); };
 }
 
 }  // namespace perdure::servers

@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "servers/storage/files/set_ids.h"
+#include "servers/storage/operations/rules.h"
 
 namespace perdure::servers::storage::owned {
 namespace {
@@ -17,11 +18,14 @@ constexpr std::int64_t node_bytes = 128;
 /// Higher inode numbers are hashes, which counting will never reach.
 constexpr std::uint64_t counted_number_max = 1ULL << 48;
 
-template <typename T>
-Result<T> about(const Inode& inode, Result<T> result) {
-  if (result || !result.error().message.empty()) return result;
-  return fail(result.error().code, "cannot copy {}: {}", inode.real_path().value_or("a file"),
-              std::generic_category().message(result.error().code));
+/// In an owned volume every caller has the owner's rights, and only modes limit those.
+Result<> check_keeps_rights(const Inode& inode) {
+  if (inode.is_link() || has_plain_rights(inode, inode.first_status())) return {};
+  return fail(EPERM,
+              "{} is another user's, immutable, append-only or on a read-only mount, and a "
+              "replicated server would let programs change it. Move it away, or make it a plain "
+              "file or folder of the server's user",
+              inode.real_path().value_or("a file"));
 }
 
 }  // namespace
@@ -32,37 +36,24 @@ Result<> Import::run() {
     if (!inode && inode.error().code == ESTALE) continue;
     open_.emplace(HostKey(TRY(inode).device(), inode->number()), id);
   }
+  TRY(watch_.start());
+  TRY(check_keeps_rights(tree_.root()));
   const ObjectId root = TRY(add_node(tree_.root()));
   add_links(root, 2);
   volume_.set_root(root, hash64(tree_.root().identity()));
-  const std::uint64_t copied =
-      TRY(walk(tree_.root(), root, std::bind_front(&Import::add_entry, this)));
+  TRY(add_entries(tree_.root(), root));
   for (const auto& [key, id] : open_) TRY(add_node(TRY(objects_.open(id))));
   volume_.nodes().skip_numbers(last_number_);
-
-  if (TRY(walk(tree_.root(), root, [](auto&&...) { return ObjectId{}; })) != copied) {
-    return fail(EBUSY, "another program has changed {} meanwhile; stop it, and try again",
-                tree_.root().real_path().value_or("the files"));
-  }
-  return {};
+  return watch_.check();
 }
 
-Result<std::uint64_t> Import::walk(const Inode& folder, ObjectId id, const Visit& visit) {
-  std::vector<FolderEntry> entries =
-      TRY(about(folder, with_lent_rights(folder, S_IRUSR, [&] { return folder.entries(); })));
-  std::ranges::sort(entries, {}, &FolderEntry::name);
-  std::uint64_t hash = 0;
-  for (const auto& [name, number] : entries) {
-    if (name == kept_links_folder && folder.is(tree_.root())) continue;
+Result<> Import::add_entries(const Inode& folder, ObjectId id) {
+  for (const auto& [name, number] : TRY(entries_to_copy(folder, tree_.root()))) {
     const Inode entry = TRY(about(folder, tree_.step_despite_mode(folder, name)));
-    const Stamp stamp = Stamp::of(entry.first_status());
-    hash = hash64(fmt::format("{}/{}/{}/{}/{}", name, number, entry.first_status().stx_mode,
-                              stamp.size, stamp.modified_ns),
-                  hash);
-    const ObjectId entry_id = TRY(about(entry, visit(id, name, entry)));
-    if (entry.is_folder()) hash = hash64(TRY(walk(entry, entry_id, visit)), hash);
+    const ObjectId entry_id = TRY(about(entry, add_entry(id, name, entry)));
+    if (entry.is_folder()) TRY(add_entries(entry, entry_id));
   }
-  return hash;
+  return {};
 }
 
 Result<ObjectId> Import::add_entry(ObjectId folder, const std::string& name, const Inode& entry) {
@@ -74,6 +65,7 @@ Result<ObjectId> Import::add_entry(ObjectId folder, const std::string& name, con
     return fail(EMLINK, "{} is mounted twice in the tree; unmount it",
                 entry.real_path().value_or(name));
   }
+  TRY(check_keeps_rights(entry));
   const ObjectId id = TRY(add_node(entry));
   volume_.insert_entry(folder, name, id);
   add_links(id, entry.is_folder() ? 2 : 1);
@@ -86,7 +78,7 @@ Result<ObjectId> Import::add_node(const Inode& inode) {
   const HostKey key(inode.device(), inode.number());
   if (const auto added = added_.find(key); added != added_.end()) return added->second;
   const Status& status = inode.first_status();
-  see_(status);
+  see_(inode);
   const auto open = open_.find(key);
   const bool is_open = open != open_.end();
   const std::uint64_t object = volume_.nodes().draw_number();
@@ -111,8 +103,9 @@ Result<ObjectId> Import::add_node(const Inode& inode) {
 }
 
 Result<> Import::copy_bytes(const Inode& file, const Node& node) {
+  if (node.size == 0) return {};
+  const int reader = TRY(watch_.open(file));
   for (std::int64_t offset = 0; offset < node.size;) {
-    const int reader = TRY(file.reader());
     offset = ::lseek(reader, offset, SEEK_DATA);
     if (offset < 0 && errno == ENXIO) break;
     TRY(checked(offset));

@@ -2,6 +2,7 @@
 
 #include "kit/backend.h"
 #include "servers/storage/files/objects.h"
+#include "servers/storage/owned/tree_watch.h"
 #include "servers/storage/owned/volume.h"
 
 namespace perdure::servers::storage::owned {
@@ -10,10 +11,15 @@ namespace perdure::servers::storage::owned {
 /// folder's. Each keeps the inode number that callers saw, and an open one keeps its object's ID.
 class Import {
  public:
-  /// A transaction is open before, and after. `see` is shown the status of each file.
+  /// A transaction is open before, and after. `see` is shown each file.
   Import(kit::Backend& backend, Volume& volume, const Tree& tree, Objects& objects,
-         std::function<void(const Status&)> see)
-      : backend_(backend), volume_(volume), tree_(tree), objects_(objects), see_(std::move(see)) {}
+         TreeWatch& watch, std::function<void(const Inode&)> see)
+      : backend_(backend),
+        volume_(volume),
+        tree_(tree),
+        objects_(objects),
+        watch_(watch),
+        see_(std::move(see)) {}
 
   /// EBUSY if another program changes the files meanwhile.
   Result<> run();
@@ -21,12 +27,8 @@ class Import {
  private:
   /// A device and an inode number of the host.
   using HostKey = std::pair<std::uint64_t, std::uint64_t>;
-  /// Gives the entry's ID.
-  using Visit =
-      std::function<Result<ObjectId>(ObjectId folder, const std::string& name, const Inode& entry)>;
 
-  /// Gives a hash of every name and status below the folder.
-  Result<std::uint64_t> walk(const Inode& folder, ObjectId id, const Visit& visit);
+  Result<> add_entries(const Inode& folder, ObjectId id);
   Result<ObjectId> add_entry(ObjectId folder, const std::string& name, const Inode& entry);
   /// With no links, unless it has been added before.
   Result<ObjectId> add_node(const Inode& inode);
@@ -39,7 +41,8 @@ class Import {
   Volume& volume_;
   const Tree& tree_;
   Objects& objects_;
-  std::function<void(const Status&)> see_;
+  TreeWatch& watch_;
+  std::function<void(const Inode&)> see_;
   std::map<HostKey, ObjectId> open_;
   /// Those that may be met again.
   std::map<HostKey, ObjectId> added_;
