@@ -283,8 +283,11 @@ bool finish_ending(System& system) {
   if (system.ending->status != 0) system.conversations().abandon();
   if (system.conversations().has_calls() && !system.killed_while_ending) return false;
   Ending& ending = *system.ending;
-  const bool keeps =
-      !system.has(quirk::no_leftovers) && !system.killed_while_ending && ending.signal != SIGKILL;
+  // An operator's kill does not wait for an archive to be written.
+  const bool is_killed =
+      ending.signal == SIGKILL && (system.has(quirk::status_names_signal) ||
+                                   (system.operators_signals & signal_bit(SIGKILL)) != 0);
+  const bool keeps = !system.has(quirk::no_leftovers) && !system.killed_while_ending && !is_killed;
   const Result<> kept = keeps ? system.vfs().keep_leftovers(system.ending_memo()) : fail(ECANCELED);
   if (!kept && files::must_run_again(kept.error())) return false;
   system.ending_memo().clear();

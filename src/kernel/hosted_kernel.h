@@ -38,6 +38,9 @@ class HostedKernel : public Kernel {
   }
   [[nodiscard]] bool has_cut_stream() const override { return system_.lines().has_cut_stream(); }
   [[nodiscard]] Stance stance() const override;
+  [[nodiscard]] std::string name_leftovers() const override {
+    return system_.vfs().name_leftovers();
+  }
   [[nodiscard]] bool has_untaken_signal() const override;
   [[nodiscard]] Duration host_cpu_time() const override { return system_.host_cpu_time(); }
   [[nodiscard]] int host_pid() const override;

@@ -157,6 +157,8 @@ class Kernel {
   /// The same has happened to one that is still open, and the program has not been told.
   [[nodiscard]] virtual bool has_cut_stream() const { return false; }
   [[nodiscard]] virtual Stance stance() const { return {}; }
+  /// The first few of the files in its private folders, for the user.
+  [[nodiscard]] virtual std::string name_leftovers() const { return {}; }
   /// The program has yet to take a signal that `signal` gave it.
   [[nodiscard]] virtual bool has_untaken_signal() const { return false; }
   /// What the host has charged to the program in this life.

@@ -209,16 +209,16 @@ void Process::on_life_changed() {
 
 /// A waiting take may be given a message until its server learns that the life is over. So the
 /// question follows the withdrawal of that take, on the same connection.
-void Process::on_life_parted() {
+void Process::on_life_parted(const std::string& leftovers) {
   std::set<std::string> servers;
   for (const process::Call& call : life_->dispatcher().table().unanswered()) {
     if (call.is_take()) servers.insert(call.server->name);
   }
   drop_life();
-  if (servers.empty()) return reach_point(false);
+  if (servers.empty()) return reach_point(leftovers, false);
   const auto check = std::make_shared<process::HoldingCheck>(
       facilities_.loop, facilities_.client, *history_, servers,
-      std::bind_front(&Process::reach_point, this));
+      std::bind_front(&Process::reach_point, this, leftovers));
   retry_ = Hold([check] {});
   holding_check_ = check;
 }
@@ -227,17 +227,18 @@ void Process::turn_back_from_point() {
   if (!holding_check_.expired()) begin_life();
 }
 
-void Process::reach_point(bool may_hold_more) {
+void Process::reach_point(const std::string& leftovers, bool may_hold_more) {
   retry_ = {};
   watchers_.notify();
   process::Upgrade detail;
+  detail.set_leftovers(leftovers);
   detail.set_holds_messages(may_hold_more || history_->checkpoint().messages_held() > 0);
   upgrades_.on_input(*this, UpgradeInput::point, std::move(detail));
   if (!is_dormant()) begin_life();
 }
 
 void Process::on_life_ended(Life::End end, std::string reason) {
-  if (end == Life::End::parted) return on_life_parted();
+  if (end == Life::End::parted) return on_life_parted(reason);
   drop_life();
   watchers_.notify();
   if (end == Life::End::exited) {

@@ -126,9 +126,10 @@ class Process {
   [[nodiscard]] process::Life::Events life_events();
   void begin_life_if_still_owner();
   void drop_life();
-  void on_life_parted();
+  /// `leftovers` names the private files that it leaves.
+  void on_life_parted(const std::string& leftovers);
   /// `may_hold_more` is of messages that its checkpoint has not counted.
-  void reach_point(bool may_hold_more);
+  void reach_point(const std::string& leftovers, bool may_hold_more);
   void on_life_ended(process::Life::End end, std::string reason);
   void on_checkpoint_appended(process::LogIndex index, std::size_t bytes, Instant at);
   void stop_at_checkpoint(Task done);

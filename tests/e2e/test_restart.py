@@ -141,8 +141,9 @@ def test_a_success_is_not_run_again_for_what_perdure_could_not_keep(lone):
     assert (result.returncode, result.stdout) == (74, "run 1\n")
 
 
-def test_one_that_exits_with_137_by_itself_keeps_its_leftovers(lone):
-    lone.run("run", "--name", "job", "--", "sh", "-c", "echo tour > /tmp/best; exit 137",
+@pytest.mark.parametrize("end", ["exit 137", "kill -9 $$"])
+def test_one_that_exits_with_137_by_itself_keeps_its_leftovers(lone, end):
+    lone.run("run", "--name", "job", "--", "sh", "-c", f"echo tour > /tmp/best; {end}",
              check=False)
     assert "tour" in lone.run("leftovers", "job").stdout
 

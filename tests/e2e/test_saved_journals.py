@@ -1,7 +1,10 @@
 """`journal --into` never destroys or exposes what it has saved."""
 
+import mmap
 import stat
+import subprocess
 
+import pytest
 from conftest import eventually
 
 LINES = "".join(f"invoice {number}\n" for number in range(1, 2001))
@@ -53,6 +56,25 @@ def test_a_trimmed_journal_that_begins_like_its_copy_is_saved_beside_it(lone):
 
     save(lone)
     assert copies(lone).get("j.~1~") == "toll\n"
+
+
+def test_a_copy_that_only_the_cache_holds_is_saved_again(lone):
+    """The disk loses the bytes behind Linux's back, as it does when a write-back fails."""
+    text, image, folder = b"the-only-invoice", lone.work / "disk.img", lone.work / "saved"
+    journal(lone, f"printf {text.decode()}")
+    folder.mkdir()
+    subprocess.run(["/sbin/mkfs.ext4", "-q", image, "16M"], check=True)
+    if subprocess.run(["mount", "-o", "loop", image, folder], capture_output=True).returncode != 0:
+        pytest.skip("cannot mount a file system")
+    try:
+        with open(image, "r+b") as file, mmap.mmap(file.fileno(), 0) as disk:
+            save(lone)
+            disk[disk.find(text)] = 0
+            assert disk.find(text) < 0
+            save(lone)
+            assert disk.find(text) >= 0
+    finally:
+        subprocess.run(["umount", "--lazy", folder], check=True)
 
 
 def test_another_run_of_the_same_name_overwrites_nothing(lone):

@@ -202,6 +202,24 @@ perdure.upgrade_point()""", *options)
     assert lone.run("logs", "p").stdout.split() == ["v1", "blocked", "SIGUSR1", "v2"]
 
 
+def test_a_point_that_was_prepared_for_an_undone_upgrade_does_not_serve_the_next(lone):
+    start(lone, """
+jobs = perdure.Queue.open("queue-0", "jobs")
+while not perdure.upgrade_wanted(): time.sleep(0.02)
+perdure.journal("state").append("round 1")
+perdure.upgrade_point()
+print("round 2")
+jobs.take()""")
+    assert "carries on" in lone.refusal("upgrade", "p", "--watch", 3600, "--", "false")
+    printed(lone, "round 2")
+    assert is_refused(lone)
+
+
+def test_an_upgrade_names_the_temporary_files_that_it_drops(lone):
+    start(lone, f"open('/tmp/report', 'w').write('42 routes')\n{IDLE}")
+    assert "gone: /tmp/report" in lone.run("upgrade", "p", "--watch", 3600, "--", "true").stderr
+
+
 def test_a_point_flushes_every_stream_though_another_thread_reads_one(lone):
     lone.run("run", "--detach", "--name", "p", "--", PROGRAMS / "relay", "v1", "buffer")
     lone.run("upgrade", "p", "--watch", 3600, "--", "true")

@@ -44,6 +44,8 @@ Result<GrowingCopy> GrowingCopy::open(const Path& path, std::uint64_t start) {
   if (!is_new && start_of(file) != start) return fail(EEXIST);
   // Where this fails, the next save finds another start, and keeps this copy beside its own.
   if (start > 0) ::fsetxattr(file.get(), start_attribute, &start, sizeof start, 0);
+  // After a failed write-back, Linux goes on caching bytes that never reached the disk.
+  ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
   return GrowingCopy(path, std::move(file), status.st_size);
 }
 

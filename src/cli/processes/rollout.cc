@@ -5,6 +5,7 @@
 
 #include "base/seconds.h"
 #include "cli/processes/uploads.h"
+#include "remote/words.h"
 
 namespace perdure::cli {
 namespace {
@@ -167,6 +168,9 @@ bool Rollout::judge(const ProcessInfo& process, Turn& turn) {
     asked_again_.insert(process.name());
     waiting_.push_front(process.name());
   } else if (is_at(process, UpgradeInfo::done)) {
+    if (const std::string& left = process.upgrade().leftovers(); !left.empty()) {
+      complain(process, "the old program's temporary files are gone: " + remote::as_one_line(left));
+    }
     ++tally_.upgraded;
   } else if (process.state() == ProcessInfo::paused) {
     complain(process,

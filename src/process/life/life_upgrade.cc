@@ -76,7 +76,7 @@ void Life::on_parting_checkpoint() {
   holding_check_.reset();
   if (has_stopped_ || !kernel_) return;
   if (!may_part) return run();
-  if (obstacle == nullptr) return stop(End::parted, {});
+  if (obstacle == nullptr) return stop(End::parted, kernel_->name_leftovers());
   events_.on_upgrade_obstacle(obstacle);
 }
 

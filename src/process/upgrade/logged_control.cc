@@ -9,7 +9,7 @@ bool LoggedControl::pass_upgrade_point(std::optional<outside::Takers> takers, bo
   if (takers) {
     has_only_thread_ = takers == outside::Takers::only_thread;
     takers_have_ended_ = !has_only_thread_ && takers != outside::Takers::this_thread;
-    upgrade_point_.on_arrival();
+    upgrade_point_.on_arrival(expects_upgrade_);
   }
   // An ended thread may have handed its job to another, so only a wait for more work counts.
   if (takers == outside::Takers::ended_threads) upgrade_point_.on_proceed();
@@ -30,7 +30,8 @@ bool LoggedControl::read_upgrade_wanted() {
   const Entry* entry = tape_.observe(Entry::kUpgradeWanted, 0, [&](Entry& fresh) {
     fresh.set_upgrade_wanted(history_.is_at(Upgrade::ASKED));
   });
-  return entry != nullptr && entry->upgrade_wanted();
+  expects_upgrade_ = entry != nullptr && entry->upgrade_wanted();
+  return expects_upgrade_;
 }
 
 bool LoggedControl::read_is_on_trial() {

@@ -22,6 +22,7 @@ class LoggedControl final : public outside::Control {
 
   void save(Checkpoint& checkpoint) const {
     checkpoint.set_takers_have_ended(takers_have_ended_ || has_unknown_takers_);
+    checkpoint.set_expects_upgrade(expects_upgrade_);
   }
   /// The servers have been asked what a process of release 0.1.0 holds at its upgrade point.
   void on_holdings_checked(const Takes& takes) {
@@ -40,8 +41,9 @@ class LoggedControl final : public outside::Control {
   UpgradePoint& upgrade_point_;
   std::function<void(std::string)> on_report_;
 
-  /// As in the Checkpoint.
+  /// These two are as in the Checkpoint.
   bool takers_have_ended_ = history_.checkpoint().takers_have_ended();
+  bool expects_upgrade_ = history_.checkpoint().expects_upgrade();
   /// As of its latest upgrade point in this life.
   bool has_only_thread_ = false;
   /// By that check it may hold a message for which the thread at the point cannot vouch.

@@ -21,8 +21,12 @@ class UpgradePoint {
   void restore(const Image& image);
   void save(Image& image) const;
 
-  /// The program has come to a point.
-  void on_arrival() { stands_at_point_ = is_idle_since_point_ = has_arrived_ = true; }
+  /// The program has come to a point. If that `is_prepared` for one upgrade, no later wait counts
+  /// as it, since what was saved would be stale at the next.
+  void on_arrival(bool is_prepared = false) {
+    stands_at_point_ = has_arrived_ = true;
+    is_idle_since_point_ = !is_prepared;
+  }
   /// At any point, in this life.
   [[nodiscard]] bool has_arrived() const { return has_arrived_; }
   void on_proceed() { stands_at_point_ = false; }
