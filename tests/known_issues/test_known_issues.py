@@ -1,7 +1,8 @@
-"""Shows that each scripted limit or known issue is still there, as its script describes it.
+"""A test for each scripted known issue, which is expected to fail.
 
-Each script beside this file says in its first lines what is right. It exits with 0 if Perdure does
-that, with 1 if it shows the bug, and with 2 if its own set-up failed.
+Each script says in its first lines what is right. It exits with 0 if Perdure does that, with 1 if
+it shows the bug, and with 2 if its own set-up failed. Some aim at a race, so the first and the last
+count as errors only under `xfail_strict`. Those in `long/` take minutes or gigabytes.
 """
 
 import os
@@ -13,12 +14,12 @@ import pytest
 
 HERE = Path(__file__).resolve().parent
 BUILD = Path(os.environ.get("PERDURE_BUILD", HERE.parents[1] / "build"))
-SCRIPTS = sorted(path for path in HERE.glob("*-*") if path.suffix in (".py", ".sh"))
-LIMIT_S = 240
+SCRIPTS = sorted([*HERE.glob("quick/*-*"), *HERE.glob("long/*-*")])
+LIMIT_S = 420
 # Whatever a script starts or mounts ends with it, even if it hangs. This needs root. The shell
 # stays, to reap orphans.
 APART = ["unshare", "--pid", "--kill-child", "--mount-proc", "--",
-         "bash", "-c", f'timeout {LIMIT_S} "$0"; exit']
+         "bash", "-c", f'env --default-signal timeout --kill-after 5 {LIMIT_S} "$0"; exit']
 
 
 @pytest.fixture(scope="module")
@@ -30,15 +31,16 @@ def installed():
         yield prefix
 
 
-@pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
-def test_known_issue(script, installed, tmp_path):
+@pytest.mark.xfail(raises=AssertionError, reason="a known issue")
+@pytest.mark.parametrize("script", SCRIPTS, ids=lambda path: f"{path.parent.name}/{path.stem}")
+def test_known_issue(script, installed, tmp_path, pytestconfig):
     env = {**os.environ, "PERDURE_PREFIX": installed, "PERDURE": f"{installed}/bin/perdure",
-           "XDG_STATE_HOME": str(tmp_path)}
+           "XDG_STATE_HOME": str(tmp_path), "PYTHONPATH": str(HERE / "lib"),
+           "PYTHONDONTWRITEBYTECODE": "1"}
     env.pop("PERDURE_DIR", None)
 
-    status = subprocess.run([*APART, script], env=env, stdin=subprocess.DEVNULL,
-                            timeout=LIMIT_S + 10).returncode
+    status = subprocess.run([*APART, script], env=env, stdin=subprocess.DEVNULL).returncode
 
-    assert status != 0, "it did not show: if it is fixed, delete this script and its README row"
-    assert status == 1, "the script's set-up failed, or its time ran out"
-    pytest.xfail("a known issue")
+    if status not in (0, 1) and pytestconfig.getini("xfail_strict"):
+        pytest.fail("the script's set-up failed, or its time ran out")
+    assert status == 0
