@@ -6,6 +6,8 @@
 #include <array>
 #include <span>
 
+#include "guest/elf_file.h"
+#include "guest/host_features.h"
 #include "guest/map_commands.h"
 #include "guest/memory.h"
 
@@ -62,6 +64,13 @@ Result<std::vector<Address>> find_sites(Memory& memory, Range part, Range code) 
   return sites;
 }
 
+bool is_in_constants(HostProcess& host, const Region& region, Address site) {
+  const auto& files = host.instructions().data_sections();
+  if (!region.file || !files.contains(region.file->id)) return false;
+  const std::uint64_t offset = region.file->offset + (site - region.range.start);
+  return image::overlaps_any(files.at(region.file->id).get(), {offset, offset + 1});
+}
+
 /// The page stays executable, since other threads may be running.
 Result<> patch(HostProcess& host, Memory& memory, Address site, int protection) {
   const Range page = image::page_at(page_floor(site));
@@ -96,6 +105,19 @@ bool is_cpuid_at(std::string_view code, std::size_t place) {
   return true;
 }
 
+void note_constants(HostProcess& host, const Region& region, const image::PinnedFile& file) {
+  if (HostFeatures::get().traps_cpuid || !region.file || region.is_shared() ||
+      (region.protection & PROT_EXEC) == 0) {
+    return;
+  }
+  auto& sections = host.instructions().data_sections()[region.file->id];
+  sections = std::async(std::launch::deferred, [file = file]() mutable {
+    return ElfFile::data_sections(std::exchange(file, {}));
+  });
+  // Only a lazy file stays readable, and a restore must not wait for its server.
+  if (!file.lazy) sections.wait();
+}
+
 Result<> patch_new_code(HostProcess& host, Memory& memory) {
   constexpr std::uint64_t part_bytes = 256 << 10;
   image::Ranges ranges = host.instructions().take_new_code();
@@ -108,7 +130,9 @@ Result<> patch_new_code(HostProcess& host, Memory& memory) {
       const Address end = std::min(piece.range.end, code.end);
       for (Address next = piece.range.start; next < end; next += part_bytes) {
         const auto sites = TRY(find_sites(memory, {next, std::min(next + part_bytes, end)}, code));
-        for (const Address site : sites) TRY(patch(host, memory, site, piece.protection));
+        for (const Address site : sites) {
+          if (!is_in_constants(host, whole, site)) TRY(patch(host, memory, site, piece.protection));
+        }
       }
     }
   }

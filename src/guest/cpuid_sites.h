@@ -3,12 +3,14 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "image/snapshot.h"
 
 /// Where the host cannot trap cpuid, each one in a program's code is changed so that it faults.
 namespace perdure::guest {
 
 class HostProcess;
 class Memory;
+struct Region;
 
 inline constexpr std::string_view patched_cpuid_instruction = "\xf4\xa2";
 
@@ -19,6 +21,10 @@ inline constexpr std::size_t cpuid_context_bytes = 384;
 /// instructions, and in tables among the code. So they count only if decoding lands on them after
 /// a long run of ordinary instructions, one of the last of which names eax.
 [[nodiscard]] bool is_cpuid_at(std::string_view code, std::size_t place);
+
+/// Call it for each new region. Some linkers put constants in the segment of the code, and only
+/// the file says where.
+void note_constants(HostProcess& host, const Region& region, const image::PinnedFile& file);
 
 /// Before each run: patches the code that is new since the last, unless it is writable or shared.
 /// It fails only if the process is lost.

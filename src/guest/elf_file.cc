@@ -60,17 +60,24 @@ Result<Elf64_Ehdr> read_header(const image::PinnedFile& file) {
   return header;
 }
 
+template <typename Header>
+Result<std::vector<Header>> read_table(const image::PinnedFile& file, std::uint64_t offset,
+                                       std::size_t count) {
+  const std::size_t size = count * sizeof(Header);
+  if (!holds(file, offset, size)) return damaged("it is cut short");
+  const std::string bytes = TRY(file.read(offset, size));
+  std::vector<Header> headers(count);
+  bytes.copy(reinterpret_cast<char*>(headers.data()), size);
+  return headers;
+}
+
 Result<std::vector<Elf64_Phdr>> read_program_headers(const image::PinnedFile& file,
                                                      const Elf64_Ehdr& header) {
   const std::size_t size = header.e_phnum * sizeof(Elf64_Phdr);
   if (header.e_phentsize != sizeof(Elf64_Phdr) || size == 0 || size > headers_bytes_max) {
     return damaged("its program headers have the wrong size");
   }
-  if (!holds(file, header.e_phoff, size)) return damaged("it is cut short");
-  const std::string bytes = TRY(file.read(header.e_phoff, size));
-  std::vector<Elf64_Phdr> headers(header.e_phnum);
-  bytes.copy(reinterpret_cast<char*>(headers.data()), size);
-  return headers;
+  return read_table<Elf64_Phdr>(file, header.e_phoff, header.e_phnum);
 }
 
 Result<std::string> read_interpreter(const image::PinnedFile& file, const Elf64_Phdr& header) {
@@ -117,6 +124,21 @@ Result<Range> check_span(const ElfFile& elf) {
 }
 
 }  // namespace
+
+image::Ranges ElfFile::data_sections(const image::PinnedFile& file) {
+  const Result<Elf64_Ehdr> header = read_header(file);
+  if (!header || header->e_shentsize != sizeof(Elf64_Shdr)) return {};
+  const auto sections = read_table<Elf64_Shdr>(file, header->e_shoff, header->e_shnum);
+  if (!sections) return {};
+  image::Ranges data;
+  for (const Elf64_Shdr& section : *sections) {
+    if ((section.sh_flags & (SHF_ALLOC | SHF_EXECINSTR)) == SHF_ALLOC &&
+        section.sh_type != SHT_NOBITS && holds(file, section.sh_offset, section.sh_size)) {
+      data.push_back({section.sh_offset, section.sh_offset + section.sh_size});
+    }
+  }
+  return image::unite(std::move(data));
+}
 
 Result<ElfFile> ElfFile::parse(const image::PinnedFile& file) {
   const Elf64_Ehdr header = TRY(read_header(file));

@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "guest/memory_map.h"
+#include "image/ranges.h"
 #include "image/snapshot.h"
 
 namespace perdure::guest {
@@ -23,6 +24,9 @@ struct ElfFile {
 
   /// ENOEXEC, saying what is wrong, unless every segment lies within the file and can be mapped.
   static Result<ElfFile> parse(const image::PinnedFile& file);
+
+  /// In the file: what is loaded, and is no code. Empty if it has no table of sections.
+  static image::Ranges data_sections(const image::PinnedFile& file);
 
   bool position_independent = false;
   Address entry = 0;

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/file.h"
+#include "guest/cpuid_sites.h"
 #include "guest/host_process.h"
 #include "guest/map_commands.h"
 
@@ -96,6 +97,7 @@ Result<Address> Memory::map(const Mapping& mapping) {
   }
   pages_.forget(region.range);
   map_.insert(region);
+  if (mapping.file) note_constants(host_, region, mapping.file->content);
   queue_map(host_, region, mapping.file ? mapping.file->content : image::PinnedFile{});
   return start;
 }

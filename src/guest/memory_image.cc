@@ -3,7 +3,10 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <array>
+#include <cstring>
 
+#include "guest/cpuid_sites.h"
 #include "guest/host_pages.h"
 #include "guest/map_commands.h"
 #include "guest/memory.h"
@@ -19,6 +22,7 @@ class Builder {
 
   void add(Region region, const image::PinnedFile& file, bool to_be_filled) {
     map_.insert(region);
+    note_constants(host_, region, file);
     if (to_be_filled && (region.protection & PROT_WRITE) == 0) {
       opened_.push_back(region);
       region.protection = PROT_WRITE;
@@ -36,7 +40,27 @@ class Builder {
   std::vector<Region> opened_;
 };
 
-Result<> copy_pages(std::span<const Range> ranges, HostPages& from, HostPages& to) {
+/// Leaves out of `ranges` and `bytes` the anonymous pages of zeros, which a new address space has
+/// for nothing. Before Linux 6.7, a page that was only read counts as the program's own.
+std::vector<Range> without_zero_pages(std::span<const Range> ranges, char* bytes,
+                                      const MemoryMap& map) {
+  static constexpr std::array<char, page_bytes> zeros{};
+  std::vector<Range> kept;
+  char* end = bytes;
+  for (const Range& range : ranges) {
+    for (Address page = range.start; page < range.end; page += page_bytes, bytes += page_bytes) {
+      if (std::memcmp(bytes, zeros.data(), page_bytes) == 0 && !map.find(page)->file) continue;
+      if (end != bytes) std::memcpy(end, bytes, page_bytes);
+      end += page_bytes;
+      if (kept.empty() || kept.back().end != page) kept.push_back({page, page});
+      kept.back().end += page_bytes;
+    }
+  }
+  return kept;
+}
+
+Result<> copy_pages(std::span<const Range> ranges, const MemoryMap& map, HostPages& from,
+                    HostPages& to) {
   constexpr std::uint64_t batch_bytes_max = 1 << 20;
   std::string buffer(batch_bytes_max, '\0');
   std::vector<Range> batch;
@@ -49,7 +73,8 @@ Result<> copy_pages(std::span<const Range> ranges, HostPages& from, HostPages& t
       next += size;
       if (batch_bytes < batch_bytes_max && next != ranges.back().end) continue;
       TRY(from.read(batch, buffer.data()));
-      TRY(to.write(batch, buffer.data()));
+      batch = without_zero_pages(batch, buffer.data(), map);
+      if (!batch.empty()) TRY(to.write(batch, buffer.data()));
       batch.clear();
       batch_bytes = 0;
     }
@@ -134,7 +159,7 @@ Result<> Memory::copy_from(Memory& original, const FileFinder& find_file) {
   }
   HostPages from = original.pages_.access();
   HostPages to(host_, map_);
-  TRY(copy_pages(own_pages, from, to));
+  TRY(copy_pages(own_pages, map_, from, to));
   builder.finish();
   return {};
 }

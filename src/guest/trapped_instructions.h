@@ -2,6 +2,7 @@
 
 #include <array>
 #include <functional>
+#include <future>
 #include <map>
 #include <string_view>
 #include <utility>
@@ -41,6 +42,10 @@ class TrappedInstructions {
   /// On a host that cannot trap cpuid: the pages that may have become code since this was last
   /// asked, in any order.
   [[nodiscard]] image::Ranges take_new_code() { return std::exchange(new_code_, {}); }
+  /// On such a host: ElfFile::data_sections of the files that have been mapped as code.
+  [[nodiscard]] std::map<FileId, std::shared_future<image::Ranges>>& data_sections() {
+    return data_sections_;
+  }
 
  private:
   struct Page {
@@ -62,6 +67,7 @@ class TrappedInstructions {
   std::array<Trap, 2> traps_{{{stub::traps_cpuid}, {stub::traps_rdtsc}}};
   std::uint8_t host_traps_ = stub::traps_cpuid | stub::traps_rdtsc;
   image::Ranges new_code_;
+  std::map<FileId, std::shared_future<image::Ranges>> data_sections_;
   bool has_new_pages_ = false;
   bool stay_on_ = false;
 };

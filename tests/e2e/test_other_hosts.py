@@ -75,6 +75,36 @@ def test_a_process_goes_from_a_host_with_every_feature_to_one_with_none_and_back
     await_more_draws(lone, 3)
 
 
+def run_on_lesser_host(site, folder, source, *options):
+    subprocess.run(["cc", "-O1", "-xc", "-", "-Wl,-z,noseparate-code", "-o", folder / "program"],
+                   input=source, text=True, check=True)
+    site.command = [*LESSER_HOST, PERDURE]
+    site.up(nodes=1)
+    site.command = [PERDURE]
+    return site.run("run", *options, "--", folder / "program").stdout
+
+
+def test_constants_that_look_like_cpuid_are_not_patched(empty_site, host_folder):
+    assert run_on_lesser_host(empty_site, host_folder, """#include <stdio.h>
+const unsigned char table[1024] = {[0 ... 1023] = 0x90, [510] = 0x31, 0xc0, 0x0f, 0xa2};
+int main(void) { printf("%x", ((const volatile unsigned char*)table)[512]); }""") == "f"
+
+
+def test_a_child_is_not_charged_for_pages_that_were_only_read(empty_site, host_folder):
+    assert run_on_lesser_host(empty_site, host_folder, """#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+int main(void) {
+  volatile char* table = calloc(400 << 20, 1);
+  int ends[2], children = 0, child;
+  for (int at = 0; at < 400 << 20; at += 4096) children += table[at];
+  if (pipe(ends) != 0) return 1;
+  while (children < 3 && (child = fork()) > 0) ++children;
+  if (child == 0) return close(ends[1]) || read(ends[0], &child, 1);
+  printf("%d", children);
+}""", "--memory", "512MiB") == "3"
+
+
 def test_doctor_passes_a_lesser_host_and_states_each_price(empty_site):
     empty_site.command = [*LESSER_HOST, PERDURE]
 
