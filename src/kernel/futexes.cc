@@ -46,8 +46,10 @@ Result<> walk_robust_list(const Thread& thread, const std::function<Result<>(Add
   const auto list = TRY(memory.read_value<RobustList>(thread.robust_list));
   Address entry = list.first & link_mask;
   for (int seen = 0; entry != thread.robust_list && seen < ROBUST_LIST_LIMIT; ++seen) {
+    // In a parallel image, the mutex's next owner may link it into its own list at once.
+    const Result<Address> next = memory.read_value<Address>(entry);
     TRY(visit(entry + list.word_offset));
-    entry = TRY(memory.read_value<Address>(entry)) & link_mask;
+    entry = TRY(next) & link_mask;
   }
   if (list.in_progress == 0) return {};
   return visit((list.in_progress & link_mask) + list.word_offset);

@@ -72,3 +72,7 @@ def test_threads_that_are_never_all_out_of_system_calls_get_checkpoints(lone):
     lone.run("checkpoint", "mappers")
 
     lone.run("kill", "mappers")
+
+
+def test_a_dead_worker_gives_up_all_its_robust_mutexes(lone):
+    assert lone.run("run", "--parallel=2", "--", PROGRAMS / "robust_pair").stdout == "0 stuck\n"
