@@ -6,12 +6,12 @@
 
 **Cause.** Both counts of the node's starts had gone back together.
 
-**Fix.** The count is also kept in the folders of that machine's servers. Removing the one in `control/` still accepts the loss.
+**Fix.** Each server copies the count when it is admitted, and when it stops. Removing the one in `control/` still accepts the loss.
 
 **Test.** `test_an_only_node_that_is_put_back_with_its_count_of_starts_is_refused`.
 
 **Cost.** A rename and a sync for each server, at each start of an only node.
 
-**Failed attempts.** None.
+**Failed attempts.** The node first wrote into the servers' folders itself. That changed a folder of a newer release, which must be left alone.
 
 **Still open.** A site whose folders all go back together. That is a consistent earlier site, and nothing can tell.

@@ -16,6 +16,7 @@
 #include "site/diagnosis/watchdog.h"
 #include "site/identity/manifest.h"
 #include "site/identity/recorded_id.h"
+#include "site/lone_node.h"
 #include "site/monitoring/exporter.h"
 #include "site/mount_watch.h"
 
@@ -123,6 +124,10 @@ Result<> serve_incarnation(const site::Context& context, io::Port& port, const s
     if (!part.database.empty()) return;
     if (Result<> checked = data.check(); !checked) whole = std::move(checked);
   };
+  const auto witness_starts = [&] {
+    const Result<> noted = site::witness_starts(context.site, part);
+    if (!noted) spdlog::warn("{}", noted.error().message);
+  };
   kit::ServerOptions options{.name = name,
                              .audit = context.site.audit,
                              .time_frozen = [&] { return freezes.total(); },
@@ -131,6 +136,7 @@ Result<> serve_incarnation(const site::Context& context, io::Port& port, const s
                                  [&] {
                                    current.is_registered = true;
                                    spdlog::info("registered at {}", port.address().text());
+                                   witness_starts();
                                  },
                              .on_waiting =
                                  [&](const std::string& reason) {
@@ -155,8 +161,9 @@ Result<> serve_incarnation(const site::Context& context, io::Port& port, const s
   current = {
       .server = server.get(), .has_begun = true, .complaint = "it waits for the name service"};
   context.loop->run();
-  current = {.has_begun = true};
+  const bool was_admitted = std::exchange(current, {.has_begun = true}).is_registered;
   check_data();
+  if (was_admitted) witness_starts();
   TRY(std::move(ending));
   TRY(server->finish());
   return whole;

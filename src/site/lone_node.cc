@@ -134,15 +134,19 @@ Result<Vintage> check_starts(const Site& site, const Part& node) {
 
 Result<> count_start(const Site& site, const Part& node) {
   const Path control = witness_of(site, node);
-  const std::vector<Path> servers = further_witnesses(site, node);
-  const std::uint64_t starts =
-      std::max(TRY(most_starts_in({node.dir(), control})), TRY(most_starts_in(servers))) + 1;
+  std::vector<Path> folders = further_witnesses(site, node);
+  folders.insert(folders.end(), {node.dir(), control});
+  const std::uint64_t starts = TRY(most_starts_in(folders)) + 1;
   TRY(set_starts(node.dir(), starts));
   TRY(set_starts(control, starts));
   const SiteId id = site_of_folder(node);
-  if (id != SiteId{}) TRY(write_manifest(control, {id, node.name}));
-  for (const Path& folder : servers) TRY(set_starts(folder, starts));
-  return {};
+  return id == SiteId{} ? Result<>{} : write_manifest(control, {id, node.name});
+}
+
+Result<> witness_starts(const Site& site, const Part& server) {
+  if (!is_lone(site)) return {};
+  const Path control = witness_of(site, site.parts_of(Kind::node).front());
+  return set_starts(server.dir(), TRY(starts_in(control)));
 }
 
 void note_site_of_starts(const Site& site, const Part& node, SiteId id) {

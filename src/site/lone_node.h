@@ -4,8 +4,8 @@
 
 // A shard's only member has no other to tell it that its node's folder is old, and any node may
 // come to be one. So a node's starts are counted both there and in `control/NODE`, in the name of
-// an empty file, `starts-N`. A manifest beside each count says whose it is. A site's only node
-// counts them in its servers' folders too, in case `control/` goes back with it.
+// an empty file, `starts-N`. A manifest beside each count says whose it is. The servers of a
+// site's only node copy that count, in case `control/` goes back with it.
 
 namespace perdure::site {
 
@@ -28,6 +28,9 @@ Result<Vintage> check_starts(const Site& site, const Part& node);
 /// Makes every earlier copy of the folder an old one. So for a folder that was old or empty, call
 /// it only once the store is refilled: until then the right disk can still return.
 Result<> count_start(const Site& site, const Part& node);
+
+/// For a server that has been admitted, so that its folder is this site's and this release's.
+Result<> witness_starts(const Site& site, const Part& server);
 
 /// The node's empty store has joined that site.
 void note_site_of_starts(const Site& site, const Part& node, SiteId id);
