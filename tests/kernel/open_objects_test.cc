@@ -1,5 +1,6 @@
 // An open thing is its object, never its path.
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <csignal>
@@ -75,6 +76,23 @@ TEST(OpenObjects, AFolderOfTheHostIsFollowedOrIsGoneButIsNeverAnother) {
   go_on();
 
   EXPECT_EQ(run.stream(outside::standard_output), "monday\nmonday\nmonday\n");
+}
+
+TEST(MountedParent, IsItsFoldersOwnThoughThatIsRenamedBetweenAnyTwoCalls) {
+  for (int swapped_at = 1; swapped_at <= 8; ++swapped_at) {
+    testing::Run run({"/bin/sh", "-c", "cd monday/run; : > begun; read day < ../day; echo $day"});
+    const Path monday = run.folder.path() / "monday";
+    const Path tuesday = run.folder.path() / "tuesday";
+    for (const Path& day : {monday, tuesday})
+      ASSERT_TRUE(make_folders(day / "run") && replace_file(day / "day", day.filename().native()));
+    run.outside.storage.before_call = [&, count = 0](const calls::Operation&) mutable {
+      if (exists(monday / "run/begun") && ++count == swapped_at)
+        ::renameat2(AT_FDCWD, monday.c_str(), AT_FDCWD, tuesday.c_str(), RENAME_EXCHANGE);
+    };
+    run.crash_every = 3;
+
+    EXPECT_EQ(run.finish(), (Outcome{0, "monday\n"})) << swapped_at;
+  }
 }
 
 }  // namespace

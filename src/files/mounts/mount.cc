@@ -242,6 +242,44 @@ Result<std::string> Mount::locate(Memo& memo, const MountedFile& file) {
   return spec().path() + (rest.empty() || spec().path() == "/" ? "" : "/") + rest;
 }
 
+Result<FileRef> Mount::try_parent(Memo& memo, const MountedFile& folder, const Path& path) {
+  const Key key("parent", folder.handle().value());
+  if (!memo.held(key)) {
+    constexpr int flags = O_PATH | O_DIRECTORY;
+    const std::string above = path.parent_path().lexically_relative(spec().path());
+    const Reply reply = TRY(ask_root(memo, make_operation(PERDURE_OP_OPEN, {flags, 0}, {above})));
+    if (reply.outcome->error() != 0) return fail(error_in(*reply.outcome));
+    memo.hold(key, TRY(file_from(memo, reply, false, flags, path.parent_path())));
+    // The system call may yet ask for the same, and needs a handle of its own.
+    memo.forget_calls();
+  }
+  const auto parent = std::dynamic_pointer_cast<MountedFile>(memo.held(key));
+  const Reply entry = TRY(ask_handle(
+      memo, parent->handle(), make_operation(PERDURE_OP_STAT, {0}, {path.filename().native()})));
+  if (entry.outcome->error() == 0 && folder.is(TRY(status_from(*entry.outcome)))) return parent;
+  if (entry.outcome->error() != 0 && entry.outcome->error() != ENOENT)
+    return fail(error_in(*entry.outcome));
+  memo.drop(key);
+  return fail(ENOENT);
+}
+
+Result<FileRef> Mount::open_parent(Memo& memo, const MountedFile& folder) {
+  constexpr std::uint64_t tries_max = 100;
+  if (services_.has(quirk::parents_by_name)) return nullptr;
+  const Key failed("parents missed");
+  for (std::uint64_t tries = memo.first(failed, 0); tries < tries_max;) {
+    const Result<std::string> path = locate(memo, folder);
+    if (!path && !must_run_again(path.error())) return nullptr;
+    // The mount's own folder is open already.
+    if (Path(TRY(path)).parent_path().native().size() <= spec().path().size()) return nullptr;
+    Result<FileRef> parent = try_parent(memo, folder, *path);
+    if (parent || parent.error().code != ENOENT) return parent;
+    memo.forget_calls();
+    memo.set_note(failed, std::to_string(++tries));
+  }
+  return fail(ENOENT);
+}
+
 Result<Mount::Reply> Mount::ask(std::initializer_list<Route> routes,
                                 const calls::Operation& operation) {
   const Route& first = *routes.begin();

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/file.h"
 #include "files/mounts/pending_changes.h"
 #include "files/mounts/server_locks.h"
 #include "files/tree/file_system.h"
@@ -48,6 +49,8 @@ class Mount final : public FileSystem {
   Result<FileRef> create(Memo& memo, std::string_view path);
   /// Its present path. Fails as PERDURE_OP_LOCATE does.
   Result<std::string> locate(Memo& memo, const MountedFile& file);
+  /// As NamedFile::open_parent.
+  Result<FileRef> open_parent(Memo& memo, const MountedFile& folder);
   /// The calls that make a change to the file at `path`.
   [[nodiscard]] static std::vector<calls::Operation> operations_for(const Change& change,
                                                                     std::string_view path,
@@ -89,6 +92,8 @@ class Mount final : public FileSystem {
   Result<> check_anchor_has_its_name(const Place& place);
   /// Makes a call that names one or two paths, and follows up a link in either.
   Result<Reply> ask(std::initializer_list<Route> routes, const calls::Operation& operation);
+  /// For a folder that was at `path`. ENOENT if it, or one above it, has been renamed since.
+  Result<FileRef> try_parent(Memo& memo, const MountedFile& folder, const Path& path);
   Result<Reply> ask_status(Place& place);
   /// To ask for a change ends an upgrade's trial, even if there turns out to be nothing to change.
   /// So a program on trial looks first.

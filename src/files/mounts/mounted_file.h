@@ -30,6 +30,7 @@ class MountedFile : public NamedFile, public std::enable_shared_from_this<Mounte
 
   [[nodiscard]] bool anchors_paths() const override { return true; }
   Result<> refresh_path(Memo& memo) override;
+  Result<FileRef> open_parent(Memo& memo) override { return mount_.open_parent(memo, *this); }
   Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset at) override;
   [[nodiscard]] std::size_t unfinished_write(const Memo& memo) const override;
   Result<std::size_t> finish_write(Memo& memo) override;

@@ -46,6 +46,8 @@ class NamedFile : public File {
   /// Brings `path` up to date with what others have renamed and removed. EXDEV if it is no longer
   /// anywhere in the tree, and `path` then counts as removed.
   virtual Result<> refresh_path(Memo&) { return {}; }
+  /// The folder that holds it, to anchor a path that goes on from there. Null if `path` has to do.
+  virtual Result<FileRef> open_parent(Memo&) { return nullptr; }
 
   /// A process runs it from now on, and until it is closed.
   void note_running();

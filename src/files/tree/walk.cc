@@ -99,11 +99,16 @@ Result<FileRef> Walk::anchor() const {
 
 Result<> Walk::drop_anchor() {
   auto& file = dynamic_cast<NamedFile&>(*TRY(anchor()));
+  const FileRef parent = TRY(file.open_parent(caller_.memo));
   const Result<> found = file.refresh_path(caller_.memo);
   if (!found) return found.error().code == EXDEV ? fail(ENOENT) : found;
   const std::string rest = std::exchange(path_, {}).substr(std::exchange(anchor_, 0));
   append(file.path().text());
   settled_ = path_.size();
+  if (parent) {
+    anchor_ = size_of_parent(path_);
+    caller_.memo.hold(key_, parent);
+  }
   path_.append(rest);
   return {};
 }

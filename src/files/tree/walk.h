@@ -59,7 +59,7 @@ class Walk {
   Result<> start_from(const FileRef& file);
   /// The open file that the first `anchor_` bytes stand for.
   [[nodiscard]] Result<FileRef> anchor() const;
-  /// Before ".." leaves that file: puts in its present path.
+  /// Before ".." leaves that file: puts in its present path, and anchors its parent if it can.
   Result<> drop_anchor();
   void append(std::string_view text);
   [[nodiscard]] Result<Place> place_of(std::size_t size, bool follow);
