@@ -10,7 +10,9 @@
 
 **Test.** `Storage.ATouchTakesItsTimeFromTheClockOfTheWrites`, which failed without the fix. The finder's script finds no round wrong.
 
-**Cost.** A nameless file for each `touch`. The caller's time still serves if the root cannot take one, and for `touch -m` or `-a`.
+**Cost.** A nameless file for each `touch`. The caller's time still serves if the root cannot take one.
+
+**Later.** Release 0.3.0 left out `touch -m` and `-a`, which a reading of the known limits found. They now take the server's time too: `test_one_time_that_is_set_to_the_present_is_in_order_with_writes`.
 
 **Failed attempts.** None.
 

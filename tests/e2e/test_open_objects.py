@@ -4,6 +4,7 @@ import socket
 import subprocess
 from pathlib import Path
 
+import pytest
 from conftest import ROOT, eventually
 
 MOUNTS = ["--mount", "/data=storage-0", "--mount", "/again=storage-0", "--workdir", "/data"]
@@ -83,3 +84,19 @@ while True:
     eventually(lambda: len(lone.query("storage-0",
                                       "SELECT DISTINCT handle FROM kit_completions")) < 5,
                "the records to go")
+
+
+@pytest.mark.parametrize("nodes", [1, 4])
+def test_one_time_that_is_set_to_the_present_is_in_order_with_writes(empty_site, nodes):
+    site = empty_site.up(nodes=nodes)
+    site.run("run", "--detach", "--name", "job", "--clock", "paused", "--mount", "/m=storage-0",
+             "--workdir", "/m", "--", "sh", "-ec", """
+        touch -d @1 stamp; echo; until [ -e go ]; do sleep 0.05; done
+        echo > data; touch -m stamp; [ ! data -nt stamp ]; stat -c %X stamp""")
+    site.wait_for_lines("job", 1)
+    site.run("down")
+    site.run("up")
+    site.run("storage", "put", "-", "go", input="")
+
+    site.run("wait", "job")
+    assert site.run("logs", "job").stdout == "\n1\n"

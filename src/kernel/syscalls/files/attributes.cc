@@ -93,7 +93,10 @@ Reply set_times(Syscall& call, int folder, Address path, const Times& times, int
   const auto accessed = TRY(time_to_set(call, times[0]));
   const auto modified = TRY(time_to_set(call, times[1]));
   if (!accessed && !modified) return 0;
-  const bool is_now = times[0].tv_nsec == UTIME_NOW && times[1].tv_nsec == UTIME_NOW;
+  const bool is_now = std::ranges::all_of(times, [&](const timespec& time) {
+    return time.tv_nsec == UTIME_NOW ||
+           (time.tv_nsec == UTIME_OMIT && !call.has(quirk::touches_by_own_clock));
+  });
   const Change change{.accessed = accessed,
                       .modified = modified,
                       .is_touch = is_now && !call.has(quirk::stale_file_times)};

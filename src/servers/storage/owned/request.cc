@@ -151,10 +151,10 @@ Result<> OwnedRequest::set_mode(const Node& node, mode_t mode) {
 }
 
 Result<> OwnedRequest::set_times(const Node& node, Times times) {
-  if (times.are_now) times = {now_ns_, now_ns_};
+  const auto to_set = [&](std::int64_t ns) { return times.are_now ? now_ns_ : ns; };
   Node changed = node;
-  if (times.accessed_ns != INT64_MIN) changed.accessed_ns = times.accessed_ns;
-  if (times.modified_ns != INT64_MIN) changed.modified_ns = times.modified_ns;
+  if (times.accessed_ns != INT64_MIN) changed.accessed_ns = to_set(times.accessed_ns);
+  if (times.modified_ns != INT64_MIN) changed.modified_ns = to_set(times.modified_ns);
   save(changed);
   return {};
 }

@@ -203,11 +203,13 @@ Result<> SharedRequest::set_mode(const Inode& target, mode_t mode) {
 
 Result<> SharedRequest::set_times(const Inode& target, Times times) {
   Intent intent = make_intent(Intent::SET_TIMES);
-  intent.set_is_touch(times.are_now && !is_ours(TRY(target.status())));
+  const bool sets_both = times.accessed_ns != INT64_MIN && times.modified_ns != INT64_MIN;
+  intent.set_is_touch(times.are_now && sets_both && !is_ours(TRY(target.status())));
   TRY(intent.is_touch() ? may_access(target, W_OK) : may_edit_attributes(target));
   const auto now_ns = times.are_now ? parts_.tree.root().clock_ns() : std::nullopt;
-  const std::int64_t modified_ns = now_ns.value_or(times.modified_ns);
-  intent.set_atime_ns(now_ns.value_or(times.accessed_ns));
+  const auto to_set = [&](std::int64_t ns) { return ns == INT64_MIN ? ns : now_ns.value_or(ns); };
+  const std::int64_t modified_ns = to_set(times.modified_ns);
+  intent.set_atime_ns(to_set(times.accessed_ns));
   intent.set_mtime_ns(modified_ns);
   edit(std::move(intent), parts_.objects.admit(target), target, TRY(target.status()));
   parts_.lock_gaps.note_time_set(target, modified_ns);
