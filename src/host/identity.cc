@@ -1,6 +1,8 @@
 #include "host/identity.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 
 #include "base/file.h"
 #include "base/hash.h"
@@ -22,6 +24,17 @@ std::uint64_t identity_at(int folder, const char* path) {
 /// The node's own, which says nothing of what is there.
 bool is_shortage(int code) { return code == EMFILE || code == ENFILE; }
 
+/// Of `own_machine`: the bits that stand for the boot. The others stay the same through a reboot.
+constexpr std::uint64_t boot_bits = 0xffff'ffff;
+
+/// Whether its file system gives a file the same identity after a reboot.
+bool keeps_identities(const Found& found) {
+  struct statfs system{};
+  return ::fstatfs(found.fd.get(), &system) == 0 &&
+         (system.f_type == EXT4_SUPER_MAGIC || system.f_type == XFS_SUPER_MAGIC ||
+          system.f_type == BTRFS_SUPER_MAGIC);
+}
+
 }  // namespace
 
 std::uint64_t identity_of(const Found& found) { return identity_at(found.fd.get(), ""); }
@@ -30,7 +43,10 @@ std::uint64_t own_machine() {
   static const std::uint64_t machine = [] {
     struct stat mounts{};
     ::stat("/proc/self/ns/mnt", &mounts);
-    return hash64(read_file("/proc/sys/kernel/random/boot_id").value_or(""), mounts.st_ino);
+    const auto text_of = [](const char* file) { return read_file(file).value_or(""); };
+    const std::string name = text_of("/etc/machine-id") + text_of("/proc/sys/kernel/hostname");
+    return (hash64(text_of("/proc/sys/kernel/random/boot_id"), mounts.st_ino) & boot_bits) |
+           (hash64(name, mounts.st_ino) & ~boot_bits);
   }();
   return machine;
 }
@@ -52,7 +68,9 @@ Result<std::string> find_again(std::string_view path, std::uint64_t identity, st
     }
     if (is_shortage(error.value())) return fail(error.value());
   }
-  if (machine == own_machine()) return fail(ENOENT);
+  const std::uint64_t difference = machine ^ own_machine();
+  if ((difference & boot_bits) == 0) return fail(ENOENT);
+  if ((difference & ~boot_bits) == 0 && there && keeps_identities(*there)) return fail(ENOENT);
   return std::string(path);
 }
 

@@ -15,6 +15,7 @@ namespace perdure::host {
 
 /// The present path of the file that had `path`, if it is still in the same folder. Otherwise
 /// ENOENT, unless it was seen on another machine: then whatever has that path here stands for it.
+/// So it does after a reboot, on a file system that does not keep identities through one.
 [[nodiscard]] Result<std::string> find_again(std::string_view path, std::uint64_t identity,
                                              std::uint64_t machine, const Bounds& bounds);
 

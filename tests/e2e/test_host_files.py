@@ -313,8 +313,8 @@ def test_one_that_it_first_enters_after_the_gap_hides_no_swap_by_a_new_entry(lon
     assert list(reader) == ["ENOLCK", "done", "done"]
 
 
-@pytest.mark.parametrize("index, outcomes", [("old", ["done", "done", "ENOENT"]),
-                                             ("new", ["ENOLCK"] * 3)])
+@pytest.mark.parametrize("index, outcomes", [("old", ["done", "done", "ENOENT", "ENOLCK"]),
+                                             ("new", ["ENOLCK"] * 4)])
 def test_a_doubt_counts_only_if_the_holder_has_seen_something_that_has_changed(
         lone, host_folder, index, outcomes):
     (host_folder / "busy").mkdir()
@@ -324,7 +324,7 @@ def test_a_doubt_counts_only_if_the_holder_has_seen_something_that_has_changed(
     made = (host_folder / "index").stat().st_ctime
     eventually(lambda: time.time() > made + 2.1)
     reader = steps(lone, host_folder, "lock = open('0'); flock(lock, LOCK_SH); open('index')",
-                   "open('busy/0')", "os.stat('1')", "open('2')")
+                   "open('busy/0')", "os.stat('1')", "os.stat('2')", "open('2')")
     assert next(reader) == "done"
 
     lone.run("down")

@@ -1,10 +1,15 @@
 #include "host/query.h"
 
 #include <gmock/gmock.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <set>
 
 #include "base/lifetime.h"
 #include "host/entries.h"
+#include "host/identity.h"
 #include "tests/base/scratch_folder.h"
 
 namespace perdure::host {
@@ -157,6 +162,21 @@ TEST_F(HostQuery, RootsProgramDoesNotGetTheRightsOfAnOrdinaryUsersNode) {
   EXPECT_EQ(error_of(query_list, folder / "closed"), EACCES);
   EXPECT_EQ(error_of(query_open, folder / "closed/inner"), EACCES);
   EXPECT_EQ(error_of(query_open, folder / "anyones"), 0);
+}
+
+TEST_F(HostQuery, AfterARebootNoOtherFolderStandsForAnOpenOne) {
+  struct statfs system{};
+  ASSERT_EQ(::statfs(folder.c_str(), &system), 0);
+  const bool keeps_identities =
+      std::set<long>{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC}.contains(system.f_type);
+  const std::string path = folder / "maps";
+  ASSERT_TRUE(make_folders(path) && make_folders(folder / "archive"));
+  const std::uint64_t identity = identity_of(look_up(path, true, {}).value());
+  fs::rename(path, folder / "archive/maps");
+  fs::create_directory(path);
+
+  EXPECT_NE(find_again(path, identity, own_machine() ^ 1, {}).has_value(), keeps_identities);
+  EXPECT_EQ(find_again(path, identity, ~own_machine(), {}), path);
 }
 
 TEST_F(HostQuery, ALargeFolderIsListedInPages) {

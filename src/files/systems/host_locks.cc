@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/file.h"
 #include "files/saved_ranges.h"
+#include "host/paths.h"
 #include "host/query.h"
 #include "outside/quirks.h"
 
@@ -102,6 +104,14 @@ LockRanges HostLocks::held_by(Owner owner) const {
       std::ranges::copy(restore_ranges(lock.ranges()), std::back_inserter(held));
   }
   return held;
+}
+
+bool HostLocks::is_near_a_lock(std::string_view path) const {
+  return std::ranges::any_of(state_.locks(), [&](const Lock& lock) {
+    calls::Operation query;
+    return query.ParseFromString(lock.query()) && !query.strings().empty() &&
+           host::is_within(path, Path(query.strings(0)).parent_path().native());
+  });
 }
 
 Result<> HostLocks::allow_reading(Memo& memo, std::string_view path,

@@ -68,6 +68,8 @@ class HostLocks {
   std::vector<HostChange> pass(const calls::Outcome& outcome, int first) {
     return ways_.pass(outcome, first, outcome.numbers_size() > first && has_gaps());
   }
+  /// Whether the path lies in or below the folder that holds a locked file.
+  [[nodiscard]] bool is_near_a_lock(std::string_view path) const;
   /// If not, `allow_reading` refuses nothing.
   [[nodiscard]] bool has_gaps();
   /// Tells the operator why, once, and gives ENOLCK.

@@ -351,7 +351,7 @@ Result<const outside::Answer*> HostSystem::ask(Place& place, std::uint32_t query
   const calls::Outcome& outcome = answer->outcome;
   if (locks_.holds_any()) {
     locks_.note_answer(sight_of(query, place.path, place.follow, argument), outcome);
-    if (outcome.error() == ENOENT) TRY(allow_missing(memo, place.path));
+    if (outcome.error() == ENOENT) TRY(allow_missing(memo, place.path, query == host::query_open));
   }
   if (outcome.error() == EXDEV && !outcome.strings().empty()) {
     return place.through_link(place.path.size(), outcome.strings(0));
@@ -362,11 +362,13 @@ Result<const outside::Answer*> HostSystem::ask(Place& place, std::uint32_t query
   return answer;
 }
 
-Result<> HostSystem::allow_missing(Memo& memo, const std::string& path) {
-  if (services_.has(quirk::unchecked_sights) || !locks_.has_gaps() ||
-      TRY(locks_.is_view_current(memo))) {
-    return {};
-  }
+Result<> HostSystem::allow_missing(Memo& memo, const std::string& path, bool is_opened) {
+  if (services_.has(quirk::unchecked_sights) || !locks_.has_gaps()) return {};
+  // As with a file that is there, only a look is let through because all else is unchanged.
+  // Away from the locks, a program opens many a name that it does not expect to find.
+  const bool is_look =
+      !is_opened || !locks_.is_near_a_lock(path) || services_.has(quirk::unnoticed_removals);
+  if (is_look && TRY(locks_.is_view_current(memo))) return {};
   for (Path folder = path; folder.has_relative_path();) {
     folder = folder.parent_path();
     const calls::Outcome& outcome =

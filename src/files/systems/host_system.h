@@ -24,7 +24,7 @@ class HostSystem final : public FileSystem {
  private:
   Result<const outside::Answer*> ask(Place& place, std::uint32_t query, int argument = 0);
   /// ENOLCK if a writer may have removed that path in a lock's gap.
-  Result<> allow_missing(Memo& memo, const std::string& path);
+  Result<> allow_missing(Memo& memo, const std::string& path, bool is_opened);
 
   Services& services_;
   HostLocks locks_;
