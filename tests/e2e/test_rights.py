@@ -143,3 +143,7 @@ def test_a_key_that_is_taken_tells_nothing_of_another_accounts_payment(lone):
                 {"[one for one in ('payroll', 'director', '4321') if one in pay()]": []})
 
     assert "4321" in lone.refusal("ledger", "transfer", "mine", "director", 1, "--key", "k")
+
+
+def test_a_connection_grants_no_server_but_a_proxy(lone):
+    assert "not a proxy" in lone.refusal("run", "--connect", "5432=ledger-0", "--", "true")

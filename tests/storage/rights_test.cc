@@ -84,6 +84,14 @@ TEST_F(Rights, ASetGroupIdBitThatAWriteLeavesIsOnlyShown) {
   EXPECT_EQ(fs::status(files() / "tool").permissions() & fs::perms::set_gid, fs::perms::none);
 }
 
+TEST_F(Rights, ARealSetIdFileIsNotOpenedToMoreUsers) {
+  put("tool", "");
+  fs::permissions(files() / "tool", fs::perms{06750});
+  set_mode("tool", 06777);
+  EXPECT_EQ(shown_mode("tool"), 06777);
+  EXPECT_EQ(fs::status(files() / "tool").permissions() & fs::perms{06000}, fs::perms::none);
+}
+
 TEST_F(Rights, AWriteTakesAFilesSetIdBits) {
   put("tool", "");
   fs::permissions(files() / "tool", fs::perms{06755});

@@ -103,6 +103,11 @@ Result<> check_grants(const site::Site& site, const std::vector<std::string>& gr
 Result<> check_folders(const site::Context& context, const outside::Spec& spec,
                        const RunSpecOptions& options) {
   TRY(check_grants(context.site, options.grants));
+  for (const outside::Connection& connection : spec.connections()) {
+    const site::Part* part = context.site.find(connection.server());
+    if (part != nullptr && part->kind != site::Kind::proxy)
+      return fail(EINVAL, "--connect: {} is not a proxy", part->name);
+  }
   Folders folders(context);
   // Any further mount is the current folder's.
   for (const outside::Mount& mount : spec.mounts() | std::views::take(options.mounts.size())) {

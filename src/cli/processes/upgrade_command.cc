@@ -183,7 +183,12 @@ Result<int> upgrade(const Options& options) {
   if (const int status = ask_each(fleet, plain, describe); status != 0) return status;
   const std::vector<outside::Spec> specs = specs_of(fleet, names);
   if (fleet.site().personal) TRY(check_relative_names(program.spec, specs));
-  if (!options.keep_bundles) TRY(add_new_bundles(fleet, program, options.spec, names));
+  if (options.keep_bundles) {
+    const Surroundings old = TRY(surroundings_of(fleet, names));
+    for (const auto& kept : old.bundles) place_in_bundles(program.spec, {kept.begin(), kept.end()});
+  } else {
+    TRY(add_new_bundles(fleet, program, options.spec, names));
+  }
 
   Rollout::Pace pace{.batch = options.batch, .watch = from_seconds(options.watch_s)};
   pace.even_if_same = !options.skip_same;

@@ -10,8 +10,10 @@ constexpr const char* attribute = "user.perdure.mode";
 constexpr mode_t set_ids = S_ISUID | S_ISGID;
 constexpr mode_t first_digit = set_ids | S_ISVTX;
 
+/// To open a set-ID file to more users is as bad as to make one.
 bool adds_set_ids(const Inode& inode, mode_t real_mode, mode_t mode) {
-  return !inode.is_folder() && (mode & set_ids & ~real_mode) != 0;
+  return !inode.is_folder() && (mode & set_ids) != 0 &&
+         (mode & ~real_mode & (set_ids | S_IRWXG | S_IRWXO)) != 0;
 }
 
 Result<> keep_first_digit(const Inode& file, mode_t mode) {
