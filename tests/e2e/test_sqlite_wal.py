@@ -78,11 +78,11 @@ def test_it_and_a_program_of_the_host_keep_each_other_out(empty_site):
 
 def test_a_forked_child_does_not_keep_others_out(site):  # noqa: F811
     site.run("run", "--detach", "--name", "job", *ON_MOUNT, "--", "python3", "-uc", f"""
-import os, signal
+import os, time
 {OPEN}
 ended, alive = os.pipe()
 if os.fork(): os._exit(0)
-os.close(alive), os.read(ended, 1), print("orphaned"), signal.pause()""")
+os.close(alive), os.read(ended, 1), print("orphaned"), time.sleep(1000)""")
     site.wait_for_lines("job", 1)
 
     assert site.run("run", *ON_MOUNT, "--", "sqlite3", "db", "SELECT * FROM t").stdout == "1\n"
