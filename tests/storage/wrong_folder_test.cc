@@ -63,8 +63,9 @@ TEST_F(Root, WhoseCopyWasCutShortIsRefusedUntilThatIsFinished) {
   stop();
   wait_for_file_clock();
   ASSERT_TRUE(shell("mv server old"));
-  for (const char* cut : {"rm orders/tuesday", "rm -r orders", "truncate -s 4 orders/tuesday",
-                          "rm orders/tuesday && touch -r ../../old/files/orders orders"}) {
+  for (const char* cut :
+       {"rm orders/tuesday", "rm -r orders && mkdir lost+found", "truncate -s 4 orders/tuesday",
+        "rm orders/tuesday && touch -r ../../old/files/orders orders"}) {
     ASSERT_TRUE(
         shell(fmt::format("rm -rf server && cp -a old server && cd server/files && {}", cut)));
     const Result<> started = try_restart();

@@ -47,8 +47,10 @@ Result<Contents> contents_of(const Inode& folder, Instant deadline = Instant::ma
   TRY(read_folder(descriptor, [&](std::string_view entry, std::uint64_t, unsigned char) {
     const std::string name(entry);
     Status status{};
-    if (name != kept_links_folder && ::statx(folder.anchor(), name.c_str(), flags,
-                                             STATX_BASIC_STATS | STATX_BTIME, &status) == 0) {
+    // Neither of these need be in both the original and its copy.
+    if (name != kept_links_folder && name != "lost+found" &&
+        ::statx(folder.anchor(), name.c_str(), flags, STATX_BASIC_STATS | STATX_BTIME, &status) ==
+            0) {
       contents.add(name, status);
     }
     return Instant::clock::now() < deadline;
