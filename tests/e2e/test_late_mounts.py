@@ -68,13 +68,15 @@ def test_etcd_ends_too_when_a_disk_is_mounted_over_its_folder(empty_site):
     site = empty_site.up(nodes=3, storage=0, queue=0, ledger=0)
     site.await_etcd()
     disk = site.work / "disk"
-    disk.mkdir()
+    # Without these, etcd soon ends by itself.
+    for name in "wal", "snap":
+        (disk / "data/member" / name).mkdir(parents=True)
     early = site.parts()["etcd-0"]["pid"]
 
     with mounted(disk, site.dir / "etcd-0"):
         eventually(lambda: not is_alive(early))
 
-    assert not list(disk.iterdir())
+    assert not contents(disk)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
