@@ -10,6 +10,7 @@
 
 **Test.** `StalePages`, and `CopyPair.ACopyWithAStalePageIsNoSourceOfASeeding`. No test has a stale frame.
 
-**Cost.** A write for each SQLite commit, a sync for each checkpoint, and 4 bytes of memory for each KiB of the database in each connection. A start without the file, as after an upgrade or a seeding, reads the whole database and trusts it. If a full disk refuses an append, nothing is checked until the next start.
+**Cost.** A write for each SQLite commit, a sync for each checkpoint, and 4 bytes of memory for each KiB of the database in each connection. A start without the file, as after an upgrade or a seeding, reads the whole database and trusts it. If a full disk refuses an append, nothing is checked until a later flush of the server makes the file again.
 
 **Failed attempts.** A running sum in the first page was rejected unbuilt: it needs a scan at each failover, and misses a page that goes stale while the server runs.
+The file was at first made as soon as a database had been sealed. That changed a folder whose newer tables the server then refused, so it now waits for the first flush.

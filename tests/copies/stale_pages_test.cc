@@ -97,6 +97,18 @@ TEST_F(StalePages, ATableThatIsDamagedOldOrMissingCondemnsNothingAndIsMadeAgain)
   expect_each_is_noticed(2000);
 }
 
+TEST_F(StalePages, AreNoticedAfterARunThatHasSealedTheDatabaseAgain) {
+  run_in_plain_sqlite(file, "VACUUM");
+  {
+    const Writer writer(folder.path(), 1);
+    old = read_file(file).value();
+    ASSERT_TRUE(writer.run([](Database& database) { return set_all(database, 2); }));
+    ASSERT_THAT(writer.backend().flush(), IsOk());
+  }
+
+  expect_each_is_noticed(1000);
+}
+
 TEST_F(StalePages, AWholeBackupIsMerelyOld) {
   serve(2);
 

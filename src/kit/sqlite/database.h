@@ -204,7 +204,8 @@ class Database {
   [[nodiscard]] bool has_moved();
   /// Fails if an older file has been copied over it.
   Result<> check_main_file();
-  /// For a writer with no other connection, between transactions: seal_table.h.
+  [[nodiscard]] bool lacks_seal_table();
+  /// For the only connection that writes, between transactions: seal_table.h.
   Result<> recover_seals();
   /// Once in each transaction that writes: commit_count.h.
   void count_commit();

@@ -114,7 +114,8 @@ bool SealTable::allows(Change found) const {
 }
 
 void SealTable::prepare(std::optional<Commit> next, std::span<const Change> changes) {
-  if (reached_ != sought_ || !next || next == sought_) return remove();
+  if (!next || next == sought_) return remove();
+  if (reached_ != sought_) return;
   if (!is_file_current() || end_ > 2 * std::span(seals_).size_bytes() + slack_bytes) {
     // With no room for that, it goes on in the old file.
     if (!write_whole(sought_) && !is_file_current()) return remove();

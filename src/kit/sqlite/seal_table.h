@@ -14,8 +14,8 @@ namespace perdure::kit::sqlite {
 ///
 /// Each connection has its own, for the commit that it sees. They share a file beside the database,
 /// which has the whole table as of one commit, and then the changes of each later one. The file is
-/// only evidence: where it is missing or damaged nothing is checked, and it is made again when the
-/// database is next opened for writing. So no failure here is reported.
+/// only evidence: where it is missing or damaged nothing is checked, until a writer makes
+/// it again. So no failure here is reported.
 class SealTable {
  public:
   /// A commit is known by the first page, which counts them: commit_count.h.

@@ -129,6 +129,10 @@ class alignas(8) File : public sqlite3_file {
   sqlite3_file* inner() { return reinterpret_cast<sqlite3_file*>(this + 1); }
   [[nodiscard]] bool is_sealed() const { return main_->is_sealed_; }
 
+  [[nodiscard]] bool lacks_table() const {
+    return is_sealed() && table_.reached() != table_.sought();
+  }
+
   int lock(int first, int count, int flags) {
     if (first == write_lock) transaction_ = {};
     is_table_synced_ = false;
@@ -396,6 +400,8 @@ const char* seal_vfs() {
 }
 
 bool is_sealed(sqlite3_file* main) { return File::of(main).is_sealed(); }
+
+bool lacks_seal_table(sqlite3_file* main) { return File::of(main).lacks_table(); }
 
 bool recover_seal_table(sqlite3_file* main, sqlite3_file* log, std::uint32_t pages,
                         bool may_go_back) {

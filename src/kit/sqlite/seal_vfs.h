@@ -25,7 +25,10 @@ inline constexpr int seal_bytes = 16;
 /// Of a main file that this VFS has opened, as of the connection's last transaction.
 [[nodiscard]] bool is_sealed(sqlite3_file* main);
 
-/// For the only writer, between transactions: brings the SealTable's file up to the last commit,
+/// Whether its pages have seals, and no SealTable checks them.
+[[nodiscard]] bool lacks_seal_table(sqlite3_file* main);
+
+/// For the only writer, while it reads: brings the SealTable's file up to the last commit,
 /// after which the database has so many pages. If that and the log do not suffice, it reads them
 /// all. False if the file is of a later time than the database, and `may_go_back` is not set.
 [[nodiscard]] bool recover_seal_table(sqlite3_file* main, sqlite3_file* log, std::uint32_t pages,

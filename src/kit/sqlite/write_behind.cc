@@ -1,5 +1,6 @@
 #include "kit/sqlite/write_behind.h"
 
+#include <bit>
 #include <utility>
 
 #include "base/hash.h"
@@ -289,7 +290,17 @@ Result<> WriteBehind::flush() {
   has_saved_edits_ = std::exchange(logged_edits_, objects_.end()) < objects_.end();
   logged_ = logged_texts_ = edit_bytes_ = applied_ = visible_ = checked_ = 0;
   is_in_transaction_ = is_in_batch_ = has_direct_changes_ = has_background_failed_ = false;
+  make_seal_table_if_due();
   return {};
+}
+
+// Each try reads the whole database, so they come ever more rarely. A failure is the next batch's.
+void WriteBehind::make_seal_table_if_due() {
+  if (db_.lacks_seal_table() && std::has_single_bit(++flushes_without_seal_table_)) {
+    is_own_ = true;
+    std::ignore = db_.recover_seals();
+    is_own_ = false;
+  }
 }
 
 std::shared_ptr<BackgroundFlush> WriteBehind::flush_in_background() {

@@ -93,6 +93,8 @@ class WriteBehind {
   /// Hands the committed edits to the files.
   Result<> settle_edits();
   void save_edits();
+  /// A database lacks it after it has been sealed, or after a full disk.
+  void make_seal_table_if_due();
   Result<> commit_as_record();
   void note_logged();
   /// Takes back the statements and the edits from these on.
@@ -131,6 +133,7 @@ class WriteBehind {
   std::size_t checked_ = 0;
   std::unordered_map<std::uint64_t, Result<>> verdicts_;
   std::vector<bool> is_text_sound_;
+  std::uint64_t flushes_without_seal_table_ = 0;
   bool is_in_transaction_ = false;
   /// The statement that runs now is this class's, and needs no preparation.
   bool is_own_ = false;
