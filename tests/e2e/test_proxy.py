@@ -179,13 +179,12 @@ def psql_with_no_password(statement, role="perdure"):
             f"postgresql://{role}@localhost/postgres"]
 
 
-def test_the_password_of_the_sites_own_service_is_not_lent(
-        empty_site, postgres, monkeypatch):  # noqa: F811
+def test_the_password_of_the_sites_own_service_is_not_lent(empty_site, postgres):  # noqa: F811
     services = empty_site.work / "services"
     services.write_text(f"[books]\npassword={postgres.password}\n")
-    monkeypatch.setenv("PGSERVICEFILE", str(services))
-    monkeypatch.setenv("PGSERVICE", "books")
+    empty_site.env.update(PGSERVICEFILE=str(services), PGSERVICE="books")
     Proxied(empty_site, postgres, nodes=1)
+    del empty_site.env["PGSERVICE"]
 
     assert "no password supplied" in empty_site.refusal(*psql_with_no_password("SELECT"))
 
