@@ -7,9 +7,10 @@
 **Cause.** Locks were checked when the program wrote to its socket. The commit comes later, when the kernel confirms it.
 
 **Fix.** The kernel confirms the program's locks after the gate, just before it tells the proxy to commit. If one is lost, it resets the connection.
+The proxy asks again if that word took over a second, since either machine may have been frozen meanwhile. The second doubles at each try.
 
-**Test.** `test_nothing_is_committed_under_a_file_lock_that_was_lost`.
+**Test.** `test_nothing_is_committed_under_a_file_lock_that_was_lost` and `Proxy.ALateWordThatTheProgramHasItsLocksIsAskedForAgain`.
 
-**Cost.** A commit by a program that holds a lock may wait for a call to the lock's server.
+**Cost.** A commit by a program that holds a lock may wait for a call to the lock's server. A `COMMIT` that PostgreSQL already has can still land late, as on a direct connection.
 
 **Failed attempts.** None.

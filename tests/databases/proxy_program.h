@@ -181,6 +181,13 @@ class Program {
     mailbox_->put_prompt({});
     take(await_update().value());
   }
+  std::optional<calls::Update> confirm_under_locks() {
+    calls::Prompt prompt;
+    prompt.set_is_confirmed(true);
+    prompt.set_rests_on_locks(true);
+    mailbox_->put_prompt(prompt.SerializeAsString());
+    return await_update();
+  }
   /// Its session runs on, as on a machine that is cut off.
   void lose_proxy() { mailbox_ = nullptr; }
   /// It goes back to its latest commit of the log.

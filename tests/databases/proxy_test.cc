@@ -251,6 +251,16 @@ TEST_F(Proxy, ACommitThatIsStillUnderWayIsEndedBeforeItsRecordIsRead) {
   EXPECT_EQ(count("t"), 1);
 }
 
+TEST_F(Proxy, ALateWordThatTheProgramHasItsLocksIsAskedForAgain) {
+  Program program(*this, queries({"INSERT INTO t VALUES (1)"}));
+  program.run_to_commit();
+  std::this_thread::sleep_for(1100ms);
+
+  EXPECT_EQ(program.confirm_under_locks().value().wish(), calls::Update::CONFIRMATION);
+  ASSERT_EQ(count("t"), 0);
+  EXPECT_THAT(program.finish(), EndsWith("C INSERT 0 1\nZ I\n"));
+}
+
 TEST_F(Proxy, ACommitOutlastsACrashThoughSynchronousCommitIsOff) {
   database.kill();
   database.start({"-c", "wal_writer_delay=10s"});

@@ -10,6 +10,9 @@ using calls::Update;
 constexpr const char* mark_note = "mark";
 /// PostgreSQL's own.
 constexpr std::size_t packet_bytes_max = 10'000;
+/// The program's node may have been frozen after it checked its locks. This doubles at each try, so
+/// that a site which is only slow gets through.
+constexpr Duration lock_check_age_max = 1s;
 
 std::unexpected<Error> bad_length() {
   return end_with(make_error(sqlstate::protocol_violation, "invalid message length"));
@@ -170,9 +173,13 @@ Result<> Client::flush() {
 
 Result<> Client::confirm() {
   TRY(require_redone());
-  while (!TRY(take_turn(Update::CONFIRMATION))) {
+  for (Duration patience = lock_check_age_max;;) {
+    const auto asked = std::chrono::steady_clock::now();
+    const calls::Prompt prompt = TRY(take_turn(Update::CONFIRMATION));
+    if (!prompt.is_confirmed()) continue;
+    if (!prompt.rests_on_locks() || std::chrono::steady_clock::now() - asked < patience) return {};
+    patience *= 2;
   }
-  return {};
 }
 
 void Client::end() {
@@ -180,7 +187,7 @@ void Client::end() {
   }
 }
 
-Result<bool> Client::take_turn(Update::Wish wish) {
+Result<calls::Prompt> Client::take_turn(Update::Wish wish) {
   Update update;
   update.set_wish(wish);
   update.set_output(std::exchange(output_, {}));
@@ -198,9 +205,9 @@ Result<bool> Client::take_turn(Update::Wish wish) {
   if (!update.output().empty()) mark_.clear_breaks();
   handed_mark_ = mark_.SerializeAsString();
   calls::add_note(update, mark_note, handed_mark_);
-  const calls::Prompt prompt = TRY(mailbox_.take_turn(update));
+  calls::Prompt prompt = TRY(mailbox_.take_turn(update));
   if (wish == Update::INPUT) input_ += prompt.input();
-  return prompt.is_confirmed();
+  return prompt;
 }
 
 }  // namespace perdure::servers::proxy

@@ -75,8 +75,7 @@ class Client {
  private:
   [[nodiscard]] std::string_view unread() const;
   Result<> await_bytes(std::size_t count);
-  /// True if it has been confirmed.
-  Result<bool> take_turn(calls::Update::Wish wish);
+  Result<calls::Prompt> take_turn(calls::Update::Wish wish);
   void drop_unhanded();
 
   Mailbox& mailbox_;

@@ -212,6 +212,8 @@ bool Conversation::make_prompt() {
   }
   state_.mutable_kept()->append(prompt.input());
   prompt.set_is_confirmed(state_.is_confirmed());
+  prompt.set_rests_on_locks(state_.is_confirmed() && vfs_.has_unconfirmed_locks() &&
+                            !vfs_.has(quirk::unguarded_conversations));
   if (is_start) {
     prompt.set_input(state_.kept());
     prompt.set_kept_from(state_.kept_from());
