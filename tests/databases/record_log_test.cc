@@ -13,6 +13,7 @@ struct Pages final : Database {
     return {};
   }
   Result<Owner> owner() override { return {}; }
+  Result<bool> has_other_session() override { return false; }
   Result<> take_over(const Owner&, const Owner&) override { return {}; }
   Result<> confirm(const Owner&) override { return {}; }
   Result<> commit(const Owner&, const Changes& changes) override {
