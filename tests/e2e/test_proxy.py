@@ -219,7 +219,7 @@ def test_a_client_with_no_password_cannot_change_a_ledger(empty_site, postgres):
 def test_a_wrong_set_up_is_named(lone):
     assert "PORT=SERVER" in lone.refusal("run", "--connect", "70000=proxy-0", "--", "true")
     assert "proxy-0" in lone.refusal("run", "--connect", "5432=proxy-0", "--", "true")
-    assert "it is not a proxy" in lone.refusal("run", "--connect", "5432=ledger-0", "--",
-                                               "psql", "-h", "localhost")
+    assert "ledger-0 is not a proxy" in lone.refusal("run", "--connect", "5432=ledger-0", "--",
+                                                     "psql", "-h", "localhost")
     assert "takes no password" in lone.refusal("up", "--proxy", "postgresql://a:b@127.0.0.1:1")
     assert "[proxies]" in lone.refusal("up", "--proxy", "postgresql://127.0.0.1:1")
