@@ -23,3 +23,8 @@ If a second handler raises at the start of the clean-up after the first, the mes
 
 **Second reader.** A tester had a timer's handler raise during takes and dequeues of up to 200 KB, through crashes and pauses, on SQLite and Redis. Each message came once and in order.
 But `Handle.under` had come to use `copy.copy`, which fails as the interpreter ends. So a program that ended on a node of release 0.1.0 lost a message that it had fetched ahead.
+
+**Still open: `work(jobs.dequeue())`.** An outside tester had a handler raise as `work` began, and the message was gone. The idea was to claim a message only when it is first read, and to give it back if it is dropped unread.
+A trial with a stand-in object showed what its finalizer can know. It sees no exception in any case, and only the caller's bytecode tells a failure from a bare `jobs.dequeue()`, which must remove the message.
+Nothing tells a `work` that raised at once from one that used the message as a token, without reading it, and raised later. So that would deliver some messages twice, and still lose one whose handler raises just after the first read.
+Only the program knows when it has done with a message, and `ack` is how it says so. No fix was built.

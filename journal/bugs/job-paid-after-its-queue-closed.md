@@ -7,11 +7,12 @@
 **Cause.** A close judged its messages by what had changed so far, and returned this one.
 
 **Fix.** A close by the program no longer returns an untouched message. The runtime keeps it on a handle of its own (`Parting.Takes.kept_by`), and closes that when the job's fate is known.
-The first change sets the message aside. It returns when the thread that closed the queue ends, or when the program takes from that queue or counts it again. Leases still end with the program's own close.
+The first change sets the message aside. It returns when the program or child that closed the queue ends, or when the program takes from that queue or counts it again. Leases still end with the program's own close.
 
 **Test.** `test_what_follows_a_close_decides_its_jobs_fate_even_after_a_resume`, two cases of `test_a_job_is_set_aside_if_its_taker_had_changed_something`, and the rule `keep_after_close` of `models/set_aside.pml`.
 
 **Cost.** One more call for such a close. A program that closed its queue to give a job back, and then idles, now holds the job; and any change sets it aside. `release` gives it back at once.
-A program that goes back to the queue, and only then acts on the old job, is still not covered. Nor is one that closes the queue with an ack or an enqueue in flight.
+A program that goes back to the queue, and only then acts on the old job, is still not covered. Nor is one that closes the queue with another job's ack in flight.
 
-**Failed attempts.** None. To set the job aside at every close was rejected again: each exception that unwinds a worker closes its queue, so no job would ever get its second delivery.
+**Failed attempts.** The first fix returned the job when the closing thread ended. But that thread may only have fetched it, and so may a child that writes to a pipe after its close.
+To set the job aside at every close was rejected again: each exception that unwinds a worker closes its queue, so no job would ever get its second delivery.

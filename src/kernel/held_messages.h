@@ -57,7 +57,7 @@ class HeldMessages {
     for (auto& [message, holder] : holders_) holder.may_be_passed_on |= holder.process == process;
   }
 
-  /// The thread that closed each handle whose messages outside::Messages keeps.
+  /// The process that closed each handle whose messages outside::Messages keeps.
   [[nodiscard]] std::map<HandleId, int>& closers() { return closers_; }
   [[nodiscard]] const std::map<HandleId, int>& closers() const { return closers_; }
 

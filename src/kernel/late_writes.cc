@@ -71,11 +71,16 @@ void note_telling(System& system, const Thread& thread) {
                       call == SYS_sendmsg || call == SYS_sendmmsg || call == SYS_vmsplice;
   const auto descriptor = static_cast<int>(thread.registers.rdi);
   // That of standard error would get the last words of every taker that fails.
-  if (held.empty() || !writes || descriptor == STDERR_FILENO) return;
+  if (!writes || descriptor == STDERR_FILENO || (held.empty() && held.closers().empty())) return;
   const Result<files::FileRef> file = thread.process.descriptors.get(descriptor);
-  if (file && (dynamic_cast<const PipeEnd*>(file->get()) != nullptr ||
-               dynamic_cast<const Socket*>(file->get()) != nullptr)) {
-    held.on_telling_by(thread.process.id);
+  if (!file || (dynamic_cast<const PipeEnd*>(file->get()) == nullptr &&
+                dynamic_cast<const Socket*>(file->get()) == nullptr)) {
+    return;
+  }
+  held.on_telling_by(thread.process.id);
+  if (system.find_process(thread.process.parent) == nullptr) return;
+  for (const auto& [handle, closer] : held.closers()) {
+    if (closer == thread.process.id) system.outside().messages.expect_late_writes(handle);
   }
 }
 
@@ -86,7 +91,7 @@ void prepare_to_close(System& system, const Process& process, const files::FileR
     system.outside().messages.expect_late_writes(handle->id());
   } else if (can_keep_messages(system, handle->id())) {
     system.outside().messages.keep_messages(handle->id());
-    system.requests().held().closers()[handle->id()] = system.calling_thread->id;
+    system.requests().held().closers()[handle->id()] = process.id;
   }
 }
 
@@ -96,11 +101,11 @@ void prepare_handles_for_exit(System& system, const Process& process) {
       system.outside().messages.expect_late_writes(id);
     } else if (may_commit_later(system) && can_keep_messages(system, id)) {
       system.outside().messages.keep_messages(id);
-      system.requests().held().closers()[id] = 0;
+      system.requests().held().closers()[id] = process.id;
     }
   }
   for (const auto& [id, closer] : system.requests().held().closers()) {
-    if (system.find_thread(closer) == nullptr && may_have_helpers(system, process)) {
+    if (closer == process.id && may_have_helpers(system, process)) {
       system.outside().messages.expect_late_writes(id);
     }
   }
@@ -108,7 +113,8 @@ void prepare_handles_for_exit(System& system, const Process& process) {
 
 void review_kept_messages(System& system) {
   std::erase_if(system.requests().held().closers(), [&](const auto& entry) {
-    const bool is_over = system.find_thread(entry.second) == nullptr && !may_commit_later(system);
+    const Process* closer = system.find_process(entry.second);
+    const bool is_over = (closer == nullptr || closer->wait_status) && !may_commit_later(system);
     return !system.outside().messages.review_kept(entry.first, is_over);
   });
 }

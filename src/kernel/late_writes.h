@@ -1,6 +1,6 @@
 // A queue's handle may close before the work on a taken message is over. The message must then not
 // go to another taker, so whatever may yet be written counts as written. With no sign of such a
-// write, the message stays taken until the thread that closed the queue has shown what it does.
+// write, the message stays taken until the process that closed the queue has shown what it does.
 #pragma once
 
 #include "kernel/system.h"

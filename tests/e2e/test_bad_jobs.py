@@ -57,6 +57,7 @@ def at_rest(site):
     ("pay(); sys.exit(0)", ()),
     ("pay(); 1 / 0", ("--parallel=2",)),
     ("jobs.handle.close(); time.sleep(0.1); pay(); 1 / 0", ()),
+    ("import _thread; _thread.start_new(jobs.handle.close, ()); time.sleep(0.1); pay()", ()),
     ("jobs.handle.close(); perdure.Queue.open('queue-0', 'done').enqueue('x')", ()),
     ("ledger.start_transfer('firm', 'carrier', 10).wait(); jobs.handle.close(); pay()", ()),
     ("perdure.journal('j').append('x'); os._exit(1)", ()),
@@ -169,9 +170,11 @@ def test_what_follows_a_close_decides_its_jobs_fate_even_after_a_resume(site, re
     assert at_rest(site) == expected
 
 
-def test_a_job_returns_when_the_thread_that_closed_its_queue_ends(site):
+def test_a_job_returns_when_the_child_that_closed_its_queue_ends(site):
     site.run("queue", "enqueue", "jobs", "bad")
-    work(site, "import threading; threading.Thread(target=jobs.handle.close).start(); linger()")
+    site.run("run", "--detach", "--name", "w", "--bundle", "app", "--grant", "*-0", "--env",
+             f"PYTHONPATH={site.work / 'app'}", "--", "sh", "-c",
+             '/usr/bin/python3 -c "$0"; echo; sleep 1d', TAKE + "jobs.handle.close()")
     site.wait_for_lines("w", 1)
 
     assert at_rest(site) == (1, 0, 0)
@@ -198,11 +201,12 @@ os._exit(0)""", "--connect", "5432=proxy-0")
     assert at_rest(site) == expected
 
 
-def test_a_job_that_a_dead_child_has_passed_to_its_parent_is_set_aside(site):
+@pytest.mark.parametrize("first", ["pass", "jobs.handle.close()"])
+def test_a_job_that_a_dead_child_has_passed_to_its_parent_is_set_aside(site, first):
     site.run("queue", "enqueue", "jobs", "bad")
     site.run("run", "--bundle", "app", "--grant", "*-0", "--env", f"PYTHONPATH={site.work / 'app'}",
              "--", "sh", "-c", 'job=$(/usr/bin/python3 -c "$0"); echo $job >> /perdure/journal/j',
-             TAKE + "print(job.body, flush=True); os._exit(1)")
+             TAKE + f"{first}; print(job.body, flush=True); os._exit(1)")
 
     assert at_rest(site) == (0, 0, 1)
 

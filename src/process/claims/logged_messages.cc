@@ -1,6 +1,7 @@
 #include "process/claims/logged_messages.h"
 
 #include "io/loop_lock.h"
+#include "perdure/ops.h"
 
 namespace perdure::process {
 
@@ -43,7 +44,9 @@ void LoggedMessages::keep_messages(HandleId handle) {
   const io::OnLoop lock;
   // The close of another handle could overtake an ack.
   const auto may_let_go = [&](const Call& call) {
-    return call.handle == handle && call.is_write() && !call.is_take();
+    return call.handle == handle &&
+           (call.code == PERDURE_OP_ACK || call.code == PERDURE_OP_RELEASE ||
+            call.code == PERDURE_OP_SET_ASIDE);
   };
   if (!takes_.is_untouched(handle) || calls_.table().has_unanswered(may_let_go)) return;
   takes_.keep(handle, calls_.copy_handle(handle));
