@@ -267,8 +267,12 @@ TEST_F(Repair, OneProcessThatNeverResumesStopsNeitherTheSparesNorTheBalance) {
 TEST_F(Repair, PassesOverANodeWhoseDiskIsFull) {
   make_site(10, 5);
   const int before = replicas()[4];
-  site->machine(4).disk().set_size(site->machine(4).disk().used_bytes());
+  sim::Disk& disk = site->machine(4).disk();
+  disk.set_size(64 << 20);
+  ASSERT_TRUE(
+      disk.create("filler").value()->write(0, std::string((64 << 20) - disk.used_bytes(), 'x')));
   site->run_for(3s);
+  ASSERT_EQ(site->node(4).store().disk().state(), DiskStatus::FULL);
   cut_power(3);
   cut_power(8);
 
