@@ -116,6 +116,22 @@ double median(std::vector<double> values) {
   return *middle;
 }
 
+/// Stops in cities that are far apart have a wide spread, though most legs are tiny.
+void check_clusters(const Text& type, const std::vector<Instance::Point>& points) {
+  std::set<std::pair<double, double>> distinct;
+  std::set<std::pair<double, double>> squares;
+  for (const auto& [x, y] : points) {
+    distinct.emplace(x, y);
+    squares.emplace(std::floor(x), std::floor(y));
+  }
+  if (2 * squares.size() >= distinct.size()) return;
+  type.reject(
+      "{} rounds each distance to a whole number, and most points lie within about 1 of another. "
+      "If they are degrees, project them to metres or give EXPLICIT weights. Otherwise scale them "
+      "up, or use --unrounded",
+      type.upper());
+}
+
 /// Refuses fractional points, such as degrees of latitude and longitude, whose distances would be
 /// lost in the rounding. Medians keep a far depot or a stray stop from hiding that.
 void check_rounding(const Text& type, const std::vector<Instance::Point>& points) {
@@ -127,13 +143,15 @@ void check_rounding(const Text& type, const std::vector<Instance::Point>& points
     ys.push_back(y);
     is_whole = is_whole && x == std::floor(x) && y == std::floor(y);
   }
+  if (is_whole) return;
+  check_clusters(type, points);
   const Instance::Point centre{median(xs), median(ys)};
   std::vector<double> offsets;
   for (const auto& [x, y] : points) {
     const double offset = euclidean(x - centre.x, y - centre.y);
     if (offset > 0) offsets.push_back(offset);
   }
-  if (is_whole || offsets.empty() || median(offsets) >= rounded_spread_min) return;
+  if (offsets.empty() || median(offsets) >= rounded_spread_min) return;
   type.reject(
       "{} rounds each distance to a whole number, and most points lie within {:.2g} of their "
       "centre. If they are degrees, project them to metres or give EXPLICIT weights. Otherwise "

@@ -8,6 +8,9 @@
 small grids are written that way on purpose. Guessing that a file means degrees, and measuring on a sphere, was rejected,
 since the file says `EUC_2D` and nothing says which coordinate is the latitude.
 
-**Limit.** Stops that are spread over more than about ten degrees pass, and are planned as on a plane.
+**Later.** An outside tester gave stops in three cities that are far apart, and got 15 vans for 3. Fractional points are now refused too if they lie in fewer than half as many unit squares
+(`test_stops_in_degrees_in_cities_far_apart_are_refused`).
+
+**Limit.** Stops of which most are over a degree apart pass, and are planned as on a plane, as their file asks.
 
 **Test.** `test_points_whose_distances_rounding_would_erase_are_refused`.

@@ -63,6 +63,16 @@ def test_points_whose_distances_rounding_would_erase_are_refused(attempt, plan, 
     assert len(routes_of(plan(on_a_plane(metres, metric)))) <= 5
 
 
+def test_stops_in_degrees_in_cities_far_apart_are_refused(attempt):
+    draw = random.Random(3)
+    cities = [(52.4, -2.0), (40.4, -3.7), (48.2, 16.3)] * 13
+    degrees = [(x + draw.random() / 5, y + draw.random() / 5) for x, y in cities]
+
+    refused = attempt(on_a_plane(degrees, "EUC_2D"))
+
+    assert refused.returncode != 0 and "EUC_2D rounds" in refused.stderr
+
+
 def test_more_search_gives_a_cheaper_feasible_plan(plan, tmp_path):
     subprocess.run([PLANNER, TOWNS, "--iterations=1", "-o", tmp_path / "first.sol"], check=True)
     towns = Instance(CLEAN)
