@@ -26,6 +26,16 @@ struct Ledger : LedgerTest {
   }
 };
 
+TEST_F(Ledger, EntriesGiveInHexWhatIsNotText) {
+  life.call(root, make_operation(PERDURE_OP_TRANSFER_ONCE, {1}, {"a", "b", "M\xc3\xbc", "M\xfc"}));
+
+  const auto entry =
+      nlohmann::json::parse(life.call(root, make_operation(PERDURE_OP_ENTRIES)).strings(0)).at(0);
+
+  EXPECT_EQ(entry.value("key_hex", ""), "4dfc");
+  EXPECT_FALSE(entry.contains("memo_hex"));
+}
+
 TEST_F(Ledger, RefusalsNameTheirCauseAndMoveNothing) {
   open("rich", INT64_MAX);
 

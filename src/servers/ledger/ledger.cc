@@ -54,8 +54,17 @@ Outcome continue_later(const Call& call) {
 
 using Json = nlohmann::ordered_json;
 
-std::string text_of(const Json& json) {
-  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+/// JSON holds only text, so any other value is also given in hex.
+std::string text_of(Json fields) {
+  const auto dump = [](const Json& json) {
+    return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+  };
+  for (const std::string name : {"from", "to", "memo", "key"}) {
+    const std::string bytes = fields.value(name, "");
+    const bool is_ascii = std::ranges::all_of(bytes, [](unsigned char one) { return one < 0x80; });
+    if (!is_ascii && Json::parse(dump(bytes)) != bytes) fields[name + "_hex"] = to_hex(bytes);
+  }
+  return dump(fields);
 }
 
 std::string describe(std::int64_t id, const Books::Entry& entry) {
