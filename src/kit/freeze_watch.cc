@@ -40,6 +40,15 @@ bool sleep_whole_period() {
 
 }  // namespace
 
+std::pair<std::chrono::steady_clock::time_point, Duration> read_clock_with(
+    const std::function<Duration()>& time_waited) {
+  for (Duration waited = time_waited();;) {
+    const auto now = std::chrono::steady_clock::now();
+    const Duration before = std::exchange(waited, time_waited());
+    if (waited == before) return {now, waited};
+  }
+}
+
 Duration WatchGap::time_frozen() const {
   const Duration asleep = length - waited_for_core;
   return asleep > (was_stopped ? stop_min : pause_min) ? asleep - period : Duration{};
@@ -52,10 +61,10 @@ void FreezeWatch::watch(const std::stop_token& stop) {
   for (long halted = 0; !stop.stop_requested();) {
     const bool was_cut_short = !sleep_whole_period();
     const std::scoped_lock lock(mutex_);
+    const auto [now, in_all] = read_clock_with(time_waited_for_core);
     const long before = std::exchange(halted, halts());
     const bool was_stopped = was_cut_short || halted > before + 1;
-    const auto now = Clock::now();
-    const Duration waited_before = std::exchange(waited, std::max(waited, time_waited_for_core()));
+    const Duration waited_before = std::exchange(waited, std::max(waited, in_all));
     const WatchGap gap{now - std::exchange(looked_at_, now), waited - waited_before, was_stopped};
     total_ += gap.time_frozen();
     looked_.notify_all();

@@ -2,8 +2,10 @@
 
 #include <chrono>
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 #include <thread>
+#include <utility>
 
 #include "base/time.h"
 
@@ -18,6 +20,11 @@ struct WatchGap {
 
   [[nodiscard]] Duration time_frozen() const;
 };
+
+/// The clock and the thread's waits for a core so far, with no such wait between the two readings.
+/// That would be in one gap's length and in another's waits, and so pass for a freeze.
+[[nodiscard]] std::pair<std::chrono::steady_clock::time_point, Duration> read_clock_with(
+    const std::function<Duration()>& time_waited);
 
 /// Measures how long this whole process has not run, as under SIGSTOP or in a paused virtual
 /// machine. It has a thread of its own, so a wait for a disk is no freeze. Nor is one for a core.

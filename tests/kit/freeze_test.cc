@@ -35,6 +35,23 @@ TEST(FreezeWatch, TakesNoWaitForACoreForAFreeze) {
   EXPECT_EQ((kit::WatchGap{3s, 950ms}).time_frozen(), 2s);
 }
 
+TEST(FreezeWatch, CountsAWaitForACoreOnlyWithAClockThatHasSeenIt) {
+  for (const int preempted_reading : {1, 2}) {
+    int readings = 0;
+    auto resumed_at = std::chrono::steady_clock::time_point::max();
+
+    const auto [now, waited] = kit::read_clock_with([&]() -> Duration {
+      if (++readings == preempted_reading) {
+        std::this_thread::sleep_for(1ms);
+        resumed_at = std::chrono::steady_clock::now();
+      }
+      return readings < preempted_reading ? 0ms : 1ms;
+    });
+
+    EXPECT_EQ(waited == 1ms, now >= resumed_at);
+  }
+}
+
 using FrozenServer = WorldTest;
 
 TEST_F(FrozenServer, CountsNoneOfTheFreezeTowardsALeasesTerm) {
