@@ -32,6 +32,7 @@ TEST(Rehearsal, OneThatIsDroppedBeforeItsRestoreBeginsReadsNoBlob) {
   // The rehearsal's restore waits for its thread while the owner trims that checkpoint away.
   constexpr Duration wait = 30s;
   heir_host.set_job_latency({wait, wait});
+  const Instant restore_begins = world.clock.now() + wait;
   heir.rehearse(shard);
   heir_host.set_job_latency({100us, 1ms});
   const std::size_t rehearsed = shard.log.size();
@@ -39,7 +40,7 @@ TEST(Rehearsal, OneThatIsDroppedBeforeItsRestoreBeginsReadsNoBlob) {
   heir.take_over(shard);
   const std::uint64_t checkpoints = shard.reported_checkpoints;
   owner_host.kill();
-  world.clock.run_for(wait);
+  world.clock.run_for(restore_begins + 1500ms - world.clock.now());
 
   EXPECT_THAT(record.violations, ::testing::IsEmpty());
   EXPECT_EQ(record.counts["event: restored"], 1);
