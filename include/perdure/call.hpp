@@ -1,6 +1,7 @@
 // Handles, and calls of any operation on them.
 #pragma once
 
+#include <pthread.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,7 +9,9 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -43,6 +46,40 @@ class Descriptor {
 
  private:
   int number_;
+};
+
+/// What each of this process's Leases is on, by its token: an object and a name.
+class LeaseSubjects {
+ public:
+  static LeaseSubjects& all() {
+    // It must outlast the destructors of other statics.
+    static LeaseSubjects& subjects = *new LeaseSubjects;
+    return subjects;
+  }
+
+  void add(std::uint64_t token, std::string subject) {
+    const std::scoped_lock lock(mutex_);
+    subjects_[token] = std::move(subject);
+  }
+  void remove(std::uint64_t token) {
+    const std::scoped_lock lock(mutex_);
+    subjects_.erase(token);
+  }
+  /// A token from elsewhere is a subject of its own.
+  std::string of(std::uint64_t token) {
+    const std::scoped_lock lock(mutex_);
+    const auto found = subjects_.find(token);
+    return found == subjects_.end() ? std::to_string(token) : found->second;
+  }
+
+ private:
+  LeaseSubjects() {
+    const auto unlock = [] { all().mutex_.unlock(); };
+    ::pthread_atfork([] { all().mutex_.lock(); }, unlock, unlock);
+  }
+
+  std::mutex mutex_;
+  std::map<std::uint64_t, std::string> subjects_;
 };
 
 }  // namespace detail
@@ -88,13 +125,19 @@ class Handle {
   Expected<Reply> call(const Request& request) const;
 
   /// The same handle, but the server refuses its calls with ENOLCK once this lease has ended.
+  /// It stays under its other leases, but for an earlier one of the same name. 0 lifts them all.
   [[nodiscard]] Handle under(std::uint64_t lease_token) const {
     Handle guarded = *this;
     guarded.lease_token_ = lease_token;
+    if (lease_token == 0) {
+      guarded.leases_.clear();
+    } else {
+      guarded.leases_[detail::LeaseSubjects::all().of(lease_token)] = lease_token;
+    }
     return guarded;
   }
 
-  /// 0 unless it is under a lease.
+  /// That of the last lease that it was put under, or 0.
   [[nodiscard]] std::uint64_t lease_token() const { return lease_token_; }
 
   /// Polls as readable while a result waits.
@@ -103,7 +146,8 @@ class Handle {
  private:
   /// Empty if it has too many values.
   [[nodiscard]] std::optional<perdure_request> encode(const Request& request) const {
-    if (request.numbers.size() > PERDURE_NUMBERS_MAX) return std::nullopt;
+    const std::size_t tokens = leases_.size() > 1 ? leases_.size() : 0;
+    if (request.numbers.size() + tokens > PERDURE_NUMBERS_MAX) return std::nullopt;
     if (request.strings.size() > PERDURE_STRINGS_MAX) return std::nullopt;
     perdure_request raw{};
     raw.handle = descriptor();
@@ -113,7 +157,11 @@ class Handle {
       raw.strings[raw.string_count++] = {text.data(), text.size()};
     }
     raw.tag = {request.tag.data(), request.tag.size()};
-    raw.lease_token = lease_token_;
+    raw.lease_token = tokens > 0 ? PERDURE_SEVERAL_LEASES + tokens : lease_token_;
+    if (tokens == 0) return raw;
+    for (const auto& lease : leases_) {
+      raw.numbers[raw.number_count++] = static_cast<std::int64_t>(lease.second);
+    }
     return raw;
   }
 
@@ -128,6 +176,8 @@ class Handle {
 
   std::shared_ptr<const detail::Descriptor> descriptor_;
   std::uint64_t lease_token_ = 0;
+  /// The tokens of all its leases, by their subjects.
+  std::map<std::string, std::uint64_t> leases_;
 };
 
 struct Reply {

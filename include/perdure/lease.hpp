@@ -71,6 +71,9 @@ class Lease {
     if (!has_ended) return std::unexpected(has_ended.error());
     const Expected<Reply> reply = handle.call({PERDURE_OP_LEASE_ACQUIRE, {term.count()}, {name}});
     if (!reply) return std::unexpected(reply.error());
+    const std::string object = reply->strings.empty() ? "" : reply->strings[0];
+    detail::LeaseSubjects::all().add(static_cast<std::uint64_t>(reply->numbers.at(0)),
+                                     object + "/" + std::string(name));
     // It may outlast a lease under which it was acquired.
     return Lease(handle.under(0), reply->numbers.at(0), term, *sent, *std::move(has_ended));
   }
@@ -95,6 +98,7 @@ class Lease {
   }
   ~Lease() {
     if (!has_ended() && ::getpid() == acquirer_) std::ignore = release();
+    if (has_ended_) detail::LeaseSubjects::all().remove(token());
   }
 
   /// The term counts from when the last confirmed request was sent, since the grantor's began no

@@ -19,6 +19,10 @@ enum {
   PERDURE_TAG_MAX = 64
 };
 
+/* In a request's lease_token, with a count added: the last so many of its numbers are tokens, and
+ * all of those leases must be held. The operation does not see them. */
+#define PERDURE_SEVERAL_LEASES 0x8000000000000000ull
+
 /* Every server. Codes below 0x100 belong to the server kit. */
 enum {
   /* Sent by the runtime. (; folder) -> (; kind of server), and opens the root. */
@@ -29,15 +33,15 @@ enum {
   PERDURE_OP_END_PROCESS = 0x03,
   /* () -> (incarnation, object) */
   PERDURE_OP_PROBE = 0x04 | PERDURE_OP_READ_BIT,
-  /* (term in ns; name) -> (token). A name belongs to the handle's object. EAGAIN if it is held.
-   * Tokens rise across the whole server. */
+  /* (term in ns; name) -> (token; the object's number). A name belongs to the handle's object.
+   * EAGAIN if it is held. Tokens rise across the whole server. */
   PERDURE_OP_LEASE_ACQUIRE = 0x05,
   /* (token) -> (). Starts a new term. ENOLCK if the lease has ended. */
   PERDURE_OP_LEASE_RENEW = 0x06,
   /* (token) -> (). ENOLCK if the lease has ended. */
   PERDURE_OP_LEASE_RELEASE = 0x07,
   /* Sent by the runtime, with no handle. Starts a new term of the process's standing lease.
-   * () -> (its token, or 0 if it has none) */
+   * (ns to add to it) -> (its token, or 0 if it has none) */
   PERDURE_OP_STAND_BY = 0x08 | PERDURE_OP_READ_BIT,
   /* Sent by an operator's command, with no handle, and refused to programs: who holds which leases
    * and locks. (; a HoldingsQuery) -> (; Holdings), both of src/calls/holdings.proto. */
@@ -156,7 +160,8 @@ enum {
    * process has changed anything since, or if its deliveries have reached the queue's limit. */
   PERDURE_OP_TAKE = 0x203,
   PERDURE_OP_TAKE_WAIT = 0x203 | PERDURE_OP_WAIT_BIT,
-  /* (message ID) -> (). ENOENT unless this process has taken it. */
+  /* (message ID, 0, the take's deliveries or 0 for any) -> (). ENOENT unless this process has it
+   * from that take. */
   PERDURE_OP_ACK = 0x204,
   /* () -> (messages waiting, messages taken) */
   PERDURE_OP_QUEUE_LENGTH = 0x205 | PERDURE_OP_READ_BIT,

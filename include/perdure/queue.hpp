@@ -42,13 +42,16 @@ class Job : public Message {
   /// How often it has been taken, this time included.
   [[nodiscard]] std::int64_t deliveries() const { return deliveries_; }
 
-  Expected<> ack() const { return queue_.call<void>({PERDURE_OP_ACK, {id()}}, detail::nothing); }
+  Expected<> ack() const {
+    return queue_.call<void>({PERDURE_OP_ACK, {id(), 0, deliveries_}}, detail::nothing);
+  }
   /// Gives it back for another try, whatever the process has changed.
   Expected<> release() const {
-    return queue_.call<void>({PERDURE_OP_RELEASE, {id()}}, detail::nothing);
+    return queue_.call<void>({PERDURE_OP_RELEASE, {id(), 0, deliveries_}}, detail::nothing);
   }
   Expected<> set_aside(std::string_view reason) const {
-    return queue_.call<void>({PERDURE_OP_SET_ASIDE, {id()}, {reason}}, detail::nothing);
+    return queue_.call<void>({PERDURE_OP_SET_ASIDE, {id(), 0, deliveries_}, {reason}},
+                             detail::nothing);
   }
 
  private:
@@ -100,12 +103,12 @@ class Queue {
   Expected<Message> dequeue(Timeout timeout = {}) const {
     if (!timeout) return start_dequeue().wait();
     // The wait is a read, since a removal that is given up can hide a message for a while.
-    const auto start = std::chrono::steady_clock::now();
+    const Nanoseconds start = running_time();
     for (Nanoseconds waited{};;) {
       if (const Expected<Reply> found = await_message(*timeout - waited); !found) {
         return std::unexpected(found.error());
       }
-      waited = std::chrono::steady_clock::now() - start;
+      waited = running_time() - start;
       Expected<Message> got =
           dequeue_by(PERDURE_OP_DEQUEUE).wait_or_cancel(std::max(*timeout - waited, last_look));
       if (!got && got.error().code == ETIMEDOUT) {
@@ -113,7 +116,7 @@ class Queue {
             ETIMEDOUT, "the removal was given up, and any message that it has got goes back");
       }
       if (got || got.error().code != EAGAIN) return got;
-      waited = std::chrono::steady_clock::now() - start;
+      waited = running_time() - start;
       if (waited >= *timeout) return detail::failure(ETIMEDOUT);
     }
   }
@@ -176,6 +179,10 @@ class Queue {
   Queue(Handle handle, std::string server, std::string name)
       : handle_(std::move(handle)), server_(std::move(server)), name_(std::move(name)) {}
 
+  static Nanoseconds running_time() {
+    const Expected<perdure_status> now = status();
+    return Nanoseconds(now ? now->running_ns : 0);
+  }
   Expected<Reply> await_message(Nanoseconds timeout) const {
     Expected<Reply> found = handle_.start({PERDURE_OP_AWAIT_MESSAGE}).wait_or_cancel(timeout);
     if (found || found.error().code != ETIMEDOUT) return found;

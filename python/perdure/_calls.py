@@ -321,13 +321,19 @@ class Call(Unique, Generic[T]):
             self._give_back(value)
 
 
+class LeaseToken(int):
+    """A token that knows what its lease is on."""
+
+    subject: object
+
+
 class Handle:
     """An object on a server. Calls on it apply in the order started."""
 
     def __init__(self, descriptor: int) -> None:
         """Takes over a descriptor from the C library."""
         self._descriptor = _Descriptor(descriptor)
-        self._lease_token = 0
+        self._leases: dict[object, int] = {}
 
     @staticmethod
     def attach(server: str) -> "Handle":
@@ -364,6 +370,9 @@ class Handle:
     def _request(self, code: int, numbers: Sequence[int], strings: Sequence[Data],
                  tag: Data) -> tuple[_library.Request, object]:
         """The request, and the bytes that it points into."""
+        tokens = list(self._leases.values())
+        if len(tokens) > 1:
+            numbers, tokens = [*numbers, *tokens], [_library.SEVERAL_LEASES + len(tokens)]
         if len(numbers) > _library.NUMBERS_MAX or len(strings) > _library.STRINGS_MAX:
             raise CallError(errno.EINVAL, "the call has too many numbers or strings")
         # ctypes would silently keep only the low bits.
@@ -372,14 +381,18 @@ class Handle:
         texts, label = [encode(text) for text in strings], encode(tag)
         request = _library.Request(self.fileno(), code, len(numbers), len(texts), tuple(numbers),
                                    tuple(map(_library.Bytes.of, texts)), _library.Bytes.of(label),
-                                   self._lease_token)
+                                   tokens[0] if tokens else 0)
         return request, (texts, label)
 
     def under(self, lease_token: int) -> "Handle":
-        """The same handle, but the server refuses its calls with ENOLCK once the lease ends."""
+        """The same handle, but the server refuses its calls with ENOLCK once the lease ends.
+
+        It stays under its other leases, but for an earlier one of the same name. 0 lifts them all.
+        """
+        added = {getattr(lease_token, "subject", lease_token): lease_token}
         # `copy.copy` imports a module, which fails in a finalizer as the interpreter ends.
         guarded = object.__new__(type(self))
-        vars(guarded).update(vars(self), _lease_token=lease_token)
+        vars(guarded).update(vars(self), _leases=self._leases | added if lease_token else {})
         return guarded
 
     def fileno(self) -> int:

@@ -7,7 +7,7 @@ import weakref
 from collections.abc import Callable
 from typing import Self
 
-from ._calls import CallError, Handle, Status, Unique, status, to_ns
+from ._calls import CallError, Handle, LeaseToken, Status, Unique, status, to_ns
 from ._library import Op
 
 # As in abi.h.
@@ -63,7 +63,9 @@ class Lease(Unique):
     def acquire(cls, handle: Handle, name: str, term: float) -> Self:
         """EAGAIN if it is held, even by this process."""
         sent, ending = status(), _Endings.reserve()
-        [token] = handle.call(Op.LEASE_ACQUIRE, [to_ns(term)], [name]).numbers
+        reply = handle.call(Op.LEASE_ACQUIRE, [to_ns(term)], [name])
+        token = LeaseToken(reply.numbers[0])
+        token.subject = (*reply.strings, name)
         return cls(handle, token, term, sent, ending)
 
     def remaining(self) -> float:

@@ -6,6 +6,7 @@ from enum import IntEnum
 from pathlib import Path
 from typing import Any
 
+SEVERAL_LEASES = 1 << 63
 NUMBERS_MAX = 16
 STRINGS_MAX = 4
 READ_BIT = 0x10000

@@ -2,12 +2,11 @@
 
 import contextlib
 import errno
-import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple, Self
 
-from ._calls import Call, CallError, Data, Handle, Reply, first_number
+from ._calls import Call, CallError, Data, Handle, Reply, first_number, status
 from ._lease import Lease
 from ._library import WAIT_BIT, Op
 
@@ -36,14 +35,14 @@ class Job(Message):
     deliveries: int = 1
 
     def ack(self) -> None:
-        self._queue.call(Op.ACK, [self.id])
+        self._queue.call(Op.ACK, [self.id, 0, self.deliveries])
 
     def release(self) -> None:
         """Gives it back for another try, whatever the process has changed."""
-        self._queue.call(Op.RELEASE, [self.id])
+        self._queue.call(Op.RELEASE, [self.id, 0, self.deliveries])
 
     def set_aside(self, reason: Data) -> None:
-        self._queue.call(Op.SET_ASIDE, [self.id], [reason])
+        self._queue.call(Op.SET_ASIDE, [self.id, 0, self.deliveries], [reason])
 
 
 @dataclass(frozen=True)
@@ -126,18 +125,18 @@ class Queue(_Client):
         if timeout is None:
             return self.start_dequeue().wait_or_cancel(None)
         # The wait is a read, since a removal that is given up can hide a message for a while.
-        deadline = time.monotonic() + timeout
+        deadline = status().running_s + timeout
         while True:
-            self._await_message(deadline - time.monotonic())
+            self._await_message(deadline - status().running_s)
             try:
-                patience_s = max(deadline - time.monotonic(), _LAST_LOOK_S)
+                patience_s = max(deadline - status().running_s, _LAST_LOOK_S)
                 return replace(self, _patience_s=patience_s).try_dequeue()
             except CallError as error:
                 if error.errno == errno.ETIMEDOUT:
                     raise CallError(errno.ETIMEDOUT, _REMOVAL_GIVEN_UP) from None
                 if error.errno != errno.EAGAIN:
                     raise
-            if time.monotonic() >= deadline:
+            if status().running_s >= deadline:
                 raise CallError(errno.ETIMEDOUT)
 
     def try_dequeue(self) -> Message:

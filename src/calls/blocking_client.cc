@@ -145,12 +145,14 @@ Result<Outcome> BlockingClient::exchange_without_handle(const std::string& serve
 Result<std::vector<Outcome>> BlockingClient::exchange(const std::string& server,
                                                       std::vector<Request> requests) {
   if (broken_) return std::unexpected(*broken_);
-  watch(server, loop_.now(), !std::ranges::all_of(requests, is_read, &Request::operation));
+  const bool has_writes = !std::ranges::all_of(requests, is_read, &Request::operation);
+  session_->set_write_life(patience_);
   for (Request& request : requests) {
     request.set_process(process_.bytes());
     last_call_ = last_call_.next();
     session_->send(last_call_, server, std::make_shared<const Request>(std::move(request)));
   }
+  watch(server, loop_.now(), has_writes);
   while (outcomes_.size() < requests.size() && !broken_) loop_.run();
   watch_ = {};
   if (broken_) return std::unexpected(*broken_);
@@ -166,7 +168,8 @@ void BlockingClient::watch(const std::string& server, Instant since, bool is_wri
       give_up(fail(ENOENT, "no server is named {}; `perdure status` lists them", server));
     } else if (state.trouble.empty()) {
       watch(server, loop_.now(), is_write);
-    } else if (loop_.now() - since < patience_) {
+    } else if (loop_.now() <
+               std::max(since + patience_, is_write ? session_->last_deadline() : since)) {
       watch(server, since, is_write);
     } else {
       give_up(fail(ETIMEDOUT, "{} is out of reach ({}){}; see `perdure status`", server,

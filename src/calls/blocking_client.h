@@ -20,7 +20,7 @@ namespace perdure::calls {
 class BlockingClient {
  public:
   /// `name` goes into audits. A call fails with ETIMEDOUT once its server has been out of reach
-  /// for `patience`, and so does every later one.
+  /// for `patience`, and so does every later one. A write that has not run by then never does.
   BlockingClient(net::Loop& loop, Client& client, std::string name, Duration patience = 10s);
   /// Calls `end`.
   ~BlockingClient();

@@ -43,6 +43,10 @@ class Session {
   /// Keeps at it, across any number of lost connections and server restarts, until it is answered.
   virtual void send(CallId call, const std::string& server,
                     std::shared_ptr<const Request> request) = 0;
+  /// The writes that are sent from now on have a deadline so far ahead, unless it is zero. One that
+  /// comes too late is sent again with a new one.
+  virtual void set_write_life(Duration life) = 0;
+  [[nodiscard]] virtual Instant last_deadline() const = 0;
   /// Overtakes the handle's queue. The call is answered with ECANCELED or its original outcome.
   virtual void cancel(CallId call) = 0;
   /// The outcomes of this handle's writes up to `sequence` will not be asked for again, so the

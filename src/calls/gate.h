@@ -20,6 +20,7 @@ namespace perdure::calls {
 ///   read's result is committed. Otherwise a replay could make the read again, and see that write.
 /// - Nothing follows a call that may wait, until that is answered. So a server holds at most one
 ///   waiting call for each handle, and needs no credit for it. A close cancels such calls.
+/// - A guarded write leaves with a deadline from the Sender, and waits until that has one.
 /// - Nothing leaves by a route that a call *bars*, until that call is retired.
 ///
 /// Marks must never decrease. Destroying the gate withdraws the calls in flight, whose successors
@@ -38,6 +39,10 @@ class Gate {
   void admit(Rpc& rpc, Route& route, Mark causes);
   /// It overtakes the handle's queue. The answer is ECANCELED, or a write's original outcome.
   void cancel(Rpc& rpc, Mark causes);
+  /// For a call that was answered with LATE. It leaves again, in its first order on its handle.
+  void take_back(Rpc& rpc);
+  /// The Sender may now vouch for writes that wait.
+  void look_again();
   /// Lets go of a call whose answer is recorded at `result`. If the caller has a log, a write is
   /// then settled. True if other calls now wait for that commit.
   bool retire(Rpc& rpc, Mark result);
@@ -73,6 +78,8 @@ class Gate {
     /// Those that have left, or were cancelled before they could. Only the last may be a waiter.
     Calls out;
     std::uint32_t reads_out = 0;
+    /// Some of `out` have been taken back, and wait for the others' answers.
+    bool has_late = false;
     /// Where the latest result of a read is recorded.
     Mark read_result;
   };
@@ -106,6 +113,9 @@ class Gate {
   void wait(const Wait& wait);
   void perform(const Wait& wait);
   void drain(Lane& lane);
+  /// False while the calls that were taken back must stay in `out`.
+  static bool regate_late(Lane& lane);
+  [[nodiscard]] bool set_deadline(Rpc& rpc);
   void cancel_now(Rpc& rpc);
   void answer_cancelled_read();
 

@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -49,6 +50,9 @@ class Outbox {
   [[nodiscard]] bool has_work(bool force_settles) const;
   /// Appends what there is to send, as fields of a ToServer.
   void compose(std::string& out, bool force_settles);
+  /// How far the server's clock is ahead of the client's, at least. While that is not known, every
+  /// deadline is sent as one that has passed, and the answer brings the clock.
+  void set_clock_lead(std::optional<Duration> lead) { clock_lead_ = lead; }
   /// False if the server claims to have finished more than was sent.
   [[nodiscard]] bool on_receipt(std::uint32_t finished, std::uint32_t credit);
 
@@ -98,6 +102,7 @@ class Outbox {
   /// A connection was given up with work on it, which the server may yet receive.
   bool left_stragglers_ = false;
   std::uint32_t credit_ = credit_min;
+  std::optional<Duration> clock_lead_;
   /// Oldest first, and the sum of their loads.
   boost::container::small_vector<Flight, 2> flights_;
   Flight in_flight_;

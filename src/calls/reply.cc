@@ -66,6 +66,9 @@ bool Reply::parse(std::string_view bytes) try {
       case number_field(ToClient::kWorkedFieldNumber):
         worked = reader.get_uint64();
         break;
+      case number_field(ToClient::kClockNsFieldNumber):
+        clock = Instant(Duration(reader.get_int64()));
+        break;
       case number_field(ToClient::kCreditFieldNumber):
         credit = reader.get_uint32();
         break;

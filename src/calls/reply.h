@@ -29,6 +29,7 @@ struct Reply {
   std::uint32_t finished = 0;
   std::uint32_t credit = 0;
   std::uint64_t worked = 0;
+  Instant clock;
   boost::container::small_vector<AnswerView, 8> answers;
 };
 

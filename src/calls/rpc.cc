@@ -7,6 +7,7 @@ namespace perdure::calls {
 
 void Rpc::index_request() {
   handle = {};
+  is_guarded = false;
   sequence = code = volume_at = volume_size = 0;
   for (protozero::pbf_reader reader(request); reader.next();) {
     switch (reader.tag_and_type()) {
@@ -26,6 +27,7 @@ void Rpc::index_request() {
       case bytes_field(Request::kOperationFieldNumber):
         if (auto inner = reader.get_message(); inner.next(Operation::kCodeFieldNumber)) {
           code = inner.get_uint32();
+          is_guarded = inner.next(Operation::kGuardsFieldNumber);
         }
         break;
       default:

@@ -2,6 +2,7 @@
 
 #include <boost/intrusive/list.hpp>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -65,8 +66,14 @@ struct Rpc {
   bool is_cancelled = false;
   /// It is to bar its route when it leaves.
   bool will_bar = false;
-  /// As in the message Call.
+  /// It is a write that may run only for as long as its Sender vouches for it.
+  bool is_guarded = false;
+  /// Its Sender never will again. It leaves as a cancelled one does, to learn whether it has run.
+  bool is_void = false;
+  /// These three are as in the message Call, but by the client's clock.
+  bool follows_deadline = false;
   std::uint16_t patience_us = 0;
+  Instant deadline = Instant::max();
   /// A write leaves once this is committed.
   Mark causes;
   Route* route = nullptr;
@@ -86,6 +93,9 @@ class Sender {
  public:
   /// Once for each call, and never inside a call to the gate. It may destroy the gate.
   virtual void on_answer(Rpc& rpc, Answer::Kind kind) = 0;
+  /// Until when a guarded write may run. It is asked as that is about to leave, and again if it
+  /// came too late. With no answer the write waits, until Gate::look_again.
+  virtual std::optional<Instant> vouch_for(Rpc& /*rpc*/) { return Instant::max(); }
 
  protected:
   ~Sender() = default;

@@ -1,5 +1,7 @@
 #include "calls/unlogged_session.h"
 
+#include <algorithm>
+
 #include "base/invariant.h"
 
 namespace perdure::calls {
@@ -17,6 +19,7 @@ void UnloggedSession::send(CallId call, const std::string& server,
   rpc.id = call;
   rpc.request = encode(*request);
   rpc.index_request();
+  rpc.is_guarded = write_life_ > Duration{} && !rpc.is_read() && !rpc.is_waiter();
   rpc.route = &route_to(server);
   if (rpc.code != PERDURE_OP_END_PROCESS) return gate_.admit(rpc, *rpc.route, {});
   endings_.push_back(&rpc);
@@ -37,6 +40,11 @@ void UnloggedSession::settle(const std::string& server, HandleId handle, std::ui
 }
 
 void UnloggedSession::on_answer(Rpc& rpc, Answer::Kind kind) {
+  if (kind == Answer::LATE) {
+    // Or it would never be in time for a slow server.
+    if (rpc.is_guarded) write_life_ = std::max(write_life_, loop_.now() - rpc.released_at);
+    return gate_.take_back(rpc);
+  }
   const CallId call = rpc.id;
   Outcome outcome;
   decode_outcome(rpc.reply, outcome);

@@ -31,6 +31,10 @@ Vfs::Parts::Parts(outside::Outside& outside, const outside::Spec& spec, MemoryGa
   services.early_writes = &early_writes;
   services.read_ahead = &read_ahead;
   services.snapshots = &snapshots;
+  services.confirm_locks = [this](Memo& memo) -> Result<> {
+    for (auto& [server, held] : locks) TRY(held.confirm_for_elsewhere(memo));
+    return {};
+  };
   for (int index = 0; index < spec.mounts_size(); ++index) {
     const std::uint64_t device = Mount::device_of(spec, index);
     auto& shared = locks.try_emplace(spec.mounts(index).server(), services, changes, locks, device)
@@ -157,9 +161,10 @@ std::vector<Duration> Vfs::lock_deadlines() const {
   return deadlines;
 }
 
-Result<> Vfs::confirm_locks(Memo& memo) {
-  for (auto& [server, locks] : parts_->locks) TRY(locks.confirm_for_elsewhere(memo));
-  return {};
+Result<> Vfs::confirm_locks(Memo& memo) { return parts_->services.confirm_locks(memo); }
+
+void Vfs::guard(calls::Operation& operation) const {
+  for (const auto& [server, locks] : parts_->locks) locks.guard(operation);
 }
 
 bool Vfs::has_unconfirmed_locks() const {

@@ -122,6 +122,8 @@ class Vfs {
   /// Before a call that changes something: EIO if a lock on a mount has been lost. It blocks only
   /// after a resume or a refusal.
   Result<> confirm_locks(Memo& memo);
+  /// After that, for a write to a server: it gets EIO too if one is lost before it runs.
+  void guard(calls::Operation& operation) const;
   /// The running times at which waits in that, or in a change on a mount, give up.
   [[nodiscard]] std::vector<Duration> lock_deadlines() const;
   [[nodiscard]] bool has_unconfirmed_locks() const;

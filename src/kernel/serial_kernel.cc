@@ -6,6 +6,7 @@
 #include "kernel/kept_starts.h"
 #include "kernel/preemption/turn_ends.h"
 #include "kernel/scheduler.h"
+#include "kernel/waiting.h"
 #include "outside/quirks.h"
 #include "perdure/abi.h"
 
@@ -162,7 +163,8 @@ class SerialKernel final : public HostedKernel {
     };
     const outside::Resumes resumes = system().outside().time.resumes();
     return {.until = std::min(until, system().schedule.wake_at.value_or(until)).count(),
-            .may_collect = system().requests().ready().empty(),
+            // The stub takes the monotonic clock for running time.
+            .may_collect = system().requests().ready().empty() && counted_outages(system()) == 0ns,
             .may_repeat_poll =
                 has_just_returned_ && std::ranges::all_of(system().threads(), is_parked_or_running),
             .resumes = resumes.count,

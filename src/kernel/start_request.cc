@@ -39,6 +39,13 @@ Result<> read_operation(const Syscall& call, const perdure_request& request,
 
 }  // namespace
 
+bool needs_locks(const perdure_request& request) {
+  const bool gives_back =
+      request.code == PERDURE_OP_OPEN_QUEUE || request.code == PERDURE_OP_RELEASE ||
+      (request.code == PERDURE_OP_ENQUEUE && request.number_count == 1 && request.numbers[0] == 1);
+  return (request.code & PERDURE_OP_READ_BIT) == 0 && !gives_back;
+}
+
 Result<CallId> start_request(const Syscall& call, const perdure_request& request) {
   const files::FileRef file = TRY(call.process().descriptors.get(request.handle));
   const auto* handle = dynamic_cast<const Handle*>(file.get());
@@ -46,6 +53,7 @@ Result<CallId> start_request(const Syscall& call, const perdure_request& request
   // It keeps its memory from one call to the next.
   thread_local calls::Operation operation;
   TRY(read_operation(call, request, operation));
+  if (needs_locks(request)) call.vfs().guard(operation);
   Requests& requests = call.system().requests();
   if (requests.full(call.system().emulation())) return fail(EAGAIN);
   const CallId id = TRY(call.outside().calls.call(handle->id(), operation));

@@ -105,6 +105,12 @@ TimeBase base_for(const Syscall& call, clockid_t clock, bool is_absolute) {
   return is_wall && is_absolute ? TimeBase::wall : TimeBase::running;
 }
 
+Duration counted_outages(System& system) {
+  const bool counts = system.vfs().spec().clock() == outside::Spec::WALL &&
+                      !system.has(quirk::outages_in_running_time);
+  return counts ? system.outside().time.resumes().away : Duration{};
+}
+
 bool can_wait_on(const Syscall& call, clockid_t clock) {
   return call.has(quirk::simple_timers) ||
          (clock != CLOCK_MONOTONIC_RAW && clock != CLOCK_MONOTONIC_COARSE &&

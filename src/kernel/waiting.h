@@ -63,5 +63,7 @@ class Wait {
 [[nodiscard]] bool can_wait_on(const Syscall& call, clockid_t clock);
 /// What `clock` shows, or nothing if it is not one of these.
 [[nodiscard]] std::optional<Duration> reading_of(clockid_t clock, const outside::Clocks& clocks);
+/// The time away that the monotonic clock has counted. The running time of perdure.h never does.
+[[nodiscard]] Duration counted_outages(System& system);
 
 }  // namespace perdure::kernel

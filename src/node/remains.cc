@@ -61,7 +61,7 @@ void Remains::end_unsealed() {
 
 void Remains::say_farewell() {
   if (history_.checkpoint().servers().empty()) return;
-  farewell_.emplace(facilities_.client, history_, [this] {
+  farewell_.emplace(facilities_.loop, facilities_.client, history_, [this] {
     facilities_.loop.post(lifetime_.guard([this] { farewell_.reset(); }));
   });
 }

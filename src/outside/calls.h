@@ -3,6 +3,7 @@
 #include <optional>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "base/id.h"
 #include "base/result.h"
@@ -76,6 +77,9 @@ class Calls {
   virtual Result<CallId> give_back(CallId call) = 0;
   /// A call that nobody waits for keeps its place among `calls_max` until it is answered.
   [[nodiscard]] virtual bool has_room_to_abandon() const = 0;
+  /// The writes with guards that may yet run, though the program has dropped or cancelled them or
+  /// seen them time out. Oldest first.
+  [[nodiscard]] virtual std::vector<CallId> stray_writes() const = 0;
   /// Closes the handle behind its calls, without waiting.
   virtual void close(HandleId handle) = 0;
 

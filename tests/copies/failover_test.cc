@@ -324,6 +324,28 @@ struct QueueFailover : Failover {
   }
 };
 
+TEST_F(QueueFailover, AStalledCommitUsesUpOnlyAPartOfAStandingLease) {
+  const auto enqueue = make_operation(PERDURE_OP_ENQUEUE, {}, {"job"});
+  const auto term = Duration(30s).count();
+  Handle root = life.attach("server-0");
+  Handle queue = life.open(root, make_operation(PERDURE_OP_OPEN_QUEUE, {}, {"stalled"}));
+  life.call(queue, enqueue);
+  ASSERT_THAT(life.call(queue, make_operation(PERDURE_OP_TAKE_FOR, {term})), Succeeds());
+  const auto stall = [&](Duration length) {
+    shard.commits = false;
+    const CallId held = life.start(queue, enqueue);
+    world.run_for(length);
+    shard.commits = true;
+    life.wait(held);
+  };
+
+  stall(42s);
+  EXPECT_THAT(life.call(queue, make_operation(PERDURE_OP_KEEP_TAKEN, {term})), Succeeds());
+
+  for (int commits = 0; commits < 5; ++commits) stall(10s);
+  EXPECT_THAT(life.call(queue, make_operation(PERDURE_OP_KEEP_TAKEN, {term})), FailsWith(ENOLCK));
+}
+
 TEST_F(QueueFailover, OrderTakenMessagesAndWaitingCallsCross) {
   Life other(node);
   Handle jobs = open_jobs(life);

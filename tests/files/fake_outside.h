@@ -107,6 +107,7 @@ class FakeOutside : public outside::Time,
   void abandon(CallId call) override { forget(call); }
   Result<CallId> give_back(CallId) override { return fail(ENOMSG); }
   [[nodiscard]] bool has_room_to_abandon() const override { return true; }
+  [[nodiscard]] std::vector<CallId> stray_writes() const override { return {}; }
   void close(HandleId handle) override;
 
   [[nodiscard]] bool is_take(CallId) const override { return false; }

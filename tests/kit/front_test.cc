@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "sim/loop.h"
+
 namespace perdure::kit {
 namespace {
 
@@ -40,7 +42,11 @@ struct FrontTest : ::testing::Test, io::Port {
   std::function<void(std::unique_ptr<io::Link>)> accept;
   int wakes = 0;
   Lineage lineage{{}, {}};
-  Front front{*this, Identity(), lineage, {.on_work = [this] { ++wakes; }}};
+  sim::Chance chance{1};
+  sim::Clock clock;
+  sim::Latency latency;
+  sim::Loop loop{clock, chance, latency};
+  Front front{loop, *this, Identity(), lineage, {.on_work = [this] { ++wakes; }}};
 };
 
 TEST_F(FrontTest, ClientThatDoesNotReadItsRepliesDelaysOnlyItself) {

@@ -39,6 +39,24 @@ TEST_F(Leases, CallUnderAnEndedLeaseHasNoEffect) {
   EXPECT_EQ(balance_on_disk("b"), 1);
 }
 
+TEST_F(Leases, ACallUnderSeveralNeedsThemAll) {
+  const std::int64_t longer = life.call(root, acquire("other", 1h)).numbers(0);
+  const auto transfer_under = [&](std::initializer_list<std::int64_t> tokens) {
+    calls::Operation operation = transfer(1);
+    operation.mutable_numbers()->Add(tokens.begin(), tokens.end());
+    operation.set_lease_token(PERDURE_SEVERAL_LEASES + 2);
+    return life.call(root, operation);
+  };
+  EXPECT_THAT(transfer_under({token, longer}), Succeeds());
+  EXPECT_THAT(transfer_under({}), FailsWith(ENOLCK));
+
+  world.run_for(10s);
+
+  EXPECT_THAT(transfer_under({token, longer}), FailsWith(ENOLCK));
+  EXPECT_THAT(transfer_under({longer, token}), FailsWith(ENOLCK));
+  EXPECT_EQ(balance_on_disk("b"), 1);
+}
+
 TEST_F(Leases, RenewalStartsANewTermButItsRepeatDoesNot) {
   const auto renew = make_operation(PERDURE_OP_LEASE_RENEW, {token});
   world.run_for(8s);

@@ -166,6 +166,20 @@ TEST(Lease, OnceAnotherHoldsItTheOldHolderIsFenced) {
   EXPECT_EQ(error_of(queue.under(*successor).enqueue("in time")), 0);
 }
 
+TEST(Lease, AHandleStaysUnderEachUntilThatNameIsAcquiredAgain) {
+  const Queue queue = open_queue("under two");
+  Lease depot = Lease::acquire(queue.handle(), "depot", 1h).value();
+  const Lease namesake = Lease::acquire(open_queue("other depot").handle(), "depot", 1h).value();
+  const Queue both = queue.under(depot).under(namesake);
+  EXPECT_EQ(error_of(both.enqueue("in time")), 0);
+
+  depot.release().value();
+  depot = Lease::acquire(queue.handle(), "depot", 1h).value();
+
+  EXPECT_EQ(error_of(both.enqueue("late")), ENOLCK);
+  EXPECT_EQ(error_of(both.under(depot).enqueue("again")), 0);
+}
+
 TEST(Lease, ItIsReleasedAtTheEndOfItsScope) {
   const Queue queue = open_queue("scoped");
   {

@@ -94,14 +94,18 @@ Result<> ServerLocks::try_to_set(Memo& memo, LockOwner id, const RecordLock& loc
   // An answer that is read after a resume may be a grant from before it, which has since lapsed.
   const std::uint64_t asked_in =
       memo.first(Key("lock asked in"), services_.outside.time.resumes().count);
-  const outside::Answer* answer = TRY(memo.ask(Key("lock", id.value(), lock.type), [&] {
-    calls::Operation operation = about_lock(PERDURE_OP_LOCK, id, owner.whole_file, lock);
-    operation.add_numbers(outside::lock_term(services_.spec).count());
-    operation.add_numbers(lock.pid);
-    // Giving up a lock needs no token, which is how a program gets over a loss.
-    if (!unlocks) stamp(operation);
-    return services_.outside.calls.call(owner.handle, operation);
-  }));
+  const outside::Answer* answer =
+      TRY(memo.ask(Key("lock", id.value(), lock.type), [&]() -> Result<CallId> {
+        if (lock.type != F_WRLCK && has_strays(owner)) return blocked();
+        calls::Operation operation = about_lock(PERDURE_OP_LOCK, id, owner.whole_file, lock);
+        operation.add_numbers(outside::lock_term(services_.spec).count());
+        operation.add_numbers(lock.pid);
+        // Giving up a lock needs no token, which is how a program gets over a loss.
+        if (!unlocks) stamp(operation);
+        const CallId call = TRY(services_.outside.calls.call(owner.handle, operation));
+        if (owner.held.empty()) owner.first_grant = call;
+        return call;
+      }));
   if (!unlocks) {
     const calls::Outcome& outcome = *TRY(outcome_of(*answer));
     if (outcome.numbers().empty()) return fail(EIO);
@@ -165,8 +169,19 @@ bool ServerLocks::has_visited_others() const {
          });
 }
 
+void ServerLocks::guard(calls::Operation& operation) const {
+  const Owner* holder = any_holder();
+  if (holder == nullptr || services_.has(quirk::unguarded_writes)) return;
+  calls::Operation::Guard& guard = *operation.add_guards();
+  guard.set_server(server());
+  guard.set_token(holder->token);
+}
+
 Result<CallId> ServerLocks::change(HandleId handle, calls::Operation operation,
                                    const Confirmation& others) {
+  for (const auto& [server, other] : all_) {
+    if (&other != this) other.guard(operation);
+  }
   for (const std::string& proof : others.proofs) {
     operation.mutable_locks()->add_proofs(proof);
     operation.mutable_locks()->set_refusals(others.refusals);
@@ -298,13 +313,25 @@ void ServerLocks::tidy() {
   }
 }
 
+bool ServerLocks::has_strays(Owner& owner) const {
+  if (owner.held.empty() || services_.has(quirk::unguarded_writes)) return false;
+  if (changes_.has_abandoned()) return true;
+  const std::vector<CallId> strays = services_.outside.calls.stray_writes();
+  // Later ones do not count, so that a busy neighbour cannot hold the release up for ever.
+  if (owner.last_stray == CallId{} && !strays.empty()) owner.last_stray = strays.back();
+  const auto first = std::ranges::upper_bound(strays, owner.first_grant);
+  if (first != strays.end() && *first <= owner.last_stray) return true;
+  owner.last_stray = {};
+  return false;
+}
+
 /// Even an owner that seems to hold nothing is unlocked: a thread may have died awaiting a grant.
 bool ServerLocks::release(LockOwner id, Owner& owner) {
   outside::Outside& outside = services_.outside;
   if (!owner.unlocking) {
     const WriteBehind* old = services_.write_behind;
     if (old != nullptr && !old->are_answered_through(owner.last_write, device_)) return false;
-    if (changes_.has_abandoned(device_)) return false;
+    if (changes_.has_abandoned(device_) || has_strays(owner)) return false;
     const Result<CallId> call =
         outside.calls.call(owner.handle, about_lock(PERDURE_OP_LOCK, id, owner.whole_file, {}));
     if (!call) return false;
@@ -328,6 +355,8 @@ SavedLocks ServerLocks::save() const {
     one.set_last_write(owner.last_write.value());
     one.set_unlocking(owner.unlocking.value_or(CallId{}).value());
     one.set_taker(owner.taker);
+    one.set_first_grant(owner.first_grant.value());
+    one.set_last_stray(owner.last_stray.value());
     one.set_awaited_until_ns(owner.awaited_until.count());
   }
   saved.set_last_owner(last_owner_.value());
@@ -345,6 +374,8 @@ void ServerLocks::restore(const SavedLocks& saved) {
              restore_ranges(one.ranges()), one.has_left(),   CallId{one.last_write()}};
     if (one.unlocking() != 0) owner.unlocking = CallId{one.unlocking()};
     owner.taker = one.taker();
+    owner.first_grant = CallId{one.first_grant()};
+    owner.last_stray = CallId{one.last_stray()};
     owner.awaited_until = Duration{one.awaited_until_ns()};
   }
   last_owner_ = LockOwner{saved.last_owner()};

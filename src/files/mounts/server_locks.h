@@ -78,6 +78,8 @@ class ServerLocks {
   /// no lock is held.
   Result<std::string> check_gaps(Memo& memo, Key round);
   void stamp(calls::Operation& operation) const { operation.set_lease_token(token()); }
+  /// For a write that cannot carry the token: it is to run only while the locks are sure to hold.
+  void guard(calls::Operation& operation) const;
   /// Before a write under quirk::writes_behind: fails with EIO if the locks are lost. It
   /// asks the server only after a resume or a refusal.
   Result<> confirm(Memo& memo, HandleId handle);
@@ -120,6 +122,10 @@ class ServerLocks {
     int taker = 0;
     /// 0 until another thread has found it lost.
     Duration awaited_until{};
+    /// The call that took the first of `held`.
+    CallId first_grant;
+    /// While it waits to let go: the last write that it waits for.
+    CallId last_stray;
   };
 
   /// The oldest token under which anything is held, which is a dead one if any is. Otherwise 0.
@@ -137,6 +143,9 @@ class ServerLocks {
   std::unexpected<Error> await_letting_go();
   [[nodiscard]] const std::string& server() const;
   Result<> try_to_set(Memo& memo, LockOwner id, const RecordLock& lock);
+  /// A change on another server, which began under its locks and which nobody waits for, may yet
+  /// land. The next holder would miss it.
+  [[nodiscard]] bool has_strays(Owner& owner) const;
   /// True once it holds nothing on the server.
   bool release(LockOwner id, Owner& owner);
 

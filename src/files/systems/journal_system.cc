@@ -44,6 +44,7 @@ class JournalFile final : public NamedFile {
         at.value_or(cursor()) != outside().output.stream_end(stream())) {
       return fail(EPERM);
     }
+    if (!services().has(quirk::unfenced_journals)) TRY(services().confirm_locks(memo));
     TRY(pace_long_write(outside(), memo));
     const std::size_t size = TRY(append_to_stream(outside(), stream(), bytes, memo.progress() > 0));
     if (!at) set_cursor(resting_cursor_ = outside().output.stream_end(stream()).value_or(0));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -42,6 +43,8 @@ struct Services {
   EarlyWrites* early_writes = nullptr;
   ReadAhead* read_ahead = nullptr;
   HeldSnapshots* snapshots = nullptr;
+  /// As the Vfs's.
+  std::function<Result<>(Memo&)> confirm_locks;
   /// Null unless the image began under quirk::writes_behind.
   WriteBehind* write_behind = nullptr;
   /// The kernel sets these three, through the Vfs.

@@ -59,15 +59,6 @@ bool is_writable(const Syscall& call, Address address, std::size_t size) {
   return call.process().space->memory().accessible(address, size, PROT_WRITE) == size;
 }
 
-/// A lock on a mount may guard anything, so a holder that has lost it starts no write, but for
-/// those that give a message back.
-bool needs_locks(const perdure_request& request) {
-  const bool gives_back =
-      request.code == PERDURE_OP_OPEN_QUEUE || request.code == PERDURE_OP_RELEASE ||
-      (request.code == PERDURE_OP_ENQUEUE && request.number_count == 1 && request.numbers[0] == 1);
-  return (request.code & PERDURE_OP_READ_BIT) == 0 && !gives_back;
-}
-
 Reply sys_start(Syscall& call, Address requests_at, std::size_t count, Address calls_at) {
   if (count > requests_max({})) return fail(E2BIG);
   const auto requests = TRY(call.read_array<perdure_request>(requests_at, count));
@@ -160,7 +151,8 @@ perdure_status status_of(const Syscall& call) {
                                      ? call.outside().time.last_clocks()
                                      : call.outside().time.read_clocks();
   const outside::Resumes resumes = call.outside().time.resumes();
-  return {clocks.running.count(), resumes.count, resumes.away.count()};
+  return {(clocks.running - counted_outages(call.system())).count(), resumes.count,
+          resumes.away.count()};
 }
 
 Result<> gather_results(const Syscall& call, ResultBatch& batch, std::size_t capacity,
@@ -186,7 +178,12 @@ Result<> wait_in_collect(const Syscall& call, std::int64_t deadline_ns, Address 
     if (call.outside().time.resumes().count > seen) return {};
   }
   const Wait wait(call);
-  if (deadline_ns >= 0) wait.limit_on(CLOCK_MONOTONIC, Duration{deadline_ns}, true);
+  if (deadline_ns >= 0) {
+    // Afresh at each attempt, since a resume may move it.
+    const Duration away = counted_outages(call.system());
+    call.thread().progress->deadline = {std::min(Duration{deadline_ns}, Duration::max() - away) +
+                                        away};
+  }
   if (wait.expired()) return {};
   return waiting_through_signals();
 }
@@ -240,6 +237,7 @@ Result<std::uint64_t> append_once(const Syscall& call, Address name_at, Address 
   if (size > outside::append_bytes_max) return fail(EMSGSIZE);
   const std::string name = TRY(read_journal_name(call, name_at));
   const std::string bytes = TRY(call.read_bytes(data, size));
+  if (!call.has(quirk::unfenced_journals)) TRY(call.vfs().confirm_locks(memo));
   const Result<std::uint64_t> end = call.outside().output.append(name, bytes);
   if (!end && end.error().code == EAGAIN) return files::blocked();
   return memo.first(key, TRY(end));
@@ -268,6 +266,7 @@ Reply sys_journal_append(Syscall& call, Address name, Address data, std::size_t 
 
 Reply sys_journal_trim(Syscall& call, Address name_at, std::uint64_t offset) {
   const std::string name = TRY(read_journal_name(call, name_at));
+  if (!call.has(quirk::unfenced_journals)) TRY(call.vfs().confirm_locks(call.thread().memo));
   TRY(call.outside().output.trim(name, offset));
   return 0;
 }

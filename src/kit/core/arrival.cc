@@ -1,5 +1,7 @@
 #include "kit/core/arrival.h"
 
+#include <utility>
+
 #include "calls/encoding.h"
 
 namespace perdure::kit {
@@ -59,6 +61,17 @@ bool read_into(pbf_reader& reader, google::protobuf::MessageLite& message) {
   return message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
 }
 
+/// See PERDURE_SEVERAL_LEASES. A wrong count is left as it is, and so names no lease.
+void unpack_leases(calls::Operation& operation) {
+  const std::uint64_t count = operation.lease_token() ^ PERDURE_SEVERAL_LEASES;
+  auto& numbers = *operation.mutable_numbers();
+  if (count == 0 || std::cmp_greater(count, numbers.size())) return;
+  const int first = numbers.size() - static_cast<int>(count);
+  operation.set_lease_token(numbers[first]);
+  operation.mutable_more_lease_tokens()->Add(numbers.begin() + first + 1, numbers.end());
+  numbers.Truncate(first);
+}
+
 bool read_request(pbf_reader reader, Arrival& arrival) {
   using calls::Request;
   Header& header = arrival.header;
@@ -78,6 +91,7 @@ bool read_request(pbf_reader reader, Arrival& arrival) {
         break;
       case bytes_field(Request::kOperationFieldNumber):
         if (!read_into(reader, arrival.operation)) return false;
+        unpack_leases(arrival.operation);
         break;
       case bytes_field(Request::kPartingFieldNumber):
         if (!read_into(reader, arrival.parting)) return false;
@@ -107,6 +121,12 @@ bool read_call(pbf_reader reader, Arrival& arrival) {
         break;
       case number_field(Call::kPatienceUsFieldNumber):
         arrival.header.patience = reader.get_uint32() * 1us;
+        break;
+      case number_field(Call::kDeadlineNsFieldNumber):
+        arrival.header.deadline = Instant(Duration(reader.get_int64()));
+        break;
+      case number_field(Call::kFollowsDeadlineFieldNumber):
+        arrival.header.follows_deadline = reader.get_uint64() != 0;
         break;
       case number_field(Call::kCancelledFieldNumber):
         arrival.header.is_ending = reader.get_uint64() != 0;

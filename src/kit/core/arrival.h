@@ -28,6 +28,7 @@ struct Arrival {
     bool is_ending = false;
     /// It has had a slice of time: see Context::continue_later.
     bool is_sliced = false;
+    bool follows_deadline = false;
     ConnectionId connection;
     /// The client's own number for that connection, which fences compare.
     std::uint64_t connection_number = 0;
@@ -35,6 +36,7 @@ struct Arrival {
     std::uint64_t message = 0;
     std::uint64_t ticket = 0;
     Duration patience{};
+    Instant deadline = Instant::max();
     ShardId shard;
     Ballot ballot;
     Holder holder;

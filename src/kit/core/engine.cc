@@ -21,6 +21,11 @@ constexpr Duration patience_max = 10ms;
 
 /// While any lease is held, a crash takes back at most this much running time.
 constexpr Duration lease_tick = 250ms;
+/// A renewal may wait for a few commits, so no one commit uses up more of a standing lease than
+/// this share, or this long. Slow commits then cost no live holder its lease, and keep no dead
+/// one's.
+constexpr int commits_in_a_term_min = 4;
+constexpr Duration slow_commit_min = 2s;
 /// Progress::logged waits this long for another commit to take it along.
 constexpr Duration logged_patience = 250ms;
 constexpr Duration chores_period = 1s;
@@ -213,6 +218,7 @@ Duration Engine::take_time_not_running(const Clocks& clocks) {
 void Engine::begin(Clocks clocks) {
   volume_.history.leave_out(take_time_not_running(clocks));
   const Duration stalled = clocks.stalled - clocks_.stalled;
+  const Instant counted_until = clocks_.slow_commit.second;
   clocks_ = clocks;
   if (executor_.is_full()) look_for_room();
   batch_calls_ = batch_bytes_ = 0;
@@ -224,7 +230,14 @@ void Engine::begin(Clocks clocks) {
   volume_.history.set_time(clocks.now, clocks.wall_time);
   if (clocks.logged) volume_.history.set_logged(*clocks.logged);
   service_.confirm(executor_);
-  if (stalled > Duration{}) volume_.leases.extend_standing(stalled);
+  if (stalled > Duration{}) volume_.leases.extend_standing([&](Duration) { return stalled; });
+  if (clocks.slow_commit.second > counted_until) {
+    volume_.leases.extend_standing([&](Duration term) {
+      const auto [began, until] = clocks.slow_commit;
+      return until - std::max(counted_until,
+                              began + std::max(term / commits_in_a_term_min, slow_commit_min));
+    });
+  }
   if (volume_.leases.expire()) volume_.waiters.wake_everyone();
   volume_.history.flush_notes();
 }
@@ -315,6 +328,7 @@ void Engine::answer(Arrivals one, Fate fate) {
     batch_bytes_ += calls::string_bytes(arrival.operation) + executor_.outcome().size();
     const Answer::Kind kind = fate == Fate::fenced     ? Answer::FENCED
                               : fate == Fate::mismatch ? Answer::MISMATCH
+                              : fate == Fate::late     ? Answer::LATE
                                                        : Answer::OUTCOME;
     (fate == Fate::answered_early ? early_replies_ : replies_)
         .answer(arrival, kind, executor_.outcome());

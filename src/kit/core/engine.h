@@ -30,6 +30,7 @@ class Engine {
     std::optional<std::uint64_t> logged = std::nullopt;
     /// As in Outlet. Running time goes on meanwhile, and only standing leases are extended.
     Duration stalled{};
+    std::pair<Instant, Instant> slow_commit{};
   };
 
   struct Start {

@@ -68,6 +68,12 @@ void Executor::begin_batch() {
 
 calls::Capability Executor::grant(const Object& object) { return volume_.sealer.seal(object); }
 
+Result<std::uint64_t> Executor::stand(ProcessId process, Duration term) {
+  const std::uint64_t token = TRY(volume_.leases.stand(process, term));
+  stood_ = {process, term};
+  return token;
+}
+
 void Executor::note(std::string_view kind, const Holder& holder, std::uint64_t object,
                     const Outcome& values) {
   volume_.history.note(kind, holder, object, values);
@@ -169,6 +175,7 @@ Executor::Fate Executor::execute_in_order(Call call, const Arrival::Header& head
   }
   if (std::holds_alternative<Records::Mismatch>(verdict)) return Fate::mismatch;
   if (const auto* gap = std::get_if<Records::Gap>(&verdict)) {
+    if (header.follows_deadline) return Fate::late;
     // With no mark, this may as well be a caller that has gone back to before it closed the handle.
     // An old copy is known by the positions that the caller recalls.
     if (gap->last_sequence == 0) return Fate::mismatch;
@@ -178,6 +185,7 @@ Executor::Fate Executor::execute_in_order(Call call, const Arrival::Header& head
     end_batch();
     return Fate::put_off;
   }
+  if (volume_.history.now() >= header.deadline && !header.is_ending) return Fate::late;
   if (must_put_off(call)) return Fate::put_off;
   return run(call, std::get<Records::Run>(verdict), header.is_ending);
 }
@@ -256,6 +264,7 @@ void Executor::add_wake(Wake wake) {
 
 Outcome Executor::attempt(const Call& call) {
   wakes_.emplace();
+  stood_.reset();
   continues_later_ = false;
   volume_.backend.begin_operation();
   Result<Outcome> result = perform(call);
@@ -267,6 +276,9 @@ Outcome Executor::attempt(const Call& call) {
   Outcome outcome =
       result ? std::move(*result) : refusal(result.error().code, result.error().message);
   if (outcome.error() == ESTALE) outcome.set_spares_handle(!service_.voids_handles());
+  if (stood_ && stood_->first == call.holder.process && !call.is_command) {
+    outcome.set_standing_term_ns(stood_->second.count());
+  }
   volume_.backend.end_operation(outcome.error() == 0);
   if (outcome.error() != 0) volume_.history.discard_notes();
   const std::vector<Wake> wakes = std::exchange(wakes_, std::nullopt).value();
@@ -282,7 +294,9 @@ Result<Outcome> Executor::perform(const Call& call) {
     return fail(EMSGSIZE, "a tag holds at most {} bytes", +PERDURE_TAG_MAX);
   }
   const std::uint64_t token = call.operation.lease_token();
-  if (token != 0 && call.code() != PERDURE_OP_CLOSE && !volume_.leases.is_held(token)) {
+  const auto is_held = [this](std::uint64_t one) { return volume_.leases.is_held(one); };
+  if (token != 0 && call.code() != PERDURE_OP_CLOSE &&
+      (!is_held(token) || !std::ranges::all_of(call.operation.more_lease_tokens(), is_held))) {
     return fail(ENOLCK, "the lease has ended");
   }
   switch (call.code()) {
@@ -310,8 +324,8 @@ Result<Outcome> Executor::perform(const Call& call) {
     case PERDURE_OP_LEASE_RELEASE:
       return volume_.leases.release(call);
     case PERDURE_OP_STAND_BY:
-      return success(
-          {static_cast<std::int64_t>(volume_.leases.renew_standing(call.holder.process))});
+      return success({static_cast<std::int64_t>(
+          volume_.leases.renew_standing(call.holder.process, Duration(call.number(0))))});
     case PERDURE_OP_HOLDINGS:
       return list_holdings(call);
     default:

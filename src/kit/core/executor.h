@@ -36,6 +36,8 @@ class Executor final : public Context {
     answered_early,
     fenced,
     mismatch,
+    /// As calls.Answer.LATE.
+    late,
     /// It was a cancel or a settle.
     done,
     /// The disk is full. Its caller must send it again, and all that follows it on its handle.
@@ -74,9 +76,7 @@ class Executor final : public Context {
   [[nodiscard]] calls::Capability grant(const Object& object) override;
   void wake(std::uint64_t object) override { add_wake({object, false}); }
   void wake_all(std::uint64_t object) override { add_wake({object, true}); }
-  Result<std::uint64_t> stand(ProcessId process, Duration term) override {
-    return volume_.leases.stand(process, term);
-  }
+  Result<std::uint64_t> stand(ProcessId process, Duration term) override;
   [[nodiscard]] bool is_standing(ProcessId process) const override {
     return volume_.leases.is_standing(process);
   }
@@ -129,6 +129,8 @@ class Executor final : public Context {
   std::set<Holder> put_off_;
   /// And those with one that lacks room.
   std::set<Holder> lacking_room_;
+  /// The process to which the call that runs has given a standing lease, and the term.
+  std::optional<std::pair<ProcessId, Duration>> stood_;
   bool is_full_ = false;
   bool first_in_batch_ = true;
   bool batch_ended_ = false;

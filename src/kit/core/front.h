@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "io/loop.h"
 #include "io/network.h"
 #include "kit/core/identity.h"
 #include "kit/core/replies.h"
@@ -28,7 +29,8 @@ class Front {
   /// A message is sent at the end of the loop's turn, unless the loop is about to block.
   enum class Haste { usual, at_once };
 
-  Front(io::Port& port, const Identity& identity, const Lineage& lineage, Events events);
+  Front(const io::Loop& loop, io::Port& port, const Identity& identity, const Lineage& lineage,
+        Events events);
 
   /// What has arrived, except from clients that are not reading their replies.
   [[nodiscard]] Arrivals take();
@@ -90,6 +92,7 @@ class Front {
   void refuse(Connection& connection, const std::string& reason);
   void close(Connection& connection);
 
+  const io::Loop& loop_;
   std::string name_;
   std::string volume_;
   const Lineage& lineage_;

@@ -18,6 +18,8 @@ class History {
   /// That much of the time since the last `set_time` is no running time.
   void leave_out(Duration span) { origin_ += span; }
   [[nodiscard]] Duration running_time() const { return progress_.running; }
+  /// As of the last `set_time`.
+  [[nodiscard]] Instant now() const { return origin_ + progress_.running; }
   [[nodiscard]] Duration wall_time() const { return wall_time_; }
   /// The running time that a crash now would take back.
   [[nodiscard]] Duration unsaved_time() const { return progress_.running - saved_.running; }

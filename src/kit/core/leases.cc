@@ -1,5 +1,7 @@
 #include "kit/core/leases.h"
 
+#include <algorithm>
+
 namespace perdure::kit {
 
 Leases::Leases(Backend& backend, History& history) : backend_(backend), history_(history) {
@@ -16,7 +18,7 @@ Result<Outcome> Leases::acquire(const Call& call) {
                                  .name = std::string(call.string(0)),
                                  .holder = call.holder,
                                  .term = Duration(call.number(0))}));
-  return success({static_cast<std::int64_t>(token)});
+  return success({static_cast<std::int64_t>(token)}, {std::to_string(call.object.id)});
 }
 
 Result<Leases::Token> Leases::grant(Lease lease) {
@@ -42,9 +44,9 @@ Result<Outcome> Leases::renew(const Call& call) {
   return success();
 }
 
-void Leases::start_term(Token token) {
+void Leases::start_term(Token token, Duration grace) {
   Lease lease = forget(token);
-  lease.expires = history_.running_time() + lease.term;
+  lease.expires = std::max(lease.expires, history_.running_time() + grace + lease.term);
   backend_.save(lease);
   remember(std::move(lease));
 }
@@ -56,9 +58,9 @@ Result<std::uint64_t> Leases::stand(ProcessId process, Duration term) {
   return *token;
 }
 
-std::uint64_t Leases::renew_standing(ProcessId process) {
+std::uint64_t Leases::renew_standing(ProcessId process, Duration grace) {
   const std::optional<Token> token = standing_token(process);
-  if (token) start_term(*token);
+  if (token) start_term(*token, std::clamp(grace, {}, term_max));
   return token.value_or(0);
 }
 
@@ -71,9 +73,11 @@ void Leases::revoke(ProcessId process) {
   if (const auto token = standing_token(process)) end(*token, audit_kind::lease_expired);
 }
 
-void Leases::extend_standing(Duration extra) {
+void Leases::extend_standing(const std::function<Duration(Duration term)>& extra_for) {
   for (auto& [token, lease] : leases_) {
-    if (lease.holder.handle != HandleId{} || by_expiry_.erase({lease.expires, token}) == 0)
+    const Duration extra = extra_for(lease.term);
+    if (extra <= Duration{} || lease.holder.handle != HandleId{} ||
+        by_expiry_.erase({lease.expires, token}) == 0)
       continue;
     lease.expires += extra;
     by_expiry_.emplace(lease.expires, token);

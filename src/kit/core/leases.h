@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -30,12 +31,12 @@ class Leases {
 
   /// Standing leases, as Context describes them. Each belongs to its process's handle 0.
   Result<std::uint64_t> stand(ProcessId process, Duration term);
-  /// Gives its token, or 0 if the process has none.
-  std::uint64_t renew_standing(ProcessId process);
+  /// The new term begins after `grace`. Gives its token, or 0 if the process has none.
+  std::uint64_t renew_standing(ProcessId process, Duration grace);
   [[nodiscard]] bool is_standing(ProcessId process) const;
   void revoke(ProcessId process);
   /// Adds to the terms of those that have not lapsed.
-  void extend_standing(Duration extra);
+  void extend_standing(const std::function<Duration(Duration term)>& extra_for);
 
   /// Call it at the start of each batch: nothing else looks at a lease's time. True if a standing
   /// lease has lapsed.
@@ -52,7 +53,7 @@ class Leases {
   using Token = std::uint64_t;
 
   Result<Token> grant(Lease lease);
-  void start_term(Token token);
+  void start_term(Token token, Duration grace = {});
   [[nodiscard]] std::optional<Token> standing_token(ProcessId process) const;
   Result<Token> own_token(const Call& call) const;
   void drop_between(const Holder& first, const Holder& last);

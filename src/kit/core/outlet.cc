@@ -46,7 +46,7 @@ void Outlet::send(Front::Haste haste) {
   }
   if (held_.size() < before) {
     front_.end_hold();
-    looks_in_vain_ = 0;
+    looks_in_vain_ = looks_at_slow_shard_ = 0;
     held_.empty() && !paused_at_ ? look_.cancel() : look_.set_after(look_period);
   }
   front_.send(haste);
@@ -77,7 +77,12 @@ void Outlet::look_at_held() {
   }
   // A slow shard that moves must not keep a dead holder's locks alive for ever.
   if (!front_.announce_hold(trouble(), awaiting) || held_.empty()) return;
-  looks_in_vain_ = is_shard_only_slow() ? 0 : looks_in_vain_ + 1;
+  const bool is_slow = is_shard_only_slow();
+  looks_at_slow_shard_ = is_slow ? looks_at_slow_shard_ + 1 : 0;
+  if (looks_at_slow_shard_ >= looks_before_outage) {
+    slow_commit_ = {loop_.now() - looks_at_slow_shard_ * look_period, loop_.now()};
+  }
+  looks_in_vain_ = is_slow ? 0 : looks_in_vain_ + 1;
   if (looks_in_vain_ >= looks_before_outage) {
     const bool has_begun = looks_in_vain_ == looks_before_outage;
     time_stalled_ += (has_begun ? looks_before_outage - looks_before_stall : 1) * look_period;

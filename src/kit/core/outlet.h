@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <utility>
 
 #include "io/timer.h"
 #include "kit/core/front.h"
@@ -39,6 +40,8 @@ class Outlet {
   /// How long clients have waited in vain for the shard, in all. Nodes cannot renew standing
   /// leases meanwhile, so those are extended by it.
   [[nodiscard]] Duration time_stalled() const { return time_stalled_; }
+  /// The latest long wait for one commit of a shard that did answer, up to the last look.
+  [[nodiscard]] std::pair<Instant, Instant> slow_commit() const { return slow_commit_; }
   /// Why replies have waited for over a few seconds. Empty if none has.
   [[nodiscard]] std::string trouble() const;
 
@@ -71,6 +74,8 @@ class Outlet {
   std::size_t held_bytes_ = 0;
   Duration time_stalled_{};
   int looks_in_vain_ = 0;
+  int looks_at_slow_shard_ = 0;
+  std::pair<Instant, Instant> slow_commit_;
   std::optional<Instant> paused_at_;
   /// Runs from the last reply that left, while any is held or it is paused.
   io::Timer look_{loop_, [this] { look_at_held(); }};

@@ -15,7 +15,7 @@ Dispatcher::Dispatcher(Facilities& facilities, Uploads& uploads, View view, Reco
                output_commit_,
                inbox_,
                std::move(events.report)},
-      servers_(context_, view.servers, std::move(events.on_fenced)),
+      servers_(context_, view.servers, view.locks, std::move(events.on_fenced)),
       host_(context_, uploads, view.files, std::move(events.checkpoint)),
       input_(context_, view.files),
       streams_(context_, view.streams),

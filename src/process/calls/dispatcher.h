@@ -36,6 +36,7 @@ class Dispatcher {
     const KnownServers& servers;
     const Streams& streams;
     PinnedFiles& files;
+    LockKeeper& locks;
   };
 
   Dispatcher(Facilities& facilities, Uploads& uploads, View view, Recorder& recorder,

@@ -22,12 +22,17 @@ void KnownServer::note(const calls::Sighting& abridged) {
 
 void KnownServers::restore(const Image& image, const Checkpoint& checkpoint) {
   for (const auto& [name, seen] : image.sightings()) (*this)[name].seen = seen;
+  for (const auto& [name, term] : image.standing_terms_ns())
+    (*this)[name].standing_term = Duration(term);
   for (const std::string& name : checkpoint.servers()) (*this)[name].is_written_to = true;
 }
 
 void KnownServers::save(Image& image, Checkpoint& checkpoint) const {
   for (const auto& [name, server] : servers_) {
     if (server.seen.incarnation() > 0) (*image.mutable_sightings())[name] = server.seen;
+    if (server.standing_term > Duration{}) {
+      (*image.mutable_standing_terms_ns())[name] = server.standing_term.count();
+    }
     if (server.is_written_to) checkpoint.add_servers(name);
   }
 }

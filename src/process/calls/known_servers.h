@@ -23,6 +23,8 @@ struct KnownServer {
   calls::Sighting seen;
   /// It may hold something for the process, and must be told of its end.
   bool is_written_to = false;
+  /// Of a standing lease that it has granted for other things than file locks. Zero if none.
+  Duration standing_term{};
 
   /// It is the Dispatcher's, and unset until this life first calls it.
   std::optional<calls::Route> route;

@@ -1,31 +1,87 @@
 #include "process/calls/lock_keeper.h"
 
 #include <algorithm>
-#include <ranges>
+#include <utility>
 
+#include "calls/protocol.h"
 #include "outside/lock_term.h"
 #include "perdure/ops.h"
 
 namespace perdure::process {
 namespace {
 
-constexpr int renewals_in_a_term = 4;
+constexpr int renewals_in_a_term = 8;
+/// A renewal that is due waits for a tick, and then for the quorum.
+constexpr Duration renewal_slack = 500ms;
 
 }  // namespace
 
-void LockKeeper::tick(std::vector<std::string> servers) {
-  const Instant now = facilities_.loop.now();
-  if (servers.empty() || awaits_quorum_ || now < due_) return;
-  due_ = now + outside::lock_term(history_.spec()) / renewals_in_a_term;
-  // A node that is cut off must let the locks lapse, for all it knows of who runs the process.
-  awaits_quorum_ = true;
-  history_.log().when_confirmed(lifetime_.guard([this, servers = std::move(servers)] {
-    awaits_quorum_ = false;
-    renew(servers);
-  }));
+LockKeeper::Lease& LockKeeper::lease_on(const std::string& server) {
+  return leases_.try_emplace(server, Lease{.term = outside::lock_term(history_.spec())})
+      .first->second;
 }
 
-void LockKeeper::renew(const std::vector<std::string>& servers) {
+void LockKeeper::follow(const std::vector<std::string>& servers) {
+  for (auto& [server, lease] : leases_) lease.has_locks = false;
+  for (const std::string& server : servers) lease_on(server).has_locks = true;
+}
+
+void LockKeeper::on_locked(const std::string& server) {
+  Lease& lease = lease_on(server);
+  lease.has_locks = true;
+  renew_if_due(server, lease);
+}
+
+void LockKeeper::keep(const std::string& server, Duration term) {
+  Lease& lease = lease_on(server);
+  if (!lease.kept_from || term < lease.term) {
+    lease.term = term;
+    lease.due = {};
+  }
+  lease.kept_from = last_call_.next();
+  renew_if_due(server, lease);
+}
+
+bool LockKeeper::tick() {
+  bool has_any = false;
+  for (auto& [server, lease] : leases_) {
+    if (!lease.has_locks && !lease.kept_from) continue;
+    has_any = true;
+    renew_if_due(server, lease);
+  }
+  return has_any;
+}
+
+Result<Instant> LockKeeper::sure_until(const std::string& server, std::uint64_t token) {
+  Lease& lease = lease_on(server);
+  if (is_fresh(server, token)) return lease.sure_until;
+  if (token != lease.token && token <= lease.judged) return fail(ENOLCK);
+  lease.granted = std::max(lease.granted, token);
+  renew(server, lease);
+  // A slow server's renewals may never be fresh.
+  if (token == lease.token && facilities_.loop.now() < lease.sure_until) return lease.sure_until;
+  return fail(EAGAIN);
+}
+
+bool LockKeeper::is_fresh(const std::string& server, std::uint64_t token) const {
+  const auto lease = leases_.find(server);
+  return lease != leases_.end() && lease->second.token == token &&
+         facilities_.loop.now() + lease->second.term / 2 < lease->second.sure_until;
+}
+
+void LockKeeper::renew_if_due(const std::string& server, Lease& lease) {
+  if (facilities_.loop.now() >= lease.due) renew(server, lease);
+}
+
+void LockKeeper::renew(const std::string& server, Lease& lease) {
+  if (std::exchange(lease.is_renewing, true)) return;
+  lease.due = facilities_.loop.now() + lease.term / renewals_in_a_term;
+  // A node that is cut off must let the locks lapse, for all it knows of who runs the process.
+  history_.log().when_confirmed(
+      lifetime_.guard([this, server, &lease] { send_renewal(server, lease); }));
+}
+
+void LockKeeper::send_renewal(const std::string& server, Lease& lease) {
   if (!session_) {
     // Once fenced, a session sends nothing more.
     session_ = facilities_.client.open_session(
@@ -35,28 +91,25 @@ void LockKeeper::renew(const std::vector<std::string>& servers) {
   }
   auto request = std::make_shared<calls::Request>();
   request->set_process(history_.id().bytes());
-  request->mutable_operation()->set_code(PERDURE_OP_STAND_BY);
-  for (const std::string& server : servers) {
-    if (std::ranges::count(std::views::values(renewing_), server, &Renewal::server) > 0) continue;
-    last_call_ = last_call_.next();
-    renewing_[last_call_] = {server, facilities_.loop.now()};
-    session_->send(last_call_, server, request);
-  }
+  // The process may go down just before the next renewal, and is owed a whole term from then.
+  const Duration grace = lease.term / renewals_in_a_term + renewal_slack;
+  *request->mutable_operation() = calls::make_operation(PERDURE_OP_STAND_BY, {grace.count()});
+  lease.call = last_call_ = last_call_.next();
+  lease.sent_at = facilities_.loop.now();
+  lease.granted_when_sent = lease.granted;
+  session_->send(lease.call, server, request);
 }
 
 void LockKeeper::on_renewed(CallId id, const calls::Outcome& outcome) {
-  const Renewal renewal = std::move(renewing_.extract(id).mapped());
-  const Duration term = outside::lock_term(history_.spec());
+  Lease& lease =
+      std::ranges::find(leases_, id, [](const auto& one) { return one.second.call; })->second;
+  lease.is_renewing = false;
   // A failure names no token.
-  leases_[renewal.server] = {
-      outcome.numbers().empty() ? 0 : static_cast<std::uint64_t>(outcome.numbers(0)),
-      renewal.sent_at + term - term / renewals_in_a_term};
-}
-
-bool LockKeeper::is_fresh(const std::string& server, std::uint64_t token) const {
-  const auto lease = leases_.find(server);
-  return lease != leases_.end() && lease->second.token == token &&
-         facilities_.loop.now() < lease->second.fresh_until;
+  lease.token = outcome.numbers().empty() ? 0 : static_cast<std::uint64_t>(outcome.numbers(0));
+  lease.sure_until = lease.sent_at + lease.term;
+  lease.judged = lease.granted_when_sent;
+  if (lease.token == 0 && lease.kept_from <= id) lease.kept_from.reset();
+  if (on_news_) on_news_();
 }
 
 }  // namespace perdure::process

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,42 +12,65 @@
 
 namespace perdure::process {
 
-/// Renews the leases behind a live process's file locks. The program is not woken and nothing is
-/// logged: a loss shows in its own calls.
+/// Renews a live process's standing leases, such as those behind its file locks, and so knows how
+/// long each is sure to last. The program is not woken and nothing is logged: a loss shows in its
+/// own calls.
 class LockKeeper {
  public:
   LockKeeper(Facilities& facilities, const History& history)
       : facilities_(facilities), history_(history) {}
 
-  /// Called a few times a second, with the servers on which it holds locks now.
-  void tick(std::vector<std::string> servers);
-  /// A renewal has shown that the lease has this token, and a quarter of its term left at least.
+  /// Takes the servers on which it holds file locks now.
+  void follow(const std::vector<std::string>& servers);
+  /// That server has just granted it one.
+  void on_locked(const std::string& server);
+  /// Renews a lease that is not for file locks, until its server says that it has ended.
+  void keep(const std::string& server, Duration term);
+  /// Call it a few times a second. False if there is nothing to renew.
+  bool tick();
+
+  /// Before this instant no other process can have the locks that were granted under `token`.
+  /// ENOLCK if they are lost. EAGAIN if that takes a renewal to tell, which `on_news` follows.
+  Result<Instant> sure_until(const std::string& server, std::uint64_t token);
+  void set_on_news(std::function<void()> on_news) { on_news_ = std::move(on_news); }
+  /// A renewal has shown that the lease has this token, and half of its term left at least.
   [[nodiscard]] bool is_fresh(const std::string& server, std::uint64_t token) const;
 
  private:
-  struct Renewal {
-    std::string server;
-    Instant sent_at;
-  };
   struct Lease {
+    Duration term{};
+    bool has_locks = false;
+    /// The first renewal that was sent after the latest `keep`, if that still holds.
+    std::optional<CallId> kept_from;
+    Instant due{};
+    /// A renewal waits for the quorum, or is in flight as `call` since `sent_at`.
+    bool is_renewing = false;
+    CallId call;
+    Instant sent_at{};
+    /// These two are from the latest renewal. The token is 0 if there was no lease.
     std::uint64_t token = 0;
-    Instant fresh_until;
+    Instant sure_until{};
+    /// The highest token that is known to have been granted: now, when the renewal in flight was
+    /// sent, and when the latest answered one was. A renewal says nothing of a later grant.
+    std::uint64_t granted = 0;
+    std::uint64_t granted_when_sent = 0;
+    std::uint64_t judged = 0;
   };
 
-  void renew(const std::vector<std::string>& servers);
+  Lease& lease_on(const std::string& server);
+  void renew_if_due(const std::string& server, Lease& lease);
+  void renew(const std::string& server, Lease& lease);
+  void send_renewal(const std::string& server, Lease& lease);
   void on_renewed(CallId id, const calls::Outcome& outcome);
 
   Facilities& facilities_;
   const History& history_;
-  /// Null until it first holds a lock.
+  /// Null until the first renewal.
   std::unique_ptr<calls::Session> session_;
-  /// Those in flight.
-  std::map<CallId, Renewal> renewing_;
-  /// By server, as of the latest renewal.
+  /// By server. None is ever erased.
   std::map<std::string, Lease> leases_;
   CallId last_call_;
-  Instant due_{};
-  bool awaits_quorum_ = false;
+  std::function<void()> on_news_;
   Lifetime lifetime_;
 };
 

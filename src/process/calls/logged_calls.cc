@@ -244,13 +244,26 @@ void LoggedCalls::on_answered(Call& call, const Entry::Answered& answered) {
   const calls::Outcome& outcome = call.answer.outcome;
   if (call.is_take() && outcome.error() == 0) upgrade_point_.on_message_taken();
   if (call.server != nullptr) call.server->note(answered.seen());
+  if (outcome.standing_term_ns() > 0) note_standing(call);
   takes_.on_answered(call, outcome);
   release_held(call.handle);
   if (!call.forgotten) return announce(call.id);
+  // The release of a lock may have waited for it.
+  if (call.is_guarded) announce(call.id);
   undo(call, false);
   const std::optional<HandleId> unwanted = call.answer.opened;
   table_->erase(call.id);
   if (unwanted) close(*unwanted);
+}
+
+void LoggedCalls::note_standing(const Call& call) {
+  // The kernel knows for how long it has file locks.
+  if (call.code != PERDURE_OP_LOCK) {
+    const Duration term(call.answer.outcome.standing_term_ns());
+    Duration& shortest = call.server->standing_term;
+    if (shortest == Duration{} || term < shortest) shortest = term;
+  }
+  if (live()) dispatcher_->servers().on_standing(call);
 }
 
 std::optional<CallId> LoggedCalls::undo(const Call& call, bool is_awaited) {
@@ -365,6 +378,18 @@ void LoggedCalls::abandon(CallId id) {
 bool LoggedCalls::has_room_to_abandon() const {
   const io::OnLoop lock;
   return std::ranges::count_if(table_->unanswered(), &Call::forgotten) < abandoned_calls_max;
+}
+
+std::vector<CallId> LoggedCalls::stray_writes() const {
+  const io::OnLoop lock;
+  std::vector<CallId> found;
+  for (const Call& call : table_->unanswered()) {
+    // A wait that has only timed out may go on for ever.
+    const bool is_given_up =
+        call.forgotten || call.cancelled || (call.timed_out && !call.may_wait());
+    if (call.is_guarded && is_given_up) found.push_back(call.id);
+  }
+  return found;
 }
 
 void LoggedCalls::close(HandleId handle) {

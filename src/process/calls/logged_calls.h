@@ -62,6 +62,7 @@ class LoggedCalls final : public outside::Calls {
   void abandon(CallId id) override;
   Result<CallId> give_back(CallId id) override;
   [[nodiscard]] bool has_room_to_abandon() const override;
+  [[nodiscard]] std::vector<CallId> stray_writes() const override;
   void close(HandleId handle) override;
 
   /// Another to the same object, of which the program knows nothing.
@@ -112,6 +113,7 @@ class LoggedCalls final : public outside::Calls {
   void claim(CallId id);
   /// Returns to its queue any message that the call has got.
   std::optional<CallId> undo(const Call& call, bool is_awaited);
+  void note_standing(const Call& call);
   void announce(CallId id);
 
   const History& history_;

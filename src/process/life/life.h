@@ -244,7 +244,6 @@ class Life {
   /// These three are as the kernel last gave them.
   int early_status_ = 0;
   mutable int host_pid_ = 0;
-  std::vector<std::string> lock_servers_;
   bool holds_host_locks_ = false;
   std::optional<HoldingCheck> holding_check_;
   ReaderWait reader_wait_{facilities_.loop, [this] { run(); }};

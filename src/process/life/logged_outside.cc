@@ -49,10 +49,11 @@ void LoggedOutside::save(Image& image, CheckpointWriter::Draft& draft) {
 
 void LoggedOutside::go_live() {
   clocks_.on_live();
-  calls_.go_live(std::make_unique<Dispatcher>(
-      facilities_, uploads_,
-      Dispatcher::View{history_, calls_.table(), calls_.servers(), streams_.all(), host_.files()},
-      recorder_, events_.dispatcher));
+  calls_.go_live(
+      std::make_unique<Dispatcher>(facilities_, uploads_,
+                                   Dispatcher::View{history_, calls_.table(), calls_.servers(),
+                                                    streams_.all(), host_.files(), lock_keeper_},
+                                   recorder_, events_.dispatcher));
   check_loaded_files();
   events_.on_live();
 }

@@ -6,14 +6,17 @@
 namespace perdure::process {
 
 ServerTarget::ServerTarget(const TargetContext& context, const KnownServers& servers,
-                           std::function<void()> on_fenced)
+                           LockKeeper& locks, std::function<void()> on_fenced)
     : context_(context),
       gate_(context.facilities.loop, context.facilities.client, context.history.caller(), *this,
             true),
-      on_fenced_(std::move(on_fenced)) {
+      on_fenced_(std::move(on_fenced)),
+      locks_(locks) {
+  locks.set_on_news(lifetime_.guard([this] { gate_.look_again(); }));
   // Ahead of its first call, so that none runs on a copy that lacks what it has seen.
   for (const auto& [name, server] : servers.all()) {
     if (server.seen.incarnation() > 0) context.facilities.client.recall(name, server.seen);
+    if (server.standing_term > Duration{}) locks.keep(name, server.standing_term);
   }
 }
 
@@ -97,7 +100,27 @@ std::string ServerTarget::waiting_for() const {
   return first;
 }
 
+void ServerTarget::on_standing(const Call& call) {
+  if (call.code == PERDURE_OP_LOCK) return locks_.on_locked(call.server->name);
+  locks_.keep(call.server->name, call.server->standing_term);
+}
+
+std::optional<Instant> ServerTarget::vouch_for(calls::Rpc& rpc) {
+  const Call& call = static_cast<Call&>(rpc);
+  const calls::Request request = call.decode_request();
+  std::optional<Instant> deadline = Instant::max();
+  for (const calls::Operation::Guard& guard : request.operation().guards()) {
+    const Result<Instant> until = locks_.sure_until(guard.server(), guard.token());
+    if (!until && until.error().code == ENOLCK) rpc.is_void = true;
+    deadline = until && deadline ? std::optional(std::min(*deadline, *until)) : std::nullopt;
+  }
+  // With a deadline it would lose its place among the waiters. Its message can still go back.
+  const bool awaits_message = call.may_wait() && (call.is_take() || call.is_dequeue());
+  return rpc.is_void || (deadline && awaits_message) ? Instant::max() : deadline;
+}
+
 void ServerTarget::on_answer(calls::Rpc& rpc, calls::Answer::Kind kind) {
+  if (kind == calls::Answer::LATE) return gate_.take_back(rpc);
   Call& call = static_cast<Call&>(rpc);
   if (kind != calls::Answer::OUTCOME) {
     gate_.shut();
@@ -109,6 +132,9 @@ void ServerTarget::on_answer(calls::Rpc& rpc, calls::Answer::Kind kind) {
   if (call.is_misaddressed && call.is_cancelled) {
     call.reply = calls::encode(
         calls::refusal(ENOENT, fmt::format("no server is named {}", call.server->name)));
+  }
+  if (call.is_void && !call.cancelled && call.reply == calls::encode(calls::refusal(ECANCELED))) {
+    call.reply = calls::encode(calls::refusal(EIO, "the process has lost a file lock"));
   }
   context_.inbox.add_reply(call.id);
   context_.inbox.deliver();

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "calls/gate.h"
+#include "process/calls/lock_keeper.h"
 #include "process/targets/call_target.h"
 
 namespace perdure::process {
@@ -11,7 +12,7 @@ namespace perdure::process {
 /// Sends calls to the site's servers, through the life's output gate.
 class ServerTarget final : public CallTarget, private calls::Sender {
  public:
-  ServerTarget(const TargetContext& context, const KnownServers& servers,
+  ServerTarget(const TargetContext& context, const KnownServers& servers, LockKeeper& locks,
                std::function<void()> on_fenced);
 
   void start(Call& call) override;
@@ -26,6 +27,8 @@ class ServerTarget final : public CallTarget, private calls::Sender {
 
   [[nodiscard]] const calls::Gate& gate() const { return gate_; }
   void on_committed(Mark mark) { gate_.on_committed(mark); }
+  /// The call has been granted a standing lease, which is renewed from now on.
+  void on_standing(const Call& call);
   /// Lets the server forget a handle whose close an earlier life saw answered.
   void settle_close(KnownServer& server, HandleId handle, std::uint64_t sequence);
   [[nodiscard]] auto unconfirmed_closes(const calls::Route& route) {
@@ -42,10 +45,12 @@ class ServerTarget final : public CallTarget, private calls::Sender {
   /// Withdraws those that name no server of the site.
   void check_attaches();
   void on_answer(calls::Rpc& rpc, calls::Answer::Kind kind) override;
+  std::optional<Instant> vouch_for(calls::Rpc& rpc) override;
 
   const TargetContext& context_;
   calls::Gate gate_;
   std::function<void()> on_fenced_;
+  LockKeeper& locks_;
   /// Runs while an attach waits.
   io::Timer attach_check_{context_.facilities.loop, [this] { check_attaches(); }};
   Lifetime lifetime_;

@@ -309,6 +309,13 @@ class Queues final : public kit::Service {
       return fail(EMSGSIZE, "a reason holds at most {} bytes", reason_bytes_max);
     }
     const Number id = call.number(0);
+    // After an operator's requeue, another thread of the same process may have it.
+    if (call.number(2) != 0 && id > 0) {
+      const auto now = messages_->next_taken(call.object.id, id - 1);
+      if (now && now->id == id && now->deliveries != call.number(2)) {
+        return fail(ENOENT, "message {} has been taken again", id);
+      }
+    }
     auto taken = messages_->erase_taken(call.holder.process, call.object.id, id);
     if (!taken) return fail(ENOENT, "this process has not taken message {} from this queue", id);
     if (call.code() == PERDURE_OP_ACK) {

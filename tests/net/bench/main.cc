@@ -49,11 +49,13 @@ names::Position first_position() {
 
 class Server {
  public:
-  Server(io::Network& network, int number) : port_(network.listen(address_of(number)).value()) {
+  Server(io::Loop& loop, io::Network& network, int number)
+      : port_(network.listen(address_of(number)).value()) {
     kit::Identity identity;
     identity.set_name(name_of(number));
     identity.set_volume("volume");
-    front_.emplace(*port_, identity, lineage_, kit::Front::Events{.on_work = [this] { answer(); }});
+    front_.emplace(loop, *port_, identity, lineage_,
+                   kit::Front::Events{.on_work = [this] { answer(); }});
   }
 
  private:
@@ -79,7 +81,7 @@ void host_servers(int share, const std::function<void()>& on_ready) {
   const auto network = net::make_network(loop, {site_key});
   std::deque<Server> servers;
   for (int number = share; number < server_count; number += host_processes) {
-    servers.emplace_back(*network, number);
+    servers.emplace_back(loop, *network, number);
   }
   on_ready();
   loop.run();

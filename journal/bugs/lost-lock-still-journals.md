@@ -1,0 +1,15 @@
+# A holder that had lost its lock still wrote its journal
+
+**How it showed.** It was paused past its term, and a rival took the lock. Its next write to a journal succeeded.
+
+**Found by.** It was a known issue, which an outside tester reproduced.
+
+**Cause.** Journals were not checked against locks.
+
+**Fix.** An append or a trim first confirms the locks, as a call to another server does. Output is still not fenced, so that the program can report its error.
+
+**Test.** `test_a_holder_that_has_lost_its_lock_writes_no_journal_until_it_lets_go`.
+
+**Cost.** A round trip to each lock's server for each write to a journal under a lock, which waits while that server is down. It was not measured.
+
+**Failed attempts.** None.

@@ -1,0 +1,224 @@
+"""Writes that are still on their way when their lock, lease or caller goes."""
+
+import pytest
+from conftest import BUILD, eventually
+from payments import open_accounts
+from test_python_signals import frozen
+from test_time import DAY_S, up_later
+
+HEAD = """
+import errno, fcntl, os, signal, sys, perdure
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+ledger = perdure.Ledger.open("ledger-0")
+def hold():
+    print("ready")
+    signal.sigwait([signal.SIGUSR1])
+def attempt(change):
+    try:
+        change()
+    except OSError as error:
+        return errno.errorcode[error.errno]
+    return "done"
+"""
+LOCK = """
+lock = os.open("/m/lock", os.O_WRONLY | os.O_CREAT)
+fcntl.flock(lock, fcntl.LOCK_EX)
+"""
+PAYER = LOCK + """
+hold()
+print(attempt(lambda: ledger.transfer("customer", "carrier", 1)))
+"""
+MOUNT = ("--mount", "/m=storage-0")
+
+
+@pytest.fixture
+def site(empty_site):
+    return open_accounts(empty_site.up(nodes=1))
+
+
+def start(site, source, *options):
+    site.run("run", "--detach", "--name", "first", "--grant", "*-0", *MOUNT, *options,
+             "--bundle", BUILD / "python", "--env", f"PYTHONPATH={BUILD / 'python'}",
+             "--", "/usr/bin/python3", "-uc", HEAD + source)
+    site.wait_for_lines("first", 1)
+
+
+def go_on(site):
+    site.wait_for_state("first", "running")
+    site.run("kill", "--signal", "USR1", "first")
+
+
+def await_transfer(site):
+    site.wait_for("first", lambda process: "ledger-0" in (process.get("waiting_for") or ""))
+
+
+def last_words(site):
+    site.run("wait", "first")
+    return site.run("logs", "first").stdout.splitlines()[-1].split()
+
+
+def is_locked(site):
+    return site.run("run", *MOUNT, "--", "flock", "-n", "-E", 9, "/m/lock", "true",
+                    check=False).returncode == 9
+
+
+def take_lock(site):
+    site.run("run", *MOUNT, "--", "flock", "/m/lock", "true")
+
+
+def paid(site):
+    return int(site.run("ledger", "balance", "carrier").stdout)
+
+
+@pytest.mark.parametrize("is_taken", [True, False])
+def test_a_transfer_that_waited_is_made_only_if_its_lock_still_holds(site, is_taken):
+    start(site, PAYER, "--lock-term", 2)
+    site.run("down", "--only", "ledger-0")
+    go_on(site)
+    await_transfer(site)
+    site.run("pause", "first")
+    site.run("up", "--only", "ledger-0")
+    if is_taken:
+        take_lock(site)
+
+    site.run("resume", "--detach", "first")
+
+    assert (last_words(site), paid(site)) == ((["EIO"], 0) if is_taken else (["done"], 1))
+
+
+def test_a_transfer_that_lay_at_a_frozen_ledger_is_not_made_after_its_lock_has_gone(site):
+    start(site, PAYER, "--lock-term", 2)
+    with frozen(site, "ledger-0"):
+        go_on(site)
+        await_transfer(site)
+        site.run("pause", "first")
+        take_lock(site)
+    assert paid(site) == 0
+
+    site.run("resume", "--detach", "first")
+
+    assert (last_words(site), paid(site)) == (["EIO"], 0)
+
+
+@pytest.mark.parametrize("how", [["--signal", "TERM"], []])
+def test_a_lock_outlasts_the_transfer_of_a_holder_that_is_killed(site, how):
+    start(site, PAYER, "--lock-term", 3600)
+    with frozen(site, "ledger-0"):
+        go_on(site)
+        await_transfer(site)
+        killing = site.start("kill", *how, "first")
+        eventually(lambda: not site.json("inspect", "first").get("threads"))
+        assert is_locked(site)
+
+    killing.communicate()
+    take_lock(site)
+
+
+def test_an_unlock_waits_for_a_transfer_that_has_timed_out(site):
+    start(site, LOCK + """
+hold()
+transfer = ledger.start_transfer("customer", "carrier", 1)
+print(attempt(lambda: transfer.wait(0.01)))
+fcntl.flock(lock, fcntl.LOCK_UN)
+print(attempt(transfer.wait))
+""", "--lock-term", 3600)
+    site.run("down", "--only", "ledger-0")
+    go_on(site)
+    site.wait_for_lines("first", 2)
+    assert is_locked(site)
+
+    site.run("up", "--only", "ledger-0")
+
+    take_lock(site)
+    assert (paid(site), last_words(site)) == (1, ["done"])
+
+
+def test_a_holder_that_has_lost_its_lock_writes_no_journal_until_it_lets_go(site):
+    start(site, LOCK + """
+journal = os.open("/perdure/journal/result", os.O_WRONLY | os.O_CREAT)
+hold()
+print(attempt(lambda: os.write(journal, b"lost")), end=" ")
+os.close(lock)
+print(attempt(lambda: os.write(journal, b"free")))
+""", "--lock-term", 1)
+    site.run("pause", "first")
+    take_lock(site)
+
+    site.run("resume", "--detach", "first")
+    go_on(site)
+
+    assert last_words(site) == ["EIO", "done"]
+    assert site.run("journal", "first", "result").stdout == "free"
+
+
+def await_more_than_a_term(site, seconds):
+    """Only a node's renewal gives that."""
+    eventually(lambda: any(lease["left_s"] > seconds
+                           for lease in site.json("inspect", "first")["leases"]))
+
+
+def test_a_busy_holders_lock_is_renewed_for_a_whole_term_past_its_next_renewal(site):
+    start(site, """
+source, buffer = open("/dev/urandom", "rb", 0), bytearray(64 << 20)
+print("ready")""" + LOCK + """
+while True:
+    source.readinto(buffer)
+""", "--lock-term", 3600)
+
+    await_more_than_a_term(site, 3600)
+
+
+def test_a_standing_lease_is_renewed_on_a_server_that_has_no_files(site):
+    site.run("queue", "enqueue", "jobs", "one")
+
+    start(site, """
+TAKE_FOR = 0x206
+jobs = perdure.Queue.open("queue-0", "jobs")
+jobs.handle.call(TAKE_FOR, [3600 * 10**9])
+hold()
+""")
+
+    await_more_than_a_term(site, 3600)
+
+
+def test_a_handle_stays_under_each_lease_until_that_name_is_acquired_again(site):
+    start(site, """
+acquire = lambda name: perdure.Lease.acquire(ledger.handle, name, 3600)
+pay = lambda guarded: attempt(lambda: guarded.transfer("customer", "carrier", 1))
+one, other = acquire("one"), acquire("other")
+both = ledger.under(one).under(other)
+said = [pay(both)]
+one.release()
+said += [pay(both), pay(both.under(acquire("one")))]
+print(*said)
+""")
+
+    assert last_words(site) == ["done", "ENOLCK", "done"]
+
+
+def test_an_old_taker_cannot_ack_a_job_that_its_process_has_taken_again(site):
+    number = site.run("queue", "enqueue", "jobs", "one").stdout.strip()
+    start(site, """
+old = perdure.Queue.open("queue-0", "jobs").take()
+print("ready")
+new = perdure.Queue.open("queue-0", "jobs").take()
+print(*map(attempt, [old.ack, old.release, lambda: old.set_aside("stale"), new.ack]))
+""")
+
+    site.run("queue", "requeue", "jobs", number, "--taken")
+
+    assert last_words(site) == ["ENOENT"] * 3 + ["done"]
+
+
+def test_running_time_leaves_out_an_outage_that_the_clocks_count(site):
+    start(site, """
+before = perdure.status()
+hold()
+print(perdure.status().running_s - before.running_s)
+""", "--clock", "wall")
+    site.kill()
+    up_later(site, DAY_S)
+
+    go_on(site)
+
+    assert 0 <= float(*last_words(site)) < DAY_S / 2
