@@ -10,6 +10,7 @@
 #include "site/identity/manifest.h"
 #include "site/identity/recorded_id.h"
 #include "store/backup/store_writer.h"
+#include "store/identity.h"
 #include "store/log/config.h"
 
 namespace perdure::backup {
@@ -34,10 +35,12 @@ Result<> add_summary(const Archive& archive, const SavedLog& log, store::LogSpan
 
 class Restoration {
  public:
-  Restoration(const Archive& archive, const Manifest& manifest, const site::Site& site)
+  Restoration(const Archive& archive, const Manifest& manifest, const site::Site& site,
+              bool is_whole_site)
       : archive_(archive),
         manifest_(manifest),
         site_(site),
+        is_whole_site_(is_whole_site),
         configs_(coordinator::place_shards(site.node_places(), site.shard_count,
                                            store::volume_shard_count(site.shard_count))) {}
 
@@ -65,6 +68,8 @@ class Restoration {
     const auto disk = TRY(io::open_disk(folder / "store"));
     const auto store = TRY(store::StoreWriter::create(
         loop, *disk, node, site_.id, [this](BlobId id) { return archive_.read(id); }));
+    if (!is_whole_site_)
+      TRY(store::Identity(loop, *disk, TRY(disk->list()), true).draw_birth(node));
     for (const SavedLog& log : manifest_.logs()) {
       store::LogSpan span = log.span();
       *span.mutable_config() = configs_.at(span.config().shard());
@@ -94,6 +99,7 @@ class Restoration {
   const Archive& archive_;
   const Manifest& manifest_;
   const site::Site& site_;
+  bool is_whole_site_;
   /// By shard.
   std::vector<store::ShardConfig> configs_;
 };
@@ -149,7 +155,9 @@ Result<> restore(const Archive& archive, const Manifest& manifest, const NewSite
                  const std::function<void(std::string_view)>& on_progress) {
   TRY(target.intent_file.save(target.intent));
   bool has_changes = target.is_begun;
-  Result<> made = make_site({archive, manifest, target.site}, target, has_changes, on_progress);
+  Result<> made =
+      make_site({archive, manifest, target.site, target.parts.size() == target.site.parts.size()},
+                target, has_changes, on_progress);
   if (made || !has_changes) TRY(target.intent_file.clear());
   return made;
 }

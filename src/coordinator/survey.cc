@@ -25,12 +25,15 @@ void add_replica(ShardView& view, NodeId node, const store::ShardStatus& status)
 }
 
 store::SiteMark commonest_site(const NodeAdmin::Replies& replies) {
-  using Kind = std::pair<bool, std::uint64_t>;
+  using Kind = std::tuple<bool, std::uint64_t, std::optional<std::uint64_t>>;
   std::map<Kind, std::pair<store::SiteMark, std::size_t>> kinds;
   for (const auto& [node, reply] : replies) {
     if (!reply || !reply->has_site()) continue;
-    auto& [mark, count] = kinds[{reply->site().is_sealed(), reply->site().id()}];
-    mark = reply->site();
+    const store::SiteMark& site = reply->site();
+    auto& [mark, count] =
+        kinds[{site.is_sealed(), site.id(),
+               site.has_born_as() ? std::optional(site.born_as()) : std::nullopt}];
+    mark = site;
     ++count;
   }
   store::SiteMark best;

@@ -228,11 +228,25 @@ class Vigil {
   }
 
   Result<> survey_shards(coordinator::NodeAdmin& nodes) {
-    nodes.ask_all({}, node_patience(), [this](const auto& replies) {
-      shards_ = judge_shards({replies, context_.site.shard_count}, context_.site);
+    std::optional<NodeId> twin;
+    nodes.ask_all({}, node_patience(), [&](const auto& replies) {
+      const coordinator::Survey survey(replies, context_.site.shard_count);
+      shards_ = judge_shards(survey, context_.site);
+      for (const NodeId node : survey.strangers) {
+        // Any other stranger is refused by its own node, once site.toml has the ID.
+        if (replies.at(node)->site().id() == survey.site.id() &&
+            survey.answered.size() > survey.silent.size())
+          twin = node;
+      }
       context_.loop->stop();
     });
     context_.loop->run();
+    if (twin) {
+      return fail(ESTALE,
+                  "node-{} holds a store from another restore of this site's backup, and is shut "
+                  "out; give it its own folder, or an empty one",
+                  twin->value());
+    }
     if (shards_.recorded_count != shards_.count) return fail(EINVAL, "{}", shards_.trouble);
     if (nodes_ && !shards_.hot_copies.empty()) {
       return fail(ESTALE, "the site waits: {}", shards_.hot_copies);

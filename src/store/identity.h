@@ -4,6 +4,7 @@
 #include <optional>
 #include <span>
 
+#include "base/id.h"
 #include "base/site_id.h"
 #include "io/disk.h"
 #include "io/loop.h"
@@ -37,10 +38,15 @@ class Identity {
 
   /// Fails if that is another site. A blank store blocks until it durably belongs to it.
   [[nodiscard]] Result<> join(const SiteMark& site, Sponsor sponsor);
-  /// The same, and a store that lacks the ID or its seal has them once they are durable.
+  /// For a store that is being restored without the others: see SiteMark.
+  [[nodiscard]] Result<> draw_birth(NodeId self);
+  /// As `join`, and a store that lacks the ID or its seal has them once they are durable.
   [[nodiscard]] Result<> take(const SiteMark& site, Sponsor sponsor);
 
  private:
+  /// The first that it hears of each node stands.
+  void learn_births(const SiteMark& site);
+
   io::Loop& loop_;
   io::Disk& disk_;
   MayJoin may_join_;

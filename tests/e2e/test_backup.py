@@ -107,6 +107,27 @@ def test_machines_that_are_restored_one_by_one_make_one_site(backed_up, make_sit
     assert balance(machines[3], "carrier") == 7
 
 
+def test_two_such_restores_at_the_same_addresses_do_not_mix(backed_up, make_site, backup):
+    text = re.sub(r"\nid = .*", "", (backed_up.dir / "site.toml").read_text())
+    backed_up.kill()
+    drill, real = make_site(), make_site()
+    for site in (drill, real):
+        site.dir.mkdir()
+        (site.dir / "site.toml").write_text(text)
+        for number in range(4):
+            site.run("restore", backup, "--machine", f"machine-{number}")
+    drill.up().run("ledger", "transfer", "customer", "carrier", 700)
+    eventually(lambda: len(list(drill.dir.glob("node-0/store/birth-*"))) == 4)
+    drill.run("down")
+    shutil.rmtree(real.dir / "node-0")
+    (drill.dir / "node-0").rename(real.dir / "node-0")
+    shutil.rmtree(drill.dir)
+
+    eventually(lambda: "node-0 holds a store from another" in real.run("up", check=False).stderr)
+
+    assert eventually(lambda: real.run("ledger", "balance", "carrier", check=False).stdout) == "7\n"
+
+
 def test_a_restored_site_never_mixes_with_the_first(backed_up, make_site, backup):
     assert "a site is running there" in backed_up.refusal("restore", backup)
     backed_up.run("down")

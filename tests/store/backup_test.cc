@@ -64,6 +64,30 @@ TEST_F(Backup, AHoldEndsWithItsCommand) {
   EXPECT_TRUE(all_commits(50ms));
 }
 
+TEST_F(Backup, AHoldDoesNoWorkForEachBlob) {
+  constexpr BlobId blob{7, 7};
+  owner().append_blob(shard, blob);
+  site.run_for(1s);
+  for (int record = 0; record < 100; ++record) {
+    owner().append(shard, 20, std::vector(4096, blob));
+    ASSERT_TRUE(all_commits(1s));
+  }
+  const auto cpu_time_of = [&](BackupRequest::Kind kind) {
+    const std::clock_t began = std::clock();
+    while (ask(kind).value().slices_size() > 0) {
+    }
+    return std::clock() - began;
+  };
+  std::clock_t hold = std::numeric_limits<std::clock_t>::max();
+  for (int turn = 0; turn < 5; ++turn) {
+    hold = std::min(hold, cpu_time_of(BackupRequest::HOLD));
+    ask(BackupRequest::RELEASE);
+  }
+
+  const std::clock_t reading = cpu_time_of(BackupRequest::READ_LOGS);
+  EXPECT_LT(20 * hold, reading);
+}
+
 TEST_F(Backup, AnOwnerThatIsCutOffVouchesForNoCut) {
   for (const std::size_t other : {1, 2, 3}) cut(0, other);
   ASSERT_EQ(ask(BackupRequest::HOLD).value().spans_size(), 1);

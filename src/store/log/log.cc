@@ -338,6 +338,10 @@ void Log::on_synced() {
   INVARIANT(syncing_.has_value());
   INVARIANT(!durable_ || durable_->promise <= syncing_->promise);
   durable_ = std::exchange(syncing_, std::nullopt);
+  if (syncing_dropped_blobs_.empty()) return;
+  for (const auto& watcher : release_watchers_) {
+    if (const auto warn = watcher.lock()) (*warn)();
+  }
   for (const BlobId id : std::exchange(syncing_dropped_blobs_, {})) blob_store_.release(id);
 }
 

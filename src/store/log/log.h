@@ -157,6 +157,11 @@ class Log {
   /// The next one is taken only after `on_synced`.
   [[nodiscard]] Change take_change(std::uint64_t batch);
   void on_synced();
+  /// While it exists, it is called just before the blobs of dropped entries are released.
+  void watch_releases(std::weak_ptr<std::function<void()>> watcher) const {
+    std::erase_if(release_watchers_, [](const auto& one) { return one.expired(); });
+    release_watchers_.push_back(std::move(watcher));
+  }
 
  private:
   void count_in(const Entry& entry);
@@ -197,6 +202,7 @@ class Log {
   /// Of dropped entries: those whose removal is in no batch yet, and those in the one under way.
   std::vector<BlobId> dropped_blobs_;
   std::vector<BlobId> syncing_dropped_blobs_;
+  mutable std::vector<std::weak_ptr<std::function<void()>>> release_watchers_;
   SavedLog state_;
 
   BlobStore& blob_store_;

@@ -16,12 +16,11 @@ Tap::Tap(const Log& log, BlobStore& blob_store) : log_(log), blob_store_(blob_st
   span_.set_ballot(log.promise().value());
   log.base().copy_to(span_.mutable_base());
   span_.set_last_index(log.base().index);
+  log.watch_releases(watcher_);
 }
 
 Tap::~Tap() {
-  for (const Entry& entry : entries_) {
-    std::ranges::copy(entry.blobs(), std::back_inserter(read_blobs_));
-  }
+  read_ = entries_.size();
   release_blobs();
 }
 
@@ -32,22 +31,29 @@ void Tap::on_committed(std::uint64_t through) {
     span_.set_last_index(span_.last_index() + 1);
     const Entry& entry = entries_.emplace_back(log_.at(span_.last_index()));
     bytes_ += entry.weight();
-    for (const BlobId id : entry.blobs()) blob_store_.retain(id, log_.participants());
+  }
+}
+
+void Tap::retain_dropped() {
+  // Under another ballot, the log may have been emptied or replaced.
+  const bool was_only_trimmed =
+      log_.promise() == Ballot{span_.ballot()} && log_.head().index >= span_.last_index();
+  for (; retained_ < entries_.size(); ++retained_) {
+    if (was_only_trimmed && first_index() + retained_ > log_.base().index) return;
+    for (const BlobId id : entries_[retained_].blobs()) blob_store_.retain(id, log_.participants());
   }
 }
 
 LogSlice Tap::read(std::size_t& budget_bytes) {
   LogSlice slice;
   slice.set_shard(log_.shard().value());
-  slice.set_first_index(span_.last_index() + 1 - entries_.size());
-  for (; !entries_.empty() && budget_bytes > 0; entries_.pop_front()) {
-    const Entry& entry = entries_.front();
+  slice.set_first_index(first_index() + read_);
+  for (; read_ < entries_.size() && budget_bytes > 0; ++read_) {
+    const Entry& entry = entries_[read_];
     wire::Entry& copy = *slice.add_entries();
     copy.set_ballot(entry.ballot().value());
     if (entry.is_record()) copy.set_payload(std::string(entry.payload()));
-    for (const BlobId id : entry.blobs()) {
-      *copy.mutable_blob_ids() += read_blobs_.emplace_back(id).bytes();
-    }
+    for (const BlobId id : entry.blobs()) *copy.mutable_blob_ids() += id.bytes();
     bytes_ -= entry.weight();
     budget_bytes -= std::min(budget_bytes, entry.weight());
   }
@@ -55,7 +61,11 @@ LogSlice Tap::read(std::size_t& budget_bytes) {
 }
 
 void Tap::release_blobs() {
-  for (const BlobId id : std::exchange(read_blobs_, {})) blob_store_.release(id);
+  for (; read_ > 0; --read_, entries_.pop_front()) {
+    if (retained_ == 0) continue;
+    --retained_;
+    for (const BlobId id : entries_.front().blobs()) blob_store_.release(id);
+  }
 }
 
 }  // namespace perdure::store

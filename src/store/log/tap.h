@@ -9,7 +9,8 @@
 namespace perdure::store {
 
 /// Keeps an owner's committed entries and their blobs until a backup has read them. So the log is
-/// trimmed as usual meanwhile.
+/// trimmed as usual meanwhile. It retains an entry's blobs only once the log lets them go, since a
+/// log may name many millions.
 class Tap {
  public:
   Tap(const Log& log, BlobStore& blob_store);
@@ -37,6 +38,11 @@ class Tap {
  private:
   enum class Phase : std::uint8_t { following, holding, released };
 
+  [[nodiscard]] std::uint64_t first_index() const {
+    return span_.last_index() + 1 - entries_.size();
+  }
+  void retain_dropped();
+
   const Log& log_;
   BlobStore& blob_store_;
   LogSpan span_;
@@ -44,7 +50,11 @@ class Tap {
   bool has_overflowed_ = false;
   std::deque<Entry> entries_;
   std::size_t bytes_ = 0;
-  std::vector<BlobId> read_blobs_;
+  /// How many of the first entries have been read, and of how many it retains the blobs.
+  std::size_t read_ = 0;
+  std::size_t retained_ = 0;
+  std::shared_ptr<std::function<void()>> watcher_ =
+      std::make_shared<std::function<void()>>([this] { retain_dropped(); });
 };
 
 }  // namespace perdure::store

@@ -1,0 +1,21 @@
+# What a rebind or an accepted loss still gives up
+
+**How it showed.** A pinned server is rebound while its old folder still serves where neither the command nor the name service can reach it, and what
+it confirmed until then is lost. After `shard accept-loss`, a pinned copy that lacks its last 2 s is admitted, and a replicated ledger may lack its
+last transfer.
+
+**Found by.** Reading the docs, and the case `accepted-loss-condemns-server`.
+
+**Cause.** A rebind is the operator's order to go on from other data, so all that only the old folder has is given up, whenever it was written. The
+fence is in place before the command returns, so nothing later is confirmed. After an accepted loss, the last position or record may have been only on
+the disks that are gone.
+
+**Fix.** Only in part. A rebind now takes a copy that is ahead of the log, from any node. What no remaining disk has recorded cannot be recovered or
+noticed.
+
+**Test.** `test_a_rebind_finds_a_copy_that_the_shards_log_has_forgotten`.
+
+**Cost.** None.
+
+**Failed attempts.** Refusing a rebind while the shard still grants the old server leases was dropped unbuilt. An idle server holds none, and a busy
+one that cannot be reached is what the fence is for.
