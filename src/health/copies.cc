@@ -2,9 +2,28 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace perdure::health {
+namespace {
+
+void judge_losses(const site::ReplicatedServers& servers, Problems& problems) {
+  std::vector<Problem::Cause> causes;
+  for (const auto& [name, server] : servers) {
+    const auto copy = std::ranges::find_if(server.copies, [](const auto& one) {
+      return one.state == "whole" && !one.trouble.empty();
+    });
+    if (copy != server.copies.end()) causes.push_back({name, copy->trouble});
+  }
+  if (causes.empty()) return;
+  problems.push_back({"blocks-lost", false, "Some files are damaged in every copy",
+                      std::move(causes), "Remove them, or write them again from a backup."});
+}
+
+}  // namespace
 
 void judge_copies(const site::ReplicatedServers& servers, Problems& problems) {
+  judge_losses(servers, problems);
   std::vector<Problem::Cause> causes;
   for (const auto& [name, server] : servers) {
     if (server.is_converting) continue;

@@ -98,6 +98,10 @@ void Standby::appeal_if_alone() {
       facilities_.loop.now() < next_appeal_ || !events_.sources().empty()) {
     return;
   }
+  appeal();
+}
+
+void Standby::appeal() {
   fetch_ = {};
   fetch_trouble_.clear();
   remedy_ = Remedy::appeal;
@@ -171,7 +175,8 @@ void Standby::on_outcome(Applier::Outcome outcome) {
   }
   if (phase == Copy::Phase::whole) {
     fetches_ = 0;
-    next_appeal_ = {};
+    next_appeal_.reset();
+    unmended_.clear();
   }
   if (phase == Copy::Phase::whole && outcome.state.flushed.index >= failed_before_) {
     failed_before_.reset();
@@ -180,8 +185,7 @@ void Standby::on_outcome(Applier::Outcome outcome) {
   state_ = std::move(outcome.state);
   is_closed_ = outcome.is_closed;
   if (phase == Copy::Phase::needs_fetch && !fetch_ && remedy_ == Remedy::none) {
-    is_mending_ = !outcome.flaws.empty();
-    is_mending_ ? mend(std::move(outcome.flaws)) : fetch(outcome.fetch_index_min);
+    seek_remedy(outcome);
   }
   if (!outcome.job) return;
   facilities_.inspector->run(std::move(outcome.job), lifetime_.guard([this] {
@@ -228,12 +232,25 @@ void Standby::fetch(std::uint64_t index_min) {
                                }});
 }
 
+void Standby::seek_remedy(Applier::Outcome& outcome) {
+  is_mending_ = !outcome.flaws.empty();
+  if (is_mending_) return mend(std::move(outcome.flaws));
+  state_.value().may_mend && !next_appeal_ ? appeal() : fetch(outcome.fetch_index_min);
+}
+
 void Standby::mend(std::vector<kit::copies::Flaw> flaws) {
-  const auto on_done = [this](bool is_mended) {
-    if (is_mended) remedy_ = Remedy::mended;
-    // Otherwise this errand's outcome begins a fetch.
+  const auto on_done = [this](Result<std::vector<kit::copies::Flaw>> left) {
+    // A flaw that stays is in the whole copies too. If none does, those blocks change too fast for
+    // a mending, and the next errand's outcome begins a fetch.
+    const auto stays = [&](const auto& flaw) {
+      return std::ranges::binary_search(unmended_, flaw);
+    };
+    if (left && (left->empty() || unmended_.empty() || std::ranges::any_of(*left, stays))) {
+      remedy_ = Remedy::mended;
+    }
+    unmended_.clear();
+    if (remedy_ == Remedy::mended) unmended_ = *std::move(left);
     is_flush_due_ = true;
-    next_appeal_ = {};
     events_.on_change();
     fetch_ = {};
   };

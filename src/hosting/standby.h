@@ -79,6 +79,9 @@ class Standby {
   void mend(std::vector<kit::copies::Flaw> flaws);
   /// A verdict of damage must not cost the last copy, so one that has no source is checked again.
   void appeal_if_alone();
+  void appeal();
+  /// A fetch comes last, since it may overwrite the only sound version of a block.
+  void seek_remedy(Applier::Outcome& outcome);
   [[nodiscard]] bool is_in(Copy::Phase phase) const { return state_ && state_->phase == phase; }
 
   Facilities& facilities_;
@@ -108,7 +111,9 @@ class Standby {
   /// Or a mending.
   Hold fetch_;
   bool is_mending_ = false;
-  Instant next_appeal_;
+  /// Both are empty until the first try since it was last whole.
+  std::optional<Instant> next_appeal_;
+  std::vector<kit::copies::Flaw> unmended_;
   std::string fetch_trouble_;
   /// Since it was last whole.
   int fetches_ = 0;

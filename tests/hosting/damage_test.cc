@@ -102,6 +102,22 @@ TEST_F(DamagedCopies, ServeTheRestIfAllLackOneBlock) {
   EXPECT_THAT(site.describe(0).copies().at(3).trouble(), ::testing::HasSubstr("4 KiB"));
 }
 
+TEST_F(DamagedCopies, DoNotTakeOnTheUnnoticedRotOfTheLastWholeOne) {
+  const auto mark = [&](int node) {
+    ASSERT_TRUE(folder(node).mark_damaged((folder(node).path() / "objects/1").native()));
+  };
+  for (const int node : members) rot(node, 6);
+  rot(1, 2);
+  for (const int node : {2, 3, 4}) mark(node);
+
+  site.mend();
+  site.run_for(10s);
+  site.nodes[1].cut_power();
+  mark(1);
+
+  expect_recovery("xxxxxx-x");
+}
+
 TEST_F(DamagedCopies, GiveUpNoBlockWhileAMemberIsAway) {
   for (const int node : {1, 2, 3}) rot(node, 6);
   mark_all();

@@ -184,6 +184,9 @@ class DiskCopy final : public Copy {
     state_.phase = Phase::needs_fetch;
     state_.trouble = folder_.trouble();
     state_.may_appeal = folder_.may_appeal();
+    state_.may_mend =
+        state_.may_appeal &&
+        state_.trouble.contains(sqlite::ObjectFiles::folder_in(folder_.path().filename()).native());
     return {};
   }
 

@@ -34,6 +34,7 @@ struct Block {
 struct Flaw {
   Block block;
   std::uint32_t sum = 0;
+  friend auto operator<=>(const Flaw&, const Flaw&) = default;
 };
 
 /// One member's copy of a volume, in a folder of its own. It needs none of the service's code.
@@ -66,6 +67,8 @@ class Copy {
     Digest digest;
     /// As in Folder, when it came to need a fetch.
     bool may_appeal = false;
+    /// Its verdict was of an object's file, and not of the database.
+    bool may_mend = false;
   };
 
   /// A missing or empty folder becomes a whole copy of the empty volume, which is merely late.

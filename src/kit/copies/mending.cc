@@ -31,13 +31,14 @@ class Mender {
  private:
   void begin_round() {
     peers_ = what_.peers();
+    known_losses_.clear();
     ask_next_peer();
   }
 
   void ask_next_peer() {
     link_.reset();
     timeout_ = {};
-    if (what_.flaws.empty()) return finish(true);
+    if (what_.flaws.empty()) return finish({});
     if (peers_.addresses.empty()) return end_round();
     asked_ = 0;
     link_ = network_.dial(peers_.addresses.back(), service_name);
@@ -78,13 +79,13 @@ class Mender {
         std::cmp_not_equal(reply.reads_size(), wanted().size())) {
       return pass_over_peer();
     }
+    known_losses_.push_back(Losses::parse(reply.losses()));
     worker_->compute(
         [this, reply = std::move(reply), flaws = std::vector(wanted().begin(), wanted().end())] {
           return write(flaws, reply);
         },
         this_peer_.guard([this](const Result<std::vector<Flaw>>& left) {
-          // A Fetch also replaces a file that cannot be written.
-          if (!left) return pass_over_peer();
+          if (!left) return what_.peers().has_whole ? finish(left) : pass_over_peer();
           const auto first = what_.flaws.begin() + static_cast<std::ptrdiff_t>(asked_);
           what_.flaws.erase(std::ranges::copy(*left, first).out, first + std::ssize(wanted()));
           asked_ += left->size();
@@ -109,10 +110,17 @@ class Mender {
     return left;
   }
 
-  // A whole copy may have a later version of the block.
+  [[nodiscard]] bool is_known_loss(const Flaw& flaw) const {
+    return std::ranges::any_of(known_losses_,
+                               [&](const Losses& losses) { return losses.has(flaw.block); });
+  }
+
   void end_round() {
-    if (what_.peers().has_whole) return finish(false);
-    if (peers_.has_whole || !peers_.are_all_known) return next_round_.set_after(round_pause);
+    if (!std::ranges::all_of(what_.flaws, std::bind_front(&Mender::is_known_loss, this))) {
+      // A whole copy may have a later version of the block.
+      if (what_.peers().has_whole) return finish(what_.flaws);
+      if (peers_.has_whole || !peers_.are_all_known) return next_round_.set_after(round_pause);
+    }
     worker_->compute(
         [this] {
           const Folder folder(what_.folder);
@@ -121,16 +129,21 @@ class Mender {
           spdlog::error("{}: {}", what_.folder.string(), losses.summary());
           return losses.save(folder);
         },
-        this_peer_.guard([this](const Result<>& saved) { finish(saved.has_value()); }));
+        this_peer_.guard([this](const Result<>& saved) {
+          saved ? finish({}) : finish(std::unexpected(saved.error()));
+        }));
   }
 
-  void finish(bool is_mended) { std::exchange(what_.on_done, nullptr)(is_mended); }
+  void finish(Result<std::vector<Flaw>> left) {
+    std::exchange(what_.on_done, nullptr)(std::move(left));
+  }
 
   io::Loop& loop_;
   io::Network& network_;
   Mending what_;
   /// Those that this round has yet to ask, and whether all before them have answered.
   Peers peers_;
+  std::vector<Losses> known_losses_;
   std::unique_ptr<io::Link> link_;
   /// The present peer lacks so many of the first flaws.
   std::size_t asked_ = 0;
@@ -152,6 +165,7 @@ Result<SeedReply> serve_blocks(const Folder& folder, const SeedRequest& request)
   }
   ObjectFiles files(folder.path(), O_RDONLY);
   SeedReply reply;
+  reply.set_losses(Losses::of(folder).text());
   for (const Chunk& block : request.blocks()) {
     auto data = files.read(block.object(), block.offset(), block_bytes);
     if (!data && !ObjectFiles::is_damage(data.error())) return std::unexpected(data.error());

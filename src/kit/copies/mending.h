@@ -22,9 +22,10 @@ struct Mending {
   VolumeId volume;
   std::vector<Flaw> flaws;
   std::function<Peers()> peers;
-  /// If `is_mended`, each flaw is either gone or among the Losses, which takes the answers of all
-  /// members, of which none is whole. Otherwise it needs a Fetch. It may drop the Hold.
-  std::function<void(bool is_mended)> on_done;
+  /// It gets the flaws that are left, in order, or why a block could not be written. Any are left
+  /// only while a peer is whole. Otherwise they join the Losses, once all members have answered. It
+  /// may drop the Hold.
+  std::function<void(Result<std::vector<Flaw>> left)> on_done;
 };
 
 Hold mend(io::Loop& loop, io::Network& network, Mending what);
