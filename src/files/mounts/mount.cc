@@ -253,7 +253,7 @@ Result<FileRef> Mount::try_parent(Memo& memo, const MountedFile& folder, const P
     // The system call may yet ask for the same, and needs a handle of its own.
     memo.forget_calls();
   }
-  const auto parent = std::dynamic_pointer_cast<MountedFile>(memo.held(key));
+  auto parent = std::dynamic_pointer_cast<MountedFile>(memo.held(key));
   const Reply entry = TRY(ask_handle(
       memo, parent->handle(), make_operation(PERDURE_OP_STAT, {0}, {path.filename().native()})));
   if (entry.outcome->error() == 0 && folder.is(TRY(status_from(*entry.outcome)))) return parent;
