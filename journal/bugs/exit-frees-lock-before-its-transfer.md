@@ -10,6 +10,6 @@
 
 **Test.** `test_a_lock_outlasts_the_transfer_of_a_holder_that_is_killed` and `test_an_unlock_waits_for_a_transfer_that_has_timed_out`.
 
-**Cost.** Such an unlock or close waits for as long as the write's server is down. A killed process's locks stay for up to a term if any server that it wrote to is down.
+**Cost.** Such an unlock or close waits for as long as the write's server is down. The locks of a process that is killed while paused, or with a write on its way, stay for up to a term if any server that it wrote to is down.
 
 **Failed attempts.** None.
