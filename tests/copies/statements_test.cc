@@ -49,6 +49,10 @@ TEST(DeferredStatements, ThatCannotRunAreNeverConfirmed) {
       });
     };
     auto backend = open().value().backend;
+    // The first batch is a flush, and only later ones are logged.
+    backend->begin();
+    database->run("DELETE FROM kit_leases");
+    ASSERT_THAT(backend->commit(), IsOk());
 
     backend->begin();
     database->defer(sql, 1);
