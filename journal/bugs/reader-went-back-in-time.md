@@ -10,7 +10,7 @@
 
 **Test.** `ProxyRebuilds.AReaderNoticesAnOlderBackupThoughThatHasGoneOn`.
 
-**Cost.** One more statement at each commit, in the same round trip. A reader also ends if a crash loses another's asynchronous commit, or the data moves to another cluster.
+**Cost.** One more statement at each commit, in the same round trip. A reader also ends if the data moves to another cluster.
 With a cold copy or a synchronous standby the position proves little, and a busy database can reuse the commit's ID.
 
 **Failed attempts.** None.

@@ -120,6 +120,28 @@ TEST_F(ProxyRebuilds, ASettingFromDataIsKeptIfAnythingIsKnownToReadItAndElseEnds
               ContainsRegex("D acme\n.*D 1\n.*D 1\nC SHOW\nZ I\nE FATAL 08006 [^\n]*app.job"));
 }
 
+TEST_F(ProxyRebuilds, DynamicSqlLeavesNoDoubtOfARolesDefaultOrANameInAParameter) {
+  sql("ALTER ROLE perdure SET app.depot = north");
+  const auto read = [](const char* name) {
+    return Step{extended("SELECT current_setting($1)", {name}) + sync_message};
+  };
+  const Script script{
+      {query("DO $$ BEGIN EXECUTE 'SELECT'; END $$")}, read("app.depot"), read("work_mem")};
+  EXPECT_EQ(run_with_break(1, script), run_direct(script));
+}
+
+TEST_F(ProxyRebuilds, AReaderOutlivesTheLossOfAnothersAsynchronousCommit) {
+  database.kill();
+  database.start({"-c", "wal_writer_delay=10s"});
+  Program reader(*this, queries({"TABLE t", "TABLE t", "TABLE t"}));
+  reader.run_steps(1);
+  sql("CREATE TABLE other (n int)");
+  sql("SET synchronous_commit = off; INSERT INTO other VALUES (1)");
+  reader.run_steps(2);
+  restart_after_crash();
+  EXPECT_THAT(reader.finish(), Not(HasSubstr("FATAL")));
+}
+
 TEST_F(ProxyRebuilds, ATriggersLocalSettingIsNotTakenForTheSessions) {
   sql(R"(CREATE FUNCTION act() RETURNS trigger LANGUAGE plpgsql AS
            'BEGIN SET LOCAL app.actor = system; RETURN NULL; END';
@@ -225,6 +247,8 @@ TEST_F(ProxyRebuilds, AReaderNoticesAnOlderBackupThoughThatHasGoneOn) {
   sql("INSERT INTO t VALUES (1)");
   Program reader(*this, queries({"TABLE t", "TABLE t", "TABLE t"}));
   reader.run_steps(1);
+  // A position at the end of a page is not noted, so it is shown two.
+  sql("CREATE TABLE other ()");
   restart_after_crash();
   reader.run_steps(2);
 

@@ -133,6 +133,21 @@ TEST_F(Proxy, WhatOnlyLooksLikeSomethingRefusedIsNot) {
   EXPECT_EQ(run(script), run_direct(script));
 }
 
+TEST_F(Proxy, NorIsPlainTextOrALocalTableWithAForeignOnesName) {
+  add_foreign_table();
+  ASSERT_THAT(sql(R"(
+      CREATE SCHEMA here CREATE TABLE far (note text DEFAULT 'Set manually.');
+      CREATE VIEW actions AS SELECT 'Notify customer';
+      CREATE FUNCTION late() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN INSERT INTO here.far VALUES ('Prepare load (with hold)'); RETURN NULL; END $$;
+      CREATE CONSTRAINT TRIGGER late AFTER INSERT ON t INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION late())"),
+              Not(HasSubstr("ERROR")));
+  const Script script =
+      queries({"INSERT INTO t VALUES (1)", "BEGIN READ ONLY; TABLE actions; END"});
+  EXPECT_EQ(run(script), run_direct(script));
+}
+
 TEST_F(Proxy, DeferredChecksDoNotCountAgainstTheStatementTimeout) {
   sql(R"(CREATE FUNCTION slow() RETURNS trigger LANGUAGE plpgsql AS
            'BEGIN PERFORM pg_sleep(5.5); RETURN NULL; END';

@@ -55,7 +55,9 @@ void read_data_flow(Tokens tokens, Traits& traits) {
     } else if (precedes_target(tokens, at)) {
       traits.note(Deed::writes);
       traits.note(Deed::truncates, token.is("truncate"));
-      traits.tables_written.insert(tokens[end_of_name(tokens, at + 1)].value());
+      const std::size_t name = end_of_name(tokens, at + 1);
+      traits.tables_written.emplace(tokens[name].value(),
+                                    tokens[name - 1].is(".") ? tokens[name - 2].value() : "");
     }
   }
   traits.note(Deed::copies, traits.has(Deed::reads) && traits.has(Deed::writes));

@@ -51,6 +51,12 @@ Result<std::string> compare_defaults(Backend& backend, Client& client) {
   return parameters;
 }
 
+std::set<std::string> names_with_defaults(const Client& client) {
+  std::set<std::string> names;
+  for (const auto& [name, value] : decode(client.note(defaults_note))) names.insert(name);
+  return names;
+}
+
 Result<> refresh_defaults(Backend& backend, Client& client) {
   note(client, decode(client.note(defaults_note)), TRY(backend.read_catalog({Command{listed}}))[0]);
   return {};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "servers/proxy/backend.h"
@@ -12,6 +13,8 @@ namespace perdure::servers::proxy {
 /// On a backend that has run nothing of the client's. Gives what a StartupMessage must add for
 /// a backend to have the session's defaults, which is empty if this one has.
 Result<std::string> compare_defaults(Backend& backend, Client& client);
+/// The settings whose default is not the built-in one.
+[[nodiscard]] std::set<std::string> names_with_defaults(const Client& client);
 /// PostgreSQL has reloaded its configuration, which changes running sessions too.
 Result<> refresh_defaults(Backend& backend, Client& client);
 

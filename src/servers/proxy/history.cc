@@ -15,8 +15,10 @@ constexpr const char* present = R"(
     FROM pg_stat_archiver)";
 enum Present : std::uint8_t { database, era, recovered_to, flushed_to, has_unlogged, status };
 
-enum Probed : std::uint8_t { snapshot, time, newest_commit, flushed };
+enum Probed : std::uint8_t { snapshot, time, newest_commit, flushed, has_standby };
 
+/// It counts as committed in any database.
+constexpr std::uint64_t frozen_id = 2;
 /// No page of the WAL is smaller.
 constexpr std::uint64_t wal_page_bytes_min = 1024;
 
@@ -51,12 +53,16 @@ Result<> History::check() {
   const std::uint64_t recovered = number_in(now.at(recovered_to));
   const bool has_recovered = recovered != 0 && recovered != old.recovered_to();
   const std::uint64_t kept = has_recovered ? recovered : number_in(now.at(flushed_to));
-  if (old.commit_id() != 0 &&
-      (identity != old.database() || now.at(status) != "committed" || kept < old.flushed_to())) {
+  const bool has_commit =
+      now.at(status) == "committed" && (kept >= old.flushed_to() || old.had_synchronous_standby());
+  // Any crash may lose asynchronous commits, which their writers allowed.
+  const bool has_all_flushed = has_recovered && old.flushed_to() != 0 && kept >= old.flushed_to();
+  if (old.commit_id() != 0 && (identity != old.database() || (!has_commit && !has_all_flushed))) {
     return fail(EIO,
                 "the database may lack commits that this session has read: it is an older backup, "
                 "a standby that was behind, or another database");
   }
+  if (old.commit_id() != 0 && !has_commit) old.set_commit_id(frozen_id);
   old.set_database(identity);
   old.set_recovered_to(recovered);
   has_lost_unlogged_tables_ = now.at(era) != old.era() && now.at(has_unlogged) == "t";
@@ -64,7 +70,6 @@ Result<> History::check() {
   return {};
 }
 
-// A synchronous standby has each commit that can be seen, but not all that has been flushed.
 Command History::probe() {
   return {R"(
       SELECT now, extract(epoch FROM pg_catalog.clock_timestamp()),
@@ -72,8 +77,8 @@ Command History::probe() {
                                   ::pg_catalog.text::pg_catalog.xid8) AS latest (id)
          WHERE pg_catalog.pg_visible_in_snapshot(id, now)
            AND pg_catalog.pg_xact_status(id) = 'committed' LIMIT 1),
-        CASE pg_catalog.current_setting('synchronous_standby_names')
-          WHEN '' THEN pg_catalog.pg_current_wal_flush_lsn() - '0/0' END
+        pg_catalog.pg_current_wal_flush_lsn() - '0/0',
+        pg_catalog.current_setting('synchronous_standby_names') <> ''
       FROM pg_catalog.pg_current_snapshot() AS now,
            CAST(pg_catalog.pg_snapshot_xmax(now)::pg_catalog.text AS bigint) AS next)",
           {},
@@ -90,6 +95,7 @@ void History::after_reading(const Rows& probed) {
   const std::uint64_t id = number_in(probed.at(0).at(newest_commit));
   if (id <= seen().commit_id()) return;
   seen().set_commit_id(id);
+  seen().set_had_synchronous_standby(probed[0].at(has_standby) == "t");
   // A flush that ends with a page may end inside a record, which a crash then drops.
   const std::uint64_t position = number_in(probed[0].at(flushed));
   if (position % wal_page_bytes_min != 0) seen().set_flushed_to(position);

@@ -51,12 +51,16 @@ Command own_locks() {
   return {sql, {}, "locks"};
 }
 
-/// The locks that a write to any table of this name would take.
-Command locks_to_write(const std::string& table) {
-  static const std::string sql = described(
-      "SELECT 'RowExclusiveLock' AS mode, coalesce(relid::oid, oid) AS relation FROM pg_class "
-      "LEFT JOIN pg_partition_tree(CASE relkind WHEN 'p' THEN oid END) ON true WHERE relname = $1");
-  return {sql, {table}, "table"};
+/// The locks that a write to any table of this name would take. With no schema, it is taken for a
+/// foreign table only if there is no other.
+Command locks_to_write(const std::string& table, const std::string& schema) {
+  static const std::string sql = described(R"(
+      SELECT 'RowExclusiveLock' AS mode, coalesce(relid::oid, oid) AS relation
+      FROM pg_class LEFT JOIN pg_partition_tree(CASE relkind WHEN 'p' THEN oid END) ON true
+      WHERE relname = $1 AND CASE $2::name
+        WHEN '' THEN relkind <> 'f' OR 'f' = ALL (SELECT relkind FROM pg_class WHERE relname = $1)
+        ELSE relnamespace IN (SELECT oid FROM pg_namespace WHERE nspname = $2) END)");
+  return {sql, {table, schema}, "table"};
 }
 
 bool is_advisory(const Row& lock) { return lock.at(relation).empty(); }
@@ -126,10 +130,10 @@ Result<> Inspector::judge_locks(const Rows& locks, Findings& findings) {
 // text, and by the code of the tables that they name.
 Result<> Inspector::foresee_commit(Findings& findings) {
   Traits& late = findings.at_commit;
-  for (std::set<std::string> seen; seen != late.tables_written;) {
+  for (decltype(late.tables_written) seen; seen != late.tables_written;) {
     std::vector<Command> commands;
-    for (const std::string& table : late.tables_written) {
-      if (seen.insert(table).second) commands.push_back(locks_to_write(table));
+    for (const auto& table : late.tables_written) {
+      if (seen.insert(table).second) commands.push_back(locks_to_write(table.first, table.second));
     }
     Findings further;
     for (const Rows& locks : TRY(backend_.read_catalog(commands))) TRY(judge_locks(locks, further));

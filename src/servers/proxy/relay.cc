@@ -54,7 +54,12 @@ Traits with_parameters(Traits traits, Fields bind) {
        ++index) {
     const std::string_view value = bind.value().value_or("");
     if (!traits.setting_parameters.contains(index)) continue;
-    traits.settings[boost::to_lower_copy(std::string(value))] |= traits.setting_parameters[index];
+    const std::string name = boost::to_lower_copy(std::string(value));
+    if (const int scope = traits.setting_parameters[index]; scope != 0) {
+      traits.settings[name] |= scope;
+    } else if (name.contains('.')) {
+      traits.settings_read.insert(name);
+    }
   }
   return traits;
 }

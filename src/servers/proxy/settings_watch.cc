@@ -119,6 +119,8 @@ bool SettingsWatch::expect(const Scopes& changes) {
 void SettingsWatch::learn(Traits code) {
   by_functions_ = std::move(code.settings);
   read_by_code_ = std::move(code.settings_read);
+  // A setting that was given a default is likely to be read.
+  read_by_code_.merge(names_with_defaults(client_));
   for (const auto& [name, scope] : by_functions_) watch(name);
 }
 

@@ -99,10 +99,13 @@ void read_set_config(Tokens tokens, std::size_t at, bool has_parameters, Traits&
   }
 }
 
-void read_current_setting(Tokens tokens, std::size_t at, Traits& traits) {
+void read_current_setting(Tokens tokens, std::size_t at, bool has_parameters, Traits& traits) {
   const std::vector<Tokens> arguments = arguments_of(tokens, at);
   const Token name = arguments.empty() ? Token{} : plain(arguments[0]);
-  if (name.type != Type::string) {
+  if (int number = 0; has_parameters && name.type != Type::string && name.text.starts_with('$')) {
+    std::from_chars(name.text.begin() + 1, name.text.end(), number);
+    traits.setting_parameters.try_emplace(number - 1);
+  } else if (name.type != Type::string) {
     traits.settings_read.insert(any_setting);
   } else if (name.text.contains('.')) {
     traits.settings_read.insert(boost::to_lower_copy(name.value()));
@@ -118,7 +121,7 @@ void read_calls(Tokens tokens, bool has_parameters, Traits& traits) {
     traits.note(Deed::acts_outside, name == "setval");
     traits.note(Deed::locks_session, std::ranges::count(session_lockers, name) > 0);
     traits.note(Deed::unlocks_session, name.starts_with("pg_advisory_unlock"));
-    if (name == "current_setting") read_current_setting(tokens, at, traits);
+    if (name == "current_setting") read_current_setting(tokens, at, has_parameters, traits);
     // A seed cannot be read back.
     if (name == "setseed") traits.refusal = name;
     if (name == "set_config") read_set_config(tokens, at, has_parameters, traits);
@@ -221,6 +224,20 @@ bool executes_data(Tokens tokens, std::size_t at) {
   return first.type != Type::string || first.value().starts_with('%');
 }
 
+void read_body(std::string body, int nesting, Traits& traits);
+
+/// In code that runs no SQL of its own making, a string is most likely plain text. A callee may run
+/// it, so what it names is noted, but nothing is refused for it.
+void read_string(std::string text, int nesting, Traits& traits) {
+  if (traits.has(Deed::makes_sql)) return read_body(std::move(text), nesting, traits);
+  Traits inner;
+  read_body(std::move(text), nesting, inner);
+  inner.settings.erase(any_setting);
+  traits.note(Deed::acts_outside, inner.has(Deed::acts_outside));
+  traits.add(
+      {.settings = inner.settings, .settings_read = inner.settings_read, .calls = inner.calls});
+}
+
 void read_body(std::string body, int nesting, Traits& traits) {
   const std::size_t size = body.size();
   const std::vector<Token> all = scan_piece(body);
@@ -236,10 +253,12 @@ void read_body(std::string body, int nesting, Traits& traits) {
                                       tokens.has_any({"function", "procedure", "extension"})));
   }
   if (nesting == 0 || traits.has(Deed::makes_sql)) read_data_flow(tokens, traits);
-  traits.note(Deed::leaves_state, tokens.has_pair("with", "hold"));
+  traits.note(Deed::leaves_state,
+              tokens.has_pair("cursor", "with") && tokens.has_pair("with", "hold"));
   for (std::size_t at = 0; at < all.size(); ++at) {
-    if (all[at].type == Type::string && nesting < nesting_max) {
-      read_body(all[at].value(), nesting + 1, traits);
+    const bool is_message = tokens[at - 1].is("raise") || tokens[at - 2].is("raise");
+    if (all[at].type == Type::string && nesting < nesting_max && !is_message) {
+      read_string(all[at].value(), nesting + 1, traits);
       if (traits.has(Deed::makes_sql) && begins_computed_set(tokens, at)) {
         traits.refusal = "SET with a computed name";
       }

@@ -63,13 +63,15 @@ struct Traits {
   /// A bit for each Deed.
   std::uint32_t deeds = 0;
   Scopes settings;
-  /// For each set_config whose name is a parameter, by its number from 0.
+  /// For each set_config whose name is a parameter, by its number from 0. One that is only read, by
+  /// current_setting, has no scope.
   std::map<int, int> setting_parameters;
   /// The custom settings that it reads, or `any_setting`.
   std::set<std::string> settings_read;
-  /// The functions that it may call, and the tables that it may write, without their schemas.
+  /// The functions that it may call, without their schemas.
   std::set<std::string> calls;
-  std::set<std::string> tables_written;
+  /// Each is a name and its schema, which is empty if none is given.
+  std::set<std::pair<std::string, std::string>> tables_written;
   /// Every name in it. SQL can use a function with no brackets after it.
   std::set<std::string> words;
 };
