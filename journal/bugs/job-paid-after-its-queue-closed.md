@@ -16,3 +16,6 @@ A program that goes back to the queue, and only then acts on the old job, is sti
 
 **Failed attempts.** The first fix returned the job when the closing thread ended. But that thread may only have fetched it, and so may a child that writes to a pipe after its close.
 To set the job aside at every close was rejected again: each exception that unwinds a worker closes its queue, so no job would ever get its second delivery.
+
+**Second reader.** A take of the same process that was waiting already never got the job. Such a wait now counts as going back to the queue, so the close returns the job
+(`test_a_closed_queues_job_goes_to_a_take_that_waits_already`, which failed before). A thread of such a pool that pays after its close is therefore not covered.

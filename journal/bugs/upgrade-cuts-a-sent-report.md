@@ -15,3 +15,5 @@ An upgrade also passes on that a stream which is still open was cut.
 A power cut after an orderly close can still drop what the host held, as on Linux.
 
 **Failed attempts.** None. To answer every send that late was rejected, since a program could then have had only 512 KiB in flight.
+
+**Second reader.** A peer that read nothing held the worker at its point without end. After 60 s the upgrade now fails and says why, and the old program carries on. The tester's case passes. That minute has no test here.

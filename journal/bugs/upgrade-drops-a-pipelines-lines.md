@@ -14,3 +14,6 @@ If bytes stay unread for 20 s, the upgrade fails and says so.
 **Cost.** A log entry for each point that is passed while a child is busy, and up to 3 s for such an upgrade. What a child holds in its own buffers is still lost.
 
 **Failed attempts.** None. To close the pipe and let the children end would flush those buffers, but the old program could then not carry on after a failure.
+
+**Second reader.** Eight upgrades of piped pools lost no line. But a second thread that kept the pipe full froze the one at the point. The process's other threads now block in their next write to a pipe
+(`test_a_thread_that_keeps_a_pipe_full_does_not_hold_up_an_upgrade`, which failed before).

@@ -13,3 +13,5 @@
 **Cost.** Such a worker is upgraded only once its `take` ends. One that looks at its flag only after its point can still miss a signal that came before.
 
 **Failed attempts.** None.
+
+**Second reader.** SIGSTOP and SIGCONT ended the point too, though the program never saw them. They now need a handler (`test_an_idle_worker_that_was_stopped_and_continued`, which failed before).

@@ -26,6 +26,7 @@ const Table& table_of(const System& system) {
 Reply run_handler(Syscall& call) {
   if (call.system().starting) return start_first_program(call);
   TRY(hold_for_early_writes(call));
+  TRY(hold_for_upgrade(call));
   Space& space = *call.process().space;
   space.notes.probes.make_way(space, call.thread().registers);
   const std::uint64_t number = call.thread().registers.rax;

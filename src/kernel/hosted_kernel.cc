@@ -30,7 +30,9 @@ void HostedKernel::signal(int number) {
   signal_from_operator(system_, number);
 }
 
-bool HostedKernel::has_untaken_signal() const { return kernel::has_untaken_signal(system_); }
+bool HostedKernel::has_untaken_signal() const {
+  return kernel::has_untaken_signal(system_, stopping_signals | signal_bit(SIGCONT));
+}
 
 Stance HostedKernel::stance() const { return stance_of(system_); }
 

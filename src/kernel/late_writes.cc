@@ -1,12 +1,12 @@
 #include "kernel/late_writes.h"
 
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <map>
 
 #include "kernel/objects/handle.h"
+#include "kernel/pipe_backlog.h"
 #include "outside/quirks.h"
 
 namespace perdure::kernel {
@@ -66,17 +66,9 @@ std::vector<HandleId> closing_handles(const Process& process, bool is_exec) {
 
 void note_telling(System& system, const Thread& thread) {
   HeldMessages& held = system.requests().held();
-  const std::uint64_t call = thread.registers.rax;
-  const bool writes = call == SYS_write || call == SYS_writev || call == SYS_sendto ||
-                      call == SYS_sendmsg || call == SYS_sendmmsg || call == SYS_vmsplice;
-  const auto descriptor = static_cast<int>(thread.registers.rdi);
+  if (held.empty() && held.closers().empty()) return;
   // That of standard error would get the last words of every taker that fails.
-  if (!writes || descriptor == STDERR_FILENO || (held.empty() && held.closers().empty())) return;
-  const Result<files::FileRef> file = thread.process.descriptors.get(descriptor);
-  if (!file || (dynamic_cast<const PipeEnd*>(file->get()) == nullptr &&
-                dynamic_cast<const Socket*>(file->get()) == nullptr)) {
-    return;
-  }
+  if (channel_written_by(thread) == Channel::none || thread.registers.rdi == STDERR_FILENO) return;
   held.on_telling_by(thread.process.id);
   if (system.find_process(thread.process.parent) == nullptr) return;
   for (const auto& [handle, closer] : held.closers()) {

@@ -75,4 +75,15 @@ PipeBacklog backlog_of(System& system, const Process& writer) {
   return backlog;
 }
 
+Channel channel_written_by(const Thread& thread) {
+  const std::uint64_t call = thread.registers.rax;
+  const bool writes = call == SYS_write || call == SYS_writev || call == SYS_sendto ||
+                      call == SYS_sendmsg || call == SYS_sendmmsg || call == SYS_vmsplice;
+  if (!writes) return Channel::none;
+  const auto file = thread.process.descriptors.get(static_cast<int>(thread.registers.rdi));
+  if (!file) return Channel::none;
+  if (dynamic_cast<const PipeEnd*>(file->get()) != nullptr) return Channel::pipe;
+  return dynamic_cast<const Socket*>(file->get()) != nullptr ? Channel::socket : Channel::none;
+}
+
 }  // namespace perdure::kernel

@@ -17,4 +17,9 @@ struct PipeBacklog {
 
 [[nodiscard]] PipeBacklog backlog_of(System& system, const Process& writer);
 
+enum class Channel : std::uint8_t { none, pipe, socket };
+
+/// What the thread's system call writes to.
+[[nodiscard]] Channel channel_written_by(const Thread& thread);
+
 }  // namespace perdure::kernel

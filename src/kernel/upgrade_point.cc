@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "kernel/pipe_backlog.h"
+#include "kernel/signals/sending.h"
 #include "kernel/waiting.h"
 #include "outside/quirks.h"
 #include "perdure/abi.h"
@@ -14,6 +15,10 @@ using outside::Takers;
 
 /// Nothing in a serial image's log would wake a waiting thread when its upgrade is withdrawn.
 constexpr Duration look_every = 200ms;
+/// A statement in flight may wait for the lock that a held COMMIT would free. So sends are let
+/// through for the first part of each such period.
+constexpr Duration send_period = 3s;
+constexpr Duration send_window = 2 * look_every;
 
 /// Nothing if a point of this thread does not count. It can vouch only for its own messages.
 std::optional<Takers> takers_at_point(System& system, int thread) {
@@ -59,15 +64,30 @@ Reply sys_upgrade_point(Syscall& call) {
   if (!system.requests().held().empty()) system.requests().follow_unread_acks();
   const std::optional<Takers> takers = takers_at_point(system, thread.id);
   if (takers) system.point_thread = thread.id;
-  const bool has_backlog =
-      !call.has(quirk::points_never_wait) &&
-      (system.conversations().has_calls() || backlog_of(system, call.process()).has_busy_reader);
-  if (!call.outside().control.pass_upgrade_point(takers, has_backlog)) return 0;
   std::optional<Deadline>& next_look = thread.progress->deadline;
+  // One that has had to wait goes on waiting, or the writes that it holds up would go ahead.
+  const bool has_backlog =
+      !call.has(quirk::points_never_wait) && (next_look || system.conversations().has_calls() ||
+                                              backlog_of(system, call.process()).has_busy_reader);
+  if (!call.outside().control.pass_upgrade_point(takers, has_backlog)) return 0;
   outside::Time& time = call.outside().time;
-  if (!system.is_parallel() && (!next_look || next_look->is_due(time.last_clocks()))) {
+  if (has_backlog && (!next_look || next_look->is_due(time.last_clocks()))) {
     next_look = Deadline{time.read_clocks().running + look_every};
   }
+  return waiting_through_signals();
+}
+
+Result<> hold_for_upgrade(const Syscall& call) {
+  System& system = call.system();
+  if (system.point_thread == 0 || system.point_thread == call.thread().id) return {};
+  const Thread* waiter = system.find_thread(system.point_thread);
+  if (waiter == nullptr || !waits_at_point(*waiter) || &waiter->process != &call.process() ||
+      call.thread().memo.progress() > 0) {
+    return {};
+  }
+  const Channel channel = channel_written_by(call.thread());
+  const bool may_send = call.outside().time.last_clocks().running % send_period < send_window;
+  if (channel == Channel::none || (channel == Channel::socket && may_send)) return {};
   return waiting_through_signals();
 }
 
@@ -85,16 +105,18 @@ Stance stance_of(System& system) {
   return stance;
 }
 
-bool has_untaken_signal(System& system) {
+bool has_untaken_signal(System& system, SignalSet only_if_handled) {
   if (system.operators_signal == 0) return false;
-  const auto is_operators = [&](const siginfo_t& info) {
-    // Its own timers and limits send theirs in the same way.
-    return info.si_code == SI_KERNEL && (system.operators_signals & signal_bit(info.si_signo)) != 0;
-  };
-  return std::ranges::any_of(system.processes(), [&](const auto& entry) {
-    const bool is_addressed = system.aftermath || entry.first == system.identity().first_process;
-    return is_addressed && std::ranges::any_of(entry.second.pending, is_operators);
-  });
+  for (const auto& [id, process] : system.processes()) {
+    if (!system.aftermath && id != system.identity().first_process) continue;
+    for (const siginfo_t& info : process.pending) {
+      const bool is_handled = disposition(process, info.si_signo) == Disposition::handle;
+      // Its own timers and limits send theirs in the same way as an operator.
+      const SignalSet wanted = system.operators_signals & ~(is_handled ? 0 : only_if_handled);
+      if (info.si_code == SI_KERNEL && (wanted & signal_bit(info.si_signo)) != 0) return true;
+    }
+  }
+  return false;
 }
 
 void attribute_changes(System& system, int thread) {

@@ -234,6 +234,15 @@ linger()""", "--memory", "128MiB", "--checkpoint-every", "3600")
     assert at_rest(site) == (0, 0, 1)
 
 
+def test_a_closed_queues_job_goes_to_a_take_that_waits_already(site):
+    site.run("queue", "enqueue", "jobs", "bad")
+    work(site, "coming = perdure.Queue.open('queue-0', 'jobs').start_take(); "
+               "jobs.handle.close(); coming.wait().ack()")
+    site.run("wait", "w")
+
+    assert counts(site) == (0, 0, 0)
+
+
 def test_a_rebind_hands_out_no_job_that_was_paid_for(site):
     site.run("queue", "enqueue", "jobs", "paid")
     work(site, "pay(); linger()")

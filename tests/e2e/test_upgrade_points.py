@@ -220,6 +220,29 @@ def test_an_upgrade_names_the_temporary_files_that_it_drops(lone):
     assert "gone: /tmp/report" in lone.run("upgrade", "p", "--watch", 3600, "--", "true").stderr
 
 
+@pytest.mark.parametrize("options", [(), ("--parallel=2",)])
+def test_a_thread_that_keeps_a_pipe_full_does_not_hold_up_an_upgrade(lone, options):
+    start(lone, f"""
+import subprocess, threading
+script = "while head -c 16384 > /dev/null; do sleep 0.05; done"
+child = subprocess.Popen(script, shell=True, stdin=subprocess.PIPE, bufsize=0)
+def feed():
+    while True: child.stdin.write(bytes(4096))
+child.stdin.write(bytes(65536))
+threading.Thread(target=feed).start()
+{IDLE}""", *options)
+    assert lone.run("upgrade", "p", "--watch", 3600, "--", "true").stdout == "1 upgraded\n"
+
+
+def test_an_idle_worker_that_was_stopped_and_continued_is_still_at_its_point(lone):
+    start(lone, "jobs = perdure.Queue.open('queue-0', 'jobs')\n"
+                "perdure.upgrade_point(); print('idle'); jobs.take()")
+    printed(lone, "idle")
+    for name in ("STOP", "CONT"):
+        lone.run("kill", "--signal", name, "p")
+    lone.run("upgrade", "p", "--watch", 3600, "--", "true")
+
+
 def test_a_point_flushes_every_stream_though_another_thread_reads_one(lone):
     lone.run("run", "--detach", "--name", "p", "--", PROGRAMS / "relay", "v1", "buffer")
     lone.run("upgrade", "p", "--watch", 3600, "--", "true")

@@ -49,6 +49,14 @@ void LoggedMessages::keep_messages(HandleId handle) {
             call.code == PERDURE_OP_SET_ASIDE);
   };
   if (!takes_.is_untouched(handle) || calls_.table().has_unanswered(may_let_go)) return;
+  const auto& handles = calls_.table().handles();
+  const auto waits_for_it = [&](const Call& call) {
+    const auto other = handles.find(call.handle);
+    return call.may_wait() && !call.cancelled && call.handle != handle && other != handles.end() &&
+           call.server == handles.at(handle).server &&
+           other->second.object() == handles.at(handle).object();
+  };
+  if (calls_.table().has_unanswered(waits_for_it)) return;
   takes_.keep(handle, calls_.copy_handle(handle));
 }
 

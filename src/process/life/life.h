@@ -176,6 +176,7 @@ class Life {
   /// Why an upgrade from here would lose something, or null.
   [[nodiscard]] const char* upgrade_obstacle() const;
   void request_parting_checkpoint();
+  void on_peer_stalled();
   void on_parting_checkpoint();
   /// After a checkpoint at the point, for a program that has not counted its messages.
   void check_holdings();
@@ -247,6 +248,8 @@ class Life {
   bool holds_host_locks_ = false;
   std::optional<HoldingCheck> holding_check_;
   ReaderWait reader_wait_{facilities_.loop, [this] { run(); }};
+  /// Runs while it is held at its point for a peer on the network.
+  io::Timer peer_wait_{facilities_.loop, [this] { on_peer_stalled(); }};
   Lifetime lifetime_;
 };
 

@@ -2,6 +2,12 @@
 #include "process/life/life.h"
 
 namespace perdure::process {
+namespace {
+
+/// As long as an exit waits for a peer.
+constexpr Duration peer_wait_max = 60s;
+
+}  // namespace
 
 void Life::on_upgrade_changed() {
   outside_.on_upgrade_changed();
@@ -21,10 +27,21 @@ bool Life::can_stop_for_upgrade() {
   return !stance.has_busy_reader || reader_wait_.is_over(stance.unread_bytes);
 }
 
+void Life::on_peer_stalled() {
+  if (has_stopped_ || !kernel_) return;
+  events_.on_upgrade_obstacle("a peer on the network has yet to take what the program has sent");
+}
+
 void Life::follow_upgrade() {
   point_.set_held(history_.is_at(Upgrade::ASKED) && can_stop_for_upgrade());
-  if (!point_.is_held() || kernel_->state() == State::executing) return;
   const LoggedCalls& calls = outside_.calls();
+  const auto is_send = [](const Call& call) { return call.has_effect() && !call.is_to_server(); };
+  if (point_.is_held() && calls.table().has_unanswered(is_send)) {
+    peer_wait_.set_by(facilities_.loop.now() + peer_wait_max);
+  } else {
+    peer_wait_.cancel();
+  }
+  if (!point_.is_held() || kernel_->state() == State::executing) return;
   if (calls.has_writes_outstanding() ||
       calls.table().has_unanswered(std::bind_front(&Takes::may_set_aside, &outside_.takes()))) {
     return;
