@@ -15,9 +15,10 @@ An old log replays the single reading. A process of 0.2.0 that is converted in t
 | Only the status | A host's times are coarse, and miss stores through a shared mapping |
 | Only the bytes | A writer that alternates two versions can give the same mix twice |
 | Both, but only the bytes if the file has grown | Chosen for 0.3.0. A host's program that moved a flag to and fro while it appended then gave a mix |
-| **Both, always, and then a snapshot however large the file is** | Chosen. A log that the host appends to without a pause gives `EAGAIN` |
+| Both, always, and then a snapshot however large the file is | Built. A second tester then could not map a log that got 50 lines a second |
+| **That, but a file that has grown is read up to 16 more times, or for 128 MiB** | Chosen. Nothing tells a host's append from its overwrite, so this makes a mix unlikely, and not impossible |
 
-A mix can still pass if a host's program changes bytes and changes them back between their two readings, through a mapping that sets no times.
+A mix can still pass if a host's program changes bytes and changes them back between their two readings, through a mapping that sets no times. So it can if a writer does that in step with every reading of a file that grows.
 
 `execve` of a mounted program had the same fault, and has the same check. It cannot start over, since the old program is gone, so a changed program ends with `SIGSEGV`.
 One that 0.2.0 had begun to load is finished unchecked.

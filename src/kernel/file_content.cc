@@ -13,6 +13,10 @@
 namespace perdure::kernel {
 namespace {
 
+/// A file that has grown is read so many more times, or until so much has been read.
+constexpr std::uint64_t rereadings_max = 16;
+constexpr std::uint64_t reread_bytes = 128 << 20;
+
 files::Key part_key(std::size_t index) { return files::Key("part to load", index); }
 
 std::unexpected<Error> too_large() { return fail(ENOMEM, "it is too large to copy into memory"); }
@@ -139,17 +143,35 @@ Result<bool> matches_file(const Syscall& call, files::File& file, files::Key key
 
 Result<bool> is_one_version(const Syscall& call, files::File& file, files::Key key,
                             std::span<const guest::FilePart> parts, FileStamp before) {
-  for (std::size_t index = 0; index < parts.size(); ++index) {
-    const files::Key place("compared part", key.value(), index);
-    const guest::FilePart part = parts[index];
-    const CopyReader read_memory = [&](std::uint64_t start, std::size_t size) {
-      return fetch(call.process().space->memory(), part.address + start, size);
-    };
-    if (!TRY(matches_file(call, file, place, part.offset, part.size, read_memory))) return false;
+  const auto matches = [&](files::Key reading) -> Result<bool> {
+    for (std::size_t index = 0; index < parts.size(); ++index) {
+      const files::Key place("compared part", reading.value(), index);
+      const guest::FilePart part = parts[index];
+      const CopyReader read_memory = [&](std::uint64_t start, std::size_t size) {
+        return fetch(call.process().space->memory(), part.address + start, size);
+      };
+      if (!TRY(matches_file(call, file, place, part.offset, part.size, read_memory))) return false;
+    }
+    return true;
+  };
+  files::Memo& memo = call.thread().memo;
+  const files::Key grown("has grown", key.value());
+  if (memo.note(grown) == nullptr) {
+    if (!TRY(matches(key))) return false;
+    const FileStamp after = TRY(stamp_of(call, file));
+    if (after.size <= before.size)
+      return after.size == before.size && after.changed == before.changed;
+    if (call.has(quirk::lax_mapping_guards)) return true;
+    memo.set_note(grown, {});
   }
-  const FileStamp after = TRY(stamp_of(call, file));
-  if (after.size > before.size && call.has(quirk::lax_mapping_guards)) return true;
-  return after.size == before.size && after.changed == before.changed;
+  // An append sets the times too, so only further readings can show a write that is undone.
+  std::uint64_t bytes = 1;
+  for (const guest::FilePart& part : parts) bytes += part.size;
+  const std::uint64_t count = std::clamp<std::uint64_t>(reread_bytes / bytes, 1, rereadings_max);
+  for (std::uint64_t number = 0; number < count; ++number) {
+    if (!TRY(matches(files::Key("again", key.value(), number)))) return false;
+  }
+  return true;
 }
 
 }  // namespace perdure::kernel

@@ -297,17 +297,27 @@ TEST(CopiedMapping, IsRefusedAlsoIfItsFileGrowsMeanwhile) {
   run.outside.storage.before_call =
       [&, end = Copier::table_bytes](const calls::Operation& call) mutable {
         if (call.code() != PERDURE_OP_READ || call.numbers(0) % (5 << 20) != 0) return;
-        run.fill(call.numbers(0) == 0 ? 'a' : 'b');
+        const bool is_out_of_step = (end - Copier::table_bytes) % 10 == 9;
+        run.fill(call.numbers(0) == 0 || is_out_of_step ? 'a' : 'b');
         EXPECT_TRUE(write_at(run.table.get(), end++, "z"));
       };
 
   EXPECT_EQ(run.finish(), (Outcome{0, "EAGAIN\n"}));
 }
 
-TEST(CopiedMapping, OfAFileThatKeepsGrowingTurnsToASnapshot) {
+TEST(CopiedMapping, OfAFileThatKeepsChangingTurnsToASnapshot) {
+  Copier run;
+  run.write = [&](int) {
+    run.outside.storage.has_room_for_snapshots = true;
+    run.fill('a');
+  };
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "a\n"}));
+}
+
+TEST(CopiedMapping, IsNotDisturbedByAppends) {
   Copier run;
   run.write = [&](int readings) {
-    run.outside.storage.has_room_for_snapshots = true;
     EXPECT_TRUE(write_at(run.table.get(), Copier::table_bytes + readings, "z"));
   };
 

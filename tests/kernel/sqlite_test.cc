@@ -157,6 +157,17 @@ TEST_P(SqliteLogs, EachRecordIsStillOneCallWhileAnOldLogIsReplayed) {
             GetParam() == std::string("wal") ? 1 : 6);
 }
 
+TEST_P(SqliteLogs, EachWriteIsOneCall) {
+  testing::Run run(in_mode(GetParam(), ""));
+  ASSERT_EQ(run.finish().status, 0);
+  testing::Run longer(in_mode(GetParam(), "insert(db)"));
+  ASSERT_EQ(longer.finish().status, 0);
+
+  EXPECT_EQ(longer.outside.storage.counts[PERDURE_OP_WRITE] -
+                run.outside.storage.counts[PERDURE_OP_WRITE],
+            GetParam() == std::string("wal") ? 2 : 10);
+}
+
 INSTANTIATE_TEST_SUITE_P(In, SqliteLogs, ::testing::Values("delete", "wal"),
                          [](const auto& info) { return info.param; });
 
