@@ -6,7 +6,7 @@
 
 **Cause.** Programs read the host as the site's user, and only listed paths were refused.
 
-**Fix.** Such data is recognised by its contents, in look-ups of the host, in mounts of the host's folders, and in bundles. A backup's file ends in its own checksum. A server's database has the kit's tables. A part's folder has `lock` and `format-1`. A key lies beside `site.toml` and `.private`. So copies, unfinished backups and those of 0.3.0 are covered.
+**Fix.** Such data is recognised by its contents, in look-ups of the host, in mounts of the host's folders, and in bundles. A backup's file ends in its own checksum. A server's database has the kit's tables. A part's folder has `lock`, `format-1`, and `part.json` or `store`; a second tester locked a folder of data with the first two. A key lies beside `site.toml` and `.private`. So copies, unfinished backups and those of 0.3.0 are covered.
 
 **Test.** `test_backups_and_copies_of_a_site_are_hidden_wherever_they_are`, which also has look-alikes that must stay readable. It fails on release 0.3.0.
 

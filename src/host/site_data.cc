@@ -61,7 +61,10 @@ bool is_part_of_backup(int folder, const std::string& name) {
 }  // namespace
 
 bool holds_site_data(int folder) {
-  if (has(folder, "lock") && has(folder, "format-1")) return true;
+  // A node that has been restored, and not yet started, has no part.json.
+  if (has(folder, "lock") && has(folder, "format-1") &&
+      (has(folder, "part.json") || has(folder, "store")))
+    return true;
   return size_of(folder, "server.db") > 0 &&
          has_bytes(folder, "server.db", 0, schema_bytes, [](std::string_view start) {
            return start.contains("CREATE TABLE kit_lineage");

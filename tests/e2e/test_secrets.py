@@ -132,7 +132,8 @@ def test_backups_and_copies_of_a_site_are_hidden_wherever_they_are(site, make_si
     site.run("down")
     site.run("up", "--nodes=1", "--dir", "other")
     site.run("down", "--dir", "other")
-    plain = ["own/server.db", "own/manifest", "own/key", "own/" + "0" * 32]
+    plain = ["own/server.db", "own/manifest", "own/key", "own/lock", "own/format-1",
+             "own/" + "0" * 32]
     (site.work / "own").mkdir()
     for name in [*plain, "other/node-0/store/note"]:
         (site.work / name).write_text("a-secret 0123456789abcdef")
