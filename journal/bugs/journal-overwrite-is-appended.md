@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Failed attempts.** None.
+
+**Second reader.** A write after `fseek` to the end then failed if another descriptor had appended. A seek to the end's offset now counts as none.

@@ -61,7 +61,10 @@ def test_a_write_that_aims_anywhere_but_at_the_end_is_refused(lone):
 def test_a_write_after_a_seek_to_the_start_is_refused(lone):
     said = lone.refusal("run", "--name", "job", "--", "python3", "-c", """
 import os
-with open("/perdure/journal/state", "a") as file: file.write("120")
+first = os.open("/perdure/journal/state", os.O_WRONLY | os.O_CREAT)
+os.write(first, b"1"), os.lseek(first, 1, os.SEEK_SET)
+with open("/perdure/journal/state", "a") as file: file.write("2")
+os.write(first, b"0")
 fd = os.open("/perdure/journal/state", os.O_RDWR)
 os.lseek(fd, 0, os.SEEK_SET), os.write(fd, b"125")""")
 

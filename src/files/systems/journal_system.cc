@@ -72,7 +72,9 @@ class JournalFile final : public NamedFile {
   }
 
   void on_aimed() override {
-    if (!services().has(quirk::unnoticed_journal_seeks)) resting_cursor_ = UINT64_MAX;
+    if (services().has(quirk::unnoticed_journal_seeks)) return;
+    // fseek(3) names the end by its offset.
+    resting_cursor_ = cursor() == outside().output.stream_end(stream()) ? cursor() : UINT64_MAX;
   }
 
   Result<Page> list(Memo&, const std::string&) override {

@@ -91,8 +91,8 @@ Result<std::uint64_t> NamedFile::seek(Memo& memo, std::int64_t offset, int whenc
       listing_ = std::make_unique<Listing>();
     listing_->seek(target);
   }
-  if (whence == SEEK_SET || offset != 0) on_aimed();
   cursor_ = target;
+  if (whence == SEEK_SET || offset != 0) on_aimed();
   return cursor_;
 }
 
