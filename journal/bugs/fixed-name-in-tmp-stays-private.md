@@ -15,3 +15,5 @@
 **Cost.** Such a folder has the speed of a mount, and takes no writable shared mappings.
 
 **Failed attempts.** The rule alone broke programs that make a closed folder for a socket. Dropped on paper: moving a folder at its first `fsync`, which would also move real temporary folders out of the checkpoint.
+
+**Second reader.** A script made its `TMPDIR` with `mkdir -m 700`, and Python's `TemporaryFile` could no longer be mapped there. A file that can never get a name is now private in any folder of `/tmp`. A named one there gives `ENODEV`, as on any mount.

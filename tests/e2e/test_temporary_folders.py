@@ -297,3 +297,12 @@ def test_named_pipes_in_a_closed_folder_of_the_hosts_are_as_on_linux(empty_site,
     native = subprocess.check_output(["sh", "-ec", script], text=True, env=empty_site.env)
 
     assert empty_site.run("run", "--", "sh", "-ec", script).stdout == native
+
+
+def test_a_nameless_file_in_a_folder_of_the_hosts_can_be_mapped(empty_site, prefix):
+    empty_site.run("run", "--", "python3", "-c", f"""
+import mmap, tempfile
+file = tempfile.TemporaryFile(dir="{prefix}")
+file.truncate(1)
+mmap.mmap(file.fileno(), 1)[0] = 7
+assert list(file.read()) == [7]""")

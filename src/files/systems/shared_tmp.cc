@@ -215,6 +215,15 @@ Result<FileRef> SharedTmp::open(Place& place, int flags, std::uint32_t mode) {
   if (auto nested = find_nested(place)) return own_.open(*nested, flags, mode);
   if ((flags & O_TMPFILE) == O_TMPFILE && place.path == path())
     return own_.open(place, flags, mode);
+  // One that can never get a name is nobody else's, whichever folder it is made in.
+  constexpr int nameless = O_TMPFILE | O_EXCL;
+  if ((flags & nameless) == nameless && !mount_.services().has(quirk::temporary_by_mode) &&
+      !is_own(place)) {
+    if (!S_ISDIR(TRY(mount_.stat(place)).mode)) return fail(ENOTDIR);
+    TRY(mount_.access(place, W_OK | X_OK));
+    return own_.open_unnamed(fmt::format("{}/#{}", place.path, own_.inodes().next_number()), flags,
+                             mode);
+  }
   return TRY(system_to_make(place))->open(place, flags, mode);
 }
 
