@@ -10,6 +10,7 @@
 or has a table or advisory lock of its own asking. The rows that rebuilds write, and this database's automatic analyses, do not count.
 
 **Test.** `ProxyRebuilds.WhatDependsOnItsMomentIsRedoneOnlyIfNobodyElseHasCommitted`. `NeitherAnEarlierCommitNorAnotherRebuildIsARival` guards the other side.
+An analysis in another database cannot be told from a rival. So the tests that demand no error now run with autovacuum off, and `AnAnalysisInAnotherDatabaseCostsAtMostARetry` has one at each turn.
 
 **Cost.** A round trip to PostgreSQL for each `BEGIN`. In a busy cluster a crash nearly always fails those transactions. Row locks are still retaken in silence, as is a lock whose rival wrote nothing.
 

@@ -214,6 +214,30 @@ TEST_F(ProxyRebuilds, NeitherAnEarlierCommitNorAnotherRebuildIsARival) {
   EXPECT_EQ(count("t"), 4);
 }
 
+TEST_F(ProxyRebuilds, AnAnalysisInAnotherDatabaseCostsAtMostARetry) {
+  sql("CREATE DATABASE other");
+  const std::string other =
+      std::regex_replace(database.url(), std::regex(R"(/postgres\b)"), "/other");
+  const Script script =
+      queries({"BEGIN ISOLATION LEVEL SERIALIZABLE", "INSERT INTO t VALUES (1)", "COMMIT"});
+  const std::string direct = run_direct(script);
+  for (const auto strike : {&Program::crash, &Program::lose_proxy}) {
+    for (int turns = 0;; ++turns) {
+      sql("DELETE FROM t");
+      Program program(*this, script);
+      for (int turn = 0; turn < turns; ++turn) program.take_turn();
+      if (!program.prompt()) break;
+      program.await_update();
+      (program.*strike)();
+      must(lab::run_command({{"psql", "-Xq", other, "-c", "ANALYZE pg_class"}}));
+
+      const std::string transcript = program.finish();
+      EXPECT_THAT(transcript, ::testing::AnyOf(direct, HasSubstr("E ERROR 40001"))) << turns;
+      EXPECT_EQ(count("t"), transcript == direct ? 1 : 0) << turns;
+    }
+  }
+}
+
 TEST_F(ProxyRebuilds, NeitherASetvalNorAForeignReadIsRedone) {
   add_foreign_table();
   sql("CREATE VIEW near AS TABLE far; GRANT ALL ON near, t_n_seq TO PUBLIC");
