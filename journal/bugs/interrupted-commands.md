@@ -13,6 +13,7 @@ the server's folder, which holds the intent and the lock: it moves the data out,
 
 **Test.** `test_killed_commands.py` and `test_a_restore_that_is_killed_starts_nothing_until_a_repeat` kill each command at each rename and sync of its
 main thread.
+The first kills at syncs only with `PERDURE_KILL_AT`, since that takes several minutes.
 
 **Cost.** A few more syncs. A `files/` that is a mount point stays where it is.
 

@@ -145,7 +145,7 @@ Result<std::size_t> Owners::copy_slices(Connection& node) {
 Result<> Owners::copy_blobs(Connection& node, const store::LogSlice& slice) {
   std::set<BlobId> wanted;
   for (const BlobId id : store::blobs_of(slice)) {
-    if (!wanted.contains(id) && !archive_.reuse(id)) wanted.insert(id);
+    if (seen_blobs_.insert(id).second && !archive_.reuse(id)) wanted.insert(id);
   }
   while (!wanted.empty()) {
     BackupRequest request = request_of(BackupRequest::READ_BLOBS);

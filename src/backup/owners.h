@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <unordered_set>
 
 #include "backup/archive.h"
 #include "backup/connection.h"
@@ -37,6 +38,8 @@ class Owners {
   Archive& archive_;
   Manifest& manifest_;
   std::list<Connection> nodes_;
+  /// Thousands of entries may name the same blobs.
+  std::unordered_set<BlobId> seen_blobs_;
   /// When every node was last asked for something.
   Instant asked_at_;
 };

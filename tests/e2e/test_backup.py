@@ -364,3 +364,19 @@ def test_a_rebind_takes_effect_before_a_restored_site_has_started(lone, make_sit
         restored.run("server", "rebind", server)
 
     assert balance(restored.up(), "carrier") == 0
+
+
+def test_a_rebound_folder_does_not_make_the_restored_node_look_old(lone, make_site, backup):
+    lone.run("down")
+    omitted = open_accounts(lone.up()).json("backup", backup)["not_covered"]
+    lone.run("down")
+    restored = make_site()
+    restored.run("restore", backup)
+    restored.run("up", "--except", *omitted)
+    for server in omitted:
+        shutil.copytree(lone.dir / server, restored.dir / server, dirs_exist_ok=True)
+        restored.run("server", "rebind", server)
+
+    restored.run("down")
+
+    assert balance(restored.up(), "carrier") == 0

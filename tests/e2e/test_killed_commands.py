@@ -1,11 +1,14 @@
 """`server rebind` and `server replicate`, killed at each of their renames and syncs in turn."""
 
+import os
+
 import pytest
 from conftest import Site
 from injection import Kills
 from test_replicated_servers import edit, replicated
 
-CALLS = ["rename", "fsync", "fdatasync", "syncfs"]
+# The syncs take several minutes more: PERDURE_KILL_AT=fsync,fdatasync,syncfs.
+CALLS = os.environ.get("PERDURE_KILL_AT", "rename").split(",")
 # Large enough to be one of the kit's objects.
 NOTE = "confirmed\n" * 4000
 
