@@ -13,5 +13,6 @@
 **Cost.** A rename and a sync for each server, at each start of an only node.
 
 **Failed attempts.** The node first wrote into the servers' folders itself. That changed a folder of a newer release, which must be left alone.
+A tester of the fix then found that a folder which a rebind had brought from another site made a sound node look old. So the count names its site.
 
 **Still open.** A site whose folders all go back together. That is a consistent earlier site, and nothing can tell.

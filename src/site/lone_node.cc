@@ -18,8 +18,8 @@ constexpr std::string_view home_prefix = "home-";
 
 bool is_lone(const Site& site) { return site.parts_of(Kind::node).size() == 1; }
 
-Path mark_of(const Path& folder, std::uint64_t starts) {
-  return folder / fmt::format("{}{}", starts_prefix, starts);
+Path mark_of(const Path& folder, std::uint64_t starts, std::string_view prefix = starts_prefix) {
+  return folder / fmt::format("{}{}", prefix, starts);
 }
 
 /// There are several if a copy was unpacked over the folder.
@@ -38,8 +38,8 @@ Result<std::set<std::uint64_t>> numbers_in(const Path& folder, std::string_view 
   return fail(error.value(), "cannot list {}: {}", folder.string(), error.message());
 }
 
-Result<std::uint64_t> starts_in(const Path& folder) {
-  const std::set<std::uint64_t> counts = TRY(numbers_in(folder, starts_prefix));
+Result<std::uint64_t> starts_in(const Path& folder, std::string_view prefix = starts_prefix) {
+  const std::set<std::uint64_t> counts = TRY(numbers_in(folder, prefix));
   return counts.empty() ? 0 : *counts.rbegin();
 }
 
@@ -55,34 +55,29 @@ Path witness_of(const Site& site, const Part& node) {
   return usual;
 }
 
-/// The folders of this machine's servers, if they are of a lone node's site.
-std::vector<Path> further_witnesses(const Site& site, const Part& node) {
-  const SiteId id = site_of_folder(node);
-  std::vector<Path> folders;
-  if (!is_lone(site) || id == SiteId{}) return folders;
-  for (const Part& part : site.parts) {
-    if (is_server(part.kind) && part.machine->name == node.machine->name &&
-        read_manifest(part.dir()).site == id) {
-      folders.push_back(part.dir());
-    }
-  }
-  return folders;
-}
+/// A server's count names the site, since a rebind may bring its folder to another.
+std::string servers_prefix(SiteId id) { return fmt::format("site-{:x}-starts-", id.value()); }
 
-Result<std::uint64_t> most_starts_in(const std::vector<Path>& folders) {
+Result<std::uint64_t> starts_by_servers(const Site& site, const Part& node) {
   std::uint64_t most = 0;
-  for (const Path& folder : folders) most = std::max(most, TRY(starts_in(folder)));
+  if (!is_lone(site)) return most;
+  const std::string prefix = servers_prefix(site_of_folder(node));
+  for (const Part& part : site.parts) {
+    // A server's failing disk must not stop the node.
+    if (is_server(part.kind)) most = std::max(most, starts_in(part.dir(), prefix).value_or(0));
+  }
   return most;
 }
 
-Result<> set_starts(const Path& folder, std::uint64_t starts) {
-  const std::set<std::uint64_t> before = TRY(numbers_in(folder, starts_prefix));
+Result<> set_starts(const Path& folder, std::uint64_t starts,
+                    std::string_view prefix = starts_prefix) {
+  const std::set<std::uint64_t> before = TRY(numbers_in(folder, prefix));
   if (starts == 0 || before == std::set{starts}) return {};
   TRY(make_folders(folder));
-  const Path mark = mark_of(folder, starts);
+  const Path mark = mark_of(folder, starts, prefix);
   if (before.empty()) TRY(open_file(mark, O_WRONLY | O_CREAT));
   for (const std::uint64_t other : before) {
-    if (::rename(mark_of(folder, other).c_str(), mark.c_str()) != 0) {
+    if (::rename(mark_of(folder, other, prefix).c_str(), mark.c_str()) != 0) {
       return fail_errno("cannot make {}", mark.string());
     }
   }
@@ -125,7 +120,7 @@ Result<Vintage> check_starts(const Site& site, const Part& node) {
   const auto judge = [&]() -> Result<Vintage> {
     std::uint64_t known = TRY(starts_in(control));
     // An operator accepts an old folder by removing that count.
-    if (known > 0) known = std::max(known, TRY(most_starts_in(further_witnesses(site, node))));
+    if (known > 0) known = std::max(known, TRY(starts_by_servers(site, node)));
     TRY(compare_starts(node, control, known));
     return known == 0 ? Vintage::uncounted : Vintage::current;
   };
@@ -134,9 +129,8 @@ Result<Vintage> check_starts(const Site& site, const Part& node) {
 
 Result<> count_start(const Site& site, const Part& node) {
   const Path control = witness_of(site, node);
-  std::vector<Path> folders = further_witnesses(site, node);
-  folders.insert(folders.end(), {node.dir(), control});
-  const std::uint64_t starts = TRY(most_starts_in(folders)) + 1;
+  const std::uint64_t own = std::max(TRY(starts_in(node.dir())), TRY(starts_in(control)));
+  const std::uint64_t starts = std::max(own, TRY(starts_by_servers(site, node))) + 1;
   TRY(set_starts(node.dir(), starts));
   TRY(set_starts(control, starts));
   const SiteId id = site_of_folder(node);
@@ -144,9 +138,10 @@ Result<> count_start(const Site& site, const Part& node) {
 }
 
 Result<> witness_starts(const Site& site, const Part& server) {
-  if (!is_lone(site)) return {};
+  const SiteId id = is_lone(site) ? read_manifest(server.dir()).site : SiteId{};
+  if (id == SiteId{}) return {};
   const Path control = witness_of(site, site.parts_of(Kind::node).front());
-  return set_starts(server.dir(), TRY(starts_in(control)));
+  return set_starts(server.dir(), TRY(starts_in(control)), servers_prefix(id));
 }
 
 void note_site_of_starts(const Site& site, const Part& node, SiteId id) {

@@ -39,6 +39,18 @@ def test_an_only_node_that_is_put_back_with_its_count_of_starts_is_refused(lone)
         lone.run("down")
 
 
+def test_a_server_from_another_site_does_not_make_an_only_node_look_old(lone, make_site):
+    other = make_site().up(nodes=1)
+    for command in ("down", "up", "down", "up", "down"):
+        other.run(command)
+    lone.run("down")
+    shutil.rmtree(lone.dir / "ledger-0")
+    shutil.copytree(other.dir / "ledger-0", lone.dir / "ledger-0")
+    lone.run("server", "rebind", "ledger-0")
+
+    assert lone.run("up", check=False).returncode == 0
+
+
 def test_an_only_node_confirms_nothing_once_its_folder_has_gone(lone):
     node = lone.parts()["node-0"]["pid"]
     with lone.start("run", "--name", "echo", "--", "cat", stdin=subprocess.PIPE) as job:
