@@ -8,7 +8,7 @@ its own folder as an old copy.
 **Cause.** Servers' folders had begun to copy the count of the node's starts. A rebind gave a folder to the new site, and left the original's count in
 it.
 
-**Fix.** The rebind of another site's folder first gives it this site's count.
+**Fix.** A server's count names its site. At first the rebind rewrote the count, which that made needless.
 
 **Test.** `test_a_rebound_folder_does_not_make_the_restored_node_look_old`.
 

@@ -11,7 +11,6 @@
 #include "serving/volume_requests.h"
 #include "serving/volume_shards.h"
 #include "site/identity/manifest.h"
-#include "site/lone_node.h"
 #include "site/server_marks.h"
 
 namespace perdure::cli {
@@ -134,10 +133,6 @@ class Renewer : Renewal {
   Result<> bind_to(VolumeId volume) {
     has_begun_to_bind_ = true;
     TRY(clear_mark(server, Mark::replicated));
-    // Another site's count of its node's starts must not pass for this one's.
-    if (site::read_manifest(server.dir()).site != context.site.id) {
-      TRY(site::witness_starts(context.site, server));
-    }
     TRY(site::write_manifest(server.dir(), {context.site.id, server.name}));
     return bind(volume);
   }

@@ -40,7 +40,8 @@ TEST(Rehearsal, OneThatIsDroppedBeforeItsRestoreBeginsReadsNoBlob) {
   heir.take_over(shard);
   const std::uint64_t checkpoints = shard.reported_checkpoints;
   owner_host.kill();
-  world.clock.run_for(restore_begins + 1500ms - world.clock.now());
+  // The first checkpoint takes up to three ticks.
+  world.clock.run_for(restore_begins + 750ms - world.clock.now());
 
   EXPECT_THAT(record.violations, ::testing::IsEmpty());
   EXPECT_EQ(record.counts["event: restored"], 1);

@@ -15,11 +15,11 @@ import pytest
 HERE = Path(__file__).resolve().parent
 BUILD = Path(os.environ.get("PERDURE_BUILD", HERE.parents[1] / "build"))
 SCRIPTS = sorted([*HERE.glob("quick/*-*"), *HERE.glob("long/*-*")])
-LIMIT_S = 420
+LIMITS_S = {"quick": "240", "long": "420"}
 # Whatever a script starts or mounts ends with it, even if it hangs. This needs root. The shell
 # stays, to reap orphans.
 APART = ["unshare", "--pid", "--kill-child", "--mount-proc", "--",
-         "bash", "-c", f'env --default-signal timeout --kill-after 5 {LIMIT_S} "$0"; exit']
+         "bash", "-c", 'env --default-signal timeout --kill-after 5 "$1" "$0"; exit']
 
 
 @pytest.fixture(scope="module")
@@ -39,7 +39,8 @@ def test_known_issue(script, installed, tmp_path, pytestconfig):
            "PYTHONDONTWRITEBYTECODE": "1"}
     env.pop("PERDURE_DIR", None)
 
-    status = subprocess.run([*APART, script], env=env, stdin=subprocess.DEVNULL).returncode
+    status = subprocess.run([*APART, script, LIMITS_S[script.parent.name]], env=env,
+                            stdin=subprocess.DEVNULL).returncode
 
     if status not in (0, 1) and pytestconfig.getini("xfail_strict"):
         pytest.fail("the script's set-up failed, or its time ran out")
