@@ -14,4 +14,6 @@ A clean stop hashes the open files whole.
 **Cost.** One sync at a folder's first attach. A clean stop reads up to 256 MiB. Callers see the root's time of modification as its time of change.
 The old guesses remain for a file after a crash or past that limit, and for a folder that is only open, lies on another disk, or is copied without attributes.
 
-**Failed attempts.** None. Rejected: a tag on every open file and folder. Setting one changes the time of change, which `tar`, `git` and the checks of mappings take for a write.
+**Failed attempts.** Rejected: a tag on every open file and folder. Setting one changes the time of change, which `tar`, `git` and the checks of mappings take for a write.
+The tag was first the attribute's value. An outside tester of pinned storage found that `cp -a yesterday/. today/` overwrote it, so the mount of `today` was stale after the next move.
+It is now in the attribute's name, and a folder may have several (`MovedFolderOfThisVersion.AMountOutlastsACopyOfAnotherMountedFolderIntoIt`). Reading the tags again at a clean stop would not have covered a crash.

@@ -13,4 +13,6 @@ The record names the disk, so an operator may still mount several in turn at one
 
 **Cost.** One more `setxattr` and sync for each change on such a disk; not measured. Callers see its top's time of modification as its time of change. Still not noticed: a snapshot of a disk whose top takes no attribute from the server, and quite another disk.
 
-**Failed attempts.** None. Rejected: keeping the top open, as the root is, since that would make `umount` fail.
+**Failed attempts.** Rejected: keeping the top open, as the root is, since that would make `umount` fail.
+The count was first the attribute's value. An outside tester of pinned storage found that `cp -an saved/. disk/` put an earlier value back, so a current disk was refused.
+It is now in the attribute's name, and the highest one counts (`ClonedDisk.ADiskThatGetsSavedFilesBackIsNoSnapshot`). That adds a `removexattr` to each change.

@@ -120,6 +120,21 @@ TEST_F(ClonedDisk, AnOldSnapshotBelowTheRootIsRefusedUntilARebind) {
   restart();
 }
 
+TEST_F(ClonedDisk, ADiskThatGetsSavedFilesBackIsNoSnapshot) {
+  const Handle file = open("live/f");
+  append(file, " tuesday");
+  answer();
+  ASSERT_TRUE(shell("cp -a root/live saved"));
+  append(file, " friday");
+  answer();
+  end_process();
+  ASSERT_TRUE(shell("rm saved/f && cp -a saved/. root/live/"));
+
+  EXPECT_FALSE(would_wait(root_, PERDURE_OP_STAT, {1}, {"live/f"}));
+  kill();
+  EXPECT_TRUE(try_restart());
+}
+
 TEST_F(ClonedDisk, ASnapshotInPlaceOfADiskWithNoMarkIsNotTakenForIt) {
   const auto swap_disks = [&] {
     kill();

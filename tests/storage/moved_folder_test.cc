@@ -359,6 +359,17 @@ TEST_P(MovedFolderOfThisVersion, AMountNeverReachesAFolderThatTookItsName) {
   EXPECT_EQ(successor.generation, run.generation);
 }
 
+TEST_P(MovedFolderOfThisVersion, AMountOutlastsACopyOfAnotherMountedFolderIntoIt) {
+  for (const char* name : {"yesterday/plan", "today/input"}) put(name, "ours");
+  ASSERT_TRUE(attach("yesterday"));
+  const Handle today = attach("today").value();
+  ASSERT_TRUE(shell(fmt::format("cd {} && cp -a yesterday/. today/", files().string())));
+  end();
+  move();
+  restart();
+  EXPECT_GT(number_of(today, "plan"), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Endings, MovedFolderOfThisVersion,
                          ::testing::Values(Ending::stop, Ending::kill));
 

@@ -1,10 +1,9 @@
 #include "servers/storage/shared/disk_marks.h"
 
-#include <sys/xattr.h>
-
 #include <algorithm>
 
 #include "servers/storage/operations/place.h"
+#include "servers/storage/shared/numbered_attributes.h"
 #include "servers/storage/shared/root_record.h"
 
 namespace perdure::servers::storage {
@@ -16,15 +15,11 @@ constexpr const char* schema = R"(
     path TEXT, disk TEXT, id INTEGER NOT NULL, synced INTEGER NOT NULL, PRIMARY KEY (path, disk))
     WITHOUT ROWID)";
 
-std::string name_of(std::uint32_t id) { return fmt::format("user.perdure.disk.{:08x}", id); }
+std::string prefix_of(std::uint32_t id) { return fmt::format("user.perdure.disk.{:08x}.", id); }
 
-Result<std::int64_t> count_on(const Inode& top, std::uint32_t id) {
-  std::int64_t count = 0;
-  const std::string path = top.alias();
-  const std::string name = name_of(id);
-  if (::getxattr(path.c_str(), name.c_str(), &count, sizeof count) < 0 && errno != ENODATA)
-    return fail(errno);
-  return count;
+/// A copier may have put earlier counts back beside the current one.
+std::int64_t latest(const std::set<std::uint64_t>& counts) {
+  return counts.empty() ? 0 : static_cast<std::int64_t>(*counts.rbegin());
 }
 
 /// The highest folder above this file that is on its mount.
@@ -48,8 +43,8 @@ Result<> DiskMarks::start(std::uint32_t id, bool is_new_volume) {
     if (const auto top = Inode::at(Path(root_.alias()) / path); top && is_old(path, *top)) {
       return fail(ENODEV,
                   "{} lacks confirmed changes: it is an old snapshot, or has lost its attribute "
-                  "{}. Mount the current disk. To accept it as it is, use `perdure server rebind`",
-                  top->real_path().value_or(path), name_of(its_id));
+                  "{}*. Mount the current disk. To accept it as it is, use `perdure server rebind`",
+                  top->real_path().value_or(path), prefix_of(its_id));
     }
   }
   return database_.status();
@@ -57,7 +52,9 @@ Result<> DiskMarks::start(std::uint32_t id, bool is_new_volume) {
 
 bool DiskMarks::is_old(const std::string& path, const Inode& top) const {
   const auto last = synced_.find({path, mark_of(top)});
-  return last != synced_.end() && count_on(top, last->second.id).value_or(0) < last->second.count;
+  if (last == synced_.end()) return false;
+  const auto counts = NumberedAttributes(top, prefix_of(last->second.id)).list();
+  return !counts || latest(*counts) < last->second.count;
 }
 
 std::optional<DiskMarks::Raised> DiskMarks::raise(const Inode& file) const {
@@ -72,12 +69,12 @@ std::optional<DiskMarks::Raised> DiskMarks::raise(const Inode& file) const {
   Mark mark{below, mark_of(*top), id_};
   if (const auto last = synced_.find({mark.path, mark.disk}); last != synced_.end())
     mark.id = last->second.id;
-  const Result<std::int64_t> count = count_on(*top, mark.id);
-  if (!count) return std::nullopt;
-  mark.count = *count + 1;
-  const std::string name = name_of(mark.id);
-  if (::setxattr(top->alias().c_str(), name.c_str(), &mark.count, sizeof mark.count, 0) != 0)
-    return std::nullopt;
+  const NumberedAttributes attributes(*top, prefix_of(mark.id));
+  const auto counts = attributes.list();
+  if (!counts) return std::nullopt;
+  mark.count = latest(*counts) + 1;
+  if (!attributes.add(mark.count)) return std::nullopt;
+  for (const std::uint64_t earlier : *counts) attributes.try_remove(earlier);
   return Raised{*top, std::move(mark)};
 }
 

@@ -3,6 +3,7 @@
 #include <sys/xattr.h>
 
 #include "base/hash.h"
+#include "servers/storage/shared/numbered_attributes.h"
 
 namespace perdure::servers::storage {
 namespace {
@@ -15,7 +16,7 @@ constexpr const char* schema = R"(
   CREATE INDEX folder_tags_by_path ON folder_tags (path);
   CREATE TABLE folder_seal (row INTEGER PRIMARY KEY, seal INTEGER NOT NULL))";
 
-constexpr const char* tag_name = "user.perdure.tag";
+constexpr const char* tag_prefix = "user.perdure.tag.";
 constexpr const char* seal_name = "user.perdure.seal";
 
 std::optional<std::uint64_t> get(const Inode& folder, const char* name) {
@@ -29,6 +30,14 @@ std::optional<std::uint64_t> set_at_random(const Inode& folder, const char* name
   const std::uint64_t value = hash64(random_bytes(8));
   if (::setxattr(folder.alias().c_str(), name, &value, sizeof value, 0) != 0) return std::nullopt;
   return value;
+}
+
+std::optional<std::uint64_t> find_or_add_tag(const Inode& folder) {
+  const NumberedAttributes attributes(folder, tag_prefix);
+  // Another server of the same root may have tagged it.
+  if (const auto tags = attributes.list(); tags && !tags->empty()) return *tags->begin();
+  const std::uint64_t tag = hash64(random_bytes(8));
+  return attributes.add(tag) ? std::optional(tag) : std::nullopt;
 }
 
 }  // namespace
@@ -57,9 +66,7 @@ std::uint64_t FolderTags::attach(ObjectId id, const Inode& folder) {
       database_
           .value<std::uint64_t>("SELECT generation FROM folder_tags WHERE path = ? LIMIT 1", *path)
           .value_or(of_root);
-  // Another server of the same root may have tagged it.
-  std::optional<std::uint64_t> tag = get(folder, tag_name);
-  if (!tag) tag = set_at_random(folder, tag_name);
+  const std::optional<std::uint64_t> tag = find_or_add_tag(folder);
   if (!tag || !folder.sync()) return generation;
   if (const auto seal = set_at_random(root, seal_name)) {
     database_.run("INSERT INTO folder_tags VALUES (?, ?, ?, ?)", id.value(), *path, *tag,
@@ -73,7 +80,8 @@ std::optional<bool> FolderTags::is_copy(ObjectId id, const Inode& folder) const 
   const auto tag =
       database_.value<std::uint64_t>("SELECT tag FROM folder_tags WHERE object = ?", id.value());
   if (!tag) return std::nullopt;
-  return tag == get(folder, tag_name);
+  const auto tags = NumberedAttributes(folder, tag_prefix).list();
+  return tags && tags->contains(*tag);
 }
 
 }  // namespace perdure::servers::storage
