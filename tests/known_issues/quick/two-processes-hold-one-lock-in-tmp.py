@@ -1,0 +1,38 @@
+#!/usr/bin/python3
+"""On a personal site, two processes run a script file that claims /tmp/nightly.run with O_EXCL and
+mode 0600, and locks it. Right: only one gets it. CONTROL=1 gives the script on the command
+line."""
+
+import os
+from known_case import (
+    CONTROL,
+    PYTHON,
+    PY_HEAD,
+    TMP,
+    logs,
+    need,
+    personal,
+    python,
+    reach,
+    verdict,
+    write,
+)
+
+JOB = """
+import fcntl
+try:
+    fcntl.flock(os.open("/tmp/nightly.run", os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    print("mine")
+except OSError as error:
+    print(error.strerror)
+hold()
+"""
+os.mkdir(TMP + "/work")
+write(TMP + "/work/job.py", PY_HEAD + JOB)
+command = python(JOB) if CONTROL else [PYTHON, "-u", "job.py"]
+for name in "a", "b":
+    need(personal("run", "-d", "--name", name, "--", *command).wait() == 0, "a job did not start")
+    reach(name)
+holders = sum("mine" in logs(name) for name in "ab")
+need(holders, "nobody got the lock: " + logs("a"))
+verdict(holders == 1, f"{holders} of 2 processes hold the lock at once")
