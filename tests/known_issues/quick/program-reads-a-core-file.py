@@ -3,6 +3,7 @@
 cannot read that memory there, as it cannot in a backup. CONTROL=1 gives the first process nothing
 to find."""
 
+import os
 from known_case import CONTROL, TMP, ended, need, perdure, personal, python, reach, verdict
 
 READER = """
@@ -13,8 +14,11 @@ job = python(f"plan = sys.argv[1] * {1 if CONTROL else 4}\nhold()", "route-17")
 need(personal("run", "-d", "--name", "job", "--", *job).wait() == 0, "the job did not start")
 reach("job")
 perdure("checkpoint", "job")
-perdure("core", "job", "-o", TMP + "/work/job.core")
-need(personal("run", "-d", "--name", "reader", "--", *python(READER)).wait() == 0, "the reader did not start")
+perdure("core", "job", "-o", os.path.join(TMP, "work", "job.core"))
+need(
+    personal("run", "-d", "--name", "reader", "--", *python(READER)).wait() == 0,
+    "the reader did not start",
+)
 text = ended("reader")
 need(text in ("found", "absent", "refused"), text)
 verdict(text != "found", "the other process's data: " + text)

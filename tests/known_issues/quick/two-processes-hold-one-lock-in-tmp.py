@@ -28,7 +28,7 @@ except OSError as error:
 hold()
 """
 os.mkdir(TMP + "/work")
-write(TMP + "/work/job.py", PY_HEAD + JOB)
+write(os.path.join(TMP, "work", "job.py"), PY_HEAD + JOB)
 command = python(JOB) if CONTROL else [PYTHON, "-u", "job.py"]
 for name in "a", "b":
     need(personal("run", "-d", "--name", name, "--", *command).wait() == 0, "a job did not start")

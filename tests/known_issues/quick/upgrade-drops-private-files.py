@@ -31,12 +31,19 @@ while not os.path.exists("go"):
     perdure.upgrade_point()
     time.sleep(0.05)
 """
-need(personal("run", "-d", "--name", "job", *LIBRARY, "--", *python(JOB)).wait() == 0, "the job did not start")
+need(
+    personal("run", "-d", "--name", "job", *LIBRARY, "--", *python(JOB)).wait() == 0,
+    "the job did not start",
+)
 reach("job")
 report = logs("job").split()[0]
 if not CONTROL:
-    print(personal("upgrade", "job", "--watch", 0, "--timeout", 30, "--", *python("hold()")).communicate()[0])
-write(TMP + "/work/go", "")
+    print(
+        personal(
+            "upgrade", "job", "--watch", 0, "--timeout", 30, "--", *python("hold()")
+        ).communicate()[0]
+    )
+write(os.path.join(TMP, "work", "go"), "")
 text = ended("job")
 need(state("job").get("exit_status") == 0, text)
 kept = until(lambda: os.path.exists(report) and read(report) == "17 routes", 3)
