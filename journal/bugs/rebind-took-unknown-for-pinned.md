@@ -19,3 +19,6 @@ new data is checked before the name is bound. The command says when a server bec
 **Cost.** Both commands need a names replica whenever a node runs. A node that is silent delays a rebind by 10 s.
 
 **Failed attempts.** None.
+
+**Afterwards.** The first fix asked for a names replica whenever a node ran. That broke the rebind of a stopped pinned server, as
+`test_a_rebind_draws_a_volume_whose_shard_is_at_home_on_its_machine` showed. Nodes now count unless the folder and the saved tables both say that the server is pinned.

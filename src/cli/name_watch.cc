@@ -6,6 +6,7 @@
 #include "site/part_folder.h"
 #include "site/ports.h"
 #include "site/roll_call.h"
+#include "site/server_marks.h"
 
 namespace perdure::cli {
 
@@ -50,13 +51,21 @@ bool NameWatch::answers(const names::Entry& entry) const {
 }
 
 bool NameWatch::is_switched_off() const {
-  return std::ranges::all_of(context_.site.parts, [&](const site::Part& part) {
-    if (!site::is_local(part.machine->host)) return false;
-    // Nodes run replicated servers, and let any other confirm its writes.
-    if (part.kind != Kind::names && part.kind != Kind::node && part.name != name_) return true;
+  const auto is_stopped = [](const site::Part& part) {
     const auto holder = site::find_holder(part);
     return holder && !holder->has_value();
-  });
+  };
+  const auto is_off = [&](const site::Part& part) {
+    const bool matters = part.kind == Kind::names || part.name == name_;
+    return site::is_local(part.machine->host) && (!matters || is_stopped(part));
+  };
+  if (!std::ranges::all_of(context_.site.parts, is_off)) return false;
+  if (std::ranges::all_of(context_.site.parts_of(Kind::node), is_stopped)) return true;
+  // Nodes run replicated servers, so only a pinned one's folder shows that it is stopped.
+  const site::Part* server = context_.site.find(name_);
+  if (server == nullptr || site::may_be_replicated(context_.site, *server)) return false;
+  const Result<names::Entry> saved = saved_entry();
+  return saved && !saved->is_replicated();
 }
 
 Result<names::Entry> NameWatch::saved_entry() const {

@@ -88,6 +88,7 @@ void Context::run_for(Duration duration) const {
   loop->run();
 }
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): both are moved.
 Result<PartContext> PartContext::open(Site site, Part part) {
   log_how_it_ends();
   TRY(check_may_change(site));
