@@ -1,1 +1,1 @@
-../../known_issues/case.py
+../../known_issues/lib/case.py

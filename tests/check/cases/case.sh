@@ -1,1 +1,1 @@
-../../known_issues/case.sh
+../../known_issues/lib/case.sh
