@@ -38,3 +38,6 @@ But a job that a dead child or another thread had taken under release 0.1.0 retu
 If so, the taker's point does not count while it holds the job. Once it is the only thread again, the job is treated like that of an ended thread.
 `test_a_point_does_not_count_while_another_thread_acts_on_the_takers_job` failed before. The cost: a point in the middle of a job does not count if a logging thread or a `tee` has written since the take, so such a program is upgraded between jobs.
 A taker that makes the change itself, and leaves only the ack to another thread, still vouches for the job. While a job is held, each system call asks twice whether anything has changed. That was not measured.
+
+**That fix was undone** while other threads run, and its test is expected to fail. It also barred a worker that holds a job across its point beside an unrelated paying thread,
+so the traced load's upgrades hung. One thing left to try is not to count threads that also make changes while no job is held.

@@ -30,7 +30,7 @@ std::optional<Takers> takers_at_point(System& system, int thread) {
   }
   const HeldMessages& held = system.requests().held();
   const auto is_own = [&](const Holder& holder) {
-    return holder.thread == thread && !holder.may_be_shared;
+    return holder.thread == thread && (!holder.may_be_shared || system.threads().size() > 1);
   };
   if (held.are_all(is_own)) {
     if (!held.closers().empty()) return Takers::ended_processes;
