@@ -39,5 +39,18 @@ If so, the taker's point does not count while it holds the job. Once it is the o
 `test_a_point_does_not_count_while_another_thread_acts_on_the_takers_job` failed before. The cost: a point in the middle of a job does not count if a logging thread or a `tee` has written since the take, so such a program is upgraded between jobs.
 A taker that makes the change itself, and leaves only the ack to another thread, still vouches for the job. While a job is held, each system call asks twice whether anything has changed. That was not measured.
 
-**That fix was undone** while other threads run, and its test is expected to fail. It also barred a worker that holds a job across its point beside an unrelated paying thread,
-so the traced load's upgrades hung. One thing left to try is not to count threads that also make changes while no job is held.
+**What that fix broke.** The traced load's relays hold a job across their point beside an unrelated paying thread, and their upgrades hung on a busy machine. The fix was undone for a while.
+The records of six such runs show the cause. The relays kept coming to their points, but calls took some 200 ms, and the other thread had paid since the take in 186 of the 187 rounds of r3, which none of the six had upgraded.
+
+**The lull.** The bar is back. While an upgrade is wanted of a thread that holds jobs across its point, the other threads' changes now wait from its next take until that point (`kernel/lull.h`).
+The point is then true, whether or not the job was passed on. The wait ends after 3 s, since the taker may need one of them.
+`test_a_job_is_held_across_a_point_beside_a_thread_that_keeps_paying` failed with the bar alone, under `--parallel`. Its serial twin then got through by luck.
+Once a thread has acknowledged another's job, a taker's own changes bar its point too (`test_a_taker_that_leaves_its_acks_to_another_thread`, which failed before). Nothing shows that of a program's first job.
+
+| Rejected | Why |
+|---|---|
+| Not to count threads that also make changes while no job is held | A pool's thread that journals its start, or a line after each ack, would pass for unrelated, and pay twice |
+| To follow wake-ups from the taker | Python's own lock wakes every thread, and a thread that polls a list is woken by none |
+| To set the job aside | Each upgrade of a relay would leave work for an operator |
+
+It costs a log entry at each point at which a program with several threads holds a job. A taker that needs over 3 s from its take to its only point, beside a busy thread, is not upgraded.

@@ -63,6 +63,7 @@ bool attempt_system_call(System& system, Thread& thread) {
   const std::uint64_t moved_before = thread.memo.progress();
   const bool was_in_the_way = is_in_the_way(*thread.progress);
   Syscall call(system, thread);
+  if (system.lull.holds_back(call)) return false;
   system.calling_thread = &thread;
   const outside::Emulation emulation = system.emulation();
   system.vfs().set_emulation(thread.progress->emulation.value_or(emulation));

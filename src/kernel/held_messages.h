@@ -51,7 +51,14 @@ class HeldMessages {
   }
 
   void on_change_by(int thread) {
-    for (auto& [message, holder] : holders_) holder.may_be_shared |= holder.thread != thread;
+    for (auto& [message, holder] : holders_)
+      holder.may_be_shared |= holder.thread != thread || passes_jobs_on_;
+  }
+  /// At the start of an ack or the like.
+  void on_letting_go_by(int thread, std::int64_t message) {
+    const auto [first, last] = holders_.equal_range(message);
+    const auto is_own = [&](const auto& held) { return held.second.thread == thread; };
+    passes_jobs_on_ |= first != last && std::none_of(first, last, is_own);
   }
   void on_telling_by(int process) {
     for (auto& [message, holder] : holders_) holder.may_be_passed_on |= holder.process == process;
@@ -67,6 +74,7 @@ class HeldMessages {
   }
 
   void save(SavedKernel& saved) const {
+    saved.set_passes_jobs_on(passes_jobs_on_);
     for (const auto& [message, holder] : holders_) {
       SavedHeldMessage& entry = *saved.add_held_messages();
       entry.set_handle(holder.handle.value());
@@ -81,6 +89,7 @@ class HeldMessages {
       (*saved.mutable_queue_closers())[handle.value()] = thread;
   }
   void restore(const SavedKernel& saved) {
+    passes_jobs_on_ = saved.passes_jobs_on();
     for (const SavedHeldMessage& entry : saved.held_messages()) {
       on_taken(entry.message(),
                {HandleId{entry.handle()}, entry.thread(), entry.process(), entry.can_be_set_aside(),
@@ -92,6 +101,8 @@ class HeldMessages {
  private:
   std::multimap<std::int64_t, Holder> holders_;
   std::map<HandleId, int> closers_;
+  /// A thread has let go of another's job. So a taker may have done with one that it still holds.
+  bool passes_jobs_on_ = false;
 };
 
 }  // namespace perdure::kernel

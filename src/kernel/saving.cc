@@ -345,6 +345,7 @@ Result<std::string> System::save(image::Snapshot& snapshot) {
   saved.set_operators_signal(operators_signal);
   saved.set_operators_signals(operators_signals);
   saved.set_point_thread(point_thread);
+  lull.save(saved);
   if (aftermath) {
     save_ending(aftermath->ending, *saved.mutable_aftermath());
     saved.mutable_aftermath()->set_terminating(aftermath->is_terminating);
@@ -415,6 +416,7 @@ Result<> System::restore(std::string_view bytes, image::Source& source, int trac
   operators_signals =
       saved.operators_signals() | (operators_signal == 0 ? 0 : signal_bit(operators_signal));
   point_thread = saved.point_thread();
+  lull.restore(saved);
   if (saved.has_aftermath()) {
     const SavedAftermath& entry = saved.aftermath();
     aftermath = {restore_ending(entry), entry.terminating()};

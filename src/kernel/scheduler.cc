@@ -115,6 +115,7 @@ Alarm next_alarm(System& system, const outside::Clocks& seen) {
   for (const TimerFile* file : system.timer_files) consider(file->countdown().deadline());
   for (const Duration at : system.vfs().lock_deadlines()) consider(Deadline{at});
   if (const auto at = system.unix_network().next_uncorking()) consider(Deadline{*at});
+  consider(system.lull.end());
   return alarm;
 }
 

@@ -59,6 +59,7 @@ Result<CallId> start_request(const Syscall& call, const perdure_request& request
   const CallId id = TRY(call.outside().calls.call(handle->id(), operation));
   const bool lets_go = request.code == PERDURE_OP_ACK || request.code == PERDURE_OP_RELEASE ||
                        request.code == PERDURE_OP_SET_ASIDE;
+  if (lets_go) requests.held().on_letting_go_by(call.thread().id, request.numbers[0]);
   requests.add(id, {.owner = call.process().id,
                     .handle = handle->id(),
                     .timeout = std::max(Duration{request.timeout_ns}, 0ns),

@@ -11,6 +11,7 @@
 #include "guest/launcher.h"
 #include "kernel/kernel.h"
 #include "kernel/lender.h"
+#include "kernel/lull.h"
 #include "kernel/objects/internet/conversations.h"
 #include "kernel/objects/internet/lines.h"
 #include "kernel/objects/pipe.h"
@@ -158,6 +159,7 @@ class System {
   SignalSet operators_signals = 0;
   /// Whose upgrade point last counted, or 0.
   int point_thread = 0;
+  Lull lull;
   /// Set once the last process has ended. The image ends when its last writes are answered.
   std::optional<Ending> ending;
   /// SIGKILL has come since, and cuts that wait short.

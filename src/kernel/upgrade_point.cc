@@ -30,7 +30,7 @@ std::optional<Takers> takers_at_point(System& system, int thread) {
   }
   const HeldMessages& held = system.requests().held();
   const auto is_own = [&](const Holder& holder) {
-    return holder.thread == thread && (!holder.may_be_shared || system.threads().size() > 1);
+    return holder.thread == thread && !holder.may_be_shared;
   };
   if (held.are_all(is_own)) {
     if (!held.closers().empty()) return Takers::ended_processes;
@@ -62,6 +62,7 @@ Reply sys_upgrade_point(Syscall& call) {
   Thread& thread = call.thread();
   thread.has_dequeued = false;
   if (!system.requests().held().empty()) system.requests().follow_unread_acks();
+  if (!thread.progress->repeated_attempt) system.lull.on_point(call);
   const std::optional<Takers> takers = takers_at_point(system, thread.id);
   if (takers) system.point_thread = thread.id;
   std::optional<Deadline>& next_look = thread.progress->deadline;

@@ -24,6 +24,8 @@ class Control {
   virtual bool pass_upgrade_point(std::optional<Takers> takers, bool has_backlog) = 0;
   /// Costs a log entry.
   virtual bool read_upgrade_wanted() = 0;
+  /// The same for the kernel's own use. The program is not told, and so prepares for nothing.
+  virtual bool read_upgrade_asked() = 0;
   /// An upgrade has started the program, and can be undone until that first asks for a change. It
   /// costs such a program a log entry.
   virtual bool read_is_on_trial() = 0;

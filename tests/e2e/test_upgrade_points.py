@@ -56,7 +56,6 @@ print("reaped")
 
 
 @pytest.mark.parametrize("options", [(), ("--parallel=2",)])
-@pytest.mark.xfail(reason="a known issue")
 def test_a_point_does_not_count_while_another_thread_acts_on_the_takers_job(lone, options):
     lone.run("queue", "enqueue", "jobs", "invoice")
     start(lone, f"""
@@ -71,6 +70,81 @@ threading.Thread(target=work, args=[perdure.Queue.open("queue-0", "jobs").take()
     printed(lone, "paid")
     lone.run("pause", "p")
     lone.run("resume", "--detach", "p")
+    assert is_refused(lone)
+
+    raise_flag(lone, "go")
+    lone.run("upgrade", "p", "--watch", 0, *python("v2", IDLE))
+    assert lone.json("queue", "length", "jobs") == {"waiting": 0, "taken": 0}
+
+
+@pytest.mark.parametrize("options", [(), ("--parallel=2",)])
+def test_a_job_is_held_across_a_point_beside_a_thread_that_keeps_paying(lone, options):
+    """The taker comes to its point only after a further payment, unless none is being made."""
+    lone.run("queue", "enqueue", "jobs", "invoice")
+    start(lone, """
+import threading
+jobs = perdure.Queue.open("queue-0", "jobs")
+started = threading.Event()
+def pay():
+    while True:
+        call = perdure.journal("payments").start_append(b"1")
+        started.set()
+        call.wait()
+        time.sleep(0.01)
+threading.Thread(target=pay).start()
+while True:
+    job = jobs.take()
+    started.clear()
+    started.wait(0.5)
+    perdure.upgrade_point()
+    jobs.enqueue(job.body)
+    job.ack()
+    print("round")""", *options)
+    printed(lone, "round")
+    lone.run("upgrade", "p", "--watch", 0, *python("v2", IDLE))
+    eventually(lambda: lone.json("queue", "length", "jobs") == {"waiting": 1, "taken": 0})
+
+
+def test_a_thread_that_is_held_back_for_a_point_goes_on_if_the_taker_waits_for_it(lone):
+    start(lone, """
+import threading
+jobs = perdure.Queue.open("queue-0", "jobs")
+threading.Thread(target=threading.Event().wait).start()
+rounds = 0
+while True:
+    jobs.enqueue(b"invoice")
+    job = jobs.take()
+    helper = threading.Thread(target=perdure.journal("payments").append, args=[b"1"])
+    helper.start()
+    rounds += perdure.upgrade_wanted()
+    helper.join()
+    perdure.upgrade_point()
+    job.ack()
+    print("round", rounds)""", "--checkpoint-every", 3600)
+    with upgrading(lone, "v2", IDLE):
+        printed(lone, "round 2")
+    lone.kill("node-0")
+    lone.run("up")
+    printed(lone, "round 4")
+    assert "v2" not in lone.run("logs", "p").stdout
+
+
+def test_a_taker_that_leaves_its_acks_to_another_thread_does_not_vouch_for_a_paid_job(lone):
+    for body in "first", "second":
+        lone.run("queue", "enqueue", "jobs", body)
+    start(lone, f"""
+from concurrent.futures import ThreadPoolExecutor
+jobs, helper = perdure.Queue.open("queue-0", "jobs"), ThreadPoolExecutor(1)
+def ack_late(job):
+    {AWAIT_GO}
+    job.ack()
+helper.submit(jobs.take().ack).result()
+job = jobs.take()
+{PAY}
+helper.submit(ack_late, job)
+print("paid")
+{IDLE}""")
+    printed(lone, "paid")
     assert is_refused(lone)
 
     raise_flag(lone, "go")

@@ -130,6 +130,7 @@ class FakeOutside : public outside::Time,
 
   bool pass_upgrade_point(std::optional<outside::Takers>, bool) override { return false; }
   bool read_upgrade_wanted() override { return false; }
+  bool read_upgrade_asked() override { return false; }
   bool read_is_on_trial() override { return false; }
   void report(std::string event) override {
     (event.starts_with(outside::refusal_prefix) ? refusals : reports).push_back(event);

@@ -27,11 +27,16 @@ bool LoggedControl::pass_upgrade_point(std::optional<outside::Takers> takers, bo
 
 bool LoggedControl::read_upgrade_wanted() {
   const io::OnLoop lock;
+  expects_upgrade_ = read_upgrade_asked();
+  return expects_upgrade_;
+}
+
+bool LoggedControl::read_upgrade_asked() {
+  const io::OnLoop lock;
   const Entry* entry = tape_.observe(Entry::kUpgradeWanted, 0, [&](Entry& fresh) {
     fresh.set_upgrade_wanted(history_.is_at(Upgrade::ASKED));
   });
-  expects_upgrade_ = entry != nullptr && entry->upgrade_wanted();
-  return expects_upgrade_;
+  return entry != nullptr && entry->upgrade_wanted();
 }
 
 bool LoggedControl::read_is_on_trial() {

@@ -31,6 +31,7 @@ class LoggedControl final : public outside::Control {
 
   bool pass_upgrade_point(std::optional<outside::Takers> takers, bool has_backlog) override;
   bool read_upgrade_wanted() override;
+  bool read_upgrade_asked() override;
   bool read_is_on_trial() override;
   void report(std::string event) override;
 
