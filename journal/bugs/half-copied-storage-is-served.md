@@ -12,6 +12,19 @@ Any other time shows that the host changed it before the copy.
 **Test.** `Root.WhoseCopyWasCutShortIsRefusedUntilThatIsFinished`. `MayLoseFilesBeforeItIsCopiedAndAfterwardsIfTheOperatorSaysSo` guards the other side.
 
 **Cost.** A clean stop walks the tree for up to 2 s. A removal in the copy before its first start looks like a cut, as does one before a `cp -r`, and must be accepted with `touch`.
-Still open: a copy of a server that crashed, the folders past the walk's limits, and a cut in the very last file of a copy without times.
+Still open: files that the host added just before a crash, the untouched folders past the walk's limits, and a cut in the very last file of a copy without times.
 
-**Failed attempts.** None. Rejected: one digest of all names, which would refuse a whole copy after any change by the host. A list that is kept current for a crash was not built: the server does not see the host's removals.
+**Failed attempts.** None. Rejected: one digest of all names, which would refuse a whole copy after any change by the host.
+
+## After a crash
+
+At first a start forgot the counts, so the copy of a crashed server was still served. They now follow the server's own changes. A name leaves the count with its intent and joins it with its confirmation,
+so an unanswered change cannot make a whole copy look short. The server does not see the host's removals, but it does see that a folder's time is not the one that it left, and then counts that folder again.
+
+**Test.** `Root.SoIsSuchACopyOfAServerThatCrashed`. `AWholeCopyAfterACrashMayLackWhatTheHostOrAnUnansweredCallRemoved` guards the other side.
+
+**Cost.** Not timed. A change of names walks its path twice more and updates a row, as does a write that makes its file longer. Counting again reads 32 names for each batch on average, and 10,000 at most.
+The first start in a copy, or on an earlier release's folder, counts for up to 0.2 s.
+
+**Failed attempts.** The root's time was first taken from the server's start, so a copy that kept the real one passed. One file with an old time was taken to prove that the copier keeps times, which refused a whole `cp -r`.
+Rejected: a row for each file, which would grow with the tree and still miss the host's files.

@@ -195,6 +195,19 @@ TEST_F(ClonedDisk, AnOldSnapshotOfTheRootIsRefusedUntilARebind) {
   restart();
 }
 
+TEST_F(ClonedDisk, ARootThatGetsSavedFilesBackIsNoSnapshot) {
+  serve(scratch_.path() / "root/live");
+  const Handle file = open("f");
+  append(file, " tuesday");
+  ASSERT_TRUE(shell("cp -a root/live saved"));
+  append(file, " friday");
+  end_process();
+  kill();
+  ASSERT_TRUE(shell("rm saved/f && cp -a saved/. root/live/"));
+
+  EXPECT_TRUE(try_restart());
+}
+
 TEST_F(ClonedDisk, ButChangesOnADiskBelowTheRootDoNotMakeItLookOld) {
   ASSERT_TRUE(shell("mkdir root/live/below && mount --bind root/snap root/live/below"));
   serve(scratch_.path() / "root/live");

@@ -116,6 +116,26 @@ TEST_F(LookAlike, AChangeThatAnotherProgramHasUndoneIsNotMadeAgain) {
   undo_after(PERDURE_OP_REMOVE, {0}, {"data"}, "ln twin data");
 }
 
+TEST_F(LookAlike, AKillAtARenameIsJudgedOnADiskWithNoTimesOfAccess) {
+  if (!enter_new_mount_namespace()) GTEST_SKIP() << "it needs root";
+  kill();
+  ASSERT_TRUE(
+      shell("rm -r server && mkdir disk && mount -t tmpfs -o noatime tmpfs disk && "
+            "mkdir disk/server"));
+  serve({}, {}, scratch_.path() / "disk/server");
+  put("job", "");
+  commit_call(root_, PERDURE_OP_RENAME, {0}, {"job", "taken"});
+  const auto come_first = [&] { fs::rename(files() / "job", files() / "taken"); };
+  die_before({"renameat2"}, come_first, [&] { apply(); });
+  EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
+
+  commit_call(root_, PERDURE_OP_RENAME, {0}, {"taken", "done"});
+  die_after({"renameat2"}, nullptr, [&] { apply(); });
+  EXPECT_THAT(errors_after_restart(), IsEmpty());
+  stop();
+  EXPECT_TRUE(shell("umount -l disk"));
+}
+
 /// A change, and how another program undoes it and makes it.
 struct Change {
   std::uint32_t code;

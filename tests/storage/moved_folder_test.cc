@@ -1,5 +1,7 @@
 // Handles outlive a move of the server's folder, and still reach no other file.
 
+#include <thread>
+
 #include "kit/sqlite/open.h"
 #include "servers/storage/log/intent.pb.h"
 #include "tests/storage/fixture.h"
@@ -373,12 +375,14 @@ TEST_P(MovedFolderOfThisVersion, AMountOutlastsACopyOfAnotherMountedFolderIntoIt
 INSTANTIATE_TEST_SUITE_P(Endings, MovedFolderOfThisVersion,
                          ::testing::Values(Ending::stop, Ending::kill));
 
-using StoppedAndMovedFolder = MovedFolder;
-
-TEST_P(StoppedAndMovedFolder, AHandleNeverReachesAFileThatDiffersOnlyInItsMiddle) {
+TEST_P(MovedFolderOfThisVersion, AHandleNeverReachesAFileThatDiffersOnlyInItsMiddle) {
   const std::string pad(8192, '.');
   put("table", pad + "monday " + pad);
   const Handle table = open("table");
+  // Only a file that has been left alone for a time is hashed before a stop.
+  std::this_thread::sleep_for(600ms);
+  run_chores();
+  settle();
   end();
   fs::rename(files() / "table", files() / "table.1");
   put("table", pad + "tuesday" + pad);
@@ -387,8 +391,6 @@ TEST_P(StoppedAndMovedFolder, AHandleNeverReachesAFileThatDiffersOnlyInItsMiddle
   restart();
   EXPECT_EQ(append(table, "!"), ESTALE);
 }
-
-INSTANTIATE_TEST_SUITE_P(Endings, StoppedAndMovedFolder, ::testing::Values(Ending::stop));
 
 using CrashedAndMovedFolder = MovedFolder;
 
@@ -492,6 +494,9 @@ TEST_P(MovedAfterAKillInABatch, NorATwinOfOneThatTheBatchLeftAlone) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Endings, MovedAfterAKillInABatch, ::testing::Values(Ending::kill));
+
+using StoppedAndMovedFolder = MovedFolder;
+INSTANTIATE_TEST_SUITE_P(Endings, StoppedAndMovedFolder, ::testing::Values(Ending::stop));
 
 TEST_P(StoppedAndMovedFolder, ACopyWithoutTimesIsKnownByItsBytes) {
   const Handle same = open("same");

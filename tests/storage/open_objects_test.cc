@@ -67,7 +67,7 @@ TEST_P(AnyVolume, ARemovedFolderKeepsItsModeAndSharesItsNumberWithNoOther) {
   const auto status = [&](const std::string& path) {
     return call(root_, PERDURE_OP_STAT, {1}, {path});
   };
-  ASSERT_EQ(ask(PERDURE_OP_MAKE_FOLDER, {0750}, {"spool"}), 0);
+  ASSERT_EQ(ask(PERDURE_OP_MAKE_FOLDER, {01550}, {"spool"}), 0);
   const std::string old = fmt::format("/@{}", open("spool", O_PATH).id);
   const kit::Outcome before = status(old);
   ASSERT_EQ(ask(PERDURE_OP_REMOVE, {1}, {"spool"}), 0);
@@ -82,6 +82,8 @@ TEST_P(AnyVolume, ARemovedFolderKeepsItsModeAndSharesItsNumberWithNoOther) {
       EXPECT_NE(status(successor).numbers(0), status(old).numbers(0)) << successor;
     }
     restart();
+    EXPECT_EQ(status(old).numbers(0), before.numbers(0));
+    EXPECT_EQ(status(old).numbers(1), before.numbers(1));
   }
 }
 

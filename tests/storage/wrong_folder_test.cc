@@ -77,6 +77,53 @@ TEST_F(Root, WhoseCopyWasCutShortIsRefusedUntilThatIsFinished) {
   restart();
 }
 
+TEST_F(Root, SoIsSuchACopyOfAServerThatCrashed) {
+  serve();
+  put("settings", "the host's");
+  ASSERT_EQ(ask(PERDURE_OP_MAKE_FOLDER, {0755}, {"drafts"}), 0);
+  for (const char* name : {"drafts/monday", "drafts/tuesday", "drafts/new", "drafts/junk"})
+    append(open(name), "confirmed");
+  ASSERT_EQ(ask(PERDURE_OP_REMOVE, {0}, {"drafts/junk"}), 0);
+  ASSERT_EQ(ask(PERDURE_OP_RENAME, {0}, {"drafts/new", "drafts/monday"}), 0);
+  ASSERT_EQ(ask(PERDURE_OP_RENAME, {0}, {"drafts", "orders"}), 0);
+  answer();
+  kill();
+  wait_for_file_clock();
+  ASSERT_TRUE(shell("mv server old"));
+  for (const char* cut :
+       {"rm orders/tuesday", "rm -r orders", "rm settings", "truncate -s 0 orders/*",
+        "rm orders/tuesday && touch -r ../../old/files/orders orders"}) {
+    ASSERT_TRUE(
+        shell(fmt::format("rm -rf server && cp -a old server && cd server/files && {}", cut)));
+    const Result<> started = try_restart();
+    ASSERT_FALSE(started) << cut;
+    EXPECT_THAT(started.error().message, HasSubstr("unfinished copy"));
+    kill();
+  }
+  for (const char* copier : {"cp -a", "cp -r"}) {
+    ASSERT_TRUE(shell(fmt::format("rm -rf server && {} old server", copier)));
+    EXPECT_TRUE(try_restart()) << copier;
+    kill();
+  }
+}
+
+TEST_F(Root, AWholeCopyAfterACrashMayLackWhatTheHostOrAnUnansweredCallRemoved) {
+  serve();
+  for (const char* name : {"a", "b", "c"}) append(open(name), "job");
+  wait_for_file_clock();
+  fs::remove(files() / "a");
+  append(open("d"), "job");
+  leave_unanswered(root_, PERDURE_OP_REMOVE, {0}, {"b"});
+  kill();
+  wait_for_file_clock();
+  ASSERT_TRUE(shell("mv server old"));
+  for (const char* copier : {"cp -a", "cp -r"}) {
+    ASSERT_TRUE(shell(fmt::format("rm -rf server && {} old server", copier)));
+    EXPECT_TRUE(try_restart()) << copier;
+    kill();
+  }
+}
+
 TEST_F(Root, MayLoseFilesBeforeItIsCopiedAndAfterwardsIfTheOperatorSaysSo) {
   for (const char* name : {"done/job", "logs/day", "cache/page"}) put(name, "bytes");
   stop();

@@ -58,11 +58,27 @@ Result<> Objects::start() {
   for (const ObjectId id : ids()) {
     if (state_of(id).synced_ns != 0) std::ignore = open(id);
   }
+  pin_removed_folders();
   const std::vector<FolderEntry> entries = TRY(folder.entries());
   for (const FolderEntry& entry : entries) {
     doubtful_.emplace_back(std::strtoull(entry.name.c_str(), nullptr, 10));
   }
   return {};
+}
+
+// The host is now free to give their numbers to other files.
+void Objects::pin_removed_folders() {
+  std::multiset<std::uint64_t> shown;
+  for (const ObjectId id : ids()) shown.insert(number_of(id));
+  for (const ObjectId id : ids()) {
+    ObjectState state = state_of(id);
+    const Result<Inode> stand_in = state.is_kept && state.is_folder ? open(id) : fail(ENOENT);
+    if (!stand_in) continue;
+    // Release 0.3.0 showed this instead after a restart, and let another file have the number.
+    if (shown.count(state.number) > 1) state.number = number_from(identity_of(id));
+    update(id, state);
+    numbers_.pin(*stand_in, state.number);
+  }
 }
 
 ObjectTable& Objects::table() {
@@ -161,12 +177,6 @@ std::uint64_t Objects::number_of(const Inode& inode) {
   return id ? number_of(*id) : numbers_.made_up(inode);
 }
 
-std::uint64_t Objects::number_of(ObjectId id) {
-  const ObjectState state = state_of(id);
-  const bool may_be_reused = state.is_kept && state.is_folder && !removed_folders_.contains(id);
-  return may_be_reused ? number_from(identity_of(id)) : state.number;
-}
-
 void Objects::hold(ProcessId process, ObjectId id) {
   table().set_handles(process, id, table().handles(process, id) + 1);
 }
@@ -197,6 +207,7 @@ void Objects::forget_if_unused(ObjectId id) {
   if (has_intents_(id)) return;
   if (is_kept(id)) doubtful_.push_back(id);
   table().erase(id);
+  if (on_forgotten_) on_forgotten_(id);
 }
 
 void Objects::follow(ObjectId id, const Inode& inode) {
@@ -344,8 +355,16 @@ Result<> Objects::keep(ObjectId id, const Inode& inode, const std::optional<Kept
   };
   if (inode.is_folder()) {
     TRY(checked(::mkdir(path.c_str(), 0700)));
-    TRY(checked(::chmod(path.c_str(), (TRY(inode.status()).stx_mode & ACCESSPERMS) | S_IRWXU)));
-    if (removed_folders_.size() < open_max_ / 8) removed_folders_.insert_or_assign(id, inode);
+    const Status status = TRY(inode.status());
+    const Inode stand_in = TRY(Inode::at(path));
+    TRY(stand_in.set_times(to_ns(status.stx_atime), to_ns(status.stx_mtime)));
+    // Whoever copies the server's folder must be able to list it.
+    TRY(checked(::chmod(path.c_str(), (status.stx_mode & ALLPERMS) | S_IRUSR)));
+    if (removed_folders_.size() < open_max_ / 8) {
+      removed_folders_.insert_or_assign(id, inode);
+    } else {
+      numbers_.pin(inode, number_of(id));
+    }
   } else if (!link(inode)) {
     // It is on another file system. A copy is the same file only if no other name is left.
     const Status status = TRY(inode.status());

@@ -82,7 +82,7 @@ class Objects {
     return numbers_.is_hosts(folder, number);
   }
   /// The number that an object's file had when it was opened, which passes to a copy.
-  [[nodiscard]] std::uint64_t number_of(ObjectId id);
+  [[nodiscard]] std::uint64_t number_of(ObjectId id) { return state_of(id).number; }
 
   void hold(ProcessId process, ObjectId id);
   [[nodiscard]] bool is_held(ObjectId id);
@@ -91,6 +91,7 @@ class Objects {
   /// Of one process, or of all.
   void release_all(std::optional<ProcessId> process);
   void forget_if_unused(ObjectId id);
+  void on_forgotten(std::function<void(ObjectId)> tell) { on_forgotten_ = std::move(tell); }
 
   // Call these in the transaction that commits the change.
 
@@ -144,6 +145,7 @@ class Objects {
 
   /// Reads it again after an undo.
   ObjectTable& table();
+  void pin_removed_folders();
   Result<Inode> locate(ObjectId id, const std::string& identity);
   [[nodiscard]] bool leads_to(const std::string& path, ObjectId id);
   [[nodiscard]] bool has_live_path(ObjectId id);
@@ -165,10 +167,12 @@ class Objects {
   std::optional<Inode> kept_;
   std::function<bool(ObjectId)> has_intents_;
   std::function<bool(ObjectId)> keeps_paths_;
+  std::function<void(ObjectId)> on_forgotten_;
   std::unordered_map<ObjectId, Open> open_;
   /// Past this many, the least recently used object gives up its descriptors.
   std::size_t open_max_ = within_descriptor_limit(512);
   /// The folders that kept objects stand in for. While one is open, no other gets its number.
+  /// Otherwise that number is pinned.
   std::unordered_map<ObjectId, Inode> removed_folders_;
   std::uint64_t uses_ = 0;
   /// The files that this batch has closed a handle to. It may yet write to them.

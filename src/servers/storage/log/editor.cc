@@ -29,6 +29,8 @@ void Editor::add(Intent intent, ObjectId id, const Inode& file, const Status& fo
   record_found(intent, file, found);
   attempts_.prepare(intent, file);
   const std::int64_t number = log_.add(intent);
+  for (const std::string& path : objects_.paths_of(id))
+    inventory_.note_edit(intent, path, size_of(id, Stamp::of(found).size));
   const std::int64_t end = is_write(intent) ? end_of(intent) : 0;
   enter(unapplied_, number, std::move(intent), file);
   std::optional<std::int64_t>& furthest = files_.at(id).end;

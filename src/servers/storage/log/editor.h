@@ -7,6 +7,7 @@
 #include "servers/storage/files/file_jobs.h"
 #include "servers/storage/files/syncer.h"
 #include "servers/storage/shared/edit_redo.h"
+#include "servers/storage/shared/inventory.h"
 
 namespace perdure::servers::storage {
 
@@ -27,8 +28,14 @@ struct Span {
 /// A promised write that found none is **put back**: its call counts as not yet run.
 class Editor {
  public:
-  Editor(Objects& objects, IntentLog& log, Attempts& attempts, Syncer& syncer, FileJobs& jobs)
-      : objects_(objects), log_(log), attempts_(attempts), syncer_(syncer), jobs_(jobs) {}
+  Editor(Objects& objects, IntentLog& log, Attempts& attempts, Syncer& syncer, FileJobs& jobs,
+         Inventory& inventory)
+      : objects_(objects),
+        log_(log),
+        attempts_(attempts),
+        syncer_(syncer),
+        jobs_(jobs),
+        inventory_(inventory) {}
 
   /// This must be the last step of a call that succeeds. `found` is the file's status.
   void add(Intent intent, ObjectId id, const Inode& file, const Status& found);
@@ -108,6 +115,7 @@ class Editor {
   Attempts& attempts_;
   Syncer& syncer_;
   FileJobs& jobs_;
+  Inventory& inventory_;
 
   List unapplied_;
   List applied_;

@@ -33,6 +33,7 @@ void NameChanges::add(Intent intent, const Inode& folder, std::optional<Inode> d
   }
   attempts_.prepare(intent, folder);
   const std::int64_t number = log_.add(intent);
+  inventory_.note_logged(intent);
   if (unapplied_.empty()) attempts_.announce(number);
   unapplied_.push_back({number, std::move(intent), std::move(draft)});
 }
@@ -102,6 +103,7 @@ Result<> NameChanges::redo(const std::function<bool(const Intent&)>& may_make) {
       change.made = must_be_sent_back(change.intent) ? fail(ERESTART) : make(index, unsynced);
     }
     if (change.made && change.intent.kind() == Intent::CREATE) change.made = find_stand_in(index);
+    inventory_.note_redone(change.intent, change.made.has_value());
     TRY(check_no_fault(change.intent, change.made));
   }
   return sync_each(open_with_marker(std::move(unsynced)));
@@ -145,6 +147,7 @@ std::vector<Fd> NameChanges::open_with_marker(std::vector<Inode> unsynced) {
 Result<> NameChanges::after_commit() {
   if (is_syncing()) return {};
   unconfirmed_.clear();
+  inventory_.forget_notes();
   marked_ = 0;
   disk_marks_.clear();
   if (unapplied_.empty()) return {};
@@ -154,7 +157,7 @@ Result<> NameChanges::after_commit() {
   std::vector<Inode> unsynced;
   for (std::size_t index = 0; index < unconfirmed_.size(); ++index) {
     Change& change = unconfirmed_[index];
-    change.made = make(index, unsynced);
+    change.made = inventory_.follow(change.intent, [&] { return make(index, unsynced); });
     change.draft.reset();
     TRY(check_no_fault(change.intent, change.made));
   }
@@ -170,6 +173,7 @@ void NameChanges::confirm(kit::Context& context) {
     forget_names();
   }
   for (const Change& change : unconfirmed_) confirm(change, context);
+  inventory_.confirm();
   if (marked_ != 0) attempts_.markers().note_synced(marked_);
   for (const DiskMarks::Mark& mark : disk_marks_)
     attempts_.markers().below_root().note_synced(mark);

@@ -4,6 +4,7 @@
 
 #include "servers/storage/files/job.h"
 #include "servers/storage/log/apply.h"
+#include "servers/storage/shared/inventory.h"
 #include "servers/storage/shared/verdicts.h"
 
 namespace perdure::servers::storage {
@@ -14,8 +15,13 @@ namespace perdure::servers::storage {
 class NameChanges {
  public:
   NameChanges(const Tree& tree, Objects& objects, IntentLog& log, Attempts& attempts,
-              const Waker& wake)
-      : tree_(tree), objects_(objects), log_(log), attempts_(attempts), sync_(wake) {}
+              Inventory& inventory, const Waker& wake)
+      : tree_(tree),
+        objects_(objects),
+        log_(log),
+        attempts_(attempts),
+        inventory_(inventory),
+        sync_(wake) {}
 
   /// This must be the last step of a call that succeeds. `folder` holds the intent's path.
   void add(Intent intent, const Inode& folder, std::optional<Inode> draft);
@@ -87,6 +93,7 @@ class NameChanges {
   Objects& objects_;
   IntentLog& log_;
   Attempts& attempts_;
+  Inventory& inventory_;
 
   std::vector<Change> unapplied_;
   std::vector<Change> unconfirmed_;

@@ -1,29 +1,81 @@
 #pragma once
 
+#include <map>
+
 #include "kit/sqlite/database.h"
 #include "servers/storage/files/tree.h"
+#include "servers/storage/log/intent.h"
 
 namespace perdure::servers::storage {
 
-/// The table `inventory`: how many names and bytes each folder held at a clean stop. It tells a
-/// copy that was cut short from one of a tree that other programs had changed.
+/// The table `inventory`: how many names and bytes each folder of the root's mount held when it had
+/// a certain time. It tells a copy that was cut short from one of a tree that other programs had
+/// changed.
 ///
-/// A copier gives a folder the original's time once it has filled it. So a folder that lacks
-/// something passes only with a time which is neither the recorded one nor the copier's own.
+/// It follows the server's own changes, so that it is of use after a crash too. A name leaves the
+/// count as its change is logged, and joins it as that is confirmed. So an unanswered change never
+/// makes a whole copy look short. A folder that another program has changed is counted again.
 class Inventory {
  public:
-  explicit Inventory(kit::sqlite::Database& database) : database_(database) {}
+  Inventory(kit::sqlite::Database& database, const Tree& tree) : database_(database), tree_(tree) {}
 
-  /// Forgets the last one, since the tree is about to change.
-  Result<> start();
-  /// Of a large tree it takes the folders nearest to the root. It stays on the root's mount.
-  void take(const Tree& tree);
-  /// ENODEV if this copy of the root is not whole. One that `may_be_unrelated` is judged only in
-  /// the folders that have the recorded times.
-  Result<> check(const Inode& root, bool may_be_unrelated);
+  struct Copy {
+    /// Then it is judged only in the folders that have the recorded times.
+    bool may_be_unrelated = false;
+    /// Known to have kept the original's times.
+    bool keeps_times = false;
+    /// Of a server that stopped cleanly. Otherwise the counts of bytes are only close.
+    bool is_of_stopped = false;
+  };
+  /// ENODEV if this copy of the root is not whole.
+  ///
+  /// A copier gives a folder the original's time once it has filled it. So a folder that lacks
+  /// something passes only with a time which is neither the recorded one nor the copier's own.
+  Result<> check(Copy copy);
+  /// In a copy, and in the folder of an earlier release, it counts what it quickly can.
+  Result<> start(bool has_root_moved);
+  /// At a clean stop. Of a large tree it counts the folders nearest to the root.
+  void take();
+
+  // Call these in the transaction that logs the intent.
+  void note_edit(const Intent& edit, const std::string& path, std::int64_t size_before);
+  void note_logged(const Intent& change);
+
+  /// Calls `make`, which makes that change of names, and notes what it leaves.
+  Result<> follow(const Intent& change, const std::function<Result<>()>& make);
+  /// For one that a start has found in the log.
+  void note_redone(const Intent& change, bool is_made);
+  /// Records what those two have noted. It may be called again after an undo, until `forget_notes`.
+  void confirm();
+  void forget_notes();
 
  private:
+  /// What a batch has done to a folder.
+  struct Tally {
+    std::int64_t before_ns = 0;
+    /// 0 if another program may have changed it too.
+    std::int64_t after_ns = 0;
+    std::int64_t names = 0;
+    std::int64_t bytes = 0;
+  };
+
+  void walk(Duration time_max);
+  [[nodiscard]] Result<Inode> folder_at(const std::string& path) const;
+  void record(const std::string& path, const Tally& tally);
+  /// False if it has too many names for now.
+  bool count(const std::string& path, std::int64_t expected_names);
+  void move_rows(const Intent& change);
+  void drop_some_dead_rows();
+
   kit::sqlite::Database& database_;
+  const Tree& tree_;
+  std::map<std::string, Tally> tallies_;
+  /// The changes that may have moved or removed folders.
+  std::vector<Intent> moves_;
+  /// How many names `count` has read, less a few for each batch since.
+  std::int64_t counted_ = 0;
+  /// Where `drop_some_dead_rows` goes on.
+  std::string swept_;
 };
 
 /// Archives keep whole seconds, or about microseconds.

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/file_times.h"
 #include "servers/storage/operations/request.h"
 #include "servers/storage/shared/still_copy.h"
@@ -12,6 +14,11 @@ namespace {
 
 /// Comparisons that no change of times has called for take one part in this many of a core.
 constexpr int idle_ratio = 100;
+
+ProcessId mapper_of(const kit::Call& call) {
+  if (!MappingWatch::is_look(call)) return call.holder.process;
+  return ProcessId::parse(call.string(0)).value_or(ProcessId{});
+}
 
 }  // namespace
 
@@ -34,6 +41,14 @@ Result<std::shared_ptr<MappingWatch::Watch>> MappingWatch::find_or_make(const ki
 }
 
 Result<kit::Outcome> MappingWatch::await_change(const kit::Call& call) {
+  if (is_look(call)) {
+    const auto is_unchanged = [&](std::int64_t guard) {
+      const auto found =
+          watches_.find({mapper_of(call), HandleId{static_cast<std::uint64_t>(guard)}});
+      return found != watches_.end() && !found->second->has_changed;
+    };
+    return kit::success({std::ranges::all_of(call.operation.numbers(), is_unchanged) ? 1 : 0});
+  }
   Result<std::shared_ptr<Watch>> found = find_or_make(call);
   // A file that has been removed can change no more, unlike one that is there in another version.
   if (!found && found.error().code == ESTALE &&
@@ -98,8 +113,9 @@ void MappingWatch::confirm(kit::Context& context) {
 
 bool MappingWatch::must_wait(const kit::Call& call) {
   bool waits = false;
-  for (auto next = watches_.lower_bound({call.holder.process, {}});
-       next != watches_.end() && next->first.process == call.holder.process; ++next) {
+  const ProcessId mapper = mapper_of(call);
+  for (auto next = watches_.lower_bound({mapper, {}});
+       next != watches_.end() && next->first.process == mapper; ++next) {
     const std::uint64_t came_at = arrivals_.try_emplace(call.holder, ++clock_).first->second;
     if (next->second->matched_at < came_at) look(next->second);
     waits |= next->second->matched_at < came_at;

@@ -14,9 +14,16 @@ namespace perdure::servers::storage {
 ///
 /// It looks at the file's times each second, and before each call by which that process could learn
 /// of the change. If they differ it compares the bytes, so that a `touch` or a rename ends nothing.
+///
+/// Before the process hears from anybody else, its node asks for such a **look** with the same
+/// operation: (its guards' handles; the process) -> (1 if each is watched, and has not changed).
 class MappingWatch {
  public:
   MappingWatch(Objects& objects, const Waker& wake) : objects_(objects), wake_(wake), job_(wake) {}
+
+  [[nodiscard]] static bool is_look(const kit::Call& call) {
+    return call.operation.code() == PERDURE_OP_AWAIT_CHANGE && !call.string(0).empty();
+  }
 
   Result<kit::Outcome> await_change(const kit::Call& call);
   /// Until each of its process's files has been found unchanged, or the process has been told.

@@ -57,6 +57,9 @@ Result<> Markers::start(const Inode& own, const Path& configured, bool is_new_vo
   }
   const auto [id, synced] = *last;
   on_root_.open(root_, id);
+  counted_ = counts().list().value_or(std::set<std::uint64_t>{});
+  on_root_.was_overwritten = !counted_.empty() && std::cmp_less(ended(), *counted_.rbegin());
+  if (on_root_.was_overwritten) on_root_.ended = static_cast<std::int64_t>(*counted_.rbegin());
   if (ended() < synced) {
     return fail(ENODEV,
                 "{} lacks confirmed changes: it is an old snapshot, or has lost its attribute {}. "
@@ -76,14 +79,16 @@ std::uint32_t Markers::id_for(const Inode& file, const Marks& marks) {
 
 std::optional<Marks> Markers::found(const Inode& file, std::uint32_t id) const {
   const Marker& marker = own_.is_beside(file) ? own_ : on_root_;
-  if (!marker.is_beside(file) || !marker.is_ordered || marker.id != id) return std::nullopt;
+  if (!marker.is_beside(file) || !marker.is_ordered || marker.id != id || marker.was_overwritten)
+    return std::nullopt;
   // It was set before that intent was logged. If a power cut took it, it took all that followed.
   return marker.found.value_or(Marks{});
 }
 
 std::optional<Marks> Markers::found(const Inode& file) const {
   const Marker& marker = own_.is_beside(file) ? own_ : on_root_;
-  return marker.is_beside(file) && marker.is_ordered ? marker.found : std::nullopt;
+  return marker.is_beside(file) && marker.is_ordered && !marker.was_overwritten ? marker.found
+                                                                                : std::nullopt;
 }
 
 bool Markers::set(const Inode& file, const Marks& marks, bool has_ended) {
@@ -94,6 +99,10 @@ bool Markers::set(const Inode& file, const Marks& marks, bool has_ended) {
   marker.works = ::setxattr(marker.holder->alias().c_str(), marker.name().c_str(), &marks,
                             sizeof marks, 0) == 0;
   if (*marker.works) marker.ended = marks.ended;
+  if (has_ended && &marker == &on_root_ && *marker.works && counts().add(marks.ended)) {
+    for (const std::uint64_t earlier : std::exchange(counted_, {})) counts().try_remove(earlier);
+    counted_.insert(marks.ended);
+  }
   return *marker.works || !worked;
 }
 

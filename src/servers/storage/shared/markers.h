@@ -6,6 +6,7 @@
 #include "kit/sqlite/database.h"
 #include "servers/storage/files/inode.h"
 #include "servers/storage/shared/disk_marks.h"
+#include "servers/storage/shared/numbered_attributes.h"
 
 namespace perdure::servers::storage {
 
@@ -37,7 +38,7 @@ struct Marks {
 /// sizes in order. So after a power cut, a marker there is just as old as those are.
 ///
 /// The table `marker` has the last value that was synced on the root. Only an old snapshot has
-/// less.
+/// less. A copier can put an earlier value back, so the count is also in the name of an attribute.
 class Markers {
  public:
   Markers(kit::sqlite::Database& database, Inode root)
@@ -74,6 +75,8 @@ class Markers {
     bool is_ordered = false;
     std::optional<Marks> found;
     std::int64_t ended = 0;
+    /// What was found is not what the last incarnation left.
+    bool was_overwritten = false;
     /// Whether it could be set, the last time.
     std::optional<bool> works;
 
@@ -84,10 +87,14 @@ class Markers {
     }
   };
 
+  [[nodiscard]] NumberedAttributes counts() const { return {root_, on_root_.name() + '.'}; }
+
   kit::sqlite::Database& database_;
   Inode root_;
   Marker own_;
   Marker on_root_;
+  /// What `counts` has.
+  std::set<std::uint64_t> counted_;
   DiskMarks below_root_{database_, root_};
 };
 

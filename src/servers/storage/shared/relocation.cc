@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "base/hash.h"
 #include "base/time.h"
 #include "kit/sqlite/open.h"
 #include "servers/storage/shared/edit_redo.h"
@@ -14,14 +13,9 @@
 namespace perdure::servers::storage {
 namespace {
 
-constexpr int format_version = 2;
+constexpr int format_version = 1;
 constexpr const char* schema =
     "CREATE TABLE last_alive (id INTEGER PRIMARY KEY, time INTEGER NOT NULL)";
-constexpr const char* to_version_2 =
-    "CREATE TABLE stop_hashes (object INTEGER PRIMARY KEY, hash INTEGER NOT NULL)";
-
-/// A clean stop reads so much of the open files, the smallest first.
-constexpr std::int64_t hashed_bytes_max = 256 << 20;
 
 constexpr std::int64_t second_ns = Duration(1s).count();
 
@@ -30,14 +24,6 @@ std::int64_t modified_ns(const Result<Inode>& inode) {
 }
 
 std::int64_t whole_seconds(std::int64_t time_ns) { return time_ns / second_ns * second_ns; }
-
-Result<std::uint64_t> hash_of_bytes(const Inode& file, std::int64_t size) {
-  constexpr std::int64_t piece_bytes = 1 << 20;
-  std::uint64_t hash = 0;
-  for (std::int64_t offset = 0; offset < size; offset += piece_bytes)
-    hash = hash64(TRY(file.peek(offset, std::min(piece_bytes, size - offset))), hash);
-  return hash;
-}
 
 /// The whole seconds of the birth time that follows an identity's number.
 std::int64_t born_ns(const std::string& identity) {
@@ -118,8 +104,7 @@ Relocation::Found Relocation::look_at(const Path& folder) {
 
 Result<> Relocation::start(std::set<std::string> mount_points) {
   mount_points_ = std::move(mount_points);
-  TRY(database_.declare("alive", format_version, schema, {to_version_2}));
-  TRY(Inventory(database_).start());
+  TRY(database_.declare("alive", format_version, schema));
   // An archive that is unpacked over the folder replaces the files, and keeps the folders.
   const std::string root = ' ' + tree_.root().identity();
   const std::string here =
@@ -133,7 +118,6 @@ Result<> Relocation::start(std::set<std::string> mount_points) {
   }
   TRY(tags_.start(has_root_moved_));
   if (has_moved_) TRY(adopt_copies());
-  database_.run("DELETE FROM stop_hashes");
   database_.run("INSERT OR REPLACE INTO home VALUES (1, ?, 0)", here);
   return database_.status();
 }
@@ -159,30 +143,7 @@ void Relocation::note_clean_stop() {
     state.digest = digest_of(*inode);
     objects_.update(record.id, state);
   }
-  hash_open_files();
-  Inventory(database_).take(tree_);
   database_.run("UPDATE home SET stopped = 1");
-}
-
-void Relocation::hash_open_files() {
-  const auto size_of = [](const Record& record) { return record.stamp.value_or(Stamp{}).size; };
-  std::vector<Record> all = records();
-  std::ranges::sort(all, {}, size_of);
-  std::int64_t left = hashed_bytes_max;
-  for (const Record& record : all) {
-    if (record.is_folder || record.is_kept || size_of(record) <= 0) continue;
-    left -= size_of(record);
-    if (left < 0) return;
-    const Result<Inode> file = objects_.open(record.id);
-    if (const auto hash = file ? hash_of_bytes(*file, size_of(record)) : fail(ESTALE))
-      database_.run("REPLACE INTO stop_hashes VALUES (?, ?)", record.id.value(), *hash);
-  }
-}
-
-bool Relocation::has_bytes_of(ObjectId id, const Inode& file) const {
-  const auto hash =
-      database_.value<std::uint64_t>("SELECT hash FROM stop_hashes WHERE object = ?", id.value());
-  return !hash || hash_of_bytes(file, file.stamp().size) == *hash;
 }
 
 std::vector<Relocation::Record> Relocation::records() {
@@ -309,7 +270,7 @@ bool Relocation::is_copy(const Record& record, Edits edits, const Place& place) 
                            whole_seconds(found.modified_ns) == whole_seconds(stamp->modified_ns));
     return found.size == stamp->size && (has_time || is_timeless) &&
            (record.digest == 0 || digest_of(entry) == record.digest) &&
-           has_bytes_of(record.id, entry);
+           hashes_.fits(record.id, entry);
   }
   if (is_timeless) return can_have_left(edits, entry);
 

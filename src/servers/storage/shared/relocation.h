@@ -3,6 +3,7 @@
 #include "servers/storage/files/objects.h"
 #include "servers/storage/legacy/edits.h"
 #include "servers/storage/log/intent_log.h"
+#include "servers/storage/shared/file_hashes.h"
 #include "servers/storage/shared/folder_tags.h"
 
 namespace perdure::servers::storage {
@@ -29,12 +30,14 @@ class Relocation {
 
   /// If the tree is not in the server's folder, the two may have been copied at different times.
   Relocation(kit::sqlite::Database& database, const Tree& tree, Objects& objects,
-             InodeNumbers& numbers, IntentLog& log, Found found, bool owns_tree)
+             InodeNumbers& numbers, IntentLog& log, const FileHashes& hashes, Found found,
+             bool owns_tree)
       : database_(database),
         tree_(tree),
         objects_(objects),
         numbers_(numbers),
         log_(log),
+        hashes_(hashes),
         found_(std::move(found)),
         owns_tree_(owns_tree) {}
 
@@ -60,9 +63,6 @@ class Relocation {
   [[nodiscard]] std::vector<Record> records();
   /// Says whether the folder looks like a copy, since that version did not record where it was.
   bool convert_version_3();
-  void hash_open_files();
-  /// False if the last clean stop saw other bytes in that object.
-  [[nodiscard]] bool has_bytes_of(ObjectId id, const Inode& file) const;
   Result<> adopt_copies();
   /// Makes the unanswered changes of names refer to the copies. Gives the renames yet to be made.
   std::vector<Intent> carry_over(std::vector<Edit> changes);
@@ -76,6 +76,7 @@ class Relocation {
   Objects& objects_;
   InodeNumbers& numbers_;
   IntentLog& log_;
+  const FileHashes& hashes_;
   FolderTags tags_{database_, tree_};
   Found found_;
   bool owns_tree_;

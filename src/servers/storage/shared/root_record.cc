@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "servers/storage/shared/inventory.h"
 #include "servers/storage/shared/search.h"
 
 namespace perdure::servers::storage {
@@ -50,8 +49,9 @@ std::string mark_of(const Inode& root) {
   return fmt::format("{} {:x}", root.identity(), std::bit_cast<std::uint64_t>(system.f_fsid));
 }
 
-Result<> RootRecord::check(Objects& objects, std::int64_t last_served_ns, bool is_new) const {
-  if (!is_missing(objects, last_served_ns, is_new)) return check_copy();
+Result<> RootRecord::check(Objects& objects, Inventory& inventory, std::int64_t last_served_ns,
+                           bool is_new) const {
+  if (!is_missing(objects, last_served_ns, is_new)) return check_copy(inventory);
   const std::string path = root_.real_path().value_or(configured_);
   // The next start must miss it too.
   if (is_new) ::rmdir(path.c_str());
@@ -62,12 +62,16 @@ Result<> RootRecord::check(Objects& objects, std::int64_t last_served_ns, bool i
               path);
 }
 
-Result<> RootRecord::check_copy() const {
+Result<> RootRecord::check_copy(Inventory& inventory) const {
   const auto last = database_.row<std::string, std::string>("SELECT identity, path FROM root");
   if (!last) return database_.status();
   const auto& [identity, path] = *last;
   if (identity == mark_of(root_)) return {};
-  return Inventory(database_).check(root_, path != configured_.native());
+  return inventory.check({.may_be_unrelated = path != configured_.native(),
+                          .keeps_times = configured_.empty() &&
+                                         home_.first_status().stx_btime.tv_sec != 0 &&
+                                         !was_modified_since_birth(home_),
+                          .is_of_stopped = database_.value<int>("SELECT stopped FROM home") == 1});
 }
 
 bool RootRecord::is_missing(Objects& objects, std::int64_t last_served_ns, bool is_new) const {

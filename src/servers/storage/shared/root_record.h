@@ -1,6 +1,7 @@
 #pragma once
 
 #include "servers/storage/files/objects.h"
+#include "servers/storage/shared/inventory.h"
 
 namespace perdure::servers::storage {
 
@@ -21,11 +22,12 @@ class RootRecord {
 
   /// A root that has been given another path passes, as does a whole copy.
   /// `is_new` if this start has had to make it.
-  [[nodiscard]] Result<> check(Objects& objects, std::int64_t last_served_ns, bool is_new) const;
+  [[nodiscard]] Result<> check(Objects& objects, Inventory& inventory, std::int64_t last_served_ns,
+                               bool is_new) const;
   void save() const;
 
  private:
-  [[nodiscard]] Result<> check_copy() const;
+  [[nodiscard]] Result<> check_copy(Inventory& inventory) const;
   [[nodiscard]] bool is_missing(Objects& objects, std::int64_t last_served_ns, bool is_new) const;
 
   kit::sqlite::Database& database_;

@@ -8,7 +8,8 @@ namespace perdure::servers::storage {
 ///
 /// A kill takes effect as a system call returns, so no note before or after one can tell. But Linux
 /// sets a link's time of access as it follows it. So the call is given a path through the link
-/// `witness` in the server's folder. That does not work on a file system with `noatime`.
+/// `witness` in the server's folder. If that is on a file system with `noatime`, the link is in a
+/// folder of /dev/shm instead, since it need outlast only a kill.
 ///
 /// `ls -l` or a backup sets that time too. They also read `witness-control`, and no call does.
 class Witness {
@@ -33,8 +34,13 @@ class Witness {
   [[nodiscard]] std::optional<bool> is_entered() const;
   [[nodiscard]] bool reset() const;
   void make();
+  bool try_to_make(const Inode& folder);
+  [[nodiscard]] Result<Inode> open_spare() const;
 
   Inode home_;
+  Path spare_;
+  /// Whichever of those has the links.
+  Inode folder_;
   std::optional<bool> was_entered_;
   bool is_made_ = false;
   /// The link leads to this descriptor, and so is a dangling one to any other program. It is empty
