@@ -24,7 +24,7 @@ a program sees or that is logged, and a log of an older release gives it too. An
 **The check** (`host_file_check.h`) is not on a resume's path. Processes that resume together share one job, which looks at each path once, and
 jobs are 20 ms apart. So a restart gives it a part of one thread at most. Its cost in a restart was not measured.
 
-**Left open.** Code on a mount is not checked, since that would take a call to the storage server for each file. Bytecode that each machine has
+**Left open.** Code on a mount was [checked only later](bugs/mounted-code-changes-unreported.md). Bytecode that each machine has
 compiled for itself may differ though its source does not, and is then reported after a failover.
 
 **Tests.** `LoadedFilesTest`, and `test_modules_that_were_upgraded_in_an_outage_are_reported`, which failed without the change.

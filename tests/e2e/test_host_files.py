@@ -510,6 +510,31 @@ def test_no_lock_vouches_for_a_copy_of_a_file_that_has_since_been_written(lone, 
     assert lone.run("logs", "reader").stdout.split()[1:] == ["ENOLCK", "locked", "locked"] * 2
 
 
+@pytest.mark.pinned
+@pytest.mark.parametrize("crashes", [False, True])
+def test_mounted_modules_that_were_replaced_in_an_outage_are_reported(lone, crashes):
+    files = lone.dir / "storage-0/files"
+    for name in "prices.py", "gone.py", "same.py", "own.py", "data.txt":
+        (files / name).write_text("VERSION = 1\n")
+    lone.run("run", "--detach", "--name", "app", "--checkpoint-every", 3600,
+             "--mount", "/app=storage-0", "--workdir", "/app", "--", "python3", "-uSc",
+             "import prices, gone, same, own, signal; open('data.txt').read();"
+             "open('own.py', 'w').close(); print('ready'); signal.pause()")
+    lone.wait_for_lines("app", 1)
+
+    if crashes:
+        lone.kill()
+    else:
+        lone.run("down")
+    for name in "prices.py", "data.txt":
+        (files / name).write_text("VERSION = 2\n")
+    (files / "gone.py").unlink()
+    lone.run("up")
+
+    (report,) = eventually(lambda: lone.json("inspect", "app")["reports"])
+    assert ": storage-0:gone.py, storage-0:prices.py. " in report
+
+
 @pytest.mark.parametrize("crashes", [False, True])
 def test_modules_that_were_upgraded_in_an_outage_are_reported(lone, host_folder, crashes):
     for name in "plain", "compiled", "same":

@@ -4,6 +4,7 @@ import os
 import random
 import shutil
 import signal
+import socket
 import zlib
 from pathlib import Path
 
@@ -149,6 +150,36 @@ def test_the_hosts_write_ends_a_shared_mapping_but_its_touch_does_not(lone, has_
         assert lone.run("wait", name, check=False).returncode == 128 + signal.SIGBUS
         assert "has changed /data/matrix in place" in lone.run("events", name).stdout
     readers.check()
+
+
+@pytest.mark.pinned
+def test_no_news_of_the_hosts_write_overtakes_the_end_of_a_shared_mapping(lone):
+    matrix = lone.dir / "storage-0/files/matrix"
+    matrix.write_bytes(b"old")
+    with socket.create_server(("127.0.0.1", 0)) as door:
+        door.settimeout(60)
+        lone.run("run", "--detach", "--name", "read", "--mount", "/data=storage-0",
+                 "--", "/usr/bin/python3", "-Suc", MAP + f"""
+import socket
+view[:]
+peer = socket.create_connection({door.getsockname()})
+while peer.recv(1): peer.send(view[:])""")
+        peer, _ = door.accept()
+
+    def ask():
+        peer.send(b"?")
+        return peer.recv(3)
+
+    with peer:
+        peer.settimeout(60)
+        assert ask() == b"old"
+        lone.kill("storage-0")
+        assert ask() == b"old", "a server that is down holds up no socket"
+        lone.up()
+        with matrix.open("r+b") as file:
+            file.write(b"new")
+        assert ask() == b""
+    assert lone.run("wait", "read", check=False).returncode == 128 + signal.SIGBUS
 
 
 @pytest.mark.pinned

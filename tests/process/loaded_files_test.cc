@@ -119,7 +119,7 @@ TEST_F(LoadedFilesTest, AFileThatWasReadAgainIsUpToDate) {
 }
 
 TEST(ChangedFilesWarning, NamesTheFirstFewAndCountsTheRest) {
-  EXPECT_THAT(warning_of_changed(std::vector<std::string>(10, "/a")),
+  EXPECT_THAT(warning_of_changed("host", std::vector<std::string>(10, "/a")),
               ::testing::HasSubstr(": /a, /a, /a, /a, /a, /a, /a, /a and 2 more."));
 }
 

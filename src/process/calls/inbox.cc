@@ -19,12 +19,34 @@ void Inbox::answer(CallId id, const calls::Outcome& outcome, std::shared_ptr<con
   deliver_.schedule();
 }
 
+void Inbox::add_reply(CallId id) {
+  const Arrival arrival{id, Arrival::Kind::reply};
+  if (mappings_.end_watch(id) || (held_.empty() && !mappings_.has_watches()))
+    return arrivals_.push(arrival);
+  const Call& call = *table_.find(id);
+  if (call.target == SavedCall::SYNC || call.target == SavedCall::YIELD)
+    return arrivals_.push(arrival);
+  held_.emplace_back(arrival, mappings_.require(call.server));
+}
+
+void Inbox::release_held() {
+  for (; !held_.empty() && mappings_.has_passed(held_.front().second); held_.pop_front())
+    arrivals_.push(held_.front().first);
+}
+
 void Inbox::time_out(CallId id) {
-  arrivals_.push({id, Arrival::Kind::timeout});
+  const Arrival arrival{id, Arrival::Kind::timeout};
+  if (held_.empty()) {
+    arrivals_.push(arrival);
+  } else {
+    // It must not overtake its call's reply.
+    held_.emplace_back(arrival, MappingCheck::Ticket{});
+  }
   deliver_.schedule();
 }
 
 void Inbox::deliver() {
+  release_held();
   while (!is_paused_ && !arrivals_.empty()) {
     const auto [id, kind] = arrivals_.pop();
     Call* call = table_.find(id);

@@ -1,16 +1,18 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <memory>
 
 #include "base/fifo.h"
 #include "process/calls/call_table.h"
+#include "process/calls/mapping_check.h"
 #include "process/life/facilities.h"
 
 namespace perdure::process {
 
 /// Queues the answers and timeouts of a live process's calls, and gives them to its life one at a
-/// time, as events for the tape.
+/// time, as events for the tape. News from outside first waits for the MappingCheck.
 class Inbox {
  public:
   struct Events {
@@ -26,6 +28,8 @@ class Inbox {
   void pause() { is_paused_ = true; }
   void resume();
 
+  void add_watch(const Call& call) { mappings_.add_watch(call); }
+
   // These two are delivered later in the loop's turn.
 
   /// `pin` is the host's file that comes with the answer.
@@ -35,7 +39,7 @@ class Inbox {
   // These two wait for `deliver`.
 
   /// The call already holds its encoded reply.
-  void add_reply(CallId id) { arrivals_.push({id, Arrival::Kind::reply}); }
+  void add_reply(CallId id);
   /// The call's server holds another request under its ID.
   void add_mismatch(CallId id) { arrivals_.push({id, Arrival::Kind::mismatch}); }
   /// Delivers at once, unless it is paused. Never call it inside a request of the kernel.
@@ -48,6 +52,7 @@ class Inbox {
     Kind kind = Kind::reply;
   };
 
+  void release_held();
   void deliver_reply(Call& call);
   void deliver_timeout(const Call& call);
 
@@ -56,8 +61,12 @@ class Inbox {
   bool is_paused_ = true;
   /// In order. There is at most one reply for each call, and one timeout for each that was set.
   Fifo<Arrival, 2> arrivals_;
+  /// Those that have yet to join them, in order.
+  std::list<std::pair<Arrival, MappingCheck::Ticket>> held_;
   Events events_;
   io::Deferred deliver_{facilities_.loop, [this] { deliver(); }};
+  MappingCheck mappings_{facilities_.loop, facilities_.client, table_,
+                         [this] { deliver_.schedule(); }};
 };
 
 }  // namespace perdure::process

@@ -239,6 +239,8 @@ void LoggedCalls::on_answered(Call& call, const Entry::Answered& answered) {
   }
   if (call.target == SavedCall::HOST) {
     loaded_files_.on_answer(call.decode_request().operation(), answered);
+  } else if (call.is_to_server() && LoadedFiles::follows(call.code)) {
+    loaded_files_.on_mount_answer(call.handle, call.decode_request().operation(), answered);
   }
   table_->answer(call, answered);
   const calls::Outcome& outcome = call.answer.outcome;
@@ -395,6 +397,7 @@ std::vector<CallId> LoggedCalls::stray_writes() const {
 void LoggedCalls::close(HandleId handle) {
   const io::OnLoop lock;
   release_held(handle);
+  loaded_files_.on_closed(handle);
   if (CallPtr call = table_->prepare_close(handle, takes_.parting_with(handle, *table_))) {
     start(std::move(call));
   }

@@ -59,13 +59,19 @@ void LoggedOutside::go_live() {
 }
 
 void LoggedOutside::check_loaded_files() {
-  std::vector<LoadedFile> files = loaded_files_.all();
-  if (files.empty()) return;
-  facilities_.host_files.check({history_.spec().uid(), history_.spec().gid(), std::move(files)},
-                               lifetime_.guard([this](const std::vector<std::string>& changed) {
-                                 if (!changed.empty())
-                                   events_.on_report(warning_of_changed(changed));
-                               }));
+  const auto report = [this](std::string_view kind) {
+    return lifetime_.guard([this, kind](const std::vector<std::string>& changed) {
+      if (!changed.empty()) events_.on_report(warning_of_changed(kind, changed));
+    });
+  };
+  if (std::vector<LoadedFile> files = loaded_files_.all(); !files.empty()) {
+    facilities_.host_files.check({history_.spec().uid(), history_.spec().gid(), std::move(files)},
+                                 report("host"));
+  }
+  if (std::vector<LoadedFile> files = loaded_files_.mounted(); !files.empty()) {
+    mounted_code_check_ = std::make_unique<MountedCodeCheck>(facilities_.client, calls_.table(),
+                                                             std::move(files), report("mounted"));
+  }
 }
 
 void LoggedOutside::apply(const Entry& event) {

@@ -6,6 +6,7 @@
 #include "process/claims/logged_messages.h"
 #include "process/life/logged_host.h"
 #include "process/life/logged_loans.h"
+#include "process/pins/mounted_code_check.h"
 #include "process/upgrade/logged_control.h"
 
 namespace perdure::process {
@@ -91,6 +92,7 @@ class LoggedOutside {
   Takes takes_{[this](CallId dequeue) { calls_.log_claims(dequeue); }};
   LockKeeper lock_keeper_{facilities_, history_};
   LoadedFiles loaded_files_;
+  std::unique_ptr<MountedCodeCheck> mounted_code_check_;
   LoggedHost host_;
   LoggedClocks clocks_;
   LoggedStreams streams_;

@@ -87,12 +87,12 @@ void HostFileCheck::start_job() {
       }));
 }
 
-std::string warning_of_changed(const std::vector<std::string>& paths) {
+std::string warning_of_changed(std::string_view kind, const std::vector<std::string>& paths) {
   const std::size_t named = std::min(paths.size(), paths_named_max);
   return fmt::format(
-      "host files that it has loaded have changed or gone: {}{}. It keeps what it read, so it may "
+      "{} files that it has loaded have changed or gone: {}{}. It keeps what it read, so it may "
       "mix two versions. Restart or upgrade it; `run --bundle` keeps a folder as it was",
-      fmt::join(std::span(paths).first(named), ", "),
+      kind, fmt::join(std::span(paths).first(named), ", "),
       named < paths.size() ? fmt::format(" and {} more", paths.size() - named) : "");
 }
 

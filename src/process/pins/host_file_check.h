@@ -52,7 +52,8 @@ class HostFileCheck {
   Lifetime lifetime_;
 };
 
-/// What to tell the operator of a process that has loaded these.
-[[nodiscard]] std::string warning_of_changed(const std::vector<std::string>& paths);
+/// What to tell the operator of a process that has loaded these "host" or "mounted" files.
+[[nodiscard]] std::string warning_of_changed(std::string_view kind,
+                                             const std::vector<std::string>& paths);
 
 }  // namespace perdure::process

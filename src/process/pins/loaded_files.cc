@@ -1,5 +1,6 @@
 #include "process/pins/loaded_files.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -27,6 +28,14 @@ bool describes_the_machine(std::string_view path) {
 /// Python only asks for a module's status, and then loads its cached bytecode.
 bool stands_for_a_cache(std::string_view path) { return path.ends_with(".py"); }
 
+bool is_code(std::string_view path) {
+  constexpr auto endings =
+      std::to_array<std::string_view>({".py", ".so", ".js", ".mjs", ".cjs", ".node", ".rb", ".pl",
+                                       ".pm", ".php", ".lua", ".sh", ".jar", ".class"});
+  return path.contains(".so.") ||
+         std::ranges::any_of(endings, [&](std::string_view end) { return path.ends_with(end); });
+}
+
 }  // namespace
 
 std::optional<LoadedFile> describe_file(const calls::Outcome& outcome) {
@@ -49,6 +58,10 @@ std::uint64_t content_hash(FileId id) { return hash64(id.bytes()); }
 
 void LoadedFiles::restore(const Image& image) {
   for (LoadedFile file : image.loaded_files()) {
+    if (file.folder() != 0) {
+      mounted_[{HandleId{file.folder()}, file.path()}] = file;
+      continue;
+    }
     std::string path = std::exchange(*file.mutable_path(), {});
     files_.emplace_hint(files_.end(), std::move(path), std::move(file));
   }
@@ -56,6 +69,7 @@ void LoadedFiles::restore(const Image& image) {
 
 void LoadedFiles::save(Image& image) const {
   for (LoadedFile& file : all()) *image.add_loaded_files() = std::move(file);
+  for (const auto& [key, file] : mounted_) *image.add_loaded_files() = file;
 }
 
 void LoadedFiles::on_answer(const calls::Operation& query, const Entry::Answered& answered) {
@@ -71,6 +85,46 @@ void LoadedFiles::on_answer(const calls::Operation& query, const Entry::Answered
   if (is_new ? files_.size() == loaded_files_max : !pinned) return;
   if (pinned) file->set_content(content_hash(*pinned));
   files_[path] = std::move(*file);
+}
+
+bool LoadedFiles::follows(std::uint32_t code) {
+  return code == PERDURE_OP_OPEN || code == PERDURE_OP_STAT || code == PERDURE_OP_REMOVE ||
+         code == PERDURE_OP_RENAME;
+}
+
+void LoadedFiles::on_mount_answer(HandleId folder, const calls::Operation& operation,
+                                  const Entry::Answered& answered) {
+  if (std::ranges::none_of(operation.strings(), is_code) || operation.numbers().empty()) return;
+  const bool is_open = operation.code() == PERDURE_OP_OPEN;
+  if (is_open ? (operation.numbers(0) & O_ACCMODE) != O_RDONLY
+              : operation.code() != PERDURE_OP_STAT) {
+    // The program knows of its own changes.
+    for (const std::string& path : operation.strings()) mounted_.erase({folder, path});
+    return;
+  }
+  const std::string& path = operation.strings(0);
+  // Only the process itself may start a path at an object that it has open.
+  if (path.starts_with('/') || (!is_open && !stands_for_a_cache(path))) return;
+  const bool is_new = !mounted_.contains({folder, path});
+  if (is_new ? mounted_.size() == loaded_files_max : !is_open) return;
+  calls::Outcome outcome;
+  calls::decode_outcome(answered.outcome(), outcome);
+  if (std::optional<LoadedFile> file = describe_file(outcome)) {
+    file->set_folder(folder.value());
+    file->set_path(path);
+    mounted_[{folder, path}] = std::move(*file);
+  }
+}
+
+void LoadedFiles::on_closed(HandleId folder) {
+  mounted_.erase(mounted_.lower_bound({folder, ""}), mounted_.lower_bound({folder.next(), ""}));
+}
+
+std::vector<LoadedFile> LoadedFiles::mounted() const {
+  std::vector<LoadedFile> files;
+  files.reserve(mounted_.size());
+  for (const auto& [key, file] : mounted_) files.push_back(file);
+  return files;
 }
 
 std::vector<LoadedFile> LoadedFiles::all() const {

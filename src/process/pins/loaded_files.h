@@ -17,6 +17,8 @@ inline constexpr std::size_t loaded_files_max = 4096;
 /// The host files that a program has read, each as it last read it. It may hold their code or data
 /// long after it has closed them, and would mix that with a newer version of the same package.
 ///
+/// Of the files on mounts it lists only code, since data there is meant to change.
+///
 /// It is in the image, and follows from the logged answers. The program cannot see it.
 class LoadedFiles {
  public:
@@ -25,11 +27,19 @@ class LoadedFiles {
 
   /// A query of host/query.h has been answered.
   void on_answer(const calls::Operation& query, const Entry::Answered& answered);
-  /// In the order of their paths.
+  /// Whether `on_mount_answer` has any use for a server's operation.
+  [[nodiscard]] static bool follows(std::uint32_t code);
+  void on_mount_answer(HandleId folder, const calls::Operation& operation,
+                       const Entry::Answered& answered);
+  /// What was loaded through that handle can be looked for no more.
+  void on_closed(HandleId folder);
+  /// The host's, in the order of their paths.
   [[nodiscard]] std::vector<LoadedFile> all() const;
+  [[nodiscard]] std::vector<LoadedFile> mounted() const;
 
  private:
   std::map<std::string, LoadedFile> files_;
+  std::map<std::pair<HandleId, std::string>, LoadedFile> mounted_;
 };
 
 /// Of the regular file whose STAT is in `outcome`, with its time as the evidence. Nothing for an

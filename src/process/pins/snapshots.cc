@@ -10,7 +10,6 @@
 namespace perdure::process {
 namespace {
 
-/// A server keeps nothing for a caller that only reads.
 constexpr ProcessId reader_id{0, 2};
 
 }  // namespace
@@ -63,11 +62,7 @@ Snapshots::Snapshots(io::Loop& loop, calls::Client& client, image::LazyFile::Poo
                                    [this] {
                                      for (Read& read : queue_->take()) send(std::move(read));
                                    })),
-      // Only a write can mismatch, and only a shard can be fenced.
-      session_(client.open_session({.process = reader_id, .name = "node", .shard = calls::no_shard},
-                                   {.on_outcome = std::bind_front(&Snapshots::on_outcome, this),
-                                    .on_mismatch = [](CallId) {},
-                                    .on_fenced = [] {}})),
+      reads_(client, reader_id),
       filler_(loop.make_worker("page", 2)) {}
 
 Result<std::shared_ptr<const Pin>> Snapshots::open(const SavedSnapshot& snapshot) {
@@ -98,15 +93,11 @@ std::optional<PageWait> Snapshots::find_wait(const PinnedFiles& files) const {
 }
 
 void Snapshots::send(Read read) {
-  auto request = std::make_shared<calls::Request>();
-  request->set_process(reader_id.bytes());
-  request->set_handle(read.handle.value());
-  *request->mutable_capability() = read.snapshot->capability();
-  *request->mutable_operation() = calls::make_operation(
-      PERDURE_OP_READ,
-      {static_cast<std::int64_t>(read.offset), static_cast<std::int64_t>(read.size)});
   last_call_ = last_call_.next();
-  session_->send(last_call_, read.snapshot->server(), std::move(request));
+  reads_.send(read.snapshot->server(), read.handle, read.snapshot->capability(),
+              calls::make_operation(PERDURE_OP_READ, {static_cast<std::int64_t>(read.offset),
+                                                      static_cast<std::int64_t>(read.size)}),
+              std::bind_front(&Snapshots::on_outcome, this, last_call_));
   read.sent_at = loop_.now();
   sent_.emplace(last_call_, std::move(read));
 }

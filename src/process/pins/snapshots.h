@@ -4,8 +4,8 @@
 #include <memory>
 #include <mutex>
 
-#include "calls/client.h"
 #include "io/loop.h"
+#include "process/calls/side_reads.h"
 #include "process/life/image.pb.h"
 #include "process/pins/pinned_files.h"
 
@@ -44,7 +44,7 @@ class Snapshots {
   image::LazyFile::Pool& pool_;
   std::shared_ptr<Queue> queue_;
   Hold watching_;
-  std::unique_ptr<calls::Session> session_;
+  SideReads reads_;
   CallId last_call_;
   std::map<CallId, Read> sent_;
 

@@ -33,6 +33,7 @@ void ServerTarget::start(Call& call) {
   } else if (call.code == PERDURE_OP_ATTACH && !attach_check_.is_set()) {
     attach_check_.set_after(wait_check_every, wait_check_slack);
   }
+  if (call.code == PERDURE_OP_AWAIT_CHANGE) context_.inbox.add_watch(call);
   if (call.code != PERDURE_OP_ATTACH) await_farewells(*call.server);
   gate_.admit(call, route, context_.recorder.mark());
   if (call.gives_back) gate_.bar_now(call);
