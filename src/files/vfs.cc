@@ -30,6 +30,7 @@ Vfs::Parts::Parts(outside::Outside& outside, const outside::Spec& spec, MemoryGa
     : services{outside, spec}, private_files(services, std::move(memory_bytes)) {
   services.early_writes = &early_writes;
   services.read_ahead = &read_ahead;
+  services.recent_names = &recent_names;
   services.snapshots = &snapshots;
   services.confirm_locks = [this](Memo& memo) -> Result<> {
     for (auto& [server, held] : locks) TRY(held.confirm_for_elsewhere(memo));
@@ -288,6 +289,7 @@ SavedFiles Vfs::save(Saver& saver) {
   if (const WriteBehind* old = write_behind()) *state.mutable_writes() = old->save();
   parts_->changes.save(state, saver);
   *state.mutable_early_writes() = early_writes().save();
+  for (const std::string& name : parts_->recent_names.all()) state.add_recent_names(name);
   if (read_ahead().has_reader()) *state.mutable_read_ahead() = read_ahead().save();
   if (!snapshots().empty()) *state.mutable_snapshots() = snapshots().save();
   *state.mutable_host_locks() = parts_->host.locks().save();
@@ -323,6 +325,7 @@ Result<> Vfs::restore(Restorer& restorer) {
     write_behind()->restore(state.writes());
   }
   early_writes().restore(state.early_writes());
+  for (const std::string& name : state.recent_names()) parts_->recent_names.add(name);
   read_ahead().restore(state.read_ahead());
   snapshots().restore(state.snapshots());
   parts_->host.locks().restore(state.host_locks());

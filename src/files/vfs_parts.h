@@ -14,6 +14,7 @@
 #include "files/systems/journal_system.h"
 #include "files/systems/made_up_system.h"
 #include "files/systems/shared_tmp.h"
+#include "files/tree/places.h"
 #include "files/vfs.h"
 #include "files/write_behind/write_behind.h"
 
@@ -29,6 +30,7 @@ struct Vfs::Parts {
   Services services;
   EarlyWrites early_writes{services};
   ReadAhead read_ahead{services};
+  RecentNames recent_names;
   HeldSnapshots snapshots{services};
   /// What Services::write_behind points at.
   std::optional<WriteBehind> write_behind;

@@ -1,5 +1,6 @@
 #include "kernel/bursts.h"
 
+#include <linux/futex.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
@@ -11,6 +12,7 @@
 #include "kernel/objects/pipe.h"
 #include "kernel/records.h"
 #include "kernel/system.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -41,6 +43,15 @@ Reach reach_of_transfer(const Syscall& call, bool writes) {
   return writes ? Reach{} : only_hears;
 }
 
+Reach reach_of_clock(const Syscall& call) {
+  return call.system().has(quirk::reads_ahead_of_clock) ? inside : only_hears;
+}
+
+bool is_timed_wait(const Syscall& futex) {
+  const std::uint64_t command = futex.argument(1) & FUTEX_CMD_MASK;
+  return command != FUTEX_WAKE && command != FUTEX_WAKE_BITSET && futex.argument(3) != 0;
+}
+
 Reach reach_of(const Syscall& call) {
   switch (call.thread().registers.rax) {
     case SYS_read:
@@ -57,25 +68,27 @@ Reach reach_of(const Syscall& call) {
       return call.argument(2) == SEEK_SET || call.argument(2) == SEEK_CUR ? inside : Reach{};
     case SYS_mmap:
       return (call.argument(3) & MAP_ANONYMOUS) != 0 ? inside : Reach{};
+    case SYS_futex:
+      return is_timed_wait(call) ? reach_of_clock(call) : inside;
     case stub::read_counter_call:
-    case SYS_brk:
     case SYS_clock_gettime:
     case SYS_clock_nanosleep:
-    case SYS_futex:
+    case SYS_gettimeofday:
+    case SYS_nanosleep:
+    case SYS_time:
+      return reach_of_clock(call);
+    case SYS_brk:
     case SYS_getpid:
     case SYS_getrandom:
     case SYS_getrusage:
     case SYS_gettid:
-    case SYS_gettimeofday:
     case SYS_madvise:
     case SYS_mprotect:
     case SYS_munmap:
-    case SYS_nanosleep:
     case SYS_rt_sigaction:
     case SYS_rt_sigprocmask:
     case SYS_rt_sigreturn:
     case SYS_sched_yield:
-    case SYS_time:
     case SYS_wait4:
     case SYS_waitid:
       return inside;

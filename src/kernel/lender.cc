@@ -59,7 +59,7 @@ void Lender::offer_output(int descriptor) {
 
 void Lender::lend(guest::AddressSpace& guest, const Thread& thread, const outside::LoanTerms& terms,
                   const stub::DozeTerms& doze, const stub::StartTerms& start,
-                  bool keeps_others_waiting) {
+                  bool keeps_others_waiting, bool lends_time) {
   if (std::exchange(thread_, thread.id) != thread.id || resumes_ != outside_.time.resumes().count) {
     anchored_ = {};
   }
@@ -67,9 +67,10 @@ void Lender::lend(guest::AddressSpace& guest, const Thread& thread, const outsid
   anchored_.system_ns = thread.process.cpu_time.system.count();
   stub::Loan loan = anchored_;
   if (terms.offsets) {
-    lend_time(loan, *terms.offsets);
+    loan.room = sizeof(stub::Shared::records);
+    if (lends_time) lend_time(loan, *terms.offsets);
     lend_output(loan, thread);
-    loan.doze = doze;
+    if (lends_time) loan.doze = doze;
     loan.start = start;
     loan.streak_ns_max = (keeps_others_waiting ? turn_time_max : Duration::max()).count();
   }

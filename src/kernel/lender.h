@@ -33,7 +33,8 @@ class Lender {
 
   /// Around each run of a thread.
   void lend(guest::AddressSpace& guest, const Thread& thread, const outside::LoanTerms& terms,
-            const stub::DozeTerms& doze, const stub::StartTerms& start, bool keeps_others_waiting);
+            const stub::DozeTerms& doze, const stub::StartTerms& start, bool keeps_others_waiting,
+            bool lends_time);
   void take_back(guest::AddressSpace& guest);
   /// Then hands Outside what the stub did, up to the next start that it has kept. It gives the
   /// bytes of that, which last until `take_back`, or none.

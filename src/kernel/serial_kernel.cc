@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "files/mounts/early_writes.h"
+#include "files/mounts/read_ahead.h"
 #include "kernel/dispatch.h"
 #include "kernel/hosted_kernel.h"
 #include "kernel/kept_starts.h"
@@ -146,11 +147,13 @@ class SerialKernel final : public HostedKernel {
     turn_ends_.before_run(loop(), thread, terms, keeps_others_waiting);
     // With fewer traps, another thread's turn would have to come by pre-emption.
     if (!is_alone || system().vfs().early_writes().has_burst()) lender.withdraw_output();
+    // The kernel must see a reading of the clock, to drop those bytes.
+    const bool lends_time = !system().vfs().read_ahead().has_bytes();
     lender.lend(guest, thread, terms,
                 may_doze && is_alone ? doze_terms(*terms.doze_until) : stub::DozeTerms{},
                 terms.next_call ? kept_starts_.terms(system(), thread.process, *terms.next_call)
                                 : stub::StartTerms{},
-                !is_alone);
+                !is_alone, lends_time);
     has_just_returned_ = false;
     if (lender.offers_output()) watch_output();
   }

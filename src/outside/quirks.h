@@ -178,6 +178,10 @@ inline constexpr Quirk touches_by_own_clock{.until = 4};
 inline constexpr Quirk unnoticed_removals{.until = 4};
 /// After "..", a path on a mount went on by the names that the folders above had just had.
 inline constexpr Quirk parents_by_name{.until = 4};
+/// A place in a folder was a count, which meant something else to another opening.
+inline constexpr Quirk counted_places{.until = 4};
+/// Bytes that were read ahead outlasted a sleep, a signal and a reading of the clock.
+inline constexpr Quirk reads_ahead_of_clock{.until = 4};
 
 // Version 4 (release 0.3.0): calls, locks and leases.
 

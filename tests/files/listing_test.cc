@@ -27,11 +27,11 @@ class PlaceInAFolder : public ::testing::Test {
     if (!entry) return ::strerrorname_np(entry.error().code);
     if (*entry == nullptr) return "";
     std::string name = (*entry)->name;
-    place_ = listing_.advance(place_);
+    place_ = listing_.advance(place_, &recent_);
     return name;
   }
   void seek(std::uint64_t place) {
-    listing_.seek(place_ = place);
+    listing_.seek(place_ = place, &recent_);
     const files::SavedListing saved = std::exchange(listing_, {}).save();
     ASSERT_TRUE(listing_.restore(saved));
   }
@@ -45,6 +45,7 @@ class PlaceInAFolder : public ::testing::Test {
     seek(noted);
   }
 
+  files::RecentNames recent_;
   files::Listing listing_;
   std::uint64_t place_ = 0;
   int first_ = 0;
@@ -55,6 +56,25 @@ TEST_F(PlaceInAFolder, OutlastsARemovalHoweverFarTheReaderHasGoneOn) {
   return_to_the_second_of(100'000);
 
   EXPECT_EQ(read(), name_of(1));
+}
+
+TEST_F(PlaceInAFolder, MeansTheSameToAnotherOpening) {
+  end_ = 3000;
+  while (read() != name_of(2500)) continue;
+  const std::uint64_t noted = place_;
+  const auto read_in_another = [&](int first) {
+    first_ = first;
+    listing_ = {};
+    seek(noted);
+    return read();
+  };
+
+  EXPECT_EQ(read_in_another(2501), name_of(2501));
+  EXPECT_EQ(read(), name_of(2502));
+  // As in another process.
+  recent_ = {};
+  EXPECT_EQ(read_in_another(100), name_of(2501));
+  EXPECT_EQ(read_in_another(2501), "EOVERFLOW");
 }
 
 TEST_F(PlaceInAFolder, ThatHadToBeForgottenGivesAnErrorAndSkipsNothing) {

@@ -195,8 +195,8 @@ TEST(ReadAhead, AWriteThatStaysInTheImageDoesNotEndIt) {
 class EachWayToHear : public ::testing::TestWithParam<const char*> {};
 INSTANTIATE_TEST_SUITE_P(ReadAhead, EachWayToHear,
                          ::testing::Values("os.path.exists('flag')", "os.read(0, 1)",
-                                           "time.sleep(1)", "os.pread(other, 1, 0)",
-                                           "os.pwrite(other, b'n', 0)"));
+                                           "time.sleep(1)", "time.sleep(0.001)", "time.time()",
+                                           "os.pread(other, 1, 0)", "os.pwrite(other, b'n', 0)"));
 
 TEST_P(EachWayToHear, DropsWhatWasFetchedAhead) {
   Process run(

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "outside/quirks.h"
+
 namespace perdure::files {
 namespace {
 
@@ -27,8 +29,15 @@ std::optional<std::string> ReadAhead::take(HandleId handle, std::uint64_t offset
   return bytes;
 }
 
+void ReadAhead::note_time_told() {
+  if (has_reader() && !services_.has(quirk::reads_ahead_of_clock)) drop();
+}
+
 std::size_t ReadAhead::size_to_fetch(HandleId handle, std::uint64_t offset,
                                      std::size_t size) const {
+  // A parallel image reads its clocks unseen.
+  if (services_.spec.has_parallel_cores() && !services_.has(quirk::reads_ahead_of_clock))
+    return size;
   if (!goes_on(handle, offset) || size == 0 || state_.count() < sequential_reads) return size;
   return std::max(std::min(2 * (offset - state_.start()), fetch_bytes_max) / size * size, size);
 }

@@ -11,8 +11,9 @@ namespace perdure::files {
 /// reads. It is then as if the program had made all those reads at once.
 ///
 /// The program must not be able to tell otherwise. So the bytes are dropped once the image has
-/// heard anything from outside (kernel/bursts.h), may have written to that file, or has let 100 ms
-/// pass. No byte is given twice, and the end of a file is always the server's word.
+/// heard anything from outside (kernel/bursts.h), could know that time has passed, or may have
+/// written to that file, and in any case after 100 ms. No byte is given twice, and the end of a
+/// file is always the server's word.
 class ReadAhead {
  public:
   /// The same for all handles to it on one server.
@@ -34,7 +35,10 @@ class ReadAhead {
 
   /// Whether `drop` would do anything.
   [[nodiscard]] bool has_reader() const { return state_.handle() != 0; }
+  [[nodiscard]] bool has_bytes() const { return state_.given() < state_.bytes().size(); }
   void drop() { state_ = {}; }
+  /// The program may have learnt the time, and could compare that with the time of a write.
+  void note_time_told();
   /// Two servers may share a folder of the host, and know one file by different numbers.
   void note_write(File file) {
     if (file.device != state_.device() || file.object == state_.file()) drop();

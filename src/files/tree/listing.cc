@@ -11,6 +11,7 @@ using host::Entry;
 constexpr std::size_t passed_bytes_max = 32 << 20;
 /// Besides its name.
 constexpr std::size_t place_bytes = 32;
+static_assert(passed_bytes_max / place_bytes <= place_index_mask);
 
 Result<Page> parse_page(const calls::Outcome& outcome) {
   if (outcome.numbers().empty() || outcome.strings().empty()) {
@@ -28,7 +29,11 @@ Result<const Entry*> Listing::peek(const Fetch& fetch, std::uint64_t own_inode,
   }
   for (;;) {
     for (; to_skip_ > 0 && !entries_.empty(); --to_skip_) entries_.pop_front();
+    for (; sought_ != 0 && !entries_.empty(); entries_.pop_front()) {
+      if (lies_behind(sought_, entries_.front().name)) sought_ = 0;
+    }
     if (!entries_.empty()) return &entries_.front();
+    if (finished_ && sought_ != 0) return fail(EOVERFLOW);
     if (finished_) return nullptr;
     take(TRY(fetch(after_)), extra());
   }
@@ -50,7 +55,23 @@ void Listing::take(Page page, std::vector<Entry> extra) {
   after_ = last;
 }
 
-std::uint64_t Listing::advance(std::uint64_t place) {
+std::optional<std::uint64_t> Listing::count_of(std::uint64_t place) const {
+  const std::uint64_t index = (place - forgotten_ - 1) & place_index_mask;
+  if (index >= passed_.size() || !lies_behind(place, passed_[index])) return std::nullopt;
+  return forgotten_ + index + 1;
+}
+
+std::uint64_t Listing::advance(std::uint64_t place, RecentNames* recent) {
+  if (recent == nullptr) return advance_count(place);
+  const std::string name = entries_.front().name;
+  const std::uint64_t end = forgotten_ + passed_.size();
+  const std::uint64_t count =
+      advance_count((place & named_place_bit) != 0 ? count_of(place).value_or(end) : place);
+  if (forgotten_ + passed_.size() != end) recent->add(name);
+  return place_behind(name, count);
+}
+
+std::uint64_t Listing::advance_count(std::uint64_t place) {
   std::string name = std::move(entries_.front().name);
   entries_.pop_front();
   if (place < forgotten_ || place - forgotten_ > passed_.size()) {
@@ -74,9 +95,17 @@ void Listing::remember(std::string name) {
   }
 }
 
-void Listing::seek(std::uint64_t place) {
-  const bool is_known = place > forgotten_ && place - forgotten_ <= passed_.size();
-  const std::string name = is_known ? passed_[place - forgotten_ - 1] : "";
+void Listing::seek(std::uint64_t place, const RecentNames* recent) {
+  if (recent != nullptr) place = count_of(place).value_or(place);
+  const bool is_anothers = recent != nullptr && (place & named_place_bit) != 0;
+  std::string name;
+  if (is_anothers) {
+    name = recent->find(place).value_or("");
+  } else if (place > forgotten_ && place - forgotten_ <= passed_.size()) {
+    name = passed_[place - forgotten_ - 1];
+  }
+  const bool is_known = !name.empty();
+  sought_ = is_anothers && !is_known ? place : 0;
   // These two come first, whatever the order of names.
   const std::uint64_t dots = name == "." || name == ".." ? name.size() : 0;
   // seekdir(3) gives no error, so the next read must.
@@ -85,7 +114,7 @@ void Listing::seek(std::uint64_t place) {
   finished_ = false;
   started_ = is_known && dots == 0;
   after_ = started_ ? name : "";
-  to_skip_ = is_known ? dots : place;
+  to_skip_ = is_known || is_anothers ? dots : place;
 }
 
 SavedListing Listing::save() const {
@@ -98,6 +127,7 @@ SavedListing Listing::save() const {
   saved.mutable_passed()->Assign(passed_.begin(), passed_.end());
   saved.set_forgotten(forgotten_);
   saved.set_has_dropped(has_dropped_);
+  saved.set_sought(sought_);
   saved.set_is_lost(is_lost_);
   return saved;
 }
@@ -111,6 +141,7 @@ Result<> Listing::restore(const SavedListing& saved) {
   to_skip_ = saved.to_skip();
   forgotten_ = saved.forgotten();
   has_dropped_ = saved.has_dropped();
+  sought_ = saved.sought();
   is_lost_ = saved.is_lost();
   for (const std::string& name : saved.passed()) remember(name);
   return {};

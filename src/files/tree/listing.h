@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "calls/call.pb.h"
 #include "files/state.pb.h"
+#include "files/tree/places.h"
 #include "host/entries.h"
 
 namespace perdure::files {
@@ -37,11 +38,11 @@ class Listing {
     return entries_.empty() ? nullptr : &entries_.front();
   }
   /// After a `peek` that gave an entry: moves on from `place`, and gives the place behind that
-  /// entry. Places count the entries for as long as the folder does not change.
-  std::uint64_t advance(std::uint64_t place);
-  /// Goes on behind the name that the place stands for. One that it never gave is taken as a count.
-  /// After one that it has had to forget, `peek` fails with EOVERFLOW until the next seek.
-  void seek(std::uint64_t place);
+  /// entry. With no `recent`, that is one of quirk::counted_places.
+  std::uint64_t advance(std::uint64_t place, RecentNames* recent);
+  /// Goes on behind the name that the place stands for. If that is neither remembered nor in the
+  /// folder, `peek` fails with EOVERFLOW until the next seek.
+  void seek(std::uint64_t place, const RecentNames* recent);
 
   [[nodiscard]] SavedListing save() const;
   Result<> restore(const SavedListing& saved);
@@ -49,12 +50,18 @@ class Listing {
  private:
   void take(Page page, std::vector<host::Entry> extra);
   void remember(std::string name);
+  /// Places as counts: they count the entries for as long as the folder does not change.
+  std::uint64_t advance_count(std::uint64_t place);
+  /// For a named place that this has given, and remembers.
+  [[nodiscard]] std::optional<std::uint64_t> count_of(std::uint64_t place) const;
 
   std::deque<host::Entry> entries_;
   std::string after_;
   bool started_ = false;
   bool finished_ = false;
   std::uint64_t to_skip_ = 0;
+  /// A named place, up to which entries are skipped, or 0.
+  std::uint64_t sought_ = 0;
   /// The names that the latest places stand for, and how many places come before them.
   std::deque<std::string> passed_;
   std::uint64_t forgotten_ = 0;

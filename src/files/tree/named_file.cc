@@ -9,6 +9,13 @@
 #include "outside/quirks.h"
 
 namespace perdure::files {
+namespace {
+
+RecentNames* recent_names_of(const Services& services) {
+  return services.has(quirk::counted_places) ? nullptr : services.recent_names;
+}
+
+}  // namespace
 
 NamedFile::NamedFile(Opening opening)
     : File(opening.flags),
@@ -54,7 +61,9 @@ Result<const host::Entry*> NamedFile::peek_entry(Memo& memo) {
                         [&] { return services_.mounts.entries_in(path_.text()); });
 }
 
-std::uint64_t NamedFile::skip_entry() { return cursor_ = listing_->advance(cursor_); }
+std::uint64_t NamedFile::skip_entry() {
+  return cursor_ = listing_->advance(cursor_, recent_names_of(services_));
+}
 
 Result<FileRef> NamedFile::reopen(int) { return fail(ENOENT); }
 
@@ -89,7 +98,7 @@ Result<std::uint64_t> NamedFile::seek(Memo& memo, std::int64_t offset, int whenc
   if (is_folder() && (static_cast<std::uint64_t>(target) != cursor_ || target == 0)) {
     if (!listing_ || services_.has(quirk::restarted_listings))
       listing_ = std::make_unique<Listing>();
-    listing_->seek(target);
+    listing_->seek(target, recent_names_of(services_));
   }
   cursor_ = target;
   if (whence == SEEK_SET || offset != 0) on_aimed();

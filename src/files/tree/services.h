@@ -21,6 +21,7 @@ class KernelTree;
 class NamedFile;
 class PrivateSystem;
 class ReadAhead;
+class RecentNames;
 class WalIndex;
 class WriteBehind;
 
@@ -42,6 +43,7 @@ struct Services {
   PrivateSystem* private_files = nullptr;
   EarlyWrites* early_writes = nullptr;
   ReadAhead* read_ahead = nullptr;
+  RecentNames* recent_names = nullptr;
   HeldSnapshots* snapshots = nullptr;
   /// As the Vfs's.
   std::function<Result<>(Memo&)> confirm_locks;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "files/mounts/read_ahead.h"
+
 namespace perdure::kernel {
 namespace {
 
@@ -73,6 +75,8 @@ Result<> send_signal(Thread& thread, const siginfo_t& info) {
 
 Result<> send_signal(System& system, Process& process, const siginfo_t& info) {
   if (process.wait_status) return {};
+  if (info.si_code == SI_KERNEL || info.si_code == SI_TIMER)
+    system.vfs().read_ahead().note_time_told();
   SignalSet masks = 0;
   for (const Thread* thread : system.threads_of(process)) masks |= thread->mask;
   return enqueue(process, process.pending, info, masks);
