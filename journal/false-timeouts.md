@@ -196,3 +196,21 @@ How many of the 7,929 it caused is not known, since the run has not been repeate
 
 The cost is that on a slow site a machine that dies in silence times calls out only once the name service has noticed. A lone server that is silent for 3 s past an allowance still times the call out.
 A pinned server's silence still times calls out, since nothing else shows that its machine is dead.
+
+## One account, and the shard's word
+
+The rules above [failed both ways](bugs/timeouts-had-too-many-excuses.md). No fixed grace outlasts a failover on slow disks, and an excuse that starts the count again has no end.
+
+| Option | Verdict |
+|---|---|
+| The parting owner and its heir signal "starting" until the server does | Nobody knows the servers' names before a restarted shard has an owner. And overload delays signals, which then gives false timeouts and adds to the overload. |
+| A caller asks the shard before it times out | Every node would dial every volume shard in a restart. |
+| **Presume that a replicated server returns, and let its shard say when it will not** | Chosen. A signal that is lost or late only makes a timeout late. A restart or failover of under 5 s sends none. |
+
+That replaced the 3 s, the 4.5 s, the 15 allowances and the lateness of other servers. A take's account now runs through a restart, and its steps share one bound of 30 s.
+
+| At `tiny`, one run each on a busy host | Before | After |
+|---|--:|--:|
+| False timeouts in a restart with every disk at 300 ms and 5 MiB/s | 227 | 0 |
+
+Both runs broke P9 and P10, since recovery took 40 s on those disks.

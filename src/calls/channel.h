@@ -15,19 +15,13 @@
 
 namespace perdure::calls {
 
-/// Shared by a node's channels. While some replicated servers answer late, others that are silent
-/// are probably late too.
-struct Lateness {
-  Instant lasts_until = Instant::min();
-};
-
 /// A node's way to one server: it keeps a connection to the announced incarnation for as long as
 /// there is work, and carries an Outbox over it.
 class Channel {
  public:
   /// Without `paths`, it uses no relay. Without `trunks`, its link is its own.
   Channel(io::Loop& loop, io::Network& network, std::string server, Paths* paths = nullptr,
-          io::Trunks* trunks = nullptr, Lateness* lateness = nullptr);
+          io::Trunks* trunks = nullptr);
 
   /// Calls and cancels leave together at the end of this turn of the loop.
   void send(Rpc& rpc) {
@@ -50,12 +44,18 @@ class Channel {
   [[nodiscard]] const Sighting& last_seen() const { return seen_; }
   void recall(const Sighting& sighting);
 
-  /// Whether a replicated server has not been heard from since then, and its successor may yet be
-  /// announced. It asks the server, so one that is up is not doubted for long.
-  [[nodiscard]] bool suspects_failover(Instant since);
-  /// Whether a replicated server owes this node an answer, and either is in touch or may be as
-  /// late as others have just been. One that refuses a dial, or is not listed as running, is not.
-  [[nodiscard]] bool may_be_only_slow() const;
+  /// Whether the server has been heard from since then. If not, it is asked, once.
+  [[nodiscard]] bool has_answered_since(Instant time);
+  [[nodiscard]] bool is_parked(const Rpc& rpc) const { return outbox_.is_parked(rpc); }
+  /// It is in touch, and has yet to get to some of this node's calls.
+  [[nodiscard]] bool is_behind() const {
+    return is_in_touch() && (outbox_.is_queueing() || outbox_.has_unsent());
+  }
+  /// Each notes that a call has had its whole allowance, and returns when the first did so: since
+  /// the server last served this node, or since that or a later sign of life. So the calls of one
+  /// outage share one grace.
+  [[nodiscard]] Instant overdue_since_served();
+  [[nodiscard]] Instant overdue_since_sign(Instant sign_of_life);
 
   [[nodiscard]] Instant rebuilt_at() const;
   [[nodiscard]] Instant served_at() const { return served_at_; }
@@ -79,9 +79,6 @@ class Channel {
   void tick();
   void test_link();
   void ping();
-  void suspect();
-  /// It has answered.
-  void note_if_late();
   /// Before it is marked as unreachable or silent.
   void note_trouble();
   void flush();
@@ -130,6 +127,8 @@ class Channel {
   Instant heard_at_;
   /// Client::ServerState explains this, and the three like it below.
   Instant served_at_;
+  /// When it last got through some of this node's work, or had none left.
+  Instant kept_up_at_;
   /// The server was seen to run, so until then a wait for it is not its fault.
   Instant excused_until_;
   /// Before the next dial, if this link fails.
@@ -141,7 +140,6 @@ class Channel {
   io::Network& network_;
   Paths* paths_;
   io::Trunks* trunks_;
-  Lateness* lateness_;
   names::Entry entry_;
   /// The highest commit that a resumed process had seen, by volume, incarnation and nonce.
   std::map<std::tuple<std::string, std::uint64_t, std::uint64_t>, std::uint64_t> recalled_;
@@ -165,10 +163,10 @@ class Channel {
   Instant refused_at_;
   Instant lost_at_;
   Instant down_since_;
-  /// When it was pinged or a call's link failed; and when a call fell due. A later reply voids
-  /// each.
-  Instant suspected_at_;
-  Instant overdue_at_;
+  /// When `has_answered_since` last sent a ping.
+  Instant asked_at_;
+  Instant overdue_since_served_;
+  Instant overdue_since_sign_;
 };
 
 }  // namespace perdure::calls

@@ -78,6 +78,8 @@ class Client {
     bool is_down = false;
     /// If so: the first of those that did.
     Instant down_since;
+    /// It does not answer, and its shard says that no successor is on its way.
+    bool is_said_down = false;
     /// It does not answer, and the name service could not have said if it had started again.
     bool may_have_restarted = false;
     /// When its last connection ended, if it has had one.

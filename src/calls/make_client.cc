@@ -33,7 +33,7 @@ class ChannelClient final : public Client {
 
   Channel& channel_to(const std::string& server) override {
     const auto [found, is_new] =
-        channels_.try_emplace(server, loop_, network_, server, paths_, &trunks_, &lateness_);
+        channels_.try_emplace(server, loop_, network_, server, paths_, &trunks_);
     if (is_new) on_change({server});
     return found->second;
   }
@@ -60,6 +60,7 @@ class ChannelClient final : public Client {
             .trouble = std::move(trouble),
             .is_down = !is_starting && channel.is_down(),
             .down_since = std::max(starting_until, channel.down_since()),
+            .is_said_down = !channel.is_in_touch() && table_->is_said_down(server),
             .may_have_restarted =
                 !channel.is_in_touch() && (table_->may_be_behind() || now < deaf_until_),
             .lost_at = channel.lost_at(),
@@ -106,7 +107,6 @@ class ChannelClient final : public Client {
   io::Network& network_;
   Paths* paths_;
   io::Trunks trunks_{loop_, network_};
-  Lateness lateness_;
   Lifetime lifetime_;
   Instant deaf_until_ = loop_.now() + deaf_after_start;
   /// Never erased, since a channel's connection numbers must go on rising.

@@ -63,6 +63,10 @@ class Outbox {
   [[nodiscard]] bool has_settles() const { return settles_.size() > settles_sent_; }
   /// The server has yet to work through some of its messages.
   [[nodiscard]] bool is_queueing() const { return !flights_.empty(); }
+  /// The server has got to that call, and keeps it until it has something to give.
+  [[nodiscard]] bool is_parked(const Rpc& rpc) const {
+    return rpc.is_waiter() && rpc.stage == Rpc::Stage::sent && rpc.flight < flights_finished_;
+  }
   [[nodiscard]] bool expects_reply() const { return has_calls() || !flights_.empty(); }
 
  private:
@@ -106,6 +110,7 @@ class Outbox {
   /// Oldest first, and the sum of their loads.
   boost::container::small_vector<Flight, 2> flights_;
   Flight in_flight_;
+  std::uint64_t flights_finished_ = 0;
   /// The first `settles_sent_` are in flight. Each stands for at least one answered call.
   boost::container::small_vector<Settlement, 2> settles_;
   std::size_t settles_sent_ = 0;

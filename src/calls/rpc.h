@@ -80,6 +80,8 @@ struct Rpc {
   /// These two are set when it passes the gate.
   Ticket ticket;
   Instant released_at;
+  /// Once it is sent: how many messages the outbox had sent before the one that carries it.
+  std::uint64_t flight = 0;
   ListHook in_gate;
   ListHook in_outbox;
   /// An encoded Request.

@@ -44,6 +44,9 @@ class LazyWorker {
   std::unique_ptr<io::Worker> worker_;
 };
 
+/// Tells all nodes that a server is down, or else that it is starting.
+using Signal = std::function<void(const std::string& server, bool is_down)>;
+
 /// What the replicated volumes of one node share.
 struct Facilities {
   io::Loop& loop;
@@ -54,6 +57,7 @@ struct Facilities {
   Path folder;
   std::unique_ptr<Launcher> launcher;
   Limits limits;
+  Signal signal;
   /// As in Hosting::yield_to.
   std::function<bool()> is_node_busy = [] { return false; };
   /// For copies that a server waits for, for the others, and for their digests.

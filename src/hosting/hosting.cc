@@ -1,6 +1,7 @@
 #include "hosting/hosting.h"
 
 #include "hosting/ownership.h"
+#include "hosting/prospects.h"
 #include "kit/copies/seeding.h"
 #include "volumes/replicated/owner_link.h"
 
@@ -17,6 +18,7 @@ class Hosting::Member {
  public:
   Member(Facilities& facilities, store::FollowedShard shard)
       : copies(facilities, shard, [this] { ownership ? tend_now() : tend_soon(); }),
+        prospects_(facilities, copies, [this] { update_prospects(); }),
         timer_(facilities.loop, [this] { tend(); }),
         turn_(facilities.loop, [this] { tend(); }) {}
 
@@ -32,8 +34,11 @@ class Hosting::Member {
   void tend() {
     if (ownership && ownership->tend()) tend_soon();
     copies.tend();
+    update_prospects();
   }
+  void update_prospects() { prospects_.update(ownership ? &*ownership : nullptr); }
 
+  Prospects prospects_;
   io::Timer timer_;
   io::Deferred turn_;
 };
@@ -46,7 +51,8 @@ Hosting::Hosting(io::Loop& loop, io::Network& network, io::Port& port, store::St
                   .self = options.self,
                   .folder = std::move(options.folder),
                   .launcher = std::move(options.launcher),
-                  .limits = options.limits},
+                  .limits = options.limits,
+                  .signal = std::move(options.signal)},
       serving_records_(port.serve(std::string(volumes::records_service),
                                   std::bind_front(&Hosting::accept, this))),
       serving_seeds_(kit::copies::serve_seeds(

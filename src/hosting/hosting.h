@@ -13,10 +13,11 @@ namespace perdure::hosting {
 
 struct Options {
   NodeId self;
-  /// These three are as in Facilities.
+  /// These four are as in Facilities.
   Path folder;
   std::unique_ptr<Launcher> launcher;
   Limits limits;
+  Signal signal;
 };
 
 /// Keeps a copy of each replicated volume of the node's shards, and runs the servers of those that

@@ -75,6 +75,14 @@ Reply Ownership::describe(const std::string& volume) const {
   return reply;
 }
 
+std::map<std::string, Prospect> Ownership::prospects() const {
+  std::map<std::string, Prospect> prospects;
+  for (const auto& [volume, supervisor] : supervisors_) {
+    if (const auto prospect = supervisor.prospect()) prospects[supervisor.name()] = *prospect;
+  }
+  return prospects;
+}
+
 Supervisor* Ownership::expecting(std::uint64_t ticket) {
   for (auto& [volume, supervisor] : supervisors_) {
     if (supervisor.expects(ticket)) return &supervisor;

@@ -18,6 +18,8 @@ class Ownership {
   [[nodiscard]] bool is_complete(NodeId node) const;
   [[nodiscard]] bool may_inherit(NodeId node) const;
   void list(volumes::Listing& listing) const;
+  /// By name, of the servers that have one.
+  [[nodiscard]] std::map<std::string, Prospect> prospects() const;
   /// Null unless a server that it has started has that ticket.
   [[nodiscard]] Supervisor* expecting(std::uint64_t ticket);
 

@@ -6,6 +6,9 @@
 
 namespace perdure::hosting {
 
+/// Of a server that does not serve.
+enum class Prospect : std::uint8_t { starts, stays_down, lacks_quorum };
+
 /// Runs one volume's server during one ballot, and starts it again when it ends or hangs.
 /// Destroying it kills the server. models/failover.pml has the rules.
 class Supervisor {
@@ -33,6 +36,9 @@ class Supervisor {
   [[nodiscard]] bool has_process() const { return has_process_; }
   /// It has ended soon after each of about ten starts in a row, and has yet to be started again.
   [[nodiscard]] bool keeps_crashing() const;
+  /// Nothing while it serves, or while its copy here is unfit and another member may take over.
+  [[nodiscard]] std::optional<Prospect> prospect() const;
+  [[nodiscard]] const std::string& name() const { return volume_.replication().settings().name(); }
   [[nodiscard]] Instant leases_from() const;
   [[nodiscard]] volumes::VolumeStatus describe() const;
 
@@ -43,7 +49,6 @@ class Supervisor {
   void ask_for_digests();
 
  private:
-  [[nodiscard]] const std::string& name() const { return volume_.replication().settings().name(); }
   [[nodiscard]] Stamp last() const { return from_message(volume_.replication().last()); }
   [[nodiscard]] std::string trouble() const;
   void launch(Hold loan);

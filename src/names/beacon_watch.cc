@@ -39,11 +39,28 @@ std::optional<Starting> BeaconWatch::starting(const std::string& name,
   if (found == starts_.end()) return std::nullopt;
   const Start* latest = nullptr;
   for (const Start& start : found->second) {
-    if (start.nonce == other_than) continue;
+    if (start.nonce == other_than || start.is_down) continue;
     if (latest == nullptr || start.last_heard > latest->last_heard) latest = &start;
   }
   if (latest == nullptr) return std::nullopt;
   return Starting{latest->first_heard, latest->last_heard + signal_life};
+}
+
+bool BeaconWatch::is_said_down(const std::string& name) const {
+  const auto found = starts_.find(name);
+  return found != starts_.end() && std::ranges::any_of(found->second, [&](const Start& start) {
+           return start.is_down && loop_.now() < start.last_heard + signal_life;
+         });
+}
+
+void BeaconWatch::signal(const std::string& name, bool is_down) {
+  if (serial_ == 0) nonce_ = loop_.random();
+  Signal signal;
+  signal.set_name(name);
+  signal.set_nonce(nonce_);
+  signal.set_serial(++serial_);
+  signal.set_is_down(is_down);
+  on_signal(signal);
 }
 
 void BeaconWatch::accept(std::unique_ptr<io::Link> link) {
@@ -69,7 +86,8 @@ void BeaconWatch::on_signal(Signal& signal) {
   if (signal.serial() <= start->serial) return;
   start->serial = signal.serial();
   start->last_heard = now;
-  if (!signal.is_admitted() || !on_admitted_(signal)) signal.clear_entry();
+  start->is_down = signal.is_down();
+  if (!(signal.is_admitted() || signal.is_logged()) || !on_admitted_(signal)) signal.clear_entry();
   *unsent_.add_signals() = std::move(signal);
   passing_.set_by(std::max(now, passed_on_at_ + batch_gap));
   sweeping_.set_by(now + remember_for);

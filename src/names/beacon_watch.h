@@ -20,7 +20,8 @@ namespace perdure::names {
 /// takes three hops, and it has many ways round dark machines.
 class BeaconWatch {
  public:
-  /// Gets each signal of an admitted server. True if the table lacked its entry, and now has it.
+  /// Gets each signal of an admitted or logged start. True if the table lacked its entry, and now
+  /// has it.
   using OnAdmitted = std::function<bool(const Signal&)>;
 
   BeaconWatch(io::Loop& loop, io::Network& network, io::Port& port, OnAdmitted on_admitted);
@@ -29,6 +30,8 @@ class BeaconWatch {
   void set_nodes(const std::vector<io::Address>& nodes);
   [[nodiscard]] std::optional<Starting> starting(const std::string& name,
                                                  std::uint64_t other_than) const;
+  [[nodiscard]] bool is_said_down(const std::string& name) const;
+  void signal(const std::string& name, bool is_down);
 
  private:
   struct Start {
@@ -36,6 +39,7 @@ class BeaconWatch {
     std::uint64_t serial = 0;
     Instant first_heard;
     Instant last_heard;
+    bool is_down = false;
   };
 
   void accept(std::unique_ptr<io::Link> link);
@@ -50,6 +54,9 @@ class BeaconWatch {
   std::list<SignalLink> neighbours_;
   /// By name. A copy may start beside its original.
   std::unordered_map<std::string, std::vector<Start>> starts_;
+  /// Of this node's own signals.
+  std::uint64_t nonce_ = 0;
+  std::uint64_t serial_ = 0;
   Signals unsent_;
   Instant passed_on_at_;
   io::Timer passing_{loop_, [this] { pass_on(); }};

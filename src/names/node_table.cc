@@ -77,6 +77,10 @@ class NodeTable final : public Subscriber {
                                                  std::uint64_t other_than) const override {
     return beacons_.starting(name, other_than);
   }
+  [[nodiscard]] bool is_said_down(const std::string& name) const override {
+    return beacons_.is_said_down(name);
+  }
+  void signal(const std::string& name, bool is_down) override { beacons_.signal(name, is_down); }
   void set_nodes(const std::vector<io::Address>& nodes) override {
     if (std::exchange(nodes_, nodes) != nodes) beacons_.set_nodes(nodes);
   }
@@ -99,6 +103,7 @@ class NodeTable final : public Subscriber {
     for (const std::string& name : names) {
       const Entry& entry = *live_->find(name);
       kept_.merge(entry, 0);
+      if (entry.running() && entry.is_replicated()) seen_running_.insert(entry.volume());
       if (entry.address().empty() && entry.position().incarnation() > 0) {
         in_doubt_.insert(name);
       } else {
@@ -132,9 +137,14 @@ class NodeTable final : public Subscriber {
   }
 
   /// The server's word is as good as that of another node, which also has it from a replica.
+  ///
+  /// A start that only its shard has checked is taken for a failover of a server that this node has
+  /// seen admitted. After a restart of the site, a replica must check that the shard is no old
+  /// copy.
   bool on_admitted(const Signal& signal) {
     const Entry* kept = kept_.find(signal.name());
     if (kept == nullptr) return false;
+    if (!signal.is_admitted() && !seen_running_.contains(kept->volume())) return false;
     if (kept->position().nonce() == signal.nonce() && !kept->address().empty()) return false;
     if (signal.entry().name() != signal.name()) {
       in_doubt_.insert(signal.name());
@@ -232,6 +242,8 @@ class NodeTable final : public Subscriber {
   /// Other nodes may know better of these than the replicas that answer: those have missed an
   /// admission, or have only what they had saved before they restarted.
   std::set<std::string> in_doubt_;
+  /// The replicated volumes whose servers a replica has listed as running, since this node started.
+  std::set<std::string> seen_running_;
   Hold timer_;
   int rounds_ = 0;
   std::optional<Recall> borrowing_;

@@ -9,7 +9,7 @@
 
 namespace perdure::names {
 
-inline constexpr std::string_view beacon_service = "names.beacon/2";
+inline constexpr std::string_view beacon_service = "names.beacon/3";
 
 /// A sender's link to one node, for beacon.proto. Signals are repeated, so it resends nothing.
 class SignalLink {

@@ -45,6 +45,11 @@ class Subscriber {
                                                          std::uint64_t /*other_than*/) const {
     return std::nullopt;
   }
+  /// A member of that server's shard has just said that it cannot run, or is not to.
+  [[nodiscard]] virtual bool is_said_down(const std::string& /*name*/) const { return false; }
+  /// For a node's table: says that to all nodes, or else that the server is starting. It holds for
+  /// a little over two seconds.
+  virtual void signal(const std::string& /*name*/, bool /*is_down*/) {}
   /// For a node's table: all nodes in the order of their numbers, going round from this one.
   virtual void set_nodes(const std::vector<io::Address>& /*nodes*/) {}
   /// Only a node's table lists these. It does from its start on, and whether or not they run.

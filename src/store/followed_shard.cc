@@ -19,6 +19,10 @@ std::optional<NodeId> FollowedShard::owner() const {
   return leader == nullptr ? std::nullopt : std::optional(leader->node);
 }
 
+bool FollowedShard::hears_most_members() const {
+  return replica_->roster().most_members([](const Report&) { return true; });
+}
+
 LogIndex FollowedShard::base() const { return LogIndex{replica_->log().base().index}; }
 LogIndex FollowedShard::settled() const { return LogIndex{replica_->settled()}; }
 

@@ -25,6 +25,7 @@ class FollowedShard {
   [[nodiscard]] bool is_removed() const;
   /// This node, or the one that it follows.
   [[nodiscard]] std::optional<NodeId> owner() const;
+  [[nodiscard]] bool hears_most_members() const;
 
   /// The entries through this one have been trimmed.
   [[nodiscard]] LogIndex base() const;

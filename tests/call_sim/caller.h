@@ -30,6 +30,7 @@ class Caller final : private calls::Sender {
                   names::subscribe_node(loop_, machine.network(), *port_, replica_addresses(),
                                         cached_in(saved), std::move(on_change), nodes);
               relay_.emplace(*port_, tunnels_, *table);
+              names_ = table.get();
               return table;
             },
             &paths_)) {
@@ -48,6 +49,7 @@ class Caller final : private calls::Sender {
   /// It uses no relay until these are told of nodes.
   [[nodiscard]] calls::Paths& paths() { return paths_; }
   [[nodiscard]] calls::Client& client() { return *client_; }
+  [[nodiscard]] names::Subscriber& name_table() { return *names_; }
   [[nodiscard]] std::size_t links_relayed() const { return relay_->links(); }
   [[nodiscard]] std::size_t waiting() const { return table_.calls().size(); }
 
@@ -82,6 +84,7 @@ class Caller final : private calls::Sender {
   sim::Tunnels tunnels_;
   calls::Paths paths_;
   std::optional<calls::Relay> relay_;
+  names::Subscriber* names_ = nullptr;
   std::unique_ptr<calls::Client> client_;
   process::KnownServers servers_;
   process::CallTable table_{ProcessId{1, 1}, servers_, {}};

@@ -53,6 +53,12 @@ class Site {
     if (server.machine.running()) changed_at_ = now();
     server.crash(power_cut);
   }
+  void replicate_server() {
+    crash_server(false);
+    server.habits.is_replicated = true;
+    start_server();
+    run_for(8s);
+  }
   /// While the site `lacks_shards`, as when machines are late, no start of the server is logged.
   void restart_replica(NamesHost& replica, bool lacks_shards) {
     replica.machine.kill();
@@ -66,6 +72,7 @@ class Site {
       for (NodeHost& node : nodes | std::views::take(callers_)) {
         if (node.machine.running()) node.caller->call();
       }
+      if (is_said_down) nodes.back().caller->name_table().signal(server_name, true);
       world.clock.run_for(std::min<Duration>(200ms, end - now()));
       for (NodeHost& node : nodes | std::views::take(callers_)) {
         if (node.machine.running()) judge(*node.caller);
@@ -91,6 +98,8 @@ class Site {
   std::deque<NamesHost> replicas;
   ServerHost server{world, 0, server_name, record};
   std::deque<NodeHost> nodes;
+  /// The last node says so, as a member of the server's shard would.
+  bool is_said_down = false;
   /// As in the lab's check of P12.
   Duration lateness_max = 5s;
   int true_timeouts = 0;
@@ -116,10 +125,7 @@ TEST(LateStart, NoCallTimesOutWhileItsServerFailsOverButTheyDoIfItNeverDoes) {
   for (int seed = 1; seed <= 6; ++seed) {
     SCOPED_TRACE(seed);
     Site site(seed, 4, 4);
-    site.crash_server(false);
-    site.server.habits.is_replicated = true;
-    site.start_server();
-    site.run_for(8s);
+    site.replicate_server();
 
     site.crash_server(seed % 2 == 0);
     site.run_for(allowance + 2s);
@@ -128,10 +134,65 @@ TEST(LateStart, NoCallTimesOutWhileItsServerFailsOverButTheyDoIfItNeverDoes) {
     EXPECT_EQ(site.true_timeouts, 0);
 
     site.crash_server(seed % 2 == 0);
+    site.is_said_down = true;
     site.run_for(20s);
     EXPECT_GT(site.true_timeouts, 0);
     site.expect_right_timeouts();
   }
+}
+
+TEST(LateStart, NorDoesOneInASlowFailover) {
+  for (const bool power_cut : {false, true}) {
+    Site site(1, 4, 4);
+    site.replicate_server();
+    site.crash_server(power_cut);
+    site.run_for(29s);
+    site.start_server();
+    site.expect_all_answered();
+    EXPECT_EQ(site.true_timeouts + site.false_timeouts, 0);
+  }
+}
+
+TEST(LateStart, ASlowRestoreIsNotTakenForADeadServer) {
+  Site site(1, 4, 4);
+  site.replicate_server();
+  site.crash_server(false);
+  for (std::size_t node = 0; node < 4; ++node) site.nodes[node].machine.cut_power();
+  for (std::size_t node = 0; node < 4; ++node) site.start_node(node);
+
+  // Its shard is slow to elect an owner, whose signals then come late.
+  for (int times = 0; times < 4; ++times) {
+    site.run_for(25s);
+    site.nodes[0].caller->name_table().signal(server_name, false);
+  }
+  site.start_server();
+
+  site.expect_all_answered();
+  EXPECT_EQ(site.true_timeouts + site.false_timeouts, 0);
+}
+
+TEST(LateStart, AFailoverNeedsNoNameServiceButARestartOfTheSiteDoes) {
+  Site site(1, 12, 12);
+  site.replicate_server();
+  for (NamesHost& replica : site.replicas) replica.machine.cut_power();
+  site.nodes[3].machine.kill();
+  site.start_node(3);
+
+  site.crash_server(true);
+  site.start_server();
+  site.run_for(5s);
+  for (auto& node : site.nodes) EXPECT_EQ(node.caller->waiting(), 0) << node.machine.host();
+
+  site.crash_server(true);
+  for (auto& node : site.nodes) node.machine.cut_power();
+  for (std::size_t node = 0; node < 12; ++node) site.start_node(node);
+  site.start_server();
+  site.run_for(10s);
+  for (auto& node : site.nodes) EXPECT_EQ(node.caller->waiting(), 50) << node.machine.host();
+
+  for (NamesHost& replica : site.replicas) replica.start();
+  site.expect_all_answered();
+  EXPECT_EQ(site.true_timeouts + site.false_timeouts, 0);
 }
 
 TEST(LateStart, NoCallTimesOutWhileItsServerWaitsForShards) {

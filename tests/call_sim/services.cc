@@ -68,9 +68,9 @@ struct ServerProgram {
         record.admissions[nonce] = machine.loop().wall_time();
         tell();
       };
-      registration.awaits_shard = habits.lacks_shard;
+      registration.awaits_shard = habits.lacks_shard || habits.is_replicated;
       registration.is_replicated = habits.is_replicated;
-      if (habits.lacks_shard) shard.set_after(50ms);
+      if (registration.awaits_shard) shard.set_after(50ms);
       auto made = kit::register_with(machine.loop(), machine.network(), replica_addresses(),
                                      habits.nodes)(registration, std::move(events));
       registrar = made.get();

@@ -40,33 +40,17 @@ TEST_F(Client, AbsentServerGetsNoTrafficUntilItIsPushed) {
   EXPECT_GE(node.client->state_of("ledger-1").rebuilt_at, launched);
 }
 
-TEST_F(Client, AnIdleReplicatedServerIsSuspectedOnlyUntilItAnswersOnePing) {
+TEST_F(Client, AnIdleServerIsDoubtedOnlyUntilItAnswersOnePing) {
   calls::Channel& channel = node.client->channel_to(ledger.name);
   world.run_for(100ms);
   const Instant due = world.loop().now();
-  EXPECT_FALSE(channel.suspects_failover(due));
-  names::Entry entry = world.names.entry(ledger.name);
-  entry.set_is_replicated(true);
-  world.names.publish(entry);
   node.tap.sent.clear();
 
-  EXPECT_TRUE(channel.suspects_failover(due) && channel.suspects_failover(due));
+  EXPECT_FALSE(channel.has_answered_since(due) || channel.has_answered_since(due));
   world.run_for(5ms);
 
-  EXPECT_FALSE(channel.suspects_failover(due));
+  EXPECT_TRUE(channel.has_answered_since(due));
   EXPECT_EQ(node.tap.sent.size(), 1);
-}
-
-TEST_F(Client, NoFailoverIsAwaitedForAServerThatHasLongBeenSilent) {
-  names::Entry entry = world.names.entry(ledger.name);
-  entry.set_is_replicated(true);
-  world.names.publish(entry);
-  node.tap.lose_replies = true;
-  life.start(root, transfer(1));
-
-  world.run_for(6s);
-
-  EXPECT_FALSE(node.client->channel_to(ledger.name).suspects_failover(world.loop().now()));
 }
 
 TEST_F(Client, ASlowFirstDialCountsAsRebuildingButOnlyForAWhile) {

@@ -17,8 +17,7 @@ class UnconnectedClient final : public calls::Client, private io::Network {
   }
   calls::Channel& channel_to(const std::string& server) override {
     io::Network& network = *this;
-    return channels_.try_emplace(server, loop_, network, server, nullptr, nullptr, &lateness_)
-        .first->second;
+    return channels_.try_emplace(server, loop_, network, server).first->second;
   }
   void prepare(const std::string&) override {}
   ServerState state_of(const std::string&) const override { return state; }
@@ -44,7 +43,6 @@ class UnconnectedClient final : public calls::Client, private io::Network {
   Result<std::unique_ptr<io::Port>> listen(const io::Address&) override { return fail(ENOTSUP); }
 
   io::Loop& loop_;
-  calls::Lateness lateness_;
   std::map<std::string, calls::Channel> channels_;
 };
 

@@ -48,7 +48,7 @@ class ModelLauncher final : public Launcher {
     if (site_.starts_fail ||
         (site_.starts_fail_on && site_.nodes[*site_.starts_fail_on].host() == owner_.host)) {
       end(run, "could not be started");
-    } else {
+    } else if (!site_.starts_hang) {
       run.server.emplace(site_.world, owner_, order, site_.clients.at(run.volume),
                          [this, &run](const Error& error) { end(run, error.message); });
     }
@@ -121,7 +121,10 @@ class Site::NodeProgram final : public store::Owner {
                    *this)
                    .value()),
         hosting_(machine.loop(), machine.network(), *port_, *store_,
-                 {NodeId{self}, site.folder_of(self), make_launcher(site, machine.loop()), limits}),
+                 {NodeId{self}, site.folder_of(self), make_launcher(site, machine.loop()), limits,
+                  [&site](const std::string& name, bool is_down) {
+                    site.signals[name].push_back(is_down);
+                  }}),
         service_(machine.loop(), machine.network(), *port_, *store_, &hosting_) {}
 
   std::unique_ptr<store::Adoption> on_elected(ShardId id, Ballot ballot) override {

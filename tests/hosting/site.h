@@ -81,9 +81,13 @@ class Site {
   std::deque<sim::Machine> nodes;
   std::array<Clients, volume_count> clients;
   std::size_t launches = 0;
+  /// By server, whether each said that it is down.
+  std::map<std::string, std::vector<bool>> signals;
   /// While it is set, every server fails as it starts; or those on that node do.
   bool starts_fail = false;
   std::optional<std::size_t> starts_fail_on;
+  /// A server that is launched while it is set never greets its node.
+  bool starts_hang = false;
 
  private:
   class NodeProgram;

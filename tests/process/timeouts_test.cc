@@ -16,12 +16,12 @@ class CallTimeouts : public ::testing::Test {
  protected:
   CallTimeouts() { servers["server"].route.emplace(gate.make_route("server")); }
 
-  /// With an allowance of 2 s, on handle 1. Nothing is committed at first.
+  /// On handle 1. Nothing is committed at first.
   CallId start(std::uint32_t code, const std::string& volume = "volume") {
     CallPtr fresh = blank_call();
     testing::set_request(*fresh, code, 1, table.calls().size() + 1, volume);
     fresh->server = &servers["server"];
-    fresh->allowance = 2s;
+    fresh->allowance = allowance;
     Call& call = table.add(std::move(fresh));
     gate.admit(call, *call.server->route, Mark{1});
     timeouts.start(call, call.is_write() ? Mark{1} : Mark{});
@@ -35,6 +35,21 @@ class CallTimeouts : public ::testing::Test {
     }
   }
 
+  void signal_a_start_for(Duration span) {
+    for (const Instant end = clock.now() + span; clock.now() < end;) {
+      clock.run_for(100ms);
+      client.state.rebuilt_at = clock.now();
+    }
+  }
+
+  void keep_server_down_for(Duration span) {
+    client.state.is_down = true;
+    client.state.down_since = clock.now();
+    clock.run_for(span);
+    client.state.is_down = false;
+  }
+
+  Duration allowance = 2s;
   sim::Chance chance{1};
   sim::Clock clock;
   sim::Latency latency;
@@ -130,6 +145,49 @@ TEST_F(CallTimeouts, AWaitForACommitIsNotChargedOnceTheServerHasGoneDown) {
   EXPECT_THAT(expired, ElementsAre(write));
 }
 
+TEST_F(CallTimeouts, TheOutagesOfAServerThatKeepsStartingAddUp) {
+  allowance = 10s;
+  gate.on_committed(Mark{1});
+  const CallId write = start(PERDURE_OP_APPEND);
+  for (int times = 0; times < 3; ++times) {
+    keep_server_down_for(3s);
+    signal_a_start_for(1min);
+  }
+  EXPECT_THAT(expired, IsEmpty());
+
+  keep_server_down_for(3s);
+
+  EXPECT_THAT(expired, ElementsAre(write));
+}
+
+TEST_F(CallTimeouts, ARestartOfItsServerDoesNotStartATakesTimeoutOver) {
+  allowance = 60s;
+  gate.on_committed(Mark{1});
+  const CallId take = start(PERDURE_OP_TAKE_WAIT);
+  clock.run_for(55s);
+  signal_a_start_for(100ms);
+  clock.run_for(4800ms);
+  EXPECT_THAT(expired, IsEmpty());
+
+  clock.run_for(200ms);
+
+  EXPECT_THAT(expired, ElementsAre(take));
+}
+
+TEST_F(CallTimeouts, TheStepsOfADequeueShareHalfAMinuteWhileTheirServerStarts) {
+  gate.on_committed(Mark{1});
+  const CallId look = start(PERDURE_OP_AWAIT_MESSAGE & ~PERDURE_OP_WAIT_BIT);
+  start(PERDURE_OP_QUEUE_LENGTH);
+  signal_a_start_for(31s);
+  EXPECT_THAT(expired, IsEmpty());
+  signal_a_start_for(1100ms);
+
+  const CallId removal = start(PERDURE_OP_DEQUEUE);
+  signal_a_start_for(2100ms);
+
+  EXPECT_THAT(expired, ElementsAre(look, removal));
+}
+
 class ReplicatedTimeouts : public CallTimeouts {
  protected:
   ReplicatedTimeouts() {
@@ -148,104 +206,76 @@ class ReplicatedTimeouts : public CallTimeouts {
     return client.channel_to(name);
   }
 
-  void answer_a_ping(int port) {
+  void answer_a_ping(int port, int finished = 0) {
     calls::ToClient pong;
+    pong.set_finished(finished);
     pong.set_credit(calls::credit_min);
     client.links.at(port).on_message(pong.SerializeAsString());
   }
 
-  calls::Channel& suspect_another() {
-    calls::Channel& other = announce("other", 2);
-    other.prepare();
-    clock.run_for(1ms);
-    EXPECT_TRUE(other.suspects_failover(clock.now()));
-    return other;
+  void answer_pings_for(Duration span) {
+    for (const Instant end = clock.now() + span; clock.now() < end;) {
+      clock.run_for(100ms);
+      answer_a_ping(1);
+    }
   }
-
-  void have_another_answer_after(Duration delay) {
-    suspect_another();
-    clock.run_for(delay);
-    answer_a_ping(2);
-  }
-
-  void list_as_not_running() {
-    calls::Channel& channel = client.channel_to("server");
-    names::Entry entry = channel.entry();
-    entry.set_running(false);
-    channel.announce(entry);
-  }
-
-  void refuse_the_dial() { client.links.at(1).on_close({ECONNREFUSED, "refused"}); }
 
   void end_server() {
     clock.run_for(1ms);
-    list_as_not_running();
-    refuse_the_dial();
+    client.links.at(1).on_close({ECONNREFUSED, "refused"});
   }
 };
 
-TEST_F(ReplicatedTimeouts, SilenceIsBorneWithForHalfAMinuteWhileOtherServersAreLate) {
+TEST_F(ReplicatedTimeouts, AServerThatHasEndedIsAwaitedForHalfAMinuteIfNobodyKnowsOfIt) {
   const CallId write = start(PERDURE_OP_APPEND);
-  for (int times = 0; times < 15; ++times) have_another_answer_after(2s);
+  end_server();
+  clock.run_for(31s);
   EXPECT_THAT(expired, IsEmpty());
-  for (int times = 0; times < 3; ++times) have_another_answer_after(2s);
+  clock.run_for(1100ms);
   EXPECT_THAT(expired, ElementsAre(write));
+
+  const CallId later = start(PERDURE_OP_APPEND);
+  clock.run_for(2100ms);
+
+  EXPECT_THAT(expired, ElementsAre(write, later));
 }
 
 TEST_F(ReplicatedTimeouts, SoIsAServerThatAnswersPingsButHasNotGotToTheCall) {
+  const CallId write = start(PERDURE_OP_APPEND);
+  answer_pings_for(31s);
+  EXPECT_THAT(expired, IsEmpty());
+  answer_pings_for(1100ms);
+  EXPECT_THAT(expired, ElementsAre(write));
+}
+
+TEST_F(ReplicatedTimeouts, AndAPinnedOneThatDoes) {
+  names::Entry entry = client.channel_to("server").entry();
+  entry.set_is_replicated(false);
+  client.channel_to("server").announce(entry);
   start(PERDURE_OP_APPEND);
-  for (int step = 0; step < 100; ++step) {
-    clock.run_for(100ms);
-    answer_a_ping(1);
-  }
+  answer_pings_for(31s);
   EXPECT_THAT(expired, IsEmpty());
 }
 
-TEST_F(ReplicatedTimeouts, ACallThatWaitsByItsNatureGetsOnlyAFailoversTime) {
+TEST_F(ReplicatedTimeouts, CallsEndOnTimeIfTheShardSaysThatTheServerIsDown) {
+  const CallId write = start(PERDURE_OP_APPEND);
   const CallId dequeue = start(PERDURE_OP_DEQUEUE_WAIT);
-  clock.run_for(9s);
-  EXPECT_THAT(expired, ElementsAre(dequeue));
-}
-
-TEST_F(ReplicatedTimeouts, SoDoesACallToAServerThatHasEnded) {
-  const CallId write = start(PERDURE_OP_APPEND);
   end_server();
-  clock.run_for(5s);
-  EXPECT_THAT(expired, ElementsAre(write));
+  client.state.is_said_down = true;
+  clock.run_for(2s);
+  EXPECT_THAT(expired, ElementsAre(write, dequeue));
 }
 
-TEST_F(ReplicatedTimeouts, ARefusedDialOutweighsTheLatenessOfOthers) {
-  const CallId write = start(PERDURE_OP_APPEND);
-  have_another_answer_after(2s);
-  for (int step = 0; step < 40; ++step) {
-    refuse_the_dial();
-    clock.run_for(100ms);
-  }
-  EXPECT_THAT(expired, ElementsAre(write));
-}
-
-TEST_F(ReplicatedTimeouts, SoDoesTheWordOfTheNameService) {
-  const CallId write = start(PERDURE_OP_APPEND);
-  for (int times = 0; times < 5; ++times) have_another_answer_after(2s);
+TEST_F(ReplicatedTimeouts, ATakeEndsOnceItsServerHasShownThatItStillHasNothing) {
+  const CallId take = start(PERDURE_OP_TAKE_WAIT);
+  clock.run_for(1ms);
+  answer_a_ping(1, 1);
+  clock.run_for(2500ms);
   EXPECT_THAT(expired, IsEmpty());
 
-  list_as_not_running();
-  clock.run_for(100ms);
+  answer_pings_for(200ms);
 
-  EXPECT_THAT(expired, ElementsAre(write));
-}
-
-TEST_F(ReplicatedTimeouts, AnotherServersReturnFromAnOutageIsNoSignOfSlowness) {
-  const CallId write = start(PERDURE_OP_APPEND);
-  calls::Channel& other = suspect_another();
-  clock.run_for(2s);
-  names::Entry successor = other.entry();
-  successor.mutable_position()->set_incarnation(2);
-  other.announce(successor);
-
-  clock.run_for(7s);
-
-  EXPECT_THAT(expired, ElementsAre(write));
+  EXPECT_THAT(expired, ElementsAre(take));
 }
 
 class FrozenNode : public CallTimeouts, public ::testing::WithParamInterface<int> {};

@@ -45,8 +45,11 @@ struct CallProgress {
   /// The running count of its timeout.
   struct Count {
     Instant started;
-    /// That, moved on past the runtime's own delays.
+    /// When the present spell of waiting began, and until when it has been found to count.
     Instant since;
+    Instant charged_until;
+    /// What earlier spells have used of the allowance.
+    Duration spent{};
     /// The count waits for this commit.
     Mark causes;
     /// The StallWatch's total that `since` allows for.

@@ -10,20 +10,28 @@ namespace {
 
 /// A timer this late shows that the node stood still, and that answers may be lying unread.
 constexpr Duration stall = 100ms;
+/// How often an account is brought up to date, so that it misses no long spell.
+constexpr Duration charge_every = 1s;
+constexpr Duration overdue_check_every = 50ms;
+/// A server may be this long between two signs of life.
+constexpr Duration sign_gap_max = 2s;
 /// A server that no names replica answers tells the nodes so within this long of its launch.
 constexpr Duration news_wait_max = 4s;
-constexpr Duration news_check_every = 50ms;
-/// How much longer a call waits for a replicated server that may be only slow. A short allowance is
-/// a poll, whose program has other things to do.
-constexpr int slow_server_allowances = 15;
-constexpr Duration slow_server_wait_max = 30s;
+/// How long a timeout is put off with no sign of life, or that of a take at all.
+constexpr Duration grace = 30s;
+
+/// A take or dequeue can be given up with no loss, and its program has been promised an end.
+bool seeks_message(const Call& call) {
+  return call.is_take() || call.is_dequeue() ||
+         (call.code | PERDURE_OP_WAIT_BIT) == PERDURE_OP_AWAIT_MESSAGE;
+}
 
 }  // namespace
 
 void Timeouts::start(Call& call, Mark causes) {
   const Instant now = loop_.now();
-  call.count = {now, now, causes, stalls_.total()};
-  timer_.set_by(now + call.allowance);
+  call.count = {.started = now, .since = now, .causes = causes, .stalled = stalls_.total()};
+  timer_.set_by(now + std::min(call.allowance, charge_every));
   stalls_.watch_until(now + call.allowance);
 }
 
@@ -47,35 +55,85 @@ void Timeouts::check() {
 }
 
 std::optional<Instant> Timeouts::review(Call& call, Survey& survey) const {
-  auto& [started, since, causes, stalled] = *call.count;
   const Instant now = survey.now;
-  const bool is_on_server = call.target == SavedCall::SERVER;
+  const Instant due = charge(call, survey);
+  const bool has_server = call.is_to_server() && call.route != nullptr;
+  if (due > now) {
+    const bool is_due_fixed = !has_server || (call.may_wait() && call.is_in_outbox());
+    return is_due_fixed ? due : std::min(due, now + charge_every);
+  }
+  if (!has_server || !is_put_off(call, due, survey)) return std::nullopt;
+  return now + back_off(now - due, 1ms, overdue_check_every);
+}
+
+Instant Timeouts::charge(Call& call, Survey& survey) const {
+  auto& [started, since, charged_until, spent, causes, stalled] = *call.count;
+  const Instant now = survey.now;
   const bool is_uncommitted = causes > gate_.committed();
-  const bool may_be_delayed = is_uncommitted || (is_on_server && since + call.allowance <= now);
-  if (may_be_delayed) {
-    Instant delayed = is_uncommitted ? now : last_delayed(call, survey);
-    if (is_on_server && state_of(call, survey).is_down) {
-      delayed = std::min(delayed, state_of(call, survey).down_since);
+  Instant delayed = is_uncommitted ? now : since;
+  bool is_charged = false;
+  if (call.is_to_server() && call.route != nullptr) {
+    const ServerState& server = state_of(call, survey);
+    const bool waits = waiter_for(call, survey) != nullptr ||
+                       (seeks_message(call) && lane_of(call, survey) != nullptr);
+    if (!is_uncommitted) {
+      delayed = waits ? lane_of(call, survey)->sent_at(call) : last_delayed(call, survey);
     }
-    since = std::max(since, delayed);
+    // A replicated server that does not answer is usually failing over.
+    const bool is_away =
+        call.route->channel.entry().is_replicated() ? server.is_said_down : server.is_down;
+    if (is_away && server.is_down) delayed = std::min(delayed, server.down_since);
+    is_charged = waits || is_away;
+  }
+  if (delayed > since) {
+    spent += std::clamp(charged_until, since, delayed) - since;
+    since = delayed;
   }
   const Duration new_stalls = stalls_.total() - stalled;
   stalled += new_stalls;
   started += new_stalls;
   since = std::min(now, since + new_stalls);
-  const Instant due = since + call.allowance;
-  if (due > now) return due;
-  if (is_on_server && call.route != nullptr && call.route->channel.suspects_failover(due)) {
-    return now + back_off(now - due, 1ms, news_check_every);
+  if (is_charged) charged_until = now;
+  return since + call.allowance - spent;
+}
+
+bool Timeouts::is_put_off(const Call& call, Instant due, Survey& survey) const {
+  const Instant now = survey.now;
+  const ServerState& server = state_of(call, survey);
+  calls::Channel& channel = call.route->channel;
+  const bool is_replicated = channel.entry().is_replicated();
+
+  // A take is followed by its cancel, and a dequeue is several calls. They share their graces.
+  Instant first_due = due;
+  if (seeks_message(call)) {
+    first_due = std::min(due, channel.overdue_since_served());
+    if (now >= first_due + grace) return false;
   }
-  if (is_on_server && call.route != nullptr && !call.cancelled &&
-      now - due < slow_server_wait_max && (now - due) / slow_server_allowances < call.allowance &&
-      call.route->channel.may_be_only_slow() && is_queueing(call, survey)) {
-    return now + back_off(now - due, 1ms, news_check_every);
+
+  const Lane* lane = lane_of(call, survey);
+  const Instant sent_at = lane == nullptr ? Instant::max() : lane->sent_at(call);
+  const Call* waiter = waiter_for(call, survey);
+  const bool has_nothing = waiter != nullptr && !waiter->cancelled && channel.is_parked(*waiter) &&
+                           server.rebuilt_at < now;
+  const bool has_no_room = server.refused_at > sent_at;
+  if (has_nothing || has_no_room) {
+    // Another may have taken its place since it said so.
+    if (!is_replicated || channel.has_answered_since(due)) return false;
+  } else if (!server.is_down) {
+    const Instant sign_of_life =
+        std::max(server.rebuilt_at, is_queueing(call, survey) ? server.served_at : Instant{});
+    if (now < sign_of_life + std::min(call.allowance, sign_gap_max)) return true;
   }
-  const bool awaits_news = is_on_server && now - started - news_wait_max < call.allowance &&
-                           state_of(call, survey).may_have_restarted;
-  return awaits_news ? std::optional(now + news_check_every) : std::nullopt;
+
+  if (server.is_said_down) return false;
+  const Instant news_due = std::min(first_due, call.count->started + call.allowance);
+  if (server.may_have_restarted && now < news_due + news_wait_max) return true;
+  const bool has_spoken = channel.heard_at() > std::max(sent_at, call.count->started);
+  const bool is_only_slow = channel.is_behind() && (is_replicated || has_spoken);
+  const bool may_fail_over =
+      is_replicated && !(channel.has_answered_since(due) && channel.is_in_touch());
+  return (is_only_slow || may_fail_over) &&
+         now < channel.overdue_since_sign(std::max(server.rebuilt_at, server.served_at)) + grace;
 }
 
 const Timeouts::ServerState& Timeouts::state_of(const Call& call, Survey& survey) const {
@@ -90,7 +148,7 @@ Timeouts::Lanes Timeouts::lanes() const {
     if (!call.is_in_outbox()) continue;
     Lane& lane = lanes[call.handle];
     lane.last_sent = call.released_at;
-    if (call.may_wait()) lane.waiter = call.id;
+    if (call.may_wait()) lane.waiter = &call;
   }
   return lanes;
 }
@@ -105,11 +163,17 @@ const Timeouts::Lane* Timeouts::lane_of(const Call& call, Survey& survey) const 
   return found == survey.lanes->end() ? nullptr : &found->second;
 }
 
+const Call* Timeouts::waiter_for(const Call& call, Survey& survey) const {
+  const Lane* lane = lane_of(call, survey);
+  return lane != nullptr && lane->waiter != nullptr && lane->waiter->id <= call.id ? lane->waiter
+                                                                                   : nullptr;
+}
+
 bool Timeouts::is_queueing(const Call& call, Survey& survey) const {
   const Lane* lane = lane_of(call, survey);
   const ServerState& server = state_of(call, survey);
   return lane != nullptr && server.refused_at <= lane->sent_at(call) &&
-         !(lane->waiter && *lane->waiter <= call.id) &&
+         waiter_for(call, survey) == nullptr &&
          (call.volume().empty() || call.volume() == server.volume);
 }
 

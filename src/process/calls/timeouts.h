@@ -10,12 +10,11 @@
 
 namespace perdure::process {
 
-/// Decides when a call has waited its whole allowance. The count leaves out the runtime's own
-/// delays: a commit, a rebuilt connection, the queue for a server that is getting through its
-/// calls, a stalled node. Only the last holds it while the server is down. It starts afresh in each
-/// life. While the name service is away, a server that does not answer gets a few seconds more to
-/// show that it has started again. So does a replicated one at any time, to fail over. One that
-/// may be only slow gets many allowances more, unless the call waits by its own nature.
+/// Decides when a call times out: docs/design/calls.md has the rule, and its bounds.
+///
+/// Each call has one account. It is charged for the time that the call's server is away, or, if the
+/// call waits by its nature, for all the time since it was sent. Once the allowance is spent, the
+/// timeout is put off only while the server may yet answer.
 class Timeouts {
  public:
   /// `on_timeout` must not call back, nor change the table.
@@ -38,7 +37,7 @@ class Timeouts {
   struct Lane {
     Instant last_sent;
     /// A call that may wait at the server, and so holds up the rest.
-    std::optional<CallId> waiter;
+    const Call* waiter = nullptr;
 
     [[nodiscard]] Instant sent_at(const Call& call) const {
       return call.is_in_outbox() ? call.released_at : last_sent;
@@ -56,10 +55,16 @@ class Timeouts {
   void check();
   /// When to look at the call again. Nothing if it has timed out.
   [[nodiscard]] std::optional<Instant> review(Call& call, Survey& survey) const;
+  /// Brings its account up to date, and returns when its allowance is spent.
+  [[nodiscard]] Instant charge(Call& call, Survey& survey) const;
+  /// Whether a call to a server waits on, although its allowance was spent at `due`.
+  [[nodiscard]] bool is_put_off(const Call& call, Instant due, Survey& survey) const;
   [[nodiscard]] const ServerState& state_of(const Call& call, Survey& survey) const;
   [[nodiscard]] Lanes lanes() const;
   /// The lane whose calls this one is among, or waits behind. Null if there is none.
   [[nodiscard]] const Lane* lane_of(const Call& call, Survey& survey) const;
+  /// The call that may wait at the server, if it is this one or holds this one up. Otherwise null.
+  [[nodiscard]] const Call* waiter_for(const Call& call, Survey& survey) const;
   /// Whether it waits only for its server to get to it.
   [[nodiscard]] bool is_queueing(const Call& call, Survey& survey) const;
   /// The last time at which the runtime, and not the server, was keeping the call waiting.

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "hosting/ownership.h"
+
+namespace perdure::hosting {
+
+/// Tells all nodes what a shard's absent servers can expect. A caller cannot tell a slow failover
+/// from an outage, so it waits for a while unless it hears that the server is down, and for longer
+/// if it hears that the server is starting (process/calls/timeouts.h). An ordinary failover or
+/// restart needs neither signal.
+class Prospects {
+ public:
+  /// `on_due` asks for an `update`.
+  Prospects(Facilities& facilities, const ShardCopies& copies, Task on_due)
+      : facilities_(facilities), copies_(copies), tick_(facilities.loop, std::move(on_due)) {}
+
+  /// `ownership` is null unless this node owns the shard.
+  void update(const Ownership* ownership);
+
+ private:
+  struct Absence {
+    Prospect prospect;
+    /// Counted in ticks and not in time, so that a node that was stalled blames nobody.
+    int ticks = 0;
+    bool is_said_down = false;
+  };
+
+  /// By name. It leaves out the servers that serve, and those of which this node cannot tell.
+  [[nodiscard]] std::map<std::string, Prospect> survey(const Ownership* ownership) const;
+
+  Facilities& facilities_;
+  const ShardCopies& copies_;
+  std::map<std::string, Absence> absences_;
+  /// Runs while there are any.
+  io::Timer tick_;
+};
+
+}  // namespace perdure::hosting
