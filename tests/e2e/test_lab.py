@@ -148,8 +148,8 @@ def passing_run(workload, *options):
 
 
 @pytest.mark.parametrize("scenario", [
-    "steady", "site-restart", "rack-loss", "storm", "dark-rack", "hiccup", "frozen-racks",
-    "stepped-clocks", "rack-gone", "storm-pinned",
+    "steady", pytest.param("site-restart", marks=pytest.mark.on_disk), "rack-loss", "storm",
+    "dark-rack", "hiccup", "frozen-racks", "stepped-clocks", "rack-gone", "storm-pinned",
     pytest.param("full-disks-pinned", marks=NEEDS_ROOT),
     pytest.param("other-steps-pinned", marks=NEEDS_ROOT),
 ])

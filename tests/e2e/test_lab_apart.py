@@ -51,6 +51,7 @@ def play(folder, *options):
     return results, hosts
 
 
+@pytest.mark.on_disk
 def test_a_series_goes_on_through_real_cuts(tmp_path):
     (steady, restart), hosts = play(tmp_path, "--scenario", "steady,dark-rack", "--real-cuts")
 
