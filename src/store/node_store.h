@@ -78,6 +78,7 @@ class NodeStore final : public Store {
     return room_.drawing_on_reserve(bytes, write);
   }
   [[nodiscard]] std::vector<ShardStatus> status() const override;
+  [[nodiscard]] std::optional<ShardStatus> find_status(ShardId shard) const override;
   [[nodiscard]] std::optional<SiteMark> site() const override { return identity_.mark(); }
 
  private:
@@ -103,6 +104,7 @@ class NodeStore final : public Store {
   void turn();
   void tick();
   void note_disk_trouble();
+  void time_writes();
   void drain_if_due();
   void tend_disk();
   void tend_damaged_files();
@@ -169,6 +171,8 @@ class NodeStore final : public Store {
   io::Timer ticker_{loop_, [this] { tick(); }};
   /// Since the start.
   Ticks ticks_ = 0;
+  /// For how long the log's present write has been out.
+  Ticks log_write_ticks_ = 0;
   /// When a drained node may begin its next hand-over.
   Ticks next_drain_ = 0;
 };

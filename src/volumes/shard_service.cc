@@ -10,10 +10,9 @@ class ShardService::Adoption final : public store::Adoption {
  public:
   Adoption(ShardService& service, ShardId shard, Ballot ballot)
       : service_(service), shard_(shard), ballot_(ballot), elected_at_(service.loop_.now()) {
-    for (const store::ShardStatus& status : service.store_.status()) {
-      if (status.config().shard() != shard.value()) continue;
-      contents_.era = status.era();
-      const std::string& first = status.config().first_record();
+    if (const auto status = service.store_.find_status(shard)) {
+      contents_.era = status->era();
+      const std::string& first = status->config().first_record();
       if (!first.empty()) contents_.read({}, first);
     }
   }
@@ -144,11 +143,10 @@ std::string ShardService::standing_in(ShardId shard) const {
   Reply reply;
   Standing& standing = *reply.mutable_standing();
   standing.set_shard(shard.value());
-  for (const store::ShardStatus& status : store_.status()) {
-    if (status.config().shard() != shard.value() || status.removed()) continue;
-    standing.set_trouble(status.trouble());
+  if (const auto status = store_.find_status(shard); status && !status->removed()) {
+    standing.set_trouble(status->trouble());
     const std::map<NodeId, std::string> addresses = store_.addresses();
-    for (const NodeId node : store::participants(status.config())) {
+    for (const NodeId node : store::participants(status->config())) {
       const auto address = addresses.find(node);
       if (address != addresses.end()) (*standing.mutable_members())[node.value()] = address->second;
     }

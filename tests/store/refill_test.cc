@@ -120,5 +120,16 @@ TEST_F(Refill, ThatEveryQuorumWaitsForGoesAtFullSpeed) {
   EXPECT_TRUE(site.run_until([&] { return site.is_proven(3); }, 500ms));
 }
 
+TEST_F(Refill, GoesAtFullSpeedWhenAnotherDiskHangs) {
+  cut_power({3});
+  site.machine(2).set_job_latency({1h, 1h});
+  site.node(site.owner_of(shard).value()).append(shard, 20);
+  site.run_for(6s);
+
+  start({3});
+
+  EXPECT_TRUE(site.run_until([&] { return mebibytes_sent() >= 64; }, 1s));
+}
+
 }  // namespace
 }  // namespace perdure::store::testing

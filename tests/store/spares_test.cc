@@ -95,6 +95,31 @@ TEST_F(Spares, OrWithItsSuccessor) {
   EXPECT_TRUE(goes_on_within(1s));
 }
 
+TEST_F(Spares, StandInForFollowersWhoseDisksHang) {
+  for (const std::size_t node : {1, 2}) site.machine(node).set_job_latency({1h, 1h});
+  owner().append(shard, 20);
+
+  EXPECT_TRUE(goes_on_within(7s));
+  EXPECT_EQ(site.node(0).losses, 0);
+}
+
+TEST_F(Spares, AMemberSucceedsAnOwnerWhoseDiskHangsWithAFollowers) {
+  for (const std::size_t node : {0, 1}) site.machine(node).set_job_latency({1h, 1h});
+  owner().append(shard, 20);
+
+  EXPECT_TRUE(goes_on_within(20s));
+}
+
+TEST_F(Spares, AnOwnerStaysWhileEveryDiskHangs) {
+  for (std::size_t node = 0; node < 6; ++node) site.machine(node).set_job_latency({30s, 30s});
+  owner().append(shard, 20);
+  site.run_for(25s);
+  for (std::size_t node = 0; node < 6; ++node) site.machine(node).set_job_latency({1ms, 1ms});
+
+  EXPECT_TRUE(goes_on_within(10s));
+  EXPECT_EQ(site.node(0).losses, 0);
+}
+
 TEST_F(Spares, AnOwnerWaitsForSparesThatCopySlowly) {
   for (std::uint64_t blob = 0; blob < 20; ++blob) owner().append_blob(shard, {blob, 100'000});
   ASSERT_TRUE(all_commits());

@@ -62,10 +62,8 @@ ShardWatch::ShardWatch(io::Loop& loop, const store::Store& store, EventLog& even
 }
 
 void ShardWatch::on_owned(ShardId id, Shard& shard) {
-  const std::vector<ShardStatus> all = store_.status();
-  const auto status = std::ranges::find(
-      all, id.value(), [](const ShardStatus& one) { return one.config().shard(); });
-  if (status == all.end() || !status->has_former_owner()) return;
+  const std::optional<ShardStatus> status = store_.find_status(id);
+  if (!status || !status->has_former_owner()) return;
   if (!status->inherited()) {
     const auto [times, is_first] = takeovers_.try_emplace(id, loop_.now(), std::nullopt);
     if (!is_first) times->second = {loop_.now(), times->second.first};

@@ -54,6 +54,8 @@ Ticks Fetcher::expected_wait(NodeId node) const {
 void Fetcher::reset(NodeId node) {
   const auto entry = sources_.extract(node);
   if (entry.empty()) return;
+  // With no record it would rank first, and cost each round its whole wait.
+  if (entry.mapped().idle >= answer_ticks) sources_[node].last_wait = entry.mapped().waited;
   for (const BlobId id : entry.mapped().asked) try_next_source(id);
   for (const BlobId id : entry.mapped().queued) try_next_source(id);
 }

@@ -73,6 +73,7 @@ Scheduler::Batch Scheduler::take_batch() {
   writing_bulk_bytes_ = bulk_bytes - writes_.bytes(Need::bulk);
   if (takes_all) is_background_due_ = !writes_.empty();
   is_writing_ = true;
+  write_began_ = now_;
   pace_.on_batch_begun(loop_.now());
   return {std::move(blobs), is_urgent ? Urgency::urgent : Urgency::background};
 }

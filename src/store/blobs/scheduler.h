@@ -55,6 +55,8 @@ class Scheduler {
   [[nodiscard]] Batch take_batch();
   void on_batch_written(std::size_t bytes);
   [[nodiscard]] bool is_writing() const { return is_writing_; }
+  /// For how long the present batch has been out.
+  [[nodiscard]] Ticks write_ticks() const { return is_writing_ ? now_ - write_began_ : 0; }
   void on_log_writing(Instant now) { pace_.on_log_writing(now); }
   void on_log_written(Instant now) { pace_.on_log_written(now); }
 
@@ -84,6 +86,7 @@ class Scheduler {
   WriteQueue writes_;
   WritePace pace_;
   bool is_writing_ = false;
+  Ticks write_began_ = 0;
   /// Some of the blobs have waited long enough for company.
   bool is_background_due_ = false;
   Hold rest_;

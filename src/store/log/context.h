@@ -39,10 +39,17 @@ struct ReplicaContext {
   std::function<void(ShardId)> on_members_changed;
   /// Why the disk takes no writes, or empty. One that is only full still takes the log's.
   std::string disk_trouble;
+  /// For how long the disk has owed the answer to a write.
+  Ticks write_ticks = 0;
   /// For how much longer no election may begin, as the site is being stopped.
   Ticks elections_held = 0;
   /// In how many of the shards that this node leads each node has a vote.
   std::map<NodeId, int> shards_shared;
+
+  /// So that nobody counts on it, and spares or a member that is behind come in at once.
+  [[nodiscard]] bool disk_hangs() const { return write_ticks >= stuck_ticks; }
 };
+
+inline constexpr const char* disk_does_not_answer = "the disk does not answer";
 
 }  // namespace perdure::store

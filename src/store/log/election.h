@@ -40,6 +40,8 @@ class Election {
   [[nodiscard]] bool is_isolated() const { return isolated_ticks_ > 0; }
   /// It is willing to own the shard.
   [[nodiscard]] bool is_fit() const;
+  /// Other replicas that are fit make a quorum.
+  [[nodiscard]] bool can_others_commit() const;
   /// As of the last tick, its disk is full and a quorum of the others has room. It then neither
   /// owns nor takes entries, which spares its reserve.
   [[nodiscard]] bool makes_way() const { return makes_way_; }

@@ -16,6 +16,7 @@ std::string why_unproven(const Replica& replica) {
 std::string trouble_of(const Replica& replica, const ReplicaContext& context) {
   const Log& log = replica.log();
   if (!context.disk_trouble.empty()) return context.disk_trouble;
+  if (context.disk_hangs()) return disk_does_not_answer;
   if (context.room.is_full()) return disk_is_full;
   if (log.removed() || replica.is_idle_spare()) return "";
   if (!replica.proof().is_proven()) return "unproven: " + why_unproven(replica);
