@@ -28,6 +28,16 @@ TEST_F(Election, StalledNodesDoNotBlameEachOther) {
   EXPECT_EQ(site.node(0).losses, 0);
 }
 
+TEST_F(Election, SlowDisksEverywhereCostOneElection) {
+  ASSERT_TRUE(commits());
+  for (std::size_t node = 0; node < 4; ++node) site.machine(node).set_job_latency({3s, 3s});
+
+  cut_power({0});
+
+  EXPECT_TRUE(is_owned_within(40s));
+  EXPECT_EQ(site.owner_of(shard), 1);
+}
+
 TEST_F(Election, ThePlannedSuccessorTakesOverFromASilentOwner) {
   ASSERT_TRUE(commits());
   cut_power({0});

@@ -41,6 +41,8 @@ struct ReplicaContext {
   std::string disk_trouble;
   /// For how long the disk has owed the answer to a write.
   Ticks write_ticks = 0;
+  /// How long the last write of the log took.
+  Ticks last_write_ticks = 0;
   /// For how much longer no election may begin, as the site is being stopped.
   Ticks elections_held = 0;
   /// In how many of the shards that this node leads each node has a vote.
