@@ -143,6 +143,8 @@ inline constexpr Quirk points_never_wait{.until = 4};
 inline constexpr Quirk close_returns_jobs{.until = 4};
 /// A status above 128 was taken for a death by that signal.
 inline constexpr Quirk status_names_signal{.until = 4};
+/// A program that SIGKILL ended kept no leftovers.
+inline constexpr Quirk kill_drops_leftovers{.until = 4};
 /// Every unanswered send took up its socket's room.
 inline constexpr Quirk oldest_send_takes_room{.until = 4};
 /// Once the first process had ended, those that waited for an operator or a resume were killed.
@@ -189,6 +191,8 @@ inline constexpr Quirk reads_ahead_of_clock{.until = 4};
 inline constexpr Quirk unguarded_writes{.until = 4};
 /// A holder that had lost its lock could still change its journals.
 inline constexpr Quirk unfenced_journals{.until = 4};
+/// It could also send datagrams, and bytes on a connection that was open already.
+inline constexpr Quirk unfenced_sends{.until = 4};
 /// Under `--clock wall`, the running time of perdure.h counted the time away.
 inline constexpr Quirk outages_in_running_time{.until = 4};
 
