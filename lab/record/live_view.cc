@@ -1,8 +1,17 @@
 #include "lab/record/live_view.h"
 
+#include "process/life/trace_marks.h"
+
 namespace perdure::lab {
 
 void LiveView::on_message(Life& life, std::string_view message) {
+  namespace marks = process::trace_marks;
+  if (message == marks::rehearsed || message == marks::adopted) {
+    life.is_rehearsal = message == marks::rehearsed;
+    const std::scoped_lock lock(mutex_);
+    follow(life);
+    return;
+  }
   const trace::Step* step = trace::parse_step(message);
   if (step == nullptr || step->process >= processes_.size()) return;
 
@@ -17,11 +26,16 @@ void LiveView::on_message(Life& life, std::string_view message) {
     life.running = false;
   }
   if (step->has(trace::Step::ready) && life.resumed) life.running = true;
-  if (life.opened < process.newest_life) return;
+  if (follow(life) && step->has(trace::Step::drained)) process.drained = true;
+}
 
+bool LiveView::follow(const Life& life) {
+  if (!life.process || life.is_rehearsal) return false;
+  Process& process = processes_[*life.process];
+  if (life.opened < process.newest_life) return false;
   process.newest_life = life.opened;
   process.running = life.running;
-  if (step->has(trace::Step::drained)) process.drained = true;
+  return true;
 }
 
 void LiveView::time_calls(Life& life, const trace::Step& step) {
@@ -43,10 +57,7 @@ void LiveView::on_closed(const Life& life) {
   if (!life.process) return;
   const std::scoped_lock lock(mutex_);
   Process& process = processes_[*life.process];
-  if (process.newest_life != life.opened) return;
-  process.running = false;
-  // It may have been a rehearsal, beside an older life that goes on.
-  if (!life.resumed && !life.running) process.newest_life = 0;
+  if (process.newest_life == life.opened) process.running = false;
 }
 
 Progress LiveView::progress() const {

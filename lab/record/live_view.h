@@ -21,6 +21,8 @@ class LiveView {
     std::optional<std::uint32_t> process;
     bool resumed = false;
     bool running = false;
+    /// Its node runs it ahead of an election, beside the life that counts.
+    bool is_rehearsal = false;
     /// When each unanswered call that is to be timed was due.
     std::unordered_map<std::uint32_t, std::int64_t> due_ns;
   };
@@ -39,6 +41,8 @@ class LiveView {
     bool drained = false;
   };
 
+  /// Lets the life speak for its process, unless a newer one does.
+  bool follow(const Life& life);
   void time_calls(Life& life, const trace::Step& step);
 
   mutable std::mutex mutex_;

@@ -35,6 +35,10 @@ Run on_judges_clock(Run sitting) {
     shift(stall.span.from);
     shift(stall.span.until);
   }
+  for (FreezeRecord& freeze : sitting.freezes) {
+    shift(freeze.span.from);
+    shift(freeze.span.until);
+  }
   if (sitting.resume_from) shift(*sitting.resume_from);
   if (sitting.return_from) shift(*sitting.return_from);
   return sitting;
@@ -114,6 +118,7 @@ class Merger {
     std::ranges::copy(own.footprints, std::back_inserter(run_.footprints));
     std::ranges::copy(own.arrivals, std::back_inserter(run_.arrivals));
     std::ranges::copy(own.stalls, std::back_inserter(run_.stalls));
+    std::ranges::copy(own.freezes, std::back_inserter(run_.freezes));
     std::ranges::copy(own.caveats, std::back_inserter(run_.caveats));
     keep_earlier(own.resume_from, run_.resume_from);
     keep_earlier(own.return_from, run_.return_from);

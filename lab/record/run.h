@@ -56,7 +56,8 @@ struct FaultRecord {
   std::vector<std::string> machines;
   /// Victims that are single parts, such as "ledger-1" or "names-0".
   std::vector<std::string> parts;
-  /// The replicated servers that ran on those machines then, each with its machine.
+  /// The replicated servers that ran on those machines then, or in the same process as one of those
+  /// parts, each with its machine.
   std::map<std::string, std::string> hosted;
 };
 
@@ -134,6 +135,12 @@ struct StallRecord {
   std::vector<std::string> machines;
 };
 
+/// The lab's `slow_cpu` kept a server stopped for so long that its running time stood still.
+struct FreezeRecord {
+  std::string server;
+  Span span;
+};
+
 /// One step of planned work. It is no fault, and excuses nothing.
 struct MaintenanceRecord {
   /// The step's word in a workload file, such as "drain".
@@ -174,6 +181,8 @@ struct Run {
   /// Not the last power cut, which follows the drain and only makes the final data.
   std::vector<FaultRecord> faults;
   std::vector<LaunchRecord> launches;
+  /// They excuse only as much of a lease's length.
+  std::vector<FreezeRecord> freezes;
   std::vector<UsageSample> usage;
   std::vector<CheckpointSample> checkpoints;
   /// A machine gives one only while all its parts are running.

@@ -76,7 +76,7 @@ Result<> HostMachine::end_stall() {
 
 void HostMachine::apply_cpu_speed() {
   brake_ = {};
-  if (speed_.cpu < 1 && !is_paused_) brake_ = brake_descendants(keepers(), speed_.cpu);
+  if (speed_.cpu < 1 && !is_paused_) brake_ = brake_descendants(keepers(), speed_.cpu, long_stops_);
 }
 
 void HostMachine::note_pause(bool paused) {

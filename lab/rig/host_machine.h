@@ -1,6 +1,7 @@
 #pragma once
 
 #include <thread>
+#include <utility>
 
 #include "lab/rig/disk.h"
 #include "lab/rig/kept_job.h"
@@ -36,6 +37,7 @@ class HostMachine final : public Machine {
   Result<> mend_disk() override;
   [[nodiscard]] Speed speed() const override { return speed_; }
   Result<> set_speed(const Speed& speed) override;
+  std::vector<LongStop> take_long_stops() override { return std::exchange(long_stops_, {}); }
   Result<> keep_old_disk() override;
   Result<std::map<int, Arrivals>> arrivals() override;
   Result<> read_disk(const std::function<Result<>(const Path&)>& read) override;
@@ -65,6 +67,8 @@ class HostMachine final : public Machine {
   std::vector<std::shared_ptr<KeptJob>> jobs_;
   Speed speed_;
   bool is_paused_ = false;
+  /// Only the brake touches these while it runs.
+  std::vector<LongStop> long_stops_;
   std::jthread brake_;
 };
 

@@ -114,6 +114,16 @@ std::vector<std::string> command_line_of(pid_t pid) {
   return words;
 }
 
+ProcessNames names_of(pid_t pid) {
+  ProcessNames names{command_line_of(pid)};
+  for (const pid_t thread : numbers_in(fmt::format("/proc/{}/task", pid))) {
+    std::string name = proc_file(pid, fmt::format("task/{}/comm", thread));
+    std::erase(name, '\n');
+    names.threads.insert(std::move(name));
+  }
+  return names;
+}
+
 Duration own_cpu() {
   Duration total{};
   for (const auto who : {RUSAGE_SELF, RUSAGE_CHILDREN}) {

@@ -26,6 +26,7 @@ class ProcessTree {
 
 /// Empty if it has ended.
 std::vector<std::string> command_line_of(pid_t pid);
+ProcessNames names_of(pid_t pid);
 
 /// Of this process, and of the children that it has waited for.
 Duration own_cpu();

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -82,6 +83,18 @@ struct Speed {
   LinkQuality link;
 };
 
+struct ProcessNames {
+  std::vector<std::string> command_line;
+  std::set<std::string> threads;
+};
+
+/// A slow CPU kept a process stopped for much longer than it should, since the host was busy.
+struct LongStop {
+  ProcessNames process;
+  Instant from;
+  Instant until;
+};
+
 /// One machine, which starts out off and with an empty disk. Its folder can be read only while it
 /// is on, or through `read_disk`.
 class Machine {
@@ -108,6 +121,8 @@ class Machine {
   [[nodiscard]] virtual Speed speed() const = 0;
   /// It outlasts a power cut, except that one ends a stall of the disk.
   virtual Result<> set_speed(const Speed& speed) = 0;
+  /// Those since the last call. The CPU must be at full speed again.
+  virtual std::vector<LongStop> take_long_stops() = 0;
   /// Keeps the disk as a power cut now would leave it. Needs MachineSpec::keeps_old_disk.
   virtual Result<> keep_old_disk() = 0;
   /// By local port.

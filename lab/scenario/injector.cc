@@ -91,7 +91,9 @@ Result<Time> Injector::perform(const Cue& cue, const AwaitTurn& await_turn) {
                                .parts = {part},
                                .hosted = hosted_by({part})});
       }
-      TRY(site_.crash(cue.victims));
+      hosted_ = TRY(site_.crash(cue.victims));
+      // Their node starts these again at once.
+      if (!hosted_.empty()) begin_fault(cue.action, {}, now, real_time());
       TRY(site_.stop_replicated(cue.victims));
       return now;
     case Action::start_servers:
@@ -123,6 +125,7 @@ Result<Time> Injector::perform(const Cue& cue, const AwaitTurn& await_turn) {
       TRY(change_speed(cue, machines));
       const Time restored = real_time();
       for (const Action kind : slowdowns) end_faults(kind, machines, restored);
+      for (const int machine : machines) record_long_stops(machine);
       return restored;
     }
     case Action::upgrade:
@@ -159,7 +162,7 @@ Result<Time> Injector::power_on(const Cue& cue, const Victims& machines,
 Result<Time> Injector::restart(const Cue& cue, const Operator::Launch& launch) {
   hosted_ = hosted_by(cue.victims);
   const Time began = real_time();
-  TRY(site_.crash(cue.victims));
+  hosted_.merge(TRY(site_.crash(cue.victims)));
   return restarted(cue, began, launch);
 }
 
@@ -214,6 +217,14 @@ Result<> Injector::change_speed(const Cue& cue, const Victims& machines) {
     }
     return machine.set_speed(speed);
   });
+}
+
+void Injector::record_long_stops(int machine) {
+  for (const LongStop& stop : rig_.machine(machine).take_long_stops()) {
+    for (const std::string& server : site_.servers_in(stop.process)) {
+      run_.freezes.push_back({server, {to_real_time(stop.from), to_real_time(stop.until)}});
+    }
+  }
 }
 
 Result<> Injector::on_each(const Victims& machines, Result<> (Machine::*work)()) {

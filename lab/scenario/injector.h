@@ -24,6 +24,7 @@ class Injector {
   Result<Time> mend(const Cue& cue, const Victims& machines);
   Result<> corrupt(const Cue& cue, int machine);
   Result<> change_speed(const Cue& cue, const Victims& machines);
+  void record_long_stops(int machine);
   Result<> on_each(const Victims& machines, Result<> (Machine::*work)());
   Time start(const Operator::Launch& launch, const Parts& parts);
   Result<Instant> isolate(const Cue& cue);

@@ -64,6 +64,10 @@ Result<> copy_folder(const Path& from, const Path& to) {
   return {};
 }
 
+bool is_server_host(const std::vector<std::string>& words) {
+  return words.size() >= 3 && words[1] == "serve" && words[2] == "copies";
+}
+
 /// Runs `second` if `first` succeeds.
 Command in_turn(const Command& first, const Command& second) {
   Command both{
@@ -100,6 +104,14 @@ std::map<std::string, std::string> Operator::hosted_on(const Victims& machines) 
     hosted[server] = layout_[child.machine].name;
   }
   return hosted;
+}
+
+Parts Operator::servers_in(const ProcessNames& process) const {
+  const std::vector<std::string>& words = process.command_line;
+  // A host has a thread by the name of each of its servers.
+  if (is_server_host(words)) return replicated_among(process.threads);
+  if (words.size() < 2 || words[1] != "serve") return {};
+  return those_of(Parts(words.begin(), words.end()), is_server);
 }
 
 Result<> Operator::write_site_file(const std::vector<Path>& trace_sockets, bool is_apart) const {
@@ -212,17 +224,25 @@ Result<> Operator::stop(int machine) {
   return start_and_wait({TRY(prepare(machine, down))});
 }
 
-Result<> Operator::crash(const Parts& parts) {
+Result<std::map<std::string, std::string>> Operator::crash(const Parts& parts) {
+  std::map<std::string, std::string> bystanders;
   // One that is between two starts has no process to kill.
   if (!replicated_among(parts).empty()) {
-    TRY(in_parallel(children_on(machines_of(layout_, all_parts(layout_))), [&](const auto& entry) {
-      const auto& [server, child] = entry;
-      if (!parts.contains(server)) return Result<>();
-      const Result<> crashed = rig_.machine(child.machine).crash(child.pid);
+    const auto children = children_on(machines_of(layout_, all_parts(layout_)));
+    std::map<int, int> machine_of_pid;
+    for (const auto& [server, child] : children) {
+      if (parts.contains(server)) machine_of_pid[child.pid] = child.machine;
+    }
+    for (const auto& [server, child] : children) {
+      if (parts.contains(server) || !machine_of_pid.contains(child.pid)) continue;
+      bystanders[server] = layout_[child.machine].name;
+    }
+    TRY(in_parallel(machine_of_pid, [&](const auto& entry) {
+      const Result<> crashed = rig_.machine(entry.second).crash(entry.first);
       return !crashed && crashed.error().code == ESRCH ? Result<>() : crashed;
     }));
   }
-  return in_parallel(without_replicated(parts), [&](const std::string& part) -> Result<> {
+  TRY(in_parallel(without_replicated(parts), [&](const std::string& part) -> Result<> {
     // One that was launched a moment ago has yet to publish its pid. One that never does is dead.
     for (int tries = 0; tries < 100; ++tries) {
       Result<> crashed = rig_.machine(machine_of_.at(part)).crash(pid_of(part));
@@ -230,7 +250,8 @@ Result<> Operator::crash(const Parts& parts) {
       std::this_thread::sleep_for(10ms);
     }
     return {};
-  });
+  }));
+  return bystanders;
 }
 
 Result<> Operator::stop_replicated(const Parts& parts) {
@@ -398,15 +419,9 @@ std::multimap<std::string, Operator::Child> Operator::children_on(const Victims&
   std::multimap<std::string, Child> children;
   if (replicated_.empty() || machines.empty()) return children;
   for (const auto& [machine, pid] : rig_.processes(machines)) {
-    const std::vector<std::string> words = command_line_of(pid);
-    if (words.size() < 3 || words[1] != "serve" || words[2] != "copies") continue;
-    // It has a thread by the name of each of its servers.
-    std::error_code gone;
-    for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), gone), end;
-         !gone && thread != end; thread.increment(gone)) {
-      std::string name = read_file(thread->path() / "comm").value_or("");
-      std::erase(name, '\n');
-      if (replicated_.contains(name)) children.emplace(name, Child{machine, pid});
+    if (!is_server_host(command_line_of(pid))) continue;
+    for (const std::string& server : servers_in(names_of(pid))) {
+      children.emplace(server, Child{machine, pid});
     }
   }
   return children;

@@ -22,6 +22,8 @@ class Operator {
   [[nodiscard]] Parts without_replicated(const Parts& parts) const;
   /// The replicated servers that run on these machines now, each with the name of its machine.
   [[nodiscard]] std::map<std::string, std::string> hosted_on(const Victims& machines) const;
+  /// The servers, of either kind, that this process runs.
+  [[nodiscard]] Parts servers_in(const ProcessNames& process) const;
 
   /// `trace_sockets` has one for each machine.
   Result<> write_site_file(const std::vector<Path>& trace_sockets, bool is_apart = false) const;
@@ -40,8 +42,9 @@ class Operator {
   Result<Launch> prepare_swap(const Parts& servers);
   /// Stops the machine's parts in good order.
   Result<> stop(int machine);
-  /// A replicated server is started again by its node.
-  Result<> crash(const Parts& parts);
+  /// A replicated server is started again by its node. Gives the other replicated servers that
+  /// shared a process with one of `parts`, and so died too, each with the name of its machine.
+  Result<std::map<std::string, std::string>> crash(const Parts& parts);
   /// Stops the replicated servers among `parts` in good order, until they are launched.
   Result<> stop_replicated(const Parts& parts);
   /// Starts, on fresh ports, those of the parts' databases that are not running.

@@ -325,6 +325,25 @@ TEST_F(Properties, ALifeThatWasStampedLateMayHaveRunFromItsConnectionOn) {
   EXPECT_THAT(broken(), ElementsAre("P12")) << "the connection's time still bounds it";
 }
 
+TEST(FirstLives, LateStampsDoNotMakeATimeoutEarly) {
+  Stage stage(1);
+  const Time connected = stage.now;
+  Actor actor = stage.start(0);
+  const Sent sent = stage.issue(actor, probe);
+  stage.sleep(actor, second);
+  TracedLife& late = stage.evidence.lives[0][0];
+  late.opened = stage.now;
+  for (Message& message : late.messages) message.time = stage.now;
+  late.late_stamps = late.messages.size();
+  late.connected_after = connected;
+  stage.sleep(actor, second);
+  stage.deliver(actor, {.call = sent.issue.call, .flags = trace::Outcome::timed_out});
+  EXPECT_FALSE(stage.broken().contains("P12"));
+
+  late.connected_after = late.opened - millisecond;
+  EXPECT_TRUE(stage.broken().contains("P12")) << "the connection's time still bounds it";
+}
+
 TEST_F(Properties, ATimeoutMustFireWhileAServerIsDown) {
   evidence.run.faults.push_back({"pause", now, now + 10 * second, {}, {"ledger-0"}});
   const Sent sent = issue(actor, probe);
@@ -433,6 +452,17 @@ TEST_F(LateRenewals, AWriteThatAFaultHeldUpShowsNoHang) {
   restart_server();
   refuse(waiting);
   EXPECT_TRUE(renewal_is_late());
+}
+
+TEST_F(LateRenewals, AStopByTheLabExcusesOnlyItsOwnLengthAndServer) {
+  evidence.run.freezes = {{"ledger-0", {now + second, now + 2 * second}}};
+  sleep(actor, 12900 * millisecond);
+  EXPECT_FALSE(renewal_is_late());
+  evidence.run.freezes[0].server = "queue-0";
+  EXPECT_TRUE(broken().contains("P13"));
+  evidence.run.freezes[0].server = "ledger-0";
+  evidence.run.freezes[0].span.until -= second / 2;
+  EXPECT_TRUE(broken().contains("P13"));
 }
 
 TEST_F(LateRenewals, TwoRestartsInARowGiveOneGrace) {

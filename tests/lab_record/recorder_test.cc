@@ -11,6 +11,7 @@
 #include "lab/check/check.h"
 #include "lab/check/evidence/load.h"
 #include "lab/record/live_view.h"
+#include "process/life/trace_marks.h"
 #include "tests/base/scratch_folder.h"
 
 namespace perdure::lab {
@@ -166,16 +167,43 @@ TEST(LiveView, ARestoredProcessRunsOnlyOnceItHasResumedAndIsReady) {
   EXPECT_EQ(running_after(restored, trace::Step::ready), 1);
 }
 
+namespace marks = process::trace_marks;
+
 TEST(LiveView, GoesBackToTheRunningLifeWhenARehearsalIsCalledOff) {
   LiveView view(1);
   LiveView::Life running{.opened = 1};
   LiveView::Life rehearsal{.opened = 2};
   view.on_message(running, trace::Step{.flags = trace::Step::started}.bytes());
+  view.on_message(rehearsal, marks::rehearsed);
   view.on_message(rehearsal, trace::Step{}.bytes());
   view.on_closed(rehearsal);
   view.on_message(running, trace::Step{.flags = trace::Step::drained}.bytes());
   EXPECT_EQ(view.progress().running, 1);
   EXPECT_EQ(view.progress().drained, 1);
+}
+
+TEST(LiveView, ARehearsalThatReplaysAResumeHidesNothing) {
+  LiveView view(1);
+  LiveView::Life running{.opened = 1};
+  LiveView::Life rehearsal{.opened = 2};
+  view.on_message(running, trace::Step{.flags = trace::Step::started}.bytes());
+  view.on_message(rehearsal, marks::rehearsed);
+  view.on_message(rehearsal, trace::Step{.flags = trace::Step::resumed}.bytes());
+  view.on_closed(rehearsal);
+  view.on_message(running, trace::Step{.flags = trace::Step::drained}.bytes());
+  EXPECT_EQ(view.progress().running, 1);
+  EXPECT_EQ(view.progress().drained, 1);
+}
+
+TEST(LiveView, ARehearsalCountsOnceItIsAdopted) {
+  LiveView view(1);
+  LiveView::Life rehearsal{.opened = 2};
+  view.on_message(rehearsal, marks::rehearsed);
+  view.on_message(rehearsal, trace::Step{.flags = trace::Step::resumed}.bytes());
+  view.on_message(rehearsal, trace::Step{.flags = trace::Step::ready}.bytes());
+  EXPECT_EQ(view.progress().running, 0);
+  view.on_message(rehearsal, marks::adopted);
+  EXPECT_EQ(view.progress().running, 1);
 }
 
 }  // namespace

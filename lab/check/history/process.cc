@@ -95,6 +95,9 @@ void time_life(Process& process, std::uint32_t number, const Faults& faults) {
   life.running.until = std::max(messages.back().time, std::min(traced.closed, cut));
   life.running.from = messages.back().time;
   if (number == 0) life.caught_up = life.running.from = traced.opened;
+  if (number == 0 && traced.late_stamps > 0) {
+    life.running.from = std::min(traced.opened, traced.connected_after);
+  }
   // Earlier resumes are replayed like any other step, so only the last one can be this life's own.
   // A life that took no new step did not get that far.
   if (number == 0 || process.nodes[life.nodes.back()].life != number) return;
