@@ -32,6 +32,7 @@ class Judge : Overseer {
     TRY(start_load());
     {
       const std::jthread lister = start_listing_checkpoints();
+      const std::jthread surveyor = start_listing_placements();
       TRY(warm_up());
       TRY(play_cues());
     }

@@ -141,6 +141,20 @@ struct FreezeRecord {
   Span span;
 };
 
+/// The nodes of a replicated server's volume shard, such as "node-3".
+struct Replicas {
+  std::set<std::string> members;
+  std::set<std::string> spares;
+  bool operator==(const Replicas&) const = default;
+};
+
+/// Every sample in `span` gave these replicas. It is the runtime's claim, so it can only take an
+/// excuse away.
+struct PlacementRecord {
+  Span span;
+  Replicas replicas;
+};
+
 /// One step of planned work. It is no fault, and excuses nothing.
 struct MaintenanceRecord {
   /// The step's word in a workload file, such as "drain".
@@ -185,6 +199,8 @@ struct Run {
   std::vector<FreezeRecord> freezes;
   std::vector<UsageSample> usage;
   std::vector<CheckpointSample> checkpoints;
+  /// For each replicated server, in order.
+  std::map<std::string, std::vector<PlacementRecord>> placements;
   /// A machine gives one only while all its parts are running.
   std::vector<FootprintSample> footprints;
   /// Of names and servers, just after a restart of the whole site.

@@ -55,6 +55,8 @@ class Console {
       const std::set<std::string>& machines) const;
   /// For any thread. Fails if the site does not answer in time.
   [[nodiscard]] Result<CheckpointSample> sample_checkpoints(int processes, Duration limit) const;
+  /// Likewise. It leaves out a replicated server whose shard is not known.
+  [[nodiscard]] Result<std::map<std::string, Replicas>> sample_replicas(Duration limit) const;
 
  private:
   Path folder_;

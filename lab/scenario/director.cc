@@ -49,6 +49,7 @@ class Director : Overseer {
     TRY(start_load());
     {
       const std::jthread lister = start_listing_checkpoints();
+      const std::jthread surveyor = start_listing_placements();
       TRY(warm_up());
       TRY(play_cues());
       for (const Cue& cue : script_.finale) TRY(perform(cue));

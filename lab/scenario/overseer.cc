@@ -12,6 +12,15 @@ constexpr Duration window_min = 250ms;
 constexpr std::uint64_t window_calls_min = 2000;
 constexpr double start_limit_s = 180;
 constexpr Duration listing_period = 2s;
+constexpr Duration placement_period = 10s;
+
+/// Returns false if it was told to stop.
+bool sleep_unless_stopped(Duration time, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any alarm;
+  return !alarm.wait_for(lock, stop, time, [&] { return stop.stop_requested(); });
+}
 
 }  // namespace
 
@@ -32,16 +41,38 @@ Result<> Overseer::start_planners(double spins_per_ms) {
 
 std::jthread Overseer::start_listing_checkpoints() {
   return std::jthread([this](const std::stop_token& stop) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any alarm;
-    while (!alarm.wait_for(lock, stop, listing_period, [&] { return stop.stop_requested(); })) {
+    while (sleep_unless_stopped(listing_period, stop)) {
       if (progress().running < run_.processes) continue;
       if (auto sample = console_.sample_checkpoints(plan_.scale.processes, 10s)) {
         run_.checkpoints.push_back(std::move(*sample));
       }
     }
   });
+}
+
+std::jthread Overseer::start_listing_placements() {
+  if (run_.replicated.empty() || plan_.scenario.steps.empty()) return {};
+  return std::jthread([this](const std::stop_token& stop) {
+    note_placements();
+    while (sleep_unless_stopped(placement_period, stop)) {
+      // The commands would weigh on a resume, which is being timed.
+      if (progress().running == run_.processes) note_placements();
+    }
+    note_placements();
+  });
+}
+
+void Overseer::note_placements() {
+  const Time asked = real_time();
+  const auto sample = console_.sample_replicas(10s);
+  if (!sample) return;
+  for (const auto& [server, replicas] : *sample) {
+    std::vector<PlacementRecord>& records = run_.placements[server];
+    if (records.empty() || records.back().replicas != replicas) {
+      records.push_back({{real_time()}, replicas});
+    }
+    records.back().span.until = std::max(asked, records.back().span.from);
+  }
 }
 
 void Overseer::start_upgrade(double share) {

@@ -27,6 +27,8 @@ class Overseer : protected Narrator {
   Result<> start_planners(double spins_per_ms);
   /// The thread alone touches Run::checkpoints until it ends.
   [[nodiscard]] std::jthread start_listing_checkpoints();
+  /// Likewise for Run::placements.
+  [[nodiscard]] std::jthread start_listing_placements();
   /// Upgrades the planners in the background, `share` of them at a time, after any earlier upgrade.
   void start_upgrade(double share);
   void finish_upgrade();
@@ -42,6 +44,8 @@ class Overseer : protected Narrator {
   const Console console_;
 
  private:
+  void note_placements();
+
   double spins_per_ms_ = 0;
   std::future<std::pair<Result<>, Time>> upgrade_;
 };

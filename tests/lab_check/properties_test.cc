@@ -495,6 +495,26 @@ TEST_F(RenewalsAfterAMove, NorDoesAWritesWaitForTheNewIncarnation) {
   EXPECT_FALSE(renewal_is_late());
 }
 
+TEST_F(RenewalsAfterAMove, AServerThatKeepsRestartingItselfAddsOnlySoMuch) {
+  for (int i = 0; i < 12; ++i) {
+    sleep(actor, 2 * second);
+    move_server();
+    refuse(issue_write());
+  }
+  EXPECT_TRUE(renewal_is_late());
+}
+
+TEST_F(RenewalsAfterAMove, AMoveOnSlowDisksMayTakeUpToTheDeadline) {
+  evidence.run.faults.push_back({"slow_disk", now, now + 60 * second, {"machine-2"}});
+  for (const auto& [wait_s, is_late] : {std::pair(40, false), {44, true}}) {
+    const Sent waiting = issue_write();
+    sleep(actor, wait_s * second);
+    move_server();
+    refuse(waiting);
+    EXPECT_EQ(renewal_is_late(), is_late);
+  }
+}
+
 TEST_F(RenewalsAfterAMove, IdleTimeBeforeItCounts) {
   sleep(actor, 14500 * millisecond);
   move_server();

@@ -113,5 +113,98 @@ TEST_F(LostQuorums, TheFirstRackMayStillBeRecovering) {
   EXPECT_TRUE(excuses_a_long_lease());
 }
 
+/// The ledger's shard has the members 1, 2, 4 and 5, and the spares 6 and 7. Each has a rack.
+class KnownReplicas : public LostQuorums {
+ public:
+  KnownReplicas() {
+    for (int i = 4; i <= 8; ++i) {
+      evidence.run.machines.push_back({fmt::format("machine-{}", i), fmt::format("rack-{}", i)});
+    }
+    evidence.run.placements["ledger-0"] = {
+        {{0, never}, {{"node-1", "node-2", "node-4", "node-5"}, {"node-6", "node-7"}}}};
+  }
+
+  PlacementRecord& placement() { return evidence.run.placements["ledger-0"][0]; }
+
+  /// The ledger runs on the first.
+  void cut_power(const std::vector<std::string>& machines) {
+    evidence.run.faults.push_back(
+        {"power_cut", now, now + 60 * second, machines, {}, {{"ledger-0", machines[0]}}});
+  }
+
+  /// A call waits for 50 s. Meanwhile its process writes to its journal, which takes `commit`.
+  std::set<std::string> verdict_on_a_long_wait(Time commit, bool times_out) {
+    const Sent sent = issue(actor, {.op = Op::probe, .server = ledger, .handle = 3});
+    for (const Time end = now + 50 * second; now < end; sleep(actor, second)) {
+      const Sent write = issue(actor, {.op = Op::journal, .size = 64});
+      sleep(actor, commit);
+      deliver(actor, serve(write, {{64}}));
+    }
+    if (times_out) deliver(actor, {.call = sent.issue.call, .flags = trace::Outcome::timed_out});
+    deliver(actor, serve(sent, {{1, 1}}));
+    return broken();
+  }
+};
+
+TEST_F(KnownReplicas, TwoRacksThatHoldOneMemberExcuseNothing) {
+  stop("node-1", 0, 30);
+  stop("node-8", 0, 30);
+  EXPECT_FALSE(excuses_a_timeout());
+  EXPECT_FALSE(excuses_a_long_lease());
+}
+
+TEST_F(KnownReplicas, UnlessTheMembersMayHaveChanged) {
+  placement().span.until = now;
+  stop("node-1", 0, 30);
+  stop("node-8", 0, 30);
+  EXPECT_TRUE(excuses_a_timeout());
+}
+
+TEST_F(KnownReplicas, TheSparesStandInForTwoMembers) {
+  cut_power({"machine-1", "machine-2"});
+  EXPECT_FALSE(excuses_a_timeout());
+}
+
+TEST_F(KnownReplicas, OneSpareDoesNot) {
+  cut_power({"machine-1", "machine-2", "machine-6"});
+  EXPECT_TRUE(excuses_a_timeout());
+}
+
+TEST_F(KnownReplicas, NorDoBothOnceAThirdMemberHasRestarted) {
+  cut_power({"machine-1", "machine-2"});
+  stop("node-4", 1, 2);
+  sleep(actor, 20 * second);
+  EXPECT_TRUE(excuses_a_timeout());
+}
+
+TEST_F(KnownReplicas, TheLossOfItsMachineExcusesATimeoutOnlyWhileTheNamesAreAway) {
+  const Time began = now;
+  cut_power({"machine-1"});
+  EXPECT_FALSE(excuses_a_timeout());
+  evidence.run.names_replicas = 1;
+  evidence.run.faults.push_back({"stop_servers", began, now, {}, {"names-0"}});
+  EXPECT_FALSE(broken().contains("P12"));
+}
+
+TEST_F(KnownReplicas, AServerWithAQuorumMustAnswerThoughTwoRacksAreLost) {
+  cut_power({"machine-1", "machine-2"});
+  EXPECT_TRUE(verdict_on_a_long_wait(millisecond, true).contains("P10"));
+  placement().replicas.spares.clear();
+  EXPECT_FALSE(broken().contains("P10"));
+  EXPECT_FALSE(broken().contains("P12"));
+}
+
+TEST_F(KnownReplicas, ATimerMustFireIfThereIsNoFailover) {
+  cut_power({"machine-1", "machine-2", "machine-4"});
+  EXPECT_TRUE(verdict_on_a_long_wait(millisecond, false).contains("P12"));
+}
+
+TEST_F(KnownReplicas, ACallerWhoseOwnLogIsStuckProvesNeither) {
+  cut_power({"machine-1", "machine-2"});
+  const std::set<std::string> verdict = verdict_on_a_long_wait(20 * second, false);
+  EXPECT_FALSE(verdict.contains("P10"));
+  EXPECT_FALSE(verdict.contains("P12"));
+}
+
 }  // namespace
 }  // namespace perdure::lab::check

@@ -28,19 +28,51 @@ bool is_for_a_server(const MachineRecord& machine) {
   return machine.servers.size() == 1 && machine.name.ends_with(machine.servers.front());
 }
 
-/// The node on the machine with index N is the part "node-N".
-std::set<std::string_view> racks_with_halted_nodes(const Run& run, const FaultRecord& fault) {
-  std::set<std::string_view> racks;
-  if (!kills(fault) && !silences(fault) && fault.kind != "stall_disk") return racks;
-  for (std::size_t i = 0; i < run.machines.size(); ++i) {
-    const MachineRecord& machine = run.machines[i];
-    if (is_for_a_server(machine)) continue;
-    if (std::ranges::count(fault.machines, machine.name) > 0 ||
-        std::ranges::count(fault.parts, fmt::format("node-{}", i)) > 0) {
-      racks.insert(machine.rack);
+/// A node did not count toward its shards' quorums.
+struct Absence {
+  std::string node;
+  std::string_view rack;
+  Span span;
+};
+
+/// Those that come of faults between these times.
+std::vector<Absence> absences_of_nodes(const Run& run, Time from, Time until) {
+  std::vector<Absence> absences;
+  for (const FaultRecord& fault : run.faults) {
+    if (!touches({fault.start, fault.end}, from, until)) continue;
+    if (!kills(fault) && !silences(fault) && fault.kind != "stall_disk") continue;
+    const Span span{fault.start, fault.end == never ? never : fault.end + recovery_time};
+    std::set<std::string_view> victims(fault.machines.begin(), fault.machines.end());
+    victims.insert(fault.parts.begin(), fault.parts.end());
+    for (std::size_t i = 0; i < run.machines.size(); ++i) {
+      const MachineRecord& machine = run.machines[i];
+      std::string node = fmt::format("node-{}", i);
+      if (!is_for_a_server(machine) && (victims.contains(machine.name) || victims.contains(node))) {
+        absences.push_back({std::move(node), machine.rack, span});
+      }
     }
   }
-  return racks;
+  return absences;
+}
+
+/// Whether the shard surely has a quorum at `time` without the `absent` nodes, by the rules of
+/// docs/design/spares.md.
+bool has_quorum(const Run& run, const Replicas& replicas, std::span<const Absence> absent,
+                Time time) {
+  Replicas left = replicas;
+  Time first_loss = time;
+  for (const Absence& absence : absent) {
+    if (left.members.erase(absence.node) + left.spares.erase(absence.node) == 0) continue;
+    first_loss = std::min(first_loss, absence.span.from);
+  }
+  if (left.members == replicas.members) return true;
+  // Members that have restarted need the word of the missing one, or of a spare.
+  if (2 * left.members.size() > replicas.members.size()) {
+    return replicas.spares.empty() || !left.spares.empty();
+  }
+  const auto is_left = [&](const Absence& absence) { return left.members.contains(absence.node); };
+  return left.members.size() == 2 && left.spares.size() == 2 &&
+         std::ranges::none_of(absences_of_nodes(run, first_loss - recovery_time, time), is_left);
 }
 
 template <typename T>
@@ -180,19 +212,50 @@ std::size_t Faults::racks_harmed(Time from, Time until) const {
   return racks.size();
 }
 
-bool Faults::may_lack_quorum(Time from, Time until) const {
-  std::vector<std::pair<std::string_view, Span>> absences;
+const Replicas* Faults::replicas_of(trace::ServerId server, Time from, Time until) const {
+  const auto found = run_.placements.find(name_of(server));
+  if (found == run_.placements.end()) return nullptr;
+  for (const auto& [span, replicas] : found->second) {
+    if (span.from <= from && until <= span.until) return &replicas;
+  }
+  return nullptr;
+}
+
+bool Faults::may_lack_quorum(trace::ServerId server, Time from, Time until) const {
+  const std::vector<Absence> absences = absences_of_nodes(run_, from, until);
+  const Replicas* replicas = replicas_of(server, from, until);
+  std::set<Time> losses;
+  for (const Absence& absence : absences) losses.insert(absence.span.from);
+  return std::ranges::any_of(losses, [&](Time time) {
+    std::vector<Absence> absent = absences;
+    std::erase_if(absent, [&](const Absence& one) { return !touches(one.span, time, time); });
+    const bool in_two_racks =
+        std::ranges::adjacent_find(absent, std::not_equal_to(), &Absence::rack) != absent.end();
+    return in_two_racks && (replicas == nullptr || !has_quorum(run_, *replicas, absent, time));
+  });
+}
+
+bool Faults::may_be_unavailable(trace::ServerId server, Time from, Time until) const {
+  if (!is_replicated(server)) {
+    return was_down(server, from, until) || was_stalled(server, from, until);
+  }
+  const auto keeps_it_down = [&](const Outage& outage) {
+    if (!outage.fails_over || outage.full) return touches(outage.span, from, until);
+    const Time admissible = admissible_from(outage.span.from);
+    return admissible > outage.span.from && touches({outage.span.from, admissible}, from, until);
+  };
+  return std::ranges::any_of(outages(server), keeps_it_down) ||
+         may_lack_quorum(server, from, until);
+}
+
+Time Faults::next_change(Time after) const {
+  Time next = never;
   for (const FaultRecord& fault : run_.faults) {
-    if (!touches({fault.start, fault.end}, from, until)) continue;
-    const Span span{fault.start, fault.end == never ? never : fault.end + recovery_time};
-    for (const std::string_view rack : racks_with_halted_nodes(run_, fault)) {
-      for (const auto& [other_rack, other_span] : absences) {
-        if (other_rack != rack && overlap(other_span, span.from, span.until) > 0) return true;
-      }
-      absences.emplace_back(rack, span);
+    for (const Time time : {fault.start, fault.end}) {
+      if (time > after) next = std::min(next, time);
     }
   }
-  return false;
+  return next;
 }
 
 bool Faults::calm(Time from, Time until) const {

@@ -17,7 +17,7 @@ namespace perdure::lab::check {
 [[nodiscard]] bool is_slowdown(const FaultRecord& fault);
 
 /// What the injected faults meant for each server and machine. A slowdown is no outage and no harm,
-/// and moves no deadline: only `slowed`, `was_stalled` and `may_lack_quorum` know of it.
+/// and moves no deadline: only a stalled disk can cost a server its disk or its quorum.
 class Faults {
  public:
   struct Outage {
@@ -52,9 +52,15 @@ class Faults {
   [[nodiscard]] bool was_harmed(std::uint32_t machine, Time from, Time until) const;
   /// How many racks had a machine harmed at any time in this span, besides a server's own.
   [[nodiscard]] std::size_t racks_harmed(Time from, Time until) const;
-  /// Faults in this span halted nodes, or stalled their disks, in two racks at once. A node that is
-  /// still recovering from one counts as halted.
-  [[nodiscard]] bool may_lack_quorum(Time from, Time until) const;
+  /// Faults in this span halted nodes, or stalled their disks, in two racks at once, and the record
+  /// does not show that the server's shard had enough others. A node that is still recovering from
+  /// a fault counts as halted.
+  [[nodiscard]] bool may_lack_quorum(trace::ServerId server, Time from, Time until) const;
+  /// Whether a fault may have kept it from answering in this span. The loss of the machine that
+  /// runs a replicated server does so only if it cannot fail over.
+  [[nodiscard]] bool may_be_unavailable(trace::ServerId server, Time from, Time until) const;
+  /// When a fault next began or ended, or `never`.
+  [[nodiscard]] Time next_change(Time after) const;
 
   /// No fault but a slowdown touches this span.
   [[nodiscard]] bool calm(Time from, Time until) const;
@@ -73,6 +79,8 @@ class Faults {
     bool power_cut = false;
   };
 
+  /// Null unless the record has the same ones before and after this span.
+  [[nodiscard]] const Replicas* replicas_of(trace::ServerId server, Time from, Time until) const;
   void add_to_server(const FaultRecord& fault, const std::string& name);
   void add_to_hosted(const FaultRecord& fault, const std::string& name);
 

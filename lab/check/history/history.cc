@@ -93,10 +93,7 @@ bool History::is_false_timeout(const Process& process, const Report& timeout) co
   const trace::Issue& issue = *timeout.call->issue;
   const Time until = timeout.node->seen;
   const Time from = until - from_seconds(run.timeout_s);
-  // The record says neither which racks have its copies, nor when it has failed over.
-  const bool may_be_down =
-      faults.was_down(issue.server, from, until) || faults.was_stalled(issue.server, from, until) ||
-      (faults.is_replicated(issue.server) && faults.may_lack_quorum(from, until));
+  const bool may_be_down = faults.may_be_unavailable(issue.server, from, until);
   const bool was_up = !may_be_down || (was_serving(issue.server, from, until) &&
                                        !faults.was_full(issue.server, from, until));
   return issue.op != trace::Op::dequeue_wait && was_up &&

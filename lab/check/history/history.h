@@ -109,6 +109,9 @@ struct Process {
   [[nodiscard]] Time real_time_of(const Node& node, std::int64_t running_ns) const;
   /// At most how much running time can have passed between two real times.
   [[nodiscard]] Time running_between(Time from, Time until) const;
+  /// The longest part of this span in which its own log is known to have worked, since each of its
+  /// journal writes was confirmed promptly, and they came without a long gap.
+  [[nodiscard]] Time longest_logging(Time from, Time until) const;
   /// When it had every outcome, or `never`.
   [[nodiscard]] Time drained() const;
 };

@@ -251,6 +251,24 @@ Time Process::running_between(Time from, Time until) const {
   return total;
 }
 
+Time Process::longest_logging(Time from, Time until) const {
+  constexpr Time wait_max = 1 * second;
+  constexpr Time gap_max = 15 * second;
+  Time longest = 0;
+  std::optional<Span> stretch;
+  for (const Call& call : calls) {
+    if (call.on_server() || call.not_before() < from || call.issued() > until) continue;
+    if (!call.succeeded() || call.answered() - call.issued() > wait_max) {
+      stretch.reset();
+      continue;
+    }
+    if (!stretch || call.issued() - stretch->until > gap_max) stretch = Span{call.answered()};
+    stretch->until = call.issued();
+    longest = std::max(longest, stretch->until - stretch->from);
+  }
+  return longest;
+}
+
 Time Process::drained() const {
   return !chain.empty() && chain.back()->step->has(Step::drained) ? chain.back()->seen : never;
 }

@@ -41,13 +41,16 @@ Time unhindered_from(const History& history, const Process& process, const Call&
 }
 
 /// Other servers may still be away. That is no excuse, unless the process's own machine is harmed,
-/// or so many are that its log may have no quorum.
+/// or so many are that its log or its server's may have no quorum.
 bool is_excused(const History& history, const Process& process, const Call& call, Time from) {
   const Life& life =
       call.answered_in == nullptr ? process.lives.back() : process.lives[call.answered_in->life];
   const Time until = from + from_seconds(history.run.deadline_s);
-  return history.faults.was_harmed(life.traced->machine, from, until) ||
-         history.faults.racks_harmed(from, until) > 1;
+  const Faults& faults = history.faults;
+  if (faults.was_harmed(life.traced->machine, from, until)) return true;
+  return faults.racks_harmed(from, until) > 1 &&
+         (faults.may_lack_quorum(call.issue->server, from, call.answered()) ||
+          process.longest_logging(from, call.answered()) <= until - from);
 }
 
 /// An attach is not traced, and nor are the calls that wait for it. But a planner attaches at its

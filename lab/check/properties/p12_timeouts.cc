@@ -13,6 +13,8 @@ namespace {
 constexpr Time clock_slack = 50 * millisecond;
 /// How late a timer may be before it counts as never firing.
 constexpr Time timer_slack = 5 * second;
+/// A silent replicated server may be taken for slow for this much longer (docs/design/calls.md).
+constexpr Time doubt_max = 30 * second;
 
 std::int64_t running_ns(const Node& node) { return node.step->inputs.running_ns; }
 
@@ -45,6 +47,22 @@ Time longest_wait_for_server(const History& history, const Process& process, con
           history.faults.racks_harmed(from, until) <= 1) {
         longest = std::max(longest, until - from);
       }
+    }
+  }
+  return longest;
+}
+
+/// The same for a replicated server whose machine was lost, and that did not fail over. The wait
+/// counts only until the faults change, since a successor that starts makes the count start over.
+Time longest_wait_for_failover(const History& history, const Process& process, const Call& call) {
+  Time longest = 0;
+  for (const Faults::Outage& outage : history.faults.outages(call.issue->server)) {
+    if (!outage.fails_over || outage.full) continue;
+    const Time end = std::min(call.answered(), history.faults.next_change(outage.span.from));
+    for (const Life& life : process.lives) {
+      const Time from = std::max({call.issued(), life.caught_up, outage.span.from});
+      const Time until = std::min(end, life.traced->messages.back().time);
+      if (from < until) longest = std::max(longest, process.longest_logging(from, until));
     }
   }
   return longest;
@@ -141,6 +159,10 @@ void check_timeouts(const History& history, const Process& process, Findings& fi
     if (const Time wait = longest_wait_for_server(history, process, call); wait > limit) {
       findings.add(p12, call, "waited {:.1f} s for a server that was down, and never timed out",
                    to_seconds(wait));
+    } else if (const Time silence = longest_wait_for_failover(history, process, call);
+               silence > limit + doubt_max) {
+      findings.add(p12, call, "waited {:.1f} s for a failover, and never timed out",
+                   to_seconds(silence));
     }
   }
 }

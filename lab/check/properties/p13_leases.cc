@@ -21,6 +21,9 @@ constexpr Time restart_grace = 1 * second;
 constexpr Time strike_time = 1 * second;
 /// From the silence of a replicated server until its successor runs.
 constexpr Time failover_time = 1 * second;
+/// The most that restarts which no fault caused may add to one term, if there was no fault at all.
+/// Otherwise they may add the run's deadline.
+constexpr Time calm_restarts_max = 10 * second;
 
 /// From just before each outage until the server was seen to serve again.
 std::vector<Span> downtimes(std::span<const Faults::Outage> outages, const Volume& volume) {
@@ -51,28 +54,38 @@ Time awaited_since(const History& history, std::span<const Effect> effects) {
   return since;
 }
 
+struct Restart {
+  Span span;
+  /// A recorded fault struck the server, or may have taken its quorum.
+  bool is_explained = true;
+};
+
 /// A replicated server also starts afresh when its shard moves, or fails over with no recorded
 /// fault. Its running time stands still then. That is taken to last for as long as a write waited,
 /// and for one failover before that, so the time for which the server was only idle counts.
-std::vector<Span> changes_of_incarnation(const History& history, const Volume& volume) {
-  const auto outages = history.faults.outages(volume.disk->server);
-  std::vector<Span> spans;
+std::vector<Restart> restarts_of(const History& history, const Volume& volume) {
+  const trace::ServerId server = volume.disk->server;
+  if (!history.faults.is_replicated(server)) return {};
+  const auto outages = history.faults.outages(server);
+  std::vector<Restart> restarts;
   for (std::size_t i = 1; i < volume.effects.size(); ++i) {
     const Effect& last = volume.effects[i - 1];
     const Effect& next = volume.effects[i];
     if (last.row->incarnation == next.row->incarnation) continue;
     Time stopped = last.earliest;
+    bool is_explained = true;
     // Without a quorum, the callers may have stood still too.
-    if (!history.faults.may_lack_quorum(last.earliest, next.latest)) {
+    if (!history.faults.may_lack_quorum(server, last.earliest, next.latest)) {
       const bool is_recorded = std::ranges::any_of(outages, [&](const Faults::Outage& outage) {
         return outage.span.from > last.earliest && outage.span.from < next.latest;
       });
       const Time awaited = awaited_since(history, std::span(volume.effects).subspan(i));
       stopped = std::max(stopped, awaited - (is_recorded ? 0 : failover_time));
+      is_explained = is_recorded;
     }
-    spans.push_back({stopped - restart_grace, next.latest});
+    restarts.push_back({{stopped - restart_grace, next.latest}, is_explained});
   }
-  return spans;
+  return restarts;
 }
 
 /// When each write to the server was issued, if it has a row or was still waiting at a crash that
@@ -132,14 +145,14 @@ std::vector<Span> last_hangs(const History& history, const Volume& volume) {
 }
 
 /// The time that does not count toward a term. No two spans overlap, so none is taken off twice.
-std::vector<Span> not_serving(const History& history, const Volume& volume) {
+std::vector<Span> not_serving(const History& history, const Volume& volume, bool with_unexplained) {
   std::vector<Span> spans = downtimes(history.faults.outages(volume.disk->server), volume);
   std::ranges::copy(last_hangs(history, volume), std::back_inserter(spans));
   for (const FreezeRecord& freeze : history.run.freezes) {
     if (freeze.server == name_of(volume.disk->server)) spans.push_back(freeze.span);
   }
-  if (history.faults.is_replicated(volume.disk->server)) {
-    std::ranges::copy(changes_of_incarnation(history, volume), std::back_inserter(spans));
+  for (const Restart& restart : restarts_of(history, volume)) {
+    if (restart.is_explained || with_unexplained) spans.push_back(restart.span);
   }
   std::ranges::sort(spans, {}, &Span::from);
   std::vector<Span> joined;
@@ -156,7 +169,8 @@ class LeaseBook {
       : history_(history),
         findings_(findings),
         term_(from_seconds(history.run.lease_term_s)),
-        not_serving_(not_serving(history, volume)) {}
+        not_serving_(not_serving(history, volume, true)),
+        explained_(not_serving(history, volume, false)) {}
 
   void add(const Effect& effect) {
     if (effect.call->issue->op == Op::lease_acquire) return acquire(effect);
@@ -179,11 +193,18 @@ class LeaseBook {
   [[nodiscard]] bool surely_over(const Lease& lease, const Effect& now) const {
     if (lease.ended) return true;
     if (lease.renewed->latest >= now.earliest) return false;
-    Time elapsed = now.earliest - lease.renewed->latest;
-    for (const Span span : not_serving_) {
-      elapsed -= overlap(span, lease.renewed->latest, now.earliest);
-    }
-    return elapsed > term_ + term_slack;
+    const Time from = lease.renewed->latest;
+    const Time until = now.earliest;
+    const Time excess = until - from - term_ - term_slack;
+    if (excess <= 0) return false;
+    const auto length_of = [&](std::span<const Span> spans) {
+      Time length = 0;
+      for (const Span span : spans) length += overlap(span, from, until);
+      return length;
+    };
+    const bool is_calm = history_.faults.calm(from, until) && !history_.faults.slowed(from, until);
+    const Time cap = is_calm ? calm_restarts_max : from_seconds(history_.run.deadline_s);
+    return excess > std::min(length_of(not_serving_), length_of(explained_) + cap);
   }
 
   void acquire(const Effect& effect) {
@@ -232,6 +253,8 @@ class LeaseBook {
   Findings& findings_;
   Time term_;
   std::vector<Span> not_serving_;
+  /// The part of that which the recorded faults account for.
+  std::vector<Span> explained_;
   std::map<std::uint64_t, Lease> by_token_;
   /// By the object that the name belongs to, and the name.
   std::map<std::pair<std::uint64_t, std::uint32_t>, Lease*> by_name_;

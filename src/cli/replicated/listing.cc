@@ -27,6 +27,7 @@ Json json_of(const site::ReplicatedServer& server) {
                       {"trouble", or_null(trouble)}});
   }
   return {{"node", server.node ? Json(name_of(*server.node)) : Json()},
+          {"shard", server.copies.empty() ? Json() : Json(server.shard.value())},
           {"records", server.records},
           {"log", or_null(server.log)},
           {"trouble", or_null(server.trouble)},
