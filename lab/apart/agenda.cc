@@ -14,7 +14,8 @@ Result<> check_playable(const Agenda& agenda, const Cue& cue) {
   }
   const bool needs_one_host =
       std::ranges::count(slowdowns, cue.action) > 0 && cue.action != Action::slow_cpu;
-  if (needs_one_host || is_maintenance(cue.action) || cue.action == Action::restore_backup) {
+  if (needs_one_host || is_maintenance(cue.action) || cue.action == Action::restore_backup ||
+      cue.action == Action::rebind_servers) {
     return fail(ENOTSUP, "{} is not played on separate hosts; run that scenario on one",
                 name_of(cue.action));
   }

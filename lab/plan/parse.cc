@@ -25,7 +25,7 @@ constexpr auto action_names = std::to_array<std::string_view>(
      "upgrade",         "drain",         "undrain",      "rotate_key",
      "replace_binary",  "slow_disk",     "stall_disk",   "slow_cpu",
      "slow_link",       "lossy_link",    "cut_between",  "restore_speed",
-     "restore_backup"});
+     "restore_backup",  "rebind_servers"});
 constexpr auto target_names = std::to_array<std::string_view>(
     {"site", "rack", "machine", "servers", "naming", "etcd", "nodes"});
 

@@ -132,6 +132,7 @@ enum class Action : std::uint8_t {
   cut_between,
   restore_speed,
   restore_backup,
+  rebind_servers,
 };
 
 /// The actions that leave a machine working, but below par, until restore_speed.
@@ -148,7 +149,7 @@ inline constexpr std::array slowdowns{Action::slow_disk, Action::stall_disk, Act
 [[nodiscard]] constexpr bool strikes_processes(Action action) {
   return action == Action::restart_servers || action == Action::stop_servers ||
          action == Action::start_servers || action == Action::swap_addresses ||
-         action == Action::restart_databases;
+         action == Action::restart_databases || action == Action::rebind_servers;
 }
 
 /// The unit that a step picks. `naming` is a names replica.

@@ -98,6 +98,13 @@ Result<Time> Injector::perform(const Cue& cue, const AwaitTurn& await_turn) {
       return now;
     case Action::start_servers:
       return start(TRY(site_.prepare_launch(cue.victims)), cue.victims);
+    case Action::rebind_servers:
+      TRY(site_.rebind(cue.victims));
+      run_.faults.push_back({.kind = std::string(name_of(cue.action)),
+                             .start = now,
+                             .end = real_time(),
+                             .parts = {cue.victims.begin(), cue.victims.end()}});
+      return run_.faults.back().end;
     case Action::back_up_disk:
       TRY(on_each(machines, &Machine::keep_old_disk));
       return real_time();

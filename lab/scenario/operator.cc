@@ -263,6 +263,21 @@ Result<> Operator::stop_replicated(const Parts& parts) {
   return start_and_wait(stops);
 }
 
+Result<> Operator::rebind(const Parts& servers) {
+  if (servers != replicated_among(servers)) {
+    return fail(ENOTSUP, "rebind_servers needs replicated servers; wipe_disk rebinds a pinned one");
+  }
+  Launch rebinds;
+  for (const std::string& server : servers) {
+    const Path copy = next_server_copy(console_.folder(), server);
+    TRY(make_folders(copy));
+    const Command both = in_turn(console_.perdure({"server", "back-up", server, copy}),
+                                 console_.perdure({"server", "rebind", server}));
+    rebinds.push_back(TRY(prepare(machine_of_.at(server), both)));
+  }
+  return start_and_wait(rebinds);
+}
+
 Result<Operator::Launch> Operator::prepare_databases(const Parts& parts) {
   Launch launch;
   for (const std::string& server : those_of(parts, may_have_database)) {

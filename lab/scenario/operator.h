@@ -47,6 +47,8 @@ class Operator {
   Result<std::map<std::string, std::string>> crash(const Parts& parts);
   /// Stops the replicated servers among `parts` in good order, until they are launched.
   Result<> stop_replicated(const Parts& parts);
+  /// Saves the data of these stopped replicated servers, and rebinds each to its best copy.
+  Result<> rebind(const Parts& servers);
   /// Starts, on fresh ports, those of the parts' databases that are not running.
   Result<Launch> prepare_databases(const Parts& parts);
   Result<> kill_databases(const Parts& parts);

@@ -107,6 +107,8 @@ class Author {
         return state.ailing && !state.off;
       case Action::start_servers:
         return state.stopped && !state.paused;
+      case Action::rebind_servers:
+        return state.stopped && !state.paused && is_server(part);
       case Action::drain:
       case Action::replace_binary:
         return !state.drained && !state.off;

@@ -55,12 +55,12 @@ std::vector<Absence> absences_of_nodes(const Run& run, Time from, Time until) {
   return absences;
 }
 
-/// Whether the shard surely has a quorum at `time` without the `absent` nodes, by the rules of
+/// Whether the shard surely has a quorum up to `until` without the `absent` nodes, by the rules of
 /// docs/design/spares.md.
 bool has_quorum(const Run& run, const Replicas& replicas, std::span<const Absence> absent,
-                Time time) {
+                Time until) {
   Replicas left = replicas;
-  Time first_loss = time;
+  Time first_loss = until;
   for (const Absence& absence : absent) {
     if (left.members.erase(absence.node) + left.spares.erase(absence.node) == 0) continue;
     first_loss = std::min(first_loss, absence.span.from);
@@ -72,7 +72,7 @@ bool has_quorum(const Run& run, const Replicas& replicas, std::span<const Absenc
   }
   const auto is_left = [&](const Absence& absence) { return left.members.contains(absence.node); };
   return left.members.size() == 2 && left.spares.size() == 2 &&
-         std::ranges::none_of(absences_of_nodes(run, first_loss - recovery_time, time), is_left);
+         std::ranges::none_of(absences_of_nodes(run, first_loss - recovery_time, until), is_left);
 }
 
 template <typename T>
@@ -128,7 +128,8 @@ Faults::Faults(const Run& run) : run_(run), harms_(run.machines.size()), last_en
 void Faults::add_to_server(const FaultRecord& fault, const std::string& name) {
   const auto server = parse_server(name);
   if (!server) return;
-  if (fault.kind == "wipe_disk" || fault.kind == "restore_old_disk") {
+  if (fault.kind == "wipe_disk" || fault.kind == "restore_old_disk" ||
+      fault.kind == "rebind_servers") {
     disk_losses_[*server].push_back(fault.start);
   } else if (fault.kind == "stall_disk") {
     stalls_[*server].push_back({fault.start, fault.end});
@@ -231,7 +232,7 @@ bool Faults::may_lack_quorum(trace::ServerId server, Time from, Time until) cons
     std::erase_if(absent, [&](const Absence& one) { return !touches(one.span, time, time); });
     const bool in_two_racks =
         std::ranges::adjacent_find(absent, std::not_equal_to(), &Absence::rack) != absent.end();
-    return in_two_racks && (replicas == nullptr || !has_quorum(run_, *replicas, absent, time));
+    return in_two_racks && (replicas == nullptr || !has_quorum(run_, *replicas, absent, until));
   });
 }
 

@@ -44,7 +44,7 @@ class Faults {
   [[nodiscard]] bool is_replicated(trace::ServerId server) const {
     return replicated_.contains(server);
   }
-  /// When its disk was wiped or replaced by an old one. A replicated server has no such excuse.
+  /// When its disk was wiped or replaced by an old one. A replicated server has only its rebinds.
   [[nodiscard]] std::span<const Time> disk_losses(trace::ServerId server) const;
 
   /// The first power cut on a machine after `from`.
