@@ -10,7 +10,7 @@ from pathlib import Path
 
 from faults import both_ways, off, on
 from features import Features
-from world import PATIENCE, Stuck
+from world import PATIENCE, Machine, Stuck
 
 SERVERS = {"storage-0": "files", "ledger-0": "books", "queue-0": "books"}
 # KIND@ROLE is that kind, aimed first at a node that has this role for one of the servers.
@@ -19,7 +19,16 @@ old_while_down amnesia rot_copies""".split()
 KINDS = [f"{kind}@{role}" for kind in AIMED for role in ("primary", "standby")] + [
     f"{kind}@primary" for kind in """kill_servers power_two cut_then_power power_in_recovery
     stall_then_power wipe_two old_after_repair seeding_loses_power seeding_loses_primary
-    seeding_is_cut_off mapped_file restarts narrow_rights""".split()]
+    seeding_is_cut_off mapped_file restarts narrow_rights split partial lossy flap flap_link full
+    full_all_nodes full_then_power slow_disks names_away orphans server_away quorum_away drain
+    power_all""".split()]
+
+
+def signal_servers(machine: Machine, number: int) -> None:
+    for pid in machine.signal_all(0):
+        with contextlib.suppress(OSError):
+            if b"\0serve\0copies\0" in Path(f"/proc/{pid}/cmdline").read_bytes():
+                os.kill(pid, number)
 
 
 class Failovers(Features):
@@ -30,16 +39,19 @@ class Failovers(Features):
             self.target = self.holder(role)
         getattr(self, action)()
 
-    def holder(self, role):
+    def holder(self, role: str) -> Machine:
         """The machine of some server's primary, or of one of its standbys."""
-        server, deadline = self.rng.choice(list(SERVERS)), time.time() + PATIENCE
+        return self.rng.choice(self.holders(role, self.rng.choice(list(SERVERS))))
+
+    def holders(self, role: str, server: str) -> list[Machine]:
+        deadline = time.time() + PATIENCE
         while time.time() < deadline:
             parts = json.loads(self.insist("status", "--json"))["parts"]
             state = next(part["replicated"] for part in parts if part["name"] == server) or {}
             nodes = [copy["node"] for copy in state.get("copies", [])
                      if state["node"] and (copy["node"] == state["node"]) == (role == "primary")]
             if nodes:
-                return self.nodes[int(self.rng.choice(nodes).removeprefix("node-"))]
+                return [self.nodes[int(node.removeprefix("node-"))] for node in nodes]
             time.sleep(0.2)
         raise Stuck("failover", f"{server} has had no {role} for {PATIENCE} s")
 
@@ -66,16 +78,37 @@ class Failovers(Features):
     def kill_servers(self):
         """The servers' own processes are killed or frozen, and their nodes run on."""
         for _ in range(4):
-            number, pids = self.rng.choice([signal.SIGKILL, signal.SIGSTOP]), []
-            for pid in self.holder("primary").signal_all(0):
-                with contextlib.suppress(OSError):
-                    if b"\0serve\0copies\0" in Path(f"/proc/{pid}/cmdline").read_bytes():
-                        os.kill(pid, number)
-                        pids.append(pid)
+            number = self.rng.choice([signal.SIGKILL, signal.SIGSTOP])
+            signal_servers(machine := self.holder("primary"), number)
             self.wait(0.2, 7 if number == signal.SIGSTOP else 1)
-            for pid in pids:
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(pid, signal.SIGCONT)
+            signal_servers(machine, signal.SIGCONT)
+        self.settle("failover")
+
+    def restart_ledger(self) -> None:
+        for node in self.nodes:
+            signal_servers(node, signal.SIGKILL)
+
+    def server_away(self) -> None:
+        """Two servers are stopped by name, so that no copy takes over."""
+        self.settle()
+        self.insist("down", "--only", "ledger-0", "queue-0", on=self.books)
+        since = time.time()
+        self.wait(11, 12)
+        self.load.ask_health()
+        self.note("away", since=since)
+        self.insist("up", "--no-wait", "--only", "ledger-0", "queue-0", on=self.books)
+
+    def quorum_away(self) -> None:
+        """The ledger loses its machine and a standby's at once, and so cannot fail over."""
+        self.whole()
+        self.settle()
+        lost = self.holders("primary", "ledger-0") + self.pick(self.holders("standby", "ledger-0"))
+        off(*lost)
+        since = time.time()
+        self.wait(11, 12)
+        self.load.ask_health()
+        self.note("no-quorum", since=since, server="ledger-0")
+        on(*lost)
         self.settle("failover")
 
     def copies_on(self, machine):

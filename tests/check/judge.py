@@ -36,6 +36,9 @@ REFUSALS = dict(transfer="EDQUOT ECANCELED ENOLCK", enqueue="ECANCELED", take="E
 SPARE_THE_LEDGER = """names_away flap_link power_node power_two power_all power_in_recovery
 checkpoint_then_power kill_programs kill_parts pause nothing renamed_folder input_from_file upgrade
 failed_upgrade drain rotate_key""".split()
+# A replicated ledger-0 must also fail over from these, or ride them out.
+SPARE_A_COPY = SPARE_THE_LEDGER + """freeze isolate stall disk_fails kill_servers rot_copies
+old_after_repair seeding_loses_power""".split()
 SERVERS = dict(books=["ledger-0", "queue-0"], pg=["ledger-1"], redis=["queue-1"], files=[])
 NODES = 5
 GIVEN_UP_AFTER = 2  # A removal waits a second for its server, and its cancel another.
@@ -65,6 +68,11 @@ def name_of(who):
 
 def role_of(who):
     return re.match("[a-z]+", who)[0]
+
+
+def spares_the_ledger(kind: str) -> bool:
+    action, _, role = kind.partition("@")
+    return action in (SPARE_A_COPY if role else SPARE_THE_LEDGER)
 
 
 class Record:
@@ -321,12 +329,15 @@ class Judge(FeatureSteps):
     def timeouts(self):
         for call in self.r.of("sleep", ok=True):
             self.need("sleeps", call.took >= call.s, "a short sleep:", call)
+        # From then on, ledger-0 does not need the machine that lists it.
+        replicated_at = min((since for name, since, _ in self.r.faults if "@" in name),
+                            default=math.inf)
         switched = sorted((note["t"], note["k"])
                           for note in self.r.notes["off"] + self.r.notes["on"]
                           if note["machine"] == "books")
         dark = [(first[0], second[0] + 1)
                 for first, second in pairs(switched + [(math.inf, "")])
-                if first[1] == "off"]
+                if first[1] == "off" and first[0] < replicated_at]
         for who, wait in self.r.marks["waited"]:
             begin, end = wait["t"] - wait["took"], wait["t"]
             if wait["timed_out"]:
@@ -334,7 +345,7 @@ class Judge(FeatureSteps):
                           wait)
                 begin = end - wait["allowance"]
             kinds = self.faults_during(begin, end)
-            if kinds <= set(SPARE_THE_LEDGER) and not self.hiccup(begin, end) and not any(
+            if all(map(spares_the_ledger, kinds)) and not self.hiccup(begin, end) and not any(
                     a <= end and begin <= b for a, b in dark):
                 self.need("timeouts-true",
                           not wait["timed_out"], who, f"timed out after {wait['took']:.1f} s in",
@@ -414,6 +425,12 @@ class Judge(FeatureSteps):
                 and getattr(call, "srv", None) in servers + [None] and call.op != "fsync"]
             self.need("old-copy", not served, "an old or empty disk of", note["machines"],
                       "answered", served[:1])
+        for note in self.r.notes["no-quorum"]:
+            served = [call for call in self.r.of("transfer", "balance", ok=True)
+                      if call.srv == note["server"] and note["since"] < call.t
+                      and call.end < note["t"]]
+            self.need("failover", not served, "with no quorum,", note["server"], "answered",
+                      served[:1])
         for note in self.r.notes["disk-back"]:
             self.need("old-copy", note["answers"] == note["right"],
                       "with their own folders back, the servers said", note["answers"])

@@ -33,6 +33,28 @@ def test_down_answers_for_each_resume_after_it_began(last_ran, resumed, heard, c
     assert (judge.checks["down-saves"], len(judge.broken["down-saves"])) == (checks, breaks)
 
 
+@pytest.mark.parametrize("kind, machine, breaks", [
+    ("power_node", "n0", 1),
+    ("power_all", "books", 0),
+    ("freeze", None, 0),
+    ("convert", None, 0),
+    ("power_node@primary", "n0", 1),
+    ("power_all@primary", "books", 1),
+    ("freeze@standby", None, 1),
+    ("quorum_away@primary", "n0", 0),
+])
+def test_a_timeout_is_false_if_the_ledger_could_serve(kind: str, machine: str | None,
+                                                      breaks: int) -> None:
+    waited = json.dumps(dict(k="waited", t=105, took=4, allowance=4, timed_out=True))
+    judge = Judge(Record([
+        dict(k="run", names=[]), dict(k="settled", t=1), dict(k="fault", t=100, name=kind),
+        dict(k="off", t=100.1, machine=machine),
+        dict(k="frame", t=105, who="timer-0.x", events=[[0, "", waited]])])).run(["timeouts"])
+
+    assert not judge.failures
+    assert len(judge.broken["timeouts-true"]) == breaks
+
+
 def dequeue(who, asked, ended, message=None, why=None):
     return SimpleNamespace(op="dequeue", who=who, t=asked, end=ended, val=[message], why=why,
                            err=None if message else "ETIMEDOUT", took=ended - asked)

@@ -649,6 +649,10 @@ class Trials(Faults):
 
     # Timeouts, and what the operator is told
 
+    def restart_ledger(self) -> None:
+        self.books.stop("ledger-0")
+        self.books.release()
+
     def names_away(self):
         """A server restarts at once, while the name service is frozen or off."""
         self.settle()
@@ -656,8 +660,7 @@ class Trials(Faults):
         for node in hosts:
             part = f"names-{node.number}"
             node.running[part].send_signal(signal.SIGSTOP) if frozen else node.stop(part)
-        self.books.stop("ledger-0")
-        self.books.release()
+        self.restart_ledger()
         self.wait(6, 7)
         for node in hosts:
             node.running[f"names-{node.number}"].send_signal(
