@@ -202,5 +202,7 @@ inline constexpr Quirk outages_in_running_time{.until = 4};
 inline constexpr Quirk unguarded_conversations{.until = 4};
 /// A request that was left at the close of a connection to a proxy had only 10 s.
 inline constexpr Quirk hasty_conversations{.until = 4};
+/// A proxy was not told how long the program had paused.
+inline constexpr Quirk untimed_conversations{.until = 4};
 
 }  // namespace perdure::quirk
