@@ -195,6 +195,10 @@ inline constexpr Quirk unfenced_journals{.until = 4};
 inline constexpr Quirk unfenced_sends{.until = 4};
 /// Under `--clock wall`, the running time of perdure.h counted the time away.
 inline constexpr Quirk outages_in_running_time{.until = 4};
+/// The log did not say when a wait's timeout began, so a resume started it again.
+inline constexpr Quirk untimed_waits{.until = 4};
+/// A take or dequeue that was given up was undone only once its answer had come.
+inline constexpr Quirk late_undoing{.until = 4};
 
 // Version 4 (release 0.3.0): other system calls.
 
