@@ -50,3 +50,23 @@ and as a copy with `not-a-copy`, which was needed only once. A copy was refused 
 The second is fixed. A server whose folder has been used and has no token is refused if the name service has missed the last incarnation, whether or not the database has a token.
 The case `upgraded` of `test_a_copy_of_a_site_of_the_first_release_leaves_its_database_alone` shows it, and a script with the real 0.1.0 failed before and passes now. A spare machine's new folder is not held to this.
 By reading, one that has been used with no token saved needs `not-a-copy`, if the server's last start was never admitted.
+
+## An image of a site's disk took its database
+
+**How it showed.** An image of a stopped site's disk was started as a drill, and paid from the original's PostgreSQL. The original was then refused.
+
+**Found by.** Reading the docs.
+
+**Cause.** Nothing on the disk differs, as is argued above. But the drive does.
+
+**Fix.** The token file records the drives that it was written on, by the names that sysfs has for them, and its own time of birth (`kit/external/disk_identity.h`).
+On other drives the server exits and changes nothing, until the operator makes `not-a-copy`, which the take-over removes. No word is needed if the first disk is at hand and no longer has the token.
+Any copy of the file is also refused while another server has a session in the database.
+
+**Test.** `test_an_image_of_a_sites_disk_gets_the_database_only_on_the_operators_word`, on loop devices, whose name is their file's. Serial numbers, arrays and logical volumes were
+tried only on a folder laid out like sysfs, in `DiskIdentities.*`.
+
+**Cost.** One step for each such server when a site moves to new drives, or is restored from a snapshot into a new volume.
+
+**Still open.** A stopped original is not protected if Linux has no name for either disk, as on Btrfs, ZFS, NFS or a virtual disk with no serial number, or if a clone has the same name.
+Nor is it before its first start under this release.

@@ -1,6 +1,7 @@
 """A site leaves another's data alone, until an operator says that the other is gone."""
 
 import contextlib
+import os
 import re
 import shutil
 import subprocess
@@ -110,6 +111,39 @@ def test_a_site_and_its_copy_never_share_a_database(make_site, make_database,  #
 
     assert "belongs to another copy of this site" in original.refusal("up")
     assert read(copy, server, "two") == "1"
+
+
+@contextlib.contextmanager
+def running_from(site, disk):
+    site.dir.mkdir(exist_ok=True)
+    subprocess.run(["mount", "-o", "loop", disk, site.dir], check=True)
+    try:
+        yield
+    finally:
+        site.run("down", check=False)
+        subprocess.run(["sync", "--file-system", site.dir], check=True)
+        subprocess.run(["umount", "--lazy", site.dir], check=True)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_an_image_of_a_sites_disk_gets_the_database_only_on_the_operators_word(
+        empty_site, make_database):  # noqa: F811
+    site, disk, image = empty_site, empty_site.work / "disk", empty_site.work / "image"
+    subprocess.run(["mkfs.ext4", "-q", disk, "2G"], check=True)
+    with running_from(site, disk):
+        site.up(nodes=1, redis=f"file:{make_database('redis').start().folder}/url")
+        write(site, "queue-0", "one")
+    subprocess.run(["cp", "--sparse=always", disk, image], check=True)
+
+    with running_from(site, image):
+        word = Path(re.search("`touch (.*)`", site.refusal("up"))[1])
+    with running_from(site, disk):
+        site.run("up")
+
+    with running_from(site, image):
+        word.touch()
+        site.run("up", "--no-wait")
+        eventually(lambda: not word.exists(), "the take-over, which uses the word up")
 
 
 def stop_as_the_first_release_did(site, database, server):
