@@ -61,6 +61,12 @@ def test_systemd_accepts_the_units_and_perdure_their_commands(user):
     assert len(units) == 9
 
 
+def test_each_part_is_ordered_so_that_a_stop_of_the_target_waits_for_it(user):
+    parts = list((user.home / "root/usr/lib/systemd/system").glob("*.service"))
+
+    assert parts and all("After=perdure.target" in unit.read_text().split() for unit in parts)
+
+
 def test_the_man_page_is_found_and_has_no_warning(user):
     page = user.run("MANWIDTH=100 man --warnings perdure")
 
