@@ -9,6 +9,7 @@
 #include "base/formats.h"
 #include "base/ownership.h"
 #include "control/local.pb.h"
+#include "control/seal.h"
 
 namespace perdure::control {
 namespace {
@@ -30,7 +31,9 @@ class Folder {
       return fail(EPROTO, "{} is damaged", file.string());
     }
     TRY(check_format(file.string(), item.version(), item_version));
-    return Item{.key = key, .value = item.value(), .revision = Revision{item.revision()}};
+    std::optional<std::string> value = unseal(key, item.value());
+    if (!value) return fail(EPROTO, "{} is damaged", file.string());
+    return Item{.key = key, .value = *std::move(value), .revision = Revision{item.revision()}};
   }
 
   [[nodiscard]] Result<std::vector<Item>> list(const std::string& folder) const {
@@ -57,7 +60,7 @@ class Folder {
     LocalItem item;
     item.set_version(item_version);
     item.set_revision(expected.next().value());
-    item.set_value(value);
+    item.set_value(seal(key, value));
     const Path file = path_ / (key + item_suffix);
     TRY(make_folders(file.parent_path()));
     TRY(replace_file(file, item.SerializeAsString()));

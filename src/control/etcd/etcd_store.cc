@@ -2,10 +2,12 @@
 
 #include <openssl/evp.h>
 
+#include <list>
 #include <map>
 #include <nlohmann/json.hpp>
 
 #include "control/etcd/gateway.h"
+#include "control/seal.h"
 
 namespace perdure::control {
 namespace {
@@ -57,32 +59,39 @@ Json conditional_put(const Json& put, Revision expected) {
 
 class EtcdStore final : public Store {
  public:
-  EtcdStore(net::Loop& loop, const net::KeyRing& keys, std::vector<io::Address> members)
-      : gateway_(loop, keys, std::move(members)) {}
+  EtcdStore(net::Loop& loop, net::KeyRing keys, std::vector<io::Address> members,
+            FindMoves find_moves)
+      : loop_(loop),
+        keys_(std::move(keys)),
+        members_(std::move(members)),
+        find_moves_(std::move(find_moves)) {
+    gateways_.emplace_back(loop_, keys_, members_);
+  }
 
   void get(const std::string& key, Done<std::optional<Item>> done) override {
-    call("/v3/kv/range", {{"key", encode_key(key)}}, std::move(done), [](const Json& reply) {
-      const auto items = items_of(reply);
-      return items.empty() ? std::nullopt : std::optional(items.front());
-    });
+    read_range({{"key", encode_key(key)}}, members_.size(),
+               [done = std::move(done)](Result<std::vector<Item>> items) mutable {
+                 if (!items) return done(std::unexpected(items.error()));
+                 done(items->empty() ? std::nullopt : std::optional(items->front()));
+               });
   }
 
   void list(const std::string& folder, Done<std::vector<Item>> done) override {
     std::string end = folder;
     ++end.back();
-    call("/v3/kv/range", {{"key", encode_key(folder)}, {"range_end", encode_key(end)}},
-         std::move(done), [depth = folder.size()](const Json& reply) {
-           auto items = items_of(reply);
-           std::erase_if(items, [depth](const Item& item) {
-             return item.key.find('/', depth) != std::string::npos;
-           });
-           return items;
-         });
+    const auto is_deeper = [depth = folder.size()](const Item& item) {
+      return item.key.find('/', depth) != std::string::npos;
+    };
+    read_range({{"key", encode_key(folder)}, {"range_end", encode_key(end)}}, members_.size(),
+               [is_deeper, done = std::move(done)](Result<std::vector<Item>> items) mutable {
+                 if (items) std::erase_if(*items, is_deeper);
+                 done(std::move(items));
+               });
   }
 
   void compare_and_put(const std::string& key, Revision expected, std::string value,
                        Done<bool> done) override {
-    const Json put = {{"key", encode_key(key)}, {"value", to_base64(value)}};
+    const Json put = {{"key", encode_key(key)}, {"value", to_base64(seal(key, value))}};
     call("/v3/kv/txn", conditional_put(put, expected), std::move(done),
          [](const Json& reply) { return reply.value("succeeded", false); });
   }
@@ -107,6 +116,32 @@ class EtcdStore final : public Store {
   }
 
  private:
+  /// A damaged value is asked for again, of the next member.
+  void read_range(const Json& range, std::size_t tries, Done<std::vector<Item>> done) {
+    Done<std::vector<Item>> check =
+        [this, range, tries, done = std::move(done)](Result<std::vector<Item>> items) mutable {
+          if (!items) return done(std::move(items));
+          for (Item& item : *items) {
+            if (std::optional<std::string> value = unseal(item.key, item.value)) {
+              item.value = *std::move(value);
+              continue;
+            }
+            gateways_.back().leave_member();
+            if (tries > 1) return read_range(range, tries - 1, std::move(done));
+            return done(fail(EPROTO, "{} in etcd is damaged", item.key));
+          }
+          done(std::move(items));
+        };
+    call("/v3/kv/range", range, std::move(check), &items_of);
+  }
+
+  void follow_moves() {
+    std::vector<io::Address> members = find_moves_ ? find_moves_() : members_;
+    if (members.empty() || members == members_) return;
+    members_ = std::move(members);
+    gateways_.emplace_back(loop_, keys_, members_);
+  }
+
   static std::string id_if_alive(const Json& lease) {
     return lease.contains("TTL") ? lease.value("ID", "") : "";
   }
@@ -124,10 +159,12 @@ class EtcdStore final : public Store {
   /// `read` turns the reply into a result, and may throw.
   template <typename T>
   void call(std::string path, const Json& request, Done<T> done, const auto& read) {
-    gateway_.request(std::move(path), request.dump(),
-                     [read, done = std::move(done)](Result<std::string> body) mutable {
-                       done(read_reply<T>(std::move(body), read));
-                     });
+    gateways_.back().request(
+        std::move(path), request.dump(),
+        [this, read, done = std::move(done)](Result<std::string> body) mutable {
+          if (!body) follow_moves();
+          done(read_reply<T>(std::move(body), read));
+        });
   }
 
   template <typename T>
@@ -140,15 +177,20 @@ class EtcdStore final : public Store {
     }
   }
 
+  net::Loop& loop_;
+  net::KeyRing keys_;
+  std::vector<io::Address> members_;
+  FindMoves find_moves_;
   std::map<std::string, std::string> lease_ids_;
-  Gateway gateway_;
+  /// The last is for `members_`. The others may still have requests to finish.
+  std::list<Gateway> gateways_;
 };
 
 }  // namespace
 
 std::unique_ptr<Store> open_etcd_store(net::Loop& loop, const net::KeyRing& keys,
-                                       std::vector<io::Address> members) {
-  return std::make_unique<EtcdStore>(loop, keys, std::move(members));
+                                       std::vector<io::Address> members, FindMoves find_moves) {
+  return std::make_unique<EtcdStore>(loop, keys, std::move(members), std::move(find_moves));
 }
 
 }  // namespace perdure::control

@@ -114,6 +114,10 @@ class Gateway::Pool {
     });
   }
 
+  void leave_member() {
+    asio::post(context_, [this] { give_up_on(preferred_); });
+  }
+
  private:
   awaitable<void> work() {
     while (!waiting_.empty()) {
@@ -212,6 +216,8 @@ Gateway::Gateway(net::Loop& loop, net::KeyRing keys, std::vector<io::Address> me
       pool_(std::make_unique<Pool>(*this, std::move(members))) {}
 
 Gateway::~Gateway() = default;
+
+void Gateway::leave_member() { pool_->leave_member(); }
 
 void Gateway::request(std::string path, std::string body, Done<std::string> done) {
   const std::uint64_t number = ++asked_;

@@ -23,6 +23,8 @@ class Gateway {
 
   /// A POST, or without a body a GET. `done` gets the reply, unless the Gateway is destroyed first.
   void request(std::string path, std::string body, Done<std::string> done);
+  /// Later requests go to the next member, as after a failure.
+  void leave_member();
 
  private:
   class Pool;
