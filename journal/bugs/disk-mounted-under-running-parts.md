@@ -20,3 +20,7 @@ busy site of three nodes, every part but etcd ended, and none of its files had c
 their ports.
 
 **A second fix.** The keeper of each member of etcd now watches for it, and kills it. The test is `test_etcd_ends_too_when_a_disk_is_mounted_over_its_folder`.
+
+**A third fix.** A part now also ends when a mount comes or goes below its folder, or over `control/`, but for a storage server's own files. The test is
+`test_a_part_ends_when_a_disk_is_mounted_over_some_of_its_files`. The instant between the mount and the exit is still open. To close it, every write would have to go through
+an open folder, and SQLite and etcd reach their files by path. That was not tried.

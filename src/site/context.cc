@@ -16,9 +16,11 @@
 #include "site/cpu_match.h"
 #include "site/diagnosis/last_words.h"
 #include "site/identity/manifest.h"
+#include "site/launch.h"
 #include "site/mount_watch.h"
 #include "site/part_folder.h"
 #include "site/passwords.h"
+#include "site/site_watch.h"
 #include "site/viewers.h"
 
 namespace perdure::site {
@@ -75,7 +77,10 @@ Result<Context> Context::open_to_look(Site site) {
 std::unique_ptr<control::Store> Context::control_store() const {
   std::vector<io::Address> members = site.addresses_of(Kind::etcd);
   if (members.empty()) return control::open_local_store(*loop, site.control_folder());
-  return control::open_etcd_store(*loop, keys, std::move(members));
+  auto find_moves = [watch = SiteWatch(site.file)]() mutable {
+    return watch.look().value_or(Site()).addresses_of(Kind::etcd);
+  };
+  return control::open_etcd_store(*loop, keys, std::move(members), std::move(find_moves));
 }
 
 std::unique_ptr<PartService> Context::serve_as(const std::string& name, io::Port& port) const {
@@ -101,9 +106,10 @@ Result<PartContext> PartContext::open(Site site, Part part) {
   if (const auto closed = guard_passwords(site); !closed)
     spdlog::warn("{}", closed.error().message);
   Fd lock = TRY(lock_folder(part));
+  end_announcement();
   TRY(check_folder(site, part));
   // A member of etcd forks its keeper, and then becomes etcd.
-  if (part.kind != Kind::etcd) TRY(exit_if_folder_goes(part));
+  if (part.kind != Kind::etcd) TRY(exit_if_folder_goes(site, part));
   PartContext context{TRY(Context::open(std::move(site), net::KeyRing::Rereads::never))};
   context.part = std::move(part);
   context.lock = std::move(lock);

@@ -3,11 +3,14 @@
 #include <fcntl.h>
 #include <spawn.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
 #include <cstring>
 
+#include "base/hash.h"
+#include "base/random.h"
 #include "site/diagnosis/raw_log.h"
 #include "site/part_folder.h"
 
@@ -61,7 +64,33 @@ Result<pid_t> spawn(const Path& program, std::vector<std::string> words, Input i
   return pid;
 }
 
+/// An announcement is a lock on the part's log. It belongs to the open file, so it passes to a
+/// child as its standard output, and outlives a launcher that is killed. Each has a byte of its
+/// own.
+void announce_on(const Fd& log) {
+  struct flock lock{
+      .l_type = F_WRLCK, .l_start = static_cast<off_t>(hash64(random_bytes(8)) >> 2), .l_len = 1};
+  ::fcntl(log.get(), F_OFD_SETLK, &lock);
+}
+
 }  // namespace
+
+Fd announce_start(const Part& part) {
+  Fd log = open_log(log_file(part)).value_or(Fd());
+  announce_on(log);
+  return log;
+}
+
+void end_announcement() {
+  struct flock lock{.l_type = F_UNLCK};
+  ::fcntl(STDOUT_FILENO, F_OFD_SETLK, &lock);
+}
+
+bool is_announced(const Part& part) {
+  const Result<Fd> log = open_file(log_file(part), O_RDONLY | O_NONBLOCK);
+  struct flock lock{.l_type = F_RDLCK};
+  return log && ::fcntl(log->get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+}
 
 Result<Path> own_path() {
   constexpr std::string_view mark = " (deleted)";
@@ -107,6 +136,7 @@ Result<Launched> Launched::start(const Site& site, const Part& part) {
     std::ignore = write_all(log.get(), fmt::format("{} warning: the last run of {} {}\n",
                                                    LogTime().text(), part.name, why));
   }
+  announce_on(log);
   const off_t log_start = ::lseek(log.get(), 0, SEEK_END);
   const pid_t pid = TRY(spawn_detached(command_for(program, site, part), log));
   return Launched(pid, log_file(part), log_start);

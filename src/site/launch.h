@@ -33,6 +33,14 @@ class Launched {
   mutable std::optional<int> status_;
 };
 
+/// Tells commands that the part is about to run, for as long as the descriptor is open. A launch
+/// does so by itself, until the new process calls `end_announcement` or ends.
+[[nodiscard]] Fd announce_start(const Part& part);
+/// For a part's own process, once it holds its folder.
+void end_announcement();
+/// Whether the part is about to run, though no process may hold its folder yet.
+[[nodiscard]] bool is_announced(const Part& part);
+
 /// This executable. If an upgrade has replaced it, its successor is there.
 Result<Path> own_path();
 

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <charconv>
+#include <cstring>
 
 #include "base/file.h"
 #include "base/hash.h"
@@ -56,6 +57,14 @@ Result<std::uint16_t> find_free_ports(const std::string& host, int count) {
 }
 
 bool is_local(const std::string& host) { return net::open_listener({host, 0}).has_value(); }
+
+bool is_same_host(const std::string& one, const std::string& other) {
+  if (one == other) return true;
+  const Result<net::Endpoint> first = net::resolve(one);
+  const Result<net::Endpoint> second = net::resolve(other);
+  return first && second && first->size == second->size &&
+         std::memcmp(&first->address, &second->address, first->size) == 0;
+}
 
 bool LocalHosts::contains(const std::string& host) {
   const auto [known, is_new] = known_.try_emplace(host);

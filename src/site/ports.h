@@ -16,7 +16,10 @@ Result<std::uint16_t> find_free_ports(const std::string& host, int count);
 /// Whether `host` is one of this machine's addresses.
 bool is_local(const std::string& host);
 
-/// The same for many parts, with one look at each host.
+/// Whether the two are spelled alike, or lead to one address. It may block on the resolver.
+bool is_same_host(const std::string& one, const std::string& other);
+
+/// `is_local` for many parts, with one look at each host.
 class LocalHosts {
  public:
   bool contains(const std::string& host);

@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "site/etcd/member.h"
 #include "site/part_folder.h"
+#include "site/ports.h"
 #include "site/shard_health.h"
 
 namespace perdure::site {
@@ -32,6 +33,12 @@ std::string listing(std::vector<std::string> lines) {
 
 const std::string& machine_of(const Part& part) {
   return part.machine ? part.machine->name : part.name;
+}
+
+/// A server may run on another machine than the one that lists it, with that machine's key file.
+bool answers_for_its_machine(const Attendee& one) {
+  return one.reply &&
+         (!is_server(one.part.kind) || is_same_host(one.address.host, one.part.machine->host));
 }
 
 }  // namespace
@@ -167,7 +174,8 @@ bool Rotation::is_left_out(const Part& part) const {
 std::vector<std::string> Rotation::failing(const Test& test, bool heeds_without) const {
   std::set<std::string> with_good_file;
   for (const Attendee& one : attendees_) {
-    if (one.reply || !one.part.machine || is_here(one.part))
+    if (with_good_file.contains(machine_of(one.part))) continue;
+    if (!one.part.machine || answers_for_its_machine(one) || is_here(one.part))
       with_good_file.insert(machine_of(one.part));
   }
   std::map<std::string, std::string> causes;

@@ -59,7 +59,7 @@ class Starter {
     return {};
   }
 
-  /// Waits until each launched part holds its folder or has ended. No command can find it before.
+  /// Waits until each launched part holds its folder or has ended. `status` cannot find it before.
   void await_folders(Duration patience) const {
     const Instant deadline = Instant::clock::now() + patience;
     for (const Member& member : members_) {
@@ -112,7 +112,8 @@ class Starter {
       // If another holds the folder, ours has only lost a race with another starter's.
       if (!holder && !was_replaced) return fail(ECHILD, "{} {}", member.part.name, *ending);
     }
-    if (!holder && !member.launched) {
+    // An announcement ends only once the folder is held, so that is looked at again after it.
+    if (!holder && !member.launched && !is_announced(member.part) && !holder_of(member.part)) {
       member.is_left_to_nodes = !member.has_old_marks && is_marked_replicated(member.part) &&
                                 !read_mark(member.part, Mark::stopped);
       if (member.is_left_to_nodes) return {};

@@ -8,19 +8,25 @@
 #include <algorithm>
 #include <csignal>
 #include <set>
+#include <thread>
 
 #include "coordinator/node_admin.h"
+#include "site/launch.h"
 #include "site/part_folder.h"
 #include "site/ports.h"
 #include "site/replicated_servers.h"
 #include "site/roll_call.h"
 #include "site/server_marks.h"
+#include "site/stranded.h"
 
 namespace perdure::site {
 namespace {
 
 constexpr Duration hold_patience = 2s;
 constexpr Duration quiesce_patience = 20s;
+/// For all checkpoints. A node runs its processes again 30 s after it was asked to stop them.
+constexpr Duration saving_patience = 27s;
+constexpr Duration start_patience = 10s;
 constexpr Duration exit_patience = 10s;
 
 /// A running part, held by a descriptor so that a reused process ID is never signalled.
@@ -48,7 +54,12 @@ struct Search {
   /// Each names a part that may run on, and says why.
   std::vector<std::string> obstacles;
 
-  Result<> look_for(const Part& part) {
+  Result<> look_for(const Part& part, Instant start_deadline) {
+    for (; is_announced(part); std::this_thread::sleep_for(2ms)) {
+      if (Instant::clock::now() < start_deadline) continue;
+      if (holder_of(part)) break;
+      return fail(EBUSY, "it is starting, and does not hold its folder yet");
+    }
     while (const std::optional<pid_t> pid = TRY(find_holder(part))) {
       Fd process(::syscall(SYS_pidfd_open, *pid, 0));
       if (!process && errno != ESRCH) return fail_errno("cannot reach process {}", *pid);
@@ -64,8 +75,9 @@ struct Search {
 
 Result<Search> search_folders(const std::vector<Part>& parts, Scope scope) {
   Search search;
+  const Instant start_deadline = Instant::clock::now() + start_patience;
   for (const Part& part : parts) {
-    if (const Result<> found = search.look_for(part); !found) {
+    if (const Result<> found = search.look_for(part, start_deadline); !found) {
       search.obstacles.push_back(fmt::format("{}: {}", part.name, found.error().message));
     }
   }
@@ -110,13 +122,33 @@ void ask_absent(const Context& context, Search& search, Scope scope) {
   }
 }
 
+/// A shard that loses its quorum is let go, with whatever checkpoints were under way.
+void warn_of_lost_shards(const store::AdminReply& before, const store::AdminReply& after) {
+  std::set<std::uint64_t> lost;
+  for (const store::ShardStatus& shard : before.shards()) {
+    if (shard.owned() && !shard.changing() && shard.use().memory_bytes() > 0)
+      lost.insert(shard.config().shard());
+  }
+  for (const store::ShardStatus& shard : after.shards()) {
+    if (shard.owned()) lost.erase(shard.config().shard());
+  }
+  if (lost.empty()) return;
+  spdlog::warn(
+      "node-{} lost {} shards as it stopped; their processes will go on from the checkpoints and "
+      "logs that they had by then",
+      before.node(), lost.size());
+}
+
 void quiesce(const Context& context, coordinator::NodeAdmin& nodes, bool holds_elections) {
+  const Instant deadline = context.loop->now() + saving_patience;
   store::AdminRequest hold;
   hold.set_hold_elections(holds_elections);
 
+  std::set<NodeId> leavers;
   nodes.ask_all(hold, hold_patience, [&](const auto& held) {
     coordinator::NodeAdmin::Requests requests;
     for (const auto& [node, reply] : held) {
+      leavers.insert(node);
       if (reply) requests[node].set_quiesce(true);
       if (reply || reply.error().code != EPROTONOSUPPORT) continue;
       spdlog::warn(
@@ -124,9 +156,12 @@ void quiesce(const Context& context, coordinator::NodeAdmin& nodes, bool holds_e
           "up from the log",
           node.value());
     }
-    nodes.ask_again(requests, quiesce_patience, [&](const auto& quiesced) {
+    nodes.ask_again(requests, quiesce_patience, [&, held](const auto& quiesced) {
       for (const auto& [node, reply] : quiesced) {
-        if (reply) continue;
+        if (reply) {
+          warn_of_lost_shards(*held.at(node), *reply);
+          continue;
+        }
         spdlog::warn(
             "node-{} took no last checkpoints ({}); its processes will catch up from the log",
             node.value(), reply.error().message);
@@ -135,6 +170,7 @@ void quiesce(const Context& context, coordinator::NodeAdmin& nodes, bool holds_e
     });
   });
   context.loop->run();
+  checkpoint_stranded(context, leavers, deadline);
 }
 
 Result<> stop_running(const Context& context, const Search& search,

@@ -17,7 +17,8 @@ enum class Scope : std::uint8_t {
 
 /// Has the nodes among `parts` checkpoint and stop their processes, then ends all of `parts`, and
 /// waits until they are gone. It gives their count, or fails and names those that may run on. If
-/// no node is to be left, elections are held off first, so that nothing fails over.
+/// no node is to be left, elections are held off first, so that nothing fails over. Processes
+/// on other nodes are checkpointed too, if this takes their shards' quorum.
 ///
 /// A part that does not answer is killed, which loses nothing that was committed. A replicated
 /// server is left to the nodes.

@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from conftest import eventually
+from test_etcd import await_one_cluster, place_members
 
 
 @pytest.fixture
@@ -95,6 +96,18 @@ def test_a_copy_with_other_ports_founds_an_etcd_of_its_own(stopped, make_site):
     eventually(lambda: len(list(copy.dir.glob("etcd-*/data.old"))) == 3)
     copy.run("up")
     await_a_write_to_etcd(copy)
+
+
+def test_a_copy_that_keeps_one_members_address_leaves_the_originals_cluster(empty_site):
+    copy = empty_site.up(nodes=5, racks=4, storage=0, queue=0, ledger=0)
+    await_one_cluster(copy)
+    copy.run("down")
+    place_members(copy, [0, 3, 4])
+
+    for member in ("etcd-0", "etcd-1"):
+        copy.run("up", "--only", member)
+        eventually((copy.dir / member / "data.old").exists)
+        copy.run("down")
 
 
 def test_etcd_keeps_its_data_when_a_host_is_spelled_otherwise(stopped):

@@ -1,6 +1,9 @@
 """`perdure drain` and `undrain`, under programs that pay."""
 
+import re
+
 from conftest import eventually
+from test_etcd import NO_SERVERS, await_one_cluster, place_members
 from test_repair import assert_nothing_lost, is_in_order, start_bank
 
 
@@ -69,3 +72,65 @@ def test_one_of_three_racks_is_drained_only_with_consent(empty_site):
 
     site.run("drain", "rack-2", "--yes")
     assert drained(site) == {"node-2"}
+
+
+def test_one_drain_cannot_take_most_of_etcd(empty_site):
+    site = empty_site
+    site.run("up", "--nodes", 6, "--racks", 4, *NO_SERVERS, "--only", "names-0")
+    site.run("down")
+    place_members(site, [0, 4, 5], "balance_after_s = 3600\n")
+    # Nodes that come later hold no shard, so only etcd stands in the way.
+    described = site.dir / "site.toml"
+    whole = described.read_text()
+    described.write_text(re.sub(r'"node-[45]", ', "", whole))
+    site.run("up")
+    described.write_text(whole)
+    site.run("up")
+    await_one_cluster(site)
+
+    assert "etcd needs 2 of its 3 members" in site.refusal("drain", "node-4", "node-5", "--yes")
+
+
+def test_the_drain_of_a_rack_counts_its_machines_that_have_no_node(empty_site):
+    site = empty_site
+    site.run("up", "--nodes", 5, "--racks", 4, *NO_SERVERS, "--only", "names-0")
+    site.run("down")
+    place_members(site, [4, 1, 2])
+    described = site.dir / "site.toml"
+    described.write_text(described.read_text().replace('"node-4", ', ""))
+    site.run("up")
+    await_one_cluster(site)
+    site.kill("etcd-2")
+
+    assert "etcd needs 2 of its 3 members" in site.refusal("drain", "rack-0")
+
+
+GROWER = """
+import signal, time
+held = []
+signal.signal(signal.SIGUSR1, lambda *_: (held.append(b"x" * (170 << 20)), print("grown")))
+print("ready")
+while True:
+    time.sleep(0.5)
+"""
+
+
+def test_a_drain_does_not_succeed_while_processes_lack_memory(empty_site):
+    site = empty_site
+    site.run("up", "--nodes", 4, *NO_SERVERS, "--only", "names-0")
+    site.run("down")
+    described = site.dir / "site.toml"
+    text = re.sub(r"(?m)^shards = .*", "shards = 4", described.read_text())
+    described.write_text(text.replace("[[machine]]", "[[machine]]\nmemory_mib = 420"))
+    site.run("up")
+    site.run("run", "-d", "--name", "plan", "--count", 8, "--", "python3", "-uc", GROWER)
+    names = [f"plan-{number}" for number in range(8)]
+    for name in names:
+        site.wait_for_lines(name, 1)
+    site.run("kill", "--signal", "USR1", "--yes", "plan-*")
+    for name in names:
+        site.wait_for_lines(name, 2)
+    site.run("checkpoint", "plan-*")
+
+    assert "waits for memory" in site.refusal("drain", "rack-3", "--yes", "--timeout", 20)
+    eventually(lambda: "would stand still" in site.refusal("drain", "rack-3", "--timeout", 1))

@@ -5,13 +5,18 @@ import re
 import ssl
 import urllib.request
 
+import pytest
 from conftest import PATIENCE_S, eventually
 
 NO_SERVERS = ("--storage", 0, "--queue", 0, "--ledger", 0)
 
 
 def voters(site, through):
-    """The names of those that have run and vote, as one member lists them. Empty if it cannot."""
+    return set(peer_ports(site, through))
+
+
+def peer_ports(site, through):
+    """By name, for those that have run and vote, as one member lists them. Empty if it cannot."""
     folder = site.dir / through
     host, port = site.parts()[through]["address"].rsplit(":", 1)
     try:
@@ -22,8 +27,9 @@ def voters(site, through):
         with opener.open(f"https://{host}:{int(port) + 1}/members", timeout=PATIENCE_S) as reply:
             members = json.load(reply)
     except OSError:
-        return set()
-    return {one["name"] for one in members if "clientURLs" in one and not one.get("isLearner")}
+        return {}
+    return {one["name"]: int(one["peerURLs"][0].rsplit(":", 1)[1]) for one in members
+            if "clientURLs" in one and not one.get("isLearner")}
 
 
 def in_reserve(site):
@@ -93,3 +99,83 @@ def test_three_members_grow_to_five_and_then_outlive_the_loss_of_two(empty_site)
     site.run("drain", "node-0")
     site.kill("etcd-2")
     assert "etcd-no-quorum" in problems(site)
+
+
+def place_members(site, nodes, settings=""):
+    """Rewrites site.toml so that etcd-N is beside the node whose number is nodes[N]."""
+    text = re.sub(r', "etcd-\d+"', "", (site.dir / "site.toml").read_text())
+    for member, node in enumerate(nodes):
+        text = text.replace(f'"node-{node}"', f'"node-{node}", "etcd-{member}"')
+    (site.dir / "edited").write_text(settings + text)
+    (site.dir / "edited").rename(site.dir / "site.toml")
+
+
+def await_one_cluster(site):
+    """Until each member in site.toml lists just those, at their addresses there."""
+    listed = {name: int(part["address"].rsplit(":", 1)[1]) + 1
+              for name, part in site.parts().items() if part["kind"] == "etcd"}
+    eventually(lambda: all(peer_ports(site, name) == listed for name in listed), "one cluster")
+
+
+def test_new_members_that_start_before_the_only_old_one_end_in_one_cluster_with_it(empty_site):
+    site = empty_site
+    site.run("up", "--nodes", 3, *NO_SERVERS, "--only", "names-0")
+    place_members(site, [0])
+    site.run("down")
+    site.run("up")
+    site.run("down")
+    place_members(site, [0, 1, 2])
+    site.run("up", "--only", "etcd-1", "etcd-2")
+    eventually(lambda: voters(site, "etcd-1") == etcd(1, 2))
+
+    site.run("up")
+
+    await_one_cluster(site)
+
+
+@pytest.mark.parametrize("nodes", [[0, 1, 3], [0, 3, 4]], ids=["one", "most"])
+def test_members_that_move_with_their_data_are_found_at_their_new_addresses(empty_site, nodes):
+    site = empty_site
+    site.run("up", "--nodes", 5, "--racks", 4, *NO_SERVERS)
+    await_one_cluster(site)
+    site.kill(*(f"etcd-{member}" for member, node in enumerate(nodes) if member != node))
+    place_members(site, nodes)
+
+    site.run("up")
+
+    await_one_cluster(site)
+    site.kill("etcd-0")
+    eventually(lambda: problems(site) == {"etcd-down"}, "a coordinator to find the others")
+
+
+def test_members_that_leave_the_site_file_count_for_a_drain_until_they_are_removed(empty_site):
+    site = empty_site
+    site.run("up", "--nodes", 5, "--racks", 5, *NO_SERVERS)
+    await_one_cluster(site)
+    site.kill("etcd-3", "etcd-4")
+    usual = (site.dir / "site.toml").read_text()
+    place_members(site, [0, 1, 2], "repair_after_s = 3600\n")
+    eventually(lambda: not problems(site), "a leader among the rest")
+
+    assert "etcd needs 3 of its 5 members" in site.refusal("drain", "node-2")
+
+    (site.dir / "site.toml").write_text(usual)
+    place_members(site, [0, 1, 2], "repair_after_s = 1\n")
+    await_one_cluster(site)
+
+
+def test_a_member_whose_disk_flips_a_bit_misleads_nobody_and_is_rebuilt(empty_site):
+    site = empty_site.up(nodes=3, storage=0, queue=0)
+    site.run("ledger", "open", "firm", 100)
+    await_one_cluster(site)
+    database = site.dir / "etcd-0/data/member/snap/db"
+    binding = re.compile(rb"(\x06ledger\x1a\x10.{16} )\x01", re.DOTALL)
+    eventually(lambda: binding.search(database.read_bytes()), "the binding to be saved")
+    site.run("down")
+    database.write_bytes(binding.sub(b"\\1\x03", database.read_bytes()))
+
+    site.run("up")
+
+    eventually((site.dir / "etcd-0/data.old").exists)
+    await_one_cluster(site)
+    assert site.run("ledger", "balance", "firm").stdout == "100\n"

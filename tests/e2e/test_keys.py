@@ -151,14 +151,12 @@ def test_a_crash_in_the_middle_of_each_step_loses_nothing(empty_site):
     assert_nothing_lost(site)
 
 
-@pytest.fixture
-def machines(tmp_path, make_site):
-    """Four, each with its own network stack, folder and key file."""
+@contextlib.contextmanager
+def machines_with(extras, tmp_path, make_site):
+    """Each has its own network stack, folder and key file, and those parts beside its node."""
     if os.geteuid() != 0:
         pytest.skip("needs root")
-    extras = ['"ledger-0", "names-0", "etcd-0"', '"coordinator-0", "etcd-1"', '"names-1"',
-              '"queue-0", "etcd-2", "coordinator-1"']
-    with Hosts(tmp_path, 4) as hosts, contextlib.ExitStack() as running:
+    with Hosts(tmp_path, len(extras)) as hosts, contextlib.ExitStack() as running:
         text = "version = 1\nshards = 8\n" + "".join(
             f'[[machine]]\nname = "m{n}"\nrack = "r{n}"\nhost = "{host}"\nport = 11000\n'
             f'parts = ["node-{n}", {extras[n]}]\n' for n, host in enumerate(hosts.addresses))
@@ -174,6 +172,36 @@ def machines(tmp_path, make_site):
             site.run("up", "--machine", f"m{number}")
         eventually(lambda: all(part["state"] == "running" for part in sites[0].parts().values()))
         yield sites
+
+
+@pytest.fixture
+def machines(tmp_path, make_site):
+    extras = ['"ledger-0", "names-0", "etcd-0"', '"coordinator-0", "etcd-1"', '"names-1"',
+              '"queue-0", "etcd-2", "coordinator-1"']
+    with machines_with(extras, tmp_path, make_site) as sites:
+        yield sites
+
+
+def test_a_server_that_has_moved_does_not_answer_for_its_old_machine(tmp_path, make_site):
+    extras = ['"names-0", "etcd-0", "coordinator-0"', '"queue-0"']
+    with machines_with(extras, tmp_path, make_site) as (site, away):
+        site.run("queue", "enqueue", "jobs", "one")
+        away.run("down", "--machine", "m1")
+        (away.dir / "queue-0").rename(site.dir / "queue-0")
+        moved = site.dir / "moved.toml"
+        text = (site.dir / "site.toml").read_text().replace(', "queue-0"', "")
+        moved.write_text(text.replace('"node-0"', '"node-0", "queue-0"'))
+        with site.start("serve", "queue", "--name", "queue-0", "--site", moved) as server:
+            try:
+                eventually(lambda: server.poll() is not None or any(
+                    part["name"] == "queue-0" and part["in_use"]
+                    for part in site.json("key", "list")["parts"]))
+                assert server.poll() is None, server.stderr.read()
+                site.run("key", "add")
+
+                assert "m1: none of its parts answers" in site.refusal("key", "use")
+            finally:
+                server.kill()
 
 
 def test_machines_get_the_key_and_one_that_was_off_is_told_the_way_back(machines):

@@ -119,3 +119,16 @@ def test_starts_are_counted_though_the_folder_of_the_site_file_cannot_be_written
         (lone.work / "old").rename(lone.dir / "node-0")
 
         assert "is an old copy" in lone.refusal("up", *node)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+@pytest.mark.parametrize("part, folder", [("names-0", "control"), ("node-0", "node-0/store")])
+def test_a_part_ends_when_a_disk_is_mounted_over_some_of_its_files(lone, part, folder):
+    disk = lone.work / "disk"
+    disk.mkdir()
+    early = lone.parts()[part]["pid"]
+
+    with mounted(disk, lone.dir / folder):
+        eventually(lambda: not is_alive(early))
+
+    assert "a mount has changed" in (lone.dir / part / "log").read_text()

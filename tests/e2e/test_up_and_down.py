@@ -206,3 +206,55 @@ def test_up_sees_that_a_site_is_ready_though_its_nodes_are_slow_to_reach(site):
     env = {**site.env, "LD_PRELOAD": str(library), "ASAN_OPTIONS": "verify_asan_link_order=0"}
 
     assert "The site is ready" in site.run("up", env=env).stdout
+
+
+def test_the_stop_that_takes_the_quorum_checkpoints_the_other_nodes_processes(empty_site):
+    site = empty_site.up(nodes=4, storage=0, queue=0, ledger=0)
+    site.run("run", "-d", "--name", "solver", "--count", 8, "--checkpoint-every", 600,
+             "--", "python3", "-uc", "import time; print()\nwhile True: time.sleep(0.1)")
+    for number in range(8):
+        site.wait_for_lines(f"solver-{number}", 1)
+    site.run("down", "--only", "node-0")
+    site.run("checkpoint", "solver-*")
+    others = {name: one["checkpoints"] for name, one in site.processes().items()
+              if one["node"] != "node-1"}
+
+    site.run("down", "--only", "node-1")
+
+    site.kill()
+    site.run("up")
+    after = site.processes()
+    assert others and all(after[name]["checkpoints"] > count for name, count in others.items())
+
+
+# Holds a part before it has its folder, until a file is made.
+SLOW_START = """
+#include <fcntl.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+__attribute__((constructor)) static void hold(int count, char** words) {
+  if (count < 2 || strcmp(words[1], "names") != 0) return;
+  close(creat(getenv("HELD"), 0600));
+  for (int waits = 0; waits < 60000 && access(getenv("HELD"), F_OK) == 0; ++waits) usleep(1000);
+}
+"""
+
+
+def test_a_part_that_is_about_to_run_is_stopped_though_its_launcher_has_died(lone):
+    lone.run("down", "--only", "names-0")
+    library, held = lone.work / "slow.so", lone.work / "held"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-o", library, "-"], input=SLOW_START,
+                   text=True, check=True)
+    slow = {**lone.env, "LD_PRELOAD": str(library), "HELD": str(held),
+            "ASAN_OPTIONS": "verify_asan_link_order=0"}
+    with lone.start("up", "--only", "names-0", env=slow) as up:
+        eventually(held.exists)
+        up.kill()
+
+    try:
+        assert "names-0: it is starting" in lone.refusal("down", "--only", "names-0")
+    finally:
+        held.unlink()
+
+    assert "Stopped 1 of" in lone.run("down", "--only", "names-0").stdout

@@ -47,6 +47,26 @@ TEST(EtcdFounding, WaitsUntilThePartsThatWereNotHeardFromCannotBeAQuorum) {
   }
 }
 
+TEST(EtcdMembers, OneThatHasRunIsDisownedByAClusterThatStillAwaitsIt) {
+  const EtcdMember awaited{.id = "1"};
+  const EtcdMember running{.id = "1", .has_run = true};
+
+  EXPECT_TRUE(is_disowned(running, {awaited}));
+  EXPECT_TRUE(is_disowned(awaited, {{.id = "2"}}));
+  EXPECT_FALSE(is_disowned(running, {running}));
+  EXPECT_FALSE(is_disowned(awaited, {running}));
+}
+
+TEST(EtcdMembers, APeerIsActiveOnlyWhileTheWitnessHasAConnectionToIt) {
+  constexpr std::string_view metrics = R"(etcd_network_active_peers{Local="1",Remote="ff"} 1
+etcd_network_active_peers{Local="1",Remote="fe"} 0
+etcd_network_disconnected_peers_total{Local="1",Remote="fe"} 1
+)";
+
+  EXPECT_TRUE(is_active_peer(metrics, {.id = "255"}));
+  EXPECT_FALSE(is_active_peer(metrics, {.id = "254"}));
+}
+
 TEST(EtcdMembers, ANewcomerIsALearnerIfItsVoteWouldRaiseTheQuorum) {
   for (std::size_t voters = 1; voters <= 6; ++voters) {
     const bool raises_quorum = (voters + 1) / 2 > voters / 2;

@@ -7,6 +7,7 @@
 #include "site/cpu_match.h"
 #include "site/etcd/admission.h"
 #include "site/etcd/member.h"
+#include "site/etcd/membership.h"
 #include "site/part_folder.h"
 #include "site/roll_call.h"
 #include "site/shard_health.h"
@@ -47,7 +48,7 @@ Result<> check_members(const Nodes& members, const ShardView& shard, const Drain
   }
   const std::size_t quorum = store::quorum_of(members.size());
   // A replica that restarts must be proven by two others, since its disk may be old.
-  if (sound >= quorum && sound <= 2 && !drain.may_leave_two) {
+  if (sound >= quorum && sound <= 2 && !drain.is_forced) {
     return fail(ECANCELED,
                 "shard {} would have only two replicas, as the site has three racks. If either of "
                 "their nodes then restarts, it stands still until the drained one is back. Add a "
@@ -68,16 +69,38 @@ bool is_running(const site::Part& member, const site::Context& context) {
   return keeper.reply || site::holder_of(member);
 }
 
+/// Only nodes are recorded as drained, so a rack counts if all its nodes are.
+std::set<std::string> racks_of(const std::set<NodeId>& nodes, const site::Site& site) {
+  const std::vector<site::Part> parts = site.parts_of(site::Kind::node);
+  std::set<std::string> racks;
+  for (const site::Part& node : parts) racks.insert(node.machine->rack);
+  for (const site::Part& node : parts) {
+    if (!nodes.contains(NodeId{node.number})) racks.erase(node.machine->rack);
+  }
+  return racks;
+}
+
+/// The rack that has so many of the voters that the rest are no majority, if there is one.
+std::optional<std::string> find_needed_rack(const std::vector<site::Part>& leavers,
+                                            std::size_t spare_count) {
+  std::set<std::string> racks;
+  for (const site::Part& member : leavers) racks.insert(member.machine->rack);
+  if (racks.size() != 1 || leavers.size() <= spare_count) return std::nullopt;
+  return *racks.begin();
+}
+
 }  // namespace
 
-std::vector<site::Part> parts_beside(const std::set<NodeId>& nodes, const site::Site& site) {
+std::vector<site::Part> parts_beside(const std::set<NodeId>& nodes,
+                                     const std::set<std::string>& racks, const site::Site& site) {
   std::set<std::string> machines;
   for (const site::Part& node : site.parts_of(site::Kind::node)) {
     if (nodes.contains(NodeId{node.number})) machines.insert(node.machine->name);
   }
   std::vector<site::Part> parts = site.parts;
-  std::erase_if(parts,
-                [&](const site::Part& part) { return !machines.contains(part.machine->name); });
+  std::erase_if(parts, [&](const site::Part& part) {
+    return !machines.contains(part.machine->name) && !racks.contains(part.machine->rack);
+  });
   return parts;
 }
 
@@ -116,18 +139,49 @@ Result<> check_heirs_match(const std::set<NodeId>& leavers, const site::Context&
   return {};
 }
 
+Result<> check_heirs_have_room(const Drain& drain, const Survey& survey) {
+  std::uint64_t room_bytes = 0;
+  for (const NodeId node : survey.answered) {
+    if (drain.all.contains(node) || survey.exclusions.retired.contains(node)) continue;
+    const auto size = survey.sizes.find(node);
+    if (size == survey.sizes.end() || size->second.memory_bytes() == 0) return {};
+    room_bytes += size->second.memory_bytes();
+  }
+  std::uint64_t used_bytes = 0;
+  for (const ShardView& shard : survey.shards) used_bytes += shard.status.use().memory_bytes();
+  if (used_bytes <= room_bytes) return {};
+  return fail(ECANCELED,
+              "the processes use {} MiB, and the nodes that would be left have {} MiB, so some "
+              "would stand still. End or pause some, add machines, or add --yes to go ahead.",
+              used_bytes >> 20, room_bytes >> 20);
+}
+
 Result<> check_etcd_outlasts(const Drain& drain, const site::Context& context) {
-  const auto is_beside = [&](const std::set<NodeId>& nodes) {
-    return [parts = parts_beside(nodes, context.site)](const site::Part& member) {
+  const auto is_beside = [&](const std::set<NodeId>& nodes, const std::set<std::string>& racks) {
+    return [parts = parts_beside(nodes, racks, context.site)](const site::Part& member) {
       return std::ranges::count(parts, member.name, &site::Part::name) > 0;
     };
   };
-  std::vector<site::Part> members = site::find_voters(context);
-  const std::size_t count = members.size();
+  const site::Voters voters = site::find_voters(context);
+  const std::size_t count = voters.parts.size() + voters.unlisted.size();
   const std::size_t majority = count / 2 + 1;
-  if (std::erase_if(members, is_beside(drain.added)) == 0 || members.size() < majority) return {};
+  std::vector<site::Part> leavers;
+  std::vector<site::Part> members;
+  std::ranges::partition_copy(voters.parts, std::back_inserter(leavers),
+                              std::back_inserter(members), is_beside(drain.added, drain.racks));
+  const std::size_t wanted = site::etcd_founders(context.site).size();
+  if (leavers.empty() || std::max(count, wanted) < 3) return {};
+  if (const auto rack = find_needed_rack(leavers, count - majority); rack && count >= wanted) {
+    if (drain.is_forced) return {};
+    return fail(ECANCELED,
+                "etcd has {} of its {} members in {}, so it has no quorum while that is stopped. "
+                "Spread them over three racks first, or add --yes to go ahead.",
+                leavers.size(), count, *rack);
+  }
 
-  const auto is_drained = is_beside(drain.all);
+  std::set<NodeId> earlier;
+  std::ranges::set_difference(drain.all, drain.added, std::inserter(earlier, earlier.end()));
+  const auto is_drained = is_beside(earlier, racks_of(earlier, context.site));
   std::vector<std::string> causes;
   std::size_t starting = 0;
   for (const site::Part& member : members) {
@@ -142,7 +196,14 @@ Result<> check_etcd_outlasts(const Drain& drain, const site::Context& context) {
   }
   const std::size_t sound = members.size() - causes.size();
   if (sound >= majority) return {};
-  return fail(sound + starting >= majority ? EAGAIN : EBUSY,
+  for (const io::Address& address : voters.unlisted) {
+    causes.push_back(fmt::format(
+        "the one at {} is not in site.toml, and counts until it has been silent for {} s",
+        address.text(), context.site.patience.repair / 1s));
+  }
+  if (count < wanted) causes.emplace_back("some have yet to join");
+  if (causes.empty()) causes.emplace_back("drain fewer machines at once");
+  return fail(sound + starting >= majority || count < wanted ? EAGAIN : EBUSY,
               "that would break a quorum: etcd needs {} of its {} members; {}", majority, count,
               fmt::join(causes, "; "));
 }

@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/maintenance/drain_check.h"
+#include "cli/maintenance/moved_processes.h"
 #include "cli/output.h"
 #include "cli/shards.h"
 #include "site/replicated_servers.h"
@@ -21,7 +22,7 @@ using coordinator::StoredPlan;
 using coordinator::Survey;
 
 constexpr Duration look_every = 100ms;
-/// For replicas that are catching up, and for processes that have moved to resume.
+/// For replicas that are catching up, and for processes that have moved to find memory.
 constexpr Duration grace = 30s;
 constexpr Duration start_patience = 5s;
 
@@ -50,6 +51,14 @@ Result<std::set<NodeId>> find_nodes(const site::Site& site, const std::vector<st
   return nodes;
 }
 
+std::set<std::string> find_racks(const site::Site& site, const std::vector<std::string>& names) {
+  std::set<std::string> racks;
+  for (const site::Machine& machine : site.machines) {
+    if (std::ranges::count(names, machine.rack) > 0) racks.insert(machine.rack);
+  }
+  return racks;
+}
+
 /// The control store holds the list of drained nodes, and coordinators keep every node told of it.
 /// A command tells them too, so that it needs no coordinator.
 class Drainer {
@@ -62,11 +71,14 @@ class Drainer {
         deadline_(context.loop->now() + timeout) {}
 
   /// Gives how many shards moved.
-  Result<std::size_t> drain(bool is_forced) {
+  Result<std::size_t> drain(std::set<std::string> racks, bool is_forced) {
+    racks_ = std::move(racks);
     is_forced_ = is_forced;
     const std::size_t owned = count_owned(TRY(shards_.survey()));
+    MovedProcesses processes(context_, nodes_);
     TRY(record(true));
     TRY(await_departure(owned));
+    TRY(processes.await_resumes(deadline_, grace));
     return owned;
   }
 
@@ -110,7 +122,7 @@ class Drainer {
     const Survey survey = TRY(shards_.survey());
     const store::Exclusions found = stored.exclusions();
     stored.catch_up(survey.exclusions);
-    Drain drain{.added = nodes_, .all = stored.drained(), .may_leave_two = is_forced_};
+    Drain drain{.added = nodes_, .all = stored.drained(), .racks = racks_, .is_forced = is_forced_};
     store::Quarantine quarantined = stored.quarantined();
     for (const NodeId node : nodes_) {
       if (are_drained) {
@@ -126,6 +138,7 @@ class Drainer {
       TRY(check_shards_outlast(drain, survey));
       TRY(check_etcd_outlasts(drain, context_));
       if (!is_forced_) TRY(check_heirs_match(nodes_, context_));
+      if (!is_forced_) TRY(check_heirs_have_room(drain, survey));
     }
     stored.set_drained(drain.all);
     stored.set_quarantined(quarantined);
@@ -172,6 +185,7 @@ class Drainer {
   std::unique_ptr<control::Store> control_;
   Shards shards_;
   std::set<NodeId> nodes_;
+  std::set<std::string> racks_;
   Instant deadline_;
   bool is_forced_ = false;
   /// What the control store last said.
@@ -179,11 +193,11 @@ class Drainer {
   Progress progress_;
 };
 
-void mention_servers(const std::set<NodeId>& nodes, const site::Context& context) {
+void mention_servers(const std::vector<site::Part>& parts, const site::Context& context) {
   constexpr std::size_t named_max = 8;
   const site::ReplicatedServers replicated = site::survey_servers(context);
   std::vector<std::string> servers;
-  for (const site::Part& part : parts_beside(nodes, context.site)) {
+  for (const site::Part& part : parts) {
     if (is_server(part.kind) && !replicated.contains(part.name)) servers.push_back(part.name);
   }
   if (servers.empty()) return;
@@ -199,11 +213,12 @@ void mention_servers(const std::set<NodeId>& nodes, const site::Context& context
 Result<int> drain(const Options& options) {
   const site::Context context = TRY(open_site(options.location));
   const std::set<NodeId> nodes = TRY(find_nodes(context.site, options.names));
-  const std::size_t moved =
-      TRY(Drainer(context, nodes, std::chrono::seconds(options.timeout_s)).drain(options.yes));
+  const std::set<std::string> racks = find_racks(context.site, options.names);
+  const std::size_t moved = TRY(
+      Drainer(context, nodes, std::chrono::seconds(options.timeout_s)).drain(racks, options.yes));
   fmt::print("Drained {}: {} shards moved. No process runs there until `perdure undrain`.\n",
              fmt::join(options.names, ", "), moved);
-  mention_servers(nodes, context);
+  mention_servers(parts_beside(nodes, racks, context.site), context);
   return 0;
 }
 
@@ -238,7 +253,8 @@ void add_drain_commands(CLI::App& app) {
            "perdure drain rack-2"},
           options, drain);
   drainer.add_flag("--yes", options->yes,
-                   "Go ahead even if shards are left with only two replicas, or CPUs differ");
+                   "Go ahead even if shards are left with only two replicas, CPUs differ, memory "
+                   "is short, or one rack has most of etcd");
   drainer.add_option("--timeout", options->timeout_s, "Stop waiting after this. Default: 600")
       ->check(CLI::PositiveNumber)
       ->type_name("SECONDS");

@@ -8,10 +8,10 @@
 #include <set>
 
 #include "base/back_off.h"
-#include "control/etcd/gateway.h"
 #include "site/etcd/member.h"
 #include "site/etcd/membership.h"
 #include "site/etcd/peers.h"
+#include "site/etcd/questions.h"
 #include "site/monitoring/exporter.h"
 #include "site/site_watch.h"
 
@@ -65,20 +65,21 @@ class Applicant {
                   [&](const Part& other) { return other.name == self_.name || is_waiting(other); });
     bool is_any_running = false;
     for (const Part& witness : witnesses) {
-      std::optional<EtcdMembers> members = list_members(witness);
+      std::optional<EtcdMembers> members = list_members(context_, witness.address);
       if (!members) continue;
       is_any_running = true;
       if (is_founding() && is_awaited_founder(*members)) return as_founder(site_);
-      // A witness that is still replaying its log gives an old list. A read waits until it is not.
-      members = is_healthy(context_, witness) ? list_members(witness) : std::nullopt;
+      members = list_current_members(context_, witness.address);
       if (!members) continue;
       empty_ = {self_.name};
       return follow(witness, *members);
     }
     // A member cannot be blamed for the time in which the cluster has no quorum.
     away_since_.clear();
+    // The members that stayed wait in vain for those that moved, and will join the new cluster.
+    if (is_any_running && !has_moved(self_)) return std::nullopt;
     // Members that start together each wait a second for the others' answers, so one leads.
-    if (!is_any_running && is_founding() && leads_founders()) return as_founder(site_);
+    if (is_founding() && leads_founders()) return as_founder(site_);
     return std::nullopt;
   }
 
@@ -156,47 +157,50 @@ class Applicant {
   std::optional<Admission> follow(const Part& witness, const EtcdMembers& members) {
     const auto self = std::ranges::find(members, own_url(), &EtcdMember::peer_url);
     const bool has_place = count_voters(members) < etcd_founders(site_).size();
-    if (const auto gone =
-            std::ranges::find_if(members, std::bind_front(&Applicant::is_moved, this));
-        gone != members.end()) {
+    const auto is_gone = [&](const EtcdMember& member) {
+      // Its own former self, which site.toml now spells otherwise, is one too.
+      if (is_same_place(address_of(member), self_.address)) return member.peer_url != own_url();
+      return find_part(site_, member) == nullptr && !is_in_touch(context_, member, witness.address);
+    };
+    if (const EtcdMember* namesake = find_namesake(context_, site_, members)) {
+      rest(fmt::format("{} runs at {}, which is not its address in site.toml", namesake->name,
+                       address_of(*namesake).text()));
+    } else if (const auto gone = std::ranges::find_if(members, is_gone); gone != members.end()) {
       change(witness, remove_member(*gone), "remove the unlisted member at {}", gone->peer_url);
     } else if (self != members.end() && self->has_run) {
       change(witness, remove_member(*self), "forget what {} was", self_.name);
     } else if (self != members.end()) {
       return is_awaited_founder(members) ? as_founder(site_) : as_newcomer(members, *self);
-    } else if (const EtcdMember* lost = find_lost(members)) {
+    } else if (const EtcdMember* lost = find_lost(witness, members)) {
       change(witness, remove_member(*lost), "remove the lost member at {}", lost->peer_url);
     } else if (has_place) {
       note_in_reserve(self_, false);
       change(witness, add_member(members, own_url()), "add {}", self_.name);
     } else {
-      if (!is_in_reserve(self_))
-        spdlog::info("etcd has all its members, so this one is in reserve");
-      note_in_reserve(self_, true);
-      is_all_well_ = true;
+      rest("etcd has all its members");
     }
     return std::nullopt;
   }
 
-  /// Whether site.toml has no member at this one's address, and nothing answers there.
-  [[nodiscard]] bool is_moved(const EtcdMember& member) const {
-    const auto is_listed = [&](const io::Address& one) {
-      return etcd_url(one, Door::peers) == member.peer_url;
-    };
-    if (std::ranges::any_of(site_.addresses_of(Kind::etcd), is_listed)) return false;
-    const Result<io::Address> address = address_in(member.peer_url);
-    return address && !ask(*address, {members_path});
+  void rest(std::string_view why) {
+    if (!is_in_reserve(self_)) spdlog::info("{}, so this one is in reserve", why);
+    note_in_reserve(self_, true);
+    is_all_well_ = true;
+  }
+
+  /// If this machine cannot reach it and the witness can, the fault may be this machine's.
+  [[nodiscard]] bool is_away(const Part& witness, const EtcdMember& member) const {
+    if (list_members(context_, address_of(member)))
+      return !is_healthy(context_, address_of(member));
+    return !is_in_touch(context_, member, witness.address);
   }
 
   /// Asks each member for a read, and gives one that has served none for a long time, or null.
-  const EtcdMember* find_lost(const EtcdMembers& members) {
+  const EtcdMember* find_lost(const Part& witness, const EtcdMembers& members) {
     const EtcdMember* lost = nullptr;
     const std::map<std::string, Instant> before = std::exchange(away_since_, {});
     for (const EtcdMember& member : members) {
-      Result<io::Address> address = address_in(member.peer_url);
-      if (!address) continue;
-      address->port -= static_cast<int>(Door::peers);
-      if (is_healthy(context_, *address)) continue;
+      if (!is_away(witness, member)) continue;
       const Instant now = context_.loop->now();
       const Instant since = before.contains(member.id) ? before.at(member.id) : now;
       away_since_[member.id] = since;
@@ -208,23 +212,13 @@ class Applicant {
 
   void change(const Part& through, const EtcdRequest& request,
               fmt::format_string<const std::string&> what, const std::string& whom) {
-    const Result<std::string> done = ask(through.address, request);
+    const Result<std::string> done = ask_etcd(context_, through.address, request);
     const std::string text = fmt::format(what, whom);
     if (done) {
       spdlog::info("this member has no data, so etcd was asked to {}", text);
     } else if (std::exchange(refused_, text) != text) {
       spdlog::info("etcd has refused to {}: {}", text, done.error().message);
     }
-  }
-
-  [[nodiscard]] std::optional<EtcdMembers> list_members(const Part& member) const {
-    return parse_members(ask(address_of(member.address, Door::peers), {members_path}).value_or(""));
-  }
-
-  Result<std::string> ask(const io::Address& address, const EtcdRequest& request) const {
-    control::Gateway gateway(*context_.loop, context_.keys, {address});
-    return context_.wait_for<std::string>(
-        [&](auto done) { gateway.request(request.path, request.body, std::move(done)); });
   }
 
   const Context& context_;

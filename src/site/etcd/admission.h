@@ -29,6 +29,7 @@ Admission as_founder(const Site& site);
 /// it founds a cluster only once so many have said that they are empty too that the rest cannot be
 /// a quorum. If a running member remembers it, it first has itself removed. It joins once the
 /// cluster has a place for it. Until then it is in reserve, and removes any member that is lost.
+/// It leaves another site's cluster alone.
 Result<Admission> await_admission(const Site& site, const Part& member);
 
 }  // namespace perdure::site

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <future>
 #include <thread>
 
 #include "io/disk.h"
@@ -13,6 +14,7 @@
 #include "site/etcd/admission.h"
 #include "site/etcd/member.h"
 #include "site/etcd/promotion.h"
+#include "site/etcd/review.h"
 #include "site/launch.h"
 #include "site/mount_watch.h"
 #include "site/part_folder.h"
@@ -26,6 +28,20 @@ constexpr std::string_view no_space = "no space left on device";
 constexpr std::string_view no_quota = "disk quota exceeded";
 constexpr std::uint64_t full_below_bytes = 4 << 20;
 
+/// On a thread of its own, since it blocks, and etcd stalls unless its messages are read. The
+/// thread ends with the process.
+std::future<std::string_view> start_review(const Site& site, const Part& member) {
+  std::packaged_task<std::string_view()> review([site, member] {
+    for (;; std::this_thread::sleep_for(1s)) {
+      if (const Result<Context> context = Context::open(site))
+        return Review(*context, member).run();
+    }
+  });
+  std::future<std::string_view> verdict = review.get_future();
+  std::thread(std::move(review)).detach();
+  return verdict;
+}
+
 class Keeper {
  public:
   /// etcd's messages come on standard input.
@@ -34,7 +50,7 @@ class Keeper {
 
   Result<> run() {
     // etcd makes its next log files and snapshots by path.
-    TRY(exit_if_folder_goes(member_, [etcd = etcd_] {
+    TRY(exit_if_folder_goes(context_.site, member_, [etcd = etcd_] {
       if (::getppid() == etcd) ::kill(etcd, SIGKILL);
     }));
     const Hold relaying = context_.loop->watch(STDIN_FILENO, [this] { relay(); });
@@ -46,6 +62,7 @@ class Keeper {
     port_.reset();
     if (condemned_for_.empty() && !has_killed_ && !has_died_of_full_disk()) return {};
 
+    if (!restarting_) restarting_ = announce_start(member_);
     while (holder_of(member_) == etcd_) std::this_thread::sleep_for(2ms);
     if (!condemned_for_.empty() && !is_condemnation_noted_) {
       const Fd lock = TRY(lock_folder(member_));
@@ -92,6 +109,7 @@ class Keeper {
   void condemn(std::string_view why) {
     if (!condemned_for_.empty()) return;
     condemned_for_ = why;
+    restarting_ = announce_start(member_);
     is_condemnation_noted_ = condemn_data(member_, why).has_value();
   }
 
@@ -99,6 +117,11 @@ class Keeper {
     // The last keeper may still have the port.
     if (!port_) listen();
     timer_ = context_.loop->after(port_ ? 1000ms : 50ms, [this] { look(); });
+    if (verdict_.valid() && verdict_.wait_for(0s) == std::future_status::ready &&
+        ::getppid() == etcd_) {
+      condemn(verdict_.get());
+      ::kill(etcd_, SIGKILL);
+    }
     // A key file that was copied here by hand. The others have retired this member's key, so it has
     // no turn to wait for.
     context_.keys.reread();
@@ -120,6 +143,7 @@ class Keeper {
   void restart() {
     if (context_.keys.held() == keys_ || ::getppid() != etcd_) return;
     fmt::print(stderr, "perdure: restarting etcd with key {}\n", context_.keys.held().ids().text());
+    restarting_ = announce_start(member_);
     has_killed_ = ::kill(etcd_, SIGKILL) == 0;
   }
 
@@ -127,6 +151,8 @@ class Keeper {
   const Part& member_;
   net::KeySet keys_;
   pid_t etcd_;
+  std::future<std::string_view> verdict_ = start_review(context_.site, member_);
+  Fd restarting_;
   /// The start of a line.
   std::string unread_;
   /// Why its data is of no more use, or empty. A full disk may not take a note of that.

@@ -14,6 +14,7 @@
 #include "site/etcd/membership.h"
 #include "site/etcd/peers.h"
 #include "site/etcd/promotion.h"
+#include "site/etcd/questions.h"
 #include "site/launch.h"
 #include "site/roll_call.h"
 
@@ -25,6 +26,8 @@ constexpr std::uint64_t log_file_bytes = 64'000'000;
 Path log_folder(const Part& member) { return member.dir() / "data/member/wal"; }
 
 Path address_file(const Part& member) { return member.dir() / "address"; }
+
+Path move_mark(const Part& member) { return member.dir() / "moved"; }
 
 Path condemnation_file(const Part& member) { return member.dir() / "data/condemned"; }
 
@@ -94,6 +97,7 @@ Result<std::vector<std::string>> command_for(const PartContext& context) {
       return fail(error.value(), "cannot clear {}: {}", self.dir().string(), error.message());
     admission = TRY(await_admission(context.site, self));
     TRY(note_learner(self, admission.learner_id));
+    ::unlink(move_mark(self).c_str());
   }
   words.push_back(fmt::format("--initial-cluster={}", fmt::join(admission.cluster, ",")));
   words.push_back(fmt::format("--initial-cluster-state={}", admission.state));
@@ -149,11 +153,6 @@ Result<> await_room(const PartContext& context) {
   }
 }
 
-void note_address(const Part& member) {
-  // A member must start on a full disk.
-  std::ignore = replace_file(address_file(member), member.address.text());
-}
-
 /// etcd's data names its peers' addresses, whatever site.toml says. So a copy of a site that has
 /// been given other addresses would take part in the original's elections, under a member's ID.
 Result<> check_is_no_copy(const PartContext& context) {
@@ -174,11 +173,23 @@ Result<> check_is_no_copy(const PartContext& context) {
               self.name, first->text());
 }
 
-/// The original may be stopped now, and start later. So such a member starts as an empty one.
-Result<> leave_strangers(const PartContext& context) {
+/// Its peers would go on dialling its old address. And it may be a copy, whose original is stopped
+/// now and starts later. So such a member starts as an empty one.
+Result<> leave_old_addresses(const PartContext& context) {
   const Part& self = context.part;
-  if (!has_log(self) || !are_strangers(recorded_peers(self), context.site)) return {};
-  TRY(set_data_aside(self, "site.toml has none of the addresses in this member's data"));
+  if (!has_log(self)) return {};
+  const Result<io::Address> first = io::Address::parse(read_file(address_file(self)).value_or(""));
+  const std::vector<io::Address> peers = recorded_peers(self);
+  const auto is_own = std::bind_front(is_same_place, address_of(self.address, Door::peers));
+  // A member that is alone dials nobody, and its keeper tells it of the new address.
+  if (peers.size() <= 1) return {};
+  const bool is_elsewhere =
+      std::ranges::none_of(peers, is_own) || (first && !is_same_place(*first, self.address));
+  if (!is_elsewhere && !are_strangers(peers, context.site)) return {};
+  // A resolver that fails, or a start on the wrong machine, must not cost the data.
+  TRY(net::open_listener(self.address));
+  TRY(replace_file(move_mark(self), ""));
+  TRY(set_data_aside(self, "this member's data has other addresses than site.toml"));
   note_address(self);
   return {};
 }
@@ -201,6 +212,13 @@ Result<> set_data_aside(const Part& member, std::string_view why) {
   return {};
 }
 
+void note_address(const Part& member) {
+  // A member must start on a full disk.
+  std::ignore = replace_file(address_file(member), member.address.text());
+}
+
+bool has_moved(const Part& member) { return ::access(move_mark(member).c_str(), F_OK) == 0; }
+
 bool has_log(const Part& member) { return ::access(log_folder(member).c_str(), F_OK) == 0; }
 
 bool has_taken_its_space(const Part& member) { return spare_bytes(member) >= log_file_bytes; }
@@ -210,22 +228,20 @@ bool is_healthy(const Context& context, const io::Address& member) {
   return context.wait_for<std::string>([&](auto done) { check_health(gateway, done); }).has_value();
 }
 
-std::vector<Part> find_voters(const Context& context) {
-  std::vector<Part> parts = context.site.parts_of(Kind::etcd);
-  if (context.site.etcd_reserve == 0) return parts;
-  std::vector<io::Address> doors;
-  doors.reserve(parts.size());
-  for (const Part& part : parts) doors.push_back(address_of(part.address, Door::peers));
-  control::Gateway gateway(*context.loop, context.keys, doors);
-  const auto reply = context.wait_for<std::string>(
-      [&](auto done) { gateway.request(members_path, "", std::move(done)); });
-  const std::optional<EtcdMembers> members = parse_members(reply.value_or(""));
-  if (!members) return etcd_founders(context.site);
-  std::erase_if(parts, [&](const Part& part) {
-    const auto member = std::ranges::find(*members, part.name, &EtcdMember::name);
-    return member == members->end() || member->is_learner;
-  });
-  return parts;
+Voters find_voters(const Context& context) {
+  for (const Part& witness : context.site.parts_of(Kind::etcd)) {
+    const std::optional<EtcdMembers> members = list_current_members(context, witness.address);
+    if (!members) continue;
+    Voters voters;
+    for (const EtcdMember& member : *members) {
+      if (member.is_learner) continue;
+      const Part* part = find_part(context.site, member);
+      part != nullptr ? voters.parts.push_back(*part)
+                      : voters.unlisted.push_back(address_of(member));
+    }
+    return voters;
+  }
+  return {.parts = etcd_founders(context.site)};
 }
 
 void check_health(control::Gateway& gateway, control::Done<std::string> done) {
@@ -237,7 +253,7 @@ Error become_etcd(const PartContext& context) {
     if (const Result<> moved = set_data_aside(context.part, *why); !moved) return moved.error();
   }
   if (const Result<> own = check_is_no_copy(context); !own) return own.error();
-  if (const Result<> left = leave_strangers(context); !left) return left.error();
+  if (const Result<> left = leave_old_addresses(context); !left) return left.error();
   if (const Result<> room = await_room(context); !room) return room.error();
   auto words = command_for(context);
   if (!words) return words.error();

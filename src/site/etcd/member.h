@@ -14,6 +14,10 @@ Error become_etcd(const PartContext& context);
 [[nodiscard]] bool has_log(const Part& member);
 /// Whether it has taken the space for that and for the next file, 122 MiB in all.
 [[nodiscard]] bool has_taken_its_space(const Part& member);
+/// Records that the member's data has the address that site.toml gives it.
+void note_address(const Part& member);
+/// Whether it has given up its data because its address changed, and has yet to join again.
+[[nodiscard]] bool has_moved(const Part& member);
 
 /// Whether that member answers a read, which needs a quorum.
 bool is_healthy(const Context& context, const io::Address& member);
@@ -23,8 +27,14 @@ inline bool is_healthy(const Context& context, const Part& member) {
 /// The same question, to the gateway's member, without waiting.
 void check_health(control::Gateway& gateway, control::Done<std::string> done);
 
-/// The etcd parts that vote, as far as a running member knows. If none answers, the founders.
-std::vector<Part> find_voters(const Context& context);
+struct Voters {
+  std::vector<Part> parts;
+  /// The addresses of those that site.toml lacks. They still count towards the quorum.
+  std::vector<io::Address> unlisted;
+};
+
+/// As a member with a quorum lists them. If there is none, the founders.
+Voters find_voters(const Context& context);
 
 /// Has the member's next start set its data aside, for that reason. It may still be running.
 Result<> condemn_data(const Part& member, std::string_view why);

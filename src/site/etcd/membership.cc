@@ -1,9 +1,11 @@
 #include "site/etcd/membership.h"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 namespace perdure::site {
 namespace {
@@ -36,6 +38,20 @@ std::size_t count_voters(const EtcdMembers& members) {
   return std::ranges::count(members, false, &EtcdMember::is_learner);
 }
 
+bool is_active_peer(std::string_view metrics, const EtcdMember& peer) {
+  const std::string ending = fmt::format(R"(Remote="{:x}"}} 1)", std::stoull(peer.id));
+  return std::ranges::any_of(std::views::split(metrics, '\n'), [&](const auto& letters) {
+    const std::string_view line(letters.begin(), letters.end());
+    return line.starts_with("etcd_network_active_peers{") && line.ends_with(ending);
+  });
+}
+
+bool is_disowned(const EtcdMember& self, const EtcdMembers& theirs) {
+  // A founder's ID comes from its address, so two clusters can both list it.
+  const auto listed = std::ranges::find(theirs, self.id, &EtcdMember::id);
+  return listed == theirs.end() || (self.has_run && !listed->has_run);
+}
+
 EtcdRequest add_member(const EtcdMembers& members, const std::string& peer_url) {
   const bool raises_quorum = count_voters(members) % 2 == 1;
   return change("add", {{"peerURLs", Json::array({peer_url})}, {"isLearner", raises_quorum}});
@@ -43,6 +59,10 @@ EtcdRequest add_member(const EtcdMembers& members, const std::string& peer_url) 
 
 EtcdRequest promote_learner(const EtcdMember& member) {
   return change("promote", {{"ID", member.id}});
+}
+
+EtcdRequest move_member(const EtcdMember& member, const std::string& peer_url) {
+  return change("update", {{"ID", member.id}, {"peerURLs", Json::array({peer_url})}});
 }
 
 EtcdRequest remove_member(const EtcdMember& member) {

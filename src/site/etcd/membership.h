@@ -28,6 +28,11 @@ inline constexpr const char* members_path = "/members";
 /// Nothing if that is not such a list.
 [[nodiscard]] std::optional<EtcdMembers> parse_members(std::string_view reply);
 [[nodiscard]] std::size_t count_voters(const EtcdMembers& members);
+/// Whether the member whose /metrics page this is has a connection to `peer`.
+[[nodiscard]] bool is_active_peer(std::string_view metrics, const EtcdMember& peer);
+/// `self` is a member as it lists itself, and `theirs` a later list from one that has a quorum and
+/// has caught up. True if that one is of another cluster, or its cluster has removed this member.
+[[nodiscard]] bool is_disowned(const EtcdMember& self, const EtcdMembers& theirs);
 
 /// A request to the clients' door.
 struct EtcdRequest {
@@ -39,6 +44,7 @@ struct EtcdRequest {
 /// no harm, and one that does restores the margin sooner.
 [[nodiscard]] EtcdRequest add_member(const EtcdMembers& members, const std::string& peer_url);
 [[nodiscard]] EtcdRequest promote_learner(const EtcdMember& member);
+[[nodiscard]] EtcdRequest move_member(const EtcdMember& member, const std::string& peer_url);
 [[nodiscard]] EtcdRequest remove_member(const EtcdMember& member);
 
 /// The etcd parts that found a cluster: all but the last `etcd_reserve`, by number. There are as

@@ -3,10 +3,10 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <cstring>
 
 #include "net/socket.h"
 #include "site/etcd/admission.h"
+#include "site/ports.h"
 
 namespace perdure::site {
 namespace {
@@ -18,17 +18,29 @@ std::string start_of_first_log(const Path& data) {
   return log ? read_at(log->get(), 0, start_bytes).value_or("") : "";
 }
 
-/// True also if the resolver cannot tell.
-bool may_be_the_same(const io::Address& one, const io::Address& other) {
-  if (one.port != other.port) return false;
-  const Result<net::Endpoint> first = net::resolve(one.host);
-  const Result<net::Endpoint> second = net::resolve(other.host);
-  return !first || !second ||
-         (first->size == second->size &&
-          std::memcmp(&first->address, &second->address, first->size) == 0);
+}  // namespace
+
+bool is_same_place(const io::Address& one, const io::Address& other) {
+  return one.port == other.port && is_same_host(one.host, other.host);
 }
 
-}  // namespace
+io::Address address_of(const EtcdMember& member) {
+  io::Address address = address_in(member.peer_url).value_or(io::Address{});
+  address.port -= static_cast<int>(Door::peers);
+  return address;
+}
+
+const Part* find_part(const Site& site, const EtcdMember& member) {
+  const io::Address address = address_of(member);
+  // Equal text spares the resolver.
+  for (const bool resolves : {false, true}) {
+    for (const Part& part : site.parts) {
+      if (part.kind != Kind::etcd) continue;
+      if (resolves ? is_same_place(part.address, address) : part.address == address) return &part;
+    }
+  }
+  return nullptr;
+}
 
 Result<io::Address> address_in(std::string_view url) {
   constexpr std::string_view scheme = "https://";
@@ -53,11 +65,14 @@ std::vector<io::Address> recorded_peers(const Part& member) {
 }
 
 bool are_strangers(const std::vector<io::Address>& peers, const Site& site) {
-  std::vector<io::Address> listed = site.addresses_of(Kind::etcd);
-  for (io::Address& member : listed) member = address_of(member, Door::peers);
-  // A member that is alone dials nobody. Equal text spares the resolver.
-  return peers.size() > 1 && std::ranges::find_first_of(peers, listed) == peers.end() &&
-         std::ranges::find_first_of(peers, listed, may_be_the_same) == peers.end();
+  const auto may_be_a_peer = [&](const io::Address& member) {
+    const io::Address door = address_of(member, Door::peers);
+    // Equal text spares the resolver.
+    return std::ranges::count(peers, door) > 0 || !net::resolve(door.host) ||
+           std::ranges::any_of(peers, std::bind_front(is_same_place, door));
+  };
+  const std::size_t known = std::ranges::count_if(site.addresses_of(Kind::etcd), may_be_a_peer);
+  return known <= std::min(peers.size(), etcd_founders(site).size()) / 2;
 }
 
 }  // namespace perdure::site

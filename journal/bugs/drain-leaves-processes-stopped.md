@@ -1,0 +1,16 @@
+# `drain` gave 0 while processes stood still
+
+**How it showed.** The other nodes lacked the memory for the moved processes. `drain` gave 0, and some waited until `undrain`.
+
+**Found by.** An outside tester of the store.
+
+**Cause.** It waited only while a node said that it was recovering, which leaves out processes that wait for memory, and for 30 s at most.
+
+**Fix.** It needs `--yes` if the nodes that are left have less memory than the processes use. Afterwards it follows each process that it moved, and fails by name for one that is
+parked or not back by `--timeout`, and for any that has lacked memory for 30 s.
+
+**Test.** `test_a_drain_does_not_succeed_while_processes_lack_memory`.
+
+**Cost.** At least two listings of all processes for each drain. A repeat does not know what the first command moved, so it names only those that lack memory.
+
+**Failed attempts.** None.

@@ -1,0 +1,16 @@
+# A member of etcd that moved kept its old address
+
+**How it showed.** Two machines came back with their disks at new addresses. `status` said healthy, but etcd had no quorum without the third.
+
+**Found by.** An outside tester of the store.
+
+**Cause.** The others dial the address in their data. A member started afresh only if site.toml had none of those addresses.
+
+**Fix.** A member whose own address has changed sets its data aside, and joins as a new one. If most have moved, they found a new cluster, and the rest [join it](grown-etcd-splits.md).
+A member that is alone keeps its data, and its keeper records the new address. Parts that use etcd read site.toml again after a request fails.
+
+**Test.** `test_members_that_move_with_their_data_are_found_at_their_new_addresses`. The lone member has no test.
+
+**Cost.** A moved member has no vote until it has joined again. So one of three that moves while another is down leaves etcd without a quorum until that one is back.
+
+**Failed attempts.** Updating the address through etcd was dropped unbuilt. It needs a quorum, and [a copy](etcd-at-other-addresses.md) would use it to take the original's place.

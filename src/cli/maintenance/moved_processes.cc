@@ -1,0 +1,79 @@
+#include "cli/maintenance/moved_processes.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace perdure::cli {
+namespace {
+
+using remote::ProcessInfo;
+
+constexpr Duration look_every = 250ms;
+constexpr std::size_t named_max = 8;
+
+/// One that has never run is only waiting for its turn to start.
+bool has_run(const ProcessInfo& process) {
+  return process.state() == ProcessInfo::running ||
+         (process.state() == ProcessInfo::resuming && process.checkpoints() > 0);
+}
+
+std::unexpected<Error> not_running(std::vector<std::string> lines) {
+  const std::size_t count = lines.size();
+  lines.resize(std::min(count, named_max));
+  return fail(EBUSY,
+              "the shards have moved, but {} of the processes cannot run yet:\n  {}\nSee `perdure "
+              "ps`, or call the drain off with `perdure undrain`.",
+              count, fmt::join(lines, "\n  "));
+}
+
+}  // namespace
+
+MovedProcesses::MovedProcesses(const site::Context& context, const std::set<NodeId>& nodes)
+    : context_(context),
+      client_(*context.loop, *context.network, context.site.node_addresses(),
+              context.site.shard_count, [](const auto&...) { return Result<>(); }) {
+  for (const ProcessInfo& process : survey().processes) {
+    if (nodes.contains(NodeId{process.node()}) && has_run(process)) {
+      awaited_.emplace(process.name(), process.shard());
+    }
+  }
+}
+
+remote::Census MovedProcesses::survey() {
+  remote::Request::Survey all;
+  all.set_pattern("*");
+  all.set_stuck_after_ns(0);
+  return context_.wait_for<remote::Census>([&](auto done) { client_.survey(all, done); }).value();
+}
+
+Result<> MovedProcesses::await_resumes(Instant deadline, Duration grace) {
+  const Instant memory_deadline = context_.loop->now() + grace;
+  for (;; context_.run_for(look_every)) {
+    const remote::Census census = survey();
+    std::map<std::string, ShardId> left;
+    std::vector<std::string> lines;
+    for (const auto& [name, shard] : awaited_) {
+      if (std::ranges::count(census.missing, shard) == 0) continue;
+      left.emplace(name, shard);
+      lines.push_back(name + ": its shard has no owner");
+    }
+    bool may_mend = !left.empty();
+    for (const ProcessInfo& process : census.processes) {
+      const bool is_parked = process.state() == ProcessInfo::parked;
+      if (!is_parked && process.state() != ProcessInfo::resuming) continue;
+      const bool lacks_memory =
+          process.has_stuck() && process.stuck().cause() == remote::Stuck::memory;
+      if (!awaited_.contains(process.name()) && !(lacks_memory && has_run(process))) continue;
+      left.emplace(process.name(), process.shard());
+      lines.push_back(fmt::format("{}: {}", process.name(),
+                                  process.reason().empty() ? "it is resuming" : process.reason()));
+      may_mend |= !is_parked && (!lacks_memory || context_.loop->now() < memory_deadline);
+    }
+    awaited_ = std::move(left);
+    if (awaited_.empty()) return {};
+    if (!may_mend || context_.loop->now() > deadline) return not_running(std::move(lines));
+  }
+}
+
+}  // namespace perdure::cli

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <string_view>
+
+#include "control/etcd/gateway.h"
+#include "site/context.h"
+#include "site/etcd/membership.h"
+#include "site/site_watch.h"
+
+namespace perdure::site {
+
+/// Checks a running member of etcd against site.toml and the other members, which etcd does not.
+///
+/// It removes members that site.toml lacks and that have been silent for `repair_after_s`, and
+/// gives a lone member its new address. It finds out if the member is of another cluster than the
+/// rest, or if its disk has changed its data.
+class Review {
+ public:
+  Review(const Context& context, const Part& member);
+
+  /// Blocks until the member's data is of no more use, and says why.
+  std::string_view run();
+
+ private:
+  Result<std::string> ask(control::Gateway& door, const EtcdRequest& request) const;
+  void update_own_address(const EtcdMember& self);
+  void remove_unlisted(const EtcdMembers& members);
+  [[nodiscard]] bool is_outvoted(const EtcdMembers& members, bool has_quorum) const;
+  bool is_damaged();
+
+  const Context& context_;
+  const Part& member_;
+  Site site_;
+  SiteWatch watch_;
+  /// To the member's own two doors.
+  control::Gateway clients_;
+  control::Gateway peers_;
+  /// By ID, the unlisted members that were silent in the last round.
+  std::map<std::string, Instant> silent_since_;
+  Instant next_comparison_;
+};
+
+}  // namespace perdure::site

@@ -1,0 +1,95 @@
+#include "site/stranded.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "coordinator/survey.h"
+#include "remote/client.h"
+#include "store/log/config.h"
+
+namespace perdure::site {
+namespace {
+
+using coordinator::NodeAdmin;
+
+/// The leavers' own processes stand still meanwhile. A node that is missed only costs checkpoints.
+constexpr Duration survey_patience = 1s;
+constexpr std::size_t requests_in_flight_max = 1024;
+
+std::set<std::uint64_t> find_stranded_shards(const Context& context,
+                                             const std::set<NodeId>& leavers) {
+  std::map<NodeId, io::Address> others = context.site.node_addresses();
+  std::erase_if(others, [&](const auto& node) { return leavers.contains(node.first); });
+  if (others.empty()) return {};
+  NodeAdmin nodes(*context.loop, *context.network, others);
+  const auto replies = context.wait_for<NodeAdmin::Replies>(
+      [&](auto done) { nodes.ask_all({}, survey_patience, done); });
+  const coordinator::Survey survey(*replies, context.site.shard_count);
+  std::set<std::uint64_t> stranded;
+  for (const coordinator::ShardView& shard : survey.shards) {
+    const auto& members = shard.config().members();
+    const std::size_t left = std::ranges::count_if(
+        members, [&](std::uint64_t node) { return survey.can_write(NodeId{node}); });
+    if (shard.owner && left < store::quorum_of(members.size()))
+      stranded.insert(shard.config().shard());
+  }
+  return stranded;
+}
+
+std::vector<std::string> list_running(const Context& context, remote::Client& client,
+                                      const std::set<std::uint64_t>& shards) {
+  remote::Request::Survey all;
+  all.set_pattern("*");
+  const auto census =
+      context.wait_for<remote::Census>([&](auto done) { client.survey(all, done); });
+  std::vector<std::string> names;
+  for (const remote::ProcessInfo& process : census->processes) {
+    if (shards.contains(process.shard()) && process.state() == remote::ProcessInfo::running) {
+      names.push_back(process.name());
+    }
+  }
+  return names;
+}
+
+}  // namespace
+
+void checkpoint_stranded(const Context& context, const std::set<NodeId>& leavers,
+                         Instant deadline) {
+  if (leavers.empty()) return;
+  const std::set<std::uint64_t> shards = find_stranded_shards(context, leavers);
+  if (shards.empty()) return;
+  remote::Client client(*context.loop, *context.network, context.site.node_addresses(),
+                        context.site.shard_count,
+                        [](const remote::Census&, Duration waited) -> Result<> {
+                          if (waited < survey_patience) return {};
+                          return fail(ETIMEDOUT, "its shard has no owner");
+                        });
+  const std::vector<std::string> names = list_running(context, client, shards);
+  if (names.empty()) return;
+
+  std::set<std::string> unsaved(names.begin(), names.end());
+  std::size_t sent = 0;
+  std::size_t answered = 0;
+  const std::function<void()> send_next = [&] {
+    const std::string& name = names[sent++];
+    remote::Request request;
+    request.set_name(name);
+    request.set_command(remote::Request::CHECKPOINT);
+    client.ask(std::move(request), [&, name](const Result<remote::Reply>& reply) {
+      if (reply) unsaved.erase(name);
+      if (++answered == names.size()) return context.loop->stop();
+      if (sent < names.size()) send_next();
+    });
+  };
+  while (sent < std::min(names.size(), requests_in_flight_max)) send_next();
+  context.run_for(std::max<Duration>(deadline - context.loop->now(), 0s));
+  if (unsaved.empty()) return;
+  spdlog::warn(
+      "{} processes on other nodes, such as {}, lose their quorum and may have no last checkpoint; "
+      "they will catch up from the log",
+      unsaved.size(), *unsaved.begin());
+}
+
+}  // namespace perdure::site
