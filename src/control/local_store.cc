@@ -7,15 +7,21 @@
 #include <map>
 
 #include "base/formats.h"
+#include "base/hash.h"
 #include "base/ownership.h"
 #include "control/local.pb.h"
-#include "control/seal.h"
 
 namespace perdure::control {
 namespace {
 
 constexpr std::uint32_t item_version = 1;
 constexpr const char* item_suffix = ".item";
+
+/// A value begins with its version. Its reader checks that, and names a newer format as such.
+std::uint64_t checksum(std::string_view key, std::string_view value) {
+  constexpr std::size_t version_bytes = 2;
+  return hash64(value.substr(std::min(value.size(), version_bytes)), hash64(key));
+}
 
 /// The blocking side, which only the worker touches.
 class Folder {
@@ -31,9 +37,10 @@ class Folder {
       return fail(EPROTO, "{} is damaged", file.string());
     }
     TRY(check_format(file.string(), item.version(), item_version));
-    std::optional<std::string> value = unseal(key, item.value());
-    if (!value) return fail(EPROTO, "{} is damaged", file.string());
-    return Item{.key = key, .value = *std::move(value), .revision = Revision{item.revision()}};
+    if (item.has_checksum() && item.checksum() != checksum(key, item.value())) {
+      return fail(EPROTO, "{} is damaged", file.string());
+    }
+    return Item{.key = key, .value = item.value(), .revision = Revision{item.revision()}};
   }
 
   [[nodiscard]] Result<std::vector<Item>> list(const std::string& folder) const {
@@ -60,7 +67,8 @@ class Folder {
     LocalItem item;
     item.set_version(item_version);
     item.set_revision(expected.next().value());
-    item.set_value(seal(key, value));
+    item.set_value(value);
+    item.set_checksum(checksum(key, value));
     const Path file = path_ / (key + item_suffix);
     TRY(make_folders(file.parent_path()));
     TRY(replace_file(file, item.SerializeAsString()));

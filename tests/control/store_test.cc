@@ -102,6 +102,19 @@ TEST_P(Stores, ALeasePassesOnOnceItsHolderIsGone) {
 INSTANTIATE_TEST_SUITE_P(Control, Stores, ::testing::Values(1, 2),
                          [](const auto& nodes) { return nodes.param == 1 ? "Local" : "Etcd"; });
 
+class Local : public Stores {};
+
+TEST_P(Local, RefusesAValueThatItsDiskHasChanged) {
+  ASSERT_TRUE(put("key", Revision{0}, "number 1"));
+  const Path file = context.site.control_folder() / "key.item";
+  std::string bytes = read_file(file).value();
+  ASSERT_TRUE(replace_file(file, bytes.replace(bytes.find("number 1"), 8, "number 3")));
+
+  EXPECT_FALSE(get(*store, "key"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Control, Local, ::testing::Values(1));
+
 class Etcd : public Stores {};
 
 TEST_P(Etcd, RefusesAClientWithAnotherKeyAndAcceptsAnOverlappingOne) {

@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "control/etcd/gateway.h"
-#include "control/seal.h"
+#include "control/etcd/seal.h"
 
 namespace perdure::control {
 namespace {

@@ -1,4 +1,4 @@
-#include "control/seal.h"
+#include "control/etcd/seal.h"
 
 #include <array>
 #include <bit>

@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-// Neither etcd's database nor a file notices a changed bit, so each value is stored behind a
+// etcd's database does not notice a changed bit, so each value is stored behind a
 // checksum of itself and its key.
 
 namespace perdure::control {
