@@ -21,3 +21,6 @@ started later.
 
 **Second reader.** On one host, `up --only` and `up --machine` each gave 1 for a ledger whose folder had been moved
 away. Several hosts were not tried.
+
+**A further fix.** `up --only` of a replicated server gave 0 while its shard had no quorum, since other nodes might be started later. An `up` that names only servers now waits for them.
+The test is `test_up_fails_for_a_replicated_server_that_has_no_quorum`.

@@ -136,10 +136,7 @@ Json Overview::node_json(const site::Part& part) const {
 
 Json Overview::control_json(const site::Part& part) const {
   const metrics::Page* page = page_of(part);
-  // A site that is down has only that one problem.
-  const bool is_up = part.kind != Kind::etcd ? page != nullptr
-                                             : findings_ && !has_problem("etcd-down", part.name) &&
-                                                   !has_problem("site-down", nodes_.front().name);
+  const bool is_up = part.kind != Kind::etcd ? page != nullptr : findings_ && findings_->etcd_up.contains(part.name);
   return {{"name", part.name},
           {"up", is_up},
           {"elected", page != nullptr && page->value("perdure_coordinator_elected") != 0}};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "health/copies.h"
+#include "site/etcd/admission.h"
 #include "site/etcd/member.h"
 #include "site/part_folder.h"
 
@@ -46,8 +47,6 @@ void Examiner::begin_round() {
   std::map<NodeId, io::Address> nodes;
   for (const site::Part& part : site_.parts) {
     if (is_server(part.kind)) continue;
-    // It would refuse a viewer key, and so pass for down.
-    if (part.kind == Kind::etcd && context_.keys.held().is_viewer) continue;
     const Result<io::Address> address = locate(part);
     if (address && part.kind == Kind::node) nodes.emplace(part.number, *address);
     if (address && part.kind == Kind::etcd) {
@@ -66,6 +65,7 @@ void Examiner::begin_round() {
   etcd_deadline_ = context_.loop->after(Probe::patience, [this] {
     if (std::erase_if(awaited_, [&](auto at) { return readings_[at].kind == Kind::etcd; }) > 0) {
       members_.clear();
+      keepers_.clear();
       reserves_.clear();
     }
     advance();
@@ -166,15 +166,22 @@ void Examiner::ask_etcd(const site::Part& member) {
   const std::size_t at = readings_.size();
   readings_.push_back({member.name, Kind::etcd, fail(ETIMEDOUT, "it serves no read")});
   awaited_.insert(at);
-  control::Gateway& gateway =
-      members_.try_emplace(member.name, *context_.loop, context_.keys, std::vector{member.address})
-          .first->second;
-  site::check_health(gateway, [this, at, member](const Result<std::string>& reply) {
+  const auto note = [this, at, member](const auto& reply) {
     readings_[at].page = reply ? Result<metrics::Page>{} : std::unexpected(reply.error());
     if (!reply && site_.etcd_reserve > 0) return ask_if_in_reserve(member, at);
     awaited_.erase(at);
     advance();
-  });
+  };
+  // etcd refuses a viewer key. Its keeper does not, and ends with it.
+  if (context_.keys.held().is_viewer) {
+    const io::Address door = site::address_of(member.address, site::Door::keeper);
+    return keepers_.try_emplace(member.name, *context_.loop, *context_.network, member.name, door)
+        .first->second.refresh(note);
+  }
+  control::Gateway& gateway =
+      members_.try_emplace(member.name, *context_.loop, context_.keys, std::vector{member.address})
+          .first->second;
+  site::check_health(gateway, note);
 }
 
 void Examiner::ask_if_in_reserve(const site::Part& member, std::size_t at) {
@@ -201,6 +208,7 @@ void Examiner::advance() {
   findings.replicated = *replicated_;
   judge_copies(findings.replicated, findings.problems);
   for (const Reading& one : readings_) {
+    if (one.kind == Kind::etcd && one.page) findings.etcd_up.insert(one.part);
     if (one.is_in_reserve()) findings.in_reserve.insert(one.part);
   }
   for (Done& done : std::exchange(waiting_, {})) {

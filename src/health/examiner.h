@@ -23,6 +23,8 @@ class Examiner {
     std::set<NodeId> drained;
     /// The names of etcd's members in reserve.
     std::set<std::string> in_reserve;
+    /// The names of all that answer, in reserve or not.
+    std::set<std::string> etcd_up;
     site::ReplicatedServers replicated;
   };
   using Done = std::function<void(const Findings&)>;
@@ -60,6 +62,7 @@ class Examiner {
   std::map<NodeId, io::Address> asked_nodes_;
   std::map<std::string, Probe> probes_;
   std::map<std::string, control::Gateway> members_;
+  std::map<std::string, Probe> keepers_;
   std::map<std::string, Probe> reserves_;
 
   // The rest are of the round under way.

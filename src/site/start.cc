@@ -267,10 +267,12 @@ class Vigil {
                          !is_cut_short && shards_.are_all_owned() && waited() >= explain_after);
   }
 
-  /// Empty if that replicated server is ready, or if the nodes that it needs are not expected.
+  /// Empty if that replicated server is ready, or if it comes with part of a site whose other nodes
+  /// may be started later.
   [[nodiscard]] std::string why_unready(const Part& part) const {
     const auto found = replicated_.find(part.name);
-    if (!nodes_ && (found == replicated_.end() || !found->second.node)) return "";
+    const bool is_all_that_starts = options_.await == Await::ready && std::ranges::all_of(starter_.members(), [](const auto& one) { return is_server(one.part.kind); });
+    if (!nodes_ && !is_all_that_starts && (found == replicated_.end() || !found->second.node)) return "";
     if (found == replicated_.end()) return fmt::format("no node has {}", part.name);
     const ReplicatedServer& server = found->second;
     if (nodes_ &&

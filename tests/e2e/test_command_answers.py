@@ -37,6 +37,23 @@ def test_ctrl_c_ends_the_command_of_a_paused_process(lone):
     assert command.returncode == 1 and lone.processes()["job"]["state"] == "paused"
 
 
+def test_a_second_ctrl_c_ends_the_command_while_its_node_is_down(lone):
+    def has_ended_at_a_press():
+        command.send_signal(signal.SIGINT)
+        return command.poll() is not None
+
+    with lone.start("run", "--name", "job", "--", "sh", "-c", "echo ready; exec sleep 1000",
+                    preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL)) as command:
+        try:
+            assert command.stdout.readline() == "ready\n"
+            lone.kill("node-0")
+            eventually(has_ended_at_a_press)
+        finally:
+            command.kill()
+    assert command.returncode != 0
+    lone.up().wait_for_state("job", "running")
+
+
 @pytest.mark.pinned
 def test_ps_shows_no_exit_that_lacks_a_quorum(site):
     site.run("run", "--detach", "--name", "job", "--mount", "/d=storage-0", "--", "bash", "-c",

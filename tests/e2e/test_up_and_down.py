@@ -258,3 +258,11 @@ def test_a_part_that_is_about_to_run_is_stopped_though_its_launcher_has_died(lon
         held.unlink()
 
     assert "Stopped 1 of" in lone.run("down", "--only", "names-0").stdout
+
+
+def test_up_fails_for_a_replicated_server_that_has_no_quorum(site):
+    site.run("ledger", "open", "customer", 100)
+    host = site.parts()["ledger-0"]["replicated"]["node"]
+    site.kill(host, *sorted({f"node-{number}" for number in range(4)} - {host})[:2], "ledger-0")
+
+    assert "ledger-0" in site.refusal("up", "--only", "ledger-0", "--timeout", 1)

@@ -48,6 +48,18 @@ def test_a_viewer_sees_every_part_of_a_larger_site(site):
     assert "etcd has no quorum" not in site.run("status", "--dir", "viewer").stdout
 
 
+def test_a_viewer_is_warned_of_a_dead_member_of_etcd(site):
+    def problems():
+        return {one["problem"] for one in site.json("status", "--dir", "viewer")["problems"]}
+
+    site.run("key", "viewer", "viewer")
+    eventually(lambda: "etcd-down" not in problems())
+
+    site.kill("etcd-1")
+
+    eventually(lambda: "etcd-down" in problems())
+
+
 def test_a_viewer_key_ends_with_the_key_that_it_was_made_from(lone, viewer):
     lone.run("key", "add")
     lone.run("key", "use")

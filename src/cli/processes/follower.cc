@@ -46,7 +46,7 @@ int exit_status_of(const ProcessInfo& process) {
 Result<ProcessInfo> Follower::run() {
   Hold interrupts;
   if (mode_ == Mode::foreground) {
-    interrupts = fleet_.loop().on_signal(SIGINT, [this] { signal(SIGINT); });
+    interrupts = fleet_.loop().on_signal(SIGINT, [this] { interrupt(); });
   }
   if (mode_ != Mode::so_far) fleet_.be_patient();
   if (mode_ == Mode::input_only) watch_site();
@@ -190,11 +190,23 @@ void Follower::feed() {
       }));
 }
 
+void Follower::interrupt() {
+  // Two quick presses are both meant for the program.
+  constexpr Duration answer_patience = 1s;
+  const Instant now = fleet_.loop().now();
+  if (!interrupted_at_) interrupted_at_ = now;
+  if (now - *interrupted_at_ < answer_patience) return signal(SIGINT);
+  finish(fail(ETIMEDOUT,
+              "Ctrl-C has ended only this command: the node of {} does not answer, so it may or may not get the signal",
+              name_));
+}
+
 void Follower::signal(int number) {
   remote::Request request = new_request();
   request.set_signal(number);
   fleet_.client().ask(
       std::move(request), lifetime_.guard([this, number](const Result<remote::Reply>& reply) {
+        if (number == SIGINT) interrupted_at_.reset();
         if (reply && number == SIGPIPE) {
           parting_timer_ = fleet_.loop().after(closed_pipe_patience, [this] { finish(process_); });
         }

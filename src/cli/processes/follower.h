@@ -41,6 +41,7 @@ class Follower {
   void ask_later();
   void watch_site();
   void feed();
+  void interrupt();
   void signal(int number);
   [[nodiscard]] bool may_feed_again() const { return want_ && want_->may_be_fed_again(); }
   void finish(Result<remote::ProcessInfo> result);
@@ -55,6 +56,8 @@ class Follower {
   std::uint64_t output_offset_ = 0;
   /// The start of a frame whose rest has not arrived.
   std::string partial_;
+  /// When the first Ctrl-C came that the node has yet to answer.
+  std::optional<Instant> interrupted_at_;
   bool is_output_closed_ = false;
   std::uint64_t reports_ = 0;
 

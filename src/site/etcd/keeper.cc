@@ -16,6 +16,7 @@
 #include "site/etcd/promotion.h"
 #include "site/etcd/review.h"
 #include "site/launch.h"
+#include "site/monitoring/exporter.h"
 #include "site/mount_watch.h"
 #include "site/part_folder.h"
 
@@ -58,6 +59,7 @@ class Keeper {
     std::optional<Promotion> promotion(std::in_place, context_, member_);
     context_.loop->run();
     promotion.reset();
+    exporter_.reset();
     service_.reset();
     port_.reset();
     if (condemned_for_.empty() && !has_killed_ && !has_died_of_full_disk()) return {};
@@ -132,6 +134,7 @@ class Keeper {
     auto port = context_.network->listen(address_of(member_.address, Door::keeper));
     if (!port) return;
     port_ = std::move(*port);
+    exporter_.emplace(context_, *port_, member_, Exporter::Sources{.report = [](metrics::Page&) {}});
     service_.emplace(*context_.loop, *port_,
                      PartService::Options{.name = member_.name,
                                           .key_file = context_.site.key_file,
@@ -163,6 +166,8 @@ class Keeper {
   bool has_killed_ = false;
   std::unique_ptr<io::Port> port_;
   std::optional<PartService> service_;
+  /// For viewers, whom etcd itself refuses.
+  std::optional<Exporter> exporter_;
   Hold timer_;
 };
 
