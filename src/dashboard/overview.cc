@@ -136,7 +136,8 @@ Json Overview::node_json(const site::Part& part) const {
 
 Json Overview::control_json(const site::Part& part) const {
   const metrics::Page* page = page_of(part);
-  const bool is_up = part.kind != Kind::etcd ? page != nullptr : findings_ && findings_->etcd_up.contains(part.name);
+  const bool is_up = part.kind != Kind::etcd ? page != nullptr
+                                             : findings_ && findings_->etcd_up.contains(part.name);
   return {{"name", part.name},
           {"up", is_up},
           {"elected", page != nullptr && page->value("perdure_coordinator_elected") != 0}};

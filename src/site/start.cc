@@ -271,8 +271,12 @@ class Vigil {
   /// may be started later.
   [[nodiscard]] std::string why_unready(const Part& part) const {
     const auto found = replicated_.find(part.name);
-    const bool is_all_that_starts = options_.await == Await::ready && std::ranges::all_of(starter_.members(), [](const auto& one) { return is_server(one.part.kind); });
-    if (!nodes_ && !is_all_that_starts && (found == replicated_.end() || !found->second.node)) return "";
+    const bool is_all_that_starts = options_.await == Await::ready &&
+                                    std::ranges::all_of(starter_.members(), [](const auto& one) {
+                                      return is_server(one.part.kind);
+                                    });
+    if (!nodes_ && !is_all_that_starts && (found == replicated_.end() || !found->second.node))
+      return "";
     if (found == replicated_.end()) return fmt::format("no node has {}", part.name);
     const ReplicatedServer& server = found->second;
     if (nodes_ &&

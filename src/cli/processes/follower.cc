@@ -197,7 +197,8 @@ void Follower::interrupt() {
   if (!interrupted_at_) interrupted_at_ = now;
   if (now - *interrupted_at_ < answer_patience) return signal(SIGINT);
   finish(fail(ETIMEDOUT,
-              "Ctrl-C has ended only this command: the node of {} does not answer, so it may or may not get the signal",
+              "Ctrl-C has ended only this command: the node of {} does not answer, so it may or "
+              "may not get the signal",
               name_));
 }
 

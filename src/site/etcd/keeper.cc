@@ -134,7 +134,8 @@ class Keeper {
     auto port = context_.network->listen(address_of(member_.address, Door::keeper));
     if (!port) return;
     port_ = std::move(*port);
-    exporter_.emplace(context_, *port_, member_, Exporter::Sources{.report = [](metrics::Page&) {}});
+    exporter_.emplace(context_, *port_, member_,
+                      Exporter::Sources{.report = [](metrics::Page&) {}});
     service_.emplace(*context_.loop, *port_,
                      PartService::Options{.name = member_.name,
                                           .key_file = context_.site.key_file,
