@@ -51,10 +51,26 @@ std::optional<Stop> Processor::take_stop() {
   return host_.lost() ? Stop{Stop::Kind::lost} : stop;
 }
 
+Stop Processor::as_fault() const {
+  constexpr std::uint32_t page_fault = 14;
+  constexpr std::uint32_t page_was_present = 1;
+  const stub::Mailbox& mailbox = thread_.shared().mailbox;
+  Stop fault{Stop::Kind::fault, mailbox.signal, mailbox.signal_code, mailbox.signal_detail};
+  fault.trap_number = mailbox.trap_number;
+  fault.trap_error = mailbox.trap_error;
+  if (fault.signal == SIGSEGV && fault.trap_number == page_fault) {
+    // Whether the host has the page would differ in a replay.
+    fault.trap_error &= ~page_was_present;
+    if (memory_.accessible(fault.address, 1, PROT_READ) != 0) fault.trap_error |= page_was_present;
+  }
+  return fault;
+}
+
 std::optional<Stop> Processor::explain_stop() {
   const stub::Mailbox& mailbox = thread_.shared().mailbox;
   registers_ = mailbox.registers;
-  const Stop fault{Stop::Kind::fault, mailbox.signal, mailbox.signal_code, mailbox.signal_detail};
+  const Stop fault = as_fault();
+  const std::optional<Address> unsupplied = std::exchange(unsupplied_, std::nullopt);
 
   switch (fault.signal) {
     case SIGSYS:
@@ -69,6 +85,11 @@ std::optional<Stop> Processor::explain_stop() {
       // A page that the map allows has failed through the host's memory, not the program's doing.
       if (fault.code != BUS_ADRALN && fault.code != SI_KERNEL &&
           memory_.accessible(fault.address, 1, PROT_READ) != 0) {
+        // Another process may have grown the file. The host's map follows at the next resume.
+        if (unsupplied != fault.address) {
+          unsupplied_ = fault.address;
+          return go_on();
+        }
         host_.lose({EIO, "the host could not supply a page of memory"});
       }
       return fault;
@@ -104,7 +125,7 @@ std::optional<Stop> Processor::explain_protection_fault() {
     host_.instructions().on_trapped(stub::traps_rdtsc);
     return Stop{Stop::Kind::timestamp};
   }
-  return Stop{Stop::Kind::fault, SIGSEGV, SI_KERNEL};
+  return as_fault();
 }
 
 /// After a stop that is no concern of the owner's.

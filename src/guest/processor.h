@@ -39,6 +39,9 @@ struct Stop {
   /// Of a system call that the stub has dozed in: the running time at which it was made, if its
   /// timeout counts from then. Otherwise 0. It may be anything.
   std::int64_t began_at_ns = 0;
+  /// Of a fault: REG_TRAPNO and REG_ERR.
+  std::uint32_t trap_number = 0;
+  std::uint32_t trap_error = 0;
 };
 
 /// Runs a program in an AddressSpace: one of the host process's threads.
@@ -103,6 +106,7 @@ class Processor {
  private:
   std::optional<Stop> explain_stop();
   std::optional<Stop> explain_protection_fault();
+  [[nodiscard]] Stop as_fault() const;
   std::optional<Stop> go_on();
 
   HostProcess& host_;
@@ -111,6 +115,8 @@ class Processor {
   const CpuModel& cpu_;
   VectorArea vectors_;
   Registers registers_{};
+  /// The address of the last stop, if the host lacked a page there.
+  std::optional<Address> unsupplied_;
   bool interrupt_wanted_ = false;
   bool timestamp_has_core_ = false;
 };

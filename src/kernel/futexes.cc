@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "kernel/bytes.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -23,18 +24,20 @@ constexpr Address link_mask = ~Address{1};
 /// Set in the key of a word in the shared pages.
 constexpr std::uint64_t shared_bit = 1ULL << 63;
 
-/// What a robust mutex's word becomes when the thread dies, if that holds it.
-std::optional<std::uint32_t> after_death(std::uint32_t word, int thread) {
+/// What a robust mutex's word becomes when the thread dies, if a waiter must then be woken. A free
+/// one is on its list only if it was about to take it, or to wake the next.
+std::optional<std::uint32_t> after_death(const System& system, std::uint32_t word, int thread) {
+  if ((word & FUTEX_TID_MASK) == 0 && !system.has(quirk::lost_wake_ups)) return word;
   if ((word & FUTEX_TID_MASK) != static_cast<std::uint32_t>(thread)) return std::nullopt;
   return (word & FUTEX_WAITERS) | FUTEX_OWNER_DIED;
 }
 
 Result<> mark_owner_dead(System& system, const Thread& thread, Address address) {
   Space& space = *thread.process.space;
-  const auto marked =
-      after_death(TRY(space.memory().read_value<std::uint32_t>(address)), thread.id);
+  const auto word = TRY(space.memory().read_value<std::uint32_t>(address));
+  const auto marked = after_death(system, word, thread.id);
   if (!marked) return {};
-  TRY(space.memory().write_value(address, *marked));
+  if (marked != word) TRY(space.memory().write_value(address, *marked));
   wake_futex(system, space, address, 1);
   return {};
 }
@@ -65,8 +68,10 @@ std::vector<Thread*> waiters_on(System& system, const Space* space, std::uint64_
     const bool in_reach = (key & shared_bit) != 0 || thread.process.space.get() == space;
     if (in_reach && wait.key == key && (wait.bits & bits) != 0) waiters.push_back(&thread);
   }
-  std::ranges::sort(waiters, {},
-                    [](const Thread* thread) { return thread->progress->futex->ticket; });
+  std::ranges::sort(waiters, {}, [&](const Thread* thread) {
+    const bool is_last = thread->process.stopped && !system.has(quirk::lost_wake_ups);
+    return std::pair(is_last, thread->progress->futex->ticket);
+  });
   return waiters;
 }
 
@@ -115,10 +120,10 @@ void SharedMutexes::abandon() const {
   image::SharedPages& pages = system_.vfs().shared_pages();
   for (const auto& [key, thread] : held_) {
     const Address place = key & ~shared_bit;
-    const auto word = leading<std::uint32_t>(pages.load(place, sizeof(std::uint32_t)));
-    const auto marked = after_death(word.value_or(0), thread);
+    const auto word = leading<std::uint32_t>(pages.load(place, sizeof(std::uint32_t))).value_or(0);
+    const auto marked = after_death(system_, word, thread);
     if (!marked) continue;
-    pages.store(place, to_bytes(*marked));
+    if (marked != word) pages.store(place, to_bytes(*marked));
     wake(waiters_on(system_, nullptr, key, any_futex_bits), 1);
   }
 }

@@ -126,6 +126,10 @@ void HostedKernel::accept(const guest::Stop& stop, Thread& thread, guest::Proces
     siginfo_t info = signal_from_kernel(stop.signal);
     info.si_code = stop.code;
     info.si_addr = reinterpret_cast<void*>(stop.address);
+    if (!system_.has(quirk::untold_traps)) {
+      thread.trap_number = stop.trap_number;
+      thread.trap_error = stop.trap_error;
+    }
     force_signal(thread, info);
   }
 }

@@ -217,6 +217,10 @@ struct Thread {
   Address clear_id_at = 0;
   Address robust_list = 0;
 
+  /// Of its last fault. As on Linux, every later handler's frame has them.
+  std::uint32_t trap_number = 0;
+  std::uint32_t trap_error = 0;
+
   /// As of the last charge.
   CpuTime cpu_time;
   /// The system calls that it has made since.

@@ -105,6 +105,8 @@ void save_thread(const Thread& thread, SavedThread& saved, files::Saver& saver) 
   saved.set_signal_stack(to_bytes(thread.signal_stack));
   saved.set_clear_id_at(thread.clear_id_at);
   saved.set_robust_list(thread.robust_list);
+  saved.set_trap_number(thread.trap_number);
+  saved.set_trap_error(thread.trap_error);
   saved.set_cpu_time_ns(thread.cpu_time.total.count());
   saved.set_system_time_ns(thread.cpu_time.system.count());
   saved.set_calls_uncharged(thread.calls_uncharged);
@@ -127,6 +129,8 @@ Result<> restore_thread(Thread& thread, const SavedThread& saved, files::Restore
   thread.signal_stack = TRY(from_bytes<SignalStack>(saved.signal_stack()));
   thread.clear_id_at = saved.clear_id_at();
   thread.robust_list = saved.robust_list();
+  thread.trap_number = saved.trap_number();
+  thread.trap_error = saved.trap_error();
   thread.cpu_time = {Duration{saved.cpu_time_ns()}, Duration{saved.system_time_ns()}};
   thread.calls_uncharged = saved.calls_uncharged();
   thread.nice = saved.has_nice() ? saved.nice() : thread.process.nice;

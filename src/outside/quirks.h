@@ -150,6 +150,16 @@ inline constexpr Quirk oldest_send_takes_room{.until = 4};
 /// Once the first process had ended, those that waited for an operator or a resume were killed.
 inline constexpr Quirk daemons_are_deadlocked{.until = 4};
 
+// Version 4 (release 0.3.0): signals and wake-ups.
+
+/// The lowest signal came first, even before a fault or one of the thread's own.
+inline constexpr Quirk signals_by_number{.until = 4};
+/// A handler's frame had no trap number or error code.
+inline constexpr Quirk untold_traps{.until = 4};
+/// A stopped or dying waiter could use up a futex's wake-up, and a reader of datagrams gave an edge
+/// only to its own peer.
+inline constexpr Quirk lost_wake_ups{.until = 4};
+
 // Version 4 (release 0.3.0): files and mappings.
 
 /// The first pieces of what looked like a record of SQLite's logs were sent with the last.

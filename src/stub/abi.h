@@ -242,6 +242,9 @@ struct Mailbox {
   std::int32_t signal_code;
   /// The address of a fault. For a system call, its AUDIT_ARCH value.
   std::uint64_t signal_detail;
+  /// Of a fault: the CPU's number for it, and its error code.
+  std::uint32_t trap_number;
+  std::uint32_t trap_error;
   /// Where in `Shared::stack` Linux has put the program's XSAVE area, and takes it back from.
   std::uint64_t xsave_offset;
   /// So many of `commands` hold copies of the program's memory, laid out as stores are.

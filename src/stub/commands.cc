@@ -73,7 +73,8 @@ void run(const Command& command) {
       change(system_call(SYS_mmap, command.address, command.size, command.protection,
                          command.file < 0 ? anonymous_map_flags : file_map_flags, command.file,
                          command.argument));
-      return track_if_writable(command);
+      // Linux joins a part that was once writable with its neighbours only if all are tracked.
+      return command.file < 0 ? track(command.address, command.size) : track_if_writable(command);
     case Command::Kind::share:
       if (command.address < shared_address) note_shared_memory();
       return change(system_call(SYS_mmap, command.address, command.size, command.protection,

@@ -48,6 +48,8 @@ void describe(const Cause& cause, const mcontext_t& frame) {
   mailbox.signal = cause.signal;
   mailbox.signal_code = cause.code;
   mailbox.signal_detail = cause.detail;
+  mailbox.trap_number = frame.gregs[REG_TRAPNO];
+  mailbox.trap_error = frame.gregs[REG_ERR];
   mailbox.excerpt_slots = 0;
   mailbox.wait_began_at = 0;
   mailbox.xsave_offset = frame.fpregs != nullptr

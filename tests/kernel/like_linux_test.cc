@@ -41,7 +41,8 @@ INSTANTIATE_TEST_SUITE_P(Small, Program,
                                            small("threads"), small("children"), small("identity"),
                                            small("sockets"), small("timers"), small("sharing"),
                                            small("stopping"), small("stack"), small("limits"),
-                                           small("advice"), small("rules"), small("inheritance")),
+                                           small("advice"), small("rules"), small("inheritance"),
+                                           small("faults"), small("wake_ups")),
                          ::testing::PrintToStringParamName());
 
 constexpr const char* pipeline = R"sh(

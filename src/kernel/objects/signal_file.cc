@@ -44,7 +44,7 @@ Result<std::string> SignalFile::read(files::Memo&, std::size_t size, files::Offs
   if (size < sizeof(signalfd_siginfo)) return fail(EINVAL);
   std::string bytes;
   while (bytes.size() + sizeof(signalfd_siginfo) <= size) {
-    const std::optional<siginfo_t> info = take_signal(*system_.calling_thread, wanted_);
+    const std::optional<siginfo_t> info = take_signal(system_, *system_.calling_thread, wanted_);
     if (!info) break;
     bytes += to_bytes(flatten(*info));
   }

@@ -122,11 +122,14 @@ Socket::Message UnixNetwork::take(UnixEndpoint& endpoint, std::size_t size) {
   if (first.bytes.empty()) endpoint.inbox.pop_front();
   count_out(endpoint, taken);
   // Its peer may be waiting for room.
-  if (UnixEndpoint* peer = find(endpoint.state.peer())) {
-    peer->note_change();
-    peer->state.mutable_edges()->set_output(peer->state.edges().output() + 1);
-  }
+  if (UnixEndpoint* peer = find(endpoint.state.peer())) peer->note_room_to_send();
   return taken;
+}
+
+void UnixNetwork::tell_senders(const UnixEndpoint& endpoint) {
+  for (auto& [id, sender] : endpoints_) {
+    if (find(sender.state.peer()) == &endpoint) sender.note_room_to_send();
+  }
 }
 
 void UnixNetwork::count_in(UnixEndpoint& endpoint, const Socket::Message& message) {

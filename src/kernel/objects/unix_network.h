@@ -32,6 +32,10 @@ struct UnixEndpoint {
   std::size_t inbox_bytes = 0;
 
   void note_change() { state.set_changes(state.changes() + 1); }
+  void note_room_to_send() {
+    note_change();
+    state.mutable_edges()->set_output(state.edges().output() + 1);
+  }
   [[nodiscard]] std::size_t room() const {
     const std::size_t used = inbox_bytes + state.corked().size();
     return inbox.size() < socket_messages_max ? socket_bytes_max - used : 0;
@@ -66,6 +70,8 @@ class UnixNetwork {
   [[nodiscard]] std::optional<Duration> next_uncorking() const;
   /// Takes up to `size` bytes of the first message, and its files.
   Socket::Message take(UnixEndpoint& endpoint, std::size_t size);
+  /// Gives an edge to those that are connected to this datagram socket.
+  void tell_senders(const UnixEndpoint& endpoint);
 
   [[nodiscard]] SavedUnixNetwork save(files::Saver& saver) const;
   Result<> restore(const SavedUnixNetwork& saved, files::Restorer& restorer);

@@ -245,7 +245,11 @@ Result<Socket::Message> UnixSocket::next_message(std::size_t size, bool peek) {
     return not_ready();
   }
   if (type() != SOCK_STREAM) size = socket_bytes_max;
-  if (!peek) return network_.take(endpoint_, size);
+  if (!peek) {
+    if (type() == SOCK_DGRAM && !system_.has(quirk::lost_wake_ups))
+      network_.tell_senders(endpoint_);
+    return network_.take(endpoint_, size);
+  }
   const Message& first = endpoint_.inbox.front();
   return Message{first.bytes.substr(0, size), first.address, first.files};
 }
@@ -315,7 +319,9 @@ Result<std::uint64_t> UnixSocket::bytes_ready(files::Memo&) {
 std::uint64_t UnixSocket::changes() const { return state().changes(); }
 
 std::optional<std::uint64_t> UnixSocket::edges(int events) const {
-  return edges_among(changes(), state().edges(), events);
+  const bool has_lost_reader = type() == SOCK_DGRAM && state().peer() != 0 && peer() == nullptr &&
+                               (events & POLLOUT) != 0 && !system_.has(quirk::lost_wake_ups);
+  return edges_among(changes() + (has_lost_reader ? 1 : 0), state().edges(), events);
 }
 
 std::string UnixSocket::name() const { return fmt::format("socket:[{}]", id_); }

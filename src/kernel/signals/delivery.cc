@@ -20,6 +20,22 @@ SignalSet signals_in(const PendingSignals& pending) {
   return signals;
 }
 
+/// In Linux's order. A fault comes first, so that its handler sees the registers of the fault.
+int first_of(const System& system, const Thread& thread, SignalSet signals) {
+  constexpr SignalSet of_faults = signal_bit(SIGSEGV) | signal_bit(SIGBUS) | signal_bit(SIGILL) |
+                                  signal_bit(SIGTRAP) | signal_bit(SIGFPE) | signal_bit(SIGSYS);
+  if (system.has(quirk::signals_by_number)) return lowest(signals);
+  for (const siginfo_t& info : thread.pending) {
+    if (info.si_code > SI_USER && (signal_bit(info.si_signo) & signals & of_faults) != 0) {
+      return info.si_signo;
+    }
+  }
+  for (const SignalSet preferred : {signals_in(thread.pending), of_faults}) {
+    if ((signals & preferred) != 0) signals &= preferred;
+  }
+  return lowest(signals);
+}
+
 /// Those that are pending for its process, and that another thread is to handle.
 SignalSet left_to_first_thread(System& system, const Thread& thread) {
   // These go to whichever thread has used the time.
@@ -67,7 +83,7 @@ SignalSet pending_signals(const Thread& thread) {
 std::optional<int> next_signal(System& system, const Thread& thread) {
   const SignalSet due = due_signals(system, thread, Disposition::end) |
                         due_signals(system, thread, Disposition::handle);
-  return due == 0 ? std::nullopt : std::optional(lowest(due));
+  return due == 0 ? std::nullopt : std::optional(first_of(system, thread, due));
 }
 
 bool has_signal_to_act_on(System& system, const Thread& thread) {
@@ -77,11 +93,12 @@ bool has_signal_to_act_on(System& system, const Thread& thread) {
   return next_signal(system, thread) || due_signals(system, thread, Disposition::stop) != 0;
 }
 
-std::optional<siginfo_t> take_signal(Thread& thread, SignalSet wanted) {
+std::optional<siginfo_t> take_signal(const System& system, Thread& thread, SignalSet wanted) {
   wanted &= pending_signals(thread);
   if (wanted == 0) return std::nullopt;
+  const int signal = first_of(system, thread, wanted);
   for (PendingSignals* pending : {&thread.pending, &thread.process.pending}) {
-    const auto found = std::ranges::find(*pending, lowest(wanted), &siginfo_t::si_signo);
+    const auto found = std::ranges::find(*pending, signal, &siginfo_t::si_signo);
     if (found == pending->end()) continue;
     const siginfo_t info = *found;
     pending->erase(found);
@@ -102,19 +119,22 @@ bool deliver_signals(System& system, Thread& thread) {
     acted = true;
   }
   while (true) {
-    if (take_signal(thread, due_signals(system, thread, Disposition::ignore))) continue;
-    if (const auto fatal = take_signal(thread, due_signals(system, thread, Disposition::end))) {
+    if (take_signal(system, thread, due_signals(system, thread, Disposition::ignore))) continue;
+    if (const auto fatal =
+            take_signal(system, thread, due_signals(system, thread, Disposition::end))) {
       die_of(system, thread, *fatal);
       return true;
     }
-    if (const auto stop = take_signal(thread, due_signals(system, thread, Disposition::stop))) {
+    if (const auto stop =
+            take_signal(system, thread, due_signals(system, thread, Disposition::stop))) {
       stop_process(system, thread.process, stop->si_signo);
       if (thread.process.stopped) return true;
       continue;
     }
     if (thread.progress) return acted;
 
-    if (const auto caught = take_signal(thread, due_signals(system, thread, Disposition::handle))) {
+    if (const auto caught =
+            take_signal(system, thread, due_signals(system, thread, Disposition::handle))) {
       run_handler(system, thread, *caught);
       acted = true;
     } else if (thread.mask_to_restore) {

@@ -15,7 +15,7 @@ namespace perdure::kernel {
 /// Those sent to the thread or to its process.
 [[nodiscard]] SignalSet pending_signals(const Thread& thread);
 /// Takes the lowest pending signal that is in `wanted`.
-std::optional<siginfo_t> take_signal(Thread& thread, SignalSet wanted);
+std::optional<siginfo_t> take_signal(const System& system, Thread& thread, SignalSet wanted);
 
 /// Ends, stops or continues the process, or sets the thread up to run handlers. A thread in a
 /// system call is left there, unless the signal is fatal. True if anything happened.

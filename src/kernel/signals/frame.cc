@@ -56,6 +56,8 @@ void fill_frame(Frame& frame, const Thread& thread, const siginfo_t& info, Addre
   mcontext_t& machine = frame.context.machine;
   std::memcpy(machine.gregs, &thread.registers, framed_register_bytes);
   machine.gregs[REG_CSGSFS] = segments;
+  machine.gregs[REG_TRAPNO] = thread.trap_number;
+  machine.gregs[REG_ERR] = thread.trap_error;
   if (info.si_signo == SIGSEGV || info.si_signo == SIGBUS) {
     machine.gregs[REG_CR2] = reinterpret_cast<greg_t>(info.si_addr);
   }

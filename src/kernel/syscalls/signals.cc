@@ -98,7 +98,7 @@ Reply sys_sigtimedwait(Syscall& call, Address set_at, Address info_at, Address t
   if (set_size != sizeof(SignalSet)) return fail(EINVAL);
   const SignalSet wanted = TRY(call.read<SignalSet>(set_at)) & ~uncatchable_signals;
   if (!call.has(quirk::unchecked_arguments)) TRY(read_timeout(call, timeout));
-  if (const std::optional<siginfo_t> info = take_signal(call.thread(), wanted)) {
+  if (const std::optional<siginfo_t> info = take_signal(call.system(), call.thread(), wanted)) {
     TRY(call.write_if_asked(info_at, *info));
     return info->si_signo;
   }
