@@ -18,3 +18,7 @@ them are packed again, and a pinned file's chunk is put again from its pin. Page
 memfd, a temporary file and a bundled file, also in idle and resumed processes. Wherever the node had noticed every rotten blob,
 the process came back intact. Where it had noticed only some, `checkpoint` succeeded and the process was later parked, as the cost
 above allows.
+
+**Rot that nobody had seen.** That limit still lost a sound process at a `down`. In a shard with one member, `checkpoint`, `pause` and `down` now read the
+checkpoint back, and take another if a blob is damaged. `test_down_stores_again_what_has_rotted_unseen` fails without that. It costs those commands one
+read of the image, which was not timed.

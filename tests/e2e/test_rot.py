@@ -120,6 +120,20 @@ def test_a_checkpoint_stores_again_what_is_known_to_have_rotted(lone):
     assert kept in lone.run("logs", "keeper").stdout
 
 
+def test_down_stores_again_what_has_rotted_unseen(lone):
+    kept = "Zq7Xv3Jw9K-Ym2Hp8Rt4Q"
+    lone.run("run", "--detach", "--name", "grower", "--checkpoint-every", "600",
+             "--env", f"KEPT={kept}", "--", "/usr/bin/python3", "-c", GROWER)
+    lone.wait_for_lines("grower", 1)
+    lone.run("checkpoint", "grower")
+    rot_blobs_with(lone.dir / "node-0", kept.replace("-", "|").encode())
+
+    lone.run("down")
+    lone.run("up")
+
+    assert lone.wait_for_state("grower", "exited", "parked").get("exit_status") == 0
+
+
 def test_a_journal_with_no_sound_copy_fails_by_name_and_the_others_are_saved(lone):
     texts = {"job-0": "abcdefghijklmnopqrstuvwxyz", "job-1": "ABCDEFGHIJKLMNOPQRSTUVWXYZ"}
     for name, text in texts.items():

@@ -91,6 +91,36 @@ void Checkpointer::request(Task done) {
   request();
 }
 
+void Checkpointer::request_sound(Task done) {
+  if (history_.log().has_other_replicas()) return request(std::move(done));
+  request(
+      lifetime_.guard([this, done = std::move(done)]() mutable { read_back(std::move(done)); }));
+}
+
+void Checkpointer::read_back(Task done) {
+  std::vector<BlobId> kept;
+  for (const std::string& name : history_.checkpoint().blobs()) {
+    kept.push_back(stored_id<BlobId>(name));
+  }
+  std::erase_if(kept, [&](BlobId id) { return facilities_.store.lacks(id); });
+  facilities_.restorer.compute(
+      [&store = facilities_.store, kept]() mutable {
+        std::erase_if(kept, [&](BlobId id) { return store.read_blob(id).has_value(); });
+        return std::set(kept.begin(), kept.end());
+      },
+      lifetime_.guard([this, done = std::move(done)](const std::set<BlobId>& unread) mutable {
+        const auto is_unread = [&](const std::string& name) {
+          return unread.contains(stored_id<BlobId>(name));
+        };
+        // The store gives a blob up only once its scrub has failed on it too.
+        if (std::ranges::any_of(history_.checkpoint().blobs(), is_unread)) {
+          return request_sound(std::move(done));
+        }
+        if (find_lost_blobs().empty()) return done();
+        request(std::move(done));
+      }));
+}
+
 void Checkpointer::tick(const kernel::Kernel& kernel) {
   const bool is_busy =
       std::exchange(has_run_since_tick_, kernel.state() == kernel::Kernel::State::executing);

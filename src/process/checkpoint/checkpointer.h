@@ -45,6 +45,9 @@ class Checkpointer {
   void request();
   /// Runs `done` once a checkpoint of this moment or a later one has been appended.
   void request(Task done);
+  /// The same, for one that may be the last before the memory goes. Where no other replica could
+  /// mend it, it is read back, and what has rotted is stored again.
+  void request_sound(Task done);
 
   /// The program is about to execute.
   void on_proceed() { has_run_since_last_ = has_run_since_tick_ = true; }
@@ -90,6 +93,7 @@ class Checkpointer {
   /// False if the rest is quick enough for a pause.
   bool start_copying(kernel::Kernel& kernel, bool is_computing);
   [[nodiscard]] bool is_abandoned() const;
+  void read_back(Task done);
   [[nodiscard]] std::set<BlobId> find_lost_blobs() const;
   void add_lost_chunks(CheckpointWriter::Draft& draft) const;
   /// Copies from the image what shows whether a command is a repeat.
