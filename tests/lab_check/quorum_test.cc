@@ -177,13 +177,12 @@ TEST_F(KnownReplicas, NorDoBothOnceAThirdMemberHasRestarted) {
   EXPECT_TRUE(excuses_a_timeout());
 }
 
-TEST_F(KnownReplicas, TheLossOfItsMachineExcusesATimeoutOnlyWhileTheNamesAreAway) {
-  const Time began = now;
+TEST_F(KnownReplicas, TheLossOfItsMachineExcusesNothingEvenWhileTheNamesAreAway) {
+  evidence.run.names_replicas = 1;
+  stop("names-0", 0, 60);
   cut_power({"machine-1"});
   EXPECT_FALSE(excuses_a_timeout());
-  evidence.run.names_replicas = 1;
-  evidence.run.faults.push_back({"stop_servers", began, now, {}, {"names-0"}});
-  EXPECT_FALSE(broken().contains("P12"));
+  EXPECT_TRUE(verdict_on_a_long_wait(millisecond, true).contains("P10"));
 }
 
 TEST_F(KnownReplicas, AServerWithAQuorumMustAnswerThoughTwoRacksAreLost) {

@@ -241,9 +241,7 @@ bool Faults::may_be_unavailable(trace::ServerId server, Time from, Time until) c
     return was_down(server, from, until) || was_stalled(server, from, until);
   }
   const auto keeps_it_down = [&](const Outage& outage) {
-    if (!outage.fails_over || outage.full) return touches(outage.span, from, until);
-    const Time admissible = admissible_from(outage.span.from);
-    return admissible > outage.span.from && touches({outage.span.from, admissible}, from, until);
+    return (!outage.fails_over || outage.full) && touches(outage.span, from, until);
   };
   return std::ranges::any_of(outages(server), keeps_it_down) ||
          may_lack_quorum(server, from, until);

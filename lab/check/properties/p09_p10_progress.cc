@@ -32,7 +32,8 @@ Time unhindered_from(const History& history, const Process& process, const Call&
   for (const Faults::Outage& outage : history.faults.outages(call.issue->server)) {
     if (outage.span.from > call.answered()) continue;
     const Time back = outage.fails_over ? outage.span.from : outage.span.until;
-    from = std::max(from, outage.crash ? history.faults.admissible_from(back) : back);
+    const bool needs_names = outage.crash && !outage.fails_over;
+    from = std::max(from, needs_names ? history.faults.admissible_from(back) : back);
   }
   for (const Life& life : process.lives) {
     if (life.traced->opened <= call.answered()) from = std::max(from, life.traced->opened);
