@@ -3,6 +3,7 @@
 #include <set>
 
 #include "backup/connection.h"
+#include "kit/copies/losses.h"
 #include "kit/copies/seeding.h"
 #include "kit/copies/transfer.h"
 
@@ -29,6 +30,7 @@ Result<Seed> fetch_from(Connection& source, Archive& archive, kit::copies::SeedR
       chunk->set_hash_high(id.high);
       chunk->set_hash_low(id.low);
     }
+    seed.set_losses(reply.losses());
     if (reply.listing().empty()) return seed;
     for (const Chunk& listed : reply.listing()) {
       Chunk& chunk = *seed.add_chunks() = listed;
@@ -70,7 +72,7 @@ Result<> unpack_seed(const Archive& archive, const Seed& seed, const Path& folde
     TRY(kit::copies::write_chunk(kit::copies::Folder(folder), chunk,
                                  TRY(archive.read(piece_of(chunk)))));
   }
-  return {};
+  return kit::copies::Losses::parse(seed.losses()).save(kit::copies::Folder(folder));
 }
 
 }  // namespace perdure::backup

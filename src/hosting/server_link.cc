@@ -113,12 +113,13 @@ void ServerLink::tell() {
   const auto [less, more] = std::minmax({room.bytes, told_.room_bytes()});
   if (told_.committed() == committed_ && told_.confirmed() == confirmed && !wants_flush &&
       told_.are_disks_full() == room.is_full && told_.lacks_inodes() == room.lacks_inodes &&
-      more - less <= less / 16) {
+      told_.allows_only_reuse() == room.allows_only_reuse && more - less <= less / 16) {
     return;
   }
   told_.set_are_disks_full(room.is_full);
   told_.set_lacks_inodes(room.lacks_inodes);
   told_.set_room_bytes(room.bytes);
+  told_.set_allows_only_reuse(room.allows_only_reuse);
   if (wants_flush) flushing_ = committed_;
   told_.set_committed(committed_);
   told_.set_confirmed(confirmed);

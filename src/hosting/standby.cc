@@ -182,6 +182,7 @@ void Standby::on_outcome(Applier::Outcome outcome) {
     failed_before_.reset();
   }
   failure_.reset();
+  is_flush_due_ |= outcome.state.wants_flush;
   state_ = std::move(outcome.state);
   is_closed_ = outcome.is_closed;
   if (phase == Copy::Phase::needs_fetch && !fetch_ && remedy_ == Remedy::none) {

@@ -30,7 +30,11 @@ std::uint64_t Trimmer::kept_bytes() const {
 volumes::Room Trimmer::room() const {
   const std::uint64_t to_come = copies_.shard().room_bytes_to_come();
   const std::uint64_t bytes = std::max(room_bytes(), to_come - std::min(to_come, kept_bytes()));
-  return {.is_full = bytes == 0, .lacks_inodes = copies_.quorum_lacks_inodes(), .bytes = bytes};
+  const std::uint64_t left = facilities_.store.room(copies_.shard().id()).bytes;
+  return {.is_full = bytes == 0,
+          .lacks_inodes = copies_.quorum_lacks_inodes(),
+          .bytes = bytes,
+          .allows_only_reuse = bytes == 0 && left > kept_bytes() / 4};
 }
 
 std::uint64_t Trimmer::room_bytes() const {
@@ -39,6 +43,10 @@ std::uint64_t Trimmer::room_bytes() const {
 }
 
 bool Trimmer::is_short_of_room() const { return copies_.log().size_bytes() > room_bytes() / 4; }
+
+bool Trimmer::can_afford_to_wait() const {
+  return copies_.log().size_bytes() <= facilities_.limits.patient_bytes && !is_short_of_room();
+}
 
 bool Trimmer::has_room_for(VolumeId volume) const {
   if (facilities_.store.is_congested(copies_.shard().id())) return false;
@@ -94,8 +102,7 @@ bool Trimmer::tend() {
     trimmed_to_ = summary.index;
     facilities_.store.trim(copies_.shard().id(), trimmed_to_);
   }
-  return has_news || is_awaited || log.size_bytes() > facilities_.limits.patient_bytes ||
-         is_short_of_room();
+  return has_news || is_awaited || !can_afford_to_wait();
 }
 
 bool Trimmer::may_trim_to(const Summary& summary) const {
@@ -108,8 +115,12 @@ bool Trimmer::may_trim_to(const Summary& summary) const {
     for (const NodeId node : holders) {
       if (waits_for(node, volume, summary)) return false;
     }
-    // One that a loss has ended may have no copy left.
-    if (logged.volume.replication().era() != copies_.shard().era()) continue;
+    // One that a loss has ended may have no copy left, or its last on a node that has yet to
+    // rejoin. Its records stay for a rebind, unless they hold up other volumes.
+    if (logged.volume.replication().era() != copies_.shard().era()) {
+      if (can_afford_to_wait()) return false;
+      continue;
+    }
     for (const store::DecidingSet& set : store::deciding_sets(config)) {
       if (!is_safe_with(set, volume, last)) return false;
     }
@@ -141,7 +152,7 @@ bool Trimmer::waits_for(NodeId node, VolumeId volume, const Summary& summary) co
   const CopyState& copy = copies_.reports().of(node, volume);
   if (copy.flushed() >= summary.last.at(volume)) return false;
   const Limits& limits = facilities_.limits;
-  if (copies_.log().size_bytes() <= limits.patient_bytes && !is_short_of_room()) return true;
+  if (can_afford_to_wait()) return true;
   const bool keeps_up = (copy.phase() == CopyState::WHOLE || copy.phase() == CopyState::SEEDING) &&
                         copy.flushed() >= copies_.log().find(volume)->trimmed.index;
   return keeps_up && facilities_.loop.now() < summary.read_at + limits.patience;

@@ -41,6 +41,8 @@ class Trimmer {
   [[nodiscard]] std::uint64_t room_bytes() const;
   /// The copies have yet to take the log, so that must stay a small part of the room.
   [[nodiscard]] bool is_short_of_room() const;
+  /// The log is so short that a trim may wait for any copy.
+  [[nodiscard]] bool can_afford_to_wait() const;
   [[nodiscard]] bool awaits_own_flush(VolumeId volume) const;
   void summarize();
   [[nodiscard]] bool may_trim_to(const Summary& summary) const;

@@ -37,6 +37,9 @@ struct Room {
   /// No object is to get a new file.
   bool lacks_inodes = false;
   std::uint64_t bytes = UINT64_MAX;
+  /// It is full, but a database may fill its free pages. Other copies may have fewer of those, so
+  /// this ends before their disks have no room at all.
+  bool allows_only_reuse = false;
 };
 
 /// A replicated server's end of its volume's shard. Its records are committed in order, or the

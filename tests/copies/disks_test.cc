@@ -232,6 +232,104 @@ TEST_F(CopiesDisks, AFileThatCannotBeOpenedIsDamageWhichASeedingReplaces) {
   EXPECT_EQ(read(standby, 9, 0, 5), "bytes");
 }
 
+// After a failed write-back, the kernel's cache has zeros that the disk lacks.
+TEST_F(CopiesDisks, ASmallHoleIsWrittenAgainThoughItReadsAsZeros) {
+  const Path file = scratch.path() / "objects/9";
+  ObjectFiles files(scratch.path());
+  ASSERT_TRUE(files.apply({9, 0, 8192, std::string(8192, 'x')}) && files.apply({9, 5120, 512}));
+  const auto long_ago = fs::last_write_time(file) - 1h;
+  fs::last_write_time(file, long_ago);
+
+  ASSERT_THAT(files.apply({9, 5120, 512}), IsOk());
+
+  EXPECT_TRUE(fs::last_write_time(file) > long_ago);
+}
+
+TEST_F(CopiesDisks, ABadSectorUnderAnAppendIsDamageWhichASeedingReplaces) {
+  ASSERT_THAT(write(9, 0, std::string(5000, 'x')), IsOk());
+  const Hold spoiled = spoil_sector(standby / "objects/9", 4096);
+
+  ASSERT_THAT(write(9, 5000, "y"), IsOk());
+
+  EXPECT_EQ(copy->state().phase, Copy::Phase::needs_fetch);
+  ASSERT_THAT(reseed_standby(), IsOk());
+  EXPECT_EQ(read(standby, 9, 4999, 2), "xy");
+}
+
+TEST_F(CopiesDisks, ABadSectorInASourceCostsTheNewCopyOnlyThatBlock) {
+  ASSERT_THAT(write(9, 0, std::string(20'000, 'x')), IsOk());
+  const Hold spoiled = spoil_sector(primary / "objects/9", 4096);
+
+  EXPECT_FALSE(reseed_standby());
+
+  EXPECT_THAT(copy->take_flaws(),
+              ElementsAre(::testing::Field(&kit::copies::Flaw::block, kit::copies::Block{9, 1})));
+}
+
+TEST_F(CopiesDisks, ASeedingOnATightDiskFreesARemovedFileBeforeItFetchesAnOlderOne) {
+  const std::string mib(1 << 20, 'x');
+  for (int at = 0; at < 8; ++at) ASSERT_THAT(write(8, at << 20, mib), IsOk());
+  fs::rename(standby / "objects/8", standby / "objects/9");
+  free_blocks = (6 << 20) / 4096;
+
+  EXPECT_THAT(reseed_standby([&] { EXPECT_LT(space_in(standby), 9 << 20); }), IsOk());
+}
+
+struct FreedPages : CopiesDisks {
+  void fill_and_free(int filled_mib, int freed_mib) {
+    const auto sql = [&](const std::string& text) {
+      ASSERT_THAT(run([&](Database& database) {
+                    database.run(text);
+                    return database.status();
+                  }),
+                  IsOk());
+    };
+    sql("CREATE TABLE bulk (id INTEGER PRIMARY KEY, bytes BLOB)");
+    while (filled_mib-- > 0) sql("INSERT INTO bulk VALUES (NULL, zeroblob(1 << 20))");
+    free_blocks = (40 << 20) / 4096;
+    sql(fmt::format("DELETE FROM bulk WHERE id <= {}", freed_mib));
+  }
+};
+
+TEST_F(FreedPages, GoBackToTheDiskOfEveryCopy) {
+  fill_and_free(20, 19);
+
+  for (const Path& folder : {primary, standby}) {
+    EXPECT_LT(fs::file_size(folder / "server.db") + fs::file_size(folder / "server.db-wal"),
+              2 << 20);
+  }
+  ASSERT_THAT(write(9, 0, "later"), IsOk());
+  EXPECT_EQ(read(standby, 9, 0, 5), "later");
+  EXPECT_EQ(count_rows(standby, "bulk"), 1);
+  EXPECT_THAT(reseed_standby(), IsOk());
+}
+
+TEST_F(FreedPages, ThatStayAreRoomForRowsButNotForFiles) {
+  fill_and_free(30, 10);
+
+  writer->replication().set_shard_room({.is_full = true, .allows_only_reuse = true});
+  EXPECT_TRUE(writer->backend().has_room());
+  EXPECT_FALSE(writer->backend().has_filled());
+  EXPECT_THAT(write(9, 0, "x"), IsError(ENOSPC, "full"));
+
+  writer->replication().set_shard_room({.is_full = true});
+  EXPECT_FALSE(writer->backend().has_room());
+}
+
+TEST_F(CopiesDisks, AStandbyMakesItsTableOfSealsAgainAfterAFullDisk) {
+  ASSERT_THAT(write(9, 0, "x"), IsOk());
+  ASSERT_TRUE(writer->run([](Database& database) { return database.objects().write(9, 0, "y"); }));
+  ASSERT_THAT(copy->apply(writer->replication().records().back().bytes), IsOk());
+  fake_disk().full = true;
+  ASSERT_THAT(copy->flush(), IsError(ENOSPC, ""));
+  fake_disk().full = false;
+  ASSERT_FALSE(fs::exists(standby / "server.db-seals"));
+
+  ASSERT_THAT(copy->flush(), IsOk());
+
+  EXPECT_TRUE(fs::exists(standby / "server.db-seals"));
+}
+
 // Linux tells only such a descriptor of a failed write-back that another program has heard of.
 TEST_F(CopiesDisks, TheDescriptorForSyncfsIsOpenFromTheFirstWriteOn) {
   const auto is_open = [&] {

@@ -41,7 +41,7 @@ struct CopyPair : ::testing::Test {
     return database->objects().read(object, offset, size);
   }
 
-  Result<> reseed_standby() const {
+  Result<> reseed_standby(const std::function<void()>& after_step = [] {}) const {
     using namespace kit::copies;
     TRY(copy->condemn("a test says so"));
     {
@@ -49,6 +49,7 @@ struct CopyPair : ::testing::Test {
       const auto sink = TRY(SeedSink::open(Folder(standby)));
       for (std::optional request = SeedRequest(); request;) {
         request = TRY(sink->take(TRY(source->serve(*request))));
+        after_step();
       }
     }
     TRY(copy->on_fetched());

@@ -144,6 +144,29 @@ TEST_F(Seeding, ANewcomerIsSeededFromARunningServerWhileTheLogIsTrimmed) {
   EXPECT_EQ(newcomer.trouble, "");
 }
 
+TEST_F(Seeding, ALongSpoolIsReplayedInSlicesWhileNewRecordsAreSaved) {
+  trim();
+  deliver(newcomer);
+  ASSERT_TRUE(fetch(newcomer, primary));
+  for (int times = 0; times < 5; ++times) write_large_object();
+  deliver(newcomer);
+
+  ASSERT_THAT(newcomer.copy->on_fetched(), IsOk());
+  int slices = 0;
+  for (; fs::exists(newcomer.folder / "copy-spool"); ++slices) {
+    ASSERT_LT(slices, 10);
+    EXPECT_TRUE(newcomer.copy->state().wants_flush);
+    write(5);
+    deliver(newcomer);
+    EXPECT_EQ(newcomer.copy->state().spooled, log.size());
+    trim();
+  }
+
+  EXPECT_GE(slices, 2);
+  finish_seeding(newcomer);
+  expect_current(newcomer);
+}
+
 // A process loses its POSIX locks on a file when it closes any descriptor of that file.
 TEST_F(Seeding, ASourceKeepsTheLocksOfItsOpenDatabase) {
   write_large_object();

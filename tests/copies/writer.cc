@@ -1,11 +1,36 @@
 #include "tests/copies/writer.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
+
+#include <atomic>
+
+namespace {
+
+constexpr off_t sector_bytes = 4096;
+std::atomic<ino_t> bad_file = 0;
+off_t bad_offset = 0;
+
+bool meets_bad_sector(int fd, off_t start, size_t size, bool is_write) {
+  struct stat status{};
+  if (bad_file == 0 || ::fstat(fd, &status) != 0 || status.st_ino != bad_file) return false;
+  const off_t overlap = std::min(start + static_cast<off_t>(size), bad_offset + sector_bytes) -
+                        std::max(start, bad_offset);
+  if (status.st_size <= bad_offset || (is_write && overlap == sector_bytes)) bad_file = 0;
+  errno = EIO;
+  return bad_file != 0 && overlap > 0;
+}
+
+}  // namespace
+
+extern "C" ssize_t pread(int fd, void* data, size_t size, off_t offset) {
+  return meets_bad_sector(fd, offset, size, false) ? -1 : pread64(fd, data, size, offset);
+}
 
 // So that the fake disk is full for objects, and not only for SQLite.
 extern "C" ssize_t pwrite(int fd, const void* data, size_t size, off_t offset) {
-  return pwrite64(fd, data, size, offset);
+  return meets_bad_sector(fd, offset, size, true) ? -1 : pwrite64(fd, data, size, offset);
 }
 
 namespace perdure::testing {
@@ -156,6 +181,14 @@ void ObjectDisk::cut_power(const Path& folder) const {
     fs::create_directory(objects);
     EXPECT_TRUE(write_all(open_file(path, O_WRONLY | O_CREAT).value().get(), bytes));
   }
+}
+
+Hold spoil_sector(const Path& file, std::int64_t offset) {
+  struct stat status{};
+  EXPECT_EQ(::stat(file.c_str(), &status), 0);
+  bad_offset = offset;
+  bad_file = status.st_ino;
+  return Hold([] { bad_file = 0; });
 }
 
 void rot(const Path& file, std::uint64_t offset) {

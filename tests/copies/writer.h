@@ -84,6 +84,10 @@ class ObjectDisk {
   std::map<Path, std::string> synced_;
 };
 
+/// While the result lasts, the 4 KiB there act as a bad sector: they cannot be read, or written in
+/// part, until they are written whole or cut off.
+[[nodiscard]] Hold spoil_sector(const Path& file, std::int64_t offset);
+
 /// Overwrites some bytes there.
 void rot(const Path& file, std::uint64_t offset);
 

@@ -1,28 +1,80 @@
 """Damage in every copy of a replicated server costs only what none of them has."""
 
+import shutil
 from pathlib import Path
 
+import pytest
 from conftest import eventually
 
 
-def test_a_block_that_every_copy_has_lost_fails_only_its_file(empty_site):
+@pytest.fixture
+def site(empty_site):
     site = empty_site.up(nodes=4, queue=0, ledger=0, replicated=True)
     for name in "ab":
         site.run("storage", "put", "-", name, input=name * 100_000)
+    return site
 
+
+def current_folders(site):
     def current_copies():
         server = site.parts()["storage-0"]["replicated"]
         states = [(copy["state"], copy["records"]) for copy in server["copies"]]
         return states == [("whole", server["records"])] * 4 and server["copies"]
-    folders = [Path(copy["dir"]) for copy in eventually(current_copies)]
-    site.run("down")
+    return sorted(Path(copy["dir"]) for copy in eventually(current_copies))
+
+
+def rot(folders):
+    """In one block of `a`, and in another block of `b` for each folder."""
     for place, folder in enumerate(folders, 1):
         for path in (folder / "objects").iterdir():
             with path.open("r+b") as file:
                 file.seek(4096 if file.read(1) == b"a" else 4096 * place)
                 file.write(b"rotten")
-    site.up()
 
+
+def assert_only_a_is_lost(site):
     assert "no other copy has it" in site.refusal("storage", "cat", "a")
     assert site.run("storage", "cat", "b").stdout == "b" * 100_000
+
+
+def test_a_block_that_every_copy_has_lost_fails_only_its_file(site):
+    folders = current_folders(site)
+    site.run("down")
+    rot(folders)
+    site.up()
+
+    assert_only_a_is_lost(site)
     eventually(lambda: "damaged in every copy" in site.run("status").stdout)
+
+
+def test_a_back_up_mends_what_it_can_and_a_lost_block_bars_no_rebind_or_backup(site):
+    site.run("down", "--only", "storage-0")
+    rot(current_folders(site))
+
+    said = site.run("server", "back-up", "storage-0", "saved").stdout
+    assert "4 KiB of its files are damaged" in said
+    shutil.copytree(site.work / "saved", site.dir / "storage-0", dirs_exist_ok=True)
+    site.run("server", "rebind", "storage-0")
+
+    assert_only_a_is_lost(site.up())
+    site.run("backup", "whole")
+
+
+def test_a_rebind_takes_a_last_copy_that_is_behind_the_log_and_has_bad_blocks(site):
+    site.run("storage", "put", "-", "small", input="kept")
+    folders = current_folders(site)
+    site.run("down")
+    shutil.copytree(folders[0], site.work / "old")
+    site.up().run("storage", "put", "-", "large", input="x" * (80 << 20))  # More than a log keeps.
+    site.run("down", "--only", "storage-0")
+    site.run("down")
+    for folder in folders:
+        shutil.rmtree(folder)
+    shutil.copytree(site.work / "old", folders[0])
+    rot(folders[:1])
+    site.run("up", "--except", "storage-0")
+
+    assert "lacks the last" in site.run("server", "rebind", "storage-0").stdout
+
+    assert site.up().run("storage", "cat", "small").stdout == "kept"
+    assert "no other copy has it" in site.refusal("storage", "cat", "a")

@@ -394,5 +394,28 @@ TEST_F(ReplicatedVolumes, AfterAnAcceptedLossNothingServesAndNoCopyIsErased) {
   for (const std::size_t node : {1, 2, 3, 4}) EXPECT_TRUE(exists(site.folder_of(node, 0)));
 }
 
+TEST_F(ReplicatedVolumes, AfterAnAcceptedLossTheLogWaitsForALastCopyOnAnotherNode) {
+  site.set_writes(100);
+  const auto flushed = [&] {
+    return kit::copies::Copy::inspect(site.folder_of(2, 0)).value().flushed.index;
+  };
+  const auto logged = [&] { return site.describe(0).volume().replication().last().index(); };
+  ASSERT_TRUE(site.await_replies());
+  site.nodes[2].cut_power();
+  ASSERT_TRUE(site.await_replies());
+  for (Clients& clients : site.clients) clients.expect_silence = true;
+  for (const std::size_t node : {1, 3, 4}) site.lose_copies(node);
+  site.start_node(4);
+  site.run_for(2s);
+
+  site.accept_loss(4);
+  ASSERT_TRUE(site.await([&] { return site.owner() == 4; }));
+  const std::size_t kept = site.log_bytes();
+  site.run_for(10s);
+
+  ASSERT_LT(flushed(), logged());
+  EXPECT_GE(site.log_bytes(), kept);
+}
+
 }  // namespace
 }  // namespace perdure::hosting::testing

@@ -8,8 +8,8 @@ namespace perdure::cli {
 enum class Loss : std::uint8_t { refused, accepted };
 
 /// Fetches the most complete copy of a replicated volume, whose server must not run, and puts it in
-/// `folder` as a pinned server's data. `server.db` appears last. Gives false if no node has a
-/// copy that will do, and fails if a node that may have one does not answer.
+/// `folder` as a pinned server's data. `server.db` appears last. Gives false only if every node
+/// says that it has no copy that will do.
 Result<bool> fetch_volume(const site::Context& context, const site::Part& server, VolumeId volume,
                           const Path& folder, Loss loss);
 

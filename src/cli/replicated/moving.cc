@@ -9,6 +9,7 @@
 #include <ranges>
 
 #include "host/private_links.h"
+#include "kit/copies/losses.h"
 #include "kit/sqlite/object_files.h"
 #include "kit/sqlite/open.h"
 
@@ -86,6 +87,7 @@ Result<> remove_data(const Path& folder) {
   const std::vector<Path> files = TRY(files_in(folder));
   for (const Path& file : files | std::views::reverse) {
     if (!file.filename().native().starts_with(database) &&
+        file.filename() != kit::copies::Losses::file_name &&
         file != kit::sqlite::ObjectFiles::folder_in(folder)) {
       continue;
     }

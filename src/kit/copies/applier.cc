@@ -1,6 +1,9 @@
 #include "kit/copies/applier.h"
 
+#include <bit>
+
 #include "base/invariant.h"
+#include "kit/sqlite/database_room.h"
 #include "kit/sqlite/object_store.h"
 
 namespace perdure::kit::copies {
@@ -89,9 +92,15 @@ Result<> Applier::flush() {
     if (!moved && moved.error().code != ENOSPC) return moved;
     db_->roll_back();
   }
+  TRY(committed);
+  TRY(shrink_copy(*db_));
+  // A full disk may have cost it the table. Each try reads the whole database.
+  if (db_->lacks_seal_table() && std::has_single_bit(++flushes_without_seal_table_)) {
+    TRY(db_->recover_seals());
+  }
   // A node has dozens of copies, and the next flush needs few of these pages.
-  if (committed) db_->script("PRAGMA shrink_memory");
-  return committed;
+  db_->script("PRAGMA shrink_memory");
+  return {};
 }
 
 Result<> Applier::commit() {

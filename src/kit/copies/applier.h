@@ -43,6 +43,7 @@ class Applier {
   /// Their size, with and without their edits.
   std::size_t all_bytes_ = 0;
   std::size_t statement_bytes_ = 0;
+  std::uint64_t flushes_without_seal_table_ = 0;
 };
 
 }  // namespace perdure::kit::copies

@@ -3,6 +3,7 @@
 
 #include "kit/copies/copy.h"
 #include "kit/copies/inspection.h"
+#include "kit/copies/losses.h"
 #include "kit/kit.pb.h"
 #include "kit/sqlite/object_files.h"
 #include "kit/sqlite/open.h"
@@ -44,6 +45,7 @@ Result<> copy_data(const Path& from, const Path& to) {
     TRY(copy_plain_file(sqlite::database_file(from) += suffix,
                         sqlite::database_file(to) += suffix));
   }
+  TRY(copy_plain_file(from / Losses::file_name, to / Losses::file_name));
   TRY(make_folders(sqlite::ObjectFiles::folder_in(to)));
   sqlite::ObjectFiles source(from, O_RDONLY);
   sqlite::ObjectFiles target(to);

@@ -44,7 +44,8 @@ Result<> claim(const Folder& folder, VolumeId volume) {
   return folder.set_volume(volume);
 }
 
-/// It has an Applier, or else a Spool and needs a fetch.
+/// It has an Applier, or else a Spool and needs a fetch. It has both while it replays the spool:
+/// that can take longer than a trim waits, so it goes on spooling.
 class DiskCopy final : public Copy {
  public:
   DiskCopy(const Folder& folder, Hold lock)
@@ -66,28 +67,30 @@ class DiskCopy final : public Copy {
 
   Result<> apply(std::string_view bytes) override {
     const Record record = TRY(Record::decode(bytes));
-    if (applier_) {
+    if (!spool_) {
       TRY(step([&]() -> Result<> {
         TRY(check_against(record.stamp.index == applier_->applied().index ? record.stamp
                                                                           : record.previous));
         return applier_ ? take(record) : Result<>();
       }));
     }
-    if (applier_ || record.stamp.index <= spool_->last().index) return {};
+    if (!spool_ || record.stamp.index <= spool_->last().index) return {};
     return step([&] { return spool_->append(record, bytes); });
   }
 
   Result<> require(Stamp trimmed) override {
     return step([&]() -> Result<> {
-      if (applier_) TRY(check_against(trimmed));
-      if (applier_ || spool_->last().index >= trimmed.index) return {};
+      if (!spool_) TRY(check_against(trimmed));
+      if (!spool_ || spool_->last().index >= trimmed.index) return {};
       return spool_->start_after(trimmed);
     });
   }
 
   Result<> flush() override {
     return step([&]() -> Result<> {
-      if (!applier_) return spool_->sync();
+      if (spool_) TRY(spool_->sync());
+      if (spool_ && applier_) TRY(replay());
+      if (spool_) return {};
       // A reader may have found damage.
       if (!is_appealing_ && folder_.phase() == Phase::needs_fetch) return begin_spooling();
       TRY(flush_data());
@@ -108,17 +111,8 @@ class DiskCopy final : public Copy {
   Result<> on_fetched() override {
     return step([&]() -> Result<> {
       if (applier_) return {};
-      if (Result<> replayed = replay_spool(); !replayed) {
-        close_data();
-        if (replayed.error().code == ENOSPC) return replayed;
-        state_.trouble = replayed.error().message;
-        return replayed.error().code == EBADMSG ? spool_->start_after(spool_->last()) : Result<>();
-      }
-      spool_.reset();
-      ::unlink(folder_.spool().c_str());
-      state_.phase = Phase::replaying;
-      state_.digest = {};
-      return {};
+      spool_->rewind();
+      return replay();
     });
   }
 
@@ -145,6 +139,7 @@ class DiskCopy final : public Copy {
     if (!done && done.error().code != ENOSPC && !spool_ && folder_.phase() == Phase::needs_fetch) {
       done = begin_spooling();
     }
+    state_.wants_flush = applier_ && spool_;
     if (applier_) {
       const bool is_whole = state_.phase == Phase::whole;
       state_.applied = applier_->applied();
@@ -153,7 +148,8 @@ class DiskCopy final : public Copy {
       state_.trouble = is_whole        ? losses_
                        : is_appealing_ ? "it is being checked"
                                        : "it is catching up after a seeding";
-    } else if (spool_) {
+    }
+    if (spool_) {
       state_.applied = spool_->last();
       state_.flushed = {};
       state_.spooled = spool_->synced();
@@ -167,10 +163,13 @@ class DiskCopy final : public Copy {
   Result<> check_against(Stamp logged) {
     const Stamp applied = applier_->applied();
     if (logged.index < applied.index || logged == applied) return {};
-    return give_up(logged.index == applied.index
-                       ? fmt::format("its record {} is not the log's", applied.index)
-                       : fmt::format("it ends at record {}, and the log begins after {}",
-                                     applied.index, logged.index));
+    if (logged.index == applied.index) {
+      return give_up(fmt::format("its record {} is not the log's", applied.index));
+    }
+    // It may turn out to be the best that is left, so its rows should agree with its objects.
+    std::ignore = applier_->flush();
+    TRY(folder_.mark_behind(applied.index, logged.index));
+    return begin_spooling();
   }
 
   Result<> give_up(const std::string& why) {
@@ -210,19 +209,39 @@ class DiskCopy final : public Copy {
     return {};
   }
 
-  Result<> replay_spool() {
-    applier_ = TRY(Applier::open(folder_));
+  /// One slice. If that fails, it needs a fetch again.
+  Result<> replay() {
+    const Result<bool> is_done = replay_slice();
+    if (!is_done) {
+      close_data();
+      state_.phase = Phase::needs_fetch;
+      if (is_done.error().code == ENOSPC) return std::unexpected(is_done.error());
+      state_.trouble = is_done.error().message;
+      return is_done.error().code == EBADMSG ? spool_->start_after(spool_->last()) : Result<>();
+    }
+    state_.phase = Phase::replaying;
+    state_.digest = {};
+    if (!*is_done) return {};
+    spool_.reset();
+    ::unlink(folder_.spool().c_str());
+    return {};
+  }
+
+  Result<bool> replay_slice() {
+    if (!applier_) applier_ = TRY(Applier::open(folder_));
     if (applier_->applied().index < spool_->start().index) {
       return fail(ESTALE, "the log was trimmed past what it had fetched");
     }
-    TRY(spool_->each([&](const Record& record) -> Result<> {
+    const bool is_done = TRY(spool_->read_on([&](const Record& record) -> Result<> {
       const Stamp applied = applier_->applied();
-      if (record.previous.index != applied.index || record.previous == applied) return take(record);
+      if (record.previous.index < applied.index || record.previous == applied) return take(record);
       return fail(EBADMSG, "the record {} that it has fetched is not the log's", applied.index);
     }));
     TRY(flush_data());
+    if (!is_done) return false;
     if (!inspector_.is_busy()) TRY(inspector_.start(false));
-    return is_appealing_ ? Result<>() : folder_.mark_fetched();
+    if (!is_appealing_) TRY(folder_.mark_fetched());
+    return true;
   }
 
   /// Just after a flush. Until the mark, fetched objects may be ahead of the rows.

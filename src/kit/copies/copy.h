@@ -69,6 +69,8 @@ class Copy {
     bool may_appeal = false;
     /// Its verdict was of an object's file, and not of the database.
     bool may_mend = false;
+    /// It is replaying its spool, a slice at each `flush`, which should come again at once.
+    bool wants_flush = false;
   };
 
   /// A missing or empty folder becomes a whole copy of the empty volume, which is merely late.
@@ -93,7 +95,7 @@ class Copy {
   virtual Result<> condemn(const std::string& why) = 0;
   /// For a Fetch: the data must have this record, so that it meets the spool.
   [[nodiscard]] virtual std::uint64_t fetch_index_min() const = 0;
-  /// A Fetch has succeeded. This replays the spool, or finds that it needs another.
+  /// A Fetch has succeeded. This begins to replay the spool, or finds that it needs another.
   virtual Result<> on_fetched() = 0;
   /// In place of a Fetch, if there is no source: it goes on in the same way with its own data, if
   /// Folder::may_appeal. The folder stays marked until that has passed every check.

@@ -19,6 +19,7 @@ constexpr const char* partial_file = "copy-partial";
 constexpr const char* digest_file = "copy-digest";
 /// The reason has this word if a check has failed, and not if the copy is behind or was outvoted.
 constexpr std::string_view word_for_damage = "damaged";
+constexpr std::string_view words_for_behind = "the log begins after";
 
 constexpr std::size_t format_1_bytes = 36;
 
@@ -117,6 +118,11 @@ Result<> Folder::unmark(const char* name) const {
 
 Result<> Folder::mark_unsound(std::string_view why) const { return mark(unsound_file, why); }
 
+Result<> Folder::mark_behind(std::uint64_t applied, std::uint64_t trimmed) const {
+  return mark_unsound(
+      fmt::format("it ends at record {}, and {} {}", applied, words_for_behind, trimmed));
+}
+
 Result<> Folder::mark_damaged(std::string_view why) const {
   if (why.contains(word_for_damage)) return mark_unsound(why);
   return mark_unsound(fmt::format("it is {}: {}", word_for_damage, why));
@@ -124,6 +130,13 @@ Result<> Folder::mark_damaged(std::string_view why) const {
 
 bool Folder::may_appeal() const {
   return !has(partial_file) && trouble().contains(word_for_damage);
+}
+
+// A full disk leaves a copy behind, and its mark without a reason.
+bool Folder::may_be_salvaged() const {
+  const std::string why = read_file(path_ / unsound_file).value_or("");
+  return !has(partial_file) &&
+         (why.empty() || why.contains(word_for_damage) || why.contains(words_for_behind));
 }
 
 Result<> Folder::mark_partial() const {

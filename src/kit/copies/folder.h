@@ -52,10 +52,14 @@ class Folder {
   Result<> check_whole() const;
   /// The first reason stands.
   Result<> mark_unsound(std::string_view why) const;
+  /// The same, if it ends at one record and the log begins after a later one.
+  Result<> mark_behind(std::uint64_t applied, std::uint64_t trimmed) const;
   /// The same, for a check that has failed.
   Result<> mark_damaged(std::string_view why) const;
   /// It has that mark, and no fetch has touched it. So it is whole if it passes every check.
   [[nodiscard]] bool may_appeal() const;
+  /// It has the volume as of some record, but for any damage that the checks will show.
+  [[nodiscard]] bool may_be_salvaged() const;
   Result<> mark_partial() const;
   Result<> mark_fetched() const;
   Result<> mark_whole() const;

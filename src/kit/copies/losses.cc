@@ -5,7 +5,7 @@
 namespace perdure::kit::copies {
 namespace {
 
-Path file_in(const Folder& folder) { return folder.path() / "copy-losses"; }
+Path file_in(const Folder& folder) { return folder.path() / Losses::file_name; }
 
 }  // namespace
 

@@ -11,6 +11,9 @@ namespace perdure::kit::copies {
 /// its first block and its length.
 class Losses {
  public:
+  /// It goes wherever the data goes, even to a folder that is no copy.
+  static constexpr const char* file_name = "copy-losses";
+
   /// If the file cannot be read, the blocks count as damage, and are looked for again.
   [[nodiscard]] static Losses of(const Folder& folder);
   [[nodiscard]] static Losses parse(const std::string& text);

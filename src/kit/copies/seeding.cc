@@ -71,8 +71,10 @@ class SeedService {
         [source = caller->source, request, folder, volume] {
           const auto answer = [&]() -> Result<SeedReply> {
             if (!request.blocks().empty()) return serve_blocks(Folder(folder), request);
+            if (request.asks_for_offer()) return make_offer(Folder(folder), volume);
             if (!*source)
-              *source = TRY(SeedSource::open(Folder(folder), volume, request.index_min()));
+              *source = TRY(SeedSource::open(Folder(folder), volume, request.index_min(),
+                                             request.salvages()));
             return (*source)->serve(request);
           };
           Result<SeedReply> reply = answer();
@@ -126,6 +128,7 @@ class Fetcher {
     SeedRequest request;
     request.set_volume(what_.volume.bytes());
     request.set_index_min(what_.index_min);
+    request.set_salvages(what_.salvages);
     ask(request);
   }
 

@@ -10,10 +10,10 @@
 #include "io/loop.h"
 #include "io/network.h"
 
-/// Both ends of "copies/1", by which a copy fetches another's data. Each has its own worker.
+/// Both ends of "copies/2", by which a copy fetches another's data. Each has its own worker.
 namespace perdure::kit::copies {
 
-inline constexpr std::string_view service_name = "copies/1";
+inline constexpr std::string_view service_name = "copies/2";
 
 /// Offers this node's whole copies, while the Hold lasts. It reads only their folders, so a Copy or
 /// a server may be at work there. It calls `on_damage` when it has found one of them unsound.
@@ -27,6 +27,8 @@ struct Fetch {
   VolumeId volume;
   /// Copy::fetch_index_min.
   std::uint64_t index_min = 0;
+  /// As in SeedRequest.
+  bool salvages = false;
   /// The other members, the standbys first. It is asked again for each round of tries.
   std::function<std::vector<io::Address>()> sources;
   /// Why a try has failed. It tries on.

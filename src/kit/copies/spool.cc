@@ -11,6 +11,8 @@ namespace {
 
 using Size = boost::endian::little_uint32_t;
 
+constexpr std::uint64_t slice_bytes = 32 << 20;
+
 }  // namespace
 
 Result<Spool> Spool::open(const Path& path) {
@@ -19,7 +21,7 @@ Result<Spool> Spool::open(const Path& path) {
   // The cache may hold what a failed sync has lost.
   TRY(spool.sync());
   posix_fadvise(spool.file_.get(), 0, 0, POSIX_FADV_DONTNEED);
-  spool.end_ = TRY(spool.scan([&](const sqlite::Record& record) {
+  spool.end_ = TRY(spool.scan(0, UINT64_MAX, [&](const sqlite::Record& record) {
     if (spool.last_.index == 0) spool.start_ = record.previous;
     spool.last_ = record.stamp;
     return Result<>();
@@ -28,9 +30,9 @@ Result<Spool> Spool::open(const Path& path) {
   return spool;
 }
 
-Result<std::uint64_t> Spool::scan(const Visit& visit) const {
+Result<std::uint64_t> Spool::scan(std::uint64_t at, std::uint64_t end, const Visit& visit) const {
   std::optional<volumes::Stamp> last;
-  for (std::uint64_t at = 0;;) {
+  while (at < end) {
     Size size = 0;
     TRY(read_at(file_.get(), at, sizeof size)).copy(reinterpret_cast<char*>(&size), sizeof size);
     if (size > volumes::record_bytes_max) return at;
@@ -40,20 +42,24 @@ Result<std::uint64_t> Spool::scan(const Visit& visit) const {
     TRY(visit(*record));
     last = record->stamp;
     at += sizeof size + size;
-    // What lies beyond was cut off by a power cut, and has not been taken again.
-    if (at == end_) return at;
   }
+  return at;
 }
 
-Result<> Spool::each(const Visit& visit) const {
-  if (end_ == 0 || TRY(scan(visit)) == end_) return {};
-  return fail(EBADMSG, "{} is damaged", path_.string());
+// What lies beyond `end_` was cut off by a power cut, and has not been taken again.
+Result<bool> Spool::read_on(const Visit& visit) {
+  const std::uint64_t appended = end_ - std::exchange(end_at_last_read_, end_);
+  const std::uint64_t goal = std::min(end_, read_ + appended + slice_bytes);
+  read_ = TRY(scan(read_, goal, visit));
+  if (read_ < goal) return fail(EBADMSG, "{} is damaged", path_.string());
+  return read_ == end_;
 }
 
 Result<> Spool::start_after(volumes::Stamp stamp) {
   if (::ftruncate(file_.get(), 0) != 0) return fail_errno("cannot empty {}", path_.string());
   start_ = last_ = stamp;
   end_ = synced_ = 0;
+  rewind();
   return {};
 }
 

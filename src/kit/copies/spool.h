@@ -27,16 +27,26 @@ class Spool {
   /// It starts afresh unless this follows its last.
   Result<> append(const sqlite::Record& record, std::string_view encoded);
   Result<> sync();
-  Result<> each(const Visit& visit) const;
+
+  /// The next `read_on` begins at its first record.
+  void rewind() {
+    read_ = 0;
+    end_at_last_read_ = end_;
+  }
+  /// Visits the next records: a few MiB more than have been appended since the last call. So it
+  /// catches up at any rate of appends. Returns whether it has.
+  Result<bool> read_on(const Visit& visit);
 
  private:
   Spool(Path path, Fd file) : path_(std::move(path)), file_(std::move(file)) {}
-  /// Returns where the records end.
-  Result<std::uint64_t> scan(const Visit& visit) const;
+  /// Of the records that begin in that range. Returns where they end.
+  Result<std::uint64_t> scan(std::uint64_t at, std::uint64_t end, const Visit& visit) const;
 
   Path path_;
   Fd file_;
   std::uint64_t end_ = 0;
+  std::uint64_t read_ = 0;
+  std::uint64_t end_at_last_read_ = 0;
   volumes::Stamp start_;
   volumes::Stamp last_;
   std::uint64_t synced_ = 0;

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/bulk_hash.h"
+#include "io/disk.h"
 #include "kit/copies/losses.h"
 
 namespace perdure::kit::copies {
@@ -42,13 +43,31 @@ Result<> write_chunk(const Folder& folder, const Chunk& chunk, std::string_view 
   return {};
 }
 
+Result<SeedReply> make_offer(const Folder& folder, VolumeId volume) {
+  SeedReply reply;
+  const Result<VolumeId> found = folder.volume();
+  if (found ? *found != volume : found.error().code == ENOENT) return reply;
+  TRY(found);
+  Offer& offer = *reply.mutable_offer();
+  offer.set_is_whole(folder.phase() == Copy::Phase::whole);
+  offer.set_may_recover(folder.phase() == Copy::Phase::replaying || folder.may_appeal());
+  const bool is_empty = ::access(folder.database().c_str(), F_OK) != 0 && errno == ENOENT;
+  if (is_empty || !folder.may_be_salvaged()) return reply;
+  const Hold lock = TRY(folder.lock_to_read());
+  const auto database = TRY(folder.open_database(sqlite::Database::Mode::read_only));
+  const Result<Progress> progress = Progress::read(*database);
+  if (progress || progress.error().code != ENODATA) offer.set_index(TRY(progress).stamp.index);
+  return reply;
+}
+
 Result<std::unique_ptr<SeedSource>> SeedSource::open(const Folder& folder, VolumeId volume,
-                                                     std::uint64_t index_min) {
+                                                     std::uint64_t index_min, bool salvages) {
   if (folder.volume() != volume) return fail(ENOENT, "it has no copy of the volume");
   auto source = std::make_unique<SeedSource>(folder);
-  TRY(folder.check_whole());
+  source->salvages_ = salvages;
+  TRY(source->check_folder());
   source->lock_ = TRY(folder.lock_to_read());
-  TRY(folder.check_whole());
+  TRY(source->check_folder());
   source->database_ =
       TRY(sqlite::Database::open(folder.database(), sqlite::Database::Mode::read_only));
   source->database_bytes_ = TRY(source->database_->freeze_main_file());
@@ -61,10 +80,14 @@ Result<std::unique_ptr<SeedSource>> SeedSource::open(const Folder& folder, Volum
   return source;
 }
 
+Result<> SeedSource::check_folder() const {
+  return salvages_ && folder_.may_be_salvaged() ? Result<>() : folder_.check_whole();
+}
+
 Result<std::string> SeedSource::read(const Chunk& chunk) {
   if (chunk.has_object()) {
     return ObjectFiles(folder_.path(), O_RDONLY)
-        .read(chunk.object(), chunk.offset(), size_of(chunk));
+        .salvage(chunk.object(), chunk.offset(), size_of(chunk));
   }
   if (!database_ || chunk.offset() % chunk_bytes != 0 || chunk.offset() >= database_bytes_) {
     return fail(EPROTO, "that chunk was not in the last listing");
@@ -119,7 +142,7 @@ Result<SeedReply> SeedSource::serve(const SeedRequest& request) {
     bytes += size_of(chunk);
   }
   if (reply.listing().empty()) reply.set_losses(Losses::of(folder_).text());
-  TRY(folder_.check_whole());
+  TRY(check_folder());
   return reply;
 }
 
@@ -142,6 +165,7 @@ Result<std::unique_ptr<SeedSink>> SeedSink::open(const Folder& folder) {
 }
 
 Result<std::optional<SeedRequest>> SeedSink::take(const SeedReply& reply) {
+  if (!reply.reads().empty()) TRY(make_room());
   for (const Chunk& chunk : reply.reads()) TRY(write_chunk(folder_, chunk, chunk.data()));
   if (reply.listing().empty()) {
     TRY(Losses::parse(reply.losses()).save(folder_));
@@ -167,6 +191,11 @@ Result<bool> SeedSink::compare(const Chunk& chunk) {
       chunk.has_object()
           ? ObjectFiles(folder_.path()).read(chunk.object(), chunk.offset(), size_of(chunk))
           : read_at(database_.get(), chunk.offset(), chunk_bytes);
+  // A write to part of a block would have to read it, as one at the end of the file is.
+  const bool is_last = offset_ >= chunk.file_size() ||
+                       (!data && chunk.has_object() &&
+                        offset_ >= TRY(ObjectFiles(folder_.path()).size_of(chunk.object())));
+  if (!data && is_last) TRY(truncate(chunk.offset()));
   return data && bulk_hash128(*data) == std::pair(chunk.hash_high(), chunk.hash_low());
 }
 
@@ -177,15 +206,34 @@ Result<> SeedSink::begin_file(const Chunk& chunk) {
   // The cache may hide what the disk has lost, so it is dropped.
   if (chunk.has_object()) {
     TRY(pass_object(chunk.object()));
-    ObjectFiles files(folder_.path());
-    TRY(files.forget_cache(chunk.object()));
-    return files.apply(
-        {chunk.object(), chunk.file_size(), sqlite::Objects::size_max - chunk.file_size()});
+    TRY(ObjectFiles(folder_.path()).forget_cache(chunk.object()));
+  } else {
+    database_ = TRY(open_file(folder_.database(), O_RDWR | O_CREAT));
+    posix_fadvise(database_.get(), 0, 0, POSIX_FADV_DONTNEED);
   }
-  database_ = TRY(open_file(folder_.database(), O_RDWR | O_CREAT));
-  posix_fadvise(database_.get(), 0, 0, POSIX_FADV_DONTNEED);
-  if (::ftruncate(database_.get(), static_cast<off_t>(chunk.file_size())) == 0) return {};
+  // A file cannot be cut within a block that is unreadable.
+  const std::uint64_t size = chunk.file_size();
+  return truncate(size) ? Result<>() : truncate(size - size % chunk_bytes);
+}
+
+Result<> SeedSink::truncate(std::uint64_t size) {
+  if (const Chunk& file = listed_.value(); file.has_object()) {
+    return ObjectFiles(folder_.path())
+        .apply({file.object(), size, sqlite::Objects::size_max - size});
+  }
+  if (::ftruncate(database_.get(), static_cast<off_t>(size)) == 0) return {};
   return fail_errno("cannot set the size of {}", folder_.database().string());
+}
+
+Result<> SeedSink::make_room() {
+  for (;; old_objects_.pop_back()) {
+    const io::DiskSpace disk = TRY(io::space_of(folder_.path()));
+    if (disk.free_bytes >= volumes::kept_bytes(disk.size_bytes) / 2 + listing_bytes_max) return {};
+    if (old_objects_.empty()) break;
+    TRY(ObjectFiles(folder_.path()).apply({old_objects_.back(), 0, sqlite::Objects::size_max}));
+  }
+  const bool has_rest = listed_ && listed_->has_object() && offset_ < listed_->file_size();
+  return has_rest ? truncate(offset_) : Result<>();
 }
 
 Result<> SeedSink::skip_to(std::uint64_t offset) {
@@ -207,6 +255,10 @@ Result<> SeedSink::finish() {
   TRY(skip_to(sqlite::Objects::size_max));
   TRY(pass_object(std::nullopt));
   if (::syncfs(directory_.get()) != 0) return fail_errno("cannot sync {}", folder_.path().string());
+  // Its first opening reads every page, to make the table of seals. The Copy would spool nothing
+  // meanwhile. It will meet any failure again.
+  database_ = {};
+  std::ignore = folder_.open_database();
   return {};
 }
 

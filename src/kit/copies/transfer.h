@@ -14,23 +14,28 @@ namespace perdure::kit::copies {
 /// Its blocks of zeros take no space, if it is an object's. Nothing is synced.
 Result<> write_chunk(const Folder& folder, const Chunk& chunk, std::string_view bytes);
 
+/// It fails if it cannot tell what the folder has.
+Result<SeedReply> make_offer(const Folder& folder, VolumeId volume);
+
 /// A whole copy's rows as of one flush, and its objects as they are when each is read, which is no
 /// earlier. The records after that flush make the two agree.
 class SeedSource {
  public:
   static Result<std::unique_ptr<SeedSource>> open(const Folder& folder, VolumeId volume,
-                                                  std::uint64_t index_min);
+                                                  std::uint64_t index_min, bool salvages = false);
   explicit SeedSource(Folder folder) : folder_(std::move(folder)) {}
 
   Result<SeedReply> serve(const SeedRequest& request);
 
  private:
+  Result<> check_folder() const;
   Result<std::string> read(const Chunk& chunk);
   /// With no hash. Empty after the last.
   Result<std::optional<Chunk>> next_chunk();
 
   Folder folder_;
   Hold lock_;
+  bool salvages_ = false;
   std::unique_ptr<sqlite::Database> database_;
   std::uint64_t database_bytes_ = 0;
   /// What is left to list: the database from `offset_` on, or else the first of `objects_`.
@@ -55,6 +60,11 @@ class SeedSink {
   /// Whether the file has it already.
   Result<bool> compare(const Chunk& chunk);
   Result<> begin_file(const Chunk& chunk);
+  /// Of the present file.
+  Result<> truncate(std::uint64_t size);
+  /// On a disk that is nearly full, gives up old data that the listing has yet to reach. The source
+  /// may have none of it, and it may be just what keeps the rest from fitting.
+  Result<> make_room();
   /// Makes zeros of what the listing has passed over in the present file.
   Result<> skip_to(std::uint64_t offset);
   /// And with it all before it, which the source lacks.

@@ -57,8 +57,12 @@ void CommittedObjects::put_off(const Edit& edit) {
 
 Result<> CommittedObjects::write_to_file(const Edit& edit) {
   Result<> done = files_.apply(edit);
-  // A disk that fails a write may take it later.
-  if (!done && done.error().code != EIO && ObjectFiles::is_damage(done.error())) {
+  if (done || !ObjectFiles::is_damage(done.error())) return done;
+  // A disk that fails a write may take it later. But it must read a block to change a part of it.
+  if (done.error().code != EIO || !files_.read(edit.object, edit.offset, 1) ||
+      !files_.read(edit.object, edit.end() - 1, 1) ||
+      !files_.read(edit.object, std::max<std::uint64_t>(TRY(files_.size_of(edit.object)), 1) - 1,
+                   1)) {
     db_.fail_as_damaged(done.error().message);
   }
   return done;

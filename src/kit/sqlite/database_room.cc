@@ -1,5 +1,7 @@
 #include "kit/sqlite/database_room.h"
 
+#include "kit/copies/folder.h"
+
 namespace perdure::kit::sqlite {
 namespace {
 
@@ -14,6 +16,8 @@ constexpr std::uint64_t reserve_per_deferred_byte = 8;
 constexpr std::uint64_t roomy_bytes_min = 256 << 20;
 /// Calls wait while so much is copied.
 constexpr std::uint64_t vacuum_bytes_max = 64 << 20;
+/// Even on a roomy disk, which may fill while the copy is idle.
+constexpr std::uint64_t unused_bytes_max = 256 << 20;
 
 std::uint64_t bytes_of(Database& database, const char* pragma) {
   return database.value<std::uint64_t>(pragma).value_or(0) *
@@ -32,6 +36,32 @@ bool has_hidden_row_ids(Database& database) {
 
 }  // namespace
 
+std::uint64_t unused_bytes(Database& database) {
+  const Hold as_it_stands = database.ignore_deferred();
+  return bytes_of(database, "PRAGMA freelist_count");
+}
+
+Result<> shrink_copy(Database& database) {
+  const std::uint64_t unused = unused_bytes(database);
+  const std::uint64_t used = bytes_of(database, "PRAGMA page_count") - unused;
+  if (unused < std::max(used, reserve_bytes) || used > vacuum_bytes_max) return database.status();
+  const copies::Folder folder(database.file().parent_path());
+  const std::uint64_t free_bytes = TRY(io::space_of(folder.path())).free_bytes;
+  // SQLite's log takes all that is used. And a reader would keep the file from shrinking.
+  if (unused < std::min(free_bytes / 4, unused_bytes_max) || used > free_bytes / 3 ||
+      !folder.lock_to_fetch()) {
+    return database.status();
+  }
+  database.vacuum();
+  if (const Result<> done = database.status(); !done && done.error().code == ENOSPC) {
+    database.roll_back();
+  }
+  Result<> moved = database.checkpoint(Database::Log::emptied);
+  if (moved || moved.error().code != ENOSPC) return moved;
+  database.roll_back();
+  return {};
+}
+
 Result<std::unique_ptr<DatabaseRoom>> DatabaseRoom::open(const Path& folder) {
   auto room = std::make_unique<DatabaseRoom>(TRY(io::open_disk(folder)));
   // Other servers on the same disk may be starting too.
@@ -46,8 +76,7 @@ void DatabaseRoom::look() { level_ = reserve_.refill().value_or(level_); }
 
 bool DatabaseRoom::has_room(Database& database) {
   look();
-  const Hold as_it_stands = database.ignore_deferred();
-  return level_.disk.free_bytes + level_.held_bytes + bytes_of(database, "PRAGMA freelist_count") >
+  return level_.disk.free_bytes + level_.held_bytes + unused_bytes(database) >
          level_.wanted_bytes + level_.wanted_bytes / 2;
 }
 
@@ -64,7 +93,7 @@ bool DatabaseRoom::is_roomy() const { return level_.disk.free_bytes >= roomy_byt
 Result<> DatabaseRoom::tidy(Database& database) {
   look();
   if (!is_tight()) return {};
-  const std::uint64_t unused = bytes_of(database, "PRAGMA freelist_count");
+  const std::uint64_t unused = unused_bytes(database);
   const std::uint64_t used = bytes_of(database, "PRAGMA page_count") - unused;
   const std::uint64_t needed = used + used / 8 + draw_bytes;
   if (unused < std::max(used, level_.wanted_bytes / 4) || used > vacuum_bytes_max ||

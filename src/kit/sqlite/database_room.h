@@ -7,6 +7,13 @@
 
 namespace perdure::kit::sqlite {
 
+/// Of the free pages within its file.
+[[nodiscard]] std::uint64_t unused_bytes(Database& database);
+
+/// For a copy of a replicated volume, just after a flush. Gives the free pages back to the disk, if
+/// they matter to it and the rest is quick to rewrite.
+Result<> shrink_copy(Database& database);
+
 /// Keeps a database able to start, and to commit what frees space, on a full disk. Use it between
 /// transactions.
 class DatabaseRoom {

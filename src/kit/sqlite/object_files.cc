@@ -176,6 +176,18 @@ Result<std::string> ObjectFiles::read(std::uint64_t object, std::uint64_t offset
   return bytes;
 }
 
+Result<std::string> ObjectFiles::salvage(std::uint64_t object, std::uint64_t offset,
+                                         std::size_t size) {
+  if (auto all = read(object, offset, size); all || !is_damage(all.error())) return all;
+  if (size <= io::block_bytes_max) return std::string(size, '\0');
+  std::string bytes;
+  while (bytes.size() < size) {
+    bytes += TRY(salvage(object, offset + bytes.size(),
+                         std::min<std::size_t>(io::block_bytes_max, size - bytes.size())));
+  }
+  return bytes;
+}
+
 Result<> ObjectFiles::forget_cache(std::uint64_t object) {
   for (const std::uint64_t part : TRY(parts_of(object))) {
     posix_fadvise(TRY(open({object, part}, false)), 0, 0, POSIX_FADV_DONTNEED);
@@ -289,9 +301,17 @@ Result<> ObjectFiles::clear(const Extent& extent, bool is_truncation) {
   if (is_truncation)
     return ::ftruncate(fd, start) == 0 ? Result<>() : fail_errno("cannot truncate it");
   if (start == end) return {};
-  // A lone block is cleared just before it is written, and should keep its space.
-  if (extent.size <= io::block_bytes_max && is_zeros(TRY(read_at(fd, start, end - start))))
-    return {};
+  // A lone block is cleared just before it is written, and should keep its space. Its zeros are
+  // written all the same, since after a failed write-back only the kernel's cache has them.
+  const auto reads_as_zeros = [&] {
+    const auto bytes = read_at(fd, start, end - start);
+    return bytes && is_zeros(*bytes);
+  };
+  if (extent.size <= io::block_bytes_max && reads_as_zeros()) {
+    const off_t data = ::lseek(fd, start, SEEK_DATA);
+    if (data >= end || (data < 0 && errno == ENXIO)) return {};
+    return write_at(fd, start, std::string(end - start, '\0'));
+  }
   if (::fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, start, end - start) == 0)
     return {};
   if (errno != EOPNOTSUPP) return fail_errno("cannot make a hole in it");

@@ -32,6 +32,9 @@ class ObjectFiles {
 
   /// Exactly `size` bytes, with zeros where there is no file or it has ended.
   Result<std::string> read(std::uint64_t object, std::uint64_t offset, std::size_t size);
+  /// The same from the start of a block, with zeros too for the blocks that the disk cannot read.
+  /// Their checksums then show them.
+  Result<std::string> salvage(std::uint64_t object, std::uint64_t offset, std::size_t size);
   /// Where its last file ends.
   Result<std::uint64_t> size_of(std::uint64_t object);
   /// Its first byte from that one on which is in no hole.

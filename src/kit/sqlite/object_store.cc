@@ -121,6 +121,9 @@ Result<> ObjectStore::take_room(const Edit& edit) {
   if (!may_add_files() && !files_.files().has_file_for(edit)) {
     return fail(ENOSPC, "the disks have too few inodes for another large file");
   }
+  if (shard_room_ && shard_room_().allows_only_reuse && !files_.files().has_space_for(edit)) {
+    return fail(ENOSPC, "the nodes' disks are full");
+  }
   const std::uint64_t bytes = edit.is_allocation ? block_bytes : disk_bytes_of(edit);
   if (bytes > room_bytes_) {
     const std::uint64_t free_bytes = TRY(io::space_of(parent_)).free_bytes;

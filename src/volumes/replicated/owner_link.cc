@@ -107,7 +107,8 @@ class OwnerLink final : public RecordLog {
     ToServer message;
     INVARIANT(message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
     committed_ = message.committed();
-    room_ = {message.are_disks_full(), message.lacks_inodes(), message.room_bytes()};
+    room_ = {message.are_disks_full(), message.lacks_inodes(), message.room_bytes(),
+             message.allows_only_reuse()};
     for (; !open_.empty() && open_.front().number <= message.confirmed(); open_.pop_front()) {
       confirmed_ = open_.front();
     }
