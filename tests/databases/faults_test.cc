@@ -192,6 +192,18 @@ TEST_F(Postgres, NorOneWhoseRowsAPolicyHides) {
   EXPECT_EQ(started.error().code, kit::external::refusal);
 }
 
+TEST_F(Postgres, ALackOfFreeSlotsIsAnOutage) {
+  database.sql("CREATE ROLE crowded LOGIN PASSWORD 'secret' CONNECTION LIMIT 0");
+  const std::string url = database.url();
+
+  const auto opened = kit::postgres::Connection::open(
+      "postgresql://crowded:secret" + url.substr(url.find('@')), "test");
+
+  ASSERT_FALSE(opened);
+  EXPECT_THAT(opened.error().message, HasSubstr("too many connections"));
+  EXPECT_EQ(opened.error().code, outage);
+}
+
 TEST_F(Postgres, AMigrationMayBeSilentForLongerThanACommit) {
   const auto other = must(kit::postgres::Database::open(database.url(), Driver::server_name));
   must(other->declare("notes", 1, "CREATE TABLE notes ();"));

@@ -27,7 +27,8 @@ std::string one_line(std::string text) {
 bool is_refused(const Library& pq, const Parameters& parameters) {
   if (!parameters.is_up()) return false;
   PGconn* connection = parameters.connect("any");
-  const bool has_failed = pq.PQstatus(connection) != CONNECTION_OK;
+  const bool has_failed =
+      pq.PQstatus(connection) != CONNECTION_OK && !says_it_is_full(pq.PQerrorMessage(connection));
   pq.PQfinish(connection);
   return has_failed && parameters.is_up();
 }

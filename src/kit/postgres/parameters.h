@@ -42,4 +42,9 @@ class Parameters {
   bool names_role_ = false;
 };
 
+/// For the text of a failed login, which is all that libpq keeps: PostgreSQL has no free slot.
+[[nodiscard]] inline bool says_it_is_full(std::string_view why) {
+  return why.contains("too many c") || why.contains("connection slots");
+}
+
 }  // namespace perdure::kit::postgres
