@@ -12,6 +12,7 @@
 #include "servers/ledger/ledger.h"
 #include "servers/proxy/proxy.h"
 #include "servers/queue/queue.h"
+#include "site/identity/manifest.h"
 #include "site/passwords.h"
 
 namespace perdure::cli {
@@ -135,7 +136,12 @@ Result<kit::Program> open_proxy(const site::Site& site, const std::string& name,
     TRY(servers::check_proxy_url(*first));
     for (const Path& file : secret_files(part->kind, *first)) TRY(hide(*part, file));
   }
-  return servers::open_proxy(folder, url, hex_of(site.id));
+  // A new site gets its ID after its parts have started.
+  return servers::open_proxy(folder, url, [known = site.id, folder] {
+    const SiteId stamped = site::read_manifest(folder).site;
+    const SiteId id = stamped == SiteId{} ? known : stamped;
+    return id == SiteId{} ? std::string() : hex_of(id);
+  });
 }
 
 }  // namespace perdure::cli

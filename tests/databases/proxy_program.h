@@ -92,7 +92,8 @@ class Proxied {
   std::string sql(std::string_view text) { return run_direct(queries({text})); }
   Upstream upstream_of(const char* site) {
     return {*must(kit::postgres::Library::load()),
-            [this] { return std::regex_replace(database.url(), password_, ""); }, site};
+            [this] { return std::regex_replace(database.url(), password_, ""); },
+            [site] { return site; }};
   }
   void end_backends() {
     sql("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname IS NOT NULL AND "
@@ -140,6 +141,7 @@ class Program {
       logged_ = image_;
       prompt.set_is_confirmed(true);
     }
+    if (pause_) prompt.set_pause_ns(*pause_ / 1ns);
     mailbox_->put_prompt(prompt.SerializeAsString());
     return true;
   }
@@ -176,6 +178,10 @@ class Program {
     return image_.transcript;
   }
 
+  [[nodiscard]] const std::string& transcript() const { return image_.transcript; }
+
+  /// From now on, its kernel says that the program itself took so long before each Prompt.
+  void report_pause(Duration pause) { pause_ = pause; }
   /// Between two steps, its kernel says that it has been away.
   void resume() {
     mailbox_->put_prompt({});
@@ -247,6 +253,7 @@ class Program {
   Script script_;
   Image image_;
   Image logged_;
+  std::optional<Duration> pause_;
   Fd news_{::eventfd(0, 0)};
   std::list<Mailbox> mailboxes_;
   Mailbox* mailbox_ = nullptr;

@@ -97,6 +97,21 @@ connection.commit()
     assert postgres.sql("TABLE legs") == ["1"]
 
 
+def test_the_proxy_of_a_new_site_ends_its_old_backend(empty_site, postgres):  # noqa: F811
+    site, proxied = empty_site, Proxied(empty_site, postgres)
+    proxied.start("""
+cursor.execute("SET client_connection_check_interval = 0")
+cursor.execute("SELECT pg_sleep(1000)")
+""")
+    sleepers = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+    eventually(lambda: postgres.sql(sleepers), "the first run")
+    first = postgres.sql(sleepers)
+    site.kill("proxy-0")
+    site.up()
+    eventually(lambda: postgres.sql(sleepers) not in ([], first), "the second run")
+    assert first[0] not in postgres.sql(sleepers)
+
+
 def test_large_values_a_cancel_and_a_kill_that_frees_the_locks(empty_site, make_database):  # noqa
     database = make_database("postgres")
     # At this address it speaks TLS.

@@ -49,6 +49,12 @@ Result<> check_for_farewell(std::string_view message, bool was_held_up) {
   return severity == "FATAL" ? end_with(message) : Result<>{};
 }
 
+/// A cancel has the same code.
+bool is_statement_timeout(std::string_view error) {
+  return field_of(error, Field::code) == sqlstate::query_canceled &&
+         field_of(error, Field::message).ends_with("statement timeout");
+}
+
 Row row_of(Message message) {
   Fields fields(message.body());
   Row row(fields.int16());
@@ -81,6 +87,16 @@ Backend::~Backend() {
   // libpq's Terminate must not become the rest of a message.
   if (written_ > 0) ::shutdown(socket_, SHUT_RDWR);
   pq_.PQfinish(connection_);
+}
+
+void Backend::set_running(Running running) {
+  if (running_ == Running::own) earlier_hold_ups_ = mailbox_.hold_ups();
+  running_ = running;
+}
+
+Hold Backend::on_stalled_redo(std::function<Result<>()> check) {
+  check_stalled_redo_ = std::move(check);
+  return Hold([this] { check_stalled_redo_ = nullptr; });
 }
 
 void Backend::cancel() const {
@@ -155,6 +171,7 @@ Result<bool> Backend::pump(std::optional<Duration> patience) {
        {mailbox_.alert(), POLLIN}}};
   if (::poll(ready.data(), ready.size(), patience.value_or(silence_check_every) / 1ms) == 0) {
     if (has_gone_silent()) return fail(broken, "PostgreSQL's machine does not answer");
+    if (!patience && running_ == Running::redo && check_stalled_redo_) TRY(check_stalled_redo_());
     return !patience;
   }
   if (eventfd_t ignored = 0; ready[1].revents != 0) ::eventfd_read(mailbox_.alert(), &ignored);
@@ -193,6 +210,11 @@ Result<Message> Backend::receive() {
     }
     if (message.type() == reply::error || message.type() == reply::notice) {
       TRY(check_for_farewell(message.whole, mailbox_.was_held_up()));
+      // It also counts the time for which PostgreSQL could not hand over rows, or be given any.
+      if (running_ != Running::own && mailbox_.hold_ups() != earlier_hold_ups_ &&
+          is_statement_timeout(message.whole)) {
+        return fail(broken, "a statement timed out while its program was away");
+      }
     }
     if (message.type() != reply::parameter_status) return message;
     const std::string name(fields.text());

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/lifetime.h"
 #include "kit/postgres/library.h"
 #include "servers/proxy/mailbox.h"
 #include "servers/proxy/wire.h"
@@ -54,7 +55,10 @@ class Backend {
   Result<Message> receive();
   /// Whose statement is waited for. A CancelRequest waits until it is the client's.
   enum class Running : std::uint8_t { own, redo, clients };
-  void set_running(Running running) { running_ = running; }
+  void set_running(Running running);
+  /// While the result lasts, this is called every two seconds of a redo's silence, and may fail
+  /// the wait.
+  [[nodiscard]] Hold on_stalled_redo(std::function<Result<>()> check);
   /// Sends its messages, and gives their types.
   std::string add(const Command& command);
 
@@ -107,6 +111,9 @@ class Backend {
   Status status_ = Status::idle;
   bool is_ready_ = true;
   Running running_ = Running::own;
+  /// Mailbox::hold_ups, when the client's statements began to run.
+  std::uint64_t earlier_hold_ups_ = 0;
+  std::function<Result<>()> check_stalled_redo_;
   Parameters parameters_;
   /// The SQL under each label.
   std::map<std::string, std::string> prepared_;

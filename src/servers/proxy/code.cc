@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "servers/proxy/prepared.h"
+#include "servers/proxy/stored_text.h"
 
 namespace perdure::servers::proxy {
 namespace {
@@ -16,9 +17,20 @@ constexpr Duration age_max = 60s;
 constexpr std::size_t relations_max = 10'000;
 
 /// Objects below 16384 are PostgreSQL's own. Languages 12 and 13 are `internal` and C.
-constexpr const char* function_bodies = R"(
-    SELECT proname, coalesce(pg_get_function_sqlbody(oid), prosrc)
-    FROM pg_proc WHERE oid >= 16384 AND prolang NOT IN (12, 13))";
+constexpr const char* function_bodies =
+    "SELECT proname, {} FROM pg_proc AS p WHERE oid >= 16384 AND prolang NOT IN (12, 13)";
+
+/// The functions that may read stored data though they have no SQL that shows it, and whether they
+/// write it instead.
+constexpr const char* opaque_functions = R"sql(
+    SELECT proname, proname IN ('lo_from_bytea', 'lo_put', 'lowrite') FROM pg_proc
+      WHERE proname IN ('cursor_to_xml', 'database_to_xml', 'database_to_xml_and_xmlschema',
+                        'query_to_xml', 'query_to_xml_and_xmlschema', 'schema_to_xml',
+                        'schema_to_xml_and_xmlschema', 'table_to_xml', 'table_to_xml_and_xmlschema',
+                        'ts_rewrite', 'ts_stat', 'lo_get', 'loread', 'lo_from_bytea', 'lo_put', 'lowrite')
+    UNION ALL SELECT proname, false FROM pg_proc AS p JOIN pg_language AS l ON l.oid = prolang
+      WHERE p.oid >= 16384 AND lanname NOT IN ('internal', 'sql', 'plpgsql')
+        AND (probin ~ 'tablefunc|pgrouting|pgxml' OR provolatile <> 'i' AND (lanname <> 'c' OR proretset)))sql";
 
 /// The constants that stored expressions pass to current_setting, as decimal bytes after a header
 /// of four. Unlike the text of an expression, this takes no lock.
@@ -31,22 +43,30 @@ constexpr const char* names_read = R"sql(
     WHERE tree::text ~ ':funcid (2077|3294) ')sql";
 
 /// What each relation in $1 runs, and when.
-constexpr const char* code_of_relations = R"sql(
+std::string code_of_relations() {
+  return fmt::format(
+      R"sql(
     SELECT tgrelid, CASE WHEN tgdeferrable THEN 'commit' ELSE 'write' END, tgfoid::regproc || '()'
       FROM pg_trigger WHERE tgrelid = ANY ($1)
     UNION ALL SELECT ev_class, CASE ev_type WHEN '1' THEN 'read' ELSE 'write' END,
-                     CASE ev_type WHEN '1' THEN pg_get_viewdef(ev_class) ELSE pg_get_ruledef(oid) END
-                       || CASE WHEN ev_action::text ~ '\{NOTIFY' THEN 'NOTIFY' ELSE '' END
+                     {} || CASE WHEN ev_action::text ~ '\{{NOTIFY' THEN 'NOTIFY' ELSE '' END
       FROM pg_rewrite WHERE ev_class = ANY ($1)
-    UNION ALL SELECT polrelid, 'read', pg_get_expr(tree, polrelid)
+    UNION ALL SELECT polrelid, 'read', {}
       FROM pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) AS both_ (tree)
       WHERE polrelid = ANY ($1)
-    UNION ALL SELECT adrelid, 'write', pg_get_expr(adbin, adrelid)
-      FROM pg_attrdef WHERE adrelid = ANY ($1)
-    UNION ALL SELECT conrelid, 'write', pg_get_constraintdef(oid)
+    UNION ALL SELECT adrelid, 'write', {} FROM pg_attrdef WHERE adrelid = ANY ($1)
+    UNION ALL SELECT conrelid, 'write', {}
       FROM pg_constraint WHERE conrelid = ANY ($1) AND contype = 'c'
     UNION ALL SELECT oid, 'server', '' FROM pg_class WHERE oid = ANY ($1) AND relnamespace IN (
-      SELECT pronamespace FROM pg_proc WHERE proname = 'kit_require'))sql";
+      SELECT pronamespace FROM pg_proc WHERE proname = 'kit_require'))sql",
+      stored_text(
+          "ev_action",
+          "CASE ev_type WHEN '1' THEN pg_get_viewdef(ev_class) ELSE pg_get_ruledef(oid) END",
+          "ev_class"),
+      stored_text("tree", "pg_get_expr(tree, polrelid)", "polrelid"),
+      stored_text("adbin", "pg_get_expr(adbin, adrelid)", "adrelid"),
+      stored_text("conbin", "pg_get_constraintdef(oid)", "conrelid"));
+}
 
 /// Keeps the functions that have some trait, and those that lead to one.
 void drop_plain(std::map<std::string, Traits>& functions) {
@@ -90,8 +110,10 @@ const char* const Code::relation_version = R"((
 Result<> Code::read_functions() {
   std::vector<Rows> found;
   TRY(backend_.read_catalog([&]() -> Result<> {
-    found = TRY(backend_.run_all(
-        {{fmt::format("SELECT {}", functions_version)}, {function_bodies}, {names_read}}));
+    found = TRY(backend_.run_all({{fmt::format("SELECT {}", functions_version)},
+                                  {fmt::format(function_bodies, function_text())},
+                                  {names_read},
+                                  {opaque_functions}}));
     effects_ = TRY(OutsideEffects::read(backend_));
     return {};
   }));
@@ -103,6 +125,8 @@ Result<> Code::read_functions() {
     functions_[name].add(without_words(row.at(1)));
     if (!is_ascii(name)) functions_[outline_of(name)].calls.insert(name);
   }
+  for (const Row& row : found[3])
+    functions_[row.at(0)].note(row.at(1) == "t" ? Deed::writes : Deed::reads);
   drop_plain(functions_);
 
   Traits all;
@@ -127,7 +151,7 @@ Result<> Code::refresh_relations(const std::map<std::string, std::string>& versi
     if (known == relations_.end() || known->second.version != version) stale.push_back(id);
   }
   if (stale.empty()) return {};
-  const Command read{code_of_relations, {fmt::format("{{{}}}", fmt::join(stale, ","))}};
+  const Command read{code_of_relations(), {fmt::format("{{{}}}", fmt::join(stale, ","))}};
   const Rows rows = TRY(backend_.read_catalog({read}))[0];
   for (const std::string& id : stale) relations_[id] = {versions.at(id)};
   for (const Row& row : rows) {

@@ -29,7 +29,7 @@ Result<> unless_rejected(const Result<Rows>& result) {
 Result<CommitRecord> CommitRecord::open(Backend& backend, std::string session, std::string process,
                                         Upstream& upstream) {
   CommitRecord record(backend, std::move(session), std::move(process), upstream);
-  record.own_.set_site(upstream.site);
+  record.own_.set_site(upstream.site());
   TRY(record.look());
   // A pooler makes up the process ID that it greets with.
   if (record.own_.pid() != std::to_string(backend.pid())) {
@@ -70,7 +70,7 @@ Result<> CommitRecord::look() {
   return {};
 }
 
-Result<Rows> CommitRecord::run_alone(Command command) {
+Result<Rows> CommitRecord::run_alone(Backend& backend, Command command) {
   const std::vector<Command> commands{{"BEGIN ISOLATION LEVEL READ COMMITTED, READ WRITE"},
                                       {own_user},
                                       {own_role},
@@ -79,8 +79,8 @@ Result<Rows> CommitRecord::run_alone(Command command) {
                                       {fmt::format("SELECT {}", make_durable)},
                                       std::move(command),
                                       {"COMMIT"}};
-  Result<std::vector<Rows>> results = backend_->run_all(commands);
-  if (!results && results.error().code == rejected) TRY(backend_->run({"ROLLBACK"}));
+  Result<std::vector<Rows>> results = backend.run_all(commands);
+  if (!results && results.error().code == rejected) TRY(backend.run({"ROLLBACK"}));
   return std::move(TRY(std::move(results)).at(commands.size() - 2));
 }
 
@@ -154,11 +154,11 @@ Result<> CommitRecord::sign(bool drops_older) {
   return {};
 }
 
-Result<std::string> CommitRecord::signatures() {
+Result<std::string> CommitRecord::signatures(Backend& idle) const {
   if (!has_table_) return "{}";
   const Command list{
       fmt::format("SELECT ARRAY(SELECT xmin FROM {}.commits WHERE count < 0)", schema_)};
-  return TRY(run_alone(list)).at(0).at(0);
+  return TRY(run_alone(idle, list)).at(0).at(0);
 }
 
 Result<std::vector<Command>> CommitRecord::writing(std::uint64_t count,

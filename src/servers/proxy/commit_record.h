@@ -27,7 +27,7 @@ class CommitRecord {
   /// Adds a row for this backend. What was read before is then on the synchronous standbys too.
   Result<> sign(bool drops_older);
   /// The IDs of the transactions that have signed, for any session of this role, as an array.
-  Result<std::string> signatures();
+  Result<std::string> signatures(Backend& idle) const;
 
   struct Writer {
     std::string session_user;
@@ -56,7 +56,8 @@ class CommitRecord {
   [[nodiscard]] std::string is_own_row() const;
   Result<> await_end(const Mark::Backend& backend, Mailbox& mailbox);
   /// In a transaction of its own, as the role that logged in.
-  Result<Rows> run_alone(Command command);
+  static Result<Rows> run_alone(Backend& backend, Command command);
+  Result<Rows> run_alone(Command command) { return run_alone(*backend_, std::move(command)); }
 
   Backend* backend_;
   Upstream* upstream_;

@@ -47,11 +47,16 @@ void read_data_flow(Tokens tokens, Traits& traits) {
             {"select", "perform", "update", "delete", "merge", "group", "order", "returning"})) {
       clauses.back() = Clause::query;
     }
+    traits.note(Deed::asks_for_lock, token.is("for") &&
+                                         tokens[at + 1].is_any({"update", "no", "share", "key"}) &&
+                                         clauses.back() != Clause::none);
     is_source_next = precedes_source(tokens, at, clauses.back());
     if (is_source_next) {
       clauses.back() = Clause::sources;
       const std::size_t name = end_of_name(tokens, at + 1);
-      traits.note(Deed::reads, !tokens[name].is("(") && !tokens[name + 1].is("("));
+      if (tokens[name].is("(") || tokens[name + 1].is("(")) continue;
+      traits.note(Deed::reads);
+      traits.tables_read.insert(tokens[name].value());
     } else if (precedes_target(tokens, at)) {
       traits.note(Deed::writes);
       traits.note(Deed::truncates, token.is("truncate"));
@@ -60,7 +65,8 @@ void read_data_flow(Tokens tokens, Traits& traits) {
                                     tokens[name - 1].is(".") ? tokens[name - 2].value() : "");
     }
   }
-  traits.note(Deed::copies, traits.has(Deed::reads) && traits.has(Deed::writes));
+  traits.note(Deed::copies,
+              traits.has(Deed::reads) && (traits.has(Deed::writes) || traits.has(Deed::notifies)));
 }
 
 }  // namespace perdure::servers::proxy

@@ -4,6 +4,7 @@
 
 #include "servers/proxy/backend.h"
 #include "servers/proxy/client.h"
+#include "servers/proxy/traits.h"
 
 namespace perdure::servers::proxy {
 
@@ -16,34 +17,43 @@ class History {
   /// Before anything else on a new backend. It ends the session if the database may lack a commit
   /// that the session has read.
   Result<> check();
-  [[nodiscard]] bool has_lost_unlogged_tables() const { return has_lost_unlogged_tables_; }
+  /// There are unlogged tables, which have been emptied since the last backend.
+  [[nodiscard]] bool has_emptied_tables() const { return has_emptied_tables_; }
+  /// The session has seen nothing of what they held.
+  void enter_era();
+  [[nodiscard]] bool has_used_unlogged() { return seen().has_used_unlogged(); }
   void on_unlogged_used() { seen().set_has_used_unlogged(true); }
+  /// Judges that by the names in `called`, for statements whose locks a rollback has dropped.
+  Result<> look_for_unlogged(Backend& backend, const Traits& called);
 
   /// For a time between transactions. The next two take what it gives.
   [[nodiscard]] static Command probe();
   void before_transaction(const Rows& probed);
   void after_reading(const Rows& probed);
+  /// The session has idled since `before_transaction`, and what others committed meanwhile would
+  /// count against the next one.
+  [[nodiscard]] bool is_start_stale() const;
   /// A database that has this commit has all before it, and the record shows whether it does.
   void after_recorded_commit();
 
-  /// Before a redo. It looks for commits of others since the first run began, but for those whose
-  /// IDs `harmless` gives as an array.
-  Result<> look_for_rivals(const std::function<Result<std::string>()>& harmless);
+  /// In a redo, or before one. It looks for commits of others since the first run began, but for
+  /// those whose IDs `harmless` gives as an array. `idle` is any backend with no transaction.
+  Result<> look_for_rivals(Backend& idle, const std::function<Result<std::string>()>& harmless);
   [[nodiscard]] bool has_rival() const { return has_rival_; }
   /// In the redo: it can see some commit that came after that look.
   Result<bool> is_look_outdated();
 
  private:
   [[nodiscard]] Mark::Seen& seen() { return *client_.mark().mutable_seen(); }
-  Result<std::uint64_t> count_commits(const std::string& from, const std::string& to,
-                                      const std::string& harmless);
 
   Backend& backend_;
   Client& client_;
-  bool has_lost_unlogged_tables_ = false;
+  bool has_emptied_tables_ = false;
+  std::string era_;
+  std::chrono::steady_clock::time_point started_at_;
   bool has_rival_ = false;
-  /// The snapshot of `look_for_rivals`.
-  std::string looked_at_;
+  /// As of `look_for_rivals`.
+  Mark::Moment looked_at_;
 };
 
 }  // namespace perdure::servers::proxy

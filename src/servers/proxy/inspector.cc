@@ -108,6 +108,7 @@ Result<> Inspector::judge_locks(const Rows& locks, Findings& findings) {
   for (const Row& lock : locks) {
     findings.has_used_relations |= !lock.at(kind).empty();
     findings.has_used_unlogged |= lock.at(persistence) == "u";
+    findings.has_used_sequence |= lock.at(kind) == "S" && may_write(lock);
     if (!has_code(lock)) continue;
     const Code::Relation& code = code_.relation(lock.at(relation));
     findings.by_relations.add(code_.with_callees(code.on_read));

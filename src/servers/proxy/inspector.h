@@ -25,6 +25,8 @@ class Inspector {
     bool has_written_for_a_server = false;
     bool has_used_relations = false;
     bool has_used_unlogged = false;
+    /// Most draws take no transaction ID, and are durable only once something else is.
+    bool has_used_sequence = false;
     std::size_t advisory_locks = 0;
     bool is_read_only = false;
     /// By its isolation level, or in a cursor.

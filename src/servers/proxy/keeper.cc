@@ -10,6 +10,17 @@ enum Probe : std::uint8_t { prepared_probe = 2, settings_probe };
 
 /// How often a redo starts over because something was committed while it ran.
 constexpr std::uint32_t looks_max = 4;
+/// About a minute of a redo's silence, with no connection to be had that could show its cause.
+constexpr int blind_stalls_max = 30;
+
+constexpr const char* long_lock_wait =
+    "SELECT FROM pg_locks WHERE pid = $1 AND waitstart < clock_timestamp() - interval '10s'";
+
+std::string emptied_tables() {
+  return make_error(sqlstate::connection_failure,
+                    "this session has used unlogged tables, which a crash or a failover of "
+                    "PostgreSQL has emptied");
+}
 
 std::string too_many_settings() {
   return make_error(sqlstate::limit_exceeded,
@@ -33,10 +44,8 @@ Result<> Keeper::rebuild(Mailbox& mailbox) {
   const bool is_new = !mark.has_backend();
   const bool is_committed = !is_new && TRY(has_committed(mailbox));
   *mark.mutable_backend() = record_.own_backend();
-  if (history_.has_lost_unlogged_tables()) {
-    mark.set_last_word(make_error(sqlstate::connection_failure,
-                                  "this session has used unlogged tables, which a crash or a "
-                                  "failover of PostgreSQL has emptied"));
+  if (history_.has_emptied_tables() && history_.has_used_unlogged()) {
+    mark.set_last_word(emptied_tables());
     if (!is_committed) return check_can_go_on();
   }
   if (is_committed) {
@@ -63,8 +72,7 @@ Result<> Keeper::rebuild(Mailbox& mailbox) {
   } else {
     client_.go_to_baseline();
   }
-  TRY(client_.is_redoing() ? history_.look_for_rivals([this] { return record_.signatures(); })
-                           : before_block());
+  TRY(client_.is_redoing() ? look_for_rivals(backend_) : before_block());
   TRY(code_.read_functions());
   const std::uint64_t digest = code_.effects().digest();
   if (mark.effects_digest() == 0 || mark.cannot_redo()) mark.set_effects_digest(digest);
@@ -136,7 +144,7 @@ Result<> Keeper::before_block() {
 
 void Keeper::on_rolled_back() {
   for (const Deed deed : {Deed::takes_snapshot, Deed::imports_snapshot,
-                          Deed::sets_modes_after_query, Deed::locks_table, Deed::copies}) {
+                          Deed::sets_modes_after_query, Deed::asks_for_lock, Deed::copies}) {
     shown_.forget(deed);
   }
 }
@@ -144,22 +152,55 @@ void Keeper::on_rolled_back() {
 Result<> Keeper::check_redo() {
   // A look would fix the snapshot, or bar a SET TRANSACTION.
   const bool can_look = shown_.has(Deed::takes_snapshot);
-  bool needs_its_moment = shown_.has(Deed::locks_table);
+  bool has_locks = shown_.has(Deed::asks_for_lock);
+  bool needs_its_moment = has_locks;
+  bool sees_latest = false;
   if (can_look && !shown_.has(Deed::imports_snapshot)) {
     const Inspector::Findings found =
         TRY(inspector_.judge(TRY(backend_.run_all(Inspector::probes())), shown_));
     Traits called = code_.with_callees(shown_);
     called.add(found.by_relations);
-    needs_its_moment = found.holds_snapshot || found.advisory_locks > 0 ||
-                       called.has(Deed::locks_table) || called.has(Deed::copies) ||
+    has_locks = found.advisory_locks > 0 || called.has(Deed::asks_for_lock);
+    sees_latest = !found.holds_snapshot;
+    needs_its_moment = found.holds_snapshot || has_locks || called.has(Deed::copies) ||
                        (called.has(Deed::runs_data) && found.has_written);
   }
   if (!needs_its_moment) return {};
   if (history_.has_rival()) return client_.diverge();
-  if (!can_look || !TRY(history_.is_look_outdated())) return {};
+  // A rival may have committed while the redo waited for its lock.
+  if (has_locks && !sees_latest) return require_no_rival();
+  if (!TRY(history_.is_look_outdated())) return {};
   // Only outside the client's transaction can harmless commits be told from others.
   return client_.mark().breaks() < looks_max ? fail(broken, "a commit came during a redo")
                                              : client_.diverge();
+}
+
+Result<> Keeper::look_for_rivals(Backend& idle) {
+  return history_.look_for_rivals(idle, [&] { return record_.signatures(idle); });
+}
+
+Result<> Keeper::require_no_rival() {
+  if (history_.has_rival()) return client_.diverge();
+  const Result<std::unique_ptr<Backend>> other = connect_();
+  return other && look_for_rivals(**other) && !history_.has_rival() ? Result<>{}
+                                                                    : client_.diverge();
+}
+
+Result<> Keeper::check_stalled_redo() {
+  const auto waits_for_lock = [&]() -> Result<bool> {
+    const Command look{long_lock_wait, {std::to_string(backend_.pid())}};
+    const std::unique_ptr<Backend> other = TRY(connect_());
+    return !TRY(other->read_catalog({look}))[0].empty();
+  }();
+  const bool gives_up = waits_for_lock ? *waits_for_lock : ++blind_stalls_ > blind_stalls_max;
+  return gives_up ? client_.diverge() : Result<>{};
+}
+
+Result<> Keeper::check_lost_redo() {
+  if (!history_.has_emptied_tables() || !client_.mark().cannot_redo()) return {};
+  const Result<std::unique_ptr<Backend>> other = connect_();
+  const bool has_looked = other && history_.look_for_unlogged(**other, code_.with_callees(shown_));
+  return has_looked && !history_.has_used_unlogged() ? Result<>{} : end_with(emptied_tables());
 }
 
 std::unexpected<Error> Keeper::refuse(std::string error) {
@@ -182,9 +223,9 @@ Result<bool> Keeper::approve(Inspector::Findings& found, const Traits& called) {
     return refuse(make_error(sqlstate::insufficient_privilege,
                              "Perdure lets no client without a password change a server's tables"));
   }
-  const bool has_effect =
-      found.has_written || called.has(Deed::notifies) ||
-      (called.has(Deed::makes_sql) && !found.is_read_only && record_.can_be_written());
+  const bool has_effect = found.has_written || called.has(Deed::notifies) ||
+                          ((called.has(Deed::makes_sql) || found.has_used_sequence) &&
+                           !found.is_read_only && record_.can_be_written());
   if (has_effect && found.is_read_only) {
     return refuse(make_refusal("a write or a NOTIFY in a transaction that ends as READ ONLY"));
   }
@@ -206,7 +247,12 @@ Result<> Keeper::commit(Mark::Commit commit, bool chains) {
   TRY(settings_.watch_reads(called));
   const bool changes_settings = settings_.may_have_changed(before[settings_probe]);
   if (chains) commit.mutable_next()->set_begin(TRY(read_begin(backend_)));
+  // The redo is over, and gave the same results.
+  history_.enter_era();
   if (found.has_used_unlogged) history_.on_unlogged_used();
+  // A rollback to a savepoint drops the locks that were taken since.
+  const bool has_dropped_locks = has_queried_ && shown_.words.contains("rollback");
+  if (has_dropped_locks) TRY(history_.look_for_unlogged(backend_, called));
 
   Mark& mark = client_.mark();
   const CommitRecord::Writer writer{found.session_user, found.current_user,
@@ -234,7 +280,7 @@ Result<> Keeper::commit(Mark::Commit commit, bool chains) {
     mark.set_commits(mark.commits() + 1);
     record_.on_committed(writer);
     history_.after_recorded_commit();
-  } else if (found.has_used_relations) {
+  } else if (found.has_used_relations || has_dropped_locks || called.has(Deed::reads)) {
     history_.after_reading(after[1]);
   }
   mark.clear_commit();
@@ -293,9 +339,18 @@ Result<std::string> Keeper::find_leftovers() {
   return found.refusal;
 }
 
+Result<> Keeper::note_rolled_back_uses() {
+  if (!has_queried_) return {};
+  // PostgreSQL flushes a sequence only with some commit, and the client may keep the number.
+  if (shown_.calls.contains("nextval") && !shown_.has(Deed::writes)) TRY(record_.sign(true));
+  if (!client_.is_redoing()) history_.enter_era();
+  return history_.look_for_unlogged(backend_, code_.with_callees(shown_));
+}
+
 Result<std::string> Keeper::check_leftovers() {
   if (!has_run_any_ || is_tainted_) return "";
-  const Result<std::string> refusal = find_leftovers();
+  const Result<> noted = note_rolled_back_uses();
+  const Result<std::string> refusal = noted ? find_leftovers() : std::unexpected(noted.error());
   if (!refusal && refusal.error().code == rejected) return fail(broken, "a check has failed");
   is_tainted_ = !TRY(refusal).empty();
   return is_tainted_ ? make_refusal(*refusal) : "";
@@ -304,6 +359,7 @@ Result<std::string> Keeper::check_leftovers() {
 Result<> Keeper::set_baseline(Baseline baseline) {
   TRY(client_.set_baseline(std::move(baseline)));
   prepared_.settle();
+  if (!history_.has_used_unlogged()) history_.enter_era();
   has_run_any_ = has_queried_ = may_act_outside_ = has_forbidden_redo_ = false;
   shown_ = {};
   return {};

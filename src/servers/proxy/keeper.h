@@ -13,11 +13,16 @@ namespace perdure::servers::proxy {
 /// them. models/postgres_commit.pml has the protocol.
 class Keeper {
  public:
-  Keeper(Backend& backend, Client& client, CommitRecord record, History& history, bool has_password)
+  /// One try at a second connection of the session's login, to look from outside its transaction.
+  using Connect = std::function<Result<std::unique_ptr<Backend>>()>;
+
+  Keeper(Backend& backend, Client& client, CommitRecord record, History& history, Connect connect,
+         bool has_password)
       : backend_(backend),
         client_(client),
         record_(std::move(record)),
         history_(history),
+        connect_(std::move(connect)),
         has_password_(has_password) {}
 
   /// Settles any commit whose outcome is open, and brings the backend to the baseline. The client
@@ -33,12 +38,22 @@ class Keeper {
   Result<bool> forbid_redo();
   /// Just before a client's BEGIN, with nothing under way.
   Result<> before_block();
+  /// That is worth its round trip before an implicit transaction too.
+  [[nodiscard]] bool has_idled() const { return history_.is_start_stale(); }
   /// The next transaction may begin with no new baseline.
   void on_rolled_back();
   /// After a redo of a transaction whose results the client had before its end. A redo runs later
   /// than the first run did, which equal results do not always hide. This fails as `broken` if that
   /// may have made a difference.
   Result<> check_redo();
+  /// The same if anybody else has committed since the first run began. The backend may be busy.
+  Result<> require_no_rival();
+  /// For Backend::on_stalled_redo. The first run got its locks, and the program may since have
+  /// taken one on another connection, so a redo that waits long for a lock is given up.
+  Result<> check_stalled_redo();
+  /// Once this backend is given up. It ends the session if a redo may have differed because
+  /// unlogged tables were emptied, which the client's retry would not show.
+  Result<> check_lost_redo();
   /// Commits the open transaction, tells `commit.reply`, and sets the baseline. If it is
   /// `rejected`, nothing has been committed, and the transaction may still be open.
   Result<> commit(Mark::Commit commit, bool chains);
@@ -55,6 +70,8 @@ class Keeper {
  private:
   Result<bool> has_committed(Mailbox& mailbox);
   Result<> confirm();
+  Result<> look_for_rivals(Backend& idle);
+  Result<> note_rolled_back_uses();
   Result<> take_commit(Mark::Commit commit);
   /// Fails as `rejected` if the transaction must not commit. Else it gives whether that is
   /// recorded.
@@ -72,6 +89,7 @@ class Keeper {
   Client& client_;
   CommitRecord record_;
   History& history_;
+  Connect connect_;
   bool has_password_;
   Prepared prepared_{backend_, client_};
   SettingsWatch settings_{backend_, client_};
@@ -87,6 +105,7 @@ class Keeper {
   /// The rebuild has found code that the last backend may have run without knowing its effects.
   bool has_missed_code_ = false;
   bool is_tainted_ = false;
+  int blind_stalls_ = 0;
 };
 
 }  // namespace perdure::servers::proxy

@@ -52,8 +52,12 @@ Result<calls::Prompt> Mailbox::take_turn(const calls::Update& update) {
   on_news_();
   const auto asked = std::chrono::steady_clock::now();
   calls::Prompt prompt = TRY(await_prompt());
-  if (update.wish() == calls::Update::INPUT ? prompt.input().empty()
-                                            : std::chrono::steady_clock::now() - asked > 100ms) {
+  const auto delay =
+      std::chrono::steady_clock::now() - asked - std::chrono::nanoseconds(prompt.pause_ns());
+  const bool is_untimed = update.wish() == calls::Update::INPUT && !prompt.has_pause_ns();
+  if ((update.wish() == calls::Update::INPUT && prompt.input().empty()) ||
+      (!is_untimed && delay > 100ms)) {
+    ++hold_ups_;
     // One ReadyForQuery may have been sent before the delay.
     answers_in_doubt_ = 2;
   }

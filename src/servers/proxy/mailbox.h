@@ -46,9 +46,11 @@ class Mailbox {
   void end();
   [[nodiscard]] Stop stop_order() const { return stop_; }
   [[nodiscard]] bool take_cancel() { return wants_cancel_.exchange(false); }
-  /// The program has lately been away, as in a crash, or slow to answer. So PostgreSQL's wait for
+  /// The program has lately been away, as in a crash, or out of reach. So PostgreSQL's wait for
   /// its next statement may not have been the program's choice.
   [[nodiscard]] bool was_held_up() const { return answers_in_doubt_ > 0; }
+  /// How often that has happened.
+  [[nodiscard]] std::uint64_t hold_ups() const { return hold_ups_; }
   void on_backend_ready() { answers_in_doubt_ = std::max(answers_in_doubt_ - 1, 0); }
   /// An eventfd, written at each stop and cancel.
   [[nodiscard]] int alert() const { return alert_.get(); }
@@ -63,8 +65,9 @@ class Mailbox {
   std::atomic<Stop> stop_ = Stop::none;
   std::atomic<bool> wants_cancel_ = false;
   std::atomic<bool> has_ended_ = false;
-  /// The session's own.
+  /// These two are the session's own.
   int answers_in_doubt_ = 0;
+  std::uint64_t hold_ups_ = 0;
 };
 
 }  // namespace perdure::servers::proxy

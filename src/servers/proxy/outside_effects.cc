@@ -7,11 +7,13 @@
 #include <array>
 
 #include "base/hash.h"
+#include "servers/proxy/stored_text.h"
 
 namespace perdure::servers::proxy {
 namespace {
 
-/// The volatile built-in functions that stay in the database. Any other is taken to act outside.
+/// The volatile built-in functions that stay in the database. Any other is taken to act outside,
+/// as is one that reads a file, which may have been replaced by the time of a redo.
 /// As a regular expression in the query, this took 15 ms of each login.
 constexpr std::array harmless{"amvalidate",
                               "array_s*",
@@ -20,7 +22,7 @@ constexpr std::array harmless{"amvalidate",
                               "cursor_to_xml*",
                               "gen_random_uuid",
                               "lastval",
-                              "lo_[!e]*",
+                              "lo_[!ei]*",
                               "loread",
                               "lowrite",
                               "nextval",
@@ -38,16 +40,14 @@ constexpr std::array harmless{"amvalidate",
                               "pg_is_*",
                               "pg_jit_available",
                               "pg_last_*",
-                              "pg_ls_*",
+                              "pg_ls_?*dir",
                               "pg_notif*",
                               "pg_partition_*",
                               "pg_prepared_xact",
-                              "pg_read_*",
                               "pg_sequence_last_value",
                               "pg_show_*",
                               "pg_sleep*",
                               "pg_stat_clear_snapshot",
-                              "pg_stat_file",
                               "pg_stat_get_*",
                               "pg_xact_*",
                               "random*",
@@ -69,7 +69,7 @@ constexpr const char* functions = R"sql(
     UNION ALL SELECT proname, p.oid,
            CASE WHEN lanname IN ('sql', 'plpgsql') THEN 'text'
                 WHEN lanname = 'internal' THEN 'acts' ELSE 'makes sql' END,
-           coalesce(pg_catalog.pg_get_function_sqlbody(p.oid), prosrc)
+           {}
       FROM pg_catalog.pg_proc AS p JOIN pg_catalog.pg_language AS l ON l.oid = prolang
       WHERE p.oid >= 16384 AND CASE lanname
         WHEN 'internal' THEN provolatile = 'v' AND prokind = 'f'
@@ -119,7 +119,8 @@ constexpr const char* rights = R"sql(
     SELECT FROM acting, pg_catalog.pg_roles AS r
     WHERE pg_catalog.pg_has_role(id, r.oid, 'MEMBER') AND (
       rolsuper OR rolcreaterole OR rolreplication
-      OR rolname IN ('pg_execute_server_program', 'pg_write_server_files', 'pg_signal_backend')
+      OR rolname IN ('pg_execute_server_program', 'pg_read_server_files', 'pg_write_server_files',
+                     'pg_signal_backend')
       OR EXISTS (SELECT FROM pg_catalog.pg_foreign_table)
       OR EXISTS (
         SELECT FROM pg_catalog.pg_proc AS p
@@ -188,8 +189,8 @@ std::string array_of(const std::vector<std::string>& ids) {
 }  // namespace
 
 Result<OutsideEffects> OutsideEffects::read(Backend& backend) {
-  const std::vector<Rows> found =
-      TRY(backend.run_all({{functions}, {unconfined_function}, {foreign_relations}}));
+  const std::vector<Rows> found = TRY(backend.run_all(
+      {{fmt::format(functions, function_text())}, {unconfined_function}, {foreign_relations}}));
   std::vector<Function> all;
   std::vector<std::string> built_in;
   for (const Row& row : found[0]) {

@@ -46,6 +46,7 @@ void Pipeline::send(Message message, Change change, bool is_quiet) {
   backend_.send(message.whole);
   sent_.push_back({.type = message.type(),
                    .is_quiet = is_quiet,
+                   .controls_transaction = controls_transaction_,
                    .undo = std::move(change),
                    .message = std::string(message.type() == request::parse ? message.whole : "")});
   if (message.type() != request::parse) return;
@@ -68,6 +69,9 @@ Result<bool> Pipeline::collect(std::string* last_reply) {
   while (!sent_.empty()) {
     const Message answer = TRY(next_answer());
     const char type = answer.type();
+    const bool redoes_rows = client_.is_redoing() && client_.mark().place().is_amid_rows();
+    if (type != reply::notice)
+      client_.place().set_is_amid_rows(type == reply::data_row || type == reply::copy_data);
     if (last_reply != nullptr && !last_reply->empty() && type != reply::ready) {
       TRY(client_.tell(std::exchange(*last_reply, {})));
     }
@@ -84,6 +88,7 @@ Result<bool> Pipeline::collect(std::string* last_reply) {
         TRY(client_.tell(answer.whole));
       }
     }
+    if (redoes_rows && !client_.is_redoing()) TRY(check_rest_());
     if (const Sent& first = sent_.front();
         first.type == request::describe && !first.message.empty()) {
       prepared_.on_described({first.message}, answer);
@@ -98,7 +103,10 @@ Result<bool> Pipeline::collect(std::string* last_reply) {
 Result<Message> Pipeline::next_answer() {
   backend_.set_running(client_.is_redoing() ? Backend::Running::redo : Backend::Running::clients);
   const std::size_t waiting = client_.output_bytes();
-  if (waiting >= output_bytes_max || (waiting > 0 && !TRY(backend_.await_message(quiet_max)))) {
+  // A break fails a request that is half answered, and no driver allows for that in a ROLLBACK or
+  // its like. None of those waits for a lock.
+  const bool may_split = waiting > 0 && !sent_.front().controls_transaction;
+  if (waiting >= output_bytes_max || (may_split && !TRY(backend_.await_message(quiet_max)))) {
     TRY(client_.flush());
   }
   return backend_.receive();

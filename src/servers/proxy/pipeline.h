@@ -18,10 +18,21 @@ class Pipeline {
     PlanRef plan;
   };
 
-  /// `reword` is given each ErrorResponse before it is told.
+  /// `reword` is given each ErrorResponse before it is told. `check_rest` is called if a redo ends
+  /// amid a statement's rows, the rest of which would come from a later snapshot.
   Pipeline(Backend& backend, Client& client, Prepared& prepared,
-           std::function<std::string(std::string_view)> reword)
-      : backend_(backend), client_(client), prepared_(prepared), reword_(std::move(reword)) {}
+           std::function<std::string(std::string_view)> reword,
+           std::function<Result<>()> check_rest)
+      : backend_(backend),
+        client_(client),
+        prepared_(prepared),
+        reword_(std::move(reword)),
+        check_rest_(std::move(check_rest)) {}
+
+  /// The messages that follow are for this statement.
+  void turn_to(const Statement& statement) {
+    controls_transaction_ = statement.kind > Statement::Kind::needs_block;
+  }
 
   /// If `is_quiet`, its notices are dropped.
   void send(Message message, Change change, bool is_quiet = false);
@@ -42,6 +53,7 @@ class Pipeline {
     char type = 0;
     bool is_own = false;
     bool is_quiet = false;
+    bool controls_transaction = false;
     /// Its plan is the one that was replaced.
     Change undo;
     /// A Parse, if it is that or the proxy's own Describe after it.
@@ -57,7 +69,9 @@ class Pipeline {
   Client& client_;
   Prepared& prepared_;
   std::function<std::string(std::string_view)> reword_;
+  std::function<Result<>()> check_rest_;
   std::deque<Sent> sent_;
+  bool controls_transaction_ = false;
 };
 
 }  // namespace perdure::servers::proxy

@@ -152,11 +152,17 @@ Result<> Prepared::restore() {
 
     // A failed transaction could not try a ROLLBACK again.
     if (noted.other_settings.empty() || !noted.plan->statement.needs_wrapper()) {
-      backend_.send(noted.as_at_first() + describe(name));
-      Result<Description> now = await_description();
-      if (noted.is_from_sql() && (now || now.error().code == rejected)) now = await_description();
-      if (!now && now.error().code != rejected) return std::unexpected(now.error());
-      if (now && noted.fits(*now)) {
+      Result<Description> now;
+      const auto prepare = [&]() -> Result<> {
+        backend_.send(noted.as_at_first() + describe(name));
+        now = await_description();
+        if (noted.is_from_sql() && (now || now.error().code == rejected)) now = await_description();
+        return now ? Result<>{} : std::unexpected(now.error());
+      };
+      // The client may never use it again, and may itself hold the lock on another connection.
+      const Result<> tried = backend_.run_aside({{"lock_timeout", "10ms"}}, prepare);
+      if (!tried && tried.error().code != rejected) return tried;
+      if (tried && noted.fits(*now)) {
         if (noted.is_from_sql()) from_sql_.insert(name);
         if (size == note.size()) client_.set_note(at_baseline + name, note + encode(*now));
         continue;

@@ -37,8 +37,8 @@ Result<Fd> make_eventfd() {
 class Proxy final : public kit::Service {
  public:
   Proxy(const kit::postgres::Library& pq, std::function<Result<std::string>()> url,
-        const std::string& site_id, Fd bell)
-      : upstream_(pq, std::move(url), site_id), bell_(std::move(bell)) {}
+        std::function<std::string()> site_id, Fd bell)
+      : upstream_(pq, std::move(url), std::move(site_id)), bell_(std::move(bell)) {}
   ~Proxy() override {
     for (Thread& thread : threads_) thread.mailbox->stop(Stop::for_now);
   }
@@ -157,13 +157,14 @@ class Proxy final : public kit::Service {
 }  // namespace proxy
 
 Result<kit::Program> open_proxy(const Path& folder, std::function<Result<std::string>()> url,
-                                const std::string& site_id) {
+                                std::function<std::string()> site_id) {
   const kit::postgres::Library& pq = *TRY(kit::postgres::Library::load());
   Fd bell = TRY(proxy::make_eventfd());
   const int number = bell.get();
   kit::Program program =
       TRY(kit::sqlite::open_program(folder, "proxy", [&](kit::sqlite::Database&) {
-        return std::make_unique<proxy::Proxy>(pq, std::move(url), site_id, std::move(bell));
+        return std::make_unique<proxy::Proxy>(pq, std::move(url), std::move(site_id),
+                                              std::move(bell));
       }));
   program.bell = number;
   return program;

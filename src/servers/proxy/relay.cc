@@ -82,7 +82,8 @@ Relay::Relay(Backend& backend, Client& client, Keeper& keeper)
     : backend_(backend),
       client_(client),
       keeper_(keeper),
-      pipeline_(backend, client, keeper.prepared(), std::bind_front(&Relay::reword, this)) {}
+      pipeline_(backend, client, keeper.prepared(), std::bind_front(&Relay::reword, this),
+                std::bind_front(&Keeper::require_no_rival, &keeper)) {}
 
 Result<> Relay::serve() {
   TRY(client_.mark().cannot_redo() ? give_up_transaction() : go_on_from_baseline());
@@ -120,6 +121,7 @@ Result<> Relay::go_on_from_baseline() {
 
 Result<> Relay::give_up_transaction() {
   const Mark::Phase phase = client_.place().phase();
+  client_.place().clear_is_amid_rows();
   if (client_.place().is_in_block()) {
     const std::string begin = client_.place().begin();
     TRY(begin_like(begin.empty() ? "BEGIN" : begin));
@@ -280,6 +282,7 @@ Result<bool> Relay::run(const Statement& statement, Message message, std::string
 }
 
 Result<bool> Relay::admit(const Statement& statement, Traits traits) {
+  pipeline_.turn_to(statement);
   if (is_lost_ && status() == Status::in_block && statement.kind != Kind::savepoint &&
       !statement.ends_transaction()) {
     return refuse(lost_transaction());
@@ -293,7 +296,8 @@ Result<bool> Relay::admit(const Statement& statement, Traits traits) {
     }
   }
   // A Sync would drop any portal.
-  if (statement.kind == Kind::begin && status() == Status::idle && portals_.empty()) {
+  if (status() == Status::idle && portals_.empty() &&
+      (statement.kind == Kind::begin || (statement.needs_wrapper() && keeper_.has_idled()))) {
     if (!TRY(collect())) return false;
     const Result<> noted = keeper_.before_block();
     if (!noted)
@@ -377,6 +381,7 @@ Result<> Relay::on_parse(Message message) {
                           fmt::format("Perdure keeps at most {} MiB of prepared statements",
                                       prepared_bytes_max >> 20))));
   } else {
+    pipeline_.turn_to((*plan)->statement);
     pipeline_.send(message, {&keeper_.prepared().plans(), name, *plan});
   }
   return {};
@@ -392,6 +397,7 @@ Result<> Relay::on_bind(Message message) {
   const Statement& statement = plan->statement;
   if (!TRY(admit(statement, with_parameters(statement.traits, fields)))) return {};
   if (statement.needs_wrapper()) wrap();
+  if (portal.empty()) has_redone_portal_ = false;
   pipeline_.send(message, {&portals_, portal, plan});
   return {};
 }
@@ -415,6 +421,12 @@ Result<> Relay::on_execute(Message message) {
   const std::string_view portal = Fields(message.body()).name();
   const PlanRef plan = plan_in(portals_, portal);
   const Statement& statement = plan->statement;
+  pipeline_.turn_to(statement);
+  // It goes on from a later snapshot. PostgreSQL does not show that it is only suspended.
+  if (portal.empty() && std::exchange(has_redone_portal_, client_.is_redoing()) &&
+      !client_.is_redoing() && portals_.contains("")) {
+    TRY(keeper_.require_no_rival());
+  }
   if (statement.kind == Kind::ordinary) {
     pipeline_.send(message);
     if (!may_change_reading(statement.traits.settings)) return {};

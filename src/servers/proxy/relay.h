@@ -64,6 +64,8 @@ class Relay {
   bool is_lost_ = false;
   /// The redo has passed a point at which the client had results of its open transaction.
   bool must_check_redo_ = false;
+  /// The unnamed portal was last run by the redo.
+  bool has_redone_portal_ = false;
   /// `Place.begin` may be out of date.
   bool has_new_modes_ = false;
   /// Of the Query that is running: the parts to pass over, and the characters before this one.

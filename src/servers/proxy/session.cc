@@ -52,7 +52,8 @@ class Session {
     History history(*backend_, client_);
     TRY(history.check());
     TRY(open_record());
-    Keeper keeper(*backend_, client_, *record_, history, !login_.password().empty());
+    const auto connect = [this] { return upstream_.try_to_connect(login_, mailbox_); };
+    Keeper keeper(*backend_, client_, *record_, history, connect, !login_.password().empty());
     if (is_new) TRY(welcome());
     TRY(keeper.rebuild(mailbox_));
     if (client_.mark().breaks() >= tries_max) {
@@ -61,7 +62,10 @@ class Session {
     }
     if (client_.mark().cannot_redo()) ++upstream_.lost_transactions;
     is_rebuilt_ = true;
-    return Relay(*backend_, client_, keeper).serve();
+    const Hold watch = backend_->on_stalled_redo([&] { return keeper.check_stalled_redo(); });
+    Result<> ending = Relay(*backend_, client_, keeper).serve();
+    if (ending.error().code == broken) TRY(keeper.check_lost_redo());
+    return ending;
   }
 
   Result<> log_in_anew() {
@@ -129,7 +133,7 @@ class Session {
   Result<> erase_record() {
     if (client_.mark().commits() == 0 && !client_.mark().has_commit()) return {};
     const std::string& site = client_.mark().backend().site();
-    if (!site.empty() && site != upstream_.site) return {};
+    if (!site.empty() && site != upstream_.site()) return {};
     if (backend_ && !backend_->is_ready()) drop_backend();
     mailbox_.go_on();
     if (!record_) {

@@ -138,7 +138,7 @@ bool creates_temporary(Tokens tokens, std::size_t at) {
 void read_command(Tokens tokens, std::size_t at, Traits& traits) {
   if (tokens[at].is_any({"set", "reset"})) read_set(tokens, at, traits);
   traits.note(Deed::notifies, tokens[at].is("notify"));
-  traits.note(Deed::locks_table, tokens[at].is("lock"));
+  traits.note(Deed::asks_for_lock, tokens[at].is("lock"));
   traits.note(Deed::copies, tokens[at].is("refresh"));
   traits.note(Deed::writes, tokens[at].is("create"));
   traits.note(Deed::leaves_state,
@@ -149,13 +149,14 @@ void read_command(Tokens tokens, std::size_t at, Traits& traits) {
   if (name.contains('.')) traits.settings_read.insert(name);
 }
 
-/// A COPY to a file, or to or from a program.
+/// A COPY to or from a file or a program.
 bool copies_outside(Tokens tokens) {
   bool is_in_copy = false;
   for (std::size_t at = 0; at < tokens.all.size(); ++at) {
     if (tokens[at].is_any({"copy", ";"})) is_in_copy = tokens[at].is("copy");
     if (is_in_copy && ((tokens[at].is("to") && !tokens[at + 1].is_any({"stdout", "stdin"})) ||
-                       (tokens[at].is("from") && tokens[at + 1].is("program")))) {
+                       (tokens[at].is("from") &&
+                        (tokens[at + 1].is("program") || tokens[at + 1].type == Type::string)))) {
       return true;
     }
   }
@@ -305,6 +306,7 @@ void Traits::add(const Traits& other) {
   note(Deed::sets_modes_after_query, has(Deed::takes_snapshot) && other.has(Deed::sets_modes));
   deeds |= other.deeds;
   settings_read.insert(other.settings_read.begin(), other.settings_read.end());
+  tables_read.insert(other.tables_read.begin(), other.tables_read.end());
   tables_written.insert(other.tables_written.begin(), other.tables_written.end());
   for (const auto& [name, scope] : other.settings) settings[name] |= scope;
   calls.insert(other.calls.begin(), other.calls.end());

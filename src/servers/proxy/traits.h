@@ -34,7 +34,8 @@ enum class Deed : std::uint8_t {
   /// What it writes depends on what it reads, and the client is not shown that.
   copies,
   truncates,
-  locks_table,
+  /// With LOCK, or with FOR UPDATE and its like. Such a lock may guard anything.
+  asks_for_lock,
   locks_session,
   unlocks_session,
   /// It makes a temporary object, a held cursor or a prepared statement.
@@ -70,6 +71,8 @@ struct Traits {
   std::set<std::string> settings_read;
   /// The functions that it may call, without their schemas.
   std::set<std::string> calls;
+  /// Without their schemas.
+  std::set<std::string> tables_read;
   /// Each is a name and its schema, which is empty if none is given.
   std::set<std::pair<std::string, std::string>> tables_written;
   /// Every name in it. SQL can use a function with no brackets after it.

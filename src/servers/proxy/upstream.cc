@@ -16,6 +16,8 @@ using kit::postgres::Parameters;
 /// backends may hold all of PostgreSQL's connections until their keepalives fail.
 constexpr Duration refusal_patience = 60s;
 
+constexpr const char* client_watch = "client_connection_check_interval";
+
 std::string escaped(std::string_view word) {
   std::string result;
   for (const unsigned char letter : word) {
@@ -25,7 +27,7 @@ std::string escaped(std::string_view word) {
   return result;
 }
 
-Parameters::Values keywords_of(const Login& login) {
+Parameters::Values keywords_of(const Login& login, bool watches_client) {
   Parameters::Values keywords{{"tcp_user_timeout", "30000"}};
   std::map<std::string, std::string> given = parameters_of(login);
   // So that PostgreSQL lets go of a dead machine's locks, and a redo scans a large table in the
@@ -34,6 +36,8 @@ Parameters::Values keywords_of(const Login& login) {
       "-c tcp_keepalives_idle=10 -c tcp_keepalives_interval=5 -c tcp_keepalives_count=4 "
       "-c synchronize_seqscans=off " +
       given["options"];
+  // A busy backend of a dead proxy would keep the slot that its rebuild needs to end it.
+  if (watches_client) options.insert(0, fmt::format("-c {}=5s ", client_watch));
   keywords["dbname"] = given["database"].empty() ? given["user"] : given["database"];
   for (const auto& [name, value] : given) {
     if (name == "user") {
@@ -53,9 +57,7 @@ std::string_view code_of_refusal(std::string_view why) {
   if (why.contains("pg_hba.conf") || why.contains(":  role \"")) {
     return sqlstate::invalid_authorization;
   }
-  if (why.contains("too many c") || why.contains("connection slots")) {
-    return sqlstate::too_many_connections;
-  }
+  if (kit::postgres::says_it_is_full(why)) return sqlstate::too_many_connections;
   return why.contains(":  database \"") && why.contains("does not exist")
              ? sqlstate::unknown_database
              : sqlstate::connection_rejected;
@@ -73,7 +75,9 @@ std::map<std::string, std::string> parameters_of(const Login& login) {
 Result<std::unique_ptr<Backend>> Upstream::try_to_connect(const Login& login, Mailbox& mailbox) {
   const Result<std::string> url = url_();
   if (!url) return fail(EAGAIN, "{}", url.error().message);
-  const Result<Parameters> parameters = Parameters::read_for_client(pq_, *url, keywords_of(login));
+  const bool watches_client = can_watch_clients_;
+  const Result<Parameters> parameters =
+      Parameters::read_for_client(pq_, *url, keywords_of(login, watches_client));
   if (!parameters) {
     return end_with(make_error(sqlstate::connection_rejected, parameters.error().message));
   }
@@ -91,6 +95,11 @@ Result<std::unique_ptr<Backend>> Upstream::try_to_connect(const Login& login, Ma
     return boost::trim_copy(std::string(pq_.PQerrorMessage(connection.get())));
   };
   if (pq_.PQconnectionNeedsPassword(connection.get()) != 0) return fail(ENOKEY, "{}", why());
+  if (watches_client && why().contains(client_watch) &&
+      !login.parameters().contains(client_watch)) {
+    can_watch_clients_ = false;
+    return try_to_connect(login, mailbox);
+  }
 
   // libpq gives no code. A server that is up before and after a failure, where a standby would have
   // done too, has turned this client away.

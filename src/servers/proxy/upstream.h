@@ -18,7 +18,7 @@ class Upstream {
  public:
   /// `url` is asked before each connection, so that PostgreSQL can move.
   Upstream(const kit::postgres::Library& pq, std::function<Result<std::string>()> url,
-           std::string site)
+           std::function<std::string()> site)
       : site(std::move(site)), pq_(pq), url_(std::move(url)) {}
 
   /// Waits for as long as PostgreSQL is away. ENOKEY if it asks a new session for a password, and
@@ -34,8 +34,9 @@ class Upstream {
   [[nodiscard]] Hold enrol(const std::string& cancel_key, Mailbox& mailbox);
   void cancel(const std::string& cancel_key);
 
-  /// The site's ID, as one word. A site that is restored from a backup has another.
-  const std::string site;
+  /// The site's ID, as one word. A site that is restored from a backup has another. It is empty
+  /// if that is not known, as before a new site's founding.
+  const std::function<std::string()> site;
   std::atomic<std::int64_t> waiting = 0;
   std::atomic<std::uint64_t> rebuilds = 0;
   std::atomic<std::uint64_t> lost_transactions = 0;
@@ -45,6 +46,8 @@ class Upstream {
 
   const kit::postgres::Library& pq_;
   std::function<Result<std::string>()> url_;
+  /// Only on some systems can PostgreSQL do so.
+  std::atomic<bool> can_watch_clients_ = true;
   std::mutex mutex_;
   std::multimap<std::string, Mailbox*> by_cancel_key_;
   std::string complaint_;

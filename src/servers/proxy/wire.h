@@ -28,10 +28,11 @@ inline constexpr char bind = 'B', close = 'C', copy_data = 'd', copy_done = 'c',
 }
 namespace reply {
 inline constexpr char authentication = 'R', bind_complete = '2', close_complete = '3',
-                      command_complete = 'C', copy_in = 'G', data_row = 'D', empty_query = 'I',
-                      error = 'E', key_data = 'K', negotiate_version = 'v', no_data = 'n',
-                      notice = 'N', parameter_description = 't', parameter_status = 'S',
-                      parse_complete = '1', ready = 'Z', row_description = 'T', suspended = 's';
+                      command_complete = 'C', copy_data = 'd', copy_in = 'G', data_row = 'D',
+                      empty_query = 'I', error = 'E', key_data = 'K', negotiate_version = 'v',
+                      no_data = 'n', notice = 'N', parameter_description = 't',
+                      parameter_status = 'S', parse_complete = '1', ready = 'Z',
+                      row_description = 'T', suspended = 's';
 }
 /// As ReadyForQuery gives it.
 enum class Status : char { idle = 'I', in_block = 'T', failed = 'E' };

@@ -157,6 +157,8 @@ Result<> Conversation::take_piece(const calls::Outcome& outcome) {
   if (update.wish() == Update::INPUT)
     state_.set_answered(state_.kept_from() + state_.kept().size());
   state_.set_wish(update.wish());
+  if (!vfs_.has(quirk::untimed_conversations))
+    state_.set_updated_at_ns(outside_.time.last_clocks().running / 1ns);
   return {};
 }
 
@@ -214,6 +216,11 @@ bool Conversation::make_prompt() {
   prompt.set_is_confirmed(state_.is_confirmed());
   prompt.set_rests_on_locks(state_.is_confirmed() && vfs_.has_unconfirmed_locks() &&
                             !vfs_.has(quirk::unguarded_conversations));
+  if (state_.has_updated_at_ns() && !is_start && state_.wish() != Update::CONFIRMATION) {
+    prompt.set_pause_ns(state_.owes_prompt()
+                            ? 0
+                            : outside_.time.read_clocks().running / 1ns - state_.updated_at_ns());
+  }
   if (is_start) {
     prompt.set_input(state_.kept());
     prompt.set_kept_from(state_.kept_from());
