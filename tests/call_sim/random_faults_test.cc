@@ -55,6 +55,9 @@ class Ordeal {
     menu_.insert(menu_.end(), menu_.size() / 12 + 1, &cut);
   }
 
+  /// After `give_relays`. Other faults mostly end a relayed link before its calls can come late.
+  void strike_only_with_cuts() { menu_ = {menu_.back()}; }
+
   const Record& run() {
     start_stopped(100);
     world_.clock.run_for(500ms);
@@ -500,11 +503,16 @@ TEST(CallsUnderRandomFaults, KeepThemWhenServersPutCallsOff) { run_seeds({.hesit
 TEST(CallsUnderRandomFaults, KeepThemWhenNodesGoRoundCuts) { run_seeds({}, true); }
 
 TEST(CallsUnderRandomFaults, BreakThemIfALinkHasTheNumberOfTheRelayedOneBeforeIt) {
-  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+  const auto violations_of = [](std::uint64_t seed, bool has_defect) {
     Ordeal ordeal(seed);
-    ordeal.give_relays(true);
-    if (const Record& record = ordeal.run(); !record.violations.empty()) {
-      return fmt::print("seed {}: {}\n", seed, record.violations.front());
+    ordeal.give_relays(has_defect);
+    ordeal.strike_only_with_cuts();
+    return ordeal.run().violations;
+  };
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    if (const auto violations = violations_of(seed, true); !violations.empty()) {
+      EXPECT_THAT(violations_of(seed, false), ::testing::IsEmpty());
+      return fmt::print("seed {}: {}\n", seed, violations.front());
     }
   }
   ADD_FAILURE() << "the defect went unnoticed";
