@@ -1,7 +1,11 @@
 """A take or a dequeue with a timeout, whose server has stopped answering."""
 
+import time
+
 import pytest
-from test_python_signals import frozen, last_words, start
+from conftest import BUILD
+from test_python_signals import HEAD, frozen, last_words, start
+from test_wrappers import GRANTS
 
 
 @pytest.mark.parametrize("crashes", [False, True])
@@ -110,3 +114,48 @@ print(jobs.dequeue().body, jobs.dequeue().body, jobs.length().waiting)
 
     assert last_words(lone) == "b'first' b'second' 0"
     assert lone.run("logs", "program").stdout.split()[1] == "ETIMEDOUT"
+
+
+@pytest.mark.parametrize("removal", ["start_take()", "_start_dequeue(Op.DEQUEUE)"])
+def test_no_other_consumer_overtakes_a_message_that_was_given_up(lone, removal):
+    lone.run("run", "--detach", "--name", "rival", *GRANTS,
+             "--bundle", BUILD / "python", "--env", f"PYTHONPATH={BUILD / 'python'}",
+             "--", "/usr/bin/python3", "-c",
+             HEAD + "hold()\nprint(jobs.dequeue().body, jobs.dequeue().body)")
+    lone.wait_for_lines("rival", 1)
+    start(lone, f"""
+import contextlib
+from perdure._library import Op
+jobs.enqueue("first"), jobs.enqueue("second")
+hold()
+with contextlib.suppress(OSError): jobs.{removal}.wait_or_cancel(0.1)
+hold()
+""")
+    with frozen(lone, "queue-0"):
+        lone.run("kill", "--signal", "USR1", "program")
+        lone.wait_for_lines("program", 2)
+        lone.run("kill", "--signal", "USR1", "rival")
+        lone.wait_for("rival", lambda process: "queue-0" in (process.get("waiting_for") or ""))
+
+    lone.run("wait", "rival")
+    assert lone.run("logs", "rival").stdout.splitlines()[-1] == "b'first' b'second'"
+
+
+def test_a_take_times_out_although_no_life_lasts_as_long_as_its_timeout(lone):
+    start(lone, """
+import errno
+hold()
+try: jobs.take(8)
+except OSError as error: print(errno.errorcode[error.errno], perdure.status().running_s >= 8)
+""")
+    lone.run("kill", "--signal", "USR1", "program")
+    for _ in range(10):
+        time.sleep(3)
+        if "ETIMEDOUT" in lone.run("logs", "program").stdout:
+            break
+        lone.kill("node-0")
+        lone.run("up")
+    else:
+        pytest.fail("each resume started the timeout again")
+
+    assert last_words(lone) == "ETIMEDOUT True"

@@ -52,6 +52,21 @@ TEST_F(Queue, TakenMessageReturnsToItsPlaceWhenTheHandleCloses) {
   EXPECT_THAT(dequeue(), HasString("one"));
 }
 
+TEST_F(Queue, TheUndoingOfATakeOvertakesOtherConsumersAndCountsOnce) {
+  const std::int64_t id = take();
+  const auto handle = static_cast<std::int64_t>(jobs.id.value());
+  const CallId rival = producer.start(feed, make_operation(PERDURE_OP_TAKE));
+  life.call(jobs, make_operation(PERDURE_OP_UNDO_DEQUEUE, {1, 0, 0, handle, 1}));
+  EXPECT_THAT(producer.wait(rival), HasNumbers(id, 1));
+  producer.call(feed, make_operation(PERDURE_OP_RELEASE, {id, 1}));
+  ASSERT_EQ(take(), id);
+
+  EXPECT_THAT(life.call(jobs, make_operation(PERDURE_OP_RELEASE, {id, 1, 0, handle, 1})),
+              Succeeds());
+
+  EXPECT_THAT(length(), HasNumbers(1, 1));
+}
+
 TEST_F(Queue, EndOfTheTakerWakesAWaiter) {
   take();
   dequeue();

@@ -37,8 +37,14 @@ void Inbox::count_out(const Arrival& arrival) {
 
 void Inbox::add(Arrivals& from) {
   count_in(from.front());
-  Arrivals& arrivals = lane_of(from.front().header.holder.process)->arrivals;
-  arrivals.splice(arrivals.end(), from, from.begin());
+  const Arrival& arrival = from.front();
+  const auto lane = lane_of(arrival.header.holder.process);
+  // A message that nobody received must be back in its queue before a later one leaves.
+  if (arrival.operation.code() == PERDURE_OP_UNDO_DEQUEUE) {
+    turns_.splice(turns_.begin(), turns_, lane);
+    turn_bytes_ = 0;
+  }
+  lane->arrivals.splice(lane->arrivals.end(), from, from.begin());
 }
 
 Arrivals Inbox::take_next() {

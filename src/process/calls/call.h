@@ -36,6 +36,8 @@ struct CallState {
   std::size_t payload_bytes = 0;
   /// Zero if it has no timeout.
   Duration allowance{};
+  /// Tape::time_up when that was given, if a resume is to leave it only the rest.
+  std::optional<Duration> timed_from;
   /// Set while it is held back: what its last string has gained. Nothing of it is logged or sent.
   std::optional<std::string> gathered;
 };

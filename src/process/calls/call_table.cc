@@ -44,6 +44,7 @@ void save_call(const Call& call, SavedCall& saved) {
   saved.mutable_server()->assign(server_name(call));
   saved.set_fingerprint(call.fingerprint);
   saved.set_allowance_ns(call.allowance.count());
+  if (call.timed_from) saved.set_timed_from_ns(call.timed_from->count());
   saved.set_timed_out(call.timed_out);
   saved.set_cancelled(call.cancelled);
   saved.set_forgotten(call.forgotten);
@@ -103,6 +104,7 @@ CallPtr CallTable::restore(const SavedCall& saved) const {
       .server = saved.target() == SavedCall::SERVER ? &servers_[saved.server()] : nullptr,
       .fingerprint = saved.fingerprint(),
       .allowance = Duration(saved.allowance_ns())};
+  if (saved.has_timed_from_ns()) call->timed_from = Duration(saved.timed_from_ns());
   if (call->is_answered) {
     call->answer = {.outcome = saved.outcome(), .pinned = FileId::parse(saved.pinned())};
     if (saved.opened() != 0) call->answer.opened = HandleId{saved.opened()};

@@ -14,10 +14,23 @@ namespace {
 
 constexpr std::size_t stream_read_bytes_max = 1 << 20;
 constexpr std::ptrdiff_t abandoned_calls_max = 1024;
+/// A resume leaves a wait this long to reach its server again, so a shorter one needs no account.
+constexpr Duration resumed_allowance_min = 2s;
 
 bool is_runtimes_own(std::uint32_t code) {
   return code == PERDURE_OP_ATTACH || code == PERDURE_OP_CLOSE || code == PERDURE_OP_END_PROCESS ||
          code == PERDURE_OP_STAND_BY;
+}
+
+/// The server finds the message by the call that got it, and does nothing if that is back already.
+calls::Operation keyed_undoing_of(const Call& call) {
+  const auto id = static_cast<std::int64_t>(call.id.value());
+  const auto handle = static_cast<std::int64_t>(call.handle.value());
+  const auto sequence = static_cast<std::int64_t>(call.sequence);
+  return call.is_answered
+             ? calls::make_operation(PERDURE_OP_RELEASE,
+                                     {call.answer.outcome.numbers(0), 1, 0, handle, sequence})
+             : calls::make_operation(PERDURE_OP_UNDO_DEQUEUE, {id, 0, 0, handle, sequence});
 }
 
 /// What returns the message that the call has got, or sets it aside.
@@ -276,9 +289,27 @@ std::optional<CallId> LoggedCalls::undo(const Call& call, bool is_awaited) {
   // Only the program itself can give back what it may have acted on.
   const bool is_acted_on = !is_awaited && takes_.is_acted_on(call.id);
   if (!is_acted_on) takes_.forget_peek(call.id);
+  const bool may_be_back = call.is_take() && call.forgotten && !emulation_.has(quirk::late_undoing);
+  return start_undoing(call, may_be_back ? keyed_undoing_of(call) : undoing_of(call, is_acted_on),
+                       is_awaited);
+}
+
+// It follows the call to the server, so no other consumer need find the message missing meanwhile.
+void LoggedCalls::undo_unanswered(const Call& call) {
+  // Behind another call or a bar, it has yet to leave, and will do so as cancelled.
+  const bool is_held_up = table_->has_unanswered([&](const Call& other) {
+    return other.server == call.server && (other.gives_back || other.handle == call.handle) &&
+           other.id < call.id;
+  });
+  if (is_held_up || emulation_.has(quirk::late_undoing)) return;
+  start_undoing(call, keyed_undoing_of(call), false);
+}
+
+CallId LoggedCalls::start_undoing(const Call& call, const calls::Operation& undoing,
+                                  bool is_awaited) {
   // The call's own handle may be closed, or held up by a wait for this very message.
   const HandleId spare = table_->add_handle_like(call);
-  CallPtr back = table_->prepare(spare, undoing_of(call, is_acted_on));
+  CallPtr back = table_->prepare(spare, undoing);
   back->forgotten = !is_awaited;
   back->gives_back = back->code != PERDURE_OP_ENQUEUE;
   const CallId id = start(std::move(back));
@@ -309,9 +340,27 @@ void LoggedCalls::set_timeout(CallId id, Duration allowance) {
   const io::OnLoop lock;
   Call* call = table_->find(id);
   if (call == nullptr || call->is_answered) return;
+  const bool is_long_wait = call->may_wait() && allowance > resumed_allowance_min &&
+                            !emulation_.has(quirk::untimed_waits);
+  // First, since this may end the replay.
+  if (is_long_wait) tape_.observe(Entry::kClocks, 0, [](Entry& entry) { entry.mutable_clocks(); });
+  call->timed_from = is_long_wait ? std::optional(tape_.time_up()) : std::nullopt;
   call->allowance = std::clamp<Duration>(allowance, 1ns, std::chrono::years(100));
   call->timed_out = false;
   if (live()) dispatcher_->start_timeout(*call);
+}
+
+void LoggedCalls::deduct_time_waited() {
+  for (Call& call : table_->unanswered()) {
+    if (!call.timed_from) continue;
+    const Duration waited = tape_.time_up() - std::exchange(*call.timed_from, tape_.time_up());
+    call.allowance = std::max(call.allowance - waited, resumed_allowance_min);
+  }
+}
+
+bool LoggedCalls::has_long_wait() const {
+  return table_->has_unanswered(
+      [](const Call& call) { return call.timed_from && !call.timed_out; });
 }
 
 bool LoggedCalls::timed_out(CallId id) const {
@@ -351,7 +400,9 @@ void LoggedCalls::forget(CallId id) {
     cancel(id);
   }
   if (live()) dispatcher_->on_forgotten(*call);
-  if (call->is_answered) table_->erase(id);
+  if (call->is_answered) return table_->erase(id);
+  if (call->cancelled && call->timed_out && (call->is_take() || call->is_dequeue()))
+    undo_unanswered(*call);
 }
 
 void LoggedCalls::claim(CallId id) {
@@ -439,7 +490,8 @@ bool LoggedCalls::awaits_host() const {
 bool LoggedCalls::has_writes_outstanding() const {
   return table_->has_unanswered([](const Call& call) {
     // The process's end undoes a take, and does what a close would.
-    return call.has_effect() && call.code != PERDURE_OP_TAKE_WAIT && call.code != PERDURE_OP_CLOSE;
+    return call.has_effect() && call.code != PERDURE_OP_TAKE_WAIT &&
+           call.code != PERDURE_OP_CLOSE && !(call.undoes && call.leaves_no_trace);
   });
 }
 

@@ -31,6 +31,10 @@ class LoggedCalls final : public outside::Calls {
 
   void restore(const Image& image);
   void save(Image& image, Checkpoint& checkpoint);
+  /// Just before `go_live`: leaves each long wait only the rest of its allowance.
+  void deduct_time_waited();
+  /// Whether there is such a wait, for which the log must follow the running time.
+  [[nodiscard]] bool has_long_wait() const;
   void go_live(std::unique_ptr<Dispatcher> dispatcher);
 
   /// Null until the life is live.
@@ -113,6 +117,9 @@ class LoggedCalls final : public outside::Calls {
   void claim(CallId id);
   /// Returns to its queue any message that the call has got.
   std::optional<CallId> undo(const Call& call, bool is_awaited);
+  /// For a take or dequeue that the program has given up, and that may have got a message.
+  void undo_unanswered(const Call& call);
+  CallId start_undoing(const Call& call, const calls::Operation& undoing, bool is_awaited);
   void note_standing(const Call& call);
   void announce(CallId id);
 

@@ -165,7 +165,9 @@ class Life {
   void check_on_program();
   /// A timer must not start over after a crash, and the log is all that shows until when a lock on
   /// a host's file was held.
-  [[nodiscard]] bool logs_sleep() const { return outside_.clocks().alarm() || holds_host_locks_; }
+  [[nodiscard]] bool logs_sleep() const {
+    return outside_.clocks().alarm() || holds_host_locks_ || outside_.calls().has_long_wait();
+  }
   /// Parks a program that holds more of the host's memory than it may.
   void weigh();
 

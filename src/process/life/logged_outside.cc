@@ -49,6 +49,7 @@ void LoggedOutside::save(Image& image, CheckpointWriter::Draft& draft) {
 
 void LoggedOutside::go_live() {
   clocks_.on_live();
+  calls_.deduct_time_waited();
   calls_.go_live(
       std::make_unique<Dispatcher>(facilities_, uploads_,
                                    Dispatcher::View{history_, calls_.table(), calls_.servers(),

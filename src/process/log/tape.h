@@ -38,6 +38,10 @@ class Tape {
   /// False for a parallel process.
   [[nodiscard]] bool is_logged() const { return is_logged_; }
   [[nodiscard]] const Position& position() const { return position_; }
+  /// Running time as of the last entry, with no outage in it under any clock.
+  [[nodiscard]] Duration time_up() const {
+    return Duration(position_.running_ns()) - away_under(outside::Spec::WALL);
+  }
   /// How far CLOCK_BOOTTIME is ahead of running time.
   [[nodiscard]] Duration boot_lead() const {
     return away_under(outside::Spec::SUSPEND) + Duration(position_.earlier_away_ns());

@@ -14,6 +14,9 @@ bool leaves_no_trace_on_server(const calls::Operation& operation) {
   switch (operation.code()) {
     case PERDURE_OP_OPEN:
       return !operation.numbers().empty() && (operation.numbers(0) & (O_CREAT | O_TRUNC)) == 0;
+    case PERDURE_OP_UNDO_DEQUEUE:
+      // One that names a handle only hastens the undoing that follows its call's answer.
+      return operation.numbers_size() > 3;
     case PERDURE_OP_SNAPSHOT:
     case PERDURE_OP_GUARD:
     case PERDURE_OP_OPEN_QUEUE:

@@ -75,6 +75,7 @@ class Queues final : public kit::Service {
       case PERDURE_OP_DEQUEUE:
         return dequeue(call);
       case PERDURE_OP_UNDO_DEQUEUE:
+        undo_take(call);
         return undo_dequeue(call);
       case PERDURE_OP_AWAIT_MESSAGE & ~PERDURE_OP_WAIT_BIT:
         return messages_->count_waiting(queue) > 0 ? Result<Outcome>(success()) : fail(EAGAIN);
@@ -83,8 +84,9 @@ class Queues final : public kit::Service {
         return take(call);
       case PERDURE_OP_KEEP_TAKEN:
         return keep_taken(call);
-      case PERDURE_OP_ACK:
       case PERDURE_OP_RELEASE:
+        return undo_take(call) ? success() : finish_with(call);
+      case PERDURE_OP_ACK:
       case PERDURE_OP_SET_ASIDE:
         return finish_with(call);
       case PERDURE_OP_QUEUE_LENGTH:
@@ -260,6 +262,23 @@ class Queues final : public kit::Service {
       undo(call, found.back(), call.number(1) == 1);
     }
     return success();
+  }
+
+  /// The runtime names a take that was given up by its handle and sequence, since its process may
+  /// have taken the same message again. False if the call names none.
+  bool undo_take(const Call& call) {
+    const HandleId handle{static_cast<std::uint64_t>(call.number(3))};
+    if (handle == HandleId{}) return false;
+    for (Taken& taken : messages_->taken_by(call.holder.process)) {
+      if (taken.holder.handle != handle || taken.queue != call.object.id ||
+          std::cmp_not_equal(taken.sequence, call.number(4))) {
+        continue;
+      }
+      messages_->erase_taken(taken.holder.process, taken.queue, taken.id);
+      --taken.deliveries;
+      put_back(call.context, taken);
+    }
+    return true;
   }
 
   void erase_claimed(ProcessId process, const calls::Claims& claims) {
