@@ -184,6 +184,34 @@ TEST_F(Holder, ThatOnlyAppendsToAFileLetsItGrow) {
   EXPECT_TRUE(loses_by("rm log"));
 }
 
+TEST_F(Holder, ButNotBetweenBeingToldItsSizeAndItsNextAppend) {
+  put("invoices", "1\n");
+  lock();
+  ASSERT_EQ(call(open("invoices", O_WRONLY), PERDURE_OP_STAT, {0}, {""}).error(), 0);
+
+  EXPECT_FALSE(loses_by("true"));
+  EXPECT_TRUE(loses_by("echo 2 >>invoices"));
+}
+
+TEST_F(Holder, LosesItsLockIfALookAlikeReplacesAFileThatItHasOpen) {
+  for (const char* name : {"spool", "closed"}) put(name, "");
+  lock();
+  open("spool", O_WRONLY);
+  close(open("closed", O_WRONLY));
+
+  EXPECT_FALSE(loses_by("mv closed closed.1 && touch closed"));
+  EXPECT_TRUE(loses_by("mv spool spool.1 && touch spool"));
+}
+
+TEST_F(Holder, OrAFolder) {
+  host("mkdir outbox");
+  lock();
+  open("outbox", O_PATH);
+
+  EXPECT_FALSE(loses_by(move));
+  EXPECT_TRUE(loses_by("mv outbox sent && mkdir outbox"));
+}
+
 TEST_F(Holder, ButNotOnceItHasReadIt) {
   const Handle log = open("log", O_WRONLY | O_CREAT);
   lock();

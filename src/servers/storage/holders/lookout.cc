@@ -52,6 +52,13 @@ FileView Lookout::view(const Inode& file) const {
   return {file, log_.load(id).value_or(std::vector<Edit>{})};
 }
 
+bool Lookout::replaces_open(const Found& found, const std::string& identity,
+                            ProcessId process) const {
+  return found.inode && found.inode->identity() != identity &&
+         std::ranges::any_of(objects_.ids_of(identity),
+                             [&](ObjectId id) { return objects_.is_held_by(process, id); });
+}
+
 std::uint64_t Lookout::listing_of(const Inode& folder, const std::string& path) const {
   std::set<std::string> changing;
   for (const Edit& change : name_changes) {

@@ -39,6 +39,10 @@ class Lookout {
   /// It fails if that cannot be told now: with ENOMEDIUM if its disk is not mounted.
   [[nodiscard]] Result<Found> find(const std::string& path) const;
   [[nodiscard]] FileView view(const Inode& file) const;
+  /// Whether what is found has taken the place of something that the process has open. Its handle
+  /// would go on with the old one, however alike the two are.
+  [[nodiscard]] bool replaces_open(const Found& found, const std::string& identity,
+                                   ProcessId process) const;
   /// For Seen.listing.
   [[nodiscard]] std::uint64_t listing_of(const Inode& folder, const std::string& path) const;
   /// What one path adds to its folder's listing now.

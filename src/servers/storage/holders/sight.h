@@ -45,6 +45,8 @@ struct Sight {
 
   [[nodiscard]] bool has_file() const { return is_seen(seen.size()); }
   [[nodiscard]] bool has_bytes() const { return !blocks.empty() || !extents.empty(); }
+  /// Other programs may append to it.
+  [[nodiscard]] bool ignores_growth() const { return seen.may_grow() && !seen.has_told_size(); }
   [[nodiscard]] bool has_unfinished_edits() const;
 
   void see_entry(std::int64_t entry);

@@ -7,6 +7,7 @@ namespace perdure::servers::storage {
 namespace {
 
 struct Check {
+  ProcessId holder;
   const Sight& sight;
   const Lookout& lookout;
   const Evidence& evidence;
@@ -15,8 +16,9 @@ struct Check {
     const Seen& seen = sight.seen;
     if (found.entry != seen.entry()) return false;
     if (!found.inode) return true;
+    if (!evidence.is_copy && lookout.replaces_open(found, seen.identity(), holder)) return false;
     // Not even a shorter size counts: a power cut takes back the others' unsynced appends.
-    if (seen.may_grow()) return true;
+    if (sight.ignores_growth()) return true;
     // The other program may have written the very bytes that the unfinished edit has.
     if (sight.has_unfinished_edits() && evidence.is_written_since(*found.inode) == true)
       return false;
@@ -74,9 +76,9 @@ struct Check {
 
 }  // namespace
 
-Result<bool> is_as_seen(const std::string& path, const Sight& sight, const Lookout& lookout,
-                        const Evidence& evidence) {
-  const Check check{sight, lookout, evidence};
+Result<bool> is_as_seen(ProcessId holder, const std::string& path, const Sight& sight,
+                        const Lookout& lookout, const Evidence& evidence) {
+  const Check check{holder, sight, lookout, evidence};
   const Found found = TRY(lookout.find(path));
   // It has been closed. If it was locked, Locks has the say.
   if (names_object(path) && !found.inode) return true;

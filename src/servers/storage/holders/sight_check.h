@@ -21,7 +21,7 @@ struct Evidence {
 };
 
 /// Whether that path holds what was seen there, or what the unfinished changes can have made of it.
-[[nodiscard]] Result<bool> is_as_seen(const std::string& path, const Sight& sight,
+[[nodiscard]] Result<bool> is_as_seen(ProcessId holder, const std::string& path, const Sight& sight,
                                       const Lookout& lookout, const Evidence& evidence);
 
 }  // namespace perdure::servers::storage

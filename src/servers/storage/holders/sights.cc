@@ -72,7 +72,7 @@ std::set<ProcessId> Sights::check_late_disks() {
   std::erase_if(unchecked_, [&](const Key& key) {
     const Sight* sight = table_.find(key);
     if (sight == nullptr || losers.contains(key.process)) return true;
-    const Result<bool> is_same = is_as_seen(key.path, *sight, lookout_, evidence_);
+    const Result<bool> is_same = is_as_seen(key.process, key.path, *sight, lookout_, evidence_);
     if (!is_same && is_same.error().code == ENOMEDIUM) return false;
     if (is_same.value_or(false)) return true;
     const std::optional<Inode> locked =
@@ -173,11 +173,13 @@ bool Sights::look(const Key& key, const Found& found, const std::function<void(S
     if (sight.seen.entry() == Found::nothing && found.inode)
       since_ns = std::max(since_ns, to_ns(found.inode->first_status().stx_btime));
     sight.has_differed = false;
+    const bool is_replaced = lookout_.replaces_open(found, sight.seen.identity(), key.process);
     sight.see_entry(found.entry);
+    if (found.inode && found.inode->is_folder()) sight.seen.set_identity(found.inode->identity());
     if (sight.looked_ns == 0 || (!sight.has_file() && !sight.seen.has_listing()))
       sight.looked_ns = now_ns;
     more(sight);
-    if (sight.has_differed && !sight.seen.may_grow() && !expects_changes_ &&
+    if ((is_replaced || (sight.has_differed && !sight.ignores_growth())) && !expects_changes_ &&
         !lookout_.is_moving(key.path))
       visitors_.note_change(key.process, {std::min(since_ns, now_ns), now_ns});
   });
@@ -244,6 +246,11 @@ void Sights::see_file(const kit::Call& call, const Inode& file, const FileWork& 
                                   !(known->has_file() || known->seen.began_empty()));
   see_file(key, file, [&](Sight& sight, const FileView& view) {
     sight.seen.set_may_grow(may_grow);
+    if (may_grow && call.code() == PERDURE_OP_STAT) {
+      // Growth before now was no news.
+      if (sight.ignores_growth()) sight.has_differed = false;
+      sight.seen.set_has_told_size(true);
+    }
     if (!may_grow) more(sight, view);
   });
 }
@@ -389,6 +396,9 @@ void Sights::finish_name_change(const Intent& change) {
       sight.take_over(source);
     });
   }
+  // The file that has lost its name may be a copy by now.
+  for (const Key& key : table_.at(path_of_object(ObjectId{change.displaced().object()})))
+    renew(key, false);
   for (const std::string& path : changed_paths(change)) {
     syncs_.note_synced(tree_.nearest_folder(path));
     for (const Key& key : table_.within(path)) {
