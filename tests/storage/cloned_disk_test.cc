@@ -208,6 +208,18 @@ TEST_F(ClonedDisk, ARootThatGetsSavedFilesBackIsNoSnapshot) {
   EXPECT_TRUE(try_restart());
 }
 
+TEST_F(ClonedDisk, ThatIsFullTearsNoWriteOverAHole) {
+  const std::string old(64 << 10, 'o');
+  const Handle file = open("live/sparse");
+  ASSERT_EQ(append(file, old), 0);
+  ASSERT_EQ(call(file, PERDURE_OP_TRUNCATE, {1 << 20}, {""}).error(), 0);
+  // This takes all that is free, and keeps it past the file's end.
+  ASSERT_FALSE(shell("fallocate -n -o 2M -l 8M root/live/sparse 2>/dev/null"));
+
+  EXPECT_EQ(call(file, PERDURE_OP_WRITE, {0}, {std::string(1 << 20, 'n')}).error(), ENOSPC);
+  EXPECT_TRUE(get("live/sparse").starts_with(old));
+}
+
 TEST_F(ClonedDisk, ButChangesOnADiskBelowTheRootDoNotMakeItLookOld) {
   ASSERT_TRUE(shell("mkdir root/live/below && mount --bind root/snap root/live/below"));
   serve(scratch_.path() / "root/live");

@@ -69,6 +69,25 @@ TEST_F(UnlinkedOnAnotherDisk, HasTheRoomOfTheLargerDiskAndIsSeenByNoCaller) {
   expect_nothing_left();
 }
 
+TEST_F(UnlinkedOnAnotherDisk, StaysOneWithWhatTheHostHasOpenEvenBelowTheRoot) {
+  serve_disk("size=8m");
+  fs::create_directory(files() / "below");
+  ASSERT_EQ(::mount("none", (files() / "below").c_str(), "tmpfs", 0, "size=8m"), 0);
+  for (const char* path : {"spool", "below/spool"}) {
+    put(path, "first ");
+    const Handle spool = open(path);
+    const Fd theirs = open_file(files() / path, O_WRONLY | O_APPEND).value();
+    ASSERT_EQ(ask(PERDURE_OP_REMOVE, {0}, {path}), 0);
+    restart();
+    ASSERT_TRUE(write_all(theirs.get(), "second"));
+
+    EXPECT_EQ(read(spool), "first second");
+    EXPECT_NE(ask(PERDURE_OP_STAT, {0}, {"below/.perdure-kept"}), 0);
+    close(spool);
+  }
+  EXPECT_THAT(describe_tree(files() / "below"), IsEmpty());
+}
+
 TEST_F(UnlinkedOnAnotherDisk, LeavesNoLinkIfItsRemovalNeverCommits) {
   serve_disk("size=512m");
   open("scratch");

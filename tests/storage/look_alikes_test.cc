@@ -136,6 +136,15 @@ TEST_F(LookAlike, AKillAtARenameIsJudgedOnADiskWithNoTimesOfAccess) {
   EXPECT_TRUE(shell("umount -l disk"));
 }
 
+TEST_F(LookAlike, AnothersRecordWithZerosIsNotTakenForATornAppend) {
+  const std::string theirs("par\0\0\0\0", 7);
+  die_at_append(false);
+  other_appends(theirs);
+
+  EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
+  EXPECT_EQ(get("log"), theirs);
+}
+
 /// A change, and how another program undoes it and makes it.
 struct Change {
   std::uint32_t code;

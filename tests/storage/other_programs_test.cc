@@ -1,5 +1,7 @@
 // Files that go missing, and names that change, behind the server's back.
 
+#include <sys/file.h>
+
 #include <fstream>
 
 #include "tests/storage/fixture.h"
@@ -10,6 +12,70 @@ namespace {
 namespace fs = std::filesystem;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
+
+/// The host acts between a change's commit and its system call.
+class RacingHost : public StorageTest {
+ protected:
+  kit::Outcome race(std::uint32_t code, Numbers numbers, Strings strings,
+                    std::string_view command) {
+    kit::Outcome outcome = perform(root_, code, numbers, strings);
+    commit();
+    EXPECT_TRUE(shell(fmt::format("cd server/files && {}", command)));
+    apply();
+    answer();
+    EXPECT_THAT(overruled_, IsEmpty());
+    return outcome;
+  }
+};
+
+TEST_F(RacingHost, AChangeIsMadeInTheFolderThatItsCallFound) {
+  put("in/old", "ours");
+  const Handle made = handle_of(
+      race(PERDURE_OP_OPEN, {O_RDWR | O_CREAT, 0644}, {"in/new"}, "mv in monday && mkdir in"));
+  EXPECT_EQ(append(made, "result"), 0);
+  EXPECT_EQ(get("monday/new"), "result");
+
+  race(PERDURE_OP_RENAME, {0}, {"monday/new", "monday/old"},
+       "mv monday past && mkdir monday && printf theirs >monday/old");
+  EXPECT_EQ(get("past/old"), "result");
+  EXPECT_EQ(get("monday/old"), "theirs");
+}
+
+TEST_F(RacingHost, ANameThatIsReplacedIsNeverMissing) {
+  constexpr auto replace = "printf newer >draft && mv draft latest";
+  put("latest", "older");
+  race(PERDURE_OP_RENAME, {0}, {"latest", "taken"}, replace);
+  EXPECT_EQ(get("taken"), "newer");
+
+  put("latest", "older");
+  race(PERDURE_OP_REMOVE, {0}, {"latest"}, replace);
+  EXPECT_FALSE(fs::exists(files() / "latest"));
+}
+
+TEST_F(RacingHost, ANewFileMayBeMovedBeforeItsFirstUse) {
+  fs::create_directory(files() / "in");
+  const Handle result = open("in/result");
+  answer();
+  fs::rename(files() / "in", files() / "monday");
+
+  EXPECT_EQ(append(result, "42"), 0);
+  EXPECT_EQ(get("monday/result"), "42");
+}
+
+TEST_F(RacingHost, ItGetsTheLockOfARemovedFileOnlyOnceThatShowsNoLink) {
+  const Handle lock = open("lock");
+  ASSERT_EQ(call(lock, PERDURE_OP_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error(), 0);
+  const Fd theirs = open_file(files() / "lock", O_RDONLY).value();
+  ASSERT_EQ(ask(PERDURE_OP_REMOVE, {0}, {"lock"}), 0);
+  ASSERT_EQ(call(lock, PERDURE_OP_LOCK, {1, 1, F_UNLCK, 0, -1}, {}).error(), 0);
+  EXPECT_EQ(::flock(theirs.get(), LOCK_EX | LOCK_NB), -1);
+
+  close(lock);
+  EXPECT_EQ(::flock(theirs.get(), LOCK_EX | LOCK_NB), 0);
+  struct stat status{};
+  ASSERT_EQ(::fstat(theirs.get(), &status), 0);
+  EXPECT_EQ(status.st_nlink, 0);
+}
 
 using MissingFile = StorageTest;
 

@@ -210,6 +210,10 @@ void Objects::forget_if_unused(ObjectId id) {
   if (on_forgotten_) on_forgotten_(id);
 }
 
+void Objects::note_named(ObjectId id, const Inode& file) {
+  if (is_held(id) && identity_of(id) == file.identity() && !is_open(id)) remember(id, file);
+}
+
 void Objects::follow(ObjectId id, const Inode& inode) {
   if (const auto path = tree_.path_of(inode)) add_path(id, *path);
 }
@@ -307,11 +311,11 @@ void Objects::before_removal(const Inode& inode, const std::string& path,
 
   remember(*id, inode);
   doubtful_.push_back(*id);
-  if (const auto kept = keep(*id, inode, copy); !kept) {
+  if (const auto kept = keep(*id, inode, path, copy); !kept) {
     if (kept.error().code == EXDEV && is_held(*id)) {
       if (const auto other = find_other_path(inode, path)) return add_path(*id, *other);
-      if (keep_in_root(*id, inode)) return;
     }
+    if (is_held(*id) && inode.is_file() && keep_on_its_disk(*id, inode, path)) return;
     spdlog::warn("cannot keep {} for the handles that have it open ({}); they fail after a restart",
                  path, std::generic_category().message(kept.error().code));
   }
@@ -335,9 +339,11 @@ std::optional<std::string> Objects::find_other_path(const Inode& file,
 
 std::optional<KeptCopy> Objects::start_copy(const Inode& inode) {
   const auto id = id_of(inode);
-  if (!id || !is_held(*id) || !inode.is_file() || inode.shares_mount_with(*kept_) ||
-      links_.is_better_for(inode))
+  if (!id || !is_held(*id) || !inode.is_file() || inode.shares_mount_with(*kept_))
     return std::nullopt;
+  // This closes the server's own descriptors of it.
+  remember(*id, inode);
+  if (links_.is_better_for(inode)) return std::nullopt;
   auto draft = Inode::of(Fd(::openat(kept_->anchor(), ".", O_TMPFILE | O_RDWR | O_CLOEXEC, 0600)));
   auto source = inode.reopen(O_RDONLY);
   const auto status = inode.status();
@@ -345,7 +351,8 @@ std::optional<KeptCopy> Objects::start_copy(const Inode& inode) {
   return KeptCopy{std::move(*source), *status, std::move(*draft)};
 }
 
-Result<> Objects::keep(ObjectId id, const Inode& inode, const std::optional<KeptCopy>& copy) {
+Result<> Objects::keep(ObjectId id, const Inode& inode, const std::string& last_path,
+                       const std::optional<KeptCopy>& copy) {
   const Path path = kept_path(id);
   std::ignore = std::remove(path.c_str());  // From a batch that was undone.
   links_.remove(id);
@@ -369,7 +376,7 @@ Result<> Objects::keep(ObjectId id, const Inode& inode, const std::optional<Kept
     // It is on another file system. A copy is the same file only if no other name is left.
     const Status status = TRY(inode.status());
     if (status.stx_nlink > 1) return fail(EXDEV);
-    if (links_.is_better_for(inode) && keep_in_root(id, inode)) return {};
+    if (!copy && links_.is_better_for(inode) && keep_on_its_disk(id, inode, last_path)) return {};
     const bool is_copied = copy && copy->status.stx_ino == status.stx_ino &&
                            to_ns(copy->status.stx_ctime) == to_ns(status.stx_ctime) &&
                            Stamp::of(copy->status) == Stamp::of(status);
@@ -387,14 +394,18 @@ Result<> Objects::add_kept(ObjectId id, const Inode& draft) {
   if (table().find(id) != nullptr) return fail(EAGAIN, "another object has that number");
   table().insert(id, draft.identity(), {.number = id.value(), .stamp = draft.stamp()});
   doubtful_.push_back(id);
-  return keep(id, draft, std::nullopt);
+  return keep(id, draft, "", std::nullopt);
 }
 
-Result<> Objects::keep_in_root(ObjectId id, const Inode& file) {
-  if (Result<> added = links_.add(id, file); !added) {
+Result<> Objects::keep_on_its_disk(ObjectId id, const Inode& file, const std::string& last_path) {
+  std::ignore = std::remove(kept_path(id).c_str());  // A copy that found no room.
+  const Result<std::string> link = links_.add(id, file, last_path);
+  if (!link) {
     links_.remove(id);
-    return added;
+    return std::unexpected(link.error());
   }
+  // By that, its calls wait while its disk is not mounted.
+  if (!file.shares_mount_with(tree_.root())) add_path(id, *link);
   replace(id, file, true);
   return {};
 }

@@ -95,6 +95,9 @@ class Objects {
 
   // Call these in the transaction that commits the change.
 
+  /// A new file has been given its name. It is held open from now on, since another program may
+  /// move it before its first use.
+  void note_named(ObjectId id, const Inode& file);
   /// Notes where the inode is now, in case another program has moved it.
   void follow(ObjectId id, const Inode& inode);
   /// The same, and drops the paths that lead to it no more: in a copy, nothing shows that those are
@@ -151,9 +154,10 @@ class Objects {
   [[nodiscard]] bool has_live_path(ObjectId id);
   /// Whether this file, which has the object's identity, lacks what was synced to it.
   [[nodiscard]] bool is_rolled_back(ObjectId id, const Inode& inode);
-  Result<> keep(ObjectId id, const Inode& inode, const std::optional<KeptCopy>& copy);
+  Result<> keep(ObjectId id, const Inode& inode, const std::string& last_path,
+                const std::optional<KeptCopy>& copy);
   [[nodiscard]] Path kept_path(ObjectId id) const;
-  Result<> keep_in_root(ObjectId id, const Inode& file);
+  Result<> keep_on_its_disk(ObjectId id, const Inode& file, const std::string& last_path);
   /// For a file that can be neither linked into kept/ nor copied there.
   [[nodiscard]] std::optional<std::string> find_other_path(const Inode& file,
                                                            const std::string& path) const;

@@ -140,7 +140,8 @@ std::optional<std::string> Tree::from_root(std::string_view real_path) const {
 }
 
 bool Tree::is_hidden(std::string_view path) const {
-  if (is_within(path, kept_links_folder)) return true;
+  if (path.contains(kept_links_folder) && std::ranges::count(Path(path), kept_links_folder) > 0)
+    return true;
   const std::scoped_lock lock(hidden_->mutex);
   return std::ranges::any_of(hidden_->paths,
                              [&](const std::string& hidden) { return is_within(path, hidden); });
@@ -150,7 +151,7 @@ Result<> Tree::admit(const Inode& folder, const std::string& name, const Inode& 
   if (!entry.shares_mount_with(folder) && belongs_to_kernel(entry)) {
     return fail(EACCES, "{} is one of the kernel's file systems, which are not served", name);
   }
-  bool hidden = hides(entry) || (name == kept_links_folder && folder.is(root_));
+  bool hidden = hides(entry) || name == kept_links_folder;
   if (!hidden && shelters_hidden("")) {
     const auto above = path_of(folder);
     hidden = above && is_hidden(join_path(*above, name));

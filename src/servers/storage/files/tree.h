@@ -14,7 +14,7 @@
 
 namespace perdure::servers::storage {
 
-/// In the root, for KeptLinks. No caller sees it.
+/// At the top of the root and of each disk below it, for KeptLinks. No caller sees it.
 inline constexpr const char* kept_links_folder = ".perdure-kept";
 
 using Place = PlaceOf<Inode>;

@@ -24,10 +24,11 @@ Result<> reserve_room(const Inode& file, std::optional<std::int64_t> offset, std
   const std::int64_t block = std::clamp<std::int64_t>(status.stx_blksize, 1, 4096);
   const std::int64_t size = Stamp::of(status).size;
   const std::int64_t start = offset.value_or(size);
-  const bool has_holes = std::cmp_less(status.stx_blocks * S_BLKSIZE, size);
-  if (start % block + count <= block || (start + count <= size && !has_holes)) return {};
-  const Result<> reserved =
-      checked(::fallocate(TRY(file.writer()), FALLOC_FL_KEEP_SIZE, start, count));
+  if (start % block + count <= block) return {};
+  const int writer = TRY(file.writer());
+  // No count of blocks shows that there is no hole, since some may lie past the end.
+  if (start + count <= size && ::lseek(writer, start, SEEK_HOLE) >= start + count) return {};
+  const Result<> reserved = checked(::fallocate(writer, FALLOC_FL_KEEP_SIZE, start, count));
   return reserved || reserved.error().code == EOPNOTSUPP ? Result<>() : reserved;
 }
 
@@ -101,7 +102,7 @@ Result<> make_entry(const Intent& intent, const Name& at) {
 }
 
 Result<> make_new_entry(const NameChange& change) {
-  const auto& [index, intent, place, tree, attempts] = change;
+  const auto& [index, intent, place, source, attempts] = change;
   if (place.entry) return fail(EEXIST);
   if (!intent.draft().empty() && !is_frozen(place.folder.first_status())) {
     TRY(make_entry(intent, {place.folder.anchor(), intent.draft()}));
@@ -122,7 +123,7 @@ Result<> make_new_entry(const NameChange& change) {
 }
 
 Result<> remove(const NameChange& change) {
-  const auto& [index, intent, place, tree, attempts] = change;
+  const auto& [index, intent, place, source, attempts] = change;
   if (!place.holds(intent.identity())) return fail(ENOENT);
   const bool is_folder = place.entry->is_folder();
   if (!is_folder && !intent.draft().empty()) {
@@ -140,7 +141,7 @@ Result<> remove(const NameChange& change) {
 }
 
 Result<Place> find_source(const NameChange& change) {
-  Place source = TRY(change.tree.find(change.intent.source()));
+  Place source = TRY(Result<Place>(change.source));
   if (!source.holds(change.intent.identity())) return fail(ENOENT);
   return source;
 }
@@ -151,10 +152,6 @@ Result<> rename(const NameChange& change) {
   return attempt(change, Way::direct, [&](const Name& to) {
     return rename_to(from.folder, from.name, to, change.intent.flags());
   });
-}
-
-Result<Inode> source_folder(const Intent& intent, const Tree& tree) {
-  return TRY(tree.find(intent.source())).folder;
 }
 
 }  // namespace
@@ -271,14 +268,14 @@ Result<> make_name_change(const NameChange& change, const std::optional<Inode>& 
 
 // The change stands, whatever another program has done since. So only a fault is an error.
 Result<std::vector<Inode>> finish_name_change(const NameChange& change) {
-  const auto& [index, intent, place, tree, attempts] = change;
+  const auto& [index, intent, place, source, attempts] = change;
   Result<Inode> other = fail(ENOENT);
   if (intent.kind() == Intent::CREATE || intent.kind() == Intent::MAKE_FOLDER) {
     other = place.folder.child(place.name);
     // Another program may have put anything in its place.
     if (other && !other->is_file() && !other->is_folder()) other = fail(ENOENT);
   } else if (intent.kind() == Intent::RENAME) {
-    other = source_folder(intent, tree);
+    other = source ? Result<Inode>(source->folder) : std::unexpected(source.error());
   }
   if (other) return std::vector{*other, place.folder};
   if (is_fault(other.error()) && !lacks_room(other.error())) return std::unexpected(other.error());

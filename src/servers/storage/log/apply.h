@@ -46,7 +46,8 @@ struct NameChange {
   std::size_t index = 0;
   const Intent& intent;
   const Place& place;
-  const Tree& tree;
+  /// Of a LINK or a RENAME.
+  const Result<Place>& source;
   Attempts& attempts;
 };
 

@@ -16,13 +16,26 @@ std::string lower_case(std::string_view name) {
 }
 
 Result<> check_no_fault(const Intent& intent, const Result<>& made) {
-  if (made || !is_fault(made.error()) || lacks_room(made.error())) return {};
+  if (made || made.error().code == EAGAIN || !is_fault(made.error()) || lacks_room(made.error()))
+    return {};
   return cannot_change(intent, made.error());
+}
+
+/// A call that gives a name means whichever file has that name when the change is made. EAGAIN if
+/// it must be run again for that, since other rules apply to folders and links.
+Result<> follow_replacement(Intent& intent, const Place& then, const Place& now) {
+  if (!now.entry || now.holds(intent.identity()) || then.name != now.name) return {};
+  if (!(then.entry->is_file() && now.entry->is_file()) &&
+      !(then.entry->is_link() && now.entry->is_link()))
+    return fail(EAGAIN);
+  intent.set_identity(now.entry->identity());
+  return {};
 }
 
 }  // namespace
 
-void NameChanges::add(Intent intent, const Inode& folder, std::optional<Inode> draft) {
+void NameChanges::add(Intent intent, const Place& place, std::optional<Place> source,
+                      std::optional<Inode> draft) {
   INVARIANT(!is_syncing());
   changed_names_.insert(lower_case(Path(intent.path()).filename().native()));
   if (intent.kind() == Intent::CREATE) moving_.emplace(intent.object());
@@ -31,11 +44,11 @@ void NameChanges::add(Intent intent, const Inode& folder, std::optional<Inode> d
     changed_names_.insert(lower_case(Path(intent.source()).filename().native()));
     for (const ObjectId id : objects_.ids_of(intent.identity())) moving_.insert(id);
   }
-  attempts_.prepare(intent, folder);
+  attempts_.prepare(intent, place.folder);
   const std::int64_t number = log_.add(intent);
   inventory_.note_logged(intent);
   if (unapplied_.empty()) attempts_.announce(number);
-  unapplied_.push_back({number, std::move(intent), std::move(draft)});
+  unapplied_.push_back({number, std::move(intent), place, std::move(source), std::move(draft)});
 }
 
 bool NameChanges::changes_name(std::string_view name) const {
@@ -109,12 +122,29 @@ Result<> NameChanges::redo(const std::function<bool(const Intent&)>& may_make) {
   return sync_each(open_with_marker(std::move(unsynced)));
 }
 
+Result<Place> NameChanges::find_again(const std::optional<Place>& found,
+                                      const std::string& path) const {
+  if (!found || found->name != Path(path).filename()) return tree_.find(path);
+  const Result<Inode> entry = tree_.step_despite_mode(found->folder, found->name);
+  if (!entry && entry.error().code != ENOENT) return std::unexpected(entry.error());
+  return Place{found->folder, found->name, entry ? std::optional(*entry) : std::nullopt};
+}
+
 Result<> NameChanges::make(std::size_t index, std::vector<Inode>& unsynced) {
-  const Change& change = unconfirmed_[index];
-  const Place place = TRY(tree_.find(change.intent.path()));
-  const NameChange made{index, change.intent, place, tree_, attempts_};
+  Change& change = unconfirmed_[index];
+  Intent& intent = change.intent;
+  const bool has_source = intent.kind() == Intent::LINK || intent.kind() == Intent::RENAME;
+  const Place place = TRY(find_again(change.place, intent.path()));
+  const Result<Place> source =
+      has_source ? find_again(change.source, intent.source()) : fail(ENOENT);
+  if (change.place && !makes_entry(intent) && (source || !has_source))
+    TRY(follow_replacement(intent, has_source ? *change.source : *change.place,
+                           has_source ? *source : place));
+  const NameChange made{index, intent, place, source, attempts_};
   if (change.verdict != Verdict::made) TRY(make_name_change(made, change.draft));
-  std::ranges::move(TRY(finish_name_change(made)), std::back_inserter(unsynced));
+  std::vector<Inode> changed = TRY(finish_name_change(made));
+  if (change.draft) change.named = changed.front();
+  std::ranges::move(changed, std::back_inserter(unsynced));
   return {};
 }
 
@@ -159,6 +189,7 @@ Result<> NameChanges::after_commit() {
     Change& change = unconfirmed_[index];
     change.made = inventory_.follow(change.intent, [&] { return make(index, unsynced); });
     change.draft.reset();
+    change.place = change.source = std::nullopt;
     TRY(check_no_fault(change.intent, change.made));
   }
   sync_.start([files = open_with_marker(std::move(unsynced))] { return sync_each(files); });
@@ -183,15 +214,17 @@ void NameChanges::confirm(const Change& change, kit::Context& context) {
   const Intent& intent = change.intent;
   log_.drop(change.number);
   if (change.stand_in) open_instead(intent, *change.stand_in, context);
+  if (change.named) objects_.note_named(ObjectId{intent.object()}, *change.named);
   if (change.made) return;
 
   undo_records(intent);
   const Error& cause = change.made.error();
   const bool is_certain = change.verdict == Verdict::never_made || cause.code == ERESTART ||
                           (change.verdict == Verdict::not_made && lacks_room(cause));
-  if (intent.kind() == Intent::CREATE && cause.code == EEXIST &&
-      (is_certain || intent.flags() == 0)) {
-    // An open is run again, since without O_EXCL it is content with the other program's file.
+  // Without O_EXCL, an open is content with the other program's file.
+  const bool may_open_theirs = intent.kind() == Intent::CREATE && cause.code == EEXIST &&
+                               (is_certain || intent.flags() == 0);
+  if (may_open_theirs || (is_certain && cause.code == EAGAIN)) {
     context.overrule(holder_of(intent.caller()), intent.caller().sequence(), std::nullopt);
   } else {
     correct(context, intent, is_certain ? refusal_for(cause) : unknown_effect());

@@ -23,8 +23,9 @@ class NameChanges {
         inventory_(inventory),
         sync_(wake) {}
 
-  /// This must be the last step of a call that succeeds. `folder` holds the intent's path.
-  void add(Intent intent, const Inode& folder, std::optional<Inode> draft);
+  /// This must be the last step of a call that succeeds. The places are those of its paths.
+  void add(Intent intent, const Place& place, std::optional<Place> source,
+           std::optional<Inode> draft);
 
   /// Says what is known of one that an earlier release has logged.
   using OldJudge = std::function<std::optional<Verdict>(const Edit& change, const Place& place)>;
@@ -71,8 +72,12 @@ class NameChanges {
   struct Change {
     std::int64_t number = 0;
     Intent intent;
-    /// For a CREATE.
+    /// As its call found them, until it is made. Another program may move their folders meanwhile.
+    std::optional<Place> place;
+    std::optional<Place> source;
+    /// For a CREATE: the file, before and after it has its name.
     std::optional<Inode> draft;
+    std::optional<Inode> named;
     Result<> made;
     /// What an earlier incarnation has done.
     Verdict verdict = Verdict::never_made;
@@ -81,6 +86,8 @@ class NameChanges {
 
   /// Makes it, unless that has been done, and adds to what is to be synced.
   Result<> make(std::size_t index, std::vector<Inode>& unsynced);
+  [[nodiscard]] Result<Place> find_again(const std::optional<Place>& found,
+                                         const std::string& path) const;
   Result<> find_stand_in(std::size_t index);
   /// Adds the folders whose markers are to be synced with these.
   [[nodiscard]] std::vector<Fd> open_with_marker(std::vector<Inode> unsynced);

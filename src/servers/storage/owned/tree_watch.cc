@@ -15,7 +15,7 @@ Result<std::vector<FolderEntry>> entries_to_copy(const Inode& folder, const Inod
   std::vector<FolderEntry> entries =
       TRY(about(folder, with_lent_rights(folder, S_IRUSR, [&] { return folder.entries(); })));
   std::erase_if(entries, [&](const FolderEntry& entry) {
-    return entry.name == kept_links_folder && folder.is(root);
+    return entry.name == kept_links_folder && (folder.is(root) || !folder.shares_mount_with(root));
   });
   std::ranges::sort(entries, {}, &FolderEntry::name);
   return entries;

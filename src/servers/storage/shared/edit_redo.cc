@@ -30,12 +30,6 @@ std::size_t replaced_by(const Intent& write) {
                                   std::ssize(write.data()));
 }
 
-/// For bytes that were new to the file. A power cut leaves zeros where it took a page.
-bool is_part_of(std::string_view present, std::string_view written) {
-  return std::equal(present.begin(), present.end(), written.begin(),
-                    [](char found, char wanted) { return found == wanted || found == 0; });
-}
-
 bool write_fits_a_crash(const Intent& write, std::int64_t offset, const Inode& file,
                         bool may_be_short = false) {
   const std::int64_t size_before = write.kind() == Intent::APPEND ? offset : write.found().size();
@@ -59,6 +53,12 @@ bool write_fits_a_crash(const Intent& write, std::int64_t offset, const Inode& f
 }
 
 }  // namespace
+
+bool is_part_of(std::string_view present, std::string_view written) {
+  present = present.substr(0, written.size());
+  return std::equal(present.begin(), present.end(), written.begin(),
+                    [](char found, char wanted) { return found == wanted || found == 0; });
+}
 
 void record_found(Intent& edit, const Inode& file, const Status& status) {
   Intent::Found& found = *edit.mutable_found();
@@ -156,7 +156,7 @@ EditRedo::Landed EditRedo::finish_append(const Edit& edit, bool may_make) {
       file_.peek(from, std::min<std::size_t>(rest, search_bytes_max + bytes.size()));
   if (!present) return std::nullopt;
   if (const auto found = find_whole(*present, bytes)) return refresh(append, from + *found);
-  if (is_part_of(std::string_view(*present).substr(0, bytes.size()), bytes)) {
+  if (is_part_of(*present, bytes)) {
     if (!may_make) return std::nullopt;
     floor_ = from + std::ssize(bytes);
     return TRY(write_whole(file_, from, bytes));

@@ -8,6 +8,10 @@ namespace perdure::servers::storage {
 /// Gives an edit what a start needs in order to tell a crash's work from another program's.
 void record_found(Intent& edit, const Inode& file, const Status& status);
 
+/// For bytes that were new to their file: whether a crash can have left the start of `present` of
+/// them. A power cut leaves zeros where it took a page.
+[[nodiscard]] bool is_part_of(std::string_view present, std::string_view written);
+
 /// Whether the place of this edit holds only what was there before, or what the edit puts there.
 [[nodiscard]] bool fits_a_crash(const Intent& edit, const Inode& file);
 

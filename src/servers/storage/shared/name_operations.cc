@@ -24,7 +24,7 @@ Result<> SharedRequest::exchange(Intent intent, const Place& from, const Place& 
   parts_.objects.exchange_paths(intent.source(), intent.path());
   parts_.objects.add_path(*from.entry, intent.path());
   parts_.objects.add_path(*to.entry, intent.source());
-  change_names(std::move(intent), to);
+  change_names(std::move(intent), to, {}, from);
   change_any_path();
   return {};
 }
@@ -66,7 +66,7 @@ Result<> SharedRequest::rename(const Place& from, const Place& to, unsigned flag
   if (to.entry) displace(*to.entry, intent);
   parts_.objects.move_paths(intent.source(), intent.path());
   parts_.objects.add_path(*from.entry, intent.path());
-  change_names(std::move(intent), to);
+  change_names(std::move(intent), to, {}, from);
   return {};
 }
 
@@ -83,7 +83,7 @@ Result<> SharedRequest::link(const Place& existing, const Place& added) {
   intent.set_identity(existing.entry->identity());
   touch(*existing.entry, intent);
   parts_.objects.add_path(*existing.entry, intent.path());
-  change_names(std::move(intent), added);
+  change_names(std::move(intent), added, {}, existing);
   return {};
 }
 

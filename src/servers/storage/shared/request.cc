@@ -84,13 +84,14 @@ void SharedRequest::touch(const Inode& file, Intent& intent) const {
   }
 }
 
-void SharedRequest::change_names(Intent intent, const Place& place, std::optional<Inode> draft) {
+void SharedRequest::change_names(Intent intent, const Place& place, std::optional<Inode> draft,
+                                 std::optional<Place> source) {
   name_caller(call, intent);
   call.context.answer_later();
   const bool is_common = intent.kind() == Intent::CREATE || intent.kind() == Intent::REMOVE ||
                          intent.kind() == Intent::RENAME;
   parts_.sights.before_name_change(call, intent);
-  parts_.names.add(std::move(intent), place.folder, std::move(draft));
+  parts_.names.add(std::move(intent), place, std::move(source), std::move(draft));
   if (!is_common) change_any_path();
   if (parts_.names.is_full()) call.context.end_batch();
 }

@@ -97,7 +97,8 @@ class SharedRequest final : public Request<Inode> {
   void touch(const Inode& file, Intent& intent) const;
   void displace(const Inode& inode, Intent& intent);
   Result<> exchange(Intent intent, const Place& from, const Place& to);
-  void change_names(Intent intent, const Place& place, std::optional<Inode> draft = {});
+  void change_names(Intent intent, const Place& place, std::optional<Inode> draft = {},
+                    std::optional<Place> source = {});
   /// See NameChanges::changes_any_path. It ends the batch.
   void change_any_path() const;
 

@@ -86,8 +86,18 @@ void SharedLocks::after_batch() {
         if (key == Key{id, whole_file}) ranges.push_back(range);
       }
     }
+    // A host's program that waits for the lock of a removed file tells that by its count of links.
+    if (ranges.empty() && has_only_kept_link(id)) {
+      touched_.insert({id, whole_file});
+      continue;
+    }
     if (database_.status()) host_.keep_only({id, whole_file}, ranges);
   }
+}
+
+bool SharedLocks::has_only_kept_link(ObjectId id) const {
+  const Result<Inode> file = objects_.is_kept(id) ? objects_.open_kept(id) : fail(ENOENT);
+  return file && file->is_file() && file->first_status().stx_nlink == 1;
 }
 
 void SharedLocks::keep_on_host(ProcessId process, Borrowers&& borrowers) {

@@ -50,6 +50,8 @@ class SharedLocks final : public Locks {
   Result<> retake(kit::Context& context, const Recovery::Rewritten* rewritten,
                   const std::set<ObjectId>* only = nullptr);
 
+  [[nodiscard]] bool has_only_kept_link(ObjectId id) const;
+
   Result<> take_on_host(Key key, const LockRange& range) override;
   Result<std::optional<LockRange>> find_on_host(Key key, const LockRange& range) override;
   LockLender::Files files_on_host(ProcessId process) override;

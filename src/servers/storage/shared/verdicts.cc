@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "servers/storage/log/apply.h"
+#include "servers/storage/shared/edit_redo.h"
 
 namespace perdure::servers::storage {
 namespace {
@@ -163,7 +164,7 @@ Attempts::Finding judge_edit(const Edit& edit, Edits edits, const Inode& file,
   const std::string& bytes = append.data();
   const Result<std::string> present =
       file.peek(from, std::min<std::size_t>(size - from, search_bytes_max + bytes.size()));
-  if (!present || present->contains(bytes) || bytes.starts_with(*present)) finding.is_in_doubt = 1;
+  if (!present || present->contains(bytes) || is_part_of(*present, bytes)) finding.is_in_doubt = 1;
   return finding;
 }
 
