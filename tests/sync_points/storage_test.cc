@@ -26,6 +26,8 @@ using Files = std::map<std::string, std::string>;
 Files files_under(const Path& root) {
   Files files;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(root)) {
+    // The script checks the files in there by their handles.
+    if (*entry.path().lexically_relative(root).begin() == ".perdure-kept") continue;
     std::string& text = files[entry.path().lexically_relative(root)] = "folder";
     if (entry.is_symlink()) {
       text = "-> " + fs::read_symlink(entry).string();
