@@ -222,3 +222,28 @@ print(perdure.status().running_s - before.running_s)
     go_on(site)
 
     assert 0 <= float(*last_words(site)) < DAY_S / 2
+
+
+def test_an_unlock_does_not_wait_for_a_change_that_was_abandoned_before_its_lock(empty_site):
+    site = empty_site.up(nodes=1, storage=2)
+    start(site, """
+os.stat("/other/.")
+hold()
+reader, writer = os.pipe()
+if (child := os.fork()) == 0:
+    os.write(writer, b".")
+    os.mkdir("/other/late")
+os.read(reader, 1)
+while open(f"/proc/{child}/stat").read().split()[2] == "R":
+    os.sched_yield()
+os.kill(child, signal.SIGKILL)
+""" + LOCK + """
+fcntl.flock(lock, fcntl.LOCK_UN)
+print("unlocked")
+""", "--mount", "/other=storage-1")
+
+    with frozen(site, "storage-1"):
+        go_on(site)
+        site.wait_for_lines("first", 2)
+
+    assert site.run("logs", "first").stdout == "ready\nunlocked\n"

@@ -119,6 +119,14 @@ bool PendingChanges::has_abandoned(std::uint64_t device) const {
   });
 }
 
+std::vector<CallId> PendingChanges::abandoned() const {
+  std::vector<CallId> calls;
+  for (const Change& change : changes_) {
+    if (change.is_abandoned()) calls.push_back(change.call);
+  }
+  return calls;
+}
+
 bool PendingChanges::has_writes() const {
   return std::ranges::any_of(changes_,
                              [](const Change& change) { return change.write != nullptr; });

@@ -87,6 +87,7 @@ class PendingChanges {
 
   [[nodiscard]] bool has_abandoned() const;
   [[nodiscard]] bool has_abandoned(std::uint64_t device) const;
+  [[nodiscard]] std::vector<CallId> abandoned() const;
   [[nodiscard]] bool has_writes() const;
   [[nodiscard]] bool has_writes_by(int process) const;
   [[nodiscard]] bool will_move_cursor_of(const MountedFile& file) const;

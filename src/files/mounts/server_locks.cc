@@ -315,8 +315,9 @@ void ServerLocks::tidy() {
 
 bool ServerLocks::has_strays(Owner& owner) const {
   if (owner.held.empty() || services_.has(quirk::unguarded_writes)) return false;
-  if (changes_.has_abandoned()) return true;
-  const std::vector<CallId> strays = services_.outside.calls.stray_writes();
+  std::vector<CallId> strays;
+  std::ranges::merge(services_.outside.calls.stray_writes(), changes_.abandoned(),
+                     std::back_inserter(strays));
   // Later ones do not count, so that a busy neighbour cannot hold the release up for ever.
   if (owner.last_stray == CallId{} && !strays.empty()) owner.last_stray = strays.back();
   const auto first = std::ranges::upper_bound(strays, owner.first_grant);
