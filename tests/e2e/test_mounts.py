@@ -111,7 +111,7 @@ at_cursor = os.open("plain", os.O_WRONLY | os.O_CREAT)
 at_end = os.open("appended", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
 number = 0
 while not os.path.exists("stop"):
-    for number in range(number + 1, number + 201):
+    for number in range(number + 1, number + 2001):
         for file in (at_cursor, at_end): os.write(file, b"%08d\\n" % number)
         if number % 70 == 0: os.pwrite(at_cursor, b"x", 9 * number - 1)
     assert os.lseek(at_end, 0, os.SEEK_CUR) == 9 * number
@@ -126,6 +126,13 @@ def test_bursts_of_small_writes_land_once_through_crashes(site, seed):
     chance = random.Random(seed)
     assert crash_until_done(site, "job", TEN_CRASHES[::2], lambda: chance.uniform(0, 0.2))[0] == 5
     give(site, "stop", b"")
+
+    # Each append waits for a sync, so the last burst lasts as long as the disk makes it.
+    def progress() -> tuple[bool, int]:
+        return site.processes()["job"]["state"] == "exited", len(stored(site, "appended"))
+
+    while not (before := progress())[0]:
+        eventually(lambda: progress() != before, "another append, or the job's end")
     site.run("wait", "job")
 
     numbers = range(1, int(site.run("logs", "job").stdout) + 1)
