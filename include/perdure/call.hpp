@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <chrono>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -61,9 +62,14 @@ class LeaseSubjects {
     const std::scoped_lock lock(mutex_);
     subjects_[token] = std::move(subject);
   }
-  void remove(std::uint64_t token) {
+  /// Its token may still be used, so the latest are not forgotten yet.
+  void retire(std::uint64_t token) {
+    constexpr std::size_t retired_max = 1024;
     const std::scoped_lock lock(mutex_);
-    subjects_.erase(token);
+    retired_.push_back(token);
+    if (retired_.size() <= retired_max) return;
+    subjects_.erase(retired_.front());
+    retired_.pop_front();
   }
   /// A token from elsewhere is a subject of its own.
   std::string of(std::uint64_t token) {
@@ -80,6 +86,7 @@ class LeaseSubjects {
 
   std::mutex mutex_;
   std::map<std::uint64_t, std::string> subjects_;
+  std::deque<std::uint64_t> retired_;
 };
 
 }  // namespace detail

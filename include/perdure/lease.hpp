@@ -98,7 +98,7 @@ class Lease {
   }
   ~Lease() {
     if (!has_ended() && ::getpid() == acquirer_) std::ignore = release();
-    if (has_ended_) detail::LeaseSubjects::all().remove(token());
+    if (has_ended_) detail::LeaseSubjects::all().retire(token());
   }
 
   /// The term counts from when the last confirmed request was sent, since the grantor's began no

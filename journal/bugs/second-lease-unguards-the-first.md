@@ -13,3 +13,6 @@
 **Cost.** A program that put one handle under lease after lease, of different names, now gets `ENOLCK`. The audit table has one token for each call. A server built with an older kit refuses a call under several.
 
 **Failed attempts.** None.
+
+**In C++, a token lost its name.** A tester read that a token whose `Lease` had been destroyed was never replaced by name, so the handle gave `ENOLCK` for good.
+The table of names now keeps the last 1,024 leases that have gone. `Lease.TheTokenOfOneThatIsGoneIsStillReplacedByName` failed before.

@@ -180,6 +180,16 @@ TEST(Lease, AHandleStaysUnderEachUntilThatNameIsAcquiredAgain) {
   EXPECT_EQ(error_of(both.under(depot).enqueue("again")), 0);
 }
 
+TEST(Lease, TheTokenOfOneThatIsGoneIsStillReplacedByName) {
+  const perdure::Handle queue = open_queue("old token").handle();
+  const std::uint64_t old = Lease::acquire(queue, "depot", 1h).value().token();
+  const Lease depot = Lease::acquire(queue, "depot", 1h).value();
+  const perdure::Request enqueue{PERDURE_OP_ENQUEUE, {}, {"job"}};
+
+  EXPECT_EQ(error_of(queue.under(old).call(enqueue)), ENOLCK);
+  EXPECT_EQ(error_of(queue.under(old).under(depot.token()).call(enqueue)), 0);
+}
+
 TEST(Lease, ItIsReleasedAtTheEndOfItsScope) {
   const Queue queue = open_queue("scoped");
   {
