@@ -1,7 +1,9 @@
 """Writes that are still on their way when their lock, lease or caller goes."""
 
+import socket
+
 import pytest
-from conftest import BUILD, eventually
+from conftest import BUILD, PATIENCE_S, eventually
 from payments import open_accounts
 from test_python_signals import frozen
 from test_time import DAY_S, up_later
@@ -149,6 +151,35 @@ print(attempt(lambda: os.write(journal, b"free")))
 
     assert last_words(site) == ["EIO", "done"]
     assert site.run("journal", "first", "result").stdout == "free"
+
+
+@pytest.mark.parametrize("kind", [socket.SOCK_STREAM, socket.SOCK_DGRAM])
+def test_a_holder_that_has_lost_its_lock_sends_nothing_until_it_lets_go(site, kind):
+    """The host changes what it has read while the server is down, which leaves its socket open."""
+    with socket.socket(type=kind) as peer:
+        peer.bind(("127.0.0.1", 0))
+        peer.settimeout(PATIENCE_S)
+        if kind == socket.SOCK_STREAM:
+            peer.listen()
+        (site.dir / "storage-0/files/balance").write_text("1")
+        start(site, f"""
+import socket
+line = socket.socket(type={int(kind)})
+line.connect({peer.getsockname()}){LOCK}
+open("/m/balance").read()
+hold()
+print(attempt(lambda: line.send(b"lost")), end=" ")
+os.close(lock)
+print(attempt(lambda: line.send(b"free")))
+""")
+        site.kill("storage-0")
+        (site.dir / "storage-0/files/balance").write_text("22")
+        site.run("up")
+        go_on(site)
+
+        assert last_words(site) == ["EIO", "done"]
+        with peer.accept()[0] if kind == socket.SOCK_STREAM else peer as line:
+            assert line.recv(100) == b"free"
 
 
 def await_more_than_a_term(site, seconds):

@@ -309,7 +309,7 @@ Result<std::size_t> InternetSocket::send(const Syscall& call, const Message& mes
   }
   if (!line_) TRY(open_line(call, {}));
   TRY(revive_line());
-  return if_ready(line_->send(message.bytes, to));
+  return if_ready(line_->send(call.caller().memo, message.bytes, to));
 }
 
 Result<std::size_t> InternetSocket::write(files::Memo& memo, std::string_view bytes,
@@ -327,7 +327,7 @@ Result<std::size_t> InternetSocket::send_to_peer(files::Memo& memo, std::string_
     return fail(is_stream() ? EPIPE : EDESTADDRREQ);
   }
   if (!is_stream()) TRY(revive_line());
-  return if_ready(line_->send(bytes, {}, has_more));
+  return if_ready(line_->send(memo, bytes, {}, has_more));
 }
 
 Result<Socket::Message> InternetSocket::receive(const Syscall& call, std::size_t size, bool peek) {

@@ -203,7 +203,8 @@ Result<> Line::check_open() {
   return {};
 }
 
-Result<std::size_t> Line::send(std::string_view bytes, std::string_view to, bool has_more) {
+Result<std::size_t> Line::send(files::Memo& memo, std::string_view bytes, std::string_view to,
+                               bool has_more) {
   TRY(check_open());
   if (state_.output_ended()) return fail(EPIPE);
   if (has_been_resumed()) return fail(tell(ECONNRESET));
@@ -215,6 +216,8 @@ Result<std::size_t> Line::send(std::string_view bytes, std::string_view to, bool
     return fail(EMSGSIZE);
   }
   if (output_room() < std::max<std::size_t>(bytes.size(), 1)) return files::waiting();
+  // A reply to a caller of a published port, such as a health check, is like output.
+  if (!state_.is_incoming() && !vfs_.has(quirk::unfenced_sends)) TRY(vfs_.confirm_locks(memo));
   const CallId call =
       TRY(start(has_more ? outside::network_send_more : outside::network_send, {bytes, to}));
   state_.set_has_more(has_more);

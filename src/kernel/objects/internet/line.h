@@ -44,7 +44,8 @@ class Line {
   /// For Lines::tidy.
   void tidy();
 
-  Result<std::size_t> send(std::string_view bytes, std::string_view to, bool has_more = false);
+  Result<std::size_t> send(files::Memo& memo, std::string_view bytes, std::string_view to,
+                           bool has_more = false);
   Result<Socket::Message> receive(std::size_t size, bool peek);
   /// As outside/network.h has them.
   Result<> set_options(std::string_view options);
