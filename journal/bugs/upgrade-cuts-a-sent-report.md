@@ -12,8 +12,11 @@ An upgrade also passes on that a stream which is still open was cut.
 **Test.** `test_a_peer_gets_what_was_sent_before_the_point`, `test_bytes_that_only_the_host_had_taken_count_as_dropped`.
 
 **Cost.** One or two more system calls of the node for each send, and a timer of 2 to 50 ms while bytes are unacknowledged. A resume in those milliseconds gives 74 though the bytes have arrived.
-A power cut after an orderly close can still drop what the host held, as on Linux.
 
 **Failed attempts.** None. To answer every send that late was rejected, since a program could then have had only 512 KiB in flight.
 
 **Second reader.** A peer that read nothing held the worker at its point without end. After 60 s the upgrade now fails and says why, and the old program carries on. The tester's case passes. That minute has no test here.
+
+**After a close.** A power cut could still drop what the host held of a closed socket, and the resumed program ended with 0. The node now shuts such a socket down, and answers its close once the peer has acknowledged all.
+`test_a_closed_sockets_bytes_count_as_dropped_until_the_peer_has_them` failed before. A resume cannot tell whether the host lived on and delivered them, so it gives 74 either way, and an upgrade waits for such a peer too.
+An exit waits only 2 s, since a peer may not read until its sender has ended. A power cut after the end can drop the bytes, as on Linux. A process that runs out of sockets also leaves them to the host.

@@ -30,6 +30,7 @@ class HostedKernel : public Kernel {
   [[nodiscard]] int early_status() const override {
     return system_.aftermath ? system_.aftermath->ending.status : 0;
   }
+  [[nodiscard]] bool is_ending() const override { return system_.ending.has_value(); }
   [[nodiscard]] bool has_untold_failure() const override {
     return system_.vfs().has_untold_failure();
   }

@@ -147,6 +147,8 @@ class Kernel {
   [[nodiscard]] virtual Ending ending() const = 0;
   /// That of the first process, if it has ended and others run on. Otherwise 0.
   [[nodiscard]] virtual int early_status() const { return 0; }
+  /// Its last process has ended, and it waits for the outside.
+  [[nodiscard]] virtual bool is_ending() const { return false; }
   /// The servers on which the program holds file locks.
   [[nodiscard]] virtual std::vector<std::string> servers_with_locks() const = 0;
   [[nodiscard]] virtual bool holds_host_locks() const { return false; }

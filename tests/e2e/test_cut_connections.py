@@ -161,6 +161,40 @@ def test_bytes_that_only_the_host_had_taken_count_as_dropped(lone, listener, is_
     assert lone.run("wait", "job", check=False).returncode == 74
 
 
+SEND_AND_CLOSE = """
+line = socket.create_connection(peer); line.sendall(bytes(100000)); line.close()
+"""
+
+
+@pytest.mark.parametrize("is_read", [False, True])
+def test_a_closed_sockets_bytes_count_as_dropped_until_the_peer_has_them(lone, listener, is_read):
+    """A second connection shows that the host has been given the first one's close."""
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    start(lone, listener.getsockname()[1], SEND_AND_CLOSE + f"""
+second = socket.create_connection(peer); second.recv(1); print()
+{AWAIT_RESUME}""")
+    with accept(listener) as line, accept(listener) as second:
+        if is_read:
+            assert len(line.makefile("rb").read()) == 100000
+            eventually(lambda: not any(call["operation"] == "send"
+                                       for call in lone.json("inspect", "job")["calls"]),
+                       "the node to see the acknowledgement")
+        second.send(b"!")
+        lone.wait_for_lines("job", 1)
+        interrupt(lone, "site")
+
+    assert lone.run("wait", "job", check=False).returncode == (0 if is_read else 74)
+
+
+def test_a_peer_may_read_a_closed_sockets_bytes_after_the_process_has_ended(lone, listener):
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    start(lone, listener.getsockname()[1], SEND_AND_CLOSE)
+    lone.run("wait", "job")
+
+    with accept(listener) as line:
+        assert len(line.makefile("rb").read()) == 100000
+
+
 def test_a_program_that_a_peer_holds_at_its_upgrade_point_is_stuck(lone, listener):
     def stuck():
         return lone.run("ps", "--stuck", "--after", 0.1).stdout

@@ -65,6 +65,7 @@ class Dispatcher {
   [[nodiscard]] const ServerTarget& servers() const { return servers_; }
   [[nodiscard]] bool wants_input() const { return input_.is_waiting(); }
   void feed(std::string bytes) { input_.feed(std::move(bytes)); }
+  void on_program_ended() { network_.on_program_ended(); }
   /// The server or the input that the process waits for, in words. Empty if there is none.
   [[nodiscard]] std::string waiting_for() const;
   [[nodiscard]] const CallTable& table() const { return context_.table; }

@@ -40,6 +40,10 @@ void reset_at_close(int fd, bool resets) {
   ::setsockopt(fd, SOL_SOCKET, SO_LINGER, &value, sizeof value);
 }
 
+bool leaves_input(const calls::Operation& close) {
+  return close.numbers_size() > 1 && close.numbers(1) != 0;
+}
+
 /// The kernel has checked them as Linux would.
 void set_options(int fd, std::string_view options) {
   for (outside::SocketOption option; options.size() >= sizeof option;
@@ -123,6 +127,7 @@ void HostSocket::advance() {
 bool HostSocket::advance_output() {
   const Job& job = output_.front();
   const std::uint32_t code = job.request->operation().code();
+  if (code == outside::network_close && must_drain(job.request->operation())) return false;
   Result<calls::Outcome> sent = send(job.request->operation());
   if (!sent && sent.error().code == EAGAIN) return false;
   const bool has_bytes = code == outside::network_send || code == outside::network_send_more;
@@ -130,6 +135,26 @@ bool HostSocket::advance_output() {
   if (!has_bytes || !sent || !is_stream_) return conclude(job.id, std::move(sent));
   unacknowledged_ = job.id;
   return true;
+}
+
+bool HostSocket::must_drain(const calls::Operation& close) {
+  if (!unacknowledged_ || !has_bytes_in_flight()) return false;
+  if (is_draining_) return true;
+  // A close with input unread resets the peer, so nothing more will be acknowledged.
+  int unread = 0;
+  if (is_incoming_ || leaves_input(close) || ::ioctl(fd_.get(), SIOCINQ, &unread) != 0 ||
+      unread > 0)
+    return false;
+  // The peer cannot tell this from a close.
+  ::shutdown(fd_.get(), SHUT_RDWR);
+  reset_at_close(fd_.get(), false);
+  is_draining_ = true;
+  return true;
+}
+
+void HostSocket::stop_draining() {
+  confirm_send();
+  advance();
 }
 
 bool HostSocket::has_bytes_in_flight() const {
@@ -169,7 +194,7 @@ Result<calls::Outcome> HostSocket::finish_connecting() {
 Result<calls::Outcome> HostSocket::send(const calls::Operation& operation) {
   if (operation.code() == outside::network_finish || operation.code() == outside::network_close) {
     if (operation.code() == outside::network_finish) ::shutdown(fd_.get(), SHUT_WR);
-    reset_at_close(fd_.get(), operation.numbers_size() > 1 && operation.numbers(1) != 0);
+    reset_at_close(fd_.get(), leaves_input(operation));
     return calls::success();
   }
   if (operation.code() == outside::network_set_options) {

@@ -40,6 +40,10 @@ class HostSocket {
   [[nodiscard]] bool has_output() const { return !output_.empty(); }
   /// Nothing tells of an acknowledgement, so `advance` must be called now and then.
   [[nodiscard]] bool awaits_acknowledgement() const { return unacknowledged_.has_value(); }
+  /// The host has all its bytes, and its close waits only for the peer to acknowledge them.
+  [[nodiscard]] bool is_draining() const { return is_draining_; }
+  /// Answers that close, and leaves the bytes to the host.
+  void stop_draining();
   /// Its output may go on after it is hung up: it is datagrams, or ends with `network_close`.
   [[nodiscard]] bool may_linger() const { return !is_stream_ || is_closing_; }
   [[nodiscard]] bool is_incoming() const { return is_incoming_; }
@@ -57,6 +61,8 @@ class HostSocket {
   Result<calls::Outcome> receive();
   /// False if the first job of the output must wait on.
   bool advance_output();
+  /// A close that is unanswered shows a later life that the host may have lost the last bytes.
+  bool must_drain(const calls::Operation& close);
   [[nodiscard]] bool has_bytes_in_flight() const;
   void confirm_send();
   /// False if the call must wait on.
@@ -68,6 +74,7 @@ class HostSocket {
   bool is_stream_ = true;
   bool is_incoming_ = false;
   bool is_closing_ = false;
+  bool is_draining_ = false;
   std::uint64_t bytes_sent_ = 0;
   std::deque<Job> output_;
   /// How much of the first of those the host has taken.

@@ -17,6 +17,8 @@ namespace {
 
 /// A process does not end before its bytes have left, so a peer that reads nothing gets this long.
 constexpr Duration linger_max = 60s;
+/// A peer may not read until the program has ended, which Linux would not hold up.
+constexpr Duration last_drain_max = 2s;
 constexpr Duration acknowledgement_pause_max = 50ms;
 
 /// Pins may take half of the node's descriptors, and it needs some for itself.
@@ -76,9 +78,11 @@ void NetworkTarget::start(Call& call) {
 }
 
 Result<> NetworkTarget::prepare_line() {
-  if (lines_.size() >= process_sockets_max || context_.facilities.sockets >= node_share()) {
-    return fail(ENOBUFS);
-  }
+  const auto is_full = [&] {
+    return lines_.size() >= process_sockets_max || context_.facilities.sockets >= node_share();
+  };
+  if (is_full()) stop_draining();
+  if (is_full()) return fail(ENOBUFS);
   if (!epoll_) {
     epoll_ = Fd(::epoll_create1(EPOLL_CLOEXEC));
     if (!epoll_) return fail(ENOBUFS);
@@ -138,15 +142,30 @@ void NetworkTarget::perform(HostSocket::Job job) {
 void NetworkTarget::watch_acknowledgements(Duration pause) {
   if (acknowledgement_check_) return;
   acknowledgement_check_ = context_.facilities.loop.after(pause, [this, pause] {
-    const Duration next = std::min(2 * pause, acknowledgement_pause_max);
+    const Duration longer = std::min(2 * pause, acknowledgement_pause_max);
     acknowledgement_check_ = {};
-    for (auto& [opening, line] : lines_) {
-      // One that lingers has output left, and so hears from the host.
-      if (line.linger || !line.socket.awaits_acknowledgement()) continue;
+    for (auto next = lines_.begin(); next != lines_.end();) {
+      auto& [opening, line] = *next++;
+      if (!line.socket.awaits_acknowledgement()) continue;
       line.socket.advance();
-      if (line.socket.awaits_acknowledgement()) watch_acknowledgements(next);
+      if (line.socket.awaits_acknowledgement()) watch_acknowledgements(longer);
+      if (line.linger && !line.socket.has_output()) close(opening);
     }
+    if (ended_at_ && context_.facilities.loop.now() - *ended_at_ > last_drain_max) stop_draining();
   });
+}
+
+void NetworkTarget::on_program_ended() {
+  if (!ended_at_) ended_at_ = context_.facilities.loop.now();
+}
+
+void NetworkTarget::stop_draining() {
+  for (auto next = lines_.begin(); next != lines_.end();) {
+    auto& [opening, line] = *next++;
+    if (!line.linger || !line.socket.is_draining()) continue;
+    line.socket.stop_draining();
+    close(opening);
+  }
 }
 
 void NetworkTarget::on_ready() {
@@ -184,7 +203,8 @@ void NetworkTarget::linger(CallId opening) {
         HostSocket& socket = lines_.at(opening).socket;
         // The host tells of room only once there is much of it.
         socket.advance();
-        if (socket.has_output() && socket.bytes_sent() != sent) return linger(opening);
+        if (socket.has_output() && (socket.is_draining() || socket.bytes_sent() != sent))
+          return linger(opening);
         close(opening);
       });
 }

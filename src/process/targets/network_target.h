@@ -30,6 +30,8 @@ class NetworkTarget final : public CallTarget {
   void on_forgotten(Call& call) override;
   void on_recorded(Call& /*call*/) override {}
   [[nodiscard]] CallReport report_on(const Call& call) const override;
+  /// Its closed sockets must not hold up the end of the process for long.
+  void on_program_ended();
 
  private:
   struct Line {
@@ -53,6 +55,8 @@ class NetworkTarget final : public CallTarget {
   void on_ready();
   /// Looks after this pause, and then after ever longer ones, for what peers have acknowledged.
   void watch_acknowledgements(Duration pause = 2ms);
+  /// Lets go of the closed sockets whose bytes the host has.
+  void stop_draining();
   /// Gives the peer more time to take a byte.
   void linger(CallId opening);
   void close(CallId opening);
@@ -66,6 +70,7 @@ class NetworkTarget final : public CallTarget {
   std::deque<CallId> accepting_;
   Hold accept_again_;
   Hold acknowledgement_check_;
+  std::optional<Instant> ended_at_;
 };
 
 }  // namespace perdure::process
