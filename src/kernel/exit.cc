@@ -184,6 +184,10 @@ void signal_from_operator(System& system, int signal) {
   const bool to_all = signal == SIGKILL && !system.has(quirk::ends_with_first_process);
   system.operators_signal = signal;
   system.operators_signals |= signal_bit(signal);
+  // The first process's status is older, so it cannot show that the job was asked to stop.
+  const bool asks_to_stop = signal == SIGTERM || signal == SIGINT || signal == SIGHUP;
+  if (asks_to_stop && system.aftermath && !system.ending && !system.has(quirk::status_names_signal))
+    system.aftermath->ending.signal = signal;
   for (auto& [id, process] : system.processes()) {
     if (system.aftermath) {
       signal_leftover(system, process, signal);

@@ -39,7 +39,7 @@ struct Ending {
   /// While `lost`: the errno value behind that.
   int error = 0;
   /// The signal that ended the first process, or an operator's that its own status names, as a
-  /// shell's or Java's does. Otherwise 0.
+  /// shell's or Java's does, or one that has asked the remaining processes to stop. Otherwise 0.
   int signal = 0;
   /// The program itself gave 0. Any other `status` then says that something of its work was lost.
   bool has_succeeded = false;

@@ -31,7 +31,9 @@ bool has_failed_its_watch(const History& history) {
 }
 
 std::uint32_t count_earlier_failures(const History& history) {
-  const Duration ran_for = history.ticked() - process::first_running_time;
+  const bool counts_outages = history.spec().clock() == outside::Spec::WALL;
+  const Duration away(counts_outages ? history.checkpoint().away_ns() : 0);
+  const Duration ran_for = history.ticked() - process::first_running_time - away;
   return ran_for >= healthy_time ? 0 : history.failures_in_a_row();
 }
 

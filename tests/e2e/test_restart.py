@@ -4,6 +4,7 @@ import os
 
 import pytest
 from conftest import BUILD, eventually
+from test_time import DAY_S, up_later
 
 # Each run adds a line to its journal, and prints how many that has.
 COUNT = "j=/perdure/journal/runs; echo >>$j; sync $j; n=$(wc -l <$j); echo run $n; "
@@ -168,3 +169,26 @@ def test_a_file_that_is_too_large_to_store_is_fed_again(lone, options):
                  COUNT + "head -c 2M | tr -d '\\0'; [ $n = 2 ]", stdin=orders)
     lone.run("wait", "job")
     assert lone.run("logs", "job").stdout == "run 1\nfirst\nrun 2\nfirst\n"
+
+
+def test_no_restart_follows_a_sigterm_to_what_a_failed_script_has_left_running(lone):
+    lone.run("run", "-d", "--name", "job", *ON_FAILURE, "--restart-limit", 1, "--", "sh", "-c",
+             COUNT + "[ $n = 1 ] && sleep 1d & exit 7")
+    eventually(lambda: "first process has ended" in lone.run("events", "job").stdout, "its end")
+
+    lone.run("kill", "--signal", "TERM", "job")
+
+    assert lone.run("wait", "job", check=False).returncode == 7
+    assert lone.run("logs", "job").stdout == "run 1\n"
+
+
+def test_an_outage_does_not_make_a_short_run_a_healthy_one(lone):
+    lone.run("run", "-d", "--name", "job", *ON_FAILURE, "--restart-limit", 1, "--clock", "wall",
+             "--", "sh", "-c",
+             f"exec < /perdure/resumed; {COUNT} [ $n = 2 ] && dd count=1 >/dev/null 2>&1; exit 7")
+    lone.wait_for_lines("job", 2)
+    lone.kill()
+    up_later(lone, DAY_S)
+
+    assert lone.run("wait", "job", check=False).returncode == 7
+    assert lone.run("logs", "job").stdout == "run 1\nrun 2\n"

@@ -44,6 +44,7 @@ void LoggedOutside::save(Image& image, CheckpointWriter::Draft& draft) {
   draft.checkpoint.set_messages_held(takes_.held());
   control_.save(draft.checkpoint);
   draft.checkpoint.set_boot_lead_ns(tape_.boot_lead().count());
+  draft.checkpoint.set_away_ns(tape_.position().away_ns());
   draft.checkpoint.set_resumes(tape_.position().resumes());
 }
 
