@@ -6,11 +6,16 @@
 
 **Cause.** The old image is purged with its private folders.
 
-**Fix.** Only in part: `upgrade` now names the files. They are still dropped, as the manual says of `/tmp`. A SIGKILL from inside the program, as from `timeout`, no longer drops leftovers. `perdure kill` and a restart still do.
+A kill and a restart dropped them too, as a documented limit.
 
-**Test.** `test_an_upgrade_names_the_temporary_files_that_it_drops`, `test_one_that_exits_with_137_by_itself_keeps_its_leftovers`.
+**Fix.** A process keeps the archives of its earlier programs, each in a stream of its own, and `perdure leftovers` joins them.
 
-**Cost.** None.
+- A killed program writes its archive as at an exit. If it has no life, or its end is held up, the node packs the files from the image. A paused one is restored for that as a rehearsal, which can send nothing.
+- A checkpoint at an upgrade point has the archive beside the image, so the program is untouched if it has to carry on. On a personal site, the command unpacks it on the host once the upgrade is done.
 
-**Failed attempts.** None was built. To move the files out at the point would change an image that may have to carry on. To do it at the commit needs another life of the old program, beside the new one.
-Status 74 would fail every worker that has a scratch file.
+**Test.** `tests/e2e/test_leftovers.py`. All of it failed before, but for the test of files that do not fit.
+
+**Cost.** A kill takes as long as its archive, and leftovers count toward `--disk`. So that a worker which keeps failing does not fill that, earlier archives get a quarter of what is free, and only 16 are kept.
+The node packs in memory, so past 256 MiB those files are still dropped, and named. If the `upgrade` command is interrupted, the files are only in `perdure leftovers`.
+
+**Failed attempts.** At first `upgrade` only named the files. Dropped on paper: to move them out at the point would change an image that may have to carry on, and to do it at the commit needs another life of the old program beside the new one.

@@ -273,6 +273,14 @@ std::string Vfs::name_leftovers() {
   return files::name_leftovers(parts_->private_files.inodes(), parts_->services);
 }
 
+std::string Vfs::pack_leftovers(std::uint64_t bytes_max) {
+  return files::pack_leftovers(parts_->private_files.inodes(), bytes_max);
+}
+
+bool Vfs::has_private_files() const { return has_files(parts_->private_files.inodes()); }
+
+bool Vfs::has_shared_tmp() const { return !parts_->shared_tmps.empty(); }
+
 bool Vfs::has_untold_failure() const {
   return write_behind() != nullptr && write_behind()->has_untold_failure();
 }

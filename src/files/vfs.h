@@ -114,6 +114,9 @@ class Vfs {
   /// After `drain`, for the private files that are left (private/leftovers.h).
   Result<> keep_leftovers(Memo& memo);
   [[nodiscard]] std::string name_leftovers();
+  [[nodiscard]] std::string pack_leftovers(std::uint64_t bytes_max);
+  [[nodiscard]] bool has_private_files() const;
+  [[nodiscard]] bool has_shared_tmp() const;
   /// As WriteBehind has it.
   [[nodiscard]] bool has_untold_failure() const;
   /// The servers on which the image holds file locks, which its node must keep renewing.

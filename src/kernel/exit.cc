@@ -14,6 +14,7 @@
 #include "kernel/signals/sending.h"
 #include "kernel/signals/stopping.h"
 #include "kernel/usage.h"
+#include "outside/leftovers.h"
 #include "outside/quirks.h"
 
 namespace perdure::kernel {
@@ -287,10 +288,7 @@ bool finish_ending(System& system) {
   if (system.ending->status != 0) system.conversations().abandon();
   if (system.conversations().has_calls() && !system.killed_while_ending) return false;
   Ending& ending = *system.ending;
-  // An operator's kill does not wait for an archive to be written.
-  const bool is_killed =
-      ending.signal == SIGKILL && (system.has(quirk::status_names_signal) ||
-                                   (system.operators_signals & signal_bit(SIGKILL)) != 0);
+  const bool is_killed = ending.signal == SIGKILL && system.has(quirk::kill_drops_leftovers);
   const bool keeps = !system.has(quirk::no_leftovers) && !system.killed_while_ending && !is_killed;
   const Result<> kept = keeps ? system.vfs().keep_leftovers(system.ending_memo()) : fail(ECANCELED);
   if (!kept && files::must_run_again(kept.error())) return false;
@@ -312,11 +310,9 @@ bool finish_ending(System& system) {
     if (ending.status == 0) ending.status = EX_IOERR;
     add_reason("a peer stopped reading before it had all that was sent");
   }
-  if (const std::string left = system.vfs().name_leftovers(); kept && !left.empty()) {
-    add_reason("`perdure leftovers` has the files that it left in its private folders: " + left);
-  } else if (!left.empty()) {
-    if (ending.status == 0 && !system.has(quirk::no_leftovers)) ending.status = EX_IOERR;
-    add_reason("files that it left in its private folders are gone: " + left);
+  if (const std::string left = system.vfs().name_leftovers(); !left.empty()) {
+    if (!kept && ending.status == 0 && !system.has(quirk::no_leftovers)) ending.status = EX_IOERR;
+    add_reason(outside::describe_leftovers(left, kept.has_value()));
   }
   return true;
 }

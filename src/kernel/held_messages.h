@@ -26,6 +26,13 @@ class HeldMessages {
     bool may_be_passed_on = false;
   };
 
+  /// Of a closed handle whose messages outside::Messages keeps.
+  struct Closer {
+    /// The process that may still work on them.
+    int process = 0;
+    std::int64_t messages = 0;
+  };
+
   void on_taken(std::int64_t message, Holder holder) { holders_.emplace(message, holder); }
   /// At the result of an ack or the like. Another handle than the taker's may release it, and two
   /// servers may use one ID.
@@ -64,9 +71,13 @@ class HeldMessages {
     for (auto& [message, holder] : holders_) holder.may_be_passed_on |= holder.process == process;
   }
 
-  /// The process that closed each handle whose messages outside::Messages keeps.
-  [[nodiscard]] std::map<HandleId, int>& closers() { return closers_; }
-  [[nodiscard]] const std::map<HandleId, int>& closers() const { return closers_; }
+  /// Call before `on_closed`.
+  void on_kept(HandleId handle, int process) {
+    const auto is_its = [&](const auto& held) { return held.second.handle == handle; };
+    closers_[handle] = {process, std::ranges::count_if(holders_, is_its)};
+  }
+  [[nodiscard]] std::map<HandleId, Closer>& closers() { return closers_; }
+  [[nodiscard]] const std::map<HandleId, Closer>& closers() const { return closers_; }
 
   [[nodiscard]] bool empty() const { return holders_.empty(); }
   [[nodiscard]] bool are_all(const std::predicate<Holder> auto& test) const {
@@ -85,8 +96,10 @@ class HeldMessages {
       entry.set_may_be_shared(holder.may_be_shared);
       entry.set_may_be_passed_on(holder.may_be_passed_on);
     }
-    for (const auto& [handle, thread] : closers_)
-      (*saved.mutable_queue_closers())[handle.value()] = thread;
+    for (const auto& [handle, closer] : closers_) {
+      (*saved.mutable_queue_closers())[handle.value()] = closer.process;
+      (*saved.mutable_kept_messages())[handle.value()] = closer.messages;
+    }
   }
   void restore(const SavedKernel& saved) {
     passes_jobs_on_ = saved.passes_jobs_on();
@@ -95,12 +108,15 @@ class HeldMessages {
                {HandleId{entry.handle()}, entry.thread(), entry.process(), entry.can_be_set_aside(),
                 entry.may_be_shared(), entry.may_be_passed_on()});
     }
-    for (const auto& [handle, thread] : saved.queue_closers()) closers_[HandleId{handle}] = thread;
+    for (const auto& [handle, process] : saved.queue_closers())
+      closers_[HandleId{handle}].process = process;
+    for (const auto& [handle, count] : saved.kept_messages())
+      closers_[HandleId{handle}].messages = count;
   }
 
  private:
   std::multimap<std::int64_t, Holder> holders_;
-  std::map<HandleId, int> closers_;
+  std::map<HandleId, Closer> closers_;
   /// A thread has let go of another's job. So a taker may have done with one that it still holds.
   bool passes_jobs_on_ = false;
 };

@@ -42,6 +42,12 @@ class HostedKernel : public Kernel {
   [[nodiscard]] std::string name_leftovers() const override {
     return system_.vfs().name_leftovers();
   }
+  [[nodiscard]] bool has_private_files() const override {
+    return system_.vfs().has_private_files();
+  }
+  [[nodiscard]] std::string pack_leftovers(std::uint64_t bytes_max) const override {
+    return system_.vfs().pack_leftovers(bytes_max);
+  }
   [[nodiscard]] bool has_untaken_signal() const override;
   [[nodiscard]] Duration host_cpu_time() const override { return system_.host_cpu_time(); }
   [[nodiscard]] int host_pid() const override;

@@ -161,6 +161,9 @@ class Kernel {
   [[nodiscard]] virtual Stance stance() const { return {}; }
   /// The first few of the files in its private folders, for the user.
   [[nodiscard]] virtual std::string name_leftovers() const { return {}; }
+  [[nodiscard]] virtual bool has_private_files() const { return false; }
+  /// Those files as an archive. Empty if there are none, or if it would be larger than that.
+  [[nodiscard]] virtual std::string pack_leftovers(std::uint64_t /*bytes_max*/) const { return {}; }
   /// The program has yet to take a signal that `signal` gave it.
   [[nodiscard]] virtual bool has_untaken_signal() const { return false; }
   /// What the host has charged to the program in this life.

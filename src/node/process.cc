@@ -6,6 +6,8 @@
 #include <csignal>
 
 #include "node/upgrades.h"
+#include "outside/leftovers.h"
+#include "process/history/leftovers.h"
 #include "process/history/retention.h"
 #include "remote/names.h"
 #include "remote/words.h"
@@ -18,6 +20,9 @@ using process::Standing;
 
 /// How long a killed process may wait for its last writes.
 constexpr Duration kill_grace = 2s;
+/// For the restore of one that is killed while it has no life.
+constexpr Duration rehearsal_time_max = 20s;
+constexpr Duration rehearsal_check_every = 20ms;
 constexpr std::size_t reports_max = 32;
 constexpr Duration memory_check_every = 500ms;
 /// By then, every wait that it is in has lasted long enough to show whether it is stuck.
@@ -160,6 +165,7 @@ bool Process::is_gone() const {
 Life* Process::live() const { return life_ && life_->is_live() ? life_.get() : nullptr; }
 
 void Process::begin_life(std::unique_ptr<Life> rehearsed) {
+  if (rehearsal_) return;
   wake();
   retry_ = {};
   stopping_since_.reset();
@@ -291,17 +297,51 @@ void Process::kill() {
   is_killed_ = true;
   history_->mark_killed();
   note_event("killed", "by a command");
-  if (!live()) return end_without_life();
-  life_->signal(SIGKILL, 0, [] {});
-  kill_deadline_ = facilities_.loop.after(kill_grace, [this] {
-    if (!has_ended()) end_without_life();
+  if (live()) {
+    life_->signal(SIGKILL, 0, [] {});
+    await_end(0);
+  } else if (history_->checkpoint().has_private_files()) {
+    drop_life();
+    rehearsal_ = Life::rehearse(facilities_, uploads_, *history_, [](const std::string&) {});
+    await_rehearsal(facilities_.loop.now() + rehearsal_time_max);
+  } else {
+    end_without_life();
+  }
+}
+
+void Process::await_end(std::uint64_t archived_bytes) {
+  kill_deadline_ = facilities_.loop.after(kill_grace, [this, archived_bytes] {
+    const process::Stream* archive = history_->streams().find(outside::leftovers);
+    const std::uint64_t bytes = archive != nullptr ? process::end_of(*archive) : 0;
+    bytes > archived_bytes ? await_end(bytes) : finish_kill();
   });
 }
 
-void Process::end_without_life(std::string reason) {
+void Process::await_rehearsal(Instant until) {
+  kill_deadline_ = facilities_.loop.after(rehearsal_check_every, [this, until] {
+    const bool is_on = rehearsal_ && !rehearsal_->has_rehearsed() && facilities_.loop.now() < until;
+    is_on ? await_rehearsal(until) : finish_kill();
+  });
+}
+
+void Process::finish_kill() {
+  if (has_ended() || remains_.is_ending()) return;
+  const Life* life = rehearsal_ ? rehearsal_.get() : life_.get();
+  const kernel::Kernel* kernel = life != nullptr ? life->kernel() : nullptr;
+  std::string archive =
+      kernel != nullptr ? kernel->pack_leftovers(process::packed_leftovers_bytes_max) : "";
+  const std::string left = kernel != nullptr ? kernel->name_leftovers() : "";
+  std::string reason = left.empty() ? "" : outside::describe_leftovers(left, !archive.empty());
+  end_without_life(std::move(reason), std::move(archive));
+}
+
+void Process::end_without_life(std::string reason, std::string leftovers) {
   std::optional<calls::Parting> parting = live() ? std::optional(life_->parting()) : std::nullopt;
+  // A parallel program's archive is in no log, if its end has yet to be saved.
+  if (live() && !life_->has_kernel() && leftovers.empty()) leftovers = life_->unsaved_leftovers();
   drop_life();
-  remains_.end(std::move(reason), std::move(parting));
+  rehearsal_.reset();
+  remains_.end(std::move(reason), std::move(parting), std::move(leftovers));
 }
 
 void Process::pause() {

@@ -81,10 +81,10 @@ class Process {
   /// Undoes that, once any checkpoint that it began is done.
   void carry_on();
   /// It has no life, and no checkpoint on its way.
-  [[nodiscard]] bool is_at_rest() const { return !life_ && !remains_.is_ending(); }
+  [[nodiscard]] bool is_at_rest() const { return !life_ && !rehearsal_ && !remains_.is_ending(); }
 
-  /// Ends it at once, as if by SIGKILL.
-  void end_without_life(std::string reason = {});
+  /// Ends it at once, as if by SIGKILL. `leftovers` is an archive of its private files, if any.
+  void end_without_life(std::string reason = {}, std::string leftovers = {});
   /// Gives a life to one that has none, once a quorum has confirmed all that is appended.
   void restart();
   /// If it waits to hear what it holds at its upgrade point, the old program runs again instead.
@@ -126,6 +126,12 @@ class Process {
   [[nodiscard]] process::Life::Events life_events();
   void begin_life_if_still_owner();
   void drop_life();
+  /// A killed program has more time for as long as the archive of its leftovers grows.
+  void await_end(std::uint64_t archived_bytes);
+  /// Ends a killed process once `rehearsal_` can give its private files, or at that time.
+  void await_rehearsal(Instant until);
+  /// Ends a killed process that does not end by itself, with what private files can be had.
+  void finish_kill();
   /// `leftovers` names the private files that it leaves.
   void on_life_parted(const std::string& leftovers);
   /// `may_hold_more` is of messages that its checkpoint has not counted.
@@ -149,6 +155,8 @@ class Process {
   std::unique_ptr<process::History> history_;
   std::unique_ptr<process::PublishedPort> published_;
   std::unique_ptr<process::Life> life_;
+  /// Restores the private files of a killed process that has no life, without letting it act.
+  std::unique_ptr<process::Life> rehearsal_;
   /// As of the latest append.
   process::Standing::State appended_state_ = state();
   process::Standing::State saved_state_ = state();

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "outside/outside.h"
+#include "process/history/leftovers.h"
 #include "process/history/retention.h"
 
 namespace perdure::node {
@@ -38,10 +39,15 @@ Result<> Remains::check_journals_are_sealed() const {
               history_.spec().name());
 }
 
-void Remains::end(std::string reason, std::optional<calls::Parting> parting) {
+void Remains::end(std::string reason, std::optional<calls::Parting> parting,
+                  std::string leftovers) {
   if (parting) parting_ = std::move(parting);
   CheckpointWriter::Draft draft{.checkpoint = ending_checkpoint(),
                                 .standing = killed(std::move(reason))};
+  if (!leftovers.empty()) {
+    process::put_leftovers(*draft.checkpoint.mutable_streams(), outside::leftovers,
+                           std::move(leftovers));
+  }
   writer_ = std::make_unique<CheckpointWriter>(facilities_.packer, history_, std::move(draft),
                                                [this](process::LogIndex) {
                                                  writer_.reset();

@@ -26,7 +26,8 @@ class Remains {
   [[nodiscard]] Result<> check_journals_are_sealed() const;
 
   /// As if by SIGKILL. `parting` is from its life, if that had caught up with the log.
-  void end(std::string reason, std::optional<calls::Parting> parting);
+  /// `leftovers` is an archive of its private files, or empty.
+  void end(std::string reason, std::optional<calls::Parting> parting, std::string leftovers);
   /// It has ended.
   void say_farewell();
   /// Of one that has ended: drops its output, and with `purge` its journals too.

@@ -239,6 +239,7 @@ void describe_upgrade(const History& history, remote::ProcessInfo& info) {
   shown.set_successor(history.upgrade().successor());
   shown.set_failure(history.upgrade().failure());
   shown.set_leftovers(history.upgrade().leftovers());
+  shown.set_keeps_leftovers(history.upgrade().keeps_leftovers());
   if (stage == Upgrade::REACHED || stage == Upgrade::WATCHED) shown.set_stage(UpgradeInfo::watched);
   if (stage == Upgrade::DONE) shown.set_stage(UpgradeInfo::done);
   if (stage == Upgrade::FAILED) shown.set_stage(UpgradeInfo::failed);

@@ -290,11 +290,6 @@ jobs.take()""")
     assert is_refused(lone)
 
 
-def test_an_upgrade_names_the_temporary_files_that_it_drops(lone):
-    start(lone, f"open('/tmp/report', 'w').write('42 routes')\n{IDLE}")
-    assert "gone: /tmp/report" in lone.run("upgrade", "p", "--watch", 3600, "--", "true").stderr
-
-
 @pytest.mark.parametrize("options", [(), ("--parallel=2",)])
 def test_a_thread_that_keeps_a_pipe_full_does_not_hold_up_an_upgrade(lone, options):
     start(lone, f"""

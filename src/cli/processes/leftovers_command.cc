@@ -1,12 +1,15 @@
 #include <unistd.h>
 
-#include <charconv>
+#include <algorithm>
+#include <deque>
 
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/processes/fleet.h"
+#include "cli/processes/leftovers_reader.h"
 #include "io/disk.h"
 #include "outside/outside.h"
+#include "process/history/leftovers.h"
 
 namespace perdure::cli {
 namespace {
@@ -16,47 +19,19 @@ struct Options {
   std::string name;
 };
 
-/// Follows an archive that files/private/leftovers.cc wrote, to see whether it comes to its end.
-class ArchiveWalk {
- public:
-  void take(std::string_view bytes) {
-    held_ += bytes;
-    std::string_view rest = held_;
-    do {
-      const std::size_t passed = std::min<std::uint64_t>(to_pass_, rest.size());
-      rest.remove_prefix(passed);
-      to_pass_ -= passed;
-    } while (measure_file(rest));
-    held_ = std::string(rest);
+/// Writes its entries. A part of one can only come last, since it leaves the output unfinished.
+Result<> write_entries(LeftoversReader& archive, bool is_last) {
+  constexpr std::size_t block_bytes = LeftoversReader::block_bytes;
+  while (const auto entry = TRY(archive.next())) {
+    if (!entry->is_whole && !is_last) break;
+    TRY(write_all(STDOUT_FILENO, entry->headers));
+    TRY(archive.copy(*entry, STDOUT_FILENO));
+    if (!entry->is_whole) break;
+    TRY(write_all(STDOUT_FILENO,
+                  std::string(io::round_up(entry->size, block_bytes) - entry->size, '\0')));
   }
-
-  [[nodiscard]] bool is_whole() const { return held_ == std::string(2 * block_bytes, '\0'); }
-
- private:
-  static constexpr std::size_t block_bytes = 512;
-
-  static std::uint64_t number_in(std::string_view text, int base) {
-    std::uint64_t number = 0;
-    std::from_chars(text.begin(), text.end(), number, base);
-    return number;
-  }
-
-  /// A file is a header, the records that give its size, another header, and its bytes.
-  bool measure_file(std::string_view rest) {
-    if (rest.size() < block_bytes) return false;
-    const std::uint64_t record_bytes = number_in(rest.substr(124, 11), 8);
-    const std::string_view records = rest.substr(block_bytes, record_bytes);
-    constexpr std::string_view key = " size=";
-    if (records.size() < record_bytes || !records.contains(key)) return false;
-    const std::uint64_t size = number_in(records.substr(records.rfind(key) + key.size()), 10);
-    to_pass_ = (2 * block_bytes) + io::round_up(record_bytes, block_bytes) +
-               io::round_up(size, block_bytes);
-    return true;
-  }
-
-  std::string held_;
-  std::uint64_t to_pass_ = 0;
-};
+  return {};
+}
 
 Result<int> leftovers(const Options& options) {
   if (::isatty(STDOUT_FILENO) != 0) {
@@ -64,22 +39,21 @@ Result<int> leftovers(const Options& options) {
                 options.name);
   }
   Fleet fleet(TRY(open_site(options.location)));
-  remote::Request request = request_for(options.name);
-  request.mutable_read()->set_stream(std::string(outside::leftovers));
-  ArchiveWalk walk;
-  for (std::uint64_t offset = 0;;) {
-    request.mutable_read()->set_offset(offset);
-    const remote::Reply reply = TRY(fleet.ask(request));
-    if (!reply.has_extent()) return fail(ENOENT, "{} has left no files", options.name);
-    if (reply.offset() != offset || reply.bytes().empty()) {
-      if (walk.is_whole()) return 0;
-      return fail(ENODATA, "the archive of {0} is cut short; `perdure ps {0}` says why",
-                  options.name);
-    }
-    walk.take(reply.bytes());
-    TRY(write_all(STDOUT_FILENO, reply.bytes()));
-    offset += reply.bytes().size();
-  }
+  // The oldest come first, so that tar leaves the latest file of each name.
+  std::deque<LeftoversReader> archives;
+  const auto open = std::bind_front(&LeftoversReader::open, std::ref(fleet), options.name);
+  if (auto own = TRY(open(outside::leftovers))) archives.push_back(std::move(*own));
+  for (int number = 1; auto earlier = TRY(open(process::earlier_leftovers(number))); ++number)
+    archives.push_front(std::move(*earlier));
+  if (archives.empty()) return fail(ENOENT, "{} has left no files", options.name);
+
+  for (LeftoversReader& archive : archives)
+    TRY(write_entries(archive, &archive == &archives.back()));
+  if (archives.back().is_whole())
+    TRY(write_all(STDOUT_FILENO, std::string(2 * LeftoversReader::block_bytes, '\0')));
+  if (std::ranges::all_of(archives, &LeftoversReader::is_whole)) return 0;
+  return fail(ENODATA, "the archive of {0} is cut short; `perdure {1} {0}` says why", options.name,
+              archives.back().is_whole() ? "events" : "ps");
 }
 
 }  // namespace

@@ -4,7 +4,9 @@
 #include <thread>
 
 #include "base/seconds.h"
+#include "cli/processes/leftovers_reader.h"
 #include "cli/processes/uploads.h"
+#include "process/history/leftovers.h"
 #include "remote/words.h"
 
 namespace perdure::cli {
@@ -168,9 +170,7 @@ bool Rollout::judge(const ProcessInfo& process, Turn& turn) {
     asked_again_.insert(process.name());
     waiting_.push_front(process.name());
   } else if (is_at(process, UpgradeInfo::done)) {
-    if (const std::string& left = process.upgrade().leftovers(); !left.empty()) {
-      complain(process, "the old program's temporary files are gone: " + remote::as_one_line(left));
-    }
+    if (!process.upgrade().leftovers().empty()) see_to_leftovers(process);
     ++tally_.upgraded;
   } else if (process.state() == ProcessInfo::paused) {
     complain(process,
@@ -183,6 +183,25 @@ bool Rollout::judge(const ProcessInfo& process, Turn& turn) {
     return false;
   }
   return true;
+}
+
+void Rollout::see_to_leftovers(const ProcessInfo& process) {
+  const std::string files = remote::as_one_line(process.upgrade().leftovers());
+  if (!process.upgrade().keeps_leftovers()) {
+    return complain(process,
+                    "the old program's temporary files did not fit, and are gone: " + files);
+  }
+  if (fleet_.site().personal) {
+    // The old program cannot move them there as at an exit, since its upgrade might be undone.
+    const Result<> unpacked = [&]() -> Result<> {
+      auto archive =
+          TRY(LeftoversReader::open(fleet_, process.name(), process::earlier_leftovers(1)));
+      return archive ? unpack_on_host(*archive) : fail(ENOENT, "it has been removed");
+    }();
+    if (unpacked) return;
+    complain(process, remote::as_one_line(unpacked.error().message));
+  }
+  complain(process, "`perdure leftovers` has the old program's temporary files: " + files);
 }
 
 void Rollout::judge_failure(const ProcessInfo& process, const Turn& turn) {

@@ -68,6 +68,8 @@ class Rollout {
   [[nodiscard]] bool is_late(const Turn& turn) const;
   /// True if that ends the process's turn.
   bool judge(const remote::ProcessInfo& process, Turn& turn);
+  /// Of the old program, once its upgrade is done.
+  void see_to_leftovers(const remote::ProcessInfo& process);
   void judge_failure(const remote::ProcessInfo& process, const Turn& turn);
   void judge_without_turn(const remote::ProcessInfo& process);
   void complain(const remote::ProcessInfo& process, std::string_view what);

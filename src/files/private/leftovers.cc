@@ -97,6 +97,23 @@ std::string header_of(const Leftover& file, Inodes& inodes) {
          header_block(type, status.mode & ACCESSPERMS, size_of(file));
 }
 
+/// Calls `add` with the size of each part of the archive, and a function that reads from that part.
+Result<> for_each_part(Inodes& inodes, bool only_bytes, const auto& add) {
+  const auto add_text = [&](const std::string& text) {
+    return add(text.size(),
+               [&](std::size_t at, std::size_t size) { return text.substr(at, size); });
+  };
+  const std::vector<Leftover> files = find_leftovers(inodes, only_bytes);
+  for (const Leftover& file : files) {
+    TRY(add_text(header_of(file, inodes)));
+    TRY(add(size_of(file), [&](std::uint64_t at, std::size_t size) {
+      return inodes.read(*file.inode, at, size);
+    }));
+    TRY(add_text(padding_after(size_of(file))));
+  }
+  return files.empty() ? Result<>{} : add_text(std::string(2 * block_bytes, '\0'));
+}
+
 }  // namespace
 
 // Each run passes over the part of the archive that Memo::progress says is written.
@@ -116,18 +133,23 @@ Result<> archive_leftovers(Memo& memo, Inodes& inodes, const Services& services)
     }
     return {};
   };
-  const auto add_text = [&](const std::string& text) {
-    return add(text.size(),
-               [&](std::size_t at, std::size_t size) { return text.substr(at, size); });
+  return for_each_part(inodes, only_bytes, add);
+}
+
+std::string pack_leftovers(Inodes& inodes, std::uint64_t bytes_max) {
+  std::string archive;
+  const auto add = [&](std::uint64_t size, const auto& read) -> Result<> {
+    if (size > bytes_max - archive.size()) return fail(EFBIG);
+    archive += read(0, size);
+    return {};
   };
-  for (const Leftover& file : find_leftovers(inodes, only_bytes)) {
-    TRY(add_text(header_of(file, inodes)));
-    TRY(add(size_of(file), [&](std::uint64_t at, std::size_t size) {
-      return inodes.read(*file.inode, at, size);
-    }));
-    TRY(add_text(padding_after(size_of(file))));
-  }
-  return end == 0 ? Result<>{} : add_text(std::string(2 * block_bytes, '\0'));
+  return for_each_part(inodes, false, add) ? std::move(archive) : std::string();
+}
+
+bool has_files(Inodes& inodes) {
+  return std::ranges::any_of(inodes.all(), [](const auto& entry) {
+    return S_ISREG(entry.second.status.mode) || S_ISLNK(entry.second.status.mode);
+  });
 }
 
 std::string name_leftovers(Inodes& inodes, const Services& services) {

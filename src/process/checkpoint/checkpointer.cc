@@ -3,6 +3,7 @@
 #include "guest/page_keeper.h"
 #include "io/loop_lock.h"
 #include "process/history/file_chunks.h"
+#include "process/history/leftovers.h"
 #include "process/life/emulation.h"
 
 namespace perdure::process {
@@ -176,7 +177,14 @@ void Checkpointer::take(kernel::Kernel& kernel) {
   draft.checkpoint.set_has_dropped_bytes(history_.checkpoint().has_dropped_bytes() ||
                                          kernel.has_dropped_bytes());
   draft.checkpoint.set_has_cut_stream(kernel.has_cut_stream());
+  draft.checkpoint.set_has_private_files(kernel.has_private_files());
+  const bool is_parting = outside_.upgrade_point().is_held();
   save_outside(std::move(image), draft);
+  if (is_parting && !is_abandoned()) {
+    const io::OffLoop off_loop;
+    if (std::string archive = kernel.pack_leftovers(packed_leftovers_bytes_max); !archive.empty())
+      put_leftovers(*draft.checkpoint.mutable_streams(), parting_leftovers, std::move(archive));
+  }
   pause_ = std::max(pause_, facilities_.loop.now() - start);
   const Duration faults = write_fault_time * static_cast<std::int64_t>(draft.snapshot.write_faults);
   if (std::exchange(is_over_budget_, false)) schedule_->count_from(start);

@@ -9,6 +9,7 @@
 #include "outside/outside.h"
 #include "outside/uploads.h"
 #include "process/history/file_chunks.h"
+#include "process/history/leftovers.h"
 #include "process/history/output_frames.h"
 
 namespace perdure::process {
@@ -242,10 +243,8 @@ Base History::restarted() const {
   base.set_restarts(restarts() + 1);
   base.set_asked_at(base_.asked_at());
   *base.mutable_launch() = launch();
-  // An archive cannot be added to.
-  auto& streams = *base.mutable_checkpoint()->mutable_streams();
-  const auto leftovers = std::ranges::find(streams, outside::leftovers, &Stream::name);
-  if (leftovers != streams.end()) streams.erase(leftovers);
+  pass_on_leftovers(*base.mutable_checkpoint()->mutable_streams(), outside::leftovers,
+                    base.spec().disk_bytes_max());
   // A command that still follows the upgrade must learn how that went.
   if (is_at(Upgrade::DONE) || is_at(Upgrade::FAILED)) *base.mutable_upgrade() = upgrade();
   return base;
@@ -255,6 +254,8 @@ Base History::successor() const {
   INVARIANT(is_at(Upgrade::REACHED) && batches_.empty());
   Base base = next_base(upgrade().spec());
   base.set_running_ns(base_.running_ns());
+  const bool keeps_leftovers = pass_on_leftovers(*base.mutable_checkpoint()->mutable_streams(),
+                                                 parting_leftovers, base.spec().disk_bytes_max());
   if (const std::uint64_t most = base.spec().disk_bytes_max(); most > streams_.kept_bytes()) {
     base.set_trial_disk_bytes_max(std::midpoint(most, streams_.kept_bytes()));
   }
@@ -264,6 +265,7 @@ Base History::successor() const {
                                                    checkpoint().has_cut_stream());
   *base.mutable_upgrade() = upgrade();
   base.mutable_upgrade()->set_stage(Upgrade::WATCHED);
+  base.mutable_upgrade()->set_keeps_leftovers(keeps_leftovers);
   base.mutable_upgrade()->clear_spec();
   return base;
 }
@@ -305,10 +307,12 @@ LogIndex History::take_back(const History& successor, std::string failure) {
   base_.set_memory_bytes_max(successor.memory_bytes_max());
   if (successor.has_retention()) *base_.mutable_retention() = successor.retention();
   auto& streams = *base_.mutable_checkpoint()->mutable_streams();
+  StreamList own = take_leftovers(streams);
   successor.streams().save(streams);
-  // An archive cannot be added to.
-  const auto leftovers = std::ranges::find(streams, outside::leftovers, &Stream::name);
-  if (leftovers != streams.end()) streams.erase(leftovers);
+  take_leftovers(streams);
+  for (Stream& archive : own) {
+    if (archive.name() != parting_leftovers) *streams.Add() = std::move(archive);
+  }
   Upgrade& failed = *base_.mutable_upgrade();
   failed.set_stage(Upgrade::FAILED);
   failed.set_failure(std::move(failure));

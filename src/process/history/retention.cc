@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "outside/outside.h"
+#include "process/history/leftovers.h"
 #include "process/history/output_frames.h"
 
 namespace perdure::process {
@@ -71,7 +72,7 @@ std::vector<Entry> expiries(const Streams& streams, const outside::Retention& re
                               limit(retention.has_journal_age_s(), retention.journal_age_s()));
   std::vector<Entry> due;
   for (const auto& [name, stream] : streams.all()) {
-    if (name == outside::leftovers) continue;
+    if (holds_leftovers(name)) continue;
     const auto [bytes, age_s] = name == output_stream ? of_output : of_journals;
     const std::uint64_t cut = cut_for(stream, bytes, age_s, now);
     if (cut <= stream.start()) continue;
@@ -86,7 +87,7 @@ std::optional<Duration> next_expiry(const Streams& streams, const outside::Reten
   constexpr std::uint64_t age_s_max = std::chrono::years(100) / 1s;
   std::optional<Duration> next;
   for (const auto& [name, stream] : streams.all()) {
-    if (name == outside::leftovers) continue;
+    if (holds_leftovers(name)) continue;
     const bool is_output = name == output_stream;
     if (!(is_output ? retention.has_output_age_s() : retention.has_journal_age_s())) continue;
     const auto mark = std::ranges::upper_bound(stream.mark_offsets(), stream.start());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "process/history/leftovers.h"
 #include "process/history/output_frames.h"
 #include "process/history/retention.h"
 
@@ -105,6 +106,7 @@ void Streams::apply(const Entry& entry) {
 
 void Streams::adopt(const StreamList& sealed) {
   for (const Stream& earlier : sealed) {
+    if (earlier.name() == parting_leftovers) continue;
     Stream& stream = streams_.at(earlier.name());
     *stream.mutable_chunks() = earlier.chunks();
     drop_tail_before(stream, earlier.tail_offset());

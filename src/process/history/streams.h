@@ -40,6 +40,7 @@ class Streams {
   [[nodiscard]] std::uint64_t kept_bytes() const;
   void save(StreamList& saved) const;
 
+  void erase(std::string_view name) { streams_.erase(std::string(name)); }
   /// Acts on an append, a trim or an expiry, and ignores any other entry.
   void apply(const Entry& entry);
   /// Lets go of the bytes that `seal` has moved into blobs, in an earlier copy of these streams.

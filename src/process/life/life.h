@@ -60,6 +60,10 @@ class Life {
                                         std::function<void(std::string)> on_report);
   void begin(Events events);
   [[nodiscard]] bool has_stopped() const { return has_stopped_; }
+  /// A rehearsal has come as far as it can.
+  [[nodiscard]] bool has_rehearsed() const {
+    return !strand_.is_running() && (has_stopped_ || (is_restored_ && is_at_last_logged_step()));
+  }
 
   [[nodiscard]] bool has_caught_up() const { return outside_.dispatcher() != nullptr; }
   [[nodiscard]] bool is_live() const { return has_caught_up() && !has_stopped_; }
@@ -78,6 +82,8 @@ class Life {
   [[nodiscard]] const Dispatcher& dispatcher() const { return *outside_.dispatcher(); }
   /// What its queues are to be told if it ends now.
   [[nodiscard]] calls::Parting parting() const { return outside_.parting(); }
+  /// The archive of a program that has ended, unless a checkpoint has some of it.
+  [[nodiscard]] std::string unsaved_leftovers();
   /// As Kernel::early_status, while an upgrade watches it.
   [[nodiscard]] int early_status() const { return early_status_; }
   [[nodiscard]] bool has_kernel() const { return kernel_ != nullptr; }

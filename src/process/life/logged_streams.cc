@@ -1,14 +1,17 @@
 #include "process/life/logged_streams.h"
 
+#include <algorithm>
+
 #include "base/hash.h"
 #include "io/loop_lock.h"
+#include "process/history/leftovers.h"
 #include "process/history/output_frames.h"
 #include "process/history/retention.h"
 
 namespace perdure::process {
 namespace {
 
-constexpr std::size_t streams_max = 256;
+constexpr std::ptrdiff_t streams_max = 256;
 constexpr std::size_t name_bytes_max = 255;
 
 /// A journal's name must serve as a file's, inside a process and for `perdure journal --into`.
@@ -20,6 +23,7 @@ bool is_journal_name(std::string_view name) {
 }  // namespace
 
 void LoggedStreams::restore(const Image& image) {
+  streams_.erase(parting_leftovers);
   output_bytes_ = image.output_bytes();
   error_bytes_ = image.error_bytes();
   if (image.has_disk_bytes_max()) disk_bytes_max_ = image.disk_bytes_max();
@@ -56,7 +60,9 @@ Result<std::uint64_t> LoggedStreams::add(std::string_view stream, std::string_vi
   const bool is_journal = stream != outside::leftovers;
   if (is_journal && !is_journal_name(stream)) return fail(EINVAL);
   const std::optional<std::uint64_t> old_end = stream_end(stream);
-  if (is_journal && !old_end && streams_.all().size() >= streams_max) return fail(ENOSPC);
+  const auto counts = [](const auto& entry) { return !holds_leftovers(entry.first); };
+  if (is_journal && !old_end && std::ranges::count_if(streams_.all(), counts) >= streams_max)
+    return fail(ENOSPC);
   if (is_journal && !bytes.empty()) {
     upgrade_point_.on_change();
     takes_.on_change();

@@ -1,0 +1,54 @@
+#include "process/history/leftovers.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "outside/output.h"
+
+namespace perdure::process {
+
+bool holds_leftovers(std::string_view stream) { return stream.starts_with(outside::leftovers); }
+
+std::string earlier_leftovers(int number) {
+  return fmt::format("{}/{}", outside::leftovers, number);
+}
+
+void put_leftovers(StreamList& streams, std::string_view name, std::string archive) {
+  const auto found = std::ranges::find(streams, name, &Stream::name);
+  Stream& stream = found != streams.end() ? *found : *streams.Add();
+  stream.Clear();
+  stream.set_name(std::string(name));
+  stream.set_tail(std::move(archive));
+}
+
+bool pass_on_leftovers(StreamList& streams, std::string_view latest, std::uint64_t disk_bytes_max) {
+  StreamList archives = take_leftovers(streams);
+  std::uint64_t free = disk_bytes_max == 0 ? UINT64_MAX : disk_bytes_max;
+  for (const Stream& stream : streams) free -= std::min(free, end_of(stream) - stream.start());
+  // They must not crowd out the next program's output.
+  std::uint64_t room = free / 4;
+  int kept = 0;
+  bool keeps_latest = false;
+  for (int number = 0; number <= earlier_leftovers_max && kept < earlier_leftovers_max; ++number) {
+    const std::string name = number == 0 ? std::string(latest) : earlier_leftovers(number);
+    const auto archive = std::ranges::find(archives, name, &Stream::name);
+    if (archive == archives.end() || end_of(*archive) > room) continue;
+    room -= end_of(*archive);
+    archive->set_name(earlier_leftovers(++kept));
+    *streams.Add() = std::move(*archive);
+    keeps_latest |= number == 0;
+  }
+  return keeps_latest;
+}
+
+StreamList take_leftovers(StreamList& streams) {
+  StreamList archives;
+  for (Stream& stream : std::exchange(streams, {})) {
+    StreamList& list = holds_leftovers(stream.name()) ? archives : streams;
+    *list.Add() = std::move(stream);
+  }
+  return archives;
+}
+
+}  // namespace perdure::process
