@@ -8,7 +8,10 @@
 
 **Fix.** A name is the host's if it is in read-only memory, or among its process's arguments or variables, where no random name can be. Named pipes and sockets can be made below such a folder, and are private.
 
-**Still open.** A fixed name that an interpreter reads from its script's file, or that is put together at run time, cannot be told from a random one.
+A name is also the host's if it follows `/tmp/` in a file that the image has read, such as a script, its bytecode or its settings (`kernel/written_names.h`).
+`test_a_name_that_stands_in_a_script_is_the_hosts_whatever_its_mode` failed before. On a personal site, that costs a search of the first 256 KiB of each read of a file.
+
+**Still open.** A fixed name that is put together at run time cannot be told from a random one. To go by its look was rejected: 8% of Python's random names have no digit.
 
 **Test.** `test_a_name_that_the_user_gave_is_the_hosts_whatever_its_mode`. It fails on release 0.3.0. `test_named_pipes_in_a_closed_folder_of_the_hosts_are_as_on_linux` guards what worked before.
 

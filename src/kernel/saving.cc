@@ -350,6 +350,7 @@ Result<std::string> System::save(image::Snapshot& snapshot) {
   saved.set_operators_signals(operators_signals);
   saved.set_point_thread(point_thread);
   lull.save(saved);
+  written_names.save(saved);
   if (aftermath) {
     save_ending(aftermath->ending, *saved.mutable_aftermath());
     saved.mutable_aftermath()->set_terminating(aftermath->is_terminating);
@@ -421,6 +422,7 @@ Result<> System::restore(std::string_view bytes, image::Source& source, int trac
       saved.operators_signals() | (operators_signal == 0 ? 0 : signal_bit(operators_signal));
   point_thread = saved.point_thread();
   lull.restore(saved);
+  written_names.restore(saved);
   if (saved.has_aftermath()) {
     const SavedAftermath& entry = saved.aftermath();
     aftermath = {restore_ending(entry), entry.terminating()};

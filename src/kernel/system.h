@@ -19,6 +19,7 @@
 #include "kernel/proc/proc_tree.h"
 #include "kernel/records.h"
 #include "kernel/requests.h"
+#include "kernel/written_names.h"
 
 namespace perdure::kernel {
 
@@ -150,6 +151,7 @@ class System {
   /// In no fixed order.
   std::set<const TimerFile*> timer_files;
   Pipes pipes;
+  WrittenNames written_names;
   /// The first thread is still loading the program.
   bool starting = true;
   std::optional<Aftermath> aftermath;

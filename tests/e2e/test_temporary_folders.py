@@ -288,6 +288,18 @@ def test_a_name_that_the_user_gave_is_the_hosts_whatever_its_mode(empty_site, pr
     assert sorted(path.suffix for path in made) == [".results", ".run"]
 
 
+def test_a_name_that_stands_in_a_script_is_the_hosts_whatever_its_mode(empty_site, prefix):
+    (empty_site.work / "job.py").write_text(f"""
+import os, tempfile, time
+os.open("{prefix}.run", os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
+print(tempfile.mkstemp(prefix="{prefix}.")[1], flush=True)
+time.sleep(1000)""")
+    empty_site.run("run", "--detach", "--name", "job", "--", "python3", "job.py")
+    empty_site.wait_for_lines("job", 1)
+
+    assert [path.suffix for path in prefix.parent.glob(prefix.name + ".*")] == [".run"]
+
+
 def test_named_pipes_in_a_closed_folder_of_the_hosts_are_as_on_linux(empty_site, prefix):
     script = f"""cd {prefix.parent}; one={prefix.name}.1 two={prefix.name}.2
         mkdir -m 700 $one; mkdir $one/sub; mkfifo $one/sub/a; ln $one/sub/a $one/b

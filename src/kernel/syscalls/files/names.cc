@@ -10,13 +10,14 @@
 #include "kernel/records.h"
 #include "kernel/syscalls/files/arguments.h"
 #include "kernel/syscalls/files/calls.h"
+#include "kernel/system.h"
 #include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
 
 /// mkstemp(3) and mkdtemp(3) ask just as a careful program does for a fixed name. But a name that
-/// they have made up is in no constant, argument or variable.
+/// they have made up is in no constant, argument, variable or script.
 bool has_given_name(const Syscall& call, Address address, std::string_view path) {
   const Space& space = *call.process().space;
   const std::vector<std::string_view> names = host::split(path, '/');
@@ -25,7 +26,8 @@ bool has_given_name(const Syscall& call, Address address, std::string_view path)
     const Result<std::string> text = space.memory().read_bytes(words.start, words.size());
     return text && text->contains(names.back());
   };
-  return has_name(space.notes.arguments) || has_name(space.notes.environment);
+  return has_name(space.notes.arguments) || has_name(space.notes.environment) ||
+         call.system().written_names.contains(names.back());
 }
 
 /// For a new file or folder of that mode.
