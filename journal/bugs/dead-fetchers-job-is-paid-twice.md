@@ -10,6 +10,9 @@
 
 **Test.** `test_a_job_that_a_dead_child_has_passed_to_its_parent_is_set_aside`.
 
-**Cost.** A child whose parent only collects its output has its job set aside too. One that passes a job up through a file or shared memory is still not seen.
+**Cost.** A child whose parent only collects its output has its job set aside too.
 
 **Failed attempts.** None. To count every parent was rejected, since no job of a worker under a shell would get a second delivery.
+
+**Through a file or shared memory.** No system call need show that. So if the image has a private file, or the dying child has shared memory, its job is [kept](job-paid-after-its-queue-closed.md) for its parent:
+a change sets it aside, and the parent's end or next take returns it. `test_a_dead_childs_job_follows_a_parent_that_may_have_read_it` failed before. Such a parent that only idles now holds the job.

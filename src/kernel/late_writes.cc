@@ -40,6 +40,12 @@ bool may_have_helpers(System& system, const Process& process, HandleId handle) {
                                                !system.requests().held().are_all(is_untold));
 }
 
+/// No system call need show that it has left a job there for a parent.
+bool shares_files_or_memory(System& system, const Process& process) {
+  return system.vfs().has_private_files() || process.space.use_count() > 1 ||
+         (process.space && process.space->notes.shares_more_than_leases());
+}
+
 /// What was sent to a proxy is no change until it is about to commit.
 bool may_commit_later(System& system) {
   return system.conversations().has_calls() || system.conversations().await_program();
@@ -72,7 +78,7 @@ void note_telling(System& system, const Thread& thread) {
   held.on_telling_by(thread.process.id);
   if (system.find_process(thread.process.parent) == nullptr) return;
   for (const auto& [handle, closer] : held.closers()) {
-    if (closer == thread.process.id) system.outside().messages.expect_late_writes(handle);
+    if (closer.process == thread.process.id) system.outside().messages.expect_late_writes(handle);
   }
 }
 
@@ -83,29 +89,41 @@ void prepare_to_close(System& system, const Process& process, const files::FileR
     system.outside().messages.expect_late_writes(handle->id());
   } else if (can_keep_messages(system, handle->id())) {
     system.outside().messages.keep_messages(handle->id());
-    system.requests().held().closers()[handle->id()] = process.id;
+    system.requests().held().on_kept(handle->id(), process.id);
   }
 }
 
 void prepare_handles_for_exit(System& system, const Process& process) {
+  HeldMessages& held = system.requests().held();
+  const bool parent_may_work = (!held.empty() || !held.closers().empty()) && !system.ending &&
+                               system.find_process(process.parent) != nullptr &&
+                               shares_files_or_memory(system, process);
   for (const HandleId id : closing_handles(process, false)) {
     if (may_have_helpers(system, process, id)) {
       system.outside().messages.expect_late_writes(id);
-    } else if (may_commit_later(system) && can_keep_messages(system, id)) {
+    } else if ((parent_may_work || may_commit_later(system)) && can_keep_messages(system, id)) {
       system.outside().messages.keep_messages(id);
-      system.requests().held().closers()[id] = process.id;
+      held.on_kept(id, process.id);
     }
   }
+  for (auto& [id, closer] : held.closers()) {
+    if (closer.process != process.id) continue;
+    if (may_have_helpers(system, process)) system.outside().messages.expect_late_writes(id);
+    if (parent_may_work) closer.process = process.parent;
+  }
+}
+
+std::int64_t count_kept_messages(System& system, HandleId queue) {
+  std::int64_t count = 0;
   for (const auto& [id, closer] : system.requests().held().closers()) {
-    if (closer == process.id && may_have_helpers(system, process)) {
-      system.outside().messages.expect_late_writes(id);
-    }
+    if (system.outside().messages.keeps_for(id, queue)) count += closer.messages;
   }
+  return count;
 }
 
 void review_kept_messages(System& system) {
   std::erase_if(system.requests().held().closers(), [&](const auto& entry) {
-    const Process* closer = system.find_process(entry.second);
+    const Process* closer = system.find_process(entry.second.process);
     const bool is_over = (closer == nullptr || closer->wait_status) && !may_commit_later(system);
     return !system.outside().messages.review_kept(entry.first, is_over);
   });

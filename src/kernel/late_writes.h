@@ -15,6 +15,9 @@ void prepare_to_close(System& system, const Process& process, const files::FileR
 void prepare_handles_for_exit(System& system, const Process& process);
 void prepare_handles_for_exec(System& system, const Process& process);
 
+/// Those of this queue that stay taken after a close.
+[[nodiscard]] std::int64_t count_kept_messages(System& system, HandleId queue);
+
 /// Call after each step. It lets go of the messages whose fate is now known.
 void review_kept_messages(System& system);
 

@@ -209,6 +209,7 @@ void Requests::save(SavedKernel& saved) const {
     entry.set_is_waiting_take(request.is_waiting_take);
     entry.set_is_waiting_dequeue(request.is_waiting_dequeue);
     entry.set_is_giving_up(request.is_giving_up);
+    entry.set_kept_messages(request.kept_messages);
   }
 }
 
@@ -227,6 +228,7 @@ void Requests::restore(const SavedKernel& saved) {
     request.is_waiting_take = entry.is_waiting_take();
     request.is_waiting_dequeue = entry.is_waiting_dequeue();
     request.is_giving_up = entry.is_giving_up();
+    request.kept_messages = entry.kept_messages();
   }
   indexed_ = false;
 }

@@ -41,6 +41,9 @@ struct Request {
   bool is_waiting_dequeue = false;
   /// It has been cancelled. If its timeout runs out first, that is its outcome all the same.
   bool is_giving_up = false;
+  /// For a count of a queue: the messages that the server has as taken, but that a take by this
+  /// image would find waiting.
+  std::int64_t kept_messages = 0;
 };
 
 /// One image's Requests. It keeps an index of those with a result, so that none is ever scanned.

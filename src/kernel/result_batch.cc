@@ -54,6 +54,11 @@ bool ResultBatch::add(CallId id) {
     return true;
   }
   describe(result, *answer);
+  if (request.kept_messages > 0 && result.error == 0) {
+    const std::int64_t kept = std::min(request.kept_messages, result.numbers[1]);
+    result.numbers[0] += kept;
+    result.numbers[1] -= kept;
+  }
   if (const auto end = request.journal_end) {
     result.number_count = 1;
     result.numbers[0] = static_cast<std::int64_t>(*end);

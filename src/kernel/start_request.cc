@@ -1,5 +1,6 @@
 #include "kernel/start_request.h"
 
+#include "kernel/late_writes.h"
 #include "kernel/objects/handle.h"
 #include "kernel/system.h"
 #include "outside/quirks.h"
@@ -69,7 +70,10 @@ Result<CallId> start_request(const Syscall& call, const perdure_request& request
                     .is_waiting_take = request.code == PERDURE_OP_TAKE_WAIT &&
                                        !call.has(quirk::messages_not_given_back),
                     .is_waiting_dequeue = request.code == PERDURE_OP_DEQUEUE_WAIT &&
-                                          !call.has(quirk::messages_not_given_back)});
+                                          !call.has(quirk::messages_not_given_back),
+                    .kept_messages = request.code == PERDURE_OP_QUEUE_LENGTH
+                                         ? count_kept_messages(call.system(), handle->id())
+                                         : 0});
   return id;
 }
 

@@ -156,7 +156,8 @@ def test_a_takers_parent_and_its_ended_children_do_not_keep_a_job_from_returning
 
 @pytest.mark.parametrize("rest, expected", [
     ("pay()", (0, 0, 1)),
-    ("assert perdure.Queue.open('queue-0', 'jobs').length() == (1, 0)", (1, 0, 0))])
+    ("assert perdure.Queue.open('queue-0', 'jobs').length() == (1, 0); pay()", (0, 0, 1)),
+    ("perdure.Queue.open('queue-0', 'jobs').try_take().release()", (1, 0, 0))])
 def test_what_follows_a_close_decides_its_jobs_fate_even_after_a_resume(site, rest, expected):
     site.run("queue", "enqueue", "jobs", "bad")
     work(site, f"jobs.handle.close(); print(flush=True)\n"
@@ -166,6 +167,25 @@ def test_what_follows_a_close_decides_its_jobs_fate_even_after_a_resume(site, re
     site.run("resume", "--detach", "w")
     (site.dir / "storage-0/files/go").touch()
     site.wait_for_lines("w", 2)
+
+    assert at_rest(site) == expected
+
+
+@pytest.mark.parametrize("place", ["open('/tmp/job', 'w+b', 0)", "mmap.mmap(-1, 4096)"])
+@pytest.mark.parametrize("rest, expected", [("pay()", (0, 0, 1)), ("", (1, 0, 0))])
+def test_a_dead_childs_job_follows_a_parent_that_may_have_read_it(site, place, rest, expected):
+    site.run("queue", "enqueue", "jobs", "--lines", "-", input="good\nbad")
+    work(site, f"""
+import mmap
+job.ack()
+place = {place}
+if os.fork() == 0:
+    job = perdure.Queue.open("queue-0", "jobs").take()
+    place.write(job.body)
+    os._exit(1)
+os.wait()
+{rest}""")
+    site.run("wait", "w")
 
     assert at_rest(site) == expected
 

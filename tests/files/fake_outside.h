@@ -118,6 +118,7 @@ class FakeOutside : public outside::Time,
   void expect_late_writes(HandleId) override {}
   void keep_messages(HandleId) override {}
   bool review_kept(HandleId, bool) override { return false; }
+  [[nodiscard]] bool keeps_for(HandleId, HandleId) const override { return false; }
   bool take_change() override { return false; }
 
   Result<std::uint64_t> append(std::string_view stream, std::string_view bytes) override;

@@ -119,8 +119,9 @@ Result<CallId> LoggedCalls::call(HandleId handle, const calls::Operation& operat
   }
   release_held(handle);
   CallPtr call = table_->prepare(handle, operation);
-  if (call->is_take() || call->is_dequeue() || call->counts_messages())
-    return_kept_messages(handle);
+  // The kernel adds them to a length.
+  const bool counts = call->counts_messages() && call->code != PERDURE_OP_QUEUE_LENGTH;
+  if (call->is_take() || call->is_dequeue() || counts) return_kept_messages(handle);
   if (call->is_dequeue() && !emulation_.has(quirk::messages_not_given_back)) {
     calls::Parting parting;
     *parting.mutable_claims() = takes_.claims(*table_);

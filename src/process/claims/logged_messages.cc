@@ -60,6 +60,14 @@ void LoggedMessages::keep_messages(HandleId handle) {
   takes_.keep(handle, calls_.copy_handle(handle));
 }
 
+bool LoggedMessages::keeps_for(HandleId closed, HandleId queue) const {
+  const io::OnLoop lock;
+  const std::optional<HandleId> keeper = takes_.keeper_of(closed, calls_.table());
+  const auto& handles = calls_.table().handles();
+  return keeper && handles.at(*keeper).server == handles.at(queue).server &&
+         handles.at(*keeper).object() == handles.at(queue).object();
+}
+
 bool LoggedMessages::review_kept(HandleId handle, bool is_over) {
   const io::OnLoop lock;
   const std::optional<HandleId> keeper = takes_.keeper_of(handle, calls_.table());

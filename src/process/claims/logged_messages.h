@@ -19,6 +19,7 @@ class LoggedMessages final : public outside::Messages {
   void expect_work_on(CallId id) override;
   void expect_late_writes(HandleId handle) override;
   void keep_messages(HandleId handle) override;
+  [[nodiscard]] bool keeps_for(HandleId closed, HandleId queue) const override;
   bool review_kept(HandleId handle, bool is_over) override;
   bool take_change() override;
 
