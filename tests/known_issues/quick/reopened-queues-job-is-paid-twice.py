@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-"""A worker takes a job, closes the queue, and uses the queue again. Only then does it pay, and it
-fails before any ack. Another worker follows. Right: the job is paid once. CONTROL=1 does not use
-the queue again."""
+"""A worker takes a job and closes the queue, and only then pays. Meanwhile another of its threads
+looks for work there. Right: the job is paid once. CONTROL=1 has no such thread."""
 
 from known_case import (
     CONTROL,
@@ -18,12 +17,21 @@ from known_case import (
 
 JOB = f"""
 import perdure
+import threading
+pay = lambda body: perdure.Ledger.open("ledger-0").transfer("firm", "carrier", 100, body)
+def work():
+    with perdure.Queue.open("queue-0", "jobs") as jobs:
+        if job := jobs.try_take():
+            pay(job.body)
+            job.ack()
 with perdure.Queue.open("queue-0", "jobs") as jobs:
     if not jobs.length().waiting: sys.exit()
     body = jobs.take().body
 if not {CONTROL}:
-    with perdure.Queue.open("queue-0", "jobs") as jobs: print(jobs.length())
-perdure.Ledger.open("ledger-0").transfer("firm", "carrier", 100, body)
+    other = threading.Thread(target=work)
+    other.start()
+    other.join()
+pay(body)
 sys.exit(3)
 """
 perdure("up")

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """On a personal site, two processes run a script file that claims /tmp/nightly.run with O_EXCL and
-mode 0600, and locks it. Right: only one gets it. CONTROL=1 gives the script on the command
-line."""
+mode 0600, and locks it. It puts that path together at run time. Right: only one gets it. CONTROL=1
+gives the script on the command line."""
 
 import os
 from known_case import (
@@ -21,7 +21,7 @@ from known_case import (
 JOB = """
 import fcntl
 try:
-    fcntl.flock(os.open("/tmp/nightly.run", os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    fcntl.flock(os.open(os.path.join("/tmp", "nightly.run"), os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600), fcntl.LOCK_EX | fcntl.LOCK_NB)
     print("mine")
 except OSError as error:
     print(error.strerror)
