@@ -223,6 +223,7 @@ void Standby::fetch(std::uint64_t index_min) {
                               {.folder = facilities_.folder_of(volume_),
                                .volume = volume_,
                                .index_min = index_min,
+                               .checks_source_first = state_.value().may_appeal,
                                .sources = sources,
                                .on_trouble = on_trouble,
                                .on_done = [this] {

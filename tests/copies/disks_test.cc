@@ -9,6 +9,8 @@
 #include <cstring>
 
 #include "io/disk.h"
+#include "kit/copies/combining.h"
+#include "kit/copies/losses.h"
 #include "tests/copies/pair.h"
 
 namespace {
@@ -328,6 +330,72 @@ TEST_F(CopiesDisks, AStandbyMakesItsTableOfSealsAgainAfterAFullDisk) {
   ASSERT_THAT(copy->flush(), IsOk());
 
   EXPECT_TRUE(fs::exists(standby / "server.db-seals"));
+}
+
+TEST_F(CopiesDisks, ALostBlockThatIsWrittenWholeIsLostNoMore) {
+  using kit::copies::Losses;
+  ASSERT_THAT(write(9, 0, std::string(30'000, 'x')), IsOk());
+  ASSERT_THAT(Losses::parse("9 1 5\n").save(Folder(standby)), IsOk());
+  copy.reset();
+  copy = Copy::open(standby, volume).value();
+
+  ASSERT_THAT(write(9, 10'000, std::string(8192, 'y')), IsOk());
+
+  EXPECT_EQ(Losses::of(Folder(standby)).text(), "9 1 2\n9 4 2\n");
+}
+
+TEST_F(CopiesDisks, TheSpoolOfAFetchThatDoesNotEndFillsNoDisk) {
+  ASSERT_TRUE(copy->condemn("a test says so") && kit::copies::SeedSink::open(Folder(standby)));
+  free_blocks = (6 << 20) / 4096;
+
+  for (int times = 0; times < 10; ++times)
+    ASSERT_THAT(write(9, 0, std::string(1 << 20, 'x')), IsOk());
+
+  EXPECT_LT(fs::file_size(Folder(standby).spool()), 7 << 20);
+}
+
+TEST_F(CopiesDisks, DamagedDatabasesAreCombinedOnlyIfNoRowIsLost) {
+  ASSERT_THAT(run([](Database& database) {
+                database.script(R"(
+      CREATE TABLE a (id INTEGER PRIMARY KEY AUTOINCREMENT, text);
+      CREATE TABLE b (x INT, y INT, text, PRIMARY KEY (y, x)) WITHOUT ROWID;
+      CREATE TABLE c (text))");
+                for (int row = 1; row <= 3000; ++row) {
+                  database.run("INSERT INTO a VALUES (NULL, ?)", fmt::format("<a{}>", row));
+                  database.run("INSERT INTO b VALUES (?, ?, ?)", row, row % 2,
+                               fmt::format("<b{}>", row));
+                  database.run("INSERT INTO c VALUES (?)", fmt::format("<c{}>", row));
+                }
+                database.run("DELETE FROM a WHERE id = 3000");
+                return database.status();
+              }),
+              IsOk());
+  copy.reset();
+  const auto damaged = [&](const std::vector<std::string>& texts) {
+    std::string bytes = read_file(standby / "server.db").value();
+    for (const std::string& text : texts) {
+      for (std::size_t at = 0; (at = bytes.find(text, at)) != std::string::npos;)
+        bytes.replace(at, 3, "rot");
+    }
+    Path file = scratch.path() / texts.front();
+    EXPECT_THAT(replace_file(file, bytes), IsOk());
+    return file;
+  };
+  const std::array files{damaged({"<a500>", "<a2500>", "<b500>", "<c500>"}),
+                         damaged({"<a1500>", "<b1501>"}), damaged({"<b1501>"})};
+
+  ASSERT_THAT(kit::copies::combine_databases(std::span(files).first(2), scratch.path() / "one"),
+              IsOk());
+  EXPECT_THAT(kit::copies::combine_databases(std::span(files).last(2), scratch.path() / "two"),
+              IsError(EBADMSG, "table b"));
+
+  const auto combined = Database::open(scratch.path() / "one", Database::Mode::read_only).value();
+  const auto sound = Folder(standby).open_database().value();
+  for (const char* rows :
+       {"* FROM a", "* FROM b", "* FROM c", "* FROM sqlite_sequence", "sql FROM sqlite_schema"}) {
+    const std::string query = fmt::format("SELECT {}", rows);
+    EXPECT_EQ(combined->hash_rows(query), sound->hash_rows(query)) << query;
+  }
 }
 
 // Linux tells only such a descriptor of a failed write-back that another program has heard of.

@@ -33,6 +33,7 @@ struct Member {
                                   {.folder = folder,
                                    .volume = volume,
                                    .index_min = copy->fetch_index_min(),
+                                   .checks_source_first = copy->state().may_appeal,
                                    .sources = [=] { return sources; },
                                    .on_trouble = [this](const std::string& why) { trouble = why; },
                                    .on_done = [this] { has_fetched = true; }});
@@ -308,6 +309,25 @@ TEST_F(Seeding, ARottenSourceMakesNoWholeCopy) {
   EXPECT_FALSE(fetch(newcomer, standby));
   expect_reseeding(newcomer);
   expect_reseeding(standby);
+}
+
+TEST_F(Seeding, ADamagedCopyIsNotGivenUpForASourceWhoseDatabaseIsDamagedToo) {
+  ASSERT_TRUE(writer->run([](Database& db) {
+    db.script("CREATE TABLE bulk (bytes); INSERT INTO bulk VALUES (zeroblob(10000000))");
+    return db.status();
+  }));
+  write(0);
+  for (Member* member : {&standby, &newcomer}) {
+    deliver(*member);
+    member->restart();
+  }
+  rot(standby.folder / "server.db", 9'000'000);
+  const kit::copies::Folder folder(newcomer.folder);
+  ASSERT_TRUE(folder.mark_damaged("a test says so") && newcomer.copy->flush());
+
+  EXPECT_FALSE(fetch(newcomer, standby));
+
+  EXPECT_TRUE(folder.may_be_salvaged());
 }
 
 TEST_F(Seeding, ARottenDatabaseIsReseeded) {

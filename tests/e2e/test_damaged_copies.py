@@ -1,6 +1,8 @@
 """Damage in every copy of a replicated server costs only what none of them has."""
 
+import contextlib
 import shutil
+import sqlite3
 from pathlib import Path
 
 import pytest
@@ -78,3 +80,27 @@ def test_a_rebind_takes_a_last_copy_that_is_behind_the_log_and_has_bad_blocks(si
 
     assert site.up().run("storage", "cat", "small").stdout == "kept"
     assert "no other copy has it" in site.refusal("storage", "cat", "a")
+
+
+def test_a_rebind_combines_databases_that_are_all_damaged(site):
+    texts = [f"<{number}>" * 2000 for number in range(4)]
+    for number, text in enumerate(texts):
+        site.run("storage", "put", "-", number, input=text)
+        site.run("storage", "put", "-", f"after-{number}", input="." * 20_000)
+    site.run("down", "--only", "storage-0")
+    folders = current_folders(site)
+    site.run("down")
+    for folder, text in zip(folders, texts):
+        database = folder / "server.db"
+        with contextlib.closing(sqlite3.connect(database)) as connection:
+            connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        sound, part = database.read_bytes(), text[:300].encode()
+        assert part in sound
+        database.write_bytes(sound.replace(part, b"rot" * 100))
+    site.run("up", "--except", "storage-0")
+
+    assert "lacks" not in site.run("server", "rebind", "storage-0").stdout
+
+    site.up()
+    assert [site.run("storage", "cat", number).stdout for number in range(4)] == texts
+    assert site.run("storage", "cat", "a").stdout == "a" * 100_000

@@ -88,6 +88,10 @@ class DiskCopy final : public Copy {
 
   Result<> flush() override {
     return step([&]() -> Result<> {
+      // A fetch that cannot end must not fill the node's disk. It will have to be repeated.
+      if (!applier_ && !folder_.may_be_salvaged() && TRY(spool_->crowds_disk())) {
+        TRY(spool_->start_after(spool_->last()));
+      }
       if (spool_) TRY(spool_->sync());
       if (spool_ && applier_) TRY(replay());
       if (spool_) return {};

@@ -37,6 +37,20 @@ void Losses::add(Block block) {
   }
 }
 
+bool Losses::remove(Block first, std::uint64_t end) {
+  if (first.number >= end) return false;
+  bool had_any = false;
+  auto run = runs_.upper_bound(first);
+  if (has(first)) --run;
+  for (; run != runs_.end() && run->first < Block{first.object, end}; had_any = true) {
+    const auto [start, length] = *run;
+    run = runs_.erase(run);
+    if (start < first) runs_[start] = first.number - start.number;
+    if (start.number + length > end) runs_[{first.object, end}] = start.number + length - end;
+  }
+  return had_any;
+}
+
 std::string Losses::text() const {
   std::string text;
   for (const auto& [first, length] : runs_) {

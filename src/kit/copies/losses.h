@@ -20,6 +20,8 @@ class Losses {
 
   [[nodiscard]] bool has(Block block) const;
   void add(Block block);
+  /// From `first` to before `end`, in the same object. Returns whether it had any of them.
+  bool remove(Block first, std::uint64_t end);
   [[nodiscard]] std::string text() const;
   /// For an operator. Empty if there are none.
   [[nodiscard]] std::string summary() const;

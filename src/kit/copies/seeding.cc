@@ -122,6 +122,11 @@ class Fetcher {
     if (untried_.empty()) return give_up("no other member is known");
     source_ = untried_.front();
     untried_.pop_front();
+    is_checking_ = what_.checks_source_first;
+    dial();
+  }
+
+  void dial() {
     link_ = network_.dial(source_, service_name);
     link_->start({.on_message = std::bind_front(&Fetcher::on_reply, this),
                   .on_close = [this](const Error& error) { blame_source(error.message); }});
@@ -132,7 +137,8 @@ class Fetcher {
     ask(request);
   }
 
-  void ask(const SeedRequest& request) {
+  void ask(SeedRequest request) {
+    request.set_skips_bad_pages(what_.skips_bad_pages);
     link_->send(request.SerializeAsString());
     timeout_ = loop_.after(source_patience, [this] { blame_source("it does not answer"); });
   }
@@ -143,6 +149,10 @@ class Fetcher {
     SeedReply reply;
     if (!parse(reply, bytes)) return blame_source("its reply makes no sense");
     if (reply.has_refusal()) return blame_source(reply.refusal());
+    if (is_checking_) {
+      is_checking_ = !reply.listing().empty() && !reply.listing().rbegin()->has_object();
+      return is_checking_ ? ask({}) : dial();
+    }
     worker_->compute(
         [this, reply = std::move(reply)]() -> Next {
           if (!sink_) sink_ = TRY(SeedSink::open(Folder(what_.folder)));
@@ -179,6 +189,8 @@ class Fetcher {
   /// In this round.
   std::deque<io::Address> untried_;
   io::Address source_;
+  /// As for Fetch::checks_source_first.
+  bool is_checking_ = false;
   std::unique_ptr<io::Link> link_;
   Hold timeout_;
   Lifetime this_try_;

@@ -27,8 +27,12 @@ struct Fetch {
   VolumeId volume;
   /// Copy::fetch_index_min.
   std::uint64_t index_min = 0;
-  /// As in SeedRequest.
+  /// These two are as in SeedRequest.
   bool salvages = false;
+  bool skips_bad_pages = false;
+  /// The folder may have rows that no other copy can read. So it is left alone until a source has
+  /// listed, and thereby checked, all of its database.
+  bool checks_source_first = false;
   /// The other members, the standbys first. It is asked again for each round of tries.
   std::function<std::vector<io::Address>()> sources;
   /// Why a try has failed. It tries on.

@@ -6,6 +6,8 @@
 #include <boost/endian/arithmetic.hpp>
 #include <optional>
 
+#include "io/disk.h"
+
 namespace perdure::kit::copies {
 namespace {
 
@@ -53,6 +55,11 @@ Result<bool> Spool::read_on(const Visit& visit) {
   read_ = TRY(scan(read_, goal, visit));
   if (read_ < goal) return fail(EBADMSG, "{} is damaged", path_.string());
   return read_ == end_;
+}
+
+Result<bool> Spool::crowds_disk() const {
+  const io::DiskSpace disk = TRY(io::space_of(path_.parent_path()));
+  return disk.free_bytes < std::min(end_, volumes::kept_bytes(disk.size_bytes) / 2);
 }
 
 Result<> Spool::start_after(volumes::Stamp stamp) {

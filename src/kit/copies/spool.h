@@ -22,6 +22,9 @@ class Spool {
   /// The last record that is durable, or 0.
   [[nodiscard]] std::uint64_t synced() const { return synced_; }
 
+  /// It is why its disk is nearly full.
+  [[nodiscard]] Result<bool> crowds_disk() const;
+
   /// Empties it.
   Result<> start_after(volumes::Stamp stamp);
   /// It starts afresh unless this follows its last.

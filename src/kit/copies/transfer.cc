@@ -6,6 +6,7 @@
 #include "base/bulk_hash.h"
 #include "io/disk.h"
 #include "kit/copies/losses.h"
+#include "kit/sqlite/seal_vfs.h"
 
 namespace perdure::kit::copies {
 namespace {
@@ -84,7 +85,7 @@ Result<> SeedSource::check_folder() const {
   return salvages_ && folder_.may_be_salvaged() ? Result<>() : folder_.check_whole();
 }
 
-Result<std::string> SeedSource::read(const Chunk& chunk) {
+Result<std::string> SeedSource::read(const Chunk& chunk, bool skips_bad_pages) {
   if (chunk.has_object()) {
     return ObjectFiles(folder_.path(), O_RDONLY)
         .salvage(chunk.object(), chunk.offset(), size_of(chunk));
@@ -92,8 +93,24 @@ Result<std::string> SeedSource::read(const Chunk& chunk) {
   if (!database_ || chunk.offset() % chunk_bytes != 0 || chunk.offset() >= database_bytes_) {
     return fail(EPROTO, "that chunk was not in the last listing");
   }
-  return database_->read_main_file(chunk.offset(),
-                                   std::min(chunk_bytes, database_bytes_ - chunk.offset()));
+  const std::size_t size = std::min(chunk_bytes, database_bytes_ - chunk.offset());
+  if (skips_bad_pages) return salvage_pages(chunk.offset(), size);
+  return database_->read_main_file(chunk.offset(), size);
+}
+
+// Clearing a failure ends a connection's transaction, and the first must keep the file frozen.
+Result<std::string> SeedSource::salvage_pages(std::uint64_t offset, std::size_t size) const {
+  const auto reader = TRY(folder_.open_database(sqlite::Database::Mode::read_only));
+  TRY(reader->freeze_main_file());
+  std::string pages(size, '\0');
+  for (std::size_t at = 0; at < size; at += sqlite::sealed_page_bytes) {
+    if (const auto page = reader->read_main_file(offset + at, sqlite::sealed_page_bytes)) {
+      page->copy(&pages[at], page->size());
+    } else {
+      reader->roll_back();
+    }
+  }
+  return pages;
 }
 
 Result<std::optional<Chunk>> SeedSource::next_chunk() {
@@ -125,7 +142,7 @@ Result<SeedReply> SeedSource::serve(const SeedRequest& request) {
   std::uint64_t bytes = 0;
   for (const Chunk& wanted : request.reads()) {
     Chunk& chunk = *reply.add_reads() = wanted;
-    chunk.set_data(TRY(read(wanted)));
+    chunk.set_data(TRY(read(wanted, request.skips_bad_pages())));
     bytes += chunk.data().size();
     if (bytes > listing_bytes_max + chunk_bytes) return fail(EPROTO, "that is over one listing");
   }
@@ -134,7 +151,7 @@ Result<SeedReply> SeedSource::serve(const SeedRequest& request) {
   for (bytes = 0; bytes < listing_bytes_max && reply.listing_size() < listing_chunks_max;) {
     const auto next = TRY(next_chunk());
     if (!next) break;
-    const std::string data = TRY(read(*next));
+    const std::string data = TRY(read(*next, request.skips_bad_pages()));
     const auto [high, low] = bulk_hash128(data);
     Chunk& chunk = *reply.add_listing() = *next;
     chunk.set_hash_high(high);

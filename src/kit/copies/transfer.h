@@ -29,7 +29,9 @@ class SeedSource {
 
  private:
   Result<> check_folder() const;
-  Result<std::string> read(const Chunk& chunk);
+  Result<std::string> read(const Chunk& chunk, bool skips_bad_pages);
+  /// With zeros for those that fail.
+  Result<std::string> salvage_pages(std::uint64_t offset, std::size_t size) const;
   /// With no hash. Empty after the last.
   Result<std::optional<Chunk>> next_chunk();
 

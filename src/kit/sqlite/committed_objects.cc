@@ -1,5 +1,8 @@
 #include "kit/sqlite/committed_objects.h"
 
+#include "io/disk.h"
+#include "kit/sqlite/object_checksums.h"
+
 namespace perdure::kit::sqlite {
 namespace {
 
@@ -11,6 +14,7 @@ std::string saved_backlog(Database& database) {
 
 Result<> CommittedObjects::load() {
   if (!db_.has_table("kit_edits")) return db_.status();
+  losses_ = copies::Losses::of(folder_);
   TRY(for_each_edit(saved_backlog(db_), [this](const Edit& edit) {
     put_off(edit);
     return Result<>();
@@ -55,8 +59,19 @@ void CommittedObjects::put_off(const Edit& edit) {
   has_had_backlog_ = true;
 }
 
+// Later rot in such a block can be mended from the other copies.
+void CommittedObjects::forget_losses_under(const Edit& edit) {
+  constexpr std::uint64_t block_bytes = ObjectChecksums::block_bytes;
+  const copies::Block first{edit.object, io::round_up(edit.offset, block_bytes) / block_bytes};
+  if (!edit.is_allocation && losses_.remove(first, edit.end() / block_bytes)) {
+    // Failing that, the next inspection does it.
+    std::ignore = losses_.save(folder_);
+  }
+}
+
 Result<> CommittedObjects::write_to_file(const Edit& edit) {
   Result<> done = files_.apply(edit);
+  if (done) forget_losses_under(edit);
   if (done || !ObjectFiles::is_damage(done.error())) return done;
   // A disk that fails a write may take it later. But it must read a block to change a part of it.
   if (done.error().code != EIO || !files_.read(edit.object, edit.offset, 1) ||

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "kit/copies/losses.h"
 #include "kit/sqlite/database.h"
 #include "kit/sqlite/object_files.h"
 
@@ -18,7 +19,8 @@ class CommittedObjects {
   /// More than a shard's log holds.
   static constexpr std::size_t backlog_bytes_max = 128 << 20;
 
-  CommittedObjects(Database& database, const Path& parent) : db_(database), files_(parent) {}
+  CommittedObjects(Database& database, const Path& parent)
+      : db_(database), folder_(parent), files_(parent) {}
   /// Reads the backlog of the last flush.
   Result<> load();
 
@@ -36,8 +38,12 @@ class CommittedObjects {
  private:
   void put_off(const Edit& edit);
   Result<> write_to_file(const Edit& edit);
+  void forget_losses_under(const Edit& edit);
 
   Database& db_;
+  copies::Folder folder_;
+  /// As of `load`. The list gains none while the database is open.
+  copies::Losses losses_;
   ObjectFiles files_;
   /// The StatementFields of each object's edits.
   std::map<std::uint64_t, std::string> backlog_;

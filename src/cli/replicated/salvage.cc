@@ -1,0 +1,223 @@
+#include "cli/replicated/salvage.h"
+
+#include <unistd.h>
+
+#include <list>
+#include <set>
+
+#include "backup/connection.h"
+#include "cli/replicated/moving.h"
+#include "kit/copies/combining.h"
+#include "kit/copies/mending.h"
+#include "kit/copies/seeding.h"
+#include "serving/volume_requests.h"
+
+namespace perdure::cli {
+namespace {
+
+using kit::copies::Copy;
+
+/// From its first failure. One that makes headway takes as long as it needs.
+constexpr Duration fetch_patience = 40s;
+constexpr Duration node_patience = 10s;
+
+struct Source {
+  std::string node;
+  io::Address address;
+  kit::copies::Offer offer;
+};
+
+/// After an accepted loss, the best copy may be ahead of the log or behind it, of a volume that the
+/// log lacks, or on a node that is no member any more. So every node is asked.
+struct Poll {
+  /// All that have answered, the best first.
+  std::vector<Source> sources;
+  /// A node that has not, and one that cannot tell what it has.
+  std::optional<Error> silence;
+  std::optional<Error> doubt;
+  bool may_improve = false;
+};
+
+Poll poll_nodes(const site::Context& context, VolumeId volume) {
+  kit::copies::SeedRequest request;
+  request.set_volume(volume.bytes());
+  request.set_asks_for_offer(true);
+  const std::vector<site::Part> nodes = context.site.parts_of(site::Kind::node);
+  std::list<backup::Connection> links;
+  for (const site::Part& node : nodes) {
+    links.emplace_back(context, node, kit::copies::service_name).send(request);
+  }
+  const Instant deadline = context.loop->now() + node_patience;
+  Poll poll;
+  for (auto next = links.begin(); const site::Part& node : nodes) {
+    backup::Connection& link = *next++;
+    const auto reply = link.receive<kit::copies::SeedReply>(deadline);
+    if (!reply) {
+      poll.silence = reply.error();
+      continue;
+    }
+    if (reply->has_refusal()) poll.doubt = link.blame(reply->refusal()).error();
+    poll.may_improve |= reply->has_refusal() || reply->offer().may_recover();
+    poll.sources.push_back({node.name, node.address, reply->offer()});
+  }
+  std::ranges::stable_sort(poll.sources, std::greater(), [](const Source& source) {
+    return std::pair(source.offer.index(), source.offer.is_whole());
+  });
+  return poll;
+}
+
+struct Salvage {
+  const site::Context& context;
+  VolumeId volume;
+  Path folder;
+
+  Result<std::uint64_t> run(std::uint64_t index_min, std::uint64_t last) const {
+    const serving::Waiter waiter = serving::wait_up_to(fetch_patience);
+    std::set<std::string> failed;
+    std::optional<Error> failure;
+    // Those that have failed for damage, and have yet to be combined.
+    std::vector<Source> damaged;
+    for (std::uint64_t fetched = 0;;) {
+      const Poll poll = poll_nodes(context, volume);
+      const auto best = std::ranges::find_if(
+          poll.sources, [&](const Source& one) { return !failed.contains(one.node); });
+      const std::uint64_t offered = best == poll.sources.end() ? 0 : best->offer.index();
+      Result<std::uint64_t> done = fetched;
+      if (!damaged.empty() && std::max(offered, fetched) < damaged.front().offer.index()) {
+        if (damaged.size() > 1) done = combine(damaged, poll);
+        damaged.clear();
+      } else if (std::max(offered, fetched) < std::max(last, index_min) && poll.may_improve &&
+                 waiter("")) {
+        context.run_for(500ms);
+      } else if (offered >= std::max(index_min, fetched + 1)) {
+        done = fetch(poll, [&] { return transfer(*best, false); });
+        if (!done) failed.insert(best->node);
+        if (!done && tells_of_damage(done.error().message)) {
+          damaged.push_back(*best);
+        } else if (!done) {
+          // Only damage is a reason to make do with an older copy.
+          index_min = offered;
+        }
+      } else {
+        if (fetched == 0) TRY(check_has_none(poll, failure ? failure : poll.doubt));
+        return fetched;
+      }
+      if (!done && done.error().code == ENOSPC) return done;
+      if (!done) failure = done.error();
+      fetched = done ? *done : 0;
+    }
+  }
+
+  static bool tells_of_damage(std::string_view reason) { return reason.contains("damaged"); }
+
+  static Result<> check_has_none(const Poll& poll, const std::optional<Error>& failure) {
+    if (failure) return fail(failure->code, "no node's copy can be used: {}", failure->message);
+    if (poll.may_improve) return fail(EAGAIN, "a copy is being checked; see `perdure status`");
+    if (poll.silence) return std::unexpected(another_may("a whole copy", *poll.silence));
+    return {};
+  }
+
+  static Error another_may(std::string_view have, const Error& silence) {
+    return {ETIMEDOUT,
+            fmt::format("no node that answers has {}, but another may: {}. Start it or, if its "
+                        "disk is lost, start it empty or take it out of site.toml",
+                        have, silence.message)};
+  }
+
+  Result<std::uint64_t> combine(const std::vector<Source>& sources, const Poll& poll) const {
+    return fetch(poll, [&]() -> Result<> {
+      const Path database = kit::copies::Folder(folder).database();
+      const Draft draft(folder / "copy-combining");
+      TRY(make_folders(draft.path()));
+      std::vector<Path> parts;
+      for (const Source& source : sources) {
+        TRY(transfer(source, true));
+        TRY(move_file(database, parts.emplace_back(draft.path() / source.node)));
+      }
+      for (const char* suffix : {"-wal", "-shm", "-seals"})
+        ::unlink((Path(database) += suffix).c_str());
+      TRY(kit::copies::combine_databases(parts, draft.path() / "result"));
+      return move_file(draft.path() / "result", database);
+    });
+  }
+
+  static Result<> move_file(const Path& from, const Path& to) {
+    if (::rename(from.c_str(), to.c_str()) == 0) return {};
+    return fail_errno("cannot rename {}", from.string());
+  }
+
+  /// `fill` puts the data in the folder. Gives its last record, once it has passed every check.
+  Result<std::uint64_t> fetch(const Poll& poll, const std::function<Result<>()>& fill) const {
+    const auto copy = TRY(Copy::open(folder, volume));
+    const auto check = [&] {
+      copy->set_mark(0);
+      while (const Copy::Job job = copy->take_job()) job();
+      return copy->flush();
+    };
+    TRY(copy->condemn("it is being fetched"));
+    TRY(fill());
+    TRY(copy->on_fetched());
+    TRY(check());
+    if (auto flaws = copy->take_flaws(); !flaws.empty()) {
+      TRY(mend(std::move(flaws), poll));
+      TRY(copy->on_mended());
+      TRY(check());
+    }
+    if (copy->state().phase != Copy::Phase::whole) {
+      return fail(EBADMSG, "the fetched copy is not whole: {}", copy->state().trouble);
+    }
+    return copy->state().flushed.index;
+  }
+
+  Result<> transfer(const Source& source, bool skips_bad_pages) const {
+    std::optional<Result<>> outcome;
+    serving::Waiter waiter;
+    const auto on_trouble = [&](const std::string& reason) {
+      if (!waiter) waiter = serving::wait_up_to(fetch_patience);
+      if (Result<> goes_on = waiter(reason); !goes_on) outcome = std::move(goes_on);
+      if (tells_of_damage(reason)) outcome = fail(EBADMSG, "{}", reason);
+    };
+    const Hold fetching =
+        kit::copies::fetch(*context.loop, *context.network,
+                           {.folder = folder,
+                            .volume = volume,
+                            .index_min = source.offer.index(),
+                            .salvages = true,
+                            .skips_bad_pages = skips_bad_pages,
+                            .sources = [&] { return std::vector{source.address}; },
+                            .on_trouble = on_trouble,
+                            .on_done = [&] { outcome.emplace(); }});
+    while (!outcome) context.run_for(20ms);
+    return *outcome;
+  }
+
+  /// A block counts as lost only if every node has been asked for it.
+  Result<> mend(std::vector<kit::copies::Flaw> flaws, const Poll& poll) const {
+    std::optional<Result<std::vector<kit::copies::Flaw>>> left;
+    const auto peers = [&, waiter = serving::wait_up_to(fetch_patience)] {
+      kit::copies::Peers all{.has_whole = poll.silence || !waiter(""), .are_all_known = true};
+      std::ranges::transform(poll.sources, std::back_inserter(all.addresses), &Source::address);
+      return all;
+    };
+    const Hold mending =
+        kit::copies::mend(*context.loop, *context.network,
+                          {.folder = folder,
+                           .volume = volume,
+                           .flaws = std::move(flaws),
+                           .peers = peers,
+                           .on_done = [&](auto outcome) { left = std::move(outcome); }});
+    while (!left) context.run_for(20ms);
+    if (TRY(*left).empty()) return {};
+    return std::unexpected(another_may(
+        "every block", poll.silence.value_or(Error{ETIMEDOUT, "one has stopped answering"})));
+  }
+};
+
+}  // namespace
+
+Result<std::uint64_t> salvage(const site::Context& context, VolumeId volume, const Path& folder,
+                              std::uint64_t index_min, std::uint64_t last) {
+  return Salvage{context, volume, folder}.run(index_min, last);
+}
+
+}  // namespace perdure::cli

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "site/context.h"
+
+namespace perdure::cli {
+
+/// Makes one sound copy in `folder`, out of whatever the nodes have of a volume whose log ends at
+/// `last`. Gives its last record, or 0 if every node says that it has no copy with `index_min`.
+Result<std::uint64_t> salvage(const site::Context& context, VolumeId volume, const Path& folder,
+                              std::uint64_t index_min, std::uint64_t last);
+
+}  // namespace perdure::cli
