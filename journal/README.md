@@ -178,3 +178,4 @@ One file for each key design decision: the problem, the options with their numbe
 - [Benchmarks from before release 0.3.0](runs/early-benchmarks.md)
 - [At full size](runs/full-size.md)
 - [Costs and the time to resume, by the size of the site](runs/sizing.md)
+- [The checks on replicated servers](runs/checks-on-replicated-servers.md)
