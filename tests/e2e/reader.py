@@ -25,6 +25,7 @@ def blocks(text, language):
 def shows(shown, output):
     """`...` stands for anything. Numbers, IDs, paths and spacing differ between runs."""
     def plain(text):
+        text = re.sub(r"(?m)^perdure: \d+ of \d+ done;.*", "", text)  # Only a slow upgrade says so.
         text = re.sub(r"/home/you|/\S*/reader-\w+", "~", text)
         return " ".join(re.sub(r"\b[0-9a-f]{8,}\b|\d+(\.\d+)?", "0", text).split())
 

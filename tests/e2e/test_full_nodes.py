@@ -37,6 +37,8 @@ def small_disks(site, nodes, **options):
             if subprocess.run(mount, capture_output=True).returncode != 0:
                 pytest.skip("cannot mount a file system")
             mounts.callback(subprocess.run, ["umount", "--lazy", folder], check=True)
+            # The log goes with the mount, and a failure's report needs it.
+            mounts.callback(subprocess.run, ["tail", "--verbose", "--lines=100", folder / "log"])
         mounts.callback(kill_users, site.dir.parent)
         site.up(nodes=nodes, **options)
         yield folders
