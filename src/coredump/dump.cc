@@ -6,15 +6,13 @@
 
 #include "base/lifetime.h"
 #include "coredump/notes.h"
+#include "host/site_data.h"
 #include "kernel/bytes.h"
 
 namespace perdure::coredump {
 namespace {
 
 namespace fs = std::filesystem;
-
-/// Marks a folder as one that a later dump may replace.
-constexpr const char* marker = ".perdure-core";
 
 bool is_core(const Path& path) {
   const Result<Fd> file = open_file(path, O_RDONLY | O_NONBLOCK | O_NOFOLLOW);
@@ -31,7 +29,8 @@ Result<> check_may_replace(const Path& core, const Path& folder) {
     return fail(EEXIST, "{} exists and is not a core file; choose another name with -o",
                 core.string());
   }
-  if (::lstat(folder.c_str(), &status) == 0 && ::access((folder / marker).c_str(), F_OK) != 0) {
+  if (::lstat(folder.c_str(), &status) == 0 &&
+      ::access((folder / host::core_folder_marker).c_str(), F_OK) != 0) {
     return fail(EEXIST, "{} exists and is not a core's folder; choose another name with -o",
                 folder.string());
   }
@@ -60,7 +59,7 @@ Result<> write_headers(int fd, const CoreMemory& memory, std::string_view notes)
 
 Result<Dump> dump(const process::Checkpoint& checkpoint, const Fetch& fetch, int pid,
                   const Path& core) {
-  const Path folder = core.string() + ".files";
+  const Path folder = core.string() + host::core_folder_ending;
   TRY(check_may_replace(core, folder));
   const SavedProcess process = TRY(read_process(checkpoint, fetch, pid));
 
@@ -70,10 +69,11 @@ Result<Dump> dump(const process::Checkpoint& checkpoint, const Fetch& fetch, int
   std::error_code ignored;
   const Hold tidy([&] { fs::remove_all(draft, ignored); });
   const Path draft_core = Path(draft) / "core";
-  const Path draft_folder = Path(draft) / "files";
+  const Path draft_folder = draft_core.string() + host::core_folder_ending;
   TRY(make_folders(draft_folder));
-  TRY(open_file(draft_folder / marker, O_WRONLY | O_CREAT));
+  TRY(open_file(draft_folder / host::core_folder_marker, O_WRONLY | O_CREAT));
   const Fd file = TRY(open_file(draft_core, O_RDWR | O_CREAT | O_EXCL));
+  host::mark_as_process_data(file.get());
 
   PinnedReader files(fetch);
   const CoreMemory memory = TRY(CoreMemory::write(file.get(), process, fetch, files));

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include "base/backup_checksum.h"
 #include "base/file.h"
@@ -14,6 +15,7 @@ constexpr std::size_t schema_bytes = 64 << 10;
 constexpr std::size_t piece_name_bytes = 32;
 /// A larger file is judged by its name and its last bytes, and is not read.
 constexpr std::uint64_t checked_bytes_max = 64 << 20;
+constexpr const char* process_data_attribute = "user.perdure.private";
 
 bool has(int folder, const char* name) {
   struct stat status{};
@@ -58,7 +60,20 @@ bool is_part_of_backup(int folder, const std::string& name) {
   });
 }
 
+bool is_process_data(int folder, const std::string& name) {
+  struct stat status{};
+  if (::fstatat(folder, name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0 ||
+      !S_ISREG(status.st_mode) || (status.st_mode & (S_IRGRP | S_IROTH)) != 0)
+    return false;
+  // It is not opened, since closing it would end this process's locks on it.
+  const std::string path = fmt::format("/proc/self/fd/{}/{}", folder, name);
+  return ::lgetxattr(path.c_str(), process_data_attribute, nullptr, 0) >= 0 ||
+         has(folder, fmt::format("{}{}/{}", name, core_folder_ending, core_folder_marker).c_str());
+}
+
 }  // namespace
+
+void mark_as_process_data(int file) { ::fsetxattr(file, process_data_attribute, "", 0, 0); }
 
 bool holds_site_data(int folder) {
   // A node that has been restored, and not yet started, has no part.json.
@@ -74,7 +89,7 @@ bool holds_site_data(int folder) {
 bool is_site_data(int folder, const std::string& name) {
   if (name == "key" || name == "site.toml" || name == "control")
     return has(folder, "site.toml") && has(folder, ".private");
-  return is_part_of_backup(folder, name);
+  return is_part_of_backup(folder, name) || is_process_data(folder, name);
 }
 
 }  // namespace perdure::host

@@ -167,3 +167,20 @@ def test_no_mount_shows_the_key_after_a_link_on_its_way_has_changed(empty_site):
 
     for folder in ("current", "1"):
         assert "Permission denied" in site.refusal("run", "--", "cat", f"{folder}/key")
+
+
+def test_a_program_reads_no_core_or_saved_journal_but_a_copy_that_it_is_given(empty_site):
+    site, work = empty_site, empty_site.work
+    site.run("run", "--detach", "--name", "job", "--", "sh", "-c",
+             "echo a-secret > /perdure/journal/notes; echo ready; sleep 1000")
+    site.wait_for_lines("job", 1)
+    site.run("journal", "job", "--into", "saved")
+    for name in ("new.core", "unmarked.core"):
+        site.run("core", "job", "-o", name)
+    (work / "new.core").rename(work / "renamed")
+    subprocess.run("cp unmarked.core next && mv next unmarked.core && cp saved/job/notes given",
+                   shell=True, check=True, cwd=work)
+
+    for name in ("renamed", "unmarked.core", "saved/job/notes"):
+        assert "Permission denied" in site.refusal("run", "--", "cksum", name)
+    assert site.run("run", "--", "cat", "given").stdout == "a-secret\n"

@@ -6,6 +6,8 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include "host/site_data.h"
+
 namespace perdure::cli {
 namespace {
 
@@ -42,6 +44,7 @@ Result<GrowingCopy> GrowingCopy::open(const Path& path, std::uint64_t start) {
   // Its owner could read all that is added. Some file systems give a new file to another, though.
   if (status.st_uid != ::geteuid() && !is_new) return fail(EEXIST);
   if (!is_new && start_of(file) != start) return fail(EEXIST);
+  host::mark_as_process_data(file.get());
   // Where this fails, the next save finds another start, and keeps this copy beside its own.
   if (start > 0) ::fsetxattr(file.get(), start_attribute, &start, sizeof start, 0);
   // After a failed write-back, Linux goes on caching bytes that never reached the disk.
