@@ -9,6 +9,7 @@
 #include "dashboard/overview.h"
 #include "dashboard/process_list.h"
 #include "dashboard/servers.h"
+#include "health/ownerless.h"
 #include "remote/names.h"
 
 namespace perdure::dashboard {
@@ -18,9 +19,9 @@ using web::Status;
 
 constexpr Duration owner_wait_max = 2s;
 
-Result<> keep_waiting(const remote::Census& census, Duration waited) {
+Result<> keep_waiting(const remote::Census&, Duration waited) {
   if (waited < owner_wait_max) return {};
-  return fail(EAGAIN, "its shard has no owner just now ({})", census.trouble);
+  return fail(EAGAIN, "its shard has no owner just now");
 }
 
 bool is_same_secret(std::string_view one, std::string_view other) {
@@ -52,6 +53,11 @@ struct Dashboard::View {
 
   void serve(const web::Target& target, const Answer& answer) {
     const std::string& path = target.path;
+    if (overview.is_shut_out()) {
+      return answer(fail(EACCES,
+                         "The site refuses this dashboard's key, so its state is unknown. After a "
+                         "rotation, a viewer needs a new key."));
+    }
     if (path == "/api/site") {
       Json json = overview.json();
       json["servers"] = servers.summary();
@@ -76,10 +82,22 @@ struct Dashboard::View {
     remote::Request request;
     request.set_name(name);
     request.mutable_inspect();
-    client.ask(std::move(request), [answer](const Result<remote::Reply>& reply) {
+    client.ask(std::move(request), [this, name, answer](const Result<remote::Reply>& reply) {
+      if (!reply && reply.error().code == EAGAIN) return explain(name, reply.error(), answer);
       if (!reply) return answer(std::unexpected(reply.error()));
       answer(json_of_inspection(*reply));
     });
+  }
+
+  /// Fails with what the replicas of the process's own shard say, if any of them knows it.
+  void explain(const std::string& name, const Error& error, const Answer& answer) {
+    const std::vector shards{remote::shard_of(name, site.shard_count)};
+    client.ask_every_node([&](NodeId) { return health::ownerless_request(shards, name); },
+                          [shards, error, answer](const remote::NodeReplies& replies) {
+                            const health::Ownerless found = health::find_ownerless(shards, replies);
+                            if (found.processes.empty()) return answer(std::unexpected(error));
+                            answer(fail(EAGAIN, "{}", found.processes.front().stuck().why()));
+                          });
   }
 
   site::Site site;

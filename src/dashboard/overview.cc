@@ -39,7 +39,11 @@ void Overview::sample() {
 void Overview::examine() {
   examiner_.examine([this](const health::Examiner::Findings& found) {
     findings_ = found;
-    moves_.follow(found.replicated, loop_.now());
+    std::set<NodeId> stopped;
+    for (const site::Part& node : nodes_) {
+      if (shards_.is_stopped(NodeId{node.number})) stopped.emplace(node.number);
+    }
+    moves_.follow(found.replicated, stopped, loop_.now());
     afflictions_.clear();
     for (const health::Problem& problem : found.problems) {
       for (const auto& cause : problem.causes) afflictions_.emplace(problem.kind, cause.part);

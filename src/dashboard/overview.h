@@ -17,6 +17,7 @@ class Overview {
   void inherit(const Overview& earlier);
 
   [[nodiscard]] Json json();
+  [[nodiscard]] bool is_shut_out() const { return shards_.is_shut_out(); }
   [[nodiscard]] const health::Examiner& examiner() const { return examiner_; }
   /// Whether the latest judgement has that problem for that part.
   [[nodiscard]] bool has_problem(std::string_view kind, const std::string& part) const;

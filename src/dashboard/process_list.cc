@@ -3,6 +3,7 @@
 #include "dashboard/paging.h"
 #include "dashboard/search.h"
 #include "health/ownerless.h"
+#include "remote/words.h"
 
 namespace perdure::dashboard {
 namespace {
@@ -15,13 +16,21 @@ constexpr Duration freshness_per_process = 100us;
 /// Past its freshness, a list is still shown for this long while the next is fetched.
 constexpr Duration staleness_max = 1500ms;
 
+/// As in the overview, nothing runs or resumes in a shard that has no owner.
+std::string listed_state(const ProcessInfo& process) {
+  const bool is_active =
+      process.state() == ProcessInfo::running || process.state() == ProcessInfo::resuming;
+  if (is_active && process.node() == remote::no_node) return "unowned";
+  return ProcessInfo::State_Name(process.state());
+}
+
 Rows select(const std::vector<ProcessInfo>& processes, const web::Target& target) {
   const Search search(target.parameter("match"));
   const std::string state = target.parameter("state");
   const std::string node = target.parameter("node");
   Rows rows;
   for (const ProcessInfo& process : processes) {
-    const bool has_state = state.empty() || state == ProcessInfo::State_Name(process.state()) ||
+    const bool has_state = state.empty() || state == listed_state(process) ||
                            (state == "stuck" && process.has_stuck());
     if (has_state && search.matches(process.name()) &&
         (node.empty() || node == fmt::format("node-{}", process.node()))) {
@@ -87,7 +96,10 @@ Json ProcessList::page_for(const web::Target& target) const {
 
   const Paging paging(target, rows.size());
   Json shown = Json::array();
-  for (std::size_t i = paging.begin(); i < paging.end(); ++i) shown.push_back(json_of(*rows[i]));
+  for (std::size_t i = paging.begin(); i < paging.end(); ++i) {
+    shown.push_back(json_of(*rows[i]));
+    shown.back()["state"] = listed_state(*rows[i]);
+  }
   Json page = paging.json(std::move(shown));
   page["shards_missing"] = census_.shards_missing;
   page["age_s"] = rounded_s(loop_.now() - taken_at_);

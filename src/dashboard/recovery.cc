@@ -7,6 +7,8 @@ namespace {
 constexpr Duration hand_over_max = 1500ms;
 /// Nodes that fail together are last heard from within this time.
 constexpr Duration same_moment = 100ms;
+/// A node that was lost longer than this before a recovery began is no part of it.
+constexpr Duration same_outage = 5s;
 constexpr std::size_t points_max = 400;
 
 Json names_of(const std::set<NodeId>& nodes) {
@@ -19,7 +21,11 @@ Json names_of(const std::set<NodeId>& nodes) {
 
 void Recovery::on_loss(NodeId node, const ShardMap::Claims& shards, Instant since) {
   for (const auto& [shard, ballot] : shards) include(shard, ballot, since);
-  if (!shards.empty()) under_way_->lost.insert(node);
+  if (shards.empty()) {
+    idle_losses_[node] = since;
+  } else {
+    under_way_->lost.insert(node);
+  }
 }
 
 void Recovery::on_stopped(NodeId node) {
@@ -41,7 +47,11 @@ void Recovery::follow(const ShardMap& map, Instant now) {
       under_way_->has_unseen_start |= !shard.node;
     }
   }
+  std::erase_if(idle_losses_, [&](const auto& loss) { return map.answers(loss.first); });
   if (!under_way_) return;
+  for (const auto& [node, since] : std::exchange(idle_losses_, {})) {
+    if (since + same_outage >= under_way_->course.front().first) under_way_->lost.insert(node);
+  }
 
   Counts counts;
   bool has_new_owners = false;

@@ -51,6 +51,8 @@ class Recovery {
 
   void include(std::size_t shard, std::uint64_t ballot, Instant since);
 
+  /// Nodes that owned no shard when they were lost. They count if a recovery begins about then.
+  std::map<NodeId, Instant> idle_losses_;
   std::optional<Episode> under_way_;
   std::optional<Episode> finished_;
 };

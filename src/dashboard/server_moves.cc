@@ -4,14 +4,16 @@
 
 namespace perdure::dashboard {
 
-void ServerMoves::follow(const site::ReplicatedServers& servers, Instant now) {
+void ServerMoves::follow(const site::ReplicatedServers& servers, const std::set<NodeId>& stopped,
+                         Instant now) {
   for (const auto& [name, server] : servers) {
     if (!server.node || !server.serves()) continue;
     Place& place = places_.try_emplace(name, Place{*server.node}).first->second;
     if (place.node == *server.node) continue;
-    const bool is_failover = std::ranges::any_of(server.copies, [&](const auto& copy) {
-      return copy.node == place.node && copy.state != "whole";
-    });
+    const bool is_failover =
+        !stopped.contains(place.node) && std::ranges::any_of(server.copies, [&](const auto& copy) {
+          return copy.node == place.node && copy.state != "whole";
+        });
     place = {*server.node, place.moves + 1, place.node, now, is_failover};
   }
 }

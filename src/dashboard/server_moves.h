@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "dashboard/json.h"
 #include "site/replicated_servers.h"
 
@@ -8,7 +10,8 @@ namespace perdure::dashboard {
 /// The changes of node that this dashboard has seen each replicated server make.
 class ServerMoves {
  public:
-  void follow(const site::ReplicatedServers& servers, Instant now);
+  /// `stopped` has the nodes that were told to stop.
+  void follow(const site::ReplicatedServers& servers, const std::set<NodeId>& stopped, Instant now);
   /// Their count and the latest, or null.
   [[nodiscard]] Json json(const std::string& server, Instant now) const;
 
@@ -16,7 +19,8 @@ class ServerMoves {
   struct Place {
     NodeId node;
     std::size_t moves = 0;
-    /// These are of the latest. It was a failover if the copy that it left was not whole.
+    /// These are of the latest. It was a failover if the copy that it left was not whole,
+    /// unless its node was stopped.
     NodeId from;
     Instant at;
     bool is_failover = false;

@@ -80,8 +80,10 @@ Json Servers::view(const Row& row) const {
     json["batch_p99_s"] = or_null(probe->gain("perdure_server_batch_seconds").quantile_s(0.99));
   }
   if (const site::ReplicatedServer* replicated = overview_.copies_of(name)) {
+    const bool is_placed = replicated->node && !replicated->is_stopped;
     json["machine"] = nullptr;
-    json["node"] = replicated->node ? Json(name_of(*replicated->node)) : Json();
+    json["node"] = is_placed ? Json(name_of(*replicated->node)) : Json();
+    if (!is_placed) json["address"] = "";
     json["trouble"] = replicated->trouble;
     json["moves"] = overview_.moves().json(name, now);
     for (const site::ReplicatedServer::Copy& copy : replicated->copies) {

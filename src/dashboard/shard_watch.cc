@@ -21,8 +21,7 @@ ShardWatch::ShardWatch(const site::Context& context, const site::Site& site)
     const NodeId id{part.number};
     Node& node = nodes_.try_emplace(id, remote::Peer(loop_, *context.network, part.address), part)
                      .first->second;
-    node.peer.on_loss(
-        [this, id, &node](const Error& error) { on_silence(id, node, error.message); });
+    node.peer.on_loss([this, id, &node](const Error& error) { on_silence(id, node, error); });
   }
   poll();
 }
@@ -51,6 +50,11 @@ bool ShardWatch::has_looked() const {
   });
 }
 
+bool ShardWatch::is_shut_out() const {
+  return std::ranges::none_of(nodes_, [&](const auto& node) { return map_.answers(node.first); }) &&
+         std::ranges::any_of(nodes_, [](const auto& node) { return node.second.refuses_key; });
+}
+
 void ShardWatch::poll() {
   timer_ = loop_.after(eager_period, [this] { poll(); });
   const Instant now = loop_.now();
@@ -59,7 +63,7 @@ void ShardWatch::poll() {
   for (auto& [id, node] : nodes_) {
     if (waited_for(node) < slow_answer) continue;
     if (waited_for(node) > silence_max || map_.is_superseded(id)) {
-      on_silence(id, node, "it does not answer");
+      on_silence(id, node, {ETIMEDOUT, "it does not answer"});
     }
     is_eager |= map_.answers(id);
   }
@@ -68,8 +72,7 @@ void ShardWatch::poll() {
   if (!is_eager && now - polled_at_ < calm_period) return;
   polled_at_ = now;
   for (auto& [id, node] : nodes_) {
-    node.is_stopped = !map_.answers(id) && site::was_stopped(node.part);
-    if (node.is_stopped) recovery_.on_stopped(id);
+    note_if_stopped(id, node);
     if (!node.asked_at) ask(id, node);
   }
 }
@@ -87,10 +90,18 @@ void ShardWatch::ask(NodeId id, Node& node) {
   });
 }
 
-void ShardWatch::on_silence(NodeId id, Node& node, std::string trouble) {
+void ShardWatch::on_silence(NodeId id, Node& node, const Error& why) {
   const Instant since = node.asked_at ? node.heard_at : loop_.now();
-  node.trouble = std::move(trouble);
-  recovery_.on_loss(id, map_.on_silence(id, since), since);
+  node.trouble = why.message;
+  node.refuses_key = why.code == EACCES;
+  if (map_.answers(id)) recovery_.on_loss(id, map_.on_silence(id, since), since);
+  note_if_stopped(id, node);
+}
+
+void ShardWatch::note_if_stopped(NodeId id, Node& node) {
+  node.is_stopped =
+      !map_.answers(id) && (node.peer.has_announced_stop() || site::was_stopped(node.part));
+  if (node.is_stopped) recovery_.on_stopped(id);
 }
 
 }  // namespace perdure::dashboard

@@ -19,9 +19,11 @@ class ShardWatch {
   [[nodiscard]] Json recovery_json();
   /// Every node has answered once, or failed to.
   [[nodiscard]] bool has_looked() const;
+  /// No node answers, and some refuse the key. So nothing is known of the site.
+  [[nodiscard]] bool is_shut_out() const;
   /// Why the node does not answer.
   [[nodiscard]] const std::string& trouble_of(NodeId node) const { return nodes_.at(node).trouble; }
-  /// It is silent because it was told to stop. Only its own machine can tell.
+  /// It is silent because it was told to stop. It said so, or its folder here does.
   [[nodiscard]] bool is_stopped(NodeId node) const { return nodes_.at(node).is_stopped; }
 
  private:
@@ -32,11 +34,13 @@ class ShardWatch {
     Instant heard_at;
     std::string trouble;
     bool is_stopped = false;
+    bool refuses_key = false;
   };
 
   void poll();
   void ask(NodeId id, Node& node);
-  void on_silence(NodeId id, Node& node, std::string trouble);
+  void on_silence(NodeId id, Node& node, const Error& why);
+  void note_if_stopped(NodeId id, Node& node);
 
   io::Loop& loop_;
   ShardMap map_;

@@ -61,7 +61,10 @@ class Node final : public store::Owner {
   /// Call it when site.toml has changed.
   void set_addresses(const std::map<NodeId, io::Address>& nodes);
   /// Call it once the loop has stopped for good.
-  void finish() { hosting_->finish(); }
+  void finish() {
+    reception_->announce_stop();
+    hosting_->finish();
+  }
 
   std::unique_ptr<store::Adoption> on_elected(ShardId shard, Ballot ballot) override;
   void on_committed(ShardId shard, store::LogIndex through) override;

@@ -116,6 +116,13 @@ void Reception::upload(const ConnectionPtr& connection, remote::Request request,
       });
 }
 
+void Reception::announce_stop() {
+  remote::Reply notice;
+  notice.set_error(ESHUTDOWN);
+  for (const ConnectionPtr& connection : connections_)
+    connection->link->send_now(notice.SerializeAsString());
+}
+
 void Reception::beat() {
   for (const ConnectionPtr& connection : connections_) {
     if (connection->outstanding > 0) connection->link->send(remote::Reply().SerializeAsString());

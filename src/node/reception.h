@@ -19,6 +19,9 @@ class Reception {
 
   Reception(process::Facilities& facilities, io::Port& port, NodeId self, Serve serve);
 
+  /// Tells every client that the node has been told to stop, so that none takes it for lost.
+  void announce_stop();
+
  private:
   struct Upload {
     std::mutex mutex;

@@ -31,6 +31,7 @@ void Peer::on_message(std::string_view message) {
   if (!is_sound) {
     return fail_all({EPROTO, fmt::format("{} sent a reply that cannot be read", address_.text())});
   }
+  has_announced_stop_ = reply.id() == 0 && reply.error() == ESHUTDOWN;
   const auto waiting = waiting_.extract(reply.id());
   silence_ = {};
   if (!waiting_.empty()) expect_word();

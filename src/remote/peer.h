@@ -25,6 +25,8 @@ class Peer {
   void on_loss(std::function<void(const Error&)> lost) { lost_ = std::move(lost); }
   /// A long reply has begun to arrive.
   [[nodiscard]] bool is_receiving() const { return !parts_.empty(); }
+  /// The last that the node sent was that it had been told to stop.
+  [[nodiscard]] bool has_announced_stop() const { return has_announced_stop_; }
 
  private:
   void on_message(std::string_view message);
@@ -38,6 +40,7 @@ class Peer {
   std::uint64_t last_id_ = 0;
   std::map<std::uint64_t, Done> waiting_;
   std::string parts_;
+  bool has_announced_stop_ = false;
   std::function<void(const Error&)> lost_;
   Hold silence_;
 };

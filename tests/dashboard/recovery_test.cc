@@ -96,6 +96,14 @@ TEST_F(RecoveryTest, ANodeThatComesBackWithTheSameBallotsLeavesTheLastRealRecove
   EXPECT_EQ(shown()["course"], real);
 }
 
+TEST_F(RecoveryTest, CountsANodeWithNoShardIfItWasLostInTheSameOutage) {
+  lose(4, now);
+  pass(1min);
+  for (const int node : {2, 0, 3}) lose(node, now);
+
+  EXPECT_EQ(shown()["lost"], Json::array({"node-0", "node-2", "node-3"}));
+}
+
 TEST_F(RecoveryTest, AReplacedOwnersClaimIsIgnored) {
   answer(1, {{0, 2, 3, 7}, {1, 1, 20}});
   answer(0, {{0, 1, 10}});

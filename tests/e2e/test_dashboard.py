@@ -210,3 +210,46 @@ def test_it_waits_for_a_stopped_site_and_follows_its_site_file(lone):
         eventually(lambda: all(shard["owned"] for shard in api(url, "site")["shards"]))
         assert [row["name"] for row in api(url, "servers?match=queue")["rows"]] == [
             "queue-0", "queue-1"]
+
+
+def test_a_viewer_sees_planned_stops_as_such(site):
+    def row(server):
+        return api(url, f"servers?match={server}")["rows"][0]
+
+    site.run("key", "viewer", "viewer")
+    with dashboard(site, "--dir", "viewer") as url:
+        eventually(lambda: all(one["up"] for one in api(url, "site")["nodes"]))
+        eventually(lambda: row("storage").get("node"))
+        site.run("down", "--only", "storage-0")
+        eventually(lambda: (row("storage")["node"], row("storage")["address"]) == (None, ""))
+
+        node = eventually(lambda: row("queue").get("node"))
+        site.run("down", "--only", node)
+
+        assert not eventually(lambda: row("queue")["moves"])["is_failover"]
+        assert [one["name"] for one in api(url, "site")["nodes"] if one["stopped"]] == [node]
+
+
+def test_a_refused_key_is_not_taken_for_an_outage(lone):
+    lone.run("key", "viewer", "viewer")
+    with dashboard(lone, "--dir", "viewer") as url:
+        eventually(lambda: api(url, "site")["has_looked"])
+        for step in ("add", "use", "retire"):
+            lone.run("key", step)
+
+        eventually(lambda: "its state is unknown" in fetch(url, "api/site")[1])
+
+        lone.run("key", "viewer", "viewer")
+        eventually(lambda: fetch(url, "api/site")[0] == 200)
+
+
+def test_every_page_agrees_on_processes_whose_shards_have_no_quorum(site):
+    sleepers(site, "idle", 3)
+    shard = site.json("inspect", "idle-0")["shard"]
+    with dashboard(site) as url:
+        site.kill("node-0", "node-1")
+
+        eventually(lambda: api(url, "processes?state=unowned")["total"] == 3)
+        assert api(url, "processes?state=resuming")["total"] == 0
+        eventually(
+            lambda: f"shard {shard} has no quorum" in fetch(url, "api/process?name=idle-0")[1])

@@ -19,7 +19,7 @@ async function get(path, parameters, signal) {
     const response = await fetch(`api/${path}?${query}`, {
       headers: { Authorization: `Bearer ${localStorage.getItem("token")}` },
       signal: AbortSignal.any([signal, AbortSignal.timeout(patienceMs)]) });
-    return await response.json();
+    return { ...await response.json(), isRefused: response.status === 401 };
   } catch (error) {
     return { error: error.name === "TimeoutError" ? "No answer came in time." : "`perdure dashboard` does not answer." };
   }
@@ -44,7 +44,7 @@ function render() {
   update(document.getElementById("notices"),
     notices.map(([kind, , detail]) => detail && html("p", { class: `notice ${kind}` }, detail)));
   main.classList.toggle("stale", failure !== null);
-  if (!site) return;
+  if (!site) return main.replaceChildren();
 
   const output = main.querySelector(".output");
   const follows = !output || output.scrollHeight - output.scrollTop - output.clientHeight < 4;
@@ -92,5 +92,6 @@ poll(forever, () => (site?.recovery?.over === false || site?.has_looked === fals
   const answer = await get("site", {}, forever);
   failure = answer.error ?? null;
   if (!failure) site = answer;
+  if (answer.isRefused) site = null;
   render();
 });

@@ -19,7 +19,8 @@ function pager(path, parameters, { page, pages, total }) {
 }
 
 export const stateBadge = (process) =>
-  process.state !== "exited" ? badge(process.state)
+  process.state === "unowned" ? badge("unowned", "without a node")
+    : process.state !== "exited" ? badge(process.state)
     : badge(process.exit_status ? "bad" : "exited", `exited (${process.exit_status})`);
 
 export const noteOn = (process) =>
@@ -43,7 +44,8 @@ export const processes = {
   sources: (parameters) => ({ list: ["processes", parameters] }),
   render: ({ site, list }, parameters) => card("list", "Processes",
     [search(parameters, "Name or pattern"),
-     choice(parameters, "state", [["", "Any state"], ["stuck"], ["running"], ["resuming"], ["paused"], ["parked"], ["exited"]]),
+     choice(parameters, "state", [["", "Any state"], ["stuck"], ["running"], ["resuming"],
+                                  ["unowned", "without a node"], ["paused"], ["parked"], ["exited"]]),
      choice(parameters, "node", [["", "Any node"], ...site.nodes.map((node) => [node.name])]),
      choice(parameters, "sort", [["", "By name"], ["checkpoint", "Oldest checkpoint first"], ["resumes", "Most resumes first"]])],
     !list?.rows ? pending(list) : [

@@ -37,9 +37,9 @@ function processCard(site) {
   const counts = tally(site.shards);
   const isPartial = site.shards.some((shard) => !shard.node);
   const entry = (state) =>
-    html(state === "unowned" ? "span" : "a",
+    html("a",
       { "data-state": state, class: counts[state] ? "tally" : "tally zero",
-        href: state !== "unowned" && route("processes", { state }) },
+        href: route("processes", { state }) },
       key(state, words[state] ?? state), html("b", {}, count(counts[state])));
   return card("processes", "Processes",
     counts.stuck > 0 && link(badge("warn", `${count(counts.stuck)} stuck`), "processes", { state: "stuck" }),
