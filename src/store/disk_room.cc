@@ -12,9 +12,8 @@ constexpr std::uint64_t reserve_files = 8;
 constexpr std::uint64_t low_divisor = 10;
 constexpr std::uint64_t tight_divisor = 2;
 constexpr std::uint64_t tight_bytes_max = 256 << 20;
-/// About half as much again as volumes::kept_bytes, so that floods stop before servers do.
-constexpr std::uint64_t headroom_tenths = 3;
-constexpr std::uint64_t headroom_bytes_max = 384 << 20;
+constexpr std::uint64_t headroom_divisor = 6;
+constexpr std::uint64_t headroom_bytes_max = 128 << 20;
 /// With more room than this, the disk is looked at less often than at each tick.
 constexpr std::uint64_t ample_bytes = 2ULL << 30;
 constexpr Ticks ample_look_ticks = ticks(250ms);
@@ -51,8 +50,7 @@ std::uint64_t DiskRoom::tight_bytes() const {
 }
 
 std::uint64_t DiskRoom::headroom_bytes() const {
-  const std::uint64_t capacity = blob_bytes_ + log_bytes_ + room_bytes();
-  return std::min(headroom_bytes_max, capacity / 10 * headroom_tenths);
+  return std::min(headroom_bytes_max, (blob_bytes_ + log_bytes_ + room_bytes()) / headroom_divisor);
 }
 
 bool DiskRoom::admits(std::uint64_t bytes, bool is_awaited) const {
