@@ -14,3 +14,9 @@ A member that is alone keeps its data, and its keeper records the new address. P
 **Cost.** A moved member has no vote until it has joined again. So one of three that moves while another is down leaves etcd without a quorum until that one is back.
 
 **Failed attempts.** Updating the address through etcd was dropped unbuilt. It needs a quorum, and [a copy](etcd-at-other-addresses.md) would use it to take the original's place.
+
+**A second fix.** A tester of servers moved two members, one to the other's old address. That one died at once with "member has already been bootstrapped", and then waited for good.
+A founder's ID is a hash of its URL and the cluster's token, so the member that stayed remembered it. The token is now made of the founders' names and URLs, and a member counts as moved
+until it has a log. A founder that comes late to a cluster of 0.3.0 tells from the IDs that it must use etcd's default token.
+The tests are the cases `shifted` and `swapped` of the one above, `test_a_moved_member_that_dies_before_it_has_a_log_still_founds_a_cluster` and
+`test_a_late_founder_joins_a_cluster_that_has_the_default_token`. By reading, the IDs still collide if two members move away and back before the third has joined them.

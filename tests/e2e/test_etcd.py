@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import ssl
 import urllib.request
 
@@ -133,7 +134,8 @@ def test_new_members_that_start_before_the_only_old_one_end_in_one_cluster_with_
     await_one_cluster(site)
 
 
-@pytest.mark.parametrize("nodes", [[0, 1, 3], [0, 3, 4]], ids=["one", "most"])
+@pytest.mark.parametrize("nodes", [[0, 1, 3], [0, 3, 4], [0, 2, 3], [0, 2, 1]],
+                         ids=["one", "most", "shifted", "swapped"])
 def test_members_that_move_with_their_data_are_found_at_their_new_addresses(empty_site, nodes):
     site = empty_site
     site.run("up", "--nodes", 5, "--racks", 4, *NO_SERVERS)
@@ -146,6 +148,44 @@ def test_members_that_move_with_their_data_are_found_at_their_new_addresses(empt
     await_one_cluster(site)
     site.kill("etcd-0")
     eventually(lambda: problems(site) == {"etcd-down"}, "a coordinator to find the others")
+
+
+def with_etcd_as(site, script):
+    """An environment in which that shell script is run in place of etcd."""
+    program = site.work / "etcd"
+    program.write_text(f"#!/bin/sh\n{script}\n")
+    program.chmod(0o755)
+    return {**site.env, "PATH": f"{site.work}:{site.env['PATH']}"}
+
+
+def test_a_moved_member_that_dies_before_it_has_a_log_still_founds_a_cluster(empty_site):
+    site = empty_site
+    site.run("up", "--nodes", 5, "--racks", 4, *NO_SERVERS)
+    await_one_cluster(site)
+    site.kill("etcd-1", "etcd-2")
+    place_members(site, [0, 3, 4])
+    died = site.work / "died"
+    site.run("up", "--only", "etcd-1", "--no-wait", env=with_etcd_as(site, f": > '{died}'"))
+    site.run("up", "--only", "etcd-2", "--no-wait")
+    eventually(died.exists)
+    site.run("down", "--only", "etcd-1")
+
+    site.run("up")
+
+    await_one_cluster(site)
+    eventually(lambda: not list(site.dir.glob("etcd-*/moved")))
+
+
+def test_a_late_founder_joins_a_cluster_that_has_the_default_token(empty_site):
+    site = empty_site
+    script = f'exec {shutil.which("etcd")} "$@" --initial-cluster-token=etcd-cluster'
+    site.run("up", "--nodes", 3, *NO_SERVERS, "--only", "etcd-0", "etcd-1",
+             env=with_etcd_as(site, script))
+    eventually(lambda: voters(site, "etcd-0") == etcd(0, 1))
+
+    site.run("up")
+
+    await_one_cluster(site)
 
 
 def test_members_that_leave_the_site_file_count_for_a_drain_until_they_are_removed(empty_site):

@@ -1,11 +1,15 @@
 #include "site/etcd/admission.h"
 
+#include <fmt/format.h>
+#include <openssl/sha.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <list>
 #include <map>
 #include <set>
+#include <span>
 
 #include "base/back_off.h"
 #include "site/etcd/member.h"
@@ -29,6 +33,17 @@ constexpr Duration reserve_pause_max = 10s;
 constexpr int repair_spans = 10;
 /// A cluster of two could lose its quorum in the middle of a removal.
 constexpr std::size_t voters_min = 2;
+
+/// etcd does not give out its token, but a founder's ID is the start of a hash of its URL and that.
+bool has_default_token(const EtcdMember& founder) {
+  const std::string text = founder.peer_url + "etcd-cluster";
+  const std::vector<unsigned char> bytes(text.begin(), text.end());
+  std::array<unsigned char, SHA_DIGEST_LENGTH> hash{};
+  SHA1(bytes.data(), bytes.size(), hash.data());
+  std::uint64_t id = 0;
+  for (const unsigned char byte : std::span(hash).first<sizeof id>()) id = (id << 8) | byte;
+  return founder.id == std::to_string(id);
+}
 
 /// A member in reserve has no keeper, so it answers commands and takes new keys itself. And it has
 /// metrics as other parts do, which is how it is told from one that is down.
@@ -68,7 +83,7 @@ class Applicant {
       std::optional<EtcdMembers> members = list_members(context_, witness.address);
       if (!members) continue;
       is_any_running = true;
-      if (is_founding() && is_awaited_founder(*members)) return as_founder(site_);
+      if (is_founding() && is_awaited_founder(*members)) return as_late_founder(*members);
       members = list_current_members(context_, witness.address);
       if (!members) continue;
       empty_ = {self_.name};
@@ -113,6 +128,18 @@ class Applicant {
   [[nodiscard]] bool is_awaited_founder(const EtcdMembers& members) const {
     const auto self = std::ranges::find(members, own_url(), &EtcdMember::peer_url);
     return self != members.end() && !self->has_run && !self->name.empty();
+  }
+
+  /// A cluster that 0.3.0 founded has the default token. If members have moved out of it, they are
+  /// founding another.
+  [[nodiscard]] Admission as_late_founder(const EtcdMembers& members) const {
+    Admission admission = as_founder(site_);
+    const auto is_listed = [&](const EtcdMember& one) { return find_part(site_, one) != nullptr; };
+    if (std::ranges::any_of(members, has_default_token) &&
+        std::ranges::all_of(members, is_listed)) {
+      admission.token.clear();
+    }
+    return admission;
   }
 
   /// etcd wants the URLs as the others have them, which site.toml may spell otherwise.
@@ -170,7 +197,7 @@ class Applicant {
     } else if (self != members.end() && self->has_run) {
       change(witness, remove_member(*self), "forget what {} was", self_.name);
     } else if (self != members.end()) {
-      return is_awaited_founder(members) ? as_founder(site_) : as_newcomer(members, *self);
+      return is_awaited_founder(members) ? as_late_founder(members) : as_newcomer(members, *self);
     } else if (const EtcdMember* lost = find_lost(witness, members)) {
       change(witness, remove_member(*lost), "remove the lost member at {}", lost->peer_url);
     } else if (has_place) {
@@ -256,6 +283,9 @@ Admission as_founder(const Site& site) {
   for (const Part& member : etcd_founders(site)) {
     admission.cluster.push_back(member.name + "=" + etcd_url(member.address, Door::peers));
   }
+  // Otherwise one that has moved to another's address gets that one's ID, and etcd refuses to start
+  // while a member of the old cluster remembers it.
+  admission.token = fmt::format("{}", fmt::join(admission.cluster, ","));
   return admission;
 }
 

@@ -13,10 +13,12 @@ enum class Door : std::uint8_t { clients, peers, keeper };
 io::Address address_of(io::Address member, Door door);
 std::string etcd_url(const io::Address& member, Door door);
 
-/// The values of --initial-cluster-state and --initial-cluster. A member with data ignores them.
+/// The values of the --initial-cluster options. A member with data ignores them.
 struct Admission {
   std::string_view state;
   std::vector<std::string> cluster;
+  /// Founders make their IDs from this and their URLs. Empty for etcd's default.
+  std::string token;
   /// Empty unless it joins as a learner.
   std::string learner_id;
 };

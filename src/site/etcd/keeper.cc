@@ -119,6 +119,7 @@ class Keeper {
     // The last keeper may still have the port.
     if (!port_) listen();
     timer_ = context_.loop->after(port_ ? 1000ms : 50ms, [this] { look(); });
+    if (::getppid() == etcd_) settle_move(member_);
     if (verdict_.valid() && verdict_.wait_for(0s) == std::future_status::ready &&
         ::getppid() == etcd_) {
       condemn(verdict_.get());

@@ -97,10 +97,10 @@ Result<std::vector<std::string>> command_for(const PartContext& context) {
       return fail(error.value(), "cannot clear {}: {}", self.dir().string(), error.message());
     admission = TRY(await_admission(context.site, self));
     TRY(note_learner(self, admission.learner_id));
-    ::unlink(move_mark(self).c_str());
   }
   words.push_back(fmt::format("--initial-cluster={}", fmt::join(admission.cluster, ",")));
   words.push_back(fmt::format("--initial-cluster-state={}", admission.state));
+  if (!admission.token.empty()) words.push_back("--initial-cluster-token=" + admission.token);
   // Last, since the keys may have changed during that wait.
   context.keys.reread();
   for (std::string& option : TRY(set_up_tls(context))) words.push_back(std::move(option));
@@ -218,6 +218,10 @@ void note_address(const Part& member) {
 }
 
 bool has_moved(const Part& member) { return ::access(move_mark(member).c_str(), F_OK) == 0; }
+
+void settle_move(const Part& member) {
+  if (has_moved(member) && has_log(member)) ::unlink(move_mark(member).c_str());
+}
 
 bool has_log(const Part& member) { return ::access(log_folder(member).c_str(), F_OK) == 0; }
 

@@ -18,6 +18,8 @@ Error become_etcd(const PartContext& context);
 void note_address(const Part& member);
 /// Whether it has given up its data because its address changed, and has yet to join again.
 [[nodiscard]] bool has_moved(const Part& member);
+/// Ends that state if it has a log. One that dies sooner must be able to found a cluster again.
+void settle_move(const Part& member);
 
 /// Whether that member answers a read, which needs a quorum.
 bool is_healthy(const Context& context, const io::Address& member);
