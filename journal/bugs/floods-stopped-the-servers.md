@@ -11,10 +11,12 @@ nodes act on old news of the room.
 
 **Fix.** None yet.
 
-**Test.** That test, under load.
+**Test.** That test, under load. Its case of 40 floods is marked as expected to fail by a timeout, as a second reader advised.
 
 **Cost.** None.
 
 **Failed attempts.** A headroom of three tenths, or 384 MiB. The ledger then wrote, but the new payer never finished in 6 runs of 23, and
 `test_a_held_process_goes_on_once_its_old_output_is_dropped` hung once. It was undone. Next, try letting small volumes and small processes
 grow into the headroom.
+
+A first checkpoint need not leave room for other nodes' writes. With that exemption taken out, the ledger still stood in 2 runs of 36, so it stays.

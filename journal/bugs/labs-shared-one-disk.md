@@ -14,6 +14,9 @@ average of 229, and started its processes in 5.4 s. So it was not short of cores
 series with real cuts stay on the host's disk. No limit, step, workload or seed changed. The false timeouts on slow disks are the product's,
 and belong to [false timeouts](../false-timeouts.md).
 
+**Second reader.** Found it weaker, since the heaviest workload no longer met a real disk. As they advised, `site-restart` of `mixed.toml`
+stays on the disk too, and the three labs there take turns.
+
 **Test.** The labs themselves.
 
 **Cost.** Up to 3 GB of memory for each lab. Most labs no longer see a real disk's delays, but for those that slow a disk on purpose.
