@@ -502,6 +502,15 @@ TEST(CallsUnderRandomFaults, KeepThemWhenServersPutCallsOff) { run_seeds({.hesit
 
 TEST(CallsUnderRandomFaults, KeepThemWhenNodesGoRoundCuts) { run_seeds({}, true); }
 
+TEST(CallsUnderRandomFaults, KeepEveryPromiseUnderCutsAlone) {
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    Ordeal ordeal(seed);
+    ordeal.give_relays(false);
+    ordeal.strike_only_with_cuts();
+    EXPECT_THAT(ordeal.run().violations, ::testing::IsEmpty()) << "seed " << seed;
+  }
+}
+
 TEST(CallsUnderRandomFaults, BreakThemIfALinkHasTheNumberOfTheRelayedOneBeforeIt) {
   const auto violations_of = [](std::uint64_t seed, bool has_defect) {
     Ordeal ordeal(seed);

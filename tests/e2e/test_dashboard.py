@@ -226,7 +226,8 @@ def test_a_viewer_sees_planned_stops_as_such(site):
         node = eventually(lambda: row("queue").get("node"))
         site.run("down", "--only", node)
 
-        assert not eventually(lambda: row("queue")["moves"])["is_failover"]
+        eventually(lambda: (row("queue")["moves"] or {}).get("from") == node)
+        assert not row("queue")["moves"]["is_failover"]
         assert [one["name"] for one in api(url, "site")["nodes"] if one["stopped"]] == [node]
 
 
@@ -250,6 +251,6 @@ def test_every_page_agrees_on_processes_whose_shards_have_no_quorum(site):
         site.kill("node-0", "node-1")
 
         eventually(lambda: api(url, "processes?state=unowned")["total"] == 3)
-        assert api(url, "processes?state=resuming")["total"] == 0
+        eventually(lambda: api(url, "processes?state=resuming")["total"] == 0)
         eventually(
             lambda: f"shard {shard} has no quorum" in fetch(url, "api/process?name=idle-0")[1])

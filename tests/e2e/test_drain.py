@@ -132,5 +132,5 @@ def test_a_drain_does_not_succeed_while_processes_lack_memory(empty_site):
         site.wait_for_lines(name, 2)
     site.run("checkpoint", "plan-*")
 
-    assert "waits for memory" in site.refusal("drain", "rack-3", "--yes", "--timeout", 20)
+    assert "waits for memory" in site.refusal("drain", "rack-3", "--yes")
     eventually(lambda: "would stand still" in site.refusal("drain", "rack-3", "--timeout", 1))

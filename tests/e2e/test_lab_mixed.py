@@ -9,8 +9,9 @@ from conftest import ROOT
 from test_lab import BRISK, lab
 
 
-@pytest.mark.parametrize("scenario, extra", [("site-restart", ""), ("rack-loss", ""),
-                                             ("site-restart", "parallel = true\n")],
+@pytest.mark.parametrize("scenario, extra",
+                         [pytest.param("site-restart", "", marks=pytest.mark.on_disk),
+                          ("rack-loss", ""), ("site-restart", "parallel = true\n")],
                          ids=["site-restart", "rack-loss", "parallel"])
 def test_every_promise_holds_for_threads_and_python(tmp_path, scenario, extra):
     workload = tmp_path / "mixed.toml"

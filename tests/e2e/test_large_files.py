@@ -176,6 +176,7 @@ while peer.recv(1): peer.send(view[:])""")
         lone.kill("storage-0")
         assert ask() == b"old", "a server that is down holds up no socket"
         lone.up()
+        lone.run("run", "--mount", "/data=storage-0", "--", "ls", "/data")  # The node reconnects.
         with matrix.open("r+b") as file:
             file.write(b"new")
         assert ask() == b""

@@ -131,7 +131,9 @@ def test_bursts_of_small_writes_land_once_through_crashes(site, seed):
     def progress() -> tuple[bool, int]:
         return site.processes()["job"]["state"] == "exited", len(stored(site, "appended"))
 
+    at_stop = progress()[1]
     while not (before := progress())[0]:
+        assert before[1] <= at_stop + 36_000, "it began more than one burst after the stop"
         eventually(lambda: progress() != before, "another append, or the job's end")
     site.run("wait", "job")
 
