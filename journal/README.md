@@ -165,6 +165,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Bugs that the audit found](runs/audit.md)
 - [The baseline](runs/baseline.md)
 - [Random faults on an overloaded host](runs/random-faults-under-load.md)
+- [What the second set of fixes after 0.3.0 costs](runs/second-fixes-after-0.3.0.md)
 - [The main job at `box`, on the way to 0.3.0](runs/box-0.3.0.md)
 - [Runs of the fault cases before release 0.3.0](runs/cases.md)
 - [Runs of the outside check](runs/check.md)
