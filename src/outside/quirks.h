@@ -141,6 +141,10 @@ inline constexpr Quirk no_snapshots{.until = 3};
 inline constexpr Quirk points_never_wait{.until = 4};
 /// A queue's close let go of its taken messages at once, whatever the program did next.
 inline constexpr Quirk close_returns_jobs{.until = 4};
+/// Names whose numbers were a multiple of 65,521 apart could get the same first process ID.
+inline constexpr Quirk one_round_of_ids{.until = 4};
+/// What rdrand and rdseed gave was in no log.
+inline constexpr Quirk unlogged_rdrand{.until = 4};
 /// A status above 128 was taken for a death by that signal.
 inline constexpr Quirk status_names_signal{.until = 4};
 /// A program that SIGKILL ended kept no leftovers.
