@@ -22,5 +22,11 @@ their ports.
 **A second fix.** The keeper of each member of etcd now watches for it, and kills it. The test is `test_etcd_ends_too_when_a_disk_is_mounted_over_its_folder`.
 
 **A third fix.** A part now also ends when a mount comes or goes below its folder, or over `control/`, but for a storage server's own files. The test is
-`test_a_part_ends_when_a_disk_is_mounted_over_some_of_its_files`. The instant between the mount and the exit is still open. To close it, every write would have to go through
-an open folder, and SQLite and etcd reach their files by path. That was not tried.
+`test_a_part_ends_when_a_disk_is_mounted_over_some_of_its_files`.
+
+**A fourth fix.** With the watching thread stopped, a names replica saved its table on the new disk. `replace_file` now checks the mounts after it has made its draft.
+A later mount hides the draft, so the rename fails, and no instant is left. That costs one reading of the table of mounts for each save. The same trial then left the disk empty.
+The test is `File.ReplacingAsksItsGuardOnceTheDraftIsMade`.
+
+**Still open.** Between the mount and the exit, a part can make or remove a file, as the script `part-writes-to-a-disk-just-mounted` shows with a node's `events`.
+To close that, every such call would have to go through an open folder, but SQLite and etcd go by path. A mount namespace of its own would do it, and needs a privilege that parts lack.

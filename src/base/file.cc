@@ -5,15 +5,24 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 
 #include "base/id.h"
+#include "base/save_guard.h"
 
 namespace perdure {
 namespace {
 
 Path folder_of(const Path& path) { return path.has_parent_path() ? path.parent_path() : "."; }
 
+/// Never freed, since threads may save while the process exits.
+std::atomic<const std::function<Result<>()>*> save_guard;
+
 }  // namespace
+
+void guard_saves(std::function<Result<>()> guard) {
+  save_guard = new std::function(std::move(guard));
+}
 
 Result<Fd> open_file(const Path& path, int flags, mode_t mode) {
   Fd fd(::open(path.c_str(), flags | O_CLOEXEC, mode));
@@ -92,6 +101,12 @@ Result<> make_folders(const Path& folder) {
 Result<> replace_file(const Path& path, std::string_view bytes, mode_t mode) {
   const Path draft = path.string() + ".new-" + to_hex(random_bytes(4));
   const Fd fd = TRY(open_file(draft, O_WRONLY | O_CREAT | O_EXCL, mode));
+  if (const auto* guard = save_guard.load()) {
+    if (Result<> allowed = (*guard)(); !allowed) {
+      ::unlink(draft.c_str());
+      return allowed;
+    }
+  }
   if (!write_all(fd.get(), bytes) || ::fsync(fd.get()) != 0 ||
       ::rename(draft.c_str(), path.c_str()) != 0) {
     auto error = fail_errno("cannot save {}", path.string());

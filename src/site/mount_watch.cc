@@ -12,6 +12,7 @@
 #include <thread>
 #include <tuple>
 
+#include "base/save_guard.h"
 #include "base/threads.h"
 #include "site/diagnosis/last_words.h"
 #include "site/part_folder.h"
@@ -109,20 +110,30 @@ class InnerMounts {
   ::_exit(1);
 }
 
+Result<> check_folder(const Path& folder, const Place& first) {
+  const std::optional<Place> now = place_of(folder);
+  if (!now || now->mount == first.mount || now->file == first.file) return {};
+  return fail(EXDEV, "a mount has made {} another folder", folder.string());
+}
+
+Result<> check_mounts(const Path& folder, const Place& first, const InnerMounts& inner) {
+  TRY(check_folder(folder, first));
+  const std::optional<std::string> point = inner.find_change();
+  if (!point) return {};
+  return fail(EXDEV, "a mount has changed what {} holds", *point);
+}
+
 void watch(const Fd& mounts, const Path& folder, const Place& first, FileWatch lock,
            const InnerMounts& inner, const std::function<void()>& before_exit) {
   block_signals();
   pollfd change{.fd = mounts.get(), .events = POLLPRI};
   while (TEMP_FAILURE_RETRY(::poll(&change, 1, look_period_ms)) >= 0 &&
          (change.revents & POLLNVAL) == 0) {
-    const std::optional<Place> now = place_of(folder);
-    if (now && now->mount != first.mount && now->file != first.file) {
+    const Result<> same =
+        change.revents != 0 ? check_mounts(folder, first, inner) : check_folder(folder, first);
+    if (!same) {
       before_exit();
-      exit_saying(fmt::format("a mount has made {} another folder", folder.string()));
-    }
-    if (const auto point = change.revents != 0 ? inner.find_change() : std::nullopt) {
-      before_exit();
-      exit_saying(fmt::format("a mount has changed what {} holds", *point));
+      exit_saying(same.error().message);
     }
     if (!lock.has_gone()) continue;
     before_exit();
@@ -155,8 +166,10 @@ Result<> exit_if_folder_goes(const Site& site, const Part& part,
   Fd mounts = TRY(open_file(mount_table, O_RDONLY));
   const std::optional<Place> first = place_of(part.dir());
   if (!first) return fail_errno("cannot examine {}", part.dir().string());
+  InnerMounts inner(site, part, *first);
+  guard_saves(std::bind_front(check_mounts, part.dir(), *first, inner));
   std::thread(watch, std::move(mounts), part.dir(), *first, FileWatch(lock_file(part)),
-              InnerMounts(site, part, *first), std::move(before_exit))
+              std::move(inner), std::move(before_exit))
       .detach();
   return {};
 }
