@@ -13,3 +13,16 @@
 **Cost.** One more read of `schedstat` every 50 ms.
 
 **Failed attempts.** None.
+
+## A wait for a lock
+
+**How it showed.** In [random faults under load](../runs/random-faults-under-load.md), a ledger left 0.77 s out of its running time with no fault, and a lease outlasted its term. **Found by** the lab's checker.
+
+**Cause.** The watch takes any sleep of its thread but its own for a stop. It shared a mutex with the threads that ask for the total, so it slept whenever one of those lost its core in there.
+That this was the run's cause is inferred.
+
+**Fix.** The thread takes no lock, allocates nothing, and opens `schedstat` once.
+
+**Test.** `FreezeWatch.TakesNoWaitForAStarvedThreadForAFreeze` counted 12 false freezes in 16 rounds before.
+
+**Cost.** One descriptor. A page fault of that thread that takes over 200 ms would still pass for a stop.

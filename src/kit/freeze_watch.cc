@@ -1,11 +1,17 @@
 #include "kit/freeze_watch.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
+#include <charconv>
 #include <csignal>
-#include <fstream>
 #include <utility>
+
+#include "base/file.h"
 
 namespace perdure::kit {
 namespace {
@@ -23,11 +29,13 @@ long halts() {
   return usage.ru_nvcsw;
 }
 
-/// This thread's, in all. Zero if the kernel keeps no such count.
-Duration time_waited_for_core() {
-  Duration::rep ran = 0;
+/// Of the thread whose `schedstat` that is, in all. Zero if the kernel keeps no such count.
+Duration time_waited_for_core(const Result<Fd>& schedstat) {
+  std::array<char, 64> text{};
+  if (!schedstat || ::pread(schedstat->get(), text.data(), text.size(), 0) < 0) return {};
   Duration::rep waited = 0;
-  std::ifstream("/proc/thread-self/schedstat") >> ran >> waited;
+  const auto* const space = std::ranges::find(text, ' ');
+  if (space != text.end()) std::from_chars(space + 1, text.cend(), waited);
   return Duration(waited);
 }
 
@@ -57,24 +65,27 @@ Duration WatchGap::time_frozen() const {
 FreezeWatch::FreezeWatch() : thread_([this](const std::stop_token& stop) { watch(stop); }) {}
 
 void FreezeWatch::watch(const std::stop_token& stop) {
+  const Result<Fd> schedstat = open_file("/proc/thread-self/schedstat", O_RDONLY);
+  const std::function<Duration()> time_waited = [&] { return time_waited_for_core(schedstat); };
   Duration waited{};
   for (long halted = 0; !stop.stop_requested();) {
     const bool was_cut_short = !sleep_whole_period();
-    const std::scoped_lock lock(mutex_);
-    const auto [now, in_all] = read_clock_with(time_waited_for_core);
+    const auto [now, in_all] = read_clock_with(time_waited);
     const long before = std::exchange(halted, halts());
     const bool was_stopped = was_cut_short || halted > before + 1;
     const Duration waited_before = std::exchange(waited, std::max(waited, in_all));
-    const WatchGap gap{now - std::exchange(looked_at_, now), waited - waited_before, was_stopped};
-    total_ += gap.time_frozen();
-    looked_.notify_all();
+    const WatchGap gap{now - looked_at_.load(), waited - waited_before, was_stopped};
+    total_ = total_.load() + gap.time_frozen();
+    looked_at_ = now;
+    looked_at_.notify_all();
   }
 }
 
 Duration FreezeWatch::total() {
-  std::unique_lock lock(mutex_);
   const auto asked_at = Clock::now();
-  looked_.wait(lock, [&] { return asked_at - looked_at_ <= stop_min; });
+  for (auto last = looked_at_.load(); asked_at - last > stop_min; last = looked_at_.load()) {
+    looked_at_.wait(last);
+  }
   return total_;
 }
 

@@ -1,9 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
-#include <condition_variable>
 #include <functional>
-#include <mutex>
 #include <thread>
 #include <utility>
 
@@ -40,10 +39,10 @@ class FreezeWatch {
 
   void watch(const std::stop_token& stop);
 
-  std::mutex mutex_;
-  std::condition_variable looked_;
-  Clock::time_point looked_at_ = Clock::now();
-  Duration total_{};
+  // Any sleep of the thread's but its own passes for a stop. So it takes no lock, and no memory,
+  // which a thread that has lost its core could keep it waiting for.
+  std::atomic<Clock::time_point> looked_at_ = Clock::now();
+  std::atomic<Duration> total_{};
   std::jthread thread_;
 };
 

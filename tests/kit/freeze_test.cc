@@ -1,3 +1,4 @@
+#include <poll.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -33,6 +34,28 @@ TEST(FreezeWatch, TakesNoWaitForACoreForAFreeze) {
   EXPECT_EQ((kit::WatchGap{3s, 2900ms}).time_frozen(), 0s);
   EXPECT_EQ((kit::WatchGap{3s, 2900ms, true}).time_frozen(), 0s);
   EXPECT_EQ((kit::WatchGap{3s, 950ms}).time_frozen(), 2s);
+}
+
+TEST(FreezeWatch, TakesNoWaitForAStarvedThreadForAFreeze) {
+  // The handler stands for the loss of a core, wherever the thread then is.
+  const auto former = std::signal(SIGUSR2, [](int) { ::poll(nullptr, 0, 300); });
+  kit::FreezeWatch watch;
+  int freezes = 0;
+  for (int round = 0; round < 16; ++round) {
+    const Duration before = watch.total();
+    std::jthread asker([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) std::ignore = watch.total();
+    });
+    std::this_thread::sleep_for(10ms);
+    ::pthread_kill(asker.native_handle(), SIGUSR2);
+    std::this_thread::sleep_for(10ms);
+    asker = {};
+    freezes += watch.total() > before ? 1 : 0;
+  }
+  std::ignore = std::signal(SIGUSR2, former);
+
+  // The machine itself may pause.
+  EXPECT_LE(freezes, 2);
 }
 
 TEST(FreezeWatch, CountsAWaitForACoreOnlyWithAClockThatHasSeenIt) {
