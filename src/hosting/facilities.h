@@ -5,6 +5,7 @@
 #include "hosting/launcher.h"
 #include "io/loop.h"
 #include "io/network.h"
+#include "names/beacon.pb.h"
 #include "store/store.h"
 
 namespace perdure::hosting {
@@ -44,8 +45,8 @@ class LazyWorker {
   std::unique_ptr<io::Worker> worker_;
 };
 
-/// Tells all nodes that a server is down, or else that it is starting.
-using Signal = std::function<void(const std::string& server, bool is_down)>;
+/// Says that of a server to all nodes.
+using Signal = std::function<void(const std::string& server, names::Signal::Word word)>;
 
 /// What the replicated volumes of one node share.
 struct Facilities {

@@ -26,6 +26,7 @@ class Hosting::Member {
   void tend_soon() {
     if (!timer_.is_set()) timer_.set_after(tend_period / 2, tend_period / 2);
   }
+  [[nodiscard]] const Prospects& prospects() const { return prospects_; }
 
   ShardCopies copies;
   std::optional<Ownership> ownership;
@@ -82,6 +83,11 @@ void Hosting::on_news(store::FollowedShard shard) {
   std::unique_ptr<Member>& member = members_[shard.id()];
   if (!member) member = std::make_unique<Member>(facilities_, shard);
   if (member->copies.follow()) member->tend_soon();
+}
+
+bool Hosting::has_quorum(const std::string& server) const {
+  return std::ranges::any_of(
+      members_, [&](const auto& entry) { return entry.second->prospects().has_quorum(server); });
 }
 
 bool Hosting::is_complete(ShardId shard, NodeId node) const {

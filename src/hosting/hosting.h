@@ -38,6 +38,8 @@ class Hosting final : public volumes::Host, private store::Follower {
   void on_hand_over(ShardId shard, Task done);
   /// Flushes the copies of a shard that this node may soon own, so that its servers start sooner.
   void prepare(ShardId shard);
+  /// As names::Subscriber::HasQuorum.
+  [[nodiscard]] bool has_quorum(const std::string& server) const;
   /// Ends the servers, and flushes all that is known to be committed into the copies. It blocks,
   /// and the loop must not run again.
   void finish();

@@ -1,5 +1,7 @@
 #include "hosting/prospects.h"
 
+#include <ranges>
+
 #include "store/log/config.h"
 
 namespace perdure::hosting {
@@ -7,11 +9,23 @@ namespace {
 
 constexpr Duration tick_period = 1s;
 /// Overloaded members lose touch with each other for moments.
-constexpr int quorum_ticks_min = 3;
+constexpr int doubt_ticks_min = 1;
+/// After a restart of the site, the others may only be slow to start.
+constexpr int first_doubt_ticks_min = 30;
 /// Callers wait much longer unasked, and a restart of the site should not fill it with signals.
 constexpr int start_ticks_min = 5;
 /// Calls to a server whose start hangs must time out.
 constexpr int start_ticks_max = 300;
+
+std::optional<names::Signal::Word> word_for(Prospect prospect, int ticks, bool has_heard_quorum) {
+  if (prospect == Prospect::stays_down) return names::Signal::DOWN;
+  if (prospect == Prospect::starts) {
+    if (ticks >= start_ticks_min && ticks < start_ticks_max) return names::Signal::STARTING;
+  } else if (ticks >= (has_heard_quorum ? doubt_ticks_min : first_doubt_ticks_min)) {
+    return names::Signal::DOUBT;
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -20,7 +34,7 @@ std::map<std::string, Prospect> Prospects::survey(const Ownership* ownership) co
   std::map<std::string, Prospect> prospects;
   const store::FollowedShard shard = copies_.shard();
   const bool is_elected = shard.owner() == facilities_.self;
-  const bool lacks_quorum = !shard.owner() && !shard.hears_most_members() && !shard.is_removed() &&
+  const bool lacks_quorum = !shard.owner() && !shard.hears_quorum() && !shard.is_removed() &&
                             std::ranges::count(store::voters(shard.config()), facilities_.self) > 0;
   if (!is_elected && !lacks_quorum) return prospects;
   for (const auto& [id, logged] : copies_.log().volumes()) {
@@ -31,13 +45,22 @@ std::map<std::string, Prospect> Prospects::survey(const Ownership* ownership) co
   return prospects;
 }
 
+bool Prospects::has_quorum(const std::string& server) const {
+  const auto is_its_volume = [&](const LoggedVolume& logged) {
+    return !logged.volume.is_retired() && logged.volume.replication().settings().name() == server;
+  };
+  return std::ranges::any_of(std::views::values(copies_.log().volumes()), is_its_volume) &&
+         !copies_.shard().is_removed() && copies_.shard().hears_quorum();
+}
+
 void Prospects::update(const Ownership* ownership) {
+  has_heard_quorum_ = has_heard_quorum_ || copies_.shard().hears_quorum();
   const std::map<std::string, Prospect> prospects = survey(ownership);
   std::erase_if(absences_, [&](const auto& named) {
     const auto& [name, absence] = named;
     const auto found = prospects.find(name);
     if (found != prospects.end() && found->second == absence.prospect) return false;
-    if (absence.is_said_down) facilities_.signal(name, false);
+    if (absence.is_given_up) facilities_.signal(name, names::Signal::STARTING);
     return true;
   });
   for (const auto& [name, prospect] : prospects) absences_.try_emplace(name, prospect);
@@ -45,12 +68,10 @@ void Prospects::update(const Ownership* ownership) {
 
   tick_.set_after(tick_period);
   for (auto& [name, absence] : absences_) {
-    auto& [prospect, ticks, is_said_down] = absence;
-    is_said_down = prospect == Prospect::stays_down ||
-                   (prospect == Prospect::lacks_quorum && ticks >= quorum_ticks_min);
-    const bool starts_slowly =
-        prospect == Prospect::starts && ticks >= start_ticks_min && ticks < start_ticks_max;
-    if (is_said_down || starts_slowly) facilities_.signal(name, is_said_down);
+    auto& [prospect, ticks, is_given_up] = absence;
+    const auto word = word_for(prospect, ticks, has_heard_quorum_);
+    is_given_up = word && *word != names::Signal::STARTING;
+    if (word) facilities_.signal(name, *word);
     ++ticks;
   }
 }

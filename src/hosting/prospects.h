@@ -11,6 +11,9 @@ namespace perdure::hosting {
 /// from an outage, so it waits for a while unless it hears that the server is down, and for longer
 /// if it hears that the server is starting (process/calls/timeouts.h). An ordinary failover or
 /// restart needs neither signal.
+///
+/// Only an owner knows that a server is down. A member that hears no quorum may itself be the one
+/// that is cut off, so it signals a doubt, which any member that does hear one denies.
 class Prospects {
  public:
   /// `on_due` asks for an `update`.
@@ -19,13 +22,16 @@ class Prospects {
 
   /// `ownership` is null unless this node owns the shard.
   void update(const Ownership* ownership);
+  /// Whether that server is of this shard, and this node hears a quorum.
+  [[nodiscard]] bool has_quorum(const std::string& server) const;
 
  private:
   struct Absence {
     Prospect prospect;
     /// Counted in ticks and not in time, so that a node that was stalled blames nobody.
     int ticks = 0;
-    bool is_said_down = false;
+    /// It has been said to be down, or doubted.
+    bool is_given_up = false;
   };
 
   /// By name. It leaves out the servers that serve, and those of which this node cannot tell.
@@ -34,7 +40,8 @@ class Prospects {
   Facilities& facilities_;
   const ShardCopies& copies_;
   std::map<std::string, Absence> absences_;
-  /// Runs while there are any.
+  bool has_heard_quorum_ = false;
+  /// Runs while there are absences.
   io::Timer tick_;
 };
 

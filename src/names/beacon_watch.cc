@@ -10,6 +10,9 @@ constexpr std::size_t radix = 8;
 constexpr Duration batch_gap = 100ms;
 /// They come each second.
 constexpr Duration signal_life = 2500ms;
+/// A doubt counts from its third signal, by when a denial has had time to come. Signals that waited
+/// in a dead link come all at once, and so never count.
+constexpr Duration doubt_time_min = 1500ms;
 /// Far longer than a signal goes round, so that none is passed on for ever.
 constexpr Duration remember_for = 1min;
 constexpr std::size_t name_bytes_max = 64;
@@ -35,31 +38,36 @@ void BeaconWatch::set_nodes(const std::vector<io::Address>& nodes) {
 
 std::optional<Starting> BeaconWatch::starting(const std::string& name,
                                               std::uint64_t other_than) const {
-  const auto found = starts_.find(name);
-  if (found == starts_.end()) return std::nullopt;
-  const Start* latest = nullptr;
-  for (const Start& start : found->second) {
-    if (start.nonce == other_than || start.is_down) continue;
-    if (latest == nullptr || start.last_heard > latest->last_heard) latest = &start;
+  const auto found = speakers_.find(name);
+  if (found == speakers_.end()) return std::nullopt;
+  const Speaker* latest = nullptr;
+  for (const Speaker& speaker : found->second) {
+    if (speaker.nonce == other_than || speaker.word != Signal::STARTING) continue;
+    if (latest == nullptr || speaker.last_heard > latest->last_heard) latest = &speaker;
   }
   if (latest == nullptr) return std::nullopt;
   return Starting{latest->first_heard, latest->last_heard + signal_life};
 }
 
 bool BeaconWatch::is_said_down(const std::string& name) const {
-  const auto found = starts_.find(name);
-  return found != starts_.end() && std::ranges::any_of(found->second, [&](const Start& start) {
-           return start.is_down && loop_.now() < start.last_heard + signal_life;
-         });
+  const auto says_so = [&](const Speaker& speaker) {
+    const bool doubt_stands =
+        speaker.doubts_since && speaker.last_heard - *speaker.doubts_since >= doubt_time_min;
+    return (speaker.word == Signal::DOWN || doubt_stands) &&
+           loop_.now() < speaker.last_heard + signal_life;
+  };
+  const auto found = speakers_.find(name);
+  return found != speakers_.end() && std::ranges::any_of(found->second, says_so);
 }
 
-void BeaconWatch::signal(const std::string& name, bool is_down) {
+void BeaconWatch::signal(const std::string& name, Signal::Word word) {
   if (serial_ == 0) nonce_ = loop_.random();
   Signal signal;
   signal.set_name(name);
-  signal.set_nonce(nonce_);
+  // A denial does not take the place of what this node says as the owner.
+  signal.set_nonce(word == Signal::DENIAL ? ~nonce_ : nonce_);
   signal.set_serial(++serial_);
-  signal.set_is_down(is_down);
+  signal.set_word(word);
   on_signal(signal);
 }
 
@@ -78,16 +86,25 @@ void BeaconWatch::accept(std::unique_ptr<io::Link> link) {
 void BeaconWatch::on_signal(Signal& signal) {
   if (signal.name().size() > name_bytes_max || signal.serial() == 0) return;
   const Instant now = loop_.turn_time();
-  std::vector<Start>& starts = starts_[signal.name()];
-  auto start = std::ranges::find(starts, signal.nonce(), &Start::nonce);
-  if (start == starts.end()) {
-    start = starts.insert(start, {.nonce = signal.nonce(), .first_heard = now});
+  std::vector<Speaker>& speakers = speakers_[signal.name()];
+  auto speaker = std::ranges::find(speakers, signal.nonce(), &Speaker::nonce);
+  if (speaker == speakers.end()) {
+    speaker = speakers.insert(speaker, {.nonce = signal.nonce(), .first_heard = now});
   }
-  if (signal.serial() <= start->serial) return;
-  start->serial = signal.serial();
-  start->last_heard = now;
-  start->is_down = signal.is_down();
+  if (signal.serial() <= speaker->serial) return;
+  const bool is_doubt = signal.word() == Signal::DOUBT;
+  if (!is_doubt) {
+    for (Speaker& each : speakers) each.doubts_since.reset();
+  } else if (!speaker->doubts_since || now >= speaker->last_heard + signal_life) {
+    speaker->doubts_since = now;
+  }
+  speaker->serial = signal.serial();
+  speaker->last_heard = now;
+  speaker->word = signal.word();
   if (!(signal.is_admitted() || signal.is_logged()) || !on_admitted_(signal)) signal.clear_entry();
+  if (is_doubt && has_quorum_ && has_quorum_(signal.name())) {
+    this->signal(signal.name(), Signal::DENIAL);
+  }
   *unsent_.add_signals() = std::move(signal);
   passing_.set_by(std::max(now, passed_on_at_ + batch_gap));
   sweeping_.set_by(now + remember_for);
@@ -101,11 +118,12 @@ void BeaconWatch::pass_on() {
 
 void BeaconWatch::sweep() {
   const Instant now = loop_.now();
-  for (auto& [name, starts] : starts_) {
-    std::erase_if(starts, [&](const Start& each) { return now >= each.last_heard + remember_for; });
+  for (auto& [name, speakers] : speakers_) {
+    std::erase_if(speakers,
+                  [&](const Speaker& each) { return now >= each.last_heard + remember_for; });
   }
-  std::erase_if(starts_, [](const auto& named) { return named.second.empty(); });
-  if (!starts_.empty()) sweeping_.set_after(remember_for);
+  std::erase_if(speakers_, [](const auto& named) { return named.second.empty(); });
+  if (!speakers_.empty()) sweeping_.set_after(remember_for);
 }
 
 }  // namespace perdure::names

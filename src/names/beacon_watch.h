@@ -31,15 +31,19 @@ class BeaconWatch {
   [[nodiscard]] std::optional<Starting> starting(const std::string& name,
                                                  std::uint64_t other_than) const;
   [[nodiscard]] bool is_said_down(const std::string& name) const;
-  void signal(const std::string& name, bool is_down);
+  void signal(const std::string& name, Signal::Word word);
+  void deny_doubts(Subscriber::HasQuorum has_quorum) { has_quorum_ = std::move(has_quorum); }
 
  private:
-  struct Start {
+  /// One start of a server, or one node that speaks of it.
+  struct Speaker {
     std::uint64_t nonce = 0;
     std::uint64_t serial = 0;
     Instant first_heard;
     Instant last_heard;
-    bool is_down = false;
+    Signal::Word word = Signal::STARTING;
+    /// Since when it has repeated a doubt with no pause, and no word to the contrary.
+    std::optional<Instant> doubts_since;
   };
 
   void accept(std::unique_ptr<io::Link> link);
@@ -50,10 +54,11 @@ class BeaconWatch {
   io::Loop& loop_;
   io::Network& network_;
   OnAdmitted on_admitted_;
+  Subscriber::HasQuorum has_quorum_;
   std::list<std::unique_ptr<io::Link>> senders_;
   std::list<SignalLink> neighbours_;
   /// By name. A copy may start beside its original.
-  std::unordered_map<std::string, std::vector<Start>> starts_;
+  std::unordered_map<std::string, std::vector<Speaker>> speakers_;
   /// Of this node's own signals.
   std::uint64_t nonce_ = 0;
   std::uint64_t serial_ = 0;

@@ -80,7 +80,8 @@ class NodeTable final : public Subscriber {
   [[nodiscard]] bool is_said_down(const std::string& name) const override {
     return beacons_.is_said_down(name);
   }
-  void signal(const std::string& name, bool is_down) override { beacons_.signal(name, is_down); }
+  void signal(const std::string& name, Signal::Word word) override { beacons_.signal(name, word); }
+  void deny_doubts(const HasQuorum& has_quorum) override { beacons_.deny_doubts(has_quorum); }
   void set_nodes(const std::vector<io::Address>& nodes) override {
     if (std::exchange(nodes_, nodes) != nodes) beacons_.set_nodes(nodes);
   }

@@ -9,6 +9,7 @@
 #include "base/site_id.h"
 #include "io/loop.h"
 #include "io/network.h"
+#include "names/beacon.pb.h"
 #include "names/names.pb.h"
 
 namespace perdure::names {
@@ -27,6 +28,8 @@ class Subscriber {
   /// Gets the names whose entries changed in one batch. It is also called, perhaps with none, when
   /// the table becomes complete. It must not destroy the Subscriber.
   using OnChange = std::function<void(const std::vector<std::string>& names)>;
+  /// Whether this node hears a quorum of that server's shard.
+  using HasQuorum = std::function<bool(const std::string& name)>;
 
   virtual ~Subscriber() = default;
 
@@ -45,11 +48,13 @@ class Subscriber {
                                                          std::uint64_t /*other_than*/) const {
     return std::nullopt;
   }
-  /// A member of that server's shard has just said that it cannot run, or is not to.
+  /// The owner of that server's shard has just said that it cannot run, or is not to. Or a member
+  /// keeps doubting that the shard has a quorum, and no other denies it.
   [[nodiscard]] virtual bool is_said_down(const std::string& /*name*/) const { return false; }
-  /// For a node's table: says that to all nodes, or else that the server is starting. It holds for
-  /// a little over two seconds.
-  virtual void signal(const std::string& /*name*/, bool /*is_down*/) {}
+  /// For a node's table: says that to all nodes. It holds for a little over two seconds.
+  virtual void signal(const std::string& /*name*/, Signal::Word /*word*/) {}
+  /// For a node's table: has it answer each doubt that this node knows better of.
+  virtual void deny_doubts(const HasQuorum& /*has_quorum*/) {}
   /// For a node's table: all nodes in the order of their numbers, going round from this one.
   virtual void set_nodes(const std::vector<io::Address>& /*nodes*/) {}
   /// Only a node's table lists these. It does from its start on, and whether or not they run.

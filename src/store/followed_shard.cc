@@ -19,8 +19,10 @@ std::optional<NodeId> FollowedShard::owner() const {
   return leader == nullptr ? std::nullopt : std::optional(leader->node);
 }
 
-bool FollowedShard::hears_most_members() const {
-  return replica_->roster().most_members([](const Report&) { return true; });
+bool FollowedShard::hears_quorum() const {
+  return std::ranges::all_of(deciding_sets(config()), [&](const DecidingSet& set) {
+    return set.has_quorum([&](NodeId node) { return replica_->roster().find(node) != nullptr; });
+  });
 }
 
 LogIndex FollowedShard::base() const { return LogIndex{replica_->log().base().index}; }

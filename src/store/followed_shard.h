@@ -25,7 +25,8 @@ class FollowedShard {
   [[nodiscard]] bool is_removed() const;
   /// This node, or the one that it follows.
   [[nodiscard]] std::optional<NodeId> owner() const;
-  [[nodiscard]] bool hears_most_members() const;
+  /// Enough members and spares are in touch, though they may have yet to catch up.
+  [[nodiscard]] bool hears_quorum() const;
 
   /// The entries through this one have been trimmed.
   [[nodiscard]] LogIndex base() const;

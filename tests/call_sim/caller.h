@@ -37,10 +37,10 @@ class Caller final : private calls::Sender {
     servers_[server_name].route.emplace(gate_.make_route(server_name));
   }
 
-  void call() {
-    process::Call& call =
-        table_.add(table_.prepare(process::SavedCall::SERVER, server_name,
-                                  calls::make_operation(PERDURE_OP_ATTACH, {}, {""})));
+  void call(const std::string& server = server_name) {
+    if (auto& route = servers_[server].route; !route) route.emplace(gate_.make_route(server));
+    process::Call& call = table_.add(table_.prepare(
+        process::SavedCall::SERVER, server, calls::make_operation(PERDURE_OP_ATTACH, {}, {""})));
     call.allowance = allowance;
     gate_.admit(call, *call.server->route, {});
     timeouts_.start(call, {});

@@ -72,7 +72,7 @@ class Site {
       for (NodeHost& node : nodes | std::views::take(callers_)) {
         if (node.machine.running()) node.caller->call();
       }
-      if (is_said_down) nodes.back().caller->name_table().signal(server_name, true);
+      if (is_said_down) nodes.back().caller->name_table().signal(server_name, names::Signal::DOWN);
       world.clock.run_for(std::min<Duration>(200ms, end - now()));
       for (NodeHost& node : nodes | std::views::take(callers_)) {
         if (node.machine.running()) judge(*node.caller);
@@ -98,7 +98,7 @@ class Site {
   std::deque<NamesHost> replicas;
   ServerHost server{world, 0, server_name, record};
   std::deque<NodeHost> nodes;
-  /// The last node says so, as a member of the server's shard would.
+  /// The last node says so, as the owner of the server's shard would.
   bool is_said_down = false;
   /// As in the lab's check of P12.
   Duration lateness_max = 5s;
@@ -163,7 +163,7 @@ TEST(LateStart, ASlowRestoreIsNotTakenForADeadServer) {
   // Its shard is slow to elect an owner, whose signals then come late.
   for (int times = 0; times < 4; ++times) {
     site.run_for(25s);
-    site.nodes[0].caller->name_table().signal(server_name, false);
+    site.nodes[0].caller->name_table().signal(server_name, names::Signal::STARTING);
   }
   site.start_server();
 

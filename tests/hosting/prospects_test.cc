@@ -11,8 +11,8 @@ using ::testing::Ge;
 using ::testing::IsEmpty;
 using ::testing::SizeIs;
 
-constexpr bool down = true;
-constexpr bool starting = false;
+constexpr auto down = names::Signal::DOWN;
+constexpr auto starting = names::Signal::STARTING;
 
 struct AbsentServers : ::testing::Test {
   void SetUp() override {
@@ -50,12 +50,12 @@ TEST_F(AbsentServers, AStoppedOneIsSaidToBeDownUntilItStarts) {
   expect_a_last_signal_of_its_start();
 }
 
-TEST_F(AbsentServers, SoAreThoseOfAShardWithNoQuorum) {
+TEST_F(AbsentServers, ThoseOfAShardWithNoQuorumAreDoubted) {
   for (const std::size_t node : {1, 2}) site.nodes[node].cut_power();
-  site.run_for(2s);
+  site.run_for(1s);
   EXPECT_THAT(site.signals, IsEmpty());
-  site.run_for(3s);
-  ASSERT_THAT(site.signals["0"], AllOf(SizeIs(Ge(1)), Each(down)));
+  site.run_for(2s);
+  ASSERT_THAT(site.signals["0"], AllOf(SizeIs(Ge(1)), Each(names::Signal::DOUBT)));
 
   site.mend();
 

@@ -7,6 +7,7 @@
 #include <list>
 
 #include "base/invariant.h"
+#include "names/beacon_watch.h"
 #include "store/open.h"
 #include "volumes/replicated/inquiry.h"
 #include "volumes/shard_service.h"
@@ -122,8 +123,9 @@ class Site::NodeProgram final : public store::Owner {
                    .value()),
         hosting_(machine.loop(), machine.network(), *port_, *store_,
                  {NodeId{self}, site.folder_of(self), make_launcher(site, machine.loop()), limits,
-                  [&site](const std::string& name, bool is_down) {
-                    site.signals[name].push_back(is_down);
+                  [this, &site](const std::string& name, names::Signal::Word word) {
+                    site.signals[name].push_back(word);
+                    if (beacons_) beacons_->signal(name, word);
                   }}),
         service_(machine.loop(), machine.network(), *port_, *store_, &hosting_) {}
 
@@ -138,6 +140,16 @@ class Site::NodeProgram final : public store::Owner {
   void on_hand_over(ShardId id, Task done) override { hosting_.on_hand_over(id, std::move(done)); }
   [[nodiscard]] bool is_recovering() const override { return false; }
 
+  void spread_signals(sim::Machine& machine, const io::Address& listener) {
+    std::vector<io::Address> ring{port_->address(), listener};
+    for (const auto& [node, address] : node_addresses()) {
+      if (address != port_->address()) ring.push_back(address);
+    }
+    beacons_.emplace(machine.loop(), machine.network(), *port_, [](auto&) { return false; });
+    beacons_->set_nodes(ring);
+    beacons_->deny_doubts(std::bind_front(&Hosting::has_quorum, &hosting_));
+  }
+
   store::Store& store() { return *store_; }
   ModelLauncher& launcher() { return *launcher_; }
 
@@ -151,6 +163,7 @@ class Site::NodeProgram final : public store::Owner {
   std::unique_ptr<io::Port> port_;
   std::unique_ptr<store::Store> store_;
   ModelLauncher* launcher_ = nullptr;
+  std::optional<names::BeaconWatch> beacons_;
   Hosting hosting_;
   volumes::ShardService service_;
 };
@@ -190,6 +203,14 @@ Site::~Site() {
 
 void Site::start_node(std::size_t node) {
   programs_.at(node) = &nodes[node].start<NodeProgram>(*this, node);
+  if (listener_) programs_.at(node)->spread_signals(nodes[node], *listener_);
+}
+
+void Site::spread_signals(const io::Address& listener) {
+  listener_ = listener;
+  for (std::size_t node = 0; node < node_count; ++node) {
+    if (nodes[node].running()) programs_.at(node)->spread_signals(nodes[node], listener);
+  }
 }
 
 void Site::mend() {

@@ -33,6 +33,8 @@ class Site {
   void start_node(std::size_t node);
   /// Ends every fault, and starts the nodes that are stopped.
   void mend();
+  /// From now on, the nodes pass their signals on to each other and to that further node.
+  void spread_signals(const io::Address& listener);
   void run_for(Duration duration) { world.clock.run_for(duration); }
   [[nodiscard]] bool await(const std::function<bool()>& condition, Duration patience = 60s);
   /// From every volume.
@@ -81,8 +83,8 @@ class Site {
   std::deque<sim::Machine> nodes;
   std::array<Clients, volume_count> clients;
   std::size_t launches = 0;
-  /// By server, whether each said that it is down.
-  std::map<std::string, std::vector<bool>> signals;
+  /// What the nodes have said of each server, but for denials.
+  std::map<std::string, std::vector<names::Signal::Word>> signals;
   /// While it is set, every server fails as it starts; or those on that node do.
   bool starts_fail = false;
   std::optional<std::size_t> starts_fail_on;
@@ -99,6 +101,7 @@ class Site {
   sim::Machine console_{world, "console"};
   /// Each lasts while its node runs.
   std::array<NodeProgram*, node_count> programs_{};
+  std::optional<io::Address> listener_;
   std::vector<std::pair<std::size_t, Stamp>> seen_on_disks_;
 };
 
