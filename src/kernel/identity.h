@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/id.h"
+#include "outside/emulation.h"
 
 namespace perdure::kernel {
 
@@ -27,7 +28,8 @@ struct Identity {
   /// 32 hexadecimal digits. Empty if it shows the host's.
   std::string machine_id;
 
-  [[nodiscard]] static Identity of(ProcessId process, std::string_view name);
+  [[nodiscard]] static Identity of(ProcessId process, std::string_view name,
+                                   outside::Emulation emulation = {});
 };
 
 class SavedKernel;

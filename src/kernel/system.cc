@@ -35,7 +35,8 @@ void System::take_identity(Identity identity) {
 
 Result<> System::create(int trace, const Origin& origin) {
   vfs_.set_emulation(origin.emulation);
-  if (!has(quirk::fixed_identity)) take_identity(Identity::of(origin.process, spec_.name()));
+  if (!has(quirk::fixed_identity))
+    take_identity(Identity::of(origin.process, spec_.name(), origin.emulation));
   schedule.running_thread = last_id_ = identity_.first_process;
   Process& process = add_process(last_id_, vfs_.first_context());
   if (!has(quirk::no_resource_limits)) start_limits(process);

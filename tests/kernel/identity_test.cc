@@ -25,6 +25,15 @@ TEST(Identity, AWholeFleetHasDifferentPidsAndHostNames) {
   EXPECT_EQ(hosts.size(), 40'000);
 }
 
+TEST(Identity, TheLargestCountHasDifferentPids) {
+  std::vector<bool> is_used(process_id_limit);
+  for (std::uint64_t number = 0; number < 1'000'000; ++number) {
+    const int pid = Identity::of({number, 0}, fmt::format("plan-{}", number)).first_process;
+    ASSERT_FALSE(is_used.at(pid)) << number;
+    is_used[pid] = true;
+  }
+}
+
 TEST(Identity, TheHostNameIsOneValidLabelAndNewForEachRunOfAName) {
   const std::string name = "Plan_b.2" + std::string(120, 'x');
   EXPECT_THAT(Identity::of({1, 0}, name).host_name, MatchesRegex("plan-b-2x{38}-[0-9a-f]{16}"));
