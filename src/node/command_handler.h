@@ -31,6 +31,8 @@ class CommandHandler {
     std::vector<process::Uploads::Claim> stored;
     /// While one is being stored.
     Hold room_check;
+    /// Of an upgrade that may be skipped.
+    std::unique_ptr<process::CodeCheck> code_check;
     /// It is half done, so it goes on even if its caller has left.
     bool must_finish = false;
   };
@@ -72,6 +74,7 @@ class CommandHandler {
   process::Facilities& facilities_;
   Shard& shard_;
   Watchers farewell_watchers_{facilities_.loop};
+  Watchers code_watchers_{facilities_.loop};
   ChangeOrder order_{shard_.log().ballot()};
   FailingReads failing_reads_;
   ImageLoans loans_{facilities_, shard_};

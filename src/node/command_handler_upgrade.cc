@@ -13,6 +13,8 @@ using process::Upgrade;
 constexpr Duration watch_max = 1h;
 /// How long a request waits for the end of the same program's watch.
 constexpr Duration watch_wait_max = 9s;
+/// After this, code that could not be checked counts as edited.
+constexpr Duration code_wait_max = 4s;
 
 /// All that a process has, but with another program.
 outside::Spec with_program(outside::Spec spec, const outside::Spec& program) {
@@ -82,7 +84,24 @@ void CommandHandler::upgrade(JobPtr job, Process& process) {
   const bool is_due = (history.is_outdated() || has_other_scripts(history.spec(), spec)) &&
                       !history.is_at(Upgrade::WATCHED);
   const bool is_redone = (asked.even_if_same() || is_due) && !process.has_ended() && !has_failed;
-  if (!is_repeat && !is_redone && are_same(spec, history.spec())) {
+  bool is_skipped = !is_repeat && !is_redone && are_same(spec, history.spec());
+  if (is_skipped && is_running && !history.is_at(Upgrade::WATCHED)) {
+    // No Spec shows an edit to a module that the program has imported.
+    if (!job->code_check && process.live() != nullptr) {
+      job->code_check =
+          process.live()->check_code(lifetime_.guard([this] { code_watchers_.notify(); }));
+    }
+    const bool is_patient = facilities_.loop.now() - job->arrived_at < code_wait_max;
+    if (is_patient && !job->code_check)
+      return retry_on_change(std::move(job), process, &CommandHandler::act);
+    if (is_patient && !job->code_check->has_verdict()) {
+      return code_watchers_.add(lifetime_.guard([this, job = std::move(job)]() mutable {
+        if (job->responder.is_wanted()) act(std::move(job));
+      }));
+    }
+    is_skipped = job->code_check && job->code_check->is_same();
+  }
+  if (is_skipped) {
     shard_.upgrades().on_input(process, UpgradeInput::withdrawal);
     reply.set_has_program(true);
   } else if (!is_repeat && is_running) {

@@ -136,6 +136,20 @@ def test_a_script_on_a_mount_is_started_again_under_the_same_command_line(lone, 
     assert upgraded(lone, "--skip-same", *command("pay.py")) == "v3\n"
 
 
+@pytest.mark.parametrize("is_mounted", [False, True])
+def test_skip_same_sees_an_edit_to_an_imported_module(lone, script, host_folder, is_mounted):
+    home = lone.dir / "storage-0/files" if is_mounted else host_folder
+    app = Path(shutil.move(script.parent, home))
+    words = ["--", "/usr/bin/python3", "-Bc", "import pay"]
+    lone.run("run", "--detach", "--name", "p", "--mount", "/m=storage-0", "--env",
+             f"PYTHONPATH={'/m/app' if is_mounted else app}", *words)
+    lone.wait_for_lines("p", 1)
+    assert "had this program already" in lone.run("upgrade", "p", "--skip-same", *words).stdout
+
+    (app / "pay.py").write_text(SCRIPT.format("v2.0"))
+    assert upgraded(lone, "--skip-same", *words) == "v2.0\n"
+
+
 @pytest.mark.parametrize("edited, output", [("job.sh", "v2\n"), ("result.txt", "v1\n")])
 def test_a_replace_with_an_edited_script_is_no_repeat(lone, edited, output):
     words = ["run", "--replace", "--name", "p", "--mount", "/m=storage-0", "--", "sh", "/m/job.sh",

@@ -68,6 +68,15 @@ class LoadedFilesTest : public ::testing::Test {
   LoadedFiles loaded_;
 };
 
+TEST_F(LoadedFilesTest, BytecodeThatAnotherMachineHasCompiledDoesNotCount) {
+  std::filesystem::create_directory(folder_ / "__pycache__");
+  ask(host::query_stat, install("rates.py", "one"));
+  ask(host::query_open, install("__pycache__/rates.cpython-311.pyc", "here"));
+  install("__pycache__/rates.cpython-311.pyc", "there");
+
+  EXPECT_THAT(changed_after_a_resume(), IsEmpty());
+}
+
 TEST_F(LoadedFilesTest, OtherBytesOfTheSameSizeAndARemovalCount) {
   const std::string edited = install("edited", "one"), removed = install("removed", "one");
   for (const std::string& path : {edited, removed, install("kept", "one")}) {

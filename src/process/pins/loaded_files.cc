@@ -28,6 +28,11 @@ bool describes_the_machine(std::string_view path) {
 /// Python only asks for a module's status, and then loads its cached bytecode.
 bool stands_for_a_cache(std::string_view path) { return path.ends_with(".py"); }
 
+/// Each machine may have compiled its own.
+bool is_such_a_cache(std::string_view path) { return path.contains("/__pycache__/"); }
+
+}  // namespace
+
 bool is_code(std::string_view path) {
   constexpr auto endings =
       std::to_array<std::string_view>({".py", ".so", ".js", ".mjs", ".cjs", ".node", ".rb", ".pl",
@@ -35,8 +40,6 @@ bool is_code(std::string_view path) {
   return path.contains(".so.") ||
          std::ranges::any_of(endings, [&](std::string_view end) { return path.ends_with(end); });
 }
-
-}  // namespace
 
 std::optional<LoadedFile> describe_file(const calls::Outcome& outcome) {
   if (outcome.error() != 0 || outcome.numbers_size() <= changed ||
@@ -79,7 +82,7 @@ void LoadedFiles::on_answer(const calls::Operation& query, const Entry::Answered
   calls::Outcome outcome;
   calls::decode_outcome(answered.outcome(), outcome);
   std::optional<LoadedFile> file = describe_file(outcome);
-  if (!file || describes_the_machine(path)) return;
+  if (!file || describes_the_machine(path) || is_such_a_cache(path)) return;
   const bool is_new = !files_.contains(path);
   // A later look at a module's status, as for a traceback, does not load it again.
   if (is_new ? files_.size() == loaded_files_max : !pinned) return;

@@ -45,6 +45,8 @@ class LoadedFiles {
 /// Of the regular file whose STAT is in `outcome`, with its time as the evidence. Nothing for an
 /// error or for anything else.
 [[nodiscard]] std::optional<LoadedFile> describe_file(const calls::Outcome& outcome);
+/// By its ending.
+[[nodiscard]] bool is_code(std::string_view path);
 /// As LoadedFile::content.
 [[nodiscard]] std::uint64_t content_hash(FileId id);
 

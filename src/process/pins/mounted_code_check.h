@@ -6,13 +6,15 @@
 
 namespace perdure::process {
 
-/// Compares the code that a resumed process has loaded from its mounts with what their servers have
+/// Compares the code that a process has loaded from its mounts with what their servers have
 /// now. It asks each server about one file at a time, and the process does not wait for it.
 class MountedCodeCheck {
  public:
   /// `done` is called once for each server, with names such as "storage-0:lib/rates.py".
   MountedCodeCheck(calls::Client& client, const CallTable& table, std::vector<LoadedFile> files,
                    HostFileCheck::Done done);
+
+  [[nodiscard]] std::size_t server_count() const { return servers_.size(); }
 
  private:
   struct Server {
