@@ -13,6 +13,7 @@ mtype = {
   mark_at_sending,    /* A write counts as a change when it is sent, and not when it is answered. */
   mark_open_files,    /* So does a close of the queue while a file is open for writing. */
   keep_after_close,   /* Any other close leaves it taken, until a change or the taker's end. */
+  keep_from_threads,  /* A take by another of the worker's threads does not return it. */
   aside_if_unknown,   /* It is set aside if its taker was ended with writes in an unreplayed log. */
   aside_at_rebind,    /* And if its server is rebound. */
   delivery_limit      /* And once it has been delivered LIMIT times. */
@@ -70,6 +71,7 @@ end_idle:
        closed && !moved_on && (marked || !opened_late) -> moved_on = true;
        give_up(keeps(aside_if_changed) && marked)
      }
+  :: atomic { closed && !keeps(keep_from_threads) -> give_up(marked) } /* Another thread does. */
   :: atomic { give_up(keeps(aside_if_changed) && marked); break }      /* It ends. */
   :: atomic { give_up(keeps(aside_if_unknown) && sent); break }        /* It is ended, unreplayed. */
   od

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Generic, NamedTuple, NoReturn, Self, TypeVar
 
 from . import _library
+from ._interrupts import this_thread
 
 T = TypeVar("T")
 # Text is sent as UTF-8.
@@ -184,6 +185,8 @@ class Call(Unique, Generic[T]):
         self._give_back = give_back
         self._receiver = _Receiver()
         self._reply: Reply | None = None
+        # For `this_thread`, once the outcome has been given.
+        self._on_raise: Callable[[], None] | None = None
 
     @property
     def in_flight(self) -> bool:
@@ -224,6 +227,7 @@ class Call(Unique, Generic[T]):
         if self._give_back is not None:
             (_,) = self._receiver.claim(self._number)
         self._reply, self._on_drop = None, _NOTHING
+        this_thread.on_raise = self._on_raise
         return value
 
     def wait_or_cancel(self, timeout: float | None) -> T:
@@ -370,6 +374,7 @@ class Handle:
     def _request(self, code: int, numbers: Sequence[int], strings: Sequence[Data],
                  tag: Data) -> tuple[_library.Request, object]:
         """The request, and the bytes that it points into."""
+        this_thread.on_raise = None
         tokens = list(self._leases.values())
         if len(tokens) > 1:
             numbers, tokens = [*numbers, *tokens], [_library.SEVERAL_LEASES + len(tokens)]

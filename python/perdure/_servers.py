@@ -2,11 +2,15 @@
 
 import contextlib
 import errno
+import functools
+import os
+import weakref
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
-from typing import NamedTuple, Self
+from typing import Any, NamedTuple, Self
 
 from ._calls import Call, CallError, Data, Handle, Reply, first_number, status
+from ._interrupts import watch_handlers
 from ._lease import Lease
 from ._library import WAIT_BIT, Op
 
@@ -19,6 +23,58 @@ _REMOVAL_GIVEN_UP = "the removal was given up, and any message that it has got g
 class Message:
     id: int
     body: bytes
+
+
+class _Unread(Message):
+    """A dequeued message. It becomes a plain one as soon as the program looks at it."""
+
+    def __getattribute__(self, name: str) -> Any:
+        object.__setattr__(self, "__class__", Message)
+        vars(self).pop("_give_back", None)
+        return getattr(self, name)
+
+
+class _Interrupted(_Unread):
+    """A signal's handler has raised, so the program may never come to look at it."""
+
+    def __del__(self) -> None:
+        object.__getattribute__(self, "_give_back")()
+
+
+class _Delivery:
+    """Follows a dequeue's message until the program has read it."""
+
+    # The server, the queue and the call's number.
+    origin: tuple[str, str, int]
+    _message: "weakref.ref[Message]"
+
+    def decode(self, reply: Reply) -> Message:
+        message = Message(reply.numbers[0], reply.strings[0])
+        self._message = weakref.ref(message)
+        if watch_handlers():
+            object.__setattr__(message, "__class__", _Unread)
+        return message
+
+    def on_raise(self) -> None:
+        if type(message := self._message()) is _Unread:
+            body = object.__getattribute__(message, "body")
+            object.__setattr__(message, "_give_back",
+                               functools.partial(_undo_dequeue, *self.origin, os.getpid(), body))
+            object.__setattr__(message, "__class__", _Interrupted)
+
+
+def _undo_dequeue(server: str, queue: str, call: int, process: int, body: bytes) -> None:
+    """The runtime has it set aside instead if the process has changed anything since."""
+    # A forked child has only a copy.
+    if os.getpid() != process:
+        return
+    # The close of any handle, even this root, lets the server erase the message.
+    root = Handle.attach(server)
+    apart = root.call(Op.OPEN_QUEUE, [], [queue]).opened
+    assert apart is not None
+    is_erased = apart.call(Op.UNDO_DEQUEUE, [call]).numbers == [1]
+    if is_erased:
+        apart.call(Op.ENQUEUE, [1], [body])
 
 
 @dataclass(frozen=True)
@@ -207,7 +263,13 @@ class Queue(_Client):
             raise
 
     def _start_dequeue(self, code: Op) -> Call[Message]:
-        return self.handle.start(code, decode=self._message, give_back=self._put_back)
+        delivery = _Delivery()
+        call = self.handle.start(code, decode=delivery.decode, give_back=self._put_back)
+        if self._server_and_name is not None:
+            # A call of a function here would let a handler raise, with the dequeue left in flight.
+            delivery.origin = (*self._server_and_name, call._number.value)
+            call._on_raise = delivery.on_raise
+        return call
 
     def _start_take(self, code: Op) -> Call[Job]:
         return self.handle.start(code, decode=self._job, give_back=self._release)
@@ -230,9 +292,6 @@ class Queue(_Client):
         finally:
             # Also if a signal's handler has raised meanwhile.
             handle.call(code, numbers, strings)
-
-    def _message(self, reply: Reply) -> Message:
-        return Message(reply.numbers[0], reply.strings[0])
 
     def _job(self, reply: Reply) -> Job:
         if self.handle.fileno() < 0:

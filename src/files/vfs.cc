@@ -273,11 +273,17 @@ std::string Vfs::name_leftovers() {
   return files::name_leftovers(parts_->private_files.inodes(), parts_->services);
 }
 
-std::string Vfs::pack_leftovers(std::uint64_t bytes_max) {
-  return files::pack_leftovers(parts_->private_files.inodes(), bytes_max);
+std::uint64_t Vfs::weigh_leftovers() {
+  return files::weigh_leftovers(parts_->private_files.inodes());
+}
+
+void Vfs::pack_leftovers(std::string& archive, std::uint64_t size) {
+  files::pack_leftovers(parts_->private_files.inodes(), archive, size);
 }
 
 bool Vfs::has_private_files() const { return has_files(parts_->private_files.inodes()); }
+
+std::uint64_t Vfs::private_revision() const { return parts_->private_files.inodes().revision(); }
 
 bool Vfs::has_shared_tmp() const { return !parts_->shared_tmps.empty(); }
 

@@ -114,8 +114,11 @@ class Vfs {
   /// After `drain`, for the private files that are left (private/leftovers.h).
   Result<> keep_leftovers(Memo& memo);
   [[nodiscard]] std::string name_leftovers();
-  [[nodiscard]] std::string pack_leftovers(std::uint64_t bytes_max);
+  [[nodiscard]] std::uint64_t weigh_leftovers();
+  void pack_leftovers(std::string& archive, std::uint64_t size);
   [[nodiscard]] bool has_private_files() const;
+  /// Rises with every change to one. It is not saved.
+  [[nodiscard]] std::uint64_t private_revision() const;
   [[nodiscard]] bool has_shared_tmp() const;
   /// As WriteBehind has it.
   [[nodiscard]] bool has_untold_failure() const;

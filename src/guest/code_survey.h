@@ -26,6 +26,9 @@ struct CodeSurvey {
   std::vector<image::Range> code;
   /// By offset: those that may hold any, and which, as stub::traps_cpuid and stub::traps_rdtsc.
   std::map<std::uint64_t, std::uint8_t> pages;
+  /// The offsets of the opcodes of rdrand and rdseed in its functions. A file that may ask cpuid
+  /// has none, since it is told that they are missing.
+  std::vector<std::uint64_t> random_sites;
 };
 
 /// Surveys each file once. Any thread may call it, and waits only for the file that it asks for.

@@ -71,8 +71,10 @@ bool is_in_constants(HostProcess& host, const Region& region, Address site) {
   return image::overlaps_any(files.at(region.file->id).get(), {offset, offset + 1});
 }
 
-/// The page stays executable, since other threads may be running.
-Result<> patch(HostProcess& host, Memory& memory, Address site, int protection) {
+}  // namespace
+
+// The page stays executable, since other threads may be running.
+Result<> make_fault(HostProcess& host, Memory& memory, Address site, int protection) {
   const Range page = image::page_at(page_floor(site));
   const Range first_byte{site, site + 1};
   TRY(memory.pages().before_write(first_byte));
@@ -81,8 +83,6 @@ Result<> patch(HostProcess& host, Memory& memory, Address site, int protection) 
   queue_protect(host, page, protection);
   return {};
 }
-
-}  // namespace
 
 bool is_cpuid_at(std::string_view code, std::size_t place) {
   std::size_t at = place - std::min(place, cpuid_context_bytes);
@@ -131,7 +131,8 @@ Result<> patch_new_code(HostProcess& host, Memory& memory) {
       for (Address next = piece.range.start; next < end; next += part_bytes) {
         const auto sites = TRY(find_sites(memory, {next, std::min(next + part_bytes, end)}, code));
         for (const Address site : sites) {
-          if (!is_in_constants(host, whole, site)) TRY(patch(host, memory, site, piece.protection));
+          if (!is_in_constants(host, whole, site))
+            TRY(make_fault(host, memory, site, piece.protection));
         }
       }
     }

@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "image/pages.h"
 #include "image/snapshot.h"
 
 /// Where the host cannot trap cpuid, each one in a program's code is changed so that it faults.
@@ -25,6 +26,9 @@ inline constexpr std::size_t cpuid_context_bytes = 384;
 /// Call it for each new region. Some linkers put constants in the segment of the code, and only
 /// the file says where.
 void note_constants(HostProcess& host, const Region& region, const image::PinnedFile& file);
+
+/// Puts a hlt in place of an opcode's first byte.
+Result<> make_fault(HostProcess& host, Memory& memory, image::Address site, int protection);
 
 /// Before each run: patches the code that is new since the last, unless it is writable or shared.
 /// It fails only if the process is lost.

@@ -123,6 +123,25 @@ Result<Range> check_span(const ElfFile& elf) {
   return span;
 }
 
+/// Those that a table of symbols places in sections of code.
+image::Ranges objects_among_code(const image::PinnedFile& file, const Elf64_Shdr& table,
+                                 const std::vector<Elf64_Shdr>& sections) {
+  constexpr std::uint64_t symbols_max = 1 << 18;
+  const auto symbols = read_table<Elf64_Sym>(
+      file, table.sh_offset, std::min(table.sh_size / sizeof(Elf64_Sym), symbols_max));
+  if (!symbols) return {};
+  image::Ranges objects;
+  for (const Elf64_Sym& symbol : *symbols) {
+    if (ELF64_ST_TYPE(symbol.st_info) != STT_OBJECT || symbol.st_shndx >= sections.size()) continue;
+    const Elf64_Shdr& code = sections[symbol.st_shndx];
+    const std::uint64_t offset = code.sh_offset + (symbol.st_value - code.sh_addr);
+    if ((code.sh_flags & SHF_EXECINSTR) != 0 && symbol.st_size > 0 &&
+        holds(file, offset, symbol.st_size))
+      objects.push_back({offset, offset + symbol.st_size});
+  }
+  return objects;
+}
+
 }  // namespace
 
 image::Ranges ElfFile::data_sections(const image::PinnedFile& file) {
@@ -132,6 +151,8 @@ image::Ranges ElfFile::data_sections(const image::PinnedFile& file) {
   if (!sections) return {};
   image::Ranges data;
   for (const Elf64_Shdr& section : *sections) {
+    if (section.sh_type == SHT_SYMTAB || section.sh_type == SHT_DYNSYM)
+      std::ranges::copy(objects_among_code(file, section, *sections), std::back_inserter(data));
     if ((section.sh_flags & (SHF_ALLOC | SHF_EXECINSTR)) == SHF_ALLOC &&
         section.sh_type != SHT_NOBITS && holds(file, section.sh_offset, section.sh_size)) {
       data.push_back({section.sh_offset, section.sh_offset + section.sh_size});

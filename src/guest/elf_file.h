@@ -25,7 +25,7 @@ struct ElfFile {
   /// ENOEXEC, saying what is wrong, unless every segment lies within the file and can be mapped.
   static Result<ElfFile> parse(const image::PinnedFile& file);
 
-  /// In the file: what is loaded, and is no code. Empty if it has no table of sections.
+  /// In the file: what its sections or symbols say is data. Empty if it has no table of sections.
   static image::Ranges data_sections(const image::PinnedFile& file);
 
   bool position_independent = false;

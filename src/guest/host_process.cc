@@ -162,7 +162,7 @@ void HostProcess::queue(const stub::Command& command) {
 void HostProcess::queue(const stub::Command& command, FileId id, const image::PinnedFile& file) {
   const bool is_code =
       command.kind == stub::Command::Kind::map && (command.protection & PROT_EXEC) != 0;
-  instructions_.before_change(command, is_code ? launcher_.surveys().of(id, file).get() : nullptr);
+  instructions_.before_change(command, is_code ? survey_of(id, file).get() : nullptr);
   append(command, file.fd, file.lazy);
 }
 

@@ -80,6 +80,10 @@ class HostProcess {
 
   [[nodiscard]] int wake_fd() const { return doorbell_.fd(); }
   [[nodiscard]] pid_t pid() const { return pid_; }
+  [[nodiscard]] std::shared_ptr<const CodeSurvey> survey_of(FileId id,
+                                                            const image::PinnedFile& file) {
+    return launcher_.surveys().of(id, file);
+  }
 
  private:
   HostProcess(Launcher& launcher, pid_t pid, std::unique_ptr<HostThread> first);

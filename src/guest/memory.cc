@@ -9,6 +9,7 @@
 #include "guest/cpuid_sites.h"
 #include "guest/host_process.h"
 #include "guest/map_commands.h"
+#include "guest/random_sites.h"
 
 namespace perdure::guest {
 namespace {
@@ -99,6 +100,7 @@ Result<Address> Memory::map(const Mapping& mapping) {
   map_.insert(region);
   if (mapping.file) note_constants(host_, region, mapping.file->content);
   queue_map(host_, region, mapping.file ? mapping.file->content : image::PinnedFile{});
+  if (mapping.file) TRY(patch_random_sites(host_, *this, region, mapping.file->content));
   return start;
 }
 

@@ -103,10 +103,9 @@ std::optional<Stop> Processor::explain_stop() {
   }
 }
 
-/// cpuid and rdtsc arrive as general protection faults, as privileged instructions do.
+/// Trapped and patched instructions arrive as general protection faults, as privileged ones do.
 std::optional<Stop> Processor::explain_protection_fault() {
-  const std::uint64_t size =
-      memory_.accessible(registers_.rip, rdtscp_instruction.size(), PROT_READ);
+  const std::uint64_t size = memory_.accessible(registers_.rip, RandomDraw::bytes_max, PROT_READ);
   const std::string code = memory_.read_bytes(registers_.rip, size).value_or("");
 
   if (code.starts_with(cpuid_instruction) || code.starts_with(patched_cpuid_instruction)) {
@@ -120,7 +119,11 @@ std::optional<Stop> Processor::explain_protection_fault() {
     host_.instructions().on_trapped(stub::traps_cpuid);
     return go_on();
   }
-  timestamp_has_core_ = code == rdtscp_instruction;
+  if (const std::optional<RandomDraw> draw = RandomDraw::decode(code)) {
+    draw_ = *draw;
+    return Stop{Stop::Kind::random};
+  }
+  timestamp_has_core_ = code.starts_with(rdtscp_instruction);
   if (timestamp_has_core_ || code.starts_with(rdtsc_instruction)) {
     host_.instructions().on_trapped(stub::traps_rdtsc);
     return Stop{Stop::Kind::timestamp};

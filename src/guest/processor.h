@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "guest/cpu_model.h"
 #include "guest/memory.h"
+#include "guest/random_sites.h"
 #include "guest/vector_area.h"
 #include "stub/abi.h"
 #include "stub/note.h"
@@ -27,6 +28,7 @@ struct Stop {
     /// A 32-bit call (int 0x80) has the number -1.
     system_call,
     timestamp,    ///< It is about to run rdtsc or rdtscp. Call `answer_timestamp`.
+    random,       ///< It is about to run rdrand or rdseed. Call `answer_random`.
     fault,        ///< By its own doing. The fields below are those of Linux's siginfo.
     interrupted,  ///< Between two instructions.
     lost,         ///< The host killed it or ran short. Drop the watch on `wake_fd`.
@@ -92,6 +94,7 @@ class Processor {
   void reset_vector_state() { vectors_.reset(); }
   /// Completes the instruction of a `timestamp` stop.
   void answer_timestamp(std::uint64_t ticks);
+  void answer_random(std::uint64_t number) { draw_.perform(registers_, number); }
   /// Lets the stub move the end of this brk(2) heap in the next run, and says where it then is.
   void lend_heap(Range heap, Address room_end = 0);
   [[nodiscard]] Address heap_end() const;
@@ -119,6 +122,7 @@ class Processor {
   std::optional<Address> unsupplied_;
   bool interrupt_wanted_ = false;
   bool timestamp_has_core_ = false;
+  RandomDraw draw_;
 };
 
 }  // namespace perdure::guest

@@ -37,6 +37,12 @@ bool waits_for_outside(const System& system, const Thread& thread) {
 
 }  // namespace
 
+bool waits_for_a_thread(const Thread& thread) {
+  const std::uint64_t call = thread.registers.rax;
+  return thread.progress && thread.progress->repeated_attempt && !thread.progress->deadline &&
+         (call == SYS_futex || call == SYS_wait4 || call == SYS_waitid);
+}
+
 bool is_deadlocked(System& system) {
   return !system.schedule.wake_at && !system.outside().calls.awaits_answer() &&
          std::ranges::none_of(system.threads(), [&](const auto& entry) {

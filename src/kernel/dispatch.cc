@@ -71,7 +71,9 @@ bool attempt_system_call(System& system, Thread& thread) {
   const bool may_hear = may_outdate_read_ahead(call);
   attribute_changes(system, 0);
   note_telling(system, thread);
+  const std::uint64_t files_before = system.vfs().private_revision();
   const Reply reply = run_handler(call);
+  if (system.vfs().private_revision() != files_before) note_file_change(system, thread);
   attribute_changes(system, thread.id);
   if (may_hear && (reply || reply.error().code != files::waiting_code))
     system.vfs().read_ahead().drop();

@@ -5,8 +5,11 @@
 #include <concepts>
 #include <cstdint>
 #include <map>
+#include <optional>
+#include <set>
 
 #include "base/id.h"
+#include "base/time.h"
 #include "kernel/saved.pb.h"
 
 namespace perdure::kernel {
@@ -24,6 +27,12 @@ class HeldMessages {
     bool may_be_shared = false;
     /// Its process has since written to a pipe or a socket, which may lead to its parent.
     bool may_be_passed_on = false;
+    /// Or it has changed a private file.
+    bool may_be_in_a_file = false;
+    /// Its taker has changed something since.
+    bool is_worked_on = false;
+    /// The running time of its taker's first upgrade point after that.
+    std::optional<Duration> first_point_at = std::nullopt;
   };
 
   /// Of a closed handle whose messages outside::Messages keeps.
@@ -31,6 +40,10 @@ class HeldMessages {
     /// The process that may still work on them.
     int process = 0;
     std::int64_t messages = 0;
+    /// The threads that were given them, and have neither ended nor gone back to the queue.
+    std::set<int> takers;
+    /// As in Holder.
+    bool may_be_in_a_file = false;
   };
 
   void on_taken(std::int64_t message, Holder holder) { holders_.emplace(message, holder); }
@@ -57,25 +70,21 @@ class HeldMessages {
     std::erase_if(holders_, [&](const auto& held) { return held.second.handle == handle; });
   }
 
-  void on_change_by(int thread) {
-    for (auto& [message, holder] : holders_)
-      holder.may_be_shared |= holder.thread != thread || passes_jobs_on_;
-  }
+  /// `is_alone` says that the image has no other thread.
+  void on_change_by(int thread, bool is_alone);
+  void on_point_of(int thread, Duration now);
   /// At the start of an ack or the like.
-  void on_letting_go_by(int thread, std::int64_t message) {
-    const auto [first, last] = holders_.equal_range(message);
-    const auto is_own = [&](const auto& held) { return held.second.thread == thread; };
-    passes_jobs_on_ |= first != last && std::none_of(first, last, is_own);
-  }
+  void on_letting_go_by(int thread, std::int64_t message);
+  void on_file_change_by(int process);
+  [[nodiscard]] bool passes_jobs_on() const { return passes_jobs_on_; }
+  /// A thread has worked on a job, come to an upgrade point, and then let go of that job itself.
+  [[nodiscard]] bool finishes_jobs_after_points() const { return finishes_jobs_after_points_; }
   void on_telling_by(int process) {
     for (auto& [message, holder] : holders_) holder.may_be_passed_on |= holder.process == process;
   }
 
   /// Call before `on_closed`.
-  void on_kept(HandleId handle, int process) {
-    const auto is_its = [&](const auto& held) { return held.second.handle == handle; };
-    closers_[handle] = {process, std::ranges::count_if(holders_, is_its)};
-  }
+  void on_kept(HandleId handle, int process);
   [[nodiscard]] std::map<HandleId, Closer>& closers() { return closers_; }
   [[nodiscard]] const std::map<HandleId, Closer>& closers() const { return closers_; }
 
@@ -84,41 +93,15 @@ class HeldMessages {
     return std::ranges::all_of(holders_, [&](const auto& held) { return test(held.second); });
   }
 
-  void save(SavedKernel& saved) const {
-    saved.set_passes_jobs_on(passes_jobs_on_);
-    for (const auto& [message, holder] : holders_) {
-      SavedHeldMessage& entry = *saved.add_held_messages();
-      entry.set_handle(holder.handle.value());
-      entry.set_message(message);
-      entry.set_thread(holder.thread);
-      entry.set_process(holder.process);
-      entry.set_can_be_set_aside(holder.can_be_set_aside);
-      entry.set_may_be_shared(holder.may_be_shared);
-      entry.set_may_be_passed_on(holder.may_be_passed_on);
-    }
-    for (const auto& [handle, closer] : closers_) {
-      (*saved.mutable_queue_closers())[handle.value()] = closer.process;
-      (*saved.mutable_kept_messages())[handle.value()] = closer.messages;
-    }
-  }
-  void restore(const SavedKernel& saved) {
-    passes_jobs_on_ = saved.passes_jobs_on();
-    for (const SavedHeldMessage& entry : saved.held_messages()) {
-      on_taken(entry.message(),
-               {HandleId{entry.handle()}, entry.thread(), entry.process(), entry.can_be_set_aside(),
-                entry.may_be_shared(), entry.may_be_passed_on()});
-    }
-    for (const auto& [handle, process] : saved.queue_closers())
-      closers_[HandleId{handle}].process = process;
-    for (const auto& [handle, count] : saved.kept_messages())
-      closers_[HandleId{handle}].messages = count;
-  }
+  void save(SavedKernel& saved) const;
+  void restore(const SavedKernel& saved);
 
  private:
   std::multimap<std::int64_t, Holder> holders_;
   std::map<HandleId, Closer> closers_;
   /// A thread has let go of another's job. So a taker may have done with one that it still holds.
   bool passes_jobs_on_ = false;
+  bool finishes_jobs_after_points_ = false;
 };
 
 }  // namespace perdure::kernel

@@ -3,6 +3,8 @@
 #include <sysexits.h>
 
 #include "base/hash.h"
+#include "base/random.h"
+#include "kernel/bytes.h"
 #include "kernel/counter_sites.h"
 #include "kernel/dispatch.h"
 #include "kernel/exit.h"
@@ -118,6 +120,13 @@ void HostedKernel::accept(const guest::Stop& stop, Thread& thread, guest::Proces
     processor.answer_timestamp(read_clocks_for_program(system_).running.count());
     const Address site = std::exchange(thread.registers, processor.registers()).rip;
     if (!system_.has(quirk::plain_clock_reads)) on_counter_read(system_, thread, site);
+  } else if (stop.kind == guest::Stop::Kind::random) {
+    constexpr std::size_t size = sizeof(std::uint64_t);
+    const std::string bytes = system_.has(quirk::unlogged_rdrand)
+                                  ? random_bytes(size)
+                                  : system_.outside().host.read_random(size);
+    processor.answer_random(leading<std::uint64_t>(bytes).value_or(0));
+    thread.registers = processor.registers();
   } else if (stop.kind == guest::Stop::Kind::fault) {
     if (stop.signal == SIGSEGV && grow_stack_to(thread, stop.address)) return;
     if (stop.signal == SIGSEGV && stop.code == SI_KERNEL &&

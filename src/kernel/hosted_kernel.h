@@ -45,8 +45,11 @@ class HostedKernel : public Kernel {
   [[nodiscard]] bool has_private_files() const override {
     return system_.vfs().has_private_files();
   }
-  [[nodiscard]] std::string pack_leftovers(std::uint64_t bytes_max) const override {
-    return system_.vfs().pack_leftovers(bytes_max);
+  [[nodiscard]] std::uint64_t weigh_leftovers() const override {
+    return system_.vfs().weigh_leftovers();
+  }
+  void pack_leftovers(std::string& archive, std::uint64_t size) const override {
+    system_.vfs().pack_leftovers(archive, size);
   }
   [[nodiscard]] bool has_untaken_signal() const override;
   [[nodiscard]] Duration host_cpu_time() const override { return system_.host_cpu_time(); }

@@ -162,8 +162,10 @@ class Kernel {
   /// The first few of the files in its private folders, for the user.
   [[nodiscard]] virtual std::string name_leftovers() const { return {}; }
   [[nodiscard]] virtual bool has_private_files() const { return false; }
-  /// Those files as an archive. Empty if there are none, or if it would be larger than that.
-  [[nodiscard]] virtual std::string pack_leftovers(std::uint64_t /*bytes_max*/) const { return {}; }
+  /// The size of an archive of those files, or 0 if there are none or it would be mostly holes.
+  [[nodiscard]] virtual std::uint64_t weigh_leftovers() const { return 0; }
+  /// Adds to `archive`, which has its start, until that has this size.
+  virtual void pack_leftovers(std::string& /*archive*/, std::uint64_t /*size*/) const {}
   /// The program has yet to take a signal that `signal` gave it.
   [[nodiscard]] virtual bool has_untaken_signal() const { return false; }
   /// What the host has charged to the program in this life.

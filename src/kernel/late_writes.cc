@@ -1,13 +1,16 @@
 #include "kernel/late_writes.h"
 
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <map>
 
+#include "kernel/deadlock.h"
 #include "kernel/objects/handle.h"
 #include "kernel/pipe_backlog.h"
 #include "outside/quirks.h"
+#include "perdure/abi.h"
 
 namespace perdure::kernel {
 namespace {
@@ -41,8 +44,8 @@ bool may_have_helpers(System& system, const Process& process, HandleId handle) {
 }
 
 /// No system call need show that it has left a job there for a parent.
-bool shares_files_or_memory(System& system, const Process& process) {
-  return system.vfs().has_private_files() || process.space.use_count() > 1 ||
+bool shares_memory(const Process& process) {
+  return process.space.use_count() > 1 ||
          (process.space && process.space->notes.shares_more_than_leases());
 }
 
@@ -68,7 +71,36 @@ std::vector<HandleId> closing_handles(const Process& process, bool is_exec) {
   return closing;
 }
 
+/// Every thread waits for a message or for another thread, so none has work in hand.
+bool only_awaits_messages(System& system) {
+  const auto waits = [](const auto& entry) {
+    const Thread& thread = entry.second;
+    const std::uint64_t call = thread.registers.rax;
+    return waits_for_a_thread(thread) ||
+           (thread.progress && thread.progress->repeated_attempt && !thread.progress->deadline &&
+            !thread.progress->call_in_flight &&
+            (call == PERDURE_SYS_FINISH || call == PERDURE_SYS_CALL ||
+             call == PERDURE_SYS_COLLECT));
+  };
+  return std::ranges::all_of(system.threads(), waits) && system.requests().only_await_messages();
+}
+
+/// Returns them to a call that waits for them, unless a taker may still be working on one.
+void serve_waits(System& system, HandleId closed, HeldMessages::Closer& closer) {
+  const std::vector<CallId> waits = system.outside().messages.waits_for_kept(closed);
+  for (const CallId wait : waits) closer.takers.erase(system.requests().thread_of(wait));
+  if (!waits.empty() && (closer.takers.empty() || only_awaits_messages(system)))
+    system.outside().messages.return_kept(closed);
+}
+
 }  // namespace
+
+void note_file_change(System& system, const Thread& thread) {
+  const std::uint64_t call = thread.registers.rax;
+  const bool is_complaint =
+      (call == SYS_write || call == SYS_writev) && thread.registers.rdi == STDERR_FILENO;
+  if (!is_complaint) system.requests().held().on_file_change_by(thread.process.id);
+}
 
 void note_telling(System& system, const Thread& thread) {
   HeldMessages& held = system.requests().held();
@@ -95,13 +127,17 @@ void prepare_to_close(System& system, const Process& process, const files::FileR
 
 void prepare_handles_for_exit(System& system, const Process& process) {
   HeldMessages& held = system.requests().held();
-  const bool parent_may_work = (!held.empty() || !held.closers().empty()) && !system.ending &&
-                               system.find_process(process.parent) != nullptr &&
-                               shares_files_or_memory(system, process);
+  const auto parent_may_work = [&](bool may_be_in_a_file) {
+    return !system.ending && system.find_process(process.parent) != nullptr &&
+           (shares_memory(process) || (may_be_in_a_file && system.vfs().has_private_files()));
+  };
   for (const HandleId id : closing_handles(process, false)) {
+    const bool may_be_in_a_file =
+        !held.are_all([&](const auto& one) { return one.handle != id || !one.may_be_in_a_file; });
     if (may_have_helpers(system, process, id)) {
       system.outside().messages.expect_late_writes(id);
-    } else if ((parent_may_work || may_commit_later(system)) && can_keep_messages(system, id)) {
+    } else if (can_keep_messages(system, id) &&
+               (parent_may_work(may_be_in_a_file) || may_commit_later(system))) {
       system.outside().messages.keep_messages(id);
       held.on_kept(id, process.id);
     }
@@ -109,19 +145,32 @@ void prepare_handles_for_exit(System& system, const Process& process) {
   for (auto& [id, closer] : held.closers()) {
     if (closer.process != process.id) continue;
     if (may_have_helpers(system, process)) system.outside().messages.expect_late_writes(id);
-    if (parent_may_work) closer.process = process.parent;
+    if (parent_may_work(closer.may_be_in_a_file)) closer.process = process.parent;
   }
 }
 
-std::int64_t count_kept_messages(System& system, HandleId queue) {
+void prepare_to_take(System& system, const Thread& thread, HandleId queue) {
+  for (auto& [id, closer] : system.requests().held().closers()) {
+    if (!system.outside().messages.keeps_for(id, queue)) continue;
+    closer.takers.erase(thread.id);
+    if (closer.takers.empty()) system.outside().messages.return_kept(id);
+  }
+}
+
+std::int64_t count_kept_messages(System& system, const Thread& thread, HandleId queue) {
   std::int64_t count = 0;
   for (const auto& [id, closer] : system.requests().held().closers()) {
-    if (system.outside().messages.keeps_for(id, queue)) count += closer.messages;
+    const bool is_its_own = closer.takers.size() == closer.takers.count(thread.id);
+    if (is_its_own && system.outside().messages.keeps_for(id, queue)) count += closer.messages;
   }
   return count;
 }
 
 void review_kept_messages(System& system) {
+  for (auto& [id, closer] : system.requests().held().closers()) {
+    std::erase_if(closer.takers, [&](int taker) { return system.find_thread(taker) == nullptr; });
+    serve_waits(system, id, closer);
+  }
   std::erase_if(system.requests().held().closers(), [&](const auto& entry) {
     const Process* closer = system.find_process(entry.second.process);
     const bool is_over = (closer == nullptr || closer->wait_status) && !may_commit_later(system);

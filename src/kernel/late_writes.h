@@ -9,14 +9,19 @@ namespace perdure::kernel {
 
 /// Call before each system call.
 void note_telling(System& system, const Thread& thread);
+/// Call after a system call that has changed a private file.
+void note_file_change(System& system, const Thread& thread);
 /// The process has taken the file out of its table, and is about to drop it.
 void prepare_to_close(System& system, const Process& process, const files::FileRef& file);
 /// Before its descriptors close.
 void prepare_handles_for_exit(System& system, const Process& process);
 void prepare_handles_for_exec(System& system, const Process& process);
 
-/// Those of this queue that stay taken after a close.
-[[nodiscard]] std::int64_t count_kept_messages(System& system, HandleId queue);
+/// The thread is about to look for a message, so it has done with those that it left in this queue.
+void prepare_to_take(System& system, const Thread& thread, HandleId queue);
+/// Those that stay taken after a close, and that this would return.
+[[nodiscard]] std::int64_t count_kept_messages(System& system, const Thread& thread,
+                                               HandleId queue);
 
 /// Call after each step. It lets go of the messages whose fate is now known.
 void review_kept_messages(System& system);

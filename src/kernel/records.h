@@ -228,6 +228,8 @@ struct Thread {
 
   /// Since its latest upgrade point it has been given a message that no queue has any more.
   bool has_dequeued = false;
+  /// Or it has taken one.
+  bool has_taken = false;
 
   /// These four are hints, which only the program is told of.
   int nice = 0;

@@ -27,6 +27,19 @@ const Request* Requests::find(CallId call, int owner) const {
   return found != requests_.end() && found->second.owner == owner ? &found->second : nullptr;
 }
 
+int Requests::thread_of(CallId call) const {
+  const auto found = requests_.find(call);
+  return found == requests_.end() ? 0 : found->second.thread;
+}
+
+bool Requests::only_await_messages() const {
+  return std::ranges::all_of(requests_, [&](const auto& entry) {
+    const auto& [call, request] = entry;
+    if (ready_.contains(call)) return !request.awaited;
+    return (request.is_waiting_take || request.is_waiting_dequeue) && !request.timing;
+  });
+}
+
 void Requests::await(CallId call, Duration timeout) {
   Request& request = requests_.at(call);
   // A wait that a signal handler cut short carries on with what is left of its timeout.
@@ -210,6 +223,7 @@ void Requests::save(SavedKernel& saved) const {
     entry.set_is_waiting_dequeue(request.is_waiting_dequeue);
     entry.set_is_giving_up(request.is_giving_up);
     entry.set_kept_messages(request.kept_messages);
+    entry.set_thread(request.thread);
   }
 }
 
@@ -229,6 +243,7 @@ void Requests::restore(const SavedKernel& saved) {
     request.is_waiting_dequeue = entry.is_waiting_dequeue();
     request.is_giving_up = entry.is_giving_up();
     request.kept_messages = entry.kept_messages();
+    request.thread = entry.thread();
   }
   indexed_ = false;
 }

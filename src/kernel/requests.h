@@ -42,8 +42,10 @@ struct Request {
   /// It has been cancelled. If its timeout runs out first, that is its outcome all the same.
   bool is_giving_up = false;
   /// For a count of a queue: the messages that the server has as taken, but that a take by this
-  /// image would find waiting.
+  /// thread would find waiting.
   std::int64_t kept_messages = 0;
+  /// The thread that started it, if it is a call on a handle.
+  int thread = 0;
 };
 
 /// One image's Requests. It keeps an index of those with a result, so that none is ever scanned.
@@ -58,6 +60,11 @@ class Requests {
   void add(CallId call, Request request);
   /// Null unless `owner` started it and has not taken its outcome. It lasts until the next change.
   [[nodiscard]] const Request* find(CallId call, int owner) const;
+
+  /// 0 if that is not known.
+  [[nodiscard]] int thread_of(CallId call) const;
+  /// Each is a wait for a message with no timeout, or has a result that nobody waits for.
+  [[nodiscard]] bool only_await_messages() const;
 
   /// Reserves the result for one waiter, whose `timeout` is as perdure_finish takes it.
   void await(CallId call, Duration timeout);

@@ -115,6 +115,7 @@ void save_thread(const Thread& thread, SavedThread& saved, files::Saver& saver) 
   saved.set_first_timer_slack_ns(thread.first_timer_slack_ns);
   saved.set_cores(thread.cores);
   saved.set_has_dequeued(thread.has_dequeued);
+  saved.set_has_taken(thread.has_taken);
 }
 
 Result<> restore_thread(Thread& thread, const SavedThread& saved, files::Restorer& restorer) {
@@ -138,6 +139,7 @@ Result<> restore_thread(Thread& thread, const SavedThread& saved, files::Restore
   thread.first_timer_slack_ns = saved.first_timer_slack_ns();
   thread.cores = saved.cores();
   thread.has_dequeued = saved.has_dequeued();
+  thread.has_taken = saved.has_taken();
   // Finds out now, rather than at its turn, whether this CPU takes its registers.
   return thread.process.space->load(thread);
 }
@@ -350,6 +352,7 @@ Result<std::string> System::save(image::Snapshot& snapshot) {
   saved.set_operators_signals(operators_signals);
   saved.set_point_thread(point_thread);
   lull.save(saved);
+  intake_pause.save(saved);
   written_names.save(saved);
   if (aftermath) {
     save_ending(aftermath->ending, *saved.mutable_aftermath());
@@ -422,6 +425,7 @@ Result<> System::restore(std::string_view bytes, image::Source& source, int trac
       saved.operators_signals() | (operators_signal == 0 ? 0 : signal_bit(operators_signal));
   point_thread = saved.point_thread();
   lull.restore(saved);
+  intake_pause.restore(saved);
   written_names.restore(saved);
   if (saved.has_aftermath()) {
     const SavedAftermath& entry = saved.aftermath();

@@ -18,6 +18,12 @@ bool belongs_to_runtime(std::uint32_t code) {
   return code == PERDURE_OP_ATTACH || code == PERDURE_OP_CLOSE || code == PERDURE_OP_END_PROCESS;
 }
 
+bool looks_for_messages(std::uint32_t code) {
+  const std::uint32_t waiting = code | PERDURE_OP_WAIT_BIT;
+  return waiting == PERDURE_OP_TAKE_WAIT || waiting == PERDURE_OP_DEQUEUE_WAIT ||
+         waiting == PERDURE_OP_AWAIT_MESSAGE || code == PERDURE_OP_QUEUE_STATUS;
+}
+
 Result<> read_operation(const Syscall& call, const perdure_request& request,
                         calls::Operation& operation) {
   if (belongs_to_runtime(request.code) || request.number_count > PERDURE_NUMBERS_MAX ||
@@ -57,23 +63,26 @@ Result<CallId> start_request(const Syscall& call, const perdure_request& request
   if (needs_locks(request)) call.vfs().guard(operation);
   Requests& requests = call.system().requests();
   if (requests.full(call.system().emulation())) return fail(EAGAIN);
+  if (looks_for_messages(request.code)) prepare_to_take(call.system(), call.thread(), handle->id());
   const CallId id = TRY(call.outside().calls.call(handle->id(), operation));
   const bool lets_go = request.code == PERDURE_OP_ACK || request.code == PERDURE_OP_RELEASE ||
                        request.code == PERDURE_OP_SET_ASIDE;
   if (lets_go) requests.held().on_letting_go_by(call.thread().id, request.numbers[0]);
-  requests.add(id, {.owner = call.process().id,
-                    .handle = handle->id(),
-                    .timeout = std::max(Duration{request.timeout_ns}, 0ns),
-                    .lets_go_of = lets_go ? std::optional(request.numbers[0]) : std::nullopt,
-                    .is_take = (request.code | PERDURE_OP_WAIT_BIT) == PERDURE_OP_TAKE_WAIT,
-                    .is_dequeue = (request.code | PERDURE_OP_WAIT_BIT) == PERDURE_OP_DEQUEUE_WAIT,
-                    .is_waiting_take = request.code == PERDURE_OP_TAKE_WAIT &&
-                                       !call.has(quirk::messages_not_given_back),
-                    .is_waiting_dequeue = request.code == PERDURE_OP_DEQUEUE_WAIT &&
-                                          !call.has(quirk::messages_not_given_back),
-                    .kept_messages = request.code == PERDURE_OP_QUEUE_LENGTH
-                                         ? count_kept_messages(call.system(), handle->id())
-                                         : 0});
+  requests.add(
+      id, {.owner = call.process().id,
+           .handle = handle->id(),
+           .timeout = std::max(Duration{request.timeout_ns}, 0ns),
+           .lets_go_of = lets_go ? std::optional(request.numbers[0]) : std::nullopt,
+           .is_take = (request.code | PERDURE_OP_WAIT_BIT) == PERDURE_OP_TAKE_WAIT,
+           .is_dequeue = (request.code | PERDURE_OP_WAIT_BIT) == PERDURE_OP_DEQUEUE_WAIT,
+           .is_waiting_take =
+               request.code == PERDURE_OP_TAKE_WAIT && !call.has(quirk::messages_not_given_back),
+           .is_waiting_dequeue =
+               request.code == PERDURE_OP_DEQUEUE_WAIT && !call.has(quirk::messages_not_given_back),
+           .kept_messages = request.code == PERDURE_OP_QUEUE_LENGTH
+                                ? count_kept_messages(call.system(), call.thread(), handle->id())
+                                : 0,
+           .thread = call.thread().id});
   return id;
 }
 

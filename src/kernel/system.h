@@ -9,6 +9,7 @@
 
 #include "files/vfs.h"
 #include "guest/launcher.h"
+#include "kernel/intake_pause.h"
 #include "kernel/kernel.h"
 #include "kernel/lender.h"
 #include "kernel/lull.h"
@@ -162,6 +163,7 @@ class System {
   /// Whose upgrade point last counted, or 0.
   int point_thread = 0;
   Lull lull;
+  IntakePause intake_pause;
   /// Set once the last process has ended. The image ends when its last writes are answered.
   std::optional<Ending> ending;
   /// SIGKILL has come since, and cuts that wait short.

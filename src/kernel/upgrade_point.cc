@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "kernel/deadlock.h"
 #include "kernel/pipe_backlog.h"
 #include "kernel/signals/sending.h"
 #include "kernel/waiting.h"
@@ -19,6 +20,21 @@ constexpr Duration look_every = 200ms;
 /// through for the first part of each such period.
 constexpr Duration send_period = 3s;
 constexpr Duration send_window = 2 * look_every;
+/// How long a job that may be finished waits at a point for an ack from another thread.
+constexpr Duration ack_wait_max = 30s;
+
+/// Its taker may have done all of it but the ack, and left that to a thread which is still busy.
+bool may_await_an_ack(System& system, const HeldMessages::Holder& holder) {
+  if (!holder.first_point_at || system.requests().held().finishes_jobs_after_points() ||
+      system.outside().time.last_clocks().running >= *holder.first_point_at + ack_wait_max) {
+    return false;
+  }
+  return std::ranges::any_of(system.threads(), [&](const auto& entry) {
+    const Thread& other = entry.second;
+    return other.id != holder.thread && other.process.id == holder.process &&
+           !waits_for_a_thread(other);
+  });
+}
 
 /// Nothing if a point of this thread does not count. It can vouch only for its own messages.
 std::optional<Takers> takers_at_point(System& system, int thread) {
@@ -30,7 +46,7 @@ std::optional<Takers> takers_at_point(System& system, int thread) {
   }
   const HeldMessages& held = system.requests().held();
   const auto is_own = [&](const Holder& holder) {
-    return holder.thread == thread && !holder.may_be_shared;
+    return holder.thread == thread && !holder.may_be_shared && !may_await_an_ack(system, holder);
   };
   if (held.are_all(is_own)) {
     if (!held.closers().empty()) return Takers::ended_processes;
@@ -62,6 +78,8 @@ Reply sys_upgrade_point(Syscall& call) {
   Thread& thread = call.thread();
   thread.has_dequeued = false;
   if (!system.requests().held().empty()) system.requests().follow_unread_acks();
+  if (system.intake_pause.holds_back(call)) return waiting_through_signals();
+  system.requests().held().on_point_of(thread.id, call.outside().time.last_clocks().running);
   if (!thread.progress->repeated_attempt) system.lull.on_point(call);
   const std::optional<Takers> takers = takers_at_point(system, thread.id);
   if (takers) system.point_thread = thread.id;
@@ -123,7 +141,7 @@ bool has_untaken_signal(System& system, SignalSet only_if_handled) {
 void attribute_changes(System& system, int thread) {
   HeldMessages& held = system.requests().held();
   if (held.empty() || !system.outside().messages.take_change()) return;
-  if (system.threads().size() > 1) held.on_change_by(thread);
+  held.on_change_by(thread, system.threads().size() == 1);
 }
 
 }  // namespace perdure::kernel

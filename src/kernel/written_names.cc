@@ -1,5 +1,9 @@
 #include "kernel/written_names.h"
 
+#include <algorithm>
+#include <ranges>
+
+#include "base/hash.h"
 #include "kernel/saved.pb.h"
 
 namespace perdure::kernel {
@@ -11,12 +15,40 @@ using namespace std::string_view_literals;
 constexpr std::size_t texts_max = 256;
 constexpr std::size_t text_bytes_max = 64;
 constexpr std::size_t searched_bytes_max = 256 << 10;
+constexpr std::size_t words_max = 16 << 10;
+constexpr std::uint64_t bytes_searched_for_words_max = 8 << 20;
+/// A random name would too often consist of shorter ones.
+constexpr std::size_t word_bytes_min = 3;
+/// A user's ID or a port, and seldom a process's ID.
+constexpr std::size_t digits_max = 4;
+
+constexpr auto is_letter = [](char c) { return (c | ' ') >= 'a' && (c | ' ') <= 'z'; };
+constexpr auto is_digit = [](char c) { return c >= '0' && c <= '9'; };
+/// Python draws underscores too.
+constexpr auto may_be_random = [](char c) { return is_letter(c) || is_digit(c) || c == '_'; };
+
+/// Takes the first run of such characters off the text, with all before it.
+std::string_view take_run(std::string_view& text, const auto& belongs) {
+  const auto first = std::ranges::find_if(text, belongs);
+  const auto last = std::find_if_not(first, text.end(), belongs);
+  text = {last, text.end()};
+  return {first, last};
+}
+
+std::uint32_t hash_of(std::string_view word) { return static_cast<std::uint32_t>(hash64(word)); }
 
 }  // namespace
 
 void WrittenNames::on_read(std::string_view bytes) {
   constexpr std::string_view folder = "/tmp/";
   bytes = bytes.substr(0, searched_bytes_max);
+  if (bytes_searched_for_words_ < bytes_searched_for_words_max) {
+    bytes_searched_for_words_ += bytes.size();
+    for (std::string_view rest = bytes; !rest.empty() && words_.size() < words_max;) {
+      const std::string_view word = take_run(rest, is_letter);
+      if (word.size() >= word_bytes_min) words_.insert(hash_of(word));
+    }
+  }
   while (texts_.size() < texts_max) {
     const std::size_t at = bytes.find(folder);
     if (at == std::string_view::npos) return;
@@ -31,11 +63,37 @@ bool WrittenNames::contains(std::string_view name) const {
   return next != texts_.end() && next->starts_with(name);
 }
 
+bool WrittenNames::has_words_of(std::string_view name, std::string_view given) const {
+  const auto is_word = [&](std::string_view text) {
+    if (text.size() < word_bytes_min || !std::ranges::all_of(text, is_letter)) return false;
+    for (std::string_view rest = given; !rest.empty();) {
+      if (take_run(rest, is_letter) == text) return true;
+    }
+    return words_.contains(hash_of(text));
+  };
+  bool has_word = false;
+  while (!name.empty()) {
+    const std::string_view piece = take_run(name, may_be_random);
+    const auto is_known = [&](const auto& part) { return is_word({part.begin(), part.end()}); };
+    if (!piece.empty() && std::ranges::all_of(std::views::split(piece, '_'), is_known)) {
+      has_word = true;
+    } else if (piece.size() >
+               (std::ranges::all_of(piece, is_digit) ? digits_max : word_bytes_min - 1)) {
+      return false;
+    }
+  }
+  return has_word;
+}
+
 void WrittenNames::save(SavedKernel& saved) const {
+  saved.mutable_written_words()->Assign(words_.begin(), words_.end());
+  saved.set_bytes_searched_for_words(bytes_searched_for_words_);
   saved.mutable_written_names()->Assign(texts_.begin(), texts_.end());
 }
 
 void WrittenNames::restore(const SavedKernel& saved) {
+  words_.insert(saved.written_words().begin(), saved.written_words().end());
+  bytes_searched_for_words_ = saved.bytes_searched_for_words();
   texts_.insert(saved.written_names().begin(), saved.written_names().end());
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <set>
 #include <string>
 #include <string_view>
@@ -14,6 +15,9 @@ class WrittenNames {
  public:
   void on_read(std::string_view bytes);
   [[nodiscard]] bool contains(std::string_view name) const;
+  /// The name is put together from words that stand in those files or in `given`, and from pieces
+  /// that are too short to be random.
+  [[nodiscard]] bool has_words_of(std::string_view name, std::string_view given) const;
 
   void save(SavedKernel& saved) const;
   void restore(const SavedKernel& saved);
@@ -21,6 +25,9 @@ class WrittenNames {
  private:
   /// Each begins with a name. In compiled code, nothing need show where that ends.
   std::set<std::string, std::less<>> texts_;
+  /// Their hashes.
+  std::set<std::uint32_t> words_;
+  std::uint64_t bytes_searched_for_words_ = 0;
 };
 
 }  // namespace perdure::kernel

@@ -324,12 +324,25 @@ void Process::await_rehearsal(Instant until) {
   });
 }
 
-void Process::finish_kill() {
+void Process::finish_kill(std::string archive) {
   if (has_ended() || remains_.is_ending()) return;
   const Life* life = rehearsal_ ? rehearsal_.get() : life_.get();
   const kernel::Kernel* kernel = life != nullptr ? life->kernel() : nullptr;
-  std::string archive =
-      kernel != nullptr ? kernel->pack_leftovers(process::packed_leftovers_bytes_max) : "";
+  const std::uint64_t size = kernel != nullptr ? kernel->weigh_leftovers() : 0;
+  if (size > 0) {
+    // Files that can change no more are packed in steps, so that the loop is not held up.
+    constexpr std::uint64_t step_bytes = 64 << 20;
+    const bool is_still = rehearsal_ && rehearsal_->has_rehearsed();
+    archive.reserve(size);
+    kernel->pack_leftovers(archive, is_still ? archive.size() + step_bytes : size);
+    if (archive.size() < size) {
+      kill_deadline_ = facilities_.loop.after(
+          1ms, [this, start = std::make_shared<std::string>(std::move(archive))] {
+            finish_kill(std::move(*start));
+          });
+      return;
+    }
+  }
   const std::string left = kernel != nullptr ? kernel->name_leftovers() : "";
   std::string reason = left.empty() ? "" : outside::describe_leftovers(left, !archive.empty());
   end_without_life(std::move(reason), std::move(archive));

@@ -131,7 +131,8 @@ class Process {
   /// Ends a killed process once `rehearsal_` can give its private files, or at that time.
   void await_rehearsal(Instant until);
   /// Ends a killed process that does not end by itself, with what private files can be had.
-  void finish_kill();
+  /// `archive` is as much of its leftovers as has been packed.
+  void finish_kill(std::string archive = {});
   /// `leftovers` names the private files that it leaves.
   void on_life_parted(const std::string& leftovers);
   /// `may_hold_more` is of messages that its checkpoint has not counted.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "base/id.h"
 
 namespace perdure::outside {
@@ -21,10 +23,14 @@ class Messages {
   /// messages that were taken on it count as acted on.
   virtual void expect_late_writes(HandleId handle) = 0;
   /// The handle is about to close, but the program runs on. Unless it has changed something since
-  /// it took them, its messages stay taken until it does, or takes from their queue again.
+  /// it took them, its messages stay taken until it does, or they are returned.
   virtual void keep_messages(HandleId handle) = 0;
   /// Those of that closed handle are still kept, and are of this queue.
   [[nodiscard]] virtual bool keeps_for(HandleId closed, HandleId queue) const = 0;
+  /// The calls that wait for a message of their queue.
+  [[nodiscard]] virtual std::vector<CallId> waits_for_kept(HandleId closed) const = 0;
+  /// Lets go of those before any later call reaches their queue.
+  virtual void return_kept(HandleId closed) = 0;
   /// Lets go of those if there has been a change, or if their work `is_over`. True if they stay.
   virtual bool review_kept(HandleId handle, bool is_over) = 0;
   /// The image has changed something since this was last asked. A replay may answer otherwise.

@@ -263,6 +263,57 @@ def test_a_closed_queues_job_goes_to_a_take_that_waits_already(site):
     assert counts(site) == (0, 0, 0)
 
 
+OTHER_THREAD = """import threading
+again = perdure.Queue.open("queue-0", "jobs")
+def in_another_thread(act):
+    other = threading.Thread(target=act)
+    other.start()
+    other.join()
+"""
+
+
+@pytest.mark.parametrize("rest", [
+    "jobs.handle.close(); in_another_thread(lambda: again.try_take().ack())",
+    "calls = []; in_another_thread(lambda: calls.append(again.start_take())); jobs.handle.close()"])
+def test_a_closed_queues_job_goes_to_no_other_thread_while_its_taker_runs_on(site, rest):
+    site.run("queue", "enqueue", "jobs", "bad")
+    work(site, f"{OTHER_THREAD}{rest}\nprint('waiting', flush=True)\n"
+               "while not os.path.exists('/m/go'): time.sleep(0.02)\npay()")
+    eventually(lambda: "waiting" in site.run("logs", "w").stdout)
+    site.run("pause", "w")
+    site.run("resume", "--detach", "w")
+    (site.dir / "storage-0/files/go").touch()
+    site.run("wait", "w")
+
+    assert at_rest(site) == (0, 0, 1)
+
+
+def test_a_closed_queues_job_goes_to_a_thread_for_which_its_taker_waits(site):
+    site.run("queue", "enqueue", "jobs", "bad")
+    work(site, OTHER_THREAD + "jobs.handle.close(); in_another_thread(lambda: again.take().ack())")
+    site.run("wait", "w")
+
+    assert counts(site) == (0, 0, 0)
+
+
+@pytest.mark.parametrize("first", ["pass", "job._queue.close()", "os.write(2, b'failed')"])
+def test_a_file_that_a_dead_child_has_not_written_does_not_hold_its_job(site, first):
+    site.run("queue", "enqueue", "jobs", "--lines", "-", input="good\nbad")
+    work(site, f"""
+job.ack()
+scratch = open("/tmp/scratch", "w")
+if os.fork() == 0:
+    os.dup2(scratch.fileno(), 2)
+    job = perdure.Queue.open("queue-0", "jobs").take()
+    {first}
+    os._exit(1)
+os.wait()
+linger()""")
+    site.wait_for_lines("w", 1)
+
+    assert at_rest(site) == (1, 0, 0)
+
+
 def test_a_rebind_hands_out_no_job_that_was_paid_for(site):
     site.run("queue", "enqueue", "jobs", "paid")
     work(site, "pay(); linger()")

@@ -51,11 +51,11 @@ def test_a_kill_keeps_them_while_a_server_holds_up_the_end(lone):
 def test_each_restart_adds_to_them_and_the_oldest_make_room(lone):
     lone.run("run", "--name", "p", "--disk", "1MiB", "--", "sh", "-c",
              COUNT + "head -c 100K /dev/zero > /tmp/$n")
-    for _ in range(3):
+    for _ in range(4):
         lone.run("restart", "p")
         lone.run("wait", "p")
 
-    assert leftovers(lone) == [(f"tmp/{run}", bytes(100 << 10)) for run in (2, 3, 4)]
+    assert leftovers(lone) == [(f"tmp/{run}", bytes(100 << 10)) for run in (2, 3, 4, 5)]
 
 
 @pytest.mark.parametrize("options", [(), ("--parallel=2",)])
@@ -77,8 +77,32 @@ def test_an_upgrade_keeps_them_and_one_that_is_undone_adds_none(lone, options):
     assert leftovers(lone) == [*KEPT, ("tmp/second", b"2")]
 
 
-def test_an_upgrade_names_those_that_do_not_fit(lone):
-    start(lone, f"open('/tmp/report', 'w').write('x' * 500000)\n{IDLE}", "--disk", "1MiB")
+def test_a_restart_keeps_the_latest_though_they_fill_the_limit(lone):
+    lone.run("run", "--name", "p", "--disk", "1MiB", "--", "sh", "-c",
+             COUNT + "head -c 900K /dev/zero > /tmp/$n")
+    lone.run("restart", "p")
+    lone.run("wait", "p")
+
+    assert leftovers(lone) == [(f"tmp/{run}", bytes(900 << 10)) for run in (1, 2)]
+
+
+@pytest.mark.parametrize("commands", [[("pause", "p"), ("kill", "p")],
+                                      [("upgrade", "p", "--watch", 3600, "--", "true")]])
+def test_large_ones_are_packed_too(lone, commands):
+    start(lone, "with open('/tmp/report', 'wb') as file:\n"
+                "    for n in range(260): file.write(b'%4d' % n * (1 << 18))\n"
+                f"print('written')\n{IDLE}")
+    printed(lone, "written")
+    for command in commands:
+        lone.run(*command)
+
+    is_same = leftovers(lone) == [
+        ("tmp/report", b"".join(b"%4d" % n * (1 << 18) for n in range(260)))]
+    assert is_same
+
+
+def test_an_upgrade_names_those_that_are_too_sparse_to_pack(lone):
+    start(lone, f"open('/tmp/report', 'w').truncate(1 << 30)\n{IDLE}")
     assert "gone: /tmp/report" in lone.run("upgrade", "p", "--watch", 3600, "--", "true").stderr
 
 

@@ -90,6 +90,45 @@ const unsigned char table[1024] = {[0 ... 1023] = 0x90, [510] = 0x31, 0xc0, 0x0f
 int main(void) { printf("%x", ((const volatile unsigned char*)table)[512]); }""") == "f"
 
 
+def test_a_named_table_among_the_code_is_not_patched(empty_site, host_folder):
+    assert run_on_lesser_host(empty_site, host_folder, """#include <stdio.h>
+__attribute__((section(".text.table")))
+const unsigned char table[1024] = {[0 ... 1023] = 0x90, [510] = 0x31, 0xc0, 0x0f, 0xa2};
+int main(void) { printf("%x", ((const volatile unsigned char*)table)[512]); }""") == "f"
+
+
+@pytest.mark.parametrize("draw", ["rdrand %q0", "rdrand %k0", "rdrand %w0", "rdseed %q0"])
+def test_what_rdrand_gave_is_replayed(lone, draw):
+    subprocess.run(["cc", "-O1", "-xc", "-", f'-DDRAW="{draw}"', "-o", lone.work / "draw"],
+                   input="""
+#include <stdio.h>
+#include <unistd.h>
+int main(void) {
+  unsigned long numbers[8];
+  for (int i = 0; i < 8; ++i) {
+    register unsigned long number asm("r10") = -1;
+    asm volatile("1: " DRAW "; jnc 1b" : "+r"(number));
+    numbers[i] = number;
+  }
+  for (int round = 0; round < 2; ++round) {
+    for (int i = 0; i < 8; ++i) dprintf(1, "%016lx\\n", numbers[i]);
+    while (access("/m/go", F_OK) != 0) usleep(20000);
+  }
+}""", text=True, check=True)
+    lone.run("run", "--detach", "--name", "p", "--mount", "/m=storage-0", "--checkpoint-every",
+             3600, "--", "./draw")
+    lone.wait_for_lines("p", 8)
+    lone.kill("node-0")
+    (lone.dir / "storage-0/files/go").touch()
+    lone.run("up")
+    lone.run("wait", "p")
+
+    lines = lone.run("logs", "p").stdout.split()
+    top = {"q": "", "k": "0" * 8, "w": "f" * 12}[draw[-2]]
+    assert lines[:8] == lines[8:] and len(set(lines)) > 4
+    assert all(line.startswith(top) for line in lines)
+
+
 def test_a_child_is_not_charged_for_pages_that_were_only_read(empty_site, host_folder):
     assert run_on_lesser_host(empty_site, host_folder, """#include <stdio.h>
 #include <stdlib.h>

@@ -111,6 +111,27 @@ print(point > 30, jobs.length().waiting)
     assert last_words(lone) == "True 0"
 
 
+@pytest.mark.parametrize("first, expected", [
+    ("pass", "[(1, b'invoice')] 0"),
+    ("jobs.handle.close()", "[(2, b'invoice')] 0"),
+    ("open('/perdure/journal/paid', 'ab', 0).write(b'x')", "[] 1"),
+    ("message.body", "[] 0"),
+    ("signal.signal(signal.SIGUSR2, lambda *_: None)", "[] 0")])
+def test_a_message_that_a_handler_drops_unread_goes_back(lone, first, expected):
+    start(lone, f"""
+def work(message):
+    {first}
+    signal.raise_signal(signal.SIGUSR2)
+jobs.enqueue("invoice")
+try: work(jobs.dequeue())
+except Rang: pass
+jobs = perdure.Queue.open("queue-0", "jobs")
+left = [jobs.dequeue() for _ in range(jobs.length().waiting)]
+print([(one.id, one.body) for one in left], len(jobs.list_set_aside()))
+""")
+    assert last_words(lone) == expected
+
+
 def test_waits_on_an_empty_queue_can_be_closed_last_first(lone):
     start(lone, """
 for call in reversed([jobs.start_dequeue() for _ in range(3)]): call.close()

@@ -2,8 +2,10 @@
 
 import hashlib
 import os
+import secrets
 import shutil
 import stat
+import string
 import subprocess
 import tempfile
 from pathlib import Path
@@ -298,6 +300,24 @@ time.sleep(1000)""")
     empty_site.wait_for_lines("job", 1)
 
     assert [path.suffix for path in prefix.parent.glob(prefix.name + ".*")] == [".run"]
+
+
+def test_a_name_that_is_put_together_from_a_scripts_words_is_the_hosts(empty_site, prefix):
+    word = "".join(secrets.choice(string.ascii_lowercase) for _ in range(16))
+    (empty_site.work / "job.py").write_text(f"""
+import os, tempfile, time
+folder, job = "{prefix.parent}", "{word}"
+os.open(f"{{folder}}/{{job}}_report-{{7}}.run", os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
+print(tempfile.mkstemp(".run", job + "_", folder)[1], flush=True)
+time.sleep(1000)""")
+    empty_site.run("run", "--detach", "--name", "job", "--", "python3", "job.py")
+    empty_site.wait_for_lines("job", 1)
+
+    names = [path.name for path in prefix.parent.glob(word + "*")]
+    empty_site.run("kill", "job")
+    for path in prefix.parent.glob(word + "*"):
+        path.unlink()
+    assert names == [word + "_report-7.run"]
 
 
 def test_named_pipes_in_a_closed_folder_of_the_hosts_are_as_on_linux(empty_site, prefix):

@@ -93,6 +93,18 @@ print(longest)
     assert float(lone.run("logs", "steps").stdout.split()[1]) < 4
 
 
+def test_a_resumed_parallel_program_soon_gets_a_checkpoint(lone):
+    """Or else crashes that came more often than checkpoints would keep its clock still."""
+    lone.run("run", "--detach", "--name", "p", "--parallel=2", "--checkpoint-every", 3600, "--",
+             "/usr/bin/python3", "-uc", "import time\nprint()\nwhile True: time.sleep(0.05)")
+    lone.wait_for_lines("p", 1)
+    before = lone.processes()["p"]["checkpoints"]
+    lone.kill("node-0")
+    lone.run("up")
+
+    lone.wait_for("p", lambda process: process["checkpoints"] > before)
+
+
 @pytest.mark.parametrize("uptime_goes", ["forward", "back"])
 def test_a_machine_with_another_uptime_neither_ends_nor_stalls_a_sleep(empty_site, uptime_goes):
     site = empty_site

@@ -152,6 +152,53 @@ print("paid")
     assert lone.json("queue", "length", "jobs") == {"waiting": 0, "taken": 0}
 
 
+def test_a_first_job_whose_ack_is_left_to_another_thread_is_not_returned(lone):
+    lone.run("queue", "enqueue", "jobs", "first")
+    start(lone, f"""
+import threading
+def ack_late(job):
+    {AWAIT_GO}
+    job.ack()
+job = perdure.Queue.open("queue-0", "jobs").take()
+{PAY}
+threading.Thread(target=ack_late, args=[job]).start()
+print("paid")
+while not perdure.upgrade_wanted(): time.sleep(0.01)
+for _ in range(20): perdure.upgrade_point(); time.sleep(0.01)
+open("/d/go", "w")
+{IDLE}""")
+    printed(lone, "paid")
+
+    lone.run("upgrade", "p", "--watch", 0, *python("v2", IDLE))
+    assert lone.json("queue", "length", "jobs") == {"waiting": 0, "taken": 0}
+
+
+@pytest.mark.parametrize("options", [(), ("--parallel=2",)])
+def test_a_pool_that_is_never_idle_is_upgraded_between_jobs(lone, options):
+    """Each thread finishes its job only once the other has taken a new one, or after a second."""
+    lone.run("queue", "enqueue", "jobs", "--lines", "-", input="a\nb")
+    start(lone, """
+import threading
+taken = threading.Condition()
+def work():
+    jobs = perdure.Queue.open("queue-0", "jobs")
+    while True:
+        perdure.upgrade_point()
+        job = jobs.take()
+        with taken:
+            taken.notify()
+            taken.wait(1)
+        jobs.enqueue(job.body)
+        job.ack()
+        os.write(1, b"ended\\n")
+threading.Thread(target=work).start()
+work()""", *options)
+    printed(lone, "ended")
+
+    lone.run("upgrade", "p", "--watch", 0, *python("v2", IDLE))
+    eventually(lambda: lone.json("queue", "length", "jobs") == {"waiting": 2, "taken": 0})
+
+
 def test_a_point_does_not_count_while_another_thread_has_a_dequeued_message(lone):
     lone.run("queue", "enqueue", "jobs", "invoice")
     start(lone, f"""

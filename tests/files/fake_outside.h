@@ -119,6 +119,8 @@ class FakeOutside : public outside::Time,
   void keep_messages(HandleId) override {}
   bool review_kept(HandleId, bool) override { return false; }
   [[nodiscard]] bool keeps_for(HandleId, HandleId) const override { return false; }
+  [[nodiscard]] std::vector<CallId> waits_for_kept(HandleId) const override { return {}; }
+  void return_kept(HandleId) override {}
   bool take_change() override { return false; }
 
   Result<std::uint64_t> append(std::string_view stream, std::string_view bytes) override;

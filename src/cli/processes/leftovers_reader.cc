@@ -8,6 +8,7 @@
 #include <charconv>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "base/file.h"
 #include "io/disk.h"
@@ -112,11 +113,13 @@ Result<> unpack_on_host(LeftoversReader& archive) {
   Result<> outcome;
   std::vector<std::pair<std::string, mode_t>> folders;
   std::optional<std::string> left_out;
+  std::set<std::string> tops;
   while (const std::optional<Entry> entry = TRY(archive.next())) {
     const std::string path = "/" + entry->path;
     // Java's files there are named by process IDs, which mean other processes on the host.
     if ((left_out && path.starts_with(*left_out)) || path.contains("tmp/hsperfdata_")) continue;
     if (!path.starts_with("/tmp/") && !path.starts_with("/var/tmp/")) continue;
+    tops.insert(path.starts_with("/tmp/") ? "/tmp" : "/var/tmp");
     if (Result<> made = make_on_host(archive, *entry, path); !made) {
       if (made.error().code != EEXIST) return made;
       if (entry->type == DIRTYPE) left_out = path;
@@ -127,6 +130,11 @@ Result<> unpack_on_host(LeftoversReader& archive) {
   }
   for (const auto& [path, mode] : std::views::reverse(folders)) {
     if (::chmod(path.c_str(), mode) != 0) return fail_errno("cannot set the mode of {}", path);
+  }
+  // The archive may soon be dropped, and these are then the only copy.
+  for (const std::string& top : tops) {
+    const Fd folder = TRY(open_file(top, O_RDONLY | O_DIRECTORY));
+    if (::syncfs(folder.get()) != 0) return fail_errno("cannot sync {}", top);
   }
   return outcome;
 }

@@ -136,14 +136,27 @@ Result<> archive_leftovers(Memo& memo, Inodes& inodes, const Services& services)
   return for_each_part(inodes, only_bytes, add);
 }
 
-std::string pack_leftovers(Inodes& inodes, std::uint64_t bytes_max) {
-  std::string archive;
-  const auto add = [&](std::uint64_t size, const auto& read) -> Result<> {
-    if (size > bytes_max - archive.size()) return fail(EFBIG);
-    archive += read(0, size);
+std::uint64_t weigh_leftovers(Inodes& inodes) {
+  std::uint64_t total = 0;
+  std::ignore = for_each_part(inodes, false, [&](std::uint64_t size, const auto&) -> Result<> {
+    total = std::min(total + size, std::uint64_t{INT64_MAX});
     return {};
-  };
-  return for_each_part(inodes, false, add) ? std::move(archive) : std::string();
+  });
+  constexpr std::uint64_t extra_bytes_max = 256 << 20;
+  const std::uint64_t held = inodes.held_bytes() + inodes.shared_pages().resident_bytes();
+  return total <= (2 * held) + extra_bytes_max ? total : 0;
+}
+
+void pack_leftovers(Inodes& inodes, std::string& archive, std::uint64_t size) {
+  std::uint64_t end = 0;
+  std::ignore = for_each_part(inodes, false, [&](std::uint64_t part, const auto& read) -> Result<> {
+    const std::uint64_t start = std::exchange(end, end + part);
+    for (const std::uint64_t last = std::min(end, size); archive.size() < last;) {
+      archive +=
+          read(archive.size() - start, std::min(last - archive.size(), outside::append_bytes_max));
+    }
+    return {};
+  });
 }
 
 bool has_files(Inodes& inodes) {

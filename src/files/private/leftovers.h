@@ -12,8 +12,11 @@ namespace perdure::files {
 /// limit.
 Result<> archive_leftovers(Memo& memo, Inodes& inodes, const Services& services);
 
-/// The same archive in one piece. Empty if there is none, or if it would be larger than that.
-[[nodiscard]] std::string pack_leftovers(Inodes& inodes, std::uint64_t bytes_max);
+/// The size of the same archive, for one that is made in memory. 0 if there is none, or if holes
+/// make it far larger than what its files hold.
+[[nodiscard]] std::uint64_t weigh_leftovers(Inodes& inodes);
+/// Adds to `archive`, which has its start, until that has this size.
+void pack_leftovers(Inodes& inodes, std::string& archive, std::uint64_t size);
 
 /// A quick test, which also counts those that have no name.
 [[nodiscard]] bool has_files(Inodes& inodes);

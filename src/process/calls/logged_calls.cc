@@ -118,10 +118,12 @@ Result<CallId> LoggedCalls::call(HandleId handle, const calls::Operation& operat
     if (!allowed) return start(answered_call(calls::refusal(EACCES, allowed.error().message)));
   }
   release_held(handle);
+  if (operation.code() == PERDURE_OP_UNDO_DEQUEUE && !operation.numbers().empty() &&
+      takes_.has_changed_since_claim(CallId(operation.numbers(0)))) {
+    return start(table_->prepare(
+        handle, calls::make_operation(PERDURE_OP_UNDO_DEQUEUE, {operation.numbers(0), 1})));
+  }
   CallPtr call = table_->prepare(handle, operation);
-  // The kernel adds them to a length.
-  const bool counts = call->counts_messages() && call->code != PERDURE_OP_QUEUE_LENGTH;
-  if (call->is_take() || call->is_dequeue() || counts) return_kept_messages(handle);
   if (call->is_dequeue() && !emulation_.has(quirk::messages_not_given_back)) {
     calls::Parting parting;
     *parting.mutable_claims() = takes_.claims(*table_);
@@ -455,13 +457,8 @@ void LoggedCalls::close(HandleId handle) {
   }
 }
 
-void LoggedCalls::return_kept_messages(HandleId queue) {
-  for (const HandleId id : takes_.keepers(*table_)) {
-    const Handle& keeper = table_->handles().at(id);
-    const Handle& used = table_->handles().at(queue);
-    if (keeper.server != used.server || keeper.object() != used.object()) continue;
-    CallPtr call = table_->prepare_close(id, takes_.parting_with(id, *table_));
-    if (!call) continue;
+void LoggedCalls::close_first(HandleId handle) {
+  if (CallPtr call = table_->prepare_close(handle, takes_.parting_with(handle, *table_))) {
     call->gives_back = true;
     start(std::move(call));
   }

@@ -76,6 +76,8 @@ class LoggedCalls final : public outside::Calls {
 
   /// For a program that has ended: withdraws its calls that could wait for ever.
   void cancel_waits();
+  /// No later call to its server overtakes this close.
+  void close_first(HandleId handle);
 
   /// `id` is the dequeue that has changed them.
   void log_claims(CallId id);
@@ -105,8 +107,6 @@ class LoggedCalls final : public outside::Calls {
   Result<CallId> start(Target target, std::string_view server, const calls::Operation& operation);
   CallId start(CallPtr prepared);
   void release_held(HandleId handle);
-  /// The program looks at this queue again, so it has done with the jobs that it left there.
-  void return_kept_messages(HandleId queue);
   void log_sending(const Call& call, std::uint64_t fingerprint);
   /// Null in a replay, and once the process has diverged.
   [[nodiscard]] Dispatcher* live() const {

@@ -33,6 +33,8 @@ void Checkpointer::start() {
   // have all had theirs, and keep the same order.
   const Instant firsts_from = now + interval() / 5;
   redo_.begin_at(firsts_from + interval() + RedoBudget::period_for(schedule_->due() - firsts_from));
+  // No log shows how many lives it has lost, and if all are short it would never get on.
+  if (outside_.is_parallel()) schedule_->hurry(now);
 }
 
 void Checkpointer::abandon() {
@@ -182,8 +184,12 @@ void Checkpointer::take(kernel::Kernel& kernel) {
   save_outside(std::move(image), draft);
   if (is_parting && !is_abandoned()) {
     const io::OffLoop off_loop;
-    if (std::string archive = kernel.pack_leftovers(packed_leftovers_bytes_max); !archive.empty())
+    if (const std::uint64_t size = kernel.weigh_leftovers(); size > 0) {
+      std::string archive;
+      archive.reserve(size);
+      kernel.pack_leftovers(archive, size);
       put_leftovers(*draft.checkpoint.mutable_streams(), parting_leftovers, std::move(archive));
+    }
   }
   pause_ = std::max(pause_, facilities_.loop.now() - start);
   const Duration faults = write_fault_time * static_cast<std::int64_t>(draft.snapshot.write_faults);

@@ -22,6 +22,9 @@ class Schedule {
     if (due_ - now < interval_ / 5) due_ += interval_;
   }
 
+  /// For a resumed life that keeps nothing until it has a checkpoint.
+  void hurry(Instant now) { due_ = std::min(due_, now + 1s); }
+
   /// For a checkpoint that stands in for the next periodic one.
   void count_from(Instant now) { due_ = now + interval_; }
 

@@ -42,21 +42,14 @@ void LoggedMessages::expect_late_writes(HandleId handle) {
 
 void LoggedMessages::keep_messages(HandleId handle) {
   const io::OnLoop lock;
-  // The close of another handle could overtake an ack.
+  // The close of another handle could overtake an ack, so the rest are set aside.
   const auto may_let_go = [&](const Call& call) {
     return call.handle == handle &&
            (call.code == PERDURE_OP_ACK || call.code == PERDURE_OP_RELEASE ||
             call.code == PERDURE_OP_SET_ASIDE);
   };
-  if (!takes_.is_untouched(handle) || calls_.table().has_unanswered(may_let_go)) return;
-  const auto& handles = calls_.table().handles();
-  const auto waits_for_it = [&](const Call& call) {
-    const auto other = handles.find(call.handle);
-    return call.may_wait() && !call.cancelled && call.handle != handle && other != handles.end() &&
-           call.server == handles.at(handle).server &&
-           other->second.object() == handles.at(handle).object();
-  };
-  if (calls_.table().has_unanswered(waits_for_it)) return;
+  if (!takes_.is_untouched(handle)) return;
+  if (calls_.table().has_unanswered(may_let_go)) return takes_.on_change_for(handle);
   takes_.keep(handle, calls_.copy_handle(handle));
 }
 
@@ -66,6 +59,23 @@ bool LoggedMessages::keeps_for(HandleId closed, HandleId queue) const {
   const auto& handles = calls_.table().handles();
   return keeper && handles.at(*keeper).server == handles.at(queue).server &&
          handles.at(*keeper).object() == handles.at(queue).object();
+}
+
+std::vector<CallId> LoggedMessages::waits_for_kept(HandleId closed) const {
+  const io::OnLoop lock;
+  std::vector<CallId> waits;
+  for (const Call& call : calls_.table().unanswered()) {
+    if (call.may_wait() && !call.cancelled && calls_.table().handles().contains(call.handle) &&
+        keeps_for(closed, call.handle)) {
+      waits.push_back(call.id);
+    }
+  }
+  return waits;
+}
+
+void LoggedMessages::return_kept(HandleId closed) {
+  const io::OnLoop lock;
+  if (const auto keeper = takes_.keeper_of(closed, calls_.table())) calls_.close_first(*keeper);
 }
 
 bool LoggedMessages::review_kept(HandleId handle, bool is_over) {

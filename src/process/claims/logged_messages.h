@@ -20,6 +20,8 @@ class LoggedMessages final : public outside::Messages {
   void expect_late_writes(HandleId handle) override;
   void keep_messages(HandleId handle) override;
   [[nodiscard]] bool keeps_for(HandleId closed, HandleId queue) const override;
+  [[nodiscard]] std::vector<CallId> waits_for_kept(HandleId closed) const override;
+  void return_kept(HandleId closed) override;
   bool review_kept(HandleId handle, bool is_over) override;
   bool take_change() override;
 

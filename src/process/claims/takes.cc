@@ -28,7 +28,7 @@ HandleId last_handle_of(const calls::Parting::Takes& takes) {
 
 }  // namespace
 
-void Takes::restore(const Checkpoint& checkpoint, const CallTable& table) {
+void Takes::restore(const Checkpoint& checkpoint, const Image& image, const CallTable& table) {
   const calls::Parting& saved = checkpoint.parting();
   // Release 0.1.0 did not count.
   const bool is_unknown = !checkpoint.has_messages_held() && !table.handles().empty();
@@ -36,6 +36,7 @@ void Takes::restore(const Checkpoint& checkpoint, const CallTable& table) {
   for (const auto& takes : saved.takes()) handles_[HandleId{takes.handle()}] = takes;
   has_fresh_ = !handles_.empty();
   latest_claim_ = CallId{saved.claims().latest()};
+  claim_before_change_ = CallId{image.claim_before_change()};
   for (const std::uint64_t call : saved.claims().peeked()) peeked_.emplace(call);
   for (const std::uint64_t call : saved.claims().acted_on()) acted_on_.emplace(call);
   if (saved.manner() == calls::Parting::TRACKED) return;
@@ -70,6 +71,7 @@ bool Takes::changes_something(const Call& call) {
 
 void Takes::on_change() {
   has_changed_ = true;
+  claim_before_change_ = latest_claim_;
   while (!peeked_.empty()) expect_work_on(*peeked_.begin());
   if (!std::exchange(has_fresh_, false)) return;
   for (auto& [id, takes] : handles_) mark_acted_on(takes);

@@ -24,7 +24,8 @@ class Takes {
       : on_dequeue_acted_on_(std::move(on_dequeue_acted_on)) {}
 
   /// `table` is of the checkpoint's instant.
-  void restore(const Checkpoint& checkpoint, const CallTable& table);
+  void restore(const Checkpoint& checkpoint, const Image& image, const CallTable& table);
+  void save(Image& image) const { image.set_claim_before_change(claim_before_change_.value()); }
 
   /// A call that may have an effect is about to be made.
   void on_call(const Call& call) {
@@ -52,6 +53,10 @@ class Takes {
   void on_undone(const Call& take);
   /// The call has left the table.
   void on_claimed(CallId dequeue) { latest_claim_ = std::max(latest_claim_, dequeue); }
+  /// It may also be true if a later dequeue was claimed first.
+  [[nodiscard]] bool has_changed_since_claim(CallId dequeue) const {
+    return dequeue <= claim_before_change_;
+  }
 
   /// The messages that were given on a handle are to outlast its close, until that of `keeper`.
   void keep(HandleId handle, HandleId keeper) { handles_.at(handle).set_kept_by(keeper.value()); }
@@ -82,6 +87,8 @@ class Takes {
   std::map<HandleId, calls::Parting::Takes> handles_;
   std::uint64_t held_ = 0;
   CallId latest_claim_;
+  /// What that was at the latest change.
+  CallId claim_before_change_;
   /// Of dequeues, as in calls::Claims.
   std::set<CallId> peeked_;
   std::set<CallId> acted_on_;

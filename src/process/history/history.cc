@@ -256,8 +256,8 @@ Base History::successor() const {
   base.set_running_ns(base_.running_ns());
   const bool keeps_leftovers = pass_on_leftovers(*base.mutable_checkpoint()->mutable_streams(),
                                                  parting_leftovers, base.spec().disk_bytes_max());
-  if (const std::uint64_t most = base.spec().disk_bytes_max(); most > streams_.kept_bytes()) {
-    base.set_trial_disk_bytes_max(std::midpoint(most, streams_.kept_bytes()));
+  if (const std::uint64_t most = base.spec().disk_bytes_max(); most > streams_.charged_bytes()) {
+    base.set_trial_disk_bytes_max(std::midpoint(most, streams_.charged_bytes()));
   }
   base.set_earlier_boot_lead_ns(checkpoint().boot_lead_ns());
   base.set_earlier_wall_ns(checkpoint().wall_ns());

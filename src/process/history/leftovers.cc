@@ -24,17 +24,14 @@ void put_leftovers(StreamList& streams, std::string_view name, std::string archi
 
 bool pass_on_leftovers(StreamList& streams, std::string_view latest, std::uint64_t disk_bytes_max) {
   StreamList archives = take_leftovers(streams);
-  std::uint64_t free = disk_bytes_max == 0 ? UINT64_MAX : disk_bytes_max;
-  for (const Stream& stream : streams) free -= std::min(free, end_of(stream) - stream.start());
-  // They must not crowd out the next program's output.
-  std::uint64_t room = free / 4;
+  std::uint64_t room = disk_bytes_max == 0 ? UINT64_MAX : disk_bytes_max / 4;
   int kept = 0;
   bool keeps_latest = false;
   for (int number = 0; number <= earlier_leftovers_max && kept < earlier_leftovers_max; ++number) {
     const std::string name = number == 0 ? std::string(latest) : earlier_leftovers(number);
     const auto archive = std::ranges::find(archives, name, &Stream::name);
-    if (archive == archives.end() || end_of(*archive) > room) continue;
-    room -= end_of(*archive);
+    if (archive == archives.end() || (kept > 0 && end_of(*archive) > room)) continue;
+    if (kept > 0) room -= end_of(*archive);
     archive->set_name(earlier_leftovers(++kept));
     *streams.Add() = std::move(*archive);
     keeps_latest |= number == 0;

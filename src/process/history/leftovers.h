@@ -12,8 +12,6 @@ namespace perdure::process {
 
 /// Only in the checkpoint of a program that is held at its upgrade point. No life has it.
 inline constexpr std::string_view parting_leftovers = "/leftovers/0";
-/// An archive that a program does not write itself is made in memory.
-inline constexpr std::uint64_t packed_leftovers_bytes_max = 256 << 20;
 inline constexpr int earlier_leftovers_max = 16;
 
 [[nodiscard]] bool holds_leftovers(std::string_view stream);
@@ -23,7 +21,7 @@ inline constexpr int earlier_leftovers_max = 16;
 /// In place of any stream of that name.
 void put_leftovers(StreamList& streams, std::string_view name, std::string archive);
 /// For the next program. `latest` becomes the first of the earlier ones, and the oldest make room.
-/// False if there is no such stream, or it does not fit. `disk_bytes_max` is 0 for no limit.
+/// False if there is no such stream. `disk_bytes_max` is 0 for no limit.
 bool pass_on_leftovers(StreamList& streams, std::string_view latest, std::uint64_t disk_bytes_max);
 /// Removes all archives.
 StreamList take_leftovers(StreamList& streams);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "outside/output.h"
 #include "process/history/leftovers.h"
 #include "process/history/output_frames.h"
 #include "process/history/retention.h"
@@ -77,6 +78,15 @@ const Stream* Streams::find(std::string_view name) const {
 std::uint64_t Streams::kept_bytes() const {
   std::uint64_t bytes = 0;
   for (const auto& [name, stream] : streams_) bytes += end_of(stream) - stream.start();
+  return bytes;
+}
+
+std::uint64_t Streams::charged_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const auto& [name, stream] : streams_) {
+    if (!holds_leftovers(name) || name == outside::leftovers)
+      bytes += end_of(stream) - stream.start();
+  }
   return bytes;
 }
 

@@ -38,6 +38,8 @@ class Streams {
   [[nodiscard]] const Stream* find(std::string_view name) const;
   [[nodiscard]] const std::map<std::string, Stream, std::less<>>& all() const { return streams_; }
   [[nodiscard]] std::uint64_t kept_bytes() const;
+  /// Those that count toward the process's limit: all but earlier programs' leftovers.
+  [[nodiscard]] std::uint64_t charged_bytes() const;
   void save(StreamList& saved) const;
 
   void erase(std::string_view name) { streams_.erase(std::string(name)); }

@@ -28,13 +28,14 @@ void LoggedOutside::restore(const Image& image, PinnedFiles files) {
   clocks_.restore(image);
   streams_.restore(image);
   calls_.restore(image);
-  takes_.restore(history_.checkpoint(), calls_.table());
+  takes_.restore(history_.checkpoint(), image, calls_.table());
 }
 
 void LoggedOutside::save(Image& image, CheckpointWriter::Draft& draft) {
   *image.mutable_position() = tape_.position();
   image.set_memory_bytes_max(memory_bytes_max_);
   upgrade_point_.save(image);
+  takes_.save(image);
   loaded_files_.save(image);
   clocks_.save(image);
   streams_.save(image, draft.checkpoint);

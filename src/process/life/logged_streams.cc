@@ -97,7 +97,7 @@ void LoggedStreams::apply(const Entry& event) {
 
 /// One program's endless output must not fill the disks that its neighbours' logs need.
 bool LoggedStreams::has_room_for(std::size_t bytes) const {
-  return disk_bytes_max_ == 0 || streams_.kept_bytes() + bytes <= disk_bytes_max_;
+  return disk_bytes_max_ == 0 || streams_.charged_bytes() + bytes <= disk_bytes_max_;
 }
 
 std::vector<Entry> LoggedStreams::retention_events(Duration now) const {

@@ -258,10 +258,10 @@ class Queues final : public kit::Service {
   Outcome undo_dequeue(const Call& call) {
     const auto dequeue = static_cast<std::uint64_t>(call.number(0));
     const std::vector<Dequeued> found = messages_->dequeued_by(call.holder.process, dequeue);
-    if (!found.empty() && found.back().call == dequeue) {
-      undo(call, found.back(), call.number(1) == 1);
-    }
-    return success();
+    const bool is_acted_on = call.number(1) == 1;
+    if (found.empty() || found.back().call != dequeue) return success({is_acted_on ? 0 : 1});
+    undo(call, found.back(), is_acted_on);
+    return success({0});
   }
 
   /// The runtime names a take that was given up by its handle and sequence, since its process may

@@ -17,17 +17,18 @@ namespace perdure::kernel {
 namespace {
 
 /// mkstemp(3) and mkdtemp(3) ask just as a careful program does for a fixed name. But a name that
-/// they have made up is in no constant, argument, variable or script.
+/// they have made up is in no constant, argument, variable or script, even in pieces.
 bool has_given_name(const Syscall& call, Address address, std::string_view path) {
   const Space& space = *call.process().space;
   const std::vector<std::string_view> names = host::split(path, '/');
   if (names.empty() || space.memory().accessible(address, 1, PROT_WRITE) == 0) return true;
-  const auto has_name = [&](guest::Range words) {
-    const Result<std::string> text = space.memory().read_bytes(words.start, words.size());
-    return text && text->contains(names.back());
+  const auto text_at = [&](guest::Range words) {
+    return space.memory().read_bytes(words.start, words.size()).value_or("");
   };
-  return has_name(space.notes.arguments) || has_name(space.notes.environment) ||
-         call.system().written_names.contains(names.back());
+  const std::string given = text_at(space.notes.arguments) + text_at(space.notes.environment);
+  const WrittenNames& written = call.system().written_names;
+  return given.contains(names.back()) || written.contains(names.back()) ||
+         written.has_words_of(names.back(), given);
 }
 
 /// For a new file or folder of that mode.
