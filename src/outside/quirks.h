@@ -145,6 +145,8 @@ inline constexpr Quirk close_returns_jobs{.until = 4};
 inline constexpr Quirk one_round_of_ids{.until = 4};
 /// What rdrand and rdseed gave was in no log.
 inline constexpr Quirk unlogged_rdrand{.until = 4};
+/// A new program that failed on trial moved its temporary files to the host.
+inline constexpr Quirk failed_trial_hands_over{.until = 4};
 /// A status above 128 was taken for a death by that signal.
 inline constexpr Quirk status_names_signal{.until = 4};
 /// A program that SIGKILL ended kept no leftovers.
