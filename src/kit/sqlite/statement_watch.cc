@@ -43,6 +43,7 @@ void StatementWatch::attach(sqlite3* connection) {
 int StatementWatch::authorize(int action, const char* name, const char* argument) {
   if (action == SQLITE_READ && is_among(local_tables, name)) local_table_ = name;
   if (action != SQLITE_PRAGMA || argument == nullptr) return SQLITE_OK;
+  if (!is_counting_ && sqlite3_stricmp(name, "user_version") == 0) return SQLITE_DENY;
   if (is_among(pragmas_of_meaning, name)) pragma_ = name;
   return is_among(pragmas_of_the_kit, name) ? SQLITE_IGNORE : SQLITE_OK;
 }

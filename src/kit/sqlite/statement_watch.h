@@ -22,11 +22,15 @@ class StatementWatch {
   /// A table that describes the file or the connection, if one has been read since the last call.
   std::string take_local_table() { return std::exchange(local_table_, {}); }
 
+  /// Nothing else may set `user_version`: commit_count.h.
+  void set_counting(bool is_counting) { is_counting_ = is_counting; }
+
  private:
   int authorize(int action, const char* name, const char* argument);
 
   std::string pragma_;
   bool has_last_row_id_ = false;
+  bool is_counting_ = false;
   std::string local_table_;
 };
 

@@ -77,19 +77,24 @@ bool WriteBehind::before_statement(Database::Access access, std::string_view sql
   return is_logged;
 }
 
-void WriteBehind::check_statement(std::string_view sql, bool is_change) {
+Result<> WriteBehind::verdict_on(std::string_view sql, bool is_change) {
   auto verdict = verdicts_.find(hash64(sql));
   if (verdict == verdicts_.end()) {
     is_own_ = true;
     Result<> found = check_repeatable(db_, sql, is_change);
     is_own_ = false;
-    if (!db_.status()) return;
+    if (!db_.status()) return {};
     verdict = verdicts_.emplace(hash64(sql), std::move(found)).first;
   }
-  if (verdict->second || !db_.status()) return;
+  return verdict->second;
+}
+
+void WriteBehind::check_statement(std::string_view sql, bool is_change) {
+  const Result<> verdict = verdict_on(sql, is_change);
+  if (verdict || !db_.status()) return;
   // What is left for a read is to end a transaction, and that could not be undone.
-  if (!operation_ || !is_change) return db_.fail_with(verdict->second.error());
-  operation_->repeatable = verdict->second;
+  if (!operation_ || !is_change) return db_.fail_with(verdict.error());
+  operation_->repeatable = verdict;
 }
 
 void WriteBehind::check_deferred() {
@@ -100,7 +105,13 @@ void WriteBehind::check_deferred() {
     finish_background();
     catch_up(visible_);
     db_.check_compiles(queue_.texts()[*text], queue_.arguments_of(checked_));
-    if (logs_all()) check_statement(queue_.texts()[*text], true);
+    if (logs_all()) {
+      check_statement(queue_.texts()[*text], true);
+    } else if (!verdict_on(queue_.texts()[*text], true)) {
+      // Run again from the log, it would store something else. So SQLite must commit it.
+      has_direct_changes_ = true;
+      continue;
+    }
     is_text_sound_[*text] = db_.status() && (!operation_ || operation_->repeatable);
   }
 }
@@ -184,6 +195,7 @@ bool WriteBehind::stage() {
   if (has_direct_changes_ || !has_changes() || !log_.has_started() || !may_log_batch())
     return false;
   check_deferred();
+  if (has_direct_changes_) return false;
   std::string head = objects_.encode(logged_edits_);
   const std::size_t edit_bytes = head.size();
   head += queue_.encode_texts(logged_texts_);

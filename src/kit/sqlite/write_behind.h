@@ -87,6 +87,7 @@ class WriteBehind {
   void finish_background();
   [[nodiscard]] bool logs_all() const { return primary_ != nullptr || db_.has_objects(); }
   bool before_statement(Database::Access access, std::string_view sql);
+  Result<> verdict_on(std::string_view sql, bool is_change);
   /// These fail the operation, or else the batch.
   void check_statement(std::string_view sql, bool is_change);
   void check_deferred();
