@@ -25,12 +25,17 @@ install(FILES packaging/completion/_perdure
 foreach(kind node names coordinator etcd storage queue ledger proxy)
   string(REGEX REPLACE "storage|queue|ledger|proxy" "serve \\0" command ${kind})
   set(stop "")
+  set(kill "# Only the part gets SIGTERM. Its children are killed once it has gone.
+KillMode=mixed")
   if(kind STREQUAL node)
     set(stop "# Checkpoints its processes first.
 ExecStop=perdure down --site /etc/perdure/site.toml --only node-%i
 # Its loop comes before the machine's other work.
 LimitNICE=-15
 CPUWeight=1000")
+  elseif(kind STREQUAL storage)
+    set(kill "# Its one child keeps the file locks until the next start, and ends within their term.
+KillMode=process")
   elseif(kind STREQUAL etcd)
     set(stop "# A member that learns that it was replaced exits with 0, and is then to wait in reserve.
 RestartForceExitStatus=0")

@@ -1,5 +1,6 @@
 // serve storage, serve queue, serve ledger and serve proxy.
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -16,6 +17,7 @@
 #include "serving/serve.h"
 #include "site/diagnosis/last_words.h"
 #include "site/intent.h"
+#include "site/launch.h"
 #include "site/part_folder.h"
 #include "site/replicated_servers.h"
 #include "site/site_file.h"
@@ -55,15 +57,33 @@ Result<site::Part> choose_server(const site::Site& site, const Options& options,
   return part;
 }
 
+constexpr const char* custodian_command = "keep-locks";
+
+Result<pid_t> launch_custodian(const Fd& socket) {
+  return site::spawn_self({custodian_command}, socket, TRY(open_file("/dev/null", O_WRONLY)));
+}
+
+void add_custodian_command(CLI::App& app) {
+  const Help help{.name = custodian_command,
+                  .summary = "Keep a storage server's file locks while it restarts",
+                  .example = "perdure keep-locks"};
+  CLI::App& command = add_command(app, help, []() -> Result<int> {
+    TRY(servers::storage::run_custodian(Fd(STDIN_FILENO)));
+    return 0;
+  });
+  command.group("");
+}
+
 Result<kit::Program> open_in_folder(const site::Site& site, const site::Part& part) {
   if (part.kind == Kind::storage) {
-    if (part.root.empty()) return servers::open_storage(part.dir());
+    if (part.root.empty()) return servers::open_storage(part.dir(), {}, {}, {}, launch_custodian);
     const host::HiddenPaths hidden(private_paths(site, *part.machine));
     const auto recognise = [](int folder, const std::string& name) {
       return host::holds_site_data(folder) || host::is_site_data(folder, name);
     };
     return servers::open_storage(part.dir(), part.root, {},
-                                 {[hidden] { return hidden.current(); }, recognise});
+                                 {[hidden] { return hidden.current(); }, recognise},
+                                 launch_custodian);
   }
   if (part.kind == Kind::proxy) return open_proxy(site, part.name, part.dir());
   if (part.kind == Kind::queue) return servers::open_queue(part.dir());
@@ -171,6 +191,7 @@ void add_serve_commands(CLI::App& app, std::span<char*> typed) {
   add_serve(group, Kind::queue, "Serve queues", typed);
   add_serve(group, Kind::ledger, "Serve accounts and transfers", typed);
   add_serve(group, Kind::proxy, "Serve PostgreSQL connections that survive crashes", typed);
+  add_custodian_command(app);
 }
 
 }  // namespace perdure::cli

@@ -15,6 +15,7 @@
 #include "cli/replicated/stopping.h"
 #include "cli/watching/resume_progress.h"
 #include "health/examiner.h"
+#include "servers/storage/holders/custody.h"
 #include "site/layout.h"
 #include "site/node_size.h"
 #include "site/part_folder.h"
@@ -262,6 +263,10 @@ Result<int> down(const Selection& selection) {
   const bool was_running = std::ranges::any_of(parts, is_running_node);
   std::size_t stopped =
       TRY(site::stop_parts(context, parts, scope, std::bind_front(&Progress::show, &progress)));
+  for (const site::Part& part : parts) {
+    if (part.kind == site::Kind::storage)
+      servers::storage::dismiss_custodian(part.dir(), part.root);
+  }
   // Replicated servers end with the last node, and move away from a machine that is stopped.
   if (stops_site && was_running) {
     stopped += std::ranges::count_if(parts, [](const site::Part& part) {

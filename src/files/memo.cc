@@ -43,6 +43,13 @@ std::map<CallId, std::uint64_t> Memo::take_unanswered_changes() {
   return taken;
 }
 
+CallId Memo::take_awaited() {
+  const auto newest =
+      std::ranges::max_element(calls_, {}, [](const auto& entry) { return entry.second.id; });
+  if (newest == calls_.end() || outside_->calls.answer(newest->second.id) != nullptr) return {};
+  return calls_.extract(newest).mapped().id;
+}
+
 Result<> Memo::yield() {
   const Key last("last yield");
   const std::string stretch = std::to_string(progress_ / yield_bytes);

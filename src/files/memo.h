@@ -79,6 +79,8 @@ class Memo {
   void forget_calls();
   /// Hands over the calls that change a mount and have no answer yet, each with its device.
   [[nodiscard]] std::map<CallId, std::uint64_t> take_unanswered_changes();
+  /// Hands over the newest call, unless that has been answered. Otherwise it gives 0.
+  [[nodiscard]] CallId take_awaited();
 
   /// Null if there is no such note.
   [[nodiscard]] const std::string* note(Key key) const;

@@ -10,6 +10,7 @@
 #include "kernel/exit.h"
 #include "kernel/file_mappings.h"
 #include "kernel/late_writes.h"
+#include "kernel/objects/internet/line.h"
 #include "kernel/objects/timer_file.h"
 #include "kernel/signals/delivery.h"
 #include "kernel/timers.h"
@@ -100,8 +101,10 @@ Alarm next_alarm(System& system, const outside::Clocks& seen) {
     alarm.at = std::min(at, alarm.at.value_or(at));
     alarm.follows_wall |= deadline->base != TimeBase::running;
   };
-  for (const auto& [id, thread] : system.threads()) {
-    if (thread.progress && !thread.process.stopped) consider(thread.progress->deadline);
+  for (auto& [id, thread] : system.threads()) {
+    if (!thread.progress || thread.process.stopped) continue;
+    consider(thread.progress->deadline);
+    if (const auto at = Line::end_of_patience(thread.memo)) consider(Deadline{*at});
   }
   for (const auto& [id, process] : system.processes()) {
     for (const auto& [number, timer] : process.timers) {

@@ -244,6 +244,8 @@ class Trials(Faults):
             self.annex.stop("storage-2")
             if power_cut:
                 self.cycle([self.annex], 0)
+            else:
+                self.annex.stop("storage-2", None)  # This ends the locks that outlast the server.
             with open(self.served / f"{case}.lock") as lock, open(self.served / case, "r+b",
                                                                   0) as file:
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)

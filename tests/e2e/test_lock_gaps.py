@@ -51,10 +51,17 @@ def start_holder(site: Site, source: int, target: int, way: str) -> None:
     site.wait_for_lines("holder", 1)
 
 
+def holders_of_the_lock(site: Site) -> list[int]:
+    """Its server, and that one's custodian."""
+    server = site.parts()["storage-0"]["pid"]
+    return [server, *map(int, Path(f"/proc/{server}/task/{server}/children").read_text().split())]
+
+
 @contextlib.contextmanager
 def gap(site: Site, *parts: str) -> Iterator[None]:
     """Those parts are killed, or all. The host has the lock until they start again."""
     site.kill(*parts)
+    site.run("down", "--only", "storage-0")  # This ends the locks that outlast the server.
     with open(files(site, 0) / "lock") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         yield
@@ -149,10 +156,10 @@ def test_a_change_under_way_to_another_server_does_not_land_after_the_hosts(
         empty_site: Site, source: int) -> None:
     site = empty_site
     start_holder(site, source, 1, "write")
-    locks_server = site.parts()["storage-0"]["pid"]
+    holders = holders_of_the_lock(site)
 
     with call_under_way(site), open(files(site, 0) / "lock") as lock:
-        kill_and_wait([locks_server])
+        kill_and_wait(holders)
         fcntl.flock(lock, fcntl.LOCK_EX)
         (files(site, source) / "count").write_text("6")
         (files(site, 1) / "invoices").write_text("6 ")
@@ -182,10 +189,10 @@ def test_a_mere_crash_only_delays_it(empty_site: Site) -> None:
     site.run("run", "--detach", "--name", "holder", "--mount", "/0=storage-0", "--mount",
              "/1=storage-1", "--", "/usr/bin/python3", "-Sc", WRITERS)
     site.wait_for_lines("holder", 1)
-    locks_server = site.parts()["storage-0"]["pid"]
+    holders = holders_of_the_lock(site)
 
     with call_under_way(site):
-        kill_and_wait([locks_server])
+        kill_and_wait(holders)
     site.run("up")
 
     site.run("wait", "holder")

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "kit/server.h"
+#include "servers/storage/holders/custody.h"
 
 namespace perdure::servers {
 
@@ -21,7 +22,8 @@ struct Secrets {
 /// `folder` if `root` is empty. No caller can reach `folder` itself, or anything in `hidden`, or
 /// that is among `secrets`. A folder that holds an owned volume is served as that.
 Result<kit::Program> open_storage(const Path& folder, const Path& root = {},
-                                  std::vector<Path> hidden = {}, Secrets secrets = {});
+                                  std::vector<Path> hidden = {}, Secrets secrets = {},
+                                  storage::LaunchCustodian launch_custodian = {});
 
 /// The same operations on an owned volume, whose files no other program can reach.
 Result<kit::Program> open_owned_storage(const Path& folder);

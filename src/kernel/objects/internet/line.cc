@@ -16,6 +16,13 @@ constexpr std::size_t output_bytes_max = 512 << 10;
 constexpr int sends_max = 64;
 constexpr int input_pieces_max = 256;
 constexpr std::size_t datagram_bytes_max = 65507;
+/// It doubles with each check that is overdue, so that a slow server only costs time.
+constexpr Duration check_patience = 1s;
+
+const files::Key& patience_key() {
+  static const files::Key key("end of patience");
+  return key;
+}
 
 Result<SavedLine> start_opening(files::Vfs& vfs, int family, bool is_stream, std::string_view peer,
                                 std::string_view options) {
@@ -71,6 +78,7 @@ bool Line::is_sending() const {
 void Line::release() {
   for (const SavedLine::Send& send : state_.sends()) vfs_.release(CallId{send.call()});
   if (state_.receiving() != 0) vfs_.release(CallId{state_.receiving()});
+  if (state_.overdue_check() != 0) vfs_.release(CallId{state_.overdue_check()});
   const CallId opening{state_.opening()};
   lines_.remove(opening);
   if (state_.is_stream() && state_.opening_error() == 0 && !aborts_ &&
@@ -126,6 +134,7 @@ void Line::refresh() {
   }
   if (state_.opening_error() != 0) return;
   reap_sends();
+  reap_overdue_check();
   reap_input();
   ask_for_input();
 }
@@ -149,6 +158,14 @@ void Line::reap_sends() {
     vfs_.outside().calls.forget(CallId{sends[0].call()});
     note_change();
   }
+}
+
+void Line::reap_overdue_check() {
+  if (outcome_of(state_.overdue_check()) == nullptr) return;
+  // The next send may come much later, and so checks afresh.
+  vfs_.outside().calls.forget(CallId{state_.overdue_check()});
+  state_.clear_overdue_check();
+  note_change();
 }
 
 void Line::reap_input() {
@@ -186,6 +203,7 @@ std::size_t Line::input_bytes() const {
 }
 
 std::size_t Line::output_room() const {
+  if (state_.overdue_check() != 0) return 0;
   std::size_t room = state_.sends_size() < sends_max ? output_bytes_max : 0;
   // The host may have taken the oldest already, and wait only for the peer to acknowledge it.
   bool skips = state_.is_stream() && !vfs_.has(quirk::oldest_send_takes_room);
@@ -217,7 +235,7 @@ Result<std::size_t> Line::send(files::Memo& memo, std::string_view bytes, std::s
   }
   if (output_room() < std::max<std::size_t>(bytes.size(), 1)) return files::waiting();
   // A reply to a caller of a published port, such as a health check, is like output.
-  if (!state_.is_incoming() && !vfs_.has(quirk::unfenced_sends)) TRY(vfs_.confirm_locks(memo));
+  if (!state_.is_incoming() && !vfs_.has(quirk::unfenced_sends)) TRY(check_locks(memo));
   const CallId call =
       TRY(start(has_more ? outside::network_send_more : outside::network_send, {bytes, to}));
   state_.set_has_more(has_more);
@@ -225,6 +243,31 @@ Result<std::size_t> Line::send(files::Memo& memo, std::string_view bytes, std::s
   send.set_call(call.value());
   send.set_size(bytes.size());
   return bytes.size();
+}
+
+Result<> Line::check_locks(files::Memo& memo) {
+  Result<> held = vfs_.confirm_locks(memo);
+  if (held || !files::must_run_again(held.error())) {
+    memo.drop(patience_key());
+    state_.clear_overdue_checks();
+    return held;
+  }
+  auto& time = vfs_.outside().time;
+  if (const std::optional<Duration> end = end_of_patience(memo); !end) {
+    const Duration patience = check_patience * (1 << std::min(state_.overdue_checks(), 20U));
+    std::ignore = memo.first(patience_key(), (time.read_clocks().running + patience).count());
+  } else if (time.last_clocks().running >= *end) {
+    memo.drop(patience_key());
+    state_.set_overdue_check(memo.take_awaited().value());
+    state_.set_overdue_checks(state_.overdue_checks() + 1);
+  }
+  if (state_.overdue_check() == 0) return held;
+  return files::waiting();
+}
+
+std::optional<Duration> Line::end_of_patience(files::Memo& memo) {
+  if (memo.note(patience_key()) == nullptr) return std::nullopt;
+  return Duration(memo.first(patience_key(), 0));
 }
 
 Result<Socket::Message> Line::receive(std::size_t size, bool peek) {
@@ -314,6 +357,7 @@ std::uint64_t Line::changes() const {
   std::uint64_t changes = state_.changes();
   if (!state_.has_opening_error() && outcome_of(state_.opening()) != nullptr) ++changes;
   if (outcome_of(state_.receiving()) != nullptr) ++changes;
+  if (outcome_of(state_.overdue_check()) != nullptr) ++changes;
   return changes + std::ranges::count_if(state_.sends(), [&](const SavedLine::Send& send) {
            return outcome_of(send.call()) != nullptr;
          });

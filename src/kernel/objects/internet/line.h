@@ -46,6 +46,8 @@ class Line {
 
   Result<std::size_t> send(files::Memo& memo, std::string_view bytes, std::string_view to,
                            bool has_more = false);
+  /// The running time at which a send with this memo stops waiting for its check of the file locks.
+  [[nodiscard]] static std::optional<Duration> end_of_patience(files::Memo& memo);
   Result<Socket::Message> receive(std::size_t size, bool peek);
   /// As outside/network.h has them.
   Result<> set_options(std::string_view options);
@@ -64,6 +66,9 @@ class Line {
   /// Gives up its calls, and so its socket.
   void release();
   void reap_sends();
+  /// If their server does not answer soon, the line counts as full until it does.
+  Result<> check_locks(files::Memo& memo);
+  void reap_overdue_check();
   void reap_input();
   void ask_for_input();
   Result<CallId> start(std::uint32_t code, std::initializer_list<std::string_view> strings = {});

@@ -1,25 +1,20 @@
 #include "servers/storage/holders/lock_loans.h"
 
-#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
-#include <sys/un.h>
 
 #include <algorithm>
-#include <cstring>
-#include <span>
 
 #include "base/hash.h"
 #include "base/random.h"
 #include "base/threads.h"
+#include "servers/storage/holders/local_socket.h"
 
 namespace perdure::servers::storage {
 namespace {
 
-/// SCM_MAX_FD. A holder's further locks are known to stand when its change is logged, and no later.
-constexpr std::size_t descriptors_max = 253;
 // These two double with each refusal, so that a slow host or a wrong clock only costs time.
 /// How long a borrower's other callers wait for a frozen lender.
 constexpr Duration lender_patience = 50ms;
@@ -39,74 +34,21 @@ std::uint64_t this_host() {
   return host;
 }
 
-/// It is abstract, and so ends with its process.
-sockaddr_un address_of(std::uint64_t lender) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to(address.sun_path + 1, "perdure-locks-{:016x}", lender);
-  return address;
+std::string address_of(std::uint64_t lender) {
+  return fmt::format("perdure-locks-{:016x}", lender);
 }
 
-Fd new_socket() { return Fd(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0)); }
-
-void limit_waits(const Fd& socket, Duration patience) {
-  const timeval time{patience / 1s, patience % 1s / 1us};
-  for (const int option : {SO_SNDTIMEO, SO_RCVTIMEO})
-    ::setsockopt(socket.get(), SOL_SOCKET, option, &time, sizeof time);
-}
-
-bool leads_to_own_user(const Fd& socket) {
-  ucred peer{};
-  socklen_t size = sizeof peer;
-  return ::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
-         peer.uid == ::geteuid();
-}
-
-bool has_hung_up(const std::shared_ptr<const Fd>& connection) {
-  pollfd state{.fd = connection->get()};
-  return ::poll(&state, 1, 0) == 1;
-}
-
-/// One byte, and room for descriptors.
-struct Parcel {
-  char byte = 0;
-  iovec part{&byte, 1};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(descriptors_max * sizeof(int))> control{};
-  msghdr message{.msg_iov = &part,
-                 .msg_iovlen = 1,
-                 .msg_control = control.data(),
-                 .msg_controllen = control.size()};
-};
-
-void send_descriptors(const Fd& socket, std::span<const int> numbers) {
-  Parcel parcel;
-  parcel.message.msg_controllen = CMSG_SPACE(numbers.size_bytes());
-  cmsghdr* header = CMSG_FIRSTHDR(&parcel.message);
-  *header = {CMSG_LEN(numbers.size_bytes()), SOL_SOCKET, SCM_RIGHTS};
-  std::memcpy(CMSG_DATA(header), numbers.data(), numbers.size_bytes());
-  ::sendmsg(socket.get(), &parcel.message, MSG_NOSIGNAL);
-}
-
-Result<std::vector<Fd>> receive_descriptors(const Fd& socket) {
-  Parcel parcel;
-  if (::recvmsg(socket.get(), &parcel.message, MSG_CMSG_CLOEXEC) < 0) return fail(errno);
-  const cmsghdr* header = CMSG_FIRSTHDR(&parcel.message);
-  if (header == nullptr) return fail(ENOLCK);
-  std::vector<int> numbers((header->cmsg_len - CMSG_LEN(0)) / sizeof(int));
-  std::memcpy(numbers.data(), CMSG_DATA(header), numbers.size() * sizeof(int));
-  std::vector<Fd> files(numbers.begin(), numbers.end());
-  if ((parcel.message.msg_flags & MSG_CTRUNC) != 0) return fail(EMFILE);
-  return files;
-}
+bool is_closed(const std::shared_ptr<const Fd>& connection) { return has_hung_up(*connection); }
 
 }  // namespace
 
 void Borrowers::add(std::shared_ptr<const Fd> connection) {
-  std::erase_if(connections_, has_hung_up);
+  std::erase_if(connections_, is_closed);
   connections_.push_back(std::move(connection));
 }
 
 bool Borrowers::are_any_left() {
-  std::erase_if(connections_, has_hung_up);
+  std::erase_if(connections_, is_closed);
   return !connections_.empty();
 }
 
@@ -130,6 +72,7 @@ std::string LockLender::offer(ProcessId holder, Files files) {
   proof.set_host(this_host());
   proof.set_lender(name_);
   proof.set_ticket(ticket);
+  // Its further locks are known to stand when its change is logged, and no later.
   files.resize(std::min(files.size(), descriptors_max - signs_.size()));
   const std::lock_guard guard(mutex_);
   Offer& offer = offers_[ticket];
@@ -155,13 +98,7 @@ Result<> LockLender::listen() {
     if (::flock(sign.get(), LOCK_SH | LOCK_NB) != 0) return fail(errno);
   }
   name_ = hash64(random_bytes(sizeof name_));
-  const sockaddr_un address = address_of(name_);
-  Fd socket = new_socket();
-  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
-      ::listen(socket.get(), SOMAXCONN) != 0) {
-    return fail(errno);
-  }
-  listener_ = std::move(socket);
+  listener_ = TRY(listen_at(address_of(name_)));
   thread_ = std::jthread([this] { serve(); });
   return {};
 }
@@ -201,7 +138,7 @@ void LockLender::lend(const std::shared_ptr<const Fd>& borrower) {
     if (file) numbers.push_back(file->get());
   }
   numbers.push_back(signs_.back().get());
-  send_descriptors(*borrower, numbers);
+  std::ignore = send_parcel(*borrower, char{}, numbers);
 }
 
 bool LockBorrower::borrow(const kit::Call& call) {
@@ -223,15 +160,13 @@ bool LockBorrower::borrow(const kit::Call& call) {
 }
 
 Result<std::vector<Fd>> LockBorrower::ask(const LockProof& proof, Duration patience) {
-  Fd socket = new_socket();
-  limit_waits(socket, patience);
-  const sockaddr_un address = address_of(proof.lender());
-  if (::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
-    return fail(errno);
+  Fd socket = TRY(connect_to(address_of(proof.lender()), patience));
   if (!leads_to_own_user(socket)) return fail(EPERM);
   const std::uint64_t ticket = proof.ticket();
   if (::send(socket.get(), &ticket, sizeof ticket, MSG_NOSIGNAL) < 0) return fail(errno);
-  std::vector<Fd> loan = TRY(receive_descriptors(socket));
+  char unused = 0;
+  std::vector<Fd> loan = TRY(receive_parcel(socket, unused));
+  if (loan.empty()) return fail(ENOLCK);
   loan.push_back(std::move(socket));
   return loan;
 }

@@ -64,8 +64,9 @@ Result<kit::Outcome> Locks::lock(const kit::Call& call) {
   const Key key = wish.key(call);
   std::uint64_t token = 0;
   if (wish.range.type != F_UNLCK) {
-    TRY(take_on_host(key, wish.range));
-    token = TRY(call.context.stand(call.holder.process, Duration(call.number(term_index))));
+    const Duration term(call.number(term_index));
+    TRY(take_on_host(key, wish.range, term));
+    token = TRY(call.context.stand(call.holder.process, term));
   }
   if (wish.range.type != F_WRLCK) on_weakened(key);
   evict(call.context, conflicts.lapsed);

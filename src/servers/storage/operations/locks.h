@@ -48,7 +48,9 @@ class Locks {
   // For a volume whose files the host's programs may lock too.
 
   /// EAGAIN if one of those is in the way.
-  virtual Result<> take_on_host(Key /*key*/, const LockRange& /*range*/) { return {}; }
+  virtual Result<> take_on_host(Key /*key*/, const LockRange& /*range*/, Duration /*term*/) {
+    return {};
+  }
   virtual Result<std::optional<LockRange>> find_on_host(Key /*key*/, const LockRange& /*range*/) {
     return std::nullopt;
   }

@@ -1,6 +1,7 @@
 #include "servers/storage/shared/host_locks.h"
 
 #include <sys/file.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 
@@ -60,6 +61,21 @@ LockRange widened(bool whole_file, const LockRange& range) {
 }
 
 }  // namespace
+
+std::size_t HostLocks::half_of_descriptor_limit() {
+  rlimit limit{};
+  return ::getrlimit(RLIMIT_NOFILE, &limit) == 0 ? limit.rlim_cur / 2 : SIZE_MAX;
+}
+
+void HostLocks::drop_unless_of(Key key, const Inode& inode) {
+  const std::shared_ptr<const Fd> file = descriptor(key).lock();
+  struct stat status{};
+  if (!file || (::fstat(file->get(), &status) == 0 && status.st_dev == inode.device() &&
+                status.st_ino == inode.number())) {
+    return;
+  }
+  keep_only(key, {});
+}
 
 Result<HostLocks::Held*> HostLocks::held_on(Key key, const Inode& inode) {
   if (const auto found = files_.find(key); found != files_.end()) return &found->second;

@@ -5,6 +5,14 @@
 #include "servers/storage/operations/rules.h"
 
 namespace perdure::servers::storage {
+namespace {
+
+constexpr Duration usual_term = 30s;
+
+/// A lease is renewed eight times in a term, so this much is always left of the latest one.
+Duration stay_for(Duration term) { return term - term / 8; }
+
+}  // namespace
 
 Result<std::set<ObjectId>> SharedLocks::start(kit::Context& context) {
   TRY(declare_table());
@@ -15,6 +23,12 @@ Result<std::set<ObjectId>> SharedLocks::start(kit::Context& context) {
   std::set<ObjectId> locked;
   database_.each<ObjectId>("SELECT object FROM locks", [&](ObjectId id) { locked.insert(id); });
   if (!locked.empty()) lender_.await_old_loans();
+  for (auto& [note, file] : custody_.inherit()) {
+    const Key key{ObjectId{note.object}, note.is_whole_file != 0};
+    host_.inherit(key, std::move(file));
+    stays_[key] = note.stay;
+    touched_.insert(key);
+  }
   TRY(retake(context, nullptr));
   return locked;
 }
@@ -58,7 +72,11 @@ Result<> SharedLocks::retake(kit::Context& context, const Recovery::Rewritten* r
         rewritten != nullptr && inode->is_file() &&
         (rewritten->contains(id) ? rewritten->at(id)
                                  : is_unseen && objects_.has_changed(id, *inode));
-    if (!is_written && host_.add({id, whole_file != 0}, *inode, {type, start, end})) {
+    const Key key{id, whole_file != 0};
+    // A kept file may be a copy of the one that the host's programs have open.
+    if (!objects_.is_kept(id)) host_.drop_unless_of(key, *inode);
+    touched_.insert(key);
+    if (!is_written && host_.add(key, *inode, {type, start, end})) {
       if (is_unseen) sights_.note_locked(process, id);
       continue;
     }
@@ -86,18 +104,18 @@ void SharedLocks::after_batch() {
         if (key == Key{id, whole_file}) ranges.push_back(range);
       }
     }
-    // A host's program that waits for the lock of a removed file tells that by its count of links.
-    if (ranges.empty() && has_only_kept_link(id)) {
-      touched_.insert({id, whole_file});
+    const Key key{id, whole_file};
+    if (ranges.empty() && removed_.must_stay_locked(id)) {
+      touched_.insert(key);
       continue;
     }
-    if (database_.status()) host_.keep_only({id, whole_file}, ranges);
+    if (database_.status()) host_.keep_only(key, ranges);
+    const std::weak_ptr<const Fd> file = host_.descriptor(key);
+    // The table has no terms, so one that the custodian has not passed on is taken to be the usual.
+    const auto stay = stays_.try_emplace(key, stay_for(usual_term)).first;
+    custody_.keep({id.value(), whole_file}, file, stay->second);
+    if (file.expired()) stays_.erase(stay);
   }
-}
-
-bool SharedLocks::has_only_kept_link(ObjectId id) const {
-  const Result<Inode> file = objects_.is_kept(id) ? objects_.open_kept(id) : fail(ENOENT);
-  return file && file->is_file() && file->first_status().stx_nlink == 1;
 }
 
 void SharedLocks::keep_on_host(ProcessId process, Borrowers&& borrowers) {
@@ -116,6 +134,8 @@ void SharedLocks::do_chores(kit::Context& context) {
     for (const auto& [key, range] : lent.ranges) touched_.insert(key);
     return true;
   });
+  custody_.do_chores();
+  removed_.do_chores();
   // A copy of the root knows an open file by its size and time.
   for (const ObjectId id : host_.files()) objects_.note_stamp(id);
   sights_.follow_host();
@@ -123,15 +143,19 @@ void SharedLocks::do_chores(kit::Context& context) {
   for (const std::uint64_t object : std::exchange(awaited_, {})) context.wake_all(object);
 }
 
-Result<> SharedLocks::take_on_host(Key key, const LockRange& range) {
+Result<> SharedLocks::take_on_host(Key key, const LockRange& range, Duration term) {
+  if (!host_.has_room_for(key))
+    return fail(ENOLCK, "locked files have half of this server's descriptors");
   touched_.insert(key);
-  return host_.add(key, TRY(objects_.open(key.first)), range);
+  TRY(host_.add(key, TRY(removed_.as_the_host_has(key.first)), range));
+  stays_[key] = std::max(stays_[key], stay_for(term));
+  return {};
 }
 
 Result<std::optional<LockRange>> SharedLocks::find_on_host(Key key, const LockRange& range) {
   if (range.type == F_UNLCK) return std::nullopt;
   touched_.insert(key);
-  return host_.find_conflict(key, TRY(objects_.open(key.first)), range);
+  return host_.find_conflict(key, TRY(removed_.as_the_host_has(key.first)), range);
 }
 
 LockLender::Files SharedLocks::files_on_host(ProcessId process) {

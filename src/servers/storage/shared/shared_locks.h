@@ -2,11 +2,13 @@
 
 #include <set>
 
+#include "servers/storage/holders/custody.h"
 #include "servers/storage/holders/lock_gaps.h"
 #include "servers/storage/log/recovery.h"
 #include "servers/storage/operations/locks.h"
 #include "servers/storage/shared/host_locks.h"
 #include "servers/storage/shared/mount_points.h"
+#include "servers/storage/shared/removed_lock_files.h"
 
 namespace perdure::servers::storage {
 
@@ -14,12 +16,13 @@ namespace perdure::servers::storage {
 class SharedLocks final : public Locks {
  public:
   SharedLocks(kit::sqlite::Database& database, Objects& objects, Sights& sights, LockGaps& gaps,
-              const MountPoints& disks, const Path& sign_of_loans)
+              const MountPoints& disks, Custody& custody, const Path& sign_of_loans)
       : Locks(database, sign_of_loans),
         objects_(objects),
         sights_(sights),
         gaps_(gaps),
-        disks_(disks) {}
+        disks_(disks),
+        custody_(custody) {}
 
   /// Locks the host's files again. A process loses its lease if, while no server held its locks,
   /// another program has taken one, or if the file of one cannot be found.
@@ -35,7 +38,7 @@ class SharedLocks final : public Locks {
   /// Lets go on the host of what is no longer locked. Call it once a batch is applied, or undone.
   void after_batch();
   [[nodiscard]] bool has_chores() const {
-    return !awaited_.empty() || sights_.has_holders() || !lent_.empty();
+    return !awaited_.empty() || sights_.has_holders() || !lent_.empty() || !touched_.empty();
   }
   void do_chores(kit::Context& context);
 
@@ -50,9 +53,7 @@ class SharedLocks final : public Locks {
   Result<> retake(kit::Context& context, const Recovery::Rewritten* rewritten,
                   const std::set<ObjectId>* only = nullptr);
 
-  [[nodiscard]] bool has_only_kept_link(ObjectId id) const;
-
-  Result<> take_on_host(Key key, const LockRange& range) override;
+  Result<> take_on_host(Key key, const LockRange& range, Duration term) override;
   Result<std::optional<LockRange>> find_on_host(Key key, const LockRange& range) override;
   LockLender::Files files_on_host(ProcessId process) override;
   void on_awaited(ObjectId id) override { awaited_.insert(id.value()); }
@@ -71,7 +72,11 @@ class SharedLocks final : public Locks {
   Sights& sights_;
   LockGaps& gaps_;
   const MountPoints& disks_;
+  Custody& custody_;
   HostLocks host_;
+  /// How long each file's locks are to outlast this server.
+  std::map<Key, Duration> stays_;
+  RemovedLockFiles removed_{objects_};
   /// The host's programs stay out until their borrowers are done.
   std::vector<Lent> lent_;
   /// The files on which the host may hold more than the table says.

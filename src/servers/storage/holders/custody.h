@@ -1,0 +1,84 @@
+#pragma once
+
+// Linux ends a lock with its last descriptor. So a server gives a copy of each to its
+// **custodian**, a process that does nothing else. If the server dies, that keeps the host's
+// programs out for a while, and hands the descriptors to the next server.
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "base/file.h"
+#include "base/time.h"
+
+namespace perdure::servers::storage {
+
+/// Starts a process that calls `run_custodian` with this socket.
+using LaunchCustodian = std::function<Result<pid_t>(const Fd& socket)>;
+
+/// Returns once it has neither a server nor a lock.
+Result<> run_custodian(Fd server);
+/// Ends the custodian of a server that is down, if it has one. The paths are as for `open_storage`.
+void dismiss_custodian(const Path& folder, const Path& root);
+
+/// A message between the two. A custodian may be of an earlier release than its server.
+struct CustodyNote {
+  enum class Kind : std::uint64_t {  // NOLINT(performance-enum-size): it leaves no padding.
+    /// With the socket on which later servers call. It is a new custodian's first message.
+    listen,
+    /// With the descriptor that holds a file's locks.
+    keep,
+    drop,
+    /// From a later server. The answer is a `keep` for each file, and then this again.
+    hand_over,
+    dismiss
+  };
+  Kind kind{};
+  std::uint64_t object = 0;
+  std::uint64_t is_whole_file = 0;
+  /// How long the locks are to outlast the server.
+  Duration stay{};
+
+  using Key = std::pair<std::uint64_t, std::uint64_t>;
+  [[nodiscard]] Key key() const { return {object, is_whole_file}; }
+};
+
+/// How long either waits for the other.
+inline constexpr Duration custody_patience = 5s;
+
+/// The server's side. It starts a custodian at its first lock, and replaces one that dies or hangs.
+class Custody {
+ public:
+  Custody(const Path& folder, const Path& root, LaunchCustodian launch);
+  Custody(const Custody&) = delete;
+  Custody& operator=(const Custody&) = delete;
+  /// Without `launch`, it leaves no custodian behind.
+  ~Custody();
+
+  /// At a start: what is left of the last server's locks. Only `keep` lengthens their stay.
+  std::vector<std::pair<CustodyNote, Fd>> inherit();
+  /// If `file` has expired, the custodian closes its copy too.
+  void keep(CustodyNote::Key key, const std::weak_ptr<const Fd>& file, Duration stay);
+  void do_chores();
+
+ private:
+  struct Kept {
+    std::weak_ptr<const Fd> file;
+    Duration stay{};
+  };
+
+  Result<> start_custodian();
+  void tell(CustodyNote::Key key, const Kept& kept);
+  void end_custodian();
+
+  std::string address_;
+  LaunchCustodian launch_;
+  /// Both are empty while there is no custodian.
+  Fd socket_;
+  Fd process_;
+  std::map<CustodyNote::Key, Kept> kept_;
+  /// Then only the chores try again.
+  bool has_failed_ = false;
+};
+
+}  // namespace perdure::servers::storage

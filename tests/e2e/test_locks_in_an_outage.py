@@ -1,0 +1,111 @@
+"""What a file lock does while its pinned server is down."""
+
+import fcntl
+import os
+import signal
+import socket
+from pathlib import Path
+
+import pytest
+from conftest import PATIENCE_S, eventually, kill_and_wait
+from test_writes_under_locks import LOCK, go_on, last_words, start
+
+HOLDER = LOCK + """
+hold()
+print(attempt(lambda: os.write(lock, b"mine")))
+"""
+
+
+@pytest.fixture
+def site(empty_site):
+    return empty_site.up(nodes=1)
+
+
+def host_can_lock(site) -> bool:
+    with open(site.dir / "storage-0/files/lock") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return False
+    return True
+
+
+def custodian_of(site) -> int:
+    """The server's child, once that has the lock's descriptor."""
+    server = site.parts()["storage-0"]["pid"]
+
+    def look() -> int | None:
+        for child in Path(f"/proc/{server}/task/{server}/children").read_text().split():
+            if any(link.resolve().name == "lock" for link in Path(f"/proc/{child}/fd").iterdir()):
+                return int(child)
+        return None
+    return eventually(look)
+
+
+def test_it_keeps_the_host_out_through_each_crash_until_a_down(site):
+    start(site, HOLDER, "--lock-term", 3600)
+    for _ in range(2):
+        site.kill("storage-0")
+        assert not host_can_lock(site)
+        site.run("up")
+        site.run("storage", "ls")
+    site.kill("storage-0")
+    site.run("down", "--only", "storage-0")
+    assert host_can_lock(site)
+
+    site.run("up")
+    go_on(site)
+
+    assert last_words(site) == ["done"]
+    eventually(lambda: host_can_lock(site))
+
+
+def test_it_lets_the_host_in_after_its_term(site):
+    start(site, HOLDER, "--lock-term", 1)
+
+    site.kill("storage-0")
+
+    eventually(lambda: host_can_lock(site))
+
+
+def test_a_custodian_that_dies_or_hangs_is_replaced_and_costs_no_lock(site):
+    start(site, HOLDER, "--lock-term", 3600)
+    kill_and_wait([custodian_of(site)])
+    os.kill(custodian_of(site), signal.SIGSTOP)
+    site.kill("storage-0")
+    assert not host_can_lock(site)
+
+    site.run("up")
+    go_on(site)
+
+    assert last_words(site) == ["done"]
+
+
+@pytest.mark.parametrize("kind", [socket.SOCK_STREAM, socket.SOCK_DGRAM], ids=["tcp", "udp"])
+def test_its_holders_socket_is_full_until_the_server_is_back(site, kind):
+    with socket.socket(type=kind) as peer:
+        peer.bind(("127.0.0.1", 0))
+        peer.settimeout(PATIENCE_S)
+        if kind == socket.SOCK_STREAM:
+            peer.listen()
+        start(site, f"""
+import select, socket
+line = socket.socket(type={int(kind)})
+line.connect({peer.getsockname()})
+line.setblocking(False)
+edges = select.epoll()
+edges.register(line, select.EPOLLOUT | select.EPOLLET)
+edges.poll(){LOCK}
+hold()
+print(attempt(lambda: line.send(b"early")), len(select.select([], [line], [], 0)[1]))
+while edges.poll() and attempt(lambda: line.send(b"late")) == "EAGAIN": pass
+""")
+        site.kill("storage-0")
+        go_on(site)
+        eventually(lambda: site.run("logs", "first").stdout.count("\n") == 2)
+
+        site.run("up")
+
+        assert last_words(site) == ["EAGAIN", "0"]
+        with peer.accept()[0] if kind == socket.SOCK_STREAM else peer as line:
+            assert line.recv(100) == b"late"
