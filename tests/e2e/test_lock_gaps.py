@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from conftest import Site, eventually, kill_and_wait
+from conftest import Site, children_of, eventually, kill_and_wait
 
 # It reads a count under the lock. At a signal it writes the next, by the system call that is named.
 HOLDER = """
@@ -54,7 +54,7 @@ def start_holder(site: Site, source: int, target: int, way: str) -> None:
 def holders_of_the_lock(site: Site) -> list[int]:
     """Its server, and that one's custodian."""
     server = site.parts()["storage-0"]["pid"]
-    return [server, *map(int, Path(f"/proc/{server}/task/{server}/children").read_text().split())]
+    return [server, *children_of(server)]
 
 
 @contextlib.contextmanager

@@ -1,5 +1,6 @@
 """What a file lock does while its pinned server is down."""
 
+import contextlib
 import fcntl
 import os
 import signal
@@ -7,7 +8,7 @@ import socket
 from pathlib import Path
 
 import pytest
-from conftest import PATIENCE_S, eventually, kill_and_wait
+from conftest import PATIENCE_S, children_of, eventually, kill_and_wait
 from test_writes_under_locks import LOCK, go_on, last_words, start
 
 HOLDER = LOCK + """
@@ -35,9 +36,10 @@ def custodian_of(site) -> int:
     server = site.parts()["storage-0"]["pid"]
 
     def look() -> int | None:
-        for child in Path(f"/proc/{server}/task/{server}/children").read_text().split():
-            if any(link.resolve().name == "lock" for link in Path(f"/proc/{child}/fd").iterdir()):
-                return int(child)
+        for child in children_of(server):
+            with contextlib.suppress(FileNotFoundError):  # It closes others as it starts.
+                if "lock" in [link.readlink().name for link in Path(f"/proc/{child}/fd").iterdir()]:
+                    return child
         return None
     return eventually(look)
 

@@ -113,7 +113,9 @@ class Mishaps(Crashes):
 
     def amid_the_crash_of(self, server, act):
         with ThreadPoolExecutor() as pool:
-            crash = pool.submit(lambda: (self.wait(0, 2), self.world.kill([server]),
+            # Its child would keep the outsider from the locks.
+            crash = pool.submit(lambda: (self.wait(0, 2),
+                                         self.world.kill([server], with_children=True),
                                          self.world.up(), self.wait(0, 1)))
             while not crash.done():
                 act()

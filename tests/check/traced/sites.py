@@ -63,8 +63,10 @@ class TracedSite(Site):
     def pids_of(self, names):
         return [pid for name, pid in self.pids().items() if pid and name in names]
 
-    def kill(self, names):
-        send_signal(self.pids_of(names), signal.SIGSTOP, signal.SIGKILL)
+    def kill(self, names, with_children=False):
+        pids = self.pids_of(names)
+        children = Machine.descendants(*pids) if with_children else ()
+        send_signal([*pids, *children], signal.SIGSTOP, signal.SIGKILL)
 
     def files_of(self, server):
         """A storage server's files. Those of a replicated one are a copy."""
