@@ -8,8 +8,11 @@
 
 **Fix.** The server holds the host's lock on such a file until that link has gone.
 
-**Test.** `RacingHost.ItGetsTheLockOfARemovedFileOnlyOnceThatShowsNoLink`.
+At first that lasted for as long as any process had the file open, as a tester of the fix found. Now, after a second or two, callers get a copy and the link goes (`shared/removed_lock_files.h`).
+Their locks are still held on the original.
 
-**Cost.** The host's waiter waits for as long as any durable process has the removed file open. If the server dies just then, the waiter still sees the link.
+**Test.** `RacingHost.ItGetsTheLockOfARemovedFileOnlyOnceThatShowsNoLink` and `ItGetsThatLockSoonThoughACallerKeepsTheFileOpen`.
 
-**Failed attempts.** None.
+**Cost.** The host's waiter waits up to 2 s. The host no longer shares the bytes of such a file. One of over 1 KiB is taken for data, and so is only unlocked, and still shows a link. If the server dies just then, the waiter still sees the link.
+
+**Failed attempts.** Rejected: only a time limit. A worker that is paused between its unlock and its close would then let two in again.

@@ -8,9 +8,9 @@ is open. A dead child's job stays taken if its parent has any temporary file.
 **Cause.** Each is the price of a fix: sends after a lost lock, [a removed lock file](removed-lock-file-lets-two-in.md), and a job that was
 passed through a file. Each guard is wider than its danger.
 
-**Fix.** None yet. The guards stay, since a wait is better than lost updates or a second payment.
+**Fix.** See [the send](send-waits-for-a-locks-server.md) and [the removed file](removed-lock-file-lets-two-in.md). The third is open.
 
-**Test.** Three scripts in `tests/known_issues/quick`.
+**Test.** Its script is in `tests/known_issues/quick`.
 
 **Cost.** None.
 
