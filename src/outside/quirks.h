@@ -196,6 +196,12 @@ inline constexpr Quirk touches_by_own_clock{.until = 4};
 inline constexpr Quirk unnoticed_removals{.until = 4};
 /// After "..", a path on a mount went on by the names that the folders above had just had.
 inline constexpr Quirk parents_by_name{.until = 4};
+/// So did one on the host.
+inline constexpr Quirk host_parents_by_name{.until = 4};
+/// A write to a journal was refused after a seek past its end.
+inline constexpr Quirk refused_journal_holes{.until = 4};
+/// A stat by SQLite failed once its locks were lost.
+inline constexpr Quirk fenced_sqlite_stats{.until = 4};
 /// A place in a folder was a count, which meant something else to another opening.
 inline constexpr Quirk counted_places{.until = 4};
 /// Bytes that were read ahead outlasted a sleep, a signal and a reading of the clock.
