@@ -453,6 +453,23 @@ TEST_P(Names, ARolledBackControlStoreGetsItsRebindBack) {
   EXPECT_THAT(old.refusal, HasSubstr("is bound to volume"));
 }
 
+TEST_P(Names, ARebindThatOnlyTheNodesRememberStands) {
+  run_first_incarnation();
+  const auto snapshot = control.items;
+  const auto before = caches;
+  rebind_to(other_volume);
+  world.clock.run_for(1min);
+  cut_all_power();
+  control.items = snapshot;
+  caches = before;
+  start_site();
+
+  const ServerProgram& server = start_server(1, other_volume);
+
+  EXPECT_TRUE(is_found(10s));
+  EXPECT_EQ(server.refusal, "");
+}
+
 TEST_P(Names, AReplicaThatMissedARebindAsksTheOthersBeforeItRefusesTheNewVolume) {
   run_first_incarnation();
   const auto snapshot = control.items;

@@ -35,6 +35,7 @@ Replica::Replica(io::Loop& loop, io::Network& network, io::Port& port, control::
       peers_(loop, port, peer_service, table_, 1U << Registry::source, options.cached.site),
       started_at_(loop.now()),
       had_cache_(!options.cached.entries.empty()),
+      unasked_nodes_(had_cache_ ? options.nodes : std::vector<io::Address>()),
       reread_serving_(
           port.serve(std::string(reread_service), std::bind_front(&Replica::reread_for, this))),
       recall_(loop, network, had_cache_ ? std::vector<io::Address>() : options.nodes,
@@ -115,11 +116,27 @@ void Replica::on_local_change(const std::string& name) {
   publish_soon();
 }
 
+void Replica::doubt_cache() {
+  if (second_opinion_) return;
+  doubted_at_ = loop_.now();
+  const auto on_batch = [this](const Batch& batch) {
+    for (const Entry& entry : batch.entries()) remember(entry);
+    publish_soon();
+  };
+  second_opinion_ = std::make_unique<Recall>(loop_, network_, unasked_nodes_, on_batch,
+                                             [site = site_] { return site; });
+  second_opinion_->check_against(table_);
+}
+
 /// The control store may have been wiped or rolled back, and then only the other replicas and the
 /// nodes know what our cache does not. With no word from them, a new site looks just the same.
-bool Replica::may_judge(const Entry& announced) const {
+bool Replica::may_judge(const Entry& announced) {
   const Entry* known = table_.find(announced.name());
   if (!recall_.is_done() && known == nullptr) return false;
+  if (known == nullptr || known->volume() != announced.volume()) {
+    doubt_cache();
+    if (!second_opinion_->is_done() && loop_.now() - doubted_at_ < peer_patience) return false;
+  }
   if (peers_heard_.size() == followed_.size()) return true;
   if (had_cache_ && known != nullptr && known->volume() == announced.volume()) return true;
   return !table_.rows().empty() && loop_.now() - started_at_ >= peer_patience;

@@ -49,7 +49,9 @@ class Replica {
   void follow(const io::Address& peer);
   void on_peer_batch(Table::Source source, std::string_view message);
   void on_local_change(const std::string& name);
-  [[nodiscard]] bool may_judge(const Entry& announced) const;
+  [[nodiscard]] bool may_judge(const Entry& announced);
+  /// The cache may be as old as the control store, so the nodes are asked, once.
+  void doubt_cache();
   void read_bindings();
   void reread_for(std::unique_ptr<io::Link> link);
   void on_bindings(const std::vector<Entry>& bindings);
@@ -72,6 +74,7 @@ class Replica {
   std::set<std::string> local_changes_;
   Instant started_at_;
   bool had_cache_;
+  std::vector<io::Address> unasked_nodes_;
   std::set<Table::Source> peers_heard_;
   /// Names whose bindings the control store has lost, the last of which is being put back.
   std::vector<std::string> to_restore_;
@@ -82,6 +85,8 @@ class Replica {
   Hold heartbeat_timer_;
   Hold bindings_timer_;
   Recall recall_;
+  std::unique_ptr<Recall> second_opinion_;
+  Instant doubted_at_;
   Saver saver_;
   Lifetime lifetime_;
 };
