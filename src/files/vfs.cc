@@ -254,14 +254,22 @@ Result<> Vfs::before_close(Memo& memo, File& file, bool is_last) {
   return {};
 }
 
-Result<> Vfs::drain(Memo& memo) {
+Result<> Vfs::drain(Memo& memo, bool has_failed) {
   set_author({});
   if (WriteBehind* old = write_behind()) TRY(old->wait_for_all(memo));
   if (parts_->changes.has_writes() || !early_writes().are_answered()) return blocked();
   // So that whoever sees the process exit finds its locks free.
   for (auto& [server, locks] : parts_->locks) TRY(locks.wait_for_releases(memo));
   if (const int error = early_writes().error()) return fail(error);
-  for (const auto& folder : parts_->shared_tmps) TRY(folder->hand_over(memo, outside()));
+  // To move its files out would be a change, after which the old program of an upgrade could not
+  // carry on.
+  const Key key("fails on trial");
+  const bool fails_on_trial =
+      has_failed && has_shared_tmp() && !parts_->services.has(quirk::failed_trial_hands_over) &&
+      memo.first(key, memo.note(key) == nullptr && outside().control.read_is_on_trial()) != 0;
+  if (!fails_on_trial) {
+    for (const auto& folder : parts_->shared_tmps) TRY(folder->hand_over(memo, outside()));
+  }
   return write_behind() != nullptr ? write_behind()->check_none_lost() : Result<>{};
 }
 

@@ -110,7 +110,7 @@ class Vfs {
   /// Call before an image ends. It blocks until the writes on mounts are answered. Temporary files
   /// that belong on a mount go there. It fails if one cannot, or if a write that had returned has
   /// failed.
-  Result<> drain(Memo& memo);
+  Result<> drain(Memo& memo, bool has_failed = false);
   /// After `drain`, for the private files that are left (private/leftovers.h).
   Result<> keep_leftovers(Memo& memo);
   [[nodiscard]] std::string name_leftovers();

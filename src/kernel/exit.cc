@@ -280,7 +280,7 @@ void announce_exits(System& system) {
 }
 
 bool finish_ending(System& system) {
-  const Result<> drained = system.vfs().drain(system.ending_memo());
+  const Result<> drained = system.vfs().drain(system.ending_memo(), system.ending->status != 0);
   const bool waiting = !drained && files::must_run_again(drained.error());
   if (waiting && !system.killed_while_ending) return false;
   const Result<> sent = system.lines().check_drained();

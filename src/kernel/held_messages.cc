@@ -54,6 +54,7 @@ void HeldMessages::save(SavedKernel& saved) const {
     entry.set_may_be_passed_on(holder.may_be_passed_on);
     entry.set_may_be_in_a_file(holder.may_be_in_a_file);
     entry.set_is_worked_on(holder.is_worked_on);
+    entry.set_is_abandoned(holder.is_abandoned);
     if (holder.first_point_at) entry.set_first_point_ns(holder.first_point_at->count());
   }
   for (const auto& [handle, closer] : closers_) {
@@ -72,7 +73,7 @@ void HeldMessages::restore(const SavedKernel& saved) {
   for (const SavedHeldMessage& entry : saved.held_messages()) {
     Holder holder{HandleId{entry.handle()}, entry.thread(),        entry.process(),
                   entry.can_be_set_aside(), entry.may_be_shared(), entry.may_be_passed_on(),
-                  entry.may_be_in_a_file(), entry.is_worked_on()};
+                  entry.may_be_in_a_file(), entry.is_worked_on(),  entry.is_abandoned()};
     if (entry.has_first_point_ns()) holder.first_point_at = Duration(entry.first_point_ns());
     on_taken(entry.message(), holder);
   }

@@ -31,7 +31,9 @@ class HeldMessages {
     bool may_be_in_a_file = false;
     /// Its taker has changed something since.
     bool is_worked_on = false;
-    /// The running time of its taker's first upgrade point after that.
+    /// Its ack or the like has been refused, so its taker has done with it.
+    bool is_abandoned = false;
+    /// The running time of its taker's first upgrade point since it was worked on.
     std::optional<Duration> first_point_at = std::nullopt;
   };
 
@@ -55,6 +57,7 @@ class HeldMessages {
     const auto own =
         std::find_if(first, last, [&](const auto& held) { return held.second.handle == handle; });
     if (own != last) {
+      own->second.is_abandoned = true;
       if (error == 0 || error == ENOENT || error == ESTALE) holders_.erase(own);
     } else if (error == 0) {
       const auto other = std::find_if(

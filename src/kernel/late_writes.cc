@@ -93,24 +93,54 @@ void serve_waits(System& system, HandleId closed, HeldMessages::Closer& closer) 
     system.outside().messages.return_kept(closed);
 }
 
+/// Standard error would get the last words of every taker that fails.
+bool is_complaint(const Thread& thread) { return descriptor_written_by(thread) == STDERR_FILENO; }
+
+/// What the thread writes may reach a process that started this one.
+bool may_lead_above(System& system, const Thread& thread, const Process& process) {
+  const auto file = thread.process.descriptors.get(descriptor_written_by(thread).value_or(-1));
+  const auto* pipe = file ? dynamic_cast<const PipeEnd*>(file->get()) : nullptr;
+  for (const Process* above = &process; (above = system.find_process(above->parent)) != nullptr;) {
+    if (pipe == nullptr || can_read(*above, *pipe)) return true;
+  }
+  return false;
+}
+
+/// Another process that was given a message of this handle, and lives on. 0 if there is none.
+int other_taker(System& system, const Process& process, HandleId handle) {
+  for (const auto& [id, other] : system.processes()) {
+    const auto is_not_its = [&](const auto& one) {
+      return one.handle != handle || one.process != id;
+    };
+    if (id != process.id && !other.wait_status && !system.requests().held().are_all(is_not_its))
+      return id;
+  }
+  return 0;
+}
+
 }  // namespace
 
+// A taker may have a tool of its own write for it, so these two count for the writer's ancestors.
+
 void note_file_change(System& system, const Thread& thread) {
-  const std::uint64_t call = thread.registers.rax;
-  const bool is_complaint =
-      (call == SYS_write || call == SYS_writev) && thread.registers.rdi == STDERR_FILENO;
-  if (!is_complaint) system.requests().held().on_file_change_by(thread.process.id);
+  if (is_complaint(thread)) return;
+  for (const Process* each = &thread.process; each != nullptr;
+       each = system.find_process(each->parent))
+    system.requests().held().on_file_change_by(each->id);
 }
 
 void note_telling(System& system, const Thread& thread) {
   HeldMessages& held = system.requests().held();
   if (held.empty() && held.closers().empty()) return;
-  // That of standard error would get the last words of every taker that fails.
-  if (channel_written_by(thread) == Channel::none || thread.registers.rdi == STDERR_FILENO) return;
-  held.on_telling_by(thread.process.id);
-  if (system.find_process(thread.process.parent) == nullptr) return;
-  for (const auto& [handle, closer] : held.closers()) {
-    if (closer.process == thread.process.id) system.outside().messages.expect_late_writes(handle);
+  if (channel_written_by(thread) == Channel::none || is_complaint(thread)) return;
+  for (const Process* each = &thread.process; each != nullptr;
+       each = system.find_process(each->parent)) {
+    if (each != &thread.process && !may_lead_above(system, thread, *each)) return;
+    held.on_telling_by(each->id);
+    if (system.find_process(each->parent) == nullptr) return;
+    for (const auto& [handle, closer] : held.closers()) {
+      if (closer.process == each->id) system.outside().messages.expect_late_writes(handle);
+    }
   }
 }
 
@@ -121,7 +151,8 @@ void prepare_to_close(System& system, const Process& process, const files::FileR
     system.outside().messages.expect_late_writes(handle->id());
   } else if (can_keep_messages(system, handle->id())) {
     system.outside().messages.keep_messages(handle->id());
-    system.requests().held().on_kept(handle->id(), process.id);
+    const int taker = other_taker(system, process, handle->id());
+    system.requests().held().on_kept(handle->id(), taker != 0 ? taker : process.id);
   }
 }
 
@@ -134,12 +165,14 @@ void prepare_handles_for_exit(System& system, const Process& process) {
   for (const HandleId id : closing_handles(process, false)) {
     const bool may_be_in_a_file =
         !held.are_all([&](const auto& one) { return one.handle != id || !one.may_be_in_a_file; });
+    const int taker = other_taker(system, process, id);
     if (may_have_helpers(system, process, id)) {
       system.outside().messages.expect_late_writes(id);
     } else if (can_keep_messages(system, id) &&
-               (parent_may_work(may_be_in_a_file) || may_commit_later(system))) {
+               ((taker != 0 && !system.ending) || parent_may_work(may_be_in_a_file) ||
+                may_commit_later(system))) {
       system.outside().messages.keep_messages(id);
-      held.on_kept(id, process.id);
+      held.on_kept(id, taker != 0 ? taker : process.id);
     }
   }
   for (auto& [id, closer] : held.closers()) {

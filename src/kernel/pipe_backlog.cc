@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <array>
 #include <vector>
 
 namespace perdure::kernel {
@@ -11,12 +12,6 @@ namespace {
 bool reads_from(const files::FileRef& file, const PipeEnd& pipe) {
   const auto* end = dynamic_cast<const PipeEnd*>(file.get());
   return end != nullptr && end->readable() && end->shares_pipe_with(pipe);
-}
-
-bool can_read(const Process& process, const PipeEnd& pipe) {
-  return std::ranges::any_of(process.descriptors.entries(), [&](const auto& entry) {
-    return reads_from(entry.second.file, pipe);
-  });
 }
 
 bool may_wait_for(const Thread& thread, const PipeEnd& pipe) {
@@ -75,12 +70,24 @@ PipeBacklog backlog_of(System& system, const Process& writer) {
   return backlog;
 }
 
+bool can_read(const Process& process, const PipeEnd& pipe) {
+  return std::ranges::any_of(process.descriptors.entries(), [&](const auto& entry) {
+    return reads_from(entry.second.file, pipe);
+  });
+}
+
+std::optional<int> descriptor_written_by(const Thread& thread) {
+  constexpr std::array writes{SYS_write,    SYS_writev,   SYS_sendto,  SYS_sendmsg,
+                              SYS_sendmmsg, SYS_sendfile, SYS_vmsplice};
+  if (thread.registers.rax == SYS_splice) return thread.registers.rdx;
+  if (std::ranges::count(writes, static_cast<int>(thread.registers.rax)) == 0) return std::nullopt;
+  return thread.registers.rdi;
+}
+
 Channel channel_written_by(const Thread& thread) {
-  const std::uint64_t call = thread.registers.rax;
-  const bool writes = call == SYS_write || call == SYS_writev || call == SYS_sendto ||
-                      call == SYS_sendmsg || call == SYS_sendmmsg || call == SYS_vmsplice;
-  if (!writes) return Channel::none;
-  const auto file = thread.process.descriptors.get(static_cast<int>(thread.registers.rdi));
+  const std::optional<int> descriptor = descriptor_written_by(thread);
+  if (!descriptor) return Channel::none;
+  const auto file = thread.process.descriptors.get(*descriptor);
   if (!file) return Channel::none;
   if (dynamic_cast<const PipeEnd*>(file->get()) != nullptr) return Channel::pipe;
   return dynamic_cast<const Socket*>(file->get()) != nullptr ? Channel::socket : Channel::none;

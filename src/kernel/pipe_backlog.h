@@ -21,5 +21,7 @@ enum class Channel : std::uint8_t { none, pipe, socket };
 
 /// What the thread's system call writes to.
 [[nodiscard]] Channel channel_written_by(const Thread& thread);
+[[nodiscard]] std::optional<int> descriptor_written_by(const Thread& thread);
+[[nodiscard]] bool can_read(const Process& process, const PipeEnd& pipe);
 
 }  // namespace perdure::kernel

@@ -98,8 +98,8 @@ void Requests::follow_unread_acks() {
   for (const CallId call : ready_) {
     Request& request = requests_.at(call);
     const outside::Answer* answer = request.lets_go_of ? outside_.calls.answer(call) : nullptr;
-    if (answer == nullptr || answer->outcome.error() != 0) continue;
-    on_let_go(call, *request.lets_go_of, 0);
+    if (answer == nullptr) continue;
+    on_let_go(call, *request.lets_go_of, answer->outcome.error());
     request.lets_go_of.reset();
   }
 }

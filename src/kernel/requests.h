@@ -98,7 +98,7 @@ class Requests {
   void on_read(CallId call, int thread);
   /// The call is an ack of that message or the like, and `error` is its result.
   void on_let_go(CallId call, std::int64_t message, int error);
-  /// Lets go of the messages whose ack or the like has succeeded, though nobody has read that.
+  /// Takes account of the acks and the like that are answered, though nobody has read that.
   void follow_unread_acks();
   [[nodiscard]] HeldMessages& held() { return held_; }
 

@@ -46,7 +46,8 @@ std::optional<Takers> takers_at_point(System& system, int thread) {
   }
   const HeldMessages& held = system.requests().held();
   const auto is_own = [&](const Holder& holder) {
-    return holder.thread == thread && !holder.may_be_shared && !may_await_an_ack(system, holder);
+    return holder.thread == thread && !holder.may_be_shared && !holder.is_abandoned &&
+           !may_await_an_ack(system, holder);
   };
   if (held.are_all(is_own)) {
     if (!held.closers().empty()) return Takers::ended_processes;
@@ -56,12 +57,13 @@ std::optional<Takers> takers_at_point(System& system, int thread) {
   const auto is_left = [&](const Holder& holder) {
     const bool has_outlived_helpers = holder.may_be_shared && system.threads().size() == 1;
     return holder.can_be_set_aside &&
-           (system.find_thread(holder.thread) == nullptr || has_outlived_helpers);
+           (system.find_thread(holder.thread) == nullptr || has_outlived_helpers ||
+            (holder.is_abandoned && holder.thread == thread));
   };
   if (!held.are_all(is_left)) return std::nullopt;
   const auto is_of_ended_process = [&](const Holder& holder) {
     const Process* process = system.find_process(holder.process);
-    return process == nullptr || process->wait_status;
+    return process == nullptr || process->wait_status || holder.is_abandoned;
   };
   return held.are_all(is_of_ended_process) ? Takers::ended_processes : Takers::ended_threads;
 }

@@ -61,6 +61,8 @@ def at_rest(site):
     ("jobs.handle.close(); perdure.Queue.open('queue-0', 'done').enqueue('x')", ()),
     ("ledger.start_transfer('firm', 'carrier', 10).wait(); jobs.handle.close(); pay()", ()),
     ("perdure.journal('j').append('x'); os._exit(1)", ()),
+    ("r, w = os.pipe(); os.fork() or (os.close(w), os.read(r, 1), os._exit(0)); "
+     "jobs.handle.close(); os.close(w); os.wait(); pay()", ()),
     ("os.system('echo x >> /m/file'); os._exit(1)", ())])
 def test_a_job_is_set_aside_if_its_taker_had_changed_something(site, rest, options):
     site.run("queue", "enqueue", "jobs", "bad")
@@ -149,7 +151,7 @@ def test_a_takers_parent_and_its_ended_children_do_not_keep_a_job_from_returning
     site.run("queue", "enqueue", "jobs", "bad")
     site.run("run", "--bundle", "app", "--grant", "*-0", "--env", f"PYTHONPATH={site.work / 'app'}",
              "--", "sh", "-c", '/usr/bin/python3 -c "$0"; true',
-             TAKE + "os.system('/bin/true'); os._exit(1)")
+             TAKE + "os.system('echo | cat > /dev/null'); os._exit(1)")
 
     assert at_rest(site) == (1, 0, 0)
 
@@ -222,11 +224,12 @@ os._exit(0)""", "--connect", "5432=proxy-0")
 
 
 @pytest.mark.parametrize("first", ["pass", "jobs.handle.close()"])
-def test_a_job_that_a_dead_child_has_passed_to_its_parent_is_set_aside(site, first):
+@pytest.mark.parametrize("tell", ["print(job.body, flush=True)", "os.system('echo bad')"])
+def test_a_job_that_a_dead_child_has_passed_to_its_parent_is_set_aside(site, first, tell):
     site.run("queue", "enqueue", "jobs", "bad")
     site.run("run", "--bundle", "app", "--grant", "*-0", "--env", f"PYTHONPATH={site.work / 'app'}",
              "--", "sh", "-c", 'job=$(/usr/bin/python3 -c "$0"); echo $job >> /perdure/journal/j',
-             TAKE + f"{first}; print(job.body, flush=True); os._exit(1)")
+             TAKE + f"{first}; {tell}; os._exit(1)")
 
     assert at_rest(site) == (0, 0, 1)
 
@@ -312,6 +315,19 @@ linger()""")
     site.wait_for_lines("w", 1)
 
     assert at_rest(site) == (1, 0, 0)
+
+
+@pytest.mark.parametrize("rest", [
+    "jobs.take(); jobs.take().ack(); "
+    "ack = jobs.handle.start(perdure._library.Op.ACK, [job.id], decode=bool)",
+    "job.ack(); early, late = jobs.start_take(), jobs.start_take(); "
+    "third = late.wait(); pay(); third.ack(); early.wait()"])
+def test_a_job_is_not_returned_by_a_close_amid_other_jobs_of_its_queue(site, rest):
+    site.run("queue", "enqueue", "jobs", "--lines", "-", input="good\nbad\ngood")
+    work(site, f"{rest}; jobs.handle.close(); pay()")
+    site.run("wait", "w")
+
+    assert at_rest(site) == (0, 0, 1)
 
 
 def test_a_rebind_hands_out_no_job_that_was_paid_for(site):

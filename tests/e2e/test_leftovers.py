@@ -8,7 +8,7 @@ import pytest
 from conftest import BUILD
 from test_restart import COUNT
 from test_temporary_folders import prefix  # noqa: F401
-from test_upgrade_watch import IDLE, printed, python, start
+from test_upgrade_watch import IDLE, printed, python, start, upgrading
 
 REPORT = "with open('/tmp/report', 'w') as file: file.write('17 routes' * 9999)\nprint('written')\n"
 KEPT = [("tmp/report", b"17 routes" * 9999)]
@@ -123,3 +123,32 @@ print(os.getcwd())
     empty_site.run("upgrade", "p", "--watch", 0, *python("v2", IDLE))
 
     assert (folder / "latest").read_text() == "17 routes"
+
+
+def start_personally(site, code):
+    site.run("run", "--detach", "--name", "p", "--bundle", BUILD / "python", "--env",
+             f"PYTHONPATH={BUILD / 'python'}", *python("v1", f"{code}\nprint('ready')\n{IDLE}"))
+    printed(site, "ready")
+
+
+def test_the_repeat_of_an_interrupted_upgrade_copies_them_once(empty_site, prefix):  # noqa: F811
+    start_personally(empty_site, f"import tempfile; tempfile.mkstemp(prefix='{prefix}.')")
+    with upgrading(empty_site, "v2", IDLE, watch=3):
+        printed(empty_site, "v2")
+    repeat = ["upgrade", "p", "--skip-same", *python("v2", IDLE)]
+
+    empty_site.run(*repeat)
+    [report] = prefix.parent.glob(prefix.name + ".*")
+    report.unlink()
+    empty_site.run(*repeat)
+    assert not report.exists()
+
+
+def test_a_new_programs_own_do_not_keep_its_upgrade_from_being_undone(
+        empty_site, prefix):  # noqa: F811
+    start_personally(empty_site, "")
+    failing = f"import tempfile; tempfile.mkstemp(prefix='{prefix}.'); sys.exit(3)"
+
+    empty_site.refusal("upgrade", "p", "--watch", 3600, *python("v2", failing))
+
+    assert empty_site.processes()["p"]["state"] != "exited"

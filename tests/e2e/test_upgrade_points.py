@@ -152,6 +152,21 @@ print("paid")
     assert lone.json("queue", "length", "jobs") == {"waiting": 0, "taken": 0}
 
 
+def test_a_paid_job_whose_ack_was_refused_is_set_aside(lone):
+    lone.run("queue", "enqueue", "jobs", "invoice")
+    start(lone, f"""
+jobs = perdure.Queue.open("queue-0", "jobs")
+with perdure.Lease.acquire(jobs.handle, "payer", 3600) as lease: job = jobs.under(lease).take()
+{PAY}
+try: job.ack()
+except perdure.CallError: print("refused")
+{IDLE}""")
+    printed(lone, "refused")
+
+    lone.run("upgrade", "p", "--watch", 0, *python("v2", IDLE))
+    assert lone.json("queue", "length", "jobs") == {"waiting": 0, "taken": 0, "set_aside": 1}
+
+
 def test_a_first_job_whose_ack_is_left_to_another_thread_is_not_returned(lone):
     lone.run("queue", "enqueue", "jobs", "first")
     start(lone, f"""

@@ -5,6 +5,7 @@
 #include <tar.h>
 #include <unistd.h>
 
+#include <array>
 #include <charconv>
 #include <map>
 #include <ranges>
@@ -42,7 +43,11 @@ std::map<std::string_view, std::string> parse_pax_records(std::string_view text)
 Result<> make_on_host(LeftoversReader& archive, const Entry& entry, const std::string& path) {
   if (entry.type == REGTYPE) {
     const Fd file = TRY(open_file(path, O_WRONLY | O_CREAT | O_EXCL, entry.mode));
-    return archive.copy(entry, file.get());
+    TRY(archive.copy(entry, file.get()));
+    const std::array<timespec, 2> times{{{0, UTIME_OMIT}, {entry.modified_s, 0}}};
+    if (::fchmod(file.get(), entry.mode) != 0 || ::futimens(file.get(), times.data()) != 0)
+      return fail_errno("cannot set the mode and time of {}", path);
+    return {};
   }
   const int made = entry.type == DIRTYPE ? ::mkdir(path.c_str(), S_IRWXU)
                                          : ::symlink(entry.link_target.c_str(), path.c_str());
@@ -94,6 +99,7 @@ Result<std::optional<Entry>> LeftoversReader::next() {
   entry.path = records["path"];
   entry.link_target = records["linkpath"];
   entry.size = number_in(records["size"], 10);
+  entry.modified_s = static_cast<std::int64_t>(number_in(records["mtime"], 10));
   entry.mode = static_cast<mode_t>(number_in(header.substr(100, 7), 8));
   entry.type = header[156];
   body_at_ = next_at_ + header_bytes;

@@ -25,6 +25,7 @@ class LeftoversReader {
     char type = 0;
     mode_t mode = 0;
     std::uint64_t size = 0;
+    std::int64_t modified_s = 0;
     /// False if the archive ends within it.
     bool is_whole = false;
   };

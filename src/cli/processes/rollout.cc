@@ -74,6 +74,7 @@ void Rollout::announce() {
 
 Result<Rollout::Tally> Rollout::run() {
   if (pace_.even_if_same) announce();
+  if (fleet_.site().personal) see_to_earlier_leftovers();
   while (true) {
     while (tally_.failed == 0 && !waiting_.empty() && turns_.size() < pace_.batch) TRY(ask_more());
     if (turns_.empty()) break;
@@ -166,11 +167,12 @@ bool Rollout::judge(const ProcessInfo& process, Turn& turn) {
   } else if (is_at(process, UpgradeInfo::failed)) {
     judge_failure(process, turn);
   } else if (is_at(process, UpgradeInfo::done) && turn.is_earlier_watch) {
+    see_to_leftovers(process);
     // A command that came during that watch may have left it to be started afresh.
     asked_again_.insert(process.name());
     waiting_.push_front(process.name());
   } else if (is_at(process, UpgradeInfo::done)) {
-    if (!process.upgrade().leftovers().empty()) see_to_leftovers(process);
+    see_to_leftovers(process);
     ++tally_.upgraded;
   } else if (process.state() == ProcessInfo::paused) {
     complain(process,
@@ -185,7 +187,20 @@ bool Rollout::judge(const ProcessInfo& process, Turn& turn) {
   return true;
 }
 
+void Rollout::see_to_earlier_leftovers() {
+  std::vector<Request> requests;
+  for (const std::string& name : waiting_)
+    requests.emplace_back(request_for(name)).set_command(Request::DESCRIBE);
+  for (const auto& reply : fleet_.ask_all(std::move(requests))) {
+    // A restart has put a later archive in that one's place.
+    if (reply && is_at(reply->process(), UpgradeInfo::done) &&
+        reply->process().upgrade().successor() == reply->process().id())
+      see_to_leftovers(reply->process());
+  }
+}
+
 void Rollout::see_to_leftovers(const ProcessInfo& process) {
+  if (process.upgrade().leftovers().empty()) return;
   const std::string files = remote::as_one_line(process.upgrade().leftovers());
   if (!process.upgrade().keeps_leftovers()) {
     return complain(process,
@@ -194,9 +209,17 @@ void Rollout::see_to_leftovers(const ProcessInfo& process) {
   if (fleet_.site().personal) {
     // The old program cannot move them there as at an exit, since its upgrade might be undone.
     const Result<> unpacked = [&]() -> Result<> {
+      // A second copy would bring back what the user has dealt with.
+      const Path mark = fleet_.site().file.parent_path() / "unpacked" / to_hex(process.origin());
+      if (read_file(mark) == process.upgrade().successor()) return {};
       auto archive =
           TRY(LeftoversReader::open(fleet_, process.name(), process::earlier_leftovers(1)));
-      return archive ? unpack_on_host(*archive) : fail(ENOENT, "it has been removed");
+      if (!archive) return fail(ENOENT, "it has been removed");
+      Result<> copied = unpack_on_host(*archive);
+      if (!copied && copied.error().code != EEXIST) return copied;
+      TRY(make_folders(mark.parent_path()));
+      TRY(replace_file(mark, process.upgrade().successor()));
+      return copied;
     }();
     if (unpacked) return;
     complain(process, remote::as_one_line(unpacked.error().message));

@@ -69,6 +69,8 @@ class Rollout {
   /// True if that ends the process's turn.
   bool judge(const remote::ProcessInfo& process, Turn& turn);
   /// Of the old program, once its upgrade is done.
+  /// Of the upgrades whose command was interrupted.
+  void see_to_earlier_leftovers();
   void see_to_leftovers(const remote::ProcessInfo& process);
   void judge_failure(const remote::ProcessInfo& process, const Turn& turn);
   void judge_without_turn(const remote::ProcessInfo& process);

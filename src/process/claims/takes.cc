@@ -155,7 +155,12 @@ std::vector<HandleId> Takes::keepers(const CallTable& table) const {
 
 bool Takes::is_untouched(HandleId handle) const {
   const auto found = handles_.find(handle);
-  return found != handles_.end() && found->second.acted_on() < found->second.seen();
+  if (found == handles_.end()) return false;
+  const calls::Parting::Takes& takes = found->second;
+  const auto is_read = [&](std::uint64_t take) {
+    return std::ranges::count(takes.unread(), take) == 0;
+  };
+  return takes.acted_on() < takes.seen() || std::ranges::any_of(takes.untouched(), is_read);
 }
 
 bool Takes::may_set_aside(const Call& call) const {
