@@ -1,9 +1,11 @@
 #include "node/upgrades.h"
 
+#include <boost/algorithm/string/replace.hpp>
 #include <set>
 
 #include "base/invariant.h"
 #include "node/shard.h"
+#include "outside/leftovers.h"
 
 namespace perdure::node {
 namespace {
@@ -220,7 +222,10 @@ void Upgrades::go_back(Process& successor) {
     if (!successor.remains().is_ending()) successor.end_without_life(reason_for_failure(successor));
     return;
   }
-  const std::string failure = failure_of(successor) + ", so the old one carries on";
+  std::string failure = failure_of(successor) + ", so the old one carries on";
+  // Its archive goes with it.
+  boost::replace_first(failure, outside::describe_leftovers({}, true),
+                       outside::describe_leftovers({}, false));
   Process& predecessor = *predecessor_of(successor);
   predecessor.history().take_back(successor.history(), failure);
   predecessor.report(failure);

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A program takes numbers from `rdrand` without asking `cpuid`, and prints them. It must go on
-after a crash. CONTROL=1 runs it with --parallel, which replays nothing."""
+"""A static program takes numbers from `rdrand` without asking `cpuid`, and prints them. It must go
+on after a crash. CONTROL=1 runs it with --parallel, which replays nothing."""
 import os
 
 from case import C_HEAD, FILES, MOUNT, build, crash, finish, perdure, ready, start, verdict
@@ -17,7 +17,8 @@ int main(void) {
 
 perdure("up")
 options = ["--parallel"] if os.environ.get("CONTROL") else []
-start("drawer", build(C_HEAD + DRAWER, "-mrdrnd"), *MOUNT, "--checkpoint-every", 3600, *options)
+drawer = build(C_HEAD + DRAWER, "-mrdrnd", "-static")
+start("drawer", drawer, *MOUNT, "--checkpoint-every", 3600, *options)
 ready("drawer")
 crash()
 open(FILES + "/go", "w").close()

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""A worker takes a job and closes the queue, and only then pays. Meanwhile another of its threads
-looks for work there. Right: the job is paid once. CONTROL=1 has no such thread."""
+"""A worker takes a job and closes the queue. The same thread looks for more work there, and only
+then pays for its first job. Right: that is paid once. CONTROL=1 does not look again."""
 
 from known_case import (
     CONTROL,
@@ -17,7 +17,6 @@ from known_case import (
 
 JOB = f"""
 import perdure
-import threading
 pay = lambda body: perdure.Ledger.open("ledger-0").transfer("firm", "carrier", 100, body)
 def work():
     with perdure.Queue.open("queue-0", "jobs") as jobs:
@@ -28,9 +27,7 @@ with perdure.Queue.open("queue-0", "jobs") as jobs:
     if not jobs.length().waiting: sys.exit()
     body = jobs.take().body
 if not {CONTROL}:
-    other = threading.Thread(target=work)
-    other.start()
-    other.join()
+    work()
 pay(body)
 sys.exit(3)
 """

@@ -1,12 +1,12 @@
 #!/usr/bin/python3
-"""A child takes a job and dies. Its parent has an unrelated temporary file, and lives on. Right:
-another worker gets the job. CONTROL=1 makes no such file."""
+"""A child takes a job and dies. Its parent shares unused memory with it, and lives on. Right:
+another worker gets the job. CONTROL=1 shares none."""
 
 from known_case import CONTROL, WORKER, logs, perdure, python, reach, start, until, verdict
 
 PARENT = f"""
-import perdure, tempfile
-if not {CONTROL}: scratch = tempfile.TemporaryFile()
+import mmap, perdure
+if not {CONTROL}: scratch = mmap.mmap(-1, 4096)
 if os.fork() == 0:
     jobs = perdure.Queue.open("queue-0", "jobs")
     job = jobs.take()

@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-"""On a personal site, two processes run a script file that claims /tmp/nightly.run with O_EXCL and
-mode 0600, and locks it. It puts that path together at run time. Right: only one gets it. CONTROL=1
-gives the script on the command line."""
+"""On a personal site, two processes claim a file in /tmp with O_EXCL and mode 0600, and lock it.
+Its name holds a hash. Right: only one gets it. CONTROL=1 has a word in place of the hash."""
 
 import os
 from known_case import (
@@ -12,16 +11,16 @@ from known_case import (
     logs,
     need,
     personal,
-    python,
     reach,
     verdict,
     write,
 )
 
-JOB = """
-import fcntl
+JOB = f"""
+import fcntl, hashlib
+name = "nightly" if {CONTROL} else hashlib.sha256(b"nightly").hexdigest()[:8]
 try:
-    fcntl.flock(os.open(os.path.join("/tmp", "nightly.run"), os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    fcntl.flock(os.open(os.path.join("/tmp", name + ".run"), os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600), fcntl.LOCK_EX | fcntl.LOCK_NB)
     print("mine")
 except OSError as error:
     print(error.strerror)
@@ -29,7 +28,7 @@ hold()
 """
 os.mkdir(TMP + "/work")
 write(os.path.join(TMP, "work", "job.py"), PY_HEAD + JOB)
-command = python(JOB) if CONTROL else [PYTHON, "-u", "job.py"]
+command = [PYTHON, "-u", "job.py"]
 for name in "a", "b":
     need(personal("run", "-d", "--name", name, "--", *command).wait() == 0, "a job did not start")
     reach(name)
