@@ -42,3 +42,6 @@ node's stacks end there, look at the C library's condition variables first.
 - Stubs start in their own process group with every signal blocked, and `posix_spawn` runs no handler in the child. Three threaded programs saw no signal, mask or `EINTR` while the parts' threads got 3.5 million.
 - The lab's `steady` at `tiny` kept every promise, with no timeout, while its parts were asked for their stacks 989 times.
 - Left: SIGUSR1 itself may land on a thread that waits on FUSE. A unit of one's own with no `Restart=` counts as a supervisor. After a crash the other threads run for up to 10 s, which is safe unless memory was spoiled.
+
+**The lead, by reading.** glibc's bug 25847 can lose a `pthread_cond_signal`, and [has hung other programs](https://github.com/oxcaml/oxcaml/pull/787). When the node fell silent, each `ThreadPool` had one condition variable for all its threads.
+Since 1fc6d552 each thread has its own. That may have removed the cause, but nothing shows it. The storage server's `Syncer` still shares one.

@@ -16,4 +16,7 @@ diverges, and its process is parked.
 
 **Failed attempts.** None.
 
-**Still open.** Tables within `.text`, and files with no table of sections, are still judged only by decoding.
+**Tables within `.text`.** Those that a symbol names as an object are now left alone too (`test_a_named_table_among_the_code_is_not_patched`). That reads up to 6 MiB of each table of symbols.
+To patch only within the unwinding table's functions was rejected, since Go's code has no such table and asks `cpuid`.
+
+**Still open.** Unnamed tables within `.text`, and files with no table of sections, are still judged only by decoding.

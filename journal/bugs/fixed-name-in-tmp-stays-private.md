@@ -11,7 +11,12 @@
 A name is also the host's if it follows `/tmp/` in a file that the image has read, such as a script, its bytecode or its settings (`kernel/written_names.h`).
 `test_a_name_that_stands_in_a_script_is_the_hosts_whatever_its_mode` failed before. On a personal site, that costs a search of the first 256 KiB of each read of a file.
 
-**Still open.** A fixed name that is put together at run time cannot be told from a random one. To go by its look was rejected: 8% of Python's random names have no digit.
+**Names made of words.** A name is also the host's if each run of letters, digits and underscores in it consists of words that the image has read or was given, or is too short to be random.
+The kernel keeps hashes of up to 16,384 words from the first 8 MiB that it reads of files, which adds up to 64 KiB to a checkpoint on a personal site. The time was not measured.
+By estimate, a few in a million of Python's random names pass for words, and then are the host's, as on Linux. `test_a_name_that_is_put_together_from_a_scripts_words_is_the_hosts` shows it.
+Dropped on paper: to reserve every private name on the host, which costs two durable writes for each temporary file, and makes each a change that sets a job aside.
+
+**Still open.** A fixed name with a computed part, such as a hash, cannot be told from a random one. To go by its look was rejected: 8% of Python's random names have no digit.
 
 **Test.** `test_a_name_that_the_user_gave_is_the_hosts_whatever_its_mode`. It fails on release 0.3.0. `test_named_pipes_in_a_closed_folder_of_the_hosts_are_as_on_linux` guards what worked before.
 

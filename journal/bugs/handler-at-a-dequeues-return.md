@@ -24,7 +24,15 @@ If a second handler raises at the start of the clean-up after the first, the mes
 **Second reader.** A tester had a timer's handler raise during takes and dequeues of up to 200 KB, through crashes and pauses, on SQLite and Redis. Each message came once and in order.
 But `Handle.under` had come to use `copy.copy`, which fails as the interpreter ends. So a program that ended on a node of release 0.1.0 lost a message that it had fetched ahead.
 
-**Still open: `work(jobs.dequeue())`.** An outside tester had a handler raise as `work` began, and the message was gone. The idea was to claim a message only when it is first read, and to give it back if it is dropped unread.
+**`work(jobs.dequeue())`.** An outside tester had a handler raise as `work` began, and the message was gone. The idea was to claim a message only when it is first read, and to give it back if it is dropped unread.
 A trial with a stand-in object showed what its finalizer can know. It sees no exception in any case, and only the caller's bytecode tells a failure from a bare `jobs.dequeue()`, which must remove the message.
 Nothing tells a `work` that raised at once from one that used the message as a token, without reading it, and raised later. So that would deliver some messages twice, and still lose one whose handler raises just after the first read.
-Only the program knows when it has done with a message, and `ack` is how it says so. No fix was built.
+Only the program knows when it has done with a message, and `ack` is how it says so. No fix was built then.
+
+**The later fix.** The missing fact was whether a handler has raised, and only the handler can tell. So a dequeue in the main thread wraps the program's handlers (`python/perdure/_interrupts.py`).
+If one raises before the thread's next call, and the message is then dropped with no attribute read, the library undoes the dequeue. A bare `jobs.dequeue()` drops its message before any handler can raise.
+The server still has a claimed message until the next dequeue or close, so it returns to its place. After that it is enqueued again. If the process has changed anything since, as with a token, the node has it set aside.
+`test_a_message_that_a_handler_drops_unread_goes_back` shows each. The first version opened its queue with `Queue.open`, whose close of the root handle erased the message.
+
+It costs a look at 62 handlers for each dequeue, not measured. `signal.getsignal` gives the wrapper, so after a dequeue `asyncio.run` no longer recognises the default handler of SIGINT, and Ctrl-C raises in it as before Python 3.11.
+A message that has been read is the program's to keep. So is one that follows both a change and a close.

@@ -22,3 +22,17 @@ To set the job aside at every close was rejected again: each exception that unwi
 
 **A count of the queue.** A worker closed the queue, printed its length, and then paid. The count had returned the job. It now stays taken, and the kernel shows it as waiting in that process's counts, which is what its take would find.
 The test's case with `length` now pays afterwards, and failed before. A take still returns the job: to withhold it would leave a worker that retries after an exception waiting for its own job for ever.
+
+**Another thread's take.** That returned the job too, and an outside tester had it paid twice. The kernel now notes which threads were given the kept messages, and only their own takes return them (`kernel/late_writes.cc`).
+Others get them once those threads have ended, or when every thread waits with no timeout for a message or another thread, since the program would otherwise hang.
+`test_a_closed_queues_job_goes_to_no_other_thread` and the model's rule `keep_from_threads` show it. The first version took a thread that had only just entered `futex` for a waiter, and that test caught it.
+It costs a timeout to a thread that polls for a job which another has given back by a close.
+
+**A close amid other jobs.** With another job's ack in flight, or with two takes read in reverse order, the close neither kept a job nor set it aside. An outside tester of the clients found both.
+The first now sets it aside, and the second keeps it (`test_a_job_is_not_returned_by_a_close_amid`).
+
+**A child's copy of the queue.** The same tester had a forked helper's exit close the last copy, which returned the job of its living parent. The job is now kept for its taker, whoever closes the queue
+(the case with `fork` of `test_a_job_is_set_aside_if_its_taker_had_changed_something`).
+
+**Still open: the taker's own take.** A worker that retries after an exception, and one that gathers a batch with a `with` block for each job, make the same calls up to the second take. The first needs its job again, and the second must not get it.
+No rule in the runtime can serve both, and release 0.3.0 promised the first.

@@ -18,3 +18,8 @@ back to its checkpoint, and its clock went on from the crash.
 
 **Second reader.** A tester killed the node every 2 s under parallel and pre-empted programs that slept for 6 s, and saw no sleep that ended before the fix and failed to end after it.
 With or without the fix, the sleep did not end in 12 lives if a second thread of a parallel program kept waking and checkpoints were 60 s apart.
+
+**The sleep that never ended.** A resumed parallel program now takes a checkpoint within a second (`test_a_resumed_parallel_program_soon_gets_a_checkpoint`). So a site's restart has those checkpoints sooner, which was not measured.
+The first try did so only from the second lost life on. That failed, since a parallel life leaves no record that could be counted.
+
+**The redo.** By reading, that is no fault. The thread does run for that time, once before the crash and once in the replay, so its timeout never comes before it has been up for that long.

@@ -14,3 +14,6 @@
 Code is known by its ending, and is forgotten once the folder through which it was opened is closed.
 
 **Failed attempts.** Rejected: checking every mounted file that was read, since data there is meant to change.
+
+**Still open.** The mix itself is not stopped, and `resume-mixes-two-versions-of-code` shows it. The old version of a module that was never opened is nowhere, so the only other outcomes are to fail the import or park the process.
+Either would stop each Python job that imports lazily after an update of the standard library, which on Linux runs on. Neither was built. `--bundle` keeps one version.

@@ -20,3 +20,6 @@ Nothing tells such a list from another day's input. `test_resume_leaves_alone_an
 
 **Second reader.** Found that loop, and the refusal of a repeat in another.
 A repeat with the same input went on after a pause and after a crash, with the right count of lines. The first loop passes now.
+
+**Still open.** `resume` now warns of such input, but gives the program's status. One more way to fail was weighed: to peek with `tee(2)`, and take the input for a loop's only if the parent has the same one.
+But `ssh host perdure resume`, or a script that passes its own pipe on, has another, and a job that had succeeded would give 1. It was not built. `resume-ignores-other-input` shows the case.

@@ -29,3 +29,6 @@ Of overlapping commands, one sometimes failed with "another command has replaced
 **A command that left no mark.** An outside tester had the first command fail on a dead node, and the repeat skipped the edited script. An upgrade now stores a digest of the mounted and host scripts that its
 arguments name (`src/cli/processes/scripts.cc`), and `--skip-same` skips a process only if that is known to be the same. `test_a_script_on_a_mount_is_started_again` failed before.
 It costs one more request for each process, and a read of each such file. A process that a plain `run` started from such a script has no digest, and is never skipped. An edit to an imported module is still unseen.
+
+**Imported modules.** Before it skips a running process, its node now compares the code that the program has loaded with the host's and the mounts' (`process/pins/code_check.h`). Code that cannot be checked in about 5 s counts as edited.
+`test_skip_same_sees_an_edit_to_an_imported_module` shows it. It costs a `stat` for each such file. Code is known by its ending, and a paused process is not checked.

@@ -54,3 +54,12 @@ Once a thread has acknowledged another's job, a taker's own changes bar its poin
 | To set the job aside | Each upgrade of a relay would leave work for an operator |
 
 It costs a log entry at each point at which a program with several threads holds a job. A taker that needs over 3 s from its take to its only point, beside a busy thread, is not upgraded.
+
+**A program's first job.** Until some taker has acknowledged a job that it had worked on across a point, such a job now bars the point while another thread of its process is busy, for 30 s from its first point.
+`test_a_first_job_whose_ack_is_left_to_another_thread_is_not_returned` shows it. A bar with no limit was rejected: a solver with threads that hands one long job to its successor would never be upgraded. So a later ack is still missed.
+
+**A refused ack.** An outside tester had the thread at the point hold a paid job whose ack had given `ENOLCK`. It is now judged as at an exit (`test_a_paid_job_whose_ack_was_refused_is_set_aside`).
+
+**A pool that is never idle** was never upgraded. While an upgrade is asked for, a thread that has taken a job since its last point now waits there for the others, for up to 15 s in each minute (`kernel/intake_pause.h`).
+It also waits for what follows their acks, or the upgrade would always cut that off. `test_a_pool_that_is_never_idle_is_upgraded_between_jobs` shows it.
+It costs a log entry at each such point while another thread holds a job. A pool with a job that never ends loses a quarter of its time for as long as the upgrade waits.
