@@ -23,6 +23,7 @@ Only the last covers every program, and a user can choose it.
 Only places that decoding from a function's start confirms are patched. Each draw then costs a trap and a log entry, and each file's survey one more search of its code.
 
 **Test.** `test_what_rdrand_gave_is_replayed`. `tests/known_issues/quick/rdrand-parks-a-program.py` shows what is left.
+The payer of the test for parking now has a `cpuid`, since it would otherwise be replayed.
 
 **Failed attempts.** The first and third ways were tried as far as their scan, outside the node. In the code of Debian's libc, Python, GnuTLS, libgcrypt, libcrypto and libstdc++, a search for the bytes of `rdrand` and `rdseed` found
 nine places, all in the last three, and a disassembler found as many in each. So files can be scanned, but a scan flags every program that loads libstdc++, whether or not it runs those. A program that copied

@@ -18,6 +18,8 @@ static int64_t draw_cents(int unrecorded) {
   struct timespec now;
   CHECK(getrandom(&chance, sizeof chance, 0) == sizeof chance);
   CHECK(clock_gettime(CLOCK_REALTIME, &now) == 0);
+  /* The node leaves rdrand alone in a file that might be asking for it. */
+  if (unrecorded) __asm__ volatile("xor %%eax, %%eax; cpuid" : : : "eax", "ebx", "ecx", "edx");
   if (unrecorded) __asm__ volatile("1: rdrand %0; jnc 1b" : "=r"(chance) : : "cc");
   return 1 + (chance + now.tv_nsec) % 1000000;
 }
