@@ -21,3 +21,6 @@ A recovery that reaches the noted flush position is enough for a reader.
 **Cost.** A reader is not told if an asynchronous commit that it did read is lost.
 
 **Failed attempts.** None was built. Waiting for the flush would tell it, but would delay each read in such a cluster by up to three times `wal_writer_delay`.
+
+**Beside dynamic SQL.** `'Set manually.'` was still refused in a function that also has an `EXECUTE`. A computed name now counts only in a string that starts what is executed (`Proxy.WhatOnlyLooksLikeSomethingRefusedIsNot`).
+A `LISTEN` or `setseed` in a branch that is not taken stays refused: PostgreSQL shows the first only after the commit, and the second never.

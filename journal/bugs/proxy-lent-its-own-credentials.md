@@ -13,3 +13,7 @@
 **Cost.** A proxy under `peer` or `cert` needs the role in its URL. A `peer` map to another name is not recognised. Under `trust`, a client that owns a ledger's schema can still drop its tables or change its functions; only a password stops that.
 
 **Failed attempts.** Demanding a role for every Unix socket broke the runbook of 0.3.0, which uses one under `trust`.
+
+**Drops and functions.** A client with no password can no longer commit those either. Before its commit, the proxy compares the catalog's rows for the servers' schemas with what another connection sees.
+That is one more query for each such commit, in a database that has a server. `test_a_client_with_no_password_cannot_change_a_ledger` covers it.
+Such a client can still read the ledger, and a superuser can do anything through `COPY TO PROGRAM`.

@@ -14,3 +14,7 @@
 With a cold copy or a synchronous standby the position proves little, and a busy database can reuse the commit's ID.
 
 **Failed attempts.** None.
+
+**Those two, narrowed.** A clean stop ends with a checkpoint, so after a start with no recovery the latest checkpoint must lie past what the session saw. A synchronous standby excuses a shorter WAL only on a new timeline.
+The tests are `AReaderTellsAColdBackupFromARestart` and `ASynchronousStandbyExcusesNoLossWithoutAFailover` in `ProxyRedo`.
+A cold copy is still missed once it has written and checkpointed more than was lost. PostgreSQL then shows a reader nothing that differs from a restart. A row for each start would tell, but a role that only reads cannot write one.

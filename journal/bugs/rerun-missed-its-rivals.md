@@ -22,4 +22,4 @@ An implicit transaction notes a new snapshot if the last is over 5 ms old, so th
 **Cost.** More transactions get 40001 after a crash if anybody has committed, or if no second connection can be had. One more round trip for a statement in autocommit after a pause.
 
 **Failed attempts.** Two ideas were dropped unbuilt. Taking any read lock in a writing transaction for a copy, or the row lock of any `UPDATE` for a guard, would fail nearly every rerun in a busy database.
-So the lock of an `UPDATE` is still taken again in silence.
+The lock of an `UPDATE` has [a check of its own](rerun-retook-an-updates-lock.md).

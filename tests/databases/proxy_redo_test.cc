@@ -31,10 +31,23 @@ struct ProxyRedo : Proxy {
     database.start();
     return program.finish();
   }
+  void shut_down() {
+    const Path pid_file = database.data() / "postmaster.pid";
+    ::kill(std::stoi(must(read_file(pid_file))), SIGINT);
+    while (exists(pid_file)) std::this_thread::sleep_for(1ms);
+    database.stop();
+  }
   void take_backup() {
     database.kill();
     must(lab::run_command({{"cp", "--archive", database.data(), backup}}));
     database.start();
+  }
+  void take_live_backup() {
+    const Path programs =
+        database.sql("SELECT setting FROM pg_config WHERE name = 'BINDIR'").at(0).text(0);
+    must(lab::run_command({{programs / "pg_basebackup", "--checkpoint=fast", "--no-sync",
+                            "--dbname", database.url(), "--pgdata", backup}}));
+    must(lab::run_command({{"chown", "--recursive", "--reference", database.data(), backup}}));
   }
   void restore_backup() {
     database.kill();
@@ -108,6 +121,55 @@ TEST_F(ProxyRedo, ARowLockThatARivalHasHeldIsNotTakenAgainInSilence) {
   EXPECT_THAT(run_with_break(2, script), EndsWith("C COMMIT\nZ I\n"));
 }
 
+TEST_F(ProxyRedo, NorIsTheLockOfAnUpdateOrADelete) {
+  sql("CREATE TABLE mutex (id int PRIMARY KEY, n int)");
+  for (const char* lock : {"UPDATE mutex SET n = 0", "SAVEPOINT s; DELETE FROM mutex",
+                           "INSERT INTO mutex VALUES (1) ON CONFLICT (id) DO UPDATE SET n = 0"}) {
+    for (const char* rival : {"UPDATE mutex SET n = 0", "SELECT FROM mutex FOR UPDATE"}) {
+      sql("DELETE FROM mutex; INSERT INTO mutex VALUES (1, 0)");
+      EXPECT_THAT(run_with_break(2, queries({"BEGIN", lock, "END"}), rival), HasSubstr("40001"))
+          << lock << " against " << rival;
+    }
+  }
+}
+
+TEST_F(ProxyRedo, AnUpdateNoticesARivalThatHoldsItsRowDuringTheRedo) {
+  sql("INSERT INTO t VALUES (1)");
+  for (const char* lock : {"UPDATE t SET n = 1", "SELECT FROM t FOR UPDATE"}) {
+    Program program(*this, queries({"BEGIN; UPDATE t SET n = 1", "COMMIT"}));
+    program.run_steps(1);
+    program.stop(Mailbox::Stop::for_now);
+    Rival rival(*this, {{"BEGIN"}, {lock}});
+    const std::jthread committer([&] {
+      await_one("pg_locks WHERE NOT granted");
+      rival.commit();
+    });
+    EXPECT_THAT(program.finish(), HasSubstr("40001")) << lock;
+  }
+}
+
+TEST_F(ProxyRedo, AnUpdateIsRedoneThoughOthersHaveHadOtherRows) {
+  sql("INSERT INTO t VALUES (1), (2), (3)");
+  const char* own = "UPDATE t SET n = 1 WHERE n = 1";
+  Program program(*this, queries({own, "BEGIN", own, "END"}));
+  program.run_steps(3);
+  sql("UPDATE t SET n = 2 WHERE n = 2; SELECT FROM t WHERE n = 3 FOR UPDATE");
+  const Rival rival(*this, {{"BEGIN"}, {"DELETE FROM t WHERE n > 1"}});
+  program.lose_proxy();
+  EXPECT_THAT(program.finish(), EndsWith("C COMMIT\nZ I\n"));
+}
+
+TEST_F(ProxyRedo, AnExtensionsStateIsKeptOrItsLossIsTold) {
+  sql("CREATE EXTENSION isn; CREATE EXTENSION pg_trgm");
+  const Script trigrams = queries({"SELECT set_limit(0.75)", "SELECT show_limit()"});
+  EXPECT_EQ(run_with_break(1, trigrams), run_direct(trigrams));
+
+  const Script numbers =
+      queries({"BEGIN; SELECT isn_weak(true)", "END", "SELECT 1", "SELECT isn_weak()"});
+  EXPECT_EQ(run_with_break(0, numbers), run_direct(numbers));
+  EXPECT_THAT(run_with_break(2, numbers), HasSubstr("D 1\nC SELECT 1\nZ I\nE FATAL 08006"));
+}
+
 TEST_F(ProxyRedo, ARedoDoesNotWaitForALockForEver) {
   Program program(*this, queries({"BEGIN; TABLE t", "COMMIT"}));
   program.run_steps(1);
@@ -174,13 +236,41 @@ TEST_F(ProxyRedo, AReaderNoticesTheLossOfACommitWithAnEarlierId) {
   Program reader(*this, queries({"SELECT", "TABLE t", "TABLE t", "TABLE t"}));
   reader.run_steps(1);
   Rival slow(*this, {{"BEGIN"}, {"INSERT INTO t VALUES (1)"}});
-  sql("INSERT INTO t VALUES (2); CHECKPOINT");
+  sql("INSERT INTO t VALUES (2)");
   reader.run_steps(2);
-  must(lab::run_command({{"cp", "--archive", database.data(), backup}}));
+  take_live_backup();
   slow.commit();
   reader.run_steps(3);
   restore_backup();
   EXPECT_THAT(reader.finish(), ContainsRegex("C SELECT 2\nZ I\nE FATAL 08006"));
+}
+
+TEST_F(ProxyRedo, AReaderTellsAColdBackupFromARestart) {
+  shut_down();
+  must(lab::run_command({{"cp", "--archive", database.data(), backup}}));
+  database.start();
+  sql("INSERT INTO t SELECT generate_series(1, 10000)");
+  const char* count = "SELECT count(*) FROM t";
+  Program reader(*this, queries({count, count, count}));
+  reader.run_steps(1);
+  shut_down();
+  database.start();
+  reader.run_steps(2);
+  restore_backup();
+  for (int n = 0; n < 20; ++n) sql("INSERT INTO t VALUES (0)");
+  EXPECT_THAT(reader.finish(), ContainsRegex("(T\nD 10000\nC SELECT 1\nZ I\n){2}E FATAL 08006"));
+}
+
+TEST_F(ProxyRedo, ASynchronousStandbyExcusesNoLossWithoutAFailover) {
+  take_backup();
+  database.kill();
+  database.start({"-c", "synchronous_standby_names=other", "-c", "synchronous_commit=local"});
+  sql("INSERT INTO t SELECT generate_series(1, 10000)");
+  Program reader(*this, queries({"SELECT count(*) FROM t", "SELECT count(*) FROM t"}));
+  reader.run_steps(1);
+  restore_backup();
+  for (int n = 0; n < 20; ++n) sql("INSERT INTO t VALUES (0)");
+  EXPECT_THAT(reader.finish(), HasSubstr("D 10000\nC SELECT 1\nZ I\nE FATAL 08006"));
 }
 
 TEST_F(ProxyRedo, ARivalIsNoticedThoughItHasTheIdOfALostCommit) {

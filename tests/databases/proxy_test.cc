@@ -127,7 +127,8 @@ TEST_F(Proxy, WhatOnlyLooksLikeSomethingRefusedIsNot) {
       CREATE UNIQUE INDEX ON totals (count);
       CREATE FUNCTION set_config(k text, v text) RETURNS text RETURN k || v;
       CREATE FUNCTION clear(field text) RETURNS void LANGUAGE plpgsql AS $$ DECLARE clause text;
-        BEGIN clause := 'SET ' || field || ' = 0'; EXECUTE 'UPDATE t ' || clause; END $$)");
+        BEGIN clause := 'SET ' || field || ' = 0'; EXECUTE 'UPDATE t ' || clause;
+          ASSERT field <> '', 'Set manually.'; END $$)");
   const Script script =
       queries({"REFRESH MATERIALIZED VIEW CONCURRENTLY totals", "SELECT clear('n')"});
   EXPECT_EQ(run(script), run_direct(script));

@@ -48,6 +48,7 @@ class ScratchDatabase {
     must(lab::run_command(command));
   }
   void kill() { must(database_.kill()); }
+  void stop() { must(database_.stop()); }
   [[nodiscard]] std::string url() const { return must(database_.url()); }
   [[nodiscard]] Path data() const { return folder_.path() / "database/data"; }
 

@@ -225,8 +225,10 @@ def test_a_client_with_no_password_cannot_change_a_ledger(empty_site, postgres):
     site = empty_site.up(nodes=1, postgres=postgres.url, proxy=f"postgresql://{postgres.address}")
     site.run("ledger", "open", "carrier", 100)
 
-    assert "a server's tables" in site.refusal(
-        *psql_with_no_password("UPDATE ledger_0.accounts SET balance = 900"))
+    for change in ("UPDATE ledger_0.accounts SET balance = 900", "DROP TABLE ledger_0.entries",
+                   "DROP SCHEMA ledger_0 CASCADE", "ALTER FUNCTION ledger_0.kit_require STRICT"):
+        assert "a server's tables" in site.refusal(*psql_with_no_password(change))
+    site.run(*psql_with_no_password("CREATE TABLE own (); DROP TABLE own"))
     read = site.run(*psql_with_no_password("SELECT balance FROM ledger_0.accounts"))
     assert read.stdout == "100\n"
 

@@ -68,6 +68,7 @@ Result<> Client::set_baseline(Baseline baseline) {
   mark_.clear_told();
   mark_.clear_cannot_redo();
   mark_.clear_breaks();
+  mark_.clear_changed_tables();
   told_ = digest_ = 0;
   return {};
 }

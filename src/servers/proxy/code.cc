@@ -32,6 +32,15 @@ constexpr const char* opaque_functions = R"sql(
       WHERE p.oid >= 16384 AND lanname NOT IN ('internal', 'sql', 'plpgsql')
         AND (probin ~ 'tablefunc|pgrouting|pgxml' OR provolatile <> 'i' AND (lanname <> 'c' OR proretset)))sql";
 
+/// The functions that use what their extension keeps from call to call. PL/Python's SD is mostly a
+/// cache of plans, which fills again. dblink itself reports a connection that is missing.
+constexpr const char* stateful_functions = R"sql(
+    SELECT proname FROM pg_proc AS p JOIN pg_language AS l ON l.oid = prolang
+    WHERE p.oid >= 16384 AND CASE
+      WHEN lanname = 'c' THEN proname = 'isn_weak' OR probin ~ 'pg_variables|session_variable'
+      WHEN lanname ~ 'python|tcl' THEN prosrc ~ '\m[GS]D\M' AND prosrc !~ '(plpy.|spi_)prepare'
+      WHEN lanname ~ 'perl' THEN prosrc ~ '_SHARED' AND prosrc !~ 'spi_prepare' END)sql";
+
 /// The constants that stored expressions pass to current_setting, as decimal bytes after a header
 /// of four. Unlike the text of an expression, this takes no lock.
 constexpr const char* names_read = R"sql(
@@ -107,13 +116,24 @@ const char* const Code::relation_version = R"((
       UNION ALL SELECT xmin FROM pg_catalog.pg_attrdef WHERE adrelid = relation
       UNION ALL SELECT xmin FROM pg_catalog.pg_constraint WHERE conrelid = relation) AS code))";
 
+const char* const Code::servers_version = R"(
+    WITH code AS (SELECT xmin, proname, pronamespace FROM pg_catalog.pg_proc WHERE oid >= 16384)
+    SELECT pg_catalog.sum(parts.xmin::pg_catalog.text::bigint) FROM code AS kit, LATERAL (
+      SELECT xmin FROM code WHERE pronamespace = kit.pronamespace
+      UNION ALL SELECT xmin FROM pg_catalog.pg_namespace WHERE oid = kit.pronamespace
+      UNION ALL SELECT xmin FROM pg_catalog.pg_class WHERE relnamespace = kit.pronamespace
+      UNION ALL SELECT t.xmin FROM pg_catalog.pg_trigger AS t
+        JOIN pg_catalog.pg_class AS c ON c.oid = tgrelid WHERE relnamespace = kit.pronamespace) AS parts
+    WHERE kit.proname = 'kit_require')";
+
 Result<> Code::read_functions() {
   std::vector<Rows> found;
   TRY(backend_.read_catalog([&]() -> Result<> {
     found = TRY(backend_.run_all({{fmt::format("SELECT {}", functions_version)},
                                   {fmt::format(function_bodies, function_text())},
                                   {names_read},
-                                  {opaque_functions}}));
+                                  {opaque_functions},
+                                  {stateful_functions}}));
     effects_ = TRY(OutsideEffects::read(backend_));
     return {};
   }));
@@ -127,6 +147,7 @@ Result<> Code::read_functions() {
   }
   for (const Row& row : found[3])
     functions_[row.at(0)].note(row.at(1) == "t" ? Deed::writes : Deed::reads);
+  for (const Row& row : found[4]) functions_[row.at(0)].note(Deed::uses_private_state);
   drop_plain(functions_);
 
   Traits all;

@@ -30,6 +30,9 @@ class Code {
   static const char* const functions_version;
   static const char* const relation_version;
 
+  /// A query whose value changes with the definitions in the schema of any site's server.
+  static const char* const servers_version;
+
   Code(Backend& backend, SettingsWatch& settings) : backend_(backend), settings_(settings) {}
 
   Result<> read_functions();

@@ -10,9 +10,10 @@ namespace {
 constexpr const char* present = R"(
     SELECT (SELECT oid FROM pg_database WHERE datname = current_database()),
            left(pg_walfile_name(pg_current_wal_lsn()), 8) || extract(epoch FROM stats_reset),
-           pg_last_wal_replay_lsn() - '0/0', pg_current_wal_flush_lsn() - '0/0'
+           pg_last_wal_replay_lsn() - '0/0', pg_current_wal_flush_lsn() - '0/0',
+           extract(epoch FROM pg_postmaster_start_time())
     FROM pg_stat_archiver)";
-enum Present : std::uint8_t { database, era, recovered_to, flushed_to };
+enum Present : std::uint8_t { database, era, recovered_to, flushed_to, started };
 /// An era starts with them.
 constexpr std::size_t timeline_digits = 8;
 
@@ -56,6 +57,16 @@ constexpr const char* commits_between = R"(
         AND xid(id) <> ALL ($3::xid[])
       LIMIT 10000) AS found)";
 
+/// The same up to now, with those that are still open. $3 is the highest commit in $1, and `age`
+/// counts from the next ID.
+constexpr const char* ids_since = R"(
+    SELECT ARRAY(
+      SELECT xid(id) FROM (
+        SELECT id FROM pg_snapshot_xip($1) AS id WHERE id::text::bigint <= $3 UNION ALL
+        SELECT generate_series($3 + 1, next::text::bigint + age(xid(next)) - 1)::text::xid8
+        FROM pg_snapshot_xmax(pg_current_snapshot()) AS next) AS since (id)
+      WHERE pg_xact_status(id) IS DISTINCT FROM 'aborted' AND xid(id) <> ALL ($2::xid[])))";
+
 /// Each is a commit, and changes no table.
 constexpr const char* analyses_since = R"(
     SELECT count(*) FROM pg_class
@@ -93,7 +104,9 @@ Result<Loss> find_loss(Backend& backend, const Wal& wal, Mark::Moment& moment) {
   const std::uint64_t slack = wal.has_new_timeline ? 0 : wal_record_bytes_max;
   const bool has_wal =
       wal.kept_to >= moment.flushed_to() && wal.kept_to + slack >= moment.flushed_to_page();
-  if (!(has_commit ? has_wal || moment.had_synchronous_standby() : has_wal && wal.has_recovered))
+  // A standby takes over on a new timeline.
+  const bool may_be_standby = moment.had_synchronous_standby() && wal.has_new_timeline;
+  if (!(has_commit ? has_wal || may_be_standby : has_wal && wal.has_recovered))
     return Loss::durable_commits;
   moment.set_flushed_to(std::min(moment.flushed_to(), wal.kept_to));
   moment.set_flushed_to_page(std::min(moment.flushed_to_page(), wal.kept_to));
@@ -102,12 +115,22 @@ Result<Loss> find_loss(Backend& backend, const Wal& wal, Mark::Moment& moment) {
   return Loss::asynchronous_commits;
 }
 
-Result<std::uint64_t> count_commits(Backend& backend, const Mark::Moment& from,
-                                    const std::string& to, const std::string& harmless) {
+std::string last_commit_in(const Mark::Moment& from) {
   // The probe found no commit among the IDs that it tried, so only those are known.
   const std::uint64_t next_id = number_in(from.snapshot().substr(from.snapshot().find(':') + 1));
-  const std::uint64_t last = std::max(from.commit_id(), next_id - std::min(next_id, ids_tried + 1));
-  const Command count{commits_between, {from.snapshot(), to, harmless, std::to_string(last)}};
+  return std::to_string(std::max(from.commit_id(), next_id - std::min(next_id, ids_tried + 1)));
+}
+
+/// Empty where the host denies the function.
+Result<std::string> read_control_file(Backend& backend, const char* query) {
+  const Result<Rows> found = backend.run({query});
+  if (!found && found.error().code == rejected) return "";
+  return TRY(found).at(0).at(0);
+}
+
+Result<std::uint64_t> count_commits(Backend& backend, const Mark::Moment& from,
+                                    const std::string& to, const std::string& harmless) {
+  const Command count{commits_between, {from.snapshot(), to, harmless, last_commit_in(from)}};
   return number_in(TRY(backend.read_catalog({count}))[0].at(0).at(0));
 }
 
@@ -116,17 +139,22 @@ Result<std::uint64_t> count_commits(Backend& backend, const Mark::Moment& from,
 Result<> History::check() {
   Mark::Seen& old = seen();
   const Row now = TRY(backend_.read_catalog({Command{present}}))[0].at(0);
-  // Some hosts deny this function.
-  const Result<Rows> cluster =
-      backend_.run({"SELECT system_identifier FROM pg_catalog.pg_control_system()"});
-  if (!cluster && cluster.error().code != rejected) return std::unexpected(cluster.error());
-  const std::string identity = (cluster ? cluster->at(0).at(0) : "") + " " + now.at(database);
+  const std::string cluster = TRY(
+      read_control_file(backend_, "SELECT system_identifier FROM pg_catalog.pg_control_system()"));
+  const std::string identity = cluster + " " + now.at(database);
 
   // An older backup gives out the same IDs and positions again, but not before its recovery ends.
   const std::uint64_t recovered = number_in(now.at(recovered_to));
-  const bool has_recovered = recovered != 0 && recovered != old.recovered_to();
-  const Wal wal{has_recovered ? recovered : number_in(now.at(flushed_to)), has_recovered,
-                !now.at(era).starts_with(old.era().substr(0, timeline_digits))};
+  const bool has_restarted = !old.started().empty() && old.started() != now.at(started);
+  const bool has_recovered = recovered != 0 && (recovered != old.recovered_to() || has_restarted);
+  Wal wal{has_recovered ? recovered : number_in(now.at(flushed_to)), has_recovered,
+          !now.at(era).starts_with(old.era().substr(0, timeline_digits))};
+  if (has_restarted && !has_recovered) {
+    // A clean stop ends with a checkpoint, which follows all that was written before.
+    const std::uint64_t checkpoint = number_in(TRY(read_control_file(
+        backend_, "SELECT checkpoint_lsn - '0/0' FROM pg_catalog.pg_control_checkpoint()")));
+    if (checkpoint != 0) wal.kept_to = std::min(wal.kept_to, checkpoint);
+  }
   const auto loss_since = [&](Mark::Moment& moment) -> Result<Loss> {
     if (moment.commit_id() != 0 && identity != old.database()) return Loss::durable_commits;
     return find_loss(backend_, wal, moment);
@@ -145,6 +173,7 @@ Result<> History::check() {
   }
   old.set_database(identity);
   old.set_recovered_to(recovered);
+  old.set_started(now.at(started));
   has_emptied_tables_ = !old.era().empty() && now.at(era) != old.era() &&
                         !TRY(backend_.read_catalog({Command{any_unlogged}}))[0].empty();
   era_ = now.at(era);
@@ -221,6 +250,13 @@ Result<> History::look_for_rivals(Backend& idle,
   has_rival_ =
       commits > 0 && commits > number_in(TRY(idle.read_catalog({analyses}))[0].at(0).at(0));
   return {};
+}
+
+Result<std::string> History::list_rivals(Backend& idle, const std::string& harmless) {
+  const Mark::Moment& start = seen().start();
+  if (start.snapshot().empty()) return "{}";
+  const Command list{ids_since, {start.snapshot(), harmless, last_commit_in(start)}};
+  return TRY(idle.read_catalog({list}))[0].at(0).at(0);
 }
 
 Result<bool> History::is_look_outdated() {

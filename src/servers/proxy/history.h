@@ -40,6 +40,8 @@ class History {
   /// those whose IDs `harmless` gives as an array. `idle` is any backend with no transaction.
   Result<> look_for_rivals(Backend& idle, const std::function<Result<std::string>()>& harmless);
   [[nodiscard]] bool has_rival() const { return has_rival_; }
+  /// The IDs of those commits, and of the transactions that are still open, as an array.
+  Result<std::string> list_rivals(Backend& idle, const std::string& harmless);
   /// In the redo: it can see some commit that came after that look.
   Result<bool> is_look_outdated();
 

@@ -29,6 +29,10 @@ std::string too_many_settings() {
 
 std::unexpected<Error> unseen_end() { return fail(broken, "the end of a commit was not seen"); }
 
+Result<std::string> read_servers_version(Backend& backend) {
+  return TRY(backend.run({Code::servers_version, {}, "servers"})).at(0).at(0);
+}
+
 /// What a deferred trigger sets can be read only after the commit.
 void doubt_late_changes(const Traits& at_commit, Mark::Commit& commit) {
   if (at_commit.has(Deed::runs_data)) commit.set_doubtful_setting("its settings");
@@ -62,8 +66,10 @@ Result<> Keeper::rebuild(Mailbox& mailbox) {
     prepared_.adopt_changes();
     TRY(take_commit(mark.commit()));
   } else {
+    was_committing_ = mark.has_commit();
     mark.clear_commit();
   }
+  mark.set_has_lost_private_state(mark.has_private_state());
 
   if (mark.cannot_redo()) {
     client_.go_to_place();
@@ -73,7 +79,10 @@ Result<> Keeper::rebuild(Mailbox& mailbox) {
     client_.go_to_baseline();
   }
   TRY(client_.is_redoing() ? look_for_rivals(backend_) : before_block());
+  if (client_.is_redoing() && !was_committing_ && !mark.changed_tables().empty())
+    TRY(row_locks_.note_locked_rows(backend_, mark, TRY(list_rivals(backend_))));
   TRY(code_.read_functions());
+  if (!has_password_) servers_version_ = TRY(read_servers_version(backend_));
   const std::uint64_t digest = code_.effects().digest();
   if (mark.effects_digest() == 0 || mark.cannot_redo()) mark.set_effects_digest(digest);
   has_missed_code_ = mark.effects_digest() != digest;
@@ -112,6 +121,8 @@ Result<std::string> Keeper::admit(const Traits& shown) {
   if (!traits.refusal.empty()) return make_refusal(traits.refusal);
   if (!settings_.expect(traits.settings)) return too_many_settings();
   TRY(settings_.check_reads(traits.settings_read));
+  TRY(check_private_state(traits));
+  RowLocks::expect(traits, client_.mark());
   if (traits.has(Deed::defines_code)) code_.on_code_defined();
   may_act_outside_ |= code_.effects().may_follow_from(shown);
   shown_.add(shown);
@@ -155,17 +166,19 @@ Result<> Keeper::check_redo() {
   bool has_locks = shown_.has(Deed::asks_for_lock);
   bool needs_its_moment = has_locks;
   bool sees_latest = false;
+  bool has_written = false;
   if (can_look && !shown_.has(Deed::imports_snapshot)) {
     const Inspector::Findings found =
         TRY(inspector_.judge(TRY(backend_.run_all(Inspector::probes())), shown_));
     Traits called = code_.with_callees(shown_);
     called.add(found.by_relations);
     has_locks = found.advisory_locks > 0 || called.has(Deed::asks_for_lock);
+    has_written = found.has_written;
     sees_latest = !found.holds_snapshot;
     needs_its_moment = found.holds_snapshot || has_locks || called.has(Deed::copies) ||
                        (called.has(Deed::runs_data) && found.has_written);
   }
-  if (!needs_its_moment) return {};
+  if (!needs_its_moment) return has_written && !was_committing_ ? check_row_locks() : Result<>{};
   if (history_.has_rival()) return client_.diverge();
   // A rival may have committed while the redo waited for its lock.
   if (has_locks && !sees_latest) return require_no_rival();
@@ -177,6 +190,32 @@ Result<> Keeper::check_redo() {
 
 Result<> Keeper::look_for_rivals(Backend& idle) {
   return history_.look_for_rivals(idle, [&] { return record_.signatures(idle); });
+}
+
+Result<std::string> Keeper::list_rivals(Backend& idle) {
+  return history_.list_rivals(idle, TRY(record_.signatures(idle)));
+}
+
+Result<> Keeper::check_row_locks() {
+  if (!history_.has_rival() && !TRY(history_.is_look_outdated())) return {};
+  const Rows tables = TRY(RowLocks::changed_tables(backend_));
+  if (tables.empty()) return {};
+  const Result<std::unique_ptr<Backend>> other = connect_();
+  if (!other) {
+    return other.error().code == EAGAIN ? fail(broken, "PostgreSQL has gone") : client_.diverge();
+  }
+  const std::string rivals = TRY(list_rivals(**other));
+  if (rivals == "{}") return {};
+  for (const Row& table : tables) {
+    if (TRY(row_locks_.has_rival_had_any(backend_, **other, table.at(0), rivals)))
+      return client_.diverge();
+  }
+  return {};
+}
+
+Result<> Keeper::check_private_state(const Traits& called) const {
+  if (!called.has(Deed::uses_private_state) || !client_.mark().has_lost_private_state()) return {};
+  return fail(EIO, "Perdure has rebuilt this session without what an extension kept in its memory");
 }
 
 Result<> Keeper::require_no_rival() {
@@ -215,11 +254,23 @@ std::vector<Command> Keeper::probes() {
   return commands;
 }
 
+// What a transaction has dropped or replaced leaves no lock that shows whose it was.
+Result<bool> Keeper::has_redefined_a_server() {
+  if (servers_version_.empty() && !shown_.has(Deed::defines_code)) return false;
+  const std::string own = TRY(read_servers_version(backend_));
+  if (own == servers_version_) return false;
+  // The server itself may have done it.
+  if (const Result<std::unique_ptr<Backend>> other = connect_())
+    servers_version_ = TRY(read_servers_version(**other));
+  return own != servers_version_;
+}
+
 Result<bool> Keeper::approve(Inspector::Findings& found, const Traits& called) {
   TRY(inspector_.check_session_locks(found, called));
   if (!found.refusal.empty()) return refuse(make_refusal(found.refusal));
   if (!called.refusal.empty()) return refuse(make_refusal(called.refusal));
-  if (found.has_written_for_a_server && !has_password_) {
+  if (!has_password_ &&
+      (found.has_written_for_a_server || (found.has_written && TRY(has_redefined_a_server())))) {
     return refuse(make_error(sqlstate::insufficient_privilege,
                              "Perdure lets no client without a password change a server's tables"));
   }
@@ -243,7 +294,9 @@ Result<> Keeper::commit(Mark::Commit commit, bool chains) {
   const bool is_recorded = TRY(approve(found, called));
   if (!settings_.expect(called.settings)) return refuse(too_many_settings());
   TRY(settings_.check_reads(called.settings_read));
+  TRY(check_private_state(called));
   TRY(client_.require_redone());
+  if (called.has(Deed::uses_private_state)) client_.mark().set_has_private_state(true);
   TRY(settings_.watch_reads(called));
   const bool changes_settings = settings_.may_have_changed(before[settings_probe]);
   if (chains) commit.mutable_next()->set_begin(TRY(read_begin(backend_)));
@@ -344,7 +397,9 @@ Result<> Keeper::note_rolled_back_uses() {
   // PostgreSQL flushes a sequence only with some commit, and the client may keep the number.
   if (shown_.calls.contains("nextval") && !shown_.has(Deed::writes)) TRY(record_.sign(true));
   if (!client_.is_redoing()) history_.enter_era();
-  return history_.look_for_unlogged(backend_, code_.with_callees(shown_));
+  const Traits called = code_.with_callees(shown_);
+  if (called.has(Deed::uses_private_state)) client_.mark().set_has_private_state(true);
+  return history_.look_for_unlogged(backend_, called);
 }
 
 Result<std::string> Keeper::check_leftovers() {
@@ -361,6 +416,7 @@ Result<> Keeper::set_baseline(Baseline baseline) {
   prepared_.settle();
   if (!history_.has_used_unlogged()) history_.enter_era();
   has_run_any_ = has_queried_ = may_act_outside_ = has_forbidden_redo_ = false;
+  was_committing_ = false;
   shown_ = {};
   return {};
 }

@@ -6,6 +6,7 @@
 #include "servers/proxy/history.h"
 #include "servers/proxy/inspector.h"
 #include "servers/proxy/prepared.h"
+#include "servers/proxy/row_locks.h"
 
 namespace perdure::servers::proxy {
 
@@ -71,6 +72,10 @@ class Keeper {
   Result<bool> has_committed(Mailbox& mailbox);
   Result<> confirm();
   Result<> look_for_rivals(Backend& idle);
+  Result<std::string> list_rivals(Backend& idle);
+  Result<> check_row_locks();
+  Result<bool> has_redefined_a_server();
+  [[nodiscard]] Result<> check_private_state(const Traits& called) const;
   Result<> note_rolled_back_uses();
   Result<> take_commit(Mark::Commit commit);
   /// Fails as `rejected` if the transaction must not commit. Else it gives whether that is
@@ -95,6 +100,9 @@ class Keeper {
   SettingsWatch settings_{backend_, client_};
   Code code_{backend_, settings_};
   Inspector inspector_{backend_, code_};
+  RowLocks row_locks_;
+  /// The transaction that is redone had its locks until the client asked to commit.
+  bool was_committing_ = false;
   /// These five are of the statements since the baseline.
   bool has_run_any_ = false;
   bool has_queried_ = false;
@@ -104,6 +112,8 @@ class Keeper {
   Traits shown_;
   /// The rebuild has found code that the last backend may have run without knowing its effects.
   bool has_missed_code_ = false;
+  /// Only without a password: the version of the servers' definitions, if there are any.
+  std::string servers_version_;
   bool is_tainted_ = false;
   int blind_stalls_ = 0;
 };

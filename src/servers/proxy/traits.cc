@@ -16,6 +16,7 @@ using Type = Token::Type;
 
 /// Strings within strings are looked into this far.
 constexpr int nesting_max = 2;
+constexpr const char* computed_set = "SET with a computed name";
 
 constexpr std::array session_lockers{"pg_advisory_lock", "pg_advisory_lock_shared",
                                      "pg_try_advisory_lock", "pg_try_advisory_lock_shared"};
@@ -46,7 +47,7 @@ void read_set(Tokens tokens, std::size_t at, Traits& traits) {
   traits.note(Deed::imports_snapshot, name == "transaction" && tokens[at + 1].is("snapshot"));
   if (name == "transaction" || name == "constraints") return;
   if (name.ends_with('.')) {
-    if (scope != local_scope) traits.refusal = "SET with a computed name";
+    if (scope != local_scope) traits.refusal = computed_set;
     name = any_setting;
   }
   const auto other = other_spellings.find(name);
@@ -122,6 +123,7 @@ void read_calls(Tokens tokens, bool has_parameters, Traits& traits) {
     traits.note(Deed::locks_session, std::ranges::count(session_lockers, name) > 0);
     traits.note(Deed::unlocks_session, name.starts_with("pg_advisory_unlock"));
     if (name == "current_setting") read_current_setting(tokens, at, has_parameters, traits);
+    if (name == "set_limit") traits.settings["pg_trgm.similarity_threshold"] |= session_scope;
     // A seed cannot be read back.
     if (name == "setseed") traits.refusal = name;
     if (name == "set_config") read_set_config(tokens, at, has_parameters, traits);
@@ -215,8 +217,7 @@ bool begins_computed_set(Tokens tokens, std::size_t at) {
   const std::vector<Token> all = scan_piece(text);
   const Tokens inner{all};
   const Token name = inner[inner[1].is("session") ? 2 : 1];
-  return inner[0].is("set") && text.contains(' ') && (name.text.empty() || name.is("%")) &&
-         starts_executed_text(tokens, at);
+  return inner[0].is("set") && text.contains(' ') && (name.text.empty() || name.is("%"));
 }
 
 /// `at` is the word EXECUTE.
@@ -259,10 +260,13 @@ void read_body(std::string body, int nesting, Traits& traits) {
   for (std::size_t at = 0; at < all.size(); ++at) {
     const bool is_message = tokens[at - 1].is("raise") || tokens[at - 2].is("raise");
     if (all[at].type == Type::string && nesting < nesting_max && !is_message) {
+      const std::string refusal_before = traits.refusal;
       read_string(all[at].value(), nesting + 1, traits);
-      if (traits.has(Deed::makes_sql) && begins_computed_set(tokens, at)) {
-        traits.refusal = "SET with a computed name";
-      }
+      if (traits.has(Deed::makes_sql) && begins_computed_set(tokens, at))
+        traits.refusal = computed_set;
+      // 'Set manually.' is a message. If it is run after all, it is like any SQL from data.
+      if (traits.refusal == computed_set && !starts_executed_text(tokens, at))
+        traits.refusal = refusal_before;
     }
     traits.note(Deed::runs_data,
                 nesting == 0 && all[at].is("execute") && executes_data(tokens, at));

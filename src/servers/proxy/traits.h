@@ -31,6 +31,8 @@ enum class Deed : std::uint8_t {
   /// It reads a table, other than the rows that it changes.
   reads,
   writes,
+  /// It updates or deletes rows, and so locks them.
+  changes_rows,
   /// What it writes depends on what it reads, and the client is not shown that.
   copies,
   truncates,
@@ -40,6 +42,8 @@ enum class Deed : std::uint8_t {
   unlocks_session,
   /// It makes a temporary object, a held cursor or a prepared statement.
   leaves_state,
+  /// It uses what an extension keeps in the backend's memory, which nothing can read back.
+  uses_private_state,
   takes_snapshot,
   imports_snapshot,
   /// The transaction's modes are its isolation level, READ ONLY and DEFERRABLE.

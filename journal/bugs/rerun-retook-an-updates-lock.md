@@ -1,0 +1,18 @@
+# A rerun took an UPDATE's row lock again in silence
+
+**How it showed.** A client used `UPDATE` as a mutex. While the proxy was down, a rival had the same row. The client then committed with no error.
+
+**Found by.** An outside tester of the proxy. It was a known issue.
+
+**Cause.** Only explicit locks made a rerun look for rivals, since any commit at all counts as one.
+
+**Fix.** If anybody has committed, the proxy looks at the rows themselves (`row_locks.h`). A second connection still sees the versions that the rerun has replaced, and their `xmin` names who wrote them.
+A rival that only locked a row shows in `xmax`, which the rerun overwrites, so that is read before it. A transaction whose `COMMIT` had reached a live backend is exempt.
+
+**Test.** In `ProxyRedo`: `NorIsTheLockOfAnUpdateOrADelete`, `AnUpdateNoticesARival…` and, against false errors, `AnUpdateIsRedoneThoughOthersHaveHadOtherRows`.
+
+**Cost.** In a busy database, a rerun reads each table that it changed twice. It gives 40001 if one reading takes over 10 s, or the role may not see every row. Clients that share a row can now get 40001 after a crash.
+
+**Still unseen.** A rival that rolled back. One that wrote in a savepoint older than the client's transaction. One that only locked the row, if it did so together with another, after the rerun began, or in a table that only a trigger or view names.
+
+**Failed attempts.** None was built. Counting any commit would fail clients that have no rival.
