@@ -68,5 +68,8 @@ tried only on a folder laid out like sysfs, in `DiskIdentities.*`.
 
 **Cost.** One step for each such server when a site moves to new drives, or is restored from a snapshot into a new volume.
 
-**Still open.** A stopped original is not protected if Linux has no name for either disk, as on Btrfs, ZFS, NFS or a virtual disk with no serial number, or if a clone has the same name.
-Nor is it before its first start under this release.
+**Disks with no name.** On Btrfs, ZFS, NFS or a virtual disk with no serial number, another machine now counts as another disk. The token records the machine's ID and its cards' permanent addresses, which an image does not keep.
+So such a disk needs the operator's word when it moves to another machine. It was tried only on made-up identities, in `DiskIdentities.*`.
+
+**Still open.** A stopped original is not protected if a clone of its disk has the same name. Nor is it if neither has one, and the copy runs on the same machine or in a like container, out of the original's sight.
+It is also unprotected before its first start under this release.

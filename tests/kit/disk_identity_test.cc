@@ -54,6 +54,37 @@ TEST_F(DiskIdentities, ASnapshotOfAVolumeIsAnotherDiskAndSoIsAnImageOfItsDrive) 
   EXPECT_FALSE(is_same_disk(of("original"), of("image")));
 }
 
+TEST_F(DiskIdentities, AnImageOfAMachineHasOtherCards) {
+  set("etc/machine-id", "same");
+  set("sys/class/net/eth0/device/vendor", "");
+  set("sys/class/net/eth0/addr_assign_type", "0");
+  set("sys/class/net/eth0/address", "52:54:00:00:00:01");
+  set("sys/class/net/lo/addr_assign_type", "0");
+  set("sys/class/net/lo/address", "00:00:00:00:00:00");
+  const MachineIdentity original = MachineIdentity::read(scratch.path());
+  EXPECT_FALSE(original.differs_from(original));
+  EXPECT_FALSE(original.differs_from({}));
+
+  set("sys/class/net/eth0/address", "52:54:00:00:00:02");
+
+  EXPECT_TRUE(original.differs_from(MachineIdentity::read(scratch.path())));
+}
+
+TEST_F(DiskIdentities, OnADiskWithNoNameAnotherMachinesTokenMayBeACopy) {
+  const MachineIdentity here{"here", {"one", "two"}};
+  const Path path = scratch.path() / "token";
+  for (const auto& [machine, is_other] : {std::pair(R"("here" 1 "two")", false),
+                                          {R"("here" 1 "three")", true},
+                                          {R"("there" 0)", true}}) {
+    set("token", std::string("3 5 token site.toml\nborn 0 0 ") + machine);
+    EXPECT_EQ(TokenFile::read(path).has_original_elsewhere(path, here), is_other) << machine;
+  }
+
+  ASSERT_TRUE(TokenFile({.path = path, .site_file = "site.toml"}).write());
+  EXPECT_EQ(TokenFile::read(path).machine.cards, MachineIdentity::read().cards);
+  EXPECT_FALSE(TokenFile::read(path).is_copy(path));
+}
+
 TEST_F(DiskIdentities, ATokenOfTheThirdReleaseIsTakenForTheOriginal) {
   set("token", "3 5 \"/site/ledger-0/token\" \"/site/site.toml\"\nof/a/longer/site.toml\"");
 
