@@ -16,3 +16,5 @@
 
 **Second reader.** Held up a migration with a reader's lock, stopped and started the ledger meanwhile, and then crashed PostgreSQL. The ledger came up by itself with its entries.
 While it waited, `status` said only that it did not answer, and `down` took 10 s.
+
+**A stop.** The wait now looks five times a second whether `SIGTERM` is pending, and then gives the migration up (`Postgres.AMigrationGivesWayToAStop`). `status` still gets no answer.

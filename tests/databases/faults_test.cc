@@ -2,6 +2,7 @@
 #include <random>
 #include <thread>
 
+#include "base/threads.h"
 #include "kit/external/audit.h"
 #include "kit/postgres/database.h"
 #include "tests/databases/support.h"
@@ -211,6 +212,18 @@ TEST_F(Postgres, AMigrationMayBeSilentForLongerThanACommit) {
       fmt::format("PERFORM pg_sleep({}.2);", kit::external::silence_max.count());
 
   EXPECT_TRUE(other->declare("notes", 2, "", {slow.c_str()}));
+}
+
+TEST_F(Postgres, AMigrationGivesWayToAStop) {
+  const auto other = must(kit::postgres::Database::open(database.url(), Driver::server_name));
+  must(other->declare("notes", 1, "CREATE TABLE notes ();"));
+
+  // The signal stays pending, and goes with this thread.
+  std::thread([&] {
+    block_signals();
+    ASSERT_EQ(::raise(SIGTERM), 0);
+    EXPECT_FALSE(other->declare("notes", 2, "", {"PERFORM pg_sleep(30);"}));
+  }).join();
 }
 
 TEST_F(Postgres, OneAccountsOrProcesssEntriesAreFoundWithoutReadingTheOthers) {

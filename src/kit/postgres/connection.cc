@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <csignal>
 
 #include "kit/external/database.h"
 #include "kit/postgres/parameters.h"
@@ -13,7 +14,15 @@ namespace {
 
 constexpr int binary_format = 1;
 constexpr std::uint16_t default_port = 5432;
+constexpr Duration stop_check_every = 200ms;
 constexpr std::string_view insufficient_privilege = "42501";
+
+/// A server blocks these signals and reads them on its loop, which a wait here holds up.
+bool is_stop_pending() {
+  sigset_t pending{};
+  return ::sigpending(&pending) == 0 &&
+         (::sigismember(&pending, SIGTERM) == 1 || ::sigismember(&pending, SIGINT) == 1);
+}
 
 std::string one_line(std::string text) {
   std::erase(text, '\t');
@@ -184,7 +193,8 @@ Result<std::vector<Row>> Connection::receive(Patience patience) {
 }
 
 Result<> Connection::await_result(Patience patience) {
-  const int wait_ms = patience == Patience::endless ? -1 : external::silence_max / 1ms;
+  const bool is_endless = patience == Patience::endless;
+  const int wait_ms = is_endless ? stop_check_every / 1ms : external::silence_max / 1ms;
   while (pq_.PQisBusy(connection_) != 0) {
     const int unsent = pq_.PQflush(connection_);
     if (unsent < 0) return failure();
@@ -193,6 +203,8 @@ Result<> Connection::await_result(Patience patience) {
     pollfd socket{.fd = pq_.PQsocket(connection_),
                   .events = static_cast<short>(unsent > 0 ? POLLIN | POLLOUT : POLLIN)};
     if (TEMP_FAILURE_RETRY(::poll(&socket, 1, wait_ms)) <= 0) {
+      if (is_endless && !is_stop_pending()) continue;
+      if (is_endless) return fail(external::outage, "the server was told to stop");
       return fail(external::outage,
                   "PostgreSQL has not answered for {} s; is it, or its synchronous standby, down?",
                   external::silence_max.count());
