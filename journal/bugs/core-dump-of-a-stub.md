@@ -18,3 +18,5 @@ collector still gets the registers.
 
 **Second reader.** Started a site under a hard limit of 0, and its programs ran. The code was not read, and no dump was
 tried.
+
+**Under a node that is root,** the stub is now made undumpable, which its change of user did only where `fs.suid_dumpable` is 0. No test fails without this, since that too is a setting of the whole machine.

@@ -76,6 +76,8 @@ void drop_rights() {
     require(Step::drop_rights, system_call(SYS_setgroups, 0));
     require(Step::drop_rights, system_call(SYS_setgid, mailbox.gid));
     require(Step::drop_rights, system_call(SYS_setuid, mailbox.uid));
+    // Under fs.suid_dumpable it would still be dumped. Only a node that is root can read it now.
+    require(Step::drop_rights, system_call(SYS_prctl, PR_SET_DUMPABLE, 0));
   }
   require(Step::drop_rights, system_call(SYS_chdir, address_of("/")));
   require(Step::drop_rights, system_call(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1));
