@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "base/hash.h"
 #include "lab/plan/parse.h"
 
 namespace perdure::lab {
@@ -54,7 +53,7 @@ std::string Series::terms() const {
     all += fmt::format(" {} {} {} {} {}", plan.pinned, plan.scale_name, plan.scenario_name,
                        plan.seed, plan.scenario.mix.for_s);
   }
-  return fmt::format("{:x}", hash64(all));
+  return all;
 }
 
 Result<std::vector<Agenda>> Agenda::make_all(const Series& series) {

@@ -94,17 +94,20 @@ void Desk::admit(const std::stop_token& stop) {
 
 /// A connection that ends is no trouble in itself: its host may have had its power cut.
 Result<> Desk::serve(int socket) {
+  Seal seal = TRY(Seal::offer(socket, terms_));
   for (bool is_first = true;; is_first = false) {
-    const Report report = TRY(receive_message<Report>(socket));
-    if (report.terms != terms_ || report.host < 0 || report.host >= std::ssize(hosts_)) {
-      return send_message(
+    Result<Report> heard = receive_report(socket, seal);
+    if (heard ? heard->host < 0 || heard->host >= std::ssize(hosts_)
+              : heard.error().code == EACCES) {
+      return send_receipt(
           socket, Receipt{.trouble = "the judge has another key, workload or options than this"});
     }
+    const Report report = TRY(std::move(heard));
     if (!report.trouble.empty()) {
       give_up(fail(ECANCELED, "host {} gave up: {}", report.host, report.trouble).error());
     }
     if (const Result<> kept = keep_piece(report); !kept) give_up(kept.error());
-    TRY(send_message(socket, note(report, is_first)));
+    TRY(send_receipt(socket, note(report, is_first)));
   }
 }
 

@@ -38,8 +38,9 @@ Result<std::unique_ptr<Uplink>> Uplink::connect(const io::Address& judge, Report
     return fail(socket.error().code, "cannot reach the judge at {}: {}", judge.text(),
                 socket.error().message);
   }
-  auto uplink =
-      std::make_unique<Uplink>(std::move(*socket), std::move(identity), std::move(folder));
+  Seal seal = TRY(Seal::accept(socket->get(), identity.terms));
+  auto uplink = std::make_unique<Uplink>(std::move(*socket), std::move(seal), std::move(identity),
+                                         std::move(folder));
   for (int i = 0; i < first_readings; ++i) TRY(uplink->exchange([](Report&) {}));
   uplink->thread_ = std::jthread(std::bind_front(&Uplink::run, uplink.get()));
   return uplink;
@@ -143,8 +144,8 @@ Result<> Uplink::exchange(const std::function<void(Report&)>& fill_in) {
 
   const Time asked = real_time();
   const auto talk = [&]() -> Result<Receipt> {
-    TRY(send_message(socket_.get(), report));
-    return receive_message<Receipt>(socket_.get());
+    TRY(send_report(socket_.get(), report, seal_));
+    return receive_receipt(socket_.get());
   };
   const Result<Receipt> receipt = talk();
   const Time answered = real_time();

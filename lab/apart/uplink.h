@@ -22,8 +22,11 @@ class Uplink {
   /// their paths below `folder`, and go to the same below the judge's.
   static Result<std::unique_ptr<Uplink>> connect(const io::Address& judge, Report identity,
                                                  Path folder);
-  Uplink(Fd socket, Report identity, Path folder)
-      : socket_(std::move(socket)), identity_(std::move(identity)), folder_(std::move(folder)) {}
+  Uplink(Fd socket, Seal seal, Report identity, Path folder)
+      : socket_(std::move(socket)),
+        identity_(std::move(identity)),
+        folder_(std::move(folder)),
+        seal_(std::move(seal)) {}
 
   /// By this host, even before it was last started.
   [[nodiscard]] bool has_reached(const std::string& stage) const;
@@ -58,8 +61,9 @@ class Uplink {
   const Fd socket_;
   const Report identity_;
   const Path folder_;
-  /// Held for a whole exchange.
+  /// Held for a whole exchange, and guards `seal_`.
   std::mutex talking_;
+  Seal seal_;
   /// Held while a file is sent, and guards `sent_bytes_`.
   std::mutex sending_;
   std::map<Path, std::uint64_t> sent_bytes_;

@@ -3,23 +3,29 @@
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <openssl/hmac.h>
 #include <sys/socket.h>
 
 #include <array>
 #include <nlohmann/json.hpp>
 
+#include "base/invariant.h"
+#include "base/random.h"
+
 namespace perdure::lab {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, started, running, drained, outcomes, timed, slow)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, terms, host, spins_per_ms, progress, reached, heard,
-                                   trouble, file, offset)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, host, spins_per_ms, progress, reached, heard, trouble,
+                                   file, offset)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Receipt, now, begun, reached, trouble)
 
 namespace {
 
+constexpr std::size_t proof_bytes = 32;
+
 /// A message is this, its JSON, and then its piece of a file.
 struct Header {
-  static constexpr std::uint32_t this_version = 1;
+  static constexpr std::uint32_t this_version = 2;
 
   std::uint32_t version = this_version;
   std::uint32_t json_bytes = 0;
@@ -44,6 +50,51 @@ Result<std::string> receive_text(int socket, std::size_t size) {
   return text;
 }
 
+struct Frame {
+  [[nodiscard]] std::string bytes() const {
+    const Header header{.json_bytes = static_cast<std::uint32_t>(json.size()),
+                        .piece_bytes = static_cast<std::uint32_t>(piece.size())};
+    return std::string(reinterpret_cast<const char*>(&header), sizeof header) + json + piece;
+  }
+
+  std::string json;
+  std::string piece;
+};
+
+Result<Frame> receive_frame(int socket) {
+  Header header;
+  TRY(receive_exactly(socket, &header, sizeof header));
+  if (header.version != Header::this_version) {
+    return fail(EPROTO, "the other side is not this version of perdure-lab");
+  }
+  Frame frame;
+  frame.json = TRY(receive_text(socket, header.json_bytes));
+  frame.piece = TRY(receive_text(socket, header.piece_bytes));
+  return frame;
+}
+
+Result<> send_all(int socket, std::string_view left) {
+  while (!left.empty()) {
+    const ssize_t sent = TEMP_FAILURE_RETRY(::send(socket, left.data(), left.size(), MSG_NOSIGNAL));
+    if (sent < 0) return fail_errno("the connection broke");
+    left.remove_prefix(sent);
+  }
+  return {};
+}
+
+std::string encode(const nlohmann::json& message) {
+  return message.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+template <typename Message>
+Result<Message> decode(const std::string& json) {
+  try {
+    return nlohmann::json::parse(json).get<Message>();
+  } catch (const nlohmann::json::exception& problem) {
+    return fail(EBADMSG, "a message makes no sense: {}", problem.what());
+  }
+}
+
 }  // namespace
 
 void set_up_socket(int socket) {
@@ -55,45 +106,47 @@ void set_up_socket(int socket) {
   ::setsockopt(socket, SOL_SOCKET, SO_SNDTIMEO, &limit, sizeof limit);
 }
 
-template <typename Message>
-Result<> send_message(int socket, const Message& message) {
-  const std::string json =
-      nlohmann::json(message).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  std::string_view piece;
-  if constexpr (std::is_same_v<Message, Report>) piece = message.piece;
-  const Header header{.json_bytes = static_cast<std::uint32_t>(json.size()),
-                      .piece_bytes = static_cast<std::uint32_t>(piece.size())};
-  std::string bytes(reinterpret_cast<const char*>(&header), sizeof header);
-  bytes.append(json).append(piece);
-  for (std::string_view left = bytes; !left.empty();) {
-    const ssize_t sent = TEMP_FAILURE_RETRY(::send(socket, left.data(), left.size(), MSG_NOSIGNAL));
-    if (sent < 0) return fail_errno("the connection broke");
-    left.remove_prefix(sent);
-  }
-  return {};
+Result<Seal> Seal::offer(int socket, std::string terms) {
+  std::string challenge = random_bytes(proof_bytes);
+  TRY(send_all(socket, Frame{.piece = challenge}.bytes()));
+  return Seal(std::move(terms), std::move(challenge));
 }
 
-template <typename Message>
-Result<Message> receive_message(int socket) {
-  Header header;
-  TRY(receive_exactly(socket, &header, sizeof header));
-  if (header.version != Header::this_version) {
-    return fail(EPROTO, "the other side is not this version of perdure-lab");
-  }
-  const std::string json = TRY(receive_text(socket, header.json_bytes));
-  std::string piece = TRY(receive_text(socket, header.piece_bytes));
-  try {
-    auto message = nlohmann::json::parse(json).get<Message>();
-    if constexpr (std::is_same_v<Message, Report>) message.piece = std::move(piece);
-    return message;
-  } catch (const nlohmann::json::exception& problem) {
-    return fail(EBADMSG, "a message makes no sense: {}", problem.what());
-  }
+Result<Seal> Seal::accept(int socket, std::string terms) {
+  Frame challenge = TRY(receive_frame(socket));
+  return Seal(std::move(terms), std::move(challenge.piece));
 }
 
-template Result<> send_message(int, const Report&);
-template Result<> send_message(int, const Receipt&);
-template Result<Report> receive_message(int);
-template Result<Receipt> receive_message(int);
+const std::string& Seal::proof_of(std::string_view bytes) {
+  const std::string chained = last_.append(bytes);
+  last_.resize(proof_bytes);
+  INVARIANT(HMAC(EVP_sha256(), terms_.data(), terms_.size(),
+                 reinterpret_cast<const unsigned char*>(chained.data()), chained.size(),
+                 reinterpret_cast<unsigned char*>(last_.data()), nullptr));
+  return last_;
+}
+
+Result<> send_report(int socket, const Report& report, Seal& seal) {
+  const std::string bytes = Frame{encode(report), report.piece}.bytes();
+  return send_all(socket, bytes + seal.proof_of(bytes));
+}
+
+Result<Report> receive_report(int socket, Seal& seal) {
+  Frame frame = TRY(receive_frame(socket));
+  const std::string proof = TRY(receive_text(socket, proof_bytes));
+  if (CRYPTO_memcmp(proof.data(), seal.proof_of(frame.bytes()).data(), proof_bytes) != 0)
+    return fail(EACCES);
+  Report report = TRY(decode<Report>(frame.json));
+  report.piece = std::move(frame.piece);
+  return report;
+}
+
+Result<> send_receipt(int socket, const Receipt& receipt) {
+  return send_all(socket, Frame{encode(receipt)}.bytes());
+}
+
+Result<Receipt> receive_receipt(int socket) {
+  return decode<Receipt>(TRY(receive_frame(socket)).json);
+}
 
 }  // namespace perdure::lab

@@ -16,7 +16,7 @@ inline constexpr std::size_t piece_bytes_max = 1 << 20;
 inline constexpr Duration silence_max = 60s;
 
 struct Report {
-  /// Series::terms.
+  /// Series::terms. They are the secret of its Seal, and are not sent.
   std::string terms;
   int host = 0;
   double spins_per_ms = 0;
@@ -46,10 +46,28 @@ struct Receipt {
 /// Makes a TCP socket block, for up to `silence_max`.
 void set_up_socket(int socket);
 
-// For a Report or a Receipt.
-template <typename Message>
-Result<> send_message(int socket, const Message& message);
-template <typename Message>
-Result<Message> receive_message(int socket);
+/// Proves that each of a connection's reports is from somebody who knows the terms, and is no copy.
+class Seal {
+ public:
+  /// A connection begins with these two, by the judge and by the member.
+  static Result<Seal> offer(int socket, std::string terms);
+  static Result<Seal> accept(int socket, std::string terms);
+
+  /// Of the next report, given as it is sent.
+  const std::string& proof_of(std::string_view bytes);
+
+ private:
+  Seal(std::string terms, std::string challenge)
+      : terms_(std::move(terms)), last_(std::move(challenge)) {}
+
+  std::string terms_;
+  std::string last_;
+};
+
+Result<> send_report(int socket, const Report& report, Seal& seal);
+/// EACCES if its proof is wrong.
+Result<Report> receive_report(int socket, Seal& seal);
+Result<> send_receipt(int socket, const Receipt& receipt);
+Result<Receipt> receive_receipt(int socket);
 
 }  // namespace perdure::lab

@@ -1,6 +1,7 @@
 #include "lab/apart/desk.h"
 
 #include <gmock/gmock.h>
+#include <sys/socket.h>
 
 #include "lab/apart/uplink.h"
 #include "tests/base/scratch_folder.h"
@@ -63,6 +64,24 @@ TEST_F(Meeting, OtherTermsAreRefusedAndHarmNobody) {
   EXPECT_THAT(join(0, "other").error().message, HasSubstr("another key"));
   EXPECT_FALSE(join(2));
   EXPECT_TRUE(join(0));
+}
+
+TEST(Seal, AReportCountsOnlyOnceAndShowsNoTerms) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
+  const Fd judge(ends[0]);
+  const Fd member(ends[1]);
+  Seal judges = Seal::offer(judge.get(), "the key").value();
+  Seal members = Seal::accept(member.get(), "the key").value();
+  ASSERT_TRUE(send_report(member.get(), {.terms = "the key"}, members));
+  std::string sent(4096, '\0');
+  sent.resize(::recv(judge.get(), sent.data(), sent.size(), MSG_PEEK));
+  EXPECT_FALSE(sent.contains("the key"));
+  EXPECT_TRUE(receive_report(judge.get(), judges));
+
+  ASSERT_TRUE(write_all(member.get(), sent));
+
+  EXPECT_EQ(receive_report(judge.get(), judges).error().code, EACCES);
 }
 
 TEST_F(Meeting, WhenOneGivesUpEveryWaitEnds) {
