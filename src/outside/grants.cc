@@ -16,6 +16,9 @@ using Right = Grant::Right;
 /// In the order of Right.
 constexpr std::array<std::string_view, 5> right_names{"", "account", "payee", "open", "queue"};
 
+/// No real one is below 0.
+constexpr std::int64_t hidden_balance = -1;
+
 bool matches(const std::string& pattern, const std::string& name) {
   // fnmatch would stop at a zero.
   return !name.contains('\0') && ::fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
@@ -119,6 +122,14 @@ Result<> Grants::check_call(const std::string& server, const calls::Operation& o
       return has(server, Right::account, name(1)) ? Result<>() : need(Right::payee, 1);
     default:
       return fail(EACCES, "only some of {0} was granted, and that needs --grant {0}", server);
+  }
+}
+
+void Grants::hide_payees_balance(const std::string& server, const calls::Operation& transfer,
+                                 calls::Outcome& outcome) const {
+  if (has_part_of(server) && !has_all_of(server) && outcome.numbers_size() > 2 &&
+      transfer.strings_size() > 1 && !has(server, Right::account, transfer.strings(1))) {
+    outcome.set_numbers(2, hidden_balance);
   }
 }
 

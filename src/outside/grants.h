@@ -45,6 +45,9 @@ class Grants {
   /// For a call on such a handle. One that it opens needs no check.
   [[nodiscard]] Result<> check_call(const std::string& server,
                                     const calls::Operation& operation) const;
+  /// Takes out of a transfer's outcome the balance of an account that may only be paid into.
+  void hide_payees_balance(const std::string& server, const calls::Operation& transfer,
+                           calls::Outcome& outcome) const;
 
  private:
   [[nodiscard]] bool has(const std::string& server, Grant::Right right,

@@ -73,7 +73,8 @@ def test_partial_grants_hold_after_a_failover_and_in_a_restored_site(site, make_
     for account in ("firm", "carrier-1", "other"):
         site.run("ledger", "open", account, 100)
     expected = {
-        "ledger.transfer('firm', 'carrier-1', 1) and 'paid'": "paid",
+        "ledger.transfer('firm', 'carrier-1', 1).to_balance": -1,
+        "ledger.transfer('firm', 'firm', 1).to_balance > 0": True,
         "ledger.balance('firm') > 0": True,
         "ledger.transfer('carrier-1', 'firm', 1)": "EACCES",
         "ledger.transfer('firm', 'other', 1)": "EACCES",

@@ -7,7 +7,8 @@ namespace perdure::process {
 Dispatcher::Dispatcher(Facilities& facilities, Uploads& uploads, View view, Recorder& recorder,
                        Events events)
     : output_commit_(recorder),
-      inbox_(facilities, view.table, {std::move(events.on_event), std::move(events.on_divergence)}),
+      inbox_(facilities, view.history.spec(), view.table,
+             {std::move(events.on_event), std::move(events.on_divergence)}),
       context_{facilities,
                view.history,
                view.table,

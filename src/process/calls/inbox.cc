@@ -62,7 +62,21 @@ void Inbox::deliver() {
   }
 }
 
+// Before the reply is logged, so that a replay gives what the program saw under any release.
+void Inbox::keep_to_grants(Call& call) const {
+  const std::uint32_t code = call.code & ~PERDURE_OP_WAIT_BIT;
+  if ((code != PERDURE_OP_TRANSFER && code != PERDURE_OP_TRANSFER_ONCE) || !call.is_to_server() ||
+      grants_.has_all_of(call.server->name)) {
+    return;
+  }
+  calls::Outcome outcome;
+  if (!outcome.ParseFromString(call.reply)) return;
+  grants_.hide_payees_balance(call.server->name, call.decode_request().operation(), outcome);
+  call.reply = outcome.SerializeAsString();
+}
+
 void Inbox::deliver_reply(Call& call) {
+  keep_to_grants(call);
   Entry& event = reused_entry(Entry::kAnswered);
   event.set_fingerprint(call.fingerprint);
   Entry::Answered& answered = *event.mutable_answered();

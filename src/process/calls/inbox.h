@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/fifo.h"
+#include "outside/grants.h"
 #include "process/calls/call_table.h"
 #include "process/calls/mapping_check.h"
 #include "process/life/facilities.h"
@@ -21,8 +22,8 @@ class Inbox {
     std::function<void(std::string_view how)> on_divergence;
   };
 
-  Inbox(Facilities& facilities, const CallTable& table, Events events)
-      : facilities_(facilities), table_(table), events_(std::move(events)) {}
+  Inbox(Facilities& facilities, const outside::Spec& spec, const CallTable& table, Events events)
+      : facilities_(facilities), grants_(spec), table_(table), events_(std::move(events)) {}
 
   /// Keeps events back until `resume`, even from inside `on_event`. A new inbox is paused.
   void pause() { is_paused_ = true; }
@@ -53,10 +54,12 @@ class Inbox {
   };
 
   void release_held();
+  void keep_to_grants(Call& call) const;
   void deliver_reply(Call& call);
   void deliver_timeout(const Call& call);
 
   Facilities& facilities_;
+  outside::Grants grants_;
   const CallTable& table_;
   bool is_paused_ = true;
   /// In order. There is at most one reply for each call, and one timeout for each that was set.
