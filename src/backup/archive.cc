@@ -8,8 +8,8 @@
 
 #include "backup/folders.h"
 #include "base/backup_checksum.h"
-#include "base/bulk_hash.h"
 #include "base/formats.h"
+#include "base/strong_hash.h"
 #include "store/backup/store_writer.h"
 
 namespace perdure::backup {
@@ -147,7 +147,7 @@ Result<> Archive::add(PieceId id, std::string_view bytes) {
 }
 
 Result<PieceId> Archive::add(std::string_view bytes) {
-  const auto [high, low] = bulk_hash128(bytes);
+  const auto [high, low] = public_hash128(bytes);
   const PieceId id{high, low};
   if (!reuse(id)) TRY(add(id, bytes));
   return id;

@@ -7,8 +7,8 @@
 
 #include <algorithm>
 
-#include "base/bulk_hash.h"
 #include "base/file.h"
+#include "base/strong_hash.h"
 #include "image/pages.pb.h"
 #include "io/loop_lock.h"
 
@@ -125,7 +125,7 @@ Result<std::vector<Range>> SharedPages::find_changes() {
 void SharedPages::digest(Address start, std::string_view pages, std::vector<Range>& changed) {
   auto next = digests_.lower_bound(start);
   for (Address page = start; page < start + pages.size(); page += page_bytes, ++next) {
-    const Digest now = bulk_hash128(pages.substr(page - start, page_bytes));
+    const Digest now = private_hash128(pages.substr(page - start, page_bytes));
     next = digests_.try_emplace(next, page);
     if (std::exchange(next->second, now) != now) extend(changed, {page, page + page_bytes});
   }

@@ -17,11 +17,14 @@ class ArchiveIds {
 
   /// Under XDG_CACHE_HOME.
   [[nodiscard]] Path folder() const { return file_.parent_path(); }
+  /// Under a key that the file keeps.
+  [[nodiscard]] FileId quick_hash(std::string_view bytes) const;
   [[nodiscard]] std::optional<FileId> find(FileId quick_hash) const;
   void add(FileId quick_hash, FileId id) const;
 
  private:
   Path file_;
+  std::string key_;
 };
 
 }  // namespace perdure::cli

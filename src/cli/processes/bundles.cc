@@ -8,7 +8,6 @@
 #include <set>
 #include <utility>
 
-#include "base/bulk_hash.h"
 #include "base/time.h"
 #include "cli/processes/archive_ids.h"
 #include "host/private_links.h"
@@ -162,6 +161,7 @@ struct Trees {
   std::vector<Path> folders;
   std::vector<Path> files;
   std::vector<Path> hidden;
+  ArchiveIds ids;
 
   /// The description lacks the archive's ID.
   [[nodiscard]] Result<outside::Bundles> pack(Packer::Sink sink) const {
@@ -185,10 +185,10 @@ struct Pass {
 Result<Pass> read_trees(const Trees& trees, const Fd& archive) {
   std::string hashes;
   outside::Bundles description = TRY(trees.pack([&](std::string_view bytes) {
-    hashes += std::make_from_tuple<FileId>(bulk_hash128(bytes)).bytes();
+    hashes += trees.ids.quick_hash(bytes).bytes();
     return archive ? write_all(archive.get(), bytes) : Result<>();
   }));
-  return Pass{std::move(description), std::make_from_tuple<FileId>(bulk_hash128(hashes))};
+  return Pass{std::move(description), trees.ids.quick_hash(hashes)};
 }
 
 /// One of many gigabytes might not fit in memory.
@@ -206,8 +206,8 @@ Result<Fd> make_archive(std::uint64_t size) {
 
 Result<PackedBundles> pack_bundles(const std::vector<Path>& folders, const std::vector<Path>& files,
                                    const std::vector<Path>& hidden) {
-  const ArchiveIds ids;
-  Trees trees{folders, files, hidden};
+  Trees trees{folders, files, hidden, {}};
+  const ArchiveIds& ids = trees.ids;
   trees.hidden.push_back(ids.folder());
   Pass pass = TRY(read_trees(trees, Fd()));
   const std::uint64_t size = pass.description.archive_size();

@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include "base/bulk_hash.h"
+#include "base/strong_hash.h"
 #include "io/disk.h"
 #include "kit/copies/losses.h"
 #include "kit/sqlite/seal_vfs.h"
@@ -152,7 +152,7 @@ Result<SeedReply> SeedSource::serve(const SeedRequest& request) {
     const auto next = TRY(next_chunk());
     if (!next) break;
     const std::string data = TRY(read(*next, request.skips_bad_pages()));
-    const auto [high, low] = bulk_hash128(data);
+    const auto [high, low] = public_hash128(data);
     Chunk& chunk = *reply.add_listing() = *next;
     chunk.set_hash_high(high);
     chunk.set_hash_low(low);
@@ -213,7 +213,7 @@ Result<bool> SeedSink::compare(const Chunk& chunk) {
                        (!data && chunk.has_object() &&
                         offset_ >= TRY(ObjectFiles(folder_.path()).size_of(chunk.object())));
   if (!data && is_last) TRY(truncate(chunk.offset()));
-  return data && bulk_hash128(*data) == std::pair(chunk.hash_high(), chunk.hash_low());
+  return data && public_hash128(*data) == std::pair(chunk.hash_high(), chunk.hash_low());
 }
 
 Result<> SeedSink::begin_file(const Chunk& chunk) {
