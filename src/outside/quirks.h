@@ -215,6 +215,8 @@ inline constexpr Quirk unguarded_writes{.until = 4};
 inline constexpr Quirk unfenced_journals{.until = 4};
 /// It could also send datagrams, and bytes on a connection that was open already.
 inline constexpr Quirk unfenced_sends{.until = 4};
+/// Work under a lost lock went on once that was released, or beside a newer lock.
+inline constexpr Quirk forgotten_lock_losses{.until = 4};
 /// Under `--clock wall`, the running time of perdure.h counted the time away.
 inline constexpr Quirk outages_in_running_time{.until = 4};
 /// The log did not say when a wait's timeout began, so a resume started it again.
