@@ -27,6 +27,7 @@ Run on_judges_clock(Run sitting) {
   for (FaultRecord& fault : sitting.faults) {
     shift(fault.start);
     shift(fault.end);
+    if (fault.confirmed != 0) shift(fault.confirmed);
   }
   for (LaunchRecord& launch : sitting.launches) shift(launch.time);
   for (UsageSample& sample : sitting.usage) shift(sample.time);

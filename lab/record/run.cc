@@ -6,7 +6,8 @@
 namespace perdure::lab {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineRecord, name, rack, servers)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultRecord, kind, start, end, machines, parts, hosted)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultRecord, kind, start, end, machines, parts, hosted,
+                                   confirmed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchRecord, server, time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UsageSample, time, cpu_s, pss_bytes, servers_cpu_s, lab_cpu_s,
                                    hosts_cpu_s, sleeps, packets, nodes, nodes_written_bytes,

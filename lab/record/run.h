@@ -59,6 +59,8 @@ struct FaultRecord {
   /// The replicated servers that ran on those machines then, or in the same process as one of those
   /// parts, each with its machine.
   std::map<std::string, std::string> hosted;
+  /// If a command that the lab did not wait for caused it: when that returned, or `never`.
+  Time confirmed = 0;
 };
 
 /// A server was started again, after a power cut or a restart.

@@ -160,8 +160,10 @@ Result<Time> Injector::power_on(const Cue& cue, const Victims& machines,
   TRY(await_turn());
   const Time launched = start(launch, on_time);
   for (const std::string& server : site_.replicated_among(cue.exceptions)) {
-    run_.faults.push_back(
-        {.kind = std::string(name_of(Action::stop_servers)), .start = launched, .parts = {server}});
+    run_.faults.push_back({.kind = std::string(name_of(Action::stop_servers)),
+                           .start = launched,
+                           .parts = {server},
+                           .confirmed = never});
   }
   return cue.is_late_launch ? launched : end_faults(Action::power_cut, machines, launched);
 }
@@ -246,6 +248,7 @@ Time Injector::start(const Operator::Launch& launch, const Parts& parts) {
   for (FaultRecord& fault : run_.faults) {
     if (fault.end == never && fault.parts.size() == 1 && parts.contains(fault.parts[0])) {
       fault.end = now;
+      if (fault.confirmed == never) fault.confirmed = site_.held_back_at(fault.parts[0]);
     }
   }
   return now;

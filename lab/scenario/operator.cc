@@ -189,11 +189,25 @@ Result<Operator::Launch> Operator::prepare_up(const Parts& parts, bool wait, con
     Command up = command_for("up", machine, parts);
     if (!wait) up.words.emplace_back("--no-wait");
     const Parts held = those_of(late, [&](auto& part) { return machine_of_.at(part) == machine; });
-    launch.push_back(
-        TRY(prepare(machine, held.empty() ? up : in_turn(up, command_for("down", machine, held)))));
+    Command mark{{"touch"}};
+    for (const std::string& server : held) {
+      std::filesystem::remove(mark.words.emplace_back(stop_mark_of(server)));
+    }
+    if (!held.empty()) up = in_turn(up, in_turn(command_for("down", machine, held), mark));
+    launch.push_back(TRY(prepare(machine, up)));
     for (const std::string& server : held) held_back_[server] = launch.back();
   }
   return launch;
+}
+
+Path Operator::stop_mark_of(const std::string& server) const {
+  return console_.logs() / (server + ".stopped");
+}
+
+Time Operator::held_back_at(const std::string& server) const {
+  std::error_code error;
+  const auto time = std::filesystem::last_write_time(stop_mark_of(server), error);
+  return error ? never : Duration(std::chrono::file_clock::to_sys(time).time_since_epoch()).count();
 }
 
 Command Operator::command_for(const std::string& verb, int machine, const Parts& parts) const {

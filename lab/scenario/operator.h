@@ -38,6 +38,8 @@ class Operator {
   /// The same, left for the caller to start. It also rebinds the pinned servers whose disk was
   /// replaced. The nodes would start the replicated ones among `late`, so it stops those.
   Result<Launch> prepare_launch(const Parts& parts, const Parts& late = {});
+  /// When that last stopped this server, or `never` if it has not got so far.
+  [[nodiscard]] Time held_back_at(const std::string& server) const;
   /// Each pinned server is to start at the address that the next one on its machine has now.
   Result<Launch> prepare_swap(const Parts& servers);
   /// Stops the machine's parts in good order.
@@ -92,6 +94,8 @@ class Operator {
   [[nodiscard]] std::string port_of(const std::string& part) const;
   [[nodiscard]] int pid_of(const std::string& part) const;
   Result<std::shared_ptr<Job>> prepare(int machine, const Command& command);
+  /// It is touched once the server is held back.
+  [[nodiscard]] Path stop_mark_of(const std::string& server) const;
   Result<Launch> prepare_up(const Parts& parts, bool wait, const Parts& late = {});
 
   Rig& rig_;

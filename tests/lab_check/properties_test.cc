@@ -352,6 +352,19 @@ TEST_F(Properties, ATimeoutMustFireWhileAServerIsDown) {
   EXPECT_THAT(verdict(), ElementsAre("P12"));
 }
 
+TEST_F(Properties, ATimeoutMustFireOnlyOnceTheCommandHasStoppedItsServer) {
+  const Time began = now;
+  evidence.run.faults.push_back({"stop_servers", now, now + 10 * second, {}, {"ledger-0"}});
+  const Sent sent = issue(actor, probe);
+  sleep(actor, 10 * second);
+  deliver(actor, serve(sent, {{1, 1}}));
+
+  evidence.run.faults[0].confirmed = began + 2 * second;
+  EXPECT_TRUE(verdict().contains("P12"));
+  evidence.run.faults[0].confirmed = began + 4 * second;
+  EXPECT_FALSE(broken().contains("P12"));
+}
+
 TEST_F(Properties, ATimeoutMustFireWhileServersAloneAreOffInSeveralRacks) {
   evidence.run.machines.push_back({"machine-1-ledger-0", "rack-1", {"ledger-0"}});
   evidence.run.machines.push_back({"machine-2-queue-0", "rack-2", {"queue-0"}});

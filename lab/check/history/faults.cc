@@ -141,7 +141,9 @@ void Faults::add_to_server(const FaultRecord& fault, const std::string& name) {
     for (auto [launch, end] = launches_.equal_range(name); launch != end; ++launch) {
       if (launch->second >= fault.start) launched = std::min(launched, launch->second);
     }
-    outages_[*server].push_back({{fault.start, launched == never ? fault.end : launched}, true});
+    outages_[*server].push_back({.span = {fault.start, launched == never ? fault.end : launched},
+                                 .crash = true,
+                                 .confirmed = fault.confirmed});
   }
 }
 

@@ -29,6 +29,8 @@ class Faults {
     /// It is replicated, and the fault struck only where it ran. So another copy is to serve long
     /// before the span ends.
     bool fails_over = false;
+    /// As in FaultRecord. Until then the server may have run.
+    Time confirmed = 0;
   };
 
   explicit Faults(const Run& run);

@@ -40,7 +40,8 @@ Time longest_wait_for_server(const History& history, const Process& process, con
   for (const Faults::Outage& outage : history.faults.outages(call.issue->server)) {
     if (outage.fails_over) continue;
     for (const Life& life : process.lives) {
-      const Time from = std::max({call.issued(), life.caught_up, outage.span.from});
+      const Time from =
+          std::max({call.issued(), life.caught_up, outage.span.from, outage.confirmed});
       const Time until =
           std::min({call.answered(), life.traced->messages.back().time, outage.span.until});
       if (from < until && !history.faults.was_harmed(life.traced->machine, from, until) &&
