@@ -42,7 +42,9 @@ void Paths::set_nodes(const std::string& own_rack, const std::vector<Node>& node
 }
 
 std::unique_ptr<io::Link> Paths::dial(const Server& server) {
-  return dial_by(to(server.address.host).relay_, server);
+  Host& host = to(server.address.host);
+  host.witness_ = server;
+  return dial_by(host.relay_, server);
 }
 
 std::unique_ptr<io::Link> Paths::dial_by(const std::optional<io::Address>& relay,
@@ -58,12 +60,15 @@ std::unique_ptr<io::Link> Paths::dial_by(const std::optional<io::Address>& relay
 
 // A server refuses a ping that has no hello before it, so a probe can have no effect there.
 std::unique_ptr<io::Link> Paths::probe(const std::optional<io::Address>& relay,
-                                       const Server& server,
+                                       const Server& server, bool trusts_refusal,
                                        const std::function<void(bool)>& on_end) {
   std::unique_ptr<io::Link> link = dial_by(relay, server);
   link->start({.on_message = [on_end](std::string_view) { on_end(true); },
-               .on_close = [on_end, is_direct = !relay](
-                               const Error& error) { on_end(is_direct && !is_silence(error)); }});
+               .on_close =
+                   [on_end, is_direct = !relay, trusts_refusal](const Error& error) {
+                     on_end(is_direct && !is_silence(error) &&
+                            (trusts_refusal || !is_refusal(error)));
+                   }});
   link->send({});
   return link;
 }
@@ -127,7 +132,7 @@ bool Paths::begin_trial() {
   // Some of them may be dead.
   const Server& server = host->silent_[loop_.random() % host->silent_.size()];
   const auto trial = trials_.insert(trials_.end(), {*host, server, now, now + trial_time});
-  trial->direct = probe({}, server, [this, trial](bool has_answered) {
+  trial->direct = probe({}, server, false, [this, trial](bool has_answered) {
     trial->direct.reset();
     if (!has_answered) return;
     trial->host.silent_.clear();
@@ -136,7 +141,7 @@ bool Paths::begin_trial() {
   });
   for (const io::Address& relay : choose_relays()) {
     trial->relayed[relay] =
-        probe(relay, server, std::bind_front(&Paths::on_relayed, this, trial, relay));
+        probe(relay, server, false, std::bind_front(&Paths::on_relayed, this, trial, relay));
   }
   return true;
 }
@@ -161,6 +166,7 @@ void Paths::end_trial(Place trial) {
 void Paths::judge(Place trial) {
   const bool is_silent = trial->host.heard_at_ < trial->began;
   const bool has_found_relay = is_silent && trial->relay;
+  if (has_found_relay) trial->host.refuses_ = !trial->direct;
   if (is_silent) change(trial->host, trial->server, trial->relay);
   end_trial(trial);
   for (int count = 0; has_found_relay && count < trials_per_success; ++count) begin_trial();
@@ -170,7 +176,7 @@ void Paths::try_direct(Host& host) {
   if (loop_.now() >= host.heard_at_ + idle_time_max) return change(host, host.witness_, {});
   if (host.direct_) host.direct_answers_ = 0;
   host.direct_due_ = loop_.now() + direct_period;
-  host.direct_ = probe({}, host.witness_, [this, &host](bool has_answered) {
+  host.direct_ = probe({}, host.witness_, !host.refuses_, [this, &host](bool has_answered) {
     host.direct_.reset();
     host.direct_answers_ = has_answered ? host.direct_answers_ + 1 : 0;
     if (host.direct_answers_ == direct_answers_needed) change(host, host.witness_, {});

@@ -19,12 +19,17 @@ namespace perdure::calls {
   return error.code == ETIMEDOUT || error.code == EHOSTUNREACH || error.code == ENETUNREACH;
 }
 
+/// Its server has stopped, or a firewall is in the way.
+[[nodiscard]] inline bool is_refusal(const Error& error) {
+  return error.code == ECONNREFUSED || error.code == ECONNRESET;
+}
+
 /// How a node reaches each host of servers: directly, or through a Relay while that path is cut.
 ///
-/// A host that owes an answer and is silent gets a *trial*: one of its servers is dialled directly
-/// and through two relays. A relay is used only if it answers well before the direct dial. One
-/// trial starts each second, and more only after one has found a relay. So a dead rack costs a node
-/// three dials a second, however many hosts and servers it has.
+/// A host that owes an answer and is silent, or keeps refusing, gets a *trial*: one of its servers
+/// is dialled directly and through two relays. A relay is used only if it answers well before the
+/// direct dial. One trial starts each second, and more only after one has found a relay. So a dead
+/// rack costs a node three dials a second, however many hosts and servers it has.
 class Paths {
  public:
   struct Node {
@@ -57,11 +62,14 @@ class Paths {
     std::vector<Server> silent_;
     Instant tried_at_;
     bool is_on_trial_ = false;
-    /// While it has a relay: the server that answered through that, and the direct dials to it.
+    /// While it has a relay: the server that was last dialled through that, and the direct dials to
+    /// it.
     Server witness_;
     std::unique_ptr<io::Link> direct_;
     Instant direct_due_;
     int direct_answers_ = 0;
+    /// The direct dial of its last trial was refused. With a relay, a refusal then proves nothing.
+    bool refuses_ = false;
   };
 
   Paths(io::Loop& loop, io::Network& network, io::Tunnels& tunnels)
@@ -97,9 +105,10 @@ class Paths {
 
   [[nodiscard]] std::unique_ptr<io::Link> dial_by(const std::optional<io::Address>& relay,
                                                   const Server& server);
-  /// `on_end` is told whether the server's host has answered, and must drop the link.
+  /// `on_end` is told whether the server's host has answered, and must drop the link. A refusal
+  /// counts only if it `trusts_refusal`.
   [[nodiscard]] std::unique_ptr<io::Link> probe(const std::optional<io::Address>& relay,
-                                                const Server& server,
+                                                const Server& server, bool trusts_refusal,
                                                 const std::function<void(bool)>& on_end);
   [[nodiscard]] std::vector<io::Address> choose_relays();
   void tick();

@@ -157,6 +157,9 @@ void Fabric::End::carry() {
     tell([](const io::Link::Events& to) {
       if (to.on_drained) to.on_drained();
     });
+  } else if (fabric.refusals_.contains(route)) {
+    in_flight.clear();
+    tell_closed("the connection was refused or reset");
   } else if (retry < (loop != nullptr ? retry_max : orphan_retry_max)) {
     return carry_later(std::exchange(retry, retry * 2));
   } else {
@@ -213,6 +216,7 @@ void Fabric::delay(const std::string& from, const std::string& to, Duration extr
 void Fabric::heal() {
   delays_.clear();
   cuts_.clear();
+  refusals_.clear();
   isolated_.clear();
 }
 
@@ -228,7 +232,8 @@ void Fabric::set_power(const std::string& host, bool on) {
 bool Fabric::is_open(const Route& route) const {
   const auto& [from, to] = route;
   const bool isolated = from != to && (isolated_.contains(from) || isolated_.contains(to));
-  return !isolated && !cuts_.contains(route) && !unpowered_.contains(to);
+  return !isolated && !cuts_.contains(route) && !refusals_.contains(route) &&
+         !unpowered_.contains(to);
 }
 
 Duration Fabric::draw_latency(const Route& route) {

@@ -25,6 +25,8 @@ class Fabric {
   void delay(const std::string& from, const std::string& to, Duration extra);
   /// Stops what one host sends to another, and not the reverse, until `heal`.
   void cut(const std::string& from, const std::string& to) { cuts_.emplace(from, to); }
+  /// The same, but the sender is told at once, as by a firewall that rejects.
+  void refuse(const std::string& from, const std::string& to) { refusals_.emplace(from, to); }
   void isolate(const std::string& host) { isolated_.insert(host); }
   void heal();
   void set_power(const std::string& host, bool on);
@@ -47,6 +49,7 @@ class Fabric {
   Latency latency_{100us, 1ms};
   std::map<Route, Duration> delays_;
   std::set<Route> cuts_;
+  std::set<Route> refusals_;
   std::set<std::string> isolated_;
   std::set<std::string> unpowered_;
   std::map<io::Address, Port*> ports_;

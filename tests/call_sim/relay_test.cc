@@ -94,6 +94,28 @@ TEST(Relay, CallsGoRoundACutWithNoTimeoutAndReturnOnceItHasHealed) {
   }
 }
 
+TEST(Relay, SoTheyDoRoundAFirewallThatRefusesThem) {
+  for (int seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    Site site(seed);
+    site.world.fabric.refuse("node-0", site.server.machine.host());
+    site.call_for(2s);
+    EXPECT_EQ(site.caller().waiting(), 0);
+    for (int step = 0; step < 200; ++step) {
+      site.call_for(50ms);
+      ASSERT_TRUE(site.is_relayed());
+    }
+    site.server.crash(false);
+    site.server.start();
+    site.call_for(2s);
+
+    site.world.fabric.heal();
+    site.call_for(5s);
+    EXPECT_FALSE(site.is_relayed());
+    EXPECT_THAT(site.caller().timed_out, IsEmpty());
+  }
+}
+
 TEST(Relay, AnotherTakesThePlaceOfOneThatIsLost) {
   for (int seed = 1; seed <= 20; ++seed) {
     SCOPED_TRACE(seed);
