@@ -10,6 +10,6 @@
 
 **Test.** `test_a_server_whose_name_only_its_shard_remembers_keeps_its_data`.
 
-**Cost.** On three racks or more, a new server's first start waits for every volume shard.
+**Cost.** On three racks or more, a new server's first start waits for every volume shard, [unless the site is new](new-servers-asked-every-shard.md).
 
 **Failed attempts.** None.

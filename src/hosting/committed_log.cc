@@ -20,13 +20,15 @@ void CommittedLog::follow(const store::FollowedShard& shard, Instant now,
     for (auto& [id, logged] : volumes_) trim(logged, base_);
     std::erase_if(summaries_, [&](const Summary& summary) { return summary.index <= base_; });
   }
-  while (!is_stuck_ && read_ < shard.settled()) {
+  while (trouble_.empty() && read_ < shard.settled()) {
     read_ = read_.next();
     const store::Entry& entry = shard.at(read_);
     if (!entry.is_record()) continue;
     const Result<volumes::Record> record = volumes::parse_record(read_, entry.payload());
-    is_stuck_ = !record;
-    if (!record) return spdlog::error("shard {}: {}", shard.id().value(), record.error().message);
+    if (!record) {
+      trouble_ = record.error().message;
+      return spdlog::error("shard {}: {}", shard.id().value(), trouble_);
+    }
     for (const volumes::Volume& volume : record->volumes()) note(volume);
     if (record->has_server_record()) add(record->server_record(), entry);
     if (!record->is_summary()) continue;

@@ -69,6 +69,8 @@ class CommittedLog {
   [[nodiscard]] std::uint64_t summarized(VolumeId volume) const;
   /// Of all the volumes' records.
   [[nodiscard]] std::size_t size_bytes() const { return size_bytes_; }
+  /// Empty unless it has met a record that it cannot read, and so reads no further.
+  [[nodiscard]] const std::string& trouble() const { return trouble_; }
 
  private:
   void note(const volumes::Volume& volume);
@@ -82,8 +84,7 @@ class CommittedLog {
   std::uint64_t era_ = 0;
   store::LogIndex base_;
   store::LogIndex read_;
-  /// It has met a record that it cannot read, and reads no further.
-  bool is_stuck_ = false;
+  std::string trouble_;
   std::map<VolumeId, LoggedVolume> volumes_;
   std::map<VolumeId, Stamp> reverted_;
   std::deque<Summary> summaries_;

@@ -59,6 +59,8 @@ struct Facilities {
   std::unique_ptr<Launcher> launcher;
   Limits limits;
   Signal signal;
+  /// Whether this node's table of names is current, and lacks that one.
+  std::function<bool(const std::string& name)> is_unbound;
   /// As in Hosting::yield_to.
   std::function<bool()> is_node_busy = [] { return false; };
   /// For copies that a server waits for, for the others, and for their digests.

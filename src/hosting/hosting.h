@@ -13,11 +13,12 @@ namespace perdure::hosting {
 
 struct Options {
   NodeId self;
-  /// These four are as in Facilities.
+  /// These five are as in Facilities.
   Path folder;
   std::unique_ptr<Launcher> launcher;
   Limits limits;
   Signal signal;
+  std::function<bool(const std::string& name)> is_unbound = [](const auto&) { return false; };
 };
 
 /// Keeps a copy of each replicated volume of the node's shards, and runs the servers of those that

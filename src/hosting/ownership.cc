@@ -112,7 +112,9 @@ void Ownership::serve(const Request& request, volumes::VolumeLog::Respond respon
       }
       break;
     case Request::FIND:
-      answer.emplace().mutable_listing();
+      answer.emplace().mutable_listing()->set_is_new_name(
+          copies_.shard().former_ballot() == Ballot{} && copies_.shard().era() == 0 &&
+          facilities_.is_unbound(request.settings().name()));
       for (const volumes::Volume* volume : log_.replicated()) {
         if (volume->replication().settings().name() != request.settings().name()) continue;
         answer->MergeFrom(describe(volume->id()));

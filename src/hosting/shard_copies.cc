@@ -122,11 +122,15 @@ void ShardCopies::compare(VolumeId volume, Standby& standby) const {
 void ShardCopies::publish() {
   volumes::MemberNote note;
   note.set_lacks_inodes(lacks_inodes_);
-  bool stands_last = false;
+  bool stands_last = !log_.trouble().empty();
   bool is_failing = has_crashed_.is_set();
   for (const auto& [volume, standby] : standbys_) {
     if (!is_needed(volume)) continue;
-    *note.add_copies() = standby.state();
+    CopyState& copy = *note.add_copies() = standby.state();
+    if (!log_.trouble().empty()) {
+      copy.set_phase(CopyState::FAILED);
+      copy.set_trouble(log_.trouble());
+    }
     stands_last |= standby.is_unfit();
     is_failing |= standby.is_failing();
   }

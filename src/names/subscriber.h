@@ -55,6 +55,8 @@ class Subscriber {
   virtual void signal(const std::string& /*name*/, Signal::Word /*word*/) {}
   /// For a node's table: has it answer each doubt that this node knows better of.
   virtual void deny_doubts(const HasQuorum& /*has_quorum*/) {}
+  /// It turns to these when it loses those that it follows.
+  virtual void set_replicas(const std::vector<io::Address>& /*replicas*/) {}
   /// For a node's table: all nodes in the order of their numbers, going round from this one.
   virtual void set_nodes(const std::vector<io::Address>& /*nodes*/) {}
   /// Only a node's table lists these. It does from its start on, and whether or not they run.

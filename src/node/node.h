@@ -60,6 +60,7 @@ class Node final : public store::Owner {
 
   /// Call it when site.toml has changed.
   void set_addresses(const std::map<NodeId, io::Address>& nodes);
+  void set_names(const std::vector<io::Address>& replicas);
   /// Call it once the loop has stopped for good.
   void finish() {
     reception_->announce_stop();

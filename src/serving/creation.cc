@@ -128,7 +128,11 @@ class Creation {
       const auto status = TRY(shard_of(*volume).describe());
       if (entry() != nullptr) break;
       if (!status) return volume_is_lost();
-      TRY(pause(status->trouble().empty() ? "it waits for the name service" : status->trouble()));
+      // A pause ends whenever any server registers.
+      const Instant next_look = context_.loop->now() + complain_after;
+      while (entry() == nullptr && context_.loop->now() < next_look) {
+        TRY(pause(status->trouble().empty() ? "it waits for the name service" : status->trouble()));
+      }
     }
     return {};
   }

@@ -72,13 +72,16 @@ Result<std::optional<volumes::Volume>> find_volume(const site::Context& context,
     return volume.replication().last().index();
   };
   const std::uint64_t shards = volumes::Layout::after(context.site.shard_count).count;
-  for (std::uint64_t number = 0; number < shards; ++number) {
+  const std::uint64_t first = static_cast<std::uint32_t>(context.loop->random());
+  for (std::uint64_t number = first; number < first + shards; ++number) {
     // An ID's low half picks its shard.
     const volumes::Listing found = TRY(VolumeRequests(context, server, {1, number}, waiter).find());
     for (const volumes::VolumeStatus& status : found.volumes()) {
       // A creation that loses the race for a name leaves a second volume until it has retired that.
       if (!best || records_of(status.volume()) > records_of(*best)) best = status.volume();
     }
+    // Otherwise each server of a new site would ask every shard.
+    if (!best && found.is_new_name()) break;
   }
   return best;
 }

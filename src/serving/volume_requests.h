@@ -44,7 +44,7 @@ class VolumeRequests {
   Waiter waiter_;
 };
 
-/// Asks every volume shard for a replicated volume with the server's name.
+/// Asks the volume shards for a replicated volume with the server's name.
 Result<std::optional<volumes::Volume>> find_volume(const site::Context& context,
                                                    const site::Part& server, const Waiter& waiter);
 

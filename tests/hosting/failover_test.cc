@@ -208,6 +208,33 @@ TEST_F(ReplicatedVolumes, OneThatIsLongAwayHoldsUpNoTrimAndIsSeeded) {
   EXPECT_TRUE(site.await([&] { return site.owner() == 4; }) && site.await_replies());
 }
 
+TEST_F(ReplicatedVolumes, OnlyAShardsFirstOwnerVouchesThatANameIsNew) {
+  const auto is_new = [&](const std::string& name) {
+    Request request;
+    request.set_kind(Request::FIND);
+    request.mutable_settings()->set_name(name);
+    return site.ask(request, 0).listing().is_new_name();
+  };
+  EXPECT_TRUE(is_new("new"));
+  EXPECT_FALSE(is_new("0"));
+
+  site.nodes[site.owner().value()].cut_power();
+
+  EXPECT_FALSE(is_new("new"));
+}
+
+TEST_F(ReplicatedVolumes, NoCopyPassesForWholeAfterARecordThatCannotBeRead) {
+  site.set_writes(0);
+  site.run_for(2s);
+
+  site.append("\xff");
+  site.run_for(2s);
+
+  const CopyState copy = site.describe(0).copies().at(4);
+  EXPECT_EQ(copy.phase(), CopyState::FAILED);
+  EXPECT_THAT(copy.trouble(), HasSubstr("is damaged"));
+}
+
 TEST_F(ReplicatedVolumes, OneThatIsOnlySlowIsNotSeededThoughATrimPassesIt) {
   site.nodes[4].set_job_latency({2s, 2s});
   site.set_writes(100, 1000);

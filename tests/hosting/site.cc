@@ -126,7 +126,8 @@ class Site::NodeProgram final : public store::Owner {
                   [this, &site](const std::string& name, names::Signal::Word word) {
                     site.signals[name].push_back(word);
                     if (beacons_) beacons_->signal(name, word);
-                  }}),
+                  },
+                  [](const std::string& name) { return name == "new"; }}),
         service_(machine.loop(), machine.network(), *port_, *store_, &hosting_) {}
 
   std::unique_ptr<store::Adoption> on_elected(ShardId id, Ballot ballot) override {
@@ -330,6 +331,10 @@ void Site::replace_member(std::uint64_t leaver, std::uint64_t newcomer) {
   std::ranges::replace(*config.mutable_members(), leaver, newcomer);
   config.clear_spares();
   administer({owner().value()}, request);
+}
+
+void Site::append(std::string_view record) {
+  programs_.at(owner().value())->store().append(shard, record, {});
 }
 
 void Site::accept_loss(std::uint64_t survivor) {

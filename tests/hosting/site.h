@@ -60,6 +60,7 @@ class Site {
   /// These only ask a node to begin.
   void hand_over(std::size_t heir);
   void replace_member(std::uint64_t leaver, std::uint64_t newcomer);
+  void append(std::string_view record);
   void accept_loss(std::uint64_t survivor);
 
   /// The running one with the highest ballot.
