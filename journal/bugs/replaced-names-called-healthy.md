@@ -15,3 +15,11 @@
 **Failed attempts.** None in code. Rejected: to compare with the command's site.toml, which may spell the hosts differently for good.
 
 **Second reader.** None yet.
+
+## The wait itself
+
+**Fix.** A node gives its subscriber the replicas of each edited `site.toml`. A server looks at the file once no replica has answered for 5 s. So no restart is needed, and the problem `names-replaced` is gone with its test.
+
+**Test.** `test_nodes_and_servers_turn_to_the_new_replica`.
+
+**Cost.** Two `stat`s a second for each server while no replica answers.

@@ -120,6 +120,7 @@ Result<int> run_node(const site::PartContext& context) {
     }
     if (const std::optional<site::Site> site = file.look()) {
       node->set_addresses(site->node_addresses());
+      node->set_names(site->addresses_of(site::Kind::names));
       set_relays(paths, *site, context.part);
       for (const Path& secret : secret_files(*site))
         warn_unless(host::make_private(context.part.machine->dir, secret));

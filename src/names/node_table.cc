@@ -82,6 +82,9 @@ class NodeTable final : public Subscriber {
   }
   void signal(const std::string& name, Signal::Word word) override { beacons_.signal(name, word); }
   void deny_doubts(const HasQuorum& has_quorum) override { beacons_.deny_doubts(has_quorum); }
+  void set_replicas(const std::vector<io::Address>& replicas) override {
+    live_->set_replicas(replicas);
+  }
   void set_nodes(const std::vector<io::Address>& nodes) override {
     if (std::exchange(nodes_, nodes) != nodes) beacons_.set_nodes(nodes);
   }

@@ -53,6 +53,8 @@ class Registrar {
     std::function<void(const Error&)> on_refused;
     /// Optional: just before `on_accepted`, if that replica knows its site's ID.
     std::function<void(SiteId)> on_site;
+    /// Optional: asked while no replica answers. Unless it gives none, those are tried instead.
+    std::function<std::vector<io::Address>()> new_replicas;
   };
 
   virtual ~Registrar() = default;

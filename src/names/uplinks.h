@@ -32,6 +32,8 @@ class Uplinks {
   Uplinks(const Uplinks&) = delete;
   Uplinks& operator=(const Uplinks&) = delete;
 
+  /// A slot keeps the replica that it has, until that is lost. An empty list is ignored.
+  void set_replicas(std::vector<io::Address> replicas);
   /// Dropped if the slot has no link just now.
   void send(std::size_t slot, std::string_view message);
   void send_to_all(std::string_view message);
@@ -39,7 +41,8 @@ class Uplinks {
 
  private:
   struct Slot {
-    std::size_t replica = 0;
+    /// Whom it has dialled, or dials next.
+    io::Address replica;
     std::unique_ptr<io::Link> link;
     /// The silence limit, or the pause before the next dial.
     Hold timer;
@@ -47,6 +50,9 @@ class Uplinks {
     std::optional<Instant> lost_at;
   };
 
+  void add_slots();
+  /// The first from that place on that no other slot has.
+  void choose_replica(std::size_t index, std::size_t from);
   void dial(std::size_t index);
   void allow_silence(std::size_t index, Duration limit);
   void move_on(std::size_t index);

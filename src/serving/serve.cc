@@ -12,6 +12,7 @@
 #include "kit/sqlite/open.h"
 #include "kit/sqlite/redo_log.h"
 #include "serving/opening_beacon.h"
+#include "serving/registration.h"
 #include "serving/volume_shards.h"
 #include "site/diagnosis/watchdog.h"
 #include "site/identity/manifest.h"
@@ -19,6 +20,7 @@
 #include "site/lone_node.h"
 #include "site/monitoring/exporter.h"
 #include "site/mount_watch.h"
+#include "site/precedence.h"
 
 namespace perdure::serving {
 namespace {
@@ -106,9 +108,7 @@ kit::Register register_from(const site::Context& context, const site::Part& part
       }
       site::stamp_folder(part, id);
     };
-    const kit::Register enrol = kit::register_with(*context.loop, *context.network,
-                                                   context.site.addresses_of(site::Kind::names),
-                                                   context.site.addresses_of(site::Kind::node));
+    const kit::Register enrol = register_in_site(context, *context.network);
     return enrol(std::move(registration), std::move(events));
   };
 }
@@ -188,6 +188,8 @@ Result<site::Part> unlisted_part(const site::Site& site, const std::string& name
 Result<> serve(const site::Context& context, io::Port& port, const site::Part& part,
                const Open& open) {
   const std::string& name = part.name;
+  // Its node would outweigh it nine to one, and a server that is starved looks dead to its callers.
+  std::ignore = site::take_precedence();
   OpeningBeacon opening(context.site.key_file, context.site.addresses_of(site::Kind::node), name);
   // What it may wait for then is its database, which is no delay of the runtime's.
   if (!part.database.empty()) opening.end();

@@ -9,6 +9,7 @@
 #include "io/trunks.h"
 #include "kit/freeze_watch.h"
 #include "kit/sqlite/open.h"
+#include "serving/registration.h"
 #include "serving/server_host.pb.h"
 #include "site/monitoring/exporter.h"
 #include "site/mount_watch.h"
@@ -75,9 +76,7 @@ class HostedServer {
             .audit = context.site.audit,
             .scheduler = &shared_.scheduler,
             .time_frozen = [this] { return shared_.freezes.total(); },
-            .register_server = kit::register_with(*context.loop, shared_.trunks,
-                                                  context.site.addresses_of(site::Kind::names),
-                                                  context.site.addresses_of(site::Kind::node)),
+            .register_server = register_in_site(context, shared_.trunks),
             .open_record_log = volumes::link_to_owner(*context.loop, shared_.trunks,
                                                       {shared_.owner, ticket}, port_->address()),
             .trunk_port = shared_.port->address().port,

@@ -9,7 +9,6 @@ import pytest
 from browsing import dashboard
 from conftest import PROGRAMS, eventually
 from test_dashboard import api
-from test_databases import SPARE_MACHINE
 from test_disks import image  # noqa: F401
 from test_metrics import get, metrics_url
 
@@ -91,23 +90,6 @@ def test_a_restart_without_the_control_store_still_tells_which_servers_run(lone)
 
     problems = pairs(lone.json("status")["problems"])
     assert ("server-down", "queue-0") in problems and ("names-down", "names-0") not in problems
-
-
-def test_parts_that_follow_only_replaced_names_replicas_are_a_problem(lone):
-    def listed():
-        return {part for problem, part in pairs(lone.json("status")["problems"])
-                if problem == "names-replaced"}
-
-    assert not listed()
-    lone.run("down", "--only", "names-0")
-    file = lone.dir / "site.toml"
-    text = re.sub(r'"names-0",?', "", file.read_text())
-    file.write_text(text + SPARE_MACHINE.replace("[]", '["names-1"]'))
-    eventually(lambda: listed() == {"node-0", "ledger-0", "queue-0", "storage-0"})
-
-    lone.kill("node-0")
-    lone.run("up", "--only", "node-0", "--no-wait")
-    eventually(lambda: listed() == {"ledger-0", "queue-0", "storage-0"})
 
 
 def test_a_job_that_is_set_aside_is_a_problem_until_it_is_dealt_with(site, expect):

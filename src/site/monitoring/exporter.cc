@@ -16,9 +16,6 @@ Exporter::Exporter(const Context& context, io::Port& port, const Part& part, Sou
       started_at_(context.loop->wall_time()),
       site_file_(context.site.file),
       readers_(context.site.metrics_from),
-      names_(part.kind == Kind::node || is_server(part.kind)
-                 ? context.site.addresses_of(Kind::names)
-                 : std::vector<io::Address>()),
       web_(*context.loop, {part.machine->host},
            [this](const web::Request& request, const web::Respond& respond) {
              answer(request.target, respond);
@@ -27,14 +24,6 @@ Exporter::Exporter(const Context& context, io::Port& port, const Part& part, Sou
           port.serve(std::string(metrics::service), std::bind_front(&Exporter::on_link, this))),
       diverting_(port.divert("GET /metrics", std::bind_front(&Exporter::on_plain_caller, this))) {}
 
-void Exporter::follow_site_file() {
-  std::optional<Site> edited = site_file_.look();
-  if (!edited) return;
-  const std::vector<io::Address> listed = edited->addresses_of(Kind::names);
-  are_names_replaced_ = std::ranges::find_first_of(names_, listed) == names_.end();
-  readers_ = std::move(edited->metrics_from);
-}
-
 metrics::Page Exporter::page() {
   metrics::Page page;
   page.gauges("perdure_build_info", "The version of Perdure.", "version",
@@ -42,12 +31,6 @@ metrics::Page Exporter::page() {
   page.gauge("process_start_time_seconds", "When this part started, since 1970.",
              in_seconds(started_at_));
   metrics::report_host(page, folder_);
-  if (!names_.empty()) {
-    follow_site_file();
-    page.gauge("perdure_names_replaced",
-               "1 if site.toml lists none of the names replicas that it was started with.",
-               are_names_replaced_ ? 1 : 0);
-  }
   sources_.report(page);
   return page;
 }
@@ -75,7 +58,7 @@ void Exporter::on_plain_caller(Fd socket) {
 }
 
 bool Exporter::may_read(const std::string& peer) {
-  follow_site_file();
+  if (std::optional<Site> edited = site_file_.look()) readers_ = std::move(edited->metrics_from);
   return std::ranges::any_of(readers_, [&](const auto& subnet) { return subnet.contains(peer); });
 }
 

@@ -27,7 +27,6 @@ class Exporter {
 
  private:
   [[nodiscard]] metrics::Page page();
-  void follow_site_file();
   void on_link(std::unique_ptr<io::Link> link);
   void on_plain_caller(Fd socket);
   [[nodiscard]] bool may_read(const std::string& peer);
@@ -39,9 +38,6 @@ class Exporter {
   Duration started_at_;
   SiteWatch site_file_;
   std::vector<web::Subnet> readers_;
-  /// The names replicas that a node or a server was started with, and keeps to.
-  std::vector<io::Address> names_;
-  bool are_names_replaced_ = false;
   bool has_warned_ = false;
   web::Server web_;
   std::list<std::unique_ptr<io::Link>> links_;
