@@ -9,6 +9,7 @@
 #include "files/write_behind/write_behind.h"
 #include "kernel/cpu_time.h"
 #include "kernel/futexes.h"
+#include "kernel/heirs.h"
 #include "kernel/late_writes.h"
 #include "kernel/parallel_runs.h"
 #include "kernel/signals/sending.h"
@@ -210,6 +211,7 @@ void end_thread(System& system, Thread& thread) {
   if (thread.id == system.schedule.running_thread && !system.ending) charge_cpu_time(system);
   end_run(thread);
   thread.ended = true;
+  name_heirs(system, thread);
   if (thread.id == thread.process.id) thread.process.last_name = thread.name;
   drop_call(system, thread);
   thread.process.space->forget(thread);

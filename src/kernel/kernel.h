@@ -45,18 +45,33 @@ struct Ending {
   bool has_succeeded = false;
 };
 
+/// What is on its way between an image's processes, in pipes and inner sockets, as the thread with
+/// an upgrade point finds it.
+struct PipeBacklog {
+  /// Another process is at work, or somebody other than that thread has bytes to read.
+  bool has_busy_reader = false;
+  /// Of those bytes, the ones that an upgrade must not drop.
+  std::uint64_t owed_bytes = 0;
+  /// And the ones that perhaps nobody means to read, such as a jobserver's tokens.
+  std::uint64_t other_bytes = 0;
+  /// Some of the owed ones come from that thread's process.
+  bool has_output = false;
+  /// Set if further bytes wait for that thread itself: how often their pipes have been read.
+  std::optional<std::uint64_t> input_reads;
+  bool is_input_owed = false;
+};
+
 /// What an upgrade would find in an image at this instant.
 struct Stance {
   /// A thread waits at an upgrade point.
   bool waits_at_point = false;
   /// The latest point is no longer true of every thread and child.
   bool is_barred = false;
-  /// A proxy has yet to finish what it was sent.
+  /// A proxy has yet to finish what it was sent, or a thread a long write.
   bool has_requests = false;
-  /// Another process may still be passing on what the one with the point wrote to it.
-  bool has_busy_reader = false;
-  /// Of that output, in pipes.
-  std::uint64_t unread_bytes = 0;
+  /// A thread may be at work on a message that an ended one dequeued.
+  bool has_busy_heir = false;
+  PipeBacklog pipes;
 };
 
 /// What a new kernel needs besides its Spec.

@@ -190,6 +190,16 @@ struct Run {
   std::optional<guest::Stop> stop;
 };
 
+/// Why a thread may have a message that another dequeued (heirs.h). Its own point clears this.
+struct Legacy {
+  /// The thread that had a message when it started this one, directly or not. 0 for none.
+  int starter = 0;
+  /// That one has ended.
+  bool is_likely = false;
+  /// In running time.
+  Duration possible_until{};
+};
+
 struct Thread {
   Thread(int thread_id, Process& owner, outside::Outside& outside)
       : id(thread_id), process(owner), memo(outside) {}
@@ -230,6 +240,7 @@ struct Thread {
   bool has_dequeued = false;
   /// Or it has taken one.
   bool has_taken = false;
+  Legacy legacy;
 
   /// These four are hints, which only the program is told of.
   int nice = 0;

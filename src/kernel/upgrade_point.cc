@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "kernel/deadlock.h"
+#include "kernel/heirs.h"
 #include "kernel/pipe_backlog.h"
 #include "kernel/signals/sending.h"
 #include "kernel/waiting.h"
@@ -16,6 +17,8 @@ using outside::Takers;
 
 /// Nothing in a serial image's log would wake a waiting thread when its upgrade is withdrawn.
 constexpr Duration look_every = 200ms;
+/// For a thread that must go on to read its input, unless the upgrade has given up on that.
+constexpr Duration glance = 1ms;
 /// A statement in flight may wait for the lock that a held COMMIT would free. So sends are let
 /// through for the first part of each such period.
 constexpr Duration send_period = 3s;
@@ -41,7 +44,7 @@ std::optional<Takers> takers_at_point(System& system, int thread) {
   using Holder = HeldMessages::Holder;
   const auto has_dequeued = [](const auto& entry) { return entry.second.has_dequeued; };
   if (has_untaken_signal(system) || std::ranges::any_of(system.threads(), has_dequeued) ||
-      system.conversations().await_program()) {
+      busy_heir(system) == BusyHeir::likely || system.conversations().await_program()) {
     return std::nullopt;
   }
   const HeldMessages& held = system.requests().held();
@@ -68,6 +71,26 @@ std::optional<Takers> takers_at_point(System& system, int thread) {
   return held.are_all(is_of_ended_process) ? Takers::ended_processes : Takers::ended_threads;
 }
 
+/// Its write is made of several calls, and only some have been started.
+bool is_amid_write(const Thread& thread) {
+  if (!thread.progress || !thread.progress->call_in_flight) return false;
+  const std::optional<FileTurn>& turn = thread.progress->turn;
+  return (turn && turn->use.has_pieces && turn->stage != FileTurn::Stage::aside) ||
+         (thread.memo.progress() > 0 && descriptor_written_by(thread));
+}
+
+bool has_half_a_write(System& system) {
+  return std::ranges::any_of(system.threads(),
+                             [](const auto& entry) { return is_amid_write(entry.second); });
+}
+
+/// The parts of the Stance that the image must run on to clear. `at_point` may be null.
+Stance unfinished_work(System& system, const Thread* at_point) {
+  return {.has_requests = system.conversations().has_calls() || has_half_a_write(system),
+          .has_busy_heir = busy_heir(system) != BusyHeir::none,
+          .pipes = at_point != nullptr ? backlog_of(system, *at_point) : PipeBacklog{}};
+}
+
 }  // namespace
 
 bool waits_at_point(const Thread& thread) {
@@ -79,6 +102,7 @@ Reply sys_upgrade_point(Syscall& call) {
   System& system = call.system();
   Thread& thread = call.thread();
   thread.has_dequeued = false;
+  thread.legacy = {};
   if (!system.requests().held().empty()) system.requests().follow_unread_acks();
   if (system.intake_pause.holds_back(call)) return waiting_through_signals();
   system.requests().held().on_point_of(thread.id, call.outside().time.last_clocks().running);
@@ -86,14 +110,18 @@ Reply sys_upgrade_point(Syscall& call) {
   const std::optional<Takers> takers = takers_at_point(system, thread.id);
   if (takers) system.point_thread = thread.id;
   std::optional<Deadline>& next_look = thread.progress->deadline;
+  const Stance work =
+      call.has(quirk::points_never_wait) ? Stance{} : unfinished_work(system, &thread);
   // One that has had to wait goes on waiting, or the writes that it holds up would go ahead.
   const bool has_backlog =
-      !call.has(quirk::points_never_wait) && (next_look || system.conversations().has_calls() ||
-                                              backlog_of(system, call.process()).has_busy_reader);
+      next_look || work.has_requests || work.has_busy_heir || work.pipes.has_busy_reader;
   if (!call.outside().control.pass_upgrade_point(takers, has_backlog)) return 0;
   outside::Time& time = call.outside().time;
-  if (has_backlog && (!next_look || next_look->is_due(time.last_clocks()))) {
-    next_look = Deadline{time.read_clocks().running + look_every};
+  const bool must_read = work.pipes.input_reads && !work.pipes.has_output && !work.has_requests;
+  if (next_look && !next_look->is_due(time.last_clocks())) return waiting_through_signals();
+  if (next_look && must_read) return 0;
+  if (has_backlog || must_read) {
+    next_look = Deadline{time.read_clocks().running + (must_read ? glance : look_every)};
   }
   return waiting_through_signals();
 }
@@ -102,27 +130,29 @@ Result<> hold_for_upgrade(const Syscall& call) {
   System& system = call.system();
   if (system.point_thread == 0 || system.point_thread == call.thread().id) return {};
   const Thread* waiter = system.find_thread(system.point_thread);
-  if (waiter == nullptr || !waits_at_point(*waiter) || &waiter->process != &call.process() ||
-      call.thread().memo.progress() > 0) {
-    return {};
-  }
-  const Channel channel = channel_written_by(call.thread());
+  const Thread& thread = call.thread();
+  if (waiter == nullptr || !waits_at_point(*waiter) || thread.memo.progress() > 0) return {};
+  const Channel channel = channel_written_by(thread);
   const bool may_send = call.outside().time.last_clocks().running % send_period < send_window;
-  if (channel == Channel::none || (channel == Channel::socket && may_send)) return {};
+  if (channel == Channel::none) {
+    if (!descriptor_written_by(thread) || thread.progress->call_in_flight) return {};
+    // Long writes that overlap, or follow each other at once, would leave no moment to stop at.
+    const bool must_wait =
+        has_half_a_write(system) || (thread.progress->repeated_attempt && !may_send);
+    return must_wait ? waiting_through_signals() : Result<>{};
+  }
+  if (&waiter->process != &call.process()) return {};
+  if (channel == Channel::socket && may_send && !sends_inside(system, thread)) return {};
   return waiting_through_signals();
 }
 
 Stance stance_of(System& system) {
-  Stance stance{.has_requests = system.conversations().has_calls()};
+  const Thread* thread = system.find_thread(system.point_thread);
+  Stance stance = unfinished_work(system, thread);
+  stance.waits_at_point = thread != nullptr && waits_at_point(*thread);
   // A checkpoint of release 0.3.0 does not say whose its latest point was.
   stance.is_barred = system.point_thread == 0 ? has_untaken_signal(system)
                                               : !takers_at_point(system, system.point_thread);
-  const Thread* thread = system.find_thread(system.point_thread);
-  if (thread == nullptr) return stance;
-  stance.waits_at_point = waits_at_point(*thread);
-  const PipeBacklog backlog = backlog_of(system, thread->process);
-  stance.has_busy_reader = backlog.has_busy_reader;
-  stance.unread_bytes = backlog.unread_bytes;
   return stance;
 }
 

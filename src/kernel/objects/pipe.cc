@@ -9,6 +9,7 @@
 
 #include "files/mounts/pending_changes.h"
 #include "kernel/objects/objects.pb.h"
+#include "kernel/objects/traffic.h"
 #include "kernel/syscall.h"
 #include "kernel/system.h"
 #include "outside/quirks.h"
@@ -51,6 +52,9 @@ class Pipe final : public files::File, public std::enable_shared_from_this<Pipe>
     state_.set_changes(state_.changes() + 1);
     return state_;
   }
+
+  void note_reader() { note_read(*state_.mutable_traffic(), *all_.caller); }
+  void note_writer() { note_write(*state_.mutable_traffic(), *all_.caller); }
 
   void consume(std::size_t size) {
     const bool was_full = room() < PIPE_BUF;
@@ -206,11 +210,14 @@ Result<std::string> PipeEnd::peek(std::size_t size) const {
 
 Result<std::string> PipeEnd::read(files::Memo&, std::size_t size, files::Offset) {
   std::string bytes = TRY(peek(size));
-  if (!bytes.empty()) pipe_->consume(size);
+  if (bytes.empty()) return bytes;
+  pipe_->note_reader();
+  pipe_->consume(size);
   return bytes;
 }
 
 std::shared_ptr<files::WriteSource> PipeEnd::hold() const {
+  pipe_->note_reader();
   return std::make_shared<PipeHold>(pipe_);
 }
 
@@ -224,6 +231,7 @@ Result<std::size_t> PipeEnd::write(files::Memo&, std::string_view bytes, files::
   SavedPipe& state = pipe_->change();
   state.mutable_bytes()->append(bytes.substr(0, taken));
   state.mutable_edges()->set_input(state.edges().input() + 1);
+  pipe_->note_writer();
   return taken;
 }
 
@@ -251,9 +259,9 @@ int PipeEnd::poll() {
   return events;
 }
 
-std::size_t PipeEnd::unread_bytes() const { return pipe_->state().bytes().size(); }
+const SavedPipe& PipeEnd::state() const { return pipe_->state(); }
 
-Result<std::uint64_t> PipeEnd::bytes_ready(files::Memo&) { return unread_bytes(); }
+Result<std::uint64_t> PipeEnd::bytes_ready(files::Memo&) { return state().bytes().size(); }
 
 std::uint64_t PipeEnd::changes() const { return pipe_->state().changes(); }
 

@@ -22,10 +22,14 @@ inline constexpr std::size_t pipe_bytes_max = 1 << 20;
 inline constexpr std::uint64_t all_pipes_bytes_max = 256 << 20;
 
 class Pipe;
+class SavedPipe;
 class Syscall;
+struct Thread;
 
 /// What an image keeps about all its pipes. They see to it themselves, so it is not saved.
 struct Pipes {
+  /// System::calling_thread.
+  Thread* const* caller = nullptr;
   std::uint64_t capacity = 0;
   /// The named pipes that are open, by inode.
   std::map<std::uint64_t, Pipe*> named;
@@ -49,7 +53,7 @@ class PipeEnd final : public files::File, public EdgeSource {
   [[nodiscard]] files::FileRef reopen(int flags) const;
 
   [[nodiscard]] std::size_t capacity() const;
-  [[nodiscard]] std::size_t unread_bytes() const;
+  [[nodiscard]] const SavedPipe& state() const;
   /// F_SETPIPE_SZ, which rounds up to a power of two.
   Result<> set_capacity(std::size_t size);
 

@@ -13,6 +13,7 @@
 namespace perdure::kernel {
 
 class Syscall;
+struct UnixEndpoint;
 
 /// What the socket calls need of a socket of any family. An address is the bytes of a sockaddr.
 ///
@@ -62,6 +63,9 @@ class Socket : public files::File, public EdgeSource {
   /// For any option but the timeouts, SO_TYPE and SO_DOMAIN. ENOPROTOOPT if it is unknown.
   virtual Result<std::string> option(int level, int name) = 0;
   virtual Result<> set_option(const Syscall& call, int level, int name, std::string_view value) = 0;
+
+  /// Null unless it leads to the image's own sockets.
+  [[nodiscard]] virtual const UnixEndpoint* inner_end() const { return nullptr; }
 
   Timeouts timeouts;
 };

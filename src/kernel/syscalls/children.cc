@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include "kernel/exit.h"
+#include "kernel/heirs.h"
 #include "kernel/limits.h"
 #include "kernel/objects/process_file.h"
 #include "kernel/syscalls/families.h"
@@ -62,6 +63,7 @@ Result<Process*> start_process(const Syscall& call, std::uint64_t flags) {
 Thread& copy_thread(const Syscall& call, int id, Process& process) {
   const Thread& original = call.thread();
   Thread& thread = call.system().add_thread(id, process);
+  note_start(thread, original);
   thread.name = original.name;
   thread.mask = original.mask;
   thread.nice = original.nice;

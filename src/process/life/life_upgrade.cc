@@ -25,13 +25,13 @@ void Life::on_upgrade_changed() {
 bool Life::can_stop_for_upgrade() {
   const kernel::Stance stance = kernel_->stance();
   if (stance.waits_at_point || outside_.is_parallel()) point_.set_standing(stance.waits_at_point);
-  if (!stance.has_busy_reader) reader_wait_.reset();
+  reader_wait_.follow(stance);
   const bool is_waiting = point_.is_held() || kernel_->state() == State::blocked;
   if (stance.is_barred || stance.has_requests ||
       !point_.is_reached(outside_.calls().table(), is_waiting)) {
     return false;
   }
-  return !stance.has_busy_reader || reader_wait_.is_over(stance.unread_bytes);
+  return reader_wait_.is_over(stance);
 }
 
 void Life::on_peer_stalled() {
@@ -66,8 +66,9 @@ const char* Life::upgrade_obstacle() const {
   if (kernel_->has_untold_failure()) {
     return "a write of its own to a mount has failed, and it has not been told";
   }
-  if (kernel_->stance().unread_bytes > 0) {
-    return "a child has stopped reading a pipe, and what the program wrote there would be lost";
+  if (const auto pipes = kernel_->stance().pipes; pipes.owed_bytes > 0 || pipes.is_input_owed) {
+    return "it or a child has stopped reading a pipe or socket, and what is left there would be "
+           "lost";
   }
   return nullptr;
 }

@@ -38,6 +38,9 @@ class InternetSocket final : public Socket {
   Result<Message> receive(const Syscall& call, std::size_t size, bool peek) override;
   Result<std::string> option(int level, int name) override;
   Result<> set_option(const Syscall& call, int level, int name, std::string_view value) override;
+  [[nodiscard]] const UnixEndpoint* inner_end() const override {
+    return inner_ ? inner_->inner_end() : nullptr;
+  }
 
   Result<std::string> read(files::Memo& memo, std::size_t size, files::Offset at) override;
   Result<std::size_t> write(files::Memo& memo, std::string_view bytes, files::Offset at) override;
