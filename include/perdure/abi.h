@@ -15,6 +15,9 @@
  * ended leases, so it tells no process of another's writes on mounts, and none waits for those. */
 #define PERDURE_MAP_LEASES 0x1800
 
+/* The most requests that one PERDURE_SYS_START takes: else E2BIG. */
+enum { PERDURE_START_COUNT_MAX = 4096 };
+
 enum {
   PERDURE_SYS_TRACE = 0x504400,
   PERDURE_SYS_ATTACH = 0x504401,

@@ -206,6 +206,8 @@ inline constexpr Quirk fenced_sqlite_stats{.until = 4};
 inline constexpr Quirk counted_places{.until = 4};
 /// Bytes that were read ahead outlasted a sleep, a signal and a reading of the clock.
 inline constexpr Quirk reads_ahead_of_clock{.until = 4};
+/// A program on trial did not look first whether it could rename, link or make a file.
+inline constexpr Quirk few_looks_on_trial{.until = 4};
 
 // Version 4 (release 0.3.0): calls, locks and leases.
 
