@@ -13,6 +13,7 @@
  *   MOVES      what a change may be: any of ADD, REMOVE, REPLACE and KEEP, joined by +
  *   SPARES     0, or 2 if the last two nodes are spares
  *   SPARE_SETS the sets that have them: 1 for the first, plus 2 for the one after a change
+ *   SWAPS      1 if the member that leaves takes the place of the spare that joins
  *   DROPS      1 if a spare may drop its entries
  *   FAILING    who may restart: A_MEMBER, A_SPARE or both, joined by +
  */
@@ -23,6 +24,10 @@
 #define SPARES 0
 #define DROPS 0
 #define FAILING A_MEMBER
+#endif
+
+#ifndef SWAPS
+#define SWAPS 0
 #endif
 
 #ifndef SPARE_SETS

@@ -4,7 +4,7 @@
  */
 
 #define has_spares(set) has(SPARE_SETS, set)
-#define is_spare_of(r, set) (has_spares(set) && r.is_spare)
+#define is_spare_of(r, set) (has_spares(set) && (SWAPS -> !has(r.sets, set) : r.is_spare))
 
 /* Of the reports that are counted, `found` are from members and `spares` are from spares. */
 #define HALF (MEMBERS / 2)
@@ -48,7 +48,8 @@ inline tell() {
 }
 
 #define may_drop \
-  (me.is_spare && !me.dropped && me.head == committed && committed > 0 && \
+  ((SWAPS -> !(me.sets & in_force[committed]) : me.is_spare) && !me.dropped && \
+   me.head == committed && committed > 0 && \
    (replicas_with(has_told, 0) > HALF || !keeps(spare_keeps_entries)))
 
 inline drop() {

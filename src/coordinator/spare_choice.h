@@ -15,7 +15,7 @@ class SpareChoice {
   SpareChoice(const Survey& survey, const Terrain& terrain, std::function<bool(NodeId)> is_unfit);
 
   /// Those that the shard should have beside `members`. It keeps its own where it can, as they may
-  /// hold its log.
+  /// hold its log. A member that leaves comes next, and is ready at once if it keeps up.
   ///
   /// Until it is ready, a new spare is like one that has lost its disk. Two of those and two lost
   /// members would be a quorum that no proof can meet. So one is named only if the other is ready.

@@ -264,6 +264,53 @@ TEST_F(Spares, TheyCanBeTakenAwayAndOthersAdded) {
   EXPECT_TRUE(goes_on_within(1s));
 }
 
+TEST_F(Spares, AnOwnerThatBecomesOneHandsTheShardOverAndIsReleased) {
+  ASSERT_TRUE(change_to({1, 2, 3, 5}, {4, 0}));
+
+  EXPECT_THAT(site.owner_of(shard), Optional(1));
+  EXPECT_TRUE(status(1).inherited() && holds_nothing(0));
+  cut_power({1, 2});
+  EXPECT_TRUE(goes_on_within(1s));
+}
+
+/// Nodes 3 and 5 change places. Two nodes are lost once node 3 has so many steps of that.
+struct SwappedSpare : Spares, ::testing::WithParamInterface<std::tuple<int, int, int>> {};
+
+TEST_P(SwappedSpare, TheShardOutlivesTwoNodesAtEachStep) {
+  const auto [steps, first, second] = GetParam();
+  AdminRequest request;
+  *request.add_propose() = config_of({0, 1, 2, 5}, {4, 3}, 1);
+  site.machine(0).set_job_latency({20ms, 20ms});
+  site.ask(0, request);
+  ASSERT_TRUE(site.run_until([&] { return std::cmp_greater(status(3).config().version(), steps); },
+                             5s, 20us));
+
+  for (const int lost : {first, second}) site.machine(lost).cut_power();
+
+  EXPECT_TRUE(goes_on_within(4s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Spares, SwappedSpare,
+                         ::testing::Combine(::testing::Range(1, 4), ::testing::Range(0, 2),
+                                            ::testing::Range(2, 6)));
+
+TEST_F(Spares, AMemberStaysAwakeUntilItsChangeToOneIsCommitted) {
+  AdminRequest request;
+  *request.add_propose() = config_of({0, 1, 2, 5}, {4, 3}, 1);
+  for (const std::size_t node : {0, 3}) site.machine(node).set_job_latency({20ms, 20ms});
+  site.ask(0, request);
+  const auto is_joint = [&](int node) {
+    return !holds_nothing(node) && status(node).config().joint();
+  };
+  ASSERT_TRUE(site.run_until([&] { return is_joint(1) && is_joint(2) && is_joint(5); }, 5s, 20us));
+  for (const std::size_t node : {1, 2, 4, 5}) cut(0, node);
+  ASSERT_TRUE(site.run_until([&] { return status(3).config().version() == 4; }));
+
+  cut_power({0});
+
+  EXPECT_TRUE(goes_on_within(4s));
+}
+
 TEST_F(Spares, ADormantOneWritesNothing) {
   site.run_for(5s);
   const sim::Disk::Image before = disk(4).image();
@@ -329,6 +376,28 @@ TEST_F(SparesAndCoordinator, ASiteGetsThemWithItsSixthRackAndPromotesThoseThatAr
   for (const int lost : {0, 2}) EXPECT_FALSE(has_role(config(), NodeId{before.members(lost)}));
   site.start_stopped_nodes();
   EXPECT_TRUE(comes_in_order());
+}
+
+TEST(SparesInSixRacks, NoShardGivesOneUpWhenARackGetsItsReplicasBack) {
+  CoordinatedSite site{1, {.nodes = 6, .shards = 12}, 6, {.repair = 3s, .calm = 10s}};
+  const auto count_shards = [&](auto test) {
+    return std::ranges::count_if(site.survey().shards, test, &coordinator::ShardView::config);
+  };
+  const auto lacks_spare = [](const ShardConfig& config) { return config.spares_size() < 2; };
+  const auto has_node_5 = [](const ShardConfig& config) { return is_voter(config, NodeId{5}); };
+  ASSERT_TRUE(site.run_until([&] { return site.is_in_order(); }, 60s, 50ms));
+  const auto replicas = count_shards(has_node_5);
+  site.machine(5).cut_power();
+  ASSERT_TRUE(site.run_until([&] { return count_shards(has_node_5) == 0; }, 60s, 50ms));
+  site.start_stopped_nodes();
+  ASSERT_TRUE(site.run_until([&] { return count_shards(lacks_spare) == 0; }, 60s, 50ms));
+  ASSERT_EQ(count_shards(has_node_5), 0);
+
+  EXPECT_FALSE(site.run_until([&] { return count_shards(lacks_spare) > 0; }, 60s, 50ms));
+
+  EXPECT_EQ(count_shards(has_node_5), replicas);
+  EXPECT_TRUE(site.is_in_order());
+  EXPECT_THAT(site.violations, IsEmpty());
 }
 
 TEST_F(SparesAndCoordinator, AShardOutlivesTwoLostDisksJustAfterItGetsThem) {

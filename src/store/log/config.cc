@@ -109,9 +109,6 @@ Result<> check_shape(const ShardConfig& config) {
   TRY(check_spares(config.spares(), config.members(), config.shard()));
   TRY(check_spares(config.next_spares(), config.next(), config.shard()));
   if (config.next().empty() && !config.joint()) return {};
-  if (count_missing(config.next_spares(), config.members()) != config.next_spares_size()) {
-    return fail(EINVAL, "a member must have left shard {} before it is a spare", config.shard());
-  }
   TRY(check_set(config.next(), config.shard()));
   if (count_missing(config.next(), config.members()) > 1 ||
       count_missing(config.members(), config.next()) > 1) {

@@ -12,7 +12,7 @@
 //  1. `next` names the new set, whose newcomer catches up and counts for nothing.
 //  2. `joint`: commits, elections and proofs need both sets.
 //  3. `members` is the new set.
-// Spares change in the same way, with a member or alone.
+// Spares change in the same way, with a member or alone. The member that leaves may become one.
 // Raft's shortcut, which skips the second for a change of one member, is unsafe with old disks.
 namespace perdure::store {
 
@@ -34,7 +34,7 @@ constexpr std::uint64_t volume_shard_count(std::uint64_t shard_count) {
 /// The members, and then the newcomer if there is one.
 [[nodiscard]] Nodes participants(const ShardConfig& config);
 [[nodiscard]] bool takes_part(const ShardConfig& config, NodeId node);
-/// Those of the sets in force. One may be the newcomer as well.
+/// Those of the sets in force. One may be the newcomer or the leaver as well.
 [[nodiscard]] Nodes spares(const ShardConfig& config);
 [[nodiscard]] bool is_spare(const ShardConfig& config, NodeId node);
 /// The participants, and then the spares.

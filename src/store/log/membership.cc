@@ -9,10 +9,11 @@ namespace perdure::store {
 Move next_move(const Log& log, const Contacts& contacts, NodeId self) {
   const std::optional<ShardConfig>& settled = contacts.settled();
   if (!log.removed()) {
-    const bool stays = !settled || has_role(*settled, self) ||
-                       settled->version() < log.config().version() ||
-                       contacts.invitation() != nullptr;
-    return stays ? Move{} : Move{Move::Kind::leave, &*settled};
+    if (!settled || takes_part(*settled, self) || settled->version() < log.config().version()) {
+      return {};
+    }
+    if (is_spare(*settled, self)) return {Move::Kind::step_down, &*settled};
+    return contacts.invitation() != nullptr ? Move{} : Move{Move::Kind::leave, &*settled};
   }
   if (const ShardConfig* invitation = contacts.invitation()) {
     spdlog::debug("a tombstone is invited again");

@@ -12,6 +12,8 @@ struct Move {
     /// It is neither a member nor a spare, and drops its log. That is safe: a quorum of the settled
     /// set holds all of it that can ever count.
     leave,
+    /// It is only a spare, so it may keep its log but not the shard.
+    step_down,
     /// A tombstone notes later members, which do not include it either.
     note_members,
     /// A tombstone is a member or a spare again, with an empty log.
