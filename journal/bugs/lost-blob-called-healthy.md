@@ -13,7 +13,10 @@ While a replica is away nothing is called lost, since it may have a sound copy. 
 **Test.** `test_data_with_no_sound_copy_on_any_node_is_a_problem_until_it_is_removed` failed before the fix. In the tester's case `status` and `ps --stuck` now list the problem.
 Its script reads only the last four lines of `status`, and passes once it reads them all.
 
-**Cost.** None that we measured. The count is in memory, so after a restart it waits for a read or the scrub.
+**Cost.** None that we measured.
 
 **Second reader.** The problem never showed while the owner's blobs were overwritten under it, nor when those of three nodes in four were while the
 site was down. The journal was read whole each time. Nor did it show in 90 s of drains and kills amid short jobs.
+
+**A second fix.** The count was only in memory, so a restarted site was healthy until a read or the scrub met the blob. A node now keeps up to 32 such IDs as names of files, and checks them at its start.
+The test is `LostBlob.IsStillKnownAfterARestart`. A blob whose index entry is lost everywhere now counts too, once a read has missed it.

@@ -14,9 +14,11 @@ unreadable and the shard has no other replica.
 **Test.** `tests/e2e/test_own_journal.py` covers the rot. The race with a merge takes the same path, and has no test of
 its own.
 
-**Cost.** If every replica has lost a blob, the read waits for good.
+**Cost.** None.
 
 **Failed attempts.** None.
 
 **Second reader.** Ran three programs that appended to their journals and read them at random, with a checkpoint every
 0.2 s and one crash. The two whose output was checked made over 900 reads each, all right. Rot was not tried.
+
+**A second fix.** If every replica had lost the blob, the read waited for good. It now fails with `ENODATA` once each has denied it. `test_a_read_fails_if_every_copy_is_damaged` hung before.

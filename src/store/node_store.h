@@ -6,6 +6,7 @@
 #include "store/admin_service.h"
 #include "store/backup/backup_service.h"
 #include "store/blobs/blob_service.h"
+#include "store/blobs/damage_notes.h"
 #include "store/delay_meter.h"
 #include "store/eraser.h"
 #include "store/identity.h"
@@ -57,8 +58,11 @@ class NodeStore final : public Store {
   [[nodiscard]] bool lacks(BlobId id) const override {
     return blobs_.local().retains(id) && !blobs_.local().has(id);
   }
+  [[nodiscard]] bool has_lost(BlobId id) const override {
+    return blobs_.local().is_lost(id, options_.self);
+  }
   [[nodiscard]] std::size_t count_lost_blobs() const override {
-    return blobs_.local().count_lost(options_.self);
+    return blobs_.local().list_lost(options_.self).size();
   }
   [[nodiscard]] std::size_t size_of(BlobId id) const override;
   [[nodiscard]] DiskStatus disk() const override { return room_.status(); }
@@ -158,6 +162,7 @@ class NodeStore final : public Store {
   Lineage lineage_;
   Mesh mesh_;
   BlobService blobs_;
+  DamageNotes damage_notes_;
   ReplicaContext context_;
   Wal wal_;
   ReplicaTable replicas_{context_, wal_, turn_};

@@ -17,15 +17,16 @@ except OSError as error:
 """
 
 
-def read_after_rot(site):
+def read_after_rot(site, everywhere=False):
     site.run("run", "--detach", "--name", "reader", "--checkpoint-every", 3600, "--",
              "/usr/bin/python3", "-c", READER)
     site.wait_for_lines("reader", 1)
     site.run("checkpoint", "reader")
-    (pack,) = (site.dir / site.processes()["reader"]["node"]).rglob("blobs-*.data")
-    with pack.open("r+b") as file:
-        file.write(os.urandom(pack.stat().st_size))
-        os.fsync(file.fileno())
+    nodes = "node-*" if everywhere else site.processes()["reader"]["node"]
+    for pack in site.dir.glob(f"{nodes}/store/blobs-*.data"):
+        with pack.open("r+b") as file:
+            file.write(os.urandom(pack.stat().st_size))
+            os.fsync(file.fileno())
     site.run("kill", "--signal", "USR1", "reader")
     site.run("wait", "reader")
     return site.run("logs", "reader").stdout.splitlines()[-1]
@@ -37,6 +38,13 @@ def test_a_read_waits_for_a_sound_copy(site):
 
 def test_a_read_fails_if_there_is_no_other_copy(lone):
     assert read_after_rot(lone) == "No data available"
+
+
+def test_a_read_fails_if_every_copy_is_damaged(empty_site):
+    # With two members, a committed blob is on both.
+    site = empty_site.up(nodes=2, storage=0, queue=0, ledger=0)
+
+    assert read_after_rot(site, everywhere=True) == "No data available"
 
 
 SEEKER = """

@@ -1,5 +1,7 @@
 // Damage that looks like a write that never happened, and errors that look like damage.
 
+#include <ranges>
+
 #include "store/wal/frame.h"
 #include "store/wal/recovery.h"
 #include "tests/store/blobs_on_disk.h"
@@ -414,6 +416,48 @@ TEST_F(LoneDamage, ABlobThatCouldNotBeReadForAWhileCountsAgain) {
   EXPECT_EQ(owner().store().size_of(id), id.low);
 }
 
+/// All of node 0's blobs have rotted, and each job of its disk takes 50 ms.
+class RottenBlobs : public Damage {
+ protected:
+  static constexpr std::uint64_t count = 300;
+  static BlobId blob(std::uint64_t number) { return {number, 60'000}; }
+
+  void SetUp() override {
+    Damage::SetUp();
+    for (std::uint64_t at = 0; at < count; ++at) owner().append_blob(shard, blob(at));
+    site.run_for(5s);
+    for (std::uint64_t at = 0; at < count; ++at) {
+      site.rotten.emplace(0, blob(at));
+      rot_blob_on(disk(0), blob(at), 0);
+    }
+    site.machine(0).set_job_latency({50ms, 50ms});
+    for (const std::size_t source : {1, 2, 3}) site.machine(source).set_job_latency({300ms, 300ms});
+    site.machine(0).set_disk_speed(1 << 20);
+    for (std::uint64_t at = 0; at < count; ++at) ASSERT_FALSE(store().read_blob(blob(at)));
+    ASSERT_TRUE(site.run_until([&] { return store().lacks(blob(count - 1)); }));
+  }
+
+  Store& store() { return site.node(0).store(); }
+};
+
+TEST_F(RottenBlobs, AreMendedAsFastAsTheDiskTakesThem) {
+  const auto are_mended = [&] {
+    return std::ranges::none_of(std::views::iota(0UL, count),
+                                [&](std::uint64_t at) { return store().lacks(blob(at)); });
+  };
+  const Instant began = site.world.clock.now();
+
+  ASSERT_TRUE(site.run_until(are_mended, 10min, 100ms));
+
+  EXPECT_LT((site.world.clock.now() - began) / 1s, 25);
+}
+
+TEST_F(RottenBlobs, OneThatAReaderWaitsForGoesFirst) {
+  const auto is_read = [&] { return store().read_blob(blob(count - 1)).has_value(); };
+
+  EXPECT_TRUE(site.run_until(is_read, 6s, 250ms));
+}
+
 class LostBlob : public Damage {
  protected:
   static constexpr BlobId id{1, 3000};
@@ -440,6 +484,25 @@ TEST_F(LostBlob, HoldsUpNoRecordThatNamesItAgain) {
   site.run_for(1s);
   owner().append(shard, 20, {id});
   EXPECT_TRUE(commits());
+}
+
+TEST_F(LostBlob, IsStillKnownAfterARestart) {
+  // The scrub takes its time over so many.
+  for (std::uint64_t other = 2; other < 100; ++other) owner().append_blob(shard, {other, 100});
+  rot_on({0, 1, 2, 3});
+  site.run_for(2s);
+  ASSERT_EQ(site.node(3).store().count_lost_blobs(), 1);
+
+  site.owners_read_blobs = false;
+  restart();
+  site.run_for(1s);
+
+  EXPECT_EQ(site.node(3).store().count_lost_blobs(), 1);
+  ASSERT_TRUE(commits());
+  owner().trim(shard, 0);
+  site.run_for(5s);
+  EXPECT_EQ(site.node(3).store().count_lost_blobs(), 0);
+  for (const auto& [name, bytes] : disk(0).image()) EXPECT_FALSE(name.starts_with("lost-blob"));
 }
 
 TEST_F(LostBlob, HoldsUpNoRefill) {

@@ -109,6 +109,7 @@ void TestNode::confirm(ShardId shard) {
 }
 
 void TestNode::check_blobs(ShardId shard, const Record& record) {
+  if (!site_.owners_read_blobs) return;
   for (const BlobId id : site_.history(shard).written(record.payload).blobs) {
     const auto bytes = store_->read_blob(id);
     if (bytes ? *bytes != content_of(id) : !site_.rotten.contains({number_, id})) {

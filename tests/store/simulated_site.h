@@ -153,6 +153,7 @@ class SimulatedSite {
   std::set<std::size_t> hot_copies;
   /// Otherwise they are mostly spaces, so their sectors repeat.
   bool has_noisy_records = false;
+  bool owners_read_blobs = true;
   /// Blobs that the test has damaged on some disk, which may therefore fail to be read there.
   std::set<std::pair<std::size_t, BlobId>> rotten;
 

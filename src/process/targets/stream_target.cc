@@ -28,8 +28,12 @@ void StreamTarget::read(CallId id, const calls::Operation& operation) {
     if (bytes) return context_.inbox.answer(id, outcome_of(std::move(*bytes)));
     // A checkpoint may have merged them into others meanwhile.
     const bool have_moved = !names_all(*streams_.find(operation.strings(0)), blobs);
-    if (bytes.error().code == ENOTSUP ||
-        (!have_moved && !context_.history.log().has_other_replicas())) {
+    const auto is_lost = [&](const std::string& blob) {
+      return context_.facilities.store.has_lost(stored_id<BlobId>(blob));
+    };
+    const bool may_come =
+        context_.history.log().has_other_replicas() && std::ranges::none_of(blobs, is_lost);
+    if (bytes.error().code == ENOTSUP || (!have_moved && !may_come)) {
       return context_.inbox.answer(id, outcome_of(bytes.error()));
     }
     retries_[id] = context_.facilities.loop.after(read_again_after, [this, id, operation] {

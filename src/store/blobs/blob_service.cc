@@ -15,6 +15,7 @@ BlobService::BlobService(io::Loop& loop, io::Network& network, io::Port& port,
                          replicator_.on_missing_here(id);
                          events_.wake();
                        },
+                   .on_read_missed = [this](BlobId id) { fetcher_.hurry(id); },
                    .wake = events_.wake}),
       fetch_server_(port, blob_store_),
       fetcher_(network, options, mesh, blob_store_),

@@ -29,6 +29,8 @@ class BlobStore {
     std::function<void(BlobId)> on_stored;
     /// The blob is retained and is not here: it is new, or it could not be written, or it rotted.
     std::function<void(BlobId)> on_missing;
+    /// Such a blob now `has_reader`.
+    std::function<void(BlobId)> on_read_missed;
     /// For its scheduler.
     std::function<void()> wake;
   };
@@ -55,8 +57,12 @@ class BlobStore {
   /// That node was asked for a blob that is missed here, and had no sound copy.
   void note_denial(BlobId id, NodeId node);
   [[nodiscard]] bool has_denied(BlobId id, NodeId node) const;
-  /// How many retained blobs could not be read here, and were denied by every other source.
-  [[nodiscard]] std::size_t count_lost(NodeId self) const;
+  /// It is retained, could not be read here, and was denied by every other source.
+  [[nodiscard]] bool is_lost(BlobId id, NodeId self) const;
+  [[nodiscard]] std::vector<BlobId> list_lost(NodeId self) const;
+  /// These two are as in BlobScrub.
+  void suspect(BlobId id) { scrub_.value().suspect(id); }
+  [[nodiscard]] bool has_suspects() const { return scrub_.value().has_suspects(); }
   /// A replica is far behind. The entries that it has yet to see may name what was pushed here, or
   /// what its old entries named, so for now those blobs linger for up to a minute, if there is
   /// room. Old blobs linger until it has caught up.
@@ -80,6 +86,8 @@ class BlobStore {
   [[nodiscard]] bool retains(BlobId id) const;
   [[nodiscard]] bool misses(BlobId id) const;
   [[nodiscard]] bool is_writing(BlobId id) const;
+  /// Of a blob that it misses: a read has failed for want of it, so it goes before the others.
+  [[nodiscard]] bool has_reader(BlobId id) const { return items_.at(id).has_reader; }
   [[nodiscard]] std::vector<NodeId> sources(BlobId id) const;
 
   /// Passes them in order, without bytes where there is no good copy.
@@ -106,6 +114,7 @@ class BlobStore {
   struct Item {
     State state = State::absent;
     bool is_awaited = false;
+    bool has_reader = false;
     /// It was here at the start, or has been retained for long. So it is likely to be named again.
     bool is_lasting = false;
     bool was_stray = false;
@@ -131,6 +140,7 @@ class BlobStore {
   void salvage_next();
   void doubt(BlobId id);
   void recheck();
+  void recheck_next();
   void start_writing_soon();
   void start_writing();
   void on_written(const std::vector<Blob>& blobs, const Result<>& result);
@@ -140,6 +150,7 @@ class BlobStore {
   void finish_erasing();
   [[nodiscard]] std::vector<BlobId> list() const;
   void on_damaged(BlobId id);
+  void on_missed(BlobId id);
 
   io::Loop& loop_;
   std::unique_ptr<Pack> pack_;
@@ -157,6 +168,8 @@ class BlobStore {
   std::deque<BlobId> unchecked_;
   /// Those that could not be read. The fault may pass, so any that stay missing are tried again.
   std::set<BlobId> doubted_;
+  /// What is left of a round of that. They count as missing meanwhile, so fetching goes on.
+  std::vector<BlobId> rechecks_;
   Ticks recheck_at_ = 0;
   Ticks recheck_pause_ = 0;
   bool is_giving_up_ = false;

@@ -25,6 +25,12 @@ void Fetcher::want(BlobId id) {
   if (tried_.try_emplace(id).second) try_next_source(id);
 }
 
+void Fetcher::hurry(BlobId id) {
+  for (auto& [node, source] : sources_) {
+    if (std::erase(source.queued, id) > 0) source.queued.push_front(id);
+  }
+}
+
 void Fetcher::try_next_source(BlobId id) {
   if (!blob_store_.misses(id)) {
     tried_.erase(id);
@@ -40,7 +46,8 @@ void Fetcher::try_next_source(BlobId id) {
     return resting_.push_back(id);
   }
   tried.push_back(std::ranges::min(nodes, {}, [&](NodeId node) { return expected_wait(node); }));
-  sources_[tried.back()].queued.push_back(id);
+  std::deque<BlobId>& queued = sources_[tried.back()].queued;
+  blob_store_.has_reader(id) ? queued.push_front(id) : queued.push_back(id);
 }
 
 Ticks Fetcher::expected_wait(NodeId node) const {
@@ -61,7 +68,7 @@ void Fetcher::reset(NodeId node) {
 }
 
 void Fetcher::step() {
-  if (tried_.empty() || !blob_store_.has_room(Need::fetched)) return;
+  if (tried_.empty()) return;
   for (auto& [node, source] : sources_) ask(node, source);
 }
 
@@ -70,8 +77,11 @@ void Fetcher::ask(NodeId node, Source& source) {
   const std::size_t asked_max = blob_store_.has_failed_lately() ? 1 : blob_requests_max;
   while (!source.queued.empty() && source.asked.size() < asked_max) {
     const BlobId id = source.queued.front();
+    const bool is_missed = blob_store_.misses(id);
+    const bool is_urgent = is_missed && blob_store_.has_reader(id);
+    if (!blob_store_.has_room(is_urgent ? Need::urgent : Need::fetched)) return;
     source.queued.pop_front();
-    if (!blob_store_.misses(id)) {
+    if (!is_missed) {
       tried_.erase(id);
       continue;
     }

@@ -19,6 +19,8 @@ class Fetcher {
   /// Asks each source in turn, the quickest first, again and again, for as long as the blob store
   /// misses the blob.
   void want(BlobId id);
+  /// Puts a blob that is queued first in its line.
+  void hurry(BlobId id);
   /// The link to `node` may be dead.
   void reset(NodeId node);
   /// Sends the requests that there is room for.

@@ -18,8 +18,17 @@ bool shows_damage(const Error& error) { return error.code == EIO || error.code =
 }  // namespace
 
 void BlobScrub::on_read_failed(BlobId id, const Error& error) {
+  if (shows_damage(error)) suspect(id);
+}
+
+void BlobScrub::suspect(BlobId id) {
   const std::scoped_lock lock(suspects_mutex_);
-  if (shows_damage(error)) suspects_.insert(id);
+  suspects_.insert(id);
+}
+
+bool BlobScrub::has_suspects() const {
+  const std::scoped_lock lock(suspects_mutex_);
+  return !suspects_.empty() || checking_ == Urgency::urgent;
 }
 
 void BlobScrub::tick(std::size_t blob_count) {
@@ -34,7 +43,7 @@ std::vector<BlobId> BlobScrub::take_suspects() {
   std::vector<BlobId> ids;
   while (!suspects_.empty() && ids.size() < job_suspects_max) {
     const BlobId id = suspects_.extract(suspects_.begin()).value();
-    if (hooks_.has(id)) ids.push_back(id);
+    hooks_.has(id) ? ids.push_back(id) : hooks_.on_missed(id);
   }
   return ids;
 }
@@ -51,12 +60,12 @@ std::vector<BlobId> BlobScrub::take_next_due() {
 }
 
 void BlobScrub::check_more() {
-  if (is_checking_) return;
+  if (checking_) return;
   std::vector<BlobId> ids = take_suspects();
   const Urgency urgency = ids.empty() ? Urgency::background : Urgency::urgent;
   if (ids.empty()) ids = take_next_due();
   if (ids.empty()) return;
-  is_checking_ = true;
+  checking_ = urgency;
   writer_.compute(
       [&pack = pack_, ids = std::move(ids), urgency]() mutable {
         std::erase_if(ids, [&](BlobId id) {
@@ -66,7 +75,7 @@ void BlobScrub::check_more() {
         return ids;
       },
       [this](const std::vector<BlobId>& damaged) {
-        is_checking_ = false;
+        checking_.reset();
         for (const BlobId id : damaged) {
           if (!hooks_.has(id)) continue;
           hooks_.on_damaged(id);

@@ -18,6 +18,8 @@ class BlobScrub {
     std::function<std::vector<BlobId>()> list;
     std::function<bool(BlobId)> has;
     std::function<void(BlobId)> on_damaged;
+    /// A read has failed on a blob that is known not to be here.
+    std::function<void(BlobId)> on_missed;
   };
 
   /// `writer` is the thread that changes `pack`. It is given one job at a time, so that writes get
@@ -25,8 +27,11 @@ class BlobScrub {
   BlobScrub(Pack& pack, io::Worker& writer, Hooks hooks)
       : pack_(pack), writer_(writer), hooks_(std::move(hooks)) {}
 
-  /// Safe on any thread.
+  /// These two are safe on any thread.
   void on_read_failed(BlobId id, const Error& error);
+  void suspect(BlobId id);
+  /// Whether some have yet to be judged.
+  [[nodiscard]] bool has_suspects() const;
   void tick(std::size_t blob_count);
 
  private:
@@ -37,13 +42,14 @@ class BlobScrub {
   Pack& pack_;
   io::Worker& writer_;
   Hooks hooks_;
-  bool is_checking_ = false;
+  /// Of the job under way. It is urgent if it checks suspects.
+  std::optional<Urgency> checking_;
   /// What is left of this pass.
   std::vector<BlobId> unchecked_;
   std::size_t due_ = 0;
   /// Towards the next that is due, in blobs times the ticks of a pass.
   Ticks accrued_ = 0;
-  std::mutex suspects_mutex_;
+  mutable std::mutex suspects_mutex_;
   std::set<BlobId> suspects_;
 };
 
