@@ -46,6 +46,9 @@ constexpr std::array symptoms{
             [](const Page& page) -> double { return page.value("perdure_blobs_lost") > 0; }, "node",
             "with damaged data that no replica can supply", "",
             "A journal or checkpoint has no sound copy, and fails by name when it is read."},
+    Symptom{"shard-unreadable", true,
+            [](const Page& page) { return page.value("perdure_shards_unreadable"); }, "shard",
+            "with a log that cannot be read", "", "Its processes wait. `perdure events` says why."},
     Symptom{"server-waiting", true,
             [](const Page& page) -> double {
               return page.has("perdure_server_ready") && page.value("perdure_server_ready") == 0;

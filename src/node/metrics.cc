@@ -125,6 +125,8 @@ void Node::report(metrics::Page& page) const {
   page.gauge("perdure_shards_owned", "Shards whose processes this node runs.", shards_.size());
   page.gauge("perdure_shards_unsteady", "Those that have failed over to it twice in two minutes.",
              shard_watch_->unsteady_count());
+  page.gauge("perdure_shards_unreadable", "Those that it owns, but whose logs it cannot read.",
+             unreadable_.size());
   report_replicas(page, store_->status());
   page.gauge("perdure_blobs_lost", "Damaged blobs of which no replica has a sound copy.",
              store_->count_lost_blobs());

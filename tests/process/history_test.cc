@@ -180,6 +180,20 @@ TEST_F(LoggedHistory, AMissingBatchIsReportedAndNotSkipped) {
   EXPECT_THAT(read_histories(log, store.records).error().message, HasSubstr("lacks batch 0"));
 }
 
+TEST_F(LoggedHistory, AfterAnAcceptedLossItEndsAtAGapAndLaterBatchesNeverReturn) {
+  for (const char* bytes : {"a", "b", "c"}) log_bytes(bytes);
+  store.records.erase(store.records.begin() + 2);
+  store.own_status.emplace().set_era(1);
+
+  const std::unique_ptr<History> survivor = recovered();
+  EXPECT_EQ(journal_of(*survivor), "a");
+  Recorder next{loop, *survivor, {.on_committed = [](Mark) {}, .need_checkpoint = [] {}}};
+  next.record(appending("x"));
+  next.flush();
+
+  EXPECT_EQ(journal_of(*recovered()), "ax");
+}
+
 TEST_F(LoggedHistory, ARecordInANewerFormatIsRefused) {
   Record record;
   record.set_version(record_version + 1);

@@ -54,8 +54,10 @@ class MemoryShard : public store::Store {
   [[nodiscard]] store::Room room(ShardId) const override { return left; }
   [[nodiscard]] std::vector<store::ShardStatus> status() const override { return {}; }
   [[nodiscard]] std::optional<store::ShardStatus> find_status(ShardId /*shard*/) const override {
-    return std::nullopt;
+    return own_status;
   }
+
+  std::optional<store::ShardStatus> own_status;
 
  private:
   store::LogIndex last_;

@@ -64,6 +64,22 @@ TEST_F(CatchingUp, PutsOffATrimThatItHasReachedUntilTheCheckpointIsHere) {
   EXPECT_TRUE(site.node(2).store().read_blob({1, 256 << 10}));
 }
 
+TEST_F(CatchingUp, FromNothingIsPartialUntilItHasWhatARecordWasForgottenFor) {
+  cut_power({2});
+  disk(2).restore({});
+  owner().append(shard);
+  for (int blob = 0; blob < 200; ++blob) owner().append_blob(shard, {++blobs_made, 256 << 10});
+  ASSERT_TRUE(all_commits(10s));
+  owner().forget(shard, 200);
+  site.run_for(2s);
+
+  start({2});
+  site.run_for(300ms);
+
+  EXPECT_TRUE(status(2).is_partial());
+  EXPECT_TRUE(site.run_until([&] { return !status(2).is_partial(); }, 60s));
+}
+
 TEST_F(CatchingUp, EndsWithOnlyTheNewLogThoughThatIsTrimmedMeanwhile) {
   checkpoint(4);
   cut_power({2});

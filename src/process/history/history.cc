@@ -380,6 +380,11 @@ void History::carry_forward() {
   write_base();
 }
 
+void History::close_gap() {
+  base_.set_void_through(log_.appended().value());
+  carry_forward();
+}
+
 void History::write_base() {
   Record record;
   record.set_process(id_.bytes());

@@ -130,6 +130,8 @@ class History {
   void on_tick(Duration running);
   /// Appends it all again, so that the log before it can be trimmed.
   void carry_forward();
+  /// The same, and gives up whatever other batches the log has of it.
+  void close_gap();
 
  private:
   History(ShardLog& log, Saved saved);

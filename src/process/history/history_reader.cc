@@ -71,10 +71,11 @@ Result<std::size_t> HistoryReader::digest_next() {
   History::Saved& saved = digested_.back();
   const auto next = process.batches.extract(process.batches.begin());
   const std::uint64_t first = saved.base.checkpoint().next_batch();
-  if (next.key() < first) return 0;
+  if (next.key() < first || next.mapped().index.value() <= saved.base.void_through()) return 0;
   if (next.key() != first + saved.batches.size()) {
-    return fail(EIO, "the log of {} lacks batch {}", saved.base.spec().name(),
-                first + saved.batches.size());
+    gapped_.push_back(digested_.size() - 1);
+    process.batches.clear();
+    return 0;
   }
   const EncodedBatch& batch = saved.batches.emplace_back(std::move(next.mapped())).batch;
   if (batch.is_plain()) return 0;
@@ -102,6 +103,14 @@ Result<std::vector<std::unique_ptr<History>>> HistoryReader::finish(ShardLog& lo
   std::vector<std::unique_ptr<History>> histories;
   histories.reserve(digested_.size());
   for (History::Saved& saved : digested_) histories.push_back(History::load(log, std::move(saved)));
+  for (const std::size_t at : gapped_) {
+    History& history = *histories[at];
+    const auto status = log.store().find_status(log.shard());
+    if (!status || status->era() == 0 || log.ballot() == Ballot{}) {
+      return fail(EIO, "the log of {} lacks batch {}", history.spec().name(), history.next_batch());
+    }
+    history.close_gap();
+  }
   return histories;
 }
 

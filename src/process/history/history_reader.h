@@ -21,6 +21,9 @@ class HistoryReader {
   /// The latest reading of the shard's RetentionClock that it has met, if any.
   [[nodiscard]] std::optional<Duration> clock() const;
   /// And then this, once. It also gives `log` its clock.
+  ///
+  /// A replica that is catching up lacks the records that were forgotten meanwhile. So after an
+  /// accepted loss, a history ends at its first gap. Otherwise a gap is an error.
   [[nodiscard]] Result<std::vector<std::unique_ptr<History>>> finish(ShardLog& log);
 
  private:
@@ -45,6 +48,8 @@ class HistoryReader {
   /// Processes move from one to the other. The last to arrive may still lack batches.
   std::map<ProcessId, Gathered> gathered_;
   std::vector<History::Saved> digested_;
+  /// The places there of those that have a gap.
+  std::vector<std::size_t> gapped_;
 };
 
 }  // namespace perdure::process

@@ -92,7 +92,8 @@ void Intake::follow_trims() {
     auto& [base, replaced_by, erasure, config] = trims_.front();
     const bool keeps_ours = log_.head().index > 0 && base.index > log_.base().index &&
                             !log_.is_partial() && !is_short_of_room_;
-    const bool is_replaced = replaced_by <= base.index || log_.holds({base.ballot, replaced_by}) ||
+    const bool is_replaced = replaced_by <= base.index ||
+                             (log_.holds(base) && log_.head().index >= replaced_by) ||
                              has_staged(replaced_by);
     if (keeps_ours && !is_replaced) return;
     log_.rebase(base, replaced_by, std::move(config));
@@ -131,7 +132,7 @@ void Intake::on_slice(NodeId from, Slice& slice) {
         may_replace_ours(slice.leading, slice.head) && log_.has_blobs_of(entry)) {
       taken_bytes_ += entry.weight();
       has_progressed_ = true;
-      log_.put(position.index, std::move(entry));
+      put(previous, std::move(entry), slice.head);
     } else {
       queue(from, {std::move(entry), previous, slice.leading, slice.head});
     }
@@ -214,11 +215,22 @@ Intake::Outcome Intake::take_first() {
       return Outcome::refused;
     }
     if (is_paused_ || !has_blobs_of(arrival)) return Outcome::waiting;
-    log_.put(position.index, arrival.entry);
+    put(arrival.previous, arrival.entry, arrival.head);
   }
   drop_first();
   has_progressed_ = true;
   return Outcome::taken;
+}
+
+void Intake::put(Position previous, Entry entry, Position sources_head) {
+  const bool is_forgotten =
+      !entry.is_record() && !entry.is_config() && entry.ballot() == previous.ballot;
+  // A log that had a state of its own still has that. One that is being refilled has none until it
+  // has what the record was forgotten for, which is committed.
+  if (is_forgotten && (log_.is_partial() || (!log_.whole() && !log_.is_hot_copy()))) {
+    log_.stay_partial_until(committed_ > 0 ? committed_ : sources_head.index);
+  }
+  log_.put(previous.index + 1, std::move(entry));
 }
 
 void Intake::drop_first() {

@@ -89,6 +89,8 @@ class Intake {
   [[nodiscard]] bool has_blobs_of(const Arrival& arrival) const;
   Outcome stage_next();
   Outcome take_first();
+  /// Appends it to our log, which holds `previous`.
+  void put(Position previous, Entry entry, Position sources_head);
   void drop_first();
   void send_fetch(std::size_t credit_bytes, std::optional<Position> head);
 

@@ -117,7 +117,9 @@ void Log::put(std::uint64_t index, Entry entry) {
 void Log::rebase(Position base, std::uint64_t replaced_by, ShardConfig config_at_base) {
   if (base.index <= state_.base.index && head().index > 0) return;
   INVARIANT(base.ballot <= promise() && config_at_base.shard() == shard_.value());
-  if (!holds(base)) {
+  if (holds(base)) {
+    replaced_by = std::max(replaced_by, state_.replaced_by);
+  } else {
     cut_from(state_.base.index + 1);
     note_pressing_change();
   }
@@ -135,6 +137,12 @@ void Log::rebase(Position base, std::uint64_t replaced_by, ShardConfig config_at
   first_unwritten_ = std::max(first_unwritten_, base.index + 1);
   note_new_state();
   if (!same_config(before, config())) on_config_changed();
+}
+
+void Log::stay_partial_until(std::uint64_t index) {
+  if (index <= replaced_by()) return;
+  state_.replaced_by = index;
+  note_new_state();
 }
 
 void Log::forget(const wire::Forget& forget) {

@@ -38,7 +38,7 @@ struct SavedLog {
   bool is_hot_copy = false;
   /// The last entry that was dropped. It was committed by the ballot that wrote it.
   Position base;
-  /// The entries through this one, of the same ballot, make the dropped ones needless. A log that
+  /// The entries through this one make the dropped and the forgotten ones needless. A log that
   /// ends before it is no earlier state of the shard, but a part of one. 0 if it is not known.
   std::uint64_t replaced_by = 0;
   /// How far members alone had committed when this replica, as a spare, last dropped its log.
@@ -117,6 +117,8 @@ class Log {
   void put(std::uint64_t index, Entry entry);
   /// Drops the entries through `base`, and all of them if the log does not hold it.
   void rebase(Position base, std::uint64_t replaced_by, ShardConfig config_at_base);
+  /// Raises `replaced_by`.
+  void stay_partial_until(std::uint64_t index);
   /// Empties the payloads in memory, if the log holds what makes them needless.
   void forget(const wire::Forget& forget);
   /// Raises the erasure, which is never beyond the base.
