@@ -4,9 +4,12 @@
 #include "cli/commands.h"
 #include "cli/maintenance/drain_check.h"
 #include "cli/output.h"
+#include "cli/replicated/salvage.h"
 #include "cli/shards.h"
 #include "coordinator/plan.h"
 #include "coordinator/terrain.h"
+#include "names/bindings.h"
+#include "site/replicated_servers.h"
 #include "site/shard_health.h"
 
 namespace perdure::cli {
@@ -71,6 +74,33 @@ Result<> check_retirement(const Options& options, NodeId leaver, const Survey& s
               terrain.domain_name(), shrinking);
 }
 
+/// A shard's members change without waiting for the copies of a server that an accepted loss has
+/// stopped.
+Result<> check_copies_are_spread(const Options& options, const site::Context& context,
+                                 const Survey& survey) {
+  const auto has_had_loss = [](const ShardView& shard) { return shard.status.era() > 0; };
+  if (std::ranges::none_of(survey.shards, has_had_loss)) return {};
+  const auto control = context.control_store();
+  const auto list = [&](auto done) { names::list_bindings(*control, std::move(done)); };
+  std::map<VolumeId, std::string> waiting;
+  for (const names::Entry& binding :
+       TRY(ask_control_store<std::vector<names::Entry>>(context, list))) {
+    if (const auto volume = VolumeId::parse(binding.volume())) waiting[*volume] = binding.name();
+  }
+  for (const auto& [name, server] : site::survey_servers(context)) {
+    waiting[server.volume] = name;
+    if (server.trouble.empty()) waiting.erase(server.volume);
+  }
+  for (const auto& [volume, name] : waiting) {
+    if (!has_best_copy(context, volume, options.name)) continue;
+    return fail(EBUSY,
+                "{0} has the best copy that is left of {1}; first run `perdure server rebind {1}`, "
+                "or retire that server",
+                options.name, name);
+  }
+  return {};
+}
+
 Result<> await_departure(const Options& options, const site::Context& context, Shards& shards,
                          NodeId leaver) {
   const Instant deadline = context.loop->now() + std::chrono::seconds(options.timeout_s);
@@ -132,6 +162,7 @@ Result<int> retire(const Options& options) {
   }
   const NodeId leaver{part->number};
   Shards shards(context);
+  if (!options.undo) TRY(check_copies_are_spread(options, context, TRY(shards.survey())));
   while (!TRY(try_to_record(options, context, shards, leaver))) context.run_for(200ms);
 
   if (options.undo) {
@@ -139,6 +170,7 @@ Result<int> retire(const Options& options) {
     return 0;
   }
   TRY(await_departure(options, context, shards, leaver));
+  TRY(check_copies_are_spread(options, context, TRY(shards.survey())));
   fmt::print(
       "{0} holds nothing now. Stop it with `perdure down --only {0}`, and take it out of "
       "site.toml.\n",

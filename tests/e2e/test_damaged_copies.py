@@ -82,6 +82,32 @@ def test_a_rebind_takes_a_last_copy_that_is_behind_the_log_and_has_bad_blocks(si
     assert "no other copy has it" in site.refusal("storage", "cat", "a")
 
 
+def test_a_rebind_takes_no_old_copy_while_a_node_is_away_that_may_have_all(empty_site):
+    site = empty_site.up(nodes=5, queue=0, ledger=0, replicated=True)
+    site.run("storage", "put", "-", "early", input="kept")
+    folders = current_folders(site)
+    members = {copy["node"] for copy in site.parts()["storage-0"]["replicated"]["copies"]}
+    (away,) = {f"node-{number}" for number in range(5)} - members
+    site.run("down")
+    shutil.copytree(folders[0], site.work / "old")
+    site.up().run("storage", "put", "-", "large", input="x" * (80 << 20))  # More than a log keeps.
+    site.run("down", "--only", "storage-0")
+    current_folders(site)
+    site.run("down")
+    shutil.copytree(folders[0], site.dir / away / "copies" / folders[0].name)
+    for folder in folders:
+        shutil.rmtree(folder)
+    shutil.copytree(site.work / "old", folders[0])
+    site.run("up", "--except", "storage-0")
+    site.run("down", "--only", away)
+
+    assert away in site.refusal("server", "rebind", "storage-0")
+
+    site.run("up", "--only", away)
+    assert "lacks" not in site.run("server", "rebind", "storage-0").stdout
+    assert "large" in site.up().run("storage", "ls", "/").stdout
+
+
 def test_a_rebind_combines_databases_that_are_all_damaged(site):
     texts = [f"<{number}>" * 2000 for number in range(4)]
     for number, text in enumerate(texts):

@@ -355,6 +355,7 @@ def test_a_rebind_finds_a_copy_that_the_shards_log_has_forgotten(site):
     eventually(lambda: site.run("shard", "accept-loss", "--yes", check=False)
                and site.json("status")["volume_shards"]["waiting"] == 0)
     assert "server rebind" in site.refusal("up", "--only", "ledger-0")
+    assert "the best copy that is left" in site.refusal("node", "retire", "node-0", "--yes")
 
     site.run("server", "rebind", "ledger-0")
 

@@ -25,6 +25,8 @@ struct Source {
   std::string node;
   io::Address address;
   kit::copies::Offer offer;
+
+  [[nodiscard]] auto rank() const { return std::pair(offer.index(), offer.is_whole()); }
 };
 
 /// After an accepted loss, the best copy may be ahead of the log or behind it, of a volume that the
@@ -60,9 +62,7 @@ Poll poll_nodes(const site::Context& context, VolumeId volume) {
     poll.may_improve |= reply->has_refusal() || reply->offer().may_recover();
     poll.sources.push_back({node.name, node.address, reply->offer()});
   }
-  std::ranges::stable_sort(poll.sources, std::greater(), [](const Source& source) {
-    return std::pair(source.offer.index(), source.offer.is_whole());
-  });
+  std::ranges::stable_sort(poll.sources, std::greater(), &Source::rank);
   return poll;
 }
 
@@ -82,13 +82,15 @@ struct Salvage {
       const auto best = std::ranges::find_if(
           poll.sources, [&](const Source& one) { return !failed.contains(one.node); });
       const std::uint64_t offered = best == poll.sources.end() ? 0 : best->offer.index();
+      const bool is_short = std::max(offered, fetched) < std::max(last, index_min);
       Result<std::uint64_t> done = fetched;
       if (!damaged.empty() && std::max(offered, fetched) < damaged.front().offer.index()) {
         if (damaged.size() > 1) done = combine(damaged, poll);
         damaged.clear();
-      } else if (std::max(offered, fetched) < std::max(last, index_min) && poll.may_improve &&
-                 waiter("")) {
+      } else if (is_short && poll.may_improve && waiter("")) {
         context.run_for(500ms);
+      } else if (is_short && poll.silence && std::max(offered, fetched) >= index_min) {
+        return std::unexpected(another_may("all of the log in its copy", *poll.silence));
       } else if (offered >= std::max(index_min, fetched + 1)) {
         done = fetch(poll, [&] { return transfer(*best, false); });
         if (!done) failed.insert(best->node);
@@ -218,6 +220,12 @@ struct Salvage {
 Result<std::uint64_t> salvage(const site::Context& context, VolumeId volume, const Path& folder,
                               std::uint64_t index_min, std::uint64_t last) {
   return Salvage{context, volume, folder}.run(index_min, last);
+}
+
+bool has_best_copy(const site::Context& context, VolumeId volume, std::string_view node) {
+  const std::vector<Source> sources = poll_nodes(context, volume).sources;
+  return !sources.empty() && sources[0].node == node && sources[0].offer.index() > 0 &&
+         (sources.size() == 1 || sources[0].rank() > sources[1].rank());
 }
 
 }  // namespace perdure::cli
