@@ -25,7 +25,7 @@ struct Stamp {
   friend bool operator==(const Stamp&, const Stamp&) = default;
 };
 
-/// No volume grows into this much of a node's room.
+/// Only small databases grow into this much of a node's room.
 constexpr std::uint64_t kept_bytes(std::uint64_t disk_bytes) {
   return std::min<std::uint64_t>(disk_bytes / 6, 256 << 20);
 }
@@ -37,8 +37,8 @@ struct Room {
   /// No object is to get a new file.
   bool lacks_inodes = false;
   std::uint64_t bytes = UINT64_MAX;
-  /// It is full, but a database may fill its free pages. Other copies may have fewer of those, so
-  /// this ends before their disks have no room at all.
+  /// It is full, but a database may fill its free pages, and a small one may grow. Other copies may
+  /// have fewer free pages, so this ends before their disks have no room at all.
   bool allows_only_reuse = false;
 };
 

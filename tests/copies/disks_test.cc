@@ -318,6 +318,15 @@ TEST_F(FreedPages, ThatStayAreRoomForRowsButNotForFiles) {
   EXPECT_FALSE(writer->backend().has_room());
 }
 
+TEST_F(FreedPages, AreNotNeededWhileTheDatabaseIsSmall) {
+  writer->replication().set_shard_room({.is_full = true, .allows_only_reuse = true});
+  EXPECT_TRUE(writer->backend().has_room());
+
+  fill_and_free(16, 0);
+
+  EXPECT_FALSE(writer->backend().has_room());
+}
+
 TEST_F(CopiesDisks, AStandbyMakesItsTableOfSealsAgainAfterAFullDisk) {
   ASSERT_THAT(write(9, 0, "x"), IsOk());
   ASSERT_TRUE(writer->run([](Database& database) { return database.objects().write(9, 0, "y"); }));

@@ -1,6 +1,7 @@
 #include "kit/sqlite/database_room.h"
 
 #include "kit/copies/folder.h"
+#include "volumes/record_log.h"
 
 namespace perdure::kit::sqlite {
 namespace {
@@ -18,6 +19,7 @@ constexpr std::uint64_t roomy_bytes_min = 256 << 20;
 constexpr std::uint64_t vacuum_bytes_max = 64 << 20;
 /// Even on a roomy disk, which may fill while the copy is idle.
 constexpr std::uint64_t unused_bytes_max = 256 << 20;
+constexpr std::uint64_t small_divisor = 16;
 
 std::uint64_t bytes_of(Database& database, const char* pragma) {
   return database.value<std::uint64_t>(pragma).value_or(0) *
@@ -78,6 +80,12 @@ bool DatabaseRoom::has_room(Database& database) {
   look();
   return level_.disk.free_bytes + level_.held_bytes + unused_bytes(database) >
          level_.wanted_bytes + level_.wanted_bytes / 2;
+}
+
+bool DatabaseRoom::is_small(Database& database) const {
+  const Hold as_it_stands = database.ignore_deferred();
+  return bytes_of(database, "PRAGMA page_count") <
+         volumes::kept_bytes(level_.disk.size_bytes) / small_divisor;
 }
 
 bool DatabaseRoom::draw_on_reserve() { return reserve_.release(draw_bytes); }

@@ -24,6 +24,8 @@ class DatabaseRoom {
 
   /// Refills the reserve, and says whether there is room beyond it, on the disk or within the file.
   [[nodiscard]] bool has_room(Database& database);
+  /// It is so small beside the disk that it may grow into the room that larger volumes must leave.
+  [[nodiscard]] bool is_small(Database& database) const;
   /// False if nothing is left of it.
   bool draw_on_reserve();
   /// How much may be confirmed before the database has taken it. The reserve covers that.
