@@ -19,4 +19,8 @@ A member that is alone keeps its data, and its keeper records the new address. P
 A founder's ID is a hash of its URL and the cluster's token, so the member that stayed remembered it. The token is now made of the founders' names and URLs, and a member counts as moved
 until it has a log. A founder that comes late to a cluster of 0.3.0 tells from the IDs that it must use etcd's default token.
 The tests are the cases `shifted` and `swapped` of the one above, `test_a_moved_member_that_dies_before_it_has_a_log_still_founds_a_cluster` and
-`test_a_late_founder_joins_a_cluster_that_has_the_default_token`. By reading, the IDs still collide if two members move away and back before the third has joined them.
+`test_a_late_founder_joins_a_cluster_that_has_the_default_token`.
+
+**A third fix.** The IDs still collided if two members moved away and back before the third had joined them, and etcd then never had a quorum.
+A founder that sees its token in use by a running member now adds a suffix to it, and late founders tell that from the IDs.
+`test_members_that_move_away_and_back_do_not_pass_for_their_former_selves` failed before. A random token was dropped unbuilt, since two founders can each think that they lead.

@@ -150,6 +150,25 @@ def test_members_that_move_with_their_data_are_found_at_their_new_addresses(empt
     eventually(lambda: problems(site) == {"etcd-down"}, "a coordinator to find the others")
 
 
+def test_members_that_move_away_and_back_do_not_pass_for_their_former_selves(empty_site):
+    site = empty_site
+    site.run("up", "--nodes", 5, "--racks", 4, *NO_SERVERS)
+    await_one_cluster(site)
+    site.kill("etcd-0", "etcd-1", "etcd-2")
+    place_members(site, [0, 3, 4])
+    site.run("up", "--only", "etcd-1", "etcd-2")
+    eventually(lambda: voters(site, "etcd-1") == etcd(1, 2))
+    site.kill("etcd-1", "etcd-2")
+    place_members(site, [0, 1, 2])
+    site.run("up", "--only", "etcd-0")
+    eventually(lambda: peer_ports(site, "etcd-0"), "the member that stayed")
+
+    site.run("up")
+
+    await_one_cluster(site)
+    eventually(lambda: not problems(site), "a leader")
+
+
 def with_etcd_as(site, script):
     """An environment in which that shell script is run in place of etcd."""
     program = site.work / "etcd"

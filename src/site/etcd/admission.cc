@@ -33,10 +33,13 @@ constexpr Duration reserve_pause_max = 10s;
 constexpr int repair_spans = 10;
 /// A cluster of two could lose its quorum in the middle of a removal.
 constexpr std::size_t voters_min = 2;
+constexpr const char* default_token = "etcd-cluster";
+/// Ends the token of a cluster that is founded beside a member of an earlier one at its addresses.
+constexpr const char* second_suffix = "+";
 
 /// etcd does not give out its token, but a founder's ID is the start of a hash of its URL and that.
-bool has_default_token(const EtcdMember& founder) {
-  const std::string text = founder.peer_url + "etcd-cluster";
+bool has_token(const std::string& token, const EtcdMember& founder) {
+  const std::string text = founder.peer_url + token;
   const std::vector<unsigned char> bytes(text.begin(), text.end());
   std::array<unsigned char, SHA_DIGEST_LENGTH> hash{};
   SHA1(bytes.data(), bytes.size(), hash.data());
@@ -79,11 +82,15 @@ class Applicant {
     std::erase_if(witnesses,
                   [&](const Part& other) { return other.name == self_.name || is_waiting(other); });
     bool is_any_running = false;
+    Admission founding = as_founder(site_);
     for (const Part& witness : witnesses) {
       std::optional<EtcdMembers> members = list_members(context_, witness.address);
       if (!members) continue;
       is_any_running = true;
       if (is_founding() && is_awaited_founder(*members)) return as_late_founder(*members);
+      if (std::ranges::any_of(*members, std::bind_front(has_token, founding.token))) {
+        founding.token += second_suffix;
+      }
       members = list_current_members(context_, witness.address);
       if (!members) continue;
       empty_ = {self_.name};
@@ -94,7 +101,7 @@ class Applicant {
     // The members that stayed wait in vain for those that moved, and will join the new cluster.
     if (is_any_running && !has_moved(self_)) return std::nullopt;
     // Members that start together each wait a second for the others' answers, so one leads.
-    if (is_founding() && leads_founders()) return as_founder(site_);
+    if (is_founding() && leads_founders()) return founding;
     return std::nullopt;
   }
 
@@ -135,10 +142,12 @@ class Applicant {
   [[nodiscard]] Admission as_late_founder(const EtcdMembers& members) const {
     Admission admission = as_founder(site_);
     const auto is_listed = [&](const EtcdMember& one) { return find_part(site_, one) != nullptr; };
-    if (std::ranges::any_of(members, has_default_token) &&
-        std::ranges::all_of(members, is_listed)) {
+    const auto is_in_use = [&](const std::string& token) {
+      return std::ranges::any_of(members, std::bind_front(has_token, token));
+    };
+    if (is_in_use(admission.token + second_suffix)) admission.token += second_suffix;
+    if (is_in_use(default_token) && std::ranges::all_of(members, is_listed))
       admission.token.clear();
-    }
     return admission;
   }
 
