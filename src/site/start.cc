@@ -1,5 +1,7 @@
 #include "site/start.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <set>
 #include <thread>
@@ -149,17 +151,32 @@ class Vigil {
       TRY(survey_shards(nodes));
     }
     watch_names();
-    return await([this]() -> Result<std::string> {
+    const auto first_awaited = [this]() -> Result<std::string> {
       if (nodes_) TRY(survey_shards(*nodes_));
       survey_replicated();
       const std::string awaited = first_unready();
       const bool waits_for_etcd =
           awaited.empty() && waited() < std::min(new_etcd_patience, options_.patience);
       return waits_for_etcd ? first_new_etcd() : awaited;
-    });
+    };
+    TRY(await(first_awaited));
+    warn_of_unadmitted();
+    return {};
   }
 
  private:
+  /// Their verdicts may need machines that are started later.
+  void warn_of_unadmitted() const {
+    for (const Starter::Member& member : starter_.members()) {
+      if (!is_server(member.part.kind) || !member.launched) continue;
+      if (names_ && names_->find(member.part.name) != nullptr) continue;
+      spdlog::warn(
+          "{} is not admitted yet, and may still be refused; see `perdure status` once "
+          "the rest of the site is up",
+          member.part.name);
+    }
+  }
+
   [[nodiscard]] Duration waited() const { return context_.loop->now() - began_; }
   /// For one round of questions. It grows, since parts that are slow would miss every round.
   [[nodiscard]] Duration node_patience() const {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "coordinator/survey.h"
@@ -14,28 +15,16 @@ namespace {
 
 using coordinator::NodeAdmin;
 
-/// The leavers' own processes stand still meanwhile. A node that is missed only costs checkpoints.
-constexpr Duration survey_patience = 1s;
+/// The leavers' own processes stand still meanwhile, so only a node that is known to run gets long.
+constexpr Duration first_patience = 1s;
+constexpr Duration long_patience = 8s;
 constexpr std::size_t requests_in_flight_max = 1024;
 
-std::set<std::uint64_t> find_stranded_shards(const Context& context,
-                                             const std::set<NodeId>& leavers) {
-  std::map<NodeId, io::Address> others = context.site.node_addresses();
-  std::erase_if(others, [&](const auto& node) { return leavers.contains(node.first); });
-  if (others.empty()) return {};
-  NodeAdmin nodes(*context.loop, *context.network, others);
-  const auto replies = context.wait_for<NodeAdmin::Replies>(
-      [&](auto done) { nodes.ask_all({}, survey_patience, done); });
-  const coordinator::Survey survey(*replies, context.site.shard_count);
-  std::set<std::uint64_t> stranded;
-  for (const coordinator::ShardView& shard : survey.shards) {
-    const auto& members = shard.config().members();
-    const std::size_t left = std::ranges::count_if(
-        members, [&](std::uint64_t node) { return survey.can_write(NodeId{node}); });
-    if (shard.owner && left < store::quorum_of(members.size()))
-      stranded.insert(shard.config().shard());
-  }
-  return stranded;
+coordinator::Survey survey_nodes(const Context& context, Duration patience) {
+  NodeAdmin nodes(*context.loop, *context.network, context.site.node_addresses());
+  const auto replies =
+      context.wait_for<NodeAdmin::Replies>([&](auto done) { nodes.ask_all({}, patience, done); });
+  return {*replies, context.site.shard_count};
 }
 
 std::vector<std::string> list_running(const Context& context, remote::Client& client,
@@ -55,15 +44,36 @@ std::vector<std::string> list_running(const Context& context, remote::Client& cl
 
 }  // namespace
 
+std::set<std::uint64_t> find_stranded_shards(
+    const std::function<coordinator::Survey(Duration)>& survey_within,
+    const std::set<NodeId>& leavers) {
+  const auto stays = [&](NodeId node) { return !leavers.contains(node); };
+  coordinator::Survey survey = survey_within(first_patience);
+  if (survey.answered.empty() || std::ranges::any_of(std::views::keys(survey.unreached), stays)) {
+    survey = survey_within(long_patience);
+  }
+  std::set<std::uint64_t> stranded;
+  for (const coordinator::ShardView& shard : survey.shards) {
+    const auto& members = shard.config().members();
+    const std::size_t left = std::ranges::count_if(members, [&](std::uint64_t node) {
+      return stays(NodeId{node}) && survey.can_write(NodeId{node});
+    });
+    if (shard.owner && stays(*shard.owner) && left < store::quorum_of(members.size()))
+      stranded.insert(shard.config().shard());
+  }
+  return stranded;
+}
+
 void checkpoint_stranded(const Context& context, const std::set<NodeId>& leavers,
                          Instant deadline) {
-  if (leavers.empty()) return;
-  const std::set<std::uint64_t> shards = find_stranded_shards(context, leavers);
+  if (leavers.empty() || leavers.size() == context.site.node_addresses().size()) return;
+  const std::set<std::uint64_t> shards =
+      find_stranded_shards(std::bind_front(survey_nodes, std::cref(context)), leavers);
   if (shards.empty()) return;
   remote::Client client(*context.loop, *context.network, context.site.node_addresses(),
                         context.site.shard_count,
                         [](const remote::Census&, Duration waited) -> Result<> {
-                          if (waited < survey_patience) return {};
+                          if (waited < long_patience) return {};
                           return fail(ETIMEDOUT, "its shard has no owner");
                         });
   const std::vector<std::string> names = list_running(context, client, shards);

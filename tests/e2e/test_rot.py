@@ -76,6 +76,19 @@ def test_a_process_waits_for_a_sound_copy_however_many_tries_that_takes(site):
     assert "blob" in grower["reason"]
 
 
+def test_a_repeated_drain_fails_too_while_a_process_that_it_moved_is_resuming(site):
+    grow_and_crash(site)
+    for index in site.dir.rglob("blobs-1.index"):
+        flip_a_bit_of_every_blob(index)
+    home = site.up().processes()["grower"]["node"]
+
+    def fails_for_it():
+        return "grower: " in site.run("drain", home, "--timeout", 3, check=False).stderr
+
+    eventually(fails_for_it, "the first drain")
+    eventually(fails_for_it, "its repeat")
+
+
 def rot_blobs_with(node, pattern):
     """Damages each match of `pattern`, and returns the IDs of the blobs that held one."""
     index = node / "store/blobs-1.index"

@@ -78,7 +78,7 @@ class Drainer {
     MovedProcesses processes(context_, nodes_);
     TRY(record(true));
     TRY(await_departure(owned));
-    TRY(processes.await_resumes(deadline_, grace));
+    TRY(processes.await_resumes(list_moved(TRY(shards_.survey())), deadline_, grace));
     return owned;
   }
 
@@ -103,6 +103,16 @@ class Drainer {
     return std::ranges::count_if(survey.shards, [&](const ShardView& shard) {
       return shard.owner && nodes_.contains(*shard.owner);
     });
+  }
+
+  [[nodiscard]] std::set<ShardId> list_moved(const Survey& survey) const {
+    std::set<ShardId> moved;
+    for (const ShardView& shard : survey.shards) {
+      if (shard.status.has_former_owner() && nodes_.contains(NodeId{shard.status.former_owner()})) {
+        moved.emplace(shard.config().shard());
+      }
+    }
+    return moved;
   }
 
   Result<> record(bool are_drained) {

@@ -47,7 +47,8 @@ remote::Census MovedProcesses::survey() {
   return context_.wait_for<remote::Census>([&](auto done) { client_.survey(all, done); }).value();
 }
 
-Result<> MovedProcesses::await_resumes(Instant deadline, Duration grace) {
+Result<> MovedProcesses::await_resumes(const std::set<ShardId>& moved, Instant deadline,
+                                       Duration grace) {
   const Instant memory_deadline = context_.loop->now() + grace;
   for (;; context_.run_for(look_every)) {
     const remote::Census census = survey();
@@ -64,7 +65,8 @@ Result<> MovedProcesses::await_resumes(Instant deadline, Duration grace) {
       if (!is_parked && process.state() != ProcessInfo::resuming) continue;
       const bool lacks_memory =
           process.has_stuck() && process.stuck().cause() == remote::Stuck::memory;
-      if (!awaited_.contains(process.name()) && !(lacks_memory && has_run(process))) continue;
+      const bool is_affected = lacks_memory || moved.contains(ShardId{process.shard()});
+      if (!awaited_.contains(process.name()) && !(is_affected && has_run(process))) continue;
       left.emplace(process.name(), process.shard());
       lines.push_back(fmt::format("{}: {}", process.name(),
                                   process.reason().empty() ? "it is resuming" : process.reason()));

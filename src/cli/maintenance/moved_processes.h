@@ -16,7 +16,8 @@ class MovedProcesses {
 
   /// After their shards have moved. It fails, with names, if one is parked or is not back by the
   /// deadline. So it does if any process of the site has lost its memory to another for `grace`.
-  Result<> await_resumes(Instant deadline, Duration grace);
+  /// `moved` are the shards that these nodes owned last, whichever command moved them.
+  Result<> await_resumes(const std::set<ShardId>& moved, Instant deadline, Duration grace);
 
  private:
   remote::Census survey();
