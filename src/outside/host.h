@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/id.h"
+#include "base/time.h"
 #include "image/snapshot.h"
 
 namespace perdure::calls {
@@ -18,6 +19,9 @@ class Host {
  public:
   /// What the image's pages take of the host's memory.
   virtual std::uint64_t read_resident_bytes() = 0;
+  /// For how much of the latest `span` the node has stood still. It looks only for a process that
+  /// has lately heard from a proxy.
+  virtual Duration read_time_frozen(Duration /*span*/) { return {}; }
   virtual std::string read_random(std::size_t count) = 0;
   /// Gives what `look` finds out about the host, or found in an earlier life.
   virtual std::string observe(const std::function<std::string()>& look) = 0;

@@ -1,5 +1,7 @@
 """Contents that were crafted to have one XXH3 are still told apart."""
 
+import os
+
 MIB = 1 << 20
 # Each of the first two stripes begins as XXH3's own secret does there, so only their sum counts.
 TWINS = [(bytes.fromhex("b8fe6c39") + bytes([first])).ljust(64, b"\0")
@@ -23,7 +25,8 @@ def test_a_backup_keeps_both_files(site, make_site):
     for name, twin in enumerate(TWINS):
         (site.work / "file").write_bytes(twin.ljust(MIB))
         site.run("storage", "put", "file", f"/{name}")
-    site.run("backup", "backup")
+    site.run("down")
+    site.up().run("backup", "backup")
     restored = make_site()
     restored.run("restore", site.work / "backup")
     restored.up()
@@ -38,6 +41,7 @@ def test_a_changed_bundle_is_not_taken_for_the_old_one(lone):
     file.parent.mkdir()
     for twin in TWINS:
         file.write_bytes(twin.ljust(33 * MIB))
+        os.utime(file, (0, 0))
         shown = lone.run("run", "--bundle", "app", "--", "od", "-An", "-v", "-tx1", "-N128", file)
         assert bytes.fromhex(shown.stdout) == twin
 

@@ -4,6 +4,7 @@ import contextlib
 import os
 import pwd
 import re
+import signal
 import subprocess
 import tempfile
 
@@ -187,6 +188,27 @@ except psycopg2.OperationalError:
 
     assert proxied.finish() == "reset\n"
     assert postgres.sql("TABLE legs") == []
+
+
+def test_a_frozen_node_times_no_transaction_out(empty_site, postgres):  # noqa: F811
+    site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1)
+    node = site.parts()["node-0"]["pid"]
+    proxied.start("""
+cursor.execute("SET LOCAL idle_in_transaction_session_timeout = '5s'; SET application_name = idler")
+print("paused", flush=True)
+while not signal.sigtimedwait([signal.SIGUSR1], 0.4):
+    cursor.execute("SELECT")
+connection.commit()
+print("committed")""")
+    site.wait_for_lines("client", 1)
+
+    os.kill(node, signal.SIGSTOP)
+    eventually(lambda: "idler" not in postgres.sql("SELECT application_name FROM pg_stat_activity"),
+               "PostgreSQL's timeout")
+    os.kill(node, signal.SIGCONT)
+    site.run("kill", "--signal", "USR1", "client")
+
+    assert proxied.finish() == "committed\n"
 
 
 def psql_with_no_password(statement, role="perdure"):

@@ -2,6 +2,7 @@
 
 #include "base/invariant.h"
 #include "calls/channel.h"
+#include "calls/conversation.h"
 #include "process/log/tape.h"
 
 namespace perdure::process {
@@ -77,6 +78,9 @@ void Inbox::keep_to_grants(Call& call) const {
 
 void Inbox::deliver_reply(Call& call) {
   keep_to_grants(call);
+  // For Host::read_time_frozen.
+  if (call.is_to_server() && call.code == calls::conversation_turn)
+    facilities_.stalls.watch_until(facilities_.loop.now() + 1h);
   Entry& event = reused_entry(Entry::kAnswered);
   event.set_fingerprint(call.fingerprint);
   Entry::Answered& answered = *event.mutable_answered();

@@ -52,6 +52,14 @@ std::string LoggedHost::read_random(std::size_t count) {
   return entry == nullptr ? std::string(count, '\0') : entry->random();
 }
 
+Duration LoggedHost::read_time_frozen(Duration span) {
+  const io::OnLoop lock;
+  const Entry* entry = tape_.observe(Entry::kObserved, 0, [&](Entry& fresh) {
+    fresh.set_observed(std::to_string(events_.time_frozen(span).count()));
+  });
+  return Duration(entry == nullptr ? 0 : std::strtoll(entry->observed().c_str(), nullptr, 10));
+}
+
 std::string LoggedHost::observe(const std::function<std::string()>& look) {
   const io::OnLoop lock;
   std::string found = is_fresh() ? io::off_loop(std::cref(look)) : "";

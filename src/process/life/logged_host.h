@@ -21,6 +21,7 @@ class LoggedHost final : public outside::Host {
     std::function<std::uint64_t()> resident_bytes;
     /// The host has failed it, and nothing that the program does next may count.
     std::function<void(std::string)> on_lost;
+    std::function<Duration(Duration)> time_frozen;
   };
 
   LoggedHost(Snapshots* snapshots, const History& history, Tape& tape,
@@ -39,6 +40,7 @@ class LoggedHost final : public outside::Host {
   [[nodiscard]] std::optional<PageWait> page_wait() const;
 
   std::uint64_t read_resident_bytes() override;
+  Duration read_time_frozen(Duration span) override;
   std::string read_random(std::size_t count) override;
   std::string observe(const std::function<std::string()>& look) override;
   bool read_lease_is_fresh(const std::string& server, std::uint64_t token) override;

@@ -16,6 +16,8 @@ using calls::Update;
 /// need not finish, and the second on the output that nobody will read.
 constexpr Duration linger_max = 10s;
 constexpr std::size_t unread_bytes_max = 1 << 20;
+/// It may have been a freeze of the node.
+constexpr Duration long_pause = 500ms;
 /// PostgreSQL's Terminate.
 constexpr std::string_view goodbye{"X\0\0\0\4", 5};
 
@@ -217,9 +219,11 @@ bool Conversation::make_prompt() {
   prompt.set_rests_on_locks(state_.is_confirmed() && vfs_.has_unconfirmed_locks() &&
                             !vfs_.has(quirk::unguarded_conversations));
   if (state_.has_updated_at_ns() && !is_start && state_.wish() != Update::CONFIRMATION) {
-    prompt.set_pause_ns(state_.owes_prompt()
-                            ? 0
-                            : outside_.time.read_clocks().running / 1ns - state_.updated_at_ns());
+    Duration pause{};
+    if (!state_.owes_prompt())
+      pause = outside_.time.read_clocks().running - Duration(state_.updated_at_ns());
+    if (pause > long_pause) pause -= outside_.host.read_time_frozen(pause);
+    prompt.set_pause_ns(pause / 1ns);
   }
   if (is_start) {
     prompt.set_input(state_.kept());
