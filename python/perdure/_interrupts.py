@@ -69,5 +69,9 @@ def _replace(number: int, handler: _Handler) -> None:
         return
     try:
         signal.signal(number, handler)
+    except ValueError as error:
+        # `threading` takes the thread that first imports it for the main one.
+        if "main thread" not in str(error):
+            raise
     finally:
         _sigaction(number, action, None)
