@@ -10,12 +10,13 @@
 namespace perdure::host {
 namespace {
 
-std::uint64_t identity_at(int folder, const char* path) {
+std::uint64_t identity_at(int folder, const char* path, bool counts_birth = true) {
   struct statx status{};
   if (::statx(folder, path, AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW, STATX_INO | STATX_BTIME,
               &status) != 0) {
     return 0;
   }
+  if (!counts_birth) status.stx_btime = {};
   const std::uint64_t born =
       hash64(static_cast<std::uint64_t>(status.stx_btime.tv_sec), status.stx_btime.tv_nsec);
   return hash64(static_cast<std::uint64_t>(status.stx_ino), born) | 1;
@@ -35,9 +36,35 @@ bool keeps_identities(const Found& found) {
           system.f_type == BTRFS_SUPER_MAGIC);
 }
 
+/// An overlay gives a folder of its image a new time of birth at the first change in it. Such a one
+/// is older than the overlay's own top, and no other folder ever gets its number.
+bool may_be_born_again(const Found& found) {
+  struct statfs system{};
+  if (::fstatfs(found.fd.get(), &system) != 0 || system.f_type != OVERLAYFS_SUPER_MAGIC)
+    return false;
+  constexpr unsigned wanted = STATX_BTIME;
+  struct statx own{};
+  if (::statx(found.fd.get(), "", AT_EMPTY_PATH, wanted, &own) != 0) return false;
+  struct statx top = own;
+  for (Path path = found.path;
+       (top.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 && path.has_relative_path();) {
+    path = path.parent_path();
+    if (::statx(AT_FDCWD, path.c_str(), 0, wanted, &top) != 0) return false;
+  }
+  return std::pair(own.stx_btime.tv_sec, own.stx_btime.tv_nsec) <
+         std::pair(top.stx_btime.tv_sec, top.stx_btime.tv_nsec);
+}
+
+bool has_identity(int folder, const char* path, std::uint64_t identity) {
+  return identity_at(folder, path) == identity || identity_at(folder, path, false) == identity;
+}
+
 }  // namespace
 
-std::uint64_t identity_of(const Found& found) { return identity_at(found.fd.get(), ""); }
+std::uint64_t identity_of(const Found& found) {
+  return identity_at(found.fd.get(), "",
+                     !S_ISDIR(found.status.st_mode) || !may_be_born_again(found));
+}
 
 std::uint64_t own_machine() {
   static const std::uint64_t machine = [] {
@@ -55,7 +82,8 @@ Result<std::string> find_again(std::string_view path, std::uint64_t identity, st
                                const Bounds& bounds) {
   const Result<Found> there = look_up(path, false, bounds);
   if (!there && is_shortage(there.error().code)) return std::unexpected(there.error());
-  if (there && (!there->fd || identity_of(*there) == identity)) return std::string(path);
+  if (there && (!there->fd || has_identity(there->fd.get(), "", identity)))
+    return std::string(path);
 
   const Path parent = Path(path).parent_path();
   const Result<Found> folder = look_up(parent.native(), true, bounds);

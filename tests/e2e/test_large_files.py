@@ -153,7 +153,8 @@ def test_the_hosts_write_ends_a_shared_mapping_but_its_touch_does_not(lone, has_
 
 
 @pytest.mark.pinned
-def test_no_news_of_the_hosts_write_overtakes_the_end_of_a_shared_mapping(lone):
+@pytest.mark.parametrize("is_down", [False, True])
+def test_no_news_of_the_hosts_write_overtakes_the_end_of_a_shared_mapping(lone, is_down):
     matrix = lone.dir / "storage-0/files/matrix"
     matrix.write_bytes(b"old")
     with socket.create_server(("127.0.0.1", 0)) as door:
@@ -175,11 +176,15 @@ while peer.recv(1): peer.send(view[:])""")
         assert ask() == b"old"
         lone.kill("storage-0")
         assert ask() == b"old", "a server that is down holds up no socket"
-        lone.up()
-        lone.run("run", "--mount", "/data=storage-0", "--", "ls", "/data")  # The node reconnects.
+        if not is_down:
+            lone.up()
+            lone.run("run", "--mount", "/data=storage-0", "--", "ls", "/data")  # It reconnects.
         with matrix.open("r+b") as file:
             file.write(b"new")
-        assert ask() == b""
+        peer.send(b"?")
+        lone.run("run", "--", "true")  # The node has had the question for a while.
+        lone.up()
+        assert peer.recv(3) == b""
     assert lone.run("wait", "read", check=False).returncode == 128 + signal.SIGBUS
 
 

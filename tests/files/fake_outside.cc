@@ -123,6 +123,7 @@ void FakeOutside::close(HandleId handle) {
 Result<CallId> FakeOutside::ask_host(calls::Operation operation) {
   return start({}, [this, operation = std::move(operation)] {
     if (operation.code() == host::query_checkpoint) return outside::Answer{};
+    if (before_host_query) before_host_query();
     host::Reply reply = host::answer(operation, viewer);
     outside::Answer answer{std::move(reply.outcome)};
     if (reply.to_pin) answer.pinned = pin(read_all(reply.to_pin.get()).value());

@@ -46,6 +46,7 @@ class FakeOutside : public outside::Time,
   std::optional<image::LazyFile::Pool> lazy_files;
   std::atomic<bool> has_lost_snapshots = false;
   host::Viewer viewer{::geteuid(), ::getegid()};
+  std::function<void()> before_host_query;
   std::map<std::string, std::string, std::less<>> streams;
   /// What `read_input` gives, piece by piece.
   std::deque<std::string> input;

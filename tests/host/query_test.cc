@@ -2,10 +2,13 @@
 
 #include <gmock/gmock.h>
 #include <linux/magic.h>
+#include <sched.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
 #include <set>
+#include <thread>
 
 #include "base/lifetime.h"
 #include "host/entries.h"
@@ -177,6 +180,29 @@ TEST_F(HostQuery, AfterARebootNoOtherFolderStandsForAnOpenOne) {
 
   EXPECT_NE(find_again(path, identity, own_machine() ^ 1, {}).has_value(), keeps_identities);
   EXPECT_EQ(find_again(path, identity, ~own_machine(), {}), path);
+}
+
+TEST_F(HostQuery, AFolderOfAnOverlaysImageStaysItselfThroughItsFirstChange) {
+  ASSERT_TRUE(make_folders(folder / "image/maps"));
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));  // Times of birth are coarse.
+  for (const char* name : {"upper", "work", "top"}) ASSERT_TRUE(make_folders(folder / name));
+  const Path top = folder / "top";
+  const std::string layers =
+      fmt::format("lowerdir={0}/image,upperdir={0}/upper,workdir={0}/work", folder.string());
+  if (::unshare(CLONE_NEWNS) != 0 || ::mount("", "/", "", MS_REC | MS_PRIVATE, "") != 0 ||
+      ::mount("overlay", top.c_str(), "overlay", 0, layers.c_str()) != 0) {
+    GTEST_SKIP() << "an overlay needs the right to mount";
+  }
+  const Hold unmount([&] { ::umount2(top.c_str(), MNT_DETACH); });
+  const std::string path = top / "maps";
+  const std::uint64_t identity = identity_of(look_up(path, true, {}).value());
+
+  ASSERT_TRUE(replace_file(top / "maps/new", ""));
+  EXPECT_EQ(find_again(path, identity, own_machine(), {}), path);
+
+  fs::remove_all(path);
+  fs::create_directory(path);
+  EXPECT_FALSE(find_again(path, identity, own_machine(), {}));
 }
 
 TEST_F(HostQuery, ALargeFolderIsListedInPages) {

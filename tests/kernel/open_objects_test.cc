@@ -78,6 +78,32 @@ TEST(OpenObjects, AFolderOfTheHostIsFollowedOrIsGoneButIsNeverAnother) {
   EXPECT_EQ(run.stream(outside::standard_output), "monday\nmonday\nmonday\n");
 }
 
+TEST(HostsParent, IsNeverAnotherThoughItIsRenamedBetweenAnyTwoQueries) {
+  const Path top = Path(PROGRAMS) / fmt::format("parents-{}", ::getpid());
+  std::string said;
+  for (int swapped_at = 1; swapped_at <= 8; ++swapped_at) {
+    const Hold tidy([&] { fs::remove_all(top); });
+    const Path monday = top / "monday";
+    const Path tuesday = top / "tuesday";
+    for (const Path& day : {monday, tuesday})
+      ASSERT_TRUE(make_folders(day / "run") && replace_file(day / "day", day.filename().native()));
+    testing::Run run({"/bin/sh", "-c", "kill -STOP $$; read day < ../day; echo $day"});
+    run.spec.set_working_folder(monday / "run");
+    run.outside.viewer = {::geteuid(), ::getegid()};
+    run.advance();
+    run.outside.before_host_query = [&, count = 0]() mutable {
+      if (++count == swapped_at)
+        ::renameat2(AT_FDCWD, monday.c_str(), AT_FDCWD, tuesday.c_str(), RENAME_EXCHANGE);
+    };
+    run.kernel().signal(SIGCONT);
+    run.advance();
+
+    said = run.stream(outside::standard_output);
+    EXPECT_NE(said, "tuesday\n") << swapped_at;
+  }
+  EXPECT_EQ(said, "monday\n");
+}
+
 TEST(MountedParent, IsItsFoldersOwnThoughThatIsRenamedBetweenAnyTwoCalls) {
   for (int swapped_at = 1; swapped_at <= 8; ++swapped_at) {
     testing::Run run({"/bin/sh", "-c", "cd monday/run; : > begun; read day < ../day; echo $day"});

@@ -82,6 +82,31 @@ TEST_F(ClonedDisk, ButNotOnceItsProcessHasEnded) {
   EXPECT_EQ(read(open("live/f")), "monday");
 }
 
+TEST_F(ClonedDisk, AnOldSnapshotIsRefusedThoughItsTopTakesNoAttribute) {
+  constexpr uid_t user = 65533;
+  const Hold be_root([] { EXPECT_EQ(::seteuid(0), 0); });
+  const auto as_root = [&](std::string_view command) {
+    kill();
+    return ::seteuid(0) == 0 && shell(command) && ::seteuid(user) == 0;
+  };
+  ASSERT_TRUE(as_root(fmt::format("rm -r server && chown {} . root root/live/f", user)));
+  for (const auto& [root, file] : {std::pair("root", "live/f"), std::pair("root/live", "f")}) {
+    ASSERT_TRUE(as_root("fsfreeze -f root/live && cp live.img old.img; fsfreeze -u root/live"));
+    wait_for_file_clock();
+    serve(scratch_.path() / root);
+    ASSERT_EQ(append(open(file, O_RDWR), " tuesday"), 0);
+    end_process();
+
+    ASSERT_TRUE(as_root("umount root/live && mount -o loop old.img root/live"));
+    const Result<> started = try_restart();
+    ASSERT_FALSE(started) << root;
+    EXPECT_THAT(started.error().message, ::testing::HasSubstr("old snapshot"));
+
+    ASSERT_TRUE(as_root("umount root/live && mount -o loop live.img root/live"));
+    EXPECT_TRUE(try_restart()) << root;
+  }
+}
+
 TEST_F(ClonedDisk, AnOldSnapshotBelowTheRootIsRefusedUntilARebind) {
   const auto use = [&](std::string_view image) {
     unmount("live");

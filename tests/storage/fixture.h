@@ -92,12 +92,14 @@ class StorageTest : public ::testing::Test, private kit::Context {
   /// And this, unless it is empty.
   calls::Operation::Locks locks_;
   kit::Holder holder_{ProcessId::random(), HandleId{1}};
+  /// What the kit gives for the time of day, if it is set.
+  std::optional<Duration> stopped_clock_;
   bool may_halt_ = false;
   bool has_halted_ = false;
 
  private:
   [[nodiscard]] Duration wall_time() const override {
-    return std::chrono::system_clock::now().time_since_epoch();
+    return stopped_clock_.value_or(std::chrono::system_clock::now().time_since_epoch());
   }
   calls::Capability grant(const kit::Object& object) override;
   void wake(std::uint64_t /*object*/) override {}

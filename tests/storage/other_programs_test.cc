@@ -1,6 +1,7 @@
 // Files that go missing, and names that change, behind the server's back.
 
 #include <sys/file.h>
+#include <sys/resource.h>
 
 #include <fstream>
 
@@ -99,6 +100,22 @@ TEST_F(RacingHost, ItGetsThatLockSoonThoughACallerKeepsTheFileOpen) {
   restart();
   EXPECT_EQ(read(lock), "1234");
   EXPECT_EQ(call(lock, PERDURE_OP_STAT, {0}, {""}).numbers(0), number);
+}
+
+TEST_F(StorageTest, LocksLeaveDescriptorsForOtherCalls) {
+  rlimit usual{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &usual), 0);
+  const rlimit few{256, usual.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &few), 0);
+  const Hold restore([&] { ::setrlimit(RLIMIT_NOFILE, &usual); });
+  restart();
+
+  int error = 0;
+  for (int count = 0; error == 0; ++count)
+    error = call(open(std::to_string(count)), PERDURE_OP_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error();
+
+  EXPECT_EQ(error, ENOLCK);
+  EXPECT_EQ(append(open("neighbour"), "goes on"), 0);
 }
 
 using MissingFile = StorageTest;

@@ -35,6 +35,55 @@ TEST_P(AnyVolume, PromisesOnlyWhileRoomIsAmpleAndThenWaitsRatherThanRefuses) {
   EXPECT_THAT(write(2, PERDURE_WRITE_IS_PROMISED).numbers(), ElementsAre(3));
 }
 
+TEST_P(AnyVolume, ANewGuardEndsABurstBeforeItRefusesAnyWrite) {
+  const Path disk = scratch_.path() / "disk";
+  std::filesystem::create_directory(disk);
+  if (!enter_new_mount_namespace() || ::mount("tmpfs", disk.c_str(), "tmpfs", 0, "size=2g") != 0) {
+    GTEST_SKIP() << "a disk of its own needs the right to mount";
+  }
+  const Hold unmount([&] { ::umount2(disk.c_str(), MNT_DETACH); });
+  serve({}, {}, disk);
+  stopped_clock_ = 1h;
+  const Handle file = open("file");
+  const auto guard_would_wait = [&, mapper = ProcessId::random()] {
+    const Hold restore(
+        [&, writer = std::exchange(holder_.process, mapper)] { holder_.process = writer; });
+    return would_wait(file, PERDURE_OP_GUARD, {4096}, {});
+  };
+  const auto write = [&](std::int64_t offset, int promise) {
+    return call(file, PERDURE_OP_WRITE, {offset, promise}, {"x"});
+  };
+  ASSERT_THAT(write(0, PERDURE_WRITE_WANTS_PROMISE).numbers(), ElementsAre(1, 4 << 20));
+
+  EXPECT_TRUE(guard_would_wait());
+  EXPECT_THAT(write(1, PERDURE_WRITE_IS_PROMISED).numbers(), ElementsAre(2));
+  EXPECT_TRUE(guard_would_wait());
+  EXPECT_THAT(write(2, PERDURE_WRITE_WANTS_PROMISE).numbers(), ElementsAre(3));
+  EXPECT_FALSE(guard_would_wait());
+}
+
+TEST_F(StorageTest, AWriteOverSharedBlocksThatOnlyPartlyFitsHasNoEffect) {
+  const Path disk = scratch_.path() / "disk";
+  if (!enter_new_mount_namespace() ||
+      !shell("PATH=$PATH:/sbin; mkdir disk && truncate -s 300M xfs && mkfs.xfs -qK xfs && "
+             "mount -o loop xfs disk")) {
+    GTEST_SKIP() << "it needs root, loop devices and XFS";
+  }
+  const Hold unmount([&] { ::umount2(disk.c_str(), MNT_DETACH); });
+  serve(disk);
+  const std::string old(1 << 20, 'o');
+  put("file", old);
+  const Handle file = open("file");
+  ASSERT_TRUE(
+      shell("cd disk && cp --reflink=always file clone && fallocate -pl 4096 clone && "
+            "sync -f . && "
+            "fallocate -l $(($(stat -fc '%a * %S' .) - 600 * 1024)) filler"));
+
+  EXPECT_EQ(call(file, PERDURE_OP_WRITE, {0}, {std::string(old.size(), 'n')}).error(), ENOSPC);
+
+  EXPECT_TRUE(get("file") == old);
+}
+
 TEST_F(StorageTest, APromisedWriteIsPutBackIfItsRoomIsTakenAfterItsCommit) {
   const Path disk = scratch_.path() / "disk";
   std::filesystem::create_directory(disk);

@@ -107,6 +107,36 @@ TEST_F(Root, SoIsSuchACopyOfAServerThatCrashed) {
   }
 }
 
+TEST_F(Root, SoIsOneThatLacksOnlyWhatTheHostHadAdded) {
+  serve();
+  wait_for_file_clock();
+  put("in/monday/order", "the host's");
+  for (int depth = 0; depth < 3; ++depth) run_chores();
+  kill();
+  wait_for_file_clock();
+  ASSERT_TRUE(shell("mv server old && cp -a old server && rm server/files/in/monday/order"));
+
+  EXPECT_FALSE(try_restart());
+  kill();
+  ASSERT_TRUE(shell("cp -a old/files server"));
+  EXPECT_TRUE(try_restart());
+}
+
+TEST_F(Root, WhoseOriginalIsInReachMustHaveAllThatWasThereBeforeTheCopy) {
+  fs::create_directory(scratch_.path() / "old");
+  serve({}, {}, scratch_.path() / "old");
+  kill();
+  put("in/order", "the host's");
+  put("out/report", "the host's");
+  wait_for_file_clock();
+  ASSERT_TRUE(shell("rm server && cp -a old server && rm server/files/in/order"));
+
+  EXPECT_FALSE(try_restart());
+  kill();
+  ASSERT_TRUE(shell("cp -a old/files server && touch old/files/out/later"));
+  EXPECT_TRUE(try_restart());
+}
+
 TEST_F(Root, AWholeCopyAfterACrashMayLackWhatTheHostOrAnUnansweredCallRemoved) {
   serve();
   for (const char* name : {"a", "b", "c"}) append(open(name), "job");
@@ -232,6 +262,21 @@ class DiskBelowTheRoot : public StorageTest {
   LoopDisk disk_{scratch_.path() / "root/disk"};
   Handle plan_;
 };
+
+TEST_F(DiskBelowTheRoot, ThatDiesStopsItsServerAndThenHoldsUpOnlyItsOwnCalls) {
+  disk_.cut_power(Keeps::everything);
+  may_halt_ = true;
+  ASSERT_EQ(perform(plan_, PERDURE_OP_READ, {0, 9}, {}).error(), EIO);
+  ASSERT_TRUE(has_halted_);
+
+  restart();
+  EXPECT_TRUE(would_wait(plan_, PERDURE_OP_READ, {0, 9}, {}));
+  EXPECT_TRUE(would_wait_to_create("disk/new"));
+  EXPECT_FALSE(would_wait_to_create("new"));
+
+  ASSERT_TRUE(disk_.remount());
+  EXPECT_EQ(read(plan_), "confirmed");
+}
 
 TEST_F(DiskBelowTheRoot, ThatIsLateHoldsUpOnlyItsOwnCalls) {
   restart_without_it();

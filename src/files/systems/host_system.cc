@@ -206,6 +206,31 @@ class HostFile final : public NamedFile {
     return outcome.error() == ENOENT ? fail(EXDEV) : Result<>{};
   }
 
+  Result<FileRef> open_parent(Memo& memo) override {
+    if (services().has(quirk::host_parents_by_name) || !anchors_paths()) return nullptr;
+    // It is followed only within its parent, so that one's path stays the same.
+    const std::string above = Path(path().text()).parent_path();
+    if (services().mounts.is_above_a_point(above)) return nullptr;
+    const calls::Outcome& found =
+        TRY(ask_host(services(), memo, host::query_stat, above, true, 0, "", {}))->outcome;
+    if (found.error() != 0) return nullptr;
+    const Identity parent = identity_in(found);
+    if (const Result<> own = refresh_path(memo); !own)
+      return must_run_again(own.error()) ? Result<FileRef>(blocked()) : nullptr;
+    const outside::Answer* entry = TRY(ask_host(services(), memo, host::query_stat, path().text(),
+                                                true, 0, "", {above.size(), parent}));
+    // On another machine, whatever has its path stands for it.
+    const Identity there = identity_in(entry->outcome);
+    if (entry->outcome.error() == ENOENT ||
+        (there.machine == identity_.machine && there.file != identity_.file &&
+         !is(TRY(parse_host_status(entry->outcome))))) {
+      return fail(ENOENT);
+    }
+    return std::make_shared<HostFile>(
+        Opening{services(), O_PATH | O_DIRECTORY, above, TRY(parse_host_status(found))}, locks_,
+        std::nullopt, parent);
+  }
+
   [[nodiscard]] std::string_view kind() const override { return host_kind; }
   Result<FileRef> reopen(int flags) override {
     if (services().has(quirk::paths_by_name)) return NamedFile::reopen(flags);

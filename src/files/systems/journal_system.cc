@@ -15,6 +15,7 @@ namespace perdure::files {
 namespace {
 
 constexpr std::string_view journal_kind = "journal";
+constexpr std::uint64_t hole_bytes_max = 1 << 30;
 
 /// Empty for the folder itself.
 std::string_view stream_of(std::string_view path) {
@@ -39,6 +40,7 @@ class JournalFile final : public NamedFile {
 
   /// Every write appends. One that asks for another place is refused.
   Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset at) override {
+    if (!at && !bytes.empty()) TRY(fill_hole(memo));
     const bool names_a_place = (flags() & O_APPEND) == 0 && (at || cursor() != resting_cursor_);
     if (names_a_place && memo.progress() == 0 && !services().has(quirk::journals_ignore_offsets) &&
         at.value_or(cursor()) != outside().output.stream_end(stream())) {
@@ -61,6 +63,21 @@ class JournalFile final : public NamedFile {
  private:
   [[nodiscard]] outside::Outside& outside() const { return services().outside; }
   [[nodiscard]] std::string_view stream() const { return stream_of(path().text()); }
+
+  /// Programs that write sparse files, such as `xz`, seek over zeros.
+  Result<> fill_hole(Memo& memo) {
+    if ((flags() & O_APPEND) != 0 || services().has(quirk::refused_journal_holes)) return {};
+    while (true) {
+      const std::uint64_t end = outside().output.stream_end(stream()).value_or(0);
+      if (cursor() <= end || cursor() - end > hole_bytes_max) return {};
+      TRY(services().confirm_locks(memo));
+      const std::size_t size = std::min<std::uint64_t>(cursor() - end, outside::append_bytes_max);
+      // A long hole holds up neither the node nor the log.
+      if (size == outside::append_bytes_max) TRY(sync_streams(outside(), memo));
+      TRY(append_to_stream(outside(), stream(), std::string(size, '\0')));
+      memo.forget_calls();
+    }
+  }
 
   Result<std::string> read_at(Memo& memo, std::uint64_t offset, std::size_t size) override {
     const std::uint64_t end = memo.first(Key("journal end", stream()), TRY(stat(memo)).size);

@@ -14,7 +14,12 @@ constexpr Duration watch_time_max = 10s;
 }  // namespace
 
 void MappingCheck::add_watch(const Call& call) {
-  servers_[call.server->name].watches[call.id] = call.decode_request();
+  Server& server = servers_[call.server->name];
+  server.watches[call.id] = call.decode_request();
+  // The first news may come only in an outage, so it learns of the file now.
+  server.knows_files = false;
+  if (server.confirmed == server.wanted) server.asked_at = loop_.now();
+  if (!tick_.is_set()) tick_.set_after(tick_period);
 }
 
 bool MappingCheck::end_watch(CallId id) {
@@ -41,7 +46,15 @@ bool MappingCheck::has_passed(Ticket ticket) const {
   return std::ranges::all_of(servers_, [&](const auto& entry) {
     const auto& [name, server] = entry;
     return server.confirmed >= std::min(ticket, server.wanted) || server.watches.empty() ||
-           is_away(name, server);
+           (is_away(name, server) && !has_changed_here(server));
+  });
+}
+
+bool MappingCheck::has_changed_here(const Server& server) {
+  return std::ranges::any_of(server.files, [](const auto& entry) {
+    const auto& [path, then] = entry;
+    const LocalVersion now = LocalVersion::at(path);
+    return now.file == then.file && now.state != then.state;
   });
 }
 
@@ -57,7 +70,7 @@ void MappingCheck::ask(const std::string& name, Server& server) {
     return call == nullptr || call->forgotten;
   });
   if (server.watches.empty()) server.confirmed = server.wanted;
-  if (server.confirmed == server.wanted) return;
+  if (server.confirmed == server.wanted && (server.knows_files || server.watches.empty())) return;
   if (!tick_.is_set() && !is_away(name, server)) tick_.set_after(tick_period);
   if (std::exchange(server.is_being_asked, true)) return;
 
@@ -65,7 +78,7 @@ void MappingCheck::ask(const std::string& name, Server& server) {
   calls::Operation look = calls::make_operation(PERDURE_OP_AWAIT_CHANGE, {}, {request.process()});
   for (const auto& [id, watch] : server.watches)
     look.add_numbers(static_cast<std::int64_t>(watch.handle()));
-  const auto done = [this, &name, &server, used = first,
+  const auto done = [this, &name, &server, used = first, newest = server.watches.rbegin()->first,
                      ticket = server.wanted](const calls::Outcome& outcome) {
     server.is_being_asked = false;
     // A refusal would only be repeated, unless it was for a guard that has been closed since.
@@ -75,6 +88,10 @@ void MappingCheck::ask(const std::string& name, Server& server) {
     if (is_final || loop_.now() - std::max(server.asked_at, client_.state_of(name).rebuilt_at) >=
                         watch_time_max) {
       server.confirmed = std::max(server.confirmed, ticket);
+      server.knows_files = server.watches.upper_bound(newest) == server.watches.end();
+      server.files.clear();
+      for (int at = 0; at + 2 < outcome.strings_size(); at += 3)
+        server.files[outcome.strings(at)] = {outcome.strings(at + 1), outcome.strings(at + 2)};
       server.asked_at = loop_.now();
       ask(name, server);
     } else if (!tick_.is_set()) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "base/local_version.h"
 #include "io/timer.h"
 #include "process/calls/call_table.h"
 #include "process/calls/side_reads.h"
@@ -13,7 +14,8 @@ namespace perdure::process {
 /// news must not overtake the answer to the process's **watch**, its PERDURE_OP_AWAIT_CHANGE, which
 /// ends the mapping. So for each piece of news, this asks the watched servers to look at the files.
 ///
-/// A server that is away is not waited for, since it is to delay only its own calls.
+/// A server that is away is not waited for, since it is to delay only its own calls. But it is
+/// if this machine has the file too, and that has changed since the last look.
 class MappingCheck {
  public:
   /// Issued in order, from 1.
@@ -41,10 +43,14 @@ class MappingCheck {
     bool is_being_asked = false;
     /// When it was first asked for more than it has confirmed.
     Instant asked_at;
+    /// By path on its host, the files as it last found them unchanged.
+    std::map<std::string, LocalVersion> files;
+    bool knows_files = false;
   };
 
   void ask(const std::string& name, Server& server);
   [[nodiscard]] bool is_away(const std::string& name, const Server& server) const;
+  [[nodiscard]] static bool has_changed_here(const Server& server);
   void on_tick();
 
   io::Loop& loop_;

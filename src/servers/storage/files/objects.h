@@ -57,6 +57,8 @@ class Objects {
   Result<Inode> open(ObjectId id);
   /// Whether that would change nothing.
   [[nodiscard]] bool is_open(ObjectId id) const { return table_.is_fresh() && open_.contains(id); }
+  /// For a start. Each is found again at its next use.
+  void close_all() { open_.clear(); }
   /// The inode's object, which is made if need be. Hold it or give it an intent in this call.
   ObjectId admit(const Inode& inode);
   [[nodiscard]] std::optional<ObjectId> id_of(const Inode& inode);

@@ -26,6 +26,13 @@ Result<> reserve_room(const Inode& file, std::optional<std::int64_t> offset, std
   const std::int64_t start = offset.value_or(size);
   if (start % block + count <= block) return {};
   const int writer = TRY(file.writer());
+  // XFS copies the blocks that a clone shares, as a mapping's snapshot does, when they are written.
+  if (start < size &&
+      ::fallocate(writer, FALLOC_FL_UNSHARE_RANGE | FALLOC_FL_KEEP_SIZE, start,
+                  std::min(count, size - start)) != 0 &&
+      (errno == ENOSPC || errno == EDQUOT)) {
+    return fail(errno);
+  }
   // No count of blocks shows that there is no hole, since some may lie past the end.
   if (start + count <= size && ::lseek(writer, start, SEEK_HOLE) >= start + count) return {};
   const Result<> reserved = checked(::fallocate(writer, FALLOC_FL_KEEP_SIZE, start, count));

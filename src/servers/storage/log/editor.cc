@@ -158,7 +158,7 @@ void Editor::start_sync(Unanswered& edit) {
   if (const Result<int> root = markers.guards(file) ? markers.root().reader() : fail(ENOENT)) {
     edit.marker_sync = syncer_.sync(markers.root(), *root);
     edit.marked = markers.ended();
-  } else if (auto raised = markers.below_root().raise(file)) {
+  } else if (auto raised = markers.raise_disk_mark(file)) {
     edit.marker_sync =
         syncer_.run([top = raised->top.reopen_for_sync()] { return sync_descriptor(top.get()); });
     edit.disk_mark = std::move(raised->mark);

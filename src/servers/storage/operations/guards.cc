@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "servers/storage/operations/promises.h"
 #include "servers/storage/operations/rules.h"
 
 namespace perdure::servers::storage {
@@ -69,6 +70,7 @@ void Guards::add(ProcessId process, ObjectId file, std::int64_t end) {
 }
 
 void Guards::close(kit::Context& context, const kit::Holder& holder, const kit::Object& object) {
+  if (promises_.erase(holder) > 0 && has_waiters()) context.waker()();
   if ((object.rights & right_of_a_guard) == 0) return;
   const Key key{ObjectId{object.id}, holder.process};
   const Guard before = guards_[key];
@@ -79,6 +81,7 @@ void Guards::close(kit::Context& context, const kit::Holder& holder, const kit::
 void Guards::close_all(kit::Context& context, std::optional<ProcessId> process) {
   const auto is_ending = [&](ProcessId each) { return !process || each == *process; };
   std::erase_if(waiters_, [&](const auto& waiter) { return is_ending(waiter.first.process); });
+  std::erase_if(promises_, [&](const auto& one) { return is_ending(one.first.process); });
   for (auto next = guards_.begin(); next != guards_.end();) {
     const Key key = next++->first;
     if (is_ending(key.second)) save(key, {});
@@ -110,8 +113,37 @@ Result<> Guards::check(const kit::Call& call) const {
               guard->second.hex());
 }
 
+void Guards::note_outcome(const kit::Call& call, kit::Outcome& outcome) {
+  const auto last = promises_.find(call.holder);
+  const bool is_ending = last != promises_.end() && last->second.is_last;
+  const bool has_promise = call.code() == PERDURE_OP_WRITE && outcome.numbers_size() > 1;
+  if (has_promise && !is_ending) {
+    promises_[call.holder] = {ObjectId{call.object.id}, call.number(0) + std::ssize(call.string(0)),
+                              call.context.wall_time()};
+    return;
+  }
+  if (has_promise) outcome.mutable_numbers()->RemoveLast();
+  // Any other call shows that its burst is over.
+  if (last == promises_.end() || is_promised(call)) return;
+  promises_.erase(last);
+  if (is_ending) call.context.waker()();
+}
+
+bool Guards::ends_bursts(const kit::Call& guard) {
+  bool has_any = false;
+  for (auto& [holder, promise] : promises_) {
+    if (promise.file.value() == guard.object.id && promise.start < guard.number(0) &&
+        holder.process != guard.holder.process &&
+        guard.context.wall_time() < promise.given_at + patience) {
+      has_any = promise.is_last = true;
+    }
+  }
+  return has_any;
+}
+
 bool Guards::must_wait(const kit::Call& call) {
-  if (find_conflict(call).value_or(std::nullopt)) {
+  if (call.code() == PERDURE_OP_GUARD ? ends_bursts(call)
+                                      : find_conflict(call).value_or(std::nullopt).has_value()) {
     const Duration now = call.context.wall_time();
     const Duration since = waiters_.try_emplace(call.holder, now).first->second;
     if (since <= now && now < since + patience) return true;

@@ -35,7 +35,10 @@ class Guards {
   /// Fails if the call would change guarded bytes.
   [[nodiscard]] Result<> check(const kit::Call& call) const;
   /// Neither munmap nor an exit waits for its close. So such a call waits a little for that.
+  /// A new guard likewise waits for another process's burst, whose writes have already returned.
   [[nodiscard]] bool must_wait(const kit::Call& call);
+  /// For each call that has run. It takes out a promise for a file that a guard waits for.
+  void note_outcome(const kit::Call& call, kit::Outcome& outcome);
   [[nodiscard]] bool has_waiters() const { return !waiters_.empty(); }
 
  private:
@@ -46,12 +49,22 @@ class Guards {
   };
   using Key = std::pair<ObjectId, ProcessId>;
 
+  struct Promise {
+    ObjectId file;
+    std::int64_t start = 0;
+    Duration given_at{};
+    bool is_last = false;
+  };
+
+  [[nodiscard]] bool ends_bursts(const kit::Call& guard);
   void save(Key key, Guard guard);
   [[nodiscard]] Result<std::optional<Key>> find_conflict(const kit::Call& call) const;
 
   kit::sqlite::Database& database_;
   Find find_;
   std::map<Key, Guard> guards_;
+  /// The latest for each handle that may be in a burst.
+  std::map<kit::Holder, Promise> promises_;
   /// Since when each has waited.
   std::map<kit::Holder, Duration> waiters_;
 };

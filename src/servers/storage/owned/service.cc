@@ -146,7 +146,9 @@ class OwnedStorage final : public kit::Service {
     if (!Operations<Node>::offers(call)) return locks_.perform(call);
     TRY(guards_.check(call));
     OwnedRequest request(call, own, database_, locks_, guards_, folder_.get());
-    return Operations<Node>::perform(request);
+    Outcome outcome = TRY(Operations<Node>::perform(request));
+    guards_.note_outcome(call, outcome);
+    return outcome;
   }
 
   [[nodiscard]] Result<Place> walk(const kit::Call& call, std::string_view path) const {

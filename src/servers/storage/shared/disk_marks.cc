@@ -1,6 +1,11 @@
 #include "servers/storage/shared/disk_marks.h"
 
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
 #include <algorithm>
+#include <array>
 
 #include "servers/storage/operations/place.h"
 #include "servers/storage/shared/numbered_attributes.h"
@@ -30,6 +35,24 @@ Result<Path> top_of(const Inode& file) {
   return path;
 }
 
+/// Others keep no time of change, or make it up.
+bool keeps_times_of_change(const Inode& top) {
+  constexpr long zfs_magic = 0x2fc12fc1;
+  constexpr std::array<long, 6> kinds{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
+                                      F2FS_SUPER_MAGIC, NFS_SUPER_MAGIC, zfs_magic};
+  struct statfs system{};
+  return ::fstatfs(top.anchor(), &system) == 0 && std::ranges::count(kinds, system.f_type) > 0;
+}
+
+std::optional<DiskMarks::Raised> raise_time(const Inode& top, std::string path) {
+  // This changes nothing else, and needs no right.
+  if (!keeps_times_of_change(top) || ::fchownat(top.anchor(), "", -1, -1, AT_EMPTY_PATH) != 0)
+    return std::nullopt;
+  const Result<Status> status = top.status();
+  if (!status) return std::nullopt;
+  return DiskMarks::Raised{top, {std::move(path), mark_of(top), 0, to_ns(status->stx_ctime)}};
+}
+
 }  // namespace
 
 Result<> DiskMarks::start(std::uint32_t id, bool is_new_volume) {
@@ -41,10 +64,13 @@ Result<> DiskMarks::start(std::uint32_t id, bool is_new_volume) {
            "SELECT path, disk, id, synced FROM disk_marks")) {
     synced_[{path, disk}] = {path, disk, its_id, count};
     if (const auto top = Inode::at(Path(root_.alias()) / path); top && is_old(path, *top)) {
+      const std::string other_cause =
+          its_id == 0 ? "was changed after the clock had been set back"
+                      : fmt::format("has lost its attribute {}*", prefix_of(its_id));
       return fail(ENODEV,
-                  "{} lacks confirmed changes: it is an old snapshot, or has lost its attribute "
-                  "{}*. Mount the current disk. To accept it as it is, use `perdure server rebind`",
-                  top->real_path().value_or(path), prefix_of(its_id));
+                  "{} lacks confirmed changes: it is an old snapshot, or {}. "
+                  "Mount the current disk. To accept it as it is, use `perdure server rebind`",
+                  top->real_path().value_or(path), other_cause);
     }
   }
   return database_.status();
@@ -53,6 +79,8 @@ Result<> DiskMarks::start(std::uint32_t id, bool is_new_volume) {
 bool DiskMarks::is_old(const std::string& path, const Inode& top) const {
   const auto last = synced_.find({path, mark_of(top)});
   if (last == synced_.end()) return false;
+  if (last->second.id == 0)
+    return to_ns(top.status().value_or(Status{}).stx_ctime) < last->second.count;
   const auto counts = NumberedAttributes(top, prefix_of(last->second.id)).list();
   return !counts || latest(*counts) < last->second.count;
 }
@@ -67,20 +95,24 @@ std::optional<DiskMarks::Raised> DiskMarks::raise(const Inode& file) const {
   if (is_within(below, "..") || !top || !top->is_folder()) return std::nullopt;
 
   Mark mark{below, mark_of(*top), id_};
-  if (const auto last = synced_.find({mark.path, mark.disk}); last != synced_.end())
-    mark.id = last->second.id;
+  const auto last = synced_.find({mark.path, mark.disk});
+  const bool has_attribute = last != synced_.end() && last->second.id != 0;
+  if (has_attribute) mark.id = last->second.id;
   const NumberedAttributes attributes(*top, prefix_of(mark.id));
   const auto counts = attributes.list();
-  if (!counts) return std::nullopt;
-  mark.count = latest(*counts) + 1;
-  if (!attributes.add(mark.count)) return std::nullopt;
+  if (counts) mark.count = latest(*counts) + 1;
+  if (!counts || !attributes.add(mark.count))
+    return has_attribute ? std::nullopt : raise_time(*top, below);
   for (const std::uint64_t earlier : *counts) attributes.try_remove(earlier);
   return Raised{*top, std::move(mark)};
 }
 
+std::optional<DiskMarks::Raised> DiskMarks::raise_root() const { return raise_time(root_, ""); }
+
 void DiskMarks::note_synced(const Mark& mark) {
   Mark& last = synced_.try_emplace({mark.path, mark.disk}, mark).first->second;
-  last.count = std::max(last.count, mark.count);
+  // A time follows a clock that is set back. An attribute is better, and is not given up for one.
+  if (last.id == 0 || (mark.id != 0 && mark.count > last.count)) last = mark;
   database_.defer("REPLACE INTO disk_marks VALUES (?, ?, ?, ?)", last.path, last.disk, last.id,
                   last.count);
 }

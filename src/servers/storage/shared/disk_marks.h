@@ -11,6 +11,9 @@ namespace perdure::servers::storage {
 /// Counts the changes to each disk below the root, in an extended attribute of its top folder. The
 /// table `disk_marks` has the last count that was synced there. Only an old snapshot has less.
 ///
+/// Where the server can set none, as on a top that is another user's, that folder's time of change
+/// is the count. This also serves for such a root.
+///
 /// It keeps no descriptor of a disk, which would stand in the way of `umount`.
 class DiskMarks {
  public:
@@ -18,7 +21,7 @@ class DiskMarks {
     /// From the root. A disk and its clone differ only in this.
     std::string path;
     std::string disk;
-    /// It names the attribute, since several servers may share a disk.
+    /// It names the attribute, since several servers may share a disk. 0 for a time.
     std::uint32_t id = 0;
     std::int64_t count = 0;
   };
@@ -36,6 +39,8 @@ class DiskMarks {
 
   /// For a file that has just been changed. Sync the top, and then call `note_synced`.
   [[nodiscard]] std::optional<Raised> raise(const Inode& file) const;
+  /// The same for a file on a root that takes no attribute.
+  [[nodiscard]] std::optional<Raised> raise_root() const;
   /// Call it in a transaction.
   void note_synced(const Mark& mark);
 

@@ -11,11 +11,13 @@
 namespace perdure::servers::storage {
 namespace {
 
-constexpr int format_version = 1;
+constexpr int format_version = 2;
 constexpr const char* schema = R"(
   CREATE TABLE inventory (
     path TEXT PRIMARY KEY, modified INTEGER NOT NULL, names INTEGER NOT NULL,
     bytes INTEGER NOT NULL) WITHOUT ROWID)";
+constexpr const char* to_version_2 = R"(
+  CREATE TABLE inventory_root (id INTEGER PRIMARY KEY, path TEXT NOT NULL, identity TEXT NOT NULL))";
 
 // A stop and a start must be quick, and take little room.
 constexpr Duration stop_time_max = 2s;
@@ -25,6 +27,8 @@ constexpr std::size_t folders_max = 20'000;
 // Calls wait while a folder is counted again.
 constexpr std::int64_t counted_names_max = 10'000;
 constexpr std::int64_t counted_names_per_batch = 32;
+constexpr std::int64_t counted_names_per_chore = 2000;
+constexpr int folders_per_chore = 200;
 
 struct Contents {
   std::int64_t names = 0;
@@ -32,6 +36,8 @@ struct Contents {
   /// Those that have been written here, and not given an older time.
   std::int64_t fresh_files = 0;
   std::int64_t old_files = 0;
+  /// The latest time of change of any file.
+  std::int64_t changed_ns = 0;
   std::vector<std::string> folders;
 
   void add(const Inode& folder, const std::string& name) {
@@ -49,6 +55,7 @@ struct Contents {
     if (S_ISDIR(status.stx_mode)) folders.push_back(name);
     if (!S_ISREG(status.stx_mode)) return;
     bytes += Stamp::of(status).size;
+    changed_ns = std::max(changed_ns, to_ns(status.stx_ctime));
     if (status.stx_btime.tv_sec == 0) return;
     ++(to_ns(status.stx_mtime) >= to_ns(status.stx_btime) ? fresh_files : old_files);
   }
@@ -65,6 +72,37 @@ Result<Contents> contents_of(const Inode& folder, const std::function<bool()>& g
   }));
   if (!is_whole) return fail(E2BIG);
   return contents;
+}
+
+Result<Inode> folder_below(const Inode& root, const std::string& path) {
+  // Its first status must be of now.
+  Inode folder = path.empty() ? TRY(root.child(".")) : root;
+  for (const Path& name : Path(path)) {
+    folder = TRY(folder.child(name));
+    if (!folder.is_folder() || !folder.shares_mount_with(root)) return fail(ENOENT);
+  }
+  return folder;
+}
+
+/// Nearest to the root first. It goes into no folder that `counts` rejects.
+void count_tree(
+    const Inode& root, Duration time_max,
+    const std::function<bool(const std::string&, const Inode&)>& counts,
+    const std::function<void(const std::string&, const Inode&, const Contents&)>& note) {
+  const auto has_time = [deadline = Instant::clock::now() + time_max] {
+    return Instant::clock::now() < deadline;
+  };
+  std::deque<std::string> paths(1);
+  for (std::size_t done = 0; !paths.empty() && done < folders_max && has_time();
+       ++done, paths.pop_front()) {
+    const std::string& path = paths.front();
+    const Result<Inode> folder = folder_below(root, path);
+    if (!folder || !counts(path, *folder)) continue;
+    const Result<Contents> contents = contents_of(*folder, has_time);
+    if (!contents) continue;
+    note(path, *folder, *contents);
+    for (const std::string& name : contents->folders) paths.push_back(join_path(path, name));
+  }
 }
 
 Contents entry_at(const Inode& folder, const Path& path) {
@@ -92,17 +130,12 @@ bool is_same_time(std::int64_t original_ns, std::int64_t copy_ns) {
 }
 
 Result<Inode> Inventory::folder_at(const std::string& path) const {
-  // Its first status must be of now.
-  Inode folder = path.empty() ? TRY(tree_.root().child(".")) : tree_.root();
-  for (const Path& name : Path(path)) {
-    folder = TRY(folder.child(name));
-    if (!folder.is_folder() || !folder.shares_mount_with(tree_.root())) return fail(ENOENT);
-  }
-  return folder;
+  return folder_below(tree_.root(), path);
 }
 
 Result<> Inventory::check(Copy copy) {
-  TRY(database_.declare("inventory", format_version, schema));
+  TRY(database_.declare("inventory", format_version, schema, {to_version_2}));
+  if (!copy.may_be_unrelated) count_original();
   for (const auto& [path, modified_ns, names, bytes] :
        database_.rows<std::string, std::int64_t, std::int64_t, std::int64_t>(
            "SELECT path, modified, names, bytes FROM inventory")) {
@@ -129,9 +162,11 @@ Result<> Inventory::check(Copy copy) {
 }
 
 Result<> Inventory::start(bool has_root_moved) {
-  TRY(database_.declare("inventory", format_version, schema));
+  TRY(database_.declare("inventory", format_version, schema, {to_version_2}));
   if (has_root_moved) database_.run("DELETE FROM inventory");
-  if (!database_.value<int>("SELECT 1 FROM inventory LIMIT 1") && tree_.root().real_path() != "/")
+  database_.run("REPLACE INTO inventory_root VALUES (1, ?, ?)",
+                tree_.root().real_path().value_or(""), tree_.root().identity());
+  if (!database_.value<int>("SELECT 1 FROM inventory LIMIT 1") && covers_tree_)
     walk(start_time_max);
   return database_.status();
 }
@@ -139,20 +174,53 @@ Result<> Inventory::start(bool has_root_moved) {
 void Inventory::take() { walk(stop_time_max); }
 
 void Inventory::walk(Duration time_max) {
-  const auto has_time = [deadline = Instant::clock::now() + time_max] {
-    return Instant::clock::now() < deadline;
+  count_tree(
+      tree_.root(), time_max,
+      [&](const std::string&, const Inode& folder) { return tree_.path_of(folder).has_value(); },
+      std::bind_front(save, std::ref(database_)));
+}
+
+void Inventory::count_original() {
+  const auto last =
+      database_.row<std::string, std::string>("SELECT path, identity FROM inventory_root");
+  const Result<Inode> original = last ? Inode::at(get<0>(*last)) : fail(ENOENT);
+  if (!original || original->identity() != get<1>(*last)) return;
+  // The original may have gone on since, so only what is older than the copy counts.
+  std::int64_t copied_ns = 0;
+  const auto is_older = [&](const std::string& path, const Inode& folder) {
+    const Result<Inode> copy = folder_at(path);
+    copied_ns = copy ? to_ns(copy->first_status().stx_btime) : 0;
+    return to_ns(folder.first_status().stx_ctime) < copied_ns;
   };
-  std::deque<std::string> paths(1);
-  for (std::size_t done = 0; !paths.empty() && done < folders_max && has_time();
-       ++done, paths.pop_front()) {
-    const std::string& path = paths.front();
+  count_tree(*original, stop_time_max, is_older,
+             [&](const std::string& path, const Inode& folder, const Contents& contents) {
+               if (contents.changed_ns < copied_ns) save(database_, path, folder, contents);
+             });
+}
+
+void Inventory::follow_host() {
+  // Those are yet to be recorded, or may be recorded again.
+  if (!tallies_.empty() || !covers_tree_) return;
+  counted_ = std::max<std::int64_t>(counted_ - counted_names_per_chore, 0);
+  const auto rows = database_.rows<std::string, std::int64_t, std::int64_t>(
+      "SELECT path, modified, names FROM inventory WHERE path >= ? ORDER BY path LIMIT ?",
+      followed_, folders_per_chore);
+  std::optional<bool> may_add_folders;
+  for (const auto& [path, modified_ns, names] : rows) {
+    followed_ = path;
+    if (counted_ >= counted_names_per_chore) return;
     const Result<Inode> folder = folder_at(path);
-    if (!folder || !tree_.path_of(*folder)) continue;
-    const Result<Contents> contents = contents_of(*folder, has_time);
-    if (!contents) continue;
-    save(database_, path, *folder, *contents);
-    for (const std::string& name : contents->folders) paths.push_back(join_path(path, name));
+    if (!folder && folder.error().code == ENOENT)
+      database_.defer("DELETE FROM inventory WHERE path = ?", path);
+    if (!folder || to_ns(folder->first_status().stx_mtime) == modified_ns ||
+        given_up_.contains(path) || !tree_.path_of(*folder))
+      continue;
+    if (!may_add_folders)
+      may_add_folders =
+          database_.value<std::size_t>("SELECT count(*) FROM inventory") < folders_max;
+    if (!count(path, names, *may_add_folders)) given_up_.insert(path);
   }
+  if (rows.size() < folders_per_chore) followed_.clear();
 }
 
 void Inventory::note_edit(const Intent& edit, const std::string& path, std::int64_t size_before) {
@@ -240,12 +308,16 @@ void Inventory::record(const std::string& path, const Tally& tally) {
     record(above, {.names = 1});
 }
 
-bool Inventory::count(const std::string& path, std::int64_t expected_names) {
+bool Inventory::count(const std::string& path, std::int64_t expected_names, bool may_add_folders) {
   const Result<Inode> folder = folder_at(path);
   if (!folder || counted_ + expected_names >= counted_names_max) return false;
   const auto contents = contents_of(*folder, [this] { return ++counted_ < counted_names_max; });
-  if (contents) save(database_, path, *folder, *contents);
-  return contents.has_value();
+  if (!contents) return false;
+  save(database_, path, *folder, *contents);
+  // No folder has that time, so each that is new is counted in its turn.
+  for (const std::string& name : may_add_folders ? contents->folders : std::vector<std::string>())
+    database_.run("INSERT OR IGNORE INTO inventory VALUES (?, 0, 0, 0)", join_path(path, name));
+  return true;
 }
 
 void Inventory::move_rows(const Intent& change) {

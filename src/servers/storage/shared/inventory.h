@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "kit/sqlite/database.h"
 #include "servers/storage/files/tree.h"
@@ -14,7 +15,8 @@ namespace perdure::servers::storage {
 ///
 /// It follows the server's own changes, so that it is of use after a crash too. A name leaves the
 /// count as its change is logged, and joins it as that is confirmed. So an unanswered change never
-/// makes a whole copy look short. A folder that another program has changed is counted again.
+/// makes a whole copy look short. A folder that another program has changed is counted again, at
+/// the next change there or when its turn comes.
 class Inventory {
  public:
   Inventory(kit::sqlite::Database& database, const Tree& tree) : database_(database), tree_(tree) {}
@@ -36,6 +38,10 @@ class Inventory {
   Result<> start(bool has_root_moved);
   /// At a clean stop. Of a large tree it counts the folders nearest to the root.
   void take();
+  /// Not if that is the host's whole one, which nobody moves.
+  [[nodiscard]] bool covers_tree() const { return covers_tree_; }
+  /// Looks at the next few folders in turn. No change of names may be under way.
+  void follow_host();
 
   // Call these in the transaction that logs the intent.
   void note_edit(const Intent& edit, const std::string& path, std::int64_t size_before);
@@ -60,15 +66,18 @@ class Inventory {
   };
 
   void walk(Duration time_max);
+  /// The original may still be in reach, and have files that no server has seen.
+  void count_original();
   [[nodiscard]] Result<Inode> folder_at(const std::string& path) const;
   void record(const std::string& path, const Tally& tally);
   /// False if it has too many names for now.
-  bool count(const std::string& path, std::int64_t expected_names);
+  bool count(const std::string& path, std::int64_t expected_names, bool may_add_folders = false);
   void move_rows(const Intent& change);
   void drop_some_dead_rows();
 
   kit::sqlite::Database& database_;
   const Tree& tree_;
+  bool covers_tree_ = tree_.root().real_path() != "/";
   std::map<std::string, Tally> tallies_;
   /// The changes that may have moved or removed folders.
   std::vector<Intent> moves_;
@@ -76,6 +85,10 @@ class Inventory {
   std::int64_t counted_ = 0;
   /// Where `drop_some_dead_rows` goes on.
   std::string swept_;
+  /// And `follow_host`.
+  std::string followed_;
+  /// The folders that it could not count, and does not try again.
+  std::set<std::string> given_up_;
 };
 
 /// Archives keep whole seconds, or about microseconds.

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/file_times.h"
+#include "base/local_version.h"
 #include "servers/storage/operations/request.h"
 #include "servers/storage/shared/still_copy.h"
 
@@ -40,15 +41,24 @@ Result<std::shared_ptr<MappingWatch::Watch>> MappingWatch::find_or_make(const ki
   return std::make_shared<Watch>(std::move(watch));
 }
 
-Result<kit::Outcome> MappingWatch::await_change(const kit::Call& call) {
-  if (is_look(call)) {
-    const auto is_unchanged = [&](std::int64_t guard) {
-      const auto found =
-          watches_.find({mapper_of(call), HandleId{static_cast<std::uint64_t>(guard)}});
-      return found != watches_.end() && !found->second->has_changed;
-    };
-    return kit::success({std::ranges::all_of(call.operation.numbers(), is_unchanged) ? 1 : 0});
+kit::Outcome MappingWatch::answer_look(const kit::Call& call) const {
+  kit::Outcome outcome = kit::success({1});
+  for (const std::int64_t guard : call.operation.numbers()) {
+    const auto found =
+        watches_.find({mapper_of(call), HandleId{static_cast<std::uint64_t>(guard)}});
+    if (found == watches_.end() || found->second->has_changed) return kit::success({0});
+    const Watch& watch = *found->second;
+    const LocalVersion version = LocalVersion::at(watch.file.alias());
+    outcome.add_strings(watch.file.real_path().value_or(""));
+    outcome.add_strings(version.file);
+    // It may have been written just now.
+    outcome.add_strings(times_of(watch.file) == watch.times ? version.state : "");
   }
+  return outcome;
+}
+
+Result<kit::Outcome> MappingWatch::await_change(const kit::Call& call) {
+  if (is_look(call)) return answer_look(call);
   Result<std::shared_ptr<Watch>> found = find_or_make(call);
   // A file that has been removed can change no more, unlike one that is there in another version.
   if (!found && found.error().code == ESTALE &&

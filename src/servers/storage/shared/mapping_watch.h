@@ -16,7 +16,8 @@ namespace perdure::servers::storage {
 /// of the change. If they differ it compares the bytes, so that a `touch` or a rename ends nothing.
 ///
 /// Before the process hears from anybody else, its node asks for such a **look** with the same
-/// operation: (its guards' handles; the process) -> (1 if each is watched, and has not changed).
+/// operation: (its guards' handles; the process) -> (1 if each is watched, and has not changed; the
+/// path and the LocalVersion of each).
 class MappingWatch {
  public:
   MappingWatch(Objects& objects, const Waker& wake) : objects_(objects), wake_(wake), job_(wake) {}
@@ -54,6 +55,7 @@ class MappingWatch {
   };
 
   Result<std::shared_ptr<Watch>> find_or_make(const kit::Call& call);
+  [[nodiscard]] kit::Outcome answer_look(const kit::Call& call) const;
   void look(const std::shared_ptr<Watch>& watch);
   void enqueue(const std::shared_ptr<Watch>& watch);
   void compare_next();

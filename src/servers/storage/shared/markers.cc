@@ -110,6 +110,12 @@ bool Markers::guards(const Inode& file) const {
   return on_root_.is_beside(file) && on_root_.works == true;
 }
 
+std::optional<DiskMarks::Raised> Markers::raise_disk_mark(const Inode& file) const {
+  return on_root_.is_beside(file) && on_root_.works == false && !on_root_.found && ended() == 0
+             ? below_root_.raise_root()
+             : below_root_.raise(file);
+}
+
 void Markers::note_synced(std::int64_t ended) {
   database_.defer("UPDATE marker SET synced = max(synced, ?)", ended);
 }

@@ -66,6 +66,8 @@ class Markers {
   /// Call it in a transaction, with `ended` as it was before that sync.
   void note_synced(std::int64_t ended);
 
+  /// For a file that has just been changed, and that no marker guards. See `DiskMarks::raise`.
+  [[nodiscard]] std::optional<DiskMarks::Raised> raise_disk_mark(const Inode& file) const;
   [[nodiscard]] DiskMarks& below_root() { return below_root_; }
 
  private:

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "servers/storage/operations/dead_disk.h"
 #include "servers/storage/shared/request.h"
 
 namespace perdure::servers::storage {
@@ -35,6 +36,7 @@ Result<bool> MountPoints::start(bool forgets, std::int64_t last_served_ns) {
   missing_ = rows;
   known_ = missing_;
   look_again();
+  if (!dead_.empty()) objects_.close_all();
   for (const std::string& path : missing_) {
     spdlog::error(
         "calls wait for the disk that was mounted at /{}. If it is gone for good, remove that "
@@ -48,6 +50,9 @@ MountPoints::State MountPoints::state_of(const std::string& path) {
   is_looking_ = true;
   const Result<Place> place = tree_.find(path);
   is_looking_ = false;
+  const bool may_be_mounted =
+      !place || (place->entry && !place->entry->shares_mount_with(place->folder));
+  if (may_be_mounted && has_stopped(tree_.root().anchor(), path.c_str())) return State::dead;
   if (!place && std::ranges::count(std::array{ENOENT, ENOTDIR, ELOOP}, place.error().code) == 0)
     return State::unreadable;
   if (!place || !place->entry) {
@@ -68,9 +73,11 @@ MountPoints::State MountPoints::state_of(const std::string& path) {
 
 // A folder comes before those below it.
 void MountPoints::look_again() {
+  dead_.clear();
   for (const std::string& path : std::set(missing_)) {
     const State state = state_of(path);
     if (state == State::mounted || state == State::other) missing_.erase(path);
+    if (state == State::dead) dead_.insert(path);
     if (state == State::other) known_.erase(path);
   }
 }
@@ -81,6 +88,13 @@ std::vector<Inode> MountPoints::tops() const {
     if (const auto place = tree_.find(path); place && place->entry) found.push_back(*place->entry);
   }
   return found;
+}
+
+std::optional<std::string> MountPoints::find_dead() const {
+  for (const std::string& path : known_) {
+    if (!dead_.contains(path) && has_stopped(tree_.root().anchor(), path.c_str())) return path;
+  }
+  return std::nullopt;
 }
 
 void MountPoints::forget_unmounted() {
@@ -98,6 +112,7 @@ Result<> MountPoints::on_step(const Inode& folder, const Inode& entry) {
   if (!path) return {};
   if (crosses) {
     known_.insert(*path);
+    if (dead_.contains(*path)) return fail(ENOMEDIUM, "the disk at /{} has stopped", *path);
     if (is_old(*path, entry)) {
       if (missing_.insert(*path).second)
         spdlog::error("the disk at /{} is an old snapshot, so calls wait for the current one",
@@ -112,7 +127,9 @@ Result<> MountPoints::on_step(const Inode& folder, const Inode& entry) {
 
 bool MountPoints::is_on_missing_disk(const Inode& start, std::string_view path) const {
   const Result<Place> place = tree_.walk(start, path);
-  return !place && place.error().code == ENOMEDIUM;
+  // A dead XFS fails the very step to its top.
+  return !place &&
+         (place.error().code == ENOMEDIUM || (place.error().code == EIO && !dead_.empty()));
 }
 
 bool MountPoints::is_on_missing_disk(ObjectId id) const {

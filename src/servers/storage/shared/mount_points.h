@@ -9,8 +9,8 @@
 namespace perdure::servers::storage {
 
 /// The table `mount_points`: where below the root the server has gone on to another file system. If
-/// a start finds only the folder that lay under it, or an old snapshot comes, the calls that need
-/// it wait for the disk.
+/// a start finds only the folder that lay under it or a dead disk, or an old snapshot comes, the
+/// calls that need it wait for the disk.
 class MountPoints {
  public:
   /// It watches the walks of `tree` from now on.
@@ -31,6 +31,8 @@ class MountPoints {
   [[nodiscard]] bool holds_up(const kit::Call& call);
   /// The root, and the top of each file system below it that the server has gone on to.
   [[nodiscard]] std::vector<Inode> tops() const;
+  /// One whose file system has stopped, and that is not yet waited for.
+  [[nodiscard]] std::optional<std::string> find_dead() const;
   /// For a clean stop. One that was unmounted under the running server is not waited for.
   void forget_unmounted();
 
@@ -39,7 +41,7 @@ class MountPoints {
   [[nodiscard]] bool is_on_missing_disk(ObjectId id) const;
 
  private:
-  enum class State : std::uint8_t { mounted, bare, old_snapshot, unreadable, other };
+  enum class State : std::uint8_t { mounted, bare, old_snapshot, dead, unreadable, other };
 
   [[nodiscard]] State state_of(const std::string& path);
   [[nodiscard]] bool is_old(const std::string& path, const Inode& top) const {
@@ -55,6 +57,8 @@ class MountPoints {
   /// Each is a path from the root.
   std::set<std::string> known_;
   std::set<std::string> missing_;
+  /// Those of them that are still mounted, but have stopped.
+  std::set<std::string> dead_;
   /// What the table holds, if that is known.
   std::optional<std::set<std::string>> saved_;
   std::int64_t last_served_ns_ = 0;
