@@ -4,6 +4,6 @@
 
 **Cause.** The error of a system call was taken for the call's own.
 
-**Fix.** After an `EIO` the server syncs its root. If that fails too, it stops without answering. A bad sector, or a dead disk that is mounted below the root, still fails only the calls that need it.
+**Fix.** After an `EIO` the server syncs its root. If that fails too, it stops without answering. So it does for a disk below the root, and its next start has only the calls that need that disk wait. A bad sector still fails only its own calls.
 
-**Test.** `OwnDisk.StopsItsServerIfItLosesPowerAloneAndFailsACall`.
+**Test.** `OwnDisk.StopsItsServerIfItLosesPowerAloneAndFailsACall` and `DiskBelowTheRoot.ThatDiesStopsItsServerAndThenHoldsUpOnlyItsOwnCalls`. Both use ext4.

@@ -8,8 +8,8 @@
 
 **Fix.** The parent is opened, checked to hold the folder, and used as the path's new start.
 
-**Test.** `MountedParent.IsItsFoldersOwnThoughThatIsRenamedBetweenAnyTwoCalls`.
+**Test.** `MountedParent.IsItsFoldersOwnThoughThatIsRenamedBetweenAnyTwoCalls` and `HostsParent.IsNeverAnotherThoughItIsRenamedBetweenAnyTwoQueries`.
 
-**Cost.** An open, a close and two reads for each `..` that ends below a mount's own folder. It was not timed. On the host's files `..` still goes by path.
+**Cost.** An open, a close and two reads for each `..` that ends below a mount's own folder. It was not timed. On the host's files it costs two more queries.
 
 **Failed attempts.** None was built. Resolving `..` on the server would save those calls, but changes the protocol.

@@ -28,3 +28,15 @@ The first start in a copy, or on an earlier release's folder, counts for up to 0
 
 **Failed attempts.** The root's time was first taken from the server's start, so a copy that kept the real one passed. One file with an old time was taken to prove that the copier keeps times, which refused a whole `cp -r`.
 Rejected: a row for each file, which would grow with the tree and still miss the host's files.
+
+## What the host has added
+
+A crashed server's copy still passed if it lacked only the host's files. The server now looks at 200 folders a second, and counts those whose times have changed, and any new ones below them.
+The first start in a copy also counts the original, if that is still at its path, in the folders that have not changed since the copy began.
+
+**Test.** `Root.SoIsOneThatLacksOnlyWhatTheHostHadAdded` and `WhoseOriginalIsInReachMustHaveAllThatWasThereBeforeTheCopy`. Both failed without the fix.
+
+**Cost.** An idle server wakes each second, and commits if the host has changed a folder. It reads 2,000 names a second on average at most. Not timed.
+Still open, with no fix: a file that is added after the crash leaves no trace in a copy that lacks it, if the original is out of reach.
+
+**Failed attempts.** Rejected: refusing each folder that has the copier's own time. An operator who adds a file to the copy leaves just that.

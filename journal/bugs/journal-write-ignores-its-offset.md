@@ -15,4 +15,4 @@
 **Failed attempts.** None.
 
 **Second reader.** A tester of the files wrote journals with `cp`, `cat`, `dd`, `tar`, `tee`, `gzip`, `awk`, `sed`, Perl, Python's `copyfile` and `tarfile`, `pwritev` of 1.4 MB, and two openers at once. None was refused.
-`xz -d` of a sparse file seeks over its holes, and gets `EPERM`.
+`xz -d` of a sparse file seeks over its holes, and got `EPERM`. Such a hole is now filled with zeros: `Journals.ASeekPastTheEndLeavesZerosAsInASparseFile`.

@@ -19,3 +19,10 @@ Still open: a server that is down is promised to delay only its own calls, so it
 |---|---|
 | A read lease, so that the writer's `open` waits | The server cannot tell a rewrite from a `touch` or an append, so it would end the mapping at each. A lease is refused while a writer has the file open, and there is none while the server is down |
 | `inotify` | It would shorten the second to a race, and misses stores through a mapping |
+
+## While the server is down
+
+Each look now also gives the files' paths and times. If the server is away and the node has the very same file, the node compares them itself. If they differ, the input waits for the server.
+The test's second case failed without that. It costs one look at each `mmap`, and a `touch` in an outage holds the mapper up.
+
+Still open: a node on another machine, or one that resumed the process in the outage. It could only wait always, which breaks the promise that an absent server delays only its own calls.

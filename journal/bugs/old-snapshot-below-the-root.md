@@ -11,8 +11,17 @@ The record names the disk, so an operator may still mount several in turn at one
 
 **Test.** `ClonedDisk.AnOldSnapshotBelowTheRootIsRefusedUntilARebind`.
 
-**Cost.** One more `setxattr` and sync for each change on such a disk; not measured. Callers see its top's time of modification as its time of change. Still not noticed: a snapshot of a disk whose top takes no attribute from the server, and quite another disk.
+**Cost.** One more `setxattr` and sync for each change on such a disk; not measured. Callers see its top's time of modification as its time of change. Still not noticed: quite another disk.
 
 **Failed attempts.** Rejected: keeping the top open, as the root is, since that would make `umount` fail.
 The count was first the attribute's value. An outside tester of pinned storage found that `cp -an saved/. disk/` put an earlier value back, so a current disk was refused.
 It is now in the attribute's name, and the highest one counts (`ClonedDisk.ADiskThatGetsSavedFilesBackIsNoSnapshot`). That adds a `removexattr` to each change.
+
+## Without attributes
+
+A disk's top is often root's, and then takes no attribute from the server. Its count is now that folder's time of change, which `chown(-1, -1)` raises with no right at all. The same serves for such a root.
+
+**Test.** `ClonedDisk.AnOldSnapshotIsRefusedThoughItsTopTakesNoAttribute`, which failed without it.
+
+**Cost.** One more sync for each change there. A current disk is refused if the host changes its top after the clock was set back, and the server changes nothing more before its restart.
+Still open: a snapshot whose top is changed before the start. Rejected: a hidden file with the count, since the server may not write there either.

@@ -172,6 +172,20 @@ TEST(Journals, AreAppendOnlyFiles) {
   EXPECT_EQ(error_of(process.truncate(file, 0)), EPERM);
 }
 
+TEST(Journals, ASeekPastTheEndLeavesZerosAsInASparseFile) {
+  Process process;
+  const int file = process.open("/perdure/journal/image", O_WRONLY | O_CREAT).value();
+  std::string expected;
+
+  for (const int hole : {3, 5 << 19}) {
+    ASSERT_TRUE(process.seek(file, hole, SEEK_CUR));
+    ASSERT_TRUE(process.write(file, "data"));
+    expected += std::string(hole, '\0') + "data";
+  }
+
+  EXPECT_TRUE(process.outside.streams["image"] == expected);
+}
+
 TEST(Descriptors, DuplicatesStillShareACursorAfterACrash) {
   Process process;
   const int file = process.open("/proc/self/exe", O_RDONLY).value();

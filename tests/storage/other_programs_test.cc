@@ -120,6 +120,18 @@ TEST_F(StorageTest, LocksLeaveDescriptorsForOtherCalls) {
 
 using MissingFile = StorageTest;
 
+TEST_F(MissingFile, IsFoundInAFolderNearby) {
+  put("spool/in/order", "a-17");
+  const Handle order = open("spool/in/order");
+  kill();
+  fs::create_directories(files() / "spool/done/monday");
+  fs::rename(files() / "spool/in/order", files() / "spool/done/monday/17");
+
+  restart();
+
+  EXPECT_EQ(read(order), "a-17");
+}
+
 TEST_F(MissingFile, NeverRevivesAHandleThatItHasFailed) {
   put("disk/plan", "");
   const Handle plan = open("disk/plan");

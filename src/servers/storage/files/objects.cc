@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "base/time.h"
 #include "servers/storage/operations/rules.h"
 #include "servers/storage/shared/search.h"
 
@@ -65,6 +66,27 @@ Result<> Objects::start() {
     settle_copy(doubtful_.back());
   }
   return {};
+}
+
+void Objects::follow_moved_files() {
+  // A start must be quick.
+  const Instant deadline = Instant::clock::now() + 1s;
+  for (const ObjectId id : ids()) {
+    const ObjectState state = state_of(id);
+    const std::string identity = identity_of(id);
+    if (state.is_folder || state.is_kept || is_gone(state) || locate(id, identity) ||
+        keeps_paths_(id))
+      continue;
+    for (const std::string& path : paths_of(id)) {
+      const auto is_it = [&](const Inode& file) { return file.identity() == identity; };
+      // Its twin on a clone of its disk may lie nearby.
+      Inode top = tree_.nearest_folder(Path(path).parent_path());
+      if (const Inode own = tree_.nearest_folder(path); !own.shares_mount_with(top)) top = own;
+      if (const auto file = find_file_below(top, {10'000, number_in(identity), is_it}))
+        follow(id, *file);
+    }
+    if (Instant::clock::now() > deadline) return;
+  }
 }
 
 // The host is now free to give their numbers to other files.

@@ -107,6 +107,8 @@ class Objects {
   void correct_paths(ObjectId id);
   /// Those objects keep their old paths. Another program may rename one back to any of them.
   void keep_paths_of(std::function<bool(ObjectId)> test) { keeps_paths_ = std::move(test); }
+  /// For a start: looks for the other files in the folders near their old ones.
+  void follow_moved_files();
   /// Corrects the paths of the next few objects in turn.
   void correct_some_paths();
   /// The root is one, and cannot be renamed.
