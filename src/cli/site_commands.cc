@@ -454,7 +454,8 @@ void add_up(CLI::App& app, std::span<char*> typed) {
 void add_down(CLI::App& app) {
   const auto selection = std::make_shared<Selection>();
   CLI::App& command = add_command(
-      app, {"down", "Checkpoint every process, and stop the site", "perdure down --dir demo"},
+      app,
+      {"down", "Checkpoint the running processes, and stop the site", "perdure down --dir demo"},
       [selection] { return down(*selection); });
   add_selection_options(command, *selection);
 }
