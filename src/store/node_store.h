@@ -112,6 +112,7 @@ class NodeStore final : public Store {
   void drain_if_due();
   void tend_disk();
   void tend_damaged_files();
+  void take_back(std::vector<SavedLog> logs);
   void review_inventory();
   void ask_for_holdings(NodeId peer);
   void send_holdings(NodeId peer);

@@ -356,6 +356,26 @@ TEST_F(Damage, SoIsOneWhoseReplicaWasLearnedOfMeanwhile) {
   restart();
 }
 
+TEST_F(Damage, AShardThatNeedsThemWaitsForNoRestart) {
+  for (const std::size_t sound : {0, 1, 2}) {
+    ASSERT_TRUE(commits());
+    owner().trim(shard, 1);
+    ASSERT_TRUE(commits());
+    cut_power({0, 1, 2, 3});
+    for (std::size_t node = sound; node < 4; ++node) fail_reads(node, "log-");
+    site.start_stopped_nodes();
+    if (sound == 2) cut_power({1});
+    ASSERT_FALSE(is_owned_within(10s));
+
+    for (std::size_t node = sound; node < 4; ++node) disk(node).mend_reads();
+
+    ASSERT_TRUE(is_owned_within(20s));
+    site.start_stopped_nodes();
+    ASSERT_TRUE(settles() && commits());
+    restart();
+  }
+}
+
 TEST_F(Damage, ALogIsNotTakenBackFromBehindALaterOneThatIsDamaged) {
   cut_power({1});
   start_unable_to_read({1});

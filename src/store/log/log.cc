@@ -196,6 +196,18 @@ void Log::reset(ShardConfig config, std::uint64_t era, bool removed) {
   on_config_changed();
 }
 
+void Log::replace(SavedLog saved) {
+  reset(saved.config, saved.era, saved.removed);
+  raise_promise(saved.promise);
+  rebase(saved.base, saved.replaced_by, std::move(saved.config));
+  for (SavedEntry& each : saved.entries) put(head_.index + 1, std::move(each.entry));
+  state_.whole = saved.whole;
+  state_.is_hot_copy = saved.is_hot_copy;
+  state_.floor = saved.floor;
+  state_.erasure = saved.erasure;
+  state_.is_erased &= saved.is_erased;
+}
+
 void Log::release(Position floor, ShardConfig config_at_floor) {
   INVARIANT(floor >= head_ && floor >= state_.floor && floor.ballot <= promise());
   const bool has_other_config = !same_config(config_at_floor, config());

@@ -130,6 +130,8 @@ class Log {
   void on_erased(std::uint64_t asked);
   /// Empties it, but for its promise. It is then no longer whole.
   void reset(ShardConfig config, std::uint64_t era, bool removed);
+  /// Takes on all of `saved` in place of its own, but keeps its promise if that is higher.
+  void replace(SavedLog saved);
   /// Empties it, and raises the floor. It stays as whole as it was.
   void release(Position floor, ShardConfig config_at_floor);
   /// Drops the entries from `index` on. It is then no longer whole.

@@ -71,6 +71,9 @@ class Replica {
   void on_silence(NodeId peer) { on_session(peer, true); }
   /// As in Mesh::Events.
   void on_old_disk(NodeId node);
+  /// For one that has only been learned of, and so has counted for nothing. It goes on as if it had
+  /// just started with that log, so the node must renew its boot.
+  void take_back(SavedLog saved);
   void on_report(NodeId peer, const wire::Report& message);
   void on_no_replica(NodeId peer);
   void on_advance(NodeId peer, Position head);

@@ -10,6 +10,7 @@ namespace perdure::store {
 namespace {
 
 constexpr Ticks keep_ticks = ticks(10min);
+constexpr Ticks read_pause_max = ticks(1min);
 
 bool is_log_file(const std::string& name) { return WalFileName::parse(name).has_value(); }
 
@@ -31,9 +32,22 @@ std::vector<std::string> remove_log_files(io::Disk& disk, const std::vector<std:
 DamagedFiles::DamagedFiles(io::Loop& loop, io::Disk& disk, std::vector<std::string> names)
     : disk_(disk),
       names_(std::move(names)),
-      worker_(empty() ? nullptr : loop.make_worker("log-remove", 1)) {}
+      worker_(empty() ? nullptr : loop.make_worker("damaged-log", 1)) {}
 
 bool DamagedFiles::tick() { return ++kept_ticks_ >= keep_ticks; }
+
+void DamagedFiles::reread(const Options& options, std::function<void(std::vector<SavedLog>)> done) {
+  if (is_reading_ || is_removing_ || ++unread_ticks_ < read_pause_) return;
+  is_reading_ = true;
+  unread_ticks_ = 0;
+  read_pause_ = std::min(2 * read_pause_, read_pause_max);
+  worker_->compute(
+      [&disk = disk_, names = names_, options] { return read_set_aside(disk, names, options); },
+      [this, done = std::move(done)](std::vector<SavedLog> logs) {
+        is_reading_ = false;
+        done(std::move(logs));
+      });
+}
 
 void DamagedFiles::shrink() {
   if (is_removing_ || std::ranges::none_of(names_, is_log_file)) return;

@@ -283,6 +283,15 @@ Result<Recovered> read_series(io::Disk& disk, std::uint64_t series,
   return recovered;
 }
 
+/// The newest first.
+std::set<std::uint64_t, std::greater<>> series_among(std::span<const std::string> files) {
+  std::set<std::uint64_t, std::greater<>> all_series;
+  for (const std::string& name : files) {
+    if (const auto series = series_of(name)) all_series.insert(*series);
+  }
+  return all_series;
+}
+
 std::vector<std::string> files_before(std::uint64_t series, std::span<const std::string> files) {
   std::vector<std::string> earlier;
   std::ranges::copy_if(files, std::back_inserter(earlier), [&](const std::string& text) {
@@ -319,24 +328,28 @@ Result<> check_file(io::Disk& disk, const WalFile& file, std::uint64_t end, Node
   return {};
 }
 
+// What could not be read at one start may be sound. But a series that is not hides how far the
+// replicas got, and would make any before it an old disk.
+std::vector<SavedLog> read_set_aside(io::Disk& disk, std::span<const std::string> files,
+                                     const Options& options) {
+  std::vector<SavedLog> logs;
+  for (const std::uint64_t series : series_among(files)) {
+    auto reread = read_series(disk, series, files, options);
+    if (!reread) break;
+    take_back(std::move(reread->logs), logs);
+  }
+  return logs;
+}
+
 Result<Recovered> recover(io::Disk& disk, std::span<const std::string> files,
                           const Options& options) {
-  std::set<std::uint64_t, std::greater<>> all_series;
-  for (const std::string& name : files) {
-    if (const auto series = series_of(name)) all_series.insert(*series);
-  }
+  const auto all_series = series_among(files);
   if (all_series.empty()) return empty_log({});
   const std::uint64_t series = *all_series.begin();
   auto recovered = read_series(disk, series, files, options);
   if (recovered) {
     recovered->damaged_files = files_before(series, files);
-    // What could not be read at one start may be sound. But a series that is not hides how far the
-    // replicas got, and would make any before it an old disk.
-    for (const std::uint64_t earlier : all_series | std::views::drop(1)) {
-      auto reread = read_series(disk, earlier, files, options);
-      if (!reread) break;
-      take_back(std::move(reread->logs), recovered->logs);
-    }
+    take_back(read_set_aside(disk, recovered->damaged_files, options), recovered->logs);
     for (SavedLog& log : recovered->logs) {
       if (options.is_hot_copy && std::exchange(log.whole, false)) log.is_hot_copy = true;
     }

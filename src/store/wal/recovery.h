@@ -24,9 +24,14 @@ struct Recovered {
 /// Only the last batch can be torn, as each is synced before the next is written. So an unsound
 /// frame with a sound one after it, a missing batch, or an end that is not torn, is damage. That is
 /// an error where no other node can repair it. Elsewhere the series is set aside, as is one that
-/// cannot be read, and later starts try it again.
+/// cannot be read, and it is tried again later.
 [[nodiscard]] Result<Recovered> recover(io::Disk& disk, std::span<const std::string> files,
                                         const Options& options);
+
+/// The logs of the series among `files`, which were set aside, as far as they can be read now.
+[[nodiscard]] std::vector<SavedLog> read_set_aside(io::Disk& disk,
+                                                   std::span<const std::string> files,
+                                                   const Options& options);
 
 /// Fails with EIO unless the disk has this file's header, and its batches before `end`.
 [[nodiscard]] Result<> check_file(io::Disk& disk, const WalFile& file, std::uint64_t end,
