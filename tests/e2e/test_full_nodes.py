@@ -81,12 +81,7 @@ def test_many_processes_that_flood_at_once_can_be_purged(empty_site, count):
         eventually(lambda: least_free(folders) > 80 * MIB, "the space")
 
 
-@pytest.mark.parametrize("count, block", [
-    (1, "200M"),
-    pytest.param(40, "8M", marks=pytest.mark.xfail(
-        raises=subprocess.TimeoutExpired, strict=False,
-        reason="a known issue: under overload, many floods can take the servers' room")),
-])
+@pytest.mark.parametrize("count, block", [(1, "200M"), (40, "8M")])
 def test_floods_in_writes_of_any_size_leave_room_for_a_neighbour(empty_site, count, block):
     site = empty_site
     with small_disks(site, 4) as folders:

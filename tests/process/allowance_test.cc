@@ -80,6 +80,17 @@ TEST_F(AllowanceTest, ASmallProcessThatGrowsFastTakesNoneOfALargeHeadroom) {
   EXPECT_TRUE(checkpoint(4, 5));
 }
 
+TEST_F(AllowanceTest, ALibraryThatIsStoredAlreadyIsNoGrowth) {
+  const Hold put = store_.put_blob({}, blobs_.emplace_back(BlobId::random()),
+                                   std::make_shared<std::string>(2000 * kib, 'x'), {}, [] {});
+  set_room(400 * kib);
+
+  EXPECT_TRUE(checkpoint(0, 0));
+  EXPECT_TRUE(allowance_.has_room(0));
+  EXPECT_TRUE(checkpoint(1, 1));
+  EXPECT_FALSE(checkpoint(0, 1));
+}
+
 TEST_F(AllowanceTest, DeadPagesAreNoGrowth) {
   set_room(400 * kib);
 

@@ -52,14 +52,23 @@ Hold Allowance::on_packed(std::span<const BlobId> blobs,
   std::map<BlobId, std::size_t> fresh;
   for (const Put& put : puts_) fresh.emplace(put.id, put.size);
   next_bytes_ = 0;
+  std::uint64_t stored = 0;
   for (const BlobId id : blobs) {
     const auto found = fresh.find(id);
     const std::size_t size = found != fresh.end() ? found->second : log_.store().size_of(id);
     const auto part = live_parts.find(id);
-    *next_bytes_ += part == live_parts.end()
-                        ? size
-                        : static_cast<std::size_t>(part->second * static_cast<double>(size));
+    const std::size_t live =
+        part == live_parts.end()
+            ? size
+            : static_cast<std::size_t>(part->second * static_cast<double>(size));
+    *next_bytes_ += live;
+    if (found == fresh.end()) stored += live;
   }
+  // Its new files, such as libraries, have been admitted already, so they are no growth.
+  const std::uint64_t reserved = reserved_bytes_.value_or(0);
+  const std::uint64_t admitted = stored - std::min(stored, std::max(live_bytes_, reserved));
+  reserved_bytes_ = reserved + admitted;
+  if (live_bytes_ > 0) live_bytes_ += admitted;
   start_waiting();
   return Hold(lifetime_.guard([this] { next_bytes_.reset(); }));
 }
