@@ -184,3 +184,13 @@ def test_a_retired_node_is_not_down(empty_site):
     site.run("down", "--only", "node-4")
 
     eventually(lambda: ("node-down", "node-4") not in pairs(site.json("status")["problems"]))
+
+
+def test_a_dead_server_is_a_problem_though_it_is_not_in_the_site_file(empty_site):
+    site = empty_site.up(nodes=1, ledger=2)
+    site.kill("ledger-1")
+    file = site.dir / "site.toml"
+    file.write_text(file.read_text().replace(', "ledger-1"', ""))
+
+    assert "ledger-1" not in site.parts()
+    eventually(lambda: ("server-down", "ledger-1") in pairs(site.json("status")["problems"]))

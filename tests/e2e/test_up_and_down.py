@@ -266,3 +266,10 @@ def test_up_fails_for_a_replicated_server_that_has_no_quorum(site):
     site.kill(host, *sorted({f"node-{number}" for number in range(4)} - {host})[:2], "ledger-0")
 
     assert "ledger-0" in site.refusal("up", "--only", "ledger-0", "--timeout", 1)
+
+
+def test_up_says_so_if_it_cannot_wait_for_a_servers_verdict(lone):
+    lone.run("down")
+
+    assert "ledger-0 is not admitted yet" in lone.run("up", "--only", "ledger-0").stderr
+    assert "admitted" not in lone.run("up").stderr
