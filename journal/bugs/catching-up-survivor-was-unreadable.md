@@ -10,7 +10,7 @@
 A replica that began empty has no earlier checkpoint to fall back on. So after a forgotten record it counts as partial until it has all that was then committed, and `accept-loss` says so.
 A shard that its owner cannot read is now the problem `shard-unreadable`.
 
-**Test.** `LoggedHistory.AfterAnAcceptedLossItEndsAtAGapAndLaterBatchesNeverReturn` and `CatchingUp.FromNothingIsPartialUntilItHasWhatARecordWasForgottenFor`.
+**Test.** `LoggedHistory.AfterAnAcceptedLossItEndsAtAGapAndLaterBatchesNeverReturn` and `CatchingUp.FromNothingIsPartialUntilItHasWhatARecordWasForgottenFor` fail without the fix. The tester's script passes.
 
 **Cost.** One field in a process's base record.
 

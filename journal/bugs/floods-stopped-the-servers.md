@@ -1,22 +1,25 @@
-# Floods of output can stop every replicated server
+# Floods of output stopped every replicated server, and a small new process
 
 **How it showed.** On an overloaded machine, `test_floods_in_writes_of_any_size_leave_room_for_a_neighbour[40-8M]` failed 10 runs of 12: the
 ledger took no write, with 23 MB free on three disks of 128 MiB. With less load it failed 0 and 1 of 6, and release 0.3.0 failed 1 of 6.
+Beside 200 floods, a new payer that held under 1 MiB waited for room, with 13 MiB left.
 
 **Found by.** A developer, in a run of the whole suite.
 
-**Cause.** Two limits are in the wrong order. A volume stops growing when a sixth of the disk is left, or 256 MiB. Processes grow until a
-sixth of the node's capacity is left, or 128 MiB, which is less. The floods usually stop well short of that. A guess: under load, several
-nodes act on old news of the room.
+**Cause.** There were two.
 
-**Fix.** None yet.
+- A volume stopped growing when a sixth of the disk was left, or 256 MiB. Processes grow until a sixth of the node's capacity is left, or 128 MiB, which is less.
+- In the headroom, a process may grow by a sixteenth of what is left. A first checkpoint names the C library, and its 1.9 MB counted as growth, though the nodes had it already.
 
-**Test.** That test, under load. Its case of 40 floods is marked as expected to fail by a timeout, as a second reader advised.
+**Fix.** A database under a sixteenth of the room that is kept from volumes may grow into three quarters of it. A file that has been admitted and stored is no growth.
 
-**Cost.** None.
+**Test.** `FreedPages.AreNotNeededWhileTheDatabaseIsSmall` and `AllowanceTest.ALibraryThatIsStoredAlreadyIsNoGrowth`.
+With the first change, the case of 40 floods passed 50 runs of 50 at load averages near 200. That says little, since the old build passed 8 of 8 beside it.
+The payer beside 200 floods hung in its one run with only the first change. With both it finished in 4 of 4, with 13 to 16 MB free, where the old ledger took no write.
+
+**Cost.** A larger database, and new space for large files, still stop once processes have taken that room.
 
 **Failed attempts.** A headroom of three tenths, or 384 MiB. The ledger then wrote, but the new payer never finished in 6 runs of 23, and
-`test_a_held_process_goes_on_once_its_old_output_is_dropped` hung once. It was undone. Next, try letting small volumes and small processes
-grow into the headroom.
+`test_a_held_process_goes_on_once_its_old_output_is_dropped` hung once. It was undone.
 
 A first checkpoint need not leave room for other nodes' writes. With that exemption taken out, the ledger still stood in 2 runs of 36, so it stays.

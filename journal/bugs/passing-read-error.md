@@ -17,8 +17,12 @@ Refusing to start would have been simpler, but a node with one bad sector would 
 **Tests.** `Damage.LogsThatCouldNotBeReadAreReadAtTheNextStart` and the two after it, `BlobsOutlastAStartThatCannotReadTheIndex`,
 `ABlobThatCouldNotBeReadForAWhileCountsAgain`, `UnreadableBytesAreAnInputOutputError`.
 
-**Cost.** A start also reads any log that lies aside. With an unread page the data file only grows, and erasures wait. If a quorum could not read its logs, the shards wait for a restart.
+**Cost.** A start also reads any log that lies aside. With an unread page the data file only grows, and erasures wait.
 
 **Second reader.** Failed reads for 4 s at two or three starts in a row: of the logs, `last-log`, the blobs, or the whole store.
 Also failed them for over 30 s on running sites of one node and of four. Every journal was whole afterwards, and the processes
 ran.
+
+**A second fix.** If a quorum could not read its logs, the shards waited for another restart. While a shard lacks answers, a node now reads its set-aside logs again, after 4 s and then at least each minute.
+It takes back the same replicas as a start would, and renews its boot, so they are proven afresh. A folder that is a copy still waits for a start.
+`Damage.AShardThatNeedsThemWaitsForNoRestart` fails without this. It has run only in the simulator.

@@ -24,3 +24,6 @@ away. Several hosts were not tried.
 
 **A further fix.** `up --only` of a replicated server gave 0 while its shard had no quorum, since other nodes might be started later. An `up` that names only servers now waits for them.
 The test is `test_up_fails_for_a_replicated_server_that_has_no_quorum`.
+
+Where `up` cannot wait for a verdict, it now says that the server is not admitted yet. It still gives 0, since machines must be able to start in any order.
+The test is `test_up_says_so_if_it_cannot_wait_for_a_servers_verdict`.

@@ -31,5 +31,5 @@ Times are the lab's, in seconds. The groups come from a rough copy of the checke
   Its audit rows lose 0.77 s at 102.2, with no restart and no fault. So `FreezeWatch` took a stall for a freeze. Guess: its thread slept in the kernel, which it counts as a stop. The lease was long, and never had two holders.
 
 ## Also found
-- **A damaged blob can keep a process down for two minutes.** After `corrupt_blobs`, node-8 failed over 5,000 restores. Plan-468 failed 99 times on two blobs, from 488 to 607. Why the mending took so long is not known.
+- **A damaged blob can keep a process down for two minutes.** After `corrupt_blobs`, node-8 failed over 5,000 restores. Plan-468 failed 99 times on two blobs, from 488 to 607. [The likely cause](../bugs/damaged-blobs-were-mended-slowly.md) is fixed.
 - A process that moves between machines whose clocks differ by 600 s seems to report its checkpoint as that much older (1535 to 1562).

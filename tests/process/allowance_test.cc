@@ -83,12 +83,12 @@ TEST_F(AllowanceTest, ASmallProcessThatGrowsFastTakesNoneOfALargeHeadroom) {
 TEST_F(AllowanceTest, ALibraryThatIsStoredAlreadyIsNoGrowth) {
   const Hold put = store_.put_blob({}, blobs_.emplace_back(BlobId::random()),
                                    std::make_shared<std::string>(2000 * kib, 'x'), {}, [] {});
-  set_room(400 * kib);
+  store_.left = {.bytes = 16000 * kib, .share_bytes = 16000 * kib, .headroom_bytes = 17000 * kib};
+  log_.room().refresh();
 
-  EXPECT_TRUE(checkpoint(0, 0));
-  EXPECT_TRUE(allowance_.has_room(0));
   EXPECT_TRUE(checkpoint(1, 1));
-  EXPECT_FALSE(checkpoint(0, 1));
+  EXPECT_TRUE(allowance_.has_room(0));
+  EXPECT_FALSE(checkpoint(0, 5));
 }
 
 TEST_F(AllowanceTest, DeadPagesAreNoGrowth) {

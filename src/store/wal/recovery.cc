@@ -359,7 +359,7 @@ Result<Recovered> recover(io::Disk& disk, std::span<const std::string> files,
     return fail(EIO, "{}, and no other node has a copy; restore the folder from a backup",
                 recovered.error().message);
   }
-  spdlog::error("{}; refilling from the other nodes, and trying it again at the next start",
+  spdlog::error("{}; refilling from the other nodes, and trying it again if they lack it",
                 recovered.error().message);
   Recovered fresh = empty_log({series + 1, 0});
   fresh.damaged_files = files_before(series + 1, files);
