@@ -1,6 +1,5 @@
 #include "kernel/late_writes.h"
 
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,7 +9,6 @@
 #include "kernel/objects/handle.h"
 #include "kernel/pipe_backlog.h"
 #include "outside/quirks.h"
-#include "perdure/abi.h"
 
 namespace perdure::kernel {
 namespace {
@@ -71,16 +69,12 @@ std::vector<HandleId> closing_handles(const Process& process, bool is_exec) {
   return closing;
 }
 
-/// Every thread waits for a message or for another thread, so none has work in hand.
-bool only_awaits_messages(System& system) {
-  const auto waits = [](const auto& entry) {
+/// The takers wait for other threads, as a pool's idle ones do, and no thread is at work.
+bool only_awaits_messages(System& system, const HeldMessages::Closer& closer) {
+  const auto waits = [&](const auto& entry) {
     const Thread& thread = entry.second;
-    const std::uint64_t call = thread.registers.rax;
-    return waits_for_a_thread(thread) ||
-           (thread.progress && thread.progress->repeated_attempt && !thread.progress->deadline &&
-            !thread.progress->call_in_flight &&
-            (call == PERDURE_SYS_FINISH || call == PERDURE_SYS_CALL ||
-             call == PERDURE_SYS_COLLECT));
+    if (closer.takers.contains(thread.id)) return waits_for_a_thread(thread);
+    return thread.progress && thread.progress->repeated_attempt && !thread.progress->call_in_flight;
   };
   return std::ranges::all_of(system.threads(), waits) && system.requests().only_await_messages();
 }
@@ -89,7 +83,7 @@ bool only_awaits_messages(System& system) {
 void serve_waits(System& system, HandleId closed, HeldMessages::Closer& closer) {
   const std::vector<CallId> waits = system.outside().messages.waits_for_kept(closed);
   for (const CallId wait : waits) closer.takers.erase(system.requests().thread_of(wait));
-  if (!waits.empty() && (closer.takers.empty() || only_awaits_messages(system)))
+  if (!waits.empty() && (closer.takers.empty() || only_awaits_messages(system, closer)))
     system.outside().messages.return_kept(closed);
 }
 

@@ -291,6 +291,25 @@ def test_a_closed_queues_job_goes_to_no_other_thread_while_its_taker_runs_on(sit
     assert at_rest(site) == (0, 0, 1)
 
 
+def test_a_retry_gets_its_job_on_another_thread_of_an_idle_pool(site):
+    site.run("queue", "enqueue", "jobs", "--lines", "-", input="good\nbad")
+    work(site, """
+import asyncio
+from concurrent.futures import ThreadPoolExecutor
+job.ack()
+def attempt(succeeds):
+    with perdure.Queue.open("queue-0", "jobs") as jobs:
+        job = jobs.take()
+        if succeeds: job.ack()
+async def main():
+    for succeeds, pool in enumerate([ThreadPoolExecutor(1), ThreadPoolExecutor(1)]):
+        await asyncio.wrap_future(pool.submit(attempt, succeeds))
+asyncio.run(main())""")
+    site.run("wait", "w")
+
+    assert counts(site) == (0, 0, 0)
+
+
 def test_a_closed_queues_job_goes_to_a_thread_for_which_its_taker_waits(site):
     site.run("queue", "enqueue", "jobs", "bad")
     work(site, OTHER_THREAD + "jobs.handle.close(); in_another_thread(lambda: again.take().ack())")

@@ -150,6 +150,23 @@ def test_skip_same_sees_an_edit_to_an_imported_module(lone, script, host_folder,
     assert upgraded(lone, "--skip-same", *words) == "v2.0\n"
 
 
+def test_skip_same_sees_a_mounted_link_that_was_turned_to_other_code(lone, script):
+    files = lone.dir / "storage-0/files"
+    for release in "v1", "v2":
+        script.write_text(SCRIPT.format(release))
+        shutil.copytree(script.parent, files / release)
+    (files / "current").symlink_to("v1")
+    words = ["--", "/usr/bin/python3", "-Bc", "import pay"]
+    lone.run("run", "--detach", "--name", "p", "--mount", "/m=storage-0", "--env",
+             "PYTHONPATH=/m/current", *words)
+    lone.wait_for_lines("p", 1)
+    assert "had this program already" in lone.run("upgrade", "p", "--skip-same", *words).stdout
+
+    (files / "current").unlink()
+    (files / "current").symlink_to("v2")
+    assert upgraded(lone, "--skip-same", *words) == "v2\n"
+
+
 @pytest.mark.parametrize("edited, output", [("job.sh", "v2\n"), ("result.txt", "v1\n")])
 def test_a_replace_with_an_edited_script_is_no_repeat(lone, edited, output):
     words = ["run", "--replace", "--name", "p", "--mount", "/m=storage-0", "--", "sh", "/m/job.sh",

@@ -57,6 +57,11 @@ std::optional<LoadedFile> describe_file(const calls::Outcome& outcome) {
   return file;
 }
 
+std::optional<std::uint64_t> link_hash(const calls::Outcome& outcome) {
+  if (outcome.error() != ELOOP || outcome.strings().empty()) return std::nullopt;
+  return hash64(outcome.strings(0));
+}
+
 std::uint64_t content_hash(FileId id) { return hash64(id.bytes()); }
 
 void LoadedFiles::restore(const Image& image) {
@@ -112,7 +117,9 @@ void LoadedFiles::on_mount_answer(HandleId folder, const calls::Operation& opera
   if (is_new ? mounted_.size() == loaded_files_max : !is_open) return;
   calls::Outcome outcome;
   calls::decode_outcome(answered.outcome(), outcome);
-  if (std::optional<LoadedFile> file = describe_file(outcome)) {
+  std::optional<LoadedFile> file = describe_file(outcome);
+  if (const auto link = link_hash(outcome)) file.emplace().set_content(*link);
+  if (file) {
     file->set_folder(folder.value());
     file->set_path(path);
     mounted_[{folder, path}] = std::move(*file);

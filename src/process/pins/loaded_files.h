@@ -47,6 +47,8 @@ class LoadedFiles {
 [[nodiscard]] std::optional<LoadedFile> describe_file(const calls::Outcome& outcome);
 /// By its ending.
 [[nodiscard]] bool is_code(std::string_view path);
+/// Of the target of a link at which a storage server has stopped. It is that path's content.
+[[nodiscard]] std::optional<std::uint64_t> link_hash(const calls::Outcome& outcome);
 /// As LoadedFile::content.
 [[nodiscard]] std::uint64_t content_hash(FileId id);
 

@@ -9,6 +9,7 @@ namespace {
 
 /// False if the server cannot tell.
 bool has_changed(const LoadedFile& then, const calls::Outcome& status) {
+  if (then.has_content()) return link_hash(status) != then.content();
   const std::optional<LoadedFile> now = describe_file(status);
   if (!now) return std::ranges::count(std::array{0, ENOENT, ENOTDIR, ELOOP}, status.error()) > 0;
   // A move gives a file another inode, and an archive keeps only the whole seconds of its time.
@@ -37,7 +38,7 @@ void MountedCodeCheck::check_next(const std::string& name, Server& server) {
   const LoadedFile& file = server.unchecked.back();
   const HandleId folder{file.folder()};
   reads_.send(name, folder, folders_.at(folder),
-              calls::make_operation(PERDURE_OP_STAT, {0}, {file.path()}),
+              calls::make_operation(PERDURE_OP_STAT, {file.has_content() ? 1 : 0}, {file.path()}),
               [&, this](const calls::Outcome& status) {
                 if (has_changed(file, status)) server.changed.push_back(name + ':' + file.path());
                 server.unchecked.pop_back();
