@@ -18,7 +18,7 @@ loop. Two runs each.
 | io_uring from the loop (chosen) | 30, 27 µs | 31, 30 µs | 220, 251 µs |
 | Linux AIO from the loop | 28, 26 µs | 30, 29 µs | 244, 259 µs |
 
-AIO may block the loop on the file system's journal, and io_uring never does. Part of the saving is only moved:
+AIO may block the loop on the file system's journal, and we believed that io_uring never does. [It does](bugs/slow-disks-silenced-nodes.md), so the thread is back. Part of the saving is only moved:
 a kernel worker finishes the write, and is not counted here.
 
 - **Our first version never ran in the lab.** It wrote whole 512-byte sectors, the lab's disks have sectors of

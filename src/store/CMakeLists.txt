@@ -1,1 +1,1 @@
-perdure_library(store DEPENDS perdure::io ${uring})
+perdure_library(store DEPENDS perdure::io)

@@ -5,7 +5,6 @@
 
 #include <dlfcn.h>
 #include <fcntl.h>
-#include <liburing.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
@@ -69,18 +68,6 @@ extern "C" time_t time(time_t* reading) noexcept {
   const time_t now = wall_time().tv_sec;
   if (reading != nullptr) *reading = now;
   return now;
-}
-
-/// A write that is synced as it goes has no call of its own to fail, so it is given no file.
-extern "C" int io_uring_submit(io_uring* ring) {
-  static const auto real =
-      reinterpret_cast<decltype(&io_uring_submit)>(::dlsym(RTLD_NEXT, "io_uring_submit"));
-  const io_uring_sq& queue = ring->sq;
-  for (unsigned at = queue.sqe_head; dials().sync_error != 0 && at != queue.sqe_tail; ++at) {
-    io_uring_sqe& request = queue.sqes[at & queue.ring_mask];
-    if (request.opcode == IORING_OP_WRITE) request.fd = -1;
-  }
-  return real(ring);
 }
 
 extern "C" int fsync(int file) { return sync_with(SYS_fsync, file); }

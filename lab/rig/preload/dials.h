@@ -8,8 +8,7 @@ namespace perdure::lab {
 struct Dials {
   /// Added to the wall clock.
   std::int64_t clock_shift_s = 0;
-  /// Unless 0, fsync and fdatasync do nothing and fail with this error. Writes through io_uring
-  /// fail too.
+  /// Unless 0, fsync and fdatasync do nothing and fail with this error.
   std::int64_t sync_error = 0;
 };
 

@@ -9,7 +9,6 @@
 #include "store/peers/lineage.h"
 #include "store/wal/files.h"
 #include "store/wal/scrub.h"
-#include "store/wal/synced_writer.h"
 
 namespace perdure::store {
 
@@ -110,7 +109,6 @@ class Wal {
   WalBatch batch_;
   WalWriter writer_;
   std::unique_ptr<io::Worker> worker_;
-  SyncedWriter appender_;
 };
 
 }  // namespace perdure::store
