@@ -10,6 +10,7 @@
 The next start takes them back, so the locks are never free. That start still compares the holders' sights, so the rules for gaps and their model are as they were.
 
 **Test.** `test_it_keeps_the_host_out_through_each_crash_until_a_down` and its neighbours. Four tests that need a gap now end the custodian first.
+A tester found that two sites with one root gave their custodians one address, so the second had none. The address now has random bytes from the server's folder.
 
 **Cost.** One more process for a server that has had a lock, and a message to it at each file's first lock and last unlock; not timed. After a crash, the host waits up to 26 s by default, and so does `umount`.
 The systemd unit has `KillMode=process`, which was not run under systemd.

@@ -8,11 +8,10 @@
 
 **Fix.** The server holds the host's lock on such a file until that link has gone.
 
-At first that lasted for as long as any process had the file open, as a tester of the fix found. Now, after a second or two, callers get a copy and the link goes (`shared/removed_lock_files.h`).
-Their locks are still held on the original.
+At first that lasted for as long as any process had the file open, as a tester of the fix found. It now lasts 10 s at most.
 
 **Test.** `RacingHost.ItGetsTheLockOfARemovedFileOnlyOnceThatShowsNoLink` and `ItGetsThatLockSoonThoughACallerKeepsTheFileOpen`.
 
-**Cost.** The host's waiter waits up to 2 s. The host no longer shares the bytes of such a file. One of over 1 KiB is taken for data, and so is only unlocked, and still shows a link. If the server dies just then, the waiter still sees the link.
+**Cost.** The host's waiter waits up to 10 s, and sees the link if the file is still open then: `removed-open-file-shows-the-host-a-link`. If the server dies just then, the waiter still sees the link.
 
-**Failed attempts.** Rejected: only a time limit. A worker that is paused between its unlock and its close would then let two in again.
+**Failed attempts.** Built and taken out: after a second, callers got a copy of a small file, and the link went. A tester showed that the host's later appends to a claimed spool were then lost.

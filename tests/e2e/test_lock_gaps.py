@@ -197,3 +197,22 @@ def test_a_mere_crash_only_delays_it(empty_site: Site) -> None:
 
     site.run("wait", "holder")
     assert sorted((files(site, 1) / "out").read_text().split()) == ["a", "b"]
+
+
+def test_two_sites_that_share_a_root_each_keep_their_locks(make_site, tmp_path: Path) -> None:
+    (root := tmp_path / "root").mkdir()
+    for name in "first", "second":
+        site = make_site().up(nodes=1)
+        site.run("down")
+        with (site.dir / "site.toml").open("a") as settings:
+            settings.write(f'\n[roots]\nstorage-0 = "{root}"\n')
+        site.run("up")
+        site.run("run", "--detach", "--name", "holder", "--mount", "/m=storage-0", "--lock-term",
+                 3600, "--", "flock", f"/m/{name}", "sh", "-c", "echo locked; sleep infinity")
+        site.wait_for_lines("holder", 1)
+
+    site.kill("storage-0")
+
+    with open(root / "second") as lock, pytest.raises(BlockingIOError):
+        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    site.run("down")

@@ -79,27 +79,17 @@ TEST_F(RacingHost, ItGetsTheLockOfARemovedFileOnlyOnceThatShowsNoLink) {
 }
 
 TEST_F(RacingHost, ItGetsThatLockSoonThoughACallerKeepsTheFileOpen) {
-  put("lock", "1234");
-  const Handle lock = open("lock");
-  const auto set = [&](int type) {
-    return call(lock, PERDURE_OP_LOCK, {1, 1, type, 0, -1}, {}).error();
-  };
-  const std::int64_t number = call(lock, PERDURE_OP_STAT, {0}, {""}).numbers(0);
-  const Fd theirs = open_file(files() / "lock", O_RDONLY).value();
-  ASSERT_EQ(set(F_WRLCK), 0);
-  ASSERT_EQ(ask(PERDURE_OP_REMOVE, {0}, {"lock"}), 0);
-  ASSERT_EQ(set(F_UNLCK), 0);
+  const Handle spool = open("spool");
+  const Fd theirs = open_file(files() / "spool", O_WRONLY).value();
+  ASSERT_EQ(call(spool, PERDURE_OP_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error(), 0);
+  ASSERT_EQ(ask(PERDURE_OP_REMOVE, {0}, {"spool"}), 0);
+  ASSERT_EQ(call(spool, PERDURE_OP_LOCK, {1, 1, F_UNLCK, 0, -1}, {}).error(), 0);
 
   settle();
-  ASSERT_EQ(::flock(theirs.get(), LOCK_EX | LOCK_NB), 0);
-  struct stat status{};
-  ASSERT_EQ(::fstat(theirs.get(), &status), 0);
-  EXPECT_EQ(status.st_nlink, 0);
-  EXPECT_EQ(set(F_WRLCK), EAGAIN);
 
-  restart();
-  EXPECT_EQ(read(lock), "1234");
-  EXPECT_EQ(call(lock, PERDURE_OP_STAT, {0}, {""}).numbers(0), number);
+  ASSERT_EQ(::flock(theirs.get(), LOCK_EX | LOCK_NB), 0);
+  ASSERT_TRUE(write_all(theirs.get(), "theirs"));
+  EXPECT_EQ(read(spool), "theirs");
 }
 
 TEST_F(StorageTest, LocksLeaveDescriptorsForOtherCalls) {

@@ -233,6 +233,11 @@ Result<std::size_t> Line::send(files::Memo& memo, std::string_view bytes, std::s
   } else if (bytes.size() > datagram_bytes_max) {
     return fail(EMSGSIZE);
   }
+  // Another thread's check has become overdue, so this one too starts afresh.
+  if (state_.overdue_check() != 0 && end_of_patience(memo)) {
+    memo.drop(patience_key());
+    if (const CallId check = memo.take_awaited(); check != CallId{}) vfs_.release(check);
+  }
   if (output_room() < std::max<std::size_t>(bytes.size(), 1)) return files::waiting();
   // A reply to a caller of a published port, such as a health check, is like output.
   if (!state_.is_incoming() && !vfs_.has(quirk::unfenced_sends)) TRY(check_locks(memo));

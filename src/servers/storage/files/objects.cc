@@ -63,7 +63,6 @@ Result<> Objects::start() {
   const std::vector<FolderEntry> entries = TRY(folder.entries());
   for (const FolderEntry& entry : entries) {
     doubtful_.emplace_back(std::strtoull(entry.name.c_str(), nullptr, 10));
-    settle_copy(doubtful_.back());
   }
   return {};
 }
@@ -413,29 +412,6 @@ Result<> Objects::keep(ObjectId id, const Inode& inode, const std::string& last_
   return {};
 }
 
-Result<> Objects::keep_copy_instead(ObjectId id) {
-  if (has_intents_(id)) return fail(EBUSY);
-  const Inode original = TRY(open(id));
-  doubtful_.push_back(id);
-  std::ignore = TRY(open_file(copy_path(id), O_WRONLY | O_CREAT | O_TRUNC));
-  const Inode copy = TRY(Inode::at(copy_path(id)));
-  TRY(KeptCopy{TRY(original.reopen(O_RDONLY)), TRY(original.status()), copy}.fill());
-  has_unsynced_kept_ = true;
-  replace(id, copy, true);
-  remember(id, copy);
-  return {};
-}
-
-void Objects::settle_copy(ObjectId id) {
-  const Result<Inode> copy = Inode::at(copy_path(id));
-  if (!copy) return;
-  if (copy->identity() != identity_of(id)) {
-    std::ignore = std::remove(copy_path(id).c_str());
-  } else if (std::rename(copy_path(id).c_str(), kept_path(id).c_str()) == 0) {
-    links_.remove(id);
-  }
-}
-
 Result<> Objects::add_kept(ObjectId id, const Inode& draft) {
   if (table().find(id) != nullptr) return fail(EAGAIN, "another object has that number");
   table().insert(id, draft.identity(), {.number = id.value(), .stamp = draft.stamp()});
@@ -502,10 +478,7 @@ void Objects::after_commit() {
   for (const Inode& inode : released_) inode.close_writer();
   released_.clear();
   for (const ObjectId id : std::exchange(doubtful_, {})) {
-    const bool is_in_use = is_kept(id);
-    if (!table_.is_fresh()) continue;
-    settle_copy(id);
-    if (is_in_use) continue;
+    if (is_kept(id) || !table_.is_fresh()) continue;
     // So a large file is freed as this is closed, which need not take the batch's time.
     const Result<Inode> held = open_kept(id);
     std::ignore = std::remove(kept_path(id).c_str());

@@ -133,9 +133,6 @@ class Objects {
   void exchange_paths(const std::string& one, const std::string& other);
   /// The object is this inode from now on.
   void replace(ObjectId id, const Inode& inode, bool is_kept);
-  /// A small kept file's object is a copy from now on. The original loses its link after the
-  /// commit.
-  Result<> keep_copy_instead(ObjectId id);
   /// Whatever file is kept for it.
   [[nodiscard]] Result<Inode> open_kept(ObjectId id) const;
   [[nodiscard]] const Path& kept_folder() const { return kept_folder_; }
@@ -164,10 +161,6 @@ class Objects {
   Result<> keep(ObjectId id, const Inode& inode, const std::string& last_path,
                 const std::optional<KeptCopy>& copy);
   [[nodiscard]] Path kept_path(ObjectId id) const;
-  /// Where such a copy is until then.
-  [[nodiscard]] Path copy_path(ObjectId id) const { return kept_path(id) += ".copy"; }
-  /// Renames that, or removes it if it was not committed.
-  void settle_copy(ObjectId id);
   Result<> keep_on_its_disk(ObjectId id, const Inode& file, const std::string& last_path);
   /// For a file that can be neither linked into kept/ nor copied there.
   [[nodiscard]] std::optional<std::string> find_other_path(const Inode& file,

@@ -1,5 +1,6 @@
 #include "servers/storage/holders/custody.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
@@ -10,6 +11,7 @@
 #include <csignal>
 
 #include "base/hash.h"
+#include "base/random.h"
 #include "servers/storage/holders/local_socket.h"
 
 namespace perdure::servers::storage {
@@ -17,12 +19,15 @@ namespace {
 
 using Kind = CustodyNote::Kind;
 
+/// In the server's folder, with random bytes. Several sites and servers may share a root.
+constexpr const char* name_file = "custody";
+
 /// It stays the same if the server's folder moves and its root does not.
 std::string address_of(const Path& folder, const Path& root) {
   struct stat status{};
   ::stat((root.empty() ? folder / "files" : root).c_str(), &status);
   return fmt::format("perdure-custody-{:x}-{:x}-{:x}", status.st_dev, status.st_ino,
-                     hash64(folder.filename().native()));
+                     hash64(read_file(folder / name_file).value_or("")));
 }
 
 Fd open_process(pid_t pid) { return Fd(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0))); }
@@ -36,8 +41,8 @@ void dismiss_custodian(const Path& folder, const Path& root) {
   if (socket && send_parcel(*socket, note)) std::ignore = receive_parcel(*socket, note);
 }
 
-Custody::Custody(const Path& folder, const Path& root, LaunchCustodian launch)
-    : address_(address_of(folder, root)), launch_(std::move(launch)) {}
+Custody::Custody(Path folder, Path root, LaunchCustodian launch)
+    : folder_(std::move(folder)), root_(std::move(root)), launch_(std::move(launch)) {}
 
 Custody::~Custody() {
   if (!launch_ || kept_.empty()) end_custodian();
@@ -45,7 +50,7 @@ Custody::~Custody() {
 
 std::vector<std::pair<CustodyNote, Fd>> Custody::inherit() {
   std::vector<std::pair<CustodyNote, Fd>> locks;
-  Result<Fd> socket = connect_to(address_, custody_patience);
+  Result<Fd> socket = connect_to(address_of(folder_, root_), custody_patience);
   if (!socket || !leads_to_own_user(*socket)) return locks;
   socket_ = std::move(*socket);
   process_ = open_process(peer_of(socket_).value_or(ucred{}).pid);
@@ -85,7 +90,12 @@ void Custody::do_chores() {
 }
 
 Result<> Custody::start_custodian() {
-  const Fd listener = TRY(listen_at(address_));
+  // No custodian outlasts a power cut, so it needs no sync.
+  if (read_file(folder_ / name_file).value_or("").empty()) {
+    const Fd file = TRY(open_file(folder_ / name_file, O_WRONLY | O_CREAT));
+    TRY(write_all(file.get(), random_bytes(8)));
+  }
+  const Fd listener = TRY(listen_at(address_of(folder_, root_)));
   std::array<int, 2> ends{};
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) return fail(errno);
   Fd own(ends[0]);

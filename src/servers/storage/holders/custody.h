@@ -49,7 +49,7 @@ inline constexpr Duration custody_patience = 5s;
 /// The server's side. It starts a custodian at its first lock, and replaces one that dies or hangs.
 class Custody {
  public:
-  Custody(const Path& folder, const Path& root, LaunchCustodian launch);
+  Custody(Path folder, Path root, LaunchCustodian launch);
   Custody(const Custody&) = delete;
   Custody& operator=(const Custody&) = delete;
   /// Without `launch`, it leaves no custodian behind.
@@ -71,7 +71,8 @@ class Custody {
   void tell(CustodyNote::Key key, const Kept& kept);
   void end_custodian();
 
-  std::string address_;
+  Path folder_;
+  Path root_;
   LaunchCustodian launch_;
   /// Both are empty while there is no custodian.
   Fd socket_;

@@ -8,29 +8,25 @@
 namespace perdure::servers::storage {
 
 /// A host's program that has waited for a lock tells by the count of links whether its file has
-/// been removed meanwhile. The server's own link, in kept/, must not mislead it.
+/// been removed meanwhile. The server's own link, in kept/, would mislead it.
 ///
-/// So the host's lock stays for a moment after the last unlock, in which the file is usually
-/// closed. If it is not, callers go on with a copy, and the link goes. Their locks are still held
-/// on the original. A file that is too large to be a mere lock keeps its link.
+/// So the host's lock stays after the last unlock until the file is closed, or for as long as a
+/// resume usually takes. A file that is still open then is taken for more than a lock.
 class RemovedLockFiles {
  public:
   explicit RemovedLockFiles(Objects& objects) : objects_(objects) {}
 
   /// For a file on which no caller has a lock left.
   [[nodiscard]] bool must_stay_locked(ObjectId id);
-  Result<Inode> as_the_host_has(ObjectId id);
-  /// Call it in a transaction.
+  Result<Inode> as_the_host_has(ObjectId id) { return objects_.open(id); }
   void do_chores();
 
  private:
   [[nodiscard]] bool has_only_kept_link(ObjectId id) const;
 
   Objects& objects_;
-  /// When each that stays locked is to be let go.
+  /// From when on each is unlocked like any other.
   std::map<ObjectId, Instant> due_;
-  /// Those that have been.
-  std::map<ObjectId, Inode> originals_;
 };
 
 }  // namespace perdure::servers::storage

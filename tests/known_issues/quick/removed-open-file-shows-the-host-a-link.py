@@ -1,0 +1,24 @@
+#!/usr/bin/python3
+"""A program removes a file, unlocks it, and keeps it open. Right: a program of the host that has it
+open gets the lock, and sees that it has no link. CONTROL=1 closes it."""
+
+import os
+import subprocess
+from known_case import CONTROL, FILES, MOUNT, ONLY_STORAGE, perdure, python, reach, start, verdict
+
+HOLDER = f"""
+import fcntl
+lock = open("lock", "r+")
+fcntl.flock(lock, fcntl.LOCK_EX)
+os.unlink("lock")
+fcntl.flock(lock, fcntl.LOCK_UN)
+if {CONTROL}: lock.close()
+hold()
+"""
+perdure("up", *ONLY_STORAGE)
+with open(FILES + "/lock", "w") as lock:
+    start("holder", python(HOLDER), *MOUNT)
+    reach("holder")
+    subprocess.run(["flock", "0"], stdin=lock, check=True)
+    links = os.fstat(lock.fileno()).st_nlink
+verdict(links == 0, f"the host saw {links} links")
