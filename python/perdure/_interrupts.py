@@ -6,6 +6,7 @@ Python has no hook for that, so `watch_handlers` puts a wrapper around each hand
 import ctypes
 import functools
 import itertools
+import os
 import signal
 import threading
 from collections.abc import Callable
@@ -28,6 +29,19 @@ class _Thread(threading.local):
 
 
 this_thread = _Thread()
+
+
+class Forks:
+    """A child may use a value that its parent never looks at."""
+
+    count = 0
+
+    @classmethod
+    def add(cls) -> None:
+        cls.count += 1
+
+
+os.register_at_fork(before=Forks.add)
 
 
 class _Watched:

@@ -3,14 +3,13 @@
 import contextlib
 import errno
 import functools
-import os
 import weakref
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple, Self
 
 from ._calls import Call, CallError, Data, Handle, Reply, first_number, status
-from ._interrupts import watch_handlers
+from ._interrupts import Forks, watch_handlers
 from ._lease import Lease
 from ._library import WAIT_BIT, Op
 
@@ -47,10 +46,12 @@ class _Delivery:
     # The server, the queue and the call's number.
     origin: tuple[str, str, int]
     _message: "weakref.ref[Message]"
+    _forks: int
 
     def decode(self, reply: Reply) -> Message:
         message = Message(reply.numbers[0], reply.strings[0])
         self._message = weakref.ref(message)
+        self._forks = Forks.count
         if watch_handlers():
             object.__setattr__(message, "__class__", _Unread)
         return message
@@ -59,14 +60,13 @@ class _Delivery:
         if type(message := self._message()) is _Unread:
             body = object.__getattribute__(message, "body")
             object.__setattr__(message, "_give_back",
-                               functools.partial(_undo_dequeue, *self.origin, os.getpid(), body))
+                               functools.partial(_undo_dequeue, *self.origin, self._forks, body))
             object.__setattr__(message, "__class__", _Interrupted)
 
 
-def _undo_dequeue(server: str, queue: str, call: int, process: int, body: bytes) -> None:
+def _undo_dequeue(server: str, queue: str, call: int, forks: int, body: bytes) -> None:
     """The runtime has it set aside instead if the process has changed anything since."""
-    # A forked child has only a copy.
-    if os.getpid() != process:
+    if Forks.count != forks:
         return
     # The close of any handle, even this root, lets the server erase the message.
     root = Handle.attach(server)
@@ -280,7 +280,7 @@ class Queue(_Client):
     def _release(self, job: Job) -> None:
         # A queue that has been closed has let go of it already.
         if self.handle.fileno() >= 0:
-            self._call_apart(Op.RELEASE, [job.id, 1], [])
+            self._call_apart(Op.RELEASE, [job.id, 1, job.deliveries], [])
 
     def _call_apart(self, code: Op, numbers: Sequence[int], strings: Sequence[Data]) -> None:
         """This queue's own handle may be closed, under an ended lease, or held up by a wait."""

@@ -116,6 +116,7 @@ print(point > 30, jobs.length().waiting)
     ("jobs.handle.close()", "[(2, b'invoice')] 0"),
     ("open('/perdure/journal/paid', 'ab', 0).write(b'x')", "[] 1"),
     ("message.body", "[] 0"),
+    ("import os; os.fork() or os._exit(len(message.body)); os.wait()", "[] 0"),
     ("signal.signal(signal.SIGUSR2, lambda *_: None)", "[] 0")])
 def test_a_message_that_a_handler_drops_unread_goes_back(lone, first, expected):
     start(lone, f"""
