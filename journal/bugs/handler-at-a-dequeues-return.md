@@ -36,3 +36,5 @@ The server still has a claimed message until the next dequeue or close, so it re
 
 It costs a look at 62 handlers for each dequeue, not measured. `signal.getsignal` gives the wrapper, so after a dequeue `asyncio.run` no longer recognises the default handler of SIGINT, and Ctrl-C raises in it as before Python 3.11.
 A message that has been read is the program's to keep. So is one that follows both a change and a close.
+
+**What that fix broke.** A tester of it passed a message to a forked child. The parent's copy stayed unread and went back at SIGTERM, so it was paid twice. No message goes back after a fork now, and the test's case with `fork` failed before.

@@ -30,3 +30,5 @@ nine places, all in the last three, and a disassembler found as many in each. So
 the instruction into fresh memory and called it was parked like the other, and neither way sees that code. No scan can therefore close the gap. Only a virtual machine can make the instruction itself trap.
 
 **Second reader.** None.
+
+**What the patch costs.** On an overloaded machine, a tester's loop of 3 million draws took 0.6 s before, and now made 1.2 million in 30 s. The patch stays, since such a program was parked at its first crash.

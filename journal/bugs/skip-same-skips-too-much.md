@@ -32,3 +32,5 @@ It costs one more request for each process, and a read of each such file. A proc
 
 **Imported modules.** Before it skips a running process, its node now compares the code that the program has loaded with the host's and the mounts' (`process/pins/code_check.h`). Code that cannot be checked in about 5 s counts as edited.
 `test_skip_same_sees_an_edit_to_an_imported_module` shows it. It costs a `stat` for each such file. Code is known by its ending, and a paused process is not checked.
+
+A tester of that turned a link on a mount to a new release, which was missed. The link's target is now noted for each path of code through it (`test_skip_same_sees_a_mounted_link`).
