@@ -1,4 +1,6 @@
 /* Each function is one system call, made directly. The library needs no libc and sets no errno. */
+#include <errno.h>
+
 #include "perdure/abi.h"
 #include "perdure/perdure.h"
 
@@ -41,7 +43,11 @@ int64_t perdure_attach_start(const char* server) {
 }
 
 int perdure_start(const struct perdure_request* requests, size_t count, int64_t* calls) {
-  return (int)trap(PERDURE_SYS_START, (long)requests, (long)count, (long)calls, 0, 0, 0);
+  const size_t tried = count < PERDURE_START_COUNT_MAX ? count : PERDURE_START_COUNT_MAX;
+  const int status =
+      (int)trap(PERDURE_SYS_START, (long)requests, (long)tried, (long)calls, 0, 0, 0);
+  for (size_t index = tried; status == 0 && index < count; ++index) calls[index] = -EAGAIN;
+  return status;
 }
 
 int perdure_finish(int64_t call, int64_t timeout_ns, struct perdure_result* result, void* buffer,

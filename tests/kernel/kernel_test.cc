@@ -195,6 +195,11 @@ TEST(Overload, RefusesCallsWithNoEffectUntilResultsAreCollected) {
   EXPECT_EQ(run.outside.echoes, 4096);
 }
 
+TEST(Overload, StartsAsMuchOfALargeBatchAsFits) {
+  Process run(scenario("large-batch"));
+  EXPECT_EQ(run.finish(), (Outcome{0, "started 4096\n"}));
+}
+
 TEST(Library, FailsWithEnosysOutsidePerdure) {
   EXPECT_EQ(run_natively(scenario("attach")), (Outcome{0, "ENOSYS\n"}));
 }

@@ -160,6 +160,19 @@ static void flood(void) {
   printf("started %d, then %s, collected %d\n", started, strerrorname_np(-call), collected);
 }
 
+static void large_batch(void) {
+  enum { count = 5000 };
+  static struct perdure_request requests[count];
+  static int64_t calls[count];
+  const struct perdure_request request = {perdure_attach("storage-0"), op_echo};
+  for (int index = 0; index < count; ++index) requests[index] = request;
+  CHECK(perdure_start(requests, count, calls) == 0);
+  int started = 0;
+  while (started < count && calls[started] > 0) ++started;
+  for (int index = started; index < count; ++index) CHECK(calls[index] == -EAGAIN);
+  printf("started %d\n", started);
+}
+
 static void attach(void) { puts(strerrorname_np(-perdure_attach("storage-0"))); }
 
 int main(int count, char** words) {
@@ -173,6 +186,7 @@ int main(int count, char** words) {
                    {"contend", contend},
                    {"fault", fault},
                    {"flood", flood},
+                   {"large-batch", large_batch},
                    {"pause", pause_for_signal},
                    {"pipes", pipes},
                    {"reserve", reserve},
