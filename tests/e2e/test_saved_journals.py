@@ -96,3 +96,13 @@ def test_a_link_in_the_folder_is_not_followed(lone):
     assert save(lone).read_text() == "secret\n"
     assert "other/p" in lone.refusal("journal", "p", "--into", "other")
     assert not list((lone.work / "elsewhere").iterdir())
+
+
+def test_a_journal_is_not_joined_to_that_of_a_later_process_of_its_name(lone):
+    journal(lone, "yes old | head -c 20000000")
+    with lone.start("journal", "p", "j") as command:
+        assert command.stdout.readline() == "old\n"
+        lone.run("rm", "--purge", "p")
+        journal(lone, "yes new | head -c 20000000")
+        assert command.stdout.read().count("new") == 0
+        assert command.wait() != 0

@@ -25,6 +25,8 @@ struct Options {
 struct Journal {
   std::string process;
   remote::Extent extent;
+  /// The name may pass to another process between two reads.
+  std::string origin;
 };
 
 using Sink = std::function<Result<>(std::string_view)>;
@@ -39,7 +41,7 @@ Result<std::vector<Journal>> find_journals(Fleet& fleet, const Options& options)
     const remote::Reply reply = TRY(std::move(answer));
     for (const remote::Extent& extent : reply.journals()) {
       if (options.stream.empty() || extent.stream() == options.stream) {
-        journals.push_back({reply.process().name(), extent});
+        journals.push_back({reply.process().name(), extent, reply.process().origin()});
       }
     }
   }
@@ -52,6 +54,7 @@ Result<std::vector<Journal>> find_journals(Fleet& fleet, const Options& options)
 
 remote::Request read_request(const Journal& journal, std::uint64_t offset) {
   remote::Request request = request_for(journal.process);
+  request.set_origin(journal.origin);
   request.mutable_read()->set_stream(journal.extent.stream());
   request.mutable_read()->set_offset(offset);
   return request;
@@ -125,7 +128,7 @@ Result<> save_all(Fleet& fleet, std::span<Journal> journals, const Path& folder)
 
 void print_list(const std::vector<Journal>& journals, bool json) {
   std::vector<Row> rows{{"PROCESS", "JOURNAL", "START", "END"}};
-  for (const auto& [process, extent] : journals) {
+  for (const auto& [process, extent, origin] : journals) {
     if (json) {
       print_json({{"process", process},
                   {"stream", extent.stream()},
