@@ -56,8 +56,8 @@ struct PipeBacklog {
   std::uint64_t other_bytes = 0;
   /// Some of the owed ones come from that thread's process.
   bool has_output = false;
-  /// Set if further bytes wait for that thread itself: how often their pipes have been read.
-  std::optional<std::uint64_t> input_reads;
+  /// Further bytes, which wait for that thread itself.
+  std::uint64_t input_bytes = 0;
   bool is_input_owed = false;
 };
 

@@ -71,12 +71,13 @@ class Survey {
     std::erase_if(conduits_, [](const auto& entry) {
       return entry.second.writer == 0 || entry.second.is_private();
     });
-    for (std::size_t known = 0; std::exchange(known, downstream_.size()) != downstream_.size();) {
-      for (const auto& [key, conduit] : conduits_) {
-        if (downstream_.contains(conduit.writer))
-          downstream_.insert(conduit.readers.begin(), conduit.readers.end());
-      }
+    downstream_ = reached_from({program_});
+    for (const auto& [key, conduit] : conduits_) {
+      if (conduit.traffic->may_carry_jobs() && conduit.writer != program_)
+        relays_.insert(conduit.readers.begin(), conduit.readers.end());
     }
+    relays_.erase(program_);
+    relays_ = reached_from(relays_);
   }
 
   [[nodiscard]] PipeBacklog backlog() const {
@@ -90,10 +91,12 @@ class Survey {
       if (conduit.unread.empty()) continue;
 
       const bool has_tokens = conduit.holds_tokens();
-      const bool is_owed = !has_tokens && (is_output || conduit.traffic->may_carry_jobs() ||
-                                           is_part_of_pipeline(conduit));
+      const bool may_be_own =
+          conduit.traffic->reader() == 0 && conduit.readers.contains(conduit.writer);
+      const bool is_owed = !has_tokens && ((is_output && !may_be_own) || may_carry_jobs(conduit) ||
+                                           is_rest_of_pipeline(conduit));
       if (is_input && !has_tokens && !has_own_thread(conduit)) {
-        backlog.input_reads = backlog.input_reads.value_or(0) + conduit.traffic->reads();
+        backlog.input_bytes += conduit.size();
         backlog.is_input_owed |= is_owed;
       } else {
         (is_owed ? backlog.owed_bytes : backlog.other_bytes) += conduit.size();
@@ -159,6 +162,23 @@ class Survey {
     return &conduit;
   }
 
+  /// Adds the processes, other than the program, that the bytes of these can have reached.
+  [[nodiscard]] std::set<int> reached_from(std::set<int> found) const {
+    for (std::size_t known = 0; known != found.size();) {
+      known = found.size();
+      for (const auto& [key, conduit] : conduits_) {
+        if (!found.contains(conduit.writer)) continue;
+        std::ranges::remove_copy(conduit.readers, std::inserter(found, found.end()), program_);
+      }
+    }
+    return found;
+  }
+
+  [[nodiscard]] bool may_carry_jobs(const Conduit& conduit) const {
+    return conduit.traffic->may_carry_jobs() ||
+           (relays_.contains(conduit.writer) && conduit.is_standard_input);
+  }
+
   [[nodiscard]] bool is_at_work(const Thread& thread) const {
     if (thread.process.id == program_) return false;
     return thread.can_run() || (thread.progress && thread.progress->call_in_flight) ||
@@ -178,10 +198,10 @@ class Survey {
     return reader != nullptr && reader->id != thread_ && reader->process.id == program_;
   }
 
-  /// It leaves out an input that the program ignores, and a helper's pipeline, which may never end.
-  [[nodiscard]] bool is_part_of_pipeline(const Conduit& conduit) const {
-    if (!conduit.is_standard_input) return false;
-    if (is_for_program(conduit)) return conduit.traffic->reads() > 0;
+  /// While the writer lives its output may never end, and is no more than a part of its state.
+  [[nodiscard]] bool is_rest_of_pipeline(const Conduit& conduit) const {
+    const bool is_ignored = is_for_program(conduit) && conduit.traffic->reader() == 0;
+    if (!conduit.is_standard_input || is_ignored) return false;
     const Process* writer = system_.find_process(conduit.writer);
     return writer == nullptr || writer->wait_status;
   }
@@ -192,7 +212,9 @@ class Survey {
   /// By the address of each one's state, so no result may depend on their order.
   std::map<const void*, Conduit> conduits_;
   /// The program, and the processes that its bytes can have reached.
-  std::set<int> downstream_{program_};
+  std::set<int> downstream_;
+  /// Those that another process's jobs can have reached.
+  std::set<int> relays_;
 };
 
 }  // namespace

@@ -117,7 +117,7 @@ Reply sys_upgrade_point(Syscall& call) {
       next_look || work.has_requests || work.has_busy_heir || work.pipes.has_busy_reader;
   if (!call.outside().control.pass_upgrade_point(takers, has_backlog)) return 0;
   outside::Time& time = call.outside().time;
-  const bool must_read = work.pipes.input_reads && !work.pipes.has_output && !work.has_requests;
+  const bool must_read = work.pipes.input_bytes > 0 && !work.pipes.has_output && !work.has_requests;
   if (next_look && !next_look->is_due(time.last_clocks())) return waiting_through_signals();
   if (next_look && must_read) return 0;
   if (has_backlog || must_read) {

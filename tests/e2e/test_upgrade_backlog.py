@@ -72,6 +72,27 @@ helper = subprocess.Popen("yes | sleep 1d", shell=True)
     assert upgraded_output(lone) == ["v1", "v2"]
 
 
+def test_a_program_that_reads_an_endless_child_is_upgraded(lone):
+    start(lone, """
+import subprocess
+child = subprocess.Popen(["seq", "inf"], stdout=subprocess.PIPE, bufsize=0)
+while child.stdout.read(100): perdure.upgrade_point(); time.sleep(0.02)""")
+    assert upgraded_output(lone) == ["v1", "v2"]
+
+
+def test_children_that_never_stop_talking_do_not_hold_up_an_upgrade(lone):
+    start(lone, f"""
+import multiprocessing
+manager = multiprocessing.Manager()
+progress = manager.dict()
+def report():
+    while True: progress[0] = 1; time.sleep(0.01)
+progress[0] = 0
+multiprocessing.Process(target=report).start()
+{IDLE}""")
+    assert upgraded_output(lone) == ["v1", "v2"]
+
+
 def test_a_thread_that_keeps_a_socket_full_does_not_hold_up_an_upgrade(lone):
     start(lone, f"""
 import threading

@@ -60,7 +60,7 @@ bool is_writable(const Syscall& call, Address address, std::size_t size) {
 }
 
 Reply sys_start(Syscall& call, Address requests_at, std::size_t count, Address calls_at) {
-  if (count > requests_max({})) return fail(E2BIG);
+  if (count > PERDURE_START_COUNT_MAX) return fail(E2BIG);
   const auto requests = TRY(call.read_array<perdure_request>(requests_at, count));
   if (!is_writable(call, calls_at, count * sizeof(std::int64_t))) return fail(EFAULT);
   // It cannot wait once it has started any.

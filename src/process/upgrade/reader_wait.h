@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -9,33 +10,53 @@
 
 namespace perdure::process {
 
+/// A wait that begins again whenever a count of unread bytes shows progress. Bytes may come and go
+/// for ever, so that takes a new high, or a new low since the latest high.
+class DrainWait {
+ public:
+  DrainWait(io::Loop& loop, Task on_due) : timer_(loop, std::move(on_due)) {}
+
+  /// The first call begins it.
+  void note(std::uint64_t bytes, Duration patience) {
+    if (bytes <= high_ && bytes >= low_) return;
+    high_ = std::max(high_.value_or(0), bytes);
+    low_ = bytes;
+    timer_.set_after(patience);
+  }
+  [[nodiscard]] bool is_over() const { return !timer_.is_set(); }
+  void reset() {
+    high_.reset();
+    timer_.cancel();
+  }
+
+ private:
+  std::optional<std::uint64_t> high_;
+  std::uint64_t low_ = 0;
+  io::Timer timer_;
+};
+
 /// Bounds an upgrade's wait for what the old program's threads and children pass to each other.
 class ReaderWait {
  public:
-  /// `on_due` is called when `is_over` is about to become true.
+  /// `on_due` is called when `is_over` may be about to become true.
   ReaderWait(io::Loop& loop, const std::function<void()>& on_due)
-      : others_timer_(loop, on_due), input_timer_(loop, on_due) {}
+      : owed_(loop, on_due), work_(loop, on_due), input_(loop, on_due) {}
 
   /// Call it wherever the program is. A wait that has lost its cause begins afresh at the next.
   void follow(const kernel::Stance& stance) {
-    if (!awaits_others(stance)) reset_others();
-    if (!stance.pipes.input_reads) reset_input();
+    if (!awaits_others(stance)) work_.reset();
+    if (stance.pipes.owed_bytes == 0) owed_.reset();
+    if (stance.pipes.input_bytes == 0) input_.reset();
   }
 
-  /// Call it at a point, after `follow`. It begins a wait, and does so again if it finds progress.
+  /// Call it at a point, after `follow`.
   bool is_over(const kernel::Stance& stance) {
     const kernel::PipeBacklog& now = stance.pipes;
-    // Bytes that are not owed may come and go for ever, so only a new low counts.
-    if (awaits_others(stance) &&
-        (now.owed_bytes != owed_bytes_ || now.other_bytes < other_bytes_)) {
-      owed_bytes_ = now.owed_bytes;
-      other_bytes_ = now.other_bytes;
-      others_timer_.set_after(now.owed_bytes > 0 || stance.has_busy_heir ? stall_max : work_max);
-    }
-    if (std::exchange(input_reads_, now.input_reads) != now.input_reads) {
-      input_timer_.set_after(now.is_input_owed ? stall_max : work_max);
-    }
-    return !others_timer_.is_set() && !input_timer_.is_set();
+    if (awaits_others(stance))
+      work_.note(now.owed_bytes + now.other_bytes, stance.has_busy_heir ? stall_max : work_max);
+    if (now.owed_bytes > 0) owed_.note(now.owed_bytes, stall_max);
+    if (now.input_bytes > 0) input_.note(now.input_bytes, now.is_input_owed ? stall_max : work_max);
+    return owed_.is_over() && work_.is_over() && input_.is_over();
   }
 
   void reset() { follow({}); }
@@ -48,21 +69,10 @@ class ReaderWait {
   [[nodiscard]] static bool awaits_others(const kernel::Stance& stance) {
     return stance.has_busy_heir || stance.pipes.has_busy_reader;
   }
-  void reset_others() {
-    owed_bytes_.reset();
-    others_timer_.cancel();
-  }
-  void reset_input() {
-    input_reads_.reset();
-    input_timer_.cancel();
-  }
 
-  /// As each was when its timer was set.
-  std::optional<std::uint64_t> owed_bytes_;
-  std::uint64_t other_bytes_ = 0;
-  std::optional<std::uint64_t> input_reads_;
-  io::Timer others_timer_;
-  io::Timer input_timer_;
+  DrainWait owed_;
+  DrainWait work_;
+  DrainWait input_;
 };
 
 }  // namespace perdure::process
