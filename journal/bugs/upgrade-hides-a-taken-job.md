@@ -30,3 +30,6 @@ A signal now ends the wait and begins the old program's life again, which counts
 
 **Second reader.** With the queue's server stalled, the old program took one signal or five, also with `--parallel`, with 100 MB of memory, and beside a cancel or a checkpoint. The upgrade then went on, unless it was cancelled.
 In about 100 upgrades amid signals, stalls and crashes, no job was lost or paid twice. A drain was not tried.
+
+**A silent queue.** After 5 s the worker was assumed to hold a message, so a new program that took a job and failed could not be undone. The node now goes on asking while the old program is dormant, and a late denial makes a take no change again.
+It comes before that take, since the new program must first open the queue on the same server. `test_a_take_is_no_change_once_a_silent_queue_denies` failed before. If the node crashes meanwhile, the assumption stands.

@@ -32,3 +32,7 @@ For those with no upgrade point it took 4.4 s with a loop of shell commands, 4.8
 
 **After the first point.** An outside tester had a program pass its point, compute for 0.5 s on a crowded core, and fail. It passed its watch. Time now counts only as far as the program was given CPU time
 whenever two reviews in a row find it at work, which is seldom so for a worker that is busy with calls. `test_a_freeze_does_not_count_for_the_watch` has such a case, which failed before.
+
+**An outage within the watch.** Amid kills and freezes, an outside tester saw one of 266 failing programs pass a watch of 1 s. That run was not explained, but two holes were found that would do it. A wait for a server was given back only if it outlasted the watch, and a freeze still used up 0.5 s.
+Before the first point, every wait that two reviews in a row find is now given back. After it, each review extends the watch for the oldest such call. A freeze is given back whole.
+`test_an_outage_that_ends_within_the_watch_does_not_count_for_it` failed before. A program with no point, whose calls each take over 0.25 s, may be watched for a minute more.

@@ -14,7 +14,7 @@ A take that was in flight is known again from the table of calls, so its taker i
 **Test.** `test_an_upgrade_sets_aside_a_job_whose_taker`, `test_a_job_whose_taker_is_unknown_is_set_aside` and `test_a_take_that_has_waited_since`, on a site that 0.1.0 stored. Each failed before.
 A Python worker with a ledger paid twice before and once after, also with `--parallel`. The refusal with an old server was run that way too, and has no test.
 
-**Cost.** At its first upgrade such a process may leave a job for an operator that its thread would have finished, or had vouched for. While its queue's server is silent it stands at its point, until a cancel or the timeout, and `ps --stuck` does not say why.
+**Cost.** At its first upgrade such a process may leave a job for an operator that its thread would have finished, or had vouched for. A silent queue once held it at its point for good. Now that no server of 0.1.0 can be running, it is assumed after 5 s to hold a message, and the upgrade goes on.
 
 **Failed attempts.** The first fix went on after 5 s of silence, and a frozen server of 0.1.0 then handed the job out again. To bar the point would never upgrade a process whose taker has died.
 

@@ -168,6 +168,7 @@ void Process::begin_life(std::unique_ptr<Life> rehearsed) {
   if (rehearsal_) return;
   wake();
   retry_ = {};
+  late_holding_check_ = {};
   stopping_since_.reset();
   MemoryRoom::Claim& memory = claim_memory();
   if (!memory.is_granted() && !memory.try_resume(history_->checkpoint().resident_bytes())) {
@@ -222,11 +223,25 @@ void Process::on_life_parted(const std::string& leftovers) {
   }
   drop_life();
   if (servers.empty()) return reach_point(leftovers, false);
-  const auto check = std::make_shared<process::HoldingCheck>(
-      facilities_.loop, facilities_.client, *history_, servers,
-      std::bind_front(&Process::reach_point, this, leftovers));
-  retry_ = Hold([check] {});
-  holding_check_ = check;
+  ask_what_it_holds(servers, leftovers);
+}
+
+/// A silent server does not hold the upgrade up, but is asked for as long as that can be undone.
+void Process::ask_what_it_holds(const std::set<std::string>& servers,
+                                const std::string& leftovers) {
+  using Verdict = process::HoldingCheck::Verdict;
+  auto done = [=, this, is_late = is_dormant()](Verdict verdict) {
+    if (!is_late) {
+      reach_point(leftovers, verdict != Verdict::none_held);
+    } else if (verdict == Verdict::none_held) {
+      upgrades_.on_none_held(*this);
+    }
+    if (verdict == Verdict::unknown && is_dormant()) ask_what_it_holds(servers, leftovers);
+  };
+  const auto check = std::make_shared<process::HoldingCheck>(facilities_.loop, facilities_.client,
+                                                             *history_, servers, std::move(done));
+  (is_dormant() ? late_holding_check_ : retry_) = Hold([check] {});
+  if (!is_dormant()) holding_check_ = check;
 }
 
 void Process::turn_back_from_point() {

@@ -135,6 +135,7 @@ class Process {
   void finish_kill(std::string archive = {});
   /// `leftovers` names the private files that it leaves.
   void on_life_parted(const std::string& leftovers);
+  void ask_what_it_holds(const std::set<std::string>& servers, const std::string& leftovers);
   /// `may_hold_more` is of messages that its checkpoint has not counted.
   void reach_point(const std::string& leftovers, bool may_hold_more);
   void on_life_ended(process::Life::End end, std::string reason);
@@ -181,6 +182,8 @@ class Process {
   /// Set while it waits to begin a life, or to hear what it holds at its upgrade point.
   Hold retry_;
   std::weak_ptr<process::HoldingCheck> holding_check_;
+  /// The same question, once the upgrade has gone on without an answer.
+  Hold late_holding_check_;
   /// Its place among the starts, until its first checkpoint.
   Hold place_;
   /// Set while it has a life, or waits for the memory for one.

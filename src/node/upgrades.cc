@@ -60,6 +60,22 @@ void record(History& history, Upgrade::Stage stage, std::string failure = {},
   history.append(std::move(moved));
 }
 
+/// When the oldest call began that the program's server or log has yet to deal with.
+std::optional<Instant> held_up_since(const process::Life& life) {
+  std::optional<Instant> since;
+  std::set<HandleId> with_waiter;
+  for (const process::Call& call : life.dispatcher().table().unanswered()) {
+    if (call.may_wait()) with_waiter.insert(call.handle);
+    const bool is_behind_waiter = call.is_to_server() && with_waiter.contains(call.handle);
+    const bool waits_for_log =
+        !call.is_read() && !is_behind_waiter && life.dispatcher().report_on(call).is_held;
+    if (!waits_for_log && !life.dispatcher().servers().waits_for_server(call)) continue;
+    if (call.may_wait() || call.timed_out) continue;
+    since = std::min(since.value_or(call.started_at), call.started_at);
+  }
+  return since;
+}
+
 }  // namespace
 
 UpgradeInput Upgrades::news_of(const Process& process) {
@@ -93,6 +109,9 @@ Instant Upgrades::follow_watch(const Process& process) {
     if (watch.was_computing && (was_computing || !life.upgrade_point().has_arrived())) {
       waited = awake - used;
     }
+    const bool was_held_up =
+        !life.upgrade_point().has_arrived() && held_up_since(life).value_or(now) <= watch.looked_at;
+    if (was_held_up || awake == review_gap_max) waited = awake;
     watch.loading = std::clamp<Duration>(watch.loading + waited, 0ns, loading_max);
   }
   watch.looked_at = now;
@@ -106,23 +125,27 @@ bool Upgrades::has_passed_watch(const Process& process) {
   const Instant end = follow_watch(process);
   Watch& watch = watches_.at(process.history().id());
   const Instant now = watch.looked_at;
-  if (now < end) return false;
-  std::set<HandleId> with_waiter;
-  for (const process::Call& call : life->dispatcher().table().unanswered()) {
-    if (call.may_wait()) with_waiter.insert(call.handle);
-    const bool is_behind_waiter = call.is_to_server() && with_waiter.contains(call.handle);
-    const bool waits_for_log =
-        !call.is_read() && !is_behind_waiter && life->dispatcher().report_on(call).is_held;
-    if (!waits_for_log && !life->dispatcher().servers().waits_for_server(call)) continue;
-    if (call.may_wait() || call.timed_out || call.started_at >= end) continue;
-    watch.extended_to = now + std::max(end - call.started_at, extension_min);
-    return false;
+  if (const std::optional<Instant> since = held_up_since(*life); since && *since < end) {
+    const Duration left = std::max<Duration>(end - *since, now < end ? 0ns : extension_min);
+    watch.extended_to = std::max(watch.extended_to, now + left);
   }
-  return now >= watch.extended_to;
+  return now >= std::max(end, watch.extended_to);
 }
 
 bool Upgrades::is_going_back(Process& process) const {
   return phase_of(process) == UpgradePhase::on_trial && process.remains().is_ending();
+}
+
+void Upgrades::on_none_held(const Process& predecessor) {
+  const auto named = shard_.named().find(predecessor.history().spec().name());
+  if (named == shard_.named().end()) return;
+  Process& successor = *named->second;
+  if (phase_of(successor) != UpgradePhase::on_trial || predecessor_of(successor) != &predecessor)
+    return;
+  Upgrade known = successor.history().upgrade();
+  known.clear_holds_messages();
+  successor.history().append(std::move(known));
+  if (successor.live()) successor.live()->on_old_program_holds_none();
 }
 
 void Upgrades::abandon_watch(Process& process) {

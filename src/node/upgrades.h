@@ -24,6 +24,8 @@ class Upgrades {
   /// Ends the watch of a new program without a verdict. If it has changed nothing, it is ended,
   /// and the old one has the name again.
   void abandon_watch(Process& process);
+  /// Its servers have said, too late for its point, that the old program holds no message.
+  void on_none_held(const Process& predecessor);
   /// It has failed on trial, and is being ended.
   [[nodiscard]] bool is_going_back(Process& process) const;
 
@@ -32,7 +34,7 @@ class Upgrades {
   struct Watch {
     Instant life_began;
     Instant looked_at;
-    /// For which the node stood still, and for which the program waited for the host.
+    /// For which the node stood still, and for which the program was kept from running.
     Duration stalled{};
     Duration loading{};
     /// The program's, as last read.

@@ -67,6 +67,8 @@ perdure.upgrade_point()""", *options)
     ("open('/d/log', 'x')", True),
     ("os.mkdir('/d/log')", True),
     ("os.remove('/d/none')", True),
+    ("os.rename('/d/log', '/d/new')", False),
+    ("open('/d/new', 'w')", False),
     ("open('/d/new', 'a')", False),
     ("os.mkdir('/d/new')", False),
     ("os.remove('/d/log')", False),
@@ -480,6 +482,32 @@ def test_a_take_is_no_change_if_the_old_program_waited_for_a_job_in_vain(lone):
         *python("v2", "perdure.Queue.open('queue-0', 'spare').take()\nsys.exit(3)"))
     lone.run("queue", "enqueue", "jobs", "second")
     printed(lone, "second")
+
+
+def test_a_take_is_no_change_once_a_silent_queue_denies_that_the_old_program_holds_a_job(lone):
+    lone.run("queue", "enqueue", "spare", "job")
+    start(lone, f"""
+coming = perdure.Queue.open("queue-0", "jobs").start_take()
+print("waiting")
+{IDLE}""")
+    printed(lone, "waiting")
+    lone.kill("queue-0")
+    with upgrading(lone, "v2", "perdure.Queue.open('queue-0', 'spare').take()\nexit(3)") as command:
+        printed(lone, "v2")
+        lone.run("up")
+        assert command.wait(PATIENCE_S) == 1
+    assert lone.wait_for_state("p", "running", "exited")["state"] == "running"
+
+
+def test_an_outage_that_ends_within_the_watch_does_not_count_for_it(lone):
+    start(lone, IDLE)
+    failing = "perdure.Ledger.open('ledger-0')\ntime.sleep(3)\nexit(3)"
+    with contextlib.ExitStack() as stack:
+        with frozen(lone, "ledger-0"):
+            command = stack.enter_context(upgrading(lone, "v2", failing, watch=8))
+            printed(lone, "v2")
+            time.sleep(6)
+        assert command.wait(PATIENCE_S) == 1
 
 
 @pytest.fixture

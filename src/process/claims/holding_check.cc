@@ -23,10 +23,8 @@ bool denies_holding(const calls::Outcome& outcome, ProcessId process) {
 }  // namespace
 
 HoldingCheck::HoldingCheck(io::Loop& loop, calls::Client& client, const History& history,
-                           const std::set<std::string>& servers, std::function<void(bool)> done)
-    : process_(history.id()),
-      done_(std::move(done)),
-      patience_(loop, [this] { finish(unanswered_ > 0); }) {
+                           const std::set<std::string>& servers, std::function<void(Verdict)> done)
+    : process_(history.id()), done_(std::move(done)), patience_(loop, [this] { finish(); }) {
   // The question is the node's own, and no call of the program.
   calls::Caller caller = history.caller();
   caller.shard = calls::no_shard;
@@ -50,13 +48,14 @@ HoldingCheck::HoldingCheck(io::Loop& loop, calls::Client& client, const History&
 
 void HoldingCheck::on_outcome(const calls::Outcome& outcome) {
   may_hold_ = may_hold_ || !denies_holding(outcome, process_);
-  if (--unanswered_ == 0) finish(may_hold_);
+  if (--unanswered_ == 0) finish();
 }
 
-void HoldingCheck::finish(bool may_hold) {
+void HoldingCheck::finish() {
   patience_.cancel();
   session_.reset();
-  std::exchange(done_, nullptr)(may_hold);
+  const Verdict otherwise = unanswered_ > 0 ? Verdict::unknown : Verdict::none_held;
+  std::exchange(done_, nullptr)(may_hold_ ? Verdict::may_hold : otherwise);
 }
 
 }  // namespace perdure::process

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <set>
@@ -14,17 +15,22 @@ namespace perdure::process {
 /// Asks servers whether a process holds any message, where its own count cannot tell.
 class HoldingCheck {
  public:
-  /// Calls `done` once, and never from here. `may_hold` is true unless every server has denied it.
-  /// `done` may destroy the check.
+  enum class Verdict : std::uint8_t {
+    none_held,  ///< Every server has denied it.
+    may_hold,
+    unknown,  ///< A server has not answered in time.
+  };
+
+  /// Calls `done` once, and never from here. `done` may destroy the check.
   HoldingCheck(io::Loop& loop, calls::Client& client, const History& history,
-               const std::set<std::string>& servers, std::function<void(bool may_hold)> done);
+               const std::set<std::string>& servers, std::function<void(Verdict)> done);
 
  private:
   void on_outcome(const calls::Outcome& outcome);
-  void finish(bool may_hold);
+  void finish();
 
   ProcessId process_;
-  std::function<void(bool)> done_;
+  std::function<void(Verdict)> done_;
   std::uint64_t unanswered_ = 0;
   bool may_hold_ = false;
   std::unique_ptr<calls::Session> session_;

@@ -124,6 +124,7 @@ class Life {
   void hold() { is_held_ = true; }
   [[nodiscard]] bool is_held() const { return is_held_; }
   [[nodiscard]] const UpgradePoint& upgrade_point() const { return point_; }
+  void on_old_program_holds_none() { point_.on_old_program_holds_none(); }
   /// The program is ready to go on, but has used its share of the disks.
   [[nodiscard]] bool waits_for_room() const { return disk_wait_ == DiskWait::room; }
   /// Drops what the history's Retention no longer keeps, and takes up its limit.

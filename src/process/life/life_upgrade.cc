@@ -75,8 +75,8 @@ const char* Life::upgrade_obstacle() const {
 
 // The saving stays open meanwhile, so any step of the program makes it begin again.
 void Life::check_holdings() {
-  auto done = [this](bool may_hold) {
-    when_settled([this, may_hold] {
+  auto done = [this](HoldingCheck::Verdict verdict) {
+    when_settled([this, may_hold = verdict != HoldingCheck::Verdict::none_held] {
       if (has_stopped_) return;
       if (!may_hold && point_.is_saving(recorder_.mark())) outside_.takes().on_none_held();
       outside_.control().on_holdings_checked(outside_.takes());

@@ -46,6 +46,7 @@ class UpgradePoint {
   /// Before any other change is recorded.
   void on_change();
   [[nodiscard]] bool is_on_trial() const { return is_on_trial_; }
+  void on_old_program_holds_none() { is_take_a_change_ = false; }
   void on_message_taken() { is_idle_since_point_ = false; }
   /// The program has been given it, so it is nowhere else. The dequeue may be older than the point.
   void on_message_dequeued() { is_idle_since_point_ = stands_at_point_ = false; }
