@@ -6,7 +6,7 @@
 
 **Cause.** Nodes, names replicas and the hosts of replicated servers raise their sessions' weight ninefold. A pinned server did not, and had to shake hands with every node on a ninth of their share.
 
-**Fix.** Every server takes the same precedence.
+**Fix.** Every server takes the same precedence. `up` gives a part that weight as it launches it, since two servers otherwise took 9 s to register.
 
 **Test.** `test_a_pinned_server_ranks_with_its_node`. [The storms](../runs/storms.md) hold.
 

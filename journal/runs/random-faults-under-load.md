@@ -33,3 +33,11 @@ Times are the lab's, in seconds. The groups come from a rough copy of the checke
 ## Also found
 - **A damaged blob can keep a process down for two minutes.** After `corrupt_blobs`, node-8 failed over 5,000 restores. Plan-468 failed 99 times on two blobs, from 488 to 607. [The likely cause](../bugs/damaged-blobs-were-mended-slowly.md) is fixed.
 - A process that moves between machines whose clocks differ by 600 s seems to report its checkpoint as that much older (1535 to 1562).
+
+## With enough CPU
+The same seed passed on d1cebd23, which has none of the fixes below. The host's load was 28 to 264, and the lab's session had priority over its other work.
+Of 7.6 million calls none was late or timed out falsely, through 9,508 failovers and 1,305 restarts of servers. So the late calls and checkpoints above took the overload.
+There were 1,680 `ENOLCK`s, in four spells: two under `slow_cpu`, one with two racks off for 19 s, and one under `stall_disk`.
+
+Three causes have since been reproduced and fixed: [the cut-off member's word](../bugs/cut-off-member-timed-calls-out.md), [the long lease](../bugs/starved-ledger-lengthens-leases.md#a-wait-for-a-lock),
+and [nodes that slow disks silenced](../bugs/slow-disks-silenced-nodes.md). Their shares in the first run are not known, and it has not been repeated under its load.
