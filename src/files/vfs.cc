@@ -30,6 +30,7 @@ Vfs::Parts::Parts(outside::Outside& outside, const outside::Spec& spec, MemoryGa
     : services{outside, spec}, private_files(services, std::move(memory_bytes)) {
   services.early_writes = &early_writes;
   services.read_ahead = &read_ahead;
+  services.locked_work = &locked_work;
   services.recent_names = &recent_names;
   services.snapshots = &snapshots;
   services.confirm_locks = [this](Memo& memo) -> Result<> {
@@ -150,6 +151,7 @@ void Vfs::tidy() {
       continue;
     }
     if (WriteBehind* old = write_behind()) old->on_closed(handle);
+    locked_work().forget(handle.value());
     outside().calls.close(handle);
   }
 }
@@ -217,6 +219,7 @@ void Vfs::on_thread_ended(Author author, Memo& memo) {
   memo.clear();
   if (old != nullptr) old->on_thread_ended(author.thread);
   parts_->host.locks().on_thread_ended(author.thread);
+  locked_work().on_thread_ended(author.thread);
 }
 
 bool Vfs::has_writes_in_flight(int process) const {
@@ -232,6 +235,7 @@ Result<> Vfs::wait_for_writes(Memo& memo, int process) {
 
 EarlyWrites& Vfs::early_writes() const { return parts_->early_writes; }
 ReadAhead& Vfs::read_ahead() const { return parts_->read_ahead; }
+LockedWork& Vfs::locked_work() const { return parts_->locked_work; }
 HeldSnapshots& Vfs::snapshots() const { return parts_->snapshots; }
 WriteBehind* Vfs::write_behind() const { return parts_->services.write_behind; }
 
@@ -314,6 +318,7 @@ SavedFiles Vfs::save(Saver& saver) {
   for (const std::string& name : parts_->recent_names.all()) state.add_recent_names(name);
   if (read_ahead().has_reader()) *state.mutable_read_ahead() = read_ahead().save();
   if (!snapshots().empty()) *state.mutable_snapshots() = snapshots().save();
+  if (locked_work().is_in_use()) *state.mutable_locked_work() = locked_work().save();
   *state.mutable_host_locks() = parts_->host.locks().save();
   const Services& services = parts_->services;
   for (const HandleId id : services.released_handles) state.add_released_handles(id.value());
@@ -350,6 +355,7 @@ Result<> Vfs::restore(Restorer& restorer) {
   for (const std::string& name : state.recent_names()) parts_->recent_names.add(name);
   read_ahead().restore(state.read_ahead());
   snapshots().restore(state.snapshots());
+  locked_work().restore(state.locked_work());
   parts_->host.locks().restore(state.host_locks());
   for (const std::uint64_t handle : state.released_handles()) release(HandleId{handle});
   for (const std::uint64_t call : state.released_calls()) release(CallId{call});

@@ -22,6 +22,7 @@ namespace perdure::files {
 
 class EarlyWrites;
 class HeldSnapshots;
+class LockedWork;
 class ReadAhead;
 class WriteBehind;
 
@@ -100,6 +101,7 @@ class Vfs {
   [[nodiscard]] EarlyWrites& early_writes() const;
   [[nodiscard]] ReadAhead& read_ahead() const;
   [[nodiscard]] HeldSnapshots& snapshots() const;
+  [[nodiscard]] LockedWork& locked_work() const;
   /// Null unless the image began under quirk::writes_behind.
   [[nodiscard]] WriteBehind* write_behind() const;
   /// A `tidy` after an answer may bring a lock nearer to being free.

@@ -6,6 +6,7 @@
 
 #include "files/mounts/early_writes.h"
 #include "files/mounts/held_snapshots.h"
+#include "files/mounts/locked_work.h"
 #include "files/mounts/mount.h"
 #include "files/mounts/read_ahead.h"
 #include "files/private/private_system.h"
@@ -30,6 +31,7 @@ struct Vfs::Parts {
   Services services;
   EarlyWrites early_writes{services};
   ReadAhead read_ahead{services};
+  LockedWork locked_work{services};
   RecentNames recent_names;
   HeldSnapshots snapshots{services};
   /// What Services::write_behind points at.

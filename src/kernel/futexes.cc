@@ -1,10 +1,12 @@
 #include "kernel/futexes.h"
 
 #include <linux/futex.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <functional>
 
+#include "files/mounts/locked_work.h"
 #include "kernel/bytes.h"
 #include "outside/quirks.h"
 
@@ -75,10 +77,17 @@ std::vector<Thread*> waiters_on(System& system, const Space* space, std::uint64_
   return waiters;
 }
 
-int wake(const std::vector<Thread*>& waiters, int count) {
+const files::Key& idle_key() {
+  static const files::Key key("is idle");
+  return key;
+}
+
+int wake(System& system, const std::vector<Thread*>& waiters, int count) {
   int woken = 0;
   for (Thread* waiter : waiters) {
     if (woken >= count) break;
+    if (system.calling_thread != nullptr && waiter->memo.note(idle_key()) != nullptr)
+      system.vfs().locked_work().enlist(waiter->id);
     waiter->progress->futex.reset();
     waiter->progress->parked = false;
     ++woken;
@@ -100,7 +109,25 @@ std::vector<Thread*> futex_waiters(System& system, const Space& space, Address a
 }
 
 int wake_futex(System& system, const Space& space, Address address, int count, std::uint32_t bits) {
-  return wake(futex_waiters(system, space, address, bits), count);
+  return wake(system, futex_waiters(system, space, address, bits), count);
+}
+
+void note_idle_waiters(System& system) {
+  // A thread that is only held up may be in the middle of handing a mutex over.
+  const auto is_held_up = [](const auto& entry) {
+    const Thread& thread = entry.second;
+    return thread.process.stopped ||
+           (thread.progress && !thread.progress->futex && thread.registers.rax == SYS_futex);
+  };
+  if (std::ranges::any_of(system.threads(), is_held_up)) return;
+  // Python's threads wait for their interpreter 5 ms at a time.
+  constexpr Duration idle_wait_min = 20ms;
+  const outside::Clocks now = system.outside().time.last_clocks();
+  for (auto& [id, thread] : system.threads()) {
+    if (!thread.progress || !thread.progress->futex) continue;
+    const std::optional<Deadline>& deadline = thread.progress->deadline;
+    if (!deadline || deadline->left(now) >= idle_wait_min) thread.memo.set_note(idle_key(), {});
+  }
 }
 
 SharedMutexes::SharedMutexes(System& system, const Process& process)
@@ -124,7 +151,7 @@ void SharedMutexes::abandon() const {
     const auto marked = after_death(system_, word, thread);
     if (!marked) continue;
     if (marked != word) pages.store(place, to_bytes(*marked));
-    wake(waiters_on(system_, nullptr, key, any_futex_bits), 1);
+    wake(system_, waiters_on(system_, nullptr, key, any_futex_bits), 1);
   }
 }
 

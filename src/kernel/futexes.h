@@ -21,6 +21,10 @@ inline constexpr std::uint32_t any_futex_bits = ~0U;
 int wake_futex(System& system, const Space& space, Address address, int count,
                std::uint32_t bits = any_futex_bits);
 
+/// For when no thread can run. Those that wait now, and for long, are idle: they wait for work, and
+/// not for a busy mutex. One that is woken under a file lock works under that lock too.
+void note_idle_waiters(System& system);
+
 /// For a thread that is ending: marks the robust mutexes that it holds, and wakes whoever joins it.
 void release_futexes(System& system, Thread& thread);
 

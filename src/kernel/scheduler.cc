@@ -4,11 +4,13 @@
 
 #include "files/mounts/early_writes.h"
 #include "files/mounts/held_snapshots.h"
+#include "files/mounts/locked_work.h"
 #include "kernel/cpu_time.h"
 #include "kernel/deadlock.h"
 #include "kernel/dispatch.h"
 #include "kernel/exit.h"
 #include "kernel/file_mappings.h"
+#include "kernel/futexes.h"
 #include "kernel/late_writes.h"
 #include "kernel/objects/internet/line.h"
 #include "kernel/objects/timer_file.h"
@@ -22,6 +24,8 @@ namespace {
 
 /// Long enough that a switch's copy of the vector registers does not show.
 constexpr std::uint32_t traps_per_turn = 64;
+
+constexpr auto can_run = [](const auto& entry) { return entry.second.can_run(); };
 
 bool is_due(System& system, std::optional<Duration> deadline) {
   return deadline && *deadline <= system.outside().time.last_clocks().running;
@@ -75,7 +79,6 @@ void choose_thread(System& system) {
     return;
   }
   std::map<int, Thread>& threads = system.threads();
-  const auto can_run = [](const auto& entry) { return entry.second.can_run(); };
   auto next = std::find_if(threads.upper_bound(schedule.running_thread), threads.end(), can_run);
   if (next == threads.end()) next = std::ranges::find_if(threads, can_run);
   if (next == threads.end()) return;
@@ -188,6 +191,8 @@ void settle(System& system) {
   if (system.lost()) return;
 
   tidy(system);
+  if (system.vfs().locked_work().is_in_use() && std::ranges::none_of(system.threads(), can_run))
+    note_idle_waiters(system);
   if (!system.is_parallel()) choose_thread(system);
   const Alarm alarm = next_alarm(system, seen);
   Schedule& schedule = system.schedule;

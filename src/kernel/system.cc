@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "files/mounts/locked_work.h"
 #include "kernel/limits.h"
 #include "kernel/parallel_runs.h"
 #include "outside/cores.h"
@@ -107,6 +108,7 @@ Process& System::add_process(int id, const files::Context& context) {
 }
 
 Thread& System::add_thread(int id, Process& process) {
+  if (calling_thread != nullptr) vfs().locked_work().enlist(id);
   return threads_.try_emplace(id, id, process, outside_).first->second;
 }
 

@@ -35,6 +35,8 @@ changes = [lambda: ledger.start_transfer("customer", "carrier", 1).wait(),
 print(*map(attempt, changes))
 os.close(lock)
 print(*map(attempt, changes))
+fcntl.flock(os.open("/locks/lock", os.O_WRONLY), fcntl.LOCK_EX)
+print(*map(attempt, changes))
 """
 
 
@@ -63,9 +65,11 @@ def test_it_changes_nothing_elsewhere_until_it_lets_go(empty_site, port, is_take
     site.run("kill", "--signal", "USR1", "holder")
 
     site.run("wait", "holder")
-    _, holding, afterwards = site.run("logs", "holder").stdout.splitlines()
+    _, holding, afterwards, anew = site.run("logs", "holder").stdout.splitlines()
     assert holding.split() == ["EIO" if is_taken else "done"] * 6
-    assert afterwards.split() == ["done"] * 6
+    # A write that is only repeated may come from a buffer.
+    assert afterwards.split() == ["done"] * 2 + ["EIO" if is_taken else "done"] + ["done"] * 3
+    assert anew.split() == ["done"] * 6
 
 
 LATE_HOLDER = """

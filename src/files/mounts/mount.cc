@@ -123,6 +123,14 @@ Result<Mount::Reply> Mount::ask_server(Memo& memo, Key key, const calls::Operati
         TRY(memo.ask(key, start, device_changed_by(operation)))->outcome;
     if (outcome.error() == ETXTBSY && unmapped != HandleId{}) {
       TRY(services_.snapshots->wait_until_closed(std::exchange(unmapped, {})));
+    } else if (outcome.error() == ENOLCK && operation.code() == PERDURE_OP_STAT &&
+               locks_.holds_sqlites({}) && !services_.has(quirk::fenced_sqlite_stats)) {
+      // SQLite takes a failed stat(2) to mean that its database has moved, and calls it read-only.
+      key = Key("with no token", key.value());
+      const auto look = [&]() -> Result<CallId> {
+        return services_.outside.calls.call(TRY(handle()), operation);
+      };
+      return Reply{key, &TRY(memo.ask(key, look))->outcome};
     } else if (!ServerLocks::is_refusal(outcome.error())) {
       return Reply{key, &outcome};
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "files/mounts/locked_work.h"
 #include "files/saved_ranges.h"
 #include "files/write_behind/write_behind.h"
 #include "outside/lock_term.h"
@@ -19,6 +20,11 @@ calls::Operation about_lock(std::uint32_t code, LockOwner owner, bool whole_file
 
 bool are_sqlites(const LockRanges& held) { return std::ranges::any_of(held, is_sqlites); }
 
+/// Of an unlock.
+bool shows_loss(const calls::Outcome& outcome) {
+  return outcome.error() == ESTALE || outcome.numbers_size() > 1;
+}
+
 constexpr Duration letting_go_patience = 10s;
 
 constexpr auto has_left = [](const auto& entry) { return entry.second.has_left; };
@@ -26,6 +32,7 @@ constexpr auto has_left = [](const auto& entry) { return entry.second.has_left; 
 }  // namespace
 
 LockOwner ServerLocks::add_owner(HandleId handle, bool whole_file) {
+  work().on_asked();
   last_owner_ = last_owner_.next();
   owners_[last_owner_] = {handle, whole_file};
   return last_owner_;
@@ -34,6 +41,7 @@ LockOwner ServerLocks::add_owner(HandleId handle, bool whole_file) {
 void ServerLocks::drop_owner(LockOwner owner) {
   Owner& leaver = owners_.at(owner);
   leaver.has_left = true;
+  work().on_closed({device_, owner.value()});
   if (services_.write_behind != nullptr) leaver.last_write = services_.write_behind->newest();
 }
 
@@ -67,14 +75,15 @@ std::uint64_t ServerLocks::token() const {
   return oldest;
 }
 
-Result<> ServerLocks::set(Memo& memo, LockOwner id, const RecordLock& lock, bool waits) {
+Result<> ServerLocks::set(Memo& memo, LockOwner id, std::uint64_t domain, const RecordLock& lock,
+                          bool waits) {
   if (WriteBehind* old = services_.write_behind) TRY(old->wait_for_preceding(memo, device_));
   if (changes_.has_abandoned(device_)) return blocked();
   TRY(wait_for_releases(memo));
   const Owner& owner = owners_.at(id);
   // The wait itself takes nothing, so a signal may end it, and the handle's calls pass it.
   while (true) {
-    const Result<> taken = try_to_set(memo, id, lock);
+    const Result<> taken = try_to_set(memo, id, domain, lock);
     if (taken || taken.error().code != EAGAIN || !waits) return taken;
     const auto freed = memo.ask(Key("await lock"), [&] {
       calls::Operation wait = about_lock(PERDURE_OP_AWAIT_LOCK, id, owner.whole_file, lock);
@@ -87,7 +96,8 @@ Result<> ServerLocks::set(Memo& memo, LockOwner id, const RecordLock& lock, bool
   }
 }
 
-Result<> ServerLocks::try_to_set(Memo& memo, LockOwner id, const RecordLock& lock) {
+Result<> ServerLocks::try_to_set(Memo& memo, LockOwner id, std::uint64_t domain,
+                                 const RecordLock& lock) {
   Owner& owner = owners_.at(id);
   const bool unlocks = lock.type == F_UNLCK;
   LockRanges held = TRY(with_lock(owner.held, lock));
@@ -117,7 +127,10 @@ Result<> ServerLocks::try_to_set(Memo& memo, LockOwner id, const RecordLock& loc
       owner.token = outcome.numbers(0);
       owner.taker = services_.author.thread;
       owner.awaited_until = {};
+      work().begin({device_, id.value()}, domain, owner.handle.value());
     }
+  } else if (held.empty()) {
+    work().end({device_, id.value()}, shows_loss(answer->outcome));
   }
   owner.held = std::move(held);
   return {};
@@ -237,10 +250,13 @@ Result<> ServerLocks::confirm(Memo& memo, HandleId handle) {
 }
 
 const ServerLocks::Owner* ServerLocks::any_holder() const {
+  const Owner* oldest = nullptr;
   for (const auto& [id, owner] : owners_) {
-    if (!owner.has_left && !owner.held.empty()) return &owner;
+    if (owner.has_left || owner.held.empty()) continue;
+    if (services_.has(quirk::forgotten_lock_losses)) return &owner;
+    if (oldest == nullptr || owner.token < oldest->token) oldest = &owner;
   }
-  return nullptr;
+  return oldest;
 }
 
 bool ServerLocks::needs_confirming() const {
@@ -252,9 +268,23 @@ const std::string& ServerLocks::server() const {
 }
 
 Result<std::string> ServerLocks::confirm_for_elsewhere(Memo& memo, Key round) {
+  TRY(check_released(memo));
   if (!needs_confirming()) return {};
-  if (!services_.has(quirk::unchecked_sights)) return check_gaps(memo, round);
-  TRY(confirm_unless_fresh(memo));
+  if (services_.has(quirk::unchecked_sights)) {
+    TRY(confirm_unless_fresh(memo));
+    return {};
+  }
+  Result<std::string> proof = check_gaps(memo, round);
+  if (memo.has_calls() && work().includes_caller(device_))
+    std::ignore = memo.first(losses_key(), work().losses());
+  return proof;
+}
+
+Result<> ServerLocks::check_released(Memo& memo) {
+  if (memo.note(losses_key()) == nullptr) return {};
+  if (memo.first(losses_key(), 0) != work().losses()) return fail(EIO);
+  if (any_holder() == nullptr && is_releasing() && work().includes_caller(device_))
+    return blocked();
   return {};
 }
 
@@ -276,9 +306,10 @@ Result<> ServerLocks::confirm_unless_fresh(Memo& memo) {
   return {};
 }
 
-// A taker does not let go until the changes that its lock guards have ended. So one that still
-// waits here by then is none of them.
+// A taker that does not let go in this time is probably waiting for the caller's work.
 std::unexpected<Error> ServerLocks::await_letting_go() {
+  work().on_lost(device_);
+  if (work().includes_caller(device_)) return fail(EIO);
   for (auto& [id, owner] : owners_) {
     if (owner.has_left || owner.held.empty()) continue;
     if (owner.taker == services_.author.thread) return fail(EIO);
@@ -338,7 +369,9 @@ bool ServerLocks::release(LockOwner id, Owner& owner) {
     if (!call) return false;
     owner.unlocking = *call;
   }
-  if (outside.calls.answer(*owner.unlocking) == nullptr) return false;
+  const outside::Answer* answer = outside.calls.answer(*owner.unlocking);
+  if (answer == nullptr) return false;
+  work().end({device_, id.value()}, shows_loss(answer->outcome));
   outside.calls.forget(*owner.unlocking);
   return true;
 }

@@ -21,7 +21,7 @@ using LockOwner = Id<struct LockOwnerTag>;
 /// A lock often guards other files than its own: SQLite's guards a journal, and a lock file guards
 /// anything. So while the image holds any, all its calls to that server carry the fencing token.
 /// Once the locks are lost those calls fail with EIO, until it has unlocked or closed them all. So
-/// do its changes on other servers.
+/// do its changes on other servers. LockedWork refuses what is left over after that.
 ///
 /// Those servers also record what the image sees there. After a gap, in which this one was down and
 /// the host could take its locks, they are asked whether any of that was changed meanwhile.
@@ -57,8 +57,8 @@ class ServerLocks {
   /// The same for the whole image.
   [[nodiscard]] bool holds_any_of_sqlites() const;
 
-  /// Locks or unlocks. EAGAIN on a conflict, unless it waits.
-  Result<> set(Memo& memo, LockOwner id, const RecordLock& lock, bool waits);
+  /// Locks or unlocks. EAGAIN on a conflict, unless it waits. `domain` is the file's lock domain.
+  Result<> set(Memo& memo, LockOwner id, std::uint64_t domain, const RecordLock& lock, bool waits);
   /// For fcntl(2). The owner is 0 if the process has never locked this file.
   Result<std::optional<RecordLock>> find_conflict(Memo& memo, HandleId handle, LockOwner id,
                                                   LockRange wanted);
@@ -85,7 +85,7 @@ class ServerLocks {
   Result<> confirm(Memo& memo, HandleId handle);
   /// Before a change on another server, which cannot check the token: `check_gaps`, for the locks
   /// that are still open.
-  /// A thread that did not take a lost lock first waits a while for the one that did to let go.
+  /// A thread that does not work under a lost lock first waits a while for its release.
   Result<std::string> confirm_for_elsewhere(Memo& memo, Key round = Key("elsewhere"));
   /// The running time at which that wait ends, or 0.
   [[nodiscard]] Duration awaited_until() const;
@@ -130,7 +130,7 @@ class ServerLocks {
 
   /// The oldest token under which anything is held, which is a dead one if any is. Otherwise 0.
   [[nodiscard]] std::uint64_t token() const;
-  /// One that holds something and has not left, or null.
+  /// Of those that hold something and have not left, the one with the oldest token, or null.
   [[nodiscard]] const Owner* any_holder() const;
   [[nodiscard]] bool has_any_elsewhere() const;
   /// Under the locks that it holds here.
@@ -139,10 +139,14 @@ class ServerLocks {
   Result<bool> has_no_change_in(Memo& memo, const calls::Outcome& refusal);
   /// `confirm_for_elsewhere` under quirk::unchecked_sights.
   Result<> confirm_unless_fresh(Memo& memo);
+  /// Fails with EIO if this system call began under a lock that has since been released as lost.
+  Result<> check_released(Memo& memo);
+  [[nodiscard]] Key losses_key() const { return Key("earlier losses", device_); }
+  [[nodiscard]] LockedWork& work() const { return *services_.locked_work; }
   /// Blocks, or fails with EIO.
   std::unexpected<Error> await_letting_go();
   [[nodiscard]] const std::string& server() const;
-  Result<> try_to_set(Memo& memo, LockOwner id, const RecordLock& lock);
+  Result<> try_to_set(Memo& memo, LockOwner id, std::uint64_t domain, const RecordLock& lock);
   /// A change on another server, which began under its locks and which nobody waits for, may yet
   /// land. The next holder would miss it.
   [[nodiscard]] bool has_strays(Owner& owner) const;

@@ -37,7 +37,7 @@ class WalIndex final : public File {
   Result<> lock_out_others(Memo& memo, HandleId handle) {
     if (locks_out_others()) return {};
     if (state_.owner() == 0) state_.set_owner(mount_.locks().add_owner(handle, false).value());
-    TRY(mount_.locks().set(memo, owner(), {all_locks}, false));
+    TRY(mount_.locks().set(memo, owner(), state_.domain(), {all_locks}, false));
     if (has_let_others_in()) TRY(discard(memo));
     state_.clear_has_let_others_in();
     return {};

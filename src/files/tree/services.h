@@ -18,6 +18,7 @@ namespace perdure::files {
 class EarlyWrites;
 class HeldSnapshots;
 class KernelTree;
+class LockedWork;
 class NamedFile;
 class PrivateSystem;
 class ReadAhead;
@@ -43,6 +44,7 @@ struct Services {
   PrivateSystem* private_files = nullptr;
   EarlyWrites* early_writes = nullptr;
   ReadAhead* read_ahead = nullptr;
+  LockedWork* locked_work = nullptr;
   RecentNames* recent_names = nullptr;
   HeldSnapshots* snapshots = nullptr;
   /// As the Vfs's.

@@ -172,13 +172,14 @@ Result<> Client::flush() {
   return {};
 }
 
-Result<> Client::confirm() {
+Result<bool> Client::confirm() {
   TRY(require_redone());
   for (Duration patience = lock_check_age_max;;) {
     const auto asked = std::chrono::steady_clock::now();
     const calls::Prompt prompt = TRY(take_turn(Update::CONFIRMATION));
     if (!prompt.is_confirmed()) continue;
-    if (!prompt.rests_on_locks() || std::chrono::steady_clock::now() - asked < patience) return {};
+    if (!prompt.rests_on_locks()) return false;
+    if (std::chrono::steady_clock::now() - asked < patience) return true;
     patience *= 2;
   }
 }

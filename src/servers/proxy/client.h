@@ -63,8 +63,9 @@ class Client {
   [[nodiscard]] std::size_t output_bytes() const { return output_.size(); }
   /// Hands over the output and the notes.
   Result<> flush();
-  /// The same, and waits until no crash can take them from the program.
-  Result<> confirm();
+  /// The same, and waits until no crash can take them from the program. True if the program has
+  /// file locks, which it has just checked.
+  Result<bool> confirm();
   /// The same, and ends the connection. It returns once the session is told to stop.
   void end();
   /// Drops all that has not been handed over, and counts a break in the mark.

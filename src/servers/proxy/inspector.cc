@@ -139,11 +139,13 @@ Result<> Inspector::foresee_commit(Findings& findings) {
     Findings further;
     for (const Rows& locks : TRY(backend_.read_catalog(commands))) TRY(judge_locks(locks, further));
     late.add(further.by_relations);
+    findings.may_defer_again |= further.may_defer;
     findings.has_used_unlogged |= further.has_used_unlogged;
     findings.has_written_for_a_server |= further.has_written_for_a_server;
     if (!further.refusal.empty()) findings.refusal = further.refusal;
   }
   findings.by_relations.add(late);
+  findings.may_defer_again |= late.has(Deed::makes_sql);
   if (keeps_session_lock(late)) findings.refusal = session_lock;
   if (late.has(Deed::leaves_state)) {
     findings.refusal = "a temporary table, a cursor WITH HOLD or PREPARE in a deferred trigger";

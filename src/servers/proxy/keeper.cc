@@ -142,7 +142,7 @@ Result<bool> Keeper::forbid_redo() {
 }
 
 // No earlier backend has got past this point.
-Result<> Keeper::confirm() {
+Result<bool> Keeper::confirm() {
   has_missed_code_ = false;
   client_.mark().set_effects_digest(code_.effects().digest());
   return client_.confirm();
@@ -318,7 +318,8 @@ Result<> Keeper::commit(Mark::Commit commit, bool chains) {
     if (changes_settings) TRY(settings_.foresee(commit));
     doubt_late_changes(found.at_commit, commit);
     *mark.mutable_commit() = commit;
-    TRY(confirm());
+    const bool has_file_locks = TRY(confirm());
+    if (has_file_locks && found.may_defer && !found.may_defer_again) TRY(run_deferred_checks());
   }
   std::vector<Command> probes{Inspector::listening(), History::probe()};
   if (changes_settings) probes.push_back(settings_.probe());
@@ -344,6 +345,24 @@ Result<> Keeper::commit(Mark::Commit commit, bool chains) {
   if (!left->empty())
     mark.set_last_word(make_refusal(*left + " in the transaction that has just committed"));
   return take_commit(std::move(commit));
+}
+
+Result<> Keeper::run_deferred_checks() {
+  backend_.set_running(Backend::Running::clients);
+  // That timeout does not apply to a COMMIT's checks.
+  const Result<std::vector<Rows>> checked =
+      backend_.run_all({{"SET LOCAL statement_timeout = 0"}, {"SET CONSTRAINTS ALL IMMEDIATE"}});
+  backend_.set_running(Backend::Running::own);
+  if (!checked && checked.error().code != rejected) return unseen_end();
+  if (checked) {
+    TRY(confirm());
+  } else {
+    client_.mark().clear_commit();
+  }
+  // A redo must not find these among what was told before the commit.
+  for (const std::string& notice : backend_.notices()) TRY(client_.tell(notice));
+  TRY(checked);
+  return {};
 }
 
 Result<std::vector<Rows>> Keeper::send_commit(std::vector<Command> commands,

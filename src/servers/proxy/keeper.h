@@ -70,7 +70,10 @@ class Keeper {
 
  private:
   Result<bool> has_committed(Mailbox& mailbox);
-  Result<> confirm();
+  Result<bool> confirm();
+  /// Deferred checks may wait for longer than the program keeps its file locks. So this runs them
+  /// ahead of the COMMIT, and then confirms again.
+  Result<> run_deferred_checks();
   Result<> look_for_rivals(Backend& idle);
   Result<std::string> list_rivals(Backend& idle);
   Result<> check_row_locks();

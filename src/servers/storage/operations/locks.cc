@@ -79,6 +79,7 @@ Result<kit::Outcome> Locks::lock(const kit::Call& call) {
     forget_if_unlocked(call.holder.process);
   }
   if (wish.range.type != F_WRLCK) call.context.wake_all(call.object.id);
+  if (wish.range.type == F_UNLCK && before.empty()) return kit::success({0, 1});
   return kit::success({static_cast<std::int64_t>(token)});
 }
 
