@@ -5,6 +5,8 @@ import fcntl
 import os
 import signal
 import socket
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -60,6 +62,20 @@ def test_it_keeps_the_host_out_through_each_crash_until_a_down(site):
 
     assert last_words(site) == ["done"]
     eventually(lambda: host_can_lock(site))
+
+
+@pytest.mark.parametrize("call", ["flock", "lockf"])
+def test_a_waiter_of_the_host_takes_an_expired_lock(site, call):
+    start(site, HOLDER.replace("flock", call), "--lock-term", 1)
+    site.run("pause", "first")
+
+    waiter = f"import fcntl; fcntl.{call}(open('lock', 'a'), fcntl.LOCK_EX)"
+    subprocess.run([sys.executable, "-c", waiter], cwd=site.dir / "storage-0/files", check=True,
+                   timeout=PATIENCE_S)
+
+    site.run("resume", "--detach", "first")
+    go_on(site)
+    assert last_words(site) == ["EIO"]
 
 
 def test_it_lets_the_host_in_after_its_term(site):

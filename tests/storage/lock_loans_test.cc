@@ -98,6 +98,22 @@ TEST_F(LockLoans, TheLockOutlivesItsServerUntilAnAcceptedChangeIsMade) {
   EXPECT_TRUE(is_free_for_next_start.get());
 }
 
+TEST_F(LockLoans, StartsThatInheritTheLocksDoNotWaitButKnowOfTheLoan) {
+  ASSERT_EQ(write_under_loan(), 0);
+  kill_lender();
+
+  LockLender(sign()).adopt_old_loans();
+  LockLender next(sign());
+  next.adopt_old_loans();
+  std::ignore = next.offer(holder_.process, {});
+
+  auto borrowers = next.withdraw(holder_.process);
+  EXPECT_TRUE(borrowers.are_any_left());
+  commit();
+  apply();
+  EXPECT_FALSE(borrowers.are_any_left());
+}
+
 TEST_F(LockLoans, ALoanDoesNotStandForALockThatWasTakenAfterIt) {
   ASSERT_EQ(write_under_loan(), 0);
   const auto later = std::make_shared<const Fd>(open_file(sign(), O_RDONLY).value());

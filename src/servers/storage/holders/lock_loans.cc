@@ -40,6 +40,17 @@ std::string address_of(std::uint64_t lender) {
 
 bool is_closed(const std::shared_ptr<const Fd>& connection) { return has_hung_up(*connection); }
 
+bool is_on_loan(const Fd& sign) {
+  return ::flock(sign.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+}
+
+void await_loans(const Path& path) {
+  const Result<Fd> sign = open_file(path, O_RDWR);
+  if (!sign || !is_on_loan(*sign)) return;
+  spdlog::info("waiting for another storage server to finish a change under this one's locks");
+  std::ignore = TEMP_FAILURE_RETRY(::flock(sign->get(), LOCK_EX));
+}
+
 }  // namespace
 
 void Borrowers::add(std::shared_ptr<const Fd> connection) {
@@ -49,7 +60,7 @@ void Borrowers::add(std::shared_ptr<const Fd> connection) {
 
 bool Borrowers::are_any_left() {
   std::erase_if(connections_, is_closed);
-  return !connections_.empty();
+  return !connections_.empty() || (old_sign_ && is_on_loan(*old_sign_));
 }
 
 LockLender::~LockLender() {
@@ -57,10 +68,18 @@ LockLender::~LockLender() {
 }
 
 void LockLender::await_old_loans() const {
-  const Result<Fd> sign = open_file(sign_, O_RDWR);
-  if (!sign || ::flock(sign->get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return;
-  spdlog::info("waiting for another storage server to finish a change under this one's locks");
-  std::ignore = TEMP_FAILURE_RETRY(::flock(sign->get(), LOCK_EX));
+  await_loans(old_sign_path());
+  await_loans(sign_);
+}
+
+void LockLender::adopt_old_loans() {
+  if (Result<Fd> sign = open_file(sign_, O_RDWR); sign && is_on_loan(*sign)) {
+    // New loans need a sign of their own, and there is room for only one old one.
+    await_loans(old_sign_path());
+    if (std::rename(sign_.c_str(), old_sign_path().c_str()) != 0) await_loans(sign_);
+  }
+  if (Result<Fd> sign = open_file(old_sign_path(), O_RDWR); sign && is_on_loan(*sign))
+    old_sign_ = std::make_shared<const Fd>(std::move(*sign));
 }
 
 std::string LockLender::offer(ProcessId holder, Files files) {
@@ -86,10 +105,13 @@ std::string LockLender::offer(ProcessId holder, Files files) {
 }
 
 Borrowers LockLender::withdraw(ProcessId holder) {
-  const auto ticket = tickets_.extract(holder);
-  if (!ticket) return {};
-  const std::lock_guard guard(mutex_);
-  return std::move(offers_.extract(ticket.mapped()).mapped().borrowers);
+  Borrowers borrowers;
+  if (const auto ticket = tickets_.extract(holder)) {
+    const std::lock_guard guard(mutex_);
+    borrowers = std::move(offers_.extract(ticket.mapped()).mapped().borrowers);
+  }
+  borrowers.add_old(old_sign_);
+  return borrowers;
 }
 
 Result<> LockLender::listen() {

@@ -25,9 +25,12 @@ namespace perdure::servers::storage {
 class Borrowers {
  public:
   void add(std::shared_ptr<const Fd> connection);
+  /// An earlier incarnation's borrowers are known only by their shared locks on this file.
+  void add_old(std::shared_ptr<const Fd> sign) { old_sign_ = std::move(sign); }
   [[nodiscard]] bool are_any_left();
 
  private:
+  std::shared_ptr<const Fd> old_sign_;
   std::vector<std::shared_ptr<const Fd>> connections_;
 };
 
@@ -46,6 +49,9 @@ class LockLender {
   /// At a start: blocks until the last incarnation's loans have ended. Their locks would otherwise
   /// pass for another program's.
   void await_old_loans() const;
+  /// In place of that, for a start that has inherited the very descriptors which were lent. Those
+  /// loans then count as every holder's.
+  void adopt_old_loans();
   /// Gives a LockProof, for which another server can borrow these.
   [[nodiscard]] std::string offer(ProcessId holder, Files files);
   Borrowers withdraw(ProcessId holder);
@@ -57,11 +63,14 @@ class LockLender {
     Borrowers borrowers;
   };
 
+  [[nodiscard]] Path old_sign_path() const { return Path(sign_) += ".old"; }
   Result<> listen();
   void serve();
   void lend(const std::shared_ptr<const Fd>& borrower);
 
   Path sign_;
+  /// Null unless it has adopted any loans.
+  std::shared_ptr<const Fd> old_sign_;
   /// One goes before the locks and one after, so that one outlasts them in a borrower that dies.
   std::array<Fd, 2> signs_;
   std::uint64_t name_ = 0;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "servers/storage/operations/rules.h"
+#include "servers/storage/shared/host_waiters.h"
 
 namespace perdure::servers::storage {
 namespace {
@@ -20,15 +21,20 @@ Result<std::set<ObjectId>> SharedLocks::start(kit::Context& context) {
   objects_.keep_paths_of([this](ObjectId id) {
     return database_.value<int>("SELECT 1 FROM locks WHERE object = ? LIMIT 1", id).has_value();
   });
-  std::set<ObjectId> locked;
-  database_.each<ObjectId>("SELECT object FROM locks", [&](ObjectId id) { locked.insert(id); });
-  if (!locked.empty()) lender_.await_old_loans();
   for (auto& [note, file] : custody_.inherit()) {
     const Key key{ObjectId{note.object}, note.is_whole_file != 0};
     host_.inherit(key, std::move(file));
     stays_[key] = note.stay;
     touched_.insert(key);
   }
+  std::set<ObjectId> locked;
+  bool has_inherited_all = true;
+  database_.each<ObjectId, int>("SELECT object, whole_file FROM locks",
+                                [&](ObjectId id, int whole_file) {
+                                  locked.insert(id);
+                                  has_inherited_all &= stays_.contains({id, whole_file != 0});
+                                });
+  has_inherited_all ? lender_.adopt_old_loans() : lender_.await_old_loans();
   TRY(retake(context, nullptr));
   return locked;
 }
@@ -128,7 +134,29 @@ void SharedLocks::keep_on_host(ProcessId process, Borrowers&& borrowers) {
       process);
 }
 
+void SharedLocks::yield_to_host(kit::Context& context) {
+  std::vector<ProcessId> lapsed;
+  database_.each<ProcessId>("SELECT DISTINCT process FROM locks", [&](ProcessId process) {
+    if (!context.is_standing(process)) lapsed.push_back(process);
+  });
+  if (lapsed.empty()) return;
+  const HostWaiters waiters;
+  std::set<ProcessId> losers;
+  for (const ProcessId process : lapsed) {
+    database_.each<ObjectId, int, int, std::uint64_t, std::uint64_t>(
+        "SELECT object, whole_file, type, start, finish FROM locks WHERE process = ?",
+        [&](ObjectId id, int whole_file, int type, std::uint64_t start, std::uint64_t end) {
+          const auto file = host_.descriptor({id, whole_file != 0}).lock();
+          if (file && waiters.wait_for(*file, whole_file != 0, {type, start, end}))
+            losers.insert(process);
+        },
+        process);
+  }
+  evict(context, losers);
+}
+
 void SharedLocks::do_chores(kit::Context& context) {
+  yield_to_host(context);
   std::erase_if(lent_, [&](Lent& lent) {
     if (lent.borrowers.are_any_left()) return false;
     for (const auto& [key, range] : lent.ranges) touched_.insert(key);

@@ -52,6 +52,8 @@ class SharedLocks final : public Locks {
   /// With `only`, it leaves the other files' locks alone.
   Result<> retake(kit::Context& context, const Recovery::Rewritten* rewritten,
                   const std::set<ObjectId>* only = nullptr);
+  /// Revokes the lapsed leases whose locks a program of the host waits for.
+  void yield_to_host(kit::Context& context);
 
   Result<> take_on_host(Key key, const LockRange& range, Duration term) override;
   Result<std::optional<LockRange>> find_on_host(Key key, const LockRange& range) override;
