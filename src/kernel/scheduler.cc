@@ -125,7 +125,16 @@ Alarm next_alarm(System& system, const outside::Clocks& seen) {
   return alarm;
 }
 
+/// A failed program's file locks go before its connections do.
+void abandon_after_failure(System& system) {
+  if (system.ending && system.ending->status != 0 && !system.has(quirk::forgotten_lock_losses))
+    system.conversations().abandon();
+}
+
 void tidy(System& system) {
+  abandon_after_failure(system);
+  system.vfs().locked_work().set_has_stray_commit(
+      std::ranges::any_of(system.conversations().all(), &Conversation::has_stray_commit));
   tidy_snapshots(system);
   system.vfs().tidy();
   review_kept_messages(system);
@@ -186,6 +195,7 @@ void settle(System& system) {
   do {
     seen = system.outside().time.last_clocks();
     serve_all(system);
+    abandon_after_failure(system);
   } while (!system.lost() && (system.conversations().advance() || fire_timers(system) ||
                               is_due(system, next_alarm(system, seen).at)));
   if (system.lost()) return;

@@ -278,3 +278,13 @@ print("unlocked")
         site.wait_for_lines("first", 2)
 
     assert site.run("logs", "first").stdout == "ready\nunlocked\n"
+
+
+def test_a_leases_name_belongs_to_its_queue_or_to_the_server(site):
+    start(site, """
+queues = [perdure.Queue.open("queue-0", name) for name in ("north", "north", "south")]
+handles = [queue.handle for queue in queues] + [perdure.Handle.attach("queue-0") for _ in range(2)]
+print(*[attempt(lambda: perdure.Lease.acquire(handle, "payroll", 3600)) for handle in handles])
+""")
+
+    assert last_words(site) == ["done", "EAGAIN", "done", "done", "EAGAIN"]

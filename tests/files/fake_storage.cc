@@ -265,8 +265,8 @@ Result<> FakeStorage::serve(int own_fd, Operation operation, outside::Answer& an
     case PERDURE_OP_TEST_LOCK:
     case PERDURE_OP_PROBE:
     case PERDURE_OP_CONFIRM_LOCKS:
-      // No lock is ever in the way, and this is its token.
-      outcome.add_numbers(1);
+      // No lock is ever in the way.
+      outcome.add_numbers(lock_token);
       return {};
     case PERDURE_OP_SPACE:
       outcome.add_numbers(1 << 30);

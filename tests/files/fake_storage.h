@@ -31,6 +31,8 @@ class FakeStorage {
   /// At each PERDURE_OP_SYNC, the size of its handle's file, or -1 if it was for all files.
   std::vector<std::int64_t> synced_sizes;
 
+  /// Of each lock that it grants.
+  std::int64_t lock_token = 1;
   /// What it promises a write that asks, if anything.
   std::int64_t promised_bytes = 0;
   /// By code, how many calls it has run.

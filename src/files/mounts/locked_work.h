@@ -45,6 +45,10 @@ class LockedWork {
   /// any thread.
   [[nodiscard]] bool includes_caller(std::uint64_t device) const;
 
+  /// Locks are not released while this is set. The kernel sets it before each Vfs::tidy.
+  void set_has_stray_commit(bool has_any) { has_stray_commit_ = has_any; }
+  [[nodiscard]] bool has_stray_commit() const { return has_stray_commit_; }
+
   void on_read(FileKey file);
   /// EIO if these bytes may be left over from a lost section. It blocks until that is known.
   Result<> before_write(FileKey file, std::string_view bytes);
@@ -72,6 +76,7 @@ class LockedWork {
   Uses stale_;
   std::uint64_t losses_ = 0;
   bool is_in_use_ = false;
+  bool has_stray_commit_ = false;
 };
 
 }  // namespace perdure::files

@@ -346,6 +346,7 @@ void ServerLocks::tidy() {
 
 bool ServerLocks::has_strays(Owner& owner) const {
   if (owner.held.empty() || services_.has(quirk::unguarded_writes)) return false;
+  if (work().has_stray_commit()) return true;
   std::vector<CallId> strays;
   std::ranges::merge(services_.outside.calls.stray_writes(), changes_.abandoned(),
                      std::back_inserter(strays));

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "files/mounts/locked_work.h"
 #include "files/systems/streams.h"
 #include "files/tree/named_file.h"
 #include "files/tree/status.h"
@@ -46,9 +47,11 @@ class JournalFile final : public NamedFile {
         at.value_or(cursor()) != outside().output.stream_end(stream())) {
       return fail(EPERM);
     }
+    TRY(services().locked_work->before_write(hash64(stream()), bytes));
     if (!services().has(quirk::unfenced_journals)) TRY(services().confirm_locks(memo));
     TRY(pace_long_write(outside(), memo));
     const std::size_t size = TRY(append_to_stream(outside(), stream(), bytes, memo.progress() > 0));
+    services().locked_work->on_written(hash64(stream()));
     if (!at) set_cursor(resting_cursor_ = outside().output.stream_end(stream()).value_or(0));
     return size;
   }
@@ -135,6 +138,7 @@ Result<FileRef> JournalSystem::open(Place& place, int flags, std::uint32_t) {
     // As on a file that chattr(1) has made append-only.
     if ((flags & O_TRUNC) != 0 && old->size > 0) return fail(EPERM);
   }
+  services_.locked_work->forget(hash64(stream));
   return std::make_shared<JournalFile>(Opening{services_, flags, place.path, TRY(stat(place))});
 }
 

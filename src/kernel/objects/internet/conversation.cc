@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "calls/conversation.h"
+#include "files/mounts/locked_work.h"
 #include "files/tree/services.h"
 #include "outside/network.h"
 #include "outside/quirks.h"
@@ -190,7 +191,7 @@ Result<> Conversation::speak() {
     const Result<> held = vfs_.confirm_locks(memo_);
     if (!held && files::must_run_again(held.error())) return {};
     memo_.clear();
-    if (!held) return fail(held.error().code, "the program has lost a file lock");
+    if (!held || has_outlived_a_lock()) return fail(EIO, "the program has lost a file lock");
   }
   if (!state_.has_prompt() && !make_prompt()) return {};
   const std::string_view rest = std::string_view(state_.prompt()).substr(state_.prompt_sent());
@@ -200,6 +201,12 @@ Result<> Conversation::speak() {
                calls.call(HandleId{state_.handle()},
                           files::make_operation(calls::conversation_turn,
                                                 {state_.token(), has_more}, {piece})));
+}
+
+bool Conversation::has_outlived_a_lock() const {
+  return state_.has_earlier_lock_losses() &&
+         (state_.earlier_lock_losses() != vfs_.locked_work().losses() ||
+          (state_.is_abandoned() && !vfs_.has_unconfirmed_locks()));
 }
 
 bool Conversation::make_prompt() {
@@ -214,6 +221,7 @@ bool Conversation::make_prompt() {
   while ((has_input || is_start) && !own_end().inbox.empty()) {
     prompt.mutable_input()->append(network_.take(own_end(), socket_bytes_max).bytes);
   }
+  const bool is_request = !prompt.input().empty();
   state_.mutable_kept()->append(prompt.input());
   prompt.set_is_confirmed(state_.is_confirmed());
   prompt.set_rests_on_locks(state_.is_confirmed() && vfs_.has_unconfirmed_locks() &&
@@ -229,6 +237,12 @@ bool Conversation::make_prompt() {
     prompt.set_input(state_.kept());
     prompt.set_kept_from(state_.kept_from());
     for (const auto& [key, value] : notes_) calls::add_note(prompt, key, value);
+  }
+  if (!vfs_.has(quirk::forgotten_lock_losses)) {
+    state_.set_rests_on_locks(prompt.rests_on_locks());
+    if (is_request) state_.clear_earlier_lock_losses();
+    if (is_request && vfs_.has_unconfirmed_locks())
+      state_.set_earlier_lock_losses(vfs_.locked_work().losses());
   }
   state_.set_prompt(prompt.SerializeAsString());
   state_.clear_prompt_sent();

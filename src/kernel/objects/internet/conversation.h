@@ -26,6 +26,10 @@ class Conversation {
   [[nodiscard]] bool is_busy() const { return has_call() || memo_.has_calls(); }
   /// The program has ended with a failure, so its last requests need not finish.
   void abandon();
+  /// It was abandoned amid a commit under file locks, which their next holder must not miss.
+  [[nodiscard]] bool has_stray_commit() const {
+    return state_.is_abandoned() && state_.rests_on_locks() && has_call();
+  }
   [[nodiscard]] bool awaits_program() const {
     return !has_call() && state_.wish() == calls::Update::ROOM;
   }
@@ -42,6 +46,8 @@ class Conversation {
   Result<> speak();
   /// False if the server is to wait.
   bool make_prompt();
+  /// Its request was sent under a file lock that has since been lost, or ended with the program.
+  [[nodiscard]] bool has_outlived_a_lock() const;
   Result<> start(SavedConversation::Step step, const Result<CallId>& call);
   void start_over();
   bool deliver();

@@ -1,0 +1,17 @@
+# A helper thread's transfer went out once its lost lock was released
+
+**How it showed.** Under a lost lock, `asyncio.to_thread` asked for a transfer, which was held back. The taker got `EIO` from another write, and closed the lock. The transfer then ran, and an invoice was paid twice.
+
+**Found by.** An outside tester of the core.
+
+**Cause.** [Other threads wait for the release](lost-lock-fails-other-threads.md), on the assumption that a taker outwaits the work that its lock guards. An error breaks that.
+
+**Fix.** A thread or child that the taker starts under the lock, or wakes from idleness, works under that lock, and so on in turn. Those get `EIO` at once, even if the lock is released while their check is on its way.
+A futex wait counts as idle if it lasts through a moment when no thread can run, and has 20 ms or more left. That leaves out waits for a busy mutex or for Python's interpreter. A proxied commit counts as the lock's work too.
+
+**Test.** `test_a_helper_threads_change_does_not_outlast_the_lock`, with a new thread and a pool's.
+
+**Cost.** An image that has ever asked for a lock looks at its threads whenever all are blocked.
+
+**Failed attempts.** Failing every held-back change is the only sound rule, since threads share memory. It was not built: the manual promises that unrelated threads go on, and the audit checks that with a taker that gets `EIO` and closes, just as here.
+So work that reaches an older process through a pipe, or a pool whose threads were never idle, still passes if the taker does not wait for it. `pool-process-outlasts-a-lost-lock` shows that.

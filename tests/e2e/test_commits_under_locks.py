@@ -1,0 +1,79 @@
+"""A proxied COMMIT under a file lock, whose deferred check waits for another's row."""
+
+import contextlib
+import subprocess
+
+import pytest
+from conftest import eventually
+from test_databases import make_database, postgres  # noqa: F401
+from test_proxy import Proxied
+
+MOUNT = ["--mount", "/data=storage-0"]
+INVOICER = """
+import fcntl
+fcntl.flock(os.open("/data/lock", os.O_CREAT | os.O_WRONLY), fcntl.LOCK_EX)
+cursor.execute("INSERT INTO invoices VALUES (1)")
+try:
+    connection.commit()
+    print("committed")
+except psycopg2.IntegrityError:
+    cursor.execute("INSERT INTO invoices VALUES (NULL)")
+    connection.commit()
+    print("refused")
+except psycopg2.OperationalError:
+    print("reset")
+"""
+
+
+@pytest.fixture
+def proxied(empty_site, postgres):  # noqa: F811
+    postgres.sql("CREATE TABLE customers (id int PRIMARY KEY); INSERT INTO customers VALUES (1); "
+                 "CREATE TABLE invoices (id int REFERENCES customers INITIALLY DEFERRED)")
+    return Proxied(empty_site, postgres, nodes=1, storage=1)
+
+
+@contextlib.contextmanager
+def waiting_commit(proxied: Proxied, statement: str = "SELECT FROM customers FOR UPDATE"):
+    def await_backend(condition: str) -> None:
+        eventually(lambda: proxied.database.sql(f"SELECT 1 FROM pg_stat_activity WHERE {condition}"))
+
+    with subprocess.Popen(["psql", "-X", proxied.database.url], stdin=subprocess.PIPE,
+                          text=True) as clerk:
+        print(f"BEGIN; {statement};", file=clerk.stdin, flush=True)
+        await_backend("backend_xid IS NOT NULL AND state = 'idle in transaction'")
+        proxied.options += [*MOUNT, "--lock-term", 1]
+        proxied.start(INVOICER)
+        await_backend("wait_event_type = 'Lock'")
+        yield
+        print("COMMIT;", file=clerk.stdin, flush=True)
+
+
+def invoices(proxied: Proxied) -> str:
+    return proxied.database.sql("LOCK invoices; SELECT count(*) FROM invoices")[-1]
+
+
+def test_it_does_not_land_after_its_lock_was_lost(proxied):
+    with waiting_commit(proxied):
+        proxied.site.run("pause", "client")
+        proxied.site.run("run", *MOUNT, "--", "flock", "/data/lock", "true")
+    proxied.site.run("resume", "--detach", "client")
+
+    assert (proxied.finish(), invoices(proxied)) == ("reset\n", "0")
+
+
+@pytest.mark.parametrize("signal", ["KILL", "TERM"])
+def test_nor_after_a_killed_holders_lock_has_gone(proxied, signal):
+    with waiting_commit(proxied):
+        proxied.site.run("kill", "--signal", signal, "client")
+        proxied.site.run("run", *MOUNT, "--", "flock", "/data/lock", "true")
+
+    assert invoices(proxied) == "0"
+
+
+@pytest.mark.parametrize("statement, outcome", [("SELECT FROM customers FOR UPDATE", "committed\n"),
+                                                ("DELETE FROM customers", "refused\n")])
+def test_with_no_fault_it_has_postgresqls_outcome(proxied, statement, outcome):
+    with waiting_commit(proxied, statement):
+        pass
+
+    assert (proxied.finish(), invoices(proxied)) == (outcome, "1")
