@@ -23,6 +23,7 @@ constexpr Duration glance = 1ms;
 /// through for the first part of each such period.
 constexpr Duration send_period = 3s;
 constexpr Duration send_window = 2 * look_every;
+constexpr Duration childrens_grace = 3s;
 /// How long a job that may be finished waits at a point for an ack from another thread.
 constexpr Duration ack_wait_max = 30s;
 
@@ -91,6 +92,18 @@ Stance unfinished_work(System& system, const Thread* at_point) {
           .pipes = at_point != nullptr ? backlog_of(system, *at_point) : PipeBacklog{}};
 }
 
+/// Children that keep the proxy busy would leave no moment to stop at.
+bool has_outstayed(System& system, Thread& waiter) {
+  const files::Key key("children's grace");
+  if (!system.conversations().has_calls() && waiter.memo.note(key) == nullptr) return false;
+  if (backlog_of(system, waiter).owed_bytes > 0) {
+    waiter.memo.drop(key);
+    return false;
+  }
+  const Duration now = system.outside().time.last_clocks().running;
+  return now > Duration(waiter.memo.first(key, now.count())) + childrens_grace;
+}
+
 }  // namespace
 
 bool waits_at_point(const Thread& thread) {
@@ -129,7 +142,7 @@ Reply sys_upgrade_point(Syscall& call) {
 Result<> hold_for_upgrade(const Syscall& call) {
   System& system = call.system();
   if (system.point_thread == 0 || system.point_thread == call.thread().id) return {};
-  const Thread* waiter = system.find_thread(system.point_thread);
+  Thread* waiter = system.find_thread(system.point_thread);
   const Thread& thread = call.thread();
   if (waiter == nullptr || !waits_at_point(*waiter) || thread.memo.progress() > 0) return {};
   const Channel channel = channel_written_by(thread);
@@ -141,7 +154,10 @@ Result<> hold_for_upgrade(const Syscall& call) {
         has_half_a_write(system) || (thread.progress->repeated_attempt && !may_send);
     return must_wait ? waiting_through_signals() : Result<>{};
   }
-  if (&waiter->process != &call.process()) return {};
+  if (&waiter->process != &call.process() &&
+      (channel != Channel::socket || !has_outstayed(system, *waiter))) {
+    return {};
+  }
   if (channel == Channel::socket && may_send && !sends_inside(system, thread)) return {};
   return waiting_through_signals();
 }

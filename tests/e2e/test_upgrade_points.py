@@ -297,6 +297,22 @@ perdure.upgrade_point()"""))
     assert postgres.sql("TABLE paid") == ["17"]
 
 
+def test_children_that_keep_the_proxy_busy_hold_up_no_upgrade(empty_site, postgres):  # noqa: F811
+    site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1)
+    site.run("run", "--detach", "--name", "p", "--bundle", BUILD / "python", "--env",
+             f"PYTHONPATH={BUILD / 'python'}", *proxied.options, *python("v1", f"""
+import psycopg2
+for child in range(6):
+    if os.fork() == 0:
+        cursor = psycopg2.connect(os.environ["URL"]).cursor()
+        while True: cursor.execute("SELECT pg_sleep(%s)", [0.3 + child / 17])
+{IDLE}"""))
+    eventually(lambda: postgres.sql("SELECT wait_event FROM pg_stat_activity").count("PgSleep") > 5,
+               "every child's statement")
+    site.run("upgrade", "p", "--timeout", 30, "--watch", 3600, *python("v2", "print('upgraded')"))
+    printed(site, "upgraded")
+
+
 def test_a_write_behind_a_waiting_take_does_not_freeze_the_program(lone):
     start(lone, """
 jobs = perdure.Queue.open("queue-0", "jobs")
