@@ -4,6 +4,7 @@ import atexit
 import glob
 import os
 import subprocess
+from collections.abc import Callable
 from known_case import (
     CONTROL,
     MOUNT,
@@ -11,10 +12,13 @@ from known_case import (
     ONLY_LEDGER,
     TMP,
     attempt,
+    ended,
+    kill,
     mount,
     new_disk,
     open_accounts,
     perdure,
+    put,
     python,
     reach,
     said,
@@ -80,6 +84,33 @@ def through_proxy(source):
     )
     start("job", python(head + source), "--connect", "5432=proxy-0", *MOUNT)
     reach("job")
+
+
+def psql_through_proxy(statement: str) -> str:
+    return str(said(attempt("run", "--connect", "5432=proxy-0", "--", PG_BIN + "/psql", "-XAtc",
+                            statement, "postgresql://books@127.0.0.1/books")))
+
+
+def across_a_proxys_crash(before: str, meanwhile: Callable[[], object], after: str) -> str:
+    """The rows or the error that a session gets for its second statement."""
+    through_proxy(f"""
+import os, time
+cursor = db.cursor()
+cursor.execute({before!r})
+print("ready", flush=True)
+while not os.path.exists("go"):
+    time.sleep(0.05)
+try:
+    cursor.execute({after!r})
+    print(cursor.fetchall())
+except psycopg2.Error as error:
+    print(error.pgcode, error)
+""")
+    kill("proxy-0")
+    meanwhile()
+    perdure("up")
+    put("go")
+    return str(ended("job"))
 
 
 atexit.register(
