@@ -254,7 +254,7 @@ class Trials(Faults):
                 os.utime(file.fileno(), ns=(before.st_atime_ns, before.st_mtime_ns))
                 os.fsync(file.fileno())
             self.annex.release()
-            self.load.cue(name)
+            self.insist("kill", "--signal", "USR1", name)
             self.load.expect(name)
 
     def moved_folder(self):

@@ -567,10 +567,14 @@ def counter():
     lock, file = open(f"/x/{CASE}.lock", "wb"), open(f"/x/{CASE}", "r+b", 0)
     fcntl.flock(lock, fcntl.LOCK_EX)
     count = int(file.read())
-    T.ready()
-    T.expect("lock-gaps", "a write that rests on an old read", "EIO",
-             attempt(lambda: os.pwrite(file.fileno(), b"%d" % (count + 1), 0)))
+    # With its lock lost it can send nothing, not even to ask for its cue. So that is a signal.
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+    T.note("ready", stage=1)
+    T.flush()
+    signal.sigwait([signal.SIGUSR1])
+    outcome = attempt(lambda: os.pwrite(file.fileno(), b"%d" % (count + 1), 0))
     attempt(file.close), attempt(lock.close)
+    T.expect("lock-gaps", "a write that rests on an old read", "EIO", outcome)
     T.expect("lock-gaps", "the host's count", "7", attempt(lambda: open(f"/x/{CASE}").read()))
 
 

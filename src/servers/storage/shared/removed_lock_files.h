@@ -18,7 +18,6 @@ class RemovedLockFiles {
 
   /// For a file on which no caller has a lock left.
   [[nodiscard]] bool must_stay_locked(ObjectId id);
-  Result<Inode> as_the_host_has(ObjectId id) { return objects_.open(id); }
   void do_chores();
 
  private:

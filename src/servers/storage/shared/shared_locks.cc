@@ -175,7 +175,7 @@ Result<> SharedLocks::take_on_host(Key key, const LockRange& range, Duration ter
   if (!host_.has_room_for(key))
     return fail(ENOLCK, "locked files have half of this server's descriptors");
   touched_.insert(key);
-  TRY(host_.add(key, TRY(removed_.as_the_host_has(key.first)), range));
+  TRY(host_.add(key, TRY(objects_.open(key.first)), range));
   stays_[key] = std::max(stays_[key], stay_for(term));
   return {};
 }
@@ -183,7 +183,7 @@ Result<> SharedLocks::take_on_host(Key key, const LockRange& range, Duration ter
 Result<std::optional<LockRange>> SharedLocks::find_on_host(Key key, const LockRange& range) {
   if (range.type == F_UNLCK) return std::nullopt;
   touched_.insert(key);
-  return host_.find_conflict(key, TRY(removed_.as_the_host_has(key.first)), range);
+  return host_.find_conflict(key, TRY(objects_.open(key.first)), range);
 }
 
 LockLender::Files SharedLocks::files_on_host(ProcessId process) {
