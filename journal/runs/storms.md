@@ -32,5 +32,7 @@ Thirty nodes with 100 replicated servers, which used not to start on two cores, 
 
 ## Other runs
 
+Seeds 6 and 7 held again at 430af622, with no false timeout, at loads of over 300.
+
 `dark-rack` at `tiny` passed with the seeds 101 to 103, both replicated and pinned, at 430af622. [Its one old failure](replicated-lab.md) is still not explained.
 `slow-disk` and `stalled-disk` at `tiny` passed with seed 28152 at e3a3c1c7, with no false timeout and no `ENOLCK`.
