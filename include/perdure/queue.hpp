@@ -202,7 +202,8 @@ class Queue {
     return handle_.start<Job>(
         {code}, [queue = handle_](Reply reply) { return Job(std::move(reply), queue); },
         [queue = *this](const Reply& reply) {
-          queue.give_back(reply, {PERDURE_OP_RELEASE, {reply.numbers.at(0), 1}});
+          const Job job(reply, queue.handle_);
+          queue.give_back(reply, {PERDURE_OP_RELEASE, {job.id(), 1, job.deliveries()}});
         });
   }
   /// This queue's own handle may be under an ended lease, or held up by a wait.

@@ -225,6 +225,8 @@ inline constexpr Quirk outages_in_running_time{.until = 4};
 inline constexpr Quirk untimed_waits{.until = 4};
 /// A take or dequeue that was given up was undone only once its answer had come.
 inline constexpr Quirk late_undoing{.until = 4};
+/// The release that undid a take did not name its delivery.
+inline constexpr Quirk undoing_of_any_take{.until = 4};
 
 // Version 4 (release 0.3.0): other system calls.
 

@@ -241,6 +241,23 @@ print(*map(attempt, [old.ack, old.release, lambda: old.set_aside("stale"), new.a
     assert last_words(site) == ["ENOENT"] * 3 + ["done"]
 
 
+def test_an_unread_take_does_not_give_back_a_job_that_its_process_has_taken_again(site):
+    number = site.run("queue", "enqueue", "jobs", "one").stdout.strip()
+    start(site, """
+jobs = perdure.Queue.open("queue-0", "jobs")
+unread = jobs.start_take()
+while not jobs.length().taken: pass
+print("ready")
+new = perdure.Queue.open("queue-0", "jobs").take()
+unread.close()
+print(attempt(new.ack))
+""")
+
+    site.run("queue", "requeue", "jobs", number, "--taken")
+
+    assert last_words(site) == ["done"]
+
+
 def test_running_time_leaves_out_an_outage_that_the_clocks_count(site):
     start(site, """
 before = perdure.status()

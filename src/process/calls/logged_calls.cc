@@ -23,20 +23,24 @@ bool is_runtimes_own(std::uint32_t code) {
 }
 
 /// The server finds the message by the call that got it, and does nothing if that is back already.
-calls::Operation keyed_undoing_of(const Call& call) {
+calls::Operation keyed_undoing_of(const Call& call, std::int64_t delivery = 0) {
   const auto id = static_cast<std::int64_t>(call.id.value());
   const auto handle = static_cast<std::int64_t>(call.handle.value());
   const auto sequence = static_cast<std::int64_t>(call.sequence);
   return call.is_answered
-             ? calls::make_operation(PERDURE_OP_RELEASE,
-                                     {call.answer.outcome.numbers(0), 1, 0, handle, sequence})
+             ? calls::make_operation(PERDURE_OP_RELEASE, {call.answer.outcome.numbers(0), 1,
+                                                          delivery, handle, sequence})
              : calls::make_operation(PERDURE_OP_UNDO_DEQUEUE, {id, 0, 0, handle, sequence});
 }
 
 /// What returns the message that the call has got, or sets it aside.
-calls::Operation undoing_of(const Call& call, bool is_acted_on) {
+calls::Operation undoing_of(const Call& call, std::int64_t delivery, bool is_acted_on) {
   const calls::Outcome& got = call.answer.outcome;
-  if (call.is_take()) return calls::make_operation(PERDURE_OP_RELEASE, {got.numbers(0), 1});
+  if (call.is_take()) {
+    calls::Operation release = calls::make_operation(PERDURE_OP_RELEASE, {got.numbers(0), 1});
+    if (delivery != 0) release.add_numbers(delivery);
+    return release;
+  }
   if (!got.is_kept()) return calls::make_operation(PERDURE_OP_ENQUEUE, {}, {got.strings(0)});
   const auto dequeue = static_cast<std::int64_t>(call.id.value());
   if (is_acted_on) return calls::make_operation(PERDURE_OP_UNDO_DEQUEUE, {dequeue, 1});
@@ -293,8 +297,14 @@ std::optional<CallId> LoggedCalls::undo(const Call& call, bool is_awaited) {
   const bool is_acted_on = !is_awaited && takes_.is_acted_on(call.id);
   if (!is_acted_on) takes_.forget_peek(call.id);
   const bool may_be_back = call.is_take() && call.forgotten && !emulation_.has(quirk::late_undoing);
-  return start_undoing(call, may_be_back ? keyed_undoing_of(call) : undoing_of(call, is_acted_on),
-                       is_awaited);
+  // After an operator's requeue, the program may have taken the message again.
+  const auto& got = call.answer.outcome.numbers();
+  const std::int64_t delivery =
+      got.size() > 1 && !emulation_.has(quirk::undoing_of_any_take) ? got[1] : 0;
+  return start_undoing(
+      call,
+      may_be_back ? keyed_undoing_of(call, delivery) : undoing_of(call, delivery, is_acted_on),
+      is_awaited);
 }
 
 // It follows the call to the server, so no other consumer need find the message missing meanwhile.
