@@ -374,7 +374,18 @@ Result<> Mount::refuse_on_trial(Place& place, int error) {
   if (!is_on_trial(place.caller.memo)) return {};
   const Result<Status> found = stat(place);
   if (!found && found.error().code != ENOENT) return std::unexpected(found.error());
-  return error == (found ? EEXIST : ENOENT) ? fail(error) : Result<>{};
+  return error == (found ? EEXIST : ENOENT) ? fail(error) : check_folder_on_trial(place);
+}
+
+Result<> Mount::check_folder_on_trial(Place& place) {
+  if (services_.has(quirk::few_looks_on_trial) || !is_on_trial(place.caller.memo)) return {};
+  const Result<Status> found = stat(place);
+  if (!found && found.error().code != ENOENT) return std::unexpected(found.error());
+  Place folder = place;
+  folder.path = Path(place.path).parent_path();
+  folder.follow = true;
+  if (found || folder.path.size() < std::max(place.anchor_size, spec().path().size())) return {};
+  return tells_rights(*TRY(ask_status(folder)).outcome) ? access(folder, W_OK) : Result<>{};
 }
 
 Result<Mount::Reply> Mount::ask_to_open(Place& place, int flags, std::uint32_t mode) {
@@ -390,6 +401,7 @@ Result<Mount::Reply> Mount::ask_to_open(Place& place, int flags, std::uint32_t m
     if (existing && S_ISDIR(TRY(status_from(*existing->outcome)).mode)) return fail(EISDIR);
     if (existing || existing.error().code != ENOENT) return existing;
   }
+  if ((flags & O_CREAT) != 0) TRY(check_folder_on_trial(place));
   return ask_with(flags);
 }
 
@@ -487,6 +499,8 @@ Result<> Mount::remove(Place& place, bool folder) {
 
 Result<> Mount::rename(Place& from, Place& to, unsigned flags) {
   if (spec().is_read_only()) return FileSystem::rename(from, to, flags);
+  if (!services_.has(quirk::few_looks_on_trial)) TRY(refuse_on_trial(from, ENOENT));
+  TRY(check_folder_on_trial(to));
   TRY(guards_.check_not_spoiled(from));
   const std::optional<Status> victim = TRY(guards_.allow_destroying(to));
   TRY(ask_about_two(from, to, make_operation(PERDURE_OP_RENAME, {flags})));
@@ -496,6 +510,10 @@ Result<> Mount::rename(Place& from, Place& to, unsigned flags) {
 
 Result<> Mount::link(Place& from, Place& to) {
   if (spec().is_read_only()) return FileSystem::link(from, to);
+  if (!services_.has(quirk::few_looks_on_trial)) {
+    TRY(refuse_on_trial(from, ENOENT));
+    TRY(refuse_on_trial(to, EEXIST));
+  }
   TRY(guards_.check_not_spoiled(from));
   return ask_about_two(from, to, make_operation(PERDURE_OP_LINK));
 }

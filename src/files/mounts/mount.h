@@ -100,6 +100,8 @@ class Mount final : public FileSystem {
   [[nodiscard]] bool is_on_trial(Memo& memo);
   /// Fails with `error`, EEXIST or ENOENT, if the program is on trial and that is so.
   Result<> refuse_on_trial(Place& place, int error);
+  /// The same if the name is new, and its folder is missing or may not be written.
+  Result<> check_folder_on_trial(Place& place);
   Result<Reply> ask_to_open(Place& place, int flags, std::uint32_t mode);
   Result<> ask_about_two(Place& from, Place& to, calls::Operation operation);
   Result<Reply> ask_root(Memo& memo, const calls::Operation& operation);
