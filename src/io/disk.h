@@ -63,8 +63,6 @@ class File {
   /// After a failure the unsynced writes may be lost, even if they can be read and a later sync
   /// succeeds.
   [[nodiscard]] virtual Result<> sync() = 0;
-  /// A descriptor whose writes pass the cache by, and are synced when they end.
-  [[nodiscard]] virtual Result<Fd> open_direct() { return fail(ENOTSUP); }
 };
 
 /// Of a whole file system, which others may share.
