@@ -77,13 +77,15 @@ def test_a_process_waits_for_a_sound_copy_however_many_tries_that_takes(site):
 
 
 def test_a_repeated_drain_fails_too_while_a_process_that_it_moved_is_resuming(site):
-    grow_and_crash(site)
+    site.run("run", "--detach", "--name", "idler", "--checkpoint-every", 3600, "--", "sleep", 1000)
+    site.run("checkpoint", "idler")
+    site.run("down")  # It waits for the fourth member, without which no node can be drained.
     for index in site.dir.rglob("blobs-1.index"):
         flip_a_bit_of_every_blob(index)
-    home = site.up().processes()["grower"]["node"]
+    home = site.up().processes()["idler"]["node"]
 
     def fails_for_it():
-        return "grower: " in site.run("drain", home, "--timeout", 3, check=False).stderr
+        return "idler: " in site.run("drain", home, "--timeout", 3, check=False).stderr
 
     eventually(fails_for_it, "the first drain")
     eventually(fails_for_it, "its repeat")

@@ -27,7 +27,7 @@ auto damage(const WalFile& file, std::string_view what) {
   return fail(EIO, "the store's file {} {}", file.name.text(), what);
 }
 
-/// Reads pass the cache by. They then show what the device has, and slow no later direct write.
+/// Reads pass the cache by. They then show what the device has.
 Result<std::shared_ptr<io::File>> open_uncached(io::Disk& disk, const WalFile& file) {
   auto opened = TRY(disk.open(file.name.text()));
   opened->bypass_cache();
