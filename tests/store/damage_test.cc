@@ -534,6 +534,15 @@ TEST_F(LostBlob, HoldsUpNoRefill) {
   EXPECT_TRUE(commits());
 }
 
+TEST_F(LostBlob, HoldsUpNoMemberThatHasADamagedCopyButNotItsRecord) {
+  rot_on({0, 1, 2, 3});
+  cut_power({3});
+
+  start_unable_to_read({3});
+
+  EXPECT_TRUE(settles());
+}
+
 TEST_F(LostBlob, IsWaitedForWhileAMemberThatIsAwayMayHaveIt) {
   rot_on({0, 1, 3});
   cut_power({2});

@@ -159,6 +159,15 @@ void Intake::seek_blobs(bool urgent) {
     has_progressed_ = true;
     waited_ = 0;
   }
+  // One that was here when its entry came has been asked of the source alone.
+  if (staged_ < queue_.size()) {
+    for (const BlobId id : queue_[staged_].entry.blobs()) {
+      if (!blob_store_.has_denied(id, *source_)) continue;
+      Nodes others = holders();
+      for (const NodeId known : blob_store_.sources(id)) std::erase(others, known);
+      blob_store_.add_sources(id, others);
+    }
+  }
   if (unsought_.empty()) return;
   std::erase_if(sought_, [&](BlobId id) {
     return !blob_store_.retains(id) || blob_store_.has_denied(id, *source_);
