@@ -25,4 +25,6 @@ Still open: a server that is down is promised to delay only its own calls, so it
 Each look now also gives the files' paths and times. If the server is away and the node has the very same file, the node compares them itself. If they differ, the input waits for the server.
 The test's second case failed without that. It costs one look at each `mmap`, and a `touch` in an outage holds the mapper up.
 
-Still open: a node on another machine, or one that resumed the process in the outage. It could only wait always, which breaks the promise that an absent server delays only its own calls.
+At first any change since the last look counted. A tester showed that an append or a link before the crash then stalled calls to a ledger. Growth and links no longer count, and the node asks for a new look within a second of a `touch`.
+
+Still open: a rewrite that makes the file longer, a node on another machine, or one that resumed the process in the outage. It could only wait always, which breaks the promise that an absent server delays only its own calls.

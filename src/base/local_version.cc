@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <cstdlib>
+
 #include "base/file.h"
 
 namespace perdure {
@@ -16,8 +18,14 @@ LocalVersion LocalVersion::at(const std::string& path) {
   }
   return {
       fmt::format("{} {}:{} {}", *boot, status.stx_dev_major, status.stx_dev_minor, status.stx_ino),
-      fmt::format("{} {}.{} {}.{}", status.stx_size, status.stx_mtime.tv_sec,
-                  status.stx_mtime.tv_nsec, status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec)};
+      fmt::format("{} {}.{}", status.stx_size, status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec)};
+}
+
+bool LocalVersion::is_rewrite_of(const LocalVersion& earlier) const {
+  const auto size_in = [](const std::string& text) {
+    return std::strtoull(text.c_str(), nullptr, 10);
+  };
+  return file == earlier.file && state != earlier.state && size_in(state) <= size_in(earlier.state);
 }
 
 }  // namespace perdure

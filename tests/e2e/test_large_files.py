@@ -174,6 +174,7 @@ while peer.recv(1): peer.send(view[:])""")
     with peer:
         peer.settimeout(60)
         assert ask() == b"old"
+        matrix.with_name("link").hardlink_to(matrix)
         lone.kill("storage-0")
         assert ask() == b"old", "a server that is down holds up no socket"
         if not is_down:

@@ -6,6 +6,7 @@ namespace perdure::process {
 namespace {
 
 constexpr Duration tick_period = 10ms;
+constexpr Duration refresh_period = 1s;
 /// For a server that is not known to be down. A node that has just started has yet to connect.
 constexpr Duration connection_time_max = 2s;
 /// For a watch to reach its server, or its answer to come back, while that answers other calls.
@@ -53,8 +54,7 @@ bool MappingCheck::has_passed(Ticket ticket) const {
 bool MappingCheck::has_changed_here(const Server& server) {
   return std::ranges::any_of(server.files, [](const auto& entry) {
     const auto& [path, then] = entry;
-    const LocalVersion now = LocalVersion::at(path);
-    return now.file == then.file && now.state != then.state;
+    return LocalVersion::at(path).is_rewrite_of(then);
   });
 }
 
@@ -92,6 +92,7 @@ void MappingCheck::ask(const std::string& name, Server& server) {
       server.files.clear();
       for (int at = 0; at + 2 < outcome.strings_size(); at += 3)
         server.files[outcome.strings(at)] = {outcome.strings(at + 1), outcome.strings(at + 2)};
+      if (!server.files.empty() && !refresh_.is_set()) refresh_.set_after(refresh_period);
       server.asked_at = loop_.now();
       ask(name, server);
     } else if (!tick_.is_set()) {
@@ -101,6 +102,14 @@ void MappingCheck::ask(const std::string& name, Server& server) {
   };
   if (!reads_) reads_ = std::make_unique<SideReads>(client_, ProcessId::random());
   reads_->send(name, HandleId{1}, request.capability(), std::move(look), done);
+}
+
+void MappingCheck::refresh() {
+  for (auto& [name, server] : servers_) {
+    if (has_changed_here(server)) server.knows_files = false;
+    ask(name, server);
+  }
+  if (has_watches()) refresh_.set_after(refresh_period);
 }
 
 void MappingCheck::on_tick() {

@@ -15,7 +15,7 @@ namespace perdure::process {
 /// ends the mapping. So for each piece of news, this asks the watched servers to look at the files.
 ///
 /// A server that is away is not waited for, since it is to delay only its own calls. But it is
-/// if this machine has the file too, and that has changed since the last look.
+/// if this machine has the file too, and that has been rewritten since the last look.
 class MappingCheck {
  public:
   /// Issued in order, from 1.
@@ -51,6 +51,8 @@ class MappingCheck {
   void ask(const std::string& name, Server& server);
   [[nodiscard]] bool is_away(const std::string& name, const Server& server) const;
   [[nodiscard]] static bool has_changed_here(const Server& server);
+  /// Has a server that is up vouch for a mere `touch`, which would hold up a later outage.
+  void refresh();
   void on_tick();
 
   io::Loop& loop_;
@@ -62,6 +64,7 @@ class MappingCheck {
   std::unique_ptr<SideReads> reads_;
   /// Runs while any server has yet to confirm, and is not away.
   io::Timer tick_{loop_, [this] { on_tick(); }};
+  io::Timer refresh_{loop_, [this] { refresh(); }};
 };
 
 }  // namespace perdure::process
