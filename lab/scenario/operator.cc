@@ -207,7 +207,7 @@ Path Operator::stop_mark_of(const std::string& server) const {
 Time Operator::held_back_at(const std::string& server) const {
   std::error_code error;
   const auto time = std::filesystem::last_write_time(stop_mark_of(server), error);
-  return error ? never : Duration(std::chrono::file_clock::to_sys(time).time_since_epoch()).count();
+  return error ? 0 : Duration(std::chrono::file_clock::to_sys(time).time_since_epoch()).count();
 }
 
 Command Operator::command_for(const std::string& verb, int machine, const Parts& parts) const {

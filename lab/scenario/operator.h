@@ -38,7 +38,7 @@ class Operator {
   /// The same, left for the caller to start. It also rebinds the pinned servers whose disk was
   /// replaced. The nodes would start the replicated ones among `late`, so it stops those.
   Result<Launch> prepare_launch(const Parts& parts, const Parts& late = {});
-  /// When that last stopped this server, or `never` if it has not got so far.
+  /// When that last stopped this server, or 0, which excuses nothing, if it has not.
   [[nodiscard]] Time held_back_at(const std::string& server) const;
   /// Each pinned server is to start at the address that the next one on its machine has now.
   Result<Launch> prepare_swap(const Parts& servers);
