@@ -7,3 +7,5 @@
 **Fix.** After an `EIO` the server syncs its root. If that fails too, it stops without answering. So it does for a disk below the root, and its next start has only the calls that need that disk wait. A bad sector still fails only its own calls.
 
 **Test.** `OwnDisk.StopsItsServerIfItLosesPowerAloneAndFailsACall` and `DiskBelowTheRoot.ThatDiesStopsItsServerAndThenHoldsUpOnlyItsOwnCalls`. Both use ext4.
+
+**Second reader.** A tester found that a lock which the custodian had handed on kept the dead disk busy. The start now lets go of it. Only that tester's script has checked this.

@@ -63,6 +63,9 @@ Result<> SharedLocks::retake(kit::Context& context, const Recovery::Rewritten* r
     if (!inode) {
       if (disks_.is_on_missing_disk(id)) {
         postponed_.insert(id);
+        // An inherited descriptor would keep a dead disk from being unmounted.
+        host_.keep_only({id, whole_file != 0}, {});
+        touched_.insert({id, whole_file != 0});
       } else if (objects_.state_of(id).stamp == Objects::stamp_if_removed) {
         continue;  // Nobody else can lock it.
       } else if (losers.insert(process).second) {
