@@ -101,6 +101,24 @@ attempt(os.write, file, b"two")
     assert shell(site, "cat /locks/list") == "two"
 
 
+def test_a_new_lock_does_not_let_an_update_of_old_contents_through(site):
+    interrupt(site, """
+file = open("/locks/lock", "r+")
+fcntl.flock(file, fcntl.LOCK_EX)
+text = file.read()
+file.seek(0)
+go_away()
+file.write(text.upper())
+attempt(file.flush)
+fcntl.flock(file, fcntl.LOCK_UN)
+fcntl.flock(file, fcntl.LOCK_EX)
+attempt(file.seek, 0)
+""", "flock /locks/lock sh -c 'printf new > /locks/lock'")
+
+    assert outcomes(site) == ["EIO", "EIO"]
+    assert shell(site, "cat /locks/lock") == "new"
+
+
 @pytest.mark.parametrize("is_pooled", [True, False])
 def test_a_helper_threads_change_does_not_outlast_the_lock(site, is_pooled):
     interrupt(site, f"""

@@ -11,9 +11,13 @@ namespace {
 /// A buffer that is flushed again begins as it did, though it may have grown.
 constexpr std::size_t compared_bytes_max = 256;
 
+bool is_repeat(const SavedLockedWork::Use& use, std::string_view bytes) {
+  return use.unwritten_size() > 0 &&
+         hash64(bytes.substr(0, use.unwritten_size())) == use.unwritten_hash();
+}
+
 bool may_be_left_over(const SavedLockedWork::Use& use, std::string_view bytes) {
-  return use.is_seen() || (use.unwritten_size() > 0 &&
-                           hash64(bytes.substr(0, use.unwritten_size())) == use.unwritten_hash());
+  return use.is_seen() || is_repeat(use, bytes);
 }
 
 }  // namespace
@@ -21,7 +25,12 @@ bool may_be_left_over(const SavedLockedWork::Use& use, std::string_view bytes) {
 void LockedWork::begin(SectionId id, std::uint64_t lock, FileKey file) {
   if (services_.has(quirk::forgotten_lock_losses)) return;
   is_in_use_ = true;
-  std::erase_if(stale_, [&](const auto& one) { return one.second.lost_lock() == lock; });
+  lock = hash64(services_.author.thread, lock);
+  for (auto& [key, stale] : stale_) {
+    if (key != file && stale.lost_lock() != lock) continue;
+    stale.clear_is_seen();
+    if (!stale.is_read()) stale.clear_unwritten_size();
+  }
   Section& section = sections_[id];
   section = {.lock = lock, .earlier_losses = losses_, .threads = {services_.author.thread}};
   section.uses[file].set_is_seen(true);
@@ -69,14 +78,20 @@ bool LockedWork::includes_caller(std::uint64_t device) const {
 }
 
 void LockedWork::on_read(FileKey file) {
-  if (const auto stale = stale_.find(file); stale != stale_.end()) stale->second.clear_is_seen();
+  const auto mark = [](SavedLockedWork::Use& use, bool is_under_its_lock) {
+    use.set_is_seen(is_under_its_lock);
+    use.set_is_read(is_under_its_lock);
+  };
+  if (const auto stale = stale_.find(file); stale != stale_.end()) mark(stale->second, false);
   for (auto& [id, section] : sections_) {
-    if (includes_caller(section)) section.uses[file].set_is_seen(!section.is_closed);
+    if (includes_caller(section)) mark(section.uses[file], !section.is_closed);
   }
 }
 
 Result<> LockedWork::before_write(FileKey file, std::string_view bytes) {
   if (const auto stale = stale_.find(file); stale != stale_.end()) {
+    // No new lock makes an update of old contents right, and a stream flushes before it reads.
+    if (stale->second.is_read() && is_repeat(stale->second, bytes)) return fail(EIO);
     const bool has_newer_lock = std::ranges::any_of(sections_, [&](const auto& one) {
       const Section& section = one.second;
       return includes_caller(section) && !section.is_closed &&

@@ -61,6 +61,7 @@ class LockedWork {
  private:
   using Uses = std::map<FileKey, SavedLockedWork::Use>;
   struct Section {
+    /// Names the locked file and its taker.
     std::uint64_t lock = 0;
     std::uint64_t earlier_losses = 0;
     bool is_lost = false;
