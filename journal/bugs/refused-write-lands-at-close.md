@@ -7,9 +7,9 @@
 **Cause.** An unlock ended the fence for every descriptor, and a program that gets `EIO` unlocks before it closes.
 
 **Fix.** Each lock has a section, which records the open files that its threads lock, read or fail to write (`files/mounts/locked_work.h`). The answer to an unlock says whether the lock was lost. If so, a file that was locked or read
-takes no write until it is read again, and no file takes its refused bytes again. A new lock ends both. This also covers a buffer whose first flush is at the close, a separate lock file on another server, and journals.
+takes no write until it is read again, and no file takes its refused bytes again. A new lock ends both, except that a refused update of what was read needs a new read: Python flushes at the `seek` of a retry. This also covers a buffer whose first flush is at the close, a separate lock file on another server, and journals.
 
-**Test.** `tests/e2e/test_work_under_lost_locks.py`, its first three tests. `test_it_changes_nothing_elsewhere_until_it_lets_go` demanded that a refused write could be repeated with no lock, which is this bug. It now demands `EIO` there, and success under a new lock.
+**Test.** `tests/e2e/test_work_under_lost_locks.py`, its first four tests. `test_it_changes_nothing_elsewhere_until_it_lets_go` demanded that a refused write could be repeated with no lock, which is this bug. It now demands `EIO` there, and success under a new lock.
 
 **Cost.** A hash of 256 bytes for each write under a lock. After the close of a lock file, a write to a file that was read under it waits for the release. A buffered log whose line was refused fails until the program locks again or reopens it.
 Bytes that a socket refused can still be sent again, since heartbeats repeat their bytes.

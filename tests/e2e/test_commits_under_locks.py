@@ -35,7 +35,8 @@ def proxied(empty_site, postgres):  # noqa: F811
 @contextlib.contextmanager
 def waiting_commit(proxied: Proxied, statement: str = "SELECT FROM customers FOR UPDATE"):
     def await_backend(condition: str) -> None:
-        eventually(lambda: proxied.database.sql(f"SELECT 1 FROM pg_stat_activity WHERE {condition}"))
+        query = f"SELECT 1 FROM pg_stat_activity WHERE {condition}"
+        eventually(lambda: proxied.database.sql(query))
 
     with subprocess.Popen(["psql", "-X", proxied.database.url], stdin=subprocess.PIPE,
                           text=True) as clerk:

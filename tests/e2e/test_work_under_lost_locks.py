@@ -84,7 +84,8 @@ attempt(os.write, log, b"lost the lock")
 
 
 @pytest.mark.parametrize("fresh_start", ["fcntl.flock(lock, fcntl.LOCK_EX)",
-                                         "fcntl.flock(file, fcntl.LOCK_EX)", "os.pread(file, 9, 0)"])
+                                         "fcntl.flock(file, fcntl.LOCK_EX)",
+                                         "os.pread(file, 9, 0)"])
 def test_a_program_that_starts_afresh_carries_on(site, fresh_start):
     interrupt(site, f"""
 lock, file = open("/locks/lock"), os.open("/locks/list", os.O_RDWR)
