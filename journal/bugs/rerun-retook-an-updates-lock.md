@@ -16,3 +16,5 @@ A rival that only locked a row shows in `xmax`, which the rerun overwrites, so t
 **Still unseen.** A rival that rolled back. One that wrote in a savepoint older than the client's transaction. One that only locked the row, if it did so together with another, after the rerun began, or in a table that only a trigger or view names.
 
 **Failed attempts.** None was built. Counting any commit would fail clients that have no rival.
+
+**Second reader.** Found two needless 40001s, which are open. A foreign key's check leaves the same `xmax` as `FOR UPDATE`, and SQL shows no difference. And a transaction that has altered its table locks the second connection out.

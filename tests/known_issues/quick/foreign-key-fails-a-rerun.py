@@ -1,0 +1,13 @@
+#!/usr/bin/python3
+"""A transaction updates a row. While the proxy is down, another only adds a row that refers to it.
+Right: the transaction goes on. CONTROL=1 refers to another row."""
+
+from known_pg import CONTROL, across_a_proxys_crash, sql, start_postgres, verdict
+
+start_postgres()
+sql("CREATE TABLE firms (id int PRIMARY KEY, n int)", "INSERT INTO firms VALUES (1), (2)",
+    "CREATE TABLE orders (firm int REFERENCES firms)")
+text = across_a_proxys_crash("UPDATE firms SET n = 1 WHERE id = 1",
+                             lambda: sql(f"INSERT INTO orders VALUES ({2 if CONTROL else 1})"),
+                             "SELECT 'went on'")
+verdict("went on" in text, text)
