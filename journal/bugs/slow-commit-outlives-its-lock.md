@@ -11,7 +11,7 @@ Such a program's locks wait up to 10 s for a commit that was confirmed already.
 
 **Test.** `tests/e2e/test_commits_under_locks.py`.
 
-**Cost.** One more round trip and confirmation, only under a file lock and with a deferrable constraint.
+**Cost.** One more round trip and confirmation, only under a file lock and with a deferrable constraint. A deferred trigger then reads `statement_timeout` as 0.
 
 **Failed attempts.** None was built. A cancel at the lock's deadline does nothing if the proxy dies too. A holdable cursor that checks the time inside the commit would fail a live holder's slow commit.
 `SET CONSTRAINTS` would run the events that a deferred trigger queues too early, so such transactions still commit in one step. `nested-deferred-commit-outlasts-its-lock` shows that. A wait for PostgreSQL's disk or standby is not bounded either.

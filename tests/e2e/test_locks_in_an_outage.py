@@ -40,6 +40,9 @@ def custodian_of(site) -> int:
     def look() -> int | None:
         for child in children_of(server):
             with contextlib.suppress(FileNotFoundError):  # It closes others as it starts.
+                # Until its exec, it has all of the server's descriptors.
+                if b"keep-locks" not in Path(f"/proc/{child}/cmdline").read_bytes():
+                    continue
                 if "lock" in [link.readlink().name for link in Path(f"/proc/{child}/fd").iterdir()]:
                     return child
         return None
