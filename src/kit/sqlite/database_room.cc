@@ -1,6 +1,7 @@
 #include "kit/sqlite/database_room.h"
 
 #include "kit/copies/folder.h"
+#include "kit/sqlite/object_files.h"
 #include "volumes/record_log.h"
 
 namespace perdure::kit::sqlite {
@@ -83,6 +84,9 @@ bool DatabaseRoom::has_room(Database& database) {
 }
 
 bool DatabaseRoom::is_small(Database& database) const {
+  std::error_code error;
+  if (!is_empty(ObjectFiles::folder_in(database.file().parent_path()), error) && !error)
+    return false;
   const Hold as_it_stands = database.ignore_deferred();
   return bytes_of(database, "PRAGMA page_count") <
          volumes::kept_bytes(level_.disk.size_bytes) / small_divisor;
