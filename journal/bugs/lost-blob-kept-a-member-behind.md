@@ -2,7 +2,7 @@
 
 **How it showed.** In 1 run of 50, a site was killed and all its blobs were damaged. One member was still behind two minutes after the restart, so `drain` refused.
 
-**Found by.** A developer, in a new test of `drain`.
+**Found by.** A developer, in a new test of `drain`. That test now stops the site cleanly, so that no member is behind.
 
 **Cause.** A member takes an entry without its blob once every other member has denied that. But a blob that it seemed to have when the entry came was asked of the owner alone.
 

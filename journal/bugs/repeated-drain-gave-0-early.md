@@ -13,3 +13,6 @@
 **Cost.** One more survey of the nodes.
 
 **Failed attempts.** None.
+
+**Still open.** `test_a_drain_does_not_succeed_while_processes_lack_memory` once saw `drain` give 0, 3 s after the site began. By reading, a process is weighed only every 2 s,
+so the heir still took them all for small. The test now waits until the nodes report the new sizes.

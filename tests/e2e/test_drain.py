@@ -4,6 +4,7 @@ import re
 
 from conftest import eventually
 from test_etcd import NO_SERVERS, await_one_cluster, place_members
+from test_metrics import scrape
 from test_repair import assert_nothing_lost, is_in_order, start_bank
 
 
@@ -130,6 +131,11 @@ def test_a_drain_does_not_succeed_while_processes_lack_memory(empty_site):
     site.run("kill", "--signal", "USR1", "--yes", "plan-*")
     for name in names:
         site.wait_for_lines(name, 2)
+
+    def held_bytes():
+        return sum(scrape(site, f"node-{node}")["perdure_memory_held_bytes"] for node in range(4))
+
+    eventually(lambda: held_bytes() >= len(names) * (170 << 20), "the nodes to weigh them again")
     site.run("checkpoint", "plan-*")
 
     assert "waits for memory" in site.refusal("drain", "rack-3", "--yes")

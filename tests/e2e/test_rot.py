@@ -85,7 +85,7 @@ def test_a_repeated_drain_fails_too_while_a_process_that_it_moved_is_resuming(si
     home = site.up().processes()["idler"]["node"]
 
     def fails_for_it():
-        return "idler: " in site.run("drain", home, "--timeout", 3, check=False).stderr
+        return "idler: " in site.refusal("drain", home, "--timeout", 3)
 
     eventually(fails_for_it, "the first drain")
     eventually(fails_for_it, "its repeat")
