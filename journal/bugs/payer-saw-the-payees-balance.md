@@ -10,6 +10,7 @@
 
 **Test.** `test_partial_grants_hold_after_a_failover_and_in_a_restored_site`.
 
-**Cost.** A program that used that balance needs `account=`. Transfers under a partial grant are decoded once more.
+**Cost.** A program that used that balance needs `account=`. So does an outside tester's load script, `rotation-under-load.py`, which asserts the balance that it should not see.
+Transfers under a partial grant are decoded once more.
 
 **Failed attempts.** None.
