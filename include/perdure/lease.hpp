@@ -111,7 +111,7 @@ class Lease {
   }
   [[nodiscard]] bool held() const { return remaining() > Nanoseconds{}; }
 
-  /// Starts a new term. ENOLCK if the lease has ended, which is for good.
+  /// Starts a new term. ENOLCK, or ESTALE after a rebind, says that it has ended for good.
   Expected<> renew() {
     const Expected<perdure_status> sent = status();
     if (!sent) return std::unexpected(sent.error());
@@ -120,8 +120,9 @@ class Lease {
     if (outcome) {
       sent_ = *sent;
       sender_ = ::getpid();
+    } else if (outcome.error().code == ENOLCK || outcome.error().code == ESTALE) {
+      *has_ended_ = true;
     }
-    if (!outcome && outcome.error().code == ENOLCK) *has_ended_ = true;
     return outcome;
   }
 

@@ -85,14 +85,14 @@ class Lease(Unique):
         return self.remaining() > 0
 
     def renew(self) -> None:
-        """Starts a new term. ENOLCK if the lease has ended, which is for good."""
+        """Starts a new term. ENOLCK, or ESTALE after a rebind, says that it has ended for good."""
         if self._endings and self._endings.flags[self._place]:
             raise CallError(errno.ENOLCK, "the lease has ended")
         sent = status()
         try:
             self._handle.call(Op.LEASE_RENEW, [self.token])
         except CallError as error:
-            if error.errno == errno.ENOLCK and self._endings:
+            if error.errno in (errno.ENOLCK, errno.ESTALE) and self._endings:
                 self._endings.flags[self._place] = 1
             raise
         self._sent, self._sent_by = sent, os.getpid()

@@ -7,25 +7,26 @@
 namespace perdure::kernel {
 namespace {
 
-/// After that, a thread that is never at rest is taken for a heartbeat or the like.
-constexpr Duration suspicion_max = 60s;
-
 bool may_have_message(const Thread& thread) {
   return thread.has_dequeued || thread.legacy.is_likely;
+}
+
+bool is_suspect(const Thread& thread) {
+  return may_have_message(thread) || thread.legacy.is_possible;
 }
 
 }  // namespace
 
 void note_start(Thread& started, const Thread& starter) {
-  started.legacy.starter = may_have_message(starter) ? starter.id : starter.legacy.starter;
+  started.legacy.starter = is_suspect(starter) ? starter.id : starter.legacy.starter;
 }
 
 void name_heirs(System& system, const Thread& ended) {
-  if (!may_have_message(ended) || system.ending) return;
-  const Duration until = system.outside().time.last_clocks().running + suspicion_max;
+  if (system.ending || !is_suspect(ended)) return;
   for (auto& [id, other] : system.threads()) {
-    if (other.legacy.starter == ended.id) other.legacy.is_likely = true;
-    if (&other.process == &ended.process) other.legacy.possible_until = until;
+    const bool is_started_by_it = other.legacy.starter == ended.id;
+    other.legacy.is_likely |= is_started_by_it && may_have_message(ended);
+    other.legacy.is_possible |= is_started_by_it || &other.process == &ended.process;
   }
 }
 
@@ -34,9 +35,9 @@ BusyHeir busy_heir(System& system) {
   for (const auto& [id, thread] : system.threads()) {
     if (waits_for_a_thread(thread) && thread.registers.rax == SYS_futex) continue;
     if (thread.legacy.is_likely) return BusyHeir::likely;
-    if (system.outside().time.last_clocks().running < thread.legacy.possible_until) {
+    const Thread* starter = system.find_thread(thread.legacy.starter);
+    if (thread.legacy.is_possible || (starter != nullptr && starter->legacy.is_possible))
       found = BusyHeir::possible;
-    }
   }
   return found;
 }

@@ -11,7 +11,7 @@ void name_heirs(System& system, const Thread& ended);
 
 enum class BusyHeir : std::uint8_t {
   none,
-  /// It only shared a process with such a thread, not long ago.
+  /// It only shared a process with such a thread, or was started by one that did.
   possible,
   /// That thread started it after the dequeue.
   likely,

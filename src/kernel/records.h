@@ -196,8 +196,8 @@ struct Legacy {
   int starter = 0;
   /// That one has ended.
   bool is_likely = false;
-  /// In running time.
-  Duration possible_until{};
+  /// A thread of its process that may have had a message has ended.
+  bool is_possible = false;
 };
 
 struct Thread {

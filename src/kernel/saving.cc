@@ -118,7 +118,7 @@ void save_thread(const Thread& thread, SavedThread& saved, files::Saver& saver) 
   saved.set_has_taken(thread.has_taken);
   saved.set_legacy_starter(thread.legacy.starter);
   saved.set_legacy_is_likely(thread.legacy.is_likely);
-  saved.set_legacy_possible_until_ns(thread.legacy.possible_until.count());
+  saved.set_legacy_is_possible(thread.legacy.is_possible);
 }
 
 Result<> restore_thread(Thread& thread, const SavedThread& saved, files::Restorer& restorer) {
@@ -143,8 +143,7 @@ Result<> restore_thread(Thread& thread, const SavedThread& saved, files::Restore
   thread.cores = saved.cores();
   thread.has_dequeued = saved.has_dequeued();
   thread.has_taken = saved.has_taken();
-  thread.legacy = {saved.legacy_starter(), saved.legacy_is_likely(),
-                   Duration(saved.legacy_possible_until_ns())};
+  thread.legacy = {saved.legacy_starter(), saved.legacy_is_likely(), saved.legacy_is_possible()};
   // Finds out now, rather than at its turn, whether this CPU takes its registers.
   return thread.process.space->load(thread);
 }

@@ -134,6 +134,55 @@ fetcher.join()
     assert upgraded_output(lone) == ["v1", "fetched", "invoice", "v2"]
 
 
+@pytest.mark.parametrize("dispatch, options", [
+    ("work(body)", ("--parallel=2",)),
+    ("Thread(target=work, args=[body]).start()", ()),
+    ("Thread(target=work, args=[body]).start(); handed.get()", ()),
+], ids=["itself", "ends", "rests"])
+def test_an_upgrade_fails_rather_than_cut_off_slow_work_on_an_ended_threads_message(
+        lone, dispatch, options):
+    lone.run("queue", "enqueue", "jobs", "invoice")
+    start(lone, f"""
+import queue
+from threading import Thread
+handed = queue.SimpleQueue()
+def work(body):
+    print("working")
+    {AWAIT_GO}
+    print(body.decode())
+def fetch(): handed.put(perdure.Queue.open("queue-0", "jobs").dequeue().body)
+def receive():
+    body = handed.get()
+    while os.path.exists(f"/proc/self/task/{{fetcher.native_id}}"): time.sleep(0.02)
+    {dispatch}
+fetcher = Thread(target=fetch)
+Thread(target=receive).start()
+fetcher.start()
+{IDLE}""", *options)
+    printed(lone, "working")
+    assert "a thread is still busy" in lone.refusal("upgrade", "p", *python("v2", ""))
+
+    raise_flag(lone, "go")
+    printed(lone, "invoice")
+    assert upgraded_output(lone) == ["v1", "working", "invoice", "v2"]
+
+
+def test_a_heartbeat_is_no_obstacle_if_each_thread_that_dequeues_ends_with_a_point(lone):
+    lone.run("queue", "enqueue", "jobs", "invoice")
+    start(lone, f"""
+import threading
+def beat():
+    while True: time.sleep(0.05)
+def work():
+    print(perdure.Queue.open("queue-0", "jobs").dequeue().body.decode())
+    perdure.upgrade_point()
+threading.Thread(target=beat).start()
+threading.Thread(target=work).start()
+{IDLE}""")
+    printed(lone, "invoice")
+    assert upgraded_output(lone) == ["v1", "invoice", "v2"]
+
+
 @BOTH_MODES
 def test_other_threads_long_writes_land_whole(lone, options):
     start(lone, f"""

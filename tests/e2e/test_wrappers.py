@@ -1,11 +1,12 @@
 """The C++ wrapper and the Python module, in programs that run under Perdure."""
 
+import errno
 import json
 import math
 import random
 
 import pytest
-from conftest import BUILD, ROOT, eventually
+from conftest import BUILD, PROGRAMS, ROOT, eventually
 
 GRANTS = ["--grant", "queue-0", "--grant", "ledger-0"]
 
@@ -42,6 +43,35 @@ def test_the_wrappers_cases_pass(site, language):
 
     assert site.run("wait", "cases", check=False).returncode == 0, output_of(site, "cases")
     assert site.run("journal", "cases", "notes").stdout == "two\n"
+
+
+# As tests/programs/lease_holder.cc.
+LEASE_HOLDER = """
+import perdure, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+lease = perdure.Lease.acquire(perdure.Handle.attach("ledger-0"), "dock", 3600)
+print(int(lease.held()), flush=True)
+signal.sigwait([signal.SIGUSR1])
+for _ in range(2):
+    try: lease.renew()
+    except OSError as error: print(error.errno, int(lease.held()))
+"""
+
+
+@pytest.mark.parametrize("program", [
+    [PROGRAMS / "lease_holder"], ["/usr/bin/python3", "-c", LEASE_HOLDER]], ids=["c++", "python"])
+def test_a_lease_is_not_held_once_a_renewal_has_met_a_rebind(site, program):
+    site.run("run", "--detach", "--name", "holder", "--bundle", BUILD / "python", "--env",
+             f"PYTHONPATH={BUILD / 'python'}", *GRANTS, "--", *program)
+    site.wait_for_lines("holder", 1)
+    site.run("down", "--only", "ledger-0")
+    site.run("server", "rebind", "ledger-0")
+    site.run("up")
+
+    site.run("kill", "--signal", "USR1", "holder")
+    site.run("wait", "holder")
+
+    assert output_of(site, "holder") == f"1\n{errno.ESTALE} 0\n{errno.ENOLCK} 0\n"
 
 
 def test_the_python_courier_pays_for_each_tour_once_across_crashes(site):

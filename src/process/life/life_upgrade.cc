@@ -66,7 +66,12 @@ const char* Life::upgrade_obstacle() const {
   if (kernel_->has_untold_failure()) {
     return "a write of its own to a mount has failed, and it has not been told";
   }
-  if (const auto pipes = kernel_->stance().pipes; pipes.owed_bytes > 0 || pipes.is_input_owed) {
+  const kernel::Stance stance = kernel_->stance();
+  if (stance.has_busy_heir) {
+    return "a thread is still busy, and may have a message from one that dequeued it and ended "
+           "without an upgrade point";
+  }
+  if (stance.pipes.owed_bytes > 0 || stance.pipes.is_input_owed) {
     return "it or a child has stopped reading a pipe or socket, and what is left there would be "
            "lost";
   }
