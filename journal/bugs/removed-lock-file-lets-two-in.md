@@ -8,10 +8,11 @@
 
 **Fix.** The server holds the host's lock on such a file until that link has gone.
 
-At first that lasted for as long as any process had the file open, as a tester of the fix found. It now lasts 10 s at most.
+**Test.** `RacingHost.ItGetsTheLockOfARemovedFileOnlyOnceThatShowsNoLink` and `ItWaitsForThatLockAsLongAsACallerKeepsTheFileOpen`.
 
-**Test.** `RacingHost.ItGetsTheLockOfARemovedFileOnlyOnceThatShowsNoLink` and `ItGetsThatLockSoonThoughACallerKeepsTheFileOpen`.
+**Cost.** The host's waiter waits for as long as any process has the removed file open, even a paused one: `removed-open-file-keeps-the-host-waiting`. In a gap of the server's locks, the waiter still sees the link.
 
-**Cost.** The host's waiter waits up to 10 s, and sees the link if the file is still open then: `removed-open-file-shows-the-host-a-link`. If the server dies just then, the waiter still sees the link.
+**Failed attempts.** Two ways to end that wait were built and taken out:
 
-**Failed attempts.** Built and taken out: after a second, callers got a copy of a small file, and the link went. A tester showed that the host's later appends to a claimed spool were then lost.
+- After a second, callers got a copy of a small file, and the link went. A tester showed that the host's later appends to a claimed spool were then lost.
+- The lock was released after 10 s. The waiter then saw the link, which is the first bug again. A second reader advised that a wait is better than a wrong answer.

@@ -78,18 +78,22 @@ TEST_F(RacingHost, ItGetsTheLockOfARemovedFileOnlyOnceThatShowsNoLink) {
   EXPECT_EQ(status.st_nlink, 0);
 }
 
-TEST_F(RacingHost, ItGetsThatLockSoonThoughACallerKeepsTheFileOpen) {
+TEST_F(RacingHost, ItWaitsForThatLockAsLongAsACallerKeepsTheFileOpen) {
   const Handle spool = open("spool");
   const Fd theirs = open_file(files() / "spool", O_WRONLY).value();
   ASSERT_EQ(call(spool, PERDURE_OP_LOCK, {1, 1, F_WRLCK, 0, -1}, {}).error(), 0);
   ASSERT_EQ(ask(PERDURE_OP_REMOVE, {0}, {"spool"}), 0);
   ASSERT_EQ(call(spool, PERDURE_OP_LOCK, {1, 1, F_UNLCK, 0, -1}, {}).error(), 0);
 
-  settle();
+  run_chores();
+  std::this_thread::sleep_for(11s);
+  run_chores();
 
-  ASSERT_EQ(::flock(theirs.get(), LOCK_EX | LOCK_NB), 0);
+  EXPECT_EQ(::flock(theirs.get(), LOCK_EX | LOCK_NB), -1);
   ASSERT_TRUE(write_all(theirs.get(), "theirs"));
   EXPECT_EQ(read(spool), "theirs");
+  close(spool);
+  EXPECT_EQ(::flock(theirs.get(), LOCK_EX | LOCK_NB), 0);
 }
 
 TEST_F(StorageTest, LocksLeaveDescriptorsForOtherCalls) {

@@ -13,6 +13,11 @@ constexpr Duration usual_term = 30s;
 /// A lease is renewed eight times in a term, so this much is always left of the latest one.
 Duration stay_for(Duration term) { return term - term / 8; }
 
+bool has_only_kept_link(Objects& objects, ObjectId id) {
+  const Result<Inode> file = objects.is_kept(id) ? objects.open_kept(id) : fail(ENOENT);
+  return file && file->is_file() && file->first_status().stx_nlink == 1;
+}
+
 }  // namespace
 
 Result<std::set<ObjectId>> SharedLocks::start(kit::Context& context) {
@@ -100,6 +105,11 @@ Result<> SharedLocks::retake(kit::Context& context, const Recovery::Rewritten* r
 }
 
 void SharedLocks::after_batch() {
+  std::erase_if(removed_, [&](const Key& key) {
+    if (objects_.is_kept(key.first)) return false;
+    touched_.insert(key);
+    return true;
+  });
   for (const auto& [id, whole_file] : std::exchange(touched_, {})) {
     std::vector<LockRange> ranges;
     database_.each<int, std::uint64_t, std::uint64_t>(
@@ -114,8 +124,8 @@ void SharedLocks::after_batch() {
       }
     }
     const Key key{id, whole_file};
-    if (ranges.empty() && removed_.must_stay_locked(id)) {
-      touched_.insert(key);
+    if (ranges.empty() && has_only_kept_link(objects_, id)) {
+      removed_.insert(key);
       continue;
     }
     if (database_.status()) host_.keep_only(key, ranges);
@@ -166,7 +176,8 @@ void SharedLocks::do_chores(kit::Context& context) {
     return true;
   });
   custody_.do_chores();
-  removed_.do_chores();
+  // The host may have given one a name again.
+  touched_.merge(std::exchange(removed_, {}));
   // A copy of the root knows an open file by its size and time.
   for (const ObjectId id : host_.files()) objects_.note_stamp(id);
   sights_.follow_host();

@@ -8,7 +8,6 @@
 #include "servers/storage/operations/locks.h"
 #include "servers/storage/shared/host_locks.h"
 #include "servers/storage/shared/mount_points.h"
-#include "servers/storage/shared/removed_lock_files.h"
 
 namespace perdure::servers::storage {
 
@@ -38,7 +37,8 @@ class SharedLocks final : public Locks {
   /// Lets go on the host of what is no longer locked. Call it once a batch is applied, or undone.
   void after_batch();
   [[nodiscard]] bool has_chores() const {
-    return !awaited_.empty() || sights_.has_holders() || !lent_.empty() || !touched_.empty();
+    return !awaited_.empty() || sights_.has_holders() || !lent_.empty() || !touched_.empty() ||
+           !removed_.empty();
   }
   void do_chores(kit::Context& context);
 
@@ -78,7 +78,10 @@ class SharedLocks final : public Locks {
   HostLocks host_;
   /// How long each file's locks are to outlast this server.
   std::map<Key, Duration> stays_;
-  RemovedLockFiles removed_{objects_};
+  /// The removed files that no caller has locked, but some still have open. A host's program that
+  /// has waited for a lock tells by the count of links whether its file has been removed meanwhile.
+  /// The server's own link would mislead it, so the host's lock stays until that has gone.
+  std::set<Key> removed_;
   /// The host's programs stay out until their borrowers are done.
   std::vector<Lent> lent_;
   /// The files on which the host may hold more than the table says.

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """A program removes a file, unlocks it, and keeps it open. Right: a program of the host that has it
-open gets the lock, and sees that it has no link. CONTROL=1 closes it."""
+open gets the lock soon, and sees that it has no link. CONTROL=1 closes it."""
 
 import os
 import subprocess
@@ -19,6 +19,7 @@ perdure("up", *ONLY_STORAGE)
 with open(FILES + "/lock", "w") as lock:
     start("holder", python(HOLDER), *MOUNT)
     reach("holder")
-    subprocess.run(["flock", "0"], stdin=lock, check=True)
+    is_locked = subprocess.run(["flock", "--timeout", "12", "0"], stdin=lock).returncode == 0
     links = os.fstat(lock.fileno()).st_nlink
-verdict(links == 0, f"the host saw {links} links")
+verdict(is_locked and links == 0,
+        f"the host {'got' if is_locked else 'did not get'} the lock, and saw {links} links")
