@@ -51,6 +51,9 @@ class SharedPages final : private PageAccess {
   void store(Address address, std::string_view bytes);
   /// Sets the bytes to zero, and frees their pages.
   void clear(Range range);
+  /// Calls `visit` with each piece of the range that holds any pages. None is long. Replay
+  /// would not repeat this.
+  Result<> for_each_filled(Range range, const std::function<Result<>(Range)>& visit) const;
 
   /// A file that has a window may have changed its size, which its mappings must follow.
   void note_resize() { has_resized_ = true; }
@@ -67,8 +70,6 @@ class SharedPages final : private PageAccess {
   Result<> write(std::span<const Range> ranges, const char* from) override;
   [[nodiscard]] bool starts_as_zeros(Address) const override { return true; }
 
-  /// Calls `visit` with each piece of the range that holds any pages. None is long.
-  Result<> for_each_filled(Range range, const std::function<Result<>(Range)>& visit) const;
   /// Frees the pages.
   void punch(Range range);
   /// Notes what these pages hold now, and adds those that differ from before to `changed`.

@@ -177,7 +177,7 @@ class Kernel {
   /// The first few of the files in its private folders, for the user.
   [[nodiscard]] virtual std::string name_leftovers() const { return {}; }
   [[nodiscard]] virtual bool has_private_files() const { return false; }
-  /// The size of an archive of those files, or 0 if there are none or it would be mostly holes.
+  /// The size of an archive of those files, or 0 if there are none.
   [[nodiscard]] virtual std::uint64_t weigh_leftovers() const { return 0; }
   /// Adds to `archive`, which has its start, until that has this size.
   virtual void pack_leftovers(std::string& /*archive*/, std::uint64_t /*size*/) const {}

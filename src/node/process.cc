@@ -349,8 +349,8 @@ void Process::finish_kill(std::string archive) {
     constexpr std::uint64_t step_bytes = 64 << 20;
     const bool is_still = rehearsal_ && rehearsal_->has_rehearsed();
     archive.reserve(size);
-    kernel->pack_leftovers(archive, is_still ? archive.size() + step_bytes : size);
-    if (archive.size() < size) {
+    kernel->pack_leftovers(archive, is_still ? archive.size() + step_bytes : UINT64_MAX);
+    if (is_still && archive.size() < size) {
       kill_deadline_ = facilities_.loop.after(
           1ms, [this, start = std::make_shared<std::string>(std::move(archive))] {
             finish_kill(std::move(*start));

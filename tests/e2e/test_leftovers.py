@@ -1,6 +1,10 @@
 """Private files outlast a kill, a restart and an upgrade."""
 
+import contextlib
 import io
+import os
+import re
+import subprocess
 import tarfile
 from pathlib import Path
 
@@ -101,9 +105,60 @@ def test_large_ones_are_packed_too(lone, commands):
     assert is_same
 
 
-def test_an_upgrade_names_those_that_are_too_sparse_to_pack(lone):
-    start(lone, f"open('/tmp/report', 'w').truncate(1 << 30)\n{IDLE}")
-    assert "gone: /tmp/report" in lone.run("upgrade", "p", "--watch", 3600, "--", "true").stderr
+SPARSE_BYTES = (20 << 30) + 7
+PLACES = [0, 65535, *range(1 << 30, 20 << 30, 200_000_001), SPARSE_BYTES - 5]
+SPARSE = f"""
+for name, places in ("ends-in-bytes", {PLACES}), ("ends-in-a-hole", {PLACES[:-1]}), ("void", []):
+    with open(name, "wb") as file:
+        file.truncate({SPARSE_BYTES})
+        for place in places: os.pwrite(file.fileno(), b"route", place)
+os.link("ends-in-bytes", "link")
+with open("plain", "w") as file: file.write("17 routes")
+"""
+MAPPED = """
+import mmap
+with open("ends-in-bytes", "r+b") as file: view = mmap.mmap(file.fileno(), 4096)
+"""
+
+
+def filled_places(path):
+    """Where the word stands in a sparse file, which has nothing else."""
+    places, end = [], 0
+    with open(path, "rb", 0) as file, contextlib.suppress(OSError):
+        while True:
+            start = file.seek(end, os.SEEK_DATA)
+            end = file.seek(start, os.SEEK_HOLE)
+            data = os.pread(file.fileno(), end - start, start)
+            assert not data.replace(b"route", b"").strip(b"\0")
+            places += [start + found.start() for found in re.finditer(b"route", data)]
+    return places
+
+
+def check_sparse(folder):
+    assert (folder / "plain").read_text() == "17 routes"
+    assert (folder / "link").samefile(folder / "ends-in-bytes")
+    for name, places in ("ends-in-bytes", PLACES), ("ends-in-a-hole", PLACES[:-1]), ("void", []):
+        assert (folder / name).stat().st_size == SPARSE_BYTES
+        assert filled_places(folder / name) == places
+
+
+@pytest.mark.parametrize("code, commands", [
+    (SPARSE, [("kill", "p")]),
+    (SPARSE + MAPPED, [("pause", "p"), ("kill", "p")]),
+    (SPARSE + MAPPED, [("upgrade", "p", "--watch", 3600, "--", "true")]),
+], ids=["running", "paused", "upgraded"])
+def test_those_that_are_mostly_holes_are_packed_without_them(lone, tmp_path, code, commands):
+    start(lone, f"os.chdir('/tmp')\n{code}print('written')\n{IDLE}", "--disk", "64MiB")
+    printed(lone, "written")
+    for command in commands:
+        lone.run(*command)
+
+    archive = lone.run("leftovers", "p", text=False).stdout
+    subprocess.run(["tar", "x"], input=archive, cwd=tmp_path, check=True)
+    check_sparse(tmp_path / "tmp")
+    with tarfile.open(fileobj=io.BytesIO(archive)) as files:
+        files.extractall(tmp_path / "python")
+    check_sparse(tmp_path / "python/tmp")
 
 
 def test_on_a_personal_site_an_upgrade_puts_them_on_the_host(empty_site, prefix):  # noqa: F811
@@ -129,6 +184,16 @@ def start_personally(site, code):
     site.run("run", "--detach", "--name", "p", "--bundle", BUILD / "python", "--env",
              f"PYTHONPATH={BUILD / 'python'}", *python("v1", f"{code}\nprint('ready')\n{IDLE}"))
     printed(site, "ready")
+
+
+def test_an_upgrade_puts_them_on_the_host_with_their_holes(empty_site, prefix):  # noqa: F811
+    start_personally(empty_site, f"import tempfile\nos.chdir(tempfile.mkdtemp(prefix='{prefix}.'))"
+                                 f"{SPARSE}{MAPPED}")
+
+    empty_site.run("upgrade", "p", "--watch", 0, *python("v2", IDLE))
+
+    [folder] = prefix.parent.glob(prefix.name + ".*")
+    check_sparse(folder)
 
 
 def test_the_repeat_of_an_interrupted_upgrade_copies_them_once(empty_site, prefix):  # noqa: F811

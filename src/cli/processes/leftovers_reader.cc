@@ -43,11 +43,15 @@ std::map<std::string_view, std::string> parse_pax_records(std::string_view text)
 Result<> make_on_host(LeftoversReader& archive, const Entry& entry, const std::string& path) {
   if (entry.type == REGTYPE) {
     const Fd file = TRY(open_file(path, O_WRONLY | O_CREAT | O_EXCL, entry.mode));
-    TRY(archive.copy(entry, file.get()));
+    TRY(archive.extract(entry, file.get()));
     const std::array<timespec, 2> times{{{0, UTIME_OMIT}, {entry.modified_s, 0}}};
     if (::fchmod(file.get(), entry.mode) != 0 || ::futimens(file.get(), times.data()) != 0)
       return fail_errno("cannot set the mode and time of {}", path);
     return {};
+  }
+  if (entry.type == LNKTYPE) {
+    const bool is_made = ::link(("/" + entry.link_target).c_str(), path.c_str()) == 0;
+    return is_made ? Result<>{} : fail_errno("cannot make {}", path);
   }
   const int made = entry.type == DIRTYPE ? ::mkdir(path.c_str(), S_IRWXU)
                                          : ::symlink(entry.link_target.c_str(), path.c_str());
@@ -97,8 +101,13 @@ Result<std::optional<Entry>> LeftoversReader::next() {
   auto records = parse_pax_records(headers.substr(block_bytes, record_bytes));
   const std::string_view header = headers.substr(header_bytes - block_bytes);
   entry.path = records["path"];
+  if (records.contains("GNU.sparse.name")) {
+    entry.path = records["GNU.sparse.name"];
+    entry.sparse_size = number_in(records["GNU.sparse.realsize"], 10);
+  }
   entry.link_target = records["linkpath"];
-  entry.size = number_in(records["size"], 10);
+  entry.size = records.contains("size") ? number_in(records["size"], 10)
+                                        : number_in(header.substr(124, 11), 8);
   entry.modified_s = static_cast<std::int64_t>(number_in(records["mtime"], 10));
   entry.mode = static_cast<mode_t>(number_in(header.substr(100, 7), 8));
   entry.type = header[156];
@@ -109,9 +118,37 @@ Result<std::optional<Entry>> LeftoversReader::next() {
 }
 
 Result<> LeftoversReader::copy(const Entry& entry, int fd) {
-  const std::uint64_t end = std::min(body_at_ + entry.size, held_.extent().end());
-  for (std::uint64_t at = body_at_; at < end; at += piece_bytes)
+  return copy_range(body_at_, entry.size, fd);
+}
+
+Result<> LeftoversReader::copy_range(std::uint64_t start, std::uint64_t size, int fd) {
+  const std::uint64_t end = std::min(start + size, held_.extent().end());
+  for (std::uint64_t at = start; at < end; at += piece_bytes)
     TRY(write_all(fd, TRY(read(at, std::min(piece_bytes, end - at)))));
+  return {};
+}
+
+// The list has a number on each line: the count of extents, and then each one's offset and size.
+Result<> LeftoversReader::extract(const Entry& entry, int fd) {
+  if (!entry.sparse_size) return copy(entry, fd);
+  std::uint64_t at = body_at_;
+  std::vector<std::uint64_t> list;
+  for (std::string line; list.empty() || list.size() <= 2 * list.front(); at += block_bytes) {
+    const std::string block = TRY(read(at, block_bytes));
+    if (block.empty()) return fail(ENODATA, "the archive ends within /{}", entry.path);
+    for (const char next : block) {
+      line += next;
+      if (next == '\n') list.push_back(number_in(std::exchange(line, {}), 10));
+    }
+  }
+  for (std::size_t next = 1; next + 1 < list.size(); next += 2) {
+    if (::lseek(fd, static_cast<off_t>(list[next]), SEEK_SET) < 0)
+      return fail_errno("cannot seek in /{}", entry.path);
+    TRY(copy_range(at, list[next + 1], fd));
+    at += list[next + 1];
+  }
+  if (::ftruncate(fd, static_cast<off_t>(*entry.sparse_size)) != 0)
+    return fail_errno("cannot set the size of /{}", entry.path);
   return {};
 }
 
@@ -120,11 +157,17 @@ Result<> unpack_on_host(LeftoversReader& archive) {
   std::vector<std::pair<std::string, mode_t>> folders;
   std::optional<std::string> left_out;
   std::set<std::string> tops;
+  std::set<std::string> files;
   while (const std::optional<Entry> entry = TRY(archive.next())) {
     const std::string path = "/" + entry->path;
     // Java's files there are named by process IDs, which mean other processes on the host.
     if ((left_out && path.starts_with(*left_out)) || path.contains("tmp/hsperfdata_")) continue;
     if (!path.starts_with("/tmp/") && !path.starts_with("/var/tmp/")) continue;
+    // What the host has at that name is another's.
+    if (entry->type == LNKTYPE && !files.contains(entry->link_target)) {
+      outcome = fail(EEXIST, "{} is a link to /{}, which is left out", path, entry->link_target);
+      continue;
+    }
     tops.insert(path.starts_with("/tmp/") ? "/tmp" : "/var/tmp");
     if (Result<> made = make_on_host(archive, *entry, path); !made) {
       if (made.error().code != EEXIST) return made;
@@ -132,6 +175,8 @@ Result<> unpack_on_host(LeftoversReader& archive) {
       outcome = std::move(made);
     } else if (entry->type == DIRTYPE) {
       folders.emplace_back(path, entry->mode);
+    } else {
+      files.insert(entry->path);
     }
   }
   for (const auto& [path, mode] : std::views::reverse(folders)) {

@@ -24,7 +24,10 @@ class LeftoversReader {
     /// As in tar.h.
     char type = 0;
     mode_t mode = 0;
+    /// Of its bytes in the archive.
     std::uint64_t size = 0;
+    /// Set for a sparse file. Its bytes in the archive begin with a list of its extents.
+    std::optional<std::uint64_t> sparse_size;
     std::int64_t modified_s = 0;
     /// False if the archive ends within it.
     bool is_whole = false;
@@ -38,6 +41,8 @@ class LeftoversReader {
   Result<std::optional<Entry>> next();
   /// Writes the bytes of the latest entry, without their padding.
   Result<> copy(const Entry& entry, int fd);
+  /// Gives an empty file the contents of the latest entry.
+  Result<> extract(const Entry& entry, int fd);
   /// After the last entry: the archive has its end.
   [[nodiscard]] bool is_whole() const { return is_whole_; }
 
@@ -47,6 +52,7 @@ class LeftoversReader {
 
   /// Gives fewer only at the end. ESTALE if another program has taken the name meanwhile.
   Result<std::string> read(std::uint64_t offset, std::size_t size);
+  Result<> copy_range(std::uint64_t start, std::uint64_t size, int fd);
 
   Fleet* fleet_;
   remote::Request request_;

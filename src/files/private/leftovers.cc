@@ -7,21 +7,39 @@
 #include <algorithm>
 #include <climits>
 #include <deque>
+#include <map>
 #include <numeric>
+#include <optional>
 #include <vector>
 
 #include "files/systems/streams.h"
+#include "image/ranges.h"
+#include "io/disk.h"
 #include "outside/quirks.h"
 
 namespace perdure::files {
 namespace {
 
 constexpr std::size_t block_bytes = 512;
+/// What a ustar header's field for the size cannot hold.
+constexpr std::uint64_t too_large_bytes = 1ULL << 33;
+
+enum class Form : std::uint8_t {
+  /// For quirk::only_bytes_left_over.
+  only_bytes,
+  /// A replay must make the same archive, so the holes of mapped files are not looked for.
+  logged,
+  in_memory,
+};
 
 struct Leftover {
   /// Without the first slash.
   std::string path;
-  const Inode* inode;
+  Inode* inode;
+  /// Set for a sparse entry: the parts of the file that are stored.
+  std::optional<image::Ranges> extents;
+  /// Set for a hard link: the earlier entry that has the bytes.
+  std::string first_path;
 };
 
 bool is_folder(const Leftover& one) { return S_ISDIR(one.inode->status.mode); }
@@ -37,9 +55,9 @@ bool is_programs(const std::string& path) {
 std::vector<Leftover> find_leftovers(Inodes& inodes, bool only_bytes) {
   std::vector<Leftover> found;
   for (std::deque<Leftover> folders{{"", &inodes.root()}}; !folders.empty(); folders.pop_front()) {
-    const auto& [path, folder] = folders.front();
-    for (const auto& [name, number] : folder->names) {
-      const Inode* inode = inodes.find(number);
+    const std::string& path = folders.front().path;
+    for (const auto& [name, number] : folders.front().inode->names) {
+      Inode* inode = inodes.find(number);
       const Status& status = inode->status;
       if (S_ISDIR(status.mode) && path.size() < PATH_MAX) {
         folders.push_back({path + name + "/", inode});
@@ -57,7 +75,53 @@ std::vector<Leftover> find_leftovers(Inodes& inodes, bool only_bytes) {
 }
 
 std::uint64_t size_of(const Leftover& one) {
-  return S_ISREG(one.inode->status.mode) ? one.inode->status.size : 0;
+  return S_ISREG(one.inode->status.mode) && one.first_path.empty() ? one.inode->status.size : 0;
+}
+
+/// The whole blocks of a file that need not be zeros. The last may be cut short by its end.
+image::Ranges find_extents(Inodes& inodes, Inode& file, Form form) {
+  const std::uint64_t size = file.status.size;
+  image::Ranges extents;
+  const auto add = [&](std::uint64_t start, std::uint64_t bytes) {
+    const std::uint64_t end = std::min(size, io::round_up(start + bytes, block_bytes));
+    if (start < end) image::extend(extents, {start, end});
+  };
+  for (const auto& [index, chunk] : file.content.chunks())
+    add(index * Content::chunk_bytes, chunk.bytes.size());
+  if (!file.window) return extents;
+  const auto add_pages = [&](image::Range pages) -> Result<> {
+    add(pages.start - *file.window, pages.size());
+    return {};
+  };
+  if (form == Form::in_memory &&
+      inodes.shared_pages().for_each_filled({*file.window, *file.window + size}, add_pages))
+    return extents;
+  return {{0, size}};
+}
+
+/// Leaves out holes, and the bytes of further names, if those would make the archive far larger
+/// than what its files hold. Any other archive stays one that every tar can read.
+void compact(std::vector<Leftover>& files, Inodes& inodes, Form form) {
+  constexpr std::uint64_t extra_bytes_max = 256 << 20;
+  std::uint64_t total = 0;
+  for (const Leftover& file : files)
+    total = std::min(total + size_of(file), std::uint64_t{INT64_MAX});
+  if (total <= (2 * inodes.held_bytes()) + extra_bytes_max) return;
+
+  std::map<const Inode*, const Leftover*> firsts;
+  for (Leftover& file : files) {
+    const std::uint64_t size = size_of(file);
+    if (size == 0) continue;
+    if (const auto [first, is_new] = firsts.emplace(file.inode, &file); !is_new) {
+      file.first_path = first->second->path;
+      continue;
+    }
+    image::Ranges extents = find_extents(inodes, *file.inode, form);
+    if (extents == image::Ranges{{0, size}}) continue;
+    // GNU tar ends the file where its last extent ends.
+    if (extents.empty() || extents.back().end < size) extents.push_back({size, size});
+    file.extents = std::move(extents);
+  }
 }
 
 std::string padding_after(std::uint64_t size) {
@@ -69,8 +133,8 @@ std::string header_block(char type, std::uint32_t mode, std::uint64_t size) {
   std::string block = "leftover";
   block.resize(100);
   block += fmt::format("{:07o} {:07o} {:07o} {:011o} {:011o} {:8}{}", mode, 0, 0,
-                       size % (1ULL << 33), 0, "", type);
-  if (type == SYMTYPE) block += "target";
+                       size % too_large_bytes, 0, "", type);
+  if (type == SYMTYPE || type == LNKTYPE) block += "target";
   block.resize(257);
   block += fmt::format("ustar{}00", '\0');
   block.resize(block_bytes);
@@ -87,29 +151,63 @@ std::string pax_record(std::string_view key, const auto& value) {
   return std::to_string(with_digits_of(with_digits_of(rest.size()))) + rest;
 }
 
-std::string header_of(const Leftover& file, Inodes& inodes) {
+std::string header_of(const Leftover& file, char type, std::uint64_t size,
+                      const std::string& names_and_size) {
   const Status& status = file.inode->status;
-  const char type = is_folder(file) ? DIRTYPE : S_ISLNK(status.mode) ? SYMTYPE : REGTYPE;
-  std::string records = pax_record("path", file.path);
-  if (type == SYMTYPE) records += pax_record("linkpath", inodes.read(*file.inode, 0, status.size));
-  records += pax_record("size", size_of(file)) + pax_record("mtime", status.modified / 1s);
+  const std::string records = names_and_size + pax_record("mtime", status.modified / 1s);
   return header_block('x', S_IRUSR, records.size()) + records + padding_after(records.size()) +
-         header_block(type, status.mode & ACCESSPERMS, size_of(file));
+         header_block(type, status.mode & ACCESSPERMS, size);
+}
+
+std::string plain_header_of(const Leftover& file, Inodes& inodes) {
+  const Status& status = file.inode->status;
+  char type = is_folder(file) ? DIRTYPE : REGTYPE;
+  std::string records = pax_record("path", file.path);
+  if (S_ISLNK(status.mode)) {
+    type = SYMTYPE;
+    records += pax_record("linkpath", inodes.read(*file.inode, 0, status.size));
+  } else if (!file.first_path.empty()) {
+    type = LNKTYPE;
+    records += pax_record("linkpath", file.first_path);
+  }
+  return header_of(file, type, size_of(file), records + pax_record("size", size_of(file)));
+}
+
+/// In GNU's format 1.0, with the list of extents that the entry's bytes begin with.
+std::string sparse_header_of(const Leftover& file, const image::Ranges& extents) {
+  std::string list = fmt::format("{}\n", extents.size());
+  std::uint64_t size = 0;
+  for (const image::Range& extent : extents) {
+    list += fmt::format("{}\n{}\n", extent.start, extent.size());
+    size += extent.size();
+  }
+  list += padding_after(list.size());
+  size += list.size();
+  // Python's tarfile misplaces the next entry after a sparse one with this record.
+  const std::string records =
+      (size < too_large_bytes ? "" : pax_record("size", size)) + pax_record("GNU.sparse.major", 1) +
+      pax_record("GNU.sparse.minor", 0) + pax_record("GNU.sparse.name", file.path) +
+      pax_record("GNU.sparse.realsize", size_of(file));
+  return header_of(file, REGTYPE, size, records) + list;
 }
 
 /// Calls `add` with the size of each part of the archive, and a function that reads from that part.
-Result<> for_each_part(Inodes& inodes, bool only_bytes, const auto& add) {
+Result<> for_each_part(Inodes& inodes, Form form, const auto& add) {
   const auto add_text = [&](const std::string& text) {
     return add(text.size(),
                [&](std::size_t at, std::size_t size) { return text.substr(at, size); });
   };
-  const std::vector<Leftover> files = find_leftovers(inodes, only_bytes);
+  std::vector<Leftover> files = find_leftovers(inodes, form == Form::only_bytes);
+  if (form != Form::only_bytes) compact(files, inodes, form);
   for (const Leftover& file : files) {
-    TRY(add_text(header_of(file, inodes)));
-    TRY(add(size_of(file), [&](std::uint64_t at, std::size_t size) {
-      return inodes.read(*file.inode, at, size);
-    }));
-    TRY(add_text(padding_after(size_of(file))));
+    TRY(add_text(file.extents ? sparse_header_of(file, *file.extents)
+                              : plain_header_of(file, inodes)));
+    for (const image::Range& extent : file.extents.value_or(image::Ranges{{0, size_of(file)}})) {
+      TRY(add(extent.size(), [&](std::uint64_t at, std::size_t size) {
+        return inodes.read(*file.inode, extent.start + at, size);
+      }));
+      TRY(add_text(padding_after(extent.size())));
+    }
   }
   return files.empty() ? Result<>{} : add_text(std::string(2 * block_bytes, '\0'));
 }
@@ -133,30 +231,30 @@ Result<> archive_leftovers(Memo& memo, Inodes& inodes, const Services& services)
     }
     return {};
   };
-  return for_each_part(inodes, only_bytes, add);
+  return for_each_part(inodes, only_bytes ? Form::only_bytes : Form::logged, add);
 }
 
 std::uint64_t weigh_leftovers(Inodes& inodes) {
   std::uint64_t total = 0;
-  std::ignore = for_each_part(inodes, false, [&](std::uint64_t size, const auto&) -> Result<> {
-    total = std::min(total + size, std::uint64_t{INT64_MAX});
-    return {};
-  });
-  constexpr std::uint64_t extra_bytes_max = 256 << 20;
-  const std::uint64_t held = inodes.held_bytes() + inodes.shared_pages().resident_bytes();
-  return total <= (2 * held) + extra_bytes_max ? total : 0;
+  std::ignore =
+      for_each_part(inodes, Form::in_memory, [&](std::uint64_t size, const auto&) -> Result<> {
+        total += size;
+        return {};
+      });
+  return total;
 }
 
 void pack_leftovers(Inodes& inodes, std::string& archive, std::uint64_t size) {
   std::uint64_t end = 0;
-  std::ignore = for_each_part(inodes, false, [&](std::uint64_t part, const auto& read) -> Result<> {
-    const std::uint64_t start = std::exchange(end, end + part);
-    for (const std::uint64_t last = std::min(end, size); archive.size() < last;) {
-      archive +=
-          read(archive.size() - start, std::min(last - archive.size(), outside::append_bytes_max));
-    }
-    return {};
-  });
+  std::ignore =
+      for_each_part(inodes, Form::in_memory, [&](std::uint64_t part, const auto& read) -> Result<> {
+        const std::uint64_t start = std::exchange(end, end + part);
+        for (const std::uint64_t last = std::min(end, size); archive.size() < last;) {
+          archive += read(archive.size() - start,
+                          std::min(last - archive.size(), outside::append_bytes_max));
+        }
+        return {};
+      });
 }
 
 bool has_files(Inodes& inodes) {

@@ -12,10 +12,9 @@ namespace perdure::files {
 /// limit.
 Result<> archive_leftovers(Memo& memo, Inodes& inodes, const Services& services);
 
-/// The size of the same archive, for one that is made in memory. 0 if there is none, or if holes
-/// make it far larger than what its files hold.
+/// The size of such an archive, for one that is made in memory. 0 if there is none.
 [[nodiscard]] std::uint64_t weigh_leftovers(Inodes& inodes);
-/// Adds to `archive`, which has its start, until that has this size.
+/// Adds to `archive`, which has its start, until that has this size or is complete.
 void pack_leftovers(Inodes& inodes, std::string& archive, std::uint64_t size);
 
 /// A quick test, which also counts those that have no name.

@@ -187,7 +187,7 @@ void Checkpointer::take(kernel::Kernel& kernel) {
     if (const std::uint64_t size = kernel.weigh_leftovers(); size > 0) {
       std::string archive;
       archive.reserve(size);
-      kernel.pack_leftovers(archive, size);
+      kernel.pack_leftovers(archive, UINT64_MAX);
       put_leftovers(*draft.checkpoint.mutable_streams(), parting_leftovers, std::move(archive));
     }
   }
