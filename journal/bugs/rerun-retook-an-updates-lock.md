@@ -17,4 +17,16 @@ A rival that only locked a row shows in `xmax`, which the rerun overwrites, so t
 
 **Failed attempts.** None was built. Counting any commit would fail clients that have no rival.
 
-**Second reader.** Found two needless 40001s, which are open. A foreign key's check leaves the same `xmax` as `FOR UPDATE`, and SQL shows no difference. And a transaction that has altered its table locks the second connection out.
+**Second reader.** Found two needless 40001s. A foreign key's check leaves the same `xmax` as `FOR UPDATE`, and SQL shows no difference. And a transaction that has altered its table locks the second connection out.
+
+## Those needless errors
+
+**Fix.** A locker that is still open once the rerun has the row cannot have excluded it. One that has committed is excused if its first write (`cmin` 0) made a row that refers to the locked one.
+`FOR UPDATE` uses up a command ID, so the usual mutex, which locks the parent and then adds a child, is still caught.
+A table in which the first look found no trace is not read again, unless somebody has committed since. That lets an altered table pass.
+
+**Test.** `AForeignKeysCheckIsNoRivalForAnUpdate` and `AnAlteredTableIsRedoneUnlessARivalHasHadItsRows` in `ProxyRedo`.
+
+**Cost.** A row keeps only its last locker. So a rival that only locked the row is now missed if such a key's check came after it, or came first in the same transaction. Release 0.3.0 missed every such rival.
+
+**Still needless.** A key's check for a later write, which `foreign-key-fails-a-rerun` shows. It leaves the same `xmax` and `cmin` as `FOR UPDATE` followed by the insert. Only `pageinspect`, which needs a superuser, shows the lock's mode. Excusing it would hide the usual mutex.

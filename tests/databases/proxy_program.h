@@ -140,6 +140,7 @@ class Program {
     } else if (image_.wish == calls::Update::CONFIRMATION) {
       logged_ = image_;
       prompt.set_is_confirmed(true);
+      prompt.set_rests_on_locks(has_file_lock_);
     }
     if (pause_) prompt.set_pause_ns(*pause_ / 1ns);
     mailbox_->put_prompt(prompt.SerializeAsString());
@@ -182,6 +183,7 @@ class Program {
 
   /// From now on, its kernel says that the program itself took so long before each Prompt.
   void report_pause(Duration pause) { pause_ = pause; }
+  void take_file_lock() { has_file_lock_ = true; }
   /// Between two steps, its kernel says that it has been away.
   void resume() {
     mailbox_->put_prompt({});
@@ -254,6 +256,7 @@ class Program {
   Image image_;
   Image logged_;
   std::optional<Duration> pause_;
+  bool has_file_lock_ = false;
   Fd news_{::eventfd(0, 0)};
   std::list<Mailbox> mailboxes_;
   Mailbox* mailbox_ = nullptr;

@@ -159,6 +159,37 @@ TEST_F(ProxyRedo, AnUpdateIsRedoneThoughOthersHaveHadOtherRows) {
   EXPECT_THAT(program.finish(), EndsWith("C COMMIT\nZ I\n"));
 }
 
+TEST_F(ProxyRedo, AForeignKeysCheckIsNoRivalForAnUpdate) {
+  sql(R"(CREATE TABLE firms (locker text, id int, address int, PRIMARY KEY (id, locker)) PARTITION BY HASH (id);
+         CREATE TABLE all_firms PARTITION OF firms FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+         INSERT INTO firms VALUES ('a', 1), ('a', 2);
+         CREATE TABLE "Orders" (firm int, locker text, FOREIGN KEY (firm, locker) REFERENCES firms))");
+  const Script script = queries({"BEGIN; UPDATE firms SET address = 1 WHERE id = 1", "END"});
+  const std::string order = R"(INSERT INTO "Orders" VALUES (1, 'a'))";
+  const std::string lock = "SELECT FROM firms WHERE id = 1 FOR UPDATE";
+  EXPECT_THAT(run_with_break(1, script, order), EndsWith("C COMMIT\nZ I\n"));
+  for (const std::string& rival :
+       {lock + "; " + order, R"(INSERT INTO "Orders" VALUES (2, 'a'); )" + lock,
+        order + "; UPDATE firms SET address = 1"}) {
+    EXPECT_THAT(run_with_break(1, script, rival), HasSubstr("40001")) << rival;
+  }
+
+  Program program(*this, script);
+  program.run_steps(1);
+  program.stop(Mailbox::Stop::for_now);
+  sql("INSERT INTO t VALUES (1)");
+  const Rival open(*this, {{"BEGIN"}, {"INSERT INTO t VALUES (2)"}, {order}});
+  EXPECT_THAT(program.finish(), EndsWith("C COMMIT\nZ I\n"));
+}
+
+TEST_F(ProxyRedo, AnAlteredTableIsRedoneUnlessARivalHasHadItsRows) {
+  sql("INSERT INTO t VALUES (1); CREATE TABLE noise ()");
+  const Script script = queries({"BEGIN; ALTER TABLE t ADD m int; UPDATE t SET m = 1", "END"});
+  EXPECT_THAT(run_with_break(1, script, "UPDATE t SET n = 1"), HasSubstr("40001"));
+  EXPECT_THAT(run_with_break(1, script, "INSERT INTO noise DEFAULT VALUES"),
+              EndsWith("C COMMIT\nZ I\n"));
+}
+
 TEST_F(ProxyRedo, AnExtensionsStateIsKeptOrItsLossIsTold) {
   sql("CREATE EXTENSION isn; CREATE EXTENSION pg_trgm");
   const Script trigrams = queries({"SELECT set_limit(0.75)", "SELECT show_limit()"});

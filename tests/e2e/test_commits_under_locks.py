@@ -23,12 +23,24 @@ except psycopg2.IntegrityError:
 except psycopg2.OperationalError:
     print("reset")
 """
+SCHEMAS = {
+    "key": "CREATE TABLE invoices (id int REFERENCES customers INITIALLY DEFERRED)",
+    # Its first insert is wrong unless that check is deferred too.
+    "trigger": """
+        CREATE TABLE invoices (id int);
+        CREATE TABLE files (id int PRIMARY KEY);
+        CREATE TABLE copies (id int REFERENCES customers INITIALLY DEFERRED,
+                             file int REFERENCES files INITIALLY DEFERRED);
+        CREATE FUNCTION duplicate() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO copies VALUES (NEW.id, 7); INSERT INTO files VALUES (7); RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER late AFTER INSERT ON invoices INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION duplicate()"""}
 
 
-@pytest.fixture
-def proxied(empty_site, postgres):  # noqa: F811
+@pytest.fixture(params=SCHEMAS)
+def proxied(empty_site, postgres, request):  # noqa: F811
     postgres.sql("CREATE TABLE customers (id int PRIMARY KEY); INSERT INTO customers VALUES (1); "
-                 "CREATE TABLE invoices (id int REFERENCES customers INITIALLY DEFERRED)")
+                 + SCHEMAS[request.param])
     return Proxied(empty_site, postgres, nodes=1, storage=1)
 
 

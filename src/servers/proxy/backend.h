@@ -62,8 +62,10 @@ class Backend {
   /// Sends its messages, and gives their types.
   std::string add(const Command& command);
 
-  /// In one round trip, with nothing else under way. It gives the rows of each.
-  Result<std::vector<Rows>> run_all(const std::vector<Command>& commands);
+  /// In one round trip, with nothing else under way. It gives the rows of each. `meanwhile`
+  /// is called again and again while no answer comes, and may fail the wait, but not as `rejected`.
+  Result<std::vector<Rows>> run_all(const std::vector<Command>& commands,
+                                    const std::function<Result<>()>& meanwhile = {});
   Result<Rows> run(Command command);
   /// Rolls back all that `work` does, even an error, and leaves the client's transaction as it was.
   /// That must not have failed. `work` runs under these settings.

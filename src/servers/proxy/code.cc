@@ -55,7 +55,8 @@ constexpr const char* names_read = R"sql(
 std::string code_of_relations() {
   return fmt::format(
       R"sql(
-    SELECT tgrelid, CASE WHEN tgdeferrable THEN 'commit' ELSE 'write' END, tgfoid::regproc || '()'
+    SELECT tgrelid, CASE WHEN NOT tgdeferrable THEN 'write' WHEN tgfoid < 16384 THEN 'check' ELSE 'commit' END,
+           tgfoid::regproc || '()'
       FROM pg_trigger WHERE tgrelid = ANY ($1)
     UNION ALL SELECT ev_class, CASE ev_type WHEN '1' THEN 'read' ELSE 'write' END,
                      {} || CASE WHEN ev_action::text ~ '\{{NOTIFY' THEN 'NOTIFY' ELSE '' END
@@ -181,7 +182,8 @@ Result<> Code::refresh_relations(const std::map<std::string, std::string>& versi
     const Traits traits = without_words(row.at(2));
     (when == "read" ? relation.on_read : relation.on_write).add(traits);
     if (when == "commit") relation.at_commit.add(traits);
-    relation.may_defer |= when == "commit";
+    relation.has_deferrable_triggers |= when == "commit";
+    relation.may_defer |= when == "commit" || when == "check";
     relation.is_a_servers |= when == "server";
   }
   return {};

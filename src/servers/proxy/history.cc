@@ -260,7 +260,7 @@ Result<std::string> History::list_rivals(Backend& idle, const std::string& harml
 }
 
 Result<bool> History::is_look_outdated() {
-  if (looked_at_.snapshot().empty()) return false;
+  if (!has_looked()) return false;
   const std::string now = TRY(backend_.run(probe())).at(0).at(snapshot);
   return TRY(count_commits(backend_, looked_at_, now, "{}")) > 0;
 }

@@ -42,6 +42,8 @@ class History {
   [[nodiscard]] bool has_rival() const { return has_rival_; }
   /// The IDs of those commits, and of the transactions that are still open, as an array.
   Result<std::string> list_rivals(Backend& idle, const std::string& harmless);
+  /// False if rivals were only assumed.
+  [[nodiscard]] bool has_looked() const { return !looked_at_.snapshot().empty(); }
   /// In the redo: it can see some commit that came after that look.
   Result<bool> is_look_outdated();
 

@@ -116,6 +116,7 @@ Result<> Inspector::judge_locks(const Rows& locks, Findings& findings) {
     on_write.add(code.on_write);
     findings.at_commit.add(code_.with_callees(code.at_commit));
     findings.may_defer |= code.may_defer;
+    findings.may_defer_triggers |= code.has_deferrable_triggers;
     findings.has_written_for_a_server |= code.is_a_servers;
     // The other server commits by itself, with no record.
     if (lock.at(kind) == "f" && lock.at(mode) == "RowExclusiveLock")

@@ -21,6 +21,7 @@ class Inspector {
     Traits at_commit;
     /// The COMMIT may run checks or triggers.
     bool may_defer = false;
+    bool may_defer_triggers = false;
     /// Those triggers may queue more, which only a COMMIT runs in the right order.
     bool may_defer_again = false;
     bool has_written = false;

@@ -197,8 +197,12 @@ Result<std::string> Keeper::list_rivals(Backend& idle) {
 }
 
 Result<> Keeper::check_row_locks() {
-  if (!history_.has_rival() && !TRY(history_.is_look_outdated())) return {};
-  const Rows tables = TRY(RowLocks::changed_tables(backend_));
+  const bool is_outdated = TRY(history_.is_look_outdated());
+  if (!history_.has_rival() && !is_outdated) return {};
+  Rows tables = TRY(RowLocks::changed_tables(backend_));
+  // No second connection could read a table that the redo has altered.
+  if (history_.has_looked() && !is_outdated)
+    std::erase_if(tables, [&](const Row& table) { return row_locks_.was_untouched(table.at(0)); });
   if (tables.empty()) return {};
   const Result<std::unique_ptr<Backend>> other = connect_();
   if (!other) {
@@ -311,6 +315,7 @@ Result<> Keeper::commit(Mark::Commit commit, bool chains) {
   const CommitRecord::Writer writer{found.session_user, found.current_user,
                                     called.has(Deed::imports_snapshot)};
   std::vector<Command> recording;
+  std::optional<CommitBarrier> barrier;
   if (is_recorded) {
     auto writing = record_.writing(mark.commits() + 1, writer);
     if (!writing) return refuse(writing.error().message);
@@ -319,11 +324,12 @@ Result<> Keeper::commit(Mark::Commit commit, bool chains) {
     doubt_late_changes(found.at_commit, commit);
     *mark.mutable_commit() = commit;
     const bool has_file_locks = TRY(confirm());
-    if (has_file_locks && found.may_defer && !found.may_defer_again) TRY(run_deferred_checks());
+    if (has_file_locks && found.may_defer) barrier = TRY(guard_deferred_checks(found));
   }
   std::vector<Command> probes{Inspector::listening(), History::probe()};
   if (changes_settings) probes.push_back(settings_.probe());
-  const std::vector<Rows> after = TRY(send_commit(std::move(recording), probes, found.may_defer));
+  const std::vector<Rows> after =
+      TRY(send_commit(std::move(recording), probes, found.may_defer, std::move(barrier)));
   // From here on, only the record can say what has happened.
   if (!settings_.settle(changes_settings ? after.back() : before[settings_probe]))
     return unseen_end();
@@ -347,6 +353,23 @@ Result<> Keeper::commit(Mark::Commit commit, bool chains) {
   return take_commit(std::move(commit));
 }
 
+Result<std::optional<CommitBarrier>> Keeper::guard_deferred_checks(
+    const Inspector::Findings& found) {
+  if (found.may_defer_triggers) {
+    if (Result<std::unique_ptr<Backend>> other = connect_()) {
+      if (Result<CommitBarrier> barrier = CommitBarrier::raise(std::move(*other)))
+        return std::move(*barrier);
+    }
+  }
+  if (found.may_defer_again) {
+    // The try may have been slow.
+    TRY(confirm());
+  } else {
+    TRY(run_deferred_checks());
+  }
+  return std::nullopt;
+}
+
 Result<> Keeper::run_deferred_checks() {
   backend_.set_running(Backend::Running::clients);
   // That timeout does not apply to a COMMIT's checks.
@@ -366,14 +389,28 @@ Result<> Keeper::run_deferred_checks() {
 }
 
 Result<std::vector<Rows>> Keeper::send_commit(std::vector<Command> commands,
-                                              const std::vector<Command>& probes, bool may_defer) {
+                                              const std::vector<Command>& probes, bool may_defer,
+                                              std::optional<CommitBarrier> barrier) {
+  std::function<Result<>()> attend;
+  if (barrier) {
+    commands.push_back(barrier->declaration());
+    attend = [&] {
+      return barrier->attend(backend_, [&]() -> Result<> {
+        TRY(confirm());
+        return {};
+      });
+    };
+  }
   const std::size_t commit_at = commands.size();
   commands.push_back({"COMMIT", {}, "commit"});
+  if (barrier) commands.push_back(CommitBarrier::closing());
   commands.insert(commands.end(), probes.begin(), probes.end());
   // Deferred checks may wait for a lock, and their triggers may give notices.
   if (may_defer) backend_.set_running(Backend::Running::clients);
-  Result<std::vector<Rows>> results = backend_.run_all(commands);
+  Result<std::vector<Rows>> results = backend_.run_all(commands, attend);
   backend_.set_running(Backend::Running::own);
+  // The error is not for the client if the barrier has fallen.
+  if (barrier && !results && results.error().code == rejected) TRY(attend());
   for (const std::string& notice : backend_.notices()) TRY(client_.tell(notice));
   if (results) return std::vector(results->end() - std::ssize(probes), results->end());
   if (results.error().code != rejected || backend_.completed() > commit_at) return unseen_end();

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
+#include "servers/proxy/commit_barrier.h"
 #include "servers/proxy/commit_record.h"
 #include "servers/proxy/history.h"
 #include "servers/proxy/inspector.h"
@@ -71,8 +73,10 @@ class Keeper {
  private:
   Result<bool> has_committed(Mailbox& mailbox);
   Result<bool> confirm();
-  /// Deferred checks may wait for longer than the program keeps its file locks. So this runs them
-  /// ahead of the COMMIT, and then confirms again.
+  /// Deferred checks may wait for longer than the program keeps its file locks. So those are
+  /// confirmed again after the checks: at the barrier that this gives, or else before it returns.
+  Result<std::optional<CommitBarrier>> guard_deferred_checks(const Inspector::Findings& found);
+  /// Ahead of the COMMIT. A trigger could tell the difference.
   Result<> run_deferred_checks();
   Result<> look_for_rivals(Backend& idle);
   Result<std::string> list_rivals(Backend& idle);
@@ -86,7 +90,8 @@ class Keeper {
   Result<bool> approve(Inspector::Findings& found, const Traits& called);
   /// Runs these and the COMMIT, and gives the rows of `probes`, which follow.
   Result<std::vector<Rows>> send_commit(std::vector<Command> commands,
-                                        const std::vector<Command>& probes, bool may_defer);
+                                        const std::vector<Command>& probes, bool may_defer,
+                                        std::optional<CommitBarrier> barrier);
   /// The Inspector's probes, and then those of prepared statements and of settings.
   [[nodiscard]] std::vector<Command> probes();
   /// Between transactions. It gives the name of anything that cannot be rebuilt.

@@ -23,6 +23,23 @@ constexpr const char* own_changes = R"(
       AND (pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid) > 0
            OR NOT current_setting('track_counts')::bool))";
 
+/// For each foreign key to the table $1, a condition in SQL: the first write of `locker` has made a
+/// row that refers to `parent`. The key's check leaves the same trace as FOR UPDATE does. But that
+/// counts as a write, and so cannot have come before.
+constexpr const char* references_by_locker = R"sql(
+    SELECT format('EXISTS (SELECT FROM %s AS child WHERE child.xmin = locks.locker AND child.cmin = ''0'' AND %s)',
+                  conrelid::regclass,
+                  (SELECT string_agg(format('parent.%I = child.%I', p.attname, c.attname), ' AND ')
+                   FROM unnest(confkey, conkey) AS pair (parents, childs)
+                     JOIN pg_attribute AS p ON (p.attrelid, p.attnum) = (confrelid, parents)
+                     JOIN pg_attribute AS c ON (c.attrelid, c.attnum) = (conrelid, childs)))
+    FROM pg_constraint WHERE confrelid = $1 AND has_table_privilege(conrelid, 'SELECT')
+      AND has_schema_privilege(connamespace, 'USAGE'))sql";
+
+/// The redo has the row too, so a lock that is still held cannot be one that excludes it.
+constexpr const char* is_locker_open =
+    "EXISTS (SELECT FROM pg_locks WHERE transactionid = locks.locker AND mode = 'ExclusiveLock')";
+
 /// No index leads from a transaction to its rows, so a look reads the whole table.
 Result<Rows> look(Backend& backend, const Command& command) {
   Rows rows;
@@ -37,15 +54,6 @@ Result<Rows> look(Backend& backend, const Command& command) {
                           return {};
                         }));
   return rows;
-}
-
-/// Those of the rows at `addresses` that are visible, or those that are not.
-Result<std::string> filter(Backend& backend, const std::string& table, const std::string& addresses,
-                           bool are_visible) {
-  const std::string sql = fmt::format(
-      "SELECT ARRAY(SELECT unnest($1::tid[]) {} SELECT ctid FROM ONLY {} WHERE ctid = ANY ($1))",
-      are_visible ? "INTERSECT" : "EXCEPT", table);
-  return TRY(look(backend, {sql, {addresses}})).at(0).at(0);
 }
 
 }  // namespace
@@ -66,9 +74,12 @@ Result<> RowLocks::note_locked_rows(Backend& idle, const Mark& mark, const std::
     const auto noted = [&]() -> Result<> {
       for (const Row& table : TRY(look(idle, {named_tables, {name}}))) {
         const std::string sql = fmt::format(
-            "SELECT ARRAY(SELECT ctid FROM ONLY {} WHERE xmax = ANY ($1::xid[]))", table.at(1));
-        const Rows found = TRY(look(idle, {sql, {rivals}}));
-        locked_[table.at(0)] = found.at(0).at(0);
+            R"(SELECT coalesce(array_agg(ctid) FILTER (WHERE xmax = ANY ($1::xid[])), '{{}}'),
+                      coalesce(array_agg(xmax) FILTER (WHERE xmax = ANY ($1)), '{{}}'), count(*)
+               FROM ONLY {} WHERE xmax = ANY ($1) OR xmin = ANY ($1))",
+            table.at(1));
+        const Row found = TRY(look(idle, {sql, {rivals}})).at(0);
+        traces_[table.at(0)] = {found.at(0), found.at(1), found.at(2) == "0"};
       }
       return {};
     }();
@@ -76,6 +87,10 @@ Result<> RowLocks::note_locked_rows(Backend& idle, const Mark& mark, const std::
     if (!noted && noted.error().code != rejected) return noted;
   }
   return {};
+}
+
+bool RowLocks::was_untouched(const std::string& table) const {
+  return traces_.contains(table) && traces_.at(table).is_untouched;
 }
 
 Result<Rows> RowLocks::changed_tables(Backend& redo) { return look(redo, {own_changes}); }
@@ -88,14 +103,31 @@ Result<bool> RowLocks::has_rival_had_any(Backend& redo, Backend& idle, const std
   // The redo itself has made it.
   if (known.empty()) return false;
   const std::string& name = known[0].at(0);
+  const Traces traces = traces_.contains(table) ? traces_.at(table) : Traces{};
   const Command touched{fmt::format("SELECT ARRAY(SELECT ctid FROM ONLY {} WHERE xmax <> 0 AND "
                                     "(xmin = ANY ($1::xid[]) OR ctid = ANY ($2::tid[])))",
                                     name),
-                        {rivals, locked_.contains(table) ? locked_.at(table) : "{}"}};
+                        {rivals, traces.locked}};
   const std::string suspects = TRY(look(idle, touched)).at(0).at(0);
   if (suspects == "{}") return false;
-  const std::string gone = TRY(filter(redo, name, suspects, false));
-  return TRY(filter(idle, name, gone, true)) != "{}";
+  const std::string hidden = fmt::format(
+      "SELECT ARRAY(SELECT unnest($1::tid[]) EXCEPT SELECT ctid FROM ONLY {} WHERE ctid = ANY "
+      "($1))",
+      name);
+  const std::string gone = TRY(look(redo, {hidden, {suspects}})).at(0).at(0);
+  if (gone == "{}") return false;
+  std::string is_harmless = is_locker_open;
+  for (const Row& key : TRY(look(idle, {references_by_locker, {table}})))
+    is_harmless += " OR " + key.at(0);
+  const Command had{fmt::format(R"(
+      SELECT FROM ONLY {} AS parent
+      WHERE parent.ctid = ANY ($1::tid[]) AND (parent.xmin = ANY ($2::xid[]) OR NOT EXISTS (
+        SELECT FROM unnest($3::tid[], $4::xid[]) AS locks (address, locker)
+        WHERE locks.address = parent.ctid AND ({})))
+      LIMIT 1)",
+                                name, is_harmless),
+                    {gone, rivals, traces.locked, traces.lockers}};
+  return !TRY(look(idle, had)).empty();
 }
 
 }  // namespace perdure::servers::proxy

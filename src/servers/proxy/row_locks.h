@@ -21,6 +21,8 @@ class RowLocks {
 
   /// Before the redo, which overwrites the only trace of a rival that has just locked a row.
   Result<> note_locked_rows(Backend& idle, const Mark& mark, const std::string& rivals);
+  /// That has found no trace of a rival in the table with this OID.
+  [[nodiscard]] bool was_untouched(const std::string& table) const;
   /// The OIDs of the tables in which the redo has updated or deleted rows.
   static Result<Rows> changed_tables(Backend& redo);
   /// It fails as `rejected` if the table cannot be read in full, or not soon.
@@ -28,8 +30,15 @@ class RowLocks {
                                  const std::string& rivals) const;
 
  private:
-  /// An array of row addresses, by the table's OID.
-  std::map<std::string, std::string> locked_;
+  struct Traces {
+    /// Arrays of rows' addresses, and of the last rival that locked each.
+    std::string locked = "{}";
+    std::string lockers = "{}";
+    bool is_untouched = false;
+  };
+
+  /// By the table's OID.
+  std::map<std::string, Traces> traces_;
 };
 
 }  // namespace perdure::servers::proxy
