@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from checkpointed import PROGRAMS
-from scratch_site import Site, scratch_site, seconds
+from scratch_site import BIN, Site, scratch_site, seconds
 
 COUNT = int(os.environ.get("COUNT", 2))
 SPAN_S = 30
@@ -30,13 +30,20 @@ def kept_bytes(site: Site) -> int:
     return sum(file.stat().st_blocks * 512 for file in files)
 
 
+def wait_for_output(site: Site, name: str) -> None:
+    while not site.perdure("logs", name):
+        if any(process["state"] in ("exited", "parked") for process in site.processes()):
+            sys.exit(site.native("sh", "-c", '"$0" ps; "$0" logs "$1" 2>&1', BIN / "perdure", name))
+        time.sleep(0.2)
+
+
 def measure(program: str) -> None:
     python = os.environ["SOLVER_PYTHON"] if program == "routing" else "/usr/bin/python3"
     with scratch_site("--nodes", 4, "--racks", 4) as site:
         site.perdure("run", "--detach", "--name", "load", "--count", COUNT, "--", python,
                      Path(__file__).resolve().with_name("checkpointed.py"), program)
-        while not all(site.perdure("logs", process["name"]) for process in site.processes()):
-            time.sleep(0.2)
+        for process in site.processes():
+            wait_for_output(site, process["name"])
         time.sleep(SPAN_S)
         first = io_of_nodes(site, "write_bytes")
         time.sleep(SPAN_S)
