@@ -14,4 +14,10 @@ A futex wait counts as idle if it lasts through a moment when no thread can run,
 **Cost.** An image that has ever asked for a lock looks at its threads whenever all are blocked.
 
 **Failed attempts.** Failing every held-back change is the only sound rule, since threads share memory. It was not built: the manual promises that unrelated threads go on, and the audit checks that with a taker that gets `EIO` and closes, just as here.
-So work that reaches an older process through a pipe, or a pool whose threads were never idle, still passes if the taker does not wait for it. `pool-process-outlasts-a-lost-lock` shows that.
+So work that no system call hands over still passes if the taker does not wait for it: a helper that polls memory or a file, or a pool whose threads were never idle. `polling-helper-outlasts-a-lost-lock` shows that.
+
+**Older processes.** Work that went through a pipe or socket to an older child passed in the same way, as with `multiprocessing.Pool`. Each pipe and inner socket now notes the thread of its latest write.
+A reader in that process or below it then works under that thread's locks (`kernel/objects/traffic.cc`). The same process counts because `ProcessPoolExecutor` wakes its manager by a self-pipe.
+Standard output and error are left out, so that a `tee` can still record the failure. So are ancestors, which get reports. With several writers only the latest counts.
+The four cases of `test_an_older_childs_change_does_not_outlast_the_lock` failed before, and `test_a_child_that_logs_the_holders_output_goes_on` is for the other side.
+The cost: a child that logs what comes by another descriptor gets `EIO` while the lost lock is held, as a logging thread does. An image that has used a lock walks a reader's ancestors at each read of a pipe.

@@ -151,7 +151,7 @@ class System {
   Thread* calling_thread = nullptr;
   /// In no fixed order.
   std::set<const TimerFile*> timer_files;
-  Pipes pipes{.caller = &calling_thread};
+  Pipes pipes{.system = this};
   WrittenNames written_names;
   /// The first thread is still loading the program.
   bool starting = true;

@@ -42,6 +42,12 @@ def interrupt(site, code: str, rival: str = "flock /locks/lock true") -> None:
     site.run("kill", "--signal", "USR1", "holder")
 
 
+def release_once_the_change_has_begun(site) -> None:
+    eventually(lambda: "EIO" in site.run("logs", "holder").stdout or "mkdir" in [
+        thread["waits_in"] for thread in site.json("inspect", "holder")["threads"]])
+    site.run("kill", "--signal", "USR2", "holder")
+
+
 def outcomes(site) -> list[str]:
     site.run("wait", "holder")
     return site.run("logs", "holder").stdout.splitlines()[1:]
@@ -135,13 +141,62 @@ with open("/locks/lock") as lock:
         helper.start()
     signal.sigwait([signal.SIGUSR2])
 """)
-    eventually(lambda: "EIO" in site.run("logs", "holder").stdout or "mkdir" in [
-        thread["waits_in"] for thread in site.json("inspect", "holder")["threads"]])
-
-    site.run("kill", "--signal", "USR2", "holder")
+    release_once_the_change_has_begun(site)
 
     assert outcomes(site) == ["EIO"]
     assert shell(site, "ls /data") == "list\n"
+
+
+# Each starts an older process, and defines `give`.
+OLDER_PROCESSES = {
+    "pipe": "r, w = os.pipe(); start_child(r); give = lambda: os.write(w, b'work')",
+    "socket": "r, w = socket.socketpair(); start_child(r.fileno()); give = lambda: w.send(b'work')",
+    "pool": "pool = multiprocessing.Pool(1); pool.apply(int)\n"
+            "give = lambda: pool.apply_async(work); finish = lambda: (pool.close(), pool.join())",
+    "executor": "pool = concurrent.futures.ProcessPoolExecutor(1); pool.submit(int).result()\n"
+                "give = lambda: pool.submit(work); finish = pool.shutdown",
+}
+BESIDE_A_PROCESS = """
+import concurrent.futures, multiprocessing, socket
+def work(): attempt(os.mkdir, "/data/made")
+def start_child(descriptor):
+    if os.fork() == 0: os.read(descriptor, 9), work(), os._exit(0)
+finish = os.wait
+{}
+with open("/locks/lock") as lock:
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    go_away()
+    give()
+    signal.sigwait([signal.SIGUSR2])
+finish()
+"""
+
+
+@pytest.mark.parametrize("kind", OLDER_PROCESSES)
+def test_an_older_childs_change_does_not_outlast_the_lock(site, kind):
+    interrupt(site, BESIDE_A_PROCESS.format(OLDER_PROCESSES[kind]))
+    release_once_the_change_has_begun(site)
+
+    assert outcomes(site) == ["EIO"]
+    assert shell(site, "ls /data") == "list\n"
+
+
+def test_a_child_that_logs_the_holders_output_goes_on_once_the_lock_is_released(site):
+    interrupt(site, """
+import time
+r, w = os.pipe()
+if os.fork() == 0:
+    attempt(os.mkdir, os.read(r, 99))
+    os._exit(0)
+os.dup2(w, 2)
+with open("/locks/lock") as lock:
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    go_away()
+    os.write(2, b"/data/log")
+    time.sleep(0.5)
+os.wait()
+""")
+    assert outcomes(site) == ["done"]
 
 
 def test_sqlite_does_not_call_its_database_read_only(site):

@@ -57,9 +57,9 @@ void LockedWork::end(SectionId id, bool is_lost) {
   }
 }
 
-void LockedWork::enlist(int thread) {
+void LockedWork::enlist(int thread, int giver) {
   for (auto& [id, section] : sections_) {
-    if (section.threads.contains(services_.author.thread)) section.threads.insert(thread);
+    if (section.threads.contains(giver)) section.threads.insert(thread);
   }
 }
 

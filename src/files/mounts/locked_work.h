@@ -39,7 +39,9 @@ class LockedWork {
   [[nodiscard]] std::uint64_t losses() const { return losses_; }
 
   /// The calling thread has started this one, or woken it from idleness.
-  void enlist(int thread);
+  void enlist(int thread) { enlist(thread, services_.author.thread); }
+  /// From now on `thread` works under each lock that `giver` works under.
+  void enlist(int thread, int giver);
   void on_thread_ended(int thread);
   /// Whether the calling thread works under a lock on that server. The kernel's own work may be for
   /// any thread.

@@ -53,8 +53,8 @@ class Pipe final : public files::File, public std::enable_shared_from_this<Pipe>
     return state_;
   }
 
-  void note_reader() { note_read(*state_.mutable_traffic(), *all_.caller); }
-  void note_writer() { note_write(*state_.mutable_traffic(), *all_.caller); }
+  void note_reader() { note_read(*all_.system, *state_.mutable_traffic()); }
+  void note_writer() { note_write(*all_.system, *state_.mutable_traffic()); }
 
   void consume(std::size_t size) {
     const bool was_full = room() < PIPE_BUF;

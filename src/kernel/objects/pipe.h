@@ -24,12 +24,11 @@ inline constexpr std::uint64_t all_pipes_bytes_max = 256 << 20;
 class Pipe;
 class SavedPipe;
 class Syscall;
-struct Thread;
+class System;
 
 /// What an image keeps about all its pipes. They see to it themselves, so it is not saved.
 struct Pipes {
-  /// System::calling_thread.
-  Thread* const* caller = nullptr;
+  System* system = nullptr;
   std::uint64_t capacity = 0;
   /// The named pipes that are open, by inode.
   std::map<std::uint64_t, Pipe*> named;

@@ -225,7 +225,7 @@ Result<std::size_t> UnixSocket::send_to(UnixEndpoint& target, Message message, b
   message.address = state().address();
   TRY(is_corked ? network_.cork(target, message.bytes, system_.outside().time.read_clocks().running)
                 : network_.deliver(target, std::move(message)));
-  note_write(*target.state.mutable_traffic(), system_.calling_thread);
+  note_write(system_, *target.state.mutable_traffic());
   return size;
 }
 
@@ -250,7 +250,7 @@ Result<Socket::Message> UnixSocket::next_message(std::size_t size, bool peek) {
   if (!peek) {
     if (type() == SOCK_DGRAM && !system_.has(quirk::lost_wake_ups))
       network_.tell_senders(endpoint_);
-    note_read(*state().mutable_traffic(), system_.calling_thread);
+    note_read(system_, *state().mutable_traffic());
     return network_.take(endpoint_, size);
   }
   const Message& first = endpoint_.inbox.front();

@@ -1,20 +1,21 @@
 #!/usr/bin/python3
-"""A holder that has lost its lock gives a change to an older child, through a pipe. It lets go of
-the lock without waiting for that child. Right: the change is not made. CONTROL=1 has it wait."""
+"""A holder that has lost its lock leaves a change in memory that an older child polls. It lets go
+of the lock without waiting for that. Right: the change is not made. CONTROL=1 has it wait."""
 
 import os
 from known_case import CONTROL, FILES, MOUNT, ended, perdure, python, reach, start, verdict
 
 JOB = f"""
-import fcntl
-reader, writer = os.pipe()
+import fcntl, mmap
+board = mmap.mmap(-1, 1)
 if os.fork() == 0:
-    os.mkdir(os.read(reader, 99))
+    while board[0] == 0: time.sleep(0.05)
+    os.mkdir("paid")
     sys.exit()
 with open("/locks/lock", "w") as lock:
     fcntl.flock(lock, fcntl.LOCK_EX)
     hold()
-    os.write(writer, b"paid")
+    board[0] = 1
     time.sleep({12 if CONTROL else 2})
 os.wait()
 """
