@@ -1,6 +1,7 @@
 #include "kernel/written_names.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 
 #include "base/hash.h"
@@ -35,6 +36,21 @@ std::string_view take_run(std::string_view& text, const auto& belongs) {
   return {first, last};
 }
 
+/// As 20270109, with or without a time of day.
+bool is_date(std::string_view text) {
+  constexpr std::array sizes{8UZ, 12UZ, 14UZ};
+  if (std::ranges::count(sizes, text.size()) == 0 || !std::ranges::all_of(text, is_digit))
+    return false;
+  return text.starts_with("20") && text.substr(4, 2) <= "12" && text.substr(6, 2) <= "31";
+}
+
+/// Go and Java draw only digits. Python draws 8 characters, which are hexadecimal once in 800
+/// times.
+bool is_hash(std::string_view text, bool may_be_pythons) {
+  return text.size() >= (may_be_pythons ? 10 : 8) && !std::ranges::all_of(text, is_digit) &&
+         text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
+
 std::uint32_t hash_of(std::string_view word) { return static_cast<std::uint32_t>(hash64(word)); }
 
 }  // namespace
@@ -63,7 +79,8 @@ bool WrittenNames::contains(std::string_view name) const {
   return next != texts_.end() && next->starts_with(name);
 }
 
-bool WrittenNames::has_words_of(std::string_view name, std::string_view given) const {
+bool WrittenNames::has_words_of(std::string_view name, std::string_view given,
+                                bool may_be_pythons) const {
   const auto is_word = [&](std::string_view text) {
     if (text.size() < word_bytes_min || !std::ranges::all_of(text, is_letter)) return false;
     for (std::string_view rest = given; !rest.empty();) {
@@ -74,7 +91,10 @@ bool WrittenNames::has_words_of(std::string_view name, std::string_view given) c
   bool has_word = false;
   while (!name.empty()) {
     const std::string_view piece = take_run(name, may_be_random);
-    const auto is_known = [&](const auto& part) { return is_word({part.begin(), part.end()}); };
+    const auto is_known = [&](const auto& part) {
+      const std::string_view text(part.begin(), part.end());
+      return is_word(text) || is_date(text) || is_hash(text, may_be_pythons);
+    };
     if (!piece.empty() && std::ranges::all_of(std::views::split(piece, '_'), is_known)) {
       has_word = true;
     } else if (piece.size() >
