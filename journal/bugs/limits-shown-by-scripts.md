@@ -5,6 +5,7 @@ Each had been found by reading, or left over by a fix. Each script is in `tests/
 | Script | What was seen | Why it stays |
 |---|---|---|
 | `another-disk-below-the-root-is-served` | A confirmed file gave `ENOENT` | [Operators may mount several disks in turn](old-snapshot-below-the-root.md) at one place |
+| `lone-nodes-snapshot-loses-a-journal` | `up` gave 0, and a process and its journal were gone | [Only starts are counted outside the disk](lone-node-restored-with-control.md). A witness of each commit would be a second replica |
 | `undone-write-is-made-again` | The job's bytes replaced the host's | [An undone write looks like a lost one](../time-of-death.md#what-cannot-be-decided) |
 | `mapping-mixes-a-mapped-writers-versions` | A mix within 5 s | [Stores through a mapping set no times](copied-mapping-mixes-versions.md) |
 | `new-site-on-an-unlisted-mount-point` | `up` made a site | [Nothing on the machine that this user can see](site-disk-not-mounted.md) says that a disk belongs there |
