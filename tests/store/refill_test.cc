@@ -39,6 +39,13 @@ class Refill : public Scenario {
     node.trim(each, 1);
   }
 
+  void damage_log() {
+    cut_power({3});
+    for (const auto& [name, bytes] : disk(3).image()) {
+      if (name.starts_with("log-")) disk(3).flip_bit(name, 8);
+    }
+  }
+
   std::uint64_t mebibytes_sent() { return (site.world.fabric.bytes_sent() - sent_before) >> 20; }
 
   std::uint64_t sent_before = 0;
@@ -74,10 +81,7 @@ TEST_F(Refill, IsNotHeldUpByAPeerWithASlowDisk) {
 
 TEST_F(Refill, AfterDamageToTheLogFetchesOnlyTheBlobsThatAreDamagedToo) {
   ASSERT_TRUE(settles());
-  cut_power({3});
-  for (const auto& [name, bytes] : disk(3).image()) {
-    if (name.starts_with("log-")) disk(3).flip_bit(name, 8);
-  }
+  damage_log();
   const BlobId rotten{7, blob_bytes};
   rot_blob_on(disk(3), rotten, 0);
   sent_before = site.world.fabric.bytes_sent();
@@ -87,6 +91,39 @@ TEST_F(Refill, AfterDamageToTheLogFetchesOnlyTheBlobsThatAreDamagedToo) {
   ASSERT_TRUE(settles());
   EXPECT_LT(mebibytes_sent(), 4);
   EXPECT_EQ(read_blob_on(disk(3), rotten), content_of(rotten));
+}
+
+TEST_F(Refill, AfterDamageToTheLogChecksManyBlobsInEachTurnAtABusyDisk) {
+  ASSERT_TRUE(settles());
+  damage_log();
+  site.machine(3).set_job_latency({20ms, 20ms});
+
+  start({3});
+
+  EXPECT_TRUE(site.run_until([&] { return site.is_proven(3); }, 5s, 50ms));
+}
+
+TEST(SalvageOrder, BlobsThatAQuorumWaitsForGoFirst) {
+  SimulatedSite site(1, {});
+  sim::Disk disk(site.world.chance);
+  std::vector<Blob> blobs;
+  for (std::uint64_t number = 1; number <= 1000; ++number) {
+    const BlobId id{number, 100};
+    blobs.push_back({id, std::make_shared<const std::string>(content_of(id))});
+  }
+  ASSERT_TRUE(pack_on(disk)->write(blobs, Urgency::urgent));
+  DiskRoom room(site.machine(0).loop(), disk, site.options_of(0));
+  std::vector<BlobId> stored;
+  BlobStore blob_store(site.machine(0).loop(), pack_on(disk), room,
+                       {.on_stored = [&](BlobId id) { stored.push_back(id); }, .wake = [] {}});
+  blob_store.finish_loading();
+  for (const Blob& blob : blobs) blob_store.retain(blob.id, {});
+
+  blob_store.await({&blobs.back().id, 1});
+  site.run_for(10s);
+
+  ASSERT_EQ(stored.size(), blobs.size());
+  EXPECT_EQ(stored[1], blobs.back().id) << "the first was under way";
 }
 
 TEST(RefillPace, IsSlowerForANewcomerWhileCommitsAreSlow) {
@@ -118,6 +155,17 @@ TEST_F(Refill, ThatEveryQuorumWaitsForGoesAtFullSpeed) {
   cut_power({2});
 
   EXPECT_TRUE(site.run_until([&] { return site.is_proven(3); }, 500ms));
+}
+
+TEST_F(Refill, GoesAtFullSpeedWhileCommitsWaitForAMemberThatIsOnlySlow) {
+  site.machine(2).set_job_latency({2s, 2s});
+
+  for (std::uint64_t number = 0; number < shard_count; ++number) {
+    site.node(site.owner_of(ShardId{number}).value()).append(ShardId{number});
+  }
+  site.run_for(1500ms);
+
+  EXPECT_GE(mebibytes_sent(), 112) << "the pace allows 56";
 }
 
 TEST_F(Refill, GoesAtFullSpeedWhenAnotherDiskHangs) {

@@ -118,6 +118,8 @@ class BlobStore {
     /// It was here at the start, or has been retained for long. So it is likely to be named again.
     bool is_lasting = false;
     bool was_stray = false;
+    /// It waits in `unchecked_`.
+    bool is_unchecked = false;
     std::size_t retainers = 0;
     std::size_t size = 0;
     Ticks written = 0;
@@ -164,8 +166,10 @@ class BlobStore {
   ById<std::size_t> strays_;
   /// Until `remove_strays`, one that is retained and released is a stray again.
   bool keeps_strays_ = true;
-  /// Strays that are wanted after all. They count as being written, and the first is being checked.
+  /// Strays that are wanted after all. They count as being written. One that is awaited is listed
+  /// again, at the front.
   std::deque<BlobId> unchecked_;
+  bool is_salvaging_ = false;
   /// Those that could not be read. The fault may pass, so any that stay missing are tried again.
   std::set<BlobId> doubted_;
   /// What is left of a round of that. They count as missing meanwhile, so fetching goes on.

@@ -63,6 +63,8 @@ struct Report {
   /// These two are explained in spares.h. A dormant spare does not say that it is proven.
   bool is_dormant = false;
   bool needs_spares = false;
+  /// It leads, and Tenure::is_late.
+  bool is_late = false;
 
   /// How far a log must go before this counts for it as a vote, or as the answer to a proof.
   [[nodiscard]] Position reach() const { return std::max(head, floor); }

@@ -27,6 +27,8 @@ class Tenure {
 
   /// As Store::is_congested.
   [[nodiscard]] bool is_congested() const { return uncommitted_bytes_ > uncommitted_bytes_max; }
+  /// As of the last beat, an entry has waited long for its commit.
+  [[nodiscard]] bool is_late() const { return timed_ticks_ >= 2 * lag_ticks; }
 
   LogIndex append(std::string_view payload, std::span<const BlobId> blobs);
   void trim(LogIndex keep_from);
@@ -97,6 +99,9 @@ class Tenure {
   std::array<Position, 2> lately_committed_;
   /// The time since the last of those.
   Ticks lately_ticks_ = 0;
+  /// The entry whose commit is being timed, and for how long it has waited.
+  std::uint64_t timed_ = 0;
+  Ticks timed_ticks_ = 0;
 
   /// Null once the shard is owned. It has been given the entries through `read_`.
   std::unique_ptr<Adoption> adoption_;
