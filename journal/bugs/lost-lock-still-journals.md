@@ -12,7 +12,7 @@
 
 **Cost.** A round trip to each lock's server for each write to a journal under a lock, which waits while that server is down. It was not measured.
 
-**Failed attempts.** None.
+**Failed attempts.** [Fencing output too](open-issues-of-files.md#built-and-taken-out).
 
 **Sends.** Datagrams were not fenced, and a reading showed that TCP was fenced only at `connect`. A holder with an open connection went on sending. Each send now confirms the locks first, at the same cost.
 `test_a_holder_that_has_lost_its_lock_sends_nothing_until_it_lets_go` failed before, for both kinds. Replies on a published port count as output, so that a health check does not wait for a lock's server.
