@@ -36,6 +36,8 @@ The first now sets it aside, and the second keeps it (`test_a_job_is_not_returne
 
 **Still open: the taker's own take.** A worker that retries after an exception, and one that gathers a batch with a `with` block for each job, make the same calls up to the second take. The first needs its job again, and the second must not get it.
 No rule in the runtime can serve both, and release 0.3.0 promised the first.
+One split was built: only a take that can wait returned the job. The second look of `reopened-queues-job-is-paid-twice` then got `EAGAIN`. But so did a retry by `try_take`, which gets its job today,
+and a batch that was gathered with `take` still held one job twice. So it broke a promised pattern and left the fault, and was dropped.
 
 **What the rule for threads broke.** A tester retried with `asyncio.to_thread` on another thread of the pool, and it hung, since the main thread waited in `epoll`. Now only the takers must wait for a thread, and the others may wait for anything
 (`test_a_retry_gets_its_job_on_another_thread_of_an_idle_pool`). So a taker that waits for a lock which a sleeping thread holds, and then pays, is not covered.

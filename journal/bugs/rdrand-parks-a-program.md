@@ -32,3 +32,5 @@ the instruction into fresh memory and called it was parked like the other, and n
 **Second reader.** None.
 
 **What the patch costs.** On an overloaded machine, a tester's loop of 3 million draws took 0.6 s before, and now made 1.2 million in 30 s. The patch stays, since such a program was parked at its first crash.
+`rdrand-loop-is-slow` measured it again at a load of about 70: 300,000 draws took 7.1 s, against 0.015 s outside Perdure and 0.017 s under 0.3.0.
+To draw from a logged seed inside the program would need a jump at each site, and most have only three or four bytes. To take the patch out of a busy site would park such a program again. Neither was built.

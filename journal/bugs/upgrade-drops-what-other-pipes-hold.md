@@ -17,3 +17,6 @@ What `multiprocessing.Queue` or a pool still holds in the program's memory is lo
 
 **Failed attempts.** The first version began the wait again at each read by the program, and at each change of the owed count. A second reader found that a loop over an endless child's output, and a `Manager` with a busy client, were then never upgraded.
 Only a new high, or a new low after it, is now progress, so every wait ends. A live writer's output is owed only if it may be jobs, since that writer is stopped in mid-stream anyway.
+
+**A regression that stays.** A tester's `Pool.imap` over 5,000 slow tasks was upgraded at once under 0.3.0, and now waits (`pool-imap-holds-up-an-upgrade`). The pipe's tasks could be dropped when a writer is blocked on it, since the rest go with the program's memory anyway.
+That was not built: a thread that is blocked in printing to a slow `tee`, or in passing on dequeued jobs, looks the same, and those bytes would be lost again.

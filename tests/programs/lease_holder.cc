@@ -11,7 +11,7 @@ int main() {
   sigprocmask(SIG_BLOCK, &signals, nullptr);
   const auto ledger = perdure::Handle::attach("ledger-0").value();
   auto lease = perdure::Lease::acquire(ledger, "dock", std::chrono::hours(1)).value();
-  std::cout << lease.held() << std::endl;
+  std::cout << lease.held() << '\n' << std::flush;
   sigwaitinfo(&signals, nullptr);
   for (int attempt = 0; attempt < 2; ++attempt) {
     const auto outcome = lease.renew();
