@@ -1,6 +1,6 @@
 # What is left open in files, and why
 
-All were found by reading the known limits. Each script is in `tests/known_issues/quick`, and passes with `CONTROL=1`. Four fixes were [built](#built-and-taken-out), and the other options were judged by reading.
+All were found by reading the known limits. Each script is in `tests/known_issues/quick`, and passes with `CONTROL=1`. Three fixes were [built](#built-and-taken-out), and the other options were judged by reading.
 
 | Script | Option | Verdict |
 |---|---|---|
@@ -37,13 +37,3 @@ Nothing tells such a report from a result. Each line would also wait for the loc
 **A size that counts for good**, for `appends-numbered-by-one-fstat-repeat-a-number`. An append no longer cleared `has_told_size`.
 A Python daemon with a lock on its pid file and a log from `open("log", "a")` then never went on, after one kill of its server and one line that the host added to the log. Without the change it went on.
 `Holder.ThatOnlyAppendsToAFileLetsItGrow` failed too. The daemon makes the same calls as the program that numbers its records, so no rule can serve both.
-
-**A long journal write in one step**, for `kill-leaves-part-of-a-journal-write`. The write neither yielded nor waited for the log between its pieces. Each figure is from one run.
-
-| | As it is | In one step |
-|---|--:|--:|
-| What a child's kill left of 64 MiB | 8 MiB | all |
-| What a node's crash and `perdure kill` left of 512 MiB | 50 MiB | all |
-| The node's peak memory for 512 MiB | 159 MiB | 2,706 MiB |
-
-That memory is outside the program's limit, and one write may have 2 GiB. So any program could end its node and all its neighbours, and the change was dropped. Only hiding the pieces is left, which needs a new format.
