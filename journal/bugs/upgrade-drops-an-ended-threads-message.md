@@ -13,7 +13,7 @@ The process's other threads, and those that they start, are suspects until their
 `test_a_heartbeat_is_no_obstacle_if_each_thread_that_dequeues_ends_with_a_point` is for the other side.
 
 **Cost.** No system call tells a heartbeat from a thread that polls for messages. So a program that has one, and a thread that dequeues and ends with no point, cannot be upgraded. It must be replaced once, by a program that has that point.
-A living thread that dequeues and has no point bars an upgrade in the same way.
+The helper threads of `multiprocessing.Pool` count as busy too, since they wait on pipes. A living thread that dequeues and has no point bars an upgrade in the same way.
 
 **Failed attempts.** The first fix spared such programs: suspicion ended after a minute, and the upgrade went ahead after its 20 s. A thread that worked for 30 s then lost its message, with status 0. Any limit has that fault.
 It also missed a suspect that handed the message on to a new thread.
