@@ -6,11 +6,14 @@
 #include "backup/connection.h"
 #include "backup/rebuilding.h"
 #include "backup/receipt.h"
+#include "kit/copies/losses.h"
 #include "names/protocol.h"
 #include "names/table.h"
 
 namespace perdure::backup {
 namespace {
+
+using kit::copies::Losses;
 
 constexpr Duration replica_patience = 3s;
 
@@ -40,6 +43,11 @@ bool covers(const Manifest& manifest, const std::string& server) {
   const auto binding = std::ranges::find(manifest.bindings(), server, &names::Entry::name);
   return binding != manifest.bindings().end() && !binding->volume().empty() &&
          std::ranges::count(manifest.omissions(), server, &Omission::server) == 0;
+}
+
+Losses losses_of(const Manifest& manifest, const std::string& volume) {
+  const auto seed = std::ranges::find(manifest.seeds(), volume, &Seed::volume);
+  return seed == manifest.seeds().end() ? Losses() : Losses::parse(seed->losses());
 }
 
 void omit(Manifest& manifest, const std::string& server, const std::string& reason) {
@@ -167,6 +175,27 @@ Result<> check_keeps_servers(const Manifest& last, const Manifest& next) {
         is_omitted ? omission->reason() : "a rebind or a retirement has given that data up");
   }
   return {};
+}
+
+Result<> check_keeps_files(const Manifest& last, const Manifest& next) {
+  for (const names::Entry& then : last.bindings()) {
+    const Losses now = losses_of(next, then.volume());
+    if (!covers(last, then.name()) || losses_of(last, then.volume()).has_all_of(now)) continue;
+    return fail(EEXIST,
+                "the backup in that folder may have what {} has lost: {}. So it is left as it is; "
+                "name another folder, or first write those files again or remove them",
+                then.name(), now.summary());
+  }
+  return {};
+}
+
+std::map<std::string, std::string> losses_in(const Manifest& manifest) {
+  std::map<std::string, std::string> losses;
+  for (const names::Entry& binding : manifest.bindings()) {
+    const std::string summary = losses_of(manifest, binding.volume()).summary();
+    if (!summary.empty()) losses[binding.name()] = summary;
+  }
+  return losses;
 }
 
 }  // namespace perdure::backup

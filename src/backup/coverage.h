@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <string>
+
 #include "backup/archive.h"
 #include "site/context.h"
 
@@ -13,9 +16,13 @@ Result<> add_bindings(const site::Context& context, Manifest& manifest);
 Result<> add_omissions(const site::Site& site, const Archive& archive, Manifest& manifest);
 
 /// These fail if the `last` backup in a folder may be all that is left of a site, of a shard's
-/// work or of a server, that the next would not have.
+/// work or of a server or its files, that the next would not have.
 Result<> check_is_same_site(const Manifest& last, SiteId next);
 Result<> check_keeps_history(const Manifest& last, const Manifest& next);
 Result<> check_keeps_servers(const Manifest& last, const Manifest& next);
+Result<> check_keeps_files(const Manifest& last, const Manifest& next);
+
+/// For an operator: what the seeds lack, by the name of each server that has lost anything.
+[[nodiscard]] std::map<std::string, std::string> losses_in(const Manifest& manifest);
 
 }  // namespace perdure::backup

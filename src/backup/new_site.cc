@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <set>
+
 #include "backup/folders.h"
 #include "base/hash.h"
 #include "base/ownership.h"
@@ -89,9 +91,7 @@ std::string secret_of(const Manifest& manifest, const site::Site& site, bool is_
   return net::Key(manifest.secret()).derive(std::to_string(addresses));
 }
 
-}  // namespace
-
-Result<NewSite> plan_site(const Manifest& manifest, const Path& file, const std::string& machine) {
+Result<NewSite> make_plan(const Manifest& manifest, const Path& file, const std::string& machine) {
   if (!is_present(file)) TRY(site::check_disk_is_mounted(file));
   const std::string text =
       TRY(is_present(file) ? read_file(file) : site::text_for_sibling(manifest.site_file(), file));
@@ -127,6 +127,24 @@ Result<NewSite> plan_site(const Manifest& manifest, const Path& file, const std:
   site.id = id;
   return NewSite{std::move(site),   std::move(with_id), keys, std::move(parts), intent_file,
                  std::move(intent), begun.has_value()};
+}
+
+}  // namespace
+
+Result<NewSite> plan_site(const Manifest& manifest, const Path& file, const std::string& machine) {
+  // What was free before the reservations need not be so any more.
+  const NewSite first = TRY(make_plan(manifest, file, machine));
+  std::vector<Hold> reservations;
+  std::set<std::string> machines;
+  for (const site::Part& part : first.parts) machines.insert(part.machine->name);
+  // Beside the intent, since no part's folder may be made before that.
+  for (const std::string& name : machines) {
+    reservations.push_back(TRY(reserve_for_restore(first.site.key_file.parent_path() /
+                                                   fmt::format("restore-{}.lock", name))));
+  }
+  NewSite plan = TRY(make_plan(manifest, file, machine));
+  plan.reservations = std::move(reservations);
+  return plan;
 }
 
 }  // namespace perdure::backup

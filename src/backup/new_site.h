@@ -1,8 +1,10 @@
 #pragma once
 
 #include <array>
+#include <vector>
 
 #include "backup/manifest.pb.h"
+#include "base/lifetime.h"
 #include "net/keys.h"
 #include "site/intent.h"
 
@@ -21,11 +23,13 @@ struct NewSite {
   site::Intent intent;
   /// An interrupted restore has left that file, and perhaps some of the site.
   bool is_begun = false;
+  /// These keep another restore from the same machines.
+  std::vector<Hold> reservations;
 };
 
 /// Goes by `file` if that exists, and otherwise by the first site's. It takes the parts of
-/// `machine` or, if that is empty, of this host. It changes nothing, and fails unless their places
-/// are free, but for what an interrupted restore has left there.
+/// `machine` or, if that is empty, of this host. It makes nothing but empty folders, and fails
+/// unless their places are free, but for what an interrupted restore has left there.
 Result<NewSite> plan_site(const Manifest& manifest, const Path& file, const std::string& machine);
 
 /// In a part's folder, until the restore is done.

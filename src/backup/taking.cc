@@ -55,6 +55,7 @@ Result<Taken> copy_site(const site::Context& context, Archive& archive, int turn
   TRY(owners.finish([&] { on_progress("copying the processes"); }));
   TRY(add_omissions(context.site, archive, manifest));
   TRY(check_keeps_servers(last, manifest));
+  TRY(check_keeps_files(last, manifest));
   TRY(check_has_receipt(archive, manifest));
   TRY(leave_receipt(context, archive, manifest));
   return Taken{std::move(manifest), pause};

@@ -20,6 +20,7 @@
 #include "site/launch.h"
 #include "site/part_folder.h"
 #include "site/replicated_servers.h"
+#include "site/root_sign.h"
 #include "site/site_file.h"
 #include "site/twin.h"
 
@@ -153,8 +154,12 @@ Result<> serve(const Options& options, Kind kind) {
     return serve_from_database(context, *context.port, part, options.database.empty(), folders);
   }
   if (TRY(serving::settle_mode(context)) == serving::Mode::done) return {};
-  Result<> ending = serving::serve(context, *context.port, part,
-                                   [&] { return open_in_folder(context.site, part); });
+  Fd sign;
+  Result<> ending = serving::serve(context, *context.port, part, [&] {
+    Result<kit::Program> program = open_in_folder(context.site, part);
+    sign = site::sign_root(context.site, part);
+    return program;
+  });
   if (ending || ending.error().code != ESTALE || !context.site.check_can_replicate(part))
     return ending;
   const site::ReplicatedServers servers = site::survey_servers(context);

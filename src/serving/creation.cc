@@ -49,6 +49,10 @@ class Creation {
  private:
   Result<Mode> settle() {
     while (entry() == nullptr && !table_->complete()) TRY(pause("it waits for the name service"));
+    // A small site's servers do not otherwise wait for its nodes.
+    if (!may_be_replicated(context_.site, part_) &&
+        (entry() == nullptr || !entry()->is_replicated()))
+      return Mode::pinned;
     if (entry() == nullptr) TRY(recover_binding());
     if (entry() == nullptr) {
       if (!is_to_be_replicated()) return Mode::pinned;
@@ -196,7 +200,7 @@ VolumeId draw_volume(const site::Site& site, const site::Part& server) {
 
 Result<Mode> settle_mode(const site::PartContext& context) {
   TRY(site::check_is_settled(context.part));
-  return may_be_replicated(context.site, context.part) ? Creation(context).run() : Mode::pinned;
+  return has_no_data_in_sight(context.part) ? Creation(context).run() : Mode::pinned;
 }
 
 }  // namespace perdure::serving

@@ -35,9 +35,13 @@ bool has_own_data(const Part& server) {
   return ::access((server.dir() / "server.db").c_str(), F_OK) == 0 || errno != ENOENT;
 }
 
+bool has_no_data_in_sight(const Part& part) {
+  return is_server(part.kind) && part.kind != Kind::proxy && part.root.empty() &&
+         part.database.empty() && !has_own_data(part);
+}
+
 bool is_marked_replicated(const Part& part) {
-  return is_server(part.kind) && part.root.empty() && part.database.empty() &&
-         read_mark(part, Mark::replicated) && !has_own_data(part);
+  return has_no_data_in_sight(part) && read_mark(part, Mark::replicated);
 }
 
 bool may_be_replicated(const Site& site, const Part& part) {

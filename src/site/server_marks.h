@@ -24,6 +24,9 @@ Result<> clear_mark(const Part& server, Mark mark);
 
 /// Whether its folder has a database, as only a pinned server's does.
 [[nodiscard]] bool has_own_data(const Part& server);
+/// Neither its folder nor site.toml says where its data is. So it may have been replicated while
+/// the site had more racks.
+[[nodiscard]] bool has_no_data_in_sight(const Part& part);
 /// By its folder on this machine alone.
 [[nodiscard]] bool is_marked_replicated(const Part& part);
 /// Whether only the site can say what this server is.

@@ -62,6 +62,24 @@ def test_a_back_up_mends_what_it_can_and_a_lost_block_bars_no_rebind_or_backup(s
     site.run("backup", "whole")
 
 
+def test_no_backup_replaces_one_that_has_a_file_which_is_now_lost(site):
+    site.run("backup", "nightly")
+    site.run("down", "--only", "storage-0")
+    rot(current_folders(site))
+    site.run("server", "back-up", "storage-0", "saved")
+    assert_only_a_is_lost(site.up())
+    manifest = (site.work / "nightly/manifest").read_bytes()
+
+    assert "what storage-0 has lost" in site.refusal("backup", "nightly")
+
+    assert (site.work / "nightly/manifest").read_bytes() == manifest
+    assert "lacks" not in site.run("backup", "--verify", "nightly").stdout
+    for _ in range(2):
+        assert "lacks what storage-0 had lost" in site.run("backup", "other").stdout
+    site.run("storage", "put", "-", "a", input="a" * 100_000)
+    eventually(lambda: site.run("backup", "nightly", check=False).returncode == 0)
+
+
 def test_a_rebind_takes_a_last_copy_that_is_behind_the_log_and_has_bad_blocks(site):
     site.run("storage", "put", "-", "small", input="kept")
     folders = current_folders(site)

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "backup/coverage.h"
 #include "backup/rebuilding.h"
 #include "backup/restoring.h"
 #include "backup/taking.h"
@@ -43,6 +44,10 @@ void report(const Options& options, const Manifest& manifest, const std::string&
   for (const backup::Omission& omission : manifest.omissions()) {
     figures["not_covered"][omission.server()] = omission.reason();
     text += fmt::format("\nIt does not cover {}: {}.", omission.server(), omission.reason());
+  }
+  for (const auto& [server, losses] : backup::losses_in(manifest)) {
+    figures["damaged"][server] = losses;
+    text += fmt::format("\nIt lacks what {} had lost: {}.", server, losses);
   }
   options.json ? print_json(figures) : fmt::print("{}\n", text);
 }
@@ -103,6 +108,13 @@ Result<int> restore(const Options& options) {
                   target.site.parts.size(), target.site.file.string(), time_of(manifest)));
   if (!manifest.omissions().empty()) {
     fmt::print("Put back the data of each of those, and run `perdure server rebind` for it.\n");
+  }
+  for (const site::Part& part : target.parts) {
+    if (part.root.empty()) continue;
+    fmt::print(
+        "{} will write to {}. If the original site has that too, first name a copy under "
+        "[roots].\n",
+        part.name, part.root.string());
   }
   if (site::recorded_id(target.site) != target.site.id) {
     fmt::print("{} is read-only, so add this line to it, below `version`: id = \"{}\"\n",

@@ -29,11 +29,15 @@ struct Past {
   std::uint64_t logged = 0;
 };
 
+Result<std::unique_ptr<kit::Backend>> open_backend(const site::Part& server) {
+  using kit::sqlite::Database;
+  return kit::sqlite::make_backend(
+      TRY(Database::open(kit::sqlite::database_file(server.dir()), Database::Mode::read_write)));
+}
+
 /// Fails unless the folder holds that volume.
 Result<Past> read_past(const site::Part& server, VolumeId volume) {
-  using kit::sqlite::Database;
-  const auto backend = TRY(kit::sqlite::make_backend(
-      TRY(Database::open(kit::sqlite::database_file(server.dir()), Database::Mode::read_write))));
+  const auto backend = TRY(open_backend(server));
   backend->begin();
   const std::optional<kit::Identity> identity = backend->identity();
   const kit::Progress progress = backend->progress();
@@ -230,6 +234,23 @@ Result<> finish_conversion(const site::Part& server, VolumeId volume) {
   TRY(set_mark(server, site::Mark::stopped, volume));
   TRY(set_mark(server, site::Mark::replicated, volume));
   return site::IntentFile(server).clear();
+}
+
+Result<> check_kind_of_data(const site::Part& server) {
+  // One that is not in site.toml may be of any kind.
+  if (!is_server(server.kind) || !has_own_data(server) ||
+      kit::copies::Folder(server.dir()).is_copy())
+    return {};
+  // A database that cannot be read is left to the step that needs it.
+  const auto backend = open_backend(server);
+  if (!backend) return {};
+  (*backend)->begin();
+  const std::string kind = (*backend)->identity().value_or(kit::Identity()).kind();
+  (*backend)->roll_back();
+  if (kind.empty() || kind == name_of(server.kind)) return {};
+  return fail(EINVAL,
+              "{} holds the data of a {} server, not of a {} server, so this has changed nothing",
+              server.dir().string(), kind, name_of(server.kind));
 }
 
 bool holds_volume(const site::Part& server, VolumeId volume) {

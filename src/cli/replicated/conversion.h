@@ -26,6 +26,9 @@ Result<Path> convert_new_volume(const site::Context& context, const site::Part& 
 /// The last step of those two, after the data has been set aside.
 Result<> finish_conversion(const site::Part& server, VolumeId volume);
 
+/// Fails if the folder has the database of another kind of server.
+Result<> check_kind_of_data(const site::Part& server);
+
 /// Whether the folder has that volume's database.
 [[nodiscard]] bool holds_volume(const site::Part& server, VolumeId volume);
 

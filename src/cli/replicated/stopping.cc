@@ -31,7 +31,8 @@ class Stopper {
     }
     if (!listed_) listed_ = site::survey_servers(context_);
     const auto found = listed_->find(server.name);
-    if (found == listed_->end()) return false;
+    if (found == listed_->end() || (found->second.is_converting && has_own_data(server)))
+      return false;
     return TRY(stop(server, found->second.volume)).value_or(false);
   }
 
@@ -61,7 +62,10 @@ Result<std::size_t> stop_replicated(const site::Context& context,
   site::LocalHosts local;
   std::size_t stopped = 0;
   for (const site::Part& part : parts) {
-    if (!may_be_replicated(context.site, part) || !local.contains(part.machine->host)) continue;
+    // Its folder may hold a back-up that awaits a rebind.
+    if (!is_server(part.kind) || part.kind == site::Kind::proxy ||
+        !local.contains(part.machine->host))
+      continue;
     const Result<bool> had_to = stopper.stop(part);
     if (!had_to) {
       return fail(had_to.error().code, "cannot stop {}: {}", part.name, had_to.error().message);

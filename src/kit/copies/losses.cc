@@ -28,6 +28,15 @@ bool Losses::has(Block block) const {
   return first.object == block.object && block.number - first.number < length;
 }
 
+bool Losses::has_all_of(const Losses& other) const {
+  for (const auto& [first, length] : other.runs_) {
+    for (std::uint64_t step = 0; step < length; ++step) {
+      if (!has({first.object, first.number + step})) return false;
+    }
+  }
+  return true;
+}
+
 void Losses::add(Block block) {
   if (has(block)) return;
   if (block.number > 0 && has({block.object, block.number - 1})) {

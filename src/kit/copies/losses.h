@@ -19,6 +19,7 @@ class Losses {
   [[nodiscard]] static Losses parse(const std::string& text);
 
   [[nodiscard]] bool has(Block block) const;
+  [[nodiscard]] bool has_all_of(const Losses& other) const;
   void add(Block block);
   /// From `first` to before `end`, in the same object. Returns whether it had any of them.
   bool remove(Block first, std::uint64_t end);

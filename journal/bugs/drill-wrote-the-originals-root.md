@@ -1,0 +1,15 @@
+# A drill overwrote the original's files
+
+**How it showed.** A site with a folder under `[roots]` was restored beside itself. The rebind that `restore` asks for gave 0, and the drill's programs overwrote confirmed files.
+
+**Found by.** An outside tester of the operator's commands.
+
+**Cause.** A restore keeps that path, and several sites may share a root.
+
+**Fix.** A server holds a read lock on one byte of its root, which names its site (`site/root_sign.h`). The rebind of a folder that is not yet this site's refuses while another site holds one. `restore` names each root.
+
+**Test.** `test_a_drill_leaves_the_running_originals_root_alone`. The tester's script failed before, and passes.
+
+**Cost.** One descriptor. Sites that share a root on purpose must stop the other server to rebind a lost folder.
+
+**Still open.** A stopped original is not seen: `drill-writes-a-stopped-originals-root`. A lasting mark on the root could not tell it from a site that was destroyed, whose successor must get that very folder by the same steps.

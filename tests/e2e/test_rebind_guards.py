@@ -1,0 +1,96 @@
+"""A rebind or a restore that follows the printed advice gives up no data that it need not."""
+
+import shutil
+from pathlib import Path
+
+from conftest import Site, children_of, eventually, kill_and_wait
+from payments import open_accounts
+from test_replicated_servers import balance, copies, pay
+
+
+def test_a_new_folder_in_a_site_with_too_few_racks_hides_no_replicated_data(
+        empty_site: Site) -> None:
+    site = open_accounts(empty_site.up(nodes=3, storage=0, queue=0))
+    pay(site, 7)
+    eventually(lambda: list(copies(site).values()) == ["whole"] * 3)
+    site.run("down")
+    file = site.dir / "site.toml"
+    file.write_text(file.read_text().replace('rack = "rack-2"', 'rack = "rack-1"'))
+    shutil.rmtree(site.dir / "ledger-0")
+
+    site.run("up")
+
+    assert balance(site) == 7
+    assert not (site.dir / "ledger-0/server.db").exists()
+    site.run("down", "--only", "ledger-0")
+    assert "now pinned" in site.run("server", "rebind", "ledger-0").stdout
+    assert balance(site.up()) == 7
+
+
+def test_a_server_is_stopped_though_its_folder_holds_a_back_up(empty_site: Site) -> None:
+    site = open_accounts(empty_site.up(nodes=3, storage=0, queue=0))
+    pay(site, 5)
+    site.run("down", "--only", "ledger-0")
+    site.run("server", "back-up", "ledger-0", "saved")
+    pay(site.up(), 2)
+    shutil.rmtree(site.dir / "ledger-0")
+    (site.work / "saved").rename(site.dir / "ledger-0")
+
+    assert "Stopped 1 " in site.run("down", "--only", "ledger-0").stdout
+
+    site.run("server", "rebind", "ledger-0")
+    assert balance(site.up()) == 5
+
+
+def test_a_restore_is_refused_while_another_is_alive(lone: Site, make_site, tmp_path: Path) -> None:
+    backup = tmp_path / "backup"
+    lone.run("backup", backup)
+    new = make_site()
+    plain = new.command
+    new.command = ["strace", "-o", "/dev/null", "--trace=syncfs",
+                   "--inject=syncfs:delay_enter=1000s", *plain]
+    with new.start("restore", backup) as stalled:
+        new.command = plain
+        try:
+            eventually(lambda: list(new.dir.glob("*/restoring")))
+            assert "another restore is under way" in new.refusal("restore", backup)
+        finally:
+            kill_and_wait([*children_of(stalled.pid), stalled.pid])
+
+    new.run("restore", backup)
+    new.run("up", "--except", "storage-0", "queue-0", "ledger-0")
+
+
+def test_another_kinds_data_is_refused(lone: Site) -> None:
+    pay(open_accounts(lone), 7)
+    lone.run("down", "--only", "ledger-0", "queue-0")
+    folder = lone.dir / "ledger-0"
+    folder.rename(lone.work / "ledger")
+    shutil.copytree(lone.dir / "queue-0", folder)
+
+    assert "data of a queue server" in lone.refusal("server", "rebind", "ledger-0")
+
+    shutil.rmtree(folder)
+    (lone.work / "ledger").rename(folder)
+    assert balance(lone.up()) == 7
+
+
+def test_a_drill_leaves_the_running_originals_root_alone(
+        empty_site: Site, make_site, tmp_path: Path) -> None:
+    root = tmp_path / "exports"
+    root.mkdir()
+    original = empty_site.up(nodes=1, storage=0, queue=0, ledger=0)
+    file = original.dir / "site.toml"
+    file.write_text(file.read_text().replace('"node-0"', '"node-0", "storage-0"')
+                    + f'[roots]\nstorage-0 = "{root}"\n')
+    original.up().run("backup", tmp_path / "backup")
+    drill = make_site()
+    assert "name a copy under [roots]" in drill.run("restore", tmp_path / "backup").stdout
+    drill.run("up", "--except", "storage-0")
+
+    assert "another site is serving" in drill.refusal("server", "rebind", "storage-0")
+
+    original.run("down")
+    drill.run("server", "rebind", "storage-0")
+    drill.up().run("storage", "put", "-", "plan", input="new")
+    assert (root / "plan").read_text() == "new"
