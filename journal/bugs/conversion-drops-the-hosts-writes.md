@@ -18,3 +18,19 @@ killed command sends the files afresh. A quorum's copies must now have the hash 
 `NAME.pinned`.
 
 **Failed attempts.** None.
+
+## Stores through a mapping, on tmpfs and overlays
+
+**How it showed.** A program of the host counted in a shared mapping during `server replicate`. On ext4 the command refused. On tmpfs it gave 0, and served
+678 where the file had reached 877 before it was moved.
+
+**Found by.** A developer, from a lead of an outside tester of the operator's commands.
+
+**Cause.** Such a store moves a file's times only if its page is clean, and on tmpfs never. `TreeWatch` cleaned pages with `sync_file_range`, which
+does nothing on an overlay, as a probe confirmed.
+
+**Fix.** Except on ext4, XFS and Btrfs, it also compares a hash of each file's bytes.
+
+**Test.** `Conversion.SoIsAStoreThroughAMappingThoughItMovesNoTime`, on tmpfs. An overlay was tried only by hand.
+
+**Cost.** On those other file systems a conversion reads its files three more times. A file that its owner may not read is compared only by its times.

@@ -1,5 +1,6 @@
 // A shared folder becomes an owned volume. two_kinds_test.cc does that amid random calls.
 
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include "servers/storage/storage.h"
@@ -88,6 +89,28 @@ TEST_F(Conversion, ALaterChangeIsNoticedThoughItKeepsTheSizeAndTheTime) {
 
   ASSERT_FALSE(check());
   EXPECT_EQ(check().error().code, EBUSY);
+}
+
+TEST_F(Conversion, SoIsAStoreThroughAMappingThoughItMovesNoTime) {
+  const Path root = "/dev/shm" / scratch_.path().filename();
+  ASSERT_TRUE(fs::create_directory(root));
+  const Hold clean_up([&] { fs::remove_all(root); });
+  serve(root);
+  const Fd file = open_file(root / "prices", O_RDWR | O_CREAT).value();
+  constexpr std::size_t size = 3 << 20;
+  ASSERT_EQ(::ftruncate(file.get(), size), 0);
+  auto* view = static_cast<volatile char*>(
+      ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0));
+  view[size - 1] = 'o';
+  kill();
+  auto check = servers::convert_storage(folder(), root, scratch_.path() / "converted").value();
+  ASSERT_EQ(view[0], 0);
+  ASSERT_TRUE(check());
+
+  view[size - 1] = 'n';
+
+  EXPECT_FALSE(check());
+  ::munmap(const_cast<char*>(view), size);
 }
 
 TEST_F(Conversion, AFileThatItsModeAloneDoesNotProtectIsRefused) {

@@ -18,7 +18,7 @@ class TreeWatch {
   [[nodiscard]] Result<> check() const;
 
  private:
-  /// Of every name and status below the folder.
+  /// Of every name and status below the folder, and of bytes whose changes need not show there.
   [[nodiscard]] Result<std::uint64_t> hash_of(const Inode& folder) const;
   [[nodiscard]] std::int64_t changed_ns(const Inode& file) const;
 
