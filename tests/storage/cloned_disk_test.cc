@@ -1,6 +1,7 @@
 // A file system and its clone have files with the same numbers, birth times and handles.
 
 #include <sys/mount.h>
+#include <sys/xattr.h>
 
 #include "kit/sqlite/open.h"
 #include "tests/storage/fixture.h"
@@ -158,6 +159,33 @@ TEST_F(ClonedDisk, ADiskThatGetsSavedFilesBackIsNoSnapshot) {
   EXPECT_FALSE(would_wait(root_, PERDURE_OP_STAT, {1}, {"live/f"}));
   kill();
   EXPECT_TRUE(try_restart());
+}
+
+TEST_F(ClonedDisk, AServerOfTheWholeHostTellsRemovedMarksFromASnapshot) {
+  const Path top = scratch_.path() / "root/live";
+  const std::string file = (top / "f").relative_path();
+  serve("/");
+  wait_for_file_clock();
+  ASSERT_EQ(append(open(file, O_RDWR), " tuesday"), 0);
+  end_process();
+  kill();
+
+  unmount("live");
+  ASSERT_TRUE(shell("umount root/snap && mount -o loop snap.img root/live"));
+  EXPECT_FALSE(try_restart());
+  kill();
+  unmount("live");
+  ASSERT_TRUE(mount("live"));
+  wait_for_file_clock();
+  std::array<char, 256> mark{};
+  ASSERT_GT(::listxattr(top.c_str(), mark.data(), mark.size()), 0);
+  ASSERT_EQ(::removexattr(top.c_str(), mark.data()), 0);
+  ASSERT_TRUE(try_restart());
+
+  ASSERT_EQ(append(open(file, O_RDWR), " friday"), 0);
+  answer();
+  restart();
+  EXPECT_EQ(read(open(file, O_RDWR)), "monday tuesday friday");
 }
 
 TEST_F(ClonedDisk, ASnapshotInPlaceOfADiskWithNoMarkIsNotTakenForIt) {

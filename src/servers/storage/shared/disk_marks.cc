@@ -8,6 +8,7 @@
 #include <array>
 
 #include "servers/storage/operations/place.h"
+#include "servers/storage/shared/death.h"
 #include "servers/storage/shared/numbered_attributes.h"
 #include "servers/storage/shared/root_record.h"
 
@@ -79,10 +80,17 @@ Result<> DiskMarks::start(std::uint32_t id, bool is_new_volume) {
 bool DiskMarks::is_old(const std::string& path, const Inode& top) const {
   const auto last = synced_.find({path, mark_of(top)});
   if (last == synced_.end()) return false;
-  if (last->second.id == 0)
-    return to_ns(top.status().value_or(Status{}).stx_ctime) < last->second.count;
-  const auto counts = NumberedAttributes(top, prefix_of(last->second.id)).list();
-  return !counts || latest(*counts) < last->second.count;
+  const Mark& mark = last->second;
+  const auto is_unchanged_since = [&] {
+    return to_ns(top.status().value_or(Status{}).stx_ctime) < mark.count;
+  };
+  if (mark.id == 0) return is_unchanged_since();
+  const auto counts = NumberedAttributes(top, prefix_of(mark.id)).list();
+  if (!counts) return true;
+  // A server of the whole host marks disks whose users know nothing of it, and `rsync -X` removes
+  // the marks. A snapshot from before the first of them has an earlier time.
+  if (counts->empty() && root_.real_path() == "/") return is_unchanged_since();
+  return latest(*counts) < mark.count;
 }
 
 std::optional<DiskMarks::Raised> DiskMarks::raise(const Inode& file) const {
@@ -100,7 +108,8 @@ std::optional<DiskMarks::Raised> DiskMarks::raise(const Inode& file) const {
   if (has_attribute) mark.id = last->second.id;
   const NumberedAttributes attributes(*top, prefix_of(mark.id));
   const auto counts = attributes.list();
-  if (counts) mark.count = latest(*counts) + 1;
+  const std::int64_t synced = has_attribute ? last->second.count : 0;
+  if (counts) mark.count = std::max({latest(*counts) + 1, synced + 1, kernel_time_ns()});
   if (!counts || !attributes.add(mark.count))
     return has_attribute ? std::nullopt : raise_time(*top, below);
   for (const std::uint64_t earlier : *counts) attributes.try_remove(earlier);

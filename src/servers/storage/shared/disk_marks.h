@@ -10,6 +10,7 @@ namespace perdure::servers::storage {
 
 /// Counts the changes to each disk below the root, in an extended attribute of its top folder. The
 /// table `disk_marks` has the last count that was synced there. Only an old snapshot has less.
+/// A count is never less than the time at which it was raised.
 ///
 /// Where the server can set none, as on a top that is another user's, that folder's time of change
 /// is the count. This also serves for such a root.
