@@ -314,14 +314,19 @@ void Process::kill() {
   note_event("killed", "by a command");
   if (live()) {
     life_->signal(SIGKILL, 0, [] {});
-    await_end(0);
-  } else if (history_->checkpoint().has_private_files()) {
-    drop_life();
-    rehearsal_ = Life::rehearse(facilities_, uploads_, *history_, [](const std::string&) {});
-    await_rehearsal(facilities_.loop.now() + rehearsal_time_max);
-  } else {
-    end_without_life();
+    return await_end(0);
   }
+  const process::Checkpoint& last = history_->checkpoint();
+  // Only a replay can tell what it has made since.
+  const bool is_known =
+      history_->batches().empty() && (last.count() == 0 || last.has_has_private_files());
+  if (is_known && !last.has_private_files()) return end_without_life();
+  drop_life();
+  // A whole fleet may be killed because it does not fit.
+  if (!last.has_private_files() && !claim_memory().try_resume(last.resident_bytes()))
+    return end_without_life("its node had no memory to look for files in its private folders");
+  rehearsal_ = Life::rehearse(facilities_, uploads_, *history_, [](const std::string&) {});
+  await_rehearsal(facilities_.loop.now() + rehearsal_time_max);
 }
 
 void Process::await_end(std::uint64_t archived_bytes) {
@@ -360,6 +365,12 @@ void Process::finish_kill(std::string archive) {
   }
   const std::string left = kernel != nullptr ? kernel->name_leftovers() : "";
   std::string reason = left.empty() ? "" : outside::describe_leftovers(left, !archive.empty());
+  if (rehearsal_ && !rehearsal_->has_rehearsed()) {
+    reason = fmt::format("its replay took too long, so its latest private files may be lost{}{}",
+                         reason.empty() ? "" : "; ", reason);
+  } else if (rehearsal_ && kernel == nullptr) {
+    reason = "it could not be restored, so any files in its private folders are gone";
+  }
   end_without_life(std::move(reason), std::move(archive));
 }
 

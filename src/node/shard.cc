@@ -2,6 +2,7 @@
 
 #include "node/restart_policy.h"
 #include "node/watching/process_status.h"
+#include "process/history/leftovers.h"
 #include "process/history/output_frames.h"
 
 namespace perdure::node {
@@ -105,9 +106,12 @@ void Shard::create(ProcessId id, process::Base base) {
   if (const auto earlier = named_.find(base.spec().name()); earlier != named_.end()) {
     const History& history = earlier->second->history();
     base.set_generation(history.generation() + 1);
+    process::StreamList& streams = *base.mutable_checkpoint()->mutable_streams();
     for (const process::Stream& stream : history.checkpoint().streams()) {
-      if (outside::is_journal(stream.name())) *base.mutable_checkpoint()->add_streams() = stream;
+      if (outside::is_journal(stream.name()) || process::holds_leftovers(stream.name()))
+        *streams.Add() = stream;
     }
+    process::pass_on_leftovers(streams, outside::leftovers, base.spec().disk_bytes_max());
   }
   adopt(History::create(log_, id, std::move(base)));
 }

@@ -9,7 +9,7 @@ import tarfile
 from pathlib import Path
 
 import pytest
-from conftest import BUILD
+from conftest import BUILD, kill_and_wait
 from test_restart import COUNT
 from test_temporary_folders import prefix  # noqa: F401
 from test_upgrade_watch import IDLE, printed, python, start, upgrading
@@ -50,6 +50,34 @@ def test_a_kill_keeps_them_while_a_server_holds_up_the_end(lone):
     lone.run("kill", "p", check=False)
 
     assert leftovers(lone) == KEPT
+
+
+def test_a_kill_keeps_those_that_only_the_log_knows_of(lone):
+    start(lone, "signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1]); print('ready')\n"
+                f"signal.sigwait([signal.SIGUSR1])\n{REPORT}time.sleep(1000)",
+          "--checkpoint-every", 86400)
+    printed(lone, "ready")
+    lone.run("checkpoint", "p")
+    lone.run("kill", "--signal", "USR1", "p")
+    printed(lone, "written")
+
+    def is_alive_or_parked(process):
+        return process["state"] == "parked" or (process["state"] == "running" and process["pid"])
+
+    while (victim := lone.wait_for("p", is_alive_or_parked))["state"] == "running":
+        kill_and_wait([victim["pid"]])
+    lone.run("kill", "p")
+
+    assert leftovers(lone) == KEPT
+
+
+def test_a_replacement_keeps_them(lone):
+    start(lone, REPORT + IDLE)
+    printed(lone, "written")
+
+    lone.run("run", "--replace", "--name", "p", "--", "sh", "-c", "printf 2 > /tmp/second")
+
+    assert leftovers(lone) == [*KEPT, ("tmp/second", b"2")]
 
 
 def test_each_restart_adds_to_them_and_the_oldest_make_room(lone):

@@ -116,6 +116,20 @@ def test_a_stored_site_opens_whole_and_carries_on(unpack, archive):
     assert site.run("ledger", "balance", "carrier").stdout.split()[0] == "30"
 
 
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda archive: archive.name)
+def test_the_kill_of_a_process_that_it_paused_looks_for_private_files(unpack, archive):
+    site = unpack(archive)
+    site.run("up")
+    running = site.wait_for("running", lambda process: process["state"] != "resuming")
+
+    site.run("kill", "paused")
+
+    if "Resume it on a machine like" in (running["reason"] or ""):
+        assert "private folders are gone" in (site.processes()["paused"]["reason"] or "")
+    else:
+        assert b"path=tmp/notes\n" in site.run("leftovers", "paused", text=False).stdout
+
+
 @pytest.mark.parametrize("unpack", [Site], indirect=True)
 def test_a_failed_upgrade_is_undone_though_the_old_program_never_counted_its_messages(unpack):
     site = unpack(ROOT / "tests/stored_sites/0.1.0.tar.xz")
