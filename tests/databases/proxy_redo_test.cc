@@ -190,6 +190,14 @@ TEST_F(ProxyRedo, AnAlteredTableIsRedoneUnlessARivalHasHadItsRows) {
               EndsWith("C COMMIT\nZ I\n"));
 }
 
+TEST_F(ProxyRedo, ADiscardAllAmongOtherStatementsFailsAsInPostgres) {
+  const Script script =
+      queries({"DISCARD ALL; INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2); DISCARD ALL",
+               "BEGIN; COMMIT; DISCARD ALL", "DISCARD ALL;", "TABLE t"});
+  const std::string direct = run_direct(script);
+  EXPECT_EQ(run(script), direct);
+}
+
 TEST_F(ProxyRedo, AnExtensionsStateIsKeptOrItsLossIsTold) {
   sql("CREATE EXTENSION isn; CREATE EXTENSION pg_trgm");
   const Script trigrams = queries({"SELECT set_limit(0.75)", "SELECT show_limit()"});

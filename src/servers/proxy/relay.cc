@@ -237,9 +237,11 @@ Result<bool> Relay::check_string(const std::string& sql, const std::vector<State
 Result<bool> Relay::run_part(const Statement& statement, Message message, std::string_view sql,
                              const Baseline& next) {
   if (!TRY(admit(statement, statement.traits))) return false;
-  // Among several statements, a LOCK or a DECLARE is in an implicit block.
+  // Among several statements, a LOCK, a DECLARE or a DISCARD ALL is in an implicit block.
   const bool is_alone = next.owes_ready() && statement.begin == 0;
-  if (statement.needs_wrapper() || (statement.kind == Kind::needs_block && !is_alone)) wrap();
+  const bool minds_block =
+      statement.kind == Kind::needs_block || statement.kind == Kind::discard_all;
+  if (statement.needs_wrapper() || (minds_block && !is_alone)) wrap();
   std::string reply;
   if (!TRY(run(statement, message, sql, next, &reply))) return false;
   if (next.owes_ready() && is_wrapped_) return commit(std::move(reply), here(true));
@@ -504,7 +506,9 @@ std::string Relay::reword(std::string_view error) {
   if (is_lost_ && code != sqlstate::in_failed_transaction) return lost_transaction();
   if (is_wrapped_ && code == "2D000")
     return make_refusal("COMMIT or ROLLBACK in a procedure or a DO block");
-  if (is_wrapped_ && field_of(error, Field::routine) == "PreventInTransactionBlock") {
+  // A DISCARD ALL is wrapped only where PostgreSQL has an implicit block.
+  if (is_wrapped_ && field_of(error, Field::routine) == "PreventInTransactionBlock" &&
+      !field_of(error, Field::message).contains("DISCARD ALL")) {
     return with_field(make_refusal({}), Field::message,
                       fmt::format("Perdure runs each statement in a transaction, and {}",
                                   field_of(error, Field::message)));
