@@ -17,4 +17,16 @@ With a cold copy or a synchronous standby the position proves little, and a busy
 
 **Those two, narrowed.** A clean stop ends with a checkpoint, so after a start with no recovery the latest checkpoint must lie past what the session saw. A synchronous standby excuses a shorter WAL only on a new timeline.
 The tests are `AReaderTellsAColdBackupFromARestart` and `ASynchronousStandbyExcusesNoLossWithoutAFailover` in `ProxyRedo`.
-A cold copy is still missed once it has written and checkpointed more than was lost. PostgreSQL then shows a reader nothing that differs from a restart. A row for each start would tell, but a role that only reads cannot write one.
+
+## A cold copy that has outgrown the loss
+
+**Cause.** Once it has written and checkpointed more than was lost, PostgreSQL shows nothing that differs from a restart.
+
+**Fix.** The first reader after each start adds that start's time to the comment of its role's table of commits. A cold copy is older than any start that a live session has seen, so it lacks that one.
+A comment adds no row that a clean-up would delete, and no table that a logical subscriber would lack.
+
+**Test.** `AReaderTellsThemApartThoughTheBackupHasOutgrownTheLoss` and `AReadersNoteOfAStartIsNoRival` in `ProxyRedo`.
+
+**Cost.** One local commit for each role, database and start. For another role or database that is a rival, and can give a strict rerun 40001.
+
+**Still open.** A role that can make no table leaves no trace, and so no fix can tell for it: `reader-misses-an-outgrown-backup`. Ending each reader that returns after a restart and a checkpoint would end idle sessions at every plain restart.

@@ -300,6 +300,37 @@ TEST_F(ProxyRedo, AReaderTellsAColdBackupFromARestart) {
   EXPECT_THAT(reader.finish(), ContainsRegex("(T\nD 10000\nC SELECT 1\nZ I\n){2}E FATAL 08006"));
 }
 
+TEST_F(ProxyRedo, AReaderTellsThemApartThoughTheBackupHasOutgrownTheLoss) {
+  const char* count = "SELECT count(*) FROM t";
+  run(queries({count}));
+  shut_down();
+  must(lab::run_command({{"cp", "--archive", database.data(), backup}}));
+  database.start();
+  sql("INSERT INTO t VALUES (1)");
+  Program reader(*this, queries({count, count, count}));
+  reader.run_steps(1);
+  for (int restart = 0; restart < 2; ++restart) {
+    shut_down();
+    database.start();
+    run(queries({count}));
+    sql("CHECKPOINT");
+  }
+  reader.run_steps(2);
+  restore_backup();
+  for (int n = 0; n < 30; ++n) sql("INSERT INTO t SELECT generate_series(1, 2000)");
+  sql("CHECKPOINT");
+  EXPECT_THAT(reader.finish(), ContainsRegex("(T\nD 1\nC SELECT 1\nZ I\n){2}E FATAL 08006"));
+}
+
+TEST_F(ProxyRedo, AReadersNoteOfAStartIsNoRival) {
+  Program strict(*this, queries({"BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE t", "END"}));
+  strict.run_steps(1);
+  shut_down();
+  database.start();
+  for (int reader = 0; reader < 2; ++reader) run(queries({"TABLE t"}));
+  EXPECT_THAT(strict.finish(), EndsWith("C COMMIT\nZ I\n"));
+}
+
 TEST_F(ProxyRedo, ASynchronousStandbyExcusesNoLossWithoutAFailover) {
   take_backup();
   database.kill();

@@ -55,7 +55,9 @@ Result<> CommitRecord::look() {
              quote_ident(schema), space.oid IS NOT NULL,
              EXISTS (SELECT FROM pg_class, pg_roles
                      WHERE relnamespace = space.oid AND relname = 'commits' AND relowner = usesysid
-                       AND pg_roles.oid = nspowner AND (rolsuper OR nspowner = usesysid))
+                       AND pg_roles.oid = nspowner AND (rolsuper OR nspowner = usesysid)),
+             (SELECT obj_description(oid, 'pg_class') FROM pg_class
+              WHERE relnamespace = space.oid AND relname = 'commits')
       FROM pg_stat_get_activity(pg_backend_pid()),
            CAST('perdure_' || session_user AS name) AS schema
            LEFT JOIN pg_namespace AS space ON nspname = schema)"}));
@@ -67,6 +69,7 @@ Result<> CommitRecord::look() {
   schema_ = row.at(4);
   has_schema_ = row.at(5) == "t";
   has_table_ = row.at(6) == "t";
+  starts_ = row.at(7);
   return {};
 }
 
@@ -154,10 +157,36 @@ Result<> CommitRecord::sign(bool drops_older) {
   return {};
 }
 
+// A reader must not wait for a standby.
+Result<bool> CommitRecord::note_start(const std::string& time) {
+  if (has_noted_start(time)) return true;
+  if (!has_table_ || time.find_first_not_of("0123456789.") != std::string::npos) return false;
+  const Result<Rows> noted = run_alone({fmt::format(R"(
+      DO $$ DECLARE
+        own text = format('%I.commits', ('perdure_' || session_user)::name);
+        starts text;
+      BEGIN
+        SET LOCAL lock_timeout = '1s';
+        SET LOCAL synchronous_commit = local;
+        EXECUTE format('LOCK %s IN SHARE UPDATE EXCLUSIVE MODE', own);
+        starts = coalesce(obj_description(own::regclass, 'pg_class'), 'Starts of PostgreSQL:');
+        IF strpos(starts, ' {0};') = 0 THEN
+          EXECUTE format('COMMENT ON TABLE %s IS %L', own, starts || ' {0};');
+        END IF;
+      END $$)",
+                                                    time)});
+  TRY(unless_rejected(noted));
+  return noted.has_value();
+}
+
 Result<std::string> CommitRecord::signatures(Backend& idle) const {
   if (!has_table_) return "{}";
   const Command list{
-      fmt::format("SELECT ARRAY(SELECT xmin FROM {}.commits WHERE count < 0)", schema_)};
+      fmt::format(
+          "SELECT ARRAY(SELECT xmin FROM {0}.commits WHERE count < 0 UNION ALL SELECT xmin FROM "
+          "pg_description WHERE objoid = $1::regclass AND classoid = 'pg_class'::regclass)",
+          schema_),
+      {schema_ + ".commits"}};
   return TRY(run_alone(idle, list)).at(0).at(0);
 }
 

@@ -26,7 +26,16 @@ class CommitRecord {
   Result<std::uint64_t> read();
   /// Adds a row for this backend. What was read before is then on the synchronous standbys too.
   Result<> sign(bool drops_older);
-  /// The IDs of the transactions that have signed, for any session of this role, as an array.
+  /// Adds this start of PostgreSQL, by its time, to a list in the table's comment, unless it is
+  /// there. A backup that was taken while PostgreSQL was down lacks all later ones. False if the
+  /// role cannot.
+  Result<bool> note_start(const std::string& time);
+  /// As of `open`.
+  [[nodiscard]] bool has_noted_start(const std::string& time) const {
+    return starts_.contains(' ' + time + ';');
+  }
+  /// The IDs of the transactions that have signed or noted a start, for any session of this role,
+  /// as an array.
   Result<std::string> signatures(Backend& idle) const;
 
   struct Writer {
@@ -68,6 +77,7 @@ class CommitRecord {
   /// These two are quoted.
   std::string role_;
   std::string schema_;
+  std::string starts_;
   bool has_schema_ = false;
   bool has_table_ = false;
   /// The commits that have rows of their own.

@@ -121,6 +121,12 @@ std::string last_commit_in(const Mark::Moment& from) {
   return std::to_string(std::max(from.commit_id(), next_id - std::min(next_id, ids_tried + 1)));
 }
 
+std::unexpected<Error> gone_back() {
+  return fail(EIO,
+              "the database may lack commits that this session has read: it is an older backup, "
+              "a standby that was behind, or another database");
+}
+
 /// Empty where the host denies the function.
 Result<std::string> read_control_file(Backend& backend, const char* query) {
   const Result<Rows> found = backend.run({query});
@@ -167,10 +173,11 @@ Result<> History::check() {
   const Mark& mark = client_.mark();
   if (TRY(loss_since(*old.mutable_read())) == Loss::durable_commits ||
       (old.has_lost_start() && mark.cannot_redo() && mark.told() > 0)) {
-    return fail(EIO,
-                "the database may lack commits that this session has read: it is an older backup, "
-                "a standby that was behind, or another database");
+    return gone_back();
   }
+  // A standby may have all that was read, and not the note.
+  if (wal.has_new_timeline || identity != old.database()) old.clear_noted_start();
+  if (has_restarted && old.read().commit_id() != 0) expected_start_ = old.noted_start();
   old.set_database(identity);
   old.set_recovered_to(recovered);
   old.set_started(now.at(started));
@@ -179,6 +186,19 @@ Result<> History::check() {
   era_ = now.at(era);
   // A redo has yet to show whether the open transaction used one.
   if (!has_emptied_tables_ || !(old.has_used_unlogged() || client_.is_redoing())) enter_era();
+  return {};
+}
+
+Result<> History::check_starts(const CommitRecord& record) const {
+  if (expected_start_.empty() || record.has_noted_start(expected_start_)) return {};
+  return gone_back();
+}
+
+Result<> History::note_start(CommitRecord& record) {
+  if (client_.is_redoing() || seen().read().commit_id() == 0 ||
+      std::exchange(has_tried_to_note_start_, true))
+    return {};
+  if (TRY(record.note_start(seen().started()))) seen().set_noted_start(seen().started());
   return {};
 }
 

@@ -4,6 +4,7 @@
 
 #include "servers/proxy/backend.h"
 #include "servers/proxy/client.h"
+#include "servers/proxy/commit_record.h"
 #include "servers/proxy/traits.h"
 
 namespace perdure::servers::proxy {
@@ -17,6 +18,10 @@ class History {
   /// Before anything else on a new backend. It ends the session if the database may lack a commit
   /// that the session has read.
   Result<> check();
+  /// After that. An older backup may have outgrown the loss, but lacks a start that was noted.
+  [[nodiscard]] Result<> check_starts(const CommitRecord& record) const;
+  /// Between transactions. It notes this start once the session has read something.
+  Result<> note_start(CommitRecord& record);
   /// There are unlogged tables, which have been emptied since the last backend.
   [[nodiscard]] bool has_emptied_tables() const { return has_emptied_tables_; }
   /// The session has seen nothing of what they held.
@@ -54,6 +59,9 @@ class History {
   Client& client_;
   bool has_emptied_tables_ = false;
   std::string era_;
+  /// Empty if the database need have none.
+  std::string expected_start_;
+  bool has_tried_to_note_start_ = false;
   std::chrono::steady_clock::time_point started_at_;
   bool has_rival_ = false;
   /// As of `look_for_rivals`.

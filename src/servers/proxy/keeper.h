@@ -62,6 +62,8 @@ class Keeper {
   Result<> commit(Mark::Commit commit, bool chains);
   /// Between transactions. It gives an ErrorResponse if one that failed has left something behind.
   Result<std::string> check_leftovers();
+  /// Between transactions, before the client is told that one has ended.
+  Result<> note_start() { return history_.note_start(record_); }
   Result<> set_baseline(Baseline baseline);
 
   [[nodiscard]] Prepared& prepared() { return prepared_; }

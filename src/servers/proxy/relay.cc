@@ -461,6 +461,7 @@ Result<> Relay::say_ready() {
   if (is_idle) {
     const std::string error = TRY(keeper_.check_leftovers());
     if (!error.empty() && !client_.has_just_failed()) TRY(client_.tell_error(error));
+    TRY(keeper_.note_start());
   }
   if (status() == Status::in_block && std::exchange(has_new_modes_, false)) {
     client_.place().set_begin(TRY(read_begin(backend_)));

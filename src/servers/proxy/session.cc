@@ -52,6 +52,7 @@ class Session {
     History history(*backend_, client_);
     TRY(history.check());
     TRY(open_record());
+    TRY(history.check_starts(*record_));
     const auto connect = [this] { return upstream_.try_to_connect(login_, mailbox_); };
     Keeper keeper(*backend_, client_, *record_, history, connect, !login_.password().empty());
     if (is_new) TRY(welcome());
