@@ -28,6 +28,20 @@ class Erasure : public Scenario {
     Scenario::TearDown();
   }
 
+  void damage_log() {
+    cut_power({3});
+    for (const auto& [name, bytes] : disk(3).image()) {
+      if (name.starts_with("log-")) disk(3).flip_bit(name, 12);
+    }
+  }
+
+  void replace_node_3() {
+    AdminRequest request;
+    ShardConfig& wanted = *request.add_propose() = site.config_of(shard);
+    wanted.set_members(3, 4);
+    site.ask(0, request);
+  }
+
   [[nodiscard]] bool is_erased() {
     return site.run_until([&] { return site.files_with_secret().empty(); }, 15s, 100ms);
   }
@@ -59,20 +73,28 @@ TEST_F(Erasure, ReachesAnOldCopyOfADisk) {
 }
 
 TEST_F(Erasure, ReachesADamagedLog) {
-  cut_power({3});
-  for (const auto& [name, bytes] : disk(3).image()) {
-    if (name.starts_with("log-")) disk(3).flip_bit(name, 12);
-  }
+  damage_log();
   start({3});
   owner().trim(shard, 0);
   EXPECT_TRUE(is_erased());
 }
 
+TEST_F(Erasure, ReachesADamagedLogWhoseNodeLeavesBeforeItHasCopiedAnything) {
+  damage_log();
+  site.machine(3).set_job_latency({1s, 1s});
+  start({3});
+  site.run_for(500ms);
+  replace_node_3();
+  site.run_for(5s);
+  site.machine(3).set_job_latency({1ms, 1ms});
+
+  owner().trim(shard, 0);
+
+  EXPECT_TRUE(is_erased());
+}
+
 TEST_F(Erasure, IsDoneByAMemberWhenItLeaves) {
-  AdminRequest request;
-  ShardConfig& wanted = *request.add_propose() = site.config_of(shard);
-  wanted.set_members(3, 4);
-  site.ask(0, request);
+  replace_node_3();
   site.run_for(10s);
   EXPECT_THAT(site.files_with_secret(), ::testing::Each(::testing::Not(StartsWith("3/"))));
   EXPECT_THAT(site.files_with_secret(), ::testing::Contains(StartsWith("4/")));

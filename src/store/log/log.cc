@@ -188,6 +188,8 @@ void Log::empty(ShardConfig config) {
 void Log::reset(ShardConfig config, std::uint64_t era, bool removed) {
   INVARIANT(era >= state_.era);
   empty(std::move(config));
+  // A damaged log may hold what it had as a member.
+  if (removed && !state_.removed && !whole()) state_.is_erased = false;
   state_.era = era;
   state_.removed = removed;
   state_.whole = state_.is_only_learned = state_.is_hot_copy = false;
