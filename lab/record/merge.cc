@@ -36,9 +36,11 @@ Run on_judges_clock(Run sitting) {
     shift(stall.span.from);
     shift(stall.span.until);
   }
-  for (FreezeRecord& freeze : sitting.freezes) {
-    shift(freeze.span.from);
-    shift(freeze.span.until);
+  for (std::vector<ServerSpan>* records : {&sitting.freezes, &sitting.deaths}) {
+    for (ServerSpan& record : *records) {
+      shift(record.span.from);
+      shift(record.span.until);
+    }
   }
   if (sitting.resume_from) shift(*sitting.resume_from);
   if (sitting.return_from) shift(*sitting.return_from);
@@ -120,6 +122,7 @@ class Merger {
     std::ranges::copy(own.arrivals, std::back_inserter(run_.arrivals));
     std::ranges::copy(own.stalls, std::back_inserter(run_.stalls));
     std::ranges::copy(own.freezes, std::back_inserter(run_.freezes));
+    std::ranges::copy(own.deaths, std::back_inserter(run_.deaths));
     std::ranges::copy(own.caveats, std::back_inserter(run_.caveats));
     keep_earlier(own.resume_from, run_.resume_from);
     keep_earlier(own.return_from, run_.return_from);

@@ -17,7 +17,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointSample, asked, answered, ages_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FootprintSample, time, memory_bytes, descriptors, disk_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Span, from, until)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StallRecord, kind, span, machines)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FreezeRecord, server, span)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServerSpan, server, span)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Replicas, members, spares)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlacementRecord, span, replicas)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MaintenanceRecord, kind, span, machines)
@@ -52,6 +52,7 @@ Result<> save_run(const Path& folder, const Run& run) {
   json["forbids_false_timeouts"] = run.forbids_false_timeouts;
   if (!run.maintenance.empty()) json["maintenance"] = run.maintenance;
   if (!run.freezes.empty()) json["freezes"] = run.freezes;
+  if (!run.deaths.empty()) json["deaths"] = run.deaths;
   if (!run.placements.empty()) json["placements"] = run.placements;
   if (!run.undone.empty()) json["undone"] = run.undone;
   if (!run.stalls_ms.empty()) json["stalls_ms"] = run.stalls_ms;
@@ -79,6 +80,7 @@ Result<Run> load_run(const Path& folder) {
     run.forbids_false_timeouts = json.value("forbids_false_timeouts", false);
     if (json.contains("maintenance")) json["maintenance"].get_to(run.maintenance);
     if (json.contains("freezes")) json["freezes"].get_to(run.freezes);
+    if (json.contains("deaths")) json["deaths"].get_to(run.deaths);
     if (json.contains("placements")) json["placements"].get_to(run.placements);
     if (json.contains("undone")) json["undone"].get_to(run.undone);
     if (json.contains("stalls_ms")) json["stalls_ms"].get_to(run.stalls_ms);

@@ -137,8 +137,7 @@ struct StallRecord {
   std::vector<std::string> machines;
 };
 
-/// The lab's `slow_cpu` kept a server stopped for so long that its running time stood still.
-struct FreezeRecord {
+struct ServerSpan {
   std::string server;
   Span span;
 };
@@ -197,8 +196,12 @@ struct Run {
   /// Not the last power cut, which follows the drain and only makes the final data.
   std::vector<FaultRecord> faults;
   std::vector<LaunchRecord> launches;
+  /// The lab's `slow_cpu` kept a server stopped for so long that its running time stood still.
   /// They excuse only as much of a lease's length.
-  std::vector<FreezeRecord> freezes;
+  std::vector<ServerSpan> freezes;
+  /// Of replicated servers, from the kill to the exit. A stalled disk can put that off, and until
+  /// then even its node sees only silence.
+  std::vector<ServerSpan> deaths;
   std::vector<UsageSample> usage;
   std::vector<CheckpointSample> checkpoints;
   /// For each replicated server, in order.

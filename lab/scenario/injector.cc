@@ -91,7 +91,7 @@ Result<Time> Injector::perform(const Cue& cue, const AwaitTurn& await_turn) {
                                .parts = {part},
                                .hosted = hosted_by({part})});
       }
-      hosted_ = TRY(site_.crash(cue.victims));
+      hosted_ = TRY(site_.crash(cue.victims, run_.deaths));
       // Their node starts these again at once.
       if (!hosted_.empty()) begin_fault(cue.action, {}, now, real_time());
       TRY(site_.stop_replicated(cue.victims));
@@ -171,7 +171,7 @@ Result<Time> Injector::power_on(const Cue& cue, const Victims& machines,
 Result<Time> Injector::restart(const Cue& cue, const Operator::Launch& launch) {
   hosted_ = hosted_by(cue.victims);
   const Time began = real_time();
-  hosted_.merge(TRY(site_.crash(cue.victims)));
+  hosted_.merge(TRY(site_.crash(cue.victims, run_.deaths)));
   return restarted(cue, began, launch);
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <mutex>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -238,7 +239,8 @@ Result<> Operator::stop(int machine) {
   return start_and_wait({TRY(prepare(machine, down))});
 }
 
-Result<std::map<std::string, std::string>> Operator::crash(const Parts& parts) {
+Result<std::map<std::string, std::string>> Operator::crash(const Parts& parts,
+                                                           std::vector<ServerSpan>& deaths) {
   std::map<std::string, std::string> bystanders;
   // One that is between two starts has no process to kill.
   if (!replicated_among(parts).empty()) {
@@ -251,8 +253,15 @@ Result<std::map<std::string, std::string>> Operator::crash(const Parts& parts) {
       if (parts.contains(server) || !machine_of_pid.contains(child.pid)) continue;
       bystanders[server] = layout_[child.machine].name;
     }
+    std::mutex mutex;
     TRY(in_parallel(machine_of_pid, [&](const auto& entry) {
+      const Time killed = real_time();
       const Result<> crashed = rig_.machine(entry.second).crash(entry.first);
+      const Span dying{killed, real_time()};
+      const std::scoped_lock lock(mutex);
+      for (const auto& [server, child] : children) {
+        if (child.pid == entry.first) deaths.push_back({server, dying});
+      }
       return !crashed && crashed.error().code == ESRCH ? Result<>() : crashed;
     }));
   }

@@ -46,7 +46,9 @@ class Operator {
   Result<> stop(int machine);
   /// A replicated server is started again by its node. Gives the other replicated servers that
   /// shared a process with one of `parts`, and so died too, each with the name of its machine.
-  Result<std::map<std::string, std::string>> crash(const Parts& parts);
+  /// It adds to `deaths`, which are as in Run.
+  Result<std::map<std::string, std::string>> crash(const Parts& parts,
+                                                   std::vector<ServerSpan>& deaths);
   /// Stops the replicated servers among `parts` in good order, until they are launched.
   Result<> stop_replicated(const Parts& parts);
   /// Saves the data of these stopped replicated servers, and rebinds each to its best copy.

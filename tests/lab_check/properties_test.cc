@@ -365,6 +365,23 @@ TEST_F(Properties, ATimeoutMustFireOnlyOnceTheCommandHasStoppedItsServer) {
   EXPECT_FALSE(broken().contains("P12"));
 }
 
+TEST_F(Properties, AReplicatedServerThatIsSlowToDieIsSilentForThirtySecondsAtMost) {
+  const Time began = now;
+  evidence.run.replicated.insert("ledger-0");
+  evidence.run.faults.push_back({"restart_servers", now, now + 40 * second, {}, {"ledger-0"}});
+  const Sent sent = issue(actor, probe);
+  sleep(actor, 40 * second);
+  deliver(actor, serve(sent, {{1, 1}}));
+  evidence.run.deaths = {{"ledger-0", {began, began + 40 * second}}};
+  EXPECT_TRUE(verdict().contains("P12"));
+
+  evidence.run.faults[0].end = began + 12 * second;
+  evidence.run.deaths = {{"ledger-0", {began, began + 12 * second}}};
+  EXPECT_FALSE(broken().contains("P12"));
+  evidence.run.deaths = {{"ledger-0", {began, began + second}}, {"queue-0", {began, now}}};
+  EXPECT_TRUE(broken().contains("P12"));
+}
+
 TEST_F(Properties, ATimeoutMustFireWhileServersAloneAreOffInSeveralRacks) {
   evidence.run.machines.push_back({"machine-1-ledger-0", "rack-1", {"ledger-0"}});
   evidence.run.machines.push_back({"machine-2-queue-0", "rack-2", {"queue-0"}});

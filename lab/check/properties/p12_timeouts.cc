@@ -33,15 +33,26 @@ void check_allowance(const Process& process, const Report& timeout, Time allowan
   }
 }
 
+/// From when the server counts as down. One that is slow to die is only silent at first.
+Time down_from(const Run& run, trace::ServerId server, const Faults::Outage& outage) {
+  Time from = std::max(outage.span.from, outage.confirmed);
+  for (const auto& [name, dying] : run.deaths) {
+    if (dying.from < outage.span.from || dying.from >= outage.span.until || name != name_of(server))
+      continue;
+    from = std::max(from, std::min(dying.until, dying.from + doubt_max));
+  }
+  return from;
+}
+
 /// The longest that one life, on a sound machine, waited for the call while its server was down.
 /// Other waits may be the runtime's own delays, which a timeout leaves out.
 Time longest_wait_for_server(const History& history, const Process& process, const Call& call) {
   Time longest = 0;
   for (const Faults::Outage& outage : history.faults.outages(call.issue->server)) {
-    if (outage.fails_over) continue;
+    if (outage.fails_over || overlap(outage.span, call.issued(), call.answered()) == 0) continue;
+    const Time down = down_from(history.run, call.issue->server, outage);
     for (const Life& life : process.lives) {
-      const Time from =
-          std::max({call.issued(), life.caught_up, outage.span.from, outage.confirmed});
+      const Time from = std::max({call.issued(), life.caught_up, down});
       const Time until =
           std::min({call.answered(), life.traced->messages.back().time, outage.span.until});
       if (from < until && !history.faults.was_harmed(life.traced->machine, from, until) &&

@@ -148,7 +148,7 @@ std::vector<Span> last_hangs(const History& history, const Volume& volume) {
 std::vector<Span> not_serving(const History& history, const Volume& volume, bool with_unexplained) {
   std::vector<Span> spans = downtimes(history.faults.outages(volume.disk->server), volume);
   std::ranges::copy(last_hangs(history, volume), std::back_inserter(spans));
-  for (const FreezeRecord& freeze : history.run.freezes) {
+  for (const ServerSpan& freeze : history.run.freezes) {
     if (freeze.server == name_of(volume.disk->server)) spans.push_back(freeze.span);
   }
   for (const Restart& restart : restarts_of(history, volume)) {
