@@ -55,13 +55,16 @@ Path witness_of(const Site& site, const Part& node) {
   return usual;
 }
 
-/// A server's count names the site, since a rebind may bring its folder to another.
-std::string servers_prefix(SiteId id) { return fmt::format("site-{:x}-starts-", id.value()); }
+/// A server's count names the site, since a rebind may bring its folder to another. It names the
+/// node, since another may come to be the only one.
+std::string servers_prefix(SiteId id, const Part& node) {
+  return fmt::format("site-{:x}-{}-starts-", id.value(), node.name);
+}
 
 Result<std::uint64_t> starts_by_servers(const Site& site, const Part& node) {
   std::uint64_t most = 0;
   if (!is_lone(site)) return most;
-  const std::string prefix = servers_prefix(site_of_folder(node));
+  const std::string prefix = servers_prefix(site_of_folder(node), node);
   for (const Part& part : site.parts) {
     // A server's failing disk must not stop the node.
     if (is_server(part.kind)) most = std::max(most, starts_in(part.dir(), prefix).value_or(0));
@@ -140,8 +143,8 @@ Result<> count_start(const Site& site, const Part& node) {
 Result<> witness_starts(const Site& site, const Part& server) {
   const SiteId id = is_lone(site) ? read_manifest(server.dir()).site : SiteId{};
   if (id == SiteId{}) return {};
-  const Path control = witness_of(site, site.parts_of(Kind::node).front());
-  return set_starts(server.dir(), TRY(starts_in(control)), servers_prefix(id));
+  const Part node = site.parts_of(Kind::node).front();
+  return set_starts(server.dir(), TRY(starts_in(witness_of(site, node))), servers_prefix(id, node));
 }
 
 void note_site_of_starts(const Site& site, const Part& node, SiteId id) {
