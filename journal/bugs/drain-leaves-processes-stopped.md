@@ -14,3 +14,9 @@ parked or not back by `--timeout`, and for any that has lacked memory for 30 s.
 **Cost.** At least two listings of all processes for each drain. A repeat does not know what the first command moved, so it names only those that lack memory.
 
 **Failed attempts.** None.
+
+**Processes that had just grown.** A developer's test then showed status 0 for processes that had grown in the last 2 s. Their checkpoints had the older weights, so the heirs took them, and evicted some later.
+Now a process is weighed at each checkpoint. Where nodes have shares of memory, the command also waits 2.5 s before it moves anything, so that those which stay have been weighed.
+The test no longer waits for the weights. A script that failed before passed with and without a checkpoint before the drain. The cost is that wait, and one read of `/proc` for each checkpoint.
+
+**`node retire`.** An outside tester of the operator's commands found that it had neither check. It now shares both, as `test_a_retirement_does_not_succeed_while_processes_lack_memory` shows.

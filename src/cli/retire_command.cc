@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/maintenance/drain_check.h"
+#include "cli/maintenance/moved_processes.h"
 #include "cli/output.h"
 #include "cli/replicated/salvage.h"
 #include "cli/shards.h"
@@ -102,8 +103,7 @@ Result<> check_copies_are_spread(const Options& options, const site::Context& co
 }
 
 Result<> await_departure(const Options& options, const site::Context& context, Shards& shards,
-                         NodeId leaver) {
-  const Instant deadline = context.loop->now() + std::chrono::seconds(options.timeout_s);
+                         NodeId leaver, Instant deadline) {
   const auto needs_leaver = [&](const ShardView& shard) {
     return !shard.owner || shard.owner == leaver || store::has_role(shard.config(), leaver) ||
            shard.replicas.contains(leaver);
@@ -146,6 +146,9 @@ Result<bool> try_to_record(const Options& options, const site::Context& context,
     TRY(site::check_nodes_are_listed(survey, context.site));
     TRY(check_retirement(options, leaver, survey, Terrain(context.site.node_places(), retired)));
     if (!options.yes) TRY(check_heirs_match({leaver}, context));
+    std::set<NodeId> leavers = stored.drained();
+    leavers.insert(leaver);
+    if (!options.yes) TRY(check_heirs_have_room(leavers, survey));
   }
   stored.set_retired(retired);
   const auto write = [&](auto done) { coordinator::write_plan(*control, stored, std::move(done)); };
@@ -162,19 +165,36 @@ Result<int> retire(const Options& options) {
   }
   const NodeId leaver{part->number};
   Shards shards(context);
-  if (!options.undo) TRY(check_copies_are_spread(options, context, TRY(shards.survey())));
-  while (!TRY(try_to_record(options, context, shards, leaver))) context.run_for(200ms);
-
+  const auto record = [&]() -> Result<> {
+    while (!TRY(try_to_record(options, context, shards, leaver))) context.run_for(200ms);
+    return {};
+  };
   if (options.undo) {
+    TRY(record());
     fmt::print("{} may hold replicas again.\n", options.name);
     return 0;
   }
-  TRY(await_departure(options, context, shards, leaver));
+
+  const Survey before = TRY(shards.survey());
+  TRY(check_copies_are_spread(options, context, before));
+  MovedProcesses processes(context, {leaver}, before);
+  TRY(record());
+  const Instant deadline = context.loop->now() + std::chrono::seconds(options.timeout_s);
+  TRY(await_departure(options, context, shards, leaver, deadline));
+  TRY(processes.await_resumes(TRY(shards.survey()), deadline,
+                              fmt::format("node retire {} --undo", options.name)));
   TRY(check_copies_are_spread(options, context, TRY(shards.survey())));
   fmt::print(
       "{0} holds nothing now. Stop it with `perdure down --only {0}`, and take it out of "
       "site.toml.\n",
       options.name);
+  const auto is_later_here = [&](const site::Part& node) {
+    return node.machine == part->machine && node.address.port > part->address.port;
+  };
+  if (std::ranges::any_of(context.site.parts_of(site::Kind::node), is_later_here)) {
+    fmt::print("That moves the ports of other nodes on {}, so then run `perdure up` there.\n",
+               part->machine->name);
+  }
   return 0;
 }
 
@@ -188,8 +208,9 @@ void add_retire_command(CLI::App& app) {
        "perdure node retire node-3"},
       [options] { return retire(*options); });
   command.add_option("node", options->name, "Its name")->required();
-  command.add_flag("--yes", options->yes,
-                   "Go ahead even if shards are left with fewer replicas, or CPUs differ");
+  command.add_flag(
+      "--yes", options->yes,
+      "Go ahead even if shards are left with fewer replicas, CPUs differ, or memory is short");
   command.add_flag("--undo", options->undo, "Let the node hold replicas again");
   command.add_option("--timeout", options->timeout_s, "Stop waiting after this. Default: 600")
       ->type_name("SECONDS");

@@ -4,7 +4,6 @@ import re
 
 from conftest import eventually
 from test_etcd import NO_SERVERS, await_one_cluster, place_members
-from test_metrics import scrape
 from test_repair import assert_nothing_lost, is_in_order, start_bank
 
 
@@ -116,8 +115,8 @@ while True:
 """
 
 
-def test_a_drain_does_not_succeed_while_processes_lack_memory(empty_site):
-    site = empty_site
+def fill_memory(site):
+    """Eight processes have just grown, and need all four nodes."""
     site.run("up", "--nodes", 4, *NO_SERVERS, "--only", "names-0")
     site.run("down")
     described = site.dir / "site.toml"
@@ -131,12 +130,20 @@ def test_a_drain_does_not_succeed_while_processes_lack_memory(empty_site):
     site.run("kill", "--signal", "USR1", "--yes", "plan-*")
     for name in names:
         site.wait_for_lines(name, 2)
-
-    def held_bytes():
-        return sum(scrape(site, f"node-{node}")["perdure_memory_held_bytes"] for node in range(4))
-
-    eventually(lambda: held_bytes() >= len(names) * (170 << 20), "the nodes to weigh them again")
     site.run("checkpoint", "plan-*")
+    return site
+
+
+def test_a_retirement_does_not_succeed_while_processes_lack_memory(empty_site):
+    site = fill_memory(empty_site)
+
+    refusal = site.refusal("node", "retire", "node-3", "--yes")
+
+    assert "waits for memory" in refusal and "node retire node-3 --undo" in refusal
+
+
+def test_a_drain_does_not_succeed_while_processes_lack_memory(empty_site):
+    site = fill_memory(empty_site)
 
     assert "waits for memory" in site.refusal("drain", "rack-3", "--yes")
     eventually(lambda: "would stand still" in site.refusal("drain", "rack-3", "--timeout", 1))

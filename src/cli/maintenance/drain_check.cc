@@ -50,9 +50,9 @@ Result<> check_members(const Nodes& members, const ShardView& shard, const Drain
   // A replica that restarts must be proven by two others, since its disk may be old.
   if (sound >= quorum && sound <= 2 && !drain.is_forced) {
     return fail(ECANCELED,
-                "shard {} would have only two replicas, as the site has three racks. If either of "
-                "their nodes then restarts, it stands still until the drained one is back. Add a "
-                "fourth rack first, or --yes to go ahead.",
+                "shard {} would have only two replicas. If either of their nodes then restarts, it "
+                "stands still until the drained one is back. Wait until it has a member in a "
+                "fourth rack, or add --yes to go ahead.",
                 shard.config().shard());
   }
   if (sound >= quorum) return {};
@@ -139,10 +139,10 @@ Result<> check_heirs_match(const std::set<NodeId>& leavers, const site::Context&
   return {};
 }
 
-Result<> check_heirs_have_room(const Drain& drain, const Survey& survey) {
+Result<> check_heirs_have_room(const std::set<NodeId>& leavers, const Survey& survey) {
   std::uint64_t room_bytes = 0;
   for (const NodeId node : survey.answered) {
-    if (drain.all.contains(node) || survey.exclusions.retired.contains(node)) continue;
+    if (leavers.contains(node) || survey.exclusions.retired.contains(node)) continue;
     const auto size = survey.sizes.find(node);
     if (size == survey.sizes.end() || size->second.memory_bytes() == 0) return {};
     room_bytes += size->second.memory_bytes();

@@ -26,8 +26,8 @@ Result<> check_etcd_outlasts(const Drain& drain, const site::Context& context);
 /// Fails if their processes could move to a node whose CPU cannot run them.
 Result<> check_heirs_match(const std::set<NodeId>& leavers, const site::Context& context);
 
-/// Fails if the processes use more memory than the nodes that are left have in all.
-Result<> check_heirs_have_room(const Drain& drain, const coordinator::Survey& survey);
+/// Fails if the processes use more memory than the other nodes have in all.
+Result<> check_heirs_have_room(const std::set<NodeId>& leavers, const coordinator::Survey& survey);
 
 /// The parts on the machines of these nodes and racks.
 std::vector<site::Part> parts_beside(const std::set<NodeId>& nodes,

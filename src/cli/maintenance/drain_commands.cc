@@ -22,7 +22,7 @@ using coordinator::StoredPlan;
 using coordinator::Survey;
 
 constexpr Duration look_every = 100ms;
-/// For replicas that are catching up, and for processes that have moved to find memory.
+/// For replicas that are catching up, and for nodes that are recovering.
 constexpr Duration grace = 30s;
 constexpr Duration start_patience = 5s;
 
@@ -74,11 +74,12 @@ class Drainer {
   Result<std::size_t> drain(std::set<std::string> racks, bool is_forced) {
     racks_ = std::move(racks);
     is_forced_ = is_forced;
-    const std::size_t owned = count_owned(TRY(shards_.survey()));
-    MovedProcesses processes(context_, nodes_);
+    const Survey before = TRY(shards_.survey());
+    const std::size_t owned = count_owned(before);
+    MovedProcesses processes(context_, nodes_, before);
     TRY(record(true));
     TRY(await_departure(owned));
-    TRY(processes.await_resumes(list_moved(TRY(shards_.survey())), deadline_, grace));
+    TRY(processes.await_resumes(TRY(shards_.survey()), deadline_, "undrain"));
     return owned;
   }
 
@@ -103,16 +104,6 @@ class Drainer {
     return std::ranges::count_if(survey.shards, [&](const ShardView& shard) {
       return shard.owner && nodes_.contains(*shard.owner);
     });
-  }
-
-  [[nodiscard]] std::set<ShardId> list_moved(const Survey& survey) const {
-    std::set<ShardId> moved;
-    for (const ShardView& shard : survey.shards) {
-      if (shard.status.has_former_owner() && nodes_.contains(NodeId{shard.status.former_owner()})) {
-        moved.emplace(shard.config().shard());
-      }
-    }
-    return moved;
   }
 
   Result<> record(bool are_drained) {
@@ -148,7 +139,7 @@ class Drainer {
       TRY(check_shards_outlast(drain, survey));
       TRY(check_etcd_outlasts(drain, context_));
       if (!is_forced_) TRY(check_heirs_match(nodes_, context_));
-      if (!is_forced_) TRY(check_heirs_have_room(drain, survey));
+      if (!is_forced_) TRY(check_heirs_have_room(drain.all, survey));
     }
     stored.set_drained(drain.all);
     stored.set_quarantined(quarantined);

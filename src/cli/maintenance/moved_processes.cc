@@ -4,12 +4,15 @@
 
 #include <algorithm>
 
+#include "process/life/weight.h"
+
 namespace perdure::cli {
 namespace {
 
 using remote::ProcessInfo;
 
 constexpr Duration look_every = 250ms;
+constexpr Duration memory_patience = 30s;
 constexpr std::size_t named_max = 8;
 
 /// One that has never run is only waiting for its turn to start.
@@ -18,25 +21,42 @@ bool has_run(const ProcessInfo& process) {
          (process.state() == ProcessInfo::resuming && process.checkpoints() > 0);
 }
 
-std::unexpected<Error> not_running(std::vector<std::string> lines) {
+std::unexpected<Error> not_running(std::vector<std::string> lines, std::string_view undoing) {
   const std::size_t count = lines.size();
   lines.resize(std::min(count, named_max));
   return fail(EBUSY,
               "the shards have moved, but {} of the processes cannot run yet:\n  {}\nSee `perdure "
-              "ps`, or call the drain off with `perdure undrain`.",
-              count, fmt::join(lines, "\n  "));
+              "ps`, or call the move off with `perdure {}`.",
+              count, fmt::join(lines, "\n  "), undoing);
+}
+
+/// The shards that these nodes owned last, whichever command moved them.
+std::set<ShardId> list_moved(const std::set<NodeId>& nodes, const coordinator::Survey& shards) {
+  std::set<ShardId> moved;
+  for (const coordinator::ShardView& shard : shards.shards) {
+    if (shard.status.has_former_owner() && nodes.contains(NodeId{shard.status.former_owner()})) {
+      moved.emplace(shard.config().shard());
+    }
+  }
+  return moved;
 }
 
 }  // namespace
 
-MovedProcesses::MovedProcesses(const site::Context& context, const std::set<NodeId>& nodes)
+MovedProcesses::MovedProcesses(const site::Context& context, std::set<NodeId> nodes,
+                               const coordinator::Survey& shards)
     : context_(context),
+      nodes_(std::move(nodes)),
       client_(*context.loop, *context.network, context.site.node_addresses(),
               context.site.shard_count, [](const auto&...) { return Result<>(); }) {
   for (const ProcessInfo& process : survey().processes) {
-    if (nodes.contains(NodeId{process.node()}) && has_run(process)) {
+    if (nodes_.contains(NodeId{process.node()}) && has_run(process)) {
       awaited_.emplace(process.name(), process.shard());
     }
+  }
+  const auto has_share = [](const auto& size) { return size.second.memory_bytes() > 0; };
+  if (!awaited_.empty() && std::ranges::any_of(shards.sizes, has_share)) {
+    context.run_for(process::Weight::weigh_every + 2 * look_every);
   }
 }
 
@@ -47,9 +67,10 @@ remote::Census MovedProcesses::survey() {
   return context_.wait_for<remote::Census>([&](auto done) { client_.survey(all, done); }).value();
 }
 
-Result<> MovedProcesses::await_resumes(const std::set<ShardId>& moved, Instant deadline,
-                                       Duration grace) {
-  const Instant memory_deadline = context_.loop->now() + grace;
+Result<> MovedProcesses::await_resumes(const coordinator::Survey& shards, Instant deadline,
+                                       std::string_view undoing) {
+  const std::set<ShardId> moved = list_moved(nodes_, shards);
+  const Instant memory_deadline = context_.loop->now() + memory_patience;
   for (;; context_.run_for(look_every)) {
     const remote::Census census = survey();
     std::map<std::string, ShardId> left;
@@ -74,7 +95,7 @@ Result<> MovedProcesses::await_resumes(const std::set<ShardId>& moved, Instant d
     }
     awaited_ = std::move(left);
     if (awaited_.empty()) return {};
-    if (!may_mend || context_.loop->now() > deadline) return not_running(std::move(lines));
+    if (!may_mend || context_.loop->now() > deadline) return not_running(std::move(lines), undoing);
   }
 }
 

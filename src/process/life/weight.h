@@ -9,7 +9,7 @@ namespace perdure::process {
 /// What a program held of the host when it was last weighed, and had been using until then.
 class Weight {
  public:
-  /// While it runs. One that does not is not weighed at all.
+  /// While it runs, and at each checkpoint. One that does not is not weighed at all.
   static constexpr Duration weigh_every = 2s;
 
   [[nodiscard]] bool is_due(Instant now) const { return now >= at_ + weigh_every; }
@@ -17,10 +17,11 @@ class Weight {
   [[nodiscard]] double cores(Instant now) const { return now < at_ + 2 * weigh_every ? cores_ : 0; }
 
   void note(Instant now, std::uint64_t resident_bytes, Duration cpu_time) {
+    resident_bytes_ = resident_bytes;
+    if (!is_due(now)) return;
     cores_ =
         at_ != Instant{} && cpu_time > cpu_time_ ? 1.0 * (cpu_time - cpu_time_) / (now - at_) : 0;
     at_ = now;
-    resident_bytes_ = resident_bytes;
     cpu_time_ = cpu_time;
   }
 
