@@ -205,6 +205,28 @@ std::vector<site::Part> servers_to_hold_back(const site::Site& site, const Selec
   return held;
 }
 
+/// Nobody can reach a part whose port has moved. Such parts may hold each other's new ports, so
+/// they are stopped only if all are to be started.
+Result<> stop_outdated(const site::Site& site, const std::vector<site::Part>& chosen,
+                       Progress& progress) {
+  std::vector<site::Part> outdated;
+  site::Site as_it_runs = site;
+  for (site::Part& part : as_it_runs.parts) {
+    const std::optional<io::Address> address = site::outdated_address(part);
+    if (!address) continue;
+    if (std::ranges::count(chosen, part.name, &site::Part::name) == 0) return {};
+    part.address.port = address->port;
+    outdated.push_back(part);
+  }
+  if (outdated.empty()) return {};
+  const site::Context context = TRY(site::Context::open(std::move(as_it_runs)));
+  TRY(site::stop_parts(context, outdated, site::Scope::this_host,
+                       std::bind_front(&Progress::show, &progress)));
+  progress.show("");
+  fmt::print("Stopped {} parts, whose ports have moved in site.toml.\n", outdated.size());
+  return {};
+}
+
 Result<int> up(const UpOptions& options) {
   const Selection& selection = options.selection;
   const bool may_make = selection.location.file.empty() && selection.machine.empty();
@@ -232,12 +254,13 @@ Result<int> up(const UpOptions& options) {
                             : !selection.machine.empty() || is_one_host ? site::Await::started
                                                                         : site::Await::ready;
   const std::vector<site::Part> held = servers_to_hold_back(site, selection, parts);
+  Progress progress;
+  TRY(stop_outdated(site, parts, progress));
   const std::function hold_back = [&](const site::Context& context) -> Result<> {
     TRY(stop_replicated(context, held));
     return {};
   };
   const Instant began = std::chrono::steady_clock::now();
-  Progress progress;
   const std::size_t launched =
       TRY(site::start_parts(site, parts,
                             {.await = await,

@@ -57,6 +57,13 @@ nlohmann::json read_record(const Part& part) {
   return is_sound ? record : nlohmann::json::object();
 }
 
+/// A member of etcd moves by a change of etcd's members, and a server has no fixed port.
+bool keeps_its_slot(const Part& part) {
+  return part.kind == Kind::node || part.kind == Kind::names || part.kind == Kind::coordinator;
+}
+
+int port_offset_of(const Part& part) { return part.address.port - part.machine->port; }
+
 std::optional<std::string> published(const Part& part, pid_t pid, const char* field) {
   nlohmann::json record = read_record(part);
   if (record["pid"] != pid || !record[field].is_string()) return std::nullopt;
@@ -199,6 +206,7 @@ Result<> publish(const Part& part, const std::string& address) {
   nlohmann::json record = {{"version", record_format}, {"pid", ::getpid()},
                            {"address", address},       {"perdure", version()},
                            {"service", part_service},  {"boot", boot_id()}};
+  if (keeps_its_slot(part)) record["port_offset"] = port_offset_of(part);
   // That process becomes etcd, which would not fill it in.
   if (part.kind != Kind::etcd) record["ending"] = text_of(Ending::unsaid);
   // Not synced: it means nothing after a power cut, and a restart should not wait for it.
@@ -235,6 +243,15 @@ std::optional<std::string> published_address(const Part& part, pid_t pid) {
 
 std::optional<std::string> published_version(const Part& part, pid_t pid) {
   return published(part, pid, "perdure");
+}
+
+std::optional<io::Address> outdated_address(const Part& part) {
+  const std::optional<pid_t> pid = keeps_its_slot(part) ? holder_of(part) : std::nullopt;
+  const std::optional<std::string> text = pid ? published_address(part, *pid) : std::nullopt;
+  const nlohmann::json offset = text ? read_record(part)["port_offset"] : nullptr;
+  if (!offset.is_number() || offset == port_offset_of(part)) return std::nullopt;
+  const Result<io::Address> address = io::Address::parse(*text);
+  return address ? std::optional(*address) : std::nullopt;
 }
 
 bool has_other_protocols(const Part& part, pid_t pid) {

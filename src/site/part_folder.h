@@ -50,6 +50,9 @@ bool was_stopped(const Part& part);
 /// These two are from part.json, if that process wrote it.
 std::optional<std::string> published_address(const Part& part, pid_t pid);
 std::optional<std::string> published_version(const Part& part, pid_t pid);
+/// Where the part listens, if it runs here and its port has since moved in site.toml, because an
+/// earlier part of its machine was added or taken out.
+std::optional<io::Address> outdated_address(const Part& part);
 
 /// Whether that process is of a release that this one cannot talk to, by its part.json.
 bool has_other_protocols(const Part& part, pid_t pid);

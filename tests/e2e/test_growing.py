@@ -127,7 +127,9 @@ def test_a_site_moves_from_its_only_node_to_another(empty_site):
     site.run("down")
     both = (site.dir / "site.toml").read_text()
     describe(site, "site.toml", without("node-1"))
-    site.run("up")
+    # The servers copy node-0's count of starts, which node-1 will not reach.
+    for command in ("up", "down") * 3 + ("up",):
+        site.run(command)
     site.run("run", "--name", "job", "--", "sh", "-c", "echo kept > /perdure/journal/notes")
     describe(site, "site.toml", lambda _: both)
     site.run("up")
@@ -140,6 +142,20 @@ def test_a_site_moves_from_its_only_node_to_another(empty_site):
     site.run("up")
 
     assert site.run("journal", "job", "notes").stdout == "kept\n"
+
+
+def test_up_restarts_the_nodes_whose_ports_a_removed_one_has_moved(empty_site):
+    site = empty_site
+    site.run("up", "--one-machine", "--nodes", 3)
+    start_idlers(site)
+    assert "then run `perdure up` there" in site.run("node", "retire", "node-0", "--yes").stdout
+    site.run("down", "--only", "node-0")
+    describe(site, "site.toml", without("node-0"))
+
+    assert "Stopped 2 parts" in site.run("up").stdout
+
+    assert len(site.processes()) == 8
+    assert "Stopped" not in site.run("up").stdout
 
 
 def test_a_copy_from_a_time_with_other_nodes_is_not_believed_alone(empty_site):
