@@ -13,15 +13,15 @@ All their data was right after each step. The ledger took 28 minutes, and the qu
 It had 449 faults and 21 million calls. P3 broke 1,021 times, P10 7,447 times and P12 1,437 times, and 443 timeouts were false.
 The first reports of P12 are of timeouts that did not come. The other ten promises held.
 
-The causes are inferred from the record, and none was reproduced. Times are the lab's, in seconds. The hour has not been repeated on later code, or on an idle host.
+The causes come from the record's logs and traces. Times are the lab's, in seconds.
 
-| Promise | Time | Reports | Seen | Inferred |
+| Promise | Time | Reports | Seen | Cause |
 |---|---|--:|---|---|
-| P12 | 2109 to 2121 | 1,416 | One `restart_servers` took 12.4 s, and a node killed three storage servers as silent | The lab: their deaths waited for a stalled disk, and it counted them as down, not silent |
-| P10 | 682 to 751 | 748 | After `corrupt_logs`, a shard stayed in a change of members for 69 s. It ended 2 s after a cut-off node returned | **Probably the product.** Start at `Replica::is_awaited` and `Proof::step` |
-| P10 | 2149 to 2227 | 6,043 | `corrupt_blobs`, then stalled disks. One node failed 12,257 restores | Slow mending, which 93a8e9dc and c430e83a have probably fixed since |
-| P10 | Three spells | 649 | A wiped rack, `slow_cpu` and a cut | Overload |
-| P3 | 2549 and 2698 | 1,021 | After disks were replaced, nodes ran up to 374 processes | Overload |
+| P12 | 2109 to 2121 | 1,416 | One `restart_servers` took 12.4 s, and a node killed three storage servers as silent | [The lab](../bugs/lab-took-a-dying-server-for-down.md), which is corrected. The other 21 reports were not traced |
+| P10 | 682 to 751 | 748 | After `corrupt_logs`, a shard confirmed nothing for 69 s in a change of members | [The product](../bugs/shard-waited-for-a-paced-member.md). Such stalls were reproduced in the simulator, and are fixed |
+| P10 | 2149 to 2227 | 6,043 | After `corrupt_blobs`, five shards confirmed nothing for 34 to 68 s, and a shard of servers changed hands three times. One node failed over 12,000 restores | The same bug, for the five shards. We first blamed slow mending, which 93a8e9dc and c430e83a address, but the late calls were of processes on other nodes |
+| P10 | Three spells | 649 | A wiped rack, `slow_cpu` and a cut | Probably overload. In the longest, from 2351 to 2402, `slow_cpu` was on, and commits were slow on over 25 shards but did not stop |
+| P3 | 2549 and 2698 | 1,021 | After disks were replaced, nodes ran up to 374 processes, where 100 is their share | Probably overload. Nearly all old checkpoints were on nodes with over 125 |
 
 ## The outside testers' cases
 
