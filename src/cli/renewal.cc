@@ -1,5 +1,7 @@
 #include "cli/renewal.h"
 
+#include <algorithm>
+
 #include "cli/databases.h"
 #include "cli/name_watch.h"
 #include "cli/replicated/conversion.h"
@@ -72,12 +74,54 @@ class Renewer : Renewal {
                   "{} {} replicated, with its data on the nodes; start them, and repeat this",
                   server.name, is_known ? "is" : "may be");
     }
-    const serving::VolumeRequests shard(context, server, *old_, serving::wait_up_to(site_patience));
-    if (!TRY(shard.describe()) && !is_known) return false;
+    if (!TRY(old_shard().describe()) && !is_known && !TRY(predecessor()).has_replication())
+      return false;
     // It may only be between two starts.
     TRY(set_mark(server, Mark::stopped, *old_));
-    TRY(shard.set_stopped(true));
+    TRY(old_shard().set_stopped(true));
     return true;
+  }
+
+  [[nodiscard]] serving::VolumeRequests old_shard() const {
+    return {context, server, old_.value(), serving::wait_up_to(site_patience)};
+  }
+
+  [[nodiscard]] Result<volumes::Volume> predecessor() const {
+    if (has_own_data(server) || read_mark(server, Mark::creating) == old_) return {};
+    return find_predecessor(context, server, bound);
+  }
+
+  /// Whether another machine has started or rebound the server since the interrupted try, which
+  /// left its data here. `now` says what this try would replace.
+  [[nodiscard]] bool is_overtaken(const Intent& now) const {
+    if (!is_repeat() || !old_ || !has_own_data(server)) return false;
+    if (begun_->volume() == old_->bytes() || holds_volume(server, *old_))
+      return bound.position().incarnation() > 0;
+    if (begun_->replaced_volume().empty())
+      return std::ranges::count(bound.former_volumes(), begun_->volume()) > 0;
+    return now.replaced_volume() != begun_->replaced_volume() ||
+           now.replaced_records() > begun_->replaced_records();
+  }
+
+  Result<Intent> begin() {
+    Intent intent;
+    intent.set_command(Intent::REBIND);
+    if (is_repeat()) intent.set_volume(begun_->volume());
+    if (old_) {
+      intent.set_replaced_volume(old_->bytes());
+      const auto status = TRY(old_shard().describe());
+      if (status) intent.set_replaced_records(status->volume().replication().last().index());
+    }
+    if (!is_overtaken(intent)) {
+      TRY(intent_file_.save(intent));
+      return intent;
+    }
+    const Path kept = TRY(set_data_aside(server, *begun_, [] { return Result<>(); }));
+    begun_.reset();
+    return fail(ESTALE,
+                "{} has served or been rebound since this rebind was interrupted, so that is "
+                "called off. The older data that it would have gone on from is now in {}",
+                server.name, kept.string());
   }
 
   Result<VolumeId> renew_other() {
@@ -89,9 +133,7 @@ class Renewer : Renewal {
   }
 
   Result<VolumeId> renew_replicated() {
-    Intent intent;
-    intent.set_command(Intent::REBIND);
-    if (!is_repeat()) TRY(intent_file_.save(intent));
+    Intent intent = TRY(begin());
     if (!has_own_data(server)) TRY(fetch());
     if (!context.site.creates_replicated(server)) {
       fmt::print("{} was replicated, and is now pinned to its folder, as {} says.\n", server.name,
@@ -115,8 +157,18 @@ class Renewer : Renewal {
     // An interrupted fetch may have left all but the database.
     if (is_repeat()) TRY(remove_data(server.dir()));
     has_fetched_ = old_ && TRY(fetch_volume(context, server, *old_, server.dir(), Loss::accepted));
-    if (!has_fetched_)
+    if (has_fetched_) return {};
+    const std::optional<VolumeId> retired = VolumeId::parse(TRY(predecessor()).id());
+    has_fetched_ =
+        retired && TRY(fetch_volume(context, server, *retired, server.dir(), Loss::accepted));
+    if (has_fetched_) {
+      fmt::print(
+          "The last rebind of {} never gave the nodes its data, so this goes on from the volume "
+          "that it retired.\n",
+          server.name);
+    } else {
       fmt::print("No node has a whole copy of {}, so it starts empty.\n", server.name);
+    }
     return {};
   }
 

@@ -2,6 +2,7 @@
 
 #include "hosting/ownership.h"
 #include "hosting/prospects.h"
+#include "hosting/sweep.h"
 #include "kit/copies/seeding.h"
 #include "volumes/replicated/owner_link.h"
 
@@ -58,7 +59,7 @@ Hosting::Hosting(io::Loop& loop, io::Network& network, io::Port& port, store::St
       serving_records_(port.serve(std::string(volumes::records_service),
                                   std::bind_front(&Hosting::accept, this))),
       serving_seeds_(kit::copies::serve_seeds(
-          loop, port, std::bind_front(&Facilities::folder_of, &facilities_), [this] {
+          loop, port, std::bind_front(find_copy, facilities_.folder), [this] {
             // A flush looks for the mark, which an idle copy would not see.
             for (auto& [shard, member] : members_) member->copies.flush();
           })) {

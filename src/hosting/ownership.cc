@@ -121,6 +121,10 @@ void Ownership::serve(const Request& request, volumes::VolumeLog::Respond respon
       }
       break;
     case Request::DESCRIBE:
+      if (const volumes::Volume* volume = log_.find(request.volume());
+          volume != nullptr && volume->is_retired()) {
+        *answer.emplace().mutable_listing()->add_volumes()->mutable_volume() = *volume;
+      }
       break;
     case Request::RETIRE:
       // Its server must get no further lease.

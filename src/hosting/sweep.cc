@@ -9,6 +9,7 @@ namespace perdure::hosting {
 namespace {
 
 constexpr std::string_view erasing_suffix = ".erasing";
+constexpr std::string_view retired_name = "retired";
 
 std::optional<VolumeId> volume_named(const std::string& name) {
   if (name.size() != 2 * sizeof(VolumeId) ||
@@ -69,7 +70,7 @@ Result<> Sweep::run() const {
     if (!volume || (copy.has_extension() && copy.extension() != erasing_suffix)) continue;
     if (retired.contains(*volume) && !copy.has_extension()) {
       TRY(move(copy,
-               folder / "retired" / fmt::format("{}-{}", retired.at(*volume), volume->hex())));
+               folder / retired_name / fmt::format("{}-{}", retired.at(*volume), volume->hex())));
     } else if (is_surplus(*volume) ||
                (reverted.contains(*volume) &&
                 (copy.has_extension() || is_of_conversion(copy, reverted.at(*volume))))) {
@@ -77,6 +78,17 @@ Result<> Sweep::run() const {
     }
   }
   return {};
+}
+
+Path find_copy(const Path& folder, VolumeId volume) {
+  Path usual = folder / volume.hex();
+  std::error_code error;
+  if (exists(usual, error) || error) return usual;
+  for (std::filesystem::directory_iterator entry(folder / retired_name, error), end;
+       !error && entry != end; entry.increment(error)) {
+    if (entry->path().native().ends_with(volume.hex())) return entry->path();
+  }
+  return usual;
 }
 
 }  // namespace perdure::hosting

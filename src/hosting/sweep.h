@@ -26,4 +26,7 @@ struct Sweep {
   [[nodiscard]] Result<> run() const;
 };
 
+/// Where a node has its copy of that volume, which may have been retired. It blocks.
+[[nodiscard]] Path find_copy(const Path& folder, VolumeId volume);
+
 }  // namespace perdure::hosting

@@ -1,6 +1,6 @@
 #include "names/bindings.h"
 
-#include <set>
+#include <algorithm>
 
 #include "base/formats.h"
 
@@ -66,17 +66,23 @@ void update(control::Store& store, const std::string& name,
 }
 
 Entry succeed(const Entry& stored, const Entry& known, const std::string& volume) {
-  std::set<std::string> former{stored.volume(), known.volume()};
-  former.insert(stored.former_volumes().begin(), stored.former_volumes().end());
-  former.insert(known.former_volumes().begin(), known.former_volumes().end());
-  former.erase("");
-  former.erase(volume);
+  const bool is_stored_later = stored.binding() > known.binding();
+  const Entry& latest = is_stored_later ? stored : known;
+  // The volume that was bound last comes last.
+  std::vector<std::string> former;
+  const auto add = [&](const std::string& each) {
+    std::erase(former, each);
+    if (!each.empty() && each != volume) former.push_back(each);
+  };
+  for (const Entry* earlier : {is_stored_later ? &known : &stored, &latest}) {
+    std::ranges::for_each(earlier->former_volumes(), add);
+    add(earlier->volume());
+  }
   Entry entry;
   entry.set_kind(known.kind().empty() ? stored.kind() : known.kind());
   entry.set_volume(volume);
   entry.set_binding(std::max(stored.binding(), known.binding()) + 1);
   for (const std::string& each : former) entry.add_former_volumes(each);
-  const Entry& latest = stored.binding() > known.binding() ? stored : known;
   if (!volume.empty() && latest.has_open_database()) {
     *entry.mutable_open_database() = latest.open_database();
   }

@@ -22,6 +22,12 @@ Result<std::optional<volumes::VolumeStatus>> VolumeRequests::describe() const {
   return found[0];
 }
 
+Result<volumes::Volume> VolumeRequests::describe_retired() const {
+  const Reply reply = TRY(ask(Request::DESCRIBE, {}));
+  const auto& found = reply.listing().volumes();
+  return !found.empty() && found[0].volume().is_retired() ? found[0].volume() : volumes::Volume();
+}
+
 Result<Reply> VolumeRequests::create(Request request) const {
   return ask(Request::CREATE, std::move(request));
 }

@@ -24,6 +24,8 @@ class VolumeRequests {
 
   /// Nothing if the volume is pinned, retired or unknown.
   Result<std::optional<volumes::VolumeStatus>> describe() const;
+  /// What the log had of a retired volume. Blank if it is not retired.
+  Result<volumes::Volume> describe_retired() const;
   /// `request` may have a conversion's source.
   Result<volumes::Reply> create(volumes::Request request = {}) const;
   /// Takes a conversion back, unless its server has run. Gives whether the volume is pinned now.

@@ -1,10 +1,13 @@
 #include "cli/replicated/fetching.h"
 
+#include <ranges>
+
 #include "cli/output.h"
 #include "cli/replicated/moving.h"
 #include "cli/replicated/salvage.h"
 #include "kit/copies/losses.h"
 #include "serving/volume_requests.h"
+#include "volumes/retirement.h"
 
 namespace perdure::cli {
 namespace {
@@ -19,7 +22,7 @@ Result<std::uint64_t> await_copies(const site::Context& context, const site::Par
   const serving::VolumeRequests shard(context, server, volume, waiter);
   for (;; context.run_for(100ms)) {
     const auto status = TRY(shard.describe());
-    if (!status) return 0;
+    if (!status) return TRY(shard.describe_retired()).replication().last().index();
     const std::uint64_t last = status->volume().replication().last().index();
     const auto has_all = [&](const auto& copy) {
       return copy.second.phase() == volumes::CopyState::WHOLE && copy.second.flushed() >= last;
@@ -63,6 +66,29 @@ Result<bool> fetch_volume(const site::Context& context, const site::Part& server
     fmt::print("{}: {}.\n", server.name, lost);
   }
   return true;
+}
+
+Result<volumes::Volume> find_predecessor(const site::Context& context, const site::Part& server,
+                                         const names::Entry& bound) {
+  const auto shard_of = [&](VolumeId volume) {
+    return serving::VolumeRequests(context, server, volume, serving::wait_up_to(flush_patience));
+  };
+  const auto is_unseeded = [](const volumes::Volume& volume) {
+    return !volume.replication().source().empty() && volume.position().incarnation() == 0;
+  };
+  const std::optional<VolumeId> current = VolumeId::parse(bound.volume());
+  const std::vector<VolumeId> formers = volumes::former_volumes_of(bound);
+  if (!current || formers.empty() || bound.position().incarnation() > 0) return {};
+  const auto status = TRY(shard_of(*current).describe());
+  if (status && !is_unseeded(status->volume())) return {};
+  for (const VolumeId former : formers | std::views::reverse) {
+    volumes::Volume volume = TRY(shard_of(former).describe_retired());
+    if (is_unseeded(volume)) continue;
+    // After an accepted loss, the log may know nothing of one that was replicated.
+    if (volume.has_replication() || (status && volume.position().incarnation() == 0)) return volume;
+    break;
+  }
+  return {};
 }
 
 }  // namespace perdure::cli

@@ -1,6 +1,8 @@
 #pragma once
 
+#include "names/names.pb.h"
 #include "site/context.h"
+#include "volumes/volumes.pb.h"
 
 namespace perdure::cli {
 
@@ -12,5 +14,10 @@ enum class Loss : std::uint8_t { refused, accepted };
 /// says that it has no copy that will do.
 Result<bool> fetch_volume(const site::Context& context, const site::Part& server, VolumeId volume,
                           const Path& folder, Loss loss);
+
+/// If the bound volume's rebind never gave the nodes its data: the volume that it retired, of which
+/// they may still have copies. Otherwise blank.
+Result<volumes::Volume> find_predecessor(const site::Context& context, const site::Part& server,
+                                         const names::Entry& bound);
 
 }  // namespace perdure::cli

@@ -65,10 +65,10 @@ class SeedService {
     SeedRequest request;
     if (!parse(request, bytes)) return hang_up(caller);
     const VolumeId volume = VolumeId::parse(request.volume()).value_or(VolumeId{});
-    const Path folder = request.volume().empty() ? Path() : folder_of_(volume);
     caller->timeout = {};
     worker_->compute(
-        [source = caller->source, request, folder, volume] {
+        [source = caller->source, request, folder_of = folder_of_, volume] {
+          const Path folder = request.volume().empty() ? Path() : folder_of(volume);
           const auto answer = [&]() -> Result<SeedReply> {
             if (!request.blocks().empty()) return serve_blocks(Folder(folder), request);
             if (request.asks_for_offer()) return make_offer(Folder(folder), volume);

@@ -17,6 +17,7 @@ inline constexpr std::string_view service_name = "copies/2";
 
 /// Offers this node's whole copies, while the Hold lasts. It reads only their folders, so a Copy or
 /// a server may be at work there. It calls `on_damage` when it has found one of them unsound.
+/// `folder_of` runs on a worker's thread.
 Hold serve_seeds(
     io::Loop& loop, io::Port& port, std::function<Path(VolumeId)> folder_of,
     std::function<void()> on_damage = [] {});

@@ -1,0 +1,109 @@
+"""The rebind of a replicated server loses nothing, whatever happens between it and its repeat."""
+
+import shutil
+import signal
+import subprocess
+
+import pytest
+from conftest import eventually
+from test_replicated_servers import balance, edit, pay, site  # noqa: F401
+
+RETIRED = "node-?/copies/retired/*/server.db"
+# Preloaded into a rebind. Once that has its data, this kills it at STAGE.
+KILLER = """
+#include <fcntl.h>
+#include <signal.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int has_data;
+static void reach(const char* stage) { if (has_data && !strcmp(stage, STAGE)) raise(SIGKILL); }
+int mkdir(const char* path, unsigned mode) {
+  has_data |= strstr(path, "/converting") != 0;
+  return reach("fetched"), syscall(SYS_mkdirat, AT_FDCWD, path, mode);
+}
+int listen(int fd, int backlog) { return reach("bound"), syscall(SYS_listen, fd, backlog); }
+int accept4(int fd, void* address, void* size, int flags) {
+  return reach("sending"), syscall(SYS_accept4, fd, address, size, flags);
+}
+"""
+
+
+def interrupt_rebind(site, stage):  # noqa: F811
+    """Gives the place to which it then moves the server's folder, as if its machine were lost."""
+    killer = site.work / "killer.so"
+    subprocess.run(["cc", "-shared", "-fPIC", f'-DSTAGE="{stage}"', "-x", "c", "-", "-o", killer],
+                   input=KILLER, text=True, check=True)
+    env = {**site.env, "LD_PRELOAD": str(killer), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+    rebind = site.run("server", "rebind", "ledger-0", env=env, check=False)
+    assert rebind.returncode == -signal.SIGKILL, rebind.stderr
+    shutil.rmtree(site.work / "away", ignore_errors=True)
+    return (site.dir / "ledger-0").rename(site.work / "away")
+
+
+def put_back(site, folder):  # noqa: F811
+    shutil.rmtree(site.dir / "ledger-0")
+    folder.rename(site.dir / "ledger-0")
+
+
+def stop(site):  # noqa: F811
+    site.run("down", "--only", "ledger-0")
+
+
+@pytest.mark.parametrize("stages", ["bound", "sending", "sending sending"])
+def test_another_machine_goes_on_from_the_copies_that_it_retired(site, stages):  # noqa: F811
+    stop(site)
+    site.run("server", "rebind", "ledger-0")
+    pay(site.up(), 5)
+    stop(site)
+    for stage in stages.split():
+        interrupt_rebind(site, stage)
+    # The shards have retired both earlier volumes, so there is a choice.
+    eventually(lambda: len({copy.parent.name for copy in site.dir.glob(RETIRED)}) >= 2)
+
+    assert "retired" in site.run("server", "rebind", "ledger-0").stdout
+
+    assert balance(site.up()) == 5
+
+
+def test_a_server_that_has_served_since_does_not_go_back_to_retired_copies(site):  # noqa: F811
+    edit(site, "pinned = false", 'pinned = ["ledger-0"]')
+    stop(site)
+    site.run("server", "rebind", "ledger-0")
+    pay(site.up(), 5)
+    stop(site)
+    shutil.rmtree(site.dir / "ledger-0")
+
+    assert "starts empty" in site.run("server", "rebind", "ledger-0").stdout
+
+
+@pytest.mark.parametrize("stage, is_rebound", [
+    ("fetched", False), ("fetched", True), ("bound", True), ("sending", True)])
+def test_its_data_does_not_replace_what_was_confirmed_since(site, stage, is_rebound):  # noqa: F811
+    stop(site)
+    folder = interrupt_rebind(site, stage)
+    if is_rebound:
+        site.run("server", "rebind", "ledger-0")
+    pay(site.up(), 5)
+    stop(site)
+    put_back(site, folder)
+    assert "repeat it" in site.refusal("up")
+
+    assert "called off" in site.refusal("server", "rebind", "ledger-0")
+
+    assert balance(site.up()) == 5
+    assert any(site.dir.glob("ledger-0.pinned*/server.db"))
+
+
+@pytest.mark.parametrize("stage", ["fetched", "bound", "sending"])
+def test_a_repeat_goes_on_from_the_backup_that_was_put_there(site, stage):  # noqa: F811
+    stop(site)
+    site.run("server", "back-up", "ledger-0", "backup")
+    pay(site.up(), 5)
+    stop(site)
+    put_back(site, site.work / "backup")
+    interrupt_rebind(site, stage).rename(site.dir / "ledger-0")
+
+    site.run("server", "rebind", "ledger-0")
+
+    assert balance(site.up()) == 0
