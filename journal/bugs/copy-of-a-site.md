@@ -73,3 +73,4 @@ So such a disk needs the operator's word when it moves to another machine. It wa
 
 **Still open.** A stopped original is not protected if a clone of its disk has the same name. Nor is it if neither has one, and the copy runs on the same machine or in a like container, out of the original's sight.
 It is also unprotected before its first start under this release.
+`copy-on-like-disks-takes-the-database` shows the second. Until the first disk returns, its steps are those of a move, which must be served. No fix can tell the two apart.

@@ -20,3 +20,7 @@ collector still gets the registers.
 tried.
 
 **Under a node that is root,** the stub is now made undumpable, which its change of user did only where `fs.suid_dumpable` is 0. No test fails without this, since that too is a setting of the whole machine.
+
+**A program's own crash never gets that far.** The stub catches the fault, and the node ends the host process with `SIGKILL`, which makes no dump. `strace` showed that for a null pointer, a stack overflow, a lost stack pointer,
+a division by zero, an illegal instruction, `abort` and `SIGQUIT`. `test_a_programs_crash_is_no_crash_for_the_host` checks one. What is left needs a fault in the stub's own handler, a node that is not root,
+and a hard limit of 0 or a collector on a socket. No such fault is known. An undumpable stub would keep that node from reading the program's memory.

@@ -30,3 +30,9 @@ A table in which the first look found no trace is not read again, unless somebod
 **Cost.** A row keeps only its last locker. So a rival that only locked the row is now missed if such a key's check came after it, or came first in the same transaction. Release 0.3.0 missed every such rival.
 
 **Still needless.** A key's check for a later write, which `foreign-key-fails-a-rerun` shows. It leaves the same `xmax` and `cmin` as `FOR UPDATE` followed by the insert. Only `pageinspect`, which needs a superuser, shows the lock's mode. Excusing it would hide the usual mutex.
+
+## A rival that rolled back
+
+**Attempt.** Transactions that had aborted were counted as rivals too. `rerun-misses-a-rival-that-rolled-back` passed, and `AnUpdateIsRedoneThoughOthersHaveHadOtherRows` failed: the session's own first run leaves the same trace.
+
+**Why it stays.** Noting the first run's ID would cost a round trip, and miss its savepoints and broken reruns. A client that was only waiting for the row gets it for an instant when the proxy dies, and leaves that trace as well. An advisory lock leaves none.

@@ -134,9 +134,10 @@ Result<NewSite> make_plan(const Manifest& manifest, const Path& file, const std:
 Result<NewSite> plan_site(const Manifest& manifest, const Path& file, const std::string& machine) {
   // What was free before the reservations need not be so any more.
   const NewSite first = TRY(make_plan(manifest, file, machine));
-  std::vector<Hold> reservations;
   std::set<std::string> machines;
   for (const site::Part& part : first.parts) machines.insert(part.machine->name);
+  std::vector<Hold> reservations;
+  reservations.reserve(machines.size());
   // Beside the intent, since no part's folder may be made before that.
   for (const std::string& name : machines) {
     reservations.push_back(TRY(reserve_for_restore(first.site.key_file.parent_path() /

@@ -168,9 +168,9 @@ TEST_F(ProxyRedo, AForeignKeysCheckIsNoRivalForAnUpdate) {
   const std::string order = R"(INSERT INTO "Orders" VALUES (1, 'a'))";
   const std::string lock = "SELECT FROM firms WHERE id = 1 FOR UPDATE";
   EXPECT_THAT(run_with_break(1, script, order), EndsWith("C COMMIT\nZ I\n"));
-  for (const std::string& rival :
-       {lock + "; " + order, R"(INSERT INTO "Orders" VALUES (2, 'a'); )" + lock,
-        order + "; UPDATE firms SET address = 1"}) {
+  const std::vector rivals{lock + "; " + order, R"(INSERT INTO "Orders" VALUES (2, 'a'); )" + lock,
+                           order + "; UPDATE firms SET address = 1"};
+  for (const std::string& rival : rivals) {
     EXPECT_THAT(run_with_break(1, script, rival), HasSubstr("40001")) << rival;
   }
 

@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from conftest import PATIENCE_S, eventually
 from test_databases import make_database  # noqa: F401
 
 STRANGER = 61235
@@ -66,6 +67,27 @@ def test_a_file_is_closed_before_its_password_is_used(empty_site, make_database,
     empty_site.run("up")
 
     assert stat.S_IMODE(file.stat().st_mode) == 0o640
+
+
+def test_a_programs_crash_is_no_crash_for_the_host(lone):
+    lone.run("run", "--detach", "--name", "crasher", "--", "python3", "-c", """
+import ctypes, signal, time
+signal.signal(signal.SIGUSR1, lambda *_: ctypes.string_at(0))
+print("ready", flush=True)
+while True:
+    time.sleep(0.05)""")
+    lone.wait_for_lines("crasher", 1)
+    pid = lone.wait_for("crasher", lambda one: one["state"] == "running" and one["pid"])["pid"]
+
+    with subprocess.Popen(["strace", "--trace=none", f"--attach={pid}"], stderr=subprocess.PIPE,
+                          text=True) as tracer:
+        try:
+            eventually(lambda: "TracerPid:\t0" not in Path(f"/proc/{pid}/status").read_text())
+            lone.run("kill", "--signal", "USR1", "crasher")
+            assert "killed by SIGKILL" in tracer.communicate(timeout=PATIENCE_S)[1]
+        finally:
+            tracer.kill()
+    assert lone.wait_for_state("crasher", "exited")["exit_status"] == 139
 
 
 def test_a_programs_memory_goes_into_no_core_dump_of_the_host(lone):
