@@ -20,3 +20,4 @@ Now a process is weighed at each checkpoint. Where nodes have shares of memory, 
 The test no longer waits for the weights. A script that failed before passed with and without a checkpoint before the drain. The cost is that wait, and one read of `/proc` for each checkpoint.
 
 **`node retire`.** An outside tester of the operator's commands found that it had neither check. It now shares both, as `test_a_retirement_does_not_succeed_while_processes_lack_memory` shows.
+A first version also failed the retirement of a lost node, for a process that waited for that node's pinned server. An outside tester's older script showed that. So it follows only the processes of a node that answers, and not those that wait for a server.

@@ -148,7 +148,8 @@ Result<bool> try_to_record(const Options& options, const site::Context& context,
     if (!options.yes) TRY(check_heirs_match({leaver}, context));
     std::set<NodeId> leavers = stored.drained();
     leavers.insert(leaver);
-    if (!options.yes) TRY(check_heirs_have_room(leavers, survey));
+    if (!options.yes && survey.answered.contains(leaver))
+      TRY(check_heirs_have_room(leavers, survey));
   }
   stored.set_retired(retired);
   const auto write = [&](auto done) { coordinator::write_plan(*control, stored, std::move(done)); };
@@ -177,12 +178,18 @@ Result<int> retire(const Options& options) {
 
   const Survey before = TRY(shards.survey());
   TRY(check_copies_are_spread(options, context, before));
-  MovedProcesses processes(context, {leaver}, before);
+  // The processes of a node that is down have moved already.
+  std::optional<MovedProcesses> processes;
+  if (before.answered.contains(leaver)) {
+    processes.emplace(context, std::set{leaver}, before).excuse_waits_for_servers();
+  }
   TRY(record());
   const Instant deadline = context.loop->now() + std::chrono::seconds(options.timeout_s);
   TRY(await_departure(options, context, shards, leaver, deadline));
-  TRY(processes.await_resumes(TRY(shards.survey()), deadline,
-                              fmt::format("node retire {} --undo", options.name)));
+  if (processes) {
+    TRY(processes->await_resumes(TRY(shards.survey()), deadline,
+                                 fmt::format("node retire {} --undo", options.name)));
+  }
   TRY(check_copies_are_spread(options, context, TRY(shards.survey())));
   fmt::print(
       "{0} holds nothing now. Stop it with `perdure down --only {0}`, and take it out of "

@@ -84,8 +84,11 @@ Result<> MovedProcesses::await_resumes(const coordinator::Survey& shards, Instan
     for (const ProcessInfo& process : census.processes) {
       const bool is_parked = process.state() == ProcessInfo::parked;
       if (!is_parked && process.state() != ProcessInfo::resuming) continue;
-      const bool lacks_memory =
-          process.has_stuck() && process.stuck().cause() == remote::Stuck::memory;
+      const auto is_stuck_on = [&](remote::Stuck::Cause cause) {
+        return process.has_stuck() && process.stuck().cause() == cause;
+      };
+      if (excuses_waits_for_servers_ && is_stuck_on(remote::Stuck::server)) continue;
+      const bool lacks_memory = is_stuck_on(remote::Stuck::memory);
       const bool is_affected = lacks_memory || moved.contains(ShardId{process.shard()});
       if (!awaited_.contains(process.name()) && !(is_affected && has_run(process))) continue;
       left.emplace(process.name(), process.shard());

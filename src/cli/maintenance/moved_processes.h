@@ -17,6 +17,9 @@ class MovedProcesses {
   MovedProcesses(const site::Context& context, std::set<NodeId> nodes,
                  const coordinator::Survey& shards);
 
+  /// A process that waits for a server then counts as back.
+  void excuse_waits_for_servers() { excuses_waits_for_servers_ = true; }
+
   /// After their shards have moved. It fails, with names, if one is parked or is not back by the
   /// deadline. So it does if any process of the site has lost its memory to another for long.
   /// `undoing` is the command that calls the move off.
@@ -29,6 +32,7 @@ class MovedProcesses {
   const site::Context& context_;
   std::set<NodeId> nodes_;
   remote::Client client_;
+  bool excuses_waits_for_servers_ = false;
   /// Those that have yet to be seen running elsewhere, with their shards.
   std::map<std::string, ShardId> awaited_;
 };
