@@ -9,7 +9,10 @@
 **Fix.** Once the source has denied such a blob, the other members are asked too. One of them may also have a sound copy.
 
 **Test.** `LostBlob.HoldsUpNoMemberThatHasADamagedCopyButNotItsRecord` failed before. On a copy of the failed site, the member was still behind 16 s after a first start with the fix.
-It caught up within 20 s of a second, which also had the attempt below. So there may be a second cause.
+It caught up within 20 s of a second, which also had the attempt below. So there was a second cause.
+
+**The second cause.** A refill asks for 16 blobs at a time, and one that never came kept its place for 2 s. So it passed eight lost blobs a second. Now a blob gives its place up once the source has denied it.
+In `LostBlob.ManyOfThemDoNotSlowARefill`, 198 of them took 24 s before, and take 0.9 s. The failed site's record was gone by then, so it was not tried again. A blob that another member then supplies is not charged to the pace.
 
 **Cost.** None.
 

@@ -543,6 +543,19 @@ TEST_F(LostBlob, HoldsUpNoMemberThatHasADamagedCopyButNotItsRecord) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(LostBlob, ManyOfThemDoNotSlowARefill) {
+  constexpr std::uint64_t count = 200;
+  for (std::uint64_t other = 2; other < count; ++other) owner().append_blob(shard, {other, 100});
+  site.run_for(2s);
+  site.owners_read_blobs = false;
+  for (std::size_t node = 0; node < 3; ++node) {
+    for (std::uint64_t other = 2; other < count; ++other) rot_blob_on(disk(node), {other, 100}, 0);
+  }
+
+  wipe_node_3();
+  EXPECT_TRUE(site.run_until([&] { return site.is_proven(3); }, 5s, 50ms));
+}
+
 TEST_F(LostBlob, IsWaitedForWhileAMemberThatIsAwayMayHaveIt) {
   rot_on({0, 1, 3});
   cut_power({2});

@@ -170,7 +170,9 @@ void Intake::seek_blobs(bool urgent) {
   }
   if (unsought_.empty()) return;
   std::erase_if(sought_, [&](BlobId id) {
-    return !blob_store_.retains(id) || blob_store_.has_denied(id, *source_);
+    const bool is_denied = blob_store_.has_denied(id, *source_);
+    if (is_denied) pace_.on_denied(id);
+    return is_denied || !blob_store_.retains(id);
   });
   auto awaited = std::ranges::count_if(sought_, [&](BlobId id) { return blob_store_.misses(id); });
   Nodes sources = holders();

@@ -33,6 +33,10 @@ bool RefillPace::admit(BlobId id, bool is_for_newcomer) {
   return true;
 }
 
+void RefillPace::on_denied(BlobId id) {
+  std::erase_if(awaited_, [&](const Admitted& blob) { return blob.id == id; });
+}
+
 void RefillPace::settle() {
   std::erase_if(awaited_, [&](const Admitted& blob) {
     if (!blob_store_.has(blob.id))

@@ -18,6 +18,8 @@ class RefillPace {
   /// After a rack's loss every node builds newcomers at once. So their blobs are charged up to four
   /// times over, the slower this node's commits are (journal/settling.md).
   [[nodiscard]] bool admit(BlobId id, bool is_for_newcomer);
+  /// An admitted blob may never come, so it gives up its place.
+  void on_denied(BlobId id);
   /// A replica that a quorum does wait for lacks blobs, so the others pause.
   void give_way() { gave_way_ = now_; }
   void tick();
