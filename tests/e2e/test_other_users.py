@@ -69,6 +69,7 @@ def test_a_file_is_closed_before_its_password_is_used(empty_site, make_database,
     assert stat.S_IMODE(file.stat().st_mode) == 0o640
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can attach to any process")
 def test_a_programs_crash_is_no_crash_for_the_host(lone):
     lone.run("run", "--detach", "--name", "crasher", "--", "python3", "-c", """
 import ctypes, signal, time
