@@ -539,7 +539,8 @@ void CommandHandler::confirm_when_settled(JobPtr job, Reply reply, std::string_v
   std::erase_if(servers, [&](const std::string& server) { return !facilities_.may_exist(server); });
   if (servers.empty()) return confirm(std::move(job), std::move(reply));
   const bool is_away = !facilities_.client.state_of(servers.front()).trouble.empty();
-  if (facilities_.loop.now() - job->arrived_at >=
+  if (!job->settling_since) job->settling_since = facilities_.loop.now();
+  if (facilities_.loop.now() - *job->settling_since >=
       (is_away ? farewell_wait_max : busy_farewell_wait_max)) {
     return confirm(std::move(job),
                    fail(ETIMEDOUT,

@@ -25,6 +25,8 @@ class CommandHandler {
     remote::Request request;
     Responder responder;
     Instant arrived_at;
+    /// Since when it waits for the servers of a process that has ended.
+    std::optional<Instant> settling_since;
     /// A spawn's or an upgrade's files: those still to be stored, and what keeps the others in the
     /// store.
     std::vector<std::shared_ptr<const process::Pin>> to_store;
