@@ -73,12 +73,16 @@ std::unique_ptr<io::Link> Paths::probe(const std::optional<io::Address>& relay,
   return link;
 }
 
-void Paths::doubt(const Server& server) {
+void Paths::doubt(const Server& server, bool is_connected) {
   if (racks_.empty()) return;
   Host& host = to(server.address.host);
   host.doubted_at_ = loop_.now();
-  if (host.heard_at_ >= host.doubted_since_) host.silent_.clear();
-  if (host.silent_.empty()) host.doubted_since_ = host.doubted_at_;
+  if (host.answered_at() >= host.doubted_since_) host.silent_.clear();
+  if (host.silent_.empty()) {
+    host.doubted_since_ = host.doubted_at_;
+    host.owes_greeting_ = false;
+  }
+  if (!is_connected && !host.relay_) host.owes_greeting_ = true;
   const auto known = std::ranges::find(host.silent_, server.name, &Server::name);
   (known == host.silent_.end() ? host.silent_.emplace_back() : *known) = server;
   if (std::ranges::count(troubled_, &host) == 0) troubled_.push_back(&host);
@@ -92,7 +96,7 @@ std::size_t Paths::relayed_hosts() const {
 void Paths::tick() {
   const Instant now = loop_.now();
   for (Host* host : troubled_) {
-    if (host->heard_at_ >= host->doubted_since_ || now >= host->doubted_at_ + doubt_life) {
+    if (host->answered_at() >= host->doubted_since_ || now >= host->doubted_at_ + doubt_life) {
       host->silent_.clear();
     }
     if (host->relay_ && now >= host->direct_due_) try_direct(*host);
@@ -164,7 +168,7 @@ void Paths::end_trial(Place trial) {
 
 // If no relay has answered either, the host may be dead, and no relay is to be troubled with it.
 void Paths::judge(Place trial) {
-  const bool is_silent = trial->host.heard_at_ < trial->began;
+  const bool is_silent = trial->host.answered_at() < trial->began;
   const bool has_found_relay = is_silent && trial->relay;
   if (has_found_relay) trial->host.refuses_ = !trial->direct;
   if (is_silent) change(trial->host, trial->server, trial->relay);
@@ -189,6 +193,7 @@ void Paths::change(Host& host, const Server& server, std::optional<io::Address> 
     spdlog::warn("{} does not answer, so calls to it go through {}", server.address.host,
                  relay->text());
     host.heard_at_ = loop_.now();
+    host.owes_greeting_ = false;
     host.silent_.clear();
   } else {
     spdlog::info("calls to {} go directly again", server.address.host);

@@ -48,12 +48,20 @@ class Paths {
    public:
     /// Call it for each message from one of its servers.
     void on_heard(Instant now) { heard_at_ = now; }
+    /// Also call this for a link's first.
+    void on_greeted(Instant now) { greeted_at_ = now; }
     [[nodiscard]] const std::optional<io::Address>& relay() const { return relay_; }
 
    private:
     friend class Paths;
 
+    /// A firewall may bar new links and let the old ones go on, so those settle no doubt of a dial.
+    [[nodiscard]] Instant answered_at() const { return owes_greeting_ ? greeted_at_ : heard_at_; }
+
     Instant heard_at_;
+    Instant greeted_at_;
+    /// One of its `silent_` servers has not answered a direct dial.
+    bool owes_greeting_ = false;
     std::optional<io::Address> relay_;
     /// Since when it has owed an answer, and when that was last said. They count while it has
     /// `silent_` servers.
@@ -85,7 +93,7 @@ class Paths {
   /// To its calls service, by the present path.
   [[nodiscard]] std::unique_ptr<io::Link> dial(const Server& server);
   /// It should answer at once. Say so again each second for as long as it does not.
-  void doubt(const Server& server);
+  void doubt(const Server& server, bool is_connected);
 
   [[nodiscard]] std::size_t relayed_hosts() const;
   [[nodiscard]] io::Tunnels& tunnels() const { return tunnels_; }

@@ -44,6 +44,13 @@ class Site {
     }
   }
 
+  /// Another server on the same host keeps answering meanwhile, on a link that it has long had.
+  void call_beside_a_neighbour_for(Duration span) {
+    for (const Instant end = world.clock.now() + span; world.clock.now() < end; call_for(50ms)) {
+      caller().paths().to(server.machine.host()).on_heard(world.clock.now());
+    }
+  }
+
   /// Between racks 0 and 1.
   void cut(bool out = true, bool back = true) {
     for (const std::size_t near : {std::size_t{0}, racks_}) {
@@ -113,6 +120,32 @@ TEST(Relay, SoTheyDoRoundAFirewallThatRefusesThem) {
     site.call_for(5s);
     EXPECT_FALSE(site.is_relayed());
     EXPECT_THAT(site.caller().timed_out, IsEmpty());
+  }
+}
+
+TEST(Relay, AndRoundOneThatLetsOldLinksGoOn) {
+  for (int seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    Site site(seed);
+    seed % 2 == 0 ? site.world.fabric.refuse("node-0", site.server.machine.host()) : site.cut();
+    site.call_beside_a_neighbour_for(12s);
+    EXPECT_TRUE(site.is_relayed());
+    EXPECT_EQ(site.caller().waiting(), 0);
+
+    site.world.fabric.heal();
+    site.call_beside_a_neighbour_for(5s);
+    EXPECT_FALSE(site.is_relayed());
+  }
+}
+
+TEST(Relay, AServerThatIsPausedOrDeadDoesNotHaveItsNeighboursRelayed) {
+  for (int seed = 1; seed <= 40; ++seed) {
+    Site site(seed);
+    seed % 4 == 0 ? site.server.crash(false) : site.server.machine.loop().pause(seed * 400ms);
+    for (int step = 0; step < 400; ++step) {
+      site.call_beside_a_neighbour_for(50ms);
+      ASSERT_FALSE(site.is_relayed()) << seed;
+    }
   }
 }
 
@@ -207,7 +240,7 @@ class Doubter final : public io::Network {
   void doubt_all() {
     for (int i = 0; i < hosts * servers_per_host; ++i) {
       const io::Address address{fmt::format("host-{}", i % hosts), static_cast<std::uint16_t>(i)};
-      if (!paths.to(address.host).relay()) paths.doubt({std::to_string(i), address});
+      if (!paths.to(address.host).relay()) paths.doubt({std::to_string(i), address}, false);
     }
   }
 
