@@ -5,6 +5,8 @@
 #include <set>
 #include <sstream>
 
+#include "site/site_watch.h"
+
 namespace perdure::serving {
 namespace {
 
@@ -63,7 +65,12 @@ void use_volume_shards(const site::Context& context, const site::Part& part,
   remember_members_in(part.dir() / "shard-members", *layout);
   options.open_position_log = [&context, layout](volumes::Start start,
                                                  volumes::PositionLog::Events events) {
-    return std::make_unique<volumes::PositionLog>(*context.loop, *context.network, layout,
+    const auto own = std::make_shared<volumes::Layout>(*layout);
+    own->new_homes = [file = site::SiteWatch(context.site.file)]() mutable {
+      const std::optional<site::Site> site = file.look();
+      return site ? volume_layout(*site)->homes : volumes::Layout::Homes();
+    };
+    return std::make_unique<volumes::PositionLog>(*context.loop, *context.network, own,
                                                   std::move(start), std::move(events));
   };
   options.suits_volume = volumes_at_home(layout, context.site, *part.machine);

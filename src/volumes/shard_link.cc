@@ -60,8 +60,19 @@ void ShardLink::search() {
   for (const auto& [id, address] : members_) dial({id}, address);
   if (owner_and_ballot_) return;
   const Duration waited = loop_.now() - ownerless_since_;
+  if (waited >= members_patience) follow_moves();
   if (!has_met_member() || waited >= members_patience) try_next_node();
   search_.set_after(back_off(waited, search_pause_min, search_pause_max));
+}
+
+void ShardLink::follow_moves() {
+  Layout::Homes homes = layout_->new_homes ? layout_->new_homes() : Layout::Homes();
+  if (homes.empty() || homes == homes_) return;
+  homes_ = std::move(homes);
+  // A dial of a member's old address would stand in the way of its new one.
+  for (const auto& [id, address] : homes_) {
+    if (members_.contains(id)) members_[id] = address;
+  }
 }
 
 bool ShardLink::has_met_member() const {
@@ -71,9 +82,8 @@ bool ShardLink::has_met_member() const {
 
 // A new site's shard has its partners next to its home.
 void ShardLink::try_next_node() {
-  const auto& homes = layout_->homes;
   const auto& [id, address] =
-      homes[(layout_->first_home_of(shard_) + nodes_tried_++) % homes.size()];
+      homes_[(layout_->first_home_of(shard_) + nodes_tried_++) % homes_.size()];
   dial({id}, address);
 }
 
@@ -151,7 +161,7 @@ void ShardLink::on_standing(Route route, const Standing& standing) {
   if (members_.contains(id)) return;
   hang_up(route);
   // Its first round goes as fast as the nodes answer, unless they have yet to be given any shard.
-  if (!has_met_member() && standing.shard() != 0 && nodes_tried_ < layout_->homes.size()) {
+  if (!has_met_member() && standing.shard() != 0 && nodes_tried_ < homes_.size()) {
     try_next_node();
   }
 }

@@ -52,6 +52,7 @@ class ShardLink {
   };
 
   void search();
+  void follow_moves();
   [[nodiscard]] bool has_met_member() const;
   void try_next_node();
   void dial(Route route, const io::Address& address);
@@ -66,6 +67,7 @@ class ShardLink {
   io::Loop& loop_;
   io::Network& network_;
   std::shared_ptr<const Layout> layout_;
+  Layout::Homes homes_ = layout_->homes;
   VolumeId volume_;
   ShardId shard_;
   Events events_;

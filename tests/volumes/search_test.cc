@@ -84,6 +84,18 @@ TEST_F(Search, AtTheNextStartThatTakesNoRound) {
   EXPECT_LE(dials, 5);
 }
 
+TEST_F(Search, NodesThatAreAllAtNewAddressesAreFound) {
+  start_nodes(true);
+  layout.new_homes = [homes = layout.homes] { return homes; };
+  layout.homes = {{NodeId{owner}, {"gone", 1}}};
+  layout.last_members.insert(layout.homes[0]);
+  world.fabric.isolate("gone");
+
+  const ServerProgram& program = server.start<ServerProgram>(layout);
+
+  EXPECT_TRUE(world.clock.run_until([&] { return program.has_owner; }, 6s));
+}
+
 TEST_F(Search, ASiteThatIsBeingFoundedIsNotDialledAllOver) {
   start_nodes(false);
 
