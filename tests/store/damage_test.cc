@@ -499,6 +499,26 @@ class LostBlob : public Damage {
   }
 };
 
+TEST_F(Damage, ANodeThatCannotReadWhatItWritesGivesUpItsShardUntilItCan) {
+  const BlobId id{1, 64 << 10};
+  owner().append_blob(shard, id);
+  site.run_for(3s);
+  const std::uint64_t sent_before = site.world.fabric.bytes_sent();
+
+  disk(0).fail_reads(std::string(blob_data_file));
+  EXPECT_FALSE(site.node(0).store().read_blob(id));
+  site.run_for(30s);
+
+  EXPECT_NE(site.owner_of(shard).value_or(0), 0);
+  EXPECT_THAT(status(0).trouble(), ::testing::HasSubstr("cannot read"));
+  EXPECT_LT(site.world.fabric.bytes_sent() - sent_before, 3 << 20);
+
+  disk(0).mend_reads();
+  site.run_for(15s);
+  EXPECT_EQ(status(0).trouble(), "");
+  EXPECT_TRUE(site.node(0).store().read_blob(id));
+}
+
 TEST_F(LostBlob, HoldsUpNoRecordThatNamesItAgain) {
   rot_on({0, 1, 2, 3});
   site.run_for(1s);

@@ -103,8 +103,8 @@ class BlobStore {
   [[nodiscard]] bool fits(BlobId id) const;
   /// Even if a later write has succeeded.
   [[nodiscard]] bool has_failed_lately() const;
-  /// Why a recent write failed, other than for lack of space, or empty.
-  [[nodiscard]] const std::string& trouble() const { return trouble_; }
+  /// Why a recent write failed, other than for lack of space, or could not be read back. Or empty.
+  [[nodiscard]] const std::string& trouble() const;
 
   void tick();
 
@@ -120,6 +120,8 @@ class BlobStore {
     bool was_stray = false;
     /// It waits in `unchecked_`.
     bool is_unchecked = false;
+    /// How often it has been found damaged, up to a limit.
+    std::uint8_t damages = 0;
     std::size_t retainers = 0;
     std::size_t size = 0;
     Ticks written = 0;
@@ -193,6 +195,7 @@ class BlobStore {
   std::string trouble_;
   std::optional<Ticks> failed_;
   Ticks rewrite_at_ = 0;
+  Ticks unreadable_until_ = 0;
 
   /// Before the workers, whose jobs use it.
   std::optional<BlobScrub> scrub_;

@@ -31,7 +31,10 @@ bool BlobScrub::has_suspects() const {
   return !suspects_.empty() || checking_ == Urgency::urgent;
 }
 
+void BlobScrub::rest() { rest_ticks_ = pause_ticks; }
+
 void BlobScrub::tick(std::size_t blob_count) {
+  if (rest_ticks_ > 0) --rest_ticks_;
   accrued_ += std::max<Ticks>(blob_count, pass_ticks / pause_ticks);
   due_ = std::min(due_ + accrued_ / pass_ticks, blob_count);
   accrued_ %= pass_ticks;
@@ -60,7 +63,7 @@ std::vector<BlobId> BlobScrub::take_next_due() {
 }
 
 void BlobScrub::check_more() {
-  if (checking_) return;
+  if (checking_ || rest_ticks_ > 0) return;
   std::vector<BlobId> ids = take_suspects();
   const Urgency urgency = ids.empty() ? Urgency::background : Urgency::urgent;
   if (ids.empty()) ids = take_next_due();

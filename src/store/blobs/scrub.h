@@ -32,6 +32,8 @@ class BlobScrub {
   void suspect(BlobId id);
   /// Whether some have yet to be judged.
   [[nodiscard]] bool has_suspects() const;
+  /// It begins no check for a while, since mending what it finds is of no use.
+  void rest();
   void tick(std::size_t blob_count);
 
  private:
@@ -49,6 +51,7 @@ class BlobScrub {
   std::size_t due_ = 0;
   /// Towards the next that is due, in blobs times the ticks of a pass.
   Ticks accrued_ = 0;
+  Ticks rest_ticks_ = 0;
   mutable std::mutex suspects_mutex_;
   std::set<BlobId> suspects_;
 };
