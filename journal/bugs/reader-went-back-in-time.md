@@ -27,6 +27,9 @@ A comment adds no row that a clean-up would delete, and no table that a logical 
 
 **Test.** `AReaderTellsThemApartThoughTheBackupHasOutgrownTheLoss` and `AReadersNoteOfAStartIsNoRival` in `ProxyRedo`.
 
-**Cost.** One local commit for each role, database and start. For another role or database that is a rival, and can give a strict rerun 40001.
+**Cost.** One local commit for each role, database and start. In another database that is a rival, and can give a strict rerun 40001.
+
+**Second reader.** Found two false errors, both mended. Another role's note counted as a rival. And a note that an absent synchronous standby lacked ended readers after its promotion,
+so no start is noted where there is such a standby: `AReaderCommitsNothingThatASynchronousStandbyMayLack`. A cold copy can still be missed there.
 
 **Still open.** A role that can make no table leaves no trace, and so no fix can tell for it: `reader-misses-an-outgrown-backup`. Ending each reader that returns after a restart and a checkpoint would end idle sessions at every plain restart.

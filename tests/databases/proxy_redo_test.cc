@@ -323,12 +323,26 @@ TEST_F(ProxyRedo, AReaderTellsThemApartThoughTheBackupHasOutgrownTheLoss) {
 }
 
 TEST_F(ProxyRedo, AReadersNoteOfAStartIsNoRival) {
+  sql("GRANT SELECT ON t TO PUBLIC");
   Program strict(*this, queries({"BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE t", "END"}));
+  Program own(*this, queries({"TABLE t"}));
+  log_in_as_clerk();
+  run(queries({"SELECT"}));
   strict.run_steps(1);
   shut_down();
   database.start();
+  own.finish();
   for (int reader = 0; reader < 2; ++reader) run(queries({"TABLE t"}));
   EXPECT_THAT(strict.finish(), EndsWith("C COMMIT\nZ I\n"));
+}
+
+TEST_F(ProxyRedo, AReaderCommitsNothingThatASynchronousStandbyMayLack) {
+  run(queries({"SELECT"}));
+  shut_down();
+  database.start({"-c", "synchronous_standby_names=absent"});
+  const std::string before = sql("SELECT pg_current_snapshot()");
+  EXPECT_THAT(run(queries({"TABLE t"})), EndsWith("C SELECT 0\nZ I\n"));
+  EXPECT_EQ(sql("SELECT pg_current_snapshot()"), before);
 }
 
 TEST_F(ProxyRedo, ASynchronousStandbyExcusesNoLossWithoutAFailover) {

@@ -19,6 +19,13 @@ constexpr std::size_t shared_digits = 24;
 /// Twice the time that PostgreSQL's keepalives take to find a dead machine.
 constexpr Duration other_site_patience = 60s;
 
+/// Of every role. One that made the table too has restored a dump.
+constexpr const char* noters_of_starts = R"(
+    SELECT d.xmin FROM pg_description AS d JOIN pg_class AS c ON (c.tableoid, c.oid) = (classoid, objoid)
+      JOIN pg_namespace AS n ON n.oid = relnamespace
+    WHERE relname = 'commits' AND starts_with(nspname, 'perdure_') AND objsubid = 0
+      AND NOT d.xmin = c.xmin)";
+
 Result<> unless_rejected(const Result<Rows>& result) {
   if (result || result.error().code == rejected) return {};
   return std::unexpected(result.error());
@@ -157,7 +164,6 @@ Result<> CommitRecord::sign(bool drops_older) {
   return {};
 }
 
-// A reader must not wait for a standby.
 Result<bool> CommitRecord::note_start(const std::string& time) {
   if (has_noted_start(time)) return true;
   if (!has_table_ || time.find_first_not_of("0123456789.") != std::string::npos) return false;
@@ -180,13 +186,10 @@ Result<bool> CommitRecord::note_start(const std::string& time) {
 }
 
 Result<std::string> CommitRecord::signatures(Backend& idle) const {
-  if (!has_table_) return "{}";
-  const Command list{
-      fmt::format(
-          "SELECT ARRAY(SELECT xmin FROM {0}.commits WHERE count < 0 UNION ALL SELECT xmin FROM "
-          "pg_description WHERE objoid = $1::regclass AND classoid = 'pg_class'::regclass)",
-          schema_),
-      {schema_ + ".commits"}};
+  const std::string signers =
+      has_table_ ? fmt::format("UNION ALL SELECT xmin FROM {}.commits WHERE count < 0", schema_)
+                 : "";
+  const Command list{fmt::format("SELECT ARRAY({} {})", noters_of_starts, signers)};
   return TRY(run_alone(idle, list)).at(0).at(0);
 }
 

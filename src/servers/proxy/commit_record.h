@@ -34,8 +34,7 @@ class CommitRecord {
   [[nodiscard]] bool has_noted_start(const std::string& time) const {
     return starts_.contains(' ' + time + ';');
   }
-  /// The IDs of the transactions that have signed or noted a start, for any session of this role,
-  /// as an array.
+  /// The IDs of the transactions that have signed for this role, or noted a start, as an array.
   Result<std::string> signatures(Backend& idle) const;
 
   struct Writer {

@@ -198,6 +198,8 @@ Result<> History::note_start(CommitRecord& record) {
   if (client_.is_redoing() || seen().read().commit_id() == 0 ||
       std::exchange(has_tried_to_note_start_, true))
     return {};
+  // A reader must neither wait for such a standby, nor show others a commit that it lacks.
+  if (seen().read().had_synchronous_standby()) return {};
   if (TRY(record.note_start(seen().started()))) seen().set_noted_start(seen().started());
   return {};
 }
