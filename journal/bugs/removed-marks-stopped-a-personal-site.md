@@ -6,10 +6,11 @@
 
 **Cause.** The copy removed the attribute by which the server [tells an old snapshot](old-snapshot-below-the-root.md). A personal site's root is `/`, so it marks any disk that a job writes to, and its user has never heard of that.
 
-**Fix.** A mark's count is now at least the time at which it was raised. If the root is `/`, a top folder with no mark at all passes if it has been changed since then, as the removal does. Other servers are as strict as before.
+**Fix.** A mark's count is now at least the time at which it was raised. If the root is `/`, a top folder that lacks its mark passes if it has been changed since then, as the removal does. Other servers are as strict as before.
 
-**Test.** `ClonedDisk.AServerOfTheWholeHostTellsRemovedMarksFromASnapshot`, and the tester's script, which failed before.
+**Test.** `ClonedDisk.AServerOfTheWholeHostTellsCopiedMarksFromASnapshot`, and the tester's script, which failed before.
 
-**Cost.** Such a server also serves a snapshot from before its first write to that disk, if the top folder has been changed since the snapshot came back. A copy that puts an older mark in the current one's place is still refused.
+**Cost.** Such a server also serves an old snapshot, if the top folder has been changed since that came back.
 
-**Failed attempts.** None was built. To hold up only the calls to that disk would still have stopped the user's jobs there.
+**Failed attempts.** At first only a top with no mark at all passed. A tester of the fix showed that `rsync -aX data/ backup/` puts one disk's older mark on the other, and stopped the site again.
+Not built: to hold up only the calls to that disk, which would still have stopped the user's jobs there.

@@ -161,7 +161,7 @@ TEST_F(ClonedDisk, ADiskThatGetsSavedFilesBackIsNoSnapshot) {
   EXPECT_TRUE(try_restart());
 }
 
-TEST_F(ClonedDisk, AServerOfTheWholeHostTellsRemovedMarksFromASnapshot) {
+TEST_F(ClonedDisk, AServerOfTheWholeHostTellsCopiedMarksFromASnapshot) {
   const Path top = scratch_.path() / "root/live";
   const std::string file = (top / "f").relative_path();
   serve("/");
@@ -184,6 +184,11 @@ TEST_F(ClonedDisk, AServerOfTheWholeHostTellsRemovedMarksFromASnapshot) {
 
   ASSERT_EQ(append(open(file, O_RDWR), " friday"), 0);
   answer();
+  wait_for_file_clock();
+  std::array<char, 256> later{};
+  ASSERT_GT(::listxattr(top.c_str(), later.data(), later.size()), 0);
+  ASSERT_EQ(::removexattr(top.c_str(), later.data()), 0);
+  ASSERT_EQ(::setxattr(top.c_str(), mark.data(), "", 0, 0), 0);
   restart();
   EXPECT_EQ(read(open(file, O_RDWR)), "monday tuesday friday");
 }

@@ -88,9 +88,8 @@ bool DiskMarks::is_old(const std::string& path, const Inode& top) const {
   const auto counts = NumberedAttributes(top, prefix_of(mark.id)).list();
   if (!counts) return true;
   // A server of the whole host marks disks whose users know nothing of it, and `rsync -X` removes
-  // the marks. A snapshot from before the first of them has an earlier time.
-  if (counts->empty() && root_.real_path() == "/") return is_unchanged_since();
-  return latest(*counts) < mark.count;
+  // or replaces the marks. That gives the top a later time, which a snapshot lacks.
+  return latest(*counts) < mark.count && (root_.real_path() != "/" || is_unchanged_since());
 }
 
 std::optional<DiskMarks::Raised> DiskMarks::raise(const Inode& file) const {
