@@ -10,10 +10,11 @@
 
 **Cause.** A process with no life is restored for its files only if its checkpoint says that it has any. Older checkpoints do not say, and none knows of what came after it. A replacement took over only the journals.
 
-**Fix.** The node also restores a process whose checkpoint does not say, or whose log goes on past it. A replacement takes over the archives, as a restart does.
+**Fix.** The node also restores a process whose checkpoint does not say, or whose log goes on past it. A replacement takes over the archives of a process that was killed, as a restart does.
+At first it took those of a finished job too, and a tester of the fix got Monday's results among Tuesday's.
 Where the files cannot be had, the reason of the process's end now says so.
 
-**Test.** `test_a_kill_keeps_those_that_only_the_log_knows_of`, `test_a_replacement_keeps_them` and `test_the_kill_of_a_process_that_it_paused_looks_for_private_files`. All failed before.
+**Test.** `test_a_kill_keeps_those_that_only_the_log_knows_of`, `test_a_replacement_keeps_those_of_a_process_that_it_ends` and `test_the_kill_of_a_process_that_it_paused_looks_for_private_files`. All failed before.
 On a CPU that cannot restore the stored sites, the last checks only the reason. The tester's script passed on a site that 0.3.0 had just made.
 
 **Cost.** Such a kill takes as long as the restore and replay, up to 20 s, and the process keeps its locks and jobs until then.

@@ -108,7 +108,9 @@ void Shard::create(ProcessId id, process::Base base) {
     base.set_generation(history.generation() + 1);
     process::StreamList& streams = *base.mutable_checkpoint()->mutable_streams();
     for (const process::Stream& stream : history.checkpoint().streams()) {
-      if (outside::is_journal(stream.name()) || process::holds_leftovers(stream.name()))
+      // One that ended by itself is a finished job, whose files must not pass for the next one's.
+      if (outside::is_journal(stream.name()) ||
+          (history.is_killed() && process::holds_leftovers(stream.name())))
         *streams.Add() = stream;
     }
     process::pass_on_leftovers(streams, outside::leftovers, base.spec().disk_bytes_max());

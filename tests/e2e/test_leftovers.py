@@ -71,13 +71,15 @@ def test_a_kill_keeps_those_that_only_the_log_knows_of(lone):
     assert leftovers(lone) == KEPT
 
 
-def test_a_replacement_keeps_them(lone):
+def test_a_replacement_keeps_those_of_a_process_that_it_ends(lone):
     start(lone, REPORT + IDLE)
     printed(lone, "written")
 
     lone.run("run", "--replace", "--name", "p", "--", "sh", "-c", "printf 2 > /tmp/second")
 
     assert leftovers(lone) == [*KEPT, ("tmp/second", b"2")]
+    lone.run("run", "--replace", "--name", "p", "--", "sh", "-c", "printf 3 > /tmp/third")
+    assert leftovers(lone) == [("tmp/third", b"3")]
 
 
 def test_each_restart_adds_to_them_and_the_oldest_make_room(lone):
