@@ -16,12 +16,12 @@ The kernel keeps hashes of up to 16,384 words from the first 8 MiB that it reads
 By estimate, a few in a million of Python's random names pass for words, and then are the host's, as on Linux. `test_a_name_that_is_put_together_from_a_scripts_words_is_the_hosts` shows it.
 Dropped on paper: to reserve every private name on the host, which costs two durable writes for each temporary file, and makes each a change that sets a job aside.
 
-**Hashes and dates.** A date such as `20270109`, and a run of 8 or more hexadecimal digits with a letter among them, now count as words. Python's own 8 characters look so once in 800 times, so a folder, or a file that is opened with `O_NOFOLLOW`, needs 10.
-`test_so_is_one_with_a_hash_or_a_date_unless_that_may_be_random` failed before. In a trial, 20,000 of Python's names, 300 of `mktemp`'s and SQLite's temporary file all stayed private.
-The price is that a random name of that look is the host's, as on Linux, and takes no writable shared mapping. That is so for `uuid4().hex`, and once in 800 times if Python's prefix ends in a run of such digits.
+**Dates.** One such as `20270109` now counts as a word. `test_so_is_one_with_a_date_but_not_one_with_digits_that_may_be_random` shows it.
 
-**Still open.** Any other computed part, such as 8 digits of a hash in a folder's name, is one that `mkdtemp` can draw too, so no rule can tell them apart: `two-processes-hold-one-lock-in-tmp`.
-A wider rule by looks was rejected: 8% of Python's random names have no digit.
+**Hashes: built and taken out.** A run of 8 or more hexadecimal digits counted as a word too, or 10 where Python's `tempfile` may have drawn them. That made the script pass, and 20,000 of Python's names, 300 of `mktemp`'s and SQLite's temporary file all stayed private.
+But an outside tester of the fix showed that names from `uuid4().hex` became the host's. A reboot that emptied `/tmp` then took a job's partial results, and such a file could not be mapped. That is worse than the fault.
+
+**Still open.** A hash and a random number look alike, so no rule can tell them apart: `two-processes-hold-one-lock-in-tmp`.
 
 **Test.** `test_a_name_that_the_user_gave_is_the_hosts_whatever_its_mode`. It fails on release 0.3.0. `test_named_pipes_in_a_closed_folder_of_the_hosts_are_as_on_linux` guards what worked before.
 

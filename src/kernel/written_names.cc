@@ -44,13 +44,6 @@ bool is_date(std::string_view text) {
   return text.starts_with("20") && text.substr(4, 2) <= "12" && text.substr(6, 2) <= "31";
 }
 
-/// Go and Java draw only digits. Python draws 8 characters, which are hexadecimal once in 800
-/// times.
-bool is_hash(std::string_view text, bool may_be_pythons) {
-  return text.size() >= (may_be_pythons ? 10 : 8) && !std::ranges::all_of(text, is_digit) &&
-         text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
-}
-
 std::uint32_t hash_of(std::string_view word) { return static_cast<std::uint32_t>(hash64(word)); }
 
 }  // namespace
@@ -79,8 +72,7 @@ bool WrittenNames::contains(std::string_view name) const {
   return next != texts_.end() && next->starts_with(name);
 }
 
-bool WrittenNames::has_words_of(std::string_view name, std::string_view given,
-                                bool may_be_pythons) const {
+bool WrittenNames::has_words_of(std::string_view name, std::string_view given) const {
   const auto is_word = [&](std::string_view text) {
     if (text.size() < word_bytes_min || !std::ranges::all_of(text, is_letter)) return false;
     for (std::string_view rest = given; !rest.empty();) {
@@ -93,7 +85,7 @@ bool WrittenNames::has_words_of(std::string_view name, std::string_view given,
     const std::string_view piece = take_run(name, may_be_random);
     const auto is_known = [&](const auto& part) {
       const std::string_view text(part.begin(), part.end());
-      return is_word(text) || is_date(text) || is_hash(text, may_be_pythons);
+      return is_word(text) || is_date(text);
     };
     if (!piece.empty() && std::ranges::all_of(std::views::split(piece, '_'), is_known)) {
       has_word = true;

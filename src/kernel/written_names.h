@@ -15,11 +15,9 @@ class WrittenNames {
  public:
   void on_read(std::string_view bytes);
   [[nodiscard]] bool contains(std::string_view name) const;
-  /// The name is put together from words that stand in those files or in `given`, from dates and
-  /// hashes, and from pieces that are too short to be random. `may_be_pythons` if it is asked for
-  /// as Python's `tempfile` does.
-  [[nodiscard]] bool has_words_of(std::string_view name, std::string_view given,
-                                  bool may_be_pythons) const;
+  /// The name is put together from words that stand in those files or in `given`, and from dates
+  /// and pieces that are too short to be random.
+  [[nodiscard]] bool has_words_of(std::string_view name, std::string_view given) const;
 
   void save(SavedKernel& saved) const;
   void restore(const SavedKernel& saved);

@@ -320,7 +320,7 @@ time.sleep(1000)""")
     assert names == [word + "_report-7.run"]
 
 
-def test_so_is_one_with_a_hash_or_a_date_unless_that_may_be_random(empty_site, prefix):
+def test_so_is_one_with_a_date_but_not_one_with_digits_that_may_be_random(empty_site, prefix):
     word = "".join(secrets.choice(string.ascii_lowercase) for _ in range(16))
     (empty_site.work / "job.py").write_text(f"""
 import hashlib, os, time
@@ -329,8 +329,6 @@ job, digest, new = "{word}", hashlib.md5().hexdigest(), os.O_RDWR | os.O_CREAT |
 os.open(job + "-" + digest[:8], new, 0o600)
 os.open(job + "_" + str(20 * 1013505 + 9), new | os.O_NOFOLLOW, 0o600)
 os.mkdir(job + "." + digest, 0o700)
-os.open(job + "-" + digest[1:9], new | os.O_NOFOLLOW, 0o600)
-os.mkdir(job + "-" + digest[2:10], 0o700)
 os.open(job + "-" + str(3 ** 20), new, 0o600)
 print("made", flush=True)
 time.sleep(1000)""")
@@ -341,7 +339,7 @@ time.sleep(1000)""")
     empty_site.run("kill", "job")
     for path in prefix.parent.glob(word + "*"):
         path.rmdir() if path.is_dir() else path.unlink()
-    assert endings == {"-d41d8cd9", "_20270109", ".d41d8cd98f00b204e9800998ecf8427e"}
+    assert endings == {"_20270109"}
 
 
 def test_named_pipes_in_a_closed_folder_of_the_hosts_are_as_on_linux(empty_site, prefix):

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""On a personal site, two processes claim a file in /tmp just as Python's tempfile does, and lock it.
-Its name holds 8 digits of a hash. Right: only one gets it. CONTROL=1 has a word in their place."""
+"""On a personal site, two processes claim a file in /tmp with O_EXCL and mode 0600, and lock it.
+Its name holds a hash. Right: only one gets it. CONTROL=1 has a word in place of the hash."""
 
 import os
 from known_case import (
@@ -20,7 +20,7 @@ JOB = f"""
 import fcntl, hashlib
 name = "nightly" if {CONTROL} else hashlib.sha256(b"nightly").hexdigest()[:8]
 try:
-    fcntl.flock(os.open(os.path.join("/tmp", name + ".run"), os.O_RDWR | os.O_CREAT | os.O_EXCL | os.O_NOFOLLOW, 0o600), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    fcntl.flock(os.open(os.path.join("/tmp", name + ".run"), os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600), fcntl.LOCK_EX | fcntl.LOCK_NB)
     print("mine")
 except OSError as error:
     print(error.strerror)

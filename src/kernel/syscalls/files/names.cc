@@ -18,8 +18,7 @@ namespace {
 
 /// mkstemp(3) and mkdtemp(3) ask just as a careful program does for a fixed name. But a name that
 /// they have made up is in no constant, argument, variable or script, even in pieces.
-bool has_given_name(const Syscall& call, Address address, std::string_view path,
-                    bool may_be_pythons) {
+bool has_given_name(const Syscall& call, Address address, std::string_view path) {
   const Space& space = *call.process().space;
   const std::vector<std::string_view> names = host::split(path, '/');
   if (names.empty() || space.memory().accessible(address, 1, PROT_WRITE) == 0) return true;
@@ -29,19 +28,19 @@ bool has_given_name(const Syscall& call, Address address, std::string_view path,
   const std::string given = text_at(space.notes.arguments) + text_at(space.notes.environment);
   const WrittenNames& written = call.system().written_names;
   return given.contains(names.back()) || written.contains(names.back()) ||
-         written.has_words_of(names.back(), given, may_be_pythons);
+         written.has_words_of(names.back(), given);
 }
 
 /// For a new file or folder of that mode.
 files::PathAt path_to_make(const Syscall& call, Address address, const PathArgument& path,
-                           std::uint32_t mode, bool may_be_pythons) {
+                           std::uint32_t mode) {
   files::PathAt at = path.at();
   if ((mode & (S_IRWXG | S_IRWXO)) != 0 || call.has(quirk::temporary_by_mode)) return at;
   files::Memo& memo = call.thread().memo;
   const files::Key key("has given name");
-  const bool is_given =
-      memo.note(key) == nullptr && has_given_name(call, address, path.text, may_be_pythons);
-  at.is_given = memo.first(key, is_given ? 1 : 0) != 0;
+  at.is_given =
+      memo.first(
+          key, memo.note(key) == nullptr && has_given_name(call, address, path.text) ? 1 : 0) != 0;
   return at;
 }
 
@@ -50,9 +49,8 @@ Reply open_path(Syscall& call, int folder, Address address, int flags, std::uint
   const PathArgument path = TRY(read_path(call, folder, address));
   // Nothing is made or truncated if there is no number for it.
   TRY(caller.descriptors.next_free());
-  const files::PathAt at = (flags & O_EXCL) != 0
-                               ? path_to_make(call, address, path, mode, (flags & O_NOFOLLOW) != 0)
-                               : path.at();
+  const files::PathAt at =
+      (flags & O_EXCL) != 0 ? path_to_make(call, address, path, mode) : path.at();
   Result<files::FileRef> opened = call.vfs().open(caller, at, flags, mode);
   if (!opened && opened.error().code == EOPNOTSUPP && (flags & O_TMPFILE) == O_TMPFILE)
     return call.refuse("O_TMPFILE outside the private folders", EOPNOTSUPP);
@@ -92,7 +90,7 @@ Reply sys_mknodat(Syscall& call, int folder, Address address, std::uint32_t mode
 Reply sys_mkdirat(Syscall& call, int folder, Address address, std::uint32_t mode) {
   const PathArgument path = TRY(read_path(call, folder, address));
   return zero_or_error(
-      call.vfs().make_folder(call.caller(), path_to_make(call, address, path, mode, true), mode));
+      call.vfs().make_folder(call.caller(), path_to_make(call, address, path, mode), mode));
 }
 
 Reply sys_unlinkat(Syscall& call, int folder, Address address, int flags) {
