@@ -21,3 +21,6 @@ A reader in that process or below it then works under that thread's locks (`kern
 Standard output and error are left out, so that a `tee` can still record the failure. So are ancestors, which get reports. With several writers only the latest counts.
 The four cases of `test_an_older_childs_change_does_not_outlast_the_lock` failed before, and `test_a_child_that_logs_the_holders_output_goes_on` is for the other side.
 The cost: a child that logs what comes by another descriptor gets `EIO` while the lost lock is held, as a logging thread does. An image that has used a lock walks a reader's ancestors at each read of a pipe.
+
+**What that broke.** A tester of the day's fixes had an older child append Python's log records to a file. Its refused line stayed in its buffer, so every later flush was refused as a repeat, and it never takes the lock that ends that.
+Readers of pipes are now only guests of a section, whose files do not become stale (`test_a_child_that_keeps_a_log_can_write_its_refused_line`, which failed before). So a pool's process that flushes a refused buffer again after the release gets it through, as it always did.

@@ -199,6 +199,28 @@ os.wait()
     assert outcomes(site) == ["done"]
 
 
+def test_a_child_that_keeps_a_log_can_write_its_refused_line_after_the_release(site):
+    interrupt(site, """
+(r, w), (answers, answer) = os.pipe(), os.pipe()
+if os.fork() == 0:
+    log = open("/data/log", "ab")
+    for _ in range(2):
+        log.write(os.read(r, 99))
+        attempt(log.flush)
+        os.write(answer, b"!")
+    os._exit(0)
+def record(line): os.write(w, line), os.read(answers, 1)
+with open("/locks/lock") as lock:
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    go_away()
+    record(b"during ")
+record(b"after")
+os.wait()
+""")
+    assert outcomes(site) == ["EIO", "done"]
+    assert shell(site, "cat /data/log") == "during after"
+
+
 def test_sqlite_does_not_call_its_database_read_only(site):
     shell(site, "sqlite3 /locks/db 'CREATE TABLE legs (n)'")
     interrupt(site, """

@@ -57,14 +57,25 @@ void LockedWork::end(SectionId id, bool is_lost) {
   }
 }
 
-void LockedWork::enlist(int thread, int giver) {
+void LockedWork::enlist(int thread) {
   for (auto& [id, section] : sections_) {
-    if (section.threads.contains(giver)) section.threads.insert(thread);
+    if (section.threads.contains(services_.author.thread)) section.threads.insert(thread);
+    if (section.guests.contains(services_.author.thread)) section.guests.insert(thread);
+  }
+}
+
+void LockedWork::invite(int thread, int giver) {
+  for (auto& [id, section] : sections_) {
+    if (section.threads.contains(giver) || section.guests.contains(giver))
+      section.guests.insert(thread);
   }
 }
 
 void LockedWork::on_thread_ended(int thread) {
-  for (auto& [id, section] : sections_) section.threads.erase(thread);
+  for (auto& [id, section] : sections_) {
+    section.threads.erase(thread);
+    section.guests.erase(thread);
+  }
 }
 
 bool LockedWork::includes_caller(const Section& section) const {
@@ -73,7 +84,8 @@ bool LockedWork::includes_caller(const Section& section) const {
 
 bool LockedWork::includes_caller(std::uint64_t device) const {
   return std::ranges::any_of(sections_, [&](const auto& one) {
-    return one.first.first == device && includes_caller(one.second);
+    return one.first.first == device &&
+           (includes_caller(one.second) || one.second.guests.contains(services_.author.thread));
   });
 }
 
@@ -140,6 +152,7 @@ SavedLockedWork LockedWork::save() const {
     one.set_is_lost(section.is_lost);
     one.set_is_closed(section.is_closed);
     one.mutable_threads()->Assign(section.threads.begin(), section.threads.end());
+    one.mutable_guests()->Assign(section.guests.begin(), section.guests.end());
     save_uses(section.uses, *one.mutable_uses());
   }
   save_uses(stale_, *saved.mutable_stale());
@@ -161,6 +174,7 @@ void LockedWork::restore(const SavedLockedWork& saved) {
         .is_lost = one.is_lost(),
         .is_closed = one.is_closed(),
         .threads = {one.threads().begin(), one.threads().end()},
+        .guests = {one.guests().begin(), one.guests().end()},
         .uses = restore_uses(one.uses())};
   }
   stale_ = restore_uses(saved.stale());

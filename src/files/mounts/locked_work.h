@@ -39,9 +39,9 @@ class LockedWork {
   [[nodiscard]] std::uint64_t losses() const { return losses_; }
 
   /// The calling thread has started this one, or woken it from idleness.
-  void enlist(int thread) { enlist(thread, services_.author.thread); }
-  /// From now on `thread` works under each lock that `giver` works under.
-  void enlist(int thread, int giver);
+  void enlist(int thread);
+  /// `giver` has sent it bytes, so it becomes a guest of each section that `giver` works in.
+  void invite(int thread, int giver);
   void on_thread_ended(int thread);
   /// Whether the calling thread works under a lock on that server. The kernel's own work may be for
   /// any thread.
@@ -69,6 +69,9 @@ class LockedWork {
     bool is_lost = false;
     bool is_closed = false;
     std::set<int> threads;
+    /// Their changes fail too, but their files do not become stale. One may only be keeping a log,
+    /// and would never take the lock that ends that.
+    std::set<int> guests;
     Uses uses;
   };
 

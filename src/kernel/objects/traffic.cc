@@ -43,7 +43,7 @@ void note_read(System& system, SavedTraffic& traffic) {
   traffic.set_reads(traffic.reads() + 1);
   if (traffic.reader() != traffic.writer()) traffic.set_links_processes(true);
   if (traffic.giver_of_work() != 0 && may_work_for(system, *reader, traffic.writer()))
-    system.vfs().locked_work().enlist(reader->id, traffic.giver_of_work());
+    system.vfs().locked_work().invite(reader->id, traffic.giver_of_work());
 }
 
 }  // namespace perdure::kernel
