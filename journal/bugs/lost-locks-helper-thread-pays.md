@@ -24,3 +24,4 @@ The cost: a child that logs what comes by another descriptor gets `EIO` while th
 
 **What that broke.** A tester of the day's fixes had an older child append Python's log records to a file. Its refused line stayed in its buffer, so every later flush was refused as a repeat, and it never takes the lock that ends that.
 Readers of pipes are now only guests of a section, whose files do not become stale (`test_a_child_that_keeps_a_log_can_write_its_refused_line`, which failed before). So a pool's process that flushes a refused buffer again after the release gets it through, as it always did.
+A logging thread still has that fault, as has a taker that logs for itself (`log-thread-is-refused-after-a-lost-lock`). Its flush looks like that of a refused result, which must not land, so it was left.
