@@ -11,6 +11,9 @@ An `up` that names only some of those parts leaves them all, since they may hold
 
 **Test.** `test_up_restarts_the_nodes_whose_ports_a_removed_one_has_moved` failed before.
 
+**A second fix.** A tester of the first found that it stopped the nodes before the checks that refuse a start, so root's `up` on another user's site left none running. It now stops them only after those checks,
+and only if their new ports are free or held by each other. The test above covers a port in use, and the tester's script showed root's case.
+
 **Cost.** Those nodes' processes resume once.
 
 **Considered.** Ports that go by a node's number would move those of existing sites.

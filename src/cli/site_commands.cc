@@ -15,6 +15,7 @@
 #include "cli/replicated/stopping.h"
 #include "cli/watching/resume_progress.h"
 #include "health/examiner.h"
+#include "net/socket.h"
 #include "servers/storage/holders/custody.h"
 #include "site/layout.h"
 #include "site/node_size.h"
@@ -206,7 +207,7 @@ std::vector<site::Part> servers_to_hold_back(const site::Site& site, const Selec
 }
 
 /// Nobody can reach a part whose port has moved. Such parts may hold each other's new ports, so
-/// they are stopped only if all are to be started.
+/// they are stopped only if all are to be started, and can be.
 Result<> stop_outdated(const site::Site& site, const std::vector<site::Part>& chosen,
                        Progress& progress) {
   std::vector<site::Part> outdated;
@@ -219,6 +220,17 @@ Result<> stop_outdated(const site::Site& site, const std::vector<site::Part>& ch
     outdated.push_back(part);
   }
   if (outdated.empty()) return {};
+  for (const site::Part& part : outdated) {
+    TRY(site::check_user(site, part));
+    const io::Address& wanted = site.find(part.name)->address;
+    if (std::ranges::count(outdated, wanted, &site::Part::address) > 0 ||
+        net::open_listener(wanted))
+      continue;
+    return fail(EADDRINUSE,
+                "the port of {} has moved to {} in site.toml, which is in use; if that is by a "
+                "part which was taken out, put it back and stop it first",
+                part.name, wanted.port);
+  }
   const site::Context context = TRY(site::Context::open(std::move(as_it_runs)));
   TRY(site::stop_parts(context, outdated, site::Scope::this_host,
                        std::bind_front(&Progress::show, &progress)));
@@ -255,7 +267,6 @@ Result<int> up(const UpOptions& options) {
                                                                         : site::Await::ready;
   const std::vector<site::Part> held = servers_to_hold_back(site, selection, parts);
   Progress progress;
-  TRY(stop_outdated(site, parts, progress));
   const std::function hold_back = [&](const site::Context& context) -> Result<> {
     TRY(stop_replicated(context, held));
     return {};
@@ -266,6 +277,7 @@ Result<int> up(const UpOptions& options) {
                             {.await = await,
                              .patience = std::chrono::seconds(options.timeout_s),
                              .on_progress = std::bind_front(&Progress::show, &progress),
+                             .on_checked = [&] { return stop_outdated(site, parts, progress); },
                              .on_launched = held.empty() ? nullptr : hold_back,
                              .explain = health::ask_why_waiting}));
   progress.show("");

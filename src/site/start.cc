@@ -426,6 +426,7 @@ Result<std::size_t> start_parts(const Site& site, std::vector<Part> parts,
   }
   TRY(check_no_other_release_runs(site.parts));
   TRY(check_no_twin_runs(site, Purpose::start));
+  if (options.on_checked) TRY(options.on_checked());
   note_disk(site.file);
   Starter starter(site, std::move(parts));
   const Result<> started = launch_and_await(site, starter, options);

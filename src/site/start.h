@@ -24,6 +24,8 @@ struct StartOptions {
   Duration patience = 60s;
   /// Optional: told now and then what is still awaited.
   std::function<void(const std::string&)> on_progress;
+  /// Optional: called once nothing forbids the start, before any part is launched.
+  std::function<Result<>()> on_checked;
   /// Optional: called once the parts are launched, before any is awaited.
   std::function<Result<>(const Context&)> on_launched;
   /// Optional: why the server at that address is not registered, or nothing.

@@ -149,6 +149,14 @@ def test_up_restarts_the_nodes_whose_ports_a_removed_one_has_moved(empty_site):
     site.run("up", "--one-machine", "--nodes", 3)
     start_idlers(site)
     assert "then run `perdure up` there" in site.run("node", "retire", "node-0", "--yes").stdout
+    whole = (site.dir / "site.toml").read_text()
+    pids = {site.parts()[node]["pid"] for node in ("node-1", "node-2")}
+    try:
+        describe(site, "site.toml", without("node-0"))
+        assert "put it back and stop it first" in site.refusal("up")
+    finally:
+        describe(site, "site.toml", lambda _: whole)
+    assert all(os.path.exists(f"/proc/{pid}/cwd") for pid in pids)
     site.run("down", "--only", "node-0")
     describe(site, "site.toml", without("node-0"))
 
