@@ -17,5 +17,9 @@ order. It passes over volumes that were never seeded, and stops at a pinned one.
 **Cost.** A few more requests to shards, in a rebind with an empty folder. If the lost rebind was meant to go back to a backup, or to start a retired
 server empty, the repeat goes on from the retired copies instead. The backup must be put there again.
 
+**What the first fix missed.** An outside tester of that fix ran a plain `up` on the replacement first. If the shard had not yet heard of the new volume,
+that made an empty database, which the repeat then went on from. Such a start is now refused before it makes one
+(`test_a_start_there_leaves_no_empty_data_for_the_repeat`).
+
 **Not tried.** Seeding first and binding last. An interruption would leave two volumes with one name, and `down`, `status` and the recovery of lost
 bindings all find a volume by its name.

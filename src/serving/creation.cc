@@ -74,6 +74,13 @@ class Creation {
     if (!status && (entry()->is_replicated() || read_mark(part_, Mark::replicated) == bound)) {
       return volume_is_lost();
     }
+    if (!status && entry()->position().incarnation() == 0 && !entry()->former_volumes().empty()) {
+      return fail(
+          ESTALE,
+          "{0} has been rebound, but its folder lacks that data. Put the folder back, or go "
+          "on from any copy that is left with `perdure server rebind {0}`",
+          part_.name);
+    }
     if (status && status->volume().replication().settings().is_stopped()) {
       TRY(shard_of(*bound).set_stopped(false));
     }

@@ -66,6 +66,17 @@ def test_another_machine_goes_on_from_the_copies_that_it_retired(site, stages): 
     assert balance(site.up()) == 5
 
 
+def test_a_start_there_leaves_no_empty_data_for_the_repeat(site):  # noqa: F811
+    pay(site, 5)
+    stop(site)
+    interrupt_rebind(site, "bound")
+
+    assert "server rebind ledger-0" in site.refusal("up")
+    site.run("server", "rebind", "ledger-0")
+
+    assert balance(site.up()) == 5
+
+
 def test_a_server_that_has_served_since_does_not_go_back_to_retired_copies(site):  # noqa: F811
     edit(site, "pinned = false", 'pinned = ["ledger-0"]')
     stop(site)
