@@ -9,6 +9,6 @@ That run's site was not kept, so this cause is inferred.
 
 **Fix.** It stops, and prints the program's errors.
 
-**Test.** By hand: with a Python that lacks OR-Tools, the old script hung and the new one names the module. With OR-Tools it finishes within 200 s on 760a91c5, a crash and a resume included.
+**Test.** By hand: with a Python that lacks OR-Tools, the old script hung and the new one names the module. With OR-Tools it finishes within 200 s on 45df1826, a crash and a resume included.
 
 **Cost.** None.

@@ -8,5 +8,5 @@ The only change was to leave `--pinned` out for the first two, which lack it.
 
 `tests/e2e/test_stored_*.py`, `test_import.py` and `test_identity.py` then ran against those. **All 65 passed and none was skipped**, on 589a6919 and again on 3bf9867b.
 
-The changelog's upgrade steps were also followed by hand at 760a91c5, from 0.2.0 and from 0.3.0, after a `down` and after a kill. Three Python workers on four nodes were amid 400 jobs.
-Each time, every job was in the ledger, a journal and an SQLite file on a mount, and none was paid or stored twice. A backup by 0.3.0 still verified, and took the next one.
+The changelog's upgrade steps were also followed by hand on 3bf9867b, from 0.2.0 and from 0.3.0, after a `down` and after a kill. Three Python workers on four nodes were amid 400 jobs.
+Each time, the ledger had 400 payments, the journals had every job, and an SQLite file on a mount had each once. A backup by 0.3.0 still verified, and took the next one.
