@@ -6,10 +6,12 @@
 
 **Cause.** A restore keeps that path, and several sites may share a root.
 
-**Fix.** A server holds a read lock on one byte of its root, which names its site (`site/root_sign.h`). The rebind of a folder that is not yet this site's refuses while another site holds one. `restore` names each root.
+**Fix.** A server binds an abstract socket whose name has its root and its site (`site/root_sign.h`). The rebind of a folder that is not yet this site's refuses while another site holds one. `restore` names each root.
 
 **Test.** `test_a_drill_leaves_the_running_originals_root_alone`. The tester's script failed before, and passes.
 
 **Cost.** One descriptor. Sites that share a root on purpose must stop the other server to rebind a lost folder.
 
-**Still open.** A stopped original is not seen: `drill-writes-a-stopped-originals-root`. A lasting mark on the root could not tell it from a site that was destroyed, whose successor must get that very folder by the same steps.
+**Failed attempts.** The first sign was a read lock on one far byte of the root. A second reader found that `F_GETLK` showed it to programs.
+
+**Still open.** An original that is stopped, or in another network namespace, is not seen: `drill-writes-a-stopped-originals-root`. A lasting mark on the root could not tell it from a site that was destroyed, whose successor must get that very folder by the same steps.

@@ -27,6 +27,8 @@ The proxy sees the wait, confirms again, and lets it pass. If the proxy dies, th
 
 **Cost.** A new connection for each commit that has both a file lock and a deferrable trigger. Commits with only deferred keys, such as Django's, take none.
 
+**Second reader.** Found that the connection could take a role's last slot from a client. A login that finds PostgreSQL full now waits while the proxy has one: `ALoginWaitsForTheSlotThatItHasTaken`. A direct client can still be refused.
+
 **Still open.** If PostgreSQL refuses that connection, the first fix applies with both its faults. An error instead would stop a role with `CONNECTION LIMIT 1` for good.
 A wait for the disk or a standby comes after the commit record is in the WAL, when PostgreSQL can no longer abort: a cancel only makes the rows visible sooner.
 Keeping the lock until then would let a dead proxy hold it without limit, against the lock's term. `commit-at-a-standby-outlasts-its-lock` shows this.

@@ -68,6 +68,22 @@ TEST_F(ProxyBarrier, TheLossOfItsSecondConnectionIsABreak) {
   EXPECT_THAT(program.finish(), HasSubstr("C INSERT 0 1\nZ I\nT\nD 1\n"));
 }
 
+TEST_F(ProxyBarrier, ALoginWaitsForTheSlotThatItHasTaken) {
+  log_in_as_clerk();
+  database.sql("GRANT ALL ON t, t_n_seq, seen TO clerk");
+  database.sql("ALTER ROLE clerk CONNECTION LIMIT 2");
+  Program committer(*this, insert);
+  run_to_barrier(committer);
+  ASSERT_EQ(count(at_barrier), 1);
+  std::atomic<bool> has_ended = false;
+  const std::jthread finisher([&] {
+    while (upstream.waiting == 0 && !has_ended) std::this_thread::yield();
+    committer.finish();
+  });
+  EXPECT_THAT(run(queries({"SELECT count(*) FROM t"})), HasSubstr("D 1\n"));
+  has_ended = true;
+}
+
 TEST_F(ProxyBarrier, ARoleThatMayHaveOneConnectionStillCommits) {
   log_in_as_clerk();
   database.sql("GRANT ALL ON t, t_n_seq, seen TO clerk");

@@ -1,6 +1,9 @@
 """A rebind or a restore that follows the printed advice gives up no data that it need not."""
 
+import fcntl
+import os
 import shutil
+import struct
 from pathlib import Path
 
 from conftest import Site, children_of, eventually, kill_and_wait
@@ -84,6 +87,10 @@ def test_a_drill_leaves_the_running_originals_root_alone(
     file.write_text(file.read_text().replace('"node-0"', '"node-0", "storage-0"')
                     + f'[roots]\nstorage-0 = "{root}"\n')
     original.up().run("backup", tmp_path / "backup")
+    folder = os.open(root, os.O_RDONLY)
+    found = fcntl.fcntl(folder, fcntl.F_GETLK, struct.pack("h30x", fcntl.F_WRLCK))
+    os.close(folder)
+    assert struct.unpack("h30x", found) == (fcntl.F_UNLCK,)
     drill = make_site()
     assert "name a copy under [roots]" in drill.run("restore", tmp_path / "backup").stdout
     drill.run("up", "--except", "storage-0")

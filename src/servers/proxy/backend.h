@@ -45,6 +45,9 @@ class Backend {
   /// It cancels a statement of the client's that is running.
   ~Backend();
 
+  /// Until it has closed its connection.
+  void keep(Hold hold) { kept_ = std::move(hold); }
+
   /// It leaves at the next wait.
   void send(std::string_view message) { output_ += message; }
   /// Waits until little is left to send.
@@ -121,6 +124,7 @@ class Backend {
   std::map<std::string, std::string> prepared_;
   std::size_t completed_ = 0;
   std::vector<std::string> notices_;
+  Hold kept_;
 };
 
 }  // namespace perdure::servers::proxy

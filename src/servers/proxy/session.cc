@@ -53,7 +53,7 @@ class Session {
     TRY(history.check());
     TRY(open_record());
     TRY(history.check_starts(*record_));
-    const auto connect = [this] { return upstream_.try_to_connect(login_, mailbox_); };
+    const auto connect = [this] { return upstream_.try_second_connection(login_, mailbox_); };
     Keeper keeper(*backend_, client_, *record_, history, connect, !login_.password().empty());
     if (is_new) TRY(welcome());
     TRY(keeper.rebuild(mailbox_));
