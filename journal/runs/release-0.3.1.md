@@ -10,3 +10,5 @@ The only change was to leave `--pinned` out for the first two, which lack it.
 
 The changelog's upgrade steps were also followed by hand on 3bf9867b, from 0.2.0 and from 0.3.0, after a `down` and after a kill. Three Python workers on four nodes were amid 400 jobs.
 Each time, the ledger had 400 payments, the journals had every job, and an SQLite file on a mount had each once. A backup by 0.3.0 still verified, and took the next one.
+
+The two sites of 0.3.1 were stored by 6132fcb6, on this CPU.
