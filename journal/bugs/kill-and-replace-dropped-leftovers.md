@@ -12,6 +12,7 @@
 
 **Fix.** The node also restores a process whose checkpoint does not say, or whose log goes on past it. A replacement takes over the archives of a process that was killed, as a restart does.
 At first it took those of a finished job too, and a tester of the fix got Monday's results among Tuesday's.
+Then it took only a killed one's, and another tester lost them to a replacement that died of a typo. Now only an exit with 0 drops them (`test_a_failed_replacement_hands_them_on`).
 Where the files cannot be had, the reason of the process's end now says so.
 
 **Test.** `test_a_kill_keeps_those_that_only_the_log_knows_of`, `test_a_replacement_keeps_those_of_a_process_that_it_ends` and `test_the_kill_of_a_process_that_it_paused_looks_for_private_files`. All failed before.

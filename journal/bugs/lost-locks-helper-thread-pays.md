@@ -23,5 +23,6 @@ The four cases of `test_an_older_childs_change_does_not_outlast_the_lock` failed
 The cost: a child that logs what comes by another descriptor gets `EIO` while the lost lock is held, as a logging thread does. An image that has used a lock walks a reader's ancestors at each read of a pipe.
 
 **What that broke.** A tester of the day's fixes had an older child append Python's log records to a file. Its refused line stayed in its buffer, so every later flush was refused as a repeat, and it never takes the lock that ends that.
-Readers of pipes are now only guests of a section, whose files do not become stale (`test_a_child_that_keeps_a_log_can_write_its_refused_line`, which failed before). So a pool's process that flushes a refused buffer again after the release gets it through, as it always did.
+Readers of pipes are now only guests of a section, whose files do not become stale (`test_a_child_that_keeps_a_log_can_write_its_refused_line`, which failed before).
+That let a pool's process flush a refused update over a rival's under the next lock, as a tester of that mend showed. A guest's repeat is now refused if it had read the file, which a logger has not (`test_a_child_cannot_repeat_its_refused_update_under_the_next_lock`).
 A logging thread still has that fault, as has a taker that logs for itself (`log-thread-is-refused-after-a-lost-lock`). Its flush looks like that of a refused result, which must not land, so it was left.

@@ -17,3 +17,4 @@ The helper threads of `multiprocessing.Pool` count as busy too, since they wait 
 
 **Failed attempts.** The first fix spared such programs: suspicion ended after a minute, and the upgrade went ahead after its 20 s. A thread that worked for 30 s then lost its message, with status 0. Any limit has that fault.
 It also missed a suspect that handed the message on to a new thread.
+A tester of the last fixes found that such a new thread was cleared when its starter reached a point. It now inherits the suspicion (`test_a_worker_stays_an_heir_once_its_starter_has_reached_a_point`).

@@ -19,6 +19,7 @@ bool is_suspect(const Thread& thread) {
 
 void note_start(Thread& started, const Thread& starter) {
   started.legacy.starter = is_suspect(starter) ? starter.id : starter.legacy.starter;
+  started.legacy.is_possible = starter.legacy.is_possible;
 }
 
 void name_heirs(System& system, const Thread& ended) {

@@ -107,10 +107,11 @@ void Shard::create(ProcessId id, process::Base base) {
     const History& history = earlier->second->history();
     base.set_generation(history.generation() + 1);
     process::StreamList& streams = *base.mutable_checkpoint()->mutable_streams();
+    // A finished job's files must not pass for the next one's.
+    const bool has_finished = !history.is_killed() && history.standing().exit_status() == 0;
     for (const process::Stream& stream : history.checkpoint().streams()) {
-      // One that ended by itself is a finished job, whose files must not pass for the next one's.
       if (outside::is_journal(stream.name()) ||
-          (history.is_killed() && process::holds_leftovers(stream.name())))
+          (!has_finished && process::holds_leftovers(stream.name())))
         *streams.Add() = stream;
     }
     process::pass_on_leftovers(streams, outside::leftovers, base.spec().disk_bytes_max());

@@ -82,6 +82,17 @@ def test_a_replacement_keeps_those_of_a_process_that_it_ends(lone):
     assert leftovers(lone) == [("tmp/third", b"3")]
 
 
+def test_a_failed_replacement_hands_them_on(lone):
+    start(lone, REPORT + IDLE)
+    printed(lone, "written")
+
+    lone.run("run", "--detach", "--replace", "--name", "p", "--", "sh", "-c", "exit 3")
+    lone.wait_for_state("p", "exited")
+    lone.run("run", "--replace", "--name", "p", "--", "sh", "-c", "printf 3 > /tmp/third")
+
+    assert leftovers(lone) == [*KEPT, ("tmp/third", b"3")]
+
+
 def test_each_restart_adds_to_them_and_the_oldest_make_room(lone):
     lone.run("run", "--name", "p", "--disk", "1MiB", "--", "sh", "-c",
              COUNT + "head -c 100K /dev/zero > /tmp/$n")

@@ -167,6 +167,29 @@ fetcher.start()
     assert upgraded_output(lone) == ["v1", "working", "invoice", "v2"]
 
 
+def test_a_worker_stays_an_heir_once_its_starter_has_reached_a_point(lone):
+    lone.run("queue", "enqueue", "jobs", "invoice")
+    start(lone, f"""
+from threading import Thread
+handed = []
+def work(body):
+    print("working")
+    {AWAIT_GO}
+    print(body.decode())
+fetcher = Thread(target=lambda: handed.append(perdure.Queue.open("queue-0", "jobs").dequeue().body))
+fetcher.start()
+fetcher.join()
+while os.path.exists(f"/proc/self/task/{{fetcher.native_id}}"): time.sleep(0.02)
+Thread(target=work, args=handed).start()
+{IDLE}""")
+    printed(lone, "working")
+    assert "a thread is still busy" in lone.refusal("upgrade", "p", *python("v2", ""))
+
+    raise_flag(lone, "go")
+    printed(lone, "invoice")
+    assert upgraded_output(lone) == ["v1", "working", "invoice", "v2"]
+
+
 def test_a_heartbeat_is_no_obstacle_if_each_thread_that_dequeues_ends_with_a_point(lone):
     lone.run("queue", "enqueue", "jobs", "invoice")
     start(lone, f"""

@@ -221,6 +221,34 @@ os.wait()
     assert shell(site, "cat /data/log") == "during after"
 
 
+def test_a_child_cannot_repeat_its_refused_update_under_the_next_lock(site):
+    interrupt(site, """
+(r, w), (answers, answer) = os.pipe(), os.pipe()
+if os.fork() == 0:
+    file = open("/data/list", "r+b")
+    os.read(r, 1)
+    file.write(file.read() + b"+")
+    os.write(answer, b"!")
+    for _ in range(2):
+        os.read(r, 1)
+        attempt(file.flush)
+        os.write(answer, b"!")
+    os._exit(0)
+def ask(): os.write(w, b"!"), os.read(answers, 1)
+with open("/locks/lock") as lock:
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    ask()
+    go_away()
+    ask()
+with open("/locks/lock") as lock:
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    ask()
+os.wait()
+""", rival="flock /locks/lock sh -c 'printf rival >> /data/list'")
+    assert outcomes(site) == ["EIO", "EIO"]
+    assert shell(site, "cat /data/list") == "oldrival"
+
+
 def test_sqlite_does_not_call_its_database_read_only(site):
     shell(site, "sqlite3 /locks/db 'CREATE TABLE legs (n)'")
     interrupt(site, """

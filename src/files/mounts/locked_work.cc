@@ -82,10 +82,14 @@ bool LockedWork::includes_caller(const Section& section) const {
   return services_.author.thread == 0 || section.threads.contains(services_.author.thread);
 }
 
+bool LockedWork::has_caller_as_guest(const Section& section) const {
+  return section.guests.contains(services_.author.thread);
+}
+
 bool LockedWork::includes_caller(std::uint64_t device) const {
   return std::ranges::any_of(sections_, [&](const auto& one) {
     return one.first.first == device &&
-           (includes_caller(one.second) || one.second.guests.contains(services_.author.thread));
+           (includes_caller(one.second) || has_caller_as_guest(one.second));
   });
 }
 
@@ -96,7 +100,11 @@ void LockedWork::on_read(FileKey file) {
   };
   if (const auto stale = stale_.find(file); stale != stale_.end()) mark(stale->second, false);
   for (auto& [id, section] : sections_) {
-    if (includes_caller(section)) mark(section.uses[file], !section.is_closed);
+    if (includes_caller(section)) {
+      mark(section.uses[file], !section.is_closed);
+    } else if (has_caller_as_guest(section)) {
+      section.uses[file].set_is_read(!section.is_closed);
+    }
   }
 }
 
@@ -118,7 +126,10 @@ Result<> LockedWork::before_write(FileKey file, std::string_view bytes) {
   }
   bytes = bytes.substr(0, compared_bytes_max);
   for (auto& [id, section] : sections_) {
-    if (!includes_caller(section) || section.is_closed) continue;
+    const auto use = section.uses.find(file);
+    const bool is_guests_update =
+        has_caller_as_guest(section) && use != section.uses.end() && use->second.is_read();
+    if (!(includes_caller(section) || is_guests_update) || section.is_closed) continue;
     section.uses[file].set_unwritten_size(bytes.size());
     section.uses[file].set_unwritten_hash(hash64(bytes));
   }

@@ -69,13 +69,14 @@ class LockedWork {
     bool is_lost = false;
     bool is_closed = false;
     std::set<int> threads;
-    /// Their changes fail too, but their files do not become stale. One may only be keeping a log,
-    /// and would never take the lock that ends that.
+    /// Their changes fail too, but afterwards only a repeat of a refused update does. One may only
+    /// be keeping a log, and would never take the lock that ends a file's staleness.
     std::set<int> guests;
     Uses uses;
   };
 
   [[nodiscard]] bool includes_caller(const Section& section) const;
+  [[nodiscard]] bool has_caller_as_guest(const Section& section) const;
 
   const Services& services_;
   std::map<SectionId, Section> sections_;
