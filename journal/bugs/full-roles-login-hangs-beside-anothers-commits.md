@@ -1,0 +1,12 @@
+# A full role's login hangs beside another's commits
+
+**Symptom.** A role was at its own `CONNECTION LIMIT`. Its next login was refused after 61 s, not at once, while another role committed each second under a file lock with a deferred trigger.
+This is a regression of 6132fcb6.
+
+**Found by.** A tester of the last fixes.
+
+**Cause.** `Upstream::may_have_second_connections` counts for all roles and databases, and for 5 s after each.
+
+**Not fixed.** There was no time to try a fix before release 0.3.1. The tester suggests counting by role, and waiting only for second connections that were open when the login was refused.
+
+**Test.** `tests/known_issues/long/full-roles-login-hangs-beside-anothers-commits.py`, which is expected to fail.
