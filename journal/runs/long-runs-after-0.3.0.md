@@ -5,7 +5,7 @@ All ran once, with their disks in memory, on 32 cores that did much else.
 ## Servers of over 4 GiB
 
 On 975503fc, `tests/large/servers.py` took a ledger and a queue of 4,200 MiB through conversion, seeding, failover, backup, restore and rebind.
-All their data was right after each step. The ledger took 28 minutes, and the queue 59. The storage volume has not been run.
+All their data was right after each step. The ledger took 28 minutes, and the queue 59. The storage volume [ran later](release-0.3.1.md#the-lab).
 
 ## An hour of random faults
 
