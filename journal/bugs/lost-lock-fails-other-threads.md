@@ -1,22 +1,12 @@
-# A lost lock failed the unrelated calls of other threads
+# A lost file lock fails its process's other threads
 
-**How it showed.** The audit broke `progress` once: a thread got `EIO` for a ledger's lease, in the moment between a resume
-and another thread's letting go of a file lock that it had lost.
+**Found by.** The outside check of release 0.3.1, with seed 26751, on two sites.
 
-**Found by.** The project's audit, in a run of all the tests.
+**How it showed.** During `node_disks_fail_in_sync`, a worker's locking thread got `EIO`. Within 25 ms of that, so did other threads: for a lease, an open file and a rename.
+The workers expect no error there, so two of them went on with a wrong idea of a file or a folder. That probably explains the 136 later reports of `refusals` and `handles`, which were all about those two.
 
-**Cause.** [The fence for lost locks](lost-lock-writes-elsewhere.md) refused every thread's changes on other servers,
-since it cannot know what a lock guards.
+**Cause.** While a process holds a lock, [all its calls carry the fencing token](../../docs/design/locks.md). That the lock was lost is inferred from the locking thread's error.
 
-**Fix.** Only the thread that took the lock is refused at once. Any other waits for the lock to be let go, and fails after
-10 s. A taker waits for the work that its lock guards, so such work still fails. The audit is unchanged.
+**Still open.** No fix was tried. Perdure cannot always tell which threads work under a lock, so sparing the others could let a holder's change land.
 
-**Test.** `test_another_thread_goes_on_only_if_the_taker_lets_go_without_it`.
-
-**Cost.** Guarded work in another thread or a child, as under `flock FILE COMMAND`, gets its first `EIO` 10 s later. A taker
-that lets go without waiting for its helper lets that helper's change through, as on Linux. The checkpoint has two new fields.
-
-**Failed attempts.** None. Fencing only the taker was rejected, since a pool's thread would then lose updates.
-
-**Second reader.** Took a paused holder's lock. A pool's thread, a forked child and a thread whose taker had ended each got `EIO`
-for an enqueue after 10.0 s, also with a crash of the node in that wait. Each could enqueue once the file was closed.
+**Test.** `lost-lock-fails-an-unrelated-thread` is expected to fail.

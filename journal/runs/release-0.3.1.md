@@ -50,6 +50,19 @@ The last run's median latency was 41 s, though its CPU per call was as usual.
 The probable cause is that the virtual machine was paused. A lease's term [stands still while its server is frozen](../../docs/design/server-kit.md), but the lab excuses only freezes of its own making, and then reports each later use of the lease.
 The same seed passed at `box` on another machine. A run at `tiny`, whose processes were all stopped for 30 s from outside, gave 2,961 of the same reports. No pause was observed, so this is inferred.
 
+## The outside check
+
+`check.py 600 26751` ran once on d8221f04, beside the whole test suite, and **ended with status 1**.
+It recorded 1,640,629 calls and 313 faults of 238 kinds on 7 sites, and caught all 112 spoiled records. 88 promises held, 4 broke, and `full-node` was not exercised.
+
+| Promise | Reports | Cause |
+|---|--:|---|
+| `drains` | 1 | [etcd had no quorum](../bugs/etcd-stayed-without-a-quorum.md). Open |
+| `refusals`, `handles` | 133, 7 | [A lost lock failed other threads](../bugs/lost-lock-fails-other-threads.md). Open |
+| `results` | 24 | The judge's. It expected a payee's balance, which a `payee=` grant now hides. It now demands -1 there |
+
+A tester's own recorder and checker also ran on d8221f04, with seed 7741. On five kinds of site, 179 promises held over 409,331 requests and 42 faults.
+
 ## The outside testers' cases
 
 On 6132fcb6, 219 of 220 that 0.3.0 fails passed. `timed-out-dequeue-reorders-a-queue` could not set itself up beside the hour of faults.

@@ -629,7 +629,9 @@ class Judge(FeatureSteps):
                 self.need("once-transfers", balances[entry["from"]] >= 0, server, "is overdrawn by",
                           entry, counts=False)
                 if (call := self.by_tag.get(entry["memo"])) and call.ok:
-                    truth = [entry["id"], balances[call.src], balances[call.dst]]
+                    # An outsider may pay into its payee's account, but not see the balance.
+                    shown = -1 if call.who.startswith("outsider-") else balances[call.dst]
+                    truth = [entry["id"], balances[call.src], shown]
                     self.need("results", call.val == truth and call.cents == entry["cents"], call,
                               "but", truth)
                     self.need("order", call.end >= latest_ask, call,
