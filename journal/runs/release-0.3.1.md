@@ -68,7 +68,11 @@ A tester's own recorder and checker also ran on d8221f04, with seed 7741. On fiv
 On 6132fcb6, 219 of 220 that 0.3.0 fails passed. `timed-out-dequeue-reorders-a-queue` could not set itself up beside the hour of faults.
 It passed on d8221f04, as did the three large cases. Of the 206 older ones, 204 passed on 6132fcb6. `dotnet-starts` and `timeout-behind-other-nodes` could not set themselves up, as before.
 
-## A failed run of the tests
+## Failed runs of the tests
 
 Four end-to-end tests failed on c11ed795 while the machine's disk was over 90% full, since they expect a site with no warning. Two printed that warning.
 Of the others, `test_nodes_and_servers_turn_to_the_new_replica` then failed on that disk and passed on another.
+
+Two failed on e9c5eaaf with "Address already in use", at ports 21702 and 21843. One was a test of the runbook, which runs as another user.
+Each user's sites take ports in a turn of their own, and that user's stood at 21978 afterwards. So root's turn had evidently crossed it, and each took the ports of one of the other's stopped sites.
+The tests of the docs now keep their turn about half a lap from root's.

@@ -13,6 +13,8 @@ from pathlib import Path
 from conftest import BUILD, DEFECT, PATIENCE_S, ROOT, kill_and_wait
 
 NOBODY = 65534
+# As in src/site/ports.cc.
+PORTS = range(12_000, 32_768)
 # A reader who does not yet see what the page shows would repeat these.
 LOOKS = re.compile(r"perdure (ps|status|inspect|events|logs|journal|shard list|queue length"
                    r"|queue list|ledger (balance|entries))\b")
@@ -33,6 +35,20 @@ def shows(shown, output):
     return re.fullmatch(".*".join(pieces), plain(output)) is not None
 
 
+def keep_ports_apart():
+    """Each user's sites take ports in turn. Where two turns meet, one takes a stopped site's ports.
+
+    So this keeps the reader's turn about half a lap from that of root's tests."""
+    roots, readers = (Path(f"/tmp/perdure-{user}.next-port") for user in (0, NOBODY))
+    root_at, reader_at = (int(file.exists() and file.read_text() or 0) for file in (roots, readers))
+    if not root_at or reader_at and 0.3 < (reader_at - root_at) / len(PORTS) % 1 < 0.6:
+        return
+    with tempfile.NamedTemporaryFile("w", dir="/tmp", delete=False) as file:
+        file.write(str(PORTS[(root_at - PORTS.start + len(PORTS) // 2) % len(PORTS)]))
+    os.chown(file.name, NOBODY, NOBODY)
+    os.replace(file.name, readers)
+
+
 class Reader:
     """One shell, in an empty home folder. Its PATH has ~/.local/bin and Debian's own."""
 
@@ -43,6 +59,7 @@ class Reader:
                     "LANG": "C.UTF-8", "TMPDIR": str(self.home)}
         user = {}
         if os.geteuid() == 0:
+            keep_ports_apart()
             os.chown(self.home, NOBODY, NOBODY)
             user = {"user": NOBODY, "group": NOBODY, "extra_groups": []}
         self.shell = subprocess.Popen(["bash"], cwd=self.home, env=self.env, text=True, bufsize=1,
