@@ -12,6 +12,21 @@ constexpr Duration connection_time_max = 2s;
 /// For a watch to reach its server, or its answer to come back, while that answers other calls.
 constexpr Duration watch_time_max = 10s;
 
+using Versions = std::map<std::string, LocalVersion>;
+
+/// A server gives no state for a file whose times have just changed. The last one still stands.
+Versions versions_in(const calls::Outcome& outcome, const Versions& known) {
+  Versions versions;
+  for (int at = 0; at + 2 < outcome.strings_size(); at += 3) {
+    const std::string& path = outcome.strings(at);
+    const LocalVersion told{outcome.strings(at + 1), outcome.strings(at + 2)};
+    const auto last = known.find(path);
+    const bool stands = told.state.empty() && last != known.end() && last->second.file == told.file;
+    versions[path] = stands ? last->second : told;
+  }
+  return versions;
+}
+
 }  // namespace
 
 void MappingCheck::add_watch(const Call& call) {
@@ -89,9 +104,7 @@ void MappingCheck::ask(const std::string& name, Server& server) {
                         watch_time_max) {
       server.confirmed = std::max(server.confirmed, ticket);
       server.knows_files = server.watches.upper_bound(newest) == server.watches.end();
-      server.files.clear();
-      for (int at = 0; at + 2 < outcome.strings_size(); at += 3)
-        server.files[outcome.strings(at)] = {outcome.strings(at + 1), outcome.strings(at + 2)};
+      server.files = versions_in(outcome, server.files);
       if (!server.files.empty() && !refresh_.is_set()) refresh_.set_after(refresh_period);
       server.asked_at = loop_.now();
       ask(name, server);
