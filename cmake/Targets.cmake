@@ -1,17 +1,19 @@
 # perdure_library(NAME [DEPENDS target...] [EXCLUDE regex])
 #
-# Makes perdure::NAME from every .cc and .proto file in this folder and below. Headers, generated
-# ones too, are included by their path from src/. DEPENDS is the folder's place in the architecture.
+# Makes perdure::NAME from every .cc and .proto file in this folder and below, and in
+# src/legacy/NAME. Headers, generated ones too, are included by their path from src/. DEPENDS is the
+# folder's place in the architecture.
 function(perdure_library name)
   cmake_parse_arguments(arg "" "EXCLUDE" "DEPENDS" ${ARGN})
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  set(root ${PROJECT_SOURCE_DIR}/src)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc ${root}/legacy/${name}/*.cc)
   if(arg_EXCLUDE)
     list(FILTER sources EXCLUDE REGEX ${arg_EXCLUDE})
   endif()
-  set(root ${PROJECT_SOURCE_DIR}/src)
   set(generated ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${generated})
-  file(GLOB_RECURSE schemas CONFIGURE_DEPENDS RELATIVE ${root} *.proto)
+  file(GLOB_RECURSE schemas CONFIGURE_DEPENDS RELATIVE ${root} *.proto
+       ${root}/legacy/${name}/*.proto)
   foreach(schema IN LISTS schemas)
     string(REGEX REPLACE "proto$" "pb" stem ${generated}/${schema})
     add_custom_command(

@@ -1,7 +1,7 @@
 /*
  * The first start of an earlier release's site. Its nodes' logs have a server's position, which a
  * coordinator gathers into a new volume shard. Nodes and the coordinator crash at any point.
- * The code is src/node/old_positions.cc, src/volumes/import.cc and src/coordinator/coordinator.cc.
+ * The code is src/legacy/node/old_positions.cc, src/legacy/volumes/import.cc and src/coordinator/coordinator.cc.
  *
  * Bounds, given with -D:
  *   LOSSES  nodes whose disks are wiped

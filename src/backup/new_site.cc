@@ -9,12 +9,12 @@
 #include "base/ownership.h"
 #include "net/key_file.h"
 #include "net/socket.h"
+#include "site/config/ports.h"
+#include "site/config/sibling.h"
+#include "site/config/site_file.h"
+#include "site/identity/part_folder.h"
 #include "site/identity/recorded_id.h"
-#include "site/part_folder.h"
-#include "site/ports.h"
-#include "site/sibling.h"
-#include "site/site_disk.h"
-#include "site/site_file.h"
+#include "site/identity/site_disk.h"
 
 namespace perdure::backup {
 namespace {

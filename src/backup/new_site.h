@@ -6,7 +6,7 @@
 #include "backup/manifest.pb.h"
 #include "base/lifetime.h"
 #include "net/keys.h"
-#include "site/intent.h"
+#include "site/lifecycle/intent.h"
 
 namespace perdure::backup {
 

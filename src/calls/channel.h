@@ -8,9 +8,9 @@
 
 #include "calls/outbox.h"
 #include "calls/paths.h"
+#include "io/multiplexer.h"
 #include "io/network.h"
 #include "io/timer.h"
-#include "io/trunks.h"
 #include "names/names.pb.h"
 
 namespace perdure::calls {
@@ -19,9 +19,9 @@ namespace perdure::calls {
 /// there is work, and carries an Outbox over it.
 class Channel {
  public:
-  /// Without `paths`, it uses no relay. Without `trunks`, its link is its own.
+  /// Without `paths`, it uses no relay. Without `multiplexer`, its link is its own.
   Channel(io::Loop& loop, io::Network& network, std::string server, Paths* paths = nullptr,
-          io::Trunks* trunks = nullptr);
+          io::Multiplexer* multiplexer = nullptr);
 
   /// Calls and cancels leave together at the end of this turn of the loop.
   void send(Rpc& rpc) {
@@ -139,7 +139,7 @@ class Channel {
 
   io::Network& network_;
   Paths* paths_;
-  io::Trunks* trunks_;
+  io::Multiplexer* multiplexer_;
   names::Entry entry_;
   /// The highest commit that a resumed process had seen, by volume, incarnation and nonce.
   std::map<std::tuple<std::string, std::uint64_t, std::uint64_t>, std::uint64_t> recalled_;

@@ -33,7 +33,7 @@ class ChannelClient final : public Client {
 
   Channel& channel_to(const std::string& server) override {
     const auto [found, is_new] =
-        channels_.try_emplace(server, loop_, network_, server, paths_, &trunks_);
+        channels_.try_emplace(server, loop_, network_, server, paths_, &multiplexer_);
     if (is_new) on_change({server});
     return found->second;
   }
@@ -106,7 +106,7 @@ class ChannelClient final : public Client {
   io::Loop& loop_;
   io::Network& network_;
   Paths* paths_;
-  io::Trunks trunks_{loop_, network_};
+  io::Multiplexer multiplexer_{loop_, network_};
   Lifetime lifetime_;
   Instant deaf_until_ = loop_.now() + deaf_after_start;
   /// Never erased, since a channel's connection numbers must go on rising.

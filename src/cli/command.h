@@ -4,8 +4,8 @@
 #include <functional>
 #include <string>
 
+#include "site/config/locate.h"
 #include "site/context.h"
-#include "site/locate.h"
 
 namespace perdure::cli {
 

@@ -12,8 +12,8 @@
 #include "servers/queue/queue.h"
 #include "servers/storage/storage.h"
 #include "serving/server_host.h"
+#include "site/config/site_file.h"
 #include "site/diagnosis/last_words.h"
-#include "site/site_file.h"
 
 namespace perdure::cli {
 namespace {

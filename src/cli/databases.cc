@@ -12,8 +12,8 @@
 #include "servers/ledger/ledger.h"
 #include "servers/proxy/proxy.h"
 #include "servers/queue/queue.h"
+#include "site/config/passwords.h"
 #include "site/identity/manifest.h"
-#include "site/passwords.h"
 
 namespace perdure::cli {
 namespace {

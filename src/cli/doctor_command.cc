@@ -12,7 +12,7 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "guest/host_check.h"
+#include "guest/host/host_check.h"
 
 namespace perdure::cli {
 namespace {

@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "names/cache.h"
-#include "site/part_folder.h"
-#include "site/ports.h"
-#include "site/roll_call.h"
-#include "site/server_marks.h"
+#include "site/config/ports.h"
+#include "site/identity/part_folder.h"
+#include "site/identity/server_marks.h"
+#include "site/status/roll_call.h"
 
 namespace perdure::cli {
 

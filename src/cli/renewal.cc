@@ -13,8 +13,8 @@
 #include "serving/volume_requests.h"
 #include "serving/volume_shards.h"
 #include "site/identity/manifest.h"
-#include "site/root_sign.h"
-#include "site/server_marks.h"
+#include "site/identity/root_sign.h"
+#include "site/identity/server_marks.h"
 
 namespace perdure::cli {
 namespace {

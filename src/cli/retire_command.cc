@@ -10,8 +10,8 @@
 #include "coordinator/plan.h"
 #include "coordinator/terrain.h"
 #include "names/bindings.h"
-#include "site/replicated_servers.h"
-#include "site/shard_health.h"
+#include "site/status/replicated_servers.h"
+#include "site/status/shard_health.h"
 
 namespace perdure::cli {
 namespace {

@@ -15,14 +15,14 @@
 #include "servers/storage/storage.h"
 #include "serving/creation.h"
 #include "serving/serve.h"
+#include "site/config/site_file.h"
 #include "site/diagnosis/last_words.h"
-#include "site/intent.h"
-#include "site/launch.h"
-#include "site/part_folder.h"
-#include "site/replicated_servers.h"
-#include "site/root_sign.h"
-#include "site/site_file.h"
-#include "site/twin.h"
+#include "site/identity/part_folder.h"
+#include "site/identity/root_sign.h"
+#include "site/identity/twin.h"
+#include "site/lifecycle/intent.h"
+#include "site/lifecycle/launch.h"
+#include "site/status/replicated_servers.h"
 
 namespace perdure::cli {
 namespace {

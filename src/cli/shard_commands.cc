@@ -8,7 +8,7 @@
 #include "cli/shards.h"
 #include "coordinator/terrain.h"
 #include "site/identity/founding.h"
-#include "site/shard_health.h"
+#include "site/status/shard_health.h"
 
 namespace perdure::cli {
 namespace {

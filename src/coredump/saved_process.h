@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "guest/memory_map.h"
+#include "guest/memory/memory_map.h"
 #include "image/pages.pb.h"
-#include "kernel/range_set.h"
+#include "kernel/memory/range_set.h"
 #include "kernel/saved.pb.h"
 #include "process/history/record.pb.h"
 

@@ -2,8 +2,8 @@
 
 #include <memory>
 
+#include "site/config/site_watch.h"
 #include "site/context.h"
-#include "site/site_watch.h"
 #include "web/server.h"
 
 namespace perdure::dashboard {

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "dashboard/json.h"
-#include "site/replicated_servers.h"
+#include "site/status/replicated_servers.h"
 
 namespace perdure::dashboard {
 

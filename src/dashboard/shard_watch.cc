@@ -1,6 +1,6 @@
 #include "dashboard/shard_watch.h"
 
-#include "site/part_folder.h"
+#include "site/identity/part_folder.h"
 
 namespace perdure::dashboard {
 namespace {

@@ -7,10 +7,10 @@
 #include <sstream>
 
 #include "base/file.h"
-#include "guest/host_process.h"
-#include "guest/map_commands.h"
+#include "guest/host/host_process.h"
+#include "guest/host/stall_watch.h"
+#include "guest/memory/map_commands.h"
 #include "guest/saved.pb.h"
-#include "guest/stall_watch.h"
 
 namespace perdure::guest {
 namespace {

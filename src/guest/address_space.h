@@ -8,10 +8,10 @@
 
 #include "base/result.h"
 #include "base/time.h"
-#include "guest/cpu_model.h"
-#include "guest/launcher.h"
-#include "guest/memory.h"
-#include "guest/processor.h"
+#include "guest/cpu/cpu_model.h"
+#include "guest/cpu/processor.h"
+#include "guest/host/launcher.h"
+#include "guest/memory/memory.h"
 #include "image/snapshot.h"
 
 namespace perdure::guest {

@@ -3,7 +3,7 @@
 #include <elf.h>
 #include <sys/mman.h>
 
-#include "guest/elf_file.h"
+#include "guest/code/elf_file.h"
 
 namespace perdure::guest {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "health/examiner.h"
-#include "site/site_watch.h"
+#include "site/config/site_watch.h"
 
 namespace perdure::health {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "health/problem.h"
-#include "site/replicated_servers.h"
+#include "site/status/replicated_servers.h"
 
 namespace perdure::health {
 

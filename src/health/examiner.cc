@@ -5,7 +5,7 @@
 #include "health/copies.h"
 #include "site/etcd/admission.h"
 #include "site/etcd/member.h"
-#include "site/part_folder.h"
+#include "site/identity/part_folder.h"
 
 namespace perdure::health {
 namespace {

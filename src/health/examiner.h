@@ -9,7 +9,7 @@
 #include "health/probe.h"
 #include "names/subscriber.h"
 #include "site/context.h"
-#include "site/replicated_servers.h"
+#include "site/status/replicated_servers.h"
 #include "volumes/replicated/inquiry.h"
 
 namespace perdure::health {

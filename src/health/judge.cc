@@ -6,7 +6,7 @@
 #include <array>
 
 #include "coordinator/symptoms.h"
-#include "site/shard_health.h"
+#include "site/status/shard_health.h"
 
 namespace perdure::health {
 namespace {

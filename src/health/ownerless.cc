@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "remote/words.h"
-#include "site/shard_health.h"
+#include "site/status/shard_health.h"
 #include "store/log/config.h"
 
 namespace perdure::health {

@@ -1,7 +1,7 @@
 #include "hosting/hosting.h"
 
 #include "hosting/ownership.h"
-#include "hosting/prospects.h"
+#include "hosting/server_status.h"
 #include "hosting/sweep.h"
 #include "kit/copies/seeding.h"
 #include "volumes/replicated/owner_link.h"
@@ -19,7 +19,7 @@ class Hosting::Member {
  public:
   Member(Facilities& facilities, store::FollowedShard shard)
       : copies(facilities, shard, [this] { ownership ? tend_now() : tend_soon(); }),
-        prospects_(facilities, copies, [this] { update_prospects(); }),
+        server_status_(facilities, copies, [this] { update_server_status(); }),
         timer_(facilities.loop, [this] { tend(); }),
         turn_(facilities.loop, [this] { tend(); }) {}
 
@@ -27,7 +27,7 @@ class Hosting::Member {
   void tend_soon() {
     if (!timer_.is_set()) timer_.set_after(tend_period / 2, tend_period / 2);
   }
-  [[nodiscard]] const Prospects& prospects() const { return prospects_; }
+  [[nodiscard]] const ServerStatus& outlooks() const { return server_status_; }
 
   ShardCopies copies;
   std::optional<Ownership> ownership;
@@ -36,11 +36,11 @@ class Hosting::Member {
   void tend() {
     if (ownership && ownership->tend()) tend_soon();
     copies.tend();
-    update_prospects();
+    update_server_status();
   }
-  void update_prospects() { prospects_.update(ownership ? &*ownership : nullptr); }
+  void update_server_status() { server_status_.update(ownership ? &*ownership : nullptr); }
 
-  Prospects prospects_;
+  ServerStatus server_status_;
   io::Timer timer_;
   io::Deferred turn_;
 };
@@ -89,7 +89,7 @@ void Hosting::on_news(store::FollowedShard shard) {
 
 bool Hosting::has_quorum(const std::string& server) const {
   return std::ranges::any_of(
-      members_, [&](const auto& entry) { return entry.second->prospects().has_quorum(server); });
+      members_, [&](const auto& entry) { return entry.second->outlooks().has_quorum(server); });
 }
 
 bool Hosting::is_complete(ShardId shard, NodeId node) const {

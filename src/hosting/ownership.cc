@@ -75,12 +75,12 @@ Reply Ownership::describe(const std::string& volume) const {
   return reply;
 }
 
-std::map<std::string, Prospect> Ownership::prospects() const {
-  std::map<std::string, Prospect> prospects;
+std::map<std::string, Outlook> Ownership::outlooks() const {
+  std::map<std::string, Outlook> outlooks;
   for (const auto& [volume, supervisor] : supervisors_) {
-    if (const auto prospect = supervisor.prospect()) prospects[supervisor.name()] = *prospect;
+    if (const auto outlook = supervisor.outlook()) outlooks[supervisor.name()] = *outlook;
   }
-  return prospects;
+  return outlooks;
 }
 
 Supervisor* Ownership::expecting(std::uint64_t ticket) {
@@ -159,7 +159,7 @@ void Ownership::on_committed() {
 }
 
 void Ownership::part(Task done) {
-  is_parting_ = true;
+  is_handing_over_ = true;
   if (supervisors_.empty()) return facilities_.loop.post(std::move(done));
   supervise();
   after_endings([this, done = std::move(done)]() mutable {
@@ -179,16 +179,16 @@ void Ownership::supervise() {
   for (const volumes::Volume* volume : log_.replicated()) {
     supervisors_.try_emplace(VolumeId::parse(volume->id()).value(), shared_, *volume);
   }
-  for (auto& [volume, supervisor] : supervisors_) supervisor.tend(!is_parting_);
+  for (auto& [volume, supervisor] : supervisors_) supervisor.tend(!is_handing_over_);
 }
 
 bool Ownership::tend() {
-  if (!is_parting_) finish_conversions();
+  if (!is_handing_over_) finish_conversions();
   const bool seeks_heir =
-      !is_parting_ && (hand_on() || hand_on_if_stalled() || hand_on_for_inodes());
+      !is_handing_over_ && (hand_on() || hand_on_if_stalled() || hand_on_for_inodes());
   supervise();
   const auto is_ending = [&](const Supervisor& supervisor) {
-    return supervisor.has_process() && (is_parting_ || !supervisor.is_to_run());
+    return supervisor.has_process() && (is_handing_over_ || !supervisor.is_to_run());
   };
   if (std::ranges::none_of(std::views::values(supervisors_), is_ending)) {
     for (Task& then : std::exchange(awaiting_endings_, {})) then();

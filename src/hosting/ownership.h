@@ -19,7 +19,7 @@ class Ownership {
   [[nodiscard]] bool may_inherit(NodeId node) const;
   void list(volumes::Listing& listing) const;
   /// By name, of the servers that have one.
-  [[nodiscard]] std::map<std::string, Prospect> prospects() const;
+  [[nodiscard]] std::map<std::string, Outlook> outlooks() const;
   /// Null unless a server that it has started has that ticket.
   [[nodiscard]] Supervisor* expecting(std::uint64_t ticket);
 
@@ -61,7 +61,7 @@ class Ownership {
   /// The volumes whose copy here owes a flush that another member has made.
   std::map<VolumeId, Lag> lags_;
   std::vector<Task> awaiting_endings_;
-  bool is_parting_ = false;
+  bool is_handing_over_ = false;
 };
 
 }  // namespace perdure::hosting

@@ -31,14 +31,14 @@ bool Supervisor::is_to_run() const {
 
 bool Supervisor::keeps_crashing() const { return pause_ == pause_max && restart_.is_set(); }
 
-std::optional<Prospect> Supervisor::prospect() const {
+std::optional<Outlook> Supervisor::outlook() const {
   // Its name may have passed to another volume.
   if (volume_.is_retired()) return std::nullopt;
-  if (!is_to_run() || keeps_crashing()) return Prospect::stays_down;
+  if (!is_to_run() || keeps_crashing()) return Outlook::stays_down;
   if (link_ && link_->has_served()) return std::nullopt;
   const Standby* standby = shared_.copies.standby_of(id_);
   if (standby != nullptr && standby->is_unfit()) return std::nullopt;
-  return Prospect::starts;
+  return Outlook::starts;
 }
 
 Instant Supervisor::leases_from() const {

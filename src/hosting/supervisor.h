@@ -7,7 +7,7 @@
 namespace perdure::hosting {
 
 /// Of a server that does not serve.
-enum class Prospect : std::uint8_t { starts, stays_down, lacks_quorum };
+enum class Outlook : std::uint8_t { starts, stays_down, lacks_quorum };
 
 /// Runs one volume's server during one ballot, and starts it again when it ends or hangs.
 /// Destroying it kills the server. models/failover.pml has the rules.
@@ -37,7 +37,7 @@ class Supervisor {
   /// It has ended soon after each of about ten starts in a row, and has yet to be started again.
   [[nodiscard]] bool keeps_crashing() const;
   /// Nothing while it serves, or while its copy here is unfit and another member may take over.
-  [[nodiscard]] std::optional<Prospect> prospect() const;
+  [[nodiscard]] std::optional<Outlook> outlook() const;
   [[nodiscard]] const std::string& name() const { return volume_.replication().settings().name(); }
   [[nodiscard]] Instant leases_from() const;
   [[nodiscard]] volumes::VolumeStatus describe() const;

@@ -6,7 +6,7 @@
 #include <array>
 
 #include "kernel/signals/sending.h"
-#include "kernel/upgrade_point.h"
+#include "kernel/upgrade/upgrade_point.h"
 #include "outside/quirks.h"
 
 namespace perdure::kernel {

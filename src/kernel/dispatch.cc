@@ -3,15 +3,15 @@
 #include "base/hash.h"
 #include "files/mounts/read_ahead.h"
 #include "kernel/bursts.h"
-#include "kernel/exec.h"
-#include "kernel/file_mappings.h"
-#include "kernel/late_writes.h"
-#include "kernel/old_calls.h"
+#include "kernel/exec/exec.h"
+#include "kernel/memory/file_mappings.h"
 #include "kernel/signals/delivery.h"
 #include "kernel/syscalls/families.h"
-#include "kernel/upgrade_point.h"
+#include "kernel/upgrade/late_writes.h"
+#include "kernel/upgrade/upgrade_point.h"
 #include "kernel/waiting.h"
 #include "kernel/write_behind/hearing.h"
+#include "legacy/kernel/old_calls.h"
 #include "outside/quirks.h"
 
 namespace perdure::kernel {
@@ -63,7 +63,7 @@ bool attempt_system_call(System& system, Thread& thread) {
   const std::uint64_t moved_before = thread.memo.progress();
   const bool was_in_the_way = is_in_the_way(*thread.progress);
   Syscall call(system, thread);
-  if (system.lull.holds_back(call)) return false;
+  if (system.upgrade_barrier.holds_back(call)) return false;
   system.calling_thread = &thread;
   const outside::Emulation emulation = system.emulation();
   system.vfs().set_emulation(thread.progress->emulation.value_or(emulation));

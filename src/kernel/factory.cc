@@ -1,6 +1,6 @@
 #include "kernel/factory.h"
 
-#include "guest/launcher.h"
+#include "guest/host/launcher.h"
 
 namespace perdure::kernel {
 namespace {

@@ -5,12 +5,12 @@
 #include "base/hash.h"
 #include "base/random.h"
 #include "kernel/bytes.h"
-#include "kernel/counter_sites.h"
 #include "kernel/dispatch.h"
 #include "kernel/exit.h"
+#include "kernel/fast_path/counter_sites.h"
 #include "kernel/scheduler.h"
 #include "kernel/signals/sending.h"
-#include "kernel/upgrade_point.h"
+#include "kernel/upgrade/upgrade_point.h"
 #include "outside/quirks.h"
 
 namespace perdure::kernel {

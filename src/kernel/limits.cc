@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "files/tree/named_file.h"
-#include "kernel/cpu_time.h"
 #include "kernel/signals/sending.h"
+#include "kernel/time/cpu_time.h"
 #include "outside/quirks.h"
 
 namespace perdure::kernel {

@@ -1,6 +1,6 @@
 #include "kernel/parallel_runs.h"
 
-#include "kernel/cpu_time.h"
+#include "kernel/time/cpu_time.h"
 
 namespace perdure::kernel {
 namespace {

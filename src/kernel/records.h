@@ -9,11 +9,11 @@
 
 #include "files/caller.h"
 #include "guest/address_space.h"
-#include "kernel/countdown.h"
-#include "kernel/deadline.h"
 #include "kernel/identity.h"
+#include "kernel/memory/space.h"
 #include "kernel/signals/signal_set.h"
-#include "kernel/space.h"
+#include "kernel/time/countdown.h"
+#include "kernel/time/deadline.h"
 #include "outside/emulation.h"
 
 namespace perdure::kernel {

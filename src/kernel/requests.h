@@ -5,8 +5,8 @@
 #include "base/id.h"
 #include "base/id_map.h"
 #include "base/time.h"
-#include "kernel/held_messages.h"
 #include "kernel/saved.pb.h"
+#include "kernel/upgrade/held_messages.h"
 #include "outside/emulation.h"
 #include "outside/outside.h"
 

@@ -4,6 +4,7 @@
 
 #include "base/formats.h"
 #include "kernel/bytes.h"
+#include "kernel/memory/saved_space.h"
 #include "kernel/objects/epoll.h"
 #include "kernel/objects/event_counter.h"
 #include "kernel/objects/handle.h"
@@ -15,7 +16,6 @@
 #include "kernel/objects/timer_file.h"
 #include "kernel/objects/unix_socket.h"
 #include "kernel/saved.pb.h"
-#include "kernel/saved_space.h"
 #include "kernel/system.h"
 
 namespace perdure::kernel {
@@ -355,7 +355,7 @@ Result<std::string> System::save(image::Snapshot& snapshot) {
   saved.set_operators_signal(operators_signal);
   saved.set_operators_signals(operators_signals);
   saved.set_point_thread(point_thread);
-  lull.save(saved);
+  upgrade_barrier.save(saved);
   intake_pause.save(saved);
   written_names.save(saved);
   if (aftermath) {
@@ -428,7 +428,7 @@ Result<> System::restore(std::string_view bytes, image::Source& source, int trac
   operators_signals =
       saved.operators_signals() | (operators_signal == 0 ? 0 : signal_bit(operators_signal));
   point_thread = saved.point_thread();
-  lull.restore(saved);
+  upgrade_barrier.restore(saved);
   intake_pause.restore(saved);
   written_names.restore(saved);
   if (saved.has_aftermath()) {

@@ -5,18 +5,18 @@
 #include "files/mounts/early_writes.h"
 #include "files/mounts/held_snapshots.h"
 #include "files/mounts/locked_work.h"
-#include "kernel/cpu_time.h"
 #include "kernel/deadlock.h"
 #include "kernel/dispatch.h"
 #include "kernel/exit.h"
-#include "kernel/file_mappings.h"
 #include "kernel/futexes.h"
-#include "kernel/late_writes.h"
+#include "kernel/memory/file_mappings.h"
 #include "kernel/objects/internet/line.h"
 #include "kernel/objects/timer_file.h"
 #include "kernel/signals/delivery.h"
-#include "kernel/timers.h"
-#include "kernel/upgrade_point.h"
+#include "kernel/time/cpu_time.h"
+#include "kernel/time/timers.h"
+#include "kernel/upgrade/late_writes.h"
+#include "kernel/upgrade/upgrade_point.h"
 #include "outside/quirks.h"
 
 namespace perdure::kernel {
@@ -121,7 +121,7 @@ Alarm next_alarm(System& system, const outside::Clocks& seen) {
   for (const TimerFile* file : system.timer_files) consider(file->countdown().deadline());
   for (const Duration at : system.vfs().lock_deadlines()) consider(Deadline{at});
   if (const auto at = system.unix_network().next_uncorking()) consider(Deadline{*at});
-  consider(system.lull.end());
+  consider(system.upgrade_barrier.end());
   return alarm;
 }
 

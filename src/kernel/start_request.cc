@@ -1,8 +1,8 @@
 #include "kernel/start_request.h"
 
-#include "kernel/late_writes.h"
 #include "kernel/objects/handle.h"
 #include "kernel/system.h"
+#include "kernel/upgrade/late_writes.h"
 #include "outside/quirks.h"
 
 namespace perdure::kernel {

@@ -8,11 +8,9 @@
 #include <vector>
 
 #include "files/vfs.h"
-#include "guest/launcher.h"
-#include "kernel/intake_pause.h"
+#include "guest/host/launcher.h"
+#include "kernel/fast_path/lender.h"
 #include "kernel/kernel.h"
-#include "kernel/lender.h"
-#include "kernel/lull.h"
 #include "kernel/objects/internet/conversations.h"
 #include "kernel/objects/internet/lines.h"
 #include "kernel/objects/pipe.h"
@@ -20,6 +18,8 @@
 #include "kernel/proc/proc_tree.h"
 #include "kernel/records.h"
 #include "kernel/requests.h"
+#include "kernel/upgrade/intake_pause.h"
+#include "kernel/upgrade/upgrade_barrier.h"
 #include "kernel/written_names.h"
 
 namespace perdure::kernel {
@@ -162,7 +162,7 @@ class System {
   SignalSet operators_signals = 0;
   /// Whose upgrade point last counted, or 0.
   int point_thread = 0;
-  Lull lull;
+  UpgradeBarrier upgrade_barrier;
   IntakePause intake_pause;
   /// Set once the last process has ended. The image ends when its last writes are answered.
   std::optional<Ending> ending;

@@ -1,7 +1,7 @@
 #include "kernel/usage.h"
 
 #include "kernel/bytes.h"
-#include "kernel/cpu_time.h"
+#include "kernel/time/cpu_time.h"
 #include "kernel/waiting.h"
 #include "outside/quirks.h"
 

@@ -6,9 +6,9 @@
 #include <optional>
 
 #include "base/time.h"
-#include "kernel/deadline.h"
 #include "kernel/signals/signal_set.h"
 #include "kernel/syscall.h"
+#include "kernel/time/deadline.h"
 
 namespace perdure::kernel {
 

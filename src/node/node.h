@@ -85,7 +85,7 @@ class Node final : public store::Owner {
   struct Owned {
     std::unique_ptr<Shard> shard;
     std::unique_ptr<CommandHandler> commands;
-    Hold parting;
+    Hold hand_over;
   };
 
   class Adoption;

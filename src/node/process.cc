@@ -48,10 +48,10 @@ Process::Process(process::Facilities& facilities, process::Uploads& uploads, Adm
     watchers_.notify();
   });
   follow_publication();
-  if (has_ended()) remains_.say_farewell();
+  if (has_ended()) cleanup_.say_farewell();
   if (const Duration pause(history_->standing().resume_after_ns()); pause > Duration{}) {
     back_off_ = facilities_.loop.after(pause, [this] {
-      if (state() != Standing::PAUSED || remains_.is_ending()) return;
+      if (state() != Standing::PAUSED || cleanup_.is_ending()) return;
       history_->append(Standing());
       start_if_idle();
     });
@@ -271,7 +271,7 @@ void Process::on_life_ended(Life::End end, std::string reason) {
     };
     process::ShardLog& log = history_->log();
     log.is_committed() ? note() : log.when_committed(log.appended(), std::move(note));
-    return remains_.say_farewell();
+    return cleanup_.say_farewell();
   }
   spdlog::warn("{}: {}", history_->spec().name(), reason);
   if (end == Life::End::stuck) return stand(Standing::PARKED, std::move(reason));
@@ -307,7 +307,7 @@ void Process::on_checkpoint_appended(process::LogIndex index, std::size_t bytes,
 }
 
 void Process::kill() {
-  if (has_ended() || remains_.is_ending() || kill_deadline_) return;
+  if (has_ended() || cleanup_.is_ending() || kill_deadline_) return;
   upgrades_.on_input(*this, UpgradeInput::change);
   is_killed_ = true;
   history_->mark_killed();
@@ -345,7 +345,7 @@ void Process::await_rehearsal(Instant until) {
 }
 
 void Process::finish_kill(std::string archive) {
-  if (has_ended() || remains_.is_ending()) return;
+  if (has_ended() || cleanup_.is_ending()) return;
   const Life* life = rehearsal_ ? rehearsal_.get() : life_.get();
   const kernel::Kernel* kernel = life != nullptr ? life->kernel() : nullptr;
   const std::uint64_t size = kernel != nullptr ? kernel->weigh_leftovers() : 0;
@@ -380,7 +380,7 @@ void Process::end_without_life(std::string reason, std::string leftovers) {
   if (live() && !life_->has_kernel() && leftovers.empty()) leftovers = life_->unsaved_leftovers();
   drop_life();
   rehearsal_.reset();
-  remains_.end(std::move(reason), std::move(parting), std::move(leftovers));
+  cleanup_.end(std::move(reason), std::move(parting), std::move(leftovers));
 }
 
 void Process::pause() {
@@ -413,7 +413,7 @@ void Process::carry_on() {
 
 void Process::stop_at_checkpoint(Task done) {
   auto stop = [this, done = std::move(done)]() mutable {
-    if (has_ended() || remains_.is_ending()) return;
+    if (has_ended() || cleanup_.is_ending()) return;
     drop_life();
     done();
   };
@@ -426,7 +426,7 @@ void Process::stop_at_checkpoint(Task done) {
 
 void Process::resume() {
   is_pause_wanted_ = false;
-  if (remains_.is_ending() || (state() != Standing::PAUSED && state() != Standing::PARKED)) return;
+  if (cleanup_.is_ending() || (state() != Standing::PAUSED && state() != Standing::PARKED)) return;
   restarts_.forgive();
   stand(Standing::RUNNING, {});
   begin_life();
@@ -450,7 +450,7 @@ void Process::follow_retention() {
   if (live()) return life_->follow_retention();
   // A replay must find the streams as they were.
   if (!is_at_rest() || (!has_ended() && !history_->batches().empty()) || is_dormant()) return;
-  remains_.expire();
+  cleanup_.expire();
 }
 
 void Process::stand(Standing::State state, std::string reason) {
@@ -486,12 +486,12 @@ bool Process::is_long_without_room() const {
 }
 
 void Process::follow_room(Instant now) {
-  remains_.tick(is_killed_);
+  cleanup_.tick(is_killed_);
   const bool waits = state() == Standing::RUNNING &&
                      (history_->allowance().is_blocked() ||
                       (live() && (life_->waits_for_room() ||
                                   (uploads_.waits_for_room() && life_->awaits_host()))));
-  if ((waits || remains_.is_unsealed()) && history_->names_cut_chunks()) {
+  if ((waits || cleanup_.is_unsealed()) && history_->names_cut_chunks()) {
     history_->append(history_->standing());
   }
   room_wait_.on_tick(now, waits);
@@ -506,8 +506,8 @@ void Process::tick(Instant now) {
   follow_room(now);
   checkpoint_age_.on_tick(now, live() && life_->has_unsaved_work());
   const bool awaits_life = state() == Standing::RUNNING && !life_;
-  if (is_life_active || awaits_life || room_wait_.is_waiting() || remains_.is_ending() ||
-      remains_.is_unsealed() || state() == Standing::PURGED ||
+  if (is_life_active || awaits_life || room_wait_.is_waiting() || cleanup_.is_ending() ||
+      cleanup_.is_unsealed() || state() == Standing::PURGED ||
       history_->is_at(process::Upgrade::WATCHED)) {
     active_at_ = now;
   }

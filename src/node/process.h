@@ -7,9 +7,9 @@
 
 #include "node/admission.h"
 #include "node/checkpoint_age.h"
+#include "node/exit_cleanup.h"
 #include "node/memory_room.h"
 #include "node/rehearsal.h"
-#include "node/remains.h"
 #include "node/restarts.h"
 #include "node/room_wait.h"
 #include "node/watchers.h"
@@ -71,7 +71,7 @@ class Process {
   /// Also retries a parked one.
   void resume();
   /// Of one that has ended: drops its output, and with `purge` its journals too.
-  void remove(bool purge) { remains_.remove(purge); }
+  void remove(bool purge) { cleanup_.remove(purge); }
   /// In place of its `--memory`.
   void limit_memory(std::uint64_t bytes);
   /// Changes the limits that `change` sets.
@@ -81,7 +81,7 @@ class Process {
   /// Undoes that, once any checkpoint that it began is done.
   void carry_on();
   /// It has no life, and no checkpoint on its way.
-  [[nodiscard]] bool is_at_rest() const { return !life_ && !rehearsal_ && !remains_.is_ending(); }
+  [[nodiscard]] bool is_at_rest() const { return !life_ && !rehearsal_ && !cleanup_.is_ending(); }
 
   /// Ends it at once, as if by SIGKILL. `leftovers` is an archive of its private files, if any.
   void end_without_life(std::string reason = {}, std::string leftovers = {});
@@ -89,7 +89,7 @@ class Process {
   void restart();
   /// If it waits to hear what it holds at its upgrade point, the old program runs again instead.
   void turn_back_from_point();
-  [[nodiscard]] Remains& remains() { return remains_; }
+  [[nodiscard]] ExitCleanup& remains() { return cleanup_; }
   void report(std::string text);
   void note_event(std::string_view kind, std::string_view text) const;
 
@@ -99,10 +99,10 @@ class Process {
   /// It cannot go on, or take a checkpoint, until there is more room on its shard's disks. That is
   /// unlikely to pass by itself.
   [[nodiscard]] bool is_long_without_room() const;
-  [[nodiscard]] bool is_unsealed() const { return remains_.is_unsealed(); }
+  [[nodiscard]] bool is_unsealed() const { return cleanup_.is_unsealed(); }
   /// Fails if its journals need blobs before `remove` can keep them.
   [[nodiscard]] Result<> check_journals_are_sealed() const {
-    return remains_.check_journals_are_sealed();
+    return cleanup_.check_journals_are_sealed();
   }
 
   /// Called a few times a second while it is awake.
@@ -174,7 +174,7 @@ class Process {
   Watchers watchers_{facilities_.loop};
   CheckpointAge checkpoint_age_{history_->checkpoint(), facilities_.loop};
   RoomWait room_wait_;
-  Remains remains_{facilities_, *history_};
+  ExitCleanup cleanup_{facilities_, *history_};
   Restarts restarts_;
 
   Instant feeder_seen_at_;

@@ -138,7 +138,8 @@ class Shard {
   /// The purged processes that the store has been told of.
   std::set<ProcessId> erasing_;
 
-  /// Once it is parting: those early checkpoints that have yet to be appended, and for how long.
+  /// Once it is being handed over: those early checkpoints that have yet to be appended, and for
+  /// how long.
   int early_checkpoints_ = 0;
   std::optional<Instant> stop_by_;
   Lifetime lifetime_;

@@ -13,7 +13,7 @@ using outside::Quirk;
 
 // Version 2 (release 0.1.0): system calls.
 
-/// Only the calls of kernel/old_calls.cc, with their fingerprints and fixed replies.
+/// Only the calls of legacy/kernel/old_calls.cc, with their fingerprints and fixed replies.
 inline constexpr Quirk old_call_table{.until = 2};
 /// Options and combinations that work now were refused or ignored.
 inline constexpr Quirk fewer_options{.until = 2};
@@ -116,7 +116,7 @@ inline constexpr Quirk writes_behind{.until = 3};
 inline constexpr Quirk removals_not_abandoned{.until = 3};
 /// What a lock's holder saw on other servers or on the host was not checked after a gap, and a
 /// change elsewhere did not ask the lock's server while the lease was fresh.
-inline constexpr Quirk unchecked_sights{.until = 3};
+inline constexpr Quirk unchecked_read_sets{.until = 3};
 /// mlock(2) and its like failed.
 inline constexpr Quirk no_memory_locks{.until = 3};
 /// Futexes had no priority inheritance.

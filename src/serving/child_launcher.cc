@@ -13,9 +13,9 @@
 #include "io/timer.h"
 #include "serving/server_host.h"
 #include "serving/server_host.pb.h"
-#include "site/launch.h"
-#include "site/precedence.h"
-#include "site/site_file.h"
+#include "site/config/site_file.h"
+#include "site/lifecycle/launch.h"
+#include "site/lifecycle/precedence.h"
 
 namespace perdure::serving {
 namespace {

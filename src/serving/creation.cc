@@ -8,9 +8,9 @@
 #include "names/subscriber.h"
 #include "serving/volume_requests.h"
 #include "serving/volume_shards.h"
-#include "site/intent.h"
+#include "site/identity/server_marks.h"
+#include "site/lifecycle/intent.h"
 #include "site/monitoring/exporter.h"
-#include "site/server_marks.h"
 #include "volumes/retirement.h"
 
 namespace perdure::serving {

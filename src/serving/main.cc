@@ -6,7 +6,7 @@
 #include <CLI/CLI.hpp>
 
 #include "serving/serve.h"
-#include "site/locate.h"
+#include "site/config/locate.h"
 #include "site/standard_streams.h"
 
 namespace perdure::serving {

@@ -1,6 +1,6 @@
 #include "serving/registration.h"
 
-#include "site/site_watch.h"
+#include "site/config/site_watch.h"
 
 namespace perdure::serving {
 

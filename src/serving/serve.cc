@@ -15,12 +15,12 @@
 #include "serving/registration.h"
 #include "serving/volume_shards.h"
 #include "site/diagnosis/watchdog.h"
+#include "site/identity/lone_node.h"
 #include "site/identity/manifest.h"
+#include "site/identity/mount_watch.h"
 #include "site/identity/recorded_id.h"
-#include "site/lone_node.h"
+#include "site/lifecycle/precedence.h"
 #include "site/monitoring/exporter.h"
-#include "site/mount_watch.h"
-#include "site/precedence.h"
 
 namespace perdure::serving {
 namespace {

@@ -4,16 +4,16 @@
 #include <unistd.h>
 
 #include "base/invariant.h"
+#include "io/multiplexer.h"
 #include "io/priority.h"
 #include "io/strand.h"
-#include "io/trunks.h"
 #include "kit/freeze_watch.h"
 #include "kit/sqlite/open.h"
 #include "serving/registration.h"
 #include "serving/server_host.pb.h"
+#include "site/identity/mount_watch.h"
+#include "site/lifecycle/precedence.h"
 #include "site/monitoring/exporter.h"
-#include "site/mount_watch.h"
-#include "site/precedence.h"
 
 namespace perdure::serving {
 namespace {
@@ -26,7 +26,7 @@ struct Shared {
   /// For nodes' trunks. It outlasts the servers' own.
   std::unique_ptr<io::Port> port;
   io::Scheduler scheduler;
-  io::Trunks trunks{*context.loop, *context.network};
+  io::Multiplexer multiplexer{*context.loop, *context.network};
   kit::FreezeWatch freezes;
 };
 
@@ -76,8 +76,8 @@ class HostedServer {
             .audit = context.site.audit,
             .scheduler = &shared_.scheduler,
             .time_frozen = [this] { return shared_.freezes.total(); },
-            .register_server = register_in_site(context, shared_.trunks),
-            .open_record_log = volumes::link_to_owner(*context.loop, shared_.trunks,
+            .register_server = register_in_site(context, shared_.multiplexer),
+            .open_record_log = volumes::link_to_owner(*context.loop, shared_.multiplexer,
                                                       {shared_.owner, ticket}, port_->address()),
             .trunk_port = shared_.port->address().port,
             .on_ready =
@@ -126,7 +126,7 @@ class HostedServer {
 class ServerHost {
  public:
   ServerHost(Shared& shared, std::uint64_t ticket)
-      : shared_(shared), node_(shared.trunks.dial(shared.owner, host_service)) {
+      : shared_(shared), node_(shared.multiplexer.dial(shared.owner, host_service)) {
     node_->start({.on_message = std::bind_front(&ServerHost::on_order, this),
                   .on_close = [](const Error& error) {
                     spdlog::info("exiting, since the link to the node has ended: {}",

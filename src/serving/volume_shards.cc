@@ -5,7 +5,7 @@
 #include <set>
 #include <sstream>
 
-#include "site/site_watch.h"
+#include "site/config/site_watch.h"
 
 namespace perdure::serving {
 namespace {

@@ -3,7 +3,7 @@
 #include <span>
 #include <string>
 
-#include "site/roll_call.h"
+#include "site/status/roll_call.h"
 
 // A process's image fits only a CPU that lays out its vector registers as the one that it started
 // on does. Any shard may move to any node, so all of a site's nodes must agree in that.

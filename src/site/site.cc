@@ -7,7 +7,7 @@
 #include <set>
 
 #include "host/private_links.h"
-#include "site/lone_node.h"
+#include "site/identity/lone_node.h"
 
 namespace perdure::site {
 namespace {

@@ -5,8 +5,8 @@
 #include "net/key_file.h"
 #include "remote/names.h"
 #include "remote/remote.pb.h"
+#include "site/config/site_file.h"
 #include "site/part_service.h"
-#include "site/site_file.h"
 #include "volumes/layout.h"
 #include "volumes/volumes.pb.h"
 

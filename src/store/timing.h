@@ -47,7 +47,7 @@ inline constexpr Ticks spare_check_ticks = ticks(2s);
 inline constexpr Ticks spare_linger_ticks = ticks(10s);
 
 /// A hand-over waits this long for the shard's checkpoints, and then goes ahead as a crash would.
-inline constexpr Ticks parting_ticks = ticks(3s);
+inline constexpr Ticks hand_over_ticks = ticks(3s);
 /// A drained node rests this long after each hand-over, while the heir restores the processes.
 inline constexpr Ticks drain_gap_ticks = ticks(200ms);
 /// A planned stop waits this long for the members beyond a quorum.

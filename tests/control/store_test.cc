@@ -6,8 +6,8 @@
 
 #include "control/etcd/etcd_store.h"
 #include "net/key_file.h"
+#include "site/config/layout.h"
 #include "site/context.h"
-#include "site/layout.h"
 #include "tests/base/scratch_folder.h"
 
 namespace perdure::control {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "backup/coverage.h"
-#include "site/site_file.h"
+#include "site/config/site_file.h"
 #include "tests/base/scratch_folder.h"
 #include "volumes/volume_log.h"
 

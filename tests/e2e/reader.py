@@ -13,7 +13,7 @@ from pathlib import Path
 from conftest import BUILD, DEFECT, PATIENCE_S, ROOT, kill_and_wait
 
 NOBODY = 65534
-# As in src/site/ports.cc.
+# As in src/site/config/ports.cc.
 PORTS = range(12_000, 32_768)
 # A reader who does not yet see what the page shows would repeat these.
 LOOKS = re.compile(r"perdure (ps|status|inspect|events|logs|journal|shard list|queue length"

@@ -1,6 +1,6 @@
 """The host takes a holder's lock while the lock's server is down.
 
-tests/storage/sights_test.cc has the many ways to change a file. These need the whole site.
+tests/storage/read_set_test.cc has the many ways to change a file. These need the whole site.
 """
 
 import contextlib

@@ -43,8 +43,11 @@ def test_each_folder_uses_only_those_that_the_architecture_lists_before_it():
     table = (ROOT / "docs" / "architecture.md").read_text().partition("\n## Folders\n")[2]
     order = re.findall(r"`(\w+)`", "".join(re.findall(r"(?m)^\|[^|]*", table)))
 
-    assert sorted(order) == sorted(folder.name for folder in (ROOT / "src").iterdir())
+    source, legacy = ROOT / "src", ROOT / "src" / "legacy"
+
+    assert sorted([*order, "legacy"]) == sorted(folder.name for folder in source.iterdir())
+    assert {folder.name for folder in legacy.iterdir()} <= set(order)
     for place, folder in enumerate(order):
-        for file in (ROOT / "src" / folder).rglob("*.*"):
-            used = re.findall(r'(?m)^(?:#include|import) "(\w+)/', file.read_text())
+        for file in [*(source / folder).rglob("*.*"), *(legacy / folder).rglob("*.*")]:
+            used = re.findall(r'(?m)^(?:#include|import) "(?:legacy/)?(\w+)/', file.read_text())
             assert not set(used) & set(order[place + 1:]), file

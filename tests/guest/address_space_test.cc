@@ -7,7 +7,7 @@
 #include <csignal>
 #include <thread>
 
-#include "guest/host_check.h"
+#include "guest/host/host_check.h"
 #include "guest/saved.pb.h"
 #include "perdure/abi.h"
 #include "stub/executable.h"

@@ -1,4 +1,4 @@
-#include "guest/cpuid_sites.h"
+#include "guest/code/cpuid_sites.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "guest/launcher.h"
+#include "guest/host/launcher.h"
 
 #include <gtest/gtest.h>
 #include <poll.h>
@@ -9,7 +9,7 @@
 #include <array>
 #include <csignal>
 
-#include "guest/host_thread.h"
+#include "guest/host/host_thread.h"
 
 namespace perdure::guest {
 namespace {

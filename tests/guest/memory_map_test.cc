@@ -1,4 +1,4 @@
-#include "guest/memory_map.h"
+#include "guest/memory/memory_map.h"
 
 #include <gtest/gtest.h>
 

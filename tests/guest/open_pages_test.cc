@@ -1,4 +1,4 @@
-#include "guest/open_pages.h"
+#include "guest/memory/open_pages.h"
 
 #include <gtest/gtest.h>
 

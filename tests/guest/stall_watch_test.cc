@@ -1,4 +1,4 @@
-#include "guest/stall_watch.h"
+#include "guest/host/stall_watch.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

@@ -1,9 +1,9 @@
-#include "guest/trapped_instructions.h"
+#include "guest/code/trapped_instructions.h"
 
 #include <gmock/gmock.h>
 
 #include "base/file.h"
-#include "guest/elf_file.h"
+#include "guest/code/elf_file.h"
 #include "tests/guest/fixture.h"
 
 namespace perdure::guest {

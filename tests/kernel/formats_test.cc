@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "guest/launcher.h"
+#include "guest/host/launcher.h"
 #include "kernel/saved.pb.h"
 #include "tests/kernel/run.h"
 

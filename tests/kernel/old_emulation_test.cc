@@ -6,8 +6,8 @@
 
 #include <csignal>
 
-#include "kernel/old_calls.h"
 #include "kernel/syscalls/families.h"
+#include "legacy/kernel/old_calls.h"
 #include "tests/kernel/run.h"
 
 namespace perdure::kernel {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "guest/launcher.h"
+#include "guest/host/launcher.h"
 #include "kernel/kernel.h"
 #include "net/loop.h"
 #include "tests/base/scratch_folder.h"

@@ -2,9 +2,9 @@
 
 #include <set>
 
+#include "site/config/layout.h"
+#include "site/config/site_file.h"
 #include "site/etcd/membership.h"
-#include "site/layout.h"
-#include "site/site_file.h"
 
 namespace perdure::site {
 namespace {

@@ -1,4 +1,4 @@
-#include "site/hot_copy.h"
+#include "site/identity/hot_copy.h"
 
 #include <gtest/gtest.h>
 

@@ -4,10 +4,10 @@
 
 #include <regex>
 
+#include "site/config/site_file.h"
 #include "site/identity/id_poll.h"
 #include "site/identity/manifest.h"
 #include "site/identity/recorded_id.h"
-#include "site/site_file.h"
 #include "tests/base/scratch_folder.h"
 
 namespace perdure::site {

@@ -1,4 +1,4 @@
-#include "site/mount_watch.h"
+#include "site/identity/mount_watch.h"
 
 #include <gtest/gtest.h>
 

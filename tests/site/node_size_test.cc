@@ -1,8 +1,8 @@
-#include "site/node_size.h"
+#include "site/config/node_size.h"
 
 #include <gmock/gmock.h>
 
-#include "site/site_file.h"
+#include "site/config/site_file.h"
 
 namespace perdure::site {
 namespace {

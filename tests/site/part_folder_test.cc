@@ -1,4 +1,4 @@
-#include "site/part_folder.h"
+#include "site/identity/part_folder.h"
 
 #include <gtest/gtest.h>
 #include <sys/wait.h>

@@ -1,4 +1,4 @@
-#include "site/precedence.h"
+#include "site/lifecycle/precedence.h"
 
 #include <gtest/gtest.h>
 #include <sys/resource.h>

@@ -1,4 +1,4 @@
-#include "site/site_disk.h"
+#include "site/identity/site_disk.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "site/site_file.h"
+#include "site/config/site_file.h"
 
 #include <gmock/gmock.h>
 
@@ -6,8 +6,8 @@
 #include <regex>
 #include <set>
 
-#include "site/layout.h"
-#include "site/ports.h"
+#include "site/config/layout.h"
+#include "site/config/ports.h"
 #include "tests/base/scratch_folder.h"
 
 namespace perdure::site {

@@ -1,4 +1,4 @@
-#include "site/stranded.h"
+#include "site/lifecycle/stranded.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

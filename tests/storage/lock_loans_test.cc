@@ -1,7 +1,7 @@
 // The fixture's server makes a change for the holder of a lock on another, of which only the lender
 // runs here.
 
-#include "servers/storage/holders/lock_loans.h"
+#include "servers/storage/pinned/holders/lock_loans.h"
 
 #include <sys/file.h>
 

@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "kit/sqlite/open.h"
-#include "servers/storage/log/intent.pb.h"
+#include "servers/storage/pinned/log/intent.pb.h"
 #include "tests/storage/fixture.h"
 
 namespace perdure::testing {

@@ -7,7 +7,7 @@
 #include <random>
 
 #include "kit/sqlite/open.h"
-#include "servers/storage/legacy/edits.h"
+#include "legacy/servers/edits.h"
 #include "tests/storage/fixture.h"
 
 namespace perdure::testing {

@@ -10,7 +10,7 @@
 #include "cli/output.h"
 #include "cli/wait_notice.h"
 #include "names/subscriber.h"
-#include "site/ports.h"
+#include "site/config/ports.h"
 
 namespace perdure::cli {
 namespace {

@@ -11,9 +11,9 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "site/config/ports.h"
+#include "site/identity/part_folder.h"
 #include "site/identity/recorded_id.h"
-#include "site/part_folder.h"
-#include "site/ports.h"
 
 namespace perdure::cli {
 namespace {

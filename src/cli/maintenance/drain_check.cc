@@ -8,9 +8,9 @@
 #include "site/etcd/admission.h"
 #include "site/etcd/member.h"
 #include "site/etcd/membership.h"
-#include "site/part_folder.h"
-#include "site/roll_call.h"
-#include "site/shard_health.h"
+#include "site/identity/part_folder.h"
+#include "site/status/roll_call.h"
+#include "site/status/shard_health.h"
 #include "store/log/config.h"
 
 namespace perdure::cli {

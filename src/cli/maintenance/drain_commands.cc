@@ -10,8 +10,8 @@
 #include "cli/maintenance/moved_processes.h"
 #include "cli/output.h"
 #include "cli/shards.h"
-#include "site/replicated_servers.h"
-#include "site/shard_health.h"
+#include "site/status/replicated_servers.h"
+#include "site/status/shard_health.h"
 #include "store/log/config.h"
 
 namespace perdure::cli {

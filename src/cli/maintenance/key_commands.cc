@@ -8,7 +8,7 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "site/rotation.h"
+#include "site/lifecycle/rotation.h"
 #include "site/viewers.h"
 
 namespace perdure::cli {

@@ -209,7 +209,8 @@ void Follower::signal(int number) {
       std::move(request), lifetime_.guard([this, number](const Result<remote::Reply>& reply) {
         if (number == SIGINT) interrupted_at_.reset();
         if (reply && number == SIGPIPE) {
-          parting_timer_ = fleet_.loop().after(closed_pipe_patience, [this] { finish(process_); });
+          closed_pipe_timer_ =
+              fleet_.loop().after(closed_pipe_patience, [this] { finish(process_); });
         }
         if (reply) return;
         // Its next output tries again.

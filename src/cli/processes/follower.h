@@ -70,7 +70,7 @@ class Follower {
   Duration pause_ = 10ms;
   Hold pause_timer_;
   Hold site_timer_;
-  Hold parting_timer_;
+  Hold closed_pipe_timer_;
   Hold input_watch_;
   Lifetime lifetime_;
   /// Only the latest question's answer counts.

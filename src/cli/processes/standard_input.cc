@@ -8,7 +8,7 @@
 #include <unistd.h>
 
 #include "process/pins/pins.h"
-#include "site/launch.h"
+#include "site/lifecycle/launch.h"
 
 namespace perdure::cli {
 namespace {

@@ -10,11 +10,11 @@
 #include "cli/replicated/moving.h"
 #include "health/examiner.h"
 #include "serving/volume_requests.h"
-#include "site/part_folder.h"
-#include "site/ports.h"
-#include "site/server_marks.h"
-#include "site/start.h"
-#include "site/stop.h"
+#include "site/config/ports.h"
+#include "site/identity/part_folder.h"
+#include "site/identity/server_marks.h"
+#include "site/lifecycle/start.h"
+#include "site/lifecycle/stop.h"
 
 namespace perdure::cli {
 namespace {

@@ -10,7 +10,7 @@
 #include "kit/sqlite/sqlite_backend.h"
 #include "servers/storage/storage.h"
 #include "serving/volume_requests.h"
-#include "site/server_marks.h"
+#include "site/identity/server_marks.h"
 #include "store/log/config.h"
 #include "volumes/position_log.h"
 

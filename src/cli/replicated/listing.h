@@ -2,7 +2,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "site/status.h"
+#include "site/status/status.h"
 
 // What `status` says of replicated servers.
 

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "site/intent.h"
+#include "site/lifecycle/intent.h"
 
 namespace perdure::cli {
 

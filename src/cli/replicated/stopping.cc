@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "serving/volume_requests.h"
-#include "site/part_folder.h"
-#include "site/ports.h"
-#include "site/replicated_servers.h"
-#include "site/server_marks.h"
+#include "site/config/ports.h"
+#include "site/identity/part_folder.h"
+#include "site/identity/server_marks.h"
+#include "site/status/replicated_servers.h"
 
 namespace perdure::cli {
 namespace {

@@ -10,7 +10,7 @@
 #include "node/watching/event_files.h"
 #include "remote/json.h"
 #include "remote/words.h"
-#include "site/shard_health.h"
+#include "site/status/shard_health.h"
 
 namespace perdure::cli {
 namespace {

@@ -1,7 +1,7 @@
 #include "cli/watching/target_list.h"
 
+#include "site/config/site_file.h"
 #include "site/monitoring/targets.h"
-#include "site/site_file.h"
 
 namespace perdure::cli {
 

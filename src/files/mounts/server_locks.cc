@@ -162,7 +162,7 @@ Result<> ServerLocks::wait_for_releases(Memo& memo) {
 Result<CallId> ServerLocks::call(HandleId handle, calls::Operation operation) {
   if (changes_.has_abandoned(device_)) return blocked();
   stamp(operation);
-  const bool is_visit = has_any_elsewhere() && !services_.has(quirk::unchecked_sights);
+  const bool is_visit = has_any_elsewhere() && !services_.has(quirk::unchecked_read_sets);
   if (is_visit && !std::exchange(is_visited_, true)) ++span_;
   if (span_ != 0) {
     operation.mutable_locks()->set_span(span_);
@@ -270,7 +270,7 @@ const std::string& ServerLocks::server() const {
 Result<std::string> ServerLocks::confirm_for_elsewhere(Memo& memo, Key round) {
   TRY(check_released(memo));
   if (!needs_confirming()) return {};
-  if (services_.has(quirk::unchecked_sights)) {
+  if (services_.has(quirk::unchecked_read_sets)) {
     TRY(confirm_unless_fresh(memo));
     return {};
   }

@@ -137,7 +137,7 @@ class ServerLocks {
   [[nodiscard]] bool has_visited_others() const;
   /// Asks this server, for a gap of another.
   Result<bool> has_no_change_in(Memo& memo, const calls::Outcome& refusal);
-  /// `confirm_for_elsewhere` under quirk::unchecked_sights.
+  /// `confirm_for_elsewhere` under quirk::unchecked_read_sets.
   Result<> confirm_unless_fresh(Memo& memo);
   /// Fails with EIO if this system call began under a lock that has since been released as lost.
   Result<> check_released(Memo& memo);

@@ -55,7 +55,7 @@ Result<> HostLocks::take(Memo& memo, Owner owner, const LockRange& range, const 
     query.add_strings(std::to_string(id));
     const CallId call = TRY(services_.outside.calls.ask_host(query));
     std::ignore = memo.first(Key("host lock's ID"), id);
-    if (!holds_any() && !services_.has(quirk::unchecked_sights)) sights_.begin();
+    if (!holds_any() && !services_.has(quirk::unchecked_read_sets)) read_set_.begin();
     // Its owner's end releases it, even if this thread never gets the answer.
     Lock& lock = *state_.add_locks();
     lock.set_id(id);
@@ -142,23 +142,23 @@ Result<> HostLocks::allow_reading(Memo& memo, std::string_view path,
 }
 
 Result<bool> HostLocks::is_view_current(Memo& memo) {
-  if (services_.has(quirk::unchecked_sights)) return false;
+  if (services_.has(quirk::unchecked_read_sets)) return false;
   if (std::ranges::any_of(state_.locks(), &Lock::retaking)) return blocked();
   if (std::ranges::any_of(state_.locks(), &Lock::is_lost)) return false;
   const std::uint64_t resumes = services_.outside.time.resumes().count;
-  return sights_.are_unchanged(resumes, [&](const HostSights::Sight& sight) {
-    return memo.ask(Key("host sight", resumes, sight.SerializeAsString()),
-                    [&] { return services_.outside.calls.ask_host(make_query_(sight)); });
+  return read_set_.are_unchanged(resumes, [&](const HostReadSet::Observation& observation) {
+    return memo.ask(Key("host sight", resumes, observation.SerializeAsString()),
+                    [&] { return services_.outside.calls.ask_host(make_query_(observation)); });
   });
 }
 
-void HostLocks::note_answer(HostSights::Sight query, const calls::Outcome& outcome) {
-  if (holds_any() && !services_.has(quirk::unchecked_sights))
-    sights_.note(std::move(query), outcome, !has_gaps());
+void HostLocks::note_answer(HostReadSet::Observation query, const calls::Outcome& outcome) {
+  if (holds_any() && !services_.has(quirk::unchecked_read_sets))
+    read_set_.note(std::move(query), outcome, !has_gaps());
 }
 
 void HostLocks::note_read(const std::string& path, const Status& status) {
-  if (holds_any()) sights_.note_read(path, status);
+  if (holds_any()) read_set_.note_read(path, status);
 }
 
 void HostLocks::on_thread_ended(int thread) {
@@ -240,24 +240,24 @@ void HostLocks::tidy() {
   }
   if (!locks.empty()) return;
   ways_.clear();
-  sights_.clear();
+  read_set_.clear();
   state_.clear_uses();
 }
 
 SavedHostLocks HostLocks::save() const {
   SavedHostLocks saved = state_;
   ways_.save(saved);
-  sights_.save(saved);
+  read_set_.save(saved);
   return saved;
 }
 
 void HostLocks::restore(const SavedHostLocks& saved) {
   state_ = saved;
   state_.clear_steps();
-  state_.clear_sights();
+  state_.clear_observations();
   state_.clear_verdict();
   ways_.restore(saved);
-  sights_.restore(saved);
+  read_set_.restore(saved);
 }
 
 void HostLocks::keep(Lock& lock) {

@@ -2,7 +2,7 @@
 
 #include "files/file.h"
 #include "files/state.pb.h"
-#include "files/systems/host_sights.h"
+#include "files/systems/host_read_set.h"
 #include "files/systems/host_ways.h"
 #include "files/tree/services.h"
 
@@ -18,8 +18,8 @@ class HostLocks {
   using Owner = std::uint64_t;
   using Copy = SavedHostLocks::Copy;
 
-  /// It makes a sight's query.
-  using MakeQuery = std::function<calls::Operation(const HostSights::Sight& sight)>;
+  /// It makes an observation's query.
+  using MakeQuery = std::function<calls::Operation(const HostReadSet::Observation& observation)>;
 
   HostLocks(Services& services, MakeQuery make_query)
       : services_(services), make_query_(std::move(make_query)) {}
@@ -44,7 +44,7 @@ class HostLocks {
   /// Whether all that was found under the locks is still so. It is false while one is lost.
   Result<bool> is_view_current(Memo& memo);
   /// These record that, if any lock is held.
-  void note_answer(HostSights::Sight query, const calls::Outcome& outcome);
+  void note_answer(HostReadSet::Observation query, const calls::Outcome& outcome);
   void note_read(const std::string& path, const Status& status);
 
   // A process's SQLite connections share one lock, which has vouched only for the first one's copy
@@ -93,7 +93,7 @@ class HostLocks {
   MakeQuery make_query_;
   SavedHostLocks state_;
   HostWays ways_;
-  HostSights sights_;
+  HostReadSet read_set_;
   Author author_;
   std::set<std::string> reported_;
 };

@@ -67,15 +67,15 @@ Result<const outside::Answer*> ask_host(Services& services, Memo& memo, std::uin
   });
 }
 
-HostSights::Sight sight_of(std::uint32_t query, const std::string& path, bool follow,
-                           int argument = 0, const std::string& after = "") {
-  HostSights::Sight sight;
-  sight.set_query(query);
-  sight.set_path(path);
-  sight.set_follows(follow);
-  sight.set_argument(argument);
-  sight.set_after(after);
-  return sight;
+HostReadSet::Observation observation_of(std::uint32_t query, const std::string& path, bool follow,
+                                        int argument = 0, const std::string& after = "") {
+  HostReadSet::Observation observation;
+  observation.set_query(query);
+  observation.set_path(path);
+  observation.set_follows(follow);
+  observation.set_argument(argument);
+  observation.set_after(after);
+  return observation;
 }
 
 /// How many numbers of STAT precede its WAY.
@@ -262,7 +262,8 @@ class HostFile final : public NamedFile {
                                 {HostChange::at(TRY(parse_host_status(now)).changed)}));
     }
     const outside::Answer* page = TRY(ask(memo, host::query_list, after));
-    locks_->note_answer(sight_of(host::query_list, path().text(), true, 0, after), page->outcome);
+    locks_->note_answer(observation_of(host::query_list, path().text(), true, 0, after),
+                        page->outcome);
     return parse_page(*TRY(outcome_of(*page)));
   }
 
@@ -346,9 +347,10 @@ class HostFile final : public NamedFile {
 }  // namespace
 
 HostSystem::HostSystem(Services& services)
-    : services_(services), locks_(services, [&services](const HostSights::Sight& sight) {
-        return make_query(services, sight.query(), sight.path(), sight.follows(), sight.argument(),
-                          sight.after(), {});
+    : services_(services),
+      locks_(services, [&services](const HostReadSet::Observation& observation) {
+        return make_query(services, observation.query(), observation.path(), observation.follows(),
+                          observation.argument(), observation.after(), {});
       }) {}
 
 void HostSystem::add_kinds(Restorer& restorer) {
@@ -375,7 +377,7 @@ Result<const outside::Answer*> HostSystem::ask(Place& place, std::uint32_t query
       TRY(ask_host(services_, memo, query, place.path, place.follow, argument, "", start));
   const calls::Outcome& outcome = answer->outcome;
   if (locks_.holds_any()) {
-    locks_.note_answer(sight_of(query, place.path, place.follow, argument), outcome);
+    locks_.note_answer(observation_of(query, place.path, place.follow, argument), outcome);
     if (outcome.error() == ENOENT) TRY(allow_missing(memo, place.path, query == host::query_open));
   }
   if (outcome.error() == EXDEV && !outcome.strings().empty()) {
@@ -388,7 +390,7 @@ Result<const outside::Answer*> HostSystem::ask(Place& place, std::uint32_t query
 }
 
 Result<> HostSystem::allow_missing(Memo& memo, const std::string& path, bool is_opened) {
-  if (services_.has(quirk::unchecked_sights) || !locks_.has_gaps()) return {};
+  if (services_.has(quirk::unchecked_read_sets) || !locks_.has_gaps()) return {};
   // As with a file that is there, only a look is let through because all else is unchanged.
   // Away from the locks, a program opens many a name that it does not expect to find.
   const bool is_look =
@@ -413,7 +415,8 @@ Result<Status> HostSystem::stat(Place& place) {
   // A chdir or a ".." carries on from here, by a path that no longer has the links.
   if (S_ISDIR(status.mode) && place.follow && outcome.numbers_size() > status_size) {
     TRY(locks_.allow_reading(memo, place.path, locks_.pass(outcome, status_size)));
-  } else if (S_ISREG(status.mode) && !services_.has(quirk::unchecked_sights) && locks_.has_gaps()) {
+  } else if (S_ISREG(status.mode) && !services_.has(quirk::unchecked_read_sets) &&
+             locks_.has_gaps()) {
     std::vector<HostChange> changes = locks_.pass(outcome, status_size);
     changes.push_back(HostChange::at(status.changed));
     for (HostChange& change : changes) change.is_doubt = true;

@@ -2,8 +2,8 @@
 
 #include "files/file.h"
 #include "files/saving.h"
-#include "kernel/countdown.h"
 #include "kernel/objects/edge_source.h"
+#include "kernel/time/countdown.h"
 
 namespace perdure::kernel {
 

@@ -3,8 +3,8 @@
 #include <unistd.h>
 
 #include "files/mounts/locked_work.h"
-#include "kernel/pipe_backlog.h"
 #include "kernel/system.h"
+#include "kernel/upgrade/pipe_backlog.h"
 
 namespace perdure::kernel {
 namespace {

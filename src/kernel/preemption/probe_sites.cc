@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "kernel/code_patches.h"
+#include "kernel/memory/code_patches.h"
 
 namespace perdure::kernel {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "kernel/space.h"
+#include "kernel/memory/space.h"
 
 namespace perdure::kernel {
 

@@ -6,10 +6,10 @@
 #include <bitset>
 #include <csignal>
 
-#include "guest/probe_patch.h"
-#include "kernel/code_patches.h"
+#include "guest/code/probe_patch.h"
+#include "kernel/memory/code_patches.h"
+#include "kernel/memory/space.h"
 #include "kernel/saved.pb.h"
-#include "kernel/space.h"
 
 namespace perdure::kernel {
 namespace {

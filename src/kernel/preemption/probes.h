@@ -4,7 +4,7 @@
 #include <span>
 #include <string>
 
-#include "guest/processor.h"
+#include "guest/cpu/processor.h"
 
 namespace perdure::kernel {
 

@@ -1,7 +1,7 @@
 #include <bit>
 
-#include "kernel/cpu_time.h"
 #include "kernel/proc/texts.h"
+#include "kernel/time/cpu_time.h"
 #include "kernel/usage.h"
 #include "outside/cores.h"
 

@@ -1,9 +1,9 @@
 #include <fmt/ranges.h>
 
-#include "kernel/cpu_time.h"
-#include "kernel/exec.h"
+#include "kernel/exec/exec.h"
 #include "kernel/proc/texts.h"
 #include "kernel/signals/sending.h"
+#include "kernel/time/cpu_time.h"
 #include "kernel/usage.h"
 
 namespace perdure::kernel {

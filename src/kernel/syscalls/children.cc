@@ -5,10 +5,10 @@
 #include <sys/wait.h>
 
 #include "kernel/exit.h"
-#include "kernel/heirs.h"
 #include "kernel/limits.h"
 #include "kernel/objects/process_file.h"
 #include "kernel/syscalls/families.h"
+#include "kernel/upgrade/heirs.h"
 #include "kernel/usage.h"
 #include "kernel/waiting.h"
 #include "outside/quirks.h"

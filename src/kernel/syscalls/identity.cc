@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <array>
 
-#include "kernel/exec.h"
+#include "kernel/exec/exec.h"
 #include "kernel/limits.h"
 #include "kernel/syscalls/families.h"
 #include "kernel/system.h"

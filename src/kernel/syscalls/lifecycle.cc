@@ -6,10 +6,10 @@
 #include <climits>
 
 #include "guest/loader.h"
-#include "kernel/exec.h"
-#include "kernel/executable.h"
+#include "kernel/exec/exec.h"
+#include "kernel/exec/executable.h"
 #include "kernel/exit.h"
-#include "kernel/file_content.h"
+#include "kernel/memory/file_content.h"
 #include "kernel/syscalls/families.h"
 
 namespace perdure::kernel {

@@ -7,13 +7,13 @@
 #include <algorithm>
 #include <climits>
 
+#include "kernel/fast_path/result_batch.h"
 #include "kernel/objects/handle.h"
-#include "kernel/result_batch.h"
 #include "kernel/signals/delivery.h"
 #include "kernel/start_request.h"
 #include "kernel/syscalls/families.h"
 #include "kernel/system.h"
-#include "kernel/upgrade_point.h"
+#include "kernel/upgrade/upgrade_point.h"
 #include "kernel/waiting.h"
 #include "outside/grants.h"
 #include "outside/quirks.h"

@@ -3,9 +3,9 @@
 #include <sys/syscall.h>
 #include <sys/times.h>
 
-#include "kernel/cpu_time.h"
 #include "kernel/syscalls/families.h"
 #include "kernel/system.h"
+#include "kernel/time/cpu_time.h"
 #include "kernel/usage.h"
 #include "kernel/waiting.h"
 #include "outside/quirks.h"

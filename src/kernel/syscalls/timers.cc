@@ -1,13 +1,13 @@
 // The alarm, interval timers, POSIX timers and timerfd. ../timers.h makes them expire.
 
-#include "kernel/timers.h"
+#include "kernel/time/timers.h"
 
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
 
-#include "kernel/cpu_time.h"
 #include "kernel/objects/timer_file.h"
 #include "kernel/syscalls/families.h"
+#include "kernel/time/cpu_time.h"
 #include "kernel/waiting.h"
 #include "outside/quirks.h"
 

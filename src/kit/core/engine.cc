@@ -48,7 +48,7 @@ Engine::Engine(Backend& backend, Service& service, Identity identity, const Star
       executor_(volume_, service, start.waker),
       clocks_(start.clocks),
       earlier_incarnations_(backend.lineage()) {
-  volume_.history.set_time(clocks_.now, clocks_.wall_time);
+  volume_.timeline.set_time(clocks_.now, clocks_.wall_time);
 }
 
 Result<std::unique_ptr<Engine>> Engine::start(Backend& backend, Service& service,
@@ -62,24 +62,24 @@ Result<std::unique_ptr<Engine>> Engine::start(Backend& backend, Service& service
   }
   std::unique_ptr<Engine> engine(new Engine(backend, service, std::move(next.identity), start));
   Volume& volume = engine->volume_;
-  volume.history.note(
+  volume.timeline.note(
       audit_kind::start, {}, 0,
       success({static_cast<std::int64_t>(start.nonce)}, {volume.identity.volume(), start.address}));
   if (next.first_of_volume) service.on_new_volume();
   TRY(service.start(engine->executor_));
   if (next.first_of_volume) {
-    volume.history.skip_lost_tokens();
-    volume.history.set_logged(0);
+    volume.timeline.skip_lost_tokens();
+    volume.timeline.set_logged(0);
     volume.leases.drop_all();
     backend.free_all_handles();
     service.end_all_processes(engine->executor_);
   }
-  volume.history.flush_notes();
+  volume.timeline.flush_notes();
   // This sync also covers a last commit that a killed incarnation wrote and never synced.
   TRY(engine->prepare_commit());
   TRY(backend.commit());
   engine->note_commit();
-  engine->first_position_ = volume.history.saved_position();
+  engine->first_position_ = volume.timeline.saved_position();
   TRY(service.after_commit());
   engine->executor_.set_full(!backend.has_room());
   const Duration spread(start.nonce % upkeep_spread.count());
@@ -92,7 +92,7 @@ Lineage Engine::lineage() const {
   names::Position current;
   current.set_incarnation(identity().incarnation());
   current.set_nonce(identity().nonce());
-  current.set_commit(volume_.history.saved_position());
+  current.set_commit(volume_.timeline.saved_position());
   return {earlier_incarnations_, std::move(current)};
 }
 
@@ -175,7 +175,7 @@ Result<Engine::Report> Engine::conclude() {
 
 Engine::Report Engine::report() {
   const Instant now = clocks_.now;
-  Report report{.position = volume_.history.saved_position(),
+  Report report{.position = volume_.timeline.saved_position(),
                 .due = next_due(),
                 .has_parked = inbox_.has_put_off() && !has_sequel_,
                 .wants_upkeep = volume_.backend.wants_upkeep(),
@@ -216,7 +216,7 @@ Duration Engine::take_time_not_running(const Clocks& clocks) {
 }
 
 void Engine::begin(Clocks clocks) {
-  volume_.history.leave_out(take_time_not_running(clocks));
+  volume_.timeline.leave_out(take_time_not_running(clocks));
   const Duration stalled = clocks.stalled - clocks_.stalled;
   const Instant counted_until = clocks_.slow_commit.second;
   clocks_ = clocks;
@@ -227,8 +227,8 @@ void Engine::begin(Clocks clocks) {
   inbox_.bring_back();
   volume_.backend.begin();
   executor_.begin_batch();
-  volume_.history.set_time(clocks.now, clocks.wall_time);
-  if (clocks.logged) volume_.history.set_logged(*clocks.logged);
+  volume_.timeline.set_time(clocks.now, clocks.wall_time);
+  if (clocks.logged) volume_.timeline.set_logged(*clocks.logged);
   service_.confirm(executor_);
   if (stalled > Duration{}) volume_.leases.extend_standing([&](Duration) { return stalled; });
   if (clocks.slow_commit.second > counted_until) {
@@ -239,14 +239,14 @@ void Engine::begin(Clocks clocks) {
     });
   }
   if (volume_.leases.expire()) volume_.waiters.wake_everyone();
-  volume_.history.flush_notes();
+  volume_.timeline.flush_notes();
 }
 
 Result<> Engine::finish_start() {
   if (clocks_.now < clocks_.admitted_at) return {};
   is_starting_ = true;
   TRY(service_.on_admitted(executor_));
-  volume_.history.flush_notes();
+  volume_.timeline.flush_notes();
   return {};
 }
 
@@ -254,7 +254,7 @@ Result<> Engine::do_chores() {
   if (!chores_due_ || clocks_.now < *chores_due_) return {};
   chores_due_.reset();
   TRY(service_.do_chores(executor_));
-  volume_.history.flush_notes();
+  volume_.timeline.flush_notes();
   return {};
 }
 
@@ -341,19 +341,20 @@ Result<> Engine::prepare_commit() {
   has_changes_ =
       volume_.backend.has_changes() || volume_.records.is_worth_a_sync() ||
       service_.needs_commit() ||
-      (volume_.history.is_logged_unsaved() && clocks_.now >= logged_due_ && !executor_.is_full()) ||
-      (volume_.history.unsaved_time() >= lease_tick && volume_.leases.next_expiry().has_value());
+      (volume_.timeline.is_logged_unsaved() && clocks_.now >= logged_due_ &&
+       !executor_.is_full()) ||
+      (volume_.timeline.unsaved_time() >= lease_tick && volume_.leases.next_expiry().has_value());
   if (!has_changes_) return {};
   TRY(service_.before_commit());
   volume_.records.save_deferred();
-  volume_.history.save();
+  volume_.timeline.save();
   return {};
 }
 
 void Engine::note_commit() {
   if (!has_changes_) return;
   volume_.records.on_saved();
-  volume_.history.on_saved();
+  volume_.timeline.on_saved();
   logged_due_ = clocks_.now + logged_patience;
 }
 
@@ -368,7 +369,7 @@ void Engine::forget_arrivals() {
 Result<Engine::Report> Engine::recover_from(Error error) {
   if (error.code != ENOSPC) return std::unexpected(std::move(error));
   volume_.backend.roll_back();
-  volume_.history.on_rolled_back();
+  volume_.timeline.on_rolled_back();
   forget_arrivals();
   if (executor_.is_full()) volume_.backend.draw_on_reserve();
   // Upkeep may make room, as when it lets a log be reused.
@@ -379,7 +380,7 @@ Result<Engine::Report> Engine::recover_from(Error error) {
   service_.after_rollback();
   look_at_ = clocks_.now + full_time_min;
   step_ = Step::between_batches;
-  return Report{.position = volume_.history.saved_position(),
+  return Report{.position = volume_.timeline.saved_position(),
                 .due = clocks_.now + overflow_pause,
                 .overflow = std::move(error),
                 .is_full = true};
@@ -432,13 +433,13 @@ std::optional<Instant> Engine::next_due() {
   }
   if (!inbox_.is_empty() || has_sequel_ || volume_.waiters.next_due()) return now;
   std::optional<Instant> due = chores_due_;
-  if (clocks_.logged && std::max(logged(), first_position_) < volume_.history.saved_position()) {
+  if (clocks_.logged && std::max(logged(), first_position_) < volume_.timeline.saved_position()) {
     bring_forward(due, logged_due_ > now ? logged_due_ : now + logged_patience);
   }
   if (const auto expiry = volume_.leases.next_expiry()) {
-    const History& history = volume_.history;
+    const Timeline& timeline = volume_.timeline;
     const Duration left =
-        std::min(*expiry - history.running_time(), lease_tick - history.unsaved_time());
+        std::min(*expiry - timeline.running_time(), lease_tick - timeline.unsaved_time());
     bring_forward(due, now + (clocks_.admitted_at <= now ? left : lease_tick));
   }
   return due;

@@ -103,7 +103,7 @@ class Engine {
   /// As of the start.
   [[nodiscard]] Lineage lineage() const;
   /// As in Progress.
-  [[nodiscard]] std::uint64_t logged() const { return volume_.history.saved_logged(); }
+  [[nodiscard]] std::uint64_t logged() const { return volume_.timeline.saved_logged(); }
 
  private:
   enum class Step { between_batches, executed, synced, failed };

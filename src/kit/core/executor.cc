@@ -54,8 +54,8 @@ Volume::Volume(Backend& backend, Identity identity, bool audit, Instant started)
       identity(std::move(identity)),
       sealer(this->identity.volume(), this->identity.key()),
       records(backend),
-      history(backend, this->identity.incarnation(), audit, started),
-      leases(backend, history) {}
+      timeline(backend, this->identity.incarnation(), audit, started),
+      leases(backend, timeline) {}
 
 void Executor::begin_batch() {
   put_off_.clear();
@@ -76,7 +76,7 @@ Result<std::uint64_t> Executor::stand(ProcessId process, Duration term) {
 
 void Executor::note(std::string_view kind, const Holder& holder, std::uint64_t object,
                     const Outcome& values) {
-  volume_.history.note(kind, holder, object, values);
+  volume_.timeline.note(kind, holder, object, values);
 }
 
 void Executor::overrule(const Holder& holder, std::uint64_t sequence,
@@ -155,9 +155,9 @@ Executor::Fate Executor::execute_without_handle(const Call& call) {
   if (must_put_off(call)) return Fate::put_off;
   const Outcome outcome = attempt(call);
   if (!calls::is_read(call.operation)) {
-    volume_.history.record(audit_kind::end_process, call, outcome);
+    volume_.timeline.record(audit_kind::end_process, call, outcome);
   }
-  volume_.history.flush_notes();
+  volume_.timeline.flush_notes();
   return answer_with(outcome);
 }
 
@@ -185,7 +185,7 @@ Executor::Fate Executor::execute_in_order(Call call, const Arrival::Header& head
     end_batch();
     return Fate::put_off;
   }
-  if (volume_.history.now() >= header.deadline && !header.is_ending) return Fate::late;
+  if (volume_.timeline.now() >= header.deadline && !header.is_ending) return Fate::late;
   if (must_put_off(call)) return Fate::put_off;
   return run(call, std::get<Records::Run>(verdict), header.is_ending);
 }
@@ -215,10 +215,10 @@ Executor::Fate Executor::run(const Call& call, Records::Run turn, bool is_cancel
   answer_with(outcome);
   if (!is_read) {
     volume_.records.complete(call, turn, outcome_);
-    volume_.history.record(audit_kind::write, call, outcome);
+    volume_.timeline.record(audit_kind::write, call, outcome);
     volume_.waiters.wake_handle(call.holder);
   }
-  volume_.history.flush_notes();
+  volume_.timeline.flush_notes();
   // The next batch takes it for a repeat, and answers from its record.
   if (std::exchange(answers_later_, false)) return Fate::put_off;
   return is_read && is_independent(call) ? Fate::answered_early : Fate::answered;
@@ -280,7 +280,7 @@ Outcome Executor::attempt(const Call& call) {
     outcome.set_standing_term_ns(stood_->second.count());
   }
   volume_.backend.end_operation(outcome.error() == 0);
-  if (outcome.error() != 0) volume_.history.discard_notes();
+  if (outcome.error() != 0) volume_.timeline.discard_notes();
   const std::vector<Wake> wakes = std::exchange(wakes_, std::nullopt).value();
   if (waits(call, outcome)) return outcome;
   for (const Wake wake : wakes) add_wake(wake);

@@ -5,10 +5,10 @@
 #include <string>
 #include <vector>
 
-#include "kit/core/history.h"
 #include "kit/core/leases.h"
 #include "kit/core/records.h"
 #include "kit/core/sealer.h"
+#include "kit/core/timeline.h"
 #include "kit/core/waiters.h"
 
 namespace perdure::kit {
@@ -21,7 +21,7 @@ struct Volume {
   Identity identity;
   Sealer sealer;
   Records records;
-  History history;
+  Timeline timeline;
   Leases leases;
   Waiters waiters;
 };
@@ -72,7 +72,7 @@ class Executor final : public Context {
   [[nodiscard]] bool batch_ended() const { return batch_ended_ || halted_; }
   [[nodiscard]] const std::optional<Error>& halted() const { return halted_; }
 
-  [[nodiscard]] Duration wall_time() const override { return volume_.history.wall_time(); }
+  [[nodiscard]] Duration wall_time() const override { return volume_.timeline.wall_time(); }
   [[nodiscard]] calls::Capability grant(const Object& object) override;
   void wake(std::uint64_t object) override { add_wake({object, false}); }
   void wake_all(std::uint64_t object) override { add_wake({object, true}); }

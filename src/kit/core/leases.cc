@@ -4,7 +4,7 @@
 
 namespace perdure::kit {
 
-Leases::Leases(Backend& backend, History& history) : backend_(backend), history_(history) {
+Leases::Leases(Backend& backend, Timeline& timeline) : backend_(backend), timeline_(timeline) {
   load();
 }
 
@@ -32,8 +32,8 @@ Result<Leases::Token> Leases::grant(Lease lease) {
   if (leases_.size() >= count_max) {
     return fail(ENOSPC, "a server grants at most {} leases at a time", count_max);
   }
-  const Token token = lease.token = history_.next_token();
-  lease.expires = history_.running_time() + lease.term;
+  const Token token = lease.token = timeline_.next_token();
+  lease.expires = timeline_.running_time() + lease.term;
   backend_.save(lease);
   remember(std::move(lease));
   return token;
@@ -46,7 +46,7 @@ Result<Outcome> Leases::renew(const Call& call) {
 
 void Leases::start_term(Token token, Duration grace) {
   Lease lease = forget(token);
-  lease.expires = std::max(lease.expires, history_.running_time() + grace + lease.term);
+  lease.expires = std::max(lease.expires, timeline_.running_time() + grace + lease.term);
   backend_.save(lease);
   remember(std::move(lease));
 }
@@ -66,7 +66,7 @@ std::uint64_t Leases::renew_standing(ProcessId process, Duration grace) {
 
 bool Leases::is_standing(ProcessId process) const {
   const std::optional<Token> token = standing_token(process);
-  return token && leases_.at(*token).expires > history_.running_time();
+  return token && leases_.at(*token).expires > timeline_.running_time();
 }
 
 void Leases::revoke(ProcessId process) {
@@ -107,7 +107,7 @@ Result<Leases::Token> Leases::own_token(const Call& call) const {
 
 bool Leases::expire() {
   bool has_lapsed = false;
-  while (!by_expiry_.empty() && by_expiry_.begin()->first <= history_.running_time()) {
+  while (!by_expiry_.empty() && by_expiry_.begin()->first <= timeline_.running_time()) {
     const Token token = by_expiry_.begin()->second;
     if (leases_.at(token).holder.handle == HandleId{}) {
       by_expiry_.erase(by_expiry_.begin());
@@ -134,7 +134,7 @@ void Leases::list(ProcessId process, calls::Holdings& holdings) const {
     shown.set_handle(lease.holder.handle.value());
     if (lease.holder.handle != HandleId{}) shown.set_name(lease.name);
     shown.set_term_ns(lease.term.count());
-    shown.set_left_ns((lease.expires - history_.running_time()).count());
+    shown.set_left_ns((lease.expires - timeline_.running_time()).count());
   }
 }
 
@@ -156,7 +156,7 @@ void Leases::drop_all() {
 void Leases::end(Token token, std::string_view why) {
   const Lease lease = forget(token);
   backend_.erase_lease(token);
-  history_.note(why, lease.holder, lease.object, success({}, {lease.name}), token);
+  timeline_.note(why, lease.holder, lease.object, success({}, {lease.name}), token);
 }
 
 void Leases::remember(Lease lease) {

@@ -8,18 +8,18 @@
 #include <string>
 #include <utility>
 
-#include "kit/core/history.h"
+#include "kit/core/timeline.h"
 
 namespace perdure::kit {
 
-/// The leases in force, in memory and in the back end alike. Terms run on History's running time.
+/// The leases in force, in memory and in the back end alike. Terms run on Timeline's running time.
 class Leases {
  public:
   static constexpr std::size_t name_bytes_max = 1024;
   static constexpr Duration term_max = 24h;
   static constexpr std::size_t count_max = 1'000'000;
 
-  Leases(Backend& backend, History& history);
+  Leases(Backend& backend, Timeline& timeline);
 
   /// Reads them again from the back end, after a roll-back.
   void load();
@@ -62,7 +62,7 @@ class Leases {
   Lease forget(Token token);
 
   Backend& backend_;
-  History& history_;
+  Timeline& timeline_;
   std::map<Token, Lease> leases_;
   std::set<std::pair<std::uint64_t, std::string>> names_;
   /// Without those that have lapsed.

@@ -1,6 +1,6 @@
 #include "process/checkpoint/checkpointer.h"
 
-#include "guest/page_keeper.h"
+#include "guest/memory/page_keeper.h"
 #include "io/loop_lock.h"
 #include "process/history/file_chunks.h"
 #include "process/history/leftovers.h"
@@ -180,15 +180,15 @@ void Checkpointer::take(kernel::Kernel& kernel) {
                                          kernel.has_dropped_bytes());
   draft.checkpoint.set_has_cut_stream(kernel.has_cut_stream());
   draft.checkpoint.set_has_private_files(kernel.has_private_files());
-  const bool is_parting = outside_.upgrade_point().is_held();
+  const bool is_at_upgrade_point = outside_.upgrade_point().is_held();
   save_outside(std::move(image), draft);
-  if (is_parting && !is_abandoned()) {
+  if (is_at_upgrade_point && !is_abandoned()) {
     const io::OffLoop off_loop;
     if (const std::uint64_t size = kernel.weigh_leftovers(); size > 0) {
       std::string archive;
       archive.reserve(size);
       kernel.pack_leftovers(archive, UINT64_MAX);
-      put_leftovers(*draft.checkpoint.mutable_streams(), parting_leftovers, std::move(archive));
+      put_leftovers(*draft.checkpoint.mutable_streams(), upgrade_leftovers, std::move(archive));
     }
   }
   pause_ = std::max(pause_, facilities_.loop.now() - start);

@@ -255,7 +255,7 @@ Base History::successor() const {
   Base base = next_base(upgrade().spec());
   base.set_running_ns(base_.running_ns());
   const bool keeps_leftovers = pass_on_leftovers(*base.mutable_checkpoint()->mutable_streams(),
-                                                 parting_leftovers, base.spec().disk_bytes_max());
+                                                 upgrade_leftovers, base.spec().disk_bytes_max());
   if (const std::uint64_t most = base.spec().disk_bytes_max(); most > streams_.charged_bytes()) {
     base.set_trial_disk_bytes_max(std::midpoint(most, streams_.charged_bytes()));
   }
@@ -311,7 +311,7 @@ LogIndex History::take_back(const History& successor, std::string failure) {
   successor.streams().save(streams);
   take_leftovers(streams);
   for (Stream& archive : own) {
-    if (archive.name() != parting_leftovers) *streams.Add() = std::move(archive);
+    if (archive.name() != upgrade_leftovers) *streams.Add() = std::move(archive);
   }
   Upgrade& failed = *base_.mutable_upgrade();
   failed.set_stage(Upgrade::FAILED);

@@ -116,7 +116,7 @@ void Streams::apply(const Entry& entry) {
 
 void Streams::adopt(const StreamList& sealed) {
   for (const Stream& earlier : sealed) {
-    if (earlier.name() == parting_leftovers) continue;
+    if (earlier.name() == upgrade_leftovers) continue;
     Stream& stream = streams_.at(earlier.name());
     *stream.mutable_chunks() = earlier.chunks();
     drop_tail_before(stream, earlier.tail_offset());

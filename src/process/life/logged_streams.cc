@@ -23,7 +23,7 @@ bool is_journal_name(std::string_view name) {
 }  // namespace
 
 void LoggedStreams::restore(const Image& image) {
-  streams_.erase(parting_leftovers);
+  streams_.erase(upgrade_leftovers);
   output_bytes_ = image.output_bytes();
   error_bytes_ = image.error_bytes();
   if (image.has_disk_bytes_max()) disk_bytes_max_ = image.disk_bytes_max();

@@ -48,7 +48,7 @@ Result<> Keeper::rebuild(Mailbox& mailbox) {
   const bool is_new = !mark.has_backend();
   const bool is_committed = !is_new && TRY(has_committed(mailbox));
   *mark.mutable_backend() = record_.own_backend();
-  if (history_.has_emptied_tables() && history_.has_used_unlogged()) {
+  if (continuity_.has_emptied_tables() && continuity_.has_used_unlogged()) {
     mark.set_last_word(emptied_tables());
     if (!is_committed) return check_can_go_on();
   }
@@ -149,7 +149,7 @@ Result<bool> Keeper::confirm() {
 }
 
 Result<> Keeper::before_block() {
-  history_.before_transaction(TRY(backend_.run(History::probe())));
+  continuity_.before_transaction(TRY(backend_.run(Continuity::probe())));
   return {};
 }
 
@@ -179,29 +179,29 @@ Result<> Keeper::check_redo() {
                        (called.has(Deed::runs_data) && found.has_written);
   }
   if (!needs_its_moment) return has_written && !was_committing_ ? check_row_locks() : Result<>{};
-  if (history_.has_rival()) return client_.diverge();
+  if (continuity_.has_rival()) return client_.diverge();
   // A rival may have committed while the redo waited for its lock.
   if (has_locks && !sees_latest) return require_no_rival();
-  if (!TRY(history_.is_look_outdated())) return {};
+  if (!TRY(continuity_.is_look_outdated())) return {};
   // Only outside the client's transaction can harmless commits be told from others.
   return client_.mark().breaks() < looks_max ? fail(broken, "a commit came during a redo")
                                              : client_.diverge();
 }
 
 Result<> Keeper::look_for_rivals(Backend& idle) {
-  return history_.look_for_rivals(idle, [&] { return record_.signatures(idle); });
+  return continuity_.look_for_rivals(idle, [&] { return record_.signatures(idle); });
 }
 
 Result<std::string> Keeper::list_rivals(Backend& idle) {
-  return history_.list_rivals(idle, TRY(record_.signatures(idle)));
+  return continuity_.list_rivals(idle, TRY(record_.signatures(idle)));
 }
 
 Result<> Keeper::check_row_locks() {
-  const bool is_outdated = TRY(history_.is_look_outdated());
-  if (!history_.has_rival() && !is_outdated) return {};
+  const bool is_outdated = TRY(continuity_.is_look_outdated());
+  if (!continuity_.has_rival() && !is_outdated) return {};
   Rows tables = TRY(RowLocks::changed_tables(backend_));
   // No second connection could read a table that the redo has altered.
-  if (history_.has_looked() && !is_outdated)
+  if (continuity_.has_looked() && !is_outdated)
     std::erase_if(tables, [&](const Row& table) { return row_locks_.was_untouched(table.at(0)); });
   if (tables.empty()) return {};
   const Result<std::unique_ptr<Backend>> other = connect_();
@@ -223,10 +223,10 @@ Result<> Keeper::check_private_state(const Traits& called) const {
 }
 
 Result<> Keeper::require_no_rival() {
-  if (history_.has_rival()) return client_.diverge();
+  if (continuity_.has_rival()) return client_.diverge();
   const Result<std::unique_ptr<Backend>> other = connect_();
-  return other && look_for_rivals(**other) && !history_.has_rival() ? Result<>{}
-                                                                    : client_.diverge();
+  return other && look_for_rivals(**other) && !continuity_.has_rival() ? Result<>{}
+                                                                       : client_.diverge();
 }
 
 Result<> Keeper::check_stalled_redo() {
@@ -240,10 +240,11 @@ Result<> Keeper::check_stalled_redo() {
 }
 
 Result<> Keeper::check_lost_redo() {
-  if (!history_.has_emptied_tables() || !client_.mark().cannot_redo()) return {};
+  if (!continuity_.has_emptied_tables() || !client_.mark().cannot_redo()) return {};
   const Result<std::unique_ptr<Backend>> other = connect_();
-  const bool has_looked = other && history_.look_for_unlogged(**other, code_.with_callees(shown_));
-  return has_looked && !history_.has_used_unlogged() ? Result<>{} : end_with(emptied_tables());
+  const bool has_looked =
+      other && continuity_.look_for_unlogged(**other, code_.with_callees(shown_));
+  return has_looked && !continuity_.has_used_unlogged() ? Result<>{} : end_with(emptied_tables());
 }
 
 std::unexpected<Error> Keeper::refuse(std::string error) {
@@ -305,11 +306,11 @@ Result<> Keeper::commit(Mark::Commit commit, bool chains) {
   const bool changes_settings = settings_.may_have_changed(before[settings_probe]);
   if (chains) commit.mutable_next()->set_begin(TRY(read_begin(backend_)));
   // The redo is over, and gave the same results.
-  history_.enter_era();
-  if (found.has_used_unlogged) history_.on_unlogged_used();
+  continuity_.enter_era();
+  if (found.has_used_unlogged) continuity_.on_unlogged_used();
   // A rollback to a savepoint drops the locks that were taken since.
   const bool has_dropped_locks = has_queried_ && shown_.words.contains("rollback");
-  if (has_dropped_locks) TRY(history_.look_for_unlogged(backend_, called));
+  if (has_dropped_locks) TRY(continuity_.look_for_unlogged(backend_, called));
 
   Mark& mark = client_.mark();
   const CommitRecord::Writer writer{found.session_user, found.current_user,
@@ -326,7 +327,7 @@ Result<> Keeper::commit(Mark::Commit commit, bool chains) {
     const bool has_file_locks = TRY(confirm());
     if (has_file_locks && found.may_defer) barrier = TRY(guard_deferred_checks(found));
   }
-  std::vector<Command> probes{Inspector::listening(), History::probe()};
+  std::vector<Command> probes{Inspector::listening(), Continuity::probe()};
   if (changes_settings) probes.push_back(settings_.probe());
   const std::vector<Rows> after =
       TRY(send_commit(std::move(recording), probes, found.may_defer, std::move(barrier)));
@@ -335,13 +336,13 @@ Result<> Keeper::commit(Mark::Commit commit, bool chains) {
     return unseen_end();
   Result<std::string> left = found.at_commit.has(Deed::makes_sql) ? find_leftovers() : "";
   if (!left) return unseen_end();
-  history_.before_transaction(after[1]);
+  continuity_.before_transaction(after[1]);
   if (is_recorded) {
     mark.set_commits(mark.commits() + 1);
     record_.on_committed(writer);
-    history_.after_recorded_commit();
+    continuity_.after_recorded_commit();
   } else if (found.has_used_relations || has_dropped_locks || called.has(Deed::reads)) {
-    history_.after_reading(after[1]);
+    continuity_.after_reading(after[1]);
   }
   mark.clear_commit();
   if (!after[0].empty()) {
@@ -437,11 +438,11 @@ Result<> Keeper::take_commit(Mark::Commit commit) {
 
 Result<std::string> Keeper::find_leftovers() {
   std::vector<Command> commands = probes();
-  commands.push_back(History::probe());
+  commands.push_back(Continuity::probe());
   const std::vector<Rows> probed = TRY(backend_.run_all(commands));
   TRY(settings_.settle(probed[settings_probe]));
-  history_.before_transaction(probed.back());
-  if (has_queried_) history_.after_reading(probed.back());
+  continuity_.before_transaction(probed.back());
+  if (has_queried_) continuity_.after_reading(probed.back());
   if (!probed[prepared_probe].empty()) return hidden_prepare;
   Inspector::Findings found = TRY(inspector_.judge(probed, {}));
   TRY(inspector_.check_session_locks(found, {}));
@@ -452,10 +453,10 @@ Result<> Keeper::note_rolled_back_uses() {
   if (!has_queried_) return {};
   // PostgreSQL flushes a sequence only with some commit, and the client may keep the number.
   if (shown_.calls.contains("nextval") && !shown_.has(Deed::writes)) TRY(record_.sign(true));
-  if (!client_.is_redoing()) history_.enter_era();
+  if (!client_.is_redoing()) continuity_.enter_era();
   const Traits called = code_.with_callees(shown_);
   if (called.has(Deed::uses_private_state)) client_.mark().set_has_private_state(true);
-  return history_.look_for_unlogged(backend_, called);
+  return continuity_.look_for_unlogged(backend_, called);
 }
 
 Result<std::string> Keeper::check_leftovers() {
@@ -470,7 +471,7 @@ Result<std::string> Keeper::check_leftovers() {
 Result<> Keeper::set_baseline(Baseline baseline) {
   TRY(client_.set_baseline(std::move(baseline)));
   prepared_.settle();
-  if (!history_.has_used_unlogged()) history_.enter_era();
+  if (!continuity_.has_used_unlogged()) continuity_.enter_era();
   has_run_any_ = has_queried_ = may_act_outside_ = has_forbidden_redo_ = false;
   was_committing_ = false;
   shown_ = {};

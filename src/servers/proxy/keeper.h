@@ -5,7 +5,7 @@
 
 #include "servers/proxy/commit_barrier.h"
 #include "servers/proxy/commit_record.h"
-#include "servers/proxy/history.h"
+#include "servers/proxy/continuity.h"
 #include "servers/proxy/inspector.h"
 #include "servers/proxy/prepared.h"
 #include "servers/proxy/row_locks.h"
@@ -19,12 +19,12 @@ class Keeper {
   /// One try at a second connection of the session's login, to look from outside its transaction.
   using Connect = std::function<Result<std::unique_ptr<Backend>>()>;
 
-  Keeper(Backend& backend, Client& client, CommitRecord record, History& history, Connect connect,
-         bool has_password)
+  Keeper(Backend& backend, Client& client, CommitRecord record, Continuity& continuity,
+         Connect connect, bool has_password)
       : backend_(backend),
         client_(client),
         record_(std::move(record)),
-        history_(history),
+        continuity_(continuity),
         connect_(std::move(connect)),
         has_password_(has_password) {}
 
@@ -42,7 +42,7 @@ class Keeper {
   /// Just before a client's BEGIN, with nothing under way.
   Result<> before_block();
   /// That is worth its round trip before an implicit transaction too.
-  [[nodiscard]] bool has_idled() const { return history_.is_start_stale(); }
+  [[nodiscard]] bool has_idled() const { return continuity_.is_start_stale(); }
   /// The next transaction may begin with no new baseline.
   void on_rolled_back();
   /// After a redo of a transaction whose results the client had before its end. A redo runs later
@@ -63,7 +63,7 @@ class Keeper {
   /// Between transactions. It gives an ErrorResponse if one that failed has left something behind.
   Result<std::string> check_leftovers();
   /// Between transactions, before the client is told that one has ended.
-  Result<> note_start() { return history_.note_start(record_); }
+  Result<> note_start() { return continuity_.note_start(record_); }
   Result<> set_baseline(Baseline baseline);
 
   [[nodiscard]] Prepared& prepared() { return prepared_; }
@@ -103,7 +103,7 @@ class Keeper {
   Backend& backend_;
   Client& client_;
   CommitRecord record_;
-  History& history_;
+  Continuity& continuity_;
   Connect connect_;
   bool has_password_;
   Prepared prepared_{backend_, client_};

@@ -49,12 +49,12 @@ class Session {
     if (!is_new) TRY(log_in_again());
 
     TRY(keep_defaults());
-    History history(*backend_, client_);
-    TRY(history.check());
+    Continuity continuity(*backend_, client_);
+    TRY(continuity.check());
     TRY(open_record());
-    TRY(history.check_starts(*record_));
+    TRY(continuity.check_starts(*record_));
     const auto connect = [this] { return upstream_.try_second_connection(login_, mailbox_); };
-    Keeper keeper(*backend_, client_, *record_, history, connect, !login_.password().empty());
+    Keeper keeper(*backend_, client_, *record_, continuity, connect, !login_.password().empty());
     if (is_new) TRY(welcome());
     TRY(keeper.rebuild(mailbox_));
     if (client_.mark().breaks() >= tries_max) {

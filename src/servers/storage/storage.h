@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "kit/server.h"
-#include "servers/storage/holders/custody.h"
+#include "servers/storage/pinned/holders/custody.h"
 
 namespace perdure::servers {
 

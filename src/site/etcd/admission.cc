@@ -12,12 +12,12 @@
 #include <span>
 
 #include "base/back_off.h"
+#include "site/config/site_watch.h"
 #include "site/etcd/member.h"
 #include "site/etcd/membership.h"
 #include "site/etcd/peers.h"
 #include "site/etcd/questions.h"
 #include "site/monitoring/exporter.h"
-#include "site/site_watch.h"
 
 namespace perdure::site {
 namespace {

@@ -15,10 +15,10 @@
 #include "site/etcd/member.h"
 #include "site/etcd/promotion.h"
 #include "site/etcd/review.h"
-#include "site/launch.h"
+#include "site/identity/mount_watch.h"
+#include "site/identity/part_folder.h"
+#include "site/lifecycle/launch.h"
 #include "site/monitoring/exporter.h"
-#include "site/mount_watch.h"
-#include "site/part_folder.h"
 
 namespace perdure::site {
 namespace {

@@ -15,8 +15,8 @@
 #include "site/etcd/peers.h"
 #include "site/etcd/promotion.h"
 #include "site/etcd/questions.h"
-#include "site/launch.h"
-#include "site/roll_call.h"
+#include "site/lifecycle/launch.h"
+#include "site/status/roll_call.h"
 
 namespace perdure::site {
 namespace {

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "net/socket.h"
+#include "site/config/ports.h"
 #include "site/etcd/admission.h"
-#include "site/ports.h"
 
 namespace perdure::site {
 namespace {

@@ -4,9 +4,9 @@
 #include <string_view>
 
 #include "control/etcd/gateway.h"
+#include "site/config/site_watch.h"
 #include "site/context.h"
 #include "site/etcd/membership.h"
-#include "site/site_watch.h"
 
 namespace perdure::site {
 

@@ -1,9 +1,9 @@
 #include "site/identity/founding.h"
 
 #include "names/bindings.h"
+#include "site/config/site_file.h"
 #include "site/identity/recorded_id.h"
-#include "site/roll_call.h"
-#include "site/site_file.h"
+#include "site/status/roll_call.h"
 
 namespace perdure::site {
 namespace {

@@ -6,8 +6,8 @@
 #include <set>
 
 #include "base/back_off.h"
+#include "site/config/site_file.h"
 #include "site/identity/recorded_id.h"
-#include "site/site_file.h"
 
 namespace perdure::site {
 namespace {

@@ -1,8 +1,8 @@
 #include "site/identity/names_identity.h"
 
+#include "legacy/site/old_table.h"
 #include "site/identity/id_poll.h"
 #include "site/identity/manifest.h"
-#include "site/identity/old_table.h"
 
 namespace perdure::site {
 namespace {

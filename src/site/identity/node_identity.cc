@@ -1,8 +1,8 @@
 #include "site/identity/node_identity.h"
 
+#include "site/identity/lone_node.h"
 #include "site/identity/manifest.h"
 #include "site/identity/recorded_id.h"
-#include "site/lone_node.h"
 
 namespace perdure::site {
 namespace {

@@ -10,7 +10,7 @@
 
 #include <boost/algorithm/string.hpp>
 
-#include "site/site_file.h"
+#include "site/config/site_file.h"
 
 namespace perdure::site {
 namespace {

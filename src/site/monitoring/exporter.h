@@ -4,8 +4,8 @@
 #include <list>
 
 #include "metrics/page.h"
+#include "site/config/site_watch.h"
 #include "site/context.h"
-#include "site/site_watch.h"
 #include "web/server.h"
 
 namespace perdure::site {

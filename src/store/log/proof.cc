@@ -18,7 +18,7 @@ std::optional<Proof::Tally> Proof::shortfall(const ShardConfig& config, auto cou
     return answers_.contains(node) && counts(answers_.at(node));
   };
   for (const DecidingSet& set : deciding_sets(config)) {
-    // A lone member has no others. Its Canvass stands in for them.
+    // A lone member has no others. Its MembershipPoll stands in for them.
     if (set.members == Nodes{self_} || !set.has_quorum(std::not_fn(has_answered))) continue;
     const std::size_t answers = std::ranges::count_if(set.members, has_answered);
     const std::size_t members = set.members.size();

@@ -1,11 +1,11 @@
 #pragma once
 
-#include "store/log/canvass.h"
 #include "store/log/contacts.h"
 #include "store/log/context.h"
 #include "store/log/election.h"
 #include "store/log/feed.h"
 #include "store/log/intake.h"
+#include "store/log/membership_poll.h"
 #include "store/log/proof.h"
 #include "store/log/quiet_clock.h"
 #include "store/log/spares.h"
@@ -16,13 +16,13 @@ namespace perdure::store {
 
 /// This node's replica of one shard. It passes events to its parts, and has them act in order:
 ///
-///   Log, Roster      what it has, and what each member has said
-///   Contacts         whom it reports to
-///   Feeds, Intake    its log to others, and another's log to it
-///   Proof, Canvass   whether it counts yet
-///   Election         whether it stands, and wins
-///   SpareWatch       whether it needs the shard's spares
-///   Tenure, Partners while it leads: what is committed, and who is waited for
+///   Log, Roster            what it has, and what each member has said
+///   Contacts               whom it reports to
+///   Feeds, Intake          its log to others, and another's log to it
+///   Proof, MembershipPoll  whether it counts yet
+///   Election               whether it stands, and wins
+///   SpareWatch             whether it needs the shard's spares
+///   Tenure, Partners       while it leads: what is committed, and who is waited for
 ///
 /// Events only record facts; `step` then does whatever the facts call for and reports what has
 /// changed. So a lost message needs no retry beyond a new session.
@@ -58,7 +58,7 @@ class Replica {
   void publish(std::string note, bool stands_last, bool is_failing);
   /// As in Follower.
   [[nodiscard]] bool is_complete(NodeId node) const;
-  [[nodiscard]] bool is_parting() const { return lead_ && lead_->parting; }
+  [[nodiscard]] bool is_handing_over() const { return lead_ && lead_->hand_over; }
   /// Why an unproven only member does not believe its disk. Empty if it does, or has others.
   [[nodiscard]] std::string doubt_of_only_member() const;
   /// Fails unless it owns the shard, with no hand-over or uncommitted change of members.
@@ -114,7 +114,7 @@ class Replica {
 
  private:
   /// A hand-over that waits for the Owner to bring the shard to rest.
-  struct Parting {
+  struct HandOver {
     NodeId heir;
     /// Until it goes ahead anyway.
     Ticks ticks_left;
@@ -128,7 +128,7 @@ class Replica {
 
     Partners partners;
     Tenure tenure;
-    std::optional<Parting> parting;
+    std::optional<HandOver> hand_over;
   };
 
   [[nodiscard]] bool find_is_steady() const;
@@ -137,7 +137,7 @@ class Replica {
   /// The owner that it follows, or null.
   [[nodiscard]] const Report* leader() const { return roster_.leader(log_.promise()); }
 
-  [[nodiscard]] bool needs_canvass() const;
+  [[nodiscard]] bool needs_poll() const;
   /// Null unless this is a volume shard.
   [[nodiscard]] Follower* follower() const {
     return log_.is_followed() ? context_.follower : nullptr;
@@ -152,7 +152,7 @@ class Replica {
   [[nodiscard]] bool tick_spare_watch();
   void raise_promise(Ballot ballot);
   void resign(std::string_view reason);
-  void begin_parting(NodeId heir);
+  void begin_hand_over(NodeId heir);
   void follow_config();
   void leave_or_return();
   void start_afresh(const ShardConfig& config, std::uint64_t era, bool removed);
@@ -191,7 +191,7 @@ class Replica {
   Feeds feeds_;
   std::optional<Lead> lead_;
   Proof proof_;
-  Canvass canvass_{log_, contacts_, context_.mesh};
+  MembershipPoll poll_{log_, contacts_, context_.mesh};
   Election election_;
   TailWatch tail_watch_;
   SpareWatch spare_watch_{context_, log_, roster_, contacts_};

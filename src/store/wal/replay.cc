@@ -1,7 +1,7 @@
 #include "store/wal/replay.h"
 
 #include "base/fields.h"
-#include "store/log/entry_columns.h"
+#include "legacy/store/entry_columns.h"
 #include "store/peers/lineage.h"
 #include "store/wal/wal.pb.h"
 

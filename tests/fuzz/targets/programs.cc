@@ -5,7 +5,7 @@
 
 #include "base/file.h"
 #include "guest/loader.h"
-#include "kernel/script_line.h"
+#include "kernel/exec/script_line.h"
 #include "tests/fuzz/target.h"
 
 namespace perdure::fuzz {

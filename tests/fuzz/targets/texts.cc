@@ -8,7 +8,7 @@
 #include "examples/planner/instance.h"
 #include "examples/planner/vrp_file.h"
 #include "lab/plan/parse.h"
-#include "site/site_file.h"
+#include "site/config/site_file.h"
 #include "tests/fuzz/target.h"
 
 namespace perdure::fuzz {

@@ -62,7 +62,7 @@ inline constexpr Duration serve_probe = 25us;
 
 }  // namespace cost
 
-/// Linux's weights for the priorities of site/precedence.cc, over a program's.
+/// Linux's weights for the priorities of site/lifecycle/precedence.cc, over a program's.
 namespace weight {
 
 inline constexpr double loop = 28;

@@ -8,7 +8,7 @@
 #include "names/replica/replica.h"
 #include "serving/volume_shards.h"
 #include "sim/loop.h"
-#include "site/site_file.h"
+#include "site/config/site_file.h"
 
 namespace perdure::site_sim {
 namespace {
@@ -64,7 +64,7 @@ struct CoordinatorProgram {
 
 }  // namespace
 
-Remains::Remains(const lab::Plan& plan, const Fleet& fleet)
+ExitCleanup::ExitCleanup(const lab::Plan& plan, const Fleet& fleet)
     : chance(plan.seed),
       layout(lab::spread_parts(plan.scale)),
       site(describe(layout)),
@@ -95,8 +95,8 @@ Remains::Remains(const lab::Plan& plan, const Fleet& fleet)
   clock.run_for(1s);
 }
 
-Floor::Floor(Remains& remains, const Hardware& hardware, Fleet* fleet)
-    : remains_(remains), fleet_(fleet) {
+Floor::Floor(ExitCleanup& remains, const Hardware& hardware, Fleet* fleet)
+    : cleanup_(remains), fleet_(fleet) {
   const auto host_count = static_cast<int>(remains.layout.size()) / hardware.machines_per_host;
   while (std::ssize(hosts) < host_count) {
     const double fraction = static_cast<double>(remains.chance.below(1001)) / 1000;
@@ -146,7 +146,7 @@ Floor::~Floor() {
 void Floor::launch(Part& part) {
   const bool has_log = part.described.kind == Kind::node && fleet_ != nullptr;
   const std::int64_t processes =
-      has_log ? std::ssize(fleet_->handles) / std::ssize(remains_.layout) : 0;
+      has_log ? std::ssize(fleet_->handles) / std::ssize(cleanup_.layout) : 0;
   part.loop.host.compute(cost::start_part + reading_, [this, &part, processes] {
     part.loop.host.use_disk(
         cost::sync_bytes + processes * cost::log_bytes_of_process, [this, &part, processes] {
@@ -157,7 +157,7 @@ void Floor::launch(Part& part) {
 
 names::Cached Floor::cached() const {
   names::Cached cached;
-  std::ranges::copy(remains_.table | std::views::values, std::back_inserter(cached.entries));
+  std::ranges::copy(cleanup_.table | std::views::values, std::back_inserter(cached.entries));
   cached.save = [](std::vector<names::Entry> entries) -> Result<> {
     names::Cache cache;
     for (names::Entry& entry : entries) *cache.add_entries() = std::move(entry);
@@ -168,13 +168,13 @@ names::Cached Floor::cached() const {
 }
 
 void Floor::start(Part& part) {
-  const site::Site& site = remains_.site;
+  const site::Site& site = cleanup_.site;
   const site::Part& self = part.described;
   std::vector<io::Address> names = site.addresses_of(Kind::names);
   if (self.kind == Kind::node) {
     auto node = std::make_shared<Node>(
         part.loop, part.network,
-        remains_.disks.try_emplace(self.number, remains_.chance).first->second, fleet_,
+        cleanup_.disks.try_emplace(self.number, cleanup_.chance).first->second, fleet_,
         Node::Options{{NodeId{self.number}, site.node_addresses(), log_file_bytes},
                       site.shard_count,
                       std::move(names),
@@ -189,17 +189,17 @@ void Floor::start(Part& part) {
     };
     part.program = std::move(node);
   } else if (self.kind == Kind::coordinator) {
-    part.program = std::make_shared<CoordinatorProgram>(part, remains_.control, site);
+    part.program = std::make_shared<CoordinatorProgram>(part, cleanup_.control, site);
   } else if (self.kind == Kind::names) {
     std::erase(names, self.address);
     part.loop.weight = weight::loop;
     part.program = std::make_shared<NamesProgram>(
-        part, remains_.control,
+        part, cleanup_.control,
         names::Replica::Options{.peers = std::move(names), .cached = cached()});
   } else if (fleet_ == nullptr) {
-    const names::Entry& entry = remains_.table.at(self.name);
+    const names::Entry& entry = cleanup_.table.at(self.name);
     auto log = std::make_shared<volumes::PositionLog>(
-        part.loop, part.network, remains_.volume_layout,
+        part.loop, part.network, cleanup_.volume_layout,
         volumes::Start{self.name, VolumeId::parse(entry.volume()).value(), entry.position()},
         volumes::PositionLog::Events{.on_started = [this] { ++first_starts; },
                                      .on_progress = [] {}});
@@ -211,14 +211,14 @@ void Floor::start(Part& part) {
 }
 
 void Floor::start_servers(Part& part) {
-  const site::Site& site = remains_.site;
+  const site::Site& site = cleanup_.site;
   const auto& machine = part.described.machine;
   auto host = std::make_shared<ServerHost>(
       part.loop, part.network, io::Address{machine->host, server_host_port},
       Server::Surroundings{site.addresses_of(Kind::names), site.addresses_of(Kind::node),
-                           remains_.volume_layout});
+                           cleanup_.volume_layout});
   for (const site::Part& one : site.parts) {
-    if (is_server(one.kind) && one.machine == machine) host->start(remains_.table.at(one.name));
+    if (is_server(one.kind) && one.machine == machine) host->start(cleanup_.table.at(one.name));
   }
   part.loop.weight = weight::loop;
   part.servers = host.get();

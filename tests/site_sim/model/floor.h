@@ -15,9 +15,9 @@ namespace perdure::site_sim {
 
 /// What outlasts a loss of power: site.toml, the nodes' disks, the tables of names, and etcd's
 /// data.
-struct Remains {
+struct ExitCleanup {
   /// Of a site that is laid out as the lab would, and whose servers have each run once.
-  Remains(const lab::Plan& plan, const Fleet& fleet);
+  ExitCleanup(const lab::Plan& plan, const Fleet& fleet);
 
   sim::Chance chance;
   lab::Layout layout;
@@ -36,7 +36,7 @@ class Floor {
   struct Part {
     Part(Floor& floor, const site::Part& described, Host& host)
         : described(described),
-          loop(host, floor.remains_.chance),
+          loop(host, floor.cleanup_.chance),
           network(floor.directory_, loop) {}
 
     const site::Part& described;
@@ -49,7 +49,7 @@ class Floor {
 
   /// Launches every part, with cold caches. With no fleet, no names start, and servers only log
   /// their first start.
-  Floor(Remains& remains, const Hardware& hardware, Fleet* fleet);
+  Floor(ExitCleanup& remains, const Hardware& hardware, Fleet* fleet);
   ~Floor();
 
   /// Returns how many processes went down.
@@ -65,7 +65,7 @@ class Floor {
   void start_servers(Part& part);
   [[nodiscard]] names::Cached cached() const;
 
-  Remains& remains_;
+  ExitCleanup& cleanup_;
   Fleet* fleet_;
   Directory directory_;
   /// Of site.toml.

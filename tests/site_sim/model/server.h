@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "io/trunks.h"
+#include "io/multiplexer.h"
 #include "kit/core/outlet.h"
 #include "names/registrar.h"
 #include "tests/site_sim/model/network.h"
@@ -63,7 +63,7 @@ class ServerHost {
   Loop& loop_;
   std::unique_ptr<io::Network> network_;
   std::unique_ptr<io::Port> port_;
-  io::Trunks trunks_{loop_, *network_};
+  io::Multiplexer multiplexer_{loop_, *network_};
   Server::Surroundings site_;
   std::deque<Server> servers_;
 };

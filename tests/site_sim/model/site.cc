@@ -28,7 +28,7 @@ double rounded(double value) { return std::round(1000 * value) / 1000; }
 double seconds_of(Duration duration) { return rounded(lab::to_seconds(duration.count())); }
 
 /// Lets the coordinators create the shards, and cuts the power once all are owned.
-void found(Remains& remains, const Hardware& hardware) {
+void found(ExitCleanup& remains, const Hardware& hardware) {
   Floor floor(remains, hardware, nullptr);
   const auto owned = [&] {
     return std::accumulate(floor.parts.begin(), floor.parts.end(), std::size_t{0},
@@ -178,7 +178,7 @@ double most_mib_sent_by_a_node(const Floor& floor) {
 void restart_and_lose_a_rack(const lab::Plan& plan, const Hardware& hardware,
                              const std::function<bool(const Json&)>& report) {
   Fleet fleet(plan);
-  Remains remains(plan, fleet);
+  ExitCleanup remains(plan, fleet);
   found(remains, hardware);
   for (auto& [node, disk] : remains.disks) disk.lose_power();
   remains.control.leases.clear();

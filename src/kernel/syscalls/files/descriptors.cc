@@ -10,7 +10,6 @@
 #include <climits>
 
 #include "files/tree/named_file.h"
-#include "kernel/late_writes.h"
 #include "kernel/objects/internet/interfaces.h"
 #include "kernel/objects/pipe.h"
 #include "kernel/objects/socket.h"
@@ -19,6 +18,7 @@
 #include "kernel/syscalls/files/locks.h"
 #include "kernel/syscalls/files/turns.h"
 #include "kernel/system.h"
+#include "kernel/upgrade/late_writes.h"
 #include "outside/quirks.h"
 
 namespace perdure::kernel {

@@ -9,7 +9,7 @@
 
 #include "base/time.h"
 #include "servers/storage/operations/rules.h"
-#include "servers/storage/shared/search.h"
+#include "servers/storage/pinned/shared/search.h"
 
 namespace perdure::servers::storage {
 namespace {

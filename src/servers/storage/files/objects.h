@@ -6,7 +6,7 @@
 #include "servers/storage/files/object_table.h"
 #include "servers/storage/files/tree.h"
 #include "servers/storage/operations/rules.h"
-#include "servers/storage/shared/kept_links.h"
+#include "servers/storage/pinned/shared/kept_links.h"
 
 namespace perdure::servers::storage {
 

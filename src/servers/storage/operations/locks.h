@@ -6,10 +6,10 @@
 
 #include "base/lock_ranges.h"
 #include "kit/service.h"
-#include "servers/storage/holders/lock_loans.h"
-#include "servers/storage/holders/visitors.h"
 #include "servers/storage/operations/lock_waits.h"
 #include "servers/storage/operations/request.h"
+#include "servers/storage/pinned/holders/lock_loans.h"
+#include "servers/storage/pinned/holders/visitors.h"
 
 namespace perdure::servers::storage {
 

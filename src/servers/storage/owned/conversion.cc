@@ -8,7 +8,7 @@
 #include "kit/sqlite/open.h"
 #include "servers/storage/owned/import.h"
 #include "servers/storage/owned/service.h"
-#include "servers/storage/shared/mount_points.h"
+#include "servers/storage/pinned/shared/mount_points.h"
 
 namespace perdure::servers {
 namespace storage::owned {

@@ -8,13 +8,13 @@ namespace perdure::servers::storage::owned {
 namespace {
 
 /// For each visitor.
-constexpr std::size_t sights_max = 65'536;
+constexpr std::size_t observations_max = 65'536;
 
 }  // namespace
 
 void OwnedLocks::load() {
   visitors_.load();
-  sights_.clear();
+  read_set_.clear();
   gaps_.clear();
   database_.each<ProcessId, std::int64_t, std::int64_t>(
       "SELECT process, began, ended FROM inherited_gaps ORDER BY id",
@@ -26,7 +26,7 @@ void OwnedLocks::load() {
 void OwnedLocks::end_visits(std::optional<ProcessId> process) {
   for (const ProcessId visitor : process ? std::vector{*process} : visitors_.all()) {
     visitors_.erase(visitor);
-    sights_.erase(visitor);
+    read_set_.erase(visitor);
   }
 }
 
@@ -39,24 +39,24 @@ Result<> OwnedLocks::note_call(const kit::Call& call) {
     if (!visitors_.is_barred(process) || !call.operation.locks().has_any_elsewhere()) return {};
     return fail(ENOLCK, "another program has changed what the caller had seen under its locks");
   }
-  sights_.erase(process);
-  if (visitors_.has(process)) sights_.try_emplace(process);
+  read_set_.erase(process);
+  if (visitors_.has(process)) read_set_.try_emplace(process);
   return {};
 }
 
-void OwnedLocks::note_sight(const kit::Call& call, ObjectId id, std::string_view name) {
-  const auto seen = sights_.find(call.holder.process);
-  if (seen == sights_.end()) return;
+void OwnedLocks::note_observation(const kit::Call& call, ObjectId id, std::string_view name) {
+  const auto seen = read_set_.find(call.holder.process);
+  if (seen == read_set_.end()) return;
   seen->second.insert(hash64(name, id.value()));
-  if (seen->second.size() > sights_max) sights_.erase(seen);
+  if (seen->second.size() > observations_max) read_set_.erase(seen);
 }
 
 void OwnedLocks::note_change(const kit::Call& call, ObjectId id, std::string_view name) {
   if (!call.is_command) return;
   const std::int64_t now_ns = call.context.wall_time().count();
   for (const ProcessId visitor : visitors_.all()) {
-    const auto seen = sights_.find(visitor);
-    if (seen == sights_.end() || seen->second.contains(hash64(name, id.value())) ||
+    const auto seen = read_set_.find(visitor);
+    if (seen == read_set_.end() || seen->second.contains(hash64(name, id.value())) ||
         seen->second.contains(hash64("", id.value()))) {
       visitors_.note_change(visitor, {now_ns, now_ns});
     }

@@ -11,7 +11,7 @@ namespace perdure::servers::storage::owned {
 ///
 /// But a visitor's lock is on another server, and in a gap of that one an operator's command may
 /// change files here under it. So it notes when a command has changed what a visitor has seen.
-/// Sights are only in memory: after a start, a visitor counts as having seen everything.
+/// Read sets are only in memory: after a start, a visitor counts as having seen everything.
 class OwnedLocks final : public Locks {
  public:
   explicit OwnedLocks(kit::sqlite::Database& database)
@@ -29,7 +29,7 @@ class OwnedLocks final : public Locks {
   void end_visits(std::optional<ProcessId> process);
 
   // Each is about a node, or about one name in that folder.
-  void note_sight(const kit::Call& call, ObjectId id, std::string_view name = {});
+  void note_observation(const kit::Call& call, ObjectId id, std::string_view name = {});
   void note_change(const kit::Call& call, ObjectId id, std::string_view name = {});
 
  private:
@@ -40,7 +40,7 @@ class OwnedLocks final : public Locks {
 
   Visitors visitors_;
   /// Hashes. A visitor that is missing here has seen everything.
-  std::map<ProcessId, std::unordered_set<std::uint64_t>> sights_;
+  std::map<ProcessId, std::unordered_set<std::uint64_t>> read_set_;
   /// Those that holders had before the volume was converted, oldest first.
   std::map<ProcessId, std::vector<Period>> gaps_;
 };

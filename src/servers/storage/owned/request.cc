@@ -16,7 +16,7 @@ Result<Place> OwnedRequest::walk(std::string_view& path) {
     if (!start || !volume_.is_held_by(call.holder.process, *id)) return is_not_held(*id);
   }
   return volume_.walk(*start, path, [&](ObjectId folder, std::string_view name) {
-    locks_.note_sight(call, folder, name);
+    locks_.note_observation(call, folder, name);
   });
 }
 
@@ -41,12 +41,12 @@ Result<Outcome> OwnedRequest::open(const Node& node, int flags) {
 }
 
 Result<Outcome> OwnedRequest::stat(const Node& node) {
-  locks_.note_sight(call, node.id);
+  locks_.note_observation(call, node.id);
   return describe_status(node.number, TRY(node.status()));
 }
 
 Result<Outcome> OwnedRequest::read(std::int64_t offset, std::int64_t count_max) {
-  locks_.note_sight(call, own.id);
+  locks_.note_observation(call, own.id);
   volume_.nodes().note_read(own, now_ns_);
   Outcome outcome = kit::success({own.size});
   outcome.add_strings(TRY(volume_.snapshots().read(own, offset, count_max)));
@@ -54,7 +54,7 @@ Result<Outcome> OwnedRequest::read(std::int64_t offset, std::int64_t count_max) 
 }
 
 Result<Outcome> OwnedRequest::snapshot() {
-  locks_.note_sight(call, own.id);
+  locks_.note_observation(call, own.id);
   volume_.nodes().note_read(own, now_ns_);
   const Node taken = TRY(volume_.snapshots().take(own, now_ns_));
   volume_.hold(call.holder.process, taken.id);
@@ -74,7 +74,7 @@ Result<Outcome> OwnedRequest::guard(std::int64_t end) {
 }
 
 Result<Outcome> OwnedRequest::list() {
-  locks_.note_sight(call, own.id);
+  locks_.note_observation(call, own.id);
   volume_.nodes().note_read(own, now_ns_);
   ListingPage page(call);
   const bool has_more = volume_.list(own.id, call.string(0), page);

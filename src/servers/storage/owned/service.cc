@@ -174,7 +174,7 @@ class OwnedStorage final : public kit::Service {
   Fd folder_;
   /// A promised write has waited for room since the last chores.
   bool awaits_room_ = false;
-  // Even a look at a path fills a cache, and is a sight.
+  // Even a look at a path fills a cache, and is an observation.
   mutable Volume volume_;
   mutable OwnedLocks locks_;
   /// Only a conversion leaves any.

@@ -1,0 +1,213 @@
+#include "kernel/upgrade/late_writes.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <map>
+
+#include "kernel/deadlock.h"
+#include "kernel/objects/handle.h"
+#include "kernel/upgrade/pipe_backlog.h"
+#include "outside/quirks.h"
+
+namespace perdure::kernel {
+namespace {
+
+/// Destructors close a queue before exit(3) flushes files, and nobody can see into those buffers.
+bool may_hold_writes(System& system) {
+  return std::ranges::any_of(system.processes(), [](const auto& process) {
+    return std::ranges::any_of(process.second.descriptors.entries(), [](const auto& entry) {
+      return entry.second.file->writable() && entry.second.file->is_outward();
+    });
+  });
+}
+
+/// It may have handed the work to any process but those that started it.
+bool may_have_helpers(System& system, const Process& process) {
+  auto others = std::ranges::count_if(system.processes(),
+                                      [](const auto& entry) { return !entry.second.wait_status; });
+  for (const Process* each = &process; each != nullptr; each = system.find_process(each->parent)) {
+    if (!each->wait_status) --others;
+  }
+  return others > 0;
+}
+
+/// Or to those too, if it has written to them. Most parents only wait.
+bool may_have_helpers(System& system, const Process& process, HandleId handle) {
+  const auto is_untold = [&](const HeldMessages::Holder& holder) {
+    return holder.handle != handle || !holder.may_be_passed_on;
+  };
+  return may_have_helpers(system, process) || (system.find_process(process.parent) != nullptr &&
+                                               !system.requests().held().are_all(is_untold));
+}
+
+/// No system call need show that it has left a job there for a parent.
+bool shares_memory(const Process& process) {
+  return process.space.use_count() > 1 ||
+         (process.space && process.space->notes.shares_more_than_leases());
+}
+
+/// What was sent to a proxy is no change until it is about to commit.
+bool may_commit_later(System& system) {
+  return system.conversations().has_calls() || system.conversations().await_program();
+}
+
+bool can_keep_messages(System& system, HandleId handle) {
+  return !system.has(quirk::close_returns_jobs) &&
+         !system.requests().held().are_all([&](const auto& one) { return one.handle != handle; });
+}
+
+/// The handles that close with all of its descriptors, or with those that are close-on-exec.
+std::vector<HandleId> closing_handles(const Process& process, bool is_exec) {
+  std::map<HandleId, long> dropped;
+  std::vector<HandleId> closing;
+  for (const auto& [number, entry] : process.descriptors.entries()) {
+    const auto* handle = dynamic_cast<const Handle*>(entry.file.get());
+    if (handle == nullptr || (is_exec && !entry.close_on_exec)) continue;
+    if (++dropped[handle->id()] == entry.file.use_count()) closing.push_back(handle->id());
+  }
+  return closing;
+}
+
+/// The takers wait for other threads, as a pool's idle ones do, and no thread is at work.
+bool only_awaits_messages(System& system, const HeldMessages::Closer& closer) {
+  const auto waits = [&](const auto& entry) {
+    const Thread& thread = entry.second;
+    if (closer.takers.contains(thread.id)) return waits_for_a_thread(thread);
+    return thread.progress && thread.progress->repeated_attempt && !thread.progress->call_in_flight;
+  };
+  return std::ranges::all_of(system.threads(), waits) && system.requests().only_await_messages();
+}
+
+/// Returns them to a call that waits for them, unless a taker may still be working on one.
+void serve_waits(System& system, HandleId closed, HeldMessages::Closer& closer) {
+  const std::vector<CallId> waits = system.outside().messages.waits_for_kept(closed);
+  for (const CallId wait : waits) closer.takers.erase(system.requests().thread_of(wait));
+  if (!waits.empty() && (closer.takers.empty() || only_awaits_messages(system, closer)))
+    system.outside().messages.return_kept(closed);
+}
+
+/// Standard error would get the last words of every taker that fails.
+bool is_complaint(const Thread& thread) { return descriptor_written_by(thread) == STDERR_FILENO; }
+
+/// What the thread writes may reach a process that started this one.
+bool may_lead_above(System& system, const Thread& thread, const Process& process) {
+  const auto file = thread.process.descriptors.get(descriptor_written_by(thread).value_or(-1));
+  const auto* pipe = file ? dynamic_cast<const PipeEnd*>(file->get()) : nullptr;
+  for (const Process* above = &process; (above = system.find_process(above->parent)) != nullptr;) {
+    if (pipe == nullptr || can_read(*above, *pipe)) return true;
+  }
+  return false;
+}
+
+/// Another process that was given a message of this handle, and lives on. 0 if there is none.
+int other_taker(System& system, const Process& process, HandleId handle) {
+  for (const auto& [id, other] : system.processes()) {
+    const auto is_not_its = [&](const auto& one) {
+      return one.handle != handle || one.process != id;
+    };
+    if (id != process.id && !other.wait_status && !system.requests().held().are_all(is_not_its))
+      return id;
+  }
+  return 0;
+}
+
+}  // namespace
+
+// A taker may have a tool of its own write for it, so these two count for the writer's ancestors.
+
+void note_file_change(System& system, const Thread& thread) {
+  if (is_complaint(thread)) return;
+  for (const Process* each = &thread.process; each != nullptr;
+       each = system.find_process(each->parent))
+    system.requests().held().on_file_change_by(each->id);
+}
+
+void note_telling(System& system, const Thread& thread) {
+  HeldMessages& held = system.requests().held();
+  if (held.empty() && held.closers().empty()) return;
+  if (channel_written_by(thread) == Channel::none || is_complaint(thread)) return;
+  for (const Process* each = &thread.process; each != nullptr;
+       each = system.find_process(each->parent)) {
+    if (each != &thread.process && !may_lead_above(system, thread, *each)) return;
+    held.on_telling_by(each->id);
+    if (system.find_process(each->parent) == nullptr) return;
+    for (const auto& [handle, closer] : held.closers()) {
+      if (closer.process == each->id) system.outside().messages.expect_late_writes(handle);
+    }
+  }
+}
+
+void prepare_to_close(System& system, const Process& process, const files::FileRef& file) {
+  const auto* handle = dynamic_cast<const Handle*>(file.get());
+  if (handle == nullptr || file.use_count() > 1) return;
+  if (may_hold_writes(system) || may_have_helpers(system, process, handle->id())) {
+    system.outside().messages.expect_late_writes(handle->id());
+  } else if (can_keep_messages(system, handle->id())) {
+    system.outside().messages.keep_messages(handle->id());
+    const int taker = other_taker(system, process, handle->id());
+    system.requests().held().on_kept(handle->id(), taker != 0 ? taker : process.id);
+  }
+}
+
+void prepare_handles_for_exit(System& system, const Process& process) {
+  HeldMessages& held = system.requests().held();
+  const auto parent_may_work = [&](bool may_be_in_a_file) {
+    return !system.ending && system.find_process(process.parent) != nullptr &&
+           (shares_memory(process) || (may_be_in_a_file && system.vfs().has_private_files()));
+  };
+  for (const HandleId id : closing_handles(process, false)) {
+    const bool may_be_in_a_file =
+        !held.are_all([&](const auto& one) { return one.handle != id || !one.may_be_in_a_file; });
+    const int taker = other_taker(system, process, id);
+    if (may_have_helpers(system, process, id)) {
+      system.outside().messages.expect_late_writes(id);
+    } else if (can_keep_messages(system, id) &&
+               ((taker != 0 && !system.ending) || parent_may_work(may_be_in_a_file) ||
+                may_commit_later(system))) {
+      system.outside().messages.keep_messages(id);
+      held.on_kept(id, taker != 0 ? taker : process.id);
+    }
+  }
+  for (auto& [id, closer] : held.closers()) {
+    if (closer.process != process.id) continue;
+    if (may_have_helpers(system, process)) system.outside().messages.expect_late_writes(id);
+    if (parent_may_work(closer.may_be_in_a_file)) closer.process = process.parent;
+  }
+}
+
+void prepare_to_take(System& system, const Thread& thread, HandleId queue) {
+  for (auto& [id, closer] : system.requests().held().closers()) {
+    if (!system.outside().messages.keeps_for(id, queue)) continue;
+    closer.takers.erase(thread.id);
+    if (closer.takers.empty()) system.outside().messages.return_kept(id);
+  }
+}
+
+std::int64_t count_kept_messages(System& system, const Thread& thread, HandleId queue) {
+  std::int64_t count = 0;
+  for (const auto& [id, closer] : system.requests().held().closers()) {
+    const bool is_its_own = closer.takers.size() == closer.takers.count(thread.id);
+    if (is_its_own && system.outside().messages.keeps_for(id, queue)) count += closer.messages;
+  }
+  return count;
+}
+
+void review_kept_messages(System& system) {
+  for (auto& [id, closer] : system.requests().held().closers()) {
+    std::erase_if(closer.takers, [&](int taker) { return system.find_thread(taker) == nullptr; });
+    serve_waits(system, id, closer);
+  }
+  std::erase_if(system.requests().held().closers(), [&](const auto& entry) {
+    const Process* closer = system.find_process(entry.second.process);
+    const bool is_over = (closer == nullptr || closer->wait_status) && !may_commit_later(system);
+    return !system.outside().messages.review_kept(entry.first, is_over);
+  });
+}
+
+void prepare_handles_for_exec(System& system, const Process& process) {
+  for (const HandleId id : closing_handles(process, true))
+    system.outside().messages.expect_late_writes(id);
+}
+
+}  // namespace perdure::kernel

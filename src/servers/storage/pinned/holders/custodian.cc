@@ -1,0 +1,99 @@
+// The custodian's side of custody.h.
+
+#include <poll.h>
+
+#include <algorithm>
+#include <array>
+
+#include "servers/storage/pinned/holders/custody.h"
+#include "servers/storage/pinned/holders/local_socket.h"
+
+namespace perdure::servers::storage {
+namespace {
+
+using Kind = CustodyNote::Kind;
+
+class Custodian {
+ public:
+  Custodian(Fd server, Fd listener) : server_(std::move(server)), listener_(std::move(listener)) {}
+
+  void run() {
+    while (server_ || !kept_.empty()) {
+      std::array<pollfd, 2> ready{{{server_.get(), POLLIN}, {listener_.get(), POLLIN}}};
+      ::poll(ready.data(), ready.size(), server_ ? -1 : milliseconds_to_next_end());
+      // A caller is heard only after the last words of the server.
+      if (ready[0].revents != 0) {
+        hear_server();
+      } else if (ready[1].revents != 0) {
+        hear_caller();
+      }
+      if (server_) continue;
+      const Instant now = Instant::clock::now();
+      std::erase_if(kept_, [&](const auto& one) { return one.second.end <= now; });
+    }
+  }
+
+ private:
+  struct Kept {
+    CustodyNote note;
+    Fd file;
+    /// A server that dies in its start does not put this off.
+    Instant end = Instant::max();
+  };
+
+  [[nodiscard]] int milliseconds_to_next_end() const {
+    const Instant now = Instant::clock::now();
+    Instant next = now + 60s;
+    for (const auto& [key, kept] : kept_) next = std::clamp(kept.end, now, next);
+    return static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(next - now).count());
+  }
+
+  void hear_server() {
+    CustodyNote note;
+    Result<std::vector<Fd>> files = receive_parcel(server_, note);
+    if (!files) {
+      server_ = {};
+      const Instant now = Instant::clock::now();
+      for (auto& [key, kept] : kept_) kept.end = now + std::min(kept.end - now, kept.note.stay);
+    } else if (files->empty()) {
+      kept_.erase(note.key());
+    } else {
+      kept_[note.key()] = {note, std::move(files->front())};
+    }
+  }
+
+  void hear_caller() {
+    Fd caller(::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    const Result<ucred> peer = peer_of(caller);
+    if (server_ || !peer || (peer->uid != 0 && peer->uid != ::geteuid())) return;
+    limit_waits(caller, custody_patience);
+    CustodyNote wish;
+    if (!receive_parcel(caller, wish)) return;
+    if (wish.kind == Kind::dismiss) {
+      listener_ = {};
+      return kept_.clear();
+    }
+    for (const auto& [key, kept] : kept_) {
+      if (!send_parcel(caller, kept.note, std::array{kept.file.get()})) return;
+    }
+    if (send_parcel(caller, wish)) server_ = std::move(caller);
+  }
+
+  /// Empty while there is none.
+  Fd server_;
+  Fd listener_;
+  std::map<CustodyNote::Key, Kept> kept_;
+};
+
+}  // namespace
+
+Result<> run_custodian(Fd server) {
+  CustodyNote note;
+  std::vector<Fd> listener = TRY(receive_parcel(server, note));
+  // A caller is told the ID of the process that has called this last.
+  if (listener.empty() || ::listen(listener.front().get(), SOMAXCONN) != 0) return fail(EINVAL);
+  Custodian(std::move(server), std::move(listener.front())).run();
+  return {};
+}
+
+}  // namespace perdure::servers::storage

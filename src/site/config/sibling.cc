@@ -1,0 +1,41 @@
+#include "site/config/sibling.h"
+
+#include <toml++/toml.h>
+
+#include <sstream>
+
+#include "site/config/ports.h"
+#include "site/config/site_file.h"
+
+namespace perdure::site {
+namespace {
+
+int count_ports(const Site& site, const Machine& machine) {
+  int slots = 1;
+  for (const Part& part : site.parts) {
+    if (part.machine->name != machine.name) continue;
+    slots = std::max(slots, ((part.address.port - machine.port) / ports_per_slot) + 1);
+  }
+  return slots * ports_per_slot;
+}
+
+}  // namespace
+
+Result<std::string> text_for_sibling(std::string_view text, const Path& file) {
+  const Site site = TRY(parse_site(text, file));
+  toml::table top = toml::parse(text).table();
+  for (const char* key : {"id", "former_ids", "key"}) top.erase(key);
+  if (std::ranges::all_of(site.machines, web::is_loopback, &Machine::host)) {
+    for (std::size_t place = 0; const Machine& machine : site.machines) {
+      toml::table& table = *top["machine"][place++].as_table();
+      table.erase("dir");
+      table.insert_or_assign("port",
+                             TRY(find_free_ports(machine.host, count_ports(site, machine))));
+    }
+  }
+  std::ostringstream out;
+  out << toml::toml_formatter(top, toml::format_flags::allow_unicode_strings) << '\n';
+  return out.str();
+}
+
+}  // namespace perdure::site

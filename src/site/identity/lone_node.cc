@@ -1,0 +1,155 @@
+#include "site/identity/lone_node.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <charconv>
+#include <set>
+
+#include "site/identity/manifest.h"
+
+namespace perdure::site {
+namespace {
+
+constexpr std::string_view starts_prefix = "starts-";
+/// Release 0.2.0 gave a folder and its witness the same random number, in place of the site's ID.
+constexpr std::string_view home_prefix = "home-";
+
+bool is_lone(const Site& site) { return site.parts_of(Kind::node).size() == 1; }
+
+Path mark_of(const Path& folder, std::uint64_t starts, std::string_view prefix = starts_prefix) {
+  return folder / fmt::format("{}{}", prefix, starts);
+}
+
+/// There are several if a copy was unpacked over the folder.
+Result<std::set<std::uint64_t>> numbers_in(const Path& folder, std::string_view prefix) {
+  std::set<std::uint64_t> numbers;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (!name.starts_with(prefix)) continue;
+    std::uint64_t number = 0;
+    std::from_chars(&name[prefix.size()], name.data() + name.size(), number);
+    if (number != 0) numbers.insert(number);
+  }
+  if (!error || error.value() == ENOENT) return numbers;
+  return fail(error.value(), "cannot list {}: {}", folder.string(), error.message());
+}
+
+Result<std::uint64_t> starts_in(const Path& folder, std::string_view prefix = starts_prefix) {
+  const std::set<std::uint64_t> counts = TRY(numbers_in(folder, prefix));
+  return counts.empty() ? 0 : *counts.rbegin();
+}
+
+Path witness_of(const Site& site, const Part& node) {
+  Path usual = site.control_folder() / node.name;
+  Path spare = spare_witness_of(node);
+  if (starts_in(spare).value_or(0) > starts_in(usual).value_or(0)) return spare;
+  if (starts_in(usual).value_or(0) > 0) return usual;
+  for (const Path& folder : {usual, site.control_folder(), site.file.parent_path()}) {
+    if (::access(folder.c_str(), W_OK) == 0) break;
+    if (errno != ENOENT) return spare;
+  }
+  return usual;
+}
+
+/// A server's count names the site, since a rebind may bring its folder to another. It names the
+/// node, since another may come to be the only one.
+std::string servers_prefix(SiteId id, const Part& node) {
+  return fmt::format("site-{:x}-{}-starts-", id.value(), node.name);
+}
+
+Result<std::uint64_t> starts_by_servers(const Site& site, const Part& node) {
+  std::uint64_t most = 0;
+  if (!is_lone(site)) return most;
+  const std::string prefix = servers_prefix(site_of_folder(node), node);
+  for (const Part& part : site.parts) {
+    // A server's failing disk must not stop the node.
+    if (is_server(part.kind)) most = std::max(most, starts_in(part.dir(), prefix).value_or(0));
+  }
+  return most;
+}
+
+Result<> set_starts(const Path& folder, std::uint64_t starts,
+                    std::string_view prefix = starts_prefix) {
+  const std::set<std::uint64_t> before = TRY(numbers_in(folder, prefix));
+  if (starts == 0 || before == std::set{starts}) return {};
+  TRY(make_folders(folder));
+  const Path mark = mark_of(folder, starts, prefix);
+  if (before.empty()) TRY(open_file(mark, O_WRONLY | O_CREAT));
+  for (const std::uint64_t other : before) {
+    if (::rename(mark_of(folder, other, prefix).c_str(), mark.c_str()) != 0) {
+      return fail_errno("cannot make {}", mark.string());
+    }
+  }
+  return sync_folder(folder);
+}
+
+Result<bool> is_another_sites(const Part& node, const Path& control) {
+  const SiteId known = read_manifest(control).site;
+  if (known != SiteId{}) return are_different_sites(known, site_of_folder(node));
+  const std::set<std::uint64_t> homes = TRY(numbers_in(control, home_prefix));
+  return !homes.empty() && !std::ranges::includes(homes, TRY(numbers_in(node.dir(), home_prefix)));
+}
+
+Result<> compare_starts(const Part& node, const Path& control, std::uint64_t known) {
+  if (::access((node.dir() / "store").c_str(), F_OK) != 0 && errno == ENOENT) {
+    return set_starts(node.dir(), known);
+  }
+  if (TRY(is_another_sites(node, control))) {
+    return fail(ESTALE, "the folder of {} is another site's; give it its own, or an empty one",
+                node.name);
+  }
+  const std::set<std::uint64_t> counts = TRY(numbers_in(node.dir(), starts_prefix));
+  const std::uint64_t seen = counts.empty() ? 0 : *counts.begin();
+  if (seen >= known) return {};
+  return fail(ESTALE,
+              "the folder of {} is an old copy: it has seen {} of the node's {} starts. "
+              "Put the current one back. Or accept the loss: `perdure down`, `perdure server "
+              "rebind` for each server, and remove {}. The rebind makes the old handles stale, but "
+              "a process that had yet to attach when the copy was made would repeat its calls, so "
+              "start the node before any server, and `perdure kill` such processes",
+              node.name, seen, known, mark_of(control, TRY(starts_in(control))).string());
+}
+
+}  // namespace
+
+Path spare_witness_of(const Part& node) { return node.machine->dir / (node.name + ".starts"); }
+
+Result<Vintage> check_starts(const Site& site, const Part& node) {
+  const Path control = witness_of(site, node);
+  const auto judge = [&]() -> Result<Vintage> {
+    std::uint64_t known = TRY(starts_in(control));
+    // An operator accepts an old folder by removing that count.
+    if (known > 0) known = std::max(known, TRY(starts_by_servers(site, node)));
+    TRY(compare_starts(node, control, known));
+    return known == 0 ? Vintage::uncounted : Vintage::current;
+  };
+  return is_lone(site) ? judge() : judge().value_or(Vintage::old);
+}
+
+Result<> count_start(const Site& site, const Part& node) {
+  const Path control = witness_of(site, node);
+  const std::uint64_t own = std::max(TRY(starts_in(node.dir())), TRY(starts_in(control)));
+  const std::uint64_t starts = std::max(own, TRY(starts_by_servers(site, node))) + 1;
+  TRY(set_starts(node.dir(), starts));
+  TRY(set_starts(control, starts));
+  const SiteId id = site_of_folder(node);
+  return id == SiteId{} ? Result<>{} : write_manifest(control, {id, node.name});
+}
+
+Result<> witness_starts(const Site& site, const Part& server) {
+  const SiteId id = is_lone(site) ? read_manifest(server.dir()).site : SiteId{};
+  if (id == SiteId{}) return {};
+  const Part node = site.parts_of(Kind::node).front();
+  return set_starts(server.dir(), TRY(starts_in(witness_of(site, node))), servers_prefix(id, node));
+}
+
+void note_site_of_starts(const Site& site, const Part& node, SiteId id) {
+  // The next start that is counted tries again.
+  std::ignore = write_manifest(witness_of(site, node), {id, node.name});
+}
+
+}  // namespace perdure::site

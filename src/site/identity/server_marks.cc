@@ -1,0 +1,51 @@
+#include "site/identity/server_marks.h"
+
+#include <unistd.h>
+
+#include <array>
+
+namespace perdure::site {
+namespace {
+
+Path file_of(const Part& server, Mark mark) {
+  constexpr std::array names{"creating", "replicated", "stopped"};
+  return server.dir() / names.at(static_cast<std::size_t>(mark));
+}
+
+}  // namespace
+
+std::optional<VolumeId> read_mark(const Part& server, Mark mark) {
+  return VolumeId::parse(read_file(file_of(server, mark)).value_or(""));
+}
+
+Result<> set_mark(const Part& server, Mark mark, VolumeId volume) {
+  if (read_mark(server, mark) == volume) return {};
+  TRY(make_folders(server.dir()));
+  return replace_file(file_of(server, mark), volume.bytes(), 0644);
+}
+
+Result<> clear_mark(const Part& server, Mark mark) {
+  const Path file = file_of(server, mark);
+  if (::unlink(file.c_str()) == 0) return sync_folder(server.dir());
+  if (errno == ENOENT) return {};
+  return fail_errno("cannot remove {}", file.string());
+}
+
+bool has_own_data(const Part& server) {
+  return ::access((server.dir() / "server.db").c_str(), F_OK) == 0 || errno != ENOENT;
+}
+
+bool has_no_data_in_sight(const Part& part) {
+  return is_server(part.kind) && part.kind != Kind::proxy && part.root.empty() &&
+         part.database.empty() && !has_own_data(part);
+}
+
+bool is_marked_replicated(const Part& part) {
+  return has_no_data_in_sight(part) && read_mark(part, Mark::replicated);
+}
+
+bool may_be_replicated(const Site& site, const Part& part) {
+  return is_marked_replicated(part) || (!has_own_data(part) && site.check_can_replicate(part));
+}
+
+}  // namespace perdure::site
