@@ -23,7 +23,7 @@ APART = ["unshare", "--pid", "--kill-child", "--mount-proc", "--",
 def for_each_script_in(folder):
     scripts = sorted([*folder.glob("quick/*-*"), *folder.glob("long/*-*")])
     return pytest.mark.parametrize("script", scripts,
-                                   ids=lambda path: f"{path.parent.name}/{path.stem}")
+                                   ids=[f"{path.parent.name}/{path.stem}" for path in scripts])
 
 
 @pytest.fixture(scope="module")
