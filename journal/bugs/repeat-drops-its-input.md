@@ -21,5 +21,6 @@ Nothing tells such a list from another day's input. `test_resume_leaves_alone_an
 **Second reader.** Found that loop, and the refusal of a repeat in another.
 A repeat with the same input went on after a pause and after a crash, with the right count of lines. The first loop passes now.
 
-**Still open.** `resume` now warns of such input, but gives the program's status. One more way to fail was weighed: to peek with `tee(2)`, and take the input for a loop's only if the parent has the same one.
-But `ssh host perdure resume`, or a script that passes its own pipe on, has another, and a job that had succeeded would give 1. It was not built. `resume-ignores-other-input` shows the case.
+**Later.** In 0.3.1 `resume` only warned of such input, and gave the program's status, so a script took Tuesday's data for loaded. To peek with `tee(2)`, and take the input for a loop's only if the
+parent has the same one, was weighed and not built: `ssh host perdure resume` has another. So the guess is gone. `resume` now compares at the exit as `feed` does, and a loop needs `< /dev/null`, which the refusal says.
+A false error is better than a false success. `test_resume_checks_an_input_that_its_process_never_asks_for` is the earlier test reversed, and `resume-ignores-other-input` shows the case.

@@ -26,4 +26,9 @@ the old script ran on.
 
 **Later.** An outside tester showed that last case with status 0. `run --replace` now stores [a digest of its scripts](skip-same-skips-too-much.md), and a command with another digest is no repeat
 (`test_a_replace_with_an_edited_script_is_no_repeat`, which failed before). Only files with `#!` or a script's extension count: a digest of every named file would include the job's own output, and its repeat would pay twice.
-If the script cannot be read, or only an imported module was edited, the command is still taken for a repeat, and says so.
+If the script cannot be read, the command is still taken for a repeat, and says so.
+
+**Modules.** In 0.3.1 a repeat also ignored an edit to an imported module, and gave 0. The node now compares the code that the process has loaded with the files, as `upgrade --skip-same` does.
+A process that ends before its command has acknowledged it keeps that list in its last checkpoint, since its image is gone by then. One that is resuming is waited for, for a minute.
+Changed or unchecked code gives 1, and does not start afresh as an edited script does. Modules on mounts are judged by size and time, and a program may rewrite its own, so to replace on that evidence could pay twice.
+The cost is that a repeat is refused for a paused process, and for one that ended under 0.3.1. `test_a_repeat_is_refused_if_a_module_has_changed_or_cannot_be_checked` has the four states.

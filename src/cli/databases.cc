@@ -27,7 +27,7 @@ Result<> hide(const site::Part& part, const Path& file) {
 
 /// Whoever moves the database may be rewriting the file, so a missing one is an outage.
 Result<std::string> read_url(const Path& file) {
-  const Result<std::string> text = read_file(file);
+  const Result<std::string> text = read_settings(file);
   if (!text) return fail(kit::external::outage, "{}", text.error().message);
   // libpq's keywords may be on a line each.
   std::string url = fmt::to_string(fmt::join(TRY(typed_lines(*text, file.string())), " "));

@@ -9,6 +9,7 @@
 
 #include "base/id.h"
 #include "base/lifetime.h"
+#include "base/text.h"
 
 namespace perdure::net {
 namespace {
@@ -28,7 +29,7 @@ Hold lock(const Fd& file, int kind) {
 }
 
 Result<Contents> read_contents(const Path& file) {
-  const std::string text = TRY(read_file(file));
+  const std::string text = TRY(read_settings(file));
   Result<KeySet> keys = KeySet::parse(text);
   if (!keys) return fail(EINVAL, "{}: {}", file.string(), keys.error().message);
   return Contents{std::move(*keys), text.size()};

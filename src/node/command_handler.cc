@@ -29,6 +29,8 @@ constexpr Duration feeder_silence_max = Watchers::wait_max + 2s;
 constexpr Duration farewell_wait_max = 9s;
 /// The same for a server that is connected, and so only busy.
 constexpr Duration busy_farewell_wait_max = 1min;
+/// For a process to resume, and for the servers that have its code to answer.
+constexpr Duration repeat_wait_max = 1min;
 
 Reply reply_about(const Process& process) {
   Reply reply;
@@ -97,6 +99,27 @@ Error no_room(Shard& shard, std::string_view what) {
   return {code, fmt::format("the nodes' disks have {} MiB left, which is too little for {}; "
                             "`perdure retain` or `perdure rm --purge` frees space",
                             room.reported().bytes >> 20, what)};
+}
+
+/// To carry on would ignore an edit, and to start afresh would do the work twice if the program
+/// has rewritten its own code. So the user decides.
+std::unexpected<Error> refuse_repeat(const Process& earlier, bool has_changed) {
+  return fail(EEXIST,
+              "the same command has started {0} and has not finished, but {1}. To start afresh, "
+              "first `perdure {2} {0}`. To carry on, `perdure resume {0}`",
+              earlier.history().spec().name(),
+              has_changed ? "code that it has loaded has changed since"
+                          : "its code cannot be checked for edits now",
+              earlier.has_ended() ? "rm" : "kill");
+}
+
+/// Empty while the process is neither running nor has ended by itself.
+std::optional<process::LoadedCode> code_of(const Process& process) {
+  if (process.live() != nullptr) return process.live()->loaded_code();
+  const process::Checkpoint& last = process.history().checkpoint();
+  process::LoadedCode code;
+  if (last.has_loaded_code() && code.ParseFromString(last.loaded_code())) return code;
+  return std::nullopt;
 }
 
 /// What may still be asked of a process that has been removed.
@@ -232,8 +255,13 @@ void CommandHandler::create(JobPtr job) {
   // One from before an accepted loss may be beyond the log.
   base.set_asked_at(std::min(spawn.asked_at(), shard_.log().appended().next().value()));
   if (earlier != nullptr && earlier->state() != Standing::REMOVED) {
-    if (is_repeat(spawn, earlier->history()) && !earlier->is_killed())
-      return confirm_start(*earlier);
+    if (is_repeat(spawn, earlier->history()) && !earlier->is_killed()) {
+      if (!spawn.replace()) return confirm_start(*earlier);
+      if (awaits_code_check(job, *earlier, repeat_wait_max, &CommandHandler::create)) return;
+      if (job->code_check && job->code_check->is_same()) return confirm_start(*earlier);
+      const bool has_changed = job->code_check && job->code_check->has_verdict();
+      return confirm(std::move(job), refuse_repeat(*earlier, has_changed));
+    }
     if (!spawn.replace()) {
       return confirm(
           std::move(job),
@@ -523,6 +551,27 @@ Error CommandHandler::explain_failed_read(const Job& job, const Reply& reply, co
           fmt::format(
               "{} of {} is damaged after offset {}, and no replica has supplied a sound copy ({})",
               what, name, reply.offset(), cause.message)};
+}
+
+bool CommandHandler::awaits_code_check(JobPtr& job, Process& process, Duration patience,
+                                       void (CommandHandler::*step)(JobPtr)) {
+  if (const auto code = job->code_check ? std::nullopt : code_of(process)) {
+    const outside::Spec& spec = process.history().spec();
+    job->code_check = std::make_unique<process::CodeCheck>(
+        facilities_.host_files, process::HostFileCheck::Request{spec.uid(), spec.gid(), {}},
+        facilities_.client, *code, lifetime_.guard([this] { code_watchers_.notify(); }));
+  }
+  if (facilities_.loop.now() - job->arrived_at >= patience) return false;
+  if (!job->code_check) {
+    if (process.state() != Standing::RUNNING) return false;
+    retry_on_change(std::move(job), process, step);
+    return true;
+  }
+  if (job->code_check->has_verdict()) return false;
+  code_watchers_.add(lifetime_.guard([this, step, job = std::move(job)]() mutable {
+    if (job->responder.is_wanted()) (this->*step)(std::move(job));
+  }));
+  return true;
 }
 
 void CommandHandler::retry_on_change(JobPtr job, Process& process,

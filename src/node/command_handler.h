@@ -7,6 +7,7 @@
 #include "node/responder.h"
 #include "node/shard.h"
 #include "node/watching/image_loans.h"
+#include "process/pins/code_check.h"
 
 namespace perdure::node {
 
@@ -33,7 +34,7 @@ class CommandHandler {
     std::vector<process::Uploads::Claim> stored;
     /// While one is being stored.
     Hold room_check;
-    /// Of an upgrade that may be skipped.
+    /// Of an upgrade that may be skipped, or a `run --replace` that may be a repeat.
     std::unique_ptr<process::CodeCheck> code_check;
     /// It is half done, so it goes on even if its caller has left.
     bool must_finish = false;
@@ -66,6 +67,11 @@ class CommandHandler {
   [[nodiscard]] Error explain_failed_read(const Job& job, const remote::Reply& reply,
                                           const Error& cause);
 
+  /// Has the job's `code_check` compare the code that the process has loaded with the files, since
+  /// no Spec shows an edit to an imported module. If the verdict is worth waiting for, this takes
+  /// the job, runs it again later, and gives true.
+  bool awaits_code_check(JobPtr& job, Process& process, Duration patience,
+                         void (CommandHandler::*step)(JobPtr));
   /// Runs the job again after the process's next change.
   void retry_on_change(JobPtr job, Process& process, void (CommandHandler::*step)(JobPtr));
   /// Confirms the reply once no server can run a write that an ended process of the name has

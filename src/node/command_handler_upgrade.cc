@@ -86,19 +86,7 @@ void CommandHandler::upgrade(JobPtr job, Process& process) {
   const bool is_redone = (asked.even_if_same() || is_due) && !process.has_ended() && !has_failed;
   bool is_skipped = !is_repeat && !is_redone && are_same(spec, history.spec());
   if (is_skipped && is_running && !history.is_at(Upgrade::WATCHED)) {
-    // No Spec shows an edit to a module that the program has imported.
-    if (!job->code_check && process.live() != nullptr) {
-      job->code_check =
-          process.live()->check_code(lifetime_.guard([this] { code_watchers_.notify(); }));
-    }
-    const bool is_patient = facilities_.loop.now() - job->arrived_at < code_wait_max;
-    if (is_patient && !job->code_check)
-      return retry_on_change(std::move(job), process, &CommandHandler::act);
-    if (is_patient && !job->code_check->has_verdict()) {
-      return code_watchers_.add(lifetime_.guard([this, job = std::move(job)]() mutable {
-        if (job->responder.is_wanted()) act(std::move(job));
-      }));
-    }
+    if (awaits_code_check(job, process, code_wait_max, &CommandHandler::act)) return;
     is_skipped = job->code_check && job->code_check->is_same();
   }
   if (is_skipped) {

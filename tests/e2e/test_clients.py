@@ -142,6 +142,18 @@ def test_a_tree_merges_into_a_folder_and_a_failure_leaves_no_draft(site):
     assert [entry["name"] for entry in site.json("storage", "ls")["entries"]] == ["a", "b"]
 
 
+def test_input_that_never_ends_or_is_too_long_is_refused_and_adds_nothing(lone):
+    for options, limit in ([], "a message"), (["--lines"], "the list"):
+        with open("/dev/zero") as endless:
+            said = lone.refusal("queue", "enqueue", "jobs", *options, "-", stdin=endless)
+        assert f"{limit} holds at most" in said
+    assert "none was added" in lone.refusal("queue", "enqueue", "jobs", "--lines", "-",
+                                            input="short\n" + "x" * (2 << 20))
+    assert "holds at most" in lone.refusal("status", "--site", "/dev/zero")
+
+    assert lone.run("queue", "length", "jobs").stdout == "0 waiting, 0 taken\n"
+
+
 def test_put_replaces_and_rm_removes(site):
     site.run("storage", "mkdir", "notes")
     site.run("storage", "put", "-", "notes/today", input="a long first version")

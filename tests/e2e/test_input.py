@@ -217,13 +217,14 @@ def test_no_later_command_gives_0_for_an_input_that_was_not_taken(lone):
         lone.run("feed", "p", stdin=reader)
 
 
-def test_resume_leaves_alone_an_input_that_its_process_never_asks_for(lone):
+def test_resume_checks_an_input_that_its_process_never_asks_for(lone):
     load_from_a_pipe(lone)
     lone.run("storage", "put", "-", "go", input="")
 
     with open_pipe("the list of a loop\n") as (reader, _):
-        lone.run("resume", "p", stdin=reader)
-        assert reader.readline() == "the list of a loop\n"
+        assert "`< /dev/null`" in lone.refusal("resume", "p", stdin=reader)
+    lone.run("resume", "p", input="monday\n")
+    lone.run("resume", "p")
 
 
 def test_a_detached_repeat_checks_what_was_had_and_feeds_the_rest(lone):

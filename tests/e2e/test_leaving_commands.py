@@ -39,12 +39,12 @@ def test_feed_refuses_to_add_to_an_input_that_has_ended(lone):
         assert "had ended" in lone.refusal("feed", "--rest", "p", stdin=more)
 
 
-def test_resume_tells_of_input_that_was_never_asked_for(lone):
+def test_resume_refuses_input_that_was_never_asked_for(lone):
     with lone.start("run", "--name", "p", "--", "head", "-n1", stdin=subprocess.PIPE) as first:
         first.communicate("monday\n", timeout=PATIENCE_S)
     (lone.work / "more").write_text("tuesday\n")
     with open(lone.work / "more") as more:
-        assert "neither read nor checked" in lone.run("resume", "p", stdin=more).stderr
+        assert "another standard input" in lone.refusal("resume", "p", stdin=more)
 
 
 def test_a_signals_number_may_follow_the_names(lone):

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 
+import pytest
 from conftest import PATIENCE_S, eventually
 from test_late_commands import faulty_link
 from test_upgrade_watch import printed, start
@@ -66,6 +67,47 @@ def test_a_replace_whose_end_nobody_saw_can_be_repeated(lone):
     for notes in ("paid\n", "paid\npaid\n"):
         assert lone.run(*run).stdout == "noted\n"
         assert lone.run("journal", "job", "notes").stdout == notes
+
+
+@pytest.mark.parametrize("state", ["running", "crashed", "exited", "paused"])
+def test_a_repeat_is_refused_if_a_module_has_changed_or_cannot_be_checked(lone, state):
+    run = ["run", "--replace", "--name", "job", "--mount", "/m=storage-0", "--", "sh", "-c",
+           "M=rates; . /m/$M.sh; echo $CENTS >> /perdure/journal/notes; echo $CENTS;"
+           "until [ -e /m/go ]; do sleep .1; done"]
+    lone.run("storage", "put", "-", "rates.sh", input="CENTS=12")
+    with lone.start(*run) as command:
+        assert command.stdout.readline() == "12\n"
+        command.kill()
+    if state == "exited":
+        lone.run("storage", "put", "-", "go", input="")
+        lone.run("wait", "job")
+    elif state == "paused":
+        lone.run("pause", "job")
+    lone.run("storage", "put", "-", "rates.sh", input="CENTS=1500")
+    if state == "crashed":
+        lone.kill()
+        lone.run("up")
+
+    said = lone.refusal(*run)
+
+    assert ("cannot be checked" if state == "paused" else "has changed since") in said
+    advice = "rm" if state == "exited" else "kill"
+    assert f"`perdure {advice} job`" in said
+    lone.run(advice, "job")
+    lone.run("storage", "put", "-", "go", input="")
+    assert lone.run(*run).stdout == "1500\n"
+    assert lone.run("journal", "job", "notes").stdout == "12\n1500\n"
+
+
+def test_a_smaller_count_names_the_processes_that_it_leaves(lone):
+    def fleet(count):
+        return lone.run("run", "--detach", "--name", "w", "--count", count, "--", "sleep", "1d")
+
+    lone.run("run", "--detach", "--name", "w-7-night", "--", "sleep", "1d")
+    assert fleet(6).stderr == ""
+    lone.run("kill", "w-3")
+
+    assert "w-4 and 1 more, up to w-5, are still there" in fleet(3).stderr
 
 
 def test_a_replacement_keeps_the_limits_that_it_does_not_set(lone):

@@ -19,6 +19,7 @@ using Json = nlohmann::ordered_json;
 
 /// How much of a body a table shows.
 constexpr std::size_t shown_bytes_max = 60;
+constexpr std::size_t list_bytes_max = 256 << 20;
 
 struct Options {
   std::string queue;
@@ -31,9 +32,22 @@ struct Options {
   bool json = false;
 };
 
+/// All are checked first, so that a refusal adds none.
+Result<std::vector<std::string>> bodies_of(const Options& options) {
+  const std::string text = options.body != "-" ? options.body
+                           : options.lines
+                               ? TRY(read_within(STDIN_FILENO, list_bytes_max, "the list"))
+                               : TRY(read_within(STDIN_FILENO, PERDURE_BYTES_MAX, "a message"));
+  if (!options.lines) return std::vector{text};
+  std::vector<std::string> lines = TRY(typed_lines(text, "the list"));
+  if (std::ranges::any_of(lines, [](const auto& line) { return line.size() > PERDURE_BYTES_MAX; }))
+    return fail(EMSGSIZE, "a message holds at most {} bytes, so none was added",
+                +PERDURE_BYTES_MAX);
+  return lines;
+}
+
 Result<> enqueue(Connection& server, HandleId queue, const Options& options) {
-  const std::string text = options.body == "-" ? TRY(read_all(STDIN_FILENO)) : options.body;
-  const auto bodies = options.lines ? TRY(typed_lines(text, "the list")) : std::vector{text};
+  const std::vector<std::string> bodies = TRY(bodies_of(options));
   std::size_t added = 0;
   const auto add = [&](const std::string& body) -> Result<> {
     const std::int64_t id = TRY(server.call(queue, PERDURE_OP_ENQUEUE, {}, {body})).numbers(0);

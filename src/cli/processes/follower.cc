@@ -55,7 +55,7 @@ Result<ProcessInfo> Follower::run() {
   ask();
   while (!result_) fleet_.loop().run();
   interrupts = {};
-  if (*result_ && had_) TRY(input_.check_at_exit(name_, *had_, mode_ == Mode::input_only));
+  if (*result_ && had_) TRY(input_.check_at_exit(name_, *had_));
   return *result_;
 }
 

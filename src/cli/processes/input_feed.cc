@@ -29,7 +29,8 @@ std::unexpected<Error> refuse(const remote::Reply& want, std::string_view cause)
 std::unexpected<Error> refuse_as_other(const std::string& name) {
   return fail(EEXIST,
               "{0} has had another standard input, so it does not get this one. Give it to a "
-              "process of another --name, or first `perdure kill {0}` and `perdure rm {0}`",
+              "process of another --name, or first `perdure kill {0}` and `perdure rm {0}`. If "
+              "this input is not meant for it, add `< /dev/null`",
               name);
 }
 
@@ -81,21 +82,11 @@ Result<> InputFeed::check(const std::string& name, const remote::InputSoFar& had
   return {};
 }
 
-Result<> InputFeed::check_at_exit(const std::string& name, const remote::InputSoFar& had,
-                                  bool is_meant) {
+Result<> InputFeed::check_at_exit(const std::string& name, const remote::InputSoFar& had) {
   if (role_ == Role::starter || has_ended_ || follows_on_) return {};
   if (role_ == Role::rest) {
     if (!had.has_ended() || !has_bytes(idle_pipe_patience)) return {};
     return fail(EEXIST, "the standard input of {} had ended, so nothing can follow", name);
-  }
-  if (!is_meant && !has_read_) {
-    if (had.bytes() > 0 && has_bytes({})) {
-      fmt::print(stderr,
-                 "perdure: {} asked for no more than the standard input that it had before, so "
-                 "this command's was neither read nor checked\n",
-                 name);
-    }
-    return {};
   }
   const bool is_fed = had.kind() == remote::InputSoFar::fed && (had.bytes() > 0 || had.has_ended());
   if (!is_fed && !had.has_ended()) return {};

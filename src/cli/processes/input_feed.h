@@ -40,8 +40,7 @@ class InputFeed {
   /// It blocks, and reads no further.
   Result<> check(const std::string& name, const remote::InputSoFar& had);
   /// For a process that has exited: fails if it has left this input unread for having had another.
-  /// Unless it `is_meant` for the process, one that was never asked for may be a shell's loop's.
-  Result<> check_at_exit(const std::string& name, const remote::InputSoFar& had, bool is_meant);
+  Result<> check_at_exit(const std::string& name, const remote::InputSoFar& had);
 
   /// It is called before the end of standard input is believed.
   void at_end(std::function<void()> check) { at_end_ = std::move(check); }

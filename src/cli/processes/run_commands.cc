@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
 #include <cctype>
+#include <charconv>
+#include <set>
 #include <thread>
 
 #include "cli/command.h"
@@ -119,6 +121,27 @@ void say_which_were_not_replaced(const std::vector<Request>& requests,
              names.front(), names.size() == 1 ? "" : fmt::format(" and {} more", names.size() - 1));
 }
 
+/// A larger count adds processes, so a smaller one looks as if it removed some.
+void say_which_are_beyond_the_count(Fleet& fleet, const std::string& stem, std::uint32_t count) {
+  std::set<std::uint32_t> beyond;
+  for (const ProcessInfo& process : fleet.survey(stem + "-[0-9]*").processes) {
+    std::uint32_t index = 0;
+    const std::string_view number = std::string_view(process.name()).substr(stem.size() + 1);
+    std::from_chars(number.begin(), number.end(), index);
+    if (number == std::to_string(index) && index >= count && process.state() < ProcessInfo::exited)
+      beyond.insert(index);
+  }
+  if (beyond.empty()) return;
+  fmt::print(
+      stderr,
+      "perdure: --count ends no process, so {0}-{1}{2} still there; `perdure kill` ends {3}\n",
+      stem, *beyond.begin(),
+      beyond.size() == 1 ? " is"
+                         : fmt::format(" and {} more, up to {}-{}, are", beyond.size() - 1, stem,
+                                       *beyond.rbegin()),
+      beyond.size() == 1 ? "it" : "them");
+}
+
 /// From here on, the same `run --replace` is no repeat, and replaces these processes.
 void acknowledge(Fleet& fleet, const std::vector<Result<remote::Reply>>& replies) {
   std::vector<Request> requests;
@@ -153,6 +176,8 @@ Result<int> run(const RunOptions& options) {
   const auto replies = ask_with_program(fleet, program, requests);
   TRY(check_all_started(replies));
   if (options.replace) say_which_were_not_replaced(requests, replies);
+  if (options.count && !options.name.empty())
+    say_which_are_beyond_the_count(fleet, options.name, *options.count);
   const ProcessInfo& started = replies.back()->process();
   const std::string& origin = started.origin();
   // A repeat finds the process that an earlier command started.

@@ -9,6 +9,7 @@
 #include "host/paths.h"
 #include "kernel/bytes.h"
 #include "kernel/memory/file_content.h"
+#include "kernel/parallel_runs.h"
 #include "kernel/system.h"
 #include "outside/quirks.h"
 
@@ -39,6 +40,8 @@ void set_reach(System& system, Space& space, const guest::Region& region, guest:
   const std::uint64_t offset =
       region.file->offset % past_shared_pages + (part.start - region.range.start);
   const guest::MappableFile pages{image::shared_pages_id, system.vfs().shared_pages().file()};
+  // The host's map changes only when a thread next resumes, and a busy one might never stop.
+  halt_threads(system, space);
   // With too many regions to split another, it stays as it is.
   std::ignore =
       space.memory().map({part.start, part.size(), region.protection, guest::Placement::fixed,

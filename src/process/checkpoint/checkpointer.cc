@@ -256,6 +256,9 @@ void Checkpointer::take_last(const Standing& ending) {
   outside_.save(unused, draft);
   tell_commands(unused, draft.checkpoint);
   draft.checkpoint.clear_files();
+  if (history_.launch().is_unacknowledged()) {
+    draft.checkpoint.set_loaded_code(outside_.loaded_code().SerializeAsString());
+  }
   write(std::move(draft));
 }
 

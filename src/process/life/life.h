@@ -11,7 +11,6 @@
 #include "process/claims/holding_check.h"
 #include "process/life/logged_outside.h"
 #include "process/life/weight.h"
-#include "process/pins/code_check.h"
 #include "process/upgrade/reader_wait.h"
 
 namespace perdure::process {
@@ -81,7 +80,7 @@ class Life {
     return wait ? wait->server + ", for a mapped file" : outside_.dispatcher()->waiting_for();
   }
   [[nodiscard]] const Dispatcher& dispatcher() const { return *outside_.dispatcher(); }
-  [[nodiscard]] std::unique_ptr<CodeCheck> check_code(std::function<void()> on_answer) const;
+  [[nodiscard]] LoadedCode loaded_code() const { return outside_.loaded_code(); }
   /// What its queues are to be told if it ends now.
   [[nodiscard]] calls::Parting parting() const { return outside_.parting(); }
   /// The archive of a program that has ended, unless a checkpoint has some of it.

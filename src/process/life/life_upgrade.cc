@@ -9,13 +9,6 @@ constexpr Duration peer_wait_max = 60s;
 
 }  // namespace
 
-std::unique_ptr<CodeCheck> Life::check_code(std::function<void()> on_answer) const {
-  return std::make_unique<CodeCheck>(
-      facilities_.host_files,
-      HostFileCheck::Request{history_.spec().uid(), history_.spec().gid(), {}}, facilities_.client,
-      outside_.calls().table(), outside_.loaded_files(), std::move(on_answer));
-}
-
 void Life::on_upgrade_changed() {
   outside_.on_upgrade_changed();
   reader_wait_.reset();

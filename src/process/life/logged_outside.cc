@@ -72,9 +72,9 @@ void LoggedOutside::check_loaded_files() {
     facilities_.host_files.check({history_.spec().uid(), history_.spec().gid(), std::move(files)},
                                  report("host"));
   }
-  if (std::vector<LoadedFile> files = loaded_files_.mounted(); !files.empty()) {
-    mounted_code_check_ = std::make_unique<MountedCodeCheck>(facilities_.client, calls_.table(),
-                                                             std::move(files), report("mounted"));
+  if (const LoadedCode code = loaded_code(); !code.folders().empty()) {
+    mounted_code_check_ =
+        std::make_unique<MountedCodeCheck>(facilities_.client, code, report("mounted"));
   }
 }
 

@@ -61,7 +61,7 @@ class LoggedOutside {
   [[nodiscard]] LoggedStreams& streams() { return streams_; }
   [[nodiscard]] LoggedControl& control() { return control_; }
   [[nodiscard]] const LoggedControl& control() const { return control_; }
-  [[nodiscard]] const LoadedFiles& loaded_files() const { return loaded_files_; }
+  [[nodiscard]] LoadedCode loaded_code() const { return loaded_files_.code(calls_.table()); }
   [[nodiscard]] Takes& takes() { return takes_; }
   [[nodiscard]] LockKeeper& lock_keeper() { return lock_keeper_; }
   [[nodiscard]] UpgradePoint& upgrade_point() { return upgrade_point_; }

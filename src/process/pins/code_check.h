@@ -1,6 +1,5 @@
 #pragma once
 
-#include "process/pins/loaded_files.h"
 #include "process/pins/mounted_code_check.h"
 
 namespace perdure::process {
@@ -10,7 +9,7 @@ class CodeCheck {
  public:
   /// `user` has no files. `on_answer` is called whenever there may be a verdict, but not from here.
   CodeCheck(HostFileCheck& host, HostFileCheck::Request user, calls::Client& client,
-            const CallTable& table, const LoadedFiles& loaded, std::function<void()> on_answer);
+            const LoadedCode& code, std::function<void()> on_answer);
 
   [[nodiscard]] bool has_verdict() const { return has_changed_ || unanswered_ == 0; }
   /// False while that is not known.

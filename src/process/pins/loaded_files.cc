@@ -10,6 +10,7 @@
 #include "base/hash.h"
 #include "calls/protocol.h"
 #include "host/query.h"
+#include "process/calls/call_table.h"
 
 namespace perdure::process {
 namespace {
@@ -130,11 +131,28 @@ void LoadedFiles::on_closed(HandleId folder) {
   mounted_.erase(mounted_.lower_bound({folder, ""}), mounted_.lower_bound({folder.next(), ""}));
 }
 
-std::vector<LoadedFile> LoadedFiles::mounted() const {
-  std::vector<LoadedFile> files;
-  files.reserve(mounted_.size());
-  for (const auto& [key, file] : mounted_) files.push_back(file);
-  return files;
+LoadedCode LoadedFiles::code(const CallTable& table) const {
+  LoadedCode code;
+  for (LoadedFile& file : all()) {
+    if (is_code(file.path())) *code.add_host_files() = std::move(file);
+  }
+  LoadedCode::Folder* folder = nullptr;
+  for (const auto& [key, file] : mounted_) {
+    if (folder == nullptr || folder->handle() != file.folder()) {
+      const auto found = table.handles().find(key.first);
+      calls::Capability capability;
+      if (found == table.handles().end() || found->second.is_stale ||
+          !capability.ParseFromString(found->second.capability)) {
+        continue;
+      }
+      folder = code.add_folders();
+      folder->set_handle(file.folder());
+      folder->set_server(found->second.server->name);
+      *folder->mutable_capability() = std::move(capability);
+    }
+    *folder->add_files() = file;
+  }
+  return code;
 }
 
 std::vector<LoadedFile> LoadedFiles::all() const {

@@ -11,6 +11,8 @@
 
 namespace perdure::process {
 
+class CallTable;
+
 /// Further ones are not listed. A program loads its code before its data.
 inline constexpr std::size_t loaded_files_max = 4096;
 
@@ -35,7 +37,8 @@ class LoadedFiles {
   void on_closed(HandleId folder);
   /// The host's, in the order of their paths.
   [[nodiscard]] std::vector<LoadedFile> all() const;
-  [[nodiscard]] std::vector<LoadedFile> mounted() const;
+  /// It leaves out the folders whose handles are stale.
+  [[nodiscard]] LoadedCode code(const CallTable& table) const;
 
  private:
   std::map<std::string, LoadedFile> files_;

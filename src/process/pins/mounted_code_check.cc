@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "calls/protocol.h"
+#include "perdure/ops.h"
 #include "process/pins/loaded_files.h"
 
 namespace perdure::process {
@@ -20,15 +22,13 @@ bool has_changed(const LoadedFile& then, const calls::Outcome& status) {
 
 }  // namespace
 
-MountedCodeCheck::MountedCodeCheck(calls::Client& client, const CallTable& table,
-                                   std::vector<LoadedFile> files, HostFileCheck::Done done)
+MountedCodeCheck::MountedCodeCheck(calls::Client& client, const LoadedCode& code,
+                                   HostFileCheck::Done done)
     : done_(std::move(done)), reads_(client, ProcessId::random()) {
-  for (LoadedFile& file : files | std::views::reverse) {
-    const auto found = table.handles().find(HandleId{file.folder()});
-    if (found == table.handles().end() || found->second.is_stale) continue;
-    const auto& [id, folder] = *found;
-    if (folders_[id].ParseFromString(folder.capability))
-      servers_[folder.server->name].unchecked.push_back(std::move(file));
+  for (const LoadedCode::Folder& folder : code.folders() | std::views::reverse) {
+    folders_[HandleId{folder.handle()}] = folder.capability();
+    std::vector<LoadedFile>& unchecked = servers_[folder.server()].unchecked;
+    unchecked.insert(unchecked.end(), folder.files().rbegin(), folder.files().rend());
   }
   for (auto& [name, server] : servers_) check_next(name, server);
 }

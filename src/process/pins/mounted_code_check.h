@@ -1,6 +1,5 @@
 #pragma once
 
-#include "process/calls/call_table.h"
 #include "process/calls/side_reads.h"
 #include "process/pins/host_file_check.h"
 
@@ -11,8 +10,7 @@ namespace perdure::process {
 class MountedCodeCheck {
  public:
   /// `done` is called once for each server, with names such as "storage-0:lib/rates.py".
-  MountedCodeCheck(calls::Client& client, const CallTable& table, std::vector<LoadedFile> files,
-                   HostFileCheck::Done done);
+  MountedCodeCheck(calls::Client& client, const LoadedCode& code, HostFileCheck::Done done);
 
   [[nodiscard]] std::size_t server_count() const { return servers_.size(); }
 

@@ -1,5 +1,6 @@
 #include "site/config/site_file.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <fnmatch.h>
 #include <toml++/toml.h>
@@ -12,6 +13,7 @@
 #include <sstream>
 #include <unordered_map>
 
+#include "base/text.h"
 #include "coordinator/placement.h"
 #include "names/protocol.h"
 
@@ -432,10 +434,9 @@ Result<Site> parse_site(std::string_view text, const Path& file) { return Reader
 
 Result<Site> read_site(const Path& file) {
   std::error_code error;
-  if (std::filesystem::file_size(file, error) > file_bytes_max && !error) {
-    return fail(EFBIG, "{} is over the limit of {} MiB", file.string(), file_bytes_max >> 20);
-  }
-  return parse_site(TRY(read_file(file)), std::filesystem::absolute(file, error));
+  const Fd fd = TRY(open_file(file, O_RDONLY));
+  return parse_site(TRY(read_within(fd.get(), file_bytes_max, file.string())),
+                    std::filesystem::absolute(file, error));
 }
 
 std::string format_ids(const Site& site) {
