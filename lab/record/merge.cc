@@ -74,8 +74,9 @@ void add_usage(const UsageSample& sample, Time hosts, UsageSample& total) {
   total.sleeps += sample.sleeps;
   total.packets += sample.packets;
   total.nodes += sample.nodes;
-  total.nodes_written_bytes += sample.nodes_written_bytes;
-  total.servers_written_bytes += sample.servers_written_bytes;
+  total.disk_writes += sample.disk_writes;
+  total.written_bytes += sample.written_bytes;
+  total.read_bytes += sample.read_bytes;
   total.sent_bytes += sample.sent_bytes;
 }
 

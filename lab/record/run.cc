@@ -10,8 +10,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultRecord, kind, start, end, machines, part
                                    confirmed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchRecord, server, time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UsageSample, time, cpu_s, pss_bytes, servers_cpu_s, lab_cpu_s,
-                                   hosts_cpu_s, sleeps, packets, nodes, nodes_written_bytes,
-                                   servers_written_bytes, sent_bytes)
+                                   hosts_cpu_s, sleeps, packets, nodes, sent_bytes, disk_writes,
+                                   written_bytes, read_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ArrivalSample, part, time, connections, segments, bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointSample, asked, answered, ages_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FootprintSample, time, memory_bytes, descriptors, disk_bytes)
@@ -29,7 +29,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Run, scenario, scale, seed, processes, checkp
 
 namespace {
 
-constexpr int run_version = 6;
+constexpr int run_version = 7;
 
 }  // namespace
 

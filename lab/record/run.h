@@ -83,14 +83,14 @@ struct UsageSample {
   double hosts_cpu_s = 0;
   /// Of nodes, their processes and servers.
   std::uint64_t sleeps = 0;
-  /// Sent by the nodes' machines.
-  std::uint64_t packets = 0;
   std::uint64_t nodes = 0;
-  /// With the copies that they keep of servers which run elsewhere.
-  std::uint64_t nodes_written_bytes = 0;
-  std::uint64_t servers_written_bytes = 0;
-  /// By the nodes' machines, to other machines.
+  /// By the interfaces at which the nodes' machines reach each other.
+  std::uint64_t packets = 0;
   std::uint64_t sent_bytes = 0;
+  /// At the block devices of those machines.
+  std::uint64_t disk_writes = 0;
+  std::uint64_t written_bytes = 0;
+  std::uint64_t read_bytes = 0;
 };
 
 /// What has come in on the connections that a part has accepted and still holds.
@@ -196,8 +196,8 @@ struct Run {
   /// Not the last power cut, which follows the drain and only makes the final data.
   std::vector<FaultRecord> faults;
   std::vector<LaunchRecord> launches;
-  /// The lab's `slow_cpu` kept a server stopped for so long that its running time stood still.
-  /// They excuse only as much of a lease's length.
+  /// The lab's `slow_cpu`, or a pause of the lab's whole host, kept a server stopped for so long
+  /// that its running time stood still. They excuse only as much of a lease's length.
   std::vector<ServerSpan> freezes;
   /// Of replicated servers, from the kill to the exit. A stalled disk can put that off, and until
   /// then even its node sees only silence.

@@ -105,6 +105,15 @@ Result<> HostMachine::keep_old_disk() {
   return kept;
 }
 
+Result<LinkCounts> HostMachine::link_counts() {
+  LinkCounts counts;
+  TRY(wiring_.inside(setup_.index, [&]() -> Result<> {
+    counts = TRY(count_link(host()));
+    return {};
+  }));
+  return counts;
+}
+
 Result<std::map<int, Arrivals>> HostMachine::arrivals() {
   std::map<int, Arrivals> ports;
   TRY(wiring_.inside(setup_.index, [&]() -> Result<> {

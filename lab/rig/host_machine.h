@@ -3,6 +3,7 @@
 #include <thread>
 #include <utility>
 
+#include "lab/rig/devices.h"
 #include "lab/rig/disk.h"
 #include "lab/rig/kept_job.h"
 #include "lab/rig/preload/dials.h"
@@ -39,6 +40,8 @@ class HostMachine final : public Machine {
   Result<> set_speed(const Speed& speed) override;
   std::vector<LongStop> take_long_stops() override { return std::exchange(long_stops_, {}); }
   Result<> keep_old_disk() override;
+  [[nodiscard]] DiskCounts disk_counts() const override { return count_disk(setup_.folder); }
+  Result<LinkCounts> link_counts() override;
   Result<std::map<int, Arrivals>> arrivals() override;
   Result<> read_disk(const std::function<Result<>(const Path&)>& read) override;
   Result<> wipe_disk() override { return disk_->wipe(); }

@@ -53,27 +53,9 @@ void add_usage(pid_t pid, Usage& usage) {
   usage.cpu += std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
   usage.memory_bytes += 1024 * (number_after(proc_file(pid, "smaps_rollup"), "\nPss:") +
                                 number_after(proc_file(pid, "status"), "\nVmPTE:"));
-  usage.written_bytes += number_after(proc_file(pid, "io"), "\nwrite_bytes:");
   for (const pid_t thread : numbers_in(fmt::format("/proc/{}/task", pid))) {
     usage.sleeps += number_after(proc_file(pid, fmt::format("task/{}/status", thread)),
                                  "\nvoluntary_ctxt_switches:");
-  }
-}
-
-void add_sent(pid_t pid, FamilyUsage& usage) {
-  // Each device's line has its name, eight figures of what came in, and then bytes and packets.
-  constexpr int figures_before = 8;
-  std::istringstream lines(proc_file(pid, "net/dev"));
-  for (std::string line; std::getline(lines, line);) {
-    std::istringstream words(line);
-    std::string device;
-    std::getline(words >> std::ws, device, ':');
-    std::uint64_t bytes = 0;
-    std::uint64_t packets = 0;
-    for (int i = 0; i < figures_before; ++i) words >> bytes;
-    if (!(words >> bytes >> packets)) continue;
-    usage.packets += packets;
-    if (device != "lo") usage.sent_bytes += bytes;
   }
 }
 
@@ -101,9 +83,6 @@ FamilyUsage ProcessTree::usage(pid_t head, const std::unordered_set<pid_t>& left
   for (const pid_t pid : descendants({&head, 1})) {
     if (!left_out.contains(pid)) add_usage(pid, usage.descendants);
   }
-  std::error_code gone;
-  usage.network = std::filesystem::read_symlink(fmt::format("/proc/{}/ns/net", head), gone);
-  add_sent(head, usage);
   return usage;
 }
 

@@ -40,19 +40,28 @@ struct Usage {
   std::uint64_t descriptors = 0;
   /// How often its threads have given up the CPU to wait.
   std::uint64_t sleeps = 0;
-  /// What it has sent to disks.
-  std::uint64_t written_bytes = 0;
 };
 
 /// The usage of one process, and of all that descend from it.
 struct FamilyUsage {
   Usage head;
   Usage descendants;
-  /// Names the head's network stack, which has sent `packets` for all its users.
-  std::string network;
-  std::uint64_t packets = 0;
-  /// What that has sent other than on loopback.
+};
+
+/// What a block device has done so far, for all its users.
+struct DiskCounts {
+  /// Machines that share a device have the same name for it.
+  std::string device;
+  std::uint64_t read_bytes = 0;
+  std::uint64_t writes = 0;
+  std::uint64_t written_bytes = 0;
+};
+
+/// What a network interface has sent so far, for all its users.
+struct LinkCounts {
+  std::string device;
   std::uint64_t sent_bytes = 0;
+  std::uint64_t packets = 0;
 };
 
 /// What has come in on the open TCP connections to one port.
@@ -125,6 +134,8 @@ class Machine {
   virtual std::vector<LongStop> take_long_stops() = 0;
   /// Keeps the disk as a power cut now would leave it. Needs MachineSpec::keeps_old_disk.
   virtual Result<> keep_old_disk() = 0;
+  [[nodiscard]] virtual DiskCounts disk_counts() const = 0;
+  virtual Result<LinkCounts> link_counts() = 0;
   /// By local port.
   virtual Result<std::map<int, Arrivals>> arrivals() = 0;
 

@@ -4,6 +4,7 @@
 #include "lab/rig/parallel.h"
 #include "lab/scenario/caretaker.h"
 #include "lab/scenario/disaster.h"
+#include "lab/scenario/host_freezes.h"
 #include "lab/scenario/injector.h"
 #include "lab/scenario/leaders.h"
 #include "lab/scenario/noise.h"
@@ -45,6 +46,7 @@ class Director : Overseer {
     if (std::ranges::any_of(script_.layout, is_set_apart)) {
       note_caveat("a replicated server has no disk or link of its own to strike; see --pinned");
     }
+    HostFreezes host_freezes;
     TRY(start_recorder());
     TRY(start_load());
     {
@@ -56,6 +58,7 @@ class Director : Overseer {
       if (!script_.finale.empty()) await(&Progress::running, "running", deadline_s);
     }
     drain();
+    note_host_freezes(host_freezes.stop());
     note_deaths(site_.dead_parts(parts_));
     TRY(collect());
     return save_run(folder_, run_);
@@ -68,6 +71,17 @@ class Director : Overseer {
     sockets_ = TRY(TraceSockets::make(folder_ / "sockets", machines_.size(), machines_));
     recorder_ = TRY(Recorder::start(folder_, sockets_.paths, run_.processes));
     return site_.write_site_file(sockets_.paths);
+  }
+
+  void note_host_freezes(const std::vector<Span>& freezes) {
+    Time longest = 0;
+    for (const Span freeze : freezes) {
+      longest = std::max(longest, freeze.until - freeze.from);
+      for (const std::string& server : those_of(parts_, is_server))
+        run_.freezes.push_back({server, freeze});
+    }
+    if (longest >= second)
+      note_caveat(fmt::format("the lab's own host was frozen for {} s", longest / second));
   }
 
   Result<> start_load() {

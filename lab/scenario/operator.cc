@@ -78,6 +78,24 @@ Command in_turn(const Command& first, const Command& second) {
   return both;
 }
 
+/// Machines on one host may share a device, which counts once.
+void add_device_counts(Rig& rig, const Victims& machines, UsageSample& sample) {
+  std::set<std::string> devices;
+  for (const int machine : machines) {
+    if (const DiskCounts disk = rig.machine(machine).disk_counts();
+        devices.insert(disk.device).second) {
+      sample.disk_writes += disk.writes;
+      sample.written_bytes += disk.written_bytes;
+      sample.read_bytes += disk.read_bytes;
+    }
+    if (const auto link = rig.machine(machine).link_counts();
+        link && devices.insert(link->device).second) {
+      sample.packets += link->packets;
+      sample.sent_bytes += link->sent_bytes;
+    }
+  }
+}
+
 }  // namespace
 
 Operator::Operator(Rig& rig, const Layout& layout, const Console& console, const Plan& plan)
@@ -367,19 +385,14 @@ UsageSample Operator::sample_usage(const Parts& parts) const {
   const auto seconds = [](Duration time) { return std::chrono::duration<double>(time).count(); };
   const Time began = real_time();
   UsageSample sample;
-  std::set<std::string> networks;
   const Parts nodes = those_of(parts, is_node);
+  add_device_counts(rig_, machines_of(layout_, nodes), sample);
   std::vector<FamilyUsage> usages = usage_with_children(nodes);
   for (const FamilyUsage& node : std::span(usages).first(nodes.size())) {
     sample.cpu_s += seconds(node.head.cpu + node.descendants.cpu);
     sample.pss_bytes += node.head.memory_bytes + node.descendants.memory_bytes;
     sample.sleeps += node.head.sleeps + node.descendants.sleeps;
-    if (networks.insert(node.network).second) {
-      sample.packets += node.packets;
-      sample.sent_bytes += node.sent_bytes;
-    }
     sample.nodes += 1;
-    sample.nodes_written_bytes += node.head.written_bytes;
   }
   sample.time = std::midpoint(began, real_time());
   sample.lab_cpu_s = seconds(own_cpu());
@@ -387,7 +400,6 @@ UsageSample Operator::sample_usage(const Parts& parts) const {
   std::ranges::copy(rig_.usage(pids_of(those_of(without_replicated(parts), is_server))),
                     std::back_inserter(usages));
   for (const FamilyUsage& server : std::span(usages).subspan(nodes.size())) {
-    sample.servers_written_bytes += server.head.written_bytes;
     sample.servers_cpu_s += seconds(server.head.cpu);
     sample.sleeps += server.head.sleeps;
   }

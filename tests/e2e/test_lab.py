@@ -167,6 +167,10 @@ def test_every_promise_holds(tmp_path, scenario):
     assert result["violations"] == 0
     for figure in ("calls_per_s", "servers_cpu_us_per_call", "sleeps_per_call", "packets_per_call"):
         assert result[figure] > 0
+    if os.geteuid() == 0:
+        # Each byte that a node sends for its logs and blobs is written by the node that gets it.
+        assert result["written_mb_per_s"] > result["sent_mb_per_s"] / 2 > 0
+        assert result["disk_writes_per_s"] > 0
     assert json.loads(lab("check", out).stdout) == result
     assert (out / "plot.svg").exists()
     assert not (out / "machines").exists()

@@ -86,6 +86,8 @@ TEST_F(Restart, TheClockStopsAtTheLastCondition) {
   EXPECT_EQ(figures["resume"]["restored_s"], 1.0);
   EXPECT_EQ(figures["resume"]["ready_s"], 1.5);
   EXPECT_EQ(figures["resume_s"], 2.0);
+  EXPECT_EQ(figures["back_s"], 2.0);
+  EXPECT_EQ(figures["p99_after_ms"], 1.0);
   EXPECT_EQ(figures["failovers"], 1);
   EXPECT_EQ(figures["calls_per_s"], 10.0);
   EXPECT_EQ(figures["call_p99_ms"], 1.0);
@@ -96,6 +98,7 @@ TEST_F(Restart, TheClockStopsAtTheLastCondition) {
 TEST_F(Restart, TheClockNeedsThirtySecondsOfLoadToStop) {
   const auto figures = figures_after_probe({{2, 1}}, 29);
   EXPECT_TRUE(figures["resume_s"].is_null());
+  EXPECT_TRUE(figures["p99_after_ms"].is_null());
   EXPECT_EQ(figures["resume"]["at_least_s"], 2.0);
 }
 

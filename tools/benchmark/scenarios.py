@@ -1,6 +1,7 @@
 """Runs the lab's scenarios, on several builds in turn, and prints a row of figures for each run.
 
-It needs root. Each build runs its own lab, and each round has a seed of its own.
+It needs root. This checkout's lab drives every build, so all are measured by the same counters.
+Each round has a seed of its own.
 """
 
 import argparse
@@ -16,6 +17,7 @@ from scratch_site import BIN, ROOT
 COLUMNS = {
     "Checker": "verdict",
     "Back, s": "back_s",
+    "p99 after, ms": "p99_after_ms",
     "Resumed, s": "resume_s",
     "Return, s": "rack_return_s",
     "p50, ms": "call_p50_ms",
@@ -25,7 +27,8 @@ COLUMNS = {
     "Servers' CPU, µs": "servers_cpu_us_per_call",
     "Sleeps": "sleeps_per_call",
     "Packets": "packets_per_call",
-    "Node writes, MB/s": "node_mb_per_s",
+    "Written, MB/s": "written_mb_per_s",
+    "Sent, MB/s": "sent_mb_per_s",
     "Added KiB": "added_kib_per_process",
     "Age p99, s": "checkpoint_age_p99_s",
     "False timeouts": "false_timeouts",
@@ -38,6 +41,13 @@ def cell(value: Any) -> str:
     if isinstance(value, float):
         return f"{value:,.0f}" if value >= 100 else f"{value:.3g}"
     return "" if value is None else str(value)
+
+
+def lab_for(build: Path, folder: Path) -> Path:
+    """Gathers this checkout's lab and that build's `perdure` in `folder`."""
+    shutil.copytree(BIN, folder, dirs_exist_ok=True)
+    shutil.copy(build / "bin/perdure", folder)
+    return folder
 
 
 def run_lab(options: argparse.Namespace, programs: Path, scenario: str, seed: int,
@@ -53,7 +63,7 @@ def run_lab(options: argparse.Namespace, programs: Path, scenario: str, seed: in
     if done.returncode == 0:
         for folder in RECORD:
             shutil.rmtree(out / folder)
-    return figures | {"back_s": (figures["resume"] or {}).get("probed_s")}
+    return figures
 
 
 def main() -> None:
@@ -66,6 +76,8 @@ def main() -> None:
     parser.add_argument("--scale", default="small")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3, 4, 5])
     options = parser.parse_args()
+    labs = [lab_for(build, options.out / f"programs-{number}")
+            for number, build in enumerate(options.builds)]
 
     print("| Scenario | Seed | Build | " + " | ".join(COLUMNS) + " |")
     print("|---|--:|---|---|" + "--:|" * (len(COLUMNS) - 1))
@@ -73,7 +85,7 @@ def main() -> None:
         for scenario in options.scenarios:
             for number, build in enumerate(options.builds):
                 out = options.out / f"{options.scale}-{scenario}-{seed}-{number}"
-                figures = run_lab(options, build / "bin", scenario, seed, out)
+                figures = run_lab(options, labs[number], scenario, seed, out)
                 cells = [scenario, seed, build, *map(figures.get, COLUMNS.values())]
                 print("| " + " | ".join(map(cell, cells)) + " |", flush=True)
 

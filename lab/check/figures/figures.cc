@@ -127,12 +127,13 @@ std::optional<double> cpu_us_per_call(const History& history, std::span<const Ti
   return per_call(history.run, timings, &UsageSample::cpu_s, 1e6, burst_s);
 }
 
-/// How fast a running total grew, divided among the nodes.
-std::optional<double> mb_per_node_per_s(const Run& run, std::uint64_t UsageSample::* total) {
+/// How fast a running total grew, divided among the nodes. Empty if nothing counted it.
+std::optional<double> per_node_per_s(const Run& run, std::uint64_t UsageSample::* total,
+                                     double unit = 1) {
   const std::vector<UsageSample> usage = steady_usage(run);
-  if (usage.size() < 2 || usage.back().nodes == 0) return std::nullopt;
-  const auto bytes = usage.back().*total - usage.front().*total;
-  return static_cast<double>(bytes) / 1e6 / static_cast<double>(usage.back().nodes) /
+  if (usage.size() < 2 || usage.back().nodes == 0 || usage.back().*total == 0) return std::nullopt;
+  const auto grown = usage.back().*total - usage.front().*total;
+  return static_cast<double>(grown) / unit / static_cast<double>(usage.back().nodes) /
          to_seconds(usage.back().time - usage.front().time);
 }
 
@@ -212,6 +213,15 @@ std::optional<double> survivor_p99_ms(const History& history, const Measurements
   return quantile(latencies, 0.99);
 }
 
+/// Of the calls that were due in the 30 s after the site was back. Empty if the load ended sooner.
+std::optional<double> p99_after_ms(const Run& run, const Measurements& measurements) {
+  const Time back = measurements.resume ? measurements.resume->probed : never;
+  if (back > run.load.until - judged_stretch) return std::nullopt;
+  std::vector<double> latencies =
+      latencies_ms(due_in(measurements.timings, {back, back + judged_stretch}));
+  return quantile(latencies, 0.99);
+}
+
 Json noise_of(const Run& run, std::vector<double> latencies) {
   std::vector<double> stalls = run.stalls_ms;
   if (stalls.empty()) return {};
@@ -269,11 +279,14 @@ Json figures_of(const History& history, const Measurements& measurements) {
   for (const Process& process : history.processes) count(history, process, counts);
   std::vector<double> latencies = latencies_ms(due_in(measurements.timings, run.steady));
   const auto served = static_cast<double>(served_in(measurements.timings, run.steady));
-  const Time calm_from = measurements.resume ? measurements.resume->probed : run.steady.from;
+  const std::optional<Recovery>& resume = measurements.resume;
+  const Time calm_from = resume ? resume->probed : run.steady.from;
   const auto nodes_us = cpu_us_per_call(history, measurements.timings);
   const auto servers_us = per_call(run, measurements.timings, &UsageSample::servers_cpu_s, 1e6);
   return {
-      {"resume_s", total_of(measurements.resume)},
+      {"resume_s", total_of(resume)},
+      {"back_s", resume ? seconds_since(resume->from, resume->probed) : Json()},
+      {"p99_after_ms", rounded(p99_after_ms(run, measurements))},
       {"full_service_s", total_of(measurements.full_service)},
       {"rack_return_s", total_of(measurements.rack_return)},
       {"calls_per_s", rounded(served / to_seconds(run.steady.until - run.steady.from))},
@@ -285,9 +298,10 @@ Json figures_of(const History& history, const Measurements& measurements) {
       {"total_cpu_us_per_call", nodes_us && servers_us ? rounded(*nodes_us + *servers_us) : Json()},
       {"sleeps_per_call", rounded(per_call(run, measurements.timings, &UsageSample::sleeps))},
       {"packets_per_call", rounded(per_call(run, measurements.timings, &UsageSample::packets))},
-      {"node_mb_per_s", rounded(mb_per_node_per_s(run, &UsageSample::nodes_written_bytes))},
-      {"servers_mb_per_s", rounded(mb_per_node_per_s(run, &UsageSample::servers_written_bytes))},
-      {"sent_mb_per_s", rounded(mb_per_node_per_s(run, &UsageSample::sent_bytes))},
+      {"sent_mb_per_s", rounded(per_node_per_s(run, &UsageSample::sent_bytes, 1e6))},
+      {"written_mb_per_s", rounded(per_node_per_s(run, &UsageSample::written_bytes, 1e6))},
+      {"disk_writes_per_s", rounded(per_node_per_s(run, &UsageSample::disk_writes))},
+      {"read_mb_per_s", rounded(per_node_per_s(run, &UsageSample::read_bytes, 1e6))},
       {"added_kib_per_process", rounded(added_kib_per_process(history))},
       {"checkpoint_age_p99_s", rounded(checkpoint_age_p99_s(run))},
       {"false_timeouts", counts.false_timeouts},
@@ -297,7 +311,7 @@ Json figures_of(const History& history, const Measurements& measurements) {
       {"restores", counts.restores},
       {"calls", counts.calls},
       {"errors", counts.errors},
-      {"resume", details_of(measurements.resume)},
+      {"resume", details_of(resume)},
       {"full_service", details_of(measurements.full_service)},
       {"rack_return", details_of(measurements.rack_return)},
       {"moves", moves_of(history)},

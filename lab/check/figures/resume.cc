@@ -8,7 +8,6 @@
 namespace perdure::lab::check {
 namespace {
 
-constexpr Time stretch = 30 * second;
 constexpr Time window_min = 250 * millisecond;
 constexpr std::size_t window_calls_min = 2000;
 
@@ -81,7 +80,8 @@ Recovery time_recovery(const History& history, std::span<const Timing> timings, 
                                  std::max(recovery.ready, last_launch(history.run, span)), counted);
   const Span load = history.run.load;
   const Time good_from = first_good_stretch(due_in(timings, load), recovery.probed);
-  (good_from <= load.until - stretch ? recovery.settled : recovery.unsettled_until) = good_from;
+  (good_from <= load.until - judged_stretch ? recovery.settled : recovery.unsettled_until) =
+      good_from;
 
   if (recovery.ready == never) {
     recovery.trouble = "a process never had a journal write acknowledged after its resume";
@@ -101,7 +101,7 @@ std::optional<Recovery> time_from_fault(const History& history, std::span<const 
   Span span{history.faults.first_start(),
             std::min(run.load.until, run.return_from.value_or(never))};
   for (const FaultRecord& fault : run.faults) {
-    if (fault.end > *run.resume_from + stretch) span.until = std::min(span.until, fault.end);
+    if (fault.end > *run.resume_from + judged_stretch) span.until = std::min(span.until, fault.end);
   }
   return time_recovery(history, timings, *run.resume_from, span, {}, counted);
 }
@@ -114,7 +114,7 @@ Time first_good_stretch(std::span<const Timing> timings, Time from) {
   auto end = calls.begin();
   for (auto start = calls.begin(); start != calls.end(); window.add(*start++, -1)) {
     // A stretch with too few calls to fill a window is one window.
-    const Time stretch_end = from + stretch;
+    const Time stretch_end = from + judged_stretch;
     const auto wants_more = [&] {
       return !window.holds_enough() || end->due < start->due + window_min;
     };

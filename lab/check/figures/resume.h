@@ -8,6 +8,9 @@
 
 namespace perdure::lab::check {
 
+/// For how long calls are judged once a site is back.
+inline constexpr Time judged_stretch = 30 * second;
+
 /// When each condition of the time to resume came true, or `never`. None is before `from`.
 struct Recovery {
   Time from = 0;

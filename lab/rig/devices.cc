@@ -1,0 +1,67 @@
+#include "lab/rig/devices.h"
+
+#include <arpa/inet.h>
+#include <ifaddrs.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <array>
+#include <sstream>
+
+namespace perdure::lab {
+namespace {
+
+/// In /sys, whatever the device's own size is.
+constexpr std::uint64_t sector_bytes = 512;
+
+Result<std::string> interface_with(const std::string& host) {
+  ifaddrs* first = nullptr;
+  if (::getifaddrs(&first) != 0) return fail_errno("cannot list the network's interfaces");
+  const std::unique_ptr<ifaddrs, decltype(&::freeifaddrs)> list(first, ::freeifaddrs);
+  for (const ifaddrs* one = first; one != nullptr; one = one->ifa_next) {
+    const auto* address = reinterpret_cast<const sockaddr_in*>(one->ifa_addr);
+    if (address != nullptr && address->sin_family == AF_INET &&
+        address->sin_addr.s_addr == ::inet_addr(host.c_str())) {
+      return one->ifa_name;
+    }
+  }
+  return "lo";
+}
+
+}  // namespace
+
+DiskCounts count_disk(const Path& folder) {
+  struct stat status{};
+  if (::stat(folder.c_str(), &status) != 0) return {};
+  const std::string name = fmt::format("{}:{}", major(status.st_dev), minor(status.st_dev));
+  std::istringstream line(read_file(Path("/sys/dev/block") / name / "stat").value_or(""));
+  // Requests, merges, sectors and time: of reads, and then of writes.
+  std::array<std::uint64_t, 8> figures{};
+  for (std::uint64_t& figure : figures) line >> figure;
+  if (!line) return {};
+  return {.device = name,
+          .read_bytes = figures[2] * sector_bytes,
+          .writes = figures[4],
+          .written_bytes = figures[6] * sector_bytes};
+}
+
+Result<LinkCounts> count_link(const std::string& host) {
+  const std::string interface = TRY(interface_with(host));
+  std::error_code error;
+  const Path network = std::filesystem::read_symlink("/proc/thread-self/ns/net", error);
+  std::istringstream lines(TRY(read_file("/proc/thread-self/net/dev")));
+  for (std::string line; std::getline(lines, line);) {
+    std::istringstream words(line);
+    std::string name;
+    std::getline(words >> std::ws, name, ':');
+    // Eight figures of what came in, and then the bytes and packets that went out.
+    std::array<std::uint64_t, 10> figures{};
+    for (std::uint64_t& figure : figures) words >> figure;
+    if (name == interface && words) {
+      return LinkCounts{.device = network / name, .sent_bytes = figures[8], .packets = figures[9]};
+    }
+  }
+  return fail(ENODEV, "the interface {} has no counters", interface);
+}
+
+}  // namespace perdure::lab
