@@ -78,6 +78,7 @@ void add_usage(const UsageSample& sample, Time hosts, UsageSample& total) {
   total.written_bytes += sample.written_bytes;
   total.read_bytes += sample.read_bytes;
   total.sent_bytes += sample.sent_bytes;
+  for (const auto& [series, value] : sample.metrics) total.metrics[series] += value;
 }
 
 void keep_earlier(std::optional<Time> time, std::optional<Time>& earliest) {

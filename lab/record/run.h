@@ -91,6 +91,8 @@ struct UsageSample {
   std::uint64_t disk_writes = 0;
   std::uint64_t written_bytes = 0;
   std::uint64_t read_bytes = 0;
+  /// The parts' own metrics of calls, added up by series. No promise is judged by them.
+  std::map<std::string, double> metrics;
 };
 
 /// What has come in on the connections that a part has accepted and still holds.

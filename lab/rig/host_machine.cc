@@ -105,6 +105,15 @@ Result<> HostMachine::keep_old_disk() {
   return kept;
 }
 
+Result<std::string> HostMachine::ask(const Command& command) {
+  std::string output;
+  TRY(wiring_.inside(setup_.index, [&]() -> Result<> {
+    output = TRY(run_command(command));
+    return {};
+  }));
+  return output;
+}
+
 Result<LinkCounts> HostMachine::link_counts() {
   LinkCounts counts;
   TRY(wiring_.inside(setup_.index, [&]() -> Result<> {

@@ -31,6 +31,7 @@ class HostMachine final : public Machine {
   [[nodiscard]] Path folder() const override { return setup_.folder; }
   Result<> switch_on() override;
   Result<std::shared_ptr<Job>> prepare(const Command& command, const Path& log) override;
+  Result<std::string> ask(const Command& command) override;
   Result<> crash(int pid) override;
   Result<> step_clock(std::chrono::seconds step) override;
   Result<> fail_syncs() override;

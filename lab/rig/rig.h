@@ -118,6 +118,8 @@ class Machine {
   virtual Result<> switch_on() = 0;
   /// The command's output is appended to `log`, which no fault touches.
   virtual Result<std::shared_ptr<Job>> prepare(const Command& command, const Path& log) = 0;
+  /// Runs a command in its network, out of reach of any fault, and gives its output.
+  virtual Result<std::string> ask(const Command& command) = 0;
   /// Kills one of the machine's processes, and waits until it has gone.
   virtual Result<> crash(int pid) = 0;
   /// Needs MachineSpec::has_dials. The step outlasts a power cut.

@@ -10,6 +10,7 @@
 #include "lab/databases/databases.h"
 #include "lab/rig/parallel.h"
 #include "lab/rig/processes.h"
+#include "lab/scenario/counters.h"
 #include "lab/scenario/leaders.h"
 
 namespace perdure::lab {
@@ -33,12 +34,6 @@ constexpr const char* recovery_script = R"(
     until curl --silent --noproxy '*' "http://$address/metrics" | grep -q ^perdure_server_incarnation
     do sleep 0.05; done
   done)";
-
-/// What a part last said of itself, if anything.
-json published(const Path& folder) {
-  const json record = json::parse(read_file(folder / "part.json").value_or(""), nullptr, false);
-  return record.is_object() ? record : json::object();
-}
 
 /// A node's copies of the servers are left out. Files come and go meanwhile, so a failure means
 /// only that there is nothing to count.
@@ -76,24 +71,6 @@ Command in_turn(const Command& first, const Command& second) {
   std::ranges::copy(first.words, std::back_inserter(both.words));
   std::ranges::copy(second.words, std::back_inserter(both.words));
   return both;
-}
-
-/// Machines on one host may share a device, which counts once.
-void add_device_counts(Rig& rig, const Victims& machines, UsageSample& sample) {
-  std::set<std::string> devices;
-  for (const int machine : machines) {
-    if (const DiskCounts disk = rig.machine(machine).disk_counts();
-        devices.insert(disk.device).second) {
-      sample.disk_writes += disk.writes;
-      sample.written_bytes += disk.written_bytes;
-      sample.read_bytes += disk.read_bytes;
-    }
-    if (const auto link = rig.machine(machine).link_counts();
-        link && devices.insert(link->device).second) {
-      sample.packets += link->packets;
-      sample.sent_bytes += link->sent_bytes;
-    }
-  }
 }
 
 }  // namespace
@@ -403,6 +380,7 @@ UsageSample Operator::sample_usage(const Parts& parts) const {
     sample.servers_cpu_s += seconds(server.head.cpu);
     sample.sleeps += server.head.sleeps;
   }
+  add_metrics(rig_, machines_of(layout_, parts), sample);
   return sample;
 }
 

@@ -50,6 +50,19 @@ void report_blob_waits(metrics::Page& page, const store::BlobWaits& waits) {
                in_seconds(waits.yielded));
 }
 
+void report_call_stages(metrics::Page& page, const process::Meters& meters) {
+  const auto add = [&](std::string name, std::string help, auto figure) {
+    page.counters(std::move(name), std::move(help), "kind",
+                  {{{"read", figure(meters.reads)}, {"write", figure(meters.writes)}}});
+  };
+  add("perdure_calls_timed_total", "Calls that the next two figures stand for.",
+      [](const auto& stages) { return static_cast<double>(stages.calls); });
+  add("perdure_call_node_seconds_total", "Their time at this node, mostly for its log's commit.",
+      [](const auto& stages) { return stages.at_node.count(); });
+  add("perdure_call_server_seconds_total", "Their time from then until the answer.",
+      [](const auto& stages) { return stages.at_server.count(); });
+}
+
 void report_meters(metrics::Page& page, const process::Meters& meters) {
   page.counter("perdure_calls_total", "Calls to servers that programs have made.",
                meters.calls.events());
@@ -59,6 +72,7 @@ void report_meters(metrics::Page& page, const process::Meters& meters) {
   page.histogram("perdure_call_seconds",
                  "From a call to its answer, but for calls that wait by design. Sampled when busy.",
                  meters.latency);
+  report_call_stages(page, meters);
   page.counter("perdure_checkpoint_bytes_total", "New pages and files in checkpoints.",
                meters.checkpoint_bytes);
   page.histogram("perdure_checkpoint_pause_seconds", "How long each checkpoint held its program.",

@@ -13,6 +13,9 @@ REFERENCE = ROOT / "workloads" / "fenwick.toml"
 FIGURES = {"resume_s", "full_service_s", "calls_per_s", "call_p50_ms", "call_p99_ms",
            "cpu_us_per_call", "false_timeouts", "failovers", "violations"}
 NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+TINY_NODES = 8
+# At the devices of all machines together. Lower them with each gain: journal/true-counters.md.
+BYTES_FOR_A_CALL = {"sent_mb_per_s": 29_500, "written_mb_per_s": 80_000}
 
 # The reference scenarios with shorter waits. Keys that are left out keep the reference's values.
 BRISK = """
@@ -142,7 +145,7 @@ def passing_run(workload, *options):
     run = lab("run", workload, "--scale", "tiny", *options)
     assert run.returncode == 0, run.stderr + run.stdout
     result = json.loads(run.stdout.splitlines()[-1])
-    of_the_host = ("without root", "the disks are in memory")
+    of_the_host = ("without root", "the disks are in memory", "the lab's own host was frozen")
     assert not [caveat for caveat in result["caveats"] if not caveat.startswith(of_the_host)]
     return result
 
@@ -167,14 +170,24 @@ def test_every_promise_holds(tmp_path, scenario):
     assert result["violations"] == 0
     for figure in ("calls_per_s", "servers_cpu_us_per_call", "sleeps_per_call", "packets_per_call"):
         assert result[figure] > 0
-    if os.geteuid() == 0:
-        # Each byte that a node sends for its logs and blobs is written by the node that gets it.
-        assert result["written_mb_per_s"] > result["sent_mb_per_s"] / 2 > 0
-        assert result["disk_writes_per_s"] > 0
     assert json.loads(lab("check", out).stdout) == result
     assert (out / "plot.svg").exists()
     assert not (out / "machines").exists()
     shutil.rmtree(out)
+
+
+@NEEDS_ROOT
+def test_a_call_stays_within_its_budget_of_bytes(tmp_path):
+    workload = tmp_path / "steady.toml"
+    workload.write_text("[scenario.steady]\nwarm_s = 20\nmeasure_s = 20\n")
+
+    result = passing_run(workload, "--scenario", "steady", "--out", tmp_path / "out")
+
+    for figure, budget in BYTES_FOR_A_CALL.items():
+        used = result[figure] * 1e6 * TINY_NODES / result["calls_per_s"]
+        assert budget / 2 < used <= budget, figure
+    assert None not in result["stages_ms"].values()
+    shutil.rmtree(tmp_path / "out")
 
 
 @NEEDS_ROOT

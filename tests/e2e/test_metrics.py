@@ -83,6 +83,9 @@ def test_the_figures_follow_what_programs_do(lone):
     assert 300 <= node["perdure_call_answers_total"] <= node["perdure_calls_total"] <= 310
     assert node["perdure_call_answers_total"] <= ledger["perdure_server_answers_total"]
     assert node["perdure_call_seconds_count"] > 0 and node["perdure_call_seconds_sum"] > 0
+    stages = [node[f'perdure_call_{place}_seconds_total{{kind="{kind}"}}']
+              for place in ("node", "server") for kind in ("read", "write")]
+    assert 0 < sum(stages) <= node["perdure_call_seconds_sum"] * 1.001
     assert node["perdure_shards_owned"] == node["perdure_site_shards"] == 8
     assert node["perdure_resumes_total"] == 0
     assert (ledger["perdure_server_ready"], ledger["perdure_server_incarnation"]) == (1, 1)

@@ -165,6 +165,33 @@ Json cpu_cores(const Run& run) {
           {"hosts", cores(&UsageSample::hosts_cpu_s)}};
 }
 
+/// The means, by the parts' own metrics. Those that a release lacks are empty.
+Json stages_ms(const Run& run) {
+  const std::vector<UsageSample> usage = steady_usage(run);
+  if (usage.size() < 2) return {};
+  const auto grown = [&](const std::string& series) {
+    const auto value = [&](const UsageSample& sample) {
+      const auto found = sample.metrics.find("perdure_" + series);
+      return found == sample.metrics.end() ? 0 : found->second;
+    };
+    return value(usage.back()) - value(usage.front());
+  };
+  const auto mean_ms = [&](const std::string& seconds, const std::string& count) {
+    return grown(count) > 0 ? rounded(1000 * grown(seconds) / grown(count)) : Json();
+  };
+  Json stages;
+  for (const std::string kind : {"write", "read"}) {
+    const std::string label = fmt::format("{{kind=\"{}\"}}", kind);
+    for (const std::string place : {"node", "server"}) {
+      stages[fmt::format("{}_at_{}", kind, place)] = mean_ms(
+          fmt::format("call_{}_seconds_total{}", place, label), "calls_timed_total" + label);
+    }
+  }
+  stages["server_batch"] = mean_ms("server_batch_seconds_sum", "server_batch_seconds_count");
+  stages["answer_held"] = mean_ms("server_held_seconds_total", "server_held_answers_total");
+  return stages;
+}
+
 /// How many of each kind the hosts noted under the load.
 Json stalls_of(const Run& run) {
   std::map<std::string, int> counts;
@@ -292,6 +319,7 @@ Json figures_of(const History& history, const Measurements& measurements) {
       {"calls_per_s", rounded(served / to_seconds(run.steady.until - run.steady.from))},
       {"call_p50_ms", rounded(quantile(latencies, 0.5))},
       {"call_p99_ms", rounded(quantile(latencies, 0.99))},
+      {"stages_ms", stages_ms(run)},
       {"survivor_p99_ms", rounded(survivor_p99_ms(history, measurements))},
       {"cpu_us_per_call", rounded(nodes_us)},
       {"servers_cpu_us_per_call", rounded(servers_us)},

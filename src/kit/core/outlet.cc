@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "metrics/page.h"
+
 namespace perdure::kit {
 namespace {
 
@@ -22,7 +24,7 @@ void Outlet::add(Replies& replies) {
   if (held_.empty() && allows(basis)) return pass(replies, synced_);
   if (held_.empty()) look_.set_after(look_period);
   held_bytes_ += replies.size_bytes();
-  held_.push_back({std::exchange(replies, {}), basis});
+  held_.push_back({std::exchange(replies, {}), basis, loop_.now()});
 }
 
 Outlet::Basis Outlet::prepare() {
@@ -39,9 +41,14 @@ bool Outlet::allows(const Basis& basis) const {
 void Outlet::send(Front::Haste haste) {
   const std::size_t before = held_.size();
   for (; !held_.empty(); held_.pop_front()) {
-    auto& [replies, basis] = held_.front();
+    auto& [replies, basis, since] = held_.front();
     if (!allows(basis)) break;
     held_bytes_ -= replies.size_bytes();
+    std::size_t answers = 0;
+    for (std::size_t item = 0; item < replies.items().size(); ++item)
+      answers += replies.answer_of(item).empty() ? 0 : 1;
+    answers_held_ += answers;
+    time_held_ += answers * std::chrono::duration<double>(loop_.now() - since);
     pass(replies, basis.position);
   }
   if (held_.size() < before) {
@@ -92,6 +99,12 @@ void Outlet::look_at_held() {
 std::string Outlet::trouble() const {
   if (records_ != nullptr) return records_->log().trouble();
   return log_ != nullptr ? log_->trouble() : "";
+}
+
+void Outlet::report(metrics::Page& page) const {
+  page.counter("perdure_server_held_answers_total", "Answers that waited for its volume's shard.",
+               static_cast<double>(answers_held_));
+  page.counter("perdure_server_held_seconds_total", "How long they waited.", time_held_.count());
 }
 
 void Outlet::pass(Replies& replies, std::uint64_t position) {

@@ -8,6 +8,10 @@
 #include "kit/core/record_sender.h"
 #include "volumes/position_log.h"
 
+namespace perdure::metrics {
+class Page;
+}  // namespace perdure::metrics
+
 namespace perdure::kit {
 
 /// Replies on their way to the Front. They leave in order, once the volume's shard has committed
@@ -44,6 +48,8 @@ class Outlet {
   [[nodiscard]] std::pair<Instant, Instant> slow_commit() const { return slow_commit_; }
   /// Why replies have waited for over a few seconds. Empty if none has.
   [[nodiscard]] std::string trouble() const;
+  /// Adds how long answers have waited here.
+  void report(metrics::Page& page) const;
 
  private:
   /// What some replies depend on.
@@ -55,6 +61,7 @@ class Outlet {
   struct Held {
     Replies replies;
     Basis basis;
+    Instant since;
   };
 
   /// For replies that are made now.
@@ -72,6 +79,8 @@ class Outlet {
   std::uint64_t synced_;
   std::deque<Held> held_;
   std::size_t held_bytes_ = 0;
+  std::size_t answers_held_ = 0;
+  std::chrono::duration<double> time_held_{};
   Duration time_stalled_{};
   int looks_in_vain_ = 0;
   int looks_at_slow_shard_ = 0;
