@@ -31,6 +31,11 @@ struct Options {
   /// Runs before anything that a sync made durable is acknowledged. It ends the process if the
   /// disk's files can no longer be found by a later start.
   std::function<void()> check_folder = {};
+  /// Gets the number of the last batch of the log that was found. `open` fails with its error,
+  /// before it writes anything.
+  std::function<Result<>(std::uint64_t batch)> check_last_batch = {};
+  /// Runs after each sync of the log, before anything in that batch is acknowledged.
+  std::function<void(std::uint64_t batch)> note_last_batch = {};
   /// Without it, every blob is sent to this node whole.
   BuildBlob build_blob = {};
   /// Whether `open` may read on threads of its own while it decodes. A simulated disk allows none.

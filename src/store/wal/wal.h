@@ -32,6 +32,8 @@ class Wal {
   /// Starts a batch, unless one is under way or no change is pressing. Other changes ride along.
   void flush();
   [[nodiscard]] bool is_writing() const { return is_writing_; }
+  /// Of the batch under way, or else of the last one.
+  [[nodiscard]] std::uint64_t batch_number() const { return batch_.number(); }
   /// Makes all the changes so far pressing.
   void press() { is_pressed_ = true; }
   void tick();
