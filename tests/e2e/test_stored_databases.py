@@ -12,6 +12,7 @@ from conftest import ROOT, Site
 from test_databases import Database, make_database, postgres, redis  # noqa: F401
 from test_stored_sites import resumed, unpack  # noqa: F401
 
+ARCHIVES = sorted((ROOT / "tests/stored_sites/databases").glob("*.tar.xz"))
 ADD_CLERK = "CREATE ROLE clerk SUPERUSER LOGIN PASSWORD 'stored'"
 
 
@@ -23,9 +24,10 @@ def write_urls(site: Site, postgres: Database, redis: Database) -> None:  # noqa
 
 
 @pytest.mark.parametrize("unpack", [Site], indirect=True)
-def test_all_three_carry_on(
-        unpack: Callable[[Path], Site], postgres: Database, redis: Database) -> None:  # noqa: F811
-    site = unpack(ROOT / "tests/stored_sites/databases/0.3.0.tar.xz")
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda archive: archive.name)
+def test_all_three_carry_on(unpack: Callable[[Path], Site], archive: Path,  # noqa: F811
+                            postgres: Database, redis: Database) -> None:  # noqa: F811
+    site = unpack(archive)
     stored = site.dir.parent
     postgres.sql(ADD_CLERK)
     subprocess.run(["psql", "-Xqv", "ON_ERROR_STOP=1", "-f", stored / "dump", postgres.url],
