@@ -9,6 +9,7 @@
 #include "calls/relay.h"
 #include "hosting/hosting.h"
 #include "io/disk.h"
+#include "kernel/factory.h"
 #include "metrics/page.h"
 #include "node/command_handler.h"
 #include "node/reception.h"
@@ -22,6 +23,17 @@
 #include "volumes/shard_service.h"
 
 namespace perdure::node {
+
+/// What a simulation gives a node in place of its host's. Such a node does all its work on its loop
+/// and that loop's workers, and decides nothing by the host's speed.
+struct StandIns {
+  /// For the store. It must outlive the node.
+  io::Disk& disk;
+  std::unique_ptr<kernel::Factory> kernels;
+  /// As in store::Options and hosting::Options.
+  std::uint64_t log_file_bytes = 0;
+  hosting::Limits limits;
+};
 
 struct Options {
   NodeId self;
@@ -48,6 +60,7 @@ struct Options {
   std::unique_ptr<hosting::Launcher> launcher;
   /// Of the loop, so that other threads can run it.
   io::LoopLock::Controls controls;
+  std::optional<StandIns> stand_ins = {};
 };
 
 /// A machine's runtime. It only wires the store, the call client and the processes together: when
@@ -92,6 +105,7 @@ class Node final : public store::Owner {
 
   Node(io::Loop& loop, Options options);
 
+  Result<> open_store(io::Network& network, io::Port& port);
   void on_owned(ShardId shard, Ballot ballot, process::HistoryReader log);
   void serve(remote::Request request, Responder responder);
   [[nodiscard]] remote::Reply survey(const remote::Request::Survey& survey) const;

@@ -3,17 +3,10 @@
 #include "base/invariant.h"
 
 namespace perdure::sim {
-namespace {
 
-class Worker final : public io::Worker {
+class Loop::Worker final : public io::Worker {
  public:
-  Worker(io::Loop& loop, Chance& chance, const Latency& latency,
-         const std::function<Duration()>& device_time, int threads)
-      : loop_(loop),
-        chance_(chance),
-        latency_(latency),
-        device_time_(device_time),
-        idle_threads_(threads) {}
+  Worker(Loop& loop, int threads) : loop_(loop), idle_threads_(threads) {}
 
   void run(Task work, Task done) override {
     waiting_.push_back({std::move(work), std::move(done)});
@@ -27,16 +20,19 @@ class Worker final : public io::Worker {
     Hold timer;
   };
 
+  Duration draw_latency() { return loop_.job_latency_.draw(loop_.chance_); }
+
   void start_next() {
     if (idle_threads_ == 0 || waiting_.empty()) return;
     --idle_threads_;
     const std::uint64_t number = ++started_;
     Job& job = running_[number] = std::move(waiting_.front());
     waiting_.pop_front();
-    job.timer = loop_.after(latency_.draw(chance_), [this, &job, number] {
+    job.timer = loop_.after(draw_latency(), [this, &job, number] {
+      ++loop_.jobs_;
       job.work();
       job.timer =
-          loop_.after(device_time_() + latency_.draw(chance_), [this, number] { finish(number); });
+          loop_.after(loop_.device_time_() + draw_latency(), [this, number] { finish(number); });
     });
   }
 
@@ -47,17 +43,12 @@ class Worker final : public io::Worker {
     job.done();
   }
 
-  io::Loop& loop_;
-  Chance& chance_;
-  const Latency& latency_;
-  const std::function<Duration()>& device_time_;
+  Loop& loop_;
   int idle_threads_;
   std::uint64_t started_ = 0;
   std::deque<Job> waiting_;
   std::map<std::uint64_t, Job> running_;
 };
-
-}  // namespace
 
 Loop::Loop(Clock& clock, Chance& chance, const Latency& job_latency,
            std::function<Duration()> device_time)
@@ -79,7 +70,7 @@ Hold Loop::watch(int /*fd*/, Task /*task*/) {
 }
 
 std::unique_ptr<io::Worker> Loop::make_worker(std::string_view /*name*/, int threads) {
-  return std::make_unique<Worker>(*this, chance_, job_latency_, device_time_, threads);
+  return std::make_unique<Worker>(*this, threads);
 }
 
 void Loop::pause(Duration duration) {
@@ -101,7 +92,11 @@ void Loop::run_due_tasks() {
   while (!due_.empty() && now() >= paused_until_) {
     auto task = tasks_.extract(due_.front());
     due_.pop_front();
-    if (!task.empty()) task.mapped()();
+    if (task.empty()) continue;
+    const std::uint64_t jobs = jobs_;
+    task.mapped()();
+    // A job's work is a task here, but a real one has a thread of its own.
+    if (jobs_ == jobs && std::exchange(woken_at_, now()) != now()) ++wake_ups_;
   }
 }
 

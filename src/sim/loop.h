@@ -32,7 +32,13 @@ class Loop final : public io::Loop {
   void pause(Duration duration);
   void step_wall_time(Duration step) { wall_offset_ += step; }
 
+  /// The instants at which it has run a task, and the jobs that its workers have begun.
+  [[nodiscard]] std::uint64_t wake_ups() const { return wake_ups_; }
+  [[nodiscard]] std::uint64_t jobs() const { return jobs_; }
+
  private:
+  class Worker;
+
   std::uint64_t schedule(Duration delay, Task task);
   void run_due_tasks();
 
@@ -43,6 +49,9 @@ class Loop final : public io::Loop {
   Duration wall_offset_ = std::chrono::years(50);
   Instant paused_until_;
   std::uint64_t scheduled_ = 0;
+  Instant woken_at_ = Instant::min();
+  std::uint64_t wake_ups_ = 0;
+  std::uint64_t jobs_ = 0;
   std::map<std::uint64_t, Task> tasks_;
   std::deque<std::uint64_t> due_;
   Lifetime lifetime_;

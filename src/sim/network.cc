@@ -51,6 +51,7 @@ struct Fabric::End : std::enable_shared_from_this<End> {
   std::deque<Segment> in_flight;
   std::size_t backlog_bytes = 0;
   Duration retry = first_retry;
+  Instant sent_at = Instant::min();
 };
 
 class Fabric::Link final : public io::Link {
@@ -138,6 +139,9 @@ void Fabric::End::send(Segment::Kind kind, std::string_view bytes) {
   backlog_bytes += bytes.size();
   fabric.bytes_sent_ += bytes.size();
   ++fabric.messages_sent_;
+  Traffic& traffic = route.first == route.second ? fabric.within_hosts_ : fabric.between_hosts_;
+  traffic.bytes += bytes.size();
+  if (std::exchange(sent_at, fabric.clock_.now()) != fabric.clock_.now()) ++traffic.packets;
   if (in_flight.size() == 1) carry_later(latency);
 }
 

@@ -34,6 +34,15 @@ class Fabric {
   [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
   [[nodiscard]] std::uint64_t messages_sent() const { return messages_sent_; }
 
+  /// A packet is all that a link is given at one instant, however large. Real links gather a turn's
+  /// messages in the same way.
+  struct Traffic {
+    std::uint64_t packets = 0;
+    std::uint64_t bytes = 0;
+  };
+  [[nodiscard]] Traffic between_hosts() const { return between_hosts_; }
+  [[nodiscard]] Traffic within_hosts() const { return within_hosts_; }
+
  private:
   friend class Network;
   class Link;
@@ -56,6 +65,8 @@ class Fabric {
   std::uint16_t next_free_port_ = 32768;
   std::uint64_t bytes_sent_ = 0;
   std::uint64_t messages_sent_ = 0;
+  Traffic between_hosts_;
+  Traffic within_hosts_;
 };
 
 /// One program's way onto the fabric. It must outlive its links and ports.
