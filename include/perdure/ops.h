@@ -41,7 +41,7 @@ enum {
   /* (token) -> (). ENOLCK if the lease has ended. */
   PERDURE_OP_LEASE_RELEASE = 0x07,
   /* Sent by the runtime, with no handle. Starts a new term of the process's standing lease.
-   * (ns to add to it) -> (its token, or 0 if it has none) */
+   * (ns to add to it, 1 if it is never to lapse) -> (its token, or 0 if it has none) */
   PERDURE_OP_STAND_BY = 0x08 | PERDURE_OP_READ_BIT,
   /* Sent by an operator's command, with no handle, and refused to programs: who holds which leases
    * and locks. (; a HoldingsQuery) -> (; Holdings), both of src/calls/holdings.proto. */

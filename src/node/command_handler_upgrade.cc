@@ -3,6 +3,7 @@
 #include "node/command_handler.h"
 #include "node/spec_check.h"
 #include "node/watching/process_status.h"
+#include "outside/lock_term.h"
 #include "outside/variables.h"
 
 namespace perdure::node {
@@ -32,8 +33,12 @@ outside::Spec with_program(outside::Spec spec, const outside::Spec& program) {
 }
 
 bool are_same(outside::Spec one, outside::Spec other) {
-  one.clear_circumstances();
-  other.clear_circumstances();
+  for (outside::Spec* spec : {&one, &other}) {
+    spec->clear_circumstances();
+    // Earlier releases stored the same term in another way.
+    spec->set_lock_term_ns(outside::lock_term(*spec).count());
+    spec->clear_is_lock_term_chosen();
+  }
   return one.SerializeAsString() == other.SerializeAsString();
 }
 

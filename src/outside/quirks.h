@@ -237,4 +237,11 @@ inline constexpr Quirk hasty_conversations{.until = 4};
 /// A proxy was not told how long the program had paused.
 inline constexpr Quirk untimed_conversations{.until = 4};
 
+// Version 5 (release 0.3.1): file locks.
+
+/// A file lock on a mount had a term of 30 s, unless the process was given another.
+inline constexpr Quirk default_lock_term{.until = 5};
+/// A process that had lost a file lock ran on, got EIO for its changes, and could send output.
+inline constexpr Quirk survived_lock_losses{.until = 5};
+
 }  // namespace perdure::quirk

@@ -370,9 +370,9 @@ void add_run_commands(CLI::App& app, std::span<char*> typed) {
       ->check(CLI::Range(0.01, 86400.0));
   command
       .add_option("--lock-term", spec.lock_term_s,
-                  "Seconds for which its file locks hold against others while it is down")
-      ->check(CLI::Range(1.0, 86400.0))
-      ->capture_default_str();
+                  "Let others take its file locks once it has been down or paused for this many "
+                  "seconds, which ends it. Without it they wait")
+      ->check(CLI::Range(1.0, 86400.0));
   command
       .add_option(
           "--clock", spec.clock,

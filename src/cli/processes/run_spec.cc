@@ -320,6 +320,7 @@ Result<Program> prepare_program(const RunSpecOptions& options) {
   if (options.clock == "paused") spec.set_clock(outside::Spec::PAUSED);
   if (options.clock == "wall") spec.set_clock(outside::Spec::WALL);
   spec.set_lock_term_ns(to_ns(options.lock_term_s));
+  spec.set_is_lock_term_chosen(options.lock_term_s > 0);
   return program;
 }
 

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "base/file.h"
-#include "outside/lock_term.h"
 #include "outside/spec.pb.h"
 #include "site/site.h"
 
@@ -25,7 +24,8 @@ struct RunSpecOptions {
   std::vector<std::string> environment;
   std::string working_folder;
   std::uint64_t memory_bytes = std::uint64_t{8} << 30;
-  double lock_term_s = outside::default_lock_term / 1s;
+  /// 0 for none.
+  double lock_term_s = 0;
   std::uint64_t disk_bytes = std::uint64_t{8} << 30;
   static constexpr double default_checkpoint_every_s = 5;
   std::optional<double> checkpoint_every_s;

@@ -42,11 +42,14 @@ void add_holdings(const Findings& findings, Json& report) {
     }
     if (holdings->is_partial()) report["gaps"] += "it has more leases or locks on " + server;
     for (const auto& lease : holdings->leases()) {
+      const auto if_it_lapses = [&](std::int64_t ns) {
+        return lease.term_ns() == 0 ? Json() : Json(rounded_seconds(ns));
+      };
       report["leases"] += {{"server", server},
                            {"name", lease.handle() == 0 ? "(its file locks)" : lease.name()},
                            {"token", lease.token()},
-                           {"term_s", rounded_seconds(lease.term_ns())},
-                           {"left_s", rounded_seconds(std::max<std::int64_t>(lease.left_ns(), 0))}};
+                           {"term_s", if_it_lapses(lease.term_ns())},
+                           {"left_s", if_it_lapses(std::max<std::int64_t>(lease.left_ns(), 0))}};
     }
     for (const auto& lock : holdings->locks()) {
       report["locks"] += {{"server", server},

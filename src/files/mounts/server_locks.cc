@@ -108,7 +108,10 @@ Result<> ServerLocks::try_to_set(Memo& memo, LockOwner id, std::uint64_t domain,
       TRY(memo.ask(Key("lock", id.value(), lock.type), [&]() -> Result<CallId> {
         if (lock.type != F_WRLCK && has_strays(owner)) return blocked();
         calls::Operation operation = about_lock(PERDURE_OP_LOCK, id, owner.whole_file, lock);
-        operation.add_numbers(outside::lock_term(services_.spec).count());
+        const Duration term = services_.has(quirk::default_lock_term)
+                                  ? outside::old_lock_term(services_.spec)
+                                  : outside::lock_term(services_.spec);
+        operation.add_numbers(term.count());
         operation.add_numbers(lock.pid);
         // Giving up a lock needs no token, which is how a program gets over a loss.
         if (!unlocks) stamp(operation);

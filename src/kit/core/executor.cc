@@ -324,6 +324,7 @@ Result<Outcome> Executor::perform(const Call& call) {
     case PERDURE_OP_LEASE_RELEASE:
       return volume_.leases.release(call);
     case PERDURE_OP_STAND_BY:
+      if (call.number(1) != 0) volume_.leases.drop_term(call.holder.process);
       return success({static_cast<std::int64_t>(
           volume_.leases.renew_standing(call.holder.process, Duration(call.number(0))))});
     case PERDURE_OP_HOLDINGS:

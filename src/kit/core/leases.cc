@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "calls/no_term.h"
+
 namespace perdure::kit {
 
 Leases::Leases(Backend& backend, Timeline& timeline) : backend_(backend), timeline_(timeline) {
@@ -22,7 +24,8 @@ Result<Outcome> Leases::acquire(const Call& call) {
 }
 
 Result<Leases::Token> Leases::grant(Lease lease) {
-  if (lease.term <= Duration{} || lease.term > term_max) {
+  const bool is_endless = lease.term == calls::no_term && lease.holder.handle == HandleId{};
+  if (lease.term <= Duration{} || (lease.term > term_max && !is_endless)) {
     return fail(EINVAL, "a lease's term must be above 0 and at most {} hours", term_max / 1h);
   }
   if (lease.name.size() > name_bytes_max) {
@@ -45,6 +48,7 @@ Result<Outcome> Leases::renew(const Call& call) {
 }
 
 void Leases::start_term(Token token, Duration grace) {
+  if (leases_.at(token).term == calls::no_term) return;
   Lease lease = forget(token);
   lease.expires = std::max(lease.expires, timeline_.running_time() + grace + lease.term);
   backend_.save(lease);
@@ -54,6 +58,7 @@ void Leases::start_term(Token token, Duration grace) {
 Result<std::uint64_t> Leases::stand(ProcessId process, Duration term) {
   const std::optional<Token> token = standing_token(process);
   if (!token) return grant({.name = process.hex(), .holder = {process, {}}, .term = term});
+  if (term == calls::no_term) drop_term(process);
   start_term(*token);
   return *token;
 }
@@ -71,6 +76,16 @@ bool Leases::is_standing(ProcessId process) const {
 
 void Leases::revoke(ProcessId process) {
   if (const auto token = standing_token(process)) end(*token, audit_kind::lease_expired);
+}
+
+void Leases::drop_term(ProcessId process) {
+  const std::optional<Token> token = standing_token(process);
+  if (!token || leases_.at(*token).term == calls::no_term) return;
+  Lease lease = forget(*token);
+  lease.term = calls::no_term;
+  lease.expires = timeline_.running_time() + lease.term;
+  backend_.save(lease);
+  remember(std::move(lease));
 }
 
 void Leases::extend_standing(const std::function<Duration(Duration term)>& extra_for) {
@@ -133,6 +148,7 @@ void Leases::list(ProcessId process, calls::Holdings& holdings) const {
     shown.set_token(lease.token);
     shown.set_handle(lease.holder.handle.value());
     if (lease.holder.handle != HandleId{}) shown.set_name(lease.name);
+    if (lease.term == calls::no_term) continue;
     shown.set_term_ns(lease.term.count());
     shown.set_left_ns((lease.expires - timeline_.running_time()).count());
   }
@@ -162,7 +178,7 @@ void Leases::end(Token token, std::string_view why) {
 void Leases::remember(Lease lease) {
   const Token token = lease.token;
   names_.emplace(lease.object, lease.name);
-  by_expiry_.emplace(lease.expires, token);
+  if (lease.term != calls::no_term) by_expiry_.emplace(lease.expires, token);
   by_holder_.emplace(lease.holder, token);
   leases_.emplace(token, std::move(lease));
 }

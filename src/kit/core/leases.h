@@ -35,6 +35,8 @@ class Leases {
   std::uint64_t renew_standing(ProcessId process, Duration grace);
   [[nodiscard]] bool is_standing(ProcessId process) const;
   void revoke(ProcessId process);
+  /// From now on, the process's standing lease does not lapse.
+  void drop_term(ProcessId process);
   /// Adds to the terms of those that have not lapsed.
   void extend_standing(const std::function<Duration(Duration term)>& extra_for);
 
@@ -65,7 +67,7 @@ class Leases {
   Timeline& timeline_;
   std::map<Token, Lease> leases_;
   std::set<std::pair<std::uint64_t, std::string>> names_;
-  /// Without those that have lapsed.
+  /// Without those that have lapsed, or that have no term.
   std::set<std::pair<Duration, Token>> by_expiry_;
   std::set<std::pair<Holder, Token>> by_holder_;
 };

@@ -13,12 +13,15 @@ namespace {
 constexpr int renewals_in_a_term = 8;
 /// A renewal that is due waits for a tick, and then for the quorum.
 constexpr Duration renewal_slack = 500ms;
+/// A lock with a longer term, or none, can still be lost to a rebind or in a gap. So no answer of
+/// its server is relied on for longer than this.
+constexpr Duration sure_time_max = 30s;
 
 }  // namespace
 
 LockKeeper::Lease& LockKeeper::lease_on(const std::string& server) {
-  return leases_.try_emplace(server, Lease{.term = outside::lock_term(history_.spec())})
-      .first->second;
+  const Duration term = std::min(outside::lock_term(history_.spec()), sure_time_max);
+  return leases_.try_emplace(server, Lease{.term = term}).first->second;
 }
 
 void LockKeeper::follow(const std::vector<std::string>& servers) {
@@ -94,6 +97,9 @@ void LockKeeper::send_renewal(const std::string& server, Lease& lease) {
   // The process may go down just before the next renewal, and is owed a whole term from then.
   const Duration grace = lease.term / renewals_in_a_term + renewal_slack;
   *request->mutable_operation() = calls::make_operation(PERDURE_OP_STAND_BY, {grace.count()});
+  // An earlier release may have asked for these locks, with a term.
+  if (lease.has_locks && !outside::has_lock_term(history_.spec()))
+    request->mutable_operation()->add_numbers(1);
   lease.call = last_call_ = last_call_.next();
   lease.sent_at = facilities_.loop.now();
   lease.granted_when_sent = lease.granted;

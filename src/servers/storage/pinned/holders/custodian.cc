@@ -1,6 +1,7 @@
 // The custodian's side of custody.h.
 
 #include <poll.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
@@ -13,9 +14,12 @@ namespace {
 
 using Kind = CustodyNote::Kind;
 
+constexpr Duration orphan_check_period = 1s;
+
 class Custodian {
  public:
-  Custodian(Fd server, Fd listener) : server_(std::move(server)), listener_(std::move(listener)) {}
+  Custodian(Fd server, Fd listener, Fd name)
+      : server_(std::move(server)), listener_(std::move(listener)), name_(std::move(name)) {}
 
   void run() {
     while (server_ || !kept_.empty()) {
@@ -28,6 +32,7 @@ class Custodian {
         hear_caller();
       }
       if (server_) continue;
+      if (is_orphaned()) return;
       const Instant now = Instant::clock::now();
       std::erase_if(kept_, [&](const auto& one) { return one.second.end <= now; });
     }
@@ -41,9 +46,15 @@ class Custodian {
     Instant end = Instant::max();
   };
 
+  /// The server's folder has been deleted, so neither a start nor `down` could find it again.
+  [[nodiscard]] bool is_orphaned() const {
+    struct stat status{};
+    return ::fstat(name_.get(), &status) == 0 && status.st_nlink == 0;
+  }
+
   [[nodiscard]] int milliseconds_to_next_end() const {
     const Instant now = Instant::clock::now();
-    Instant next = now + 60s;
+    Instant next = now + orphan_check_period;
     for (const auto& [key, kept] : kept_) next = std::clamp(kept.end, now, next);
     return static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(next - now).count());
   }
@@ -82,6 +93,8 @@ class Custodian {
   /// Empty while there is none.
   Fd server_;
   Fd listener_;
+  /// The file in the server's folder from which the listener's address is made.
+  Fd name_;
   std::map<CustodyNote::Key, Kept> kept_;
 };
 
@@ -89,10 +102,10 @@ class Custodian {
 
 Result<> run_custodian(Fd server) {
   CustodyNote note;
-  std::vector<Fd> listener = TRY(receive_parcel(server, note));
+  std::vector<Fd> files = TRY(receive_parcel(server, note));
   // A caller is told the ID of the process that has called this last.
-  if (listener.empty() || ::listen(listener.front().get(), SOMAXCONN) != 0) return fail(EINVAL);
-  Custodian(std::move(server), std::move(listener.front())).run();
+  if (files.size() < 2 || ::listen(files[0].get(), SOMAXCONN) != 0) return fail(EINVAL);
+  Custodian(std::move(server), std::move(files[0]), std::move(files[1])).run();
   return {};
 }
 

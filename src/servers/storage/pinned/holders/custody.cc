@@ -96,12 +96,13 @@ Result<> Custody::start_custodian() {
     TRY(write_all(file.get(), random_bytes(8)));
   }
   const Fd listener = TRY(listen_at(address_of(folder_, root_)));
+  const Fd name = TRY(open_file(folder_ / name_file, O_PATH));
   std::array<int, 2> ends{};
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) return fail(errno);
   Fd own(ends[0]);
   const Fd its(ends[1]);
   limit_waits(own, custody_patience);
-  TRY(send_parcel(own, CustodyNote{Kind::listen}, std::array{listener.get()}));
+  TRY(send_parcel(own, CustodyNote{Kind::listen}, std::array{listener.get(), name.get()}));
   process_ = open_process(TRY(launch_(its)));
   socket_ = std::move(own);
   for (const auto& [key, kept] : kept_) tell(key, kept);

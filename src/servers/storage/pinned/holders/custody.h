@@ -2,7 +2,7 @@
 
 // Linux ends a lock with its last descriptor. So a server gives a copy of each to its
 // **custodian**, a process that does nothing else. If the server dies, that keeps the host's
-// programs out for a while, and hands the descriptors to the next server.
+// programs out, and hands the descriptors to the next server. Only a lock that has a term runs out.
 
 #include <functional>
 #include <map>
@@ -16,7 +16,7 @@ namespace perdure::servers::storage {
 /// Starts a process that calls `run_custodian` with this socket.
 using LaunchCustodian = std::function<Result<pid_t>(const Fd& socket)>;
 
-/// Returns once it has neither a server nor a lock.
+/// Returns once it has no server, and either it has no lock or the server's folder is deleted.
 Result<> run_custodian(Fd server);
 /// Ends the custodian of a server that is down, if it has one. The paths are as for `open_storage`.
 void dismiss_custodian(const Path& folder, const Path& root);
@@ -24,7 +24,8 @@ void dismiss_custodian(const Path& folder, const Path& root);
 /// A message between the two. A custodian may be of an earlier release than its server.
 struct CustodyNote {
   enum class Kind : std::uint64_t {  // NOLINT(performance-enum-size): it leaves no padding.
-    /// With the socket on which later servers call. It is a new custodian's first message.
+    /// With the socket on which later servers call, and a file of the server's folder. It is a new
+    /// custodian's first message.
     listen,
     /// With the descriptor that holds a file's locks.
     keep,

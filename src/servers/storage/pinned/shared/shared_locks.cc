@@ -2,13 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "calls/no_term.h"
 #include "servers/storage/operations/rules.h"
 #include "servers/storage/pinned/shared/host_waiters.h"
 
 namespace perdure::servers::storage {
 namespace {
-
-constexpr Duration usual_term = 30s;
 
 /// A lease is renewed eight times in a term, so this much is always left of the latest one.
 Duration stay_for(Duration term) { return term - term / 8; }
@@ -130,8 +129,8 @@ void SharedLocks::after_batch() {
     }
     if (database_.status()) host_.keep_only(key, ranges);
     const std::weak_ptr<const Fd> file = host_.descriptor(key);
-    // The table has no terms, so one that the custodian has not passed on is taken to be the usual.
-    const auto stay = stays_.try_emplace(key, stay_for(usual_term)).first;
+    // The table has no terms, so a lock that the custodian has not passed on is taken to have none.
+    const auto stay = stays_.try_emplace(key, stay_for(calls::no_term)).first;
     custody_.keep({id.value(), whole_file}, file, stay->second);
     if (file.expired()) stays_.erase(stay);
   }
