@@ -16,6 +16,8 @@ inline constexpr Duration old_default_lock_term = 30s;
 
 /// Without a term, only an unlock or the end of the process frees its file locks.
 [[nodiscard]] inline bool has_lock_term(const Spec& spec) {
+  // Nothing can stop a commit that PostgreSQL has begun, so a lock must be able to wait for it.
+  if (!spec.connections().empty()) return false;
   return spec.is_lock_term_chosen() || old_lock_term(spec) != old_default_lock_term;
 }
 

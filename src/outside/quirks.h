@@ -244,4 +244,24 @@ inline constexpr Quirk default_lock_term{.until = 5};
 /// A process that had lost a file lock ran on, got EIO for its changes, and could send output.
 inline constexpr Quirk survived_lock_losses{.until = 5};
 
+// Version 5 (release 0.3.1): the proxy.
+
+/// A proxy was told neither the process's grants nor whether it had used anything else.
+inline constexpr Quirk terse_prompts{.until = 5};
+/// The file locks of a program that had left a commit under way waited at most 10 s for it.
+inline constexpr Quirk unawaited_commits{.until = 5};
+
+// Version 5 (release 0.3.1): kills, jobs and journals.
+
+/// SIGKILL dropped the private files of a program that was already ending.
+inline constexpr Quirk late_kill_drops_leftovers{.until = 5};
+/// A take or a wait got back the job of a queue that had been closed without an ack.
+inline constexpr Quirk takes_return_kept_jobs{.until = 5};
+/// An upgrade point waited at most 30 s for another thread's ack, and only in some programs.
+inline constexpr Quirk guessed_late_acks{.until = 5};
+/// Calls to all servers, and the runtime's own closes, counted toward one limit.
+inline constexpr Quirk shared_room_for_calls{.until = 5};
+/// Each piece of a long write to a journal was visible as soon as it was written.
+inline constexpr Quirk piecemeal_journal_writes{.until = 5};
+
 }  // namespace perdure::quirk
