@@ -62,6 +62,15 @@ TEST_F(DamagedRedis, AMessageIsSetAsideAndTheRestGoOn) {
   EXPECT_THAT(must(server.call(handle, subject.count)).numbers(), ::testing::ElementsAre(0, 1));
 }
 
+TEST_F(DamagedRedis, AFieldOfAnOldReleaseGetsItsSumAtTheNextStart) {
+  database.command({"HDEL", "perdure:{subject}:sums-messages:2", "1"});
+  must(server.restart());
+  database.command({"HSET", "perdure:{subject}:messages:2", "1", "900"});
+  must(server.restart());
+
+  EXPECT_EQ(must(server.call(handle, make_operation(PERDURE_OP_TAKE))).strings(0), "200");
+}
+
 TEST_F(DamagedRedis, ATakenMessageWhoseIdHasChangedIsNotDeliveredAgain) {
   must(server.call(handle, make_operation(PERDURE_OP_TAKE)));
   const char* taken = "perdure:{subject}:taken";

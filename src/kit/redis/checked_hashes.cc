@@ -64,6 +64,15 @@ void CheckedHashes::put(const std::string& hash, const std::string& field,
   db_.put(hash, field, std::move(value));
 }
 
+void CheckedHashes::add_missing_sums(const std::string& hash) {
+  if (db_.count_fields(sums_of(hash)) >= db_.count_fields(hash)) return;
+  const Reply names = db_.fields(sums_of(hash));
+  const std::unordered_set<std::optional<std::string_view>> summed(names.begin(), names.end());
+  db_.scan(hash, [&](std::string_view field, std::string_view value) {
+    if (!summed.contains(field)) db_.put(sums_of(hash), std::string(field), sum_of(field, value));
+  });
+}
+
 void CheckedHashes::report_damage(std::string_view hash, std::string_view field) {
   db_.transaction.checked<void>(fail(external::outage,
                                      "Redis's data is damaged: the field '{}' of the server's hash "

@@ -5,7 +5,7 @@
 namespace perdure::kit::redis {
 
 /// A service's hashes, with a checksum for each field in the hash `sums-HASH`, since Redis's
-/// append-only file has none. A field that was stored without one passes.
+/// append-only file has none. A field that was stored without one passes, until `add_missing_sums`.
 ///
 /// Its calls are those of Database. Damage spoils the transaction, unless `get` finds it.
 class CheckedHashes {
@@ -18,6 +18,8 @@ class CheckedHashes {
   Reply fields(const std::string& hash);
   void scan(const std::string& hash, const Database::Visit& visit);
   void put(const std::string& hash, const std::string& field, std::optional<std::string> value);
+  /// For the fields that release 0.3.0 or earlier stored. It reads the hash only if there are any.
+  void add_missing_sums(const std::string& hash);
 
  private:
   void report_damage(std::string_view hash, std::string_view field);

@@ -136,6 +136,11 @@ Reply Database::fields(std::string_view hash) {
   return names;
 }
 
+std::int64_t Database::count_fields(std::string_view hash) {
+  const Reply count = read("HLEN", hash);
+  return count.empty() ? 0 : number_in(count[0]);
+}
+
 void Database::scan(std::string_view hash, const Visit& visit) {
   std::string cursor = "0";
   do {

@@ -20,6 +20,7 @@ class Database final : public external::Database {
 
   Reply get(std::string_view hash, const std::vector<std::string>& fields);
   Reply fields(std::string_view hash);
+  std::int64_t count_fields(std::string_view hash);
   /// It may visit a field twice.
   void scan(std::string_view hash, const Visit& visit);
 

@@ -124,9 +124,9 @@ class RedisStore final : public MessageStore {
     });
     for (const char* hash : {counters_hash, queues_hash, limits_hash, deliveries_hash, taken_hash,
                              dequeued_hash, aside_hash}) {
-      db_.check_at_commit(hash);
+      adopt(hash);
     }
-    for (const auto& [name, queue] : queues_) db_.check_at_commit(messages_hash(queue));
+    for (const auto& [name, queue] : queues_) adopt(messages_hash(queue));
     return transaction_.status();
   }
 
@@ -271,6 +271,11 @@ class RedisStore final : public MessageStore {
     Number deliveries_max = 0;
     bool is_read = false;
   };
+
+  void adopt(const std::string& hash) {
+    db_.check_at_commit(hash);
+    hashes_.add_missing_sums(hash);
+  }
 
   /// Reads the queue's IDs before this incarnation first changes any.
   Line& line_of(Queue queue) {
