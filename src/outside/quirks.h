@@ -251,6 +251,11 @@ inline constexpr Quirk terse_prompts{.until = 5};
 /// The file locks of a program that had left a commit under way waited at most 10 s for it.
 inline constexpr Quirk unawaited_commits{.until = 5};
 
+// Version 5 (release 0.3.1): temporary folders.
+
+/// The name of a private file in the host's /tmp was left free for others to take.
+inline constexpr Quirk unreserved_temporaries{.until = 5};
+
 // Version 5 (release 0.3.1): kills, jobs and journals.
 
 /// SIGKILL dropped the private files of a program that was already ending.
