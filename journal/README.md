@@ -13,6 +13,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Using a reading of the host's clock again](clock-cache.md)
 - [Pre-emption that a replay can repeat](preemption.md)
 - [Older kernels, and CPUs with no `cpuid` faulting](lesser-hosts.md)
+- [Resuming on a CPU with another register layout](register-layouts.md)
 - [Which clocks count an outage](choice-of-clock.md)
 - [Fewer trips to the node](dozing.md)
 - [Whose pid, and when a job ends](identity-and-endings.md)

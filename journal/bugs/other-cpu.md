@@ -9,7 +9,7 @@
 **Fix.** Each part tells its layout. A node with no data refuses to join running nodes that have another. `drain` and
 `node retire` refuse to move processes between layouts, unless `--yes` is given.
 
-**Test.** `test_processes_are_not_moved_to_a_cpu_that_cannot_run_them`, which failed before.
+**Test.** `test_another_cpu_may_join_but_a_drain_onto_it_needs_a_yes`, which failed before.
 
 **Cost.** A new node asks up to eight others as it starts, for 0.5 s at most. A site that is mixed already, or whose
 nodes all start at the same instant, still parks processes at a failover.
@@ -18,3 +18,5 @@ nodes all start at the same instant, still parks processes at a failover.
 saw.
 
 **Second reader.** Ran the original case again, which passed, and tried nothing new.
+
+**Later.** Registers are [converted now](../register-layouts.md), and the program's own `xsave` is emulated. So any machine may join, and `drain` asks for `--yes` only if the CPUs differ in AVX-512.

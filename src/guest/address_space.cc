@@ -67,7 +67,7 @@ Result<std::unique_ptr<AddressSpace>> AddressSpace::fork(Launcher& launcher,
 }
 
 AddressSpace::AddressSpace(std::unique_ptr<HostProcess> host, CpuModel cpu)
-    : Processor(*host, host->first_thread(), memory_, cpu_, VectorArea(*host)),
+    : Processor(*host, host->first_thread(), memory_, cpu_, VectorArea(*host, cpu.xsave_layout())),
       host_(std::move(host)),
       cpu_(std::move(cpu)),
       memory_(*host_) {}

@@ -15,7 +15,6 @@
 #include "net/network.h"
 #include "site/config/passwords.h"
 #include "site/config/site_watch.h"
-#include "site/cpu_match.h"
 #include "site/diagnosis/last_words.h"
 #include "site/identity/manifest.h"
 #include "site/identity/mount_watch.h"
@@ -116,7 +115,6 @@ Result<PartContext> PartContext::open(Site site, Part part) {
 
   const Part& self = context.part;
   if (self.kind != Kind::etcd) context.watchdog = Watchdog::for_part(*context.loop);
-  if (self.kind == Kind::node) TRY(check_cpu_may_join(context, self));
   std::string address = self.kind == Kind::etcd ? self.address.text() : "";
   if (self.kind != Kind::etcd) {
     auto port = listen_patiently(context, self.address);

@@ -106,7 +106,7 @@ def test_a_shard_that_lacks_members_is_not_ok(empty_site):
     assert "most of etcd" in site.run("status").stdout
 
 
-def test_processes_are_not_moved_to_a_cpu_that_cannot_run_them(site):
+def test_another_cpu_may_join_but_a_drain_onto_it_needs_a_yes(site):
     subprocess.run(["gcc", "-shared", "-fPIC", "-x", "c", "-", "-o", site.work / "cpu.so"],
                    input=OTHER_CPU, text=True, check=True)
     other_cpu = {**site.env, "LD_PRELOAD": str(site.work / "cpu.so"),
@@ -117,8 +117,7 @@ def test_processes_are_not_moved_to_a_cpu_that_cannot_run_them(site):
     assert "the CPUs of node-0 and node-3" in site.refusal("drain", "node-0")
 
     wipe(site, "node-2")
-    refusal = site.run("up", "--only", "node-2", env=other_cpu, check=False).stderr
-    assert "give the site a machine like its others" in refusal
+    site.run("up", "--only", "node-2", env=other_cpu)
 
 
 def test_a_site_moves_from_its_only_node_to_another(empty_site):

@@ -71,9 +71,6 @@ def test_a_stored_fleet_carries_on(tmp_path, archive, state):
         site.mount()
         site.run("up")
         identities = {name: site.run("logs", name).stdout.split()[2] for name in NAMES}
-        first = site.wait_for(NAMES[0], lambda process: process["state"] != "resuming")
-        if "Resume it on a machine like" in (first["reason"] or ""):
-            pytest.skip(first["reason"])
 
         # The second job follows a crash just after the first resume, and the third a checkpoint.
         site.do_job(STORED_JOBS + 1)

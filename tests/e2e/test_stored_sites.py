@@ -72,8 +72,7 @@ def unpack(request, empty_site):
 
 def resumed(site, name="running"):
     running = site.wait_for(name, lambda process: process["state"] != "resuming")
-    if "Resume it on a machine like" in (running["reason"] or ""):
-        pytest.skip(f"its data is whole, but {running['reason']}")
+    assert running["state"] != "parked", running["reason"]
     return running
 
 
@@ -120,14 +119,11 @@ def test_a_stored_site_opens_whole_and_carries_on(unpack, archive):
 def test_the_kill_of_a_process_that_it_paused_looks_for_private_files(unpack, archive):
     site = unpack(archive)
     site.run("up")
-    running = site.wait_for("running", lambda process: process["state"] != "resuming")
+    resumed(site)
 
     site.run("kill", "paused")
 
-    if "Resume it on a machine like" in (running["reason"] or ""):
-        assert "private folders are gone" in (site.processes()["paused"]["reason"] or "")
-    else:
-        assert b"path=tmp/notes\n" in site.run("leftovers", "paused", text=False).stdout
+    assert b"path=tmp/notes\n" in site.run("leftovers", "paused", text=False).stdout
 
 
 @pytest.mark.parametrize("unpack", [Site], indirect=True)

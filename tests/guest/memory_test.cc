@@ -299,11 +299,14 @@ TEST_F(RefusalTest, ANewerFormatIsRefused) {
   EXPECT_THAT(refusal_after([](auto& state) { state.set_version(99); }), HasSubstr("format 99"));
 }
 
-TEST_F(RefusalTest, RegistersThatThisCpuLacksAreNamed) {
-  const auto add_mpx = [](auto& state) {
-    state.mutable_cpu()->set_xsave_features(state.cpu().xsave_features() ^ 1 << 3);
+TEST_F(RefusalTest, RegistersThatTheProgramWasToldOfMustBeInTheirPlace) {
+  const auto move_avx = [](auto& state) {
+    SavedCpu& cpu = *state.mutable_cpu();
+    for (int i = 0; i < cpu.answers_size(); i += 6) {
+      if (cpu.answers(i) == 0xd && cpu.answers(i + 1) == 2) cpu.set_answers(i + 3, 640);
+    }
   };
-  EXPECT_THAT(refusal_after(add_mpx), HasSubstr("MPX"));
+  EXPECT_THAT(refusal_after(move_avx), HasSubstr("another layout for the AVX registers"));
 }
 
 TEST_F(RefusalTest, AFeatureThatTheHostLacksIsNamed) {

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "guest/code/elf_file.h"
+#include "guest/code/xsave_sites.h"
 #include "guest/host/host_features.h"
 #include "guest/memory/map_commands.h"
 #include "guest/memory/memory.h"
@@ -32,6 +33,7 @@ Decoded decode(std::string_view code) {
   ZydisDecodedInstruction instruction{};
   std::array<ZydisDecodedOperand, ZYDIS_MAX_OPERAND_COUNT> operands{};
   if (code.starts_with(patched_cpuid_instruction)) return {patched_cpuid_instruction.size(), true};
+  if (const auto patched = XsaveInstruction::decode_patched(code)) return {patched->size, true};
   if (!ZYAN_SUCCESS(::ZydisDecoderDecodeFull(&decoder, code.data(), code.size(), &instruction,
                                              operands.data()))) {
     return {};
@@ -49,17 +51,54 @@ Decoded decode(std::string_view code) {
               std::span(operands).first(instruction.operand_count_visible), is_eax)};
 }
 
+bool is_instruction_at(std::string_view code, std::size_t place, bool follows_eax) {
+  std::size_t at = place - std::min(place, cpuid_context_bytes);
+  std::size_t ordinary_from = at;
+  int since_eax = instructions_since_eax_max;
+  while (at < place) {
+    const Decoded next = decode(code.substr(at));
+    at += next.size;
+    since_eax = next.names_eax ? 0 : since_eax + 1;
+    if (next.is_ordinary) continue;
+    ordinary_from = at;
+    since_eax = instructions_since_eax_max;
+  }
+  if (at != place || (follows_eax && since_eax >= instructions_since_eax_max)) return false;
+  while (at < ordinary_from + ordinary_bytes_min && at < code.size()) {
+    const Decoded next = decode(code.substr(at));
+    if (!next.is_ordinary) return false;
+    at += next.size;
+  }
+  return true;
+}
+
+bool is_xsave_opcode_at(std::string_view code, std::size_t place) {
+  if (!XsaveInstruction::decode(code.substr(place))) return false;
+  const bool may_have_rex = place > 0 && (code[place - 1] & 0xf0) == 0x40;
+  return is_instruction_at(code, place, false) ||
+         (may_have_rex && is_instruction_at(code, place - 1, false));
+}
+
 /// `part` lies within `code`, which can all be read.
-Result<std::vector<Address>> find_sites(Memory& memory, Range part, Range code) {
+Result<std::vector<Address>> find_sites(HostProcess& host, Memory& memory, Range part, Range code) {
   const Address start = std::max(code.start, part.start - cpuid_context_bytes);
   const std::string bytes =
       TRY(memory.read_bytes(start, std::min(code.end, part.end + cpuid_context_bytes) - start));
   std::vector<Address> sites;
-  // Its last byte is much the rarer.
-  for (std::size_t last = bytes.find(cpuid_instruction.back(), part.start - start + 1);
-       last <= part.end - start; last = bytes.find(cpuid_instruction.back(), last + 1)) {
-    if (bytes[last - 1] == cpuid_instruction.front() && is_cpuid_at(bytes, last - 1))
-      sites.push_back(start + last - 1);
+  const auto find = [&](std::string_view opcode, auto is_at) {
+    // Its last byte is much the rarer.
+    const std::size_t lead = opcode.size() - 1;
+    for (std::size_t last = bytes.find(opcode.back(), part.start - start + lead);
+         last < part.end - start + lead; last = bytes.find(opcode.back(), last + 1)) {
+      if (std::string_view(bytes).substr(last - lead).starts_with(opcode) &&
+          is_at(bytes, last - lead)) {
+        sites.push_back(start + last - lead);
+      }
+    }
+  };
+  if (!HostFeatures::get().traps_cpuid) find(cpuid_instruction, is_cpuid_at);
+  if (host.instructions().patches_xsave()) {
+    for (const std::string_view opcode : xsave_opcodes) find(opcode, is_xsave_opcode_at);
   }
   return sites;
 }
@@ -85,28 +124,11 @@ Result<> make_fault(HostProcess& host, Memory& memory, Address site, int protect
 }
 
 bool is_cpuid_at(std::string_view code, std::size_t place) {
-  std::size_t at = place - std::min(place, cpuid_context_bytes);
-  std::size_t ordinary_from = at;
-  int since_eax = instructions_since_eax_max;
-  while (at < place) {
-    const Decoded next = decode(code.substr(at));
-    at += next.size;
-    since_eax = next.names_eax ? 0 : since_eax + 1;
-    if (next.is_ordinary) continue;
-    ordinary_from = at;
-    since_eax = instructions_since_eax_max;
-  }
-  if (at != place || since_eax >= instructions_since_eax_max) return false;
-  while (at < ordinary_from + ordinary_bytes_min && at < code.size()) {
-    const Decoded next = decode(code.substr(at));
-    if (!next.is_ordinary) return false;
-    at += next.size;
-  }
-  return true;
+  return is_instruction_at(code, place, true);
 }
 
 void note_constants(HostProcess& host, const Region& region, const image::PinnedFile& file) {
-  if (HostFeatures::get().traps_cpuid || !region.file || region.is_shared() ||
+  if (!host.instructions().patches_code() || !region.file || region.is_shared() ||
       (region.protection & PROT_EXEC) == 0) {
     return;
   }
@@ -129,7 +151,8 @@ Result<> patch_new_code(HostProcess& host, Memory& memory) {
       const Range code{whole.range.start, whole.end_of_backing()};
       const Address end = std::min(piece.range.end, code.end);
       for (Address next = piece.range.start; next < end; next += part_bytes) {
-        const auto sites = TRY(find_sites(memory, {next, std::min(next + part_bytes, end)}, code));
+        const auto sites =
+            TRY(find_sites(host, memory, {next, std::min(next + part_bytes, end)}, code));
         for (const Address site : sites) {
           if (!is_in_constants(host, whole, site))
             TRY(make_fault(host, memory, site, piece.protection));

@@ -7,6 +7,7 @@
 #include "image/snapshot.h"
 
 /// Where the host cannot trap cpuid, each one in a program's code is changed so that it faults.
+/// The instructions of xsave_sites.h are found and changed in the same pass.
 namespace perdure::guest {
 
 class HostProcess;

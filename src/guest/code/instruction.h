@@ -1,11 +1,20 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string_view>
 
 #include "image/pages.h"
+#include "stub/abi.h"
 
 namespace perdure::guest {
+
+/// As the instruction set numbers them.
+inline constexpr auto numbered_registers = [] {
+  using R = stub::Registers;
+  return std::array{&R::rax, &R::rcx, &R::rdx, &R::rbx, &R::rsp, &R::rbp, &R::rsi, &R::rdi,
+                    &R::r8,  &R::r9,  &R::r10, &R::r11, &R::r12, &R::r13, &R::r14, &R::r15};
+}();
 
 /// What patching needs to know of one x86-64 instruction.
 struct Instruction {

@@ -1,8 +1,7 @@
 #include "guest/code/random_sites.h"
 
-#include <array>
-
 #include "guest/code/cpuid_sites.h"
+#include "guest/code/instruction.h"
 #include "guest/memory/map_commands.h"
 #include "guest/memory/memory.h"
 
@@ -34,10 +33,11 @@ std::optional<RandomDraw> RandomDraw::decode(std::string_view code) {
   RandomDraw draw;
   if (code.starts_with('\x66')) {
     draw.bits_ = 16;
+    draw.has_size_prefix_ = true;
     ++draw.size_;
   }
   if (draw.size_ < code.size() && (code[draw.size_] & 0xf0) == 0x40) {
-    const char rex = code[draw.size_++];
+    const char rex = draw.rex_ = code[draw.size_++];
     if ((rex & 8) != 0) draw.bits_ = 64;
     if ((rex & 1) != 0) draw.register_ = 8;
   }
@@ -51,11 +51,16 @@ std::optional<RandomDraw> RandomDraw::decode(std::string_view code) {
   return draw;
 }
 
+std::string RandomDraw::as_load() const {
+  constexpr unsigned rsp = 4;
+  if (register_ == rsp) return "";
+  std::string load = has_size_prefix_ ? "\x66" : "";
+  if (rex_ != 0) load += static_cast<char>((rex_ & 0x48) | (register_ >> 3 << 2));
+  return load + '\x8b' + static_cast<char>((register_ & 7) << 3 | rsp) + '\x24';
+}
+
 void RandomDraw::perform(stub::Registers& registers, std::uint64_t number) const {
-  using R = stub::Registers;
-  constexpr std::array all{&R::rax, &R::rcx, &R::rdx, &R::rbx, &R::rsp, &R::rbp, &R::rsi, &R::rdi,
-                           &R::r8,  &R::r9,  &R::r10, &R::r11, &R::r12, &R::r13, &R::r14, &R::r15};
-  std::uint64_t& target = registers.*all.at(register_);
+  std::uint64_t& target = registers.*numbered_registers.at(register_);
   const std::uint64_t kept = bits_ == 16 ? target >> 16 << 16 : 0;
   target = kept | number >> (64 - bits_);
   registers.rflags = (registers.rflags & ~arithmetic_flags) | carry_flag;

@@ -28,18 +28,23 @@ Result<> patch_random_sites(HostProcess& host, Memory& memory, const Region& reg
 /// One that has been patched.
 class RandomDraw {
  public:
-  static constexpr std::size_t bytes_max = 5;
-
   /// Nothing unless `code` starts with one.
   static std::optional<RandomDraw> decode(std::string_view code);
   /// Does what the instruction would on success.
   void perform(stub::Registers& registers, std::uint64_t number) const;
+
+  [[nodiscard]] std::size_t size() const { return size_; }
+  /// A mov of the same size, from the top of the stack to its register. Empty if that is rsp.
+  [[nodiscard]] std::string as_load() const;
 
  private:
   std::size_t size_ = 0;
   /// As the instruction set numbers them.
   unsigned register_ = 0;
   unsigned bits_ = 32;
+  bool has_size_prefix_ = false;
+  /// 0 if it has none.
+  char rex_ = 0;
 };
 
 }  // namespace perdure::guest

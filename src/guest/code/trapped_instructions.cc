@@ -38,9 +38,13 @@ bool sets_protection(Kind kind) {
 
 }  // namespace
 
+bool TrappedInstructions::patches_code() const {
+  return patches_xsave_ || !HostFeatures::get().traps_cpuid;
+}
+
 void TrappedInstructions::before_change(const stub::Command& change, const CodeSurvey* survey) {
   const bool is_code = (change.protection & PROT_EXEC) != 0;
-  if ((is_code || change.kind == Kind::discard) && !HostFeatures::get().traps_cpuid) {
+  if ((is_code || change.kind == Kind::discard) && patches_code()) {
     const image::Address start = change.kind == Kind::move ? change.argument : change.address;
     new_code_.push_back({start, start + change.size});
   }

@@ -39,10 +39,15 @@ class TrappedInstructions {
   void on_trapped(std::uint8_t trap);
   /// True if this was the cause of an access fault there. The program should then just go on.
   [[nodiscard]] bool on_fault(image::Address address);
-  /// On a host that cannot trap cpuid: the pages that may have become code since this was last
-  /// asked, in any order.
+  /// Before any code is mapped: the program started on a CPU with another XSAVE layout.
+  void patch_xsave() { patches_xsave_ = true; }
+  [[nodiscard]] bool patches_xsave() const { return patches_xsave_; }
+  /// That, or the host cannot trap cpuid.
+  [[nodiscard]] bool patches_code() const;
+  /// If it patches code: the pages that may have become code since this was last asked, in any
+  /// order.
   [[nodiscard]] image::Ranges take_new_code() { return std::exchange(new_code_, {}); }
-  /// On such a host: ElfFile::data_sections of the files that have been mapped as code.
+  /// Likewise ElfFile::data_sections of the files that have been mapped as code.
   [[nodiscard]] std::map<FileId, std::shared_future<image::Ranges>>& data_sections() {
     return data_sections_;
   }
@@ -70,6 +75,7 @@ class TrappedInstructions {
   std::map<FileId, std::shared_future<image::Ranges>> data_sections_;
   bool has_new_pages_ = false;
   bool stay_on_ = false;
+  bool patches_xsave_ = false;
 };
 
 }  // namespace perdure::guest

@@ -79,9 +79,11 @@ constexpr auto hints = std::to_array<Feature>({
 constexpr auto extras = std::to_array<Feature>({
     {"pclmulqdq", feature_leaf, ecx, 1},
     {"aes", feature_leaf, ecx, 25},
+    {"avx512f", more_features_leaf, ebx, 16},
     {"avx512dq", more_features_leaf, ebx, 17},
     {"adx", more_features_leaf, ebx, 19},
     {"avx512ifma", more_features_leaf, ebx, 21},
+    {"avx512cd", more_features_leaf, ebx, 28},
     {"sha_ni", more_features_leaf, ebx, 29},
     {"avx512bw", more_features_leaf, ebx, 30},
     {"avx512vl", more_features_leaf, ebx, 31},
@@ -123,14 +125,6 @@ std::string lacking(const CpuModel& cpu, Wanted wanted) {
     names += feature.name;
   }
   return names;
-}
-
-std::string name_of_register_set(std::uint32_t bit) {
-  if (bit >= 5 && bit <= 7) return "AVX-512";
-  if (bit == 3 || bit == 4) return "MPX";
-  if (bit == 9) return "protection key";
-  if (bit == 17 || bit == 18) return "AMX";
-  return fmt::format("XSAVE component {}", bit);
 }
 
 }  // namespace
@@ -238,8 +232,23 @@ CpuModel::Answer CpuModel::cpuid(std::uint32_t leaf, std::uint32_t subleaf) cons
   return {};
 }
 
+XsaveLayout CpuModel::xsave_layout() const {
+  XsaveLayout layout{.features = xsave_features_};
+  for (const Entry& entry : entries_) {
+    if (entry.leaf == xsave_leaf && entry.subleaf >= XsaveLayout::avx &&
+        entry.subleaf < layout.places.size()) {
+      layout.places.at(entry.subleaf) = {entry.answer[eax], entry.answer[ebx]};
+    }
+  }
+  return layout;
+}
+
+std::unexpected<Error> fail_on_this_cpu(std::string_view difference) {
+  return fail(ENOTSUP, "this CPU {}. Resume it on a machine like the one that it started on",
+              difference);
+}
+
 Result<> CpuModel::check_runs_on(const CpuModel& host) const {
-  constexpr std::string_view way_out = "Resume it on a machine like the one that it started on";
   std::string names = lacking(host, [&](const Feature& each) { return has(*this, each); });
   for (const Entry& entry : entries_) {
     if (entry.subleaf != extras_subleaf) continue;
@@ -250,20 +259,11 @@ Result<> CpuModel::check_runs_on(const CpuModel& host) const {
         names += fmt::format("{}{}", names.empty() ? "" : ", ", each.name);
     }
   }
-  if (!names.empty()) {
-    return fail(ENOTSUP, "this CPU lacks {}, which the program has seen. {}", names, way_out);
-  }
-  // More is no better than less: the program has sized its buffers for the XSAVE that it saw.
-  for (std::uint32_t bit = 2; bit < 63; ++bit) {
-    const bool saved = (xsave_features_ >> bit & 1) != 0;
-    const bool here = (host.xsave_features_ >> bit & 1) != 0;
-    if (saved == here && cpuid(xsave_leaf, bit) == host.cpuid(xsave_leaf, bit)) continue;
-    const std::string_view difference = saved == here ? "has another layout for the"
-                                        : saved       ? "lacks the"
-                                                      : "adds the";
-    return fail(ENOTSUP, "this CPU {} {} registers, so the saved ones do not fit it. {}",
-                difference, name_of_register_set(bit), way_out);
-  }
+  if (!names.empty())
+    return fail_on_this_cpu(fmt::format("lacks {}, which the program has seen", names));
+  // It has been told of AVX, so even code that cannot be patched may rely on their place.
+  if (cpuid(xsave_leaf, XsaveLayout::avx) != host.cpuid(xsave_leaf, XsaveLayout::avx))
+    return fail_on_this_cpu("has another layout for the AVX registers");
   return {};
 }
 

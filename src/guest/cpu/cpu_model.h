@@ -2,9 +2,11 @@
 
 #include <array>
 #include <cstdint>
+#include <string_view>
 #include <vector>
 
 #include "base/result.h"
+#include "guest/cpu/xsave_layout.h"
 
 namespace perdure::guest {
 
@@ -24,10 +26,10 @@ class CpuModel {
   void save(SavedCpu& saved) const;
 
   [[nodiscard]] Answer cpuid(std::uint32_t leaf, std::uint32_t subleaf) const;
-  /// XCR0: the register sets that XSAVE covers. A program can read it without a trap.
-  [[nodiscard]] std::uint64_t xsave_features() const { return xsave_features_; }
+  [[nodiscard]] XsaveLayout xsave_layout() const;
 
   /// ENOTSUP, naming what is missing, unless a program that has seen this CPU can run on `host`.
+  /// Registers past AVX are hidden from it, so they are missed only once it uses them.
   Result<> check_runs_on(const CpuModel& host) const;
   /// ENOTSUP, naming what is missing, unless it has all of x86-64-v3.
   Result<> check_baseline() const;
@@ -46,7 +48,11 @@ class CpuModel {
 
   /// Whatever is not here is answered with zeros.
   std::vector<Entry> entries_;
+  /// XCR0: the register sets that XSAVE covers. A program can read it without a trap.
   std::uint64_t xsave_features_ = 0;
 };
+
+/// ENOTSUP, for a program that needs what only another machine has.
+[[nodiscard]] std::unexpected<Error> fail_on_this_cpu(std::string_view difference);
 
 }  // namespace perdure::guest

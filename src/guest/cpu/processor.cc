@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "guest/code/cpuid_sites.h"
+#include "guest/code/xsave_sites.h"
 #include "guest/host/host_process.h"
 
 namespace perdure::guest {
@@ -93,8 +94,9 @@ std::optional<Stop> Processor::explain_stop() {
         host_.lose({EIO, "the host could not supply a page of memory"});
       }
       return fault;
-    case SIGFPE:
     case SIGILL:
+      return explain_illegal_instruction();
+    case SIGFPE:
     case SIGTRAP:
       return fault;
     default:
@@ -103,10 +105,64 @@ std::optional<Stop> Processor::explain_stop() {
   }
 }
 
+std::string Processor::next_code() {
+  const std::uint64_t size =
+      memory_.accessible(registers_.rip, XsaveInstruction::bytes_max, PROT_READ);
+  return memory_.read_bytes(registers_.rip, size).value_or("");
+}
+
+/// One that the program's own CPU would have run is not its fault.
+std::optional<Stop> Processor::explain_illegal_instruction() {
+  const Stop fault = as_fault();
+  const std::uint64_t lacked =
+      cpu_.xsave_layout().features & ~CpuModel::of_this_machine().xsave_layout().features;
+  const std::optional<unsigned> set =
+      lacked != 0 ? register_set_needed_by(next_code()) : std::nullopt;
+  if (!set || (lacked >> *set & 1) == 0) return fault;
+  host_.lose(fail_on_this_cpu(fmt::format("lacks the {} registers, which the program uses",
+                                          name_of_register_set(*set)))
+                 .error());
+  return std::nullopt;
+}
+
+/// As the program's own CPU would.
+std::optional<Stop> Processor::perform(const XsaveInstruction& instruction) {
+  using enum XsaveInstruction::Kind;
+  constexpr std::uint64_t area_alignment = 64;
+  const Stop refusal = as_fault();
+  const XsaveLayout layout = cpu_.xsave_layout();
+  if (instruction.kind == get_features) {
+    if (static_cast<std::uint32_t>(registers_.rcx) != 0) return refusal;
+    registers_.rax = static_cast<std::uint32_t>(layout.features);
+    registers_.rdx = layout.features >> 32;
+  } else {
+    if (instruction.address % area_alignment != 0) return refusal;
+    const std::uint64_t mask = registers_.rdx << 32 | static_cast<std::uint32_t>(registers_.rax);
+    const std::size_t size = layout.bytes_for(mask);
+    const std::uint64_t usable = memory_.accessible(
+        instruction.address, size, instruction.kind == save ? PROT_WRITE : PROT_READ);
+    if (usable < size) {
+      const Address address = instruction.address + usable;
+      const bool is_mapped = memory_.layout().find(address) != nullptr;
+      return Stop{Stop::Kind::fault, SIGSEGV, is_mapped ? SEGV_ACCERR : SEGV_MAPERR, address};
+    }
+    Result<std::string> area = memory_.read_bytes(instruction.address, size);
+    if (!area) return refusal;
+    std::string frame = vectors_.get();
+    if (instruction.kind == save) {
+      layout.save(frame, mask, *area);
+      if (!memory_.write(instruction.address, *area)) return refusal;
+    } else if (!layout.restore(*area, mask, frame) || !vectors_.set(frame)) {
+      return refusal;
+    }
+  }
+  registers_.rip += instruction.size;
+  return go_on();
+}
+
 /// Trapped and patched instructions arrive as general protection faults, as privileged ones do.
 std::optional<Stop> Processor::explain_protection_fault() {
-  const std::uint64_t size = memory_.accessible(registers_.rip, RandomDraw::bytes_max, PROT_READ);
-  const std::string code = memory_.read_bytes(registers_.rip, size).value_or("");
+  const std::string code = next_code();
 
   if (code.starts_with(cpuid_instruction) || code.starts_with(patched_cpuid_instruction)) {
     const CpuModel::Answer answer = cpu_.cpuid(static_cast<std::uint32_t>(registers_.rax),
@@ -123,6 +179,7 @@ std::optional<Stop> Processor::explain_protection_fault() {
     draw_ = *draw;
     return Stop{Stop::Kind::random};
   }
+  if (const auto xsave = XsaveInstruction::decode_patched(code, registers_)) return perform(*xsave);
   timestamp_has_core_ = code.starts_with(rdtscp_instruction);
   if (timestamp_has_core_ || code.starts_with(rdtsc_instruction)) {
     host_.instructions().on_trapped(stub::traps_rdtsc);

@@ -17,6 +17,7 @@
 namespace perdure::guest {
 
 class HostThread;
+struct XsaveInstruction;
 
 /// General registers, with the fs and gs bases. Plain bytes, fit to be saved as they are.
 using Registers = stub::Registers;
@@ -86,7 +87,7 @@ class Processor {
   /// Changes take effect at `resume`. The bases must be below 2^47.
   [[nodiscard]] Registers& registers() { return registers_; }
   /// The x87, SSE and AVX registers as a Linux signal frame holds them: a standard XSAVE area with
-  /// its closing magic number. It always has the same size.
+  /// its closing magic number. It has the layout of the program's CpuModel.
   [[nodiscard]] std::string vector_state() const { return vectors_.get(); }
   /// EINVAL if the CPU would refuse it, so it may come from the program's own signal frame.
   Result<> set_vector_state(std::string_view state) { return vectors_.set(state); }
@@ -109,6 +110,9 @@ class Processor {
  private:
   std::optional<Stop> explain_stop();
   std::optional<Stop> explain_protection_fault();
+  std::optional<Stop> explain_illegal_instruction();
+  std::optional<Stop> perform(const XsaveInstruction& instruction);
+  [[nodiscard]] std::string next_code();
   [[nodiscard]] Stop as_fault() const;
   std::optional<Stop> go_on();
 
