@@ -269,4 +269,11 @@ inline constexpr Quirk shared_room_for_calls{.until = 5};
 /// Each piece of a long write to a journal was visible as soon as it was written.
 inline constexpr Quirk piecemeal_journal_writes{.until = 5};
 
+// Version 5 (release 0.3.1): old writes, and random numbers.
+
+/// A converted image ran on beside its writes behind, and was told of their failures later.
+inline constexpr Quirk late_write_errors{.until = 5};
+/// Every rdrand and rdseed stopped for the node, and none was patched into a jump.
+inline constexpr Quirk trapped_draws{.until = 5};
+
 }  // namespace perdure::quirk
