@@ -9,12 +9,17 @@ namespace {
 
 struct FakeLink final : io::Link {
   void start(Events given) override { events = std::move(given); }
-  void send(std::string_view message) override { last_sent.ParseFromString(std::string(message)); }
+  void send(std::string_view message) override {
+    EXPECT_LE(message.size(), io::message_bytes_max);
+    last_sent.ParseFromString(std::string(message));
+    answers += last_sent.answers_size();
+  }
   std::size_t backlog_bytes() const override { return backlog; }
 
   Events events;
   calls::ToClient last_sent;
   std::size_t backlog = 0;
+  int answers = 0;
 };
 
 struct FrontTest : ::testing::Test, io::Port {
@@ -66,6 +71,23 @@ TEST_F(FrontTest, ClientThatDoesNotReadItsRepliesDelaysOnlyItself) {
 
   EXPECT_EQ(wakes, 1);
   EXPECT_THAT(front.take(), from(1));
+}
+
+TEST_F(FrontTest, ManyLargeAnswersTakeSeveralMessages) {
+  FakeLink& reader = connect(call_with_hello(1));
+  for (int count = 1; count < 64; ++count) reader.events.on_message(call_with_hello(1));
+  const std::string outcome = [] {
+    calls::Outcome large;
+    large.add_strings(std::string(1 << 20, 'r'));
+    return large.SerializeAsString();
+  }();
+  Replies replies;
+  for (Arrival& call : front.take()) replies.answer(call, calls::Answer::OUTCOME, outcome);
+
+  front.gather(replies);
+  front.send();
+
+  EXPECT_EQ(reader.answers, 64);
 }
 
 TEST_F(FrontTest, ClientThatIgnoresItsCreditIsRefused) {

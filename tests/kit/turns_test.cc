@@ -132,6 +132,24 @@ TEST_F(Turns, OnlyAReadThatShowsAnUnsyncedWriteWaitsForItsSync) {
   EXPECT_EQ(run_batch().size(), 4);
 }
 
+TEST_F(Turns, TheReadsBesideASyncAreBoundedAsABatchIs) {
+  constexpr std::size_t readers = 100'000;
+  send(1, transfer());
+  engine->execute({});
+  ASSERT_TRUE(engine->is_staged());
+  kit::Arrivals reads;
+  for (std::size_t reader = 0; reader < readers; ++reader)
+    reads.splice(reads.end(), arrival(2 + reader, make_operation(PERDURE_OP_BALANCE, {}, {"c"})));
+
+  engine->accept_beside_sync(std::move(reads));
+
+  EXPECT_LT(engine->early_replies().size_bytes(), (1 << 20) + 100);
+  std::size_t answered = end_batch().size() - 1;
+  EXPECT_LT(answered, readers);
+  while (!engine->inbox().is_empty()) answered += run_batch().size();
+  EXPECT_EQ(answered, readers);
+}
+
 TEST_F(Turns, AListingOfEntriesGoesOnInSlicesBetweenOtherCalls) {
   for (int count = 0; count < 1200; ++count) send(1, transfer());
   await(send(1, make_operation(PERDURE_OP_TRANSFER, {1}, {"a", "c"})));

@@ -110,7 +110,9 @@ void Engine::accept_beside_sync(Arrivals arrivals) {
   remove_refused(arrivals);
   while (!arrivals.empty()) {
     Arrival& first = arrivals.front();
-    if (inbox_.has_any_of(first.header.holder.process) || !executor_.try_beside_sync(first)) {
+    // These reads are bounded as a batch is, and the rest wait for one.
+    if (early_replies_.size_bytes() >= batch_bytes_max ||
+        inbox_.has_any_of(first.header.holder.process) || !executor_.try_beside_sync(first)) {
       inbox_.add(arrivals);
       continue;
     }
