@@ -176,10 +176,12 @@ while peer.recv(1): peer.send(view[:])""")
         assert ask() == b"old"
         matrix.with_name("link").hardlink_to(matrix)
         lone.kill("storage-0")
-        assert ask() == b"old", "a server that is down holds up no socket"
-        if not is_down:
-            lone.up()
-            lone.run("run", "--mount", "/data=storage-0", "--", "ls", "/data")  # It reconnects.
+        peer.send(b"?")
+        lone.wait_for("read", lambda one: one["waiting_for"] == "storage-0, for a mapped file")
+        lone.up()
+        assert peer.recv(3) == b"old", "an outage alone ends no mapping"
+        if is_down:
+            lone.kill("storage-0")
         with matrix.open("r+b") as file:
             file.write(b"new")
         peer.send(b"?")

@@ -65,6 +65,8 @@ void Dispatcher::on_committed(Mark mark) {
 }
 
 std::string Dispatcher::waiting_for() const {
+  if (const std::string watcher = inbox_.waiting_for(); !watcher.empty())
+    return watcher + ", for a mapped file";
   const std::string server = servers_.waiting_for();
   return server.empty() && wants_input() ? "standard input" : server;
 }

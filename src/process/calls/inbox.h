@@ -30,6 +30,8 @@ class Inbox {
   void resume();
 
   void add_watch(const Call& call) { mappings_.add_watch(call); }
+  /// The server whose look at a mapped file holds up the process's input, or empty.
+  [[nodiscard]] std::string waiting_for() const { return mappings_.waiting_for(); }
 
   // These two are delivered later in the loop's turn.
 

@@ -3,7 +3,6 @@
 #include <map>
 #include <optional>
 
-#include "base/local_version.h"
 #include "io/timer.h"
 #include "process/calls/call_table.h"
 #include "process/calls/side_reads.h"
@@ -14,8 +13,7 @@ namespace perdure::process {
 /// news must not overtake the answer to the process's **watch**, its PERDURE_OP_AWAIT_CHANGE, which
 /// ends the mapping. So for each piece of news, this asks the watched servers to look at the files.
 ///
-/// A server that is away is not waited for, since it is to delay only its own calls. But it is
-/// if this machine has the file too, and that has been rewritten since the last look.
+/// The news waits for a server that is away, since the host can write to the files meanwhile.
 class MappingCheck {
  public:
   /// Issued in order, from 1.
@@ -34,6 +32,8 @@ class MappingCheck {
   /// For news that has just come. If that is from a server, it has looked at its own files.
   Ticket require(const KnownServer* source);
   [[nodiscard]] bool has_passed(Ticket ticket) const;
+  /// A server that holds up some news, or empty.
+  [[nodiscard]] std::string waiting_for() const;
 
  private:
   struct Server {
@@ -43,16 +43,9 @@ class MappingCheck {
     bool is_being_asked = false;
     /// When it was first asked for more than it has confirmed.
     Instant asked_at;
-    /// By path on its host, the files as it last found them unchanged.
-    std::map<std::string, LocalVersion> files;
-    bool knows_files = false;
   };
 
   void ask(const std::string& name, Server& server);
-  [[nodiscard]] bool is_away(const std::string& name, const Server& server) const;
-  [[nodiscard]] static bool has_changed_here(const Server& server);
-  /// Has a server that is up vouch for a mere `touch`, which would hold up a later outage.
-  void refresh();
   void on_tick();
 
   io::Loop& loop_;
@@ -62,9 +55,8 @@ class MappingCheck {
   std::map<std::string, Server> servers_;
   Ticket last_;
   std::unique_ptr<SideReads> reads_;
-  /// Runs while any server has yet to confirm, and is not away.
+  /// Runs while any server has yet to confirm.
   io::Timer tick_{loop_, [this] { on_tick(); }};
-  io::Timer refresh_{loop_, [this] { refresh(); }};
 };
 
 }  // namespace perdure::process

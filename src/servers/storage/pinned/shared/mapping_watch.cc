@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "base/file_times.h"
-#include "base/local_version.h"
 #include "servers/storage/operations/request.h"
 #include "servers/storage/pinned/shared/still_copy.h"
 
@@ -42,19 +41,12 @@ Result<std::shared_ptr<MappingWatch::Watch>> MappingWatch::find_or_make(const ki
 }
 
 kit::Outcome MappingWatch::answer_look(const kit::Call& call) const {
-  kit::Outcome outcome = kit::success({1});
   for (const std::int64_t guard : call.operation.numbers()) {
     const auto found =
         watches_.find({mapper_of(call), HandleId{static_cast<std::uint64_t>(guard)}});
     if (found == watches_.end() || found->second->has_changed) return kit::success({0});
-    const Watch& watch = *found->second;
-    const LocalVersion version = LocalVersion::at(watch.file.alias());
-    outcome.add_strings(watch.file.real_path().value_or(""));
-    outcome.add_strings(version.file);
-    // It may have been written just now.
-    outcome.add_strings(times_of(watch.file) == watch.times ? version.state : "");
   }
-  return outcome;
+  return kit::success({1});
 }
 
 Result<kit::Outcome> MappingWatch::await_change(const kit::Call& call) {

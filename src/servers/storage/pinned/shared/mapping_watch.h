@@ -16,8 +16,7 @@ namespace perdure::servers::storage {
 /// of the change. If they differ it compares the bytes, so that a `touch` or a rename ends nothing.
 ///
 /// Before the process hears from anybody else, its node asks for such a **look** with the same
-/// operation: (its guards' handles; the process) -> (1 if each is watched, and has not changed; the
-/// path and the LocalVersion of each).
+/// operation: (its guards' handles; the process) -> (1 if each is watched, and has not changed).
 class MappingWatch {
  public:
   MappingWatch(Objects& objects, const Waker& wake) : objects_(objects), wake_(wake), job_(wake) {}
