@@ -3,6 +3,7 @@
 #include <fstream>
 #include <thread>
 
+#include "servers/storage/pinned/shared/markers.h"
 #include "tests/storage/death.h"
 #include "tests/storage/fixture.h"
 #include "tests/storage/loop_disk.h"
@@ -357,6 +358,18 @@ TEST_F(LookAlike, TheHostsEqualAppendIsNotTakenForOneThatAKillPrevented) {
     EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
     EXPECT_EQ(get("log"), theirs);
   }
+}
+
+TEST_F(LookAlike, NorIfTheClockHasBeenSetBack) {
+  die_at_append(false);
+  // As if they had been written by a clock that was an hour ahead.
+  const Fd attempts = open_file(folder() / "attempts", O_RDWR).value();
+  const std::int64_t marked_ns =
+      Duration(std::chrono::system_clock::now().time_since_epoch() + 1h).count();
+  ASSERT_TRUE(write_at(attempts.get(), offsetof(servers::storage::Marks, time_ns),
+                       {reinterpret_cast<const char*>(&marked_ns), sizeof marked_ns}));
+  other_appends("parcel\n");
+  EXPECT_THAT(errors_after_restart(), ElementsAre(EIO));
 }
 
 TEST_F(LookAlike, NorByASecondStart) {

@@ -226,6 +226,26 @@ TEST_P(PowerCut, NorDoesAnUnansweredCut) {
   EXPECT_EQ(get("report"), "final");
 }
 
+TEST_P(PowerCut, AnUnansweredEditThatTheHostHasUndoneIsNotMadeAgain) {
+  const auto undo = [&](const std::string& name, std::uint32_t code, Numbers numbers,
+                        std::string_view text, std::string_view command) {
+    leave_unanswered(open_old(name, "original"), code, numbers, {text});
+    sync_disk();
+    cut();
+    wait_past_death();
+    ASSERT_TRUE(shell(fmt::format("cd disk/files && {}", command)));
+    const auto undone = tree();
+    restart();
+    EXPECT_EQ(tree(), undone) << name;
+    EXPECT_THAT(std::exchange(overruled_, {}),
+                ::testing::ElementsAre(::testing::Property(&kit::Outcome::effect_unknown, true)))
+        << name;
+  };
+  undo("restored", PERDURE_OP_WRITE, {0}, "draft", "cp -p ../../restored .");
+  undo("cut", PERDURE_OP_TRUNCATE, {0}, "", "cp -p ../../cut .");
+  undo("mode", PERDURE_OP_SET_MODE, {0400}, "", "chmod --reference ../../mode mode");
+}
+
 TEST_P(PowerCut, AFileThatTheStartItselfRenamesHasItsBytes) {
   put("out/other", "");
   write(open_old("draft", "original"), 0, "answered");
@@ -236,24 +256,36 @@ TEST_P(PowerCut, AFileThatTheStartItselfRenamesHasItsBytes) {
   EXPECT_EQ(get("out/report"), "answered");
 }
 
-TEST_P(PowerCut, UnansweredBytesJoinAnotherProgramsInTheSameFile) {
-  const Handle table = open_old("table", "0123456789");
+TEST_P(PowerCut, UnansweredAppendsJoinAnotherProgramsInTheSameFile) {
   const Handle log = open_old("log", "one\n");
   const Handle fresh = open("fresh");
-  perform(table, PERDURE_OP_WRITE, {2}, {"ab"});
-  perform(table, PERDURE_OP_WRITE, {10}, {"end"});
+  perform(open_old("table", "0123456789"), PERDURE_OP_WRITE, {2}, {"ab"});
   perform(log, PERDURE_OP_APPEND, {}, {"two\n"});
   perform(fresh, PERDURE_OP_APPEND, {}, {"first\n"});
   commit();
   cut_after("pwritev2", [&] { apply(); });
-  overwrite("table", 6, "XY");
   for (const char* name : {"log", "fresh"})
     std::ofstream(files() / name, std::ios::app) << "theirs\n";
   restart();
-  EXPECT_EQ(get("table"), "01ab45XY89end");
+  EXPECT_EQ(get("table"), "01ab456789");
   EXPECT_EQ(get("log"), "one\ntheirs\ntwo\n");
   EXPECT_EQ(get("fresh"), "theirs\nfirst\n");
   EXPECT_THAT(overruled_, ::testing::Each(::testing::Property(&kit::Outcome::error, 0)));
+}
+
+TEST_P(PowerCut, AWriteToAFileThatTheHostHasChangedSinceIsThereOrFails) {
+  for (const auto& [offset, whole] : {std::pair(2, "01ab45XY89"), std::pair(10, "012345XY89ab")}) {
+    perform(open_old("table", "0123456789"), PERDURE_OP_WRITE, {offset}, {"ab"});
+    commit();
+    cut_after("pwritev2", [&] { apply(); });
+    overwrite("table", 6, "XY");
+    const std::string hosts = get("table");
+    restart();
+    const auto outcomes = std::exchange(overruled_, {});
+    const bool has_failed = !outcomes.empty() && outcomes.back().effect_unknown();
+    EXPECT_EQ(get("table"), has_failed ? hosts : whole);
+    EXPECT_FALSE(has_failed && hosts == whole);
+  }
 }
 
 TEST_P(PowerCut, TheHostsEqualAppendIsNotTakenForOneThatWasLost) {

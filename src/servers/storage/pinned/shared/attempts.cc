@@ -56,6 +56,8 @@ Result<> Attempts::start(const Inode& home, std::int64_t last_issued, const Path
 
   const std::string bytes = TRY(read_at(file_.get(), 0, sizeof found_));
   bytes.copy(reinterpret_cast<char*>(&found_), sizeof found_);
+  is_clock_behind_ =
+      kernel_time_ns() < std::max(found_.header.marks.time_ns, found_.writing.time_ns);
   // It takes its room now. The records must not outlive the intents of a database from a backup.
   if (bytes.size() == sizeof found_ && !is_later(found_.header.marks, last_issued)) return {};
   found_ = {};
@@ -203,7 +205,20 @@ bool Attempts::is_written_since(Edits edits, const Inode& file) const {
   if (modified_ns > to_ns(status.stx_ctime) || std::ranges::any_of(edits, explains_it))
     return false;
   const std::int64_t late_ns = modified_ns - latest_ns(edits, file);
-  return late_ns > (file.device() == device_ ? 0 : clock_lead_ns(file));
+  return is_clock_behind_ || late_ns > (file.device() == device_ ? 0 : clock_lead_ns(file));
+}
+
+bool Attempts::is_changed_since(Edits edits, const Inode& file) const {
+  if (is_written_since(edits, file)) return true;
+  const std::int64_t changed_ns = to_ns(file.status().value_or(Status{}).stx_ctime);
+  // Every file of a copy has a new time of change.
+  if (std::ranges::any_of(edits, [&](const Edit& edit) {
+        return edit.intent.is_in_copy() || edit.intent.found().changed_ns() == changed_ns;
+      })) {
+    return false;
+  }
+  const std::int64_t late_ns = changed_ns - latest_ns(edits, file);
+  return is_clock_behind_ || late_ns > (file.device() == device_ ? 0 : clock_lead_ns(file));
 }
 
 // Each start of a systemd unit has a new mount namespace, in which every mount is new.

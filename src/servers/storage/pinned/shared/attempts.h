@@ -85,6 +85,10 @@ class Attempts {
   [[nodiscard]] bool was_never_written(const Edit& write, const Inode& file) const;
   /// Whether the file has a later time of modification than the server can have given it.
   [[nodiscard]] bool is_written_since(Edits edits, const Inode& file) const;
+  /// The same for any change, even one that has put the time of modification back.
+  [[nodiscard]] bool is_changed_since(Edits edits, const Inode& file) const;
+  /// The clock has been set back past the last mark, so no time shows who made a change.
+  [[nodiscard]] bool is_clock_behind() const { return is_clock_behind_; }
   /// Whether the machine has been booted since this change was logged, or its disk mounted again.
   [[nodiscard]] bool has_lost_cache(const Intent& change, const Inode& file) const;
 
@@ -93,7 +97,8 @@ class Attempts {
     std::int64_t number = 0;
     /// For an append: equal bytes before this offset are another program's.
     std::int64_t floor = 0;
-    /// Not 0 if nobody can tell whose the equal bytes after it are.
+    /// Not 0 if nobody can tell whose the equal bytes after it are. For any other edit, if it is
+    /// missing, and another program may have undone it.
     std::int64_t is_in_doubt = 0;
     std::int64_t unused = 0;
   };
@@ -178,6 +183,7 @@ class Attempts {
   Marks marks_;
   std::int64_t announced_ = 0;
   bool lacks_marker_ = false;
+  bool is_clock_behind_ = false;
 };
 
 }  // namespace perdure::servers::storage

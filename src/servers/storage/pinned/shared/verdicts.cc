@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "servers/storage/files/set_ids.h"
 #include "servers/storage/pinned/log/apply.h"
 #include "servers/storage/pinned/shared/edit_redo.h"
 
@@ -16,6 +17,7 @@ struct Scene {
   std::optional<Place> source;
   /// What the server had made may be gone, whatever its notes on another disk say.
   bool has_lost_cache = false;
+  bool is_clock_behind = false;
 
   /// A copy may have kept its folders' times of modification, and has kept no other that counts.
   [[nodiscard]] std::int64_t changed_ns(const Inode& inode) const {
@@ -72,7 +74,7 @@ struct Scene {
 
   /// If the server made it, it had by that time. Other programs came after the next boot.
   [[nodiscard]] Verdict judge_by_time(std::int64_t time_ns) const {
-    time_ns += clock_lead_ns(place.folder);
+    time_ns = is_clock_behind ? INT64_MIN : time_ns + clock_lead_ns(place.folder);
     if (looks_made()) return made_by_ns() <= time_ns ? Verdict::made : Verdict::unknown;
     return may_be_undone_after(time_ns) ? Verdict::unknown : Verdict::not_made;
   }
@@ -100,6 +102,35 @@ Verdict judge_interrupted(const Scene& scene, const Marks& marks, const Attempts
   return scene.judge_by_time(attempts.death().latest_ns(marks.time_ns, Attempts::usual_call));
 }
 
+/// For any edit but an append.
+bool shows_in(const Intent& edit, const Inode& file) {
+  const Status status = file.status().value_or(Status{});
+  switch (edit.kind()) {
+    case Intent::TRUNCATE:
+      return Stamp::of(status).size == edit.offset();
+    case Intent::ALLOCATE:
+      return Stamp::of(status).size >= edit.offset();
+    case Intent::SET_MODE:
+      return (shown_mode(file, status.stx_mode) & ALLPERMS) == (edit.mode() & ALLPERMS);
+    case Intent::SET_TIMES:
+      return edit.mtime_ns() == INT64_MIN || to_ns(status.stx_mtime) == edit.mtime_ns();
+    default:
+      return file.peek(edit.offset(), edit.data().size()) == edit.data();
+  }
+}
+
+/// The same. An edit that was undone leaves the file just as one that was never made does.
+bool may_be_undone(const Edit& edit, Edits edits, const Inode& file, const Attempts& attempts) {
+  const Intent& intent = edit.intent;
+  const bool was_never_made = is_write(intent) && is_under_lock(intent)
+                                  ? attempts.was_never_written(edit, file)
+                                  : attempts.was_never_tried(edit.number, intent, file);
+  // In the cache that it was made in, its landing is proof.
+  const auto landing = attempts.landing_of(edit.number, file);
+  if (was_never_made || (landing && landing->cache_epoch == file.cache_epoch())) return false;
+  return !shows_in(intent, file) && attempts.is_changed_since(edits, file);
+}
+
 }  // namespace
 
 Verdict judge_name_change(std::span<const Edit> batch, std::size_t index, const Place& place,
@@ -110,6 +141,7 @@ Verdict judge_name_change(std::span<const Edit> batch, std::size_t index, const 
     if (const Result<Place> source = tree.find(intent.source())) scene.source = *source;
   }
   scene.has_lost_cache = !intent.is_in_copy() && attempts.has_lost_cache(intent, place.folder);
+  scene.is_clock_behind = attempts.is_clock_behind();
   // Release 0.1.0 recorded no evidence, and 0.2.0 none that a copy keeps.
   const bool takes_any_file = intent.kind() == Intent::CREATE && intent.flags() == 0;
   if (!intent.has_before() ||
@@ -155,7 +187,11 @@ Attempts::Finding judge_edit(const Edit& edit, Edits edits, const Inode& file,
                              const Attempts& attempts) {
   Attempts::Finding finding = attempts.finding_on(edit.number);
   const Intent& append = edit.intent;
-  if (append.kind() != Intent::APPEND || attempts.has_landed(edit, file)) return finding;
+  if (append.kind() != Intent::APPEND) {
+    if (may_be_undone(edit, edits, file, attempts)) finding.is_in_doubt = 1;
+    return finding;
+  }
+  if (attempts.has_landed(edit, file)) return finding;
   const std::int64_t size = file.stamp().size;
   finding.floor = attempts.was_never_written(edit, file) ? size : std::min(size, finding.floor);
   const std::int64_t from = std::max(finding.floor, append.offset());

@@ -25,8 +25,9 @@ enum class Verdict : std::uint8_t {
                                         const Attempts& attempts);
 
 /// For one of a file's unanswered `edits`. Any edit but an append may be made over another
-/// program's equal one, since both orders leave the same file. Two appends leave more than one, so
-/// bytes that look like an append's count as its own only if nobody has written since the Death.
+/// program's equal one, since both orders leave the same file. But one that is missing is in doubt
+/// if the file has changed since the Death, which may have undone it. Two appends leave more than
+/// one, so bytes that look like an append's count as its own only if nobody has written since then.
 [[nodiscard]] Attempts::Finding judge_edit(const Edit& edit, Edits edits, const Inode& file,
                                            const Attempts& attempts);
 
