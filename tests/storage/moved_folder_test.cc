@@ -196,7 +196,11 @@ TEST_P(MovedFolder, ACopyWithoutTimesKeepsHandlesLocksAndLoggedWrites) {
 
   EXPECT_EQ(read(input), "given");
   EXPECT_EQ(number_of(inner, "input"), number_of(input));
-  EXPECT_EQ(read(table), "logged");
+  // Without the file's time, a write that is missing may have been undone by the host.
+  const bool is_in_doubt = GetParam() == Ending::kill;
+  EXPECT_EQ(read(table), is_in_doubt ? "" : "logged");
+  EXPECT_EQ(std::ranges::count(overruled_, true, &kit::Outcome::effect_unknown),
+            is_in_doubt ? 1 : 0);
   EXPECT_THAT(revoked_, ::testing::IsEmpty());
 }
 
@@ -393,6 +397,32 @@ TEST_P(MovedFolderOfThisVersion, AHandleNeverReachesAFileThatDiffersOnlyInItsMid
 }
 
 using CrashedAndMovedFolder = MovedFolder;
+using CrashedAndMovedLargeFile = MovedFolder;
+INSTANTIATE_TEST_SUITE_P(Endings, CrashedAndMovedLargeFile, ::testing::Values(Ending::kill));
+
+TEST_P(CrashedAndMovedLargeFile, ThatHasNoHashIsFoundOnlyIfNoOtherCanHaveTakenItsPath) {
+  const std::string pad(8192, '.');
+  std::vector<Handle> tables;
+  for (const std::string folder : {"alone", "file", "folder/inner"}) {
+    put(folder + "/table", "");
+    append(tables.emplace_back(open(folder + "/table")), pad + "ours" + pad);
+  }
+  end();
+  const auto make_look_alike = [&](const Path& path, const Path& of) {
+    put(path, pad + "mine" + pad);
+    fs::last_write_time(files() / path, fs::last_write_time(files() / of));
+  };
+  make_look_alike("file/new", "file/table");
+  fs::rename(files() / "file/new", files() / "file/table");
+  make_look_alike("folder/new/table", "folder/inner/table");
+  ASSERT_TRUE(shell("cd server/files/folder && touch -r inner new && rm -r inner && mv new inner"));
+  move();
+  restart();
+
+  EXPECT_EQ(append(tables[0], "!"), 0);
+  EXPECT_EQ(append(tables[1], "!"), ESTALE);
+  EXPECT_EQ(append(tables[2], "!"), ESTALE);
+}
 
 TEST_P(CrashedAndMovedFolder, ChangesOfNamesThatWereOnlyCommittedAreMadeInTheCopy) {
   put("old", "");

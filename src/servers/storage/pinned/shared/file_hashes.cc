@@ -46,11 +46,12 @@ Result<> FileHashes::start() {
   return {};
 }
 
-bool FileHashes::fits(ObjectId id, const Inode& file) const {
+std::optional<bool> FileHashes::fits(ObjectId id, const Inode& file) const {
   const auto hash = database_.value<std::uint64_t>(
       "SELECT hash FROM file_hashes WHERE object = ? AND version = ?", id,
       version_of(objects_.state_of(id)));
-  return !hash || hash_of_bytes(file, file.stamp().size) == *hash;
+  if (!hash) return std::nullopt;
+  return hash_of_bytes(file, file.stamp().size) == *hash;
 }
 
 void FileHashes::for_each_unhashed(std::int64_t changed_ns_max,

@@ -14,8 +14,8 @@ class FileHashes {
       : database_(database), objects_(objects), job_(wake) {}
 
   Result<> start();
-  /// False if that object, as it is recorded, is known to have had other bytes.
-  [[nodiscard]] bool fits(ObjectId id, const Inode& file) const;
+  /// Whether that object, as it is recorded, had this file's bytes. Empty if it has no hash.
+  [[nodiscard]] std::optional<bool> fits(ObjectId id, const Inode& file) const;
 
   /// Hashes some on another thread, since a crash gives no notice.
   void do_chores();

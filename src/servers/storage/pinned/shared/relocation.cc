@@ -17,6 +17,8 @@ constexpr int format_version = 1;
 constexpr const char* schema =
     "CREATE TABLE last_alive (id INTEGER PRIMARY KEY, time INTEGER NOT NULL)";
 
+/// What `digest_of` reads.
+constexpr std::int64_t digested_bytes = 8192;
 constexpr std::int64_t second_ns = Duration(1s).count();
 
 std::int64_t modified_ns(const Result<Inode>& inode) {
@@ -255,6 +257,29 @@ std::optional<Inode> Relocation::find_copy(const Record& record, Edits edits) {
 
 bool Relocation::is_copy(const Record& record, Edits edits, const Place& place) const {
   const Inode& entry = *place.entry;
+  if (!looks_like(record, edits, place)) return false;
+  if (entry.is_folder()) return true;
+  if (record.stamp && edits.empty()) {
+    if (const std::optional<bool> has_hash = hashes_.fits(record.id, entry)) return *has_hash;
+  }
+  // The digest covers a small file. Release 0.1.0 recorded nothing of a file.
+  return entry.stamp().size <= digested_bytes || !record.stamp || is_undisturbed(place);
+}
+
+bool Relocation::is_undisturbed(const Place& place) const {
+  Result<Inode> folder = tree_.root();
+  const auto is_old = [&] { return folder && modified_ns(folder) <= found_.last_active_ns; };
+  const Result<std::string> path = tree_.path_of(place);
+  if (!path) return false;
+  for (const Path& name : Path(*path).parent_path()) {
+    if (!is_old()) return false;
+    folder = folder->child_despite_mode(name);
+  }
+  return is_old();
+}
+
+bool Relocation::looks_like(const Record& record, Edits edits, const Place& place) const {
+  const Inode& entry = *place.entry;
   const std::optional<Stamp>& stamp = record.stamp;
   if (stamp && (stamp->size == Objects::size_if_gone || record.is_folder != entry.is_folder())) {
     return false;
@@ -269,8 +294,7 @@ bool Relocation::is_copy(const Record& record, Edits edits, const Place& place) 
                           (has_copiers_time(entry) &&
                            whole_seconds(found.modified_ns) == whole_seconds(stamp->modified_ns));
     return found.size == stamp->size && (has_time || is_timeless) &&
-           (record.digest == 0 || digest_of(entry) == record.digest) &&
-           hashes_.fits(record.id, entry);
+           (record.digest == 0 || digest_of(entry) == record.digest);
   }
   if (is_timeless) return can_have_left(edits, entry);
 

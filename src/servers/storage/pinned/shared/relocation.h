@@ -11,7 +11,8 @@ namespace perdure::servers::storage {
 /// Lets handles outlive a move or a restore, after which every file is a new inode.
 ///
 /// If the server's folder or its root is a copy, an object that cannot be found becomes the file at
-/// its path, but only if that file looks as the object did when the server last saw it.
+/// its path, but only if that file looks as the object did when the server last saw it. Unless all
+/// of its bytes are known, its folders must also show that no other file can have taken that path.
 class Relocation {
  public:
   /// The server's own files, as they were before the database was opened.
@@ -68,6 +69,11 @@ class Relocation {
   std::vector<Intent> carry_over(std::vector<Edit> changes);
   [[nodiscard]] std::optional<Inode> find_copy(const Record& record, Edits edits);
   [[nodiscard]] bool is_copy(const Record& record, Edits edits, const Place& place) const;
+  /// The same, by its size, time and ends alone.
+  [[nodiscard]] bool looks_like(const Record& record, Edits edits, const Place& place) const;
+  /// Whether the times of the folders above this entry show that it is the one that the last server
+  /// had at its path.
+  [[nodiscard]] bool is_undisturbed(const Place& place) const;
   [[nodiscard]] bool is_copy_of_folder(const Record& record, const Inode& folder) const;
   [[nodiscard]] bool has_copiers_time(const Inode& file) const;
 
