@@ -108,6 +108,102 @@ TEST_F(ClonedDisk, AnOldSnapshotIsRefusedThoughItsTopTakesNoAttribute) {
   }
 }
 
+class MarkedDisk : public ClonedDisk {
+ protected:
+  /// Says whether a start accepts what this leaves in place of the disk.
+  bool starts_after(std::string_view command) {
+    kill();
+    EXPECT_TRUE(shell(command)) << command;
+    return try_restart().has_value();
+  }
+  bool starts_with(std::string_view image, std::string_view then = "true") {
+    return starts_after(
+        fmt::format("umount root/live && mount -o loop {}.img root/live && {}", image, then));
+  }
+  void confirm_write(std::string_view path) {
+    wait_for_file_clock();
+    ASSERT_EQ(append(open(path), "confirmed"), 0);
+    end_process();
+  }
+  void take_snapshot(std::string_view image) {
+    ASSERT_TRUE(shell(
+        fmt::format("fsfreeze -f root/live && cp live.img {}.img; fsfreeze -u root/live", image)));
+  }
+  void make_other_disk() { ASSERT_TRUE(shell("mkfs.ext4 -q other.img 4M >/dev/null")); }
+};
+
+TEST_F(MarkedDisk, HasItsPlaceTakenByNoOtherButAnExactCopy) {
+  make_other_disk();
+  confirm_write("live/f");
+  ASSERT_TRUE(shell("cp -a root/live saved"));
+
+  EXPECT_FALSE(starts_with("other"));
+  ASSERT_TRUE(starts_after("cp -a saved/. root/live/"));
+
+  confirm_write("live/f");
+  EXPECT_FALSE(starts_with("live")) << "it lacks the write to its copy";
+  EXPECT_TRUE(starts_with("other"));
+}
+
+TEST_F(MarkedDisk, IsAwaitedBesideAnotherUntilItIsGivenUp) {
+  make_other_disk();
+  confirm_write("live/f");
+  ASSERT_TRUE(starts_after("umount root/live"));
+  ASSERT_TRUE(shell("mount -o loop other.img root/live"));
+  EXPECT_TRUE(would_wait(root_, PERDURE_OP_STAT, {1}, {"live/f"}));
+
+  wait_for_file_clock();
+  ASSERT_TRUE(shell("umount root/live && touch root/live/gone"));
+  confirm_write("live/new");
+  EXPECT_TRUE(starts_after("mount -o loop other.img root/live"));
+}
+
+TEST_F(MarkedDisk, IsAwaitedInACopyOfTheRootThoughItsMountPointHasAFile) {
+  confirm_write("live/f");
+  stop();
+  ASSERT_TRUE(shell("umount root/live root/snap && touch root/live/stray"));
+  wait_for_file_clock();
+  ASSERT_TRUE(starts_after("mv root old && cp -a old root"));
+  EXPECT_TRUE(would_wait(root_, PERDURE_OP_STAT, {1}, {"live/f"}));
+  restart();
+  EXPECT_TRUE(would_wait(root_, PERDURE_OP_STAT, {1}, {"live/f"}));
+
+  ASSERT_TRUE(mount("live"));
+  EXPECT_EQ(read(open("live/f")), "mondayconfirmed");
+}
+
+TEST_F(MarkedDisk, OfAWholeHostMayBeSwappedForAnother) {
+  make_other_disk();
+  serve("/");
+  confirm_write((scratch_.path() / "root/live/f").relative_path().native());
+  EXPECT_TRUE(starts_with("other"));
+}
+
+TEST_F(MarkedDisk, WhoseTopTakesNoMarkHasOneOnAFolderBelow) {
+  take_snapshot("older");
+  wait_for_file_clock();
+  ASSERT_TRUE(shell("mkdir root/live/books && chattr +i root/live"));
+  take_snapshot("old");
+  confirm_write("live/books/balance");
+
+  EXPECT_FALSE(starts_with("older"));
+  EXPECT_FALSE(starts_with("old"));
+  EXPECT_FALSE(starts_after("chattr -i root/live && touch root/live root/live/books"));
+  EXPECT_TRUE(starts_with("live"));
+  EXPECT_TRUE(starts_after("chattr -i root/live && mv root/live/books root/live/archive"));
+  EXPECT_TRUE(starts_after("mkdir root/live/books"));
+}
+
+TEST_F(MarkedDisk, ThatHasNoAttributesHasAHiddenFile) {
+  ASSERT_TRUE(shell("umount root/live && mount -t ramfs ramfs root/live"));
+  confirm_write("live/f");
+  ASSERT_TRUE(shell("cp -a root/live saved"));
+  confirm_write("live/f");
+
+  EXPECT_TRUE(starts_after("true"));
+  EXPECT_FALSE(starts_after("cp -a saved/. root/live/"));
+}
+
 TEST_F(ClonedDisk, AnOldSnapshotBelowTheRootIsRefusedUntilARebind) {
   const auto use = [&](std::string_view image) {
     unmount("live");

@@ -158,11 +158,15 @@ void Editor::start_sync(Unanswered& edit) {
   if (const Result<int> root = markers.guards(file) ? markers.root().reader() : fail(ENOENT)) {
     edit.marker_sync = syncer_.sync(markers.root(), *root);
     edit.marked = markers.ended();
-  } else if (auto raised = markers.raise_disk_mark(file)) {
-    edit.marker_sync =
-        syncer_.run([top = raised->top.reopen_for_sync()] { return sync_descriptor(top.get()); });
-    edit.disk_mark = std::move(raised->mark);
+    return;
   }
+  std::vector<Inode> holders;
+  for (DiskMarks::Raised& raised : markers.raise_disk_marks(file)) {
+    holders.push_back(raised.holder);
+    edit.disk_marks.push_back(std::move(raised.mark));
+  }
+  if (!holders.empty())
+    edit.marker_sync = syncer_.run([files = open_for_sync(holders)] { return sync_each(files); });
 }
 
 void Editor::start_long(Unanswered& edit) {
@@ -234,7 +238,8 @@ void Editor::confirm(kit::Context& context) {
   for (const Unanswered& edit : ended_) {
     log_.drop(edit.number);
     marked = std::max(marked, edit.marked);
-    if (edit.disk_mark) attempts_.markers().below_root().note_synced(*edit.disk_mark);
+    for (const DiskMarks::Mark& mark : edit.disk_marks)
+      attempts_.markers().below_root().note_synced(mark);
     changed_ns[edit.id()] = std::max(changed_ns[edit.id()], edit.changed_ns);
     if (edit.is_put_back) {
       const kit::Holder holder = holder_of(edit.intent.caller());

@@ -88,7 +88,7 @@ class Editor {
     Syncer::Ticket marker_sync;
     std::int64_t marked = 0;
     /// What that sync covers instead, on a disk below the root.
-    std::optional<DiskMarks::Mark> disk_mark;
+    std::vector<DiskMarks::Mark> disk_marks;
 
     [[nodiscard]] ObjectId id() const { return ObjectId{intent.object()}; }
     [[nodiscard]] bool has_ended() const;

@@ -165,9 +165,9 @@ std::vector<Fd> NameChanges::open_with_marker(std::vector<Inode> unsynced) {
   marked_ = std::ranges::any_of(unsynced, is_guarded) ? markers.ended() : 0;
   disk_marks_.clear();
   for (const Inode& changed : std::vector(unsynced)) {
-    if (auto raised = markers.raise_disk_mark(changed)) {
-      unsynced.push_back(raised->top);
-      disk_marks_.push_back(std::move(raised->mark));
+    for (DiskMarks::Raised& raised : markers.raise_disk_marks(changed)) {
+      unsynced.push_back(raised.holder);
+      disk_marks_.push_back(std::move(raised.mark));
     }
   }
   if (marked_ != 0) unsynced.push_back(markers.root());

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "kit/sqlite/database.h"
 #include "servers/storage/files/inode.h"
@@ -13,7 +14,15 @@ namespace perdure::servers::storage {
 /// A count is never less than the time at which it was raised.
 ///
 /// Where the server can set none, as on a top that is another user's, that folder's time of change
-/// is the count. This also serves for such a root.
+/// is the count. Any later change to the top raises that too, so the disk also gets an **inner**
+/// mark: an attribute on the highest folder above the change that takes one, or a hidden file if
+/// its file system has no attributes. This also serves for such a root.
+///
+/// A mount point is **bound** to the disk that was last changed there. Any other disk is refused at
+/// that path, unless it is a copy that has the marks.
+///
+/// A server of the whole host marks disks whose users know nothing of it, and who may plug in any
+/// other. So it sets no inner marks, and binds no mount point.
 ///
 /// It keeps no descriptor of a disk, which would stand in the way of `umount`.
 class DiskMarks {
@@ -25,32 +34,62 @@ class DiskMarks {
     /// It names the attribute, since several servers may share a disk. 0 for a time.
     std::uint32_t id = 0;
     std::int64_t count = 0;
+    bool binds = false;
+    // For an inner mark: the path from the top to what holds it, and that one's identity and time
+    // of change as it was raised.
+    std::string holder;
+    std::string identity;
+    std::int64_t changed_ns = 0;
   };
   struct Raised {
-    Inode top;
+    Inode holder;
     Mark mark;
   };
 
   DiskMarks(kit::sqlite::Database& database, Inode root)
       : database_(database), root_(std::move(root)) {}
 
-  /// ENODEV if an old snapshot is mounted. `id` is for the disks that have no mark yet.
+  /// ENODEV if a wrong disk is mounted. `id` is for the disks that have no mark yet.
   Result<> start(std::uint32_t id, bool is_new_volume);
+  /// Whether the disk that is mounted at this path lacks changes that were confirmed there.
   [[nodiscard]] bool is_old(const std::string& path, const Inode& top) const;
+  /// Whether the path is bound to a disk, and this folder is neither its top nor a copy of that.
+  [[nodiscard]] bool is_stranger(const std::string& path, const Inode& folder) const;
+  /// Whether this folder holds an inner mark.
+  [[nodiscard]] bool is_on(const Inode& folder) const;
+  /// The operator has given up the disk at this path, so another may be mounted there.
+  void release(const std::string& path);
+  void before_commit();
 
-  /// For a file that has just been changed. Sync the top, and then call `note_synced`.
-  [[nodiscard]] std::optional<Raised> raise(const Inode& file) const;
+  /// For a file that has just been changed. Sync each holder, and then call `note_synced`.
+  [[nodiscard]] std::vector<Raised> raise(const Inode& file) const;
   /// The same for a file on a root that takes no attribute.
-  [[nodiscard]] std::optional<Raised> raise_root() const;
+  [[nodiscard]] std::vector<Raised> raise_root(const Inode& file) const;
   /// Call it in a transaction.
   void note_synced(const Mark& mark);
 
  private:
+  /// The path, the disk, and whether the mark is an inner one.
+  using Key = std::tuple<std::string, std::string, bool>;
+
+  [[nodiscard]] bool may_bind(const std::string& path, const Inode& top) const;
+  /// For the disk that was given this mark, or a snapshot of it.
+  [[nodiscard]] bool lacks(const Mark& mark, const Inode& top) const;
+  /// For a top that takes no attribute. `blank` has the path, the disk and `binds`.
+  [[nodiscard]] std::vector<Raised> raise_others(const Mark& blank, const Inode& top,
+                                                 const Inode& file) const;
+  [[nodiscard]] std::optional<Raised> raise_inner(Mark mark, const Inode& top,
+                                                  const Inode& file) const;
+  /// Binds the path to this disk, or to none if that is empty.
+  void bind(const std::string& path, const std::string& disk);
+
   kit::sqlite::Database& database_;
   Inode root_;
+  bool serves_whole_host_ = root_.real_path() == "/";
   std::uint32_t id_ = 0;
-  /// By path and disk.
-  std::map<std::pair<std::string, std::string>, Mark> synced_;
+  std::map<Key, Mark> synced_;
+  /// The paths that `release` has yet to save.
+  std::set<std::string> released_;
 };
 
 }  // namespace perdure::servers::storage

@@ -110,9 +110,9 @@ bool Markers::guards(const Inode& file) const {
   return on_root_.is_beside(file) && on_root_.works == true;
 }
 
-std::optional<DiskMarks::Raised> Markers::raise_disk_mark(const Inode& file) const {
+std::vector<DiskMarks::Raised> Markers::raise_disk_marks(const Inode& file) const {
   return on_root_.is_beside(file) && on_root_.works == false && !on_root_.found && ended() == 0
-             ? below_root_.raise_root()
+             ? below_root_.raise_root(file)
              : below_root_.raise(file);
 }
 

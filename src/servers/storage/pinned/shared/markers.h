@@ -67,8 +67,9 @@ class Markers {
   void note_synced(std::int64_t ended);
 
   /// For a file that has just been changed, and that no marker guards. See `DiskMarks::raise`.
-  [[nodiscard]] std::optional<DiskMarks::Raised> raise_disk_mark(const Inode& file) const;
+  [[nodiscard]] std::vector<DiskMarks::Raised> raise_disk_marks(const Inode& file) const;
   [[nodiscard]] DiskMarks& below_root() { return below_root_; }
+  [[nodiscard]] const DiskMarks& below_root() const { return below_root_; }
 
  private:
   struct Marker {

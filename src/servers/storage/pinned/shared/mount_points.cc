@@ -35,6 +35,12 @@ Result<bool> MountPoints::start(bool forgets, std::int64_t last_served_ns) {
   if (forgets) return !rows.empty();
   missing_ = rows;
   known_ = missing_;
+  for (const std::string& path : rows) {
+    if (last_served_ns != 0 || marks_ == nullptr) break;
+    const Result<Inode> folder = Inode::at(Path(tree_.root().alias()) / path);
+    if (folder && marks_->is_stranger(path, *folder))
+      strays_[path] = to_ns(folder->first_status().stx_ctime);
+  }
   look_again();
   if (!dead_.empty()) objects_.close_all();
   for (const std::string& path : missing_) {
@@ -64,7 +70,10 @@ MountPoints::State MountPoints::state_of(const std::string& path) {
   if (!place->entry->shares_mount_with(place->folder))
     return is_old(path, *place->entry) ? State::old_snapshot : State::mounted;
   // Whatever it holds lay hidden under the disk.
-  if (to_ns(place->entry->first_status().stx_ctime) < last_served_ns_) return State::bare;
+  const std::int64_t changed_ns = to_ns(place->entry->first_status().stx_ctime);
+  const auto stray = strays_.find(path);
+  if (changed_ns < last_served_ns_ || (stray != strays_.end() && stray->second == changed_ns))
+    return State::bare;
   if (!place->entry->is_folder()) return State::other;
   const auto entries = place->entry->entries(1);
   if (!entries) return State::unreadable;
@@ -78,7 +87,9 @@ void MountPoints::look_again() {
     const State state = state_of(path);
     if (state == State::mounted || state == State::other) missing_.erase(path);
     if (state == State::dead) dead_.insert(path);
-    if (state == State::other) known_.erase(path);
+    if (state != State::other) continue;
+    known_.erase(path);
+    if (marks_ != nullptr) marks_->release(path);
   }
 }
 
@@ -115,9 +126,10 @@ Result<> MountPoints::on_step(const Inode& folder, const Inode& entry) {
     if (dead_.contains(*path)) return fail(ENOMEDIUM, "the disk at /{} has stopped", *path);
     if (is_old(*path, entry)) {
       if (missing_.insert(*path).second)
-        spdlog::error("the disk at /{} is an old snapshot, so calls wait for the current one",
-                      *path);
-      return fail(ENOMEDIUM, "the disk at /{} is an old snapshot", *path);
+        spdlog::error(
+            "the disk at /{} is an old snapshot or another disk, so calls wait for the right one",
+            *path);
+      return fail(ENOMEDIUM, "the disk at /{} is an old snapshot or another disk", *path);
     }
   } else if (missing_.contains(*path)) {
     return fail(ENOMEDIUM, "the disk at /{} is not mounted", *path);
@@ -162,6 +174,7 @@ bool MountPoints::holds_up(const kit::Call& call) {
 }
 
 void MountPoints::before_commit() {
+  if (marks_ != nullptr) marks_->before_commit();
   if (saved_ == known_) return;
   database_.defer("DELETE FROM mount_points");
   for (const std::string& path : known_) {

@@ -20,8 +20,8 @@ class MountPoints {
 
   /// What the last server left in the table. It may be called before `start`.
   Result<std::set<std::string>> recorded();
-  /// By these it tells an old snapshot of a disk.
-  void check_against(const DiskMarks& marks) { marks_ = &marks; }
+  /// By these it tells an old snapshot, or another disk.
+  void check_against(DiskMarks& marks) { marks_ = &marks; }
   /// `forgets` is for a server that has been rebound. Says whether there were any. The time is 0 in
   /// a copy of the root, where a folder's old files may be the copies of its disk's.
   Result<bool> start(bool forgets, std::int64_t last_served_ns);
@@ -53,12 +53,14 @@ class MountPoints {
   kit::sqlite::Database& database_;
   const Tree& tree_;
   Objects& objects_;
-  const DiskMarks* marks_ = nullptr;
+  DiskMarks* marks_ = nullptr;
   /// Each is a path from the root.
   std::set<std::string> known_;
   std::set<std::string> missing_;
   /// Those of them that are still mounted, but have stopped.
   std::set<std::string> dead_;
+  /// In a copy of the root, the time of change of each mount point that is no copy of its disk.
+  std::map<std::string, std::int64_t> strays_;
   /// What the table holds, if that is known.
   std::optional<std::set<std::string>> saved_;
   std::int64_t last_served_ns_ = 0;

@@ -105,7 +105,8 @@ Outcome SharedRequest::describe(const Inode& target, Status status) const {
   status.stx_mode = shown_mode(target, status.stx_mode);
   // The server keeps changing its own attributes on these, which `tar` would warn of.
   const bool is_top = target.is_folder() && (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
-  if (is_top || target.is(parts_.markers.root())) status.stx_ctime = status.stx_mtime;
+  if (is_top || target.is(parts_.markers.root()) || parts_.markers.below_root().is_on(target))
+    status.stx_ctime = status.stx_mtime;
   const bool is_kept = target.is(own) && parts_.objects.is_kept(id_);
   const auto is_kept_for_another = [&] {
     const auto other =
