@@ -121,6 +121,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [The storage server's path](storage-path.md)
 - [Proving who made a change of names](storage-proof-of-changes.md)
 - [Telling the host's equal change by the time of the server's death](time-of-death.md)
+- [A pinned server gives an error where its start is in doubt](errors-in-doubt.md)
 - [A redo that reads no clock](storage-redo.md)
 - [The storage server syncs a file before it answers](storage-sync-before-answer.md)
 - [A write on a mount returns its own outcome](write-outcomes.md)

@@ -28,3 +28,5 @@ The test's second case failed without that. It costs one look at each `mmap`, an
 At first any change since the last look counted. A tester showed that an append or a link before the crash then stalled calls to a ledger. Growth and links no longer count, and the node asks for a new look within a second of a `touch`.
 
 Still open: a rewrite that makes the file longer, a node on another machine, or one that resumed the process in the outage. It could only wait always, which breaks the promise that an absent server delays only its own calls.
+
+After 0.3.1 it does [wait always](../errors-in-doubt.md#a-shared-mapping-in-an-outage), and the promise says so. `mapping-misses-a-write-in-an-outage` failed before that.

@@ -25,3 +25,8 @@ A disk's top is often root's, and then takes no attribute from the server. Its c
 
 **Cost.** One more sync for each change there. A current disk is refused if the host changes its top after the clock was set back, and the server changes nothing more before its restart.
 Still open: a snapshot whose top is changed before the start. Rejected: a hidden file with the count, since the server may not write there either.
+
+## Another disk, and marks below the top
+
+After 0.3.1, a mount point is bound to its disk, and a disk whose top takes no attribute gets a mark further down. [The decision](../errors-in-doubt.md) has the options, and what cannot be decided.
+Five of the six tests in `MarkedDisk.*` failed without that. The sixth shows that a personal site still accepts another disk.

@@ -1,0 +1,51 @@
+# A pinned server gives an error where its start is in doubt
+
+**Problem.** The host's programs share a pinned server's files, and release 0.3.1 resolved several doubts in favour of going on. A script showed a wrong answer for each.
+Sharing has to stay, because a personal site rests on it. So each doubt now ends in a refusal, a wait or `EIO`. The options that were not chosen were judged by reading, and no cost was timed.
+
+## Another disk
+
+Marks were looked up by the disk's identity, so that an operator could mount several in turn. Any disk that had never been marked therefore passed.
+
+| Option | Verdict |
+|---|---|
+| Key the marks by path alone | A personal site would stop for a second USB stick, and forget the first one's mark. A site that had changed a disk under 0.3.1 would not start |
+| **Keep each disk's marks, and bind a mount point to the disk that was last changed there** | Chosen. Old rows are bound at the first start that finds their disk mounted. Personal sites and disks in memory bind nothing |
+
+## A disk whose top takes no mark
+
+A second mark goes on the highest folder above the change that takes one, or into a hidden file if the file system has no attributes. The top's time remains a mark too, so all that was noticed before still is.
+The host may remove or replace the marked folder. That is told from a snapshot by the times of change above it.
+
+**What cannot be decided.** Take a snapshot from before that folder was made, mount it, and touch its top. Take the current disk, and remove that folder. Both disks have the same names and times, and the second is the host's right.
+The same holds for a file that lies in the top folder itself, and on a personal site, where `rsync -X` may remove any mark.
+
+## An edit that was undone
+
+A write that a power cut lost, and one that the host has undone, leave the same bytes. Only the file's times differ. A missing edit now gives `EIO` if its file has changed since the server's death.
+The time of change counts too, since `cp -p` puts the time of modification back. Cuts, allocations, modes and times follow the same rule.
+
+The price is `EIO` for an edit that a crash interrupted, if the host then changed any part of its file, or if the files were copied without their times. Two tests had expected such a write to be made, and now expect the error.
+
+A clock that is behind the last mark makes every verdict by time unknown. **What cannot be decided:** a clock that was set back by less than the outage only makes the outage look shorter, and no other clock outlasts a boot.
+
+## A look-alike in a copy
+
+| Option | Verdict |
+|---|---|
+| Tag each open file with an attribute | It changes the time of change of files that are only read, and marks all of a personal site's files. `cp -a` gives a look-alike the tag too |
+| Keep a hash of all blocks up to date at each write | Exact, but each write would read what it replaces, and a large file would first have to be read whole |
+| **Accept a file with no hash only if no folder above it was modified after the server ended** | Chosen. No name changes without its folder's time. It stores nothing new |
+
+The price is `ESTALE` for such a file if the host changed any name above it between the server's end and its start in the copy, or if the copy kept no times.
+
+**What is left.** A swap just before the crash, which the server had no time to see, is older than its last commit. A copy holds no inode numbers, so it equals a copy of the original file with other bytes in the middle. Only the hash of all blocks would tell.
+
+## A copy that lacks a file
+
+After a crash, the host adds a file, and a copy of the server's folder is cut short before that file. This copy equals, byte for byte, a whole copy of a folder to which the host added nothing, and that one must be served.
+The server never saw or confirmed the file. If the original is in reach, the server compares the two. `copy-lacks-a-file-added-after-a-crash` stays a known issue.
+
+## A shared mapping in an outage
+
+The mapper's node used to look at the file itself, and went on if that showed no rewrite. It now always waits for the server, which is the only part that can know. This narrows **progress**, and deletes the guess.
