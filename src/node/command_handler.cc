@@ -10,6 +10,7 @@
 #include "node/watching/diagnosis.h"
 #include "node/watching/process_status.h"
 #include "outside/uploads.h"
+#include "process/history/leftovers.h"
 #include "process/history/output_frames.h"
 #include "remote/requests.h"
 
@@ -31,6 +32,8 @@ constexpr Duration farewell_wait_max = 9s;
 constexpr Duration busy_farewell_wait_max = 1min;
 /// For a process to resume, and for the servers that have its code to answer.
 constexpr Duration repeat_wait_max = 1min;
+/// A kill waits so long for the leftovers, so that its reply can mostly say what they are.
+constexpr Duration packing_wait_max = 20s;
 
 Reply reply_about(const Process& process) {
   Reply reply;
@@ -275,6 +278,11 @@ void CommandHandler::create(JobPtr job) {
       job->must_finish = true;
       return retry_on_change(std::move(job), *earlier, &CommandHandler::create);
     }
+    if (earlier->history().is_unpacked()) {
+      // Nobody would expect the new program long after the command was interrupted.
+      if (facilities_.loop.now() - job->arrived_at > packing_wait_max) job->must_finish = false;
+      return await_packing(std::move(job), *earlier, &CommandHandler::create);
+    }
     if (const Result<> sealed = earlier->check_journals_are_sealed(); !sealed) {
       return confirm(std::move(job), std::unexpected(sealed.error()));
     }
@@ -381,9 +389,7 @@ void CommandHandler::command(JobPtr job, Process& process) {
   switch (job->request.command()) {
     case Request::KILL:
       process.kill();
-      if (process.has_ended()) {
-        return confirm_when_settled(std::move(job), reply_about(process), "has ended");
-      }
+      if (process.has_ended()) return confirm_kill(std::move(job), process);
       is_done = false;
       break;
     case Request::PAUSE:
@@ -423,10 +429,36 @@ void CommandHandler::command(JobPtr job, Process& process) {
   confirm(std::move(job), reply_with_journals(process));
 }
 
+void CommandHandler::confirm_kill(JobPtr job, Process& process) {
+  const ExitCleanup& cleanup = process.remains();
+  if (process.history().is_unpacked() && !cleanup.is_packing_held_up() &&
+      facilities_.loop.now() - job->arrived_at < packing_wait_max) {
+    return retry_on_change(std::move(job), process, &CommandHandler::act);
+  }
+  if (cleanup.is_farewell_held()) {
+    return confirm(std::move(job),
+                   fail(ETIMEDOUT,
+                        "{} has ended, but {}. It maps files of its servers, so until then they "
+                        "keep its locks and messages; repeat this command to wait",
+                        process.history().spec().name(), cleanup.describe_packing()));
+  }
+  confirm_when_settled(std::move(job), reply_about(process), "has ended");
+}
+
+void CommandHandler::await_packing(JobPtr job, Process& process,
+                                   void (CommandHandler::*step)(JobPtr)) {
+  if (const Result<> possible = process.remains().check_can_pack(); !possible) {
+    return confirm(std::move(job), std::unexpected(possible.error()));
+  }
+  retry_on_change(std::move(job), process, step);
+}
+
 void CommandHandler::restart(JobPtr job, Process& process) {
   const std::string name = job->request.name();
   const auto id = process::stored_id<ProcessId>(job->request.restart());
   if (!shard_.has_had(id)) {
+    if (process.history().is_unpacked() || process.remains().is_sealing())
+      return await_packing(std::move(job), process, &CommandHandler::act);
     if (const Result<> allowed = check_can_restart(process.history()); !allowed) {
       return confirm(std::move(job), std::unexpected(allowed.error()));
     }
@@ -512,8 +544,10 @@ void CommandHandler::follow(JobPtr job, Process& process) {
   send_stream(std::move(job), std::move(reply), has_output ? output : nullptr, offset);
 }
 
-void CommandHandler::read(JobPtr job, const Process& process) {
+void CommandHandler::read(JobPtr job, Process& process) {
   const Request::Read& read = job->request.read();
+  if (process.history().is_unpacked() && process::holds_leftovers(read.stream()))
+    return await_packing(std::move(job), process, &CommandHandler::act);
   const process::Stream* stream = process.history().streams().find(read.stream());
   std::uint64_t offset = read.offset();
   if (stream != nullptr && read.between_appends()) {

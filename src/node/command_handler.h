@@ -59,7 +59,7 @@ class CommandHandler {
   void upgrade(JobPtr job, Process& process);
   void feed(JobPtr job, Process& process);
   void follow(JobPtr job, Process& process);
-  void read(JobPtr job, const Process& process);
+  void read(JobPtr job, Process& process);
   /// Adds the stream's bytes from `offset`, or from its start if that is later, and replies.
   void send_stream(JobPtr job, remote::Reply reply, const process::Stream* stream,
                    std::uint64_t offset);
@@ -72,6 +72,10 @@ class CommandHandler {
   /// the job, runs it again later, and gives true.
   bool awaits_code_check(JobPtr& job, Process& process, Duration patience,
                          void (CommandHandler::*step)(JobPtr));
+  /// Runs the job again later, or fails it if the process's leftovers cannot be packed.
+  void await_packing(JobPtr job, Process& process, void (CommandHandler::*step)(JobPtr));
+  /// Answers a kill of a process that has ended.
+  void confirm_kill(JobPtr job, Process& process);
   /// Runs the job again after the process's next change.
   void retry_on_change(JobPtr job, Process& process, void (CommandHandler::*step)(JobPtr));
   /// Confirms the reply once no server can run a write that an ended process of the name has

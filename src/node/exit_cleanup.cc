@@ -25,6 +25,12 @@ Standing killed(std::string reason) {
   return standing;
 }
 
+Standing with_reason(Standing standing, std::string_view more) {
+  if (!standing.reason().empty() && !more.empty()) *standing.mutable_reason() += "; ";
+  *standing.mutable_reason() += more;
+  return standing;
+}
+
 }  // namespace
 
 Result<> ExitCleanup::check_journals_are_sealed() const {
@@ -39,42 +45,113 @@ Result<> ExitCleanup::check_journals_are_sealed() const {
               history_.spec().name());
 }
 
-void ExitCleanup::end(std::string reason, std::optional<calls::Parting> parting,
-                      std::string leftovers) {
+std::string ExitCleanup::describe_packing() const {
+  if (packer_ && packer_->failure())
+    return "its private files cannot be packed: " + *packer_->failure();
+  return packer_ && packer_->waits_for_memory() ? "its private files wait for memory, to be packed"
+         : history_.allowance().is_blocked()    ? "its private files wait for room on the disks"
+                                                : "its private files are being packed";
+}
+
+bool ExitCleanup::is_packing_held_up() const {
+  return (packer_ && packer_->failure()) || history_.allowance().is_blocked();
+}
+
+Result<> ExitCleanup::check_can_pack() const {
+  if (!packer_ || !packer_->failure()) return {};
+  return fail(ENODATA,
+              "the private files of {0} cannot be packed: {1}. Its next owner tries again, and "
+              "`perdure rm {0}` gives them up",
+              history_.spec().name(), *packer_->failure());
+}
+
+void ExitCleanup::end(std::string reason, std::optional<calls::Parting> parting) {
   if (parting) parting_ = std::move(parting);
-  CheckpointWriter::Draft draft{.checkpoint = ending_checkpoint(),
+  reason_ = reason;
+  CheckpointWriter::Draft draft{.checkpoint = history_.remains(),
                                 .standing = killed(std::move(reason))};
-  if (!leftovers.empty()) {
-    process::put_leftovers(*draft.checkpoint.mutable_streams(), outside::leftovers,
-                           std::move(leftovers));
-  }
+  if (parting_) *draft.checkpoint.mutable_parting() = *parting_;
   writer_ = std::make_unique<CheckpointWriter>(facilities_.packer, history_, std::move(draft),
                                                [this](process::LogIndex) {
                                                  writer_.reset();
-                                                 say_farewell();
+                                                 follow_end();
                                                });
 }
 
-void ExitCleanup::end_unsealed() {
-  writer_.reset();
-  process::Checkpoint checkpoint = ending_checkpoint();
-  checkpoint.set_next_batch(history_.checkpoint().next_batch());
-  checkpoint.set_resumes(history_.checkpoint().resumes());
-  *checkpoint.mutable_streams() = history_.checkpoint().streams();
-  history_.append(std::move(checkpoint), killed({}));
-  say_farewell();
+void ExitCleanup::end_unpacked(std::string reason, std::optional<calls::Parting> parting,
+                               std::optional<Leftovers> known) {
+  if (parting) parting_ = std::move(parting);
+  end_unsealed(std::move(reason), true);
+  if (known) seal(std::move(*known));
+  follow_end();
 }
 
-void ExitCleanup::say_farewell() {
-  if (history_.checkpoint().servers().empty()) return;
-  farewell_.emplace(facilities_.loop, facilities_.client, history_, [this] {
-    facilities_.loop.post(lifetime_.guard([this] { farewell_.reset(); }));
-  });
+void ExitCleanup::end_unsealed(std::string reason, bool keeps_image) {
+  writer_.reset();
+  process::Checkpoint checkpoint = history_.unsealed_remains(keeps_image);
+  if (parting_) *checkpoint.mutable_parting() = *parting_;
+  history_.append(std::move(checkpoint), killed(std::move(reason)));
+}
+
+void ExitCleanup::follow_end() {
+  start_packing();
+  if (history_.checkpoint().servers().empty() || has_said_farewell_) return;
+  if (!farewell_) {
+    farewell_.emplace(facilities_.loop, facilities_.client, history_, [this] {
+      has_said_farewell_ = true;
+      facilities_.loop.post(lifetime_.guard([this] { farewell_.reset(); }));
+    });
+  }
+  if (!history_.is_unpacked() || !history_.may_replay_from_servers())
+    farewell_->start_once_confirmed();
+}
+
+void ExitCleanup::start_packing() {
+  if (!history_.is_unpacked() || packer_ || sealer_) return;
+  packer_.emplace(facilities_, uploads_, memory_, history_,
+                  std::bind_front(&ExitCleanup::on_packed, this));
+}
+
+void ExitCleanup::on_packed(Leftovers leftovers) {
+  if (!leftovers.archive.empty()) return seal(std::move(leftovers));
+  // To let go of the image takes no room.
+  process::Checkpoint checkpoint = history_.checkpoint();
+  checkpoint.clear_unpacked();
+  history_.append(std::move(checkpoint), with_reason(history_.standing(), leftovers.description));
+  if (is_unsealed()) seal({});
+  facilities_.loop.post(lifetime_.guard([this] { packer_.reset(); }));
+  follow_end();
+}
+
+// One record names the archive and drops the image, so a crash leaves one or the other.
+void ExitCleanup::seal(Leftovers leftovers) {
+  CheckpointWriter::Draft draft{
+      .checkpoint = last_checkpoint(),
+      .standing = with_reason(history_.standing(), leftovers.description)};
+  if (!leftovers.archive.empty()) {
+    process::put_leftovers(*draft.checkpoint.mutable_streams(), outside::leftovers,
+                           std::move(leftovers.archive));
+  }
+  sealer_ = std::make_unique<CheckpointWriter>(facilities_.packer, history_, std::move(draft),
+                                               [this](process::LogIndex) { on_sealed(); });
+}
+
+void ExitCleanup::on_sealed() {
+  sealer_.reset();
+  packer_.reset();
+  // The draft may be from before the servers answered.
+  if (has_said_farewell_ && !history_.checkpoint().servers().empty()) {
+    process::Checkpoint checkpoint = history_.checkpoint();
+    checkpoint.clear_servers();
+    history_.append(std::move(checkpoint), history_.standing());
+  }
+  follow_end();
 }
 
 void ExitCleanup::remove(bool purge) {
   INVARIANT(history_.standing().state() >= Standing::ENDED);
   sealer_.reset();
+  packer_.reset();
   process::Checkpoint checkpoint = last_checkpoint();
   auto& streams = *checkpoint.mutable_streams();
   const auto dropped = std::ranges::remove_if(streams, [&](const process::Stream& stream) {
@@ -84,13 +161,17 @@ void ExitCleanup::remove(bool purge) {
   Standing standing = history_.standing();
   standing.set_state(streams.empty() ? Standing::PURGED : Standing::REMOVED);
   history_.append(std::move(checkpoint), std::move(standing));
+  if (is_farewell_held()) farewell_->start_once_confirmed();
 }
 
 void ExitCleanup::expire() {
   const std::vector<process::Entry> due = process::expiries(
       history_.streams(), history_.retention(), history_.log().clock().at(facilities_.loop.now()));
   if (due.empty()) return;
-  if (is_unsealed()) {
+  // An expiry outdates what is being stored, so it goes first only if that waits for room.
+  if (sealer_ && !history_.allowance().is_blocked()) return;
+  if (is_unsealed() || history_.is_unpacked()) {
+    if (sealer_) packer_.reset();
     sealer_.reset();
     process::Batch batch;
     batch.mutable_entries()->Add(due.begin(), due.end());
@@ -105,18 +186,12 @@ void ExitCleanup::expire() {
 }
 
 void ExitCleanup::tick(bool is_killed) {
-  if (writer_ && is_killed && history_.allowance().is_blocked()) end_unsealed();
-  if (!is_unsealed() || sealer_ || farewell_) return;
-  sealer_ = std::make_unique<CheckpointWriter>(
-      facilities_.packer, history_,
-      CheckpointWriter::Draft{.checkpoint = last_checkpoint(), .standing = history_.standing()},
-      [this](process::LogIndex) { sealer_.reset(); });
-}
-
-process::Checkpoint ExitCleanup::ending_checkpoint() const {
-  process::Checkpoint checkpoint = history_.remains();
-  if (parting_) *checkpoint.mutable_parting() = *parting_;
-  return checkpoint;
+  if (writer_ && is_killed && history_.allowance().is_blocked()) {
+    end_unsealed(reason_, false);
+    follow_end();
+  }
+  if (history_.is_unpacked()) return start_packing();
+  if (is_unsealed() && !sealer_) seal({});
 }
 
 process::Checkpoint ExitCleanup::last_checkpoint() const {

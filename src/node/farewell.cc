@@ -16,7 +16,11 @@ Farewell::Farewell(io::Loop& loop, calls::Client& client, process::History& hist
     history.log().farewells().begin(history.spec().name(), server, history.id(),
                                     history.standing().has_abandoned_calls());
   }
-  history.log().when_confirmed(lifetime_.guard([this] { start(); }));
+}
+
+void Farewell::start_once_confirmed() {
+  if (!std::exchange(is_held_, false)) return;
+  history_.log().when_confirmed(lifetime_.guard([this] { start(); }));
 }
 
 void Farewell::start() {

@@ -18,9 +18,14 @@ namespace perdure::node {
 /// other servers have answered, or that write's deadline has passed.
 class Farewell {
  public:
-  /// Starts once the process's end is committed. When all have answered, it notes that in the
-  /// history and calls `done`, which must not destroy it.
+  /// When all have answered, it notes that in the history and calls `done`, which must not destroy
+  /// it.
   Farewell(io::Loop& loop, calls::Client& client, process::History& history, Task done);
+
+  /// Starts it once all that has been appended is committed. Until then, the next process of the
+  /// name already waits for it. Later calls do nothing.
+  void start_once_confirmed();
+  [[nodiscard]] bool is_held() const { return is_held_; }
 
  private:
   struct Sent {
@@ -36,6 +41,7 @@ class Farewell {
   calls::Client& client_;
   process::History& history_;
   Task done_;
+  bool is_held_ = true;
   std::unique_ptr<calls::Session> session_;
   std::map<CallId, Sent> unanswered_;
   CallId last_call_;

@@ -20,9 +20,6 @@ using process::Standing;
 
 /// How long a killed process may wait for its last writes.
 constexpr Duration kill_grace = 2s;
-/// For the restore of one that is killed while it has no life.
-constexpr Duration rehearsal_time_max = 20s;
-constexpr Duration rehearsal_check_every = 20ms;
 constexpr std::size_t reports_max = 32;
 constexpr Duration memory_check_every = 500ms;
 /// By then, every wait that it is in has lasted long enough to show whether it is stuck.
@@ -48,7 +45,7 @@ Process::Process(process::Facilities& facilities, process::Uploads& uploads, Adm
     watchers_.notify();
   });
   follow_publication();
-  if (has_ended()) cleanup_.say_farewell();
+  if (has_ended()) cleanup_.follow_end();
   if (const Duration pause(history_->standing().resume_after_ns()); pause > Duration{}) {
     back_off_ = facilities_.loop.after(pause, [this] {
       if (state() != Standing::PAUSED || cleanup_.is_ending()) return;
@@ -165,7 +162,6 @@ bool Process::is_gone() const {
 Life* Process::live() const { return life_ && life_->is_live() ? life_.get() : nullptr; }
 
 void Process::begin_life(std::unique_ptr<Life> rehearsed) {
-  if (rehearsal_) return;
   wake();
   retry_ = {};
   late_holding_check_ = {};
@@ -271,7 +267,7 @@ void Process::on_life_ended(Life::End end, std::string reason) {
     };
     process::ShardLog& log = history_->log();
     log.is_committed() ? note() : log.when_committed(log.appended(), std::move(note));
-    return cleanup_.say_farewell();
+    return cleanup_.follow_end();
   }
   spdlog::warn("{}: {}", history_->spec().name(), reason);
   if (end == Life::End::stuck) return stand(Standing::PARKED, std::move(reason));
@@ -316,71 +312,60 @@ void Process::kill() {
     life_->signal(SIGKILL, 0, [] {});
     return await_end(0);
   }
-  const process::Checkpoint& last = history_->checkpoint();
-  // Only a replay can tell what it has made since.
-  const bool is_known =
-      history_->batches().empty() && (last.count() == 0 || last.has_has_private_files());
-  if (is_known && !last.has_private_files()) return end_without_life();
-  drop_life();
-  // A whole fleet may be killed because it does not fit.
-  if (!last.has_private_files() && !claim_memory().try_resume(last.resident_bytes()))
-    return end_without_life("its node had no memory to look for files in its private folders");
-  rehearsal_ = Life::rehearse(facilities_, uploads_, *history_, [](const std::string&) {});
-  await_rehearsal(facilities_.loop.now() + rehearsal_time_max);
+  end_with_leftovers();
 }
 
 void Process::await_end(std::uint64_t archived_bytes) {
   kill_deadline_ = facilities_.loop.after(kill_grace, [this, archived_bytes] {
     const process::Stream* archive = history_->streams().find(outside::leftovers);
     const std::uint64_t bytes = archive != nullptr ? process::end_of(*archive) : 0;
-    bytes > archived_bytes ? await_end(bytes) : finish_kill();
+    bytes > archived_bytes ? await_end(bytes) : end_with_leftovers();
   });
 }
 
-void Process::await_rehearsal(Instant until) {
-  kill_deadline_ = facilities_.loop.after(rehearsal_check_every, [this, until] {
-    const bool is_on = rehearsal_ && !rehearsal_->has_rehearsed() && facilities_.loop.now() < until;
-    is_on ? await_rehearsal(until) : finish_kill();
-  });
-}
-
-void Process::finish_kill(std::string archive) {
-  if (has_ended() || cleanup_.is_ending()) return;
-  const Life* life = rehearsal_ ? rehearsal_.get() : life_.get();
-  const kernel::Kernel* kernel = life != nullptr ? life->kernel() : nullptr;
-  const std::uint64_t size = kernel != nullptr ? kernel->weigh_leftovers() : 0;
+std::optional<Leftovers> Process::leftovers_at_hand() {
+  if (!live()) {
+    const process::Checkpoint& last = history_->checkpoint();
+    const bool is_known =
+        history_->batches().empty() && (last.count() == 0 || last.has_has_private_files());
+    const bool has_none = is_known && !last.has_private_files();
+    return has_none ? std::optional(Leftovers{}) : std::nullopt;
+  }
+  Leftovers leftovers;
+  if (!life_->has_kernel()) {
+    if (!life_->has_leftovers()) return leftovers;
+    // A parallel program's archive is in no log, if its end has yet to be saved.
+    leftovers.archive = life_->unsaved_leftovers();
+    if (leftovers.archive.empty()) return std::nullopt;
+    leftovers.description = outside::describe_leftovers("see the archive", true);
+    return leftovers;
+  }
+  const kernel::Kernel* kernel = life_->kernel();
+  if (kernel == nullptr) return std::nullopt;
+  const std::uint64_t size = kernel->weigh_leftovers();
   if (size > 0) {
-    // Files that can change no more are packed in steps, so that the loop is not held up.
-    constexpr std::uint64_t step_bytes = 64 << 20;
-    const bool is_still = rehearsal_ && rehearsal_->has_rehearsed();
-    archive.reserve(size);
-    kernel->pack_leftovers(archive, is_still ? archive.size() + step_bytes : UINT64_MAX);
-    if (is_still && archive.size() < size) {
-      kill_deadline_ = facilities_.loop.after(
-          1ms, [this, start = std::make_shared<std::string>(std::move(archive))] {
-            finish_kill(std::move(*start));
-          });
-      return;
-    }
+    leftovers.archive.reserve(size);
+    kernel->pack_leftovers(leftovers.archive, UINT64_MAX);
   }
-  const std::string left = kernel != nullptr ? kernel->name_leftovers() : "";
-  std::string reason = left.empty() ? "" : outside::describe_leftovers(left, !archive.empty());
-  if (rehearsal_ && !rehearsal_->has_rehearsed()) {
-    reason = fmt::format("its replay took too long, so its latest private files may be lost{}{}",
-                         reason.empty() ? "" : "; ", reason);
-  } else if (rehearsal_ && kernel == nullptr) {
-    reason = "it could not be restored, so any files in its private folders are gone";
-  }
-  end_without_life(std::move(reason), std::move(archive));
+  if (const std::string names = kernel->name_leftovers(); !names.empty())
+    leftovers.description = outside::describe_leftovers(names, size > 0);
+  return leftovers;
 }
 
-void Process::end_without_life(std::string reason, std::string leftovers) {
+void Process::end_with_leftovers(std::string reason) {
+  if (has_ended() || cleanup_.is_ending()) return;
+  std::optional<Leftovers> known = leftovers_at_hand();
+  if (known && known->archive.empty() && known->description.empty())
+    return end_without_life(std::move(reason));
   std::optional<calls::Parting> parting = live() ? std::optional(life_->parting()) : std::nullopt;
-  // A parallel program's archive is in no log, if its end has yet to be saved.
-  if (live() && !life_->has_kernel() && leftovers.empty()) leftovers = life_->unsaved_leftovers();
   drop_life();
-  rehearsal_.reset();
-  cleanup_.end(std::move(reason), std::move(parting), std::move(leftovers));
+  cleanup_.end_unpacked(std::move(reason), std::move(parting), std::move(known));
+}
+
+void Process::end_without_life(std::string reason) {
+  std::optional<calls::Parting> parting = live() ? std::optional(life_->parting()) : std::nullopt;
+  drop_life();
+  cleanup_.end(std::move(reason), std::move(parting));
 }
 
 void Process::pause() {
@@ -507,7 +492,7 @@ void Process::tick(Instant now) {
   checkpoint_age_.on_tick(now, live() && life_->has_unsaved_work());
   const bool awaits_life = state() == Standing::RUNNING && !life_;
   if (is_life_active || awaits_life || room_wait_.is_waiting() || cleanup_.is_ending() ||
-      cleanup_.is_unsealed() || state() == Standing::PURGED ||
+      cleanup_.is_unsealed() || history_->is_unpacked() || state() == Standing::PURGED ||
       history_->is_at(process::Upgrade::WATCHED)) {
     active_at_ = now;
   }

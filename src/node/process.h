@@ -65,6 +65,8 @@ class Process {
   /// Ends it soon, whatever its state.
   void kill();
   [[nodiscard]] bool is_killed() const { return is_killed_; }
+  /// Ends it at once, as if by SIGKILL, whatever its state. Its private files are kept.
+  void end_with_leftovers(std::string reason = {});
   /// Stops it at a fresh checkpoint, until `resume`. One that has yet to replay its log cannot take
   /// one, so ask again after each change.
   void pause();
@@ -81,15 +83,16 @@ class Process {
   /// Undoes that, once any checkpoint that it began is done.
   void carry_on();
   /// It has no life, and no checkpoint on its way.
-  [[nodiscard]] bool is_at_rest() const { return !life_ && !rehearsal_ && !cleanup_.is_ending(); }
+  [[nodiscard]] bool is_at_rest() const { return !life_ && !cleanup_.is_ending(); }
 
-  /// Ends it at once, as if by SIGKILL. `leftovers` is an archive of its private files, if any.
-  void end_without_life(std::string reason = {}, std::string leftovers = {});
+  /// Ends it at once, as if by SIGKILL, and drops its private files.
+  void end_without_life(std::string reason = {});
   /// Gives a life to one that has none, once a quorum has confirmed all that is appended.
   void restart();
   /// If it waits to hear what it holds at its upgrade point, the old program runs again instead.
   void turn_back_from_point();
   [[nodiscard]] ExitCleanup& remains() { return cleanup_; }
+  [[nodiscard]] const ExitCleanup& remains() const { return cleanup_; }
   void report(std::string text);
   void note_event(std::string_view kind, std::string_view text) const;
 
@@ -128,11 +131,8 @@ class Process {
   void drop_life();
   /// A killed program has more time for as long as the archive of its leftovers grows.
   void await_end(std::uint64_t archived_bytes);
-  /// Ends a killed process once `rehearsal_` can give its private files, or at that time.
-  void await_rehearsal(Instant until);
-  /// Ends a killed process that does not end by itself, with what private files can be had.
-  /// `archive` is as much of its leftovers as has been packed.
-  void finish_kill(std::string archive = {});
+  /// Nothing if only a replay can tell.
+  [[nodiscard]] std::optional<Leftovers> leftovers_at_hand();
   /// `leftovers` names the private files that it leaves.
   void on_life_parted(const std::string& leftovers);
   void ask_what_it_holds(const std::set<std::string>& servers, const std::string& leftovers);
@@ -157,8 +157,6 @@ class Process {
   std::unique_ptr<process::History> history_;
   std::unique_ptr<process::PublishedPort> published_;
   std::unique_ptr<process::Life> life_;
-  /// Restores the private files of a killed process that has no life, without letting it act.
-  std::unique_ptr<process::Life> rehearsal_;
   /// As of the latest append.
   process::Standing::State appended_state_ = state();
   process::Standing::State saved_state_ = state();
@@ -174,7 +172,7 @@ class Process {
   Watchers watchers_{facilities_.loop};
   CheckpointAge checkpoint_age_{history_->checkpoint(), facilities_.loop};
   RoomWait room_wait_;
-  ExitCleanup cleanup_{facilities_, *history_};
+  ExitCleanup cleanup_{facilities_, uploads_, admission_.memory(), *history_};
   Restarts restarts_;
 
   Instant feeder_seen_at_;

@@ -48,6 +48,10 @@ Result<> check_can_restart(const History& history) {
   if (history.standing().state() != Standing::ENDED) {
     return fail(EBUSY, "{0} has not exited; end it with `perdure kill {0}`", name);
   }
+  if (history.is_unpacked()) {
+    return fail(EBUSY, "the private files of {0} are not packed yet; `perdure ps {0}` says why",
+                name);
+  }
   if (!history.batches().empty()) {
     return fail(ENOSPC, "{} was killed on full disks; free some space, and repeat this", name);
   }

@@ -234,7 +234,7 @@ void Upgrades::commit(Process& successor) {
   Standing standing;
   standing.set_state(Standing::PURGED);
   predecessor.history().append(std::move(remains), std::move(standing));
-  predecessor.remains().say_farewell();
+  predecessor.remains().follow_end();
   INVARIANT(phase_of(successor) == UpgradePhase::committed);
 }
 

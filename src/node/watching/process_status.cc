@@ -102,6 +102,10 @@ ProcessInfo describe(const Process& process, Duration stuck_after) {
     info.set_checkpoint_age_ns((process.facilities().loop.now() - checkpoint.taken_at()).count());
   }
   info.set_reason(history.standing().reason());
+  if (history.is_unpacked()) {
+    *info.mutable_reason() +=
+        (info.reason().empty() ? "" : "; ") + process.remains().describe_packing();
+  }
   info.set_exit_status(history.standing().exit_status());
   info.set_restarts(history.restarts());
   describe_upgrade(history, info);

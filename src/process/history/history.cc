@@ -84,6 +84,12 @@ std::vector<BlobId> blobs_of(const Checkpoint& checkpoint) {
   for (const FileRef& file : checkpoint.files()) {
     std::ranges::copy(chunks_of(file), std::back_inserter(blobs));
   }
+  if (checkpoint.has_unpacked()) {
+    // Both name the program's own files.
+    std::ranges::copy(blobs_of(checkpoint.unpacked().checkpoint()), std::back_inserter(blobs));
+    std::ranges::sort(blobs);
+    blobs.erase(std::ranges::unique(blobs).begin(), blobs.end());
+  }
   return blobs;
 }
 
@@ -177,6 +183,7 @@ Checkpoint History::remains() const {
   remains.set_wall_ns(checkpoint().wall_ns());
   remains.set_resumes(checkpoint().resumes());
   streams_.save(*remains.mutable_streams());
+  std::ranges::for_each(*remains.mutable_streams(), drop_unfinished_write);
   *remains.mutable_servers() = checkpoint().servers();
   *remains.mutable_parting() = checkpoint().parting();
   remains.set_input_bytes(checkpoint().input_bytes());
@@ -203,6 +210,52 @@ Checkpoint History::remains() const {
   }
   if (!is_tracked) remains.mutable_parting()->set_manner(calls::Parting::UNKNOWN);
   return remains;
+}
+
+Checkpoint History::unsealed_remains(bool keeps_image) const {
+  Checkpoint unsealed = remains();
+  unsealed.set_next_batch(checkpoint().next_batch());
+  unsealed.set_resumes(checkpoint().resumes());
+  *unsealed.mutable_streams() = checkpoint().streams();
+  if (keeps_image) {
+    Unpacked& unpacked = *unsealed.mutable_unpacked();
+    *unpacked.mutable_checkpoint() = checkpoint();
+    unpacked.mutable_checkpoint()->clear_streams();
+    unpacked.set_end_batch(next_batch());
+  }
+  return unsealed;
+}
+
+std::unique_ptr<History> History::before_its_end(bool with_batches) const {
+  INVARIANT(is_unpacked());
+  const Unpacked& unpacked = checkpoint().unpacked();
+  Base base = base_;
+  base.clear_standing();
+  *base.mutable_checkpoint() = unpacked.checkpoint();
+  *base.mutable_checkpoint()->mutable_streams() = checkpoint().streams();
+  const std::uint64_t count = with_batches ? unpacked.end_batch() - checkpoint().next_batch() : 0;
+  // An accepted loss may have taken the last of them.
+  const auto end = batches_.begin() + static_cast<std::ptrdiff_t>(std::min(count, batches_.size()));
+  return std::unique_ptr<History>(new History(log_, {.id = id_,
+                                                     .base = std::move(base),
+                                                     .base_index = base_index_,
+                                                     .batches = {batches_.begin(), end},
+                                                     .streams = Streams(checkpoint().streams())}));
+}
+
+bool History::may_replay_from_servers() const {
+  if (spec().mounts().empty()) return false;
+  const Checkpoint& last = checkpoint().unpacked().checkpoint();
+  if (last.has_maps_snapshots() ? last.maps_snapshots() : last.count() > 0) return true;
+  // The log does not say what a call was, but this is the form of PERDURE_OP_SNAPSHOT's answer.
+  const auto may_open_snapshot = [](const Entry& entry) {
+    calls::Outcome outcome;
+    return outcome.ParseFromString(entry.answered().outcome()) && outcome.has_opened() &&
+           outcome.numbers_size() == 1 && outcome.strings_size() == 1;
+  };
+  return std::ranges::any_of(batches_, [&](const LoggedBatch& logged) {
+    return std::ranges::any_of(logged.batch.decode().entries(), may_open_snapshot);
+  });
 }
 
 std::string History::origin() const {

@@ -101,6 +101,16 @@ class History {
   /// ends without running again.
   [[nodiscard]] Checkpoint remains() const;
 
+  /// The same with its batches still to be applied, so that it needs no new blobs. With
+  /// `keeps_image`, it also has what a replay needs.
+  [[nodiscard]] Checkpoint unsealed_remains(bool keeps_image) const;
+  /// It has ended, but its image and log are kept until its leftovers have been packed.
+  [[nodiscard]] bool is_unpacked() const { return checkpoint().has_unpacked(); }
+  /// Of one that `is_unpacked`: a copy for a rehearsal, to which nothing may be appended.
+  [[nodiscard]] std::unique_ptr<History> before_its_end(bool with_batches) const;
+  /// Of one that `is_unpacked`: its replay may read pages that a server drops at the farewell.
+  [[nodiscard]] bool may_replay_from_servers() const;
+
   /// The first record of the process that takes over from one that has REACHED its upgrade point.
   [[nodiscard]] Base successor() const;
   /// The first record of the process that runs the program of an ended one again.

@@ -8,6 +8,16 @@
 
 namespace perdure::process {
 
+namespace {
+
+/// Each archive is named in every base. So past the first few, one takes at least this much room.
+constexpr int cheap_archives = 16;
+constexpr std::uint64_t charge_bytes_min = 1 << 20;
+/// That would not bound them for a process with a huge limit, or none.
+constexpr int archives_max = 1024;
+
+}  // namespace
+
 bool holds_leftovers(std::string_view stream) { return stream.starts_with(outside::leftovers); }
 
 std::string earlier_leftovers(int number) {
@@ -27,11 +37,14 @@ bool pass_on_leftovers(StreamList& streams, std::string_view latest, std::uint64
   std::uint64_t room = disk_bytes_max == 0 ? UINT64_MAX : disk_bytes_max / 4;
   int kept = 0;
   bool keeps_latest = false;
-  for (int number = 0; number <= earlier_leftovers_max && kept < earlier_leftovers_max; ++number) {
+  for (int number = 0; number <= archives.size() && kept < archives_max; ++number) {
     const std::string name = number == 0 ? std::string(latest) : earlier_leftovers(number);
     const auto archive = std::ranges::find(archives, name, &Stream::name);
-    if (archive == archives.end() || (kept > 0 && end_of(*archive) > room)) continue;
-    if (kept > 0) room -= end_of(*archive);
+    if (archive == archives.end()) continue;
+    const std::uint64_t least = kept < cheap_archives ? 0 : charge_bytes_min;
+    const std::uint64_t charge = kept == 0 ? 0 : std::max(end_of(*archive), least);
+    if (charge > room) continue;
+    room -= charge;
     archive->set_name(earlier_leftovers(++kept));
     *streams.Add() = std::move(*archive);
     keeps_latest |= number == 0;

@@ -12,7 +12,6 @@ namespace perdure::process {
 
 /// Only in the checkpoint of a program that is held at its upgrade point. No life has it.
 inline constexpr std::string_view upgrade_leftovers = "/leftovers/0";
-inline constexpr int earlier_leftovers_max = 16;
 
 [[nodiscard]] bool holds_leftovers(std::string_view stream);
 /// They are numbered from 1, which is the latest, with no gaps.

@@ -39,7 +39,39 @@ void trim(Stream& stream, std::uint64_t offset) {
   drop_tail_before(stream, stream.start());
 }
 
+/// A chunk that reaches past the offset then names only the start of its blob.
+void drop_from(Stream& stream, std::uint64_t offset) {
+  auto& chunks = *stream.mutable_chunks();
+  while (!chunks.empty() && chunks.rbegin()->offset() >= offset) chunks.RemoveLast();
+  if (!chunks.empty()) {
+    Stream::Chunk& last = *chunks.rbegin();
+    last.set_size(std::min(last.size(), offset - last.offset()));
+  }
+  stream.set_tail_offset(std::min(stream.tail_offset(), offset));
+  stream.mutable_tail()->resize(offset - stream.tail_offset());
+}
+
+void append(Stream& stream, const Entry& entry, std::string_view bytes) {
+  if (!entry.append().continues()) {
+    drop_unfinished_write(stream);
+  } else if (!stream.has_unfinished_from()) {
+    unmark_end(stream);
+  }
+  if (entry.append().is_unfinished()) stream.set_unfinished_from(end_of(stream));
+  append_to_tail(*stream.mutable_tail(), bytes);
+  if (entry.append().is_unfinished()) return;
+  stream.clear_unfinished_from();
+  mark_end(stream, entry.has_written_s() ? entry.written_s() * 1s : Duration(entry.wall_ns()));
+}
+
 }  // namespace
+
+void drop_unfinished_write(Stream& stream) {
+  if (!stream.has_unfinished_from()) return;
+  drop_from(stream, stream.unfinished_from());
+  stream.clear_unfinished_from();
+  stream.set_writes_dropped(stream.writes_dropped() + 1);
+}
 
 Excerpt::Excerpt(const Stream& stream, std::uint64_t offset, std::size_t size)
     : from_(std::min(offset, end_of(stream))), to_(std::min(from_ + size, end_of(stream))) {
@@ -61,7 +93,8 @@ Result<std::string> Excerpt::read(store::Store& store) const {
   for (const auto& chunk : chunks_) {
     const std::string whole = TRY(read_packed_blob(store, stored_id<BlobId>(chunk.blob())));
     const std::uint64_t first = std::max(from_, chunk.offset());
-    bytes.append(whole, first - chunk.offset(), to_ - first);
+    bytes.append(whole, first - chunk.offset(),
+                 std::min(to_, chunk.offset() + chunk.size()) - first);
   }
   return bytes + tail_;
 }
@@ -77,7 +110,7 @@ const Stream* Streams::find(std::string_view name) const {
 
 std::uint64_t Streams::kept_bytes() const {
   std::uint64_t bytes = 0;
-  for (const auto& [name, stream] : streams_) bytes += end_of(stream) - stream.start();
+  for (const auto& [name, stream] : streams_) bytes += stored_end_of(stream) - stream.start();
   return bytes;
 }
 
@@ -85,7 +118,7 @@ std::uint64_t Streams::charged_bytes() const {
   std::uint64_t bytes = 0;
   for (const auto& [name, stream] : streams_) {
     if (!holds_leftovers(name) || name == outside::leftovers)
-      bytes += end_of(stream) - stream.start();
+      bytes += stored_end_of(stream) - stream.start();
   }
   return bytes;
 }
@@ -96,18 +129,15 @@ void Streams::save(StreamList& saved) const {
 }
 
 void Streams::apply(const Entry& entry) {
-  const auto append = [&](const std::string& name, const std::string& bytes) {
+  const auto named = [&](const std::string& name) -> Stream& {
     const auto [place, is_new] = streams_.try_emplace(name);
     if (is_new) place->second.set_name(place->first);
-    if (entry.append().continues()) unmark_end(place->second);
-    append_to_tail(*place->second.mutable_tail(), bytes);
-    mark_end(place->second,
-             entry.has_written_s() ? entry.written_s() * 1s : Duration(entry.wall_ns()));
+    return place->second;
   };
   if (entry.has_append()) {
-    append(entry.append().stream(), entry.append().bytes());
+    append(named(entry.append().stream()), entry, entry.append().bytes());
   } else if (!entry.readings().output().empty()) {
-    append(std::string(output_stream), entry.readings().output());
+    append(named(std::string(output_stream)), entry, entry.readings().output());
   } else if (entry.has_trim() || entry.has_expired()) {
     const Entry::Trim& cut = entry.has_trim() ? entry.trim() : entry.expired();
     trim(streams_.at(cut.stream()), cut.offset());
@@ -118,16 +148,24 @@ void Streams::adopt(const StreamList& sealed) {
   for (const Stream& earlier : sealed) {
     if (earlier.name() == upgrade_leftovers) continue;
     Stream& stream = streams_.at(earlier.name());
-    *stream.mutable_chunks() = earlier.chunks();
-    drop_tail_before(stream, earlier.tail_offset());
+    Stream shared = earlier;
+    // The write that was unfinished then may be one of those that have been dropped since.
+    if (earlier.has_unfinished_from() && earlier.writes_dropped() != stream.writes_dropped()) {
+      const std::uint64_t sure_end = std::max(earlier.unfinished_from(), stream.tail_offset());
+      drop_from(shared, std::min(sure_end, stored_end_of(earlier)));
+    }
+    *stream.mutable_chunks() = std::move(*shared.mutable_chunks());
+    drop_tail_before(stream, shared.tail_offset());
     trim(stream, stream.start());
   }
 }
 
 std::vector<PackedBlob> seal(Stream& stream, store::Store& store) {
-  if (stream.tail().size() <= tail_bytes_max) return {};
+  // There may be hundreds of earlier programs' archives, and they never grow.
+  const bool is_earlier = holds_leftovers(stream.name()) && stream.name() != outside::leftovers;
+  if (stream.tail().size() <= (is_earlier ? 0 : tail_bytes_max)) return {};
   std::uint64_t offset = stream.tail_offset();
-  stream.set_tail_offset(end_of(stream));
+  stream.set_tail_offset(stored_end_of(stream));
   std::string bytes = std::exchange(*stream.mutable_tail(), {});
 
   for (auto& chunks = *stream.mutable_chunks(); !chunks.empty(); chunks.RemoveLast()) {
@@ -135,7 +173,7 @@ std::vector<PackedBlob> seal(Stream& stream, store::Store& store) {
     if (last.size() > bytes.size() * 2 || last.size() + bytes.size() > chunk_bytes_max) break;
     const auto earlier = read_packed_blob(store, stored_id<BlobId>(last.blob()));
     if (!earlier) break;  // It is being repaired, and merging can wait.
-    bytes.insert(0, *earlier);
+    bytes.insert(0, *earlier, 0, last.size());
     offset = last.offset();
   }
 

@@ -37,6 +37,7 @@ class Streams {
 
   [[nodiscard]] const Stream* find(std::string_view name) const;
   [[nodiscard]] const std::map<std::string, Stream, std::less<>>& all() const { return streams_; }
+  /// With those of unfinished writes, as is the next.
   [[nodiscard]] std::uint64_t kept_bytes() const;
   /// Those that count toward the process's limit: all but earlier programs' leftovers.
   [[nodiscard]] std::uint64_t charged_bytes() const;
@@ -52,9 +53,18 @@ class Streams {
   std::map<std::string, Stream, std::less<>> streams_;
 };
 
-[[nodiscard]] inline std::uint64_t end_of(const Stream& stream) {
+/// Past all its bytes, even those of an unfinished write.
+[[nodiscard]] inline std::uint64_t stored_end_of(const Stream& stream) {
   return stream.tail_offset() + stream.tail().size();
 }
+
+/// Where its last whole write ends.
+[[nodiscard]] inline std::uint64_t end_of(const Stream& stream) {
+  return stream.has_unfinished_from() ? stream.unfinished_from() : stored_end_of(stream);
+}
+
+/// Does nothing if it has none.
+void drop_unfinished_write(Stream& stream);
 
 /// Moves a long tail into chunks, and returns their blobs. Small chunks are merged, so that their
 /// number follows the stream's size and not its age. Blocks.

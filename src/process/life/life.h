@@ -83,6 +83,10 @@ class Life {
   [[nodiscard]] LoadedCode loaded_code() const { return outside_.loaded_code(); }
   /// What its queues are to be told if it ends now.
   [[nodiscard]] calls::Parting parting() const { return outside_.parting(); }
+  /// The program has packed some private files at its end.
+  [[nodiscard]] bool has_leftovers() {
+    return outside_.streams().all().find(outside::leftovers) != nullptr;
+  }
   /// The archive of a program that has ended, unless a checkpoint has some of it.
   [[nodiscard]] std::string unsaved_leftovers();
   /// As Kernel::early_status, while an upgrade watches it.

@@ -26,6 +26,12 @@ void LoggedHost::save(const CallTable& table, Image& image, CheckpointWriter::Dr
       *draft.checkpoint.add_files() = pin.ref();
     }
   }
+  // The answer to a call in the table may be mapped with nothing more in the log.
+  const auto may_open_snapshot = [](const Call& call) {
+    return call.is_answered && call.answer.opened;
+  };
+  draft.checkpoint.set_maps_snapshots(!image.snapshots().empty() ||
+                                      std::ranges::any_of(table.calls(), may_open_snapshot));
 }
 
 std::optional<PageWait> LoggedHost::page_wait() const {
