@@ -27,6 +27,10 @@ class Output {
   virtual Result<std::uint64_t> append(std::string_view stream, std::string_view bytes) = 0;
   /// The same for a later piece of one write, which retention must not part from the earlier.
   virtual Result<std::uint64_t> append_more(std::string_view stream, std::string_view bytes) = 0;
+  /// A piece of a long write to a journal. Nothing of that write can be seen until `append_more`
+  /// has ended it, and any other append drops it.
+  virtual Result<> append_unfinished(std::string_view stream, std::string_view bytes,
+                                     bool is_first) = 0;
   /// Gives up the bytes before `offset`. Offsets do not shift.
   virtual Result<> trim(std::string_view stream, std::uint64_t offset) = 0;
   [[nodiscard]] virtual std::optional<std::uint64_t> stream_end(std::string_view stream) const = 0;

@@ -128,6 +128,9 @@ class FakeOutside : public outside::Time,
   Result<std::uint64_t> append_more(std::string_view stream, std::string_view bytes) override {
     return append(stream, bytes);
   }
+  Result<> append_unfinished(std::string_view, std::string_view, bool) override {
+    return fail(ENOSYS);
+  }
   Result<> trim(std::string_view, std::uint64_t) override { return fail(ENOSYS); }
   [[nodiscard]] std::optional<std::uint64_t> stream_end(std::string_view stream) const override;
   [[nodiscard]] std::vector<std::string> journals() const override;

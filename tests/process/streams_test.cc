@@ -19,6 +19,16 @@ class Journal : public ::testing::Test {
     streams.apply(entry);
     everything += bytes;
   }
+  void append_piece(const std::string& bytes, bool is_first, bool is_last) {
+    Entry entry;
+    entry.mutable_append()->set_stream("j");
+    entry.mutable_append()->set_bytes(bytes);
+    entry.mutable_append()->set_continues(!is_first);
+    entry.mutable_append()->set_is_unfinished(!is_last);
+    streams.apply(entry);
+    pieces = (is_first ? "" : pieces) + bytes;
+    if (is_last) everything += std::exchange(pieces, {});
+  }
   void trim(std::uint64_t offset) {
     Entry entry;
     entry.mutable_trim()->set_stream("j");
@@ -36,6 +46,8 @@ class Journal : public ::testing::Test {
   testing::MemoryShard store;
   Streams streams{{}};
   std::string everything;
+  /// Of the write that is unfinished.
+  std::string pieces;
 };
 
 TEST_F(Journal, AnyRangeReadsBackWhileItIsAppendedTrimmedAndSealed) {
@@ -59,6 +71,42 @@ TEST_F(Journal, AnyRangeReadsBackWhileItIsAppendedTrimmedAndSealed) {
     ASSERT_EQ(end_of(stream()), everything.size());
     ASSERT_EQ(Excerpt(stream(), from, size).read(store).value(), everything.substr(from, size));
   }
+}
+
+TEST_F(Journal, ItEndsAtItsLastWholeWriteWhateverIsSealedOrDroppedMeanwhile) {
+  std::mt19937 chance(2);
+  const auto step = [&] {
+    std::string bytes(1 + (chance() % 6000), '\0');
+    for (char& byte : bytes) byte = static_cast<char>(chance());
+    // A new write comes amid another if that one's writer has died.
+    append_piece(bytes, pieces.empty() || chance() % 4 == 0, chance() % 4 == 0);
+    if (chance() % 30 == 0) trim(everything.size() - std::min(everything.size(), chance() % 9000));
+  };
+  for (int round = 0; round < 2000; ++round) {
+    step();
+    const StreamList sealed = sealed_copy();
+    for (auto steps = chance() % 4; steps > 0; --steps) step();
+    streams.adopt(sealed);
+
+    // The checkpoint keeps no other blob alive.
+    for (const Stream::Chunk& chunk : stream().chunks())
+      ASSERT_EQ(std::ranges::count(sealed[0].chunks(), chunk.blob(), &Stream::Chunk::blob), 1);
+    ASSERT_EQ(end_of(stream()), everything.size());
+    ASSERT_EQ(Excerpt(stream(), stream().start(), 1 << 30).read(store).value(),
+              everything.substr(stream().start()));
+  }
+}
+
+TEST_F(Journal, AnUnfinishedWriteHasNoPlaceWhereRetentionCouldCutIt) {
+  append("whole");
+  append_piece("first", true, false);
+  append_piece("second", false, false);
+  EXPECT_EQ(*stream().mark_offsets().rbegin(), 5);
+
+  append_piece("", false, true);
+
+  EXPECT_EQ(std::vector(stream().mark_offsets().begin(), stream().mark_offsets().end()),
+            (std::vector<std::uint64_t>{5, 16}));
 }
 
 TEST_F(Journal, ItsChunksStayFewOverManyCheckpoints) {

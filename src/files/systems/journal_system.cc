@@ -34,6 +34,9 @@ Result<Status> journal_status(const outside::Outside& outside, std::string_view 
   return status;
 }
 
+/// Under this a thread's memo names the journal of its long write.
+const Key long_write("long write to a journal");
+
 class JournalFile final : public NamedFile {
  public:
   explicit JournalFile(Opening opening, std::uint64_t resting_cursor = 0)
@@ -41,7 +44,8 @@ class JournalFile final : public NamedFile {
 
   /// Every write appends. One that asks for another place is refused.
   Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset at) override {
-    if (!at && !bytes.empty()) TRY(fill_hole(memo));
+    const bool is_amid = is_amid_long_write(memo, stream());
+    if (!at && !bytes.empty() && !is_amid) TRY(fill_hole(memo));
     const bool names_a_place = (flags() & O_APPEND) == 0 && (at || cursor() != resting_cursor_);
     if (names_a_place && memo.progress() == 0 && !services().has(quirk::journals_ignore_offsets) &&
         at.value_or(cursor()) != outside().output.stream_end(stream())) {
@@ -50,12 +54,24 @@ class JournalFile final : public NamedFile {
     TRY(services().locked_work->before_write(hash64(stream()), bytes));
     if (!services().has(quirk::unfenced_journals)) TRY(services().confirm_locks(memo));
     TRY(pace_long_write(outside(), memo));
-    const std::size_t size = TRY(append_to_stream(outside(), stream(), bytes, memo.progress() > 0));
+    std::size_t size = bytes.size();
+    if (memo.note(long_write) != nullptr) {
+      TRY(outside().output.append_unfinished(stream(), bytes, !is_amid));
+    } else {
+      size = TRY(append_to_stream(outside(), stream(), bytes, memo.progress() > 0));
+    }
     services().locked_work->on_written(hash64(stream()));
     if (!at) set_cursor(resting_cursor_ = outside().output.stream_end(stream()).value_or(0));
     return size;
   }
 
+  Result<> finish_long_write(Offset at) {
+    const std::uint64_t end = TRY(outside().output.append_more(stream(), ""));
+    if (!at) set_cursor(resting_cursor_ = end);
+    return {};
+  }
+
+  [[nodiscard]] std::string_view stream() const { return stream_of(path().text()); }
   Result<Status> stat(Memo&) override { return journal_status(outside(), stream()); }
   Result<> change(Memo&, const Change&) override { return fail(EPERM); }
   Result<> sync(Memo& memo) override { return sync_streams(outside(), memo); }
@@ -65,7 +81,6 @@ class JournalFile final : public NamedFile {
 
  private:
   [[nodiscard]] outside::Outside& outside() const { return services().outside; }
-  [[nodiscard]] std::string_view stream() const { return stream_of(path().text()); }
 
   /// Programs that write sparse files, such as `xz`, seek over zeros.
   Result<> fill_hole(Memo& memo) {
@@ -115,6 +130,25 @@ class JournalFile final : public NamedFile {
 };
 
 }  // namespace
+
+std::string_view journal_of(const File& file) {
+  return file.kind() == journal_kind ? static_cast<const JournalFile&>(file).stream() : "";
+}
+
+void begin_long_write(Memo& memo, std::string_view journal) {
+  memo.set_note(long_write, std::string(journal));
+}
+
+bool is_amid_long_write(const Memo& memo, std::string_view journal) {
+  const std::string* name = memo.progress() > 0 ? memo.note(long_write) : nullptr;
+  return name != nullptr && *name == journal;
+}
+
+Result<> finish_long_write(Memo& memo, File& file, Offset at) {
+  if (memo.note(long_write) == nullptr || memo.progress() == 0) return {};
+  memo.drop(long_write);
+  return static_cast<JournalFile&>(file).finish_long_write(at);
+}
 
 void JournalSystem::add_kinds(Restorer& restorer) {
   NamedFile::add_kind(restorer, services_, journal_kind, [](Opening opening, const auto& saved) {

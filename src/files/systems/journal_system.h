@@ -22,4 +22,14 @@ class JournalSystem final : public FileSystem {
   Services& services_;
 };
 
+/// Empty unless the file is a journal.
+[[nodiscard]] std::string_view journal_of(const File& file);
+
+/// The pieces that the call goes on to write to this journal make one write, which counts only once
+/// `finish_long_write` has ended it. Nobody else may append there meanwhile.
+void begin_long_write(Memo& memo, std::string_view journal);
+[[nodiscard]] bool is_amid_long_write(const Memo& memo, std::string_view journal);
+/// Does nothing unless the call is amid one.
+Result<> finish_long_write(Memo& memo, File& file, Offset at);
+
 }  // namespace perdure::files

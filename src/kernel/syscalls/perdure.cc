@@ -12,6 +12,7 @@
 #include "kernel/signals/delivery.h"
 #include "kernel/start_request.h"
 #include "kernel/syscalls/families.h"
+#include "kernel/syscalls/files/turns.h"
 #include "kernel/system.h"
 #include "kernel/upgrade/upgrade_point.h"
 #include "kernel/waiting.h"
@@ -238,6 +239,7 @@ Result<std::uint64_t> append_once(const Syscall& call, Address name_at, Address 
   const std::string name = TRY(read_journal_name(call, name_at));
   const std::string bytes = TRY(call.read_bytes(data, size));
   if (!call.has(quirk::unfenced_journals)) TRY(call.vfs().confirm_locks(memo));
+  TRY(await_journal(call, name));
   const Result<std::uint64_t> end = call.outside().output.append(name, bytes);
   if (!end && end.error().code == EAGAIN) return files::blocked();
   return memo.first(key, TRY(end));

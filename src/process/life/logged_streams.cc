@@ -40,21 +40,32 @@ void LoggedStreams::save(Image& image, Checkpoint& checkpoint) const {
 
 Result<std::uint64_t> LoggedStreams::append(std::string_view stream, std::string_view bytes) {
   const io::OnLoop lock;
-  return add(stream, bytes, false);
+  return add(stream, bytes, {});
 }
 
 Result<std::uint64_t> LoggedStreams::append_more(std::string_view stream, std::string_view bytes) {
   const io::OnLoop lock;
-  return add(stream, bytes, true);
+  return add(stream, bytes, {.continues = true});
+}
+
+Result<> LoggedStreams::append_unfinished(std::string_view stream, std::string_view bytes,
+                                          bool is_first) {
+  const io::OnLoop lock;
+  TRY(add(stream, bytes, {.continues = !is_first, .is_unfinished = true}));
+  return {};
 }
 
 Result<std::uint64_t> LoggedStreams::add(std::string_view stream, std::string_view bytes,
-                                         bool continues) {
+                                         Place place) {
   if (bytes.size() > outside::append_bytes_max) return fail(EMSGSIZE);
-  TRY(check_room_for(bytes.size()));
+  const Stream* found = streams_.find(stream);
+  const std::uint64_t unfinished = found == nullptr ? 0 : stored_end_of(*found) - end_of(*found);
+  // To end a long write takes no room, and to drop one frees some.
+  const std::uint64_t freed = place.continues ? 0 : unfinished;
+  if (unfinished == 0 || bytes.size() > freed) TRY(check_room_for(bytes.size() - freed));
   const bool is_error = stream == outside::standard_error;
   if (is_error || stream == outside::standard_output) {
-    write(output_stream, OutputFrame{is_error, bytes}.encode(), continues);
+    write(output_stream, OutputFrame{is_error, bytes}.encode(), place);
     return (is_error ? error_bytes_ : output_bytes_) += bytes.size();
   }
   const bool is_journal = stream != outside::leftovers;
@@ -67,8 +78,8 @@ Result<std::uint64_t> LoggedStreams::add(std::string_view stream, std::string_vi
     upgrade_point_.on_change();
     takes_.on_change();
   }
-  write(stream, bytes, continues);
-  return old_end.value_or(0) + bytes.size();
+  write(stream, bytes, place);
+  return old_end.value_or(0) + unfinished - freed + bytes.size();
 }
 
 std::string_view LoggedStreams::acceptable_part_of(std::string_view output) const {
@@ -121,12 +132,13 @@ Result<> LoggedStreams::check_room_for(std::size_t bytes) const {
   return fail(EDQUOT);
 }
 
-void LoggedStreams::write(std::string_view stream, std::string_view bytes, bool continues) {
+void LoggedStreams::write(std::string_view stream, std::string_view bytes, Place place) {
   const Entry* entry =
       tape_.observe(Entry::kAppend, hash64(bytes, hash64(stream)), [&](Entry& fresh) {
         fresh.mutable_append()->mutable_stream()->assign(stream);
         fresh.mutable_append()->mutable_bytes()->assign(bytes);
-        fresh.mutable_append()->set_continues(continues);
+        fresh.mutable_append()->set_continues(place.continues);
+        fresh.mutable_append()->set_is_unfinished(place.is_unfinished);
       });
   if (entry != nullptr) streams_.apply(*entry);
   has_unhurried_bytes_ = !tape_.is_logged();

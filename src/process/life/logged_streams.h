@@ -37,6 +37,8 @@ class LoggedStreams final : public outside::Output {
 
   Result<std::uint64_t> append(std::string_view stream, std::string_view bytes) override;
   Result<std::uint64_t> append_more(std::string_view stream, std::string_view bytes) override;
+  Result<> append_unfinished(std::string_view stream, std::string_view bytes,
+                             bool is_first) override;
   Result<> trim(std::string_view stream, std::uint64_t offset) override;
   [[nodiscard]] std::optional<std::uint64_t> stream_end(std::string_view stream) const override;
   [[nodiscard]] std::vector<std::string> journals() const override;
@@ -55,9 +57,15 @@ class LoggedStreams final : public outside::Output {
   bool take_unhurried_bytes() { return std::exchange(has_unhurried_bytes_, false); }
 
  private:
-  Result<std::uint64_t> add(std::string_view stream, std::string_view bytes, bool continues);
+  /// Where some bytes stand in their write, as in Entry::Append.
+  struct Place {
+    bool continues = false;
+    bool is_unfinished = false;
+  };
+
+  Result<std::uint64_t> add(std::string_view stream, std::string_view bytes, Place place);
   Result<> check_room_for(std::size_t bytes) const;
-  void write(std::string_view stream, std::string_view bytes, bool continues);
+  void write(std::string_view stream, std::string_view bytes, Place place);
 
   const History& history_;
   Tape& tape_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "files/systems/journal_system.h"
 #include "kernel/system.h"
 #include "outside/quirks.h"
 
@@ -58,6 +59,16 @@ Result<> await_turn(const Syscall& call, const files::FileRef& file, FileUse use
     if (!conflict(*file, use, *thread.memo.held(turns_file), turn.use)) continue;
     hold_ticket(call, file, use, Stage::in_line);
     return files::blocked();
+  }
+  return {};
+}
+
+Result<> await_journal(const Syscall& call, std::string_view journal) {
+  if (journal.empty()) return {};
+  for (const auto& [id, thread] : call.system().threads()) {
+    if (id != call.thread().id && thread.progress &&
+        files::is_amid_long_write(thread.memo, journal))
+      return files::blocked();
   }
   return {};
 }

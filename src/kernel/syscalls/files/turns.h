@@ -27,4 +27,7 @@ auto with_cursor(const Syscall& call, const files::FileRef& file, Act act) -> de
   return result;
 }
 
+/// Blocks while another thread is amid a long write to this journal. Call before any append.
+Result<> await_journal(const Syscall& call, std::string_view journal);
+
 }  // namespace perdure::kernel
