@@ -125,5 +125,34 @@ TEST_F(Calls, TooManyCallsAreRefusedBeforeTheyHaveANumber) {
   EXPECT_EQ(table.check_room().error().code, EAGAIN);
 }
 
+TEST_F(Calls, AServerThatIsAwayTakesNoRoomFromAnother) {
+  const HandleId handle = attach();
+  while (table.check_room()) table.add(table.prepare(handle, operation(PERDURE_OP_TRANSFER)));
+
+  EXPECT_FALSE(table.check_room_at(SavedCall::SERVER, &servers["ledger-0"], 0));
+  EXPECT_TRUE(table.check_room_at(SavedCall::SERVER, &servers["queue-0"], 1 << 20));
+  EXPECT_TRUE(table.check_room_at(SavedCall::SYNC, nullptr, 0));
+}
+
+TEST_F(Calls, ClosesTakeNoRoomEvenAtTheirOwnServer) {
+  const HandleId root = attach();
+  while (table.check_room()) {
+    const HandleId handle = table.add_handle_like(root);
+    table.add(table.prepare_close(handle));
+  }
+
+  EXPECT_TRUE(table.check_room_at(SavedCall::SERVER, &servers["ledger-0"], 0));
+}
+
+TEST_F(Calls, ASmallCallIsNotRefusedForTheBytesOfOthers) {
+  const HandleId handle = attach();
+  calls::Operation large = operation(PERDURE_OP_ENQUEUE);
+  large.add_strings(std::string(1 << 20, 'x'));
+  while (table.check_room()) table.add(table.prepare(handle, large));
+
+  EXPECT_FALSE(table.check_room_at(SavedCall::SERVER, &servers["ledger-0"], 1 << 20));
+  EXPECT_TRUE(table.check_room_at(SavedCall::SERVER, &servers["ledger-0"], 10));
+}
+
 }  // namespace
 }  // namespace perdure::process

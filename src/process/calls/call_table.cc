@@ -26,6 +26,8 @@ void describe(Call& call, const calls::Operation& operation) {
   }
 }
 
+bool is_close(const Call& call) { return call.is_to_server() && call.code == PERDURE_OP_CLOSE; }
+
 /// Logs hold these, so it must never change.
 std::uint64_t fingerprint_of(const Call& call, const calls::Operation& operation) {
   std::uint64_t hash = hash64(server_name(call), call.target);
@@ -147,6 +149,26 @@ Result<> CallTable::check_room(std::size_t count_max) const {
   if (calls_.size() >= count_max || unanswered_bytes_ >= unanswered_bytes_max) {
     return fail(EAGAIN);
   }
+  return {};
+}
+
+Result<> CallTable::check_room_at(Target target, const KnownServer* server,
+                                  std::size_t bytes) const {
+  if (check_room()) return {};
+  constexpr std::size_t few_bytes = 1 << 10;
+  constexpr std::size_t all_bytes_max = 4 * unanswered_bytes_max;
+  std::size_t wanted = 0;
+  std::size_t forgotten = 0;
+  std::size_t bytes_there = 0;
+  for (const Call& call : calls()) {
+    // There can be no more closes than there were handles.
+    if (call.target != target || call.server != server || is_close(call)) continue;
+    ++(call.forgotten ? forgotten : wanted);
+    bytes_there += call.payload_bytes;
+  }
+  const bool is_heavy = bytes_there >= unanswered_bytes_max || unanswered_bytes_ >= all_bytes_max;
+  if (std::max(wanted, forgotten) >= outside::calls_max || (is_heavy && bytes > few_bytes))
+    return fail(EAGAIN);
   return {};
 }
 

@@ -51,8 +51,13 @@ class CallTable {
   [[nodiscard]] std::uint64_t input_offset() const { return input_offset_; }
   [[nodiscard]] const std::string& input_digest() const { return input_digest_; }
 
-  /// EAGAIN if the program has too many calls, or too many bytes unanswered.
+  /// EAGAIN if the program has too many calls, or too many bytes unanswered, in all.
   [[nodiscard]] Result<> check_room(std::size_t count_max = outside::calls_max) const;
+  /// The same for one more call to this place, so that one which is away holds up no other.
+  /// `server` is null for other targets. Closes do not count, and the calls that nobody waits for
+  /// have a limit of their own. A call with few `bytes` is never refused for those of others.
+  [[nodiscard]] Result<> check_room_at(Target target, const KnownServer* server,
+                                       std::size_t bytes) const;
   /// The ID that `add` will give.
   [[nodiscard]] CallId next_call() const { return last_call_.next(); }
   /// As outside::LoanTerms::next_call.
