@@ -34,3 +34,8 @@ the instruction into fresh memory and called it was parked like the other, and n
 **What the patch costs.** On an overloaded machine, a tester's loop of 3 million draws took 0.6 s before, and now made 1.2 million in 30 s. The patch stays, since such a program was parked at its first crash.
 `rdrand-loop-is-slow` measured it again at a load of about 70: 300,000 draws took 7.1 s, against 0.015 s outside Perdure and 0.017 s under 0.3.0.
 To draw from a logged seed inside the program would need a jump at each site, and most have only three or four bytes. To take the patch out of a busy site would park such a program again. Neither was built.
+
+**The jump, later.** A site's jump can displace the next instruction too, as that of [`rdtsc`](../counter-patches.md) does. So after four draws a site now calls the stub, which draws by itself and
+hands its notes to the node about 2,000 at a time. At a load of about 60, 300,000 draws took 0.040 to 0.047 s in four runs, against 0.010 to 0.011 s outside Perdure. Each draw still takes about 10 bytes of log.
+Drawing from a logged key would save those, but a checkpoint in the middle of a replay would lose the key, since the stub is no part of the image. A site that is followed at once by a call or a return stays slow.
+`test_a_loop_of_rdrand_seldom_stops_for_its_node_and_is_replayed` counts the stops, and replaces the script that timed them.

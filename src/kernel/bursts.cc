@@ -77,6 +77,7 @@ Reach reach_of(const Syscall& call) {
     case SYS_nanosleep:
     case SYS_time:
       return reach_of_clock(call);
+    case stub::draw_call:
     case SYS_brk:
     case SYS_getpid:
     case SYS_getrandom:

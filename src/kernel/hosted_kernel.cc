@@ -126,7 +126,8 @@ void HostedKernel::accept(const guest::Stop& stop, Thread& thread, guest::Proces
                                   ? random_bytes(size)
                                   : system_.outside().host.read_random(size);
     processor.answer_random(leading<std::uint64_t>(bytes).value_or(0));
-    thread.registers = processor.registers();
+    const Address site = std::exchange(thread.registers, processor.registers()).rip;
+    if (!system_.has(quirk::trapped_draws)) on_counter_read(system_, thread, site);
   } else if (stop.kind == guest::Stop::Kind::fault) {
     if (stop.signal == SIGSEGV && grow_stack_to(thread, stop.address)) return;
     if (stop.signal == SIGSEGV && stop.code == SI_KERNEL &&

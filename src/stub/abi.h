@@ -111,11 +111,13 @@ enum class Clock : std::uint8_t { running, boot, wall, process_cpu, thread_cpu, 
 /// The system call that stands for rdtsc in a guest::CounterPatch. It returns running time. It is
 /// below the library's calls, and so takes the vDSO's way for clock reads.
 inline constexpr std::uint32_t read_counter_call = 0x5043ff;
+/// The same for rdrand and rdseed. It returns 64 random bits.
+inline constexpr std::uint32_t draw_call = 0x5043fe;
 
 /// What the stub has done without the node. `size` bytes follow, and are `padded`.
 struct Record {
   enum class Kind : std::uint16_t {
-    note,    ///< A Note: a clock's reading, an ID, or the start or end of a wait.
+    note,    ///< A Note: a clock's reading, a draw, an ID, or the start or end of a wait.
     output,  ///< A write to standard output. Its bytes follow, and its Note is their checksum.
     error,   ///< The same for standard error.
     start,   ///< A KeptStart follows. It has no Note.

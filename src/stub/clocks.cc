@@ -112,10 +112,23 @@ std::int64_t read(Clock clock) {
   return loan.mode == Loan::Mode::unlogged ? now : note_reading(clock, now);
 }
 
+/// Its own rdrand is one that nothing patches. If that fails, the node draws instead.
+std::int64_t draw() {
+  if (!has_records(1)) return not_served;
+  if (is_replaying()) return take_note();
+  std::int64_t number = 0;
+  bool is_drawn = false;
+  asm volatile("rdrand %0" : "=r"(number), "=@ccc"(is_drawn));
+  // Some CPUs with faulty firmware claim success, and give all ones.
+  if (!is_drawn || number == not_served || number == -1) return not_served;
+  return shared().mailbox.loan.mode == Loan::Mode::unlogged ? number : add_note(number);
+}
+
 }  // namespace
 
 [[gnu::flatten]] std::int64_t serve_clock_read(int number, std::uint64_t first,
                                                std::uint64_t second) {
+  if (number == draw_call) return draw();
   const Request request = decode(number, first, second);
   if (request.clock == Clock::count || !has_records(request.clock == Clock::usage ? 2 : 1))
     return not_served;

@@ -4,9 +4,10 @@ tools/on-debian-kernel runs tests on the real one.
 """
 
 import subprocess
+from pathlib import Path
 
 import pytest
-from conftest import PERDURE, ROOT, SANITIZED
+from conftest import PERDURE, ROOT, SANITIZED, Site
 from crashes import await_life, crash
 
 LESSER_HOST = [ROOT / "tools" / "confined", ROOT / "tests" / "guest" / "lesser_host.json"]
@@ -127,6 +128,49 @@ int main(void) {
     top = {"q": "", "k": "0" * 8, "w": "f" * 12}[draw[-2]]
     assert lines[:8] == lines[8:] and len(set(lines)) > 4
     assert all(line.startswith(top) for line in lines)
+
+
+DRAWER = r"""
+#include <stdio.h>
+#include <unistd.h>
+/* Only the carry flag may be set afterwards, and no other register may change. */
+#define DRAW(target)                                                                     \
+  for (int i = 0; i < 100000; ++i) {                                                     \
+    register unsigned long rax asm("rax") = 1, rcx asm("rcx") = 2, r11 asm("r11") = 3;   \
+    unsigned long flags;                                                                 \
+    asm volatile("cmp %%eax, %%eax; rdrand %%" #target "; pushf; pop %3"                 \
+                 : "+r"(rax), "+r"(rcx), "+r"(r11), "=r"(flags));                        \
+    if ((flags & 0x8d5) != 1 || (rax == 1) + (rcx == 2) + (r11 == 3) != 2) return 1;     \
+    ones += __builtin_popcountl(target);                                                 \
+    sum = sum * 31 + target;                                                             \
+  }
+int main(void) {
+  unsigned long sum = 0, ones = 0;
+  DRAW(rax) DRAW(rcx) DRAW(r11)
+  for (int round = 0; round < 2; ++round) {
+    dprintf(1, "%lu %lu\n", sum, ones);
+    while (access("/m/go", F_OK) != 0) usleep(200000);
+  }
+}"""
+
+
+def test_a_loop_of_rdrand_seldom_stops_for_its_node_and_is_replayed(lone: Site) -> None:
+    subprocess.run(["cc", "-O1", "-mno-red-zone", "-xc", "-", "-o", lone.work / "draw"],
+                   input=DRAWER, text=True, check=True)
+    lone.run("run", "--detach", "--name", "p", "--mount", "/m=storage-0", "--checkpoint-every",
+             3600, "--", "./draw")
+    lone.wait_for_lines("p", 1)
+    status = Path(f"/proc/{lone.processes()['p']['pid']}/status").read_text()
+    sleeps = int(status.split("\nvoluntary_ctxt_switches:")[1].split()[0])
+    lone.kill("node-0")
+    (lone.dir / "storage-0/files/go").touch()
+    lone.run("up")
+    lone.run("wait", "p")
+
+    first, second = lone.run("logs", "p").stdout.splitlines()
+    assert first == second
+    assert int(first.split()[1]) == pytest.approx(300_000 * 32, rel=0.01)
+    assert sleeps < 10_000, "300,000 draws must not each wait for the node"
 
 
 def test_a_child_is_not_charged_for_pages_that_were_only_read(empty_site, host_folder):

@@ -11,7 +11,8 @@ using guest::CounterPatch;
 using guest::Detour;
 
 constexpr std::size_t sites_max = 1024;
-/// The stub serves most reads by itself, so this stands for some hundreds of them.
+/// The stub serves most reads by itself, so this stands for some hundreds of them. Every draw
+/// stops.
 constexpr std::uint32_t stops_before_patch = 4;
 /// After so many jumps to a moved instruction, a patch costs more than it saves.
 constexpr std::uint32_t faults_before_undoing = 256;
@@ -53,7 +54,8 @@ bool follow_moved_instruction(System& system, Thread& thread) {
   // undone.
   const Result<std::string> code = space.memory().read_bytes(address, site.jump.size());
   if (!code || (*code != site.jump && *code != site.original)) return false;
-  thread.registers.rip = site.trampoline + CounterPatch::moved_offset(place - address);
+  thread.registers.rip =
+      site.trampoline + CounterPatch::moved_offset(site.original, place - address);
   if (++site.faults == faults_before_undoing &&
       is_file_code(space, {address, address + site.jump.size()})) {
     halt_threads(system, space);

@@ -1,7 +1,7 @@
 #pragma once
 
-// The places at which a program runs rdtsc or rdtscp. One that stops it often gets a
-// guest::CounterPatch. That is a step like any other, so the patch is in the image, and a replay
+// The places at which a program runs rdtsc, rdtscp, rdrand or rdseed. One that stops it often gets
+// a guest::CounterPatch. That is a step like any other, so the patch is in the image, and a replay
 // makes it at the same point.
 
 #include "kernel/system.h"

@@ -11,6 +11,7 @@
 #include <bit>
 #include <cstring>
 
+#include "kernel/bytes.h"
 #include "kernel/syscalls/families.h"
 #include "kernel/system.h"
 #include "kernel/usage.h"
@@ -55,6 +56,10 @@ Reply sys_getrandom(Syscall& call, Address buffer, std::size_t size, unsigned fl
   size = std::min(size, random_bytes_max);
   if (size > 0) TRY(call.write_bytes(buffer, call.outside().host.read_random(size)));
   return size;
+}
+
+Reply sys_draw(Syscall& call) {
+  return leading<std::uint64_t>(call.outside().host.read_random(sizeof(std::uint64_t))).value_or(0);
 }
 
 /// 0 is the caller.
@@ -143,6 +148,7 @@ void add_machine_calls(Table& table) {
   table.add(SYS_uname, "uname", sys_uname);
   table.add(SYS_sysinfo, "sysinfo", sys_sysinfo);
   table.add(SYS_getrandom, "getrandom", sys_getrandom);
+  table.add(stub::draw_call, "perdure_draw", sys_draw);
   table.add(SYS_sched_getaffinity, "sched_getaffinity", sys_sched_getaffinity);
   table.add(SYS_sched_setaffinity, "sched_setaffinity", sys_sched_setaffinity);
   table.add(SYS_sched_getparam, "sched_getparam", sys_sched_getparam);
