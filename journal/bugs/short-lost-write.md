@@ -20,3 +20,8 @@ An overwrite waits one round trip if a write to another file is in flight, and f
 **Second reader.** Found that Python kept the refused bytes in its buffer and wrote them again as it closed the file, which passed. The same overwrite is now refused eight more times, unless that open file
 is read or is given another. `NorByABufferedWriterThatTriesAgainAsItCloses` failed without that.
 With no limit, a loop that waited for room never got through, which another tester found and `ButALoopThatKeepsTryingGetsThrough` shows. Such a loop can still overwrite a file whose copy was lost, after nine errors.
+
+**The end of it.** Since 0.3.0 a write waits for its answer, but a process that began earlier kept these guards, nine tries included. Now its conversion holds every new system call until the old writes are answered.
+If one has failed and no `fsync` or `close` has told the program, it is killed with that reason, as after a failed burst. Otherwise the failures are forgotten, so no new file can inherit one.
+Telling it at its next call was the old way, and no rule about that call could tell a retry from an overwrite of the only copy. The emptied `WriteBehind` stays, since a call that was blocked at the conversion must end under the
+old rules, so such a process still has no gathered writes or read-ahead. The tests are `AConvertedProcessIsEndedForAWriteThatItWasNotToldOf` and `test_stored_writers.py`.

@@ -10,6 +10,7 @@
 #include "kernel/upgrade/late_writes.h"
 #include "kernel/upgrade/upgrade_point.h"
 #include "kernel/waiting.h"
+#include "kernel/write_behind/conversion.h"
 #include "kernel/write_behind/hearing.h"
 #include "legacy/kernel/old_calls.h"
 #include "outside/quirks.h"
@@ -25,6 +26,7 @@ const Table& table_of(const System& system) {
 
 Reply run_handler(Syscall& call) {
   if (call.system().starting) return start_first_program(call);
+  TRY(write_behind::hold_while_in_doubt(call));
   TRY(hold_for_early_writes(call));
   TRY(hold_for_upgrade(call));
   Space& space = *call.process().space;

@@ -17,6 +17,7 @@
 #include "kernel/time/timers.h"
 #include "kernel/upgrade/late_writes.h"
 #include "kernel/upgrade/upgrade_point.h"
+#include "kernel/write_behind/conversion.h"
 #include "outside/quirks.h"
 
 namespace perdure::kernel {
@@ -195,6 +196,7 @@ void settle(System& system) {
   do {
     seen = system.outside().time.last_clocks();
     serve_all(system);
+    if (write_behind::conclude(system)) serve_all(system);
     abandon_after_failure(system);
   } while (!system.lost() && (system.conversations().advance() || fire_timers(system) ||
                               is_due(system, next_alarm(system, seen).at)));

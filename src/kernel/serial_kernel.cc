@@ -8,6 +8,7 @@
 #include "kernel/preemption/turn_ends.h"
 #include "kernel/scheduler.h"
 #include "kernel/waiting.h"
+#include "kernel/write_behind/conversion.h"
 #include "outside/quirks.h"
 #include "perdure/abi.h"
 
@@ -146,7 +147,10 @@ class SerialKernel final : public HostedKernel {
     const bool is_alone = terms.offsets && !keeps_others_waiting;
     turn_ends_.before_run(loop(), thread, terms, keeps_others_waiting);
     // With fewer traps, another thread's turn would have to come by pre-emption.
-    if (!is_alone || system().vfs().early_writes().has_burst()) lender.withdraw_output();
+    if (!is_alone || system().vfs().early_writes().has_burst() ||
+        write_behind::is_in_doubt(system())) {
+      lender.withdraw_output();
+    }
     // The kernel must see a reading of the clock, to drop those bytes.
     const bool lends_time = !system().vfs().read_ahead().has_bytes();
     lender.lend(guest, thread, terms,

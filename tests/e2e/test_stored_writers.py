@@ -1,11 +1,12 @@
 """Release 0.2.0 let a write on a mount return before its answer. Processes that it left with such
-writes must carry on: those that were unanswered land once, and those that failed are still told of.
+writes must carry on once those have landed. One that was told of a success that was not so is ended.
 
 tests/stored_sites/make_writers.py has stored them.
 """
 
 import itertools
 import os
+import signal
 import subprocess
 
 import pytest
@@ -14,29 +15,17 @@ from test_stored_fleets import SiteApart
 
 ARCHIVE = ROOT / "tests/stored_sites/writers/0.2.0.tar.xz"
 LETTERS = "abcdefghijklmnopqrstuvwxyz"
-# For each way of writer.c: what the program then has in its two files.
+# For each way of writer.c whose writes succeed: what the program then has in its two files.
 STORED = {"unanswered": (LETTERS + "!", "one two"), "child": (LETTERS + "!", "one two"),
-          "copy": ("copied!", "two"), "failed": ("!", "two"), "doomed": ("!", "two"),
-          "unchecked": ("", "")}
+          "copy": ("copied!", "two")}
 # Each runs with a grant and with none. At the crash its writes were in the log, or in a checkpoint.
 NAMES = ["-".join(parts) for parts in itertools.product(
-    STORED, ["grant", "plain"], ["logged", "saved"])]
+    [*STORED, "failed", "doomed", "unchecked"], ["grant", "plain"], ["logged", "saved"])]
+FAILING = [name for name in NAMES if not name.startswith(tuple(STORED))]
 # It has not been told of a failed write, and passes upgrade points once it gets SIGUSR1.
 UPGRADABLE = "upgradable"
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-
-
-def lines_of(name):
-    """What it prints from its first write on. `too far` is this release's write, and fails."""
-    way, rights, _ = name.split("-")
-    later = "File too large" if way in ("failed", "doomed", "unchecked") else "done"
-    # With a grant it was still blocked in that write at the crash, so the write itself fails.
-    write, remove = (later, "done") if rights == "grant" and way != "failed" else ("done", later)
-    if way == "unchecked":
-        return [f"write: {write}"]
-    return [f"write: {write}", f"remove: {remove}", f"sync: {later}", "too far: File too large",
-            "more: done", "close: done"]
 
 
 def unpack(site, folder):
@@ -44,42 +33,39 @@ def unpack(site, folder):
     site.mount()
 
 
-def resume(site):
-    site.run("up")
-    first = site.wait_for(NAMES[0], lambda process: process["state"] != "resuming")
-    if "Resume it on a machine like" in (first["reason"] or ""):
-        pytest.skip(first["reason"])
-
-
-def test_an_upgrade_that_would_hide_a_failed_write_is_refused(tmp_path):
-    with SiteApart(tmp_path) as site:
-        unpack(site, tmp_path)
-        resume(site)
-        site.run("kill", "--signal", "USR1", UPGRADABLE)
-
-        assert "to a mount has failed" in site.refusal("upgrade", UPGRADABLE, "--", "/bin/true")
-
-        assert site.processes()[UPGRADABLE]["state"] == "running"
+def check_ended(site: SiteApart, name: str) -> None:
+    """It has done nothing since the write that failed, and so has not removed its only copy."""
+    assert site.run("wait", name, check=False).returncode == 128 + signal.SIGKILL, name
+    assert "a write to a mount failed: File too large" in site.processes()[name]["reason"], name
+    assert set(site.run("logs", name).stdout.splitlines()) <= {
+        "ready: done", "write: done", "write: File too large"}, name
+    folder = site.dir / "storage-0/files" / name
+    assert {file.name: file.read_text() for file in folder.iterdir()} == {
+        "file": "", "log": "", "original": "the only copy"}, name
 
 
 @pytest.mark.parametrize("crashes_again", [False, True])
-def test_writes_that_an_old_release_left_behind_are_made_once_or_told_of(tmp_path, crashes_again):
+def test_writes_that_an_old_release_left_behind_are_made_once_or_end_it(tmp_path, crashes_again):
     with SiteApart(tmp_path) as site:
         unpack(site, tmp_path)
         if crashes_again:
             # They are converted with their writes still unanswered, and saved so.
             site.run("up", "--except", "storage-0")
-            site.run("checkpoint", *NAMES)
+            site.run("checkpoint", *(name for name in NAMES if not name.startswith("failed")))
             site.kill()
-        resume(site)
+        site.run("up")
 
-        site.run("kill", "--yes", "--signal", "USR2", *NAMES)
+        for name in [*FAILING, UPGRADABLE]:
+            check_ended(site, name)
+        sound = [name for name in NAMES if name not in FAILING]
+        site.run("kill", "--yes", "--signal", "USR2", *sound)
 
-        for name in NAMES:
+        for name in sound:
             way, folder = name.split("-")[0], site.dir / "storage-0/files" / name
-            status = site.run("wait", name, check=False).returncode
-            lines = site.run("logs", name).stdout.splitlines()
-            lines.remove("ready: done")
-            assert (status, lines) == (74 if way == "unchecked" else 0, lines_of(name)), name
+            assert site.run("wait", name, check=False).returncode == 0, name
+            # `too far` is this release's write, and fails.
+            assert site.run("logs", name).stdout.splitlines() == [
+                "ready: done", "write: done", "remove: done", "sync: done",
+                "too far: File too large", "more: done", "close: done"], name
             assert ((folder / "file").read_text(), (folder / "log").read_text()) == STORED[way]
-            assert (folder / "original").exists() == ("remove: done" not in lines)
+            assert not (folder / "original").exists()

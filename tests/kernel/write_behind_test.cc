@@ -5,6 +5,8 @@
 #include <gmock/gmock.h>
 #include <sysexits.h>
 
+#include <csignal>
+
 #include "base/file.h"
 #include "perdure/abi.h"
 #include "tests/kernel/run.h"
@@ -482,21 +484,42 @@ for name, flags in ("cursor", 0), ("appended", os.O_APPEND), ("/tmp/private", 0)
   EXPECT_EQ(run.finish(), (Outcome{0, "0\n0\n0\n"}));
 }
 
-TEST(WriteBehind, AConvertedProcessIsStillToldOfAWriteThatWasLostBefore) {
-  for (const std::string way : {"fails(os.fsync, fd)", "fails(os.write, fd, b'more')",
-                                "fails(os.close, fd)", "fails(os.rename, 'f', 'g')"}) {
-    SCOPED_TRACE(way);
-    Process run(after_a_write(fmt::format("time.sleep(1); print({})", way)));
+TEST(WriteBehind, AConvertedProcessIsEndedForAWriteThatItWasNotToldOf) {
+  for (const bool is_answered : {true, false}) {
+    SCOPED_TRACE(is_answered);
+    Process run(after_a_write(R"(
+time.sleep(1); print("stored")
+while fails(os.write, os.open("copy", os.O_WRONLY), b"gone"): pass)"));
+    ASSERT_TRUE(replace_file(run.folder.path() / "copy", "only", 0666));
     run.outside.storage.fail_writes_with(ENOSPC);
+    run.outside.stalls_writes = !is_answered;
     run.convert_when_asleep(3);
+    if (!is_answered) {
+      ASSERT_EQ(run.advance(), State::blocked);
+      run.crash();
+      run.outside.stalls_writes = false;
+      ASSERT_TRUE(run.outside.answer_one());
+    }
     run.outside.storage.fail_writes_with(0);
 
-    EXPECT_TRUE(run.kernel().has_untold_failure()) << "no upgrade may hide it";
-    EXPECT_EQ(run.finish().output, "True\n") << run.stream(outside::standard_error);
+    EXPECT_EQ(run.finish(), (Outcome{128 + SIGKILL, ""}));
+    EXPECT_THAT(run.kernel().ending().reason, ::testing::HasSubstr("No space left"));
+    EXPECT_EQ(read_file(run.folder.path() / "copy").value(), "only");
   }
 }
 
-TEST(WriteBehind, AWriteThatWasBlockedAtTheConversionReturnsItsOwnFailure) {
+TEST(WriteBehind, AFailureThatAConvertedProcessWasToldOfIsForgotten) {
+  Process run(after_a_write(R"(
+print(fails(os.fsync, fd)); time.sleep(1)
+print(fails(os.fsync, other), fails(os.close, fd), fails(os.rename, "f", "g")))"));
+  run.outside.storage.fail_writes_with(ENOSPC);
+  run.convert_when_asleep(3);
+  run.outside.storage.fail_writes_with(0);
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "True\nFalse False False\n"}));
+}
+
+TEST(WriteBehind, AWriteThatWasBlockedAtTheConversionEndsItsProcessIfItLeavesAHole) {
   for (const std::string way :
        {"os.write, other, b'x'", "os.sendfile, other, source, 0, 1", "os.splice, pipe, other, 1"}) {
     SCOPED_TRACE(way);
@@ -513,7 +536,7 @@ print(fails({})))",
     run.outside.storage.fail_writes_with(ENOSPC);
 
     // The cursor has moved, so the file stays spoiled.
-    EXPECT_EQ(run.finish(), (Outcome{EX_IOERR, "True\n"}));
+    EXPECT_EQ(run.finish(), (Outcome{128 + SIGKILL, ""}));
     EXPECT_EQ(read_file(run.folder.path() / "f").value(), "lost");
   }
 }

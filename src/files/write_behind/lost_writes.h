@@ -31,6 +31,7 @@ class LostWrites {
   /// `handle` is 0 if it has been closed.
   void add(MountedInode file, HandleId handle, Author author, int error);
   [[nodiscard]] bool empty() const { return losses_.empty(); }
+  void clear() { losses_.clear(); }
 
   /// Fails if the file is spoiled.
   Result<> check(MountedInode file) const;

@@ -73,6 +73,15 @@ void WriteBehind::hasten(Write& write) {
   if (std::exchange(write.sequel, 0) != 0) outside_.calls.hasten(write.call);
 }
 
+void WriteBehind::hasten_all() {
+  for (Write& write : in_flight_) hasten(write);
+}
+
+void WriteBehind::forget_failures() {
+  lost_.clear();
+  for (auto& [handle, writer] : writers_) writer.error = 0;
+}
+
 CallId WriteBehind::newest() const {
   return in_flight_.empty() ? CallId{} : in_flight_.back().call;
 }

@@ -1,7 +1,7 @@
 // This folder is frozen. Up to release 0.2.0 a write on a mount returned before its answer
-// (quirk::writes_behind). The code here replays those releases' logs, and then sees to the writes
-// that a converted image still has in flight or has lost. An image that began later uses none of
-// it.
+// (quirk::writes_behind). The code here replays those releases' logs, and those of images that
+// 0.3.0 or 0.3.1 converted. Today's conversion empties it (kernel/write_behind/conversion.h). An
+// image that began later uses none of it.
 #pragma once
 
 #include <cstdint>
@@ -79,6 +79,11 @@ class WriteBehind {
   Result<> take_error(HandleId handle);
   /// Blocks while the handle has appends in flight. Gives where the last one ended, once.
   Result<std::optional<std::uint64_t>> take_cursor(HandleId handle);
+
+  /// Sends those that are held back.
+  void hasten_all();
+  /// Once the program has been told of them all.
+  void forget_failures();
 
   /// Acts on the answers that have come.
   void reap();

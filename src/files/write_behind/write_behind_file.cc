@@ -65,7 +65,7 @@ Result<std::size_t> WriteBehindFile::write_behind(Memo& memo, std::string_view b
 Result<> WriteBehindFile::check_earlier_writes(Memo& memo, std::uint64_t offset,
                                                std::string_view bytes) {
   // A write that has moved bytes would return their count, and so lose the error.
-  if (memo.progress() > 0) return {};
+  if (memo.progress() > 0 || !services().has(quirk::late_write_errors)) return {};
   const Result<> warning = writes_.lost().warn_author(target().file, writes_.author());
   TRY(noting_loss(writes_.take_error(handle())));
   if (services().has(quirk::authorless_writes)) return {};

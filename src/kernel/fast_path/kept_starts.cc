@@ -9,6 +9,7 @@
 #include "kernel/start_request.h"
 #include "kernel/system.h"
 #include "kernel/upgrade/upgrade_point.h"
+#include "kernel/write_behind/conversion.h"
 #include "perdure/abi.h"
 
 namespace perdure::kernel {
@@ -19,7 +20,7 @@ stub::StartTerms KeptStarts::terms(System& system, const Process& process, CallI
   const std::size_t most = system.requests().size() + outside::small_calls.count;
   if (!is_wanted_ || most > requests_max(system.emulation())) return {};
   // A start may have to wait, or fail.
-  if (system.upgrade_barrier.is_wanted()) return {};
+  if (system.upgrade_barrier.is_wanted() || write_behind::is_in_doubt(system)) return {};
   if (system.vfs().has_unconfirmed_locks() || !system.vfs().early_writes().are_stored()) return {};
   if (process_ != process.id || descriptor_changes_ != process.descriptors.changes()) {
     process_ = process.id;
