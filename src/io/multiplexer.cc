@@ -1,5 +1,6 @@
 #include "io/multiplexer.h"
 
+#include <algorithm>
 #include <boost/container/flat_map.hpp>
 #include <boost/intrusive/list.hpp>
 #include <cstring>
@@ -14,6 +15,8 @@ enum class Type : std::uint8_t { open, message, piece, close };
 constexpr std::size_t piece_bytes_max = 64 << 10;
 /// While the link has this much unsent, streams keep their messages. It is one turn's worth.
 constexpr std::size_t backlog_bytes_max = 256 << 10;
+/// The most that all of its streams keep. Senders that mind their backlogs come nowhere near it.
+constexpr std::size_t unsent_bytes_max = 256 << 20;
 /// A trunk that has gone unanswered for this long gets no new stream. After an outage, TCP may wait
 /// for seconds before it tries an old connection again.
 constexpr Duration silence_max = 1s;
@@ -82,6 +85,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
       trunk->streams_.emplace(number, this);
     }
     ~Stream() override {
+      drop_unsent();
       if (!is_open) return;
       trunk->streams_.erase(number);
       trunk->send(number, Type::close, body_of(ECONNRESET, "the other end has closed the link"));
@@ -89,23 +93,34 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
 
     void start(Events given) override { events = std::move(given); }
     void send(std::string_view message) override {
-      if (!is_open) return;
+      if (!is_open || overflow) return;
       if (message.size() <= piece_bytes_max && trunk->waiting_.empty() && trunk->has_room()) {
         return trunk->send(number, Type::message, message);
       }
       unsent.emplace_back(message);
       unsent_bytes += message.size();
+      trunk->unsent_bytes_ += message.size();
       const bool is_first = trunk->waiting_.empty();
       if (!is_linked()) trunk->waiting_.push_back(*this);
       // This piece is not the last, and the link asks for more once it has left.
       if (is_first && trunk->has_room()) send_piece();
+      if (trunk->unsent_bytes_ > unsent_bytes_max) trunk->shed_longest_backlog();
     }
-    [[nodiscard]] std::size_t backlog_bytes() const override { return unsent_bytes; }
+    [[nodiscard]] std::size_t backlog_bytes() const override {
+      return overflow ? unsent_bytes_max : unsent_bytes;
+    }
+
+    void drop_unsent() {
+      unlink();
+      unsent.clear();
+      trunk->unsent_bytes_ -= std::exchange(unsent_bytes, 0);
+    }
 
     void send_piece() {
       const auto piece = std::string_view(unsent.front()).substr(sent_of_first, piece_bytes_max);
       sent_of_first += piece.size();
       unsent_bytes -= piece.size();
+      trunk->unsent_bytes_ -= piece.size();
       const bool is_last = sent_of_first == unsent.front().size();
       trunk->send(number, is_last ? Type::message : Type::piece, piece);
       if (!is_last) return;
@@ -122,6 +137,8 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
     std::list<std::string> unsent;
     std::size_t sent_of_first = 0;
     std::size_t unsent_bytes = 0;
+    /// Set once its backlog has been dropped. It then closes in a later turn.
+    Hold overflow;
     /// The pieces so far of the next message.
     std::string received;
   };
@@ -135,6 +152,18 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
       append(out, number);
       append(out, type);
       out.append(body);
+    });
+  }
+
+  void shed_longest_backlog() {
+    Stream& stream = *std::ranges::max_element(waiting_, {}, &Stream::unsent_bytes);
+    stream.drop_unsent();
+    stream.overflow = loop_.after({}, [this, &stream] {
+      if (!stream.is_open) return;
+      const auto self = shared_from_this();
+      const Error error{ENOBUFS, "the receiver has fallen too far behind"};
+      send(stream.number, Type::close, body_of(error.code, error.message));
+      close(stream, error);
     });
   }
 
@@ -202,7 +231,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
 
   void close(Stream& stream, const Error& error) {
     streams_.erase(stream.number);
-    stream.unlink();
+    stream.drop_unsent();
     stream.is_open = false;
     if (stream.events.on_close) stream.events.on_close(error);
   }
@@ -218,6 +247,8 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   boost::container::flat_map<std::uint32_t, Stream*> streams_;
   /// In the order of their turns. While there are any, the link owes an `on_drained`.
   boost::intrusive::list<Stream, boost::intrusive::constant_time_size<false>> waiting_;
+  /// Of all its streams.
+  std::size_t unsent_bytes_ = 0;
   std::optional<Instant> unanswered_since_;
   std::uint32_t last_number_ = 0;
   bool has_ended_ = false;

@@ -20,7 +20,8 @@
 ///
 /// A receiver never holds a message back. Senders with a backlog take turns, a piece at a time, so
 /// one stream's bulk delays another only by what the network has already taken. A stream's
-/// `on_drained` comes only after it has had a backlog.
+/// `on_drained` comes only after it has had a backlog. When a trunk's backlogs pass 256 MiB
+/// together, as for a frozen receiver, the stream with the longest ends with ENOBUFS.
 namespace perdure::io {
 
 inline constexpr std::string_view trunk_service = "trunk/1";

@@ -1,9 +1,11 @@
 #include "net/socket.h"
 
+#include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/ip.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <array>
 #include <cstring>
@@ -37,6 +39,17 @@ void set_option(const Fd& socket, int level, int name, int value) {
   ::setsockopt(socket.get(), level, name, &value, sizeof value);
 }
 
+void limit_silence(int socket, int ms) {
+  ::setsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &ms, sizeof ms);
+}
+
+tcp_info info_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 Result<Fd> open_socket(const Endpoint& endpoint) {
   Fd socket(::socket(endpoint.address.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket) return fail_errno("cannot open a socket");
@@ -44,7 +57,7 @@ Result<Fd> open_socket(const Endpoint& endpoint) {
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, first_probe_s);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, probe_gap_s);
-  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, silence_ms_max);
+  limit_silence(socket.get(), silence_ms_max);
   return socket;
 }
 
@@ -90,10 +103,19 @@ Result<Fd> start_connecting(Endpoint host, std::uint16_t port) {
   return socket;
 }
 
+bool review_silence_limit(int socket) {
+  int waiting = 0;
+  ::ioctl(socket, SIOCOUTQ, &waiting);
+  const tcp_info info = info_of(socket);
+  // One probe may be on its way.
+  const bool answers = info.tcpi_retransmits == 0 && info.tcpi_probes <= 1;
+  limit_silence(socket, waiting > 0 && answers ? 0 : silence_ms_max);
+  return waiting > 0;
+}
+
 void let_last_bytes_leave(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  limit_silence(socket, silence_ms_max);
+  const tcp_info info = info_of(socket);
   if (info.tcpi_retransmits == 0 && info.tcpi_backoff == 0) set_drops_at_close(socket, false);
 }
 

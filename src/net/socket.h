@@ -30,6 +30,12 @@ Result<Fd> start_connecting(Endpoint host, std::uint16_t port);
 /// already had to send some again, or to hold them back.
 void let_last_bytes_leave(int socket);
 
+/// Linux gives a peer up when bytes have waited 30 s for it, even if it answers every probe and
+/// only reads nothing. This lifts that limit while bytes wait for a peer that answers, and else
+/// sets it again. Call it at this interval from a write on, for as long as it returns true.
+inline constexpr Duration silence_review_period = 10s;
+bool review_silence_limit(int socket);
+
 /// Its packets get the class AF11, for high-throughput data, which Linux puts in its lowest band.
 void mark_as_bulk(const Fd& socket);
 

@@ -103,6 +103,22 @@ TEST_F(SimulatedMultiplexer, LinksToOneProcessShareOneDial) {
   EXPECT_EQ(dialler.dials, 1);
 }
 
+TEST_F(SimulatedMultiplexer, TheLongestBacklogEndsItsStreamBeforeItGrowsWithoutBound) {
+  exchange();
+  const std::string large(16 << 20, 'x');
+
+  to_a.link->send(large);
+  to_b.link->send("3");
+  for (int count = 0; count < 20; ++count) to_a.link->send(large);
+  EXPECT_EQ(to_a.ending, 0);
+  world.clock.run_for(1s);
+
+  EXPECT_EQ(to_a.ending, ENOBUFS);
+  EXPECT_THAT(to_a.heard, ElementsAre("a1", "a2"));
+  EXPECT_THAT(process.a->links, IsEmpty());
+  EXPECT_THAT(to_b.heard, ElementsAre("b", "b3"));
+}
+
 TEST_F(SimulatedMultiplexer, APortThatClosesEndsOnlyItsOwnStreamsAndRefusesMore) {
   world.clock.run_for(100ms);
   process.a.reset();

@@ -62,6 +62,25 @@ TEST_F(DialledSocket, NorOnceItHasBeenGivenUp) {
   EXPECT_LT(close_and_receive(), sent);
 }
 
+TEST_F(DialledSocket, HasNoTimeLimitOnlyWhileBytesWaitForAPeerThatAnswers) {
+  const auto limit_ms = [&] {
+    int ms = -1;
+    socklen_t size = sizeof ms;
+    ::getsockopt(caller.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &ms, &size);
+    return ms;
+  };
+  EXPECT_FALSE(review_silence_limit(caller.get()));
+  EXPECT_EQ(limit_ms(), 30'000);
+
+  send_more_than_is_read();
+  // A receiver that is short of memory drops packets, which look lost until they are sent again.
+  while (limit_ms() != 0) ASSERT_TRUE(review_silence_limit(caller.get()));
+
+  while (sent > 0) sent -= ::read(callee.get(), bytes.data(), bytes.size());
+  while (review_silence_limit(caller.get())) ::poll(nullptr, 0, 1);
+  EXPECT_EQ(limit_ms(), 30'000);
+}
+
 TEST_F(DialledSocket, OtherwiseEndsInOrder) {
   let_last_bytes_leave(caller.get());
   caller = {};
