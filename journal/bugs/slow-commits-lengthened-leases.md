@@ -28,7 +28,7 @@ The audit tables were not kept, so the causes are from the code.
 
 **Fix.** No wait for the shard stops running time. Only standing leases, which nodes renew for file locks, are extended by an outage. The freeze watch subtracts its thread's wait for a core, which Linux counts.
 
-**Cost.** A holder whose calls wait for a whole term loses its lease, and is told so. That is what a term in real time means. A virtual machine's pause of over a second still counts as its server's downtime.
+**Cost.** A holder whose calls wait for a whole term loses its lease, and is told so, unless [one of them is a renewal](../renewals-in-a-stall.md). That is what a term in real time means. A virtual machine's pause of over a second still counts as its server's downtime.
 
 **Not chosen.** A higher threshold only moves the case. Extending just the leases of holders whose replies are held still accepts changes after the term.
 

@@ -262,6 +262,24 @@ TEST_F(LedgerFailover, NoWaitForTheShardLengthensALease) {
   }
 }
 
+TEST_F(LedgerFailover, ARenewedTermBeginsWhenItsReplyLeaves) {
+  for (const Duration wait : {2s, 25s}) {
+    const auto acquire = make_operation(PERDURE_OP_LEASE_ACQUIRE, {Duration(10s).count()},
+                                        {std::to_string(wait.count())});
+    const std::int64_t token = life.call(root, acquire).numbers(0);
+    shard.commits = false;
+    const CallId held = life.start(root, make_operation(PERDURE_OP_LEASE_RENEW, {token}));
+    world.run_for(wait);
+    shard.commits = true;
+    EXPECT_THAT(life.wait(held), Succeeds());
+
+    world.run_for(9900ms);
+    EXPECT_THAT(reader.call(readers_root, acquire), FailsWith(EAGAIN));
+    world.run_for(120ms);
+    EXPECT_THAT(reader.call(readers_root, acquire), Succeeds());
+  }
+}
+
 TEST_F(LedgerFailover, ALeaseThatIsGrantedDuringASlowCommitHasItsWholeTerm) {
   const auto acquire = make_operation(PERDURE_OP_LEASE_ACQUIRE, {Duration(1s).count()}, {"late"});
   shard.commits = false;

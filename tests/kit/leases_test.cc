@@ -71,6 +71,47 @@ TEST_F(Leases, RenewalStartsANewTermButItsRepeatDoesNot) {
   EXPECT_THAT(rival_tries(), Succeeds());
 }
 
+struct StalledLeases : Leases {
+  /// One step of the next batch takes this long.
+  void stall(Duration time) {
+    world.set_job_latency({time, time});
+    world.run_for(300ms);
+    world.set_job_latency({100us, 500us});
+  }
+
+  calls::Operation renew = make_operation(PERDURE_OP_LEASE_RENEW, {token});
+};
+
+TEST_F(StalledLeases, ARenewalThatArrivedInTimeCountsAndSoDoTheCallsBeforeIt) {
+  stall(30s);
+  const CallId paid = life.start(root, under(token, transfer(1)));
+  const CallId renewed = life.start(root, renew);
+  world.run_for(15s);
+  const CallId tried = rival.start(rival_root, acquire());
+
+  EXPECT_THAT(life.wait(paid), Succeeds());
+  EXPECT_THAT(life.wait(renewed), Succeeds());
+  EXPECT_THAT(rival.wait(tried), FailsWith(EAGAIN));
+
+  world.run_for(10s + 10ms);
+  EXPECT_THAT(rival_tries(), Succeeds());
+}
+
+TEST_F(StalledLeases, OneThatArrivedTooLateDoesNot) {
+  stall(30s);
+  world.run_for(10s);
+
+  EXPECT_THAT(life.call(root, renew), FailsWith(ENOLCK));
+}
+
+TEST_F(StalledLeases, AHolderThatDoesNotRenewGainsNothing) {
+  stall(30s);
+  const CallId paid = life.start(root, under(token, transfer(1)));
+
+  EXPECT_THAT(life.wait(paid), FailsWith(ENOLCK));
+  EXPECT_THAT(rival_tries(), Succeeds());
+}
+
 TEST_F(Leases, DowntimeDoesNotCountAndRestartsGiveNoFreshTerm) {
   for (int restarts = 0; restarts < 3; ++restarts) {
     world.run_for(3s);

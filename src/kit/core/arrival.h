@@ -37,6 +37,7 @@ struct Arrival {
     std::uint64_t ticket = 0;
     Duration patience{};
     Instant deadline = Instant::max();
+    Instant arrived_at = Instant::max();
     ShardId shard;
     Ballot ballot;
     Holder holder;

@@ -1,6 +1,7 @@
 #include "kit/core/engine.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/invariant.h"
@@ -49,6 +50,7 @@ Engine::Engine(Backend& backend, Service& service, Identity identity, const Star
       clocks_(start.clocks),
       earlier_incarnations_(backend.lineage()) {
   volume_.timeline.set_time(clocks_.now, clocks_.wall_time);
+  if (start.tells_departures) volume_.leases.await_departures();
 }
 
 Result<std::unique_ptr<Engine>> Engine::start(Backend& backend, Service& service,
@@ -182,7 +184,8 @@ Engine::Report Engine::report() {
                 .has_parked = inbox_.has_put_off() && !has_sequel_,
                 .wants_upkeep = volume_.backend.wants_upkeep(),
                 .is_full = executor_.is_full(),
-                .patience = batch_patience_};
+                .patience = batch_patience_,
+                .has_leases = volume_.leases.has_ordinary()};
   if (report.is_full) bring_forward(report.due, look_at_);
   const std::optional<Duration> within = volume_.backend.flush_within();
   if (!within) {
@@ -240,8 +243,48 @@ void Engine::begin(Clocks clocks) {
                               began + std::max(term / commits_in_a_term_min, slow_commit_min));
     });
   }
-  if (volume_.leases.expire()) volume_.waiters.wake_everyone();
+  volume_.leases.on_departures(departures_);
+  departures_.clear();
+  if (!awaits_admission()) run_timely_renewals();
+  expire_leases(clocks.now);
+}
+
+void Engine::expire_leases(Instant as_of) {
+  if (volume_.leases.expire(as_of)) volume_.waiters.wake_everyone();
   volume_.timeline.flush_notes();
+}
+
+// A renewal that arrived within its term is not late, however long the server kept it waiting. It
+// runs as of its arrival, after its process's earlier calls, and before any that came too late.
+void Engine::run_timely_renewals() {
+  const Leases& leases = volume_.leases;
+  if (leases.next_expiry().value_or(Duration::max()) > volume_.timeline.running_time()) return;
+  const auto is_renewal = [](const Arrival& one) {
+    return one.header.kind == Arrival::Kind::call &&
+           one.operation.code() == PERDURE_OP_LEASE_RENEW && one.operation.numbers_size() > 0;
+  };
+  std::vector<std::tuple<Instant, ProcessId, std::uint64_t>> renewals;
+  inbox_.visit([&](const Arrival& one) {
+    if (!is_renewal(one) || one.header.arrived_at > clocks_.now) return;
+    renewals.emplace_back(one.header.arrived_at, one.header.holder.process,
+                          one.operation.numbers(0));
+  });
+  std::ranges::sort(renewals);
+  for (const auto& [arrived_at, process, token] : renewals) {
+    if (leases.is_overdue(token)) expire_leases(arrived_at);
+    while (leases.is_overdue(token) && !executor_.batch_ended() && volume_.backend.status()) {
+      const Arrival* next = inbox_.first_of(process);
+      if (next == nullptr || next->header.arrived_at > arrived_at) break;
+      const bool takes_nothing = is_renewal(*next) || next->header.kind != Arrival::Kind::call;
+      if (!takes_nothing && batch_is_full()) break;
+      const auto waiter = takes_nothing ? std::nullopt : volume_.waiters.next_due();
+      waiter ? work_on_waiter(*waiter) : work_on(inbox_.take_first_of(process));
+    }
+  }
+}
+
+bool Engine::batch_is_full() const {
+  return batch_calls_ >= batch_calls_max || batch_bytes_ >= batch_bytes_max;
 }
 
 Result<> Engine::finish_start() {
@@ -262,8 +305,7 @@ Result<> Engine::do_chores() {
 
 // Waiters go first, so that a newcomer never takes what an older call was woken for.
 void Engine::work() {
-  while (!executor_.batch_ended() && batch_calls_ < batch_calls_max &&
-         batch_bytes_ < batch_bytes_max && volume_.backend.status()) {
+  while (!executor_.batch_ended() && !batch_is_full() && volume_.backend.status()) {
     if (const auto place = volume_.waiters.next_due()) {
       work_on_waiter(*place);
     } else if (!inbox_.is_empty()) {

@@ -42,6 +42,8 @@ class Engine {
     Clocks clocks;
     /// For Context::waker.
     std::function<void()> waker = [] {};
+    /// Its owner fills in `departures`. Otherwise each reply is taken to leave at once.
+    bool tells_departures = false;
   };
 
   /// What a batch came to. All of it is durable.
@@ -58,6 +60,8 @@ class Engine {
     bool is_full = false;
     /// That of its least patient call.
     Duration patience{};
+    /// As Leases::has_ordinary. The time at which a renewal arrives then matters.
+    bool has_leases = false;
   };
 
   /// Commits a new incarnation. The back end and the service must outlive the engine.
@@ -66,6 +70,8 @@ class Engine {
 
   /// For the next batch.
   void accept(Arrivals arrivals);
+  /// Of replies, for the next batch.
+  [[nodiscard]] std::vector<Departure>& departures() { return departures_; }
   /// The connection has ended.
   void drop(ConnectionId connection);
   [[nodiscard]] const Inbox& inbox() const { return inbox_; }
@@ -114,6 +120,9 @@ class Engine {
   /// Of the time since the last batch began.
   Duration take_time_not_running(const Clocks& clocks);
   void begin(Clocks clocks);
+  void expire_leases(Instant as_of);
+  void run_timely_renewals();
+  [[nodiscard]] bool batch_is_full() const;
   Result<> finish_start();
   Result<> do_chores();
   void work();
@@ -139,6 +148,7 @@ class Engine {
   Replies early_replies_;
   Replies replies_;
   Arrivals spent_;
+  std::vector<Departure> departures_;
   std::optional<Instant> chores_due_;
   Backend::Job background_flush_;
   /// No other background upkeep begins before this.

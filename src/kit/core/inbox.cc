@@ -64,6 +64,22 @@ Arrivals Inbox::take_next() {
   return one;
 }
 
+const Arrival* Inbox::first_of(ProcessId process) const {
+  const auto found = lanes_.find(process);
+  return found == lanes_.end() ? nullptr : &found->second->arrivals.front();
+}
+
+Arrivals Inbox::take_first_of(ProcessId process) {
+  turns_.splice(turns_.begin(), turns_, lanes_.at(process));
+  return take_next();
+}
+
+void Inbox::visit(const std::function<void(const Arrival&)>& visitor) const {
+  for (const Lane& lane : turns_) {
+    for (const Arrival& arrival : lane.arrivals) visitor(arrival);
+  }
+}
+
 void Inbox::bring_back() {
   while (!put_off_.empty()) {
     const auto last = std::prev(put_off_.end());

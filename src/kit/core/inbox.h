@@ -23,6 +23,10 @@ class Inbox {
 
   /// Gives a list of one.
   [[nodiscard]] Arrivals take_next();
+  /// These two are for a process out of its turn. The first gives null if it has none.
+  [[nodiscard]] const Arrival* first_of(ProcessId process) const;
+  [[nodiscard]] Arrivals take_first_of(ProcessId process);
+  void visit(const std::function<void(const Arrival&)>& visitor) const;
   /// Keeps it until `bring_back`.
   void put_off(Arrivals one) { put_off_.splice(put_off_.end(), one); }
   /// The same for one that is older than all of those.

@@ -5,6 +5,12 @@
 #include "calls/no_term.h"
 
 namespace perdure::kit {
+namespace {
+
+/// A reply that is quicker than this moves no term, which would cost a second write.
+constexpr Duration slow_reply_min = 250ms;
+
+}  // namespace
 
 Leases::Leases(Backend& backend, Timeline& timeline) : backend_(backend), timeline_(timeline) {
   load();
@@ -12,6 +18,9 @@ Leases::Leases(Backend& backend, Timeline& timeline) : backend_(backend), timeli
 
 void Leases::load() {
   while (!leases_.empty()) forget(leases_.begin()->first);
+  // The positions that a roll-back undoes are used again.
+  std::erase_if(unanswered_,
+                [&](const auto& entry) { return entry.second > timeline_.saved_position(); });
   for (Lease& lease : backend_.leases()) remember(std::move(lease));
 }
 
@@ -43,8 +52,25 @@ Result<Leases::Token> Leases::grant(Lease lease) {
 }
 
 Result<Outcome> Leases::renew(const Call& call) {
-  start_term(TRY(own_token(call)));
+  const Token token = TRY(own_token(call));
+  start_term(token);
+  if (awaits_departures_) unanswered_[token] = timeline_.saved_position() + 1;
   return success();
+}
+
+void Leases::on_departures(std::span<const Departure> departures) {
+  if (departures.empty()) return;
+  std::erase_if(unanswered_, [&](const auto& entry) {
+    const auto& [token, position] = entry;
+    const auto left = std::ranges::lower_bound(departures, position, {}, &Departure::position);
+    if (left == departures.end()) return false;
+    if (!is_held(token)) return true;
+    const Lease& lease = leases_.at(token);
+    const Duration ago = timeline_.now() - left->at;
+    const Duration gain = timeline_.running_time() - ago + lease.term - lease.expires;
+    if (gain >= std::min(slow_reply_min, lease.term / 4)) start_term(token, -ago);
+    return true;
+  });
 }
 
 void Leases::start_term(Token token, Duration grace) {
@@ -120,13 +146,21 @@ Result<Leases::Token> Leases::own_token(const Call& call) const {
   return found->first;
 }
 
-bool Leases::expire() {
+bool Leases::is_overdue(std::uint64_t token) const {
+  return is_held(token) && leases_.at(token).expires <= timeline_.running_time();
+}
+
+bool Leases::expire(Instant as_of) {
+  const Duration then = timeline_.running_time() - (timeline_.now() - as_of);
   bool has_lapsed = false;
-  while (!by_expiry_.empty() && by_expiry_.begin()->first <= timeline_.running_time()) {
+  while (!by_expiry_.empty() && by_expiry_.begin()->first <= then) {
     const Token token = by_expiry_.begin()->second;
     if (leases_.at(token).holder.handle == HandleId{}) {
       by_expiry_.erase(by_expiry_.begin());
       has_lapsed = true;
+    } else if (unanswered_.contains(token)) {
+      // Its term will begin later still.
+      start_term(token);
     } else {
       end(token, audit_kind::lease_expired);
     }
@@ -180,6 +214,7 @@ void Leases::remember(Lease lease) {
   names_.emplace(lease.object, lease.name);
   if (lease.term != calls::no_term) by_expiry_.emplace(lease.expires, token);
   by_holder_.emplace(lease.holder, token);
+  if (lease.holder.handle != HandleId{}) ++ordinary_;
   leases_.emplace(token, std::move(lease));
 }
 
@@ -188,6 +223,7 @@ Lease Leases::forget(Token token) {
   names_.erase({lease.object, lease.name});
   by_expiry_.erase({lease.expires, token});
   by_holder_.erase({lease.holder, token});
+  if (lease.holder.handle != HandleId{}) --ordinary_;
   return lease;
 }
 

@@ -5,12 +5,19 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <utility>
 
 #include "kit/core/timeline.h"
 
 namespace perdure::kit {
+
+/// The replies that depend on that position, and on earlier ones, had left by then.
+struct Departure {
+  std::uint64_t position = 0;
+  Instant at;
+};
 
 /// The leases in force, in memory and in the back end alike. Terms run on Timeline's running time.
 class Leases {
@@ -40,9 +47,18 @@ class Leases {
   /// Adds to the terms of those that have not lapsed.
   void extend_standing(const std::function<Duration(Duration term)>& extra_for);
 
-  /// Call it at the start of each batch: nothing else looks at a lease's time. True if a standing
-  /// lease has lapsed.
-  bool expire();
+  /// From now on, a renewed term begins when the reply leaves. So `on_departures` must be called.
+  void await_departures() { awaits_departures_ = true; }
+  /// They are in order.
+  void on_departures(std::span<const Departure> departures);
+
+  /// Ends those whose terms were over by then. Call it at the start of each batch: nothing else
+  /// ends a lease for its time. True if a standing lease has lapsed.
+  bool expire(Instant as_of);
+  /// Its term is over, but `expire` has yet to end it.
+  [[nodiscard]] bool is_overdue(std::uint64_t token) const;
+  /// Whether any lease is held that a program renews itself.
+  [[nodiscard]] bool has_ordinary() const { return ordinary_ > 0; }
   [[nodiscard]] bool is_held(std::uint64_t token) const { return leases_.contains(token); }
   [[nodiscard]] std::optional<Duration> next_expiry() const;
   void list(ProcessId process, calls::Holdings& holdings) const;
@@ -70,6 +86,10 @@ class Leases {
   /// Without those that have lapsed, or that have no term.
   std::set<std::pair<Duration, Token>> by_expiry_;
   std::set<std::pair<Holder, Token>> by_holder_;
+  std::size_t ordinary_ = 0;
+  bool awaits_departures_ = false;
+  /// By lease, if the reply to its last renewal has yet to leave: the position that takes it along.
+  std::map<Token, std::uint64_t> unanswered_;
 };
 
 }  // namespace perdure::kit

@@ -107,7 +107,13 @@ void Outlet::report(metrics::Page& page) const {
   page.counter("perdure_server_held_seconds_total", "How long they waited.", time_held_.count());
 }
 
+void Outlet::move_departures_to(std::vector<Departure>& departures) {
+  departures.insert(departures.end(), departures_.begin(), departures_.end());
+  departures_.clear();
+}
+
 void Outlet::pass(Replies& replies, std::uint64_t position) {
+  if (position > lineage_.current().commit()) departures_.push_back({position, loop_.now()});
   lineage_.advance(position);
   front_.gather(replies);
 }

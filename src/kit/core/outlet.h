@@ -5,6 +5,7 @@
 
 #include "io/timer.h"
 #include "kit/core/front.h"
+#include "kit/core/leases.h"
 #include "kit/core/record_sender.h"
 #include "volumes/position_log.h"
 
@@ -46,6 +47,8 @@ class Outlet {
   [[nodiscard]] Duration time_stalled() const { return time_stalled_; }
   /// The latest long wait for one commit of a shard that did answer, up to the last look.
   [[nodiscard]] std::pair<Instant, Instant> slow_commit() const { return slow_commit_; }
+  /// Appends those since the last call, one for each position.
+  void move_departures_to(std::vector<Departure>& departures);
   /// Why replies have waited for over a few seconds. Empty if none has.
   [[nodiscard]] std::string trouble() const;
   /// Adds how long answers have waited here.
@@ -78,6 +81,7 @@ class Outlet {
   RecordSender* records_;
   std::uint64_t synced_;
   std::deque<Held> held_;
+  std::vector<Departure> departures_;
   std::size_t held_bytes_ = 0;
   std::size_t answers_held_ = 0;
   std::chrono::duration<double> time_held_{};

@@ -1,0 +1,23 @@
+# Renewing a lease while its server stalls
+
+**The problem.** A program renewed a lease of 5 s twice a second, and lost it when the ledger's disk stalled for 12 s. Either its renewal waited behind the stalled batch, or the renewal was in that batch and its new term was over before the reply left.
+
+| Option | Verdict |
+|---|---|
+| Leave stalls out of running time | It was built once, and [broke P13](bugs/slow-commits-lengthened-leases.md): a holder that had stopped renewing kept its lease past the term |
+| Run all waiting renewals before looking at the time | That revives a lease whose holder renewed it too late |
+| Let callers say when they sent a renewal | An ended lease would have to come back when a caller reconnects, after others may have been told that it had ended |
+| **Judge a renewal by its arrival, and begin its term when its reply leaves** | **Chosen.** A lease gains time only from a renewal that its holder made within the term |
+
+**The rules.**
+
+- The server notes when each call arrives. If a lease is overdue at the start of a batch, a renewal that arrived in time runs first, after the earlier calls of its process. Other leases end as of that arrival, so no call runs under a lease that was over when it came.
+- A lease does not end while the reply to its renewal is held. Its term is counted again from the reply's departure, if that was 250 ms or a quarter of the term later.
+
+So a holder that dies with a renewal in flight keeps the lease for one term after the stall, and one with none in flight gains nothing. Both are what P13 allows, since a call may take effect at any time up to its reply. The lab's checker is unchanged.
+
+**Cost.** A pinned server ran small batches on its loop, where a stalled disk also kept it from reading its sockets. While it holds a program's lease, it now leaves every batch to its worker, which adds thread switches to each call. That was not timed. Replicated servers already run theirs without holding the loop.
+
+**What stays.** A program that waits for some other call, and so sends no renewal for a whole term, loses its lease. So does one whose renewal waits behind more than a batch of its own calls.
+
+**Tests.** `StalledLeases`, `LedgerFailover.ARenewedTermBeginsWhenItsReplyLeaves`, and the script `stalled-disk-ends-a-renewed-lease`.
