@@ -28,4 +28,19 @@ a wiped disk that is half refilled and restarts. So the model has no new rule, a
 **Cost.** About 9 bytes in a packet, and in a batch 11 bytes and 13 for each peer that was heard. No sync is added. Disks that forget synced writes in a power cut now count as old,
 so a site of those waits for `perdure shard vouch`, where it used to go on without them.
 
-**What it cannot see.** Old disks that meet no witness, as when all go back to one instant. If a quorum of them starts before the witness does, it serves until then.
+## When no peer saw them later
+
+Two disks went back, the third that had a record was off, and the fourth had been off since before the copies were made. The reachable disks then equal those of a sound site with one node away, which must run. So the store alone cannot tell, and any witness must be outside it.
+
+| Witness | Verdict |
+|---|---|
+| etcd or the name service | A restart must not wait for them. If it only listened, the old quorum could commit before they spoke, and the result would depend on a race. They also learn late, unless each commit waits for them |
+| Nodes outside the shard | The same race, and a small site has none. Those that share any shard with the node already count |
+| Clients | The command that was told of the record has ended. A server's handles do check positions |
+| Wait for all four members after each restart | It is safe, but a site with a rack away could never restart |
+| **The count of the node's starts, which its machine keeps outside its folder** | **Chosen.** It is read before the store opens, so nothing waits or races. It was there already, but was heeded only for a shard's only member |
+
+A folder that has missed a start now counts as a hot copy does, in every shard. That is again a state of `models/shard_log.pml`, and `OldDisks` has the two new cases. One old disk still catches up unaided, also with a member away.
+
+**What it cannot see.** Copies that were made since the node's last start, or that go back together with the count, as in a snapshot of the whole machine. If a quorum of those starts and no node that saw them later is reachable, it serves without the record.
+Every byte within its reach is then what a power cut at the time of the copies would have left, so no rule can refuse it without refusing that restart too. The script `old-machines-with-no-witness-lose-a-journal` shows it.

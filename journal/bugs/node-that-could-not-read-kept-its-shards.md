@@ -12,5 +12,4 @@
 
 **Cost.** One more read for each blob that is mended.
 
-**Left open.** The same tester made every node's reads fail for the first 3 s after a power cut. The logs are read again, but the index of blobs is not, so processes wait until the nodes are restarted. Nothing is lost.
-Reading it later means merging its entries with those written since, while the space that they name is guarded. That was not attempted, since a mistake there could overwrite the last copy of a blob. `passing-read-error-strands-every-process` shows it.
+**Since.** That rule [stopped every process when all nodes shared the fault](shared-read-errors-stop-every-process.md). The same tester also found that [an unread index was never read again](unread-index-stranded-processes.md).

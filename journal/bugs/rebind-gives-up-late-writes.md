@@ -19,3 +19,16 @@ noticed.
 
 **Failed attempts.** Refusing a rebind while the shard still grants the old server leases was dropped unbuilt. An idle server holds none, and a busy
 one that cannot be reached is what the fence is for.
+
+## A second attempt
+
+In `accepted-loss-admits-an-old-copy`, every node loses its disk, the loss is accepted, and the ledger's folder is put back from just before a confirmed transfer. Only the nodes and that folder knew of the transfer.
+
+| Option | Verdict |
+|---|---|
+| Hold each reply until the name service has its position | It adds a round trip and a sync to every write, and the name service's outage would stop all calls. It only moves the case to the loss of those disks too |
+| Note each position elsewhere on the server's machine | That catches a folder that is put back alone, but not a machine's snapshot. It was not built, as it costs every write for a case that needs the loss of all nodes as well |
+| Refuse every pinned server after an accepted loss | The operator's one way on would be a rebind, which admits the same copy, and makes every handle stale even where the folder is sound |
+| Ask clients | Those that still run do show their positions, and the copy is then refused. A command that has ended cannot |
+
+What is left on the disks equals a history in which the power failed just before the transfer, and in that history the folder must be admitted. So this stays an assumption of the guarantees, and a known issue.

@@ -18,3 +18,6 @@ is that large, or follows one that is.
 
 **Still open.** Those large frames, and the logs of 0.1.0, which have no blanks. Their bytes cannot tell rot from a tear, so no fix is
 possible.
+
+**Since.** The loss cannot be avoided, because a torn write leaves the same bytes and must open. But a node that drops such a frame now logs it, and `status` shows `log-write-dropped` until that node restarts.
+It goes by a sound length, a sound payload, or a length that is one bit off. A frame that has been wiped whole leaves no sign. The script `rot-ends-an-old-log-in-silence` tests it.

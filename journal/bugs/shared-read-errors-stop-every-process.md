@@ -8,7 +8,13 @@ Nothing was lost. This is a regression of d488aff5.
 **Cause.** The scrub reads, and `BlobStore::on_damaged` sets `unreadable_until_`. `Election::reason_to_resign` gives way without asking whether another node is fit, and `Election::is_fit` then bars all.
 `Item::damages` never goes back after a good read-back, so occasional errors add up.
 
-**Not fixed.** There was no time to try a fix before release 0.3.1. The tester suggests resigning for read trouble only if `can_others_commit()`, letting such a node stand if no fit one does, and clearing `damages` after a good read-back.
-The change that caused it is kept, since [the old bug](node-that-could-not-read-kept-its-shards.md) was worse: one node's unreadable disk stranded its processes for good. This one needs all of a shard's disks to fail reads, and ends with the fault.
+**Fix.** Failing reads are now kept apart from failing writes, since such a node still commits. Each replica reports whether its node has lately found any damage.
+A node that cannot read gives up a shard only while another member is fit and has found none. It waits 3 s first, by when every node's scrub has read a blob.
+A peer stays in doubt for 15 s, which outlasts the owner's 10 s, so nothing moves when the fault ends either. A good read-back clears `damages`.
 
-**Test.** `tests/known_issues/long/shared-read-errors-stop-every-process.py`, which is expected to fail.
+**Not chosen.** The tester suggested resigning only if `can_others_commit()`. But the nodes notice a shared fault one by one. The first to notice would find three others that still look fit, and hand its running processes to a node that cannot restore them.
+
+**Cost.** If every other member has had some rot in the last 15 s, a node that cannot read keeps its shards for that long.
+The rule only decides who stands for a ballot, which `models/shard_log.pml` leaves free, so the model is unchanged.
+
+**Tests.** `Damage.AnOwnerKeepsItsShardIfNoMemberCanReadEither`, `Damage.ReadErrorsThatAreFarApartDoNotAddUp`, and the script `shared-read-errors-stop-every-process`.

@@ -75,6 +75,12 @@ constexpr std::array symptoms{
             [](const Page& page) { return page.value("perdure_checkpoints_overdue"); }, "process",
             "late with checkpoints", "perdure_checkpoints_overdue",
             "A resume would take longer. Look at the load on the nodes' disks and cores."},
+    Symptom{
+        "log-write-dropped", false,
+        [](const Page& page) { return page.value("perdure_log_write_dropped"); }, "node",
+        "whose old log ended in a torn or damaged write", "perdure_log_write_dropped",
+        "If it was not torn by the crash, and no other node has it, confirmed work may be lost. "
+        "Check the latest results. Restarting the node clears this."},
     Symptom{"overloaded", false, [](const Page& page) { return page.value("perdure_overloaded"); },
             "node", "overloaded", "perdure_overloaded",
             "Calls go first, and checkpoints are taken less often. Add machines or faster disks."},

@@ -144,6 +144,10 @@ void Node::report(metrics::Page& page) const {
   report_replicas(page, store_->status());
   page.gauge("perdure_blobs_lost", "Damaged blobs of which no replica has a sound copy.",
              store_->count_lost_blobs());
+  const std::string dropped = store_->disk().dropped_write();
+  page.gauge("perdure_log_write_dropped",
+             "1 if this start dropped the last write of a log of release 0.1.0 or 0.2.0.",
+             dropped.empty() ? 0 : 1, dropped);
 }
 
 }  // namespace perdure::node

@@ -14,6 +14,9 @@ constexpr std::uint64_t tight_divisor = 2;
 constexpr std::uint64_t tight_bytes_max = 256 << 20;
 constexpr std::uint64_t headroom_divisor = 6;
 constexpr std::uint64_t headroom_bytes_max = 128 << 20;
+/// A little over volumes::kept_bytes.
+constexpr std::uint64_t scant_divisor = 5;
+constexpr std::uint64_t scant_bytes_max = 320 << 20;
 /// With more room than this, the disk is looked at less often than at each tick.
 constexpr std::uint64_t ample_bytes = 2ULL << 30;
 constexpr Ticks ample_look_ticks = ticks(250ms);
@@ -51,6 +54,10 @@ std::uint64_t DiskRoom::tight_bytes() const {
 
 std::uint64_t DiskRoom::headroom_bytes() const {
   return std::min(headroom_bytes_max, (blob_bytes_ + log_bytes_ + room_bytes()) / headroom_divisor);
+}
+
+std::uint64_t DiskRoom::scant_bytes() const {
+  return std::min(scant_bytes_max, level_.disk.size_bytes / scant_divisor);
 }
 
 bool DiskRoom::admits(std::uint64_t bytes, bool is_awaited) const {

@@ -30,6 +30,8 @@ class DiskRoom {
   [[nodiscard]] std::uint64_t tight_bytes() const;
   /// As Room::headroom_bytes: a part of all that the node holds or could hold.
   [[nodiscard]] std::uint64_t headroom_bytes() const;
+  /// A shard with less room than this is about to refuse its servers' writes.
+  [[nodiscard]] std::uint64_t scant_bytes() const;
   /// A blob that a quorum waits for may take half of the reserve, as the log waits behind it.
   [[nodiscard]] bool admits(std::uint64_t bytes, bool is_awaited) const;
   /// Counts until the next look.

@@ -65,7 +65,7 @@ class NodeStore final : public Store {
     return blobs_.local().list_lost(options_.self).size();
   }
   [[nodiscard]] std::size_t size_of(BlobId id) const override;
-  [[nodiscard]] DiskStatus disk() const override { return room_.status(); }
+  [[nodiscard]] DiskStatus disk() const override;
   void set_checkpoint_delay(Duration delay) override {
     blobs_.scheduler().set_checkpoint_delay(delay);
   }
@@ -120,6 +120,7 @@ class NodeStore final : public Store {
   void on_session(NodeId peer, bool restarted);
   void on_overdue(NodeId peer, bool is_overdue);
   void on_silence(NodeId peer);
+  void on_room(NodeId peer, std::uint64_t bytes);
   void on_old_disk(NodeId node);
   /// Null unless the report gives this node a part in the shard.
   Replica* learn_of_shard(const wire::Report& report);
@@ -156,6 +157,7 @@ class NodeStore final : public Store {
   /// The shard that the round before did not cover.
   std::optional<ShardId> uncovered_;
   DamagedFiles damaged_files_;
+  std::string dropped_write_;
   Identity identity_;
   KeptExclusions exclusions_;
   ToldAddresses told_addresses_;

@@ -17,11 +17,15 @@ struct Options {
   std::map<NodeId, io::Address> nodes;
   /// The size of a file of the write-ahead log.
   std::uint64_t log_file_bytes = 4 << 20;
+  /// No log is written afresh in a batch that would then pass this. A frame holds under 2 GiB, and
+  /// the rest is for new entries, which flow control bounds.
+  std::uint64_t rewrite_bytes_max = 1 << 30;
   /// What is kept back for the log, on all but small disks.
   std::uint64_t reserve_bytes = 32 << 20;
   /// The scrub reads one such file this often: 1 GiB in 43 minutes.
   Duration log_scrub_every = 10s;
-  /// The disk is known to have missed a start, so it is believed for no shard's only member.
+  /// The disk is known to have missed a start, so it is believed for no shard's only member, and
+  /// otherwise counts as a hot copy does.
   bool is_old_copy = false;
   /// The disk was copied from a node that had not been stopped. Other nodes' may have been too, so
   /// its replicas help nobody's proof until they are proven themselves, or vouched for.

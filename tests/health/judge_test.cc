@@ -110,6 +110,7 @@ TEST_F(HealthTest, EachGaugeBecomesItsProblemOnlyPastItsThreshold) {
   };
   for (const Case& one : {Case{"perdure_disk_failing", 0, 1, "disk-failing", true},
                           Case{"perdure_blobs_lost", 0, 2, "data-lost", true},
+                          Case{"perdure_log_write_dropped", 0, 1, "log-write-dropped", false},
                           Case{"perdure_shards_unreadable", 0, 1, "shard-unreadable", true},
                           Case{"perdure_server_ready", 1, 0, "server-waiting", true},
                           Case{"perdure_server_unlogged", 0, 1, "server-held", true},

@@ -410,6 +410,80 @@ TEST_F(LoneDamage, BlobsOutlastAStartThatCannotReadTheIndex) {
   EXPECT_EQ(owner().store().read_blob(id).value_or(""), content_of(id));
 }
 
+TEST_F(Damage, AnIndexThatNoNodeCouldReadAtItsStartIsReadLater) {
+  const BlobId id{1, 3000};
+  owner().append_blob(shard, id);
+  site.run_for(1s);
+  site.owners_read_blobs = false;
+  cut_power({0, 1, 2, 3});
+  for (std::size_t node = 0; node < 4; ++node) fail_reads(node, "blobs-");
+  site.start_stopped_nodes();
+  site.run_for(1min);
+  ASSERT_FALSE(owner().store().read_blob(id));
+
+  for (std::size_t node = 0; node < 4; ++node) disk(node).mend_reads();
+  site.run_for(20s);
+
+  for (std::size_t node = 0; node < 4; ++node) {
+    EXPECT_EQ(site.node(node).store().read_blob(id).value_or(""), content_of(id));
+    EXPECT_EQ(site.node(node).store().count_lost_blobs(), 0);
+  }
+  site.owners_read_blobs = true;
+  ASSERT_TRUE(commits());
+  restart();
+}
+
+TEST(UnreadIndex, LosesNoBlobWhateverIsWrittenBeforeAndAfterItsPagesAreReadAgain) {
+  for (std::uint64_t seed = 1; seed <= 300; ++seed) {
+    SCOPED_TRACE(seed);
+    sim::Chance chance(seed);
+    sim::Disk disk(chance);
+    auto pack = pack_on(disk);
+    std::set<BlobId> live;
+    const auto churn = [&](bool removes) {
+      for (std::uint64_t steps = chance.below(30) + 1; steps > 0; --steps) {
+        std::map<BlobId, Blob> blobs;
+        for (std::uint64_t count = chance.below(12) + 1; count > 0; --count) {
+          const std::uint64_t number = chance.below(80);
+          const BlobId id{number, number * 200};
+          blobs[id] = {id, std::make_shared<const std::string>(content_of(id))};
+        }
+        const auto values = std::views::values(blobs);
+        ASSERT_TRUE(pack->write(std::vector(values.begin(), values.end()), Urgency::urgent));
+        for (const auto& [id, blob] : blobs) live.insert(id);
+        std::erase_if(live, [&](BlobId id) {
+          const bool goes = removes && pack->find(id) && chance.below(8) == 0;
+          if (goes) pack->remove({&id, 1});
+          return goes;
+        });
+      }
+    };
+    const auto expect_all = [&] {
+      for (const BlobId id : live) ASSERT_EQ(read_part(*pack, {id}).value_or("?"), content_of(id));
+    };
+    churn(true);
+    const std::string index(blob_index_file);
+    const std::uint64_t size = disk.image().at(index).size();
+    const std::uint64_t from = chance.below(size);
+    disk.fail_reads(index, from, from + 1 + chance.below(size));
+    pack = pack_on(disk);
+    ASSERT_TRUE(pack->has_unread_pages());
+    churn(true);
+    disk.fail_reads(index, from, from + 1);
+    ASSERT_TRUE(pack->reread_pages());
+    churn(false);
+    disk.mend_reads();
+    ASSERT_TRUE(pack->reread_pages());
+    ASSERT_FALSE(pack->has_unread_pages());
+    expect_all();
+    churn(true);
+    expect_all();
+    disk.lose_power();
+    pack = pack_on(disk);
+    expect_all();
+  }
+}
+
 TEST_F(Damage, SpaceBehindAnUnreadIndexIsReusedOnceItsBlobsAreFetchedAgain) {
   owner().append_blob(shard, {1, 1 << 20});
   site.run_for(1s);
@@ -517,6 +591,106 @@ TEST_F(Damage, ANodeThatCannotReadWhatItWritesGivesUpItsShardUntilItCan) {
   site.run_for(15s);
   EXPECT_EQ(status(0).trouble(), "");
   EXPECT_TRUE(site.node(0).store().read_blob(id));
+}
+
+TEST_F(Damage, AnOwnerKeepsItsShardIfNoMemberCanReadEither) {
+  // As the checkpoints of a process that runs on do, it names one blob again and again.
+  const BlobId id{1, 3000};
+  const auto work_for = [&](Duration time) {
+    for (Duration done{}; done < time; done += 500ms) {
+      ASSERT_EQ(site.owner_of(shard), 0);
+      owner().append_blob(shard, id);
+      owner().append_blob(shard, {site.world.chance.next(), 100});
+      site.run_for(500ms);
+    }
+  };
+  work_for(1s);
+  site.owners_read_blobs = false;
+
+  for (std::size_t node = 0; node < 4; ++node) fail_reads(node, blob_data_file);
+  work_for(30s);
+  EXPECT_THAT(status(0).trouble(), ::testing::HasSubstr("cannot read"));
+  for (std::size_t node = 0; node < 4; ++node) disk(node).mend_reads();
+  work_for(30s);
+
+  EXPECT_EQ(site.node(0).losses, 0);
+  EXPECT_EQ(status(0).trouble(), "");
+}
+
+TEST_F(Damage, ReadErrorsThatAreFarApartDoNotAddUp) {
+  const BlobId id{1, 3000};
+  owner().append_blob(shard, id);
+  site.run_for(1s);
+  for (int round = 0; round < 5; ++round) {
+    rot_blob_on(disk(0), id, 0);
+    ASSERT_FALSE(site.node(0).store().read_blob(id));
+    site.run_for(5s);
+    ASSERT_EQ(status(0).trouble(), "");
+  }
+}
+
+/// Six logs, of which a batch takes two.
+class LargeLogs : public Scenario {
+ protected:
+  static constexpr std::uint64_t log_bytes = 200'000;
+
+  LargeLogs()
+      : Scenario({.shards = 6, .log_scrub_every = 100ms, .rewrite_bytes_max = 5 * log_bytes / 2}) {}
+
+  void SetUp() override {
+    Scenario::SetUp();
+    for (int record = 0; record < 20; ++record) {
+      for (ShardId each; each.value() < 6; each = each.next()) {
+        site.node(site.owner_of(each).value()).append(each, log_bytes / 20);
+        site.run_for(20ms);
+      }
+    }
+    ASSERT_TRUE(settles());
+  }
+
+  /// A large batch gets a file of its own.
+  void expect_no_large_batch_for(Duration time) {
+    for (Duration done{}; done < time; done += 200ms) {
+      site.run_for(200ms);
+      for (const auto& [name, bytes] : disk(0).image()) {
+        ASSERT_TRUE(!name.starts_with("log-") || bytes.size() < 4 * log_bytes) << bytes.size();
+      }
+    }
+  }
+};
+
+TEST_F(LargeLogs, AreWrittenAfreshInSeveralBatchesWhenAFileRots) {
+  const std::string& record = site.history(shard).committed().rbegin()->second;
+  std::string rotten;
+  for (const auto& [name, bytes] : disk(0).image()) {
+    if (bytes.contains(record)) disk(0).flip_bit(rotten = name, bytes.find(record));
+  }
+  ASSERT_NE(rotten, "");
+
+  expect_no_large_batch_for(30s);
+
+  EXPECT_FALSE(disk(0).image().contains(rotten));
+  cut_power({0});
+  start({0});
+  EXPECT_TRUE(status(0).whole());
+}
+
+TEST_F(LargeLogs, AreTakenBackInSeveralBatchesOnceTheyCanBeRead) {
+  cut_power({0, 1, 2, 3});
+  for (std::size_t node = 0; node < 4; ++node) {
+    for (const auto& [name, bytes] : disk(node).image()) {
+      if (name.starts_with("log-")) disk(node).fail_reads(name);
+    }
+  }
+  site.start_stopped_nodes();
+  site.run_for(2s);
+  cut_power({0, 1, 2, 3});
+  for (std::size_t node = 0; node < 4; ++node) disk(node).mend_reads();
+  site.start_stopped_nodes();
+
+  expect_no_large_batch_for(1min);
+
+  EXPECT_TRUE(settles());
 }
 
 TEST_F(LostBlob, HoldsUpNoRecordThatNamesItAgain) {

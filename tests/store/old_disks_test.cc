@@ -39,6 +39,33 @@ TEST_F(OldDisks, TwoAndALaggardDoNotOutvoteTheData) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(OldDisks, TwoThatHaveMissedAStartNeedNoPeerToFindThemOut) {
+  cut_power({3});
+  const std::array old{disk(0).image(), disk(1).image()};
+  ASSERT_TRUE(commits());
+  cut_power({0, 1, 2});
+  for (const std::size_t node : {0, 1}) disk(node).restore(old[node]);
+  site.old_copies = {0, 1};
+
+  start({0, 1, 3});
+  EXPECT_FALSE(is_owned_within(10s));
+
+  start({2});
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(OldDisks, OneThatHasMissedAStartCatchesUpThoughAMemberIsAway) {
+  const sim::Disk::Image old = disk(0).image();
+  ASSERT_TRUE(commits());
+  cut_power({0, 1, 2, 3});
+  disk(0).restore(old);
+  site.old_copies = {0};
+
+  start({0, 1, 2});
+
+  EXPECT_TRUE(is_owned_within(5s) && commits());
+}
+
 TEST_F(OldDisks, TwoAreFoundOutThoughTheyHaveRestartedAndAnsweredEachOther) {
   go_back({0, 1});
   for (int round = 0; round < 40; ++round) {

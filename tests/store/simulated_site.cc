@@ -177,8 +177,10 @@ SimulatedSite::SimulatedSite(std::uint64_t seed, Shape shape)
 Options SimulatedSite::options_of(std::size_t node) const {
   Options options{.self = NodeId{node},
                   .log_file_bytes = shape_.log_file_bytes,
+                  .rewrite_bytes_max = shape_.rewrite_bytes_max,
                   .reserve_bytes = shape_.reserve * shape_.log_file_bytes,
                   .log_scrub_every = shape_.log_scrub_every,
+                  .is_old_copy = old_copies.contains(node),
                   .is_hot_copy = hot_copies.contains(node),
                   .may_join = may_join};
   options.build_blob = [](std::span<const BlobPart> origins,

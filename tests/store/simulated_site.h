@@ -107,6 +107,7 @@ class SimulatedSite {
     std::vector<ShardConfig> placement;
     /// In files of the log.
     std::uint64_t reserve = 4;
+    std::uint64_t rewrite_bytes_max = Options{}.rewrite_bytes_max;
   };
 
   /// Starts the nodes.
@@ -151,6 +152,7 @@ class SimulatedSite {
   /// For the nodes that start from now on.
   MayJoin may_join;
   std::set<std::size_t> hot_copies;
+  std::set<std::size_t> old_copies;
   /// Otherwise they are mostly spaces, so their sectors repeat.
   bool has_noisy_records = false;
   bool owners_read_blobs = true;

@@ -74,6 +74,50 @@ class Spares : public Scenario {
   bool holds_nothing(std::size_t node) { return site.node(node).store().status().empty(); }
 };
 
+class SparesWithRoom : public Spares {
+ protected:
+  static constexpr std::uint64_t disk_bytes = 2 << 20;
+
+  SparesWithRoom() {
+    for (std::size_t node = 0; node < 6; ++node) disk(node).set_size(disk_bytes);
+  }
+
+  void leave(std::size_t node, std::uint64_t bytes) {
+    const std::uint64_t free_bytes = disk(node).space().value().free_bytes;
+    ASSERT_TRUE(disk(node).create("ballast").value()->reserve(free_bytes - bytes));
+  }
+  std::uint64_t room() { return owner().store().room(shard).bytes; }
+};
+
+TEST_F(SparesWithRoom, StandInForAFullMemberAndOneThatIsAway) {
+  for (const std::size_t full : {2, 0}) {
+    cut_power({1});
+    leave(full, 0);
+    site.run_for(3s);
+    EXPECT_GT(room(), disk_bytes / 2);
+    EXPECT_TRUE(commits());
+
+    ASSERT_TRUE(disk(full).remove("ballast"));
+    start({1});
+    EXPECT_TRUE(are_ready());
+  }
+}
+
+TEST_F(SparesWithRoom, StandInForTwoFullMembers) {
+  for (const std::size_t node : {1, 2}) leave(node, 0);
+  site.run_for(1s);
+  EXPECT_GT(room(), disk_bytes / 2);
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(SparesWithRoom, AreNotCalledIfTheyAreNearlyFullToo) {
+  leave(5, disk_bytes / 3);
+  site.run_for(1s);
+  for (const std::size_t node : {1, 2}) leave(node, 0);
+  site.run_for(5s);
+  EXPECT_TRUE(holds_nothing(4) && holds_nothing(5));
+}
+
 TEST_F(Spares, AnOwnerOutlivesTwoOfItsFollowers) {
   cut_power({1, 2});
 

@@ -18,6 +18,14 @@
 
 namespace perdure::store {
 
+enum class ReadHealth : std::uint8_t {
+  sound,
+  /// A blob has lately been found damaged, or none has been found sound since.
+  doubtful,
+  /// Blobs cannot be read even when they have just been written.
+  failing,
+};
+
 /// The blobs on this node: one copy of each, kept while anything retains it.
 ///
 /// The pack's index may list blobs that are gone. So after a restart only those that the log names
@@ -44,7 +52,8 @@ class BlobStore {
   /// Removes only those that are not needed, and returns whether any are left.
   bool thin_strays(const std::function<bool(BlobId)>& is_needed);
 
-  /// Some of the index could not be read at the start, so no space from before then is reused.
+  /// Some of the index could not be read at the start, and is being tried again. Until it has
+  /// been read or given up, no space from before then is reused.
   [[nodiscard]] bool has_unread_pages() const { return pack_->has_unread_pages(); }
   /// Call it only while every log is known, and has all its blobs.
   void give_up_unread_pages();
@@ -103,8 +112,9 @@ class BlobStore {
   [[nodiscard]] bool fits(BlobId id) const;
   /// Even if a later write has succeeded.
   [[nodiscard]] bool has_failed_lately() const;
-  /// Why a recent write failed, other than for lack of space, or could not be read back. Or empty.
-  [[nodiscard]] const std::string& trouble() const;
+  /// Why a recent write failed, other than for lack of space. Or empty.
+  [[nodiscard]] const std::string& trouble() const { return trouble_; }
+  [[nodiscard]] ReadHealth read_health() const;
 
   void tick();
 
@@ -120,7 +130,7 @@ class BlobStore {
     bool was_stray = false;
     /// It waits in `unchecked_`.
     bool is_unchecked = false;
-    /// How often it has been found damaged, up to a limit.
+    /// How often in a row it has been found damaged, up to a limit.
     std::uint8_t damages = 0;
     std::size_t retainers = 0;
     std::size_t size = 0;
@@ -145,6 +155,8 @@ class BlobStore {
   void doubt(BlobId id);
   void recheck();
   void recheck_next();
+  void reread_index();
+  void on_found(const Placement& placement);
   void start_writing_soon();
   void start_writing();
   void on_written(const std::vector<Blob>& blobs, const Result<>& result);
@@ -153,6 +165,7 @@ class BlobStore {
   void sweep();
   void finish_erasing();
   [[nodiscard]] std::vector<BlobId> list() const;
+  void on_sound(BlobId id);
   void on_damaged(BlobId id);
   void on_missed(BlobId id);
 
@@ -178,7 +191,8 @@ class BlobStore {
   std::vector<BlobId> rechecks_;
   Ticks recheck_at_ = 0;
   Ticks recheck_pause_ = 0;
-  bool is_giving_up_ = false;
+  /// The unread pages of the index are being tried again, or given up.
+  bool is_tending_index_ = false;
   /// Until the blob comes, or is no longer wanted.
   std::map<BlobId, std::set<NodeId>> denials_;
   std::deque<Release> released_;
@@ -195,7 +209,10 @@ class BlobStore {
   std::string trouble_;
   std::optional<Ticks> failed_;
   Ticks rewrite_at_ = 0;
+  Ticks unreadable_from_ = 0;
   Ticks unreadable_until_ = 0;
+  /// Of the last damage, until a blob is found sound well after it.
+  std::optional<Ticks> damaged_at_;
 
   /// Before the workers, whose jobs use it.
   std::optional<BlobScrub> scrub_;

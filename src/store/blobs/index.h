@@ -40,14 +40,14 @@ class Index {
   /// Once they are synced. Nothing else may have changed since `draft`.
   void adopt(const std::vector<Page>& pages);
   void erase(BlobId id);
+  /// That page has this entry, durably. It replaces any other of the blob's.
+  void settle(const Placement& placement, std::size_t page);
 
  private:
   struct Home {
     Placement placement;
     std::size_t page = 0;
   };
-
-  void settle(const Placement& placement, std::size_t page);
 
   std::size_t page_entries_ = 0;
   std::uint64_t last_serial_ = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <mutex>
 #include <set>
@@ -18,8 +19,8 @@ namespace perdure::store {
 /// A blob is found after a crash if its `write` succeeded and it has not been removed. Others may
 /// be found too, with or without their bytes.
 ///
-/// A page of the index that cannot be read may be sound at the next start. So neither it nor any of
-/// the data that was there is overwritten, until it is given up.
+/// A page of the index that cannot be read may be sound later. So neither it nor any of the data
+/// that was there is overwritten, until it has been read or is given up.
 class Pack {
  public:
   /// Reads the index, and writes nothing. `files` lists the disk. Another format is refused.
@@ -42,6 +43,9 @@ class Pack {
   /// The same for a blob that the index listed at the start, which is then known to be durable.
   [[nodiscard]] Result<> salvage(BlobId id);
   [[nodiscard]] bool has_unread_pages() const;
+  /// Tries them again, and gives the blobs that it has thus found. As at a start, those may lack
+  /// their bytes. It drops any entry that they show to be stale. A failure changes nothing here.
+  [[nodiscard]] Result<std::vector<Placement>> reread_pages();
   /// Call it only once no blob that they may list is needed.
   [[nodiscard]] Result<> give_up_unread_pages();
   /// Gives back the space that there has been no use for since the last call.
@@ -60,6 +64,9 @@ class Pack {
   [[nodiscard]] Extent extent_of(const Placement& placement) const;
   [[nodiscard]] std::vector<Extent> unused_within(std::uint64_t bytes) const;
   void release(Extent extent);
+  void lift_guard();
+  /// Of the index's entries in the guarded space and of `found`: those that a start would keep.
+  [[nodiscard]] std::map<BlobId, Placement> reconcile(std::vector<Placement> found);
   void carry_out(std::span<io::File::Read> reads, Urgency urgency);
   Result<> write_data(std::span<const Blob> blobs, std::span<const Extent> extents,
                       Urgency urgency);

@@ -70,17 +70,18 @@ void BlobScrub::check_more() {
   if (ids.empty()) return;
   checking_ = urgency;
   writer_.compute(
-      [&pack = pack_, ids = std::move(ids), urgency]() mutable {
-        std::erase_if(ids, [&](BlobId id) {
-          const Result<> sound = pack.check(id, urgency);
-          return sound || !shows_damage(sound.error());
-        });
-        return ids;
+      [&pack = pack_, ids = std::move(ids), urgency] {
+        std::vector<std::pair<BlobId, Result<>>> checked;
+        checked.reserve(ids.size());
+        for (const BlobId id : ids) checked.emplace_back(id, pack.check(id, urgency));
+        return checked;
       },
-      [this](const std::vector<BlobId>& damaged) {
+      [this](const std::vector<std::pair<BlobId, Result<>>>& checked) {
         checking_.reset();
-        for (const BlobId id : damaged) {
+        for (const auto& [id, sound] : checked) {
           if (!hooks_.has(id)) continue;
+          if (sound) hooks_.on_sound(id);
+          if (sound || !shows_damage(sound.error())) continue;
           hooks_.on_damaged(id);
           due_ += checks_after_damage;
         }

@@ -17,6 +17,7 @@ class BlobScrub {
   struct Hooks {
     std::function<std::vector<BlobId>()> list;
     std::function<bool(BlobId)> has;
+    std::function<void(BlobId)> on_sound;
     std::function<void(BlobId)> on_damaged;
     /// A read has failed on a blob that is known not to be here.
     std::function<void(BlobId)> on_missed;

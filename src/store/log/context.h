@@ -39,6 +39,7 @@ struct ReplicaContext {
   std::function<void(ShardId)> on_members_changed;
   /// Why the disk takes no writes, or empty. One that is only full still takes the log's.
   std::string disk_trouble;
+  ReadHealth read_health = ReadHealth::sound;
   /// For how long the disk has owed the answer to a write.
   Ticks write_ticks = 0;
   /// How long the last write of the log took.
@@ -52,6 +53,7 @@ struct ReplicaContext {
   [[nodiscard]] bool disk_hangs() const { return write_ticks >= stuck_ticks; }
 };
 
+inline constexpr const char* disk_cannot_read = "cannot read the blobs that it has just written";
 inline constexpr const char* disk_does_not_answer = "the disk does not answer";
 
 }  // namespace perdure::store

@@ -63,6 +63,9 @@ class Election {
  private:
   [[nodiscard]] NodeId first_in_line() const;
   [[nodiscard]] Nodes line() const;
+  /// Its disk fails reads, and another member that could own the shard has no such trouble. Where
+  /// all share the fault, a new owner could only stop the processes that still run.
+  [[nodiscard]] bool yields_to_a_reader() const;
 
   const ReplicaContext& context_;
   const Log& log_;

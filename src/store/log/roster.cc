@@ -56,7 +56,8 @@ Report Report::from(NodeId node, const wire::Report& message) {
                 .is_failing = message.is_failing(),
                 .is_dormant = message.is_dormant(),
                 .needs_spares = message.needs_spares(),
-                .is_late = message.is_late()};
+                .is_late = message.is_late(),
+                .reads_badly = message.reads_badly()};
   if (message.has_heir()) report.heir.emplace(message.heir());
   for (int at = 0; at < std::min(message.boots_size(), message.boot_nodes_size()); ++at) {
     report.boots.set(NodeId{message.boot_nodes(at)}, message.boots(at));
@@ -85,6 +86,7 @@ wire::Report Report::to_wire() const {
   message.set_is_dormant(is_dormant);
   message.set_needs_spares(needs_spares);
   message.set_is_late(is_late);
+  message.set_reads_badly(reads_badly);
   return message;
 }
 

@@ -65,6 +65,8 @@ struct Report {
   bool needs_spares = false;
   /// It leads, and Tenure::is_late.
   bool is_late = false;
+  /// Its node's ReadHealth is not sound.
+  bool reads_badly = false;
 
   /// How far a log must go before this counts for it as a vote, or as the answer to a proof.
   [[nodiscard]] Position reach() const { return std::max(head, floor); }

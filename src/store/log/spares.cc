@@ -42,8 +42,8 @@ bool SpareWatch::tick(const Proof& proof, const Tenure* tenure, const IsComplete
     return needs_spares_ = false;
   }
   const auto tally = proof.is_proven() ? std::nullopt : proof.shortfall(config);
-  const bool is_short =
-      tally ? tally->answers >= members_max / 2 : proof.is_proven() && is_short_of_members();
+  const bool is_short = tally ? tally->answers >= members_max / 2
+                              : proof.is_proven() && (is_short_of_members() || is_short_of_room());
   unanswered_ticks_ = tally ? unanswered_ticks_ + 1 : 0;
   short_ticks_ = is_short ? short_ticks_ + 1 : 0;
   owned_ticks_ = tenure != nullptr ? owned_ticks_ + 1 : 0;
@@ -77,6 +77,30 @@ bool SpareWatch::is_short_of_members() const {
   };
   return context_.elections_held == 0 && !roster_.most_members(is_able) &&
          std::cmp_greater_equal(std::ranges::count_if(roster_.reports(), is_able), members_max / 2);
+}
+
+bool SpareWatch::is_short_of_room() {
+  const DiskRoom& room = context_.room;
+  const auto has_room = [&](NodeId node) {
+    const Report* report = roster_.find(node);
+    return report != nullptr && report->fit && room.room_of(node) >= room.scant_bytes();
+  };
+  if (roster_.most_members([&](const Report& report) { return has_room(report.node); })) {
+    room_tried_ = 0;
+    return false;
+  }
+  const auto is_quorum = [&](const DecidingSet& set) { return set.has_quorum(has_room); };
+  if (context_.elections_held > 0 ||
+      !std::ranges::all_of(deciding_sets(log_.config()), is_quorum)) {
+    return false;
+  }
+  std::uint64_t spare_bytes = unlimited_room_bytes;
+  for (const NodeId node : spares(log_.config())) {
+    spare_bytes = std::min(spare_bytes, room.room_of(node));
+  }
+  if (!needs_spares_) return spare_bytes >= 2 * std::max(room.scant_bytes(), room_tried_);
+  room_tried_ = std::max(room_tried_, spare_bytes);
+  return true;
 }
 
 bool SpareWatch::can_do_without(const Tenure* tenure, const IsComplete& is_complete) {

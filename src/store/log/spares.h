@@ -7,8 +7,9 @@
 
 // A shard's two spares make a quorum with any two of its four members. A spare is nearly always
 // *dormant*: it has an empty log, dials nobody, and is sent nothing. Members that are short of a
-// quorum say that they *need* the spares, which then copy the log and follow it as members do. They
-// never own it. Once members alone commit again, the owner *releases* them.
+// quorum, or of one with room on its disks, say that they *need* the spares, which then copy the
+// log and follow it as members do. They never own it. Once members alone commit again, the owner
+// *releases* them.
 //
 // A released spare keeps a *floor*, and votes as if its log went that far. Otherwise two members
 // that had been cut off could use it to revive their old log. That is the one rule of safety here.
@@ -37,6 +38,8 @@ class SpareWatch {
 
  private:
   [[nodiscard]] bool is_short_of_members() const;
+  /// Only with the spares is there a quorum that has room.
+  [[nodiscard]] bool is_short_of_room();
   [[nodiscard]] bool can_do_without(const Tenure* tenure, const IsComplete& is_complete);
   /// Returns whether some spare that is in touch is not yet ready.
   bool release(const Tenure& tenure, const IsComplete& is_complete);
@@ -52,6 +55,9 @@ class SpareWatch {
   Ticks owned_ticks_ = 0;
   /// For how long spares that keep up have been of no use.
   Ticks idle_ticks_ = 0;
+  /// What the spares had when they were last called for their room, if that has yet to prove
+  /// enough. They are not called again to be filled in vain.
+  std::uint64_t room_tried_ = 0;
   /// A spare's floor should cover this ballot, these members, and all that it was needed for.
   Position floor_due_;
 };

@@ -16,6 +16,7 @@ std::string why_unproven(const Replica& replica) {
 std::string trouble_of(const Replica& replica, const ReplicaContext& context) {
   const Log& log = replica.log();
   if (!context.disk_trouble.empty()) return context.disk_trouble;
+  if (context.read_health == ReadHealth::failing) return disk_cannot_read;
   if (context.disk_hangs()) return disk_does_not_answer;
   if (context.room.is_full()) return disk_is_full;
   if (log.removed() || replica.is_idle_spare()) return "";
@@ -50,7 +51,8 @@ ShardStatus status_of(const Replica& replica, const ReplicaContext& context) {
   status.set_ballot(log.promise().value());
   status.set_committed(replica.committed());
   status.set_trouble(trouble_of(replica, context));
-  status.set_disk_fails(!context.disk_trouble.empty() || context.room.is_full());
+  status.set_disk_fails(!context.disk_trouble.empty() || context.room.is_full() ||
+                        context.read_health == ReadHealth::failing);
   status.set_removed(log.removed());
   status.set_era(log.era());
   status.set_head_ballot(log.head().ballot.value());

@@ -9,6 +9,7 @@ std::optional<std::uint64_t> TailWatch::tick(const ReplicaContext& context, cons
     return roster.find(node) != nullptr && roster.find(node)->whole;
   };
   const bool has_other_cause = roster.voters().size() == 1 || !context.disk_trouble.empty() ||
+                               context.read_health == ReadHealth::failing ||
                                context.room.is_full() ||
                                !std::ranges::all_of(roster.voters(), vouches);
   ownerless_ticks_ = has_owner || has_other_cause ? 0 : ownerless_ticks_ + 1;

@@ -87,6 +87,21 @@ std::optional<std::string_view> read_frame(std::string_view file, std::uint64_t 
   return payload;
 }
 
+bool begins_frame(std::string_view file, std::uint64_t salt, std::uint64_t offset) {
+  if (const auto prefix = read_prefix(file, salt, offset)) return prefix->length > 0;
+  Prefix prefix{};
+  if (offset + sizeof prefix > file.size()) return false;
+  std::memcpy(&prefix, file.data() + offset, sizeof prefix);
+  const std::uint64_t seed = hash64(offset, salt);
+  if (hash64(guess_payload(file, offset), seed) == prefix.payload_checksum) return true;
+  for (int bit = 0; bit < 32; ++bit) {
+    const std::uint32_t length = prefix.length ^ (bit < 31 ? 1U << bit : 0);
+    if (length > 0 && checksum_of_length(length, false, seed) == prefix.length_checksum)
+      return true;
+  }
+  return false;
+}
+
 std::string_view guess_payload(std::string_view file, std::uint64_t offset) {
   Prefix prefix{};
   if (offset + sizeof prefix > file.size()) return {};

@@ -44,6 +44,9 @@ void write_frame(char* out, std::string_view payload, std::uint64_t salt, std::u
 [[nodiscard]] std::optional<std::string_view> read_frame(std::string_view file, std::uint64_t salt,
                                                          std::uint64_t offset);
 
+/// Whether a frame began at `offset`, though its payload or one bit of its prefix is wrong.
+[[nodiscard]] bool begins_frame(std::string_view file, std::uint64_t salt, std::uint64_t offset);
+
 /// What lies at `offset` if its length is believed unchecked, for a file whose salt is lost.
 [[nodiscard]] std::string_view guess_payload(std::string_view file, std::uint64_t offset);
 

@@ -89,9 +89,9 @@ bool may_end_at(const WalFile& file, std::string_view bytes, const Frames& frame
 }
 
 /// The file's batches before `end`, which must all be there, or without `end` all that it has.
-/// They lie in `buffer`.
+/// They lie in `buffer`. It sets `dropped_write` if an old format leaves their end in doubt.
 Result<Frames> read_frames(io::Disk& disk, const WalFile& file, std::optional<std::uint64_t> end,
-                           std::string& buffer) {
+                           std::string& buffer, std::string* dropped_write = nullptr) {
   const std::string_view bytes = TRY(read_whole(disk, file, buffer));
   Frames frames;
   std::uint64_t offset = sector_bytes;
@@ -104,6 +104,13 @@ Result<Frames> read_frames(io::Disk& disk, const WalFile& file, std::optional<st
   }
   if (!end && file.is_recorded && (frames.empty() || !may_end_at(file, bytes, frames, offset))) {
     return damage(file, "is damaged");
+  }
+  if (dropped_write != nullptr && file.header.format() <= old_wal_format &&
+      begins_frame(bytes, file.header.salt(), offset) &&
+      !is_unfinished(bytes, file.header.salt(), offset, {})) {
+    *dropped_write = fmt::format(
+        "the last write in the store's file {}, at byte {}, fails its checksum and was dropped",
+        file.name.text(), offset);
   }
   for (; !end && offset < bytes.size(); offset += sector_bytes) {
     if (read_frame(bytes, file.header.salt(), offset)) return damage(file, "is damaged");
@@ -160,7 +167,8 @@ Result<std::uint64_t> read_logs(io::Disk& disk, std::span<const WalFile> files, 
                                 Recovered& recovered) {
   std::string buffer;
   for (; !files.empty() && files.front().header.generation() > 0; files = files.subspan(1)) {
-    const Frames frames = TRY(read_frames(disk, files.front(), std::nullopt, buffer));
+    const Frames frames =
+        TRY(read_frames(disk, files.front(), std::nullopt, buffer, &recovered.dropped_write));
     if (frames.empty()) continue;
     TRY(parse(files.front(), frames, frames.size() - 1, recovered.last_batch));
     WalReplay replay;
@@ -302,14 +310,20 @@ std::vector<std::string> files_before(std::uint64_t series, std::span<const std:
 
 /// Puts `earlier` logs in the place of those that are missing, or have only been learned of since.
 /// Such a replica has counted for nothing, so its earlier log is as good as if it had been off.
-void take_back(std::vector<SavedLog> earlier, std::vector<SavedLog>& logs) {
+/// Those past `bytes_left` stay aside for now.
+void take_back(std::vector<SavedLog> earlier, std::vector<SavedLog>& logs,
+               std::uint64_t bytes_left = UINT64_MAX) {
   const auto shard_of = [](const SavedLog& log) { return log.config.shard(); };
   for (SavedLog& log : earlier) {
+    const std::uint64_t bytes = bytes_of(log);
+    if (bytes > bytes_left) continue;
     log.batch = 0;
     const auto later = std::ranges::find(logs, shard_of(log), shard_of);
     if (later == logs.end()) {
+      bytes_left -= bytes;
       logs.push_back(std::move(log));
     } else if (later->is_only_learned && !log.is_only_learned && later->era <= log.era) {
+      bytes_left -= bytes;
       log.promise = std::max(log.promise, later->promise);
       *later = std::move(log);
     }
@@ -317,6 +331,12 @@ void take_back(std::vector<SavedLog> earlier, std::vector<SavedLog>& logs) {
 }
 
 }  // namespace
+
+std::uint64_t bytes_of(const SavedLog& log) {
+  std::uint64_t bytes = 0;
+  for (const SavedEntry& saved : log.entries) bytes += saved.entry.weight();
+  return bytes;
+}
 
 Result<> check_file(io::Disk& disk, const WalFile& file, std::uint64_t end, NodeId self) {
   TRY(disk.open(file.name.text()))->forget_cache();
@@ -349,9 +369,11 @@ Result<Recovered> recover(io::Disk& disk, std::span<const std::string> files,
   auto recovered = read_series(disk, series, files, options);
   if (recovered) {
     recovered->damaged_files = files_before(series, files);
-    take_back(read_set_aside(disk, recovered->damaged_files, options), recovered->logs);
+    take_back(read_set_aside(disk, recovered->damaged_files, options), recovered->logs,
+              options.rewrite_bytes_max);
     for (SavedLog& log : recovered->logs) {
-      if (options.is_hot_copy && std::exchange(log.whole, false)) log.is_hot_copy = true;
+      const bool is_suspect = options.is_hot_copy || options.is_old_copy;
+      if (is_suspect && std::exchange(log.whole, false)) log.is_hot_copy = true;
     }
   }
   if (recovered || recovered.error().code != EIO) return recovered;

@@ -17,6 +17,8 @@ struct Recovered {
   /// Files that were found damaged, now or earlier, lie aside. They may name blobs that no other
   /// node has, so those are left too.
   std::vector<std::string> damaged_files;
+  /// As in DiskStatus.
+  std::string dropped_write;
 };
 
 /// Reads the write-ahead log, given the disk's `files`. It changes nothing.
@@ -32,6 +34,9 @@ struct Recovered {
 [[nodiscard]] std::vector<SavedLog> read_set_aside(io::Disk& disk,
                                                    std::span<const std::string> files,
                                                    const Options& options);
+
+/// What a batch takes for all of it.
+[[nodiscard]] std::uint64_t bytes_of(const SavedLog& log);
 
 /// Fails with EIO unless the disk has this file's header, and its batches before `end`.
 [[nodiscard]] Result<> check_file(io::Disk& disk, const WalFile& file, std::uint64_t end,

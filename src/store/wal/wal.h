@@ -43,6 +43,9 @@ class Wal {
   /// Whether some log does.
   [[nodiscard]] bool awaits_erasure() const;
 
+  /// Counts a whole log of this size toward the next batch, unless that has no room for it.
+  [[nodiscard]] bool admit_whole_log(std::uint64_t bytes);
+
   /// Starts to move the logs to fresh files and to remove all others, unless there is no room to.
   [[nodiscard]] bool begin_erasing();
   [[nodiscard]] bool is_erasing() const { return erasing_.has_value(); }
@@ -64,7 +67,8 @@ class Wal {
   void step_erasing();
   [[nodiscard]] bool has_room_to_rewrite() const;
   void keep_a_spare();
-  void rewrite(Log& log);
+  /// False if the next batch has no room for it.
+  bool rewrite(Log& log);
   void free_oldest_file();
   void write();
   void on_written(const Result<WalWriter::Usage>& usage);
@@ -86,6 +90,10 @@ class Wal {
   std::uint64_t oldest_lag_bytes_ = 0;
   /// The last that was made to hold all of the lineage.
   std::uint64_t lineage_batch_ = 0;
+  /// Of the whole logs that the next batch is to hold.
+  std::uint64_t rewritten_bytes_ = 0;
+  /// The logs that need a batch before this one are to be written afresh, as a file has rotted.
+  std::optional<std::uint64_t> sound_from_;
   /// As of the last batch.
   WalWriter::Usage usage_;
   std::optional<Erasing> erasing_;
@@ -98,6 +106,7 @@ class Wal {
   DiskRoom& room_;
   Lineage& lineage_;
   std::uint64_t file_bytes_;
+  std::uint64_t rewrite_bytes_max_;
   OnSynced on_synced_;
   std::vector<Log*> logs_;
 
