@@ -13,6 +13,18 @@ using Replies = coordinator::NodeAdmin::Replies;
 constexpr Duration patience = 3s;
 /// Each then keeps a link to every node that it has sought.
 constexpr std::size_t seekers_max = 3;
+constexpr Duration plan_patience = 30s;
+constexpr Duration quorum_patience = 20s;
+
+std::unexpected<Error> explain_unread_plan(const site::Context& context, const Error& error) {
+  const bool is_etcds_answer = error.code == EPERM || error.code == EPROTO;
+  if (is_etcds_answer || context.site.addresses_of(site::Kind::etcd).empty())
+    return std::unexpected(error);
+  return fail(ENOTCONN,
+              "etcd has no quorum, or is out of reach ({}). Start the members that `perdure "
+              "status` shows as stopped, and repeat this command",
+              error.message);
+}
 
 }  // namespace
 
@@ -69,12 +81,12 @@ Result<bool> Shards::announce(store::Exclusions& exclusions, const coordinator::
 
 Result<coordinator::StoredPlan> await_plan(const site::Context& context, control::Store& control) {
   const WaitNotice notice(context, "the control store's plan of the shards");
-  for (const Instant deadline = context.loop->now() + 30s;; context.run_for(200ms)) {
-    auto stored = ask_control_store<coordinator::StoredPlan>(
-        context, [&](auto done) { coordinator::read_plan(control, std::move(done)); });
+  for (const Instant began = context.loop->now();; context.run_for(200ms)) {
+    auto stored = context.wait_for<coordinator::StoredPlan>(
+        [&](auto done) { coordinator::read_plan(control, std::move(done)); });
     if (stored && stored->exists()) return stored;
-    if (context.loop->now() < deadline) continue;
-    if (!stored) return stored;
+    if (context.loop->now() - began < (stored ? plan_patience : quorum_patience)) continue;
+    if (!stored) return explain_unread_plan(context, stored.error());
     return fail(EAGAIN, "no coordinator has written a plan yet; see `perdure status`");
   }
 }

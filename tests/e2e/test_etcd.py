@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import socket
 import ssl
 import urllib.request
 
@@ -238,3 +239,97 @@ def test_a_member_whose_disk_flips_a_bit_misleads_nobody_and_is_rebuilt(empty_si
     eventually((site.dir / "etcd-0/data.old").exists)
     await_one_cluster(site)
     assert site.run("ledger", "balance", "firm").stdout == "100\n"
+
+
+def settled(site):
+    """Three members that have saved the name of a ledger."""
+    site.run("up", "--nodes", 4, "--storage", 0, "--queue", 0)
+    site.run("ledger", "open", "firm", 100)
+    await_one_cluster(site)
+    return site
+
+
+def empty_members(site, *names):
+    site.run("down", "--only", *names)
+    for name in names:
+        shutil.rmtree(site.dir / name)
+    site.run("up", "--only", *names)
+
+
+def check_has_recovered(site):
+    await_one_cluster(site)
+    eventually(lambda: not problems(site), "a leader")
+    site.run("drain", "node-0")
+    assert site.run("ledger", "balance", "firm").stdout == "100\n"
+
+
+def test_a_member_with_a_damaged_database_is_rebuilt_so_another_may_be_emptied(empty_site):
+    site = settled(empty_site)
+    site.run("down", "--only", "etcd-2")
+    with open(site.dir / "etcd-2/data/member/snap/db", "r+b") as database:
+        database.write(bytes(8192))
+
+    site.run("up", "--only", "etcd-2", "--no-wait")
+    eventually((site.dir / "etcd-2/data.old").exists)
+    empty_members(site, "etcd-1")
+
+    check_has_recovered(site)
+
+
+def test_a_member_that_runs_beside_two_empty_ones_founds_a_cluster_with_them(empty_site):
+    site = settled(empty_site)
+
+    empty_members(site, "etcd-1", "etcd-2")
+
+    eventually((site.dir / "etcd-0/data.old").exists)
+    check_has_recovered(site)
+
+
+def test_two_parts_go_on_without_a_stopped_member_which_later_joins_them(empty_site):
+    site = settled(empty_site)
+    usual = (site.dir / "site.toml").read_text()
+    site.kill("etcd-0")
+    place_members(site, [0, 1, 2], "repair_after_s = 1\n")
+
+    empty_members(site, "etcd-1")
+
+    eventually((site.dir / "etcd-2/data.old").exists)
+    eventually(lambda: voters(site, "etcd-2") == etcd(1, 2))
+    (site.dir / "edited").write_text(usual)
+    (site.dir / "edited").rename(site.dir / "site.toml")
+    site.run("up")
+    eventually((site.dir / "etcd-0/data.old").exists)
+    check_has_recovered(site)
+
+
+def test_a_drain_names_the_missing_quorum_and_the_last_member_keeps_its_data(empty_site):
+    site = settled(empty_site)
+    place_members(site, [0, 1, 2], "repair_after_s = 1\n")
+    site.kill("etcd-1", "etcd-2")
+
+    assert "etcd has no quorum" in site.refusal("drain", "node-0")
+
+    assert not (site.dir / "etcd-0/data.old").exists()
+
+
+def test_a_member_that_dies_because_its_port_is_taken_keeps_its_data(empty_site):
+    site = settled(empty_site)
+    port = peer_ports(site, "etcd-0")["etcd-2"]
+    site.run("down", "--only", "etcd-2")
+
+    with socket.create_server(("127.0.0.1", port)):
+        assert "address already in use" in site.refusal("etcd", "--name", "etcd-2")
+
+    site.run("up")
+    await_one_cluster(site)
+    assert not (site.dir / "etcd-2/data.old").exists()
+
+
+def test_a_release_of_etcd_with_no_experimental_options_is_given_none(empty_site):
+    script = f"""case "$*" in --version) echo "etcd Version: 3.7.0"; exit;;
+                              *--experimental*) exit 2;; esac
+        exec {shutil.which("etcd")} $(echo "$@" | sed 's/--peer-skip/--experimental-peer-skip/')"""
+
+    empty_site.run("up", "--nodes", 3, *NO_SERVERS, env=with_etcd_as(empty_site, script))
+
+    await_one_cluster(empty_site)

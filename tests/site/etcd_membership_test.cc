@@ -5,6 +5,7 @@
 #include "site/config/layout.h"
 #include "site/config/site_file.h"
 #include "site/etcd/membership.h"
+#include "site/etcd/program.h"
 
 namespace perdure::site {
 namespace {
@@ -34,6 +35,31 @@ TEST(EtcdLayout, AReserveThatLeavesFewerThanThreeVotersIsRefused) {
 
   EXPECT_THAT(site ? "accepted" : site.error().message,
               ::testing::HasSubstr("'etcd_reserve' is 1, so the site needs 4 etcd parts"));
+}
+
+TEST(EtcdOutlook, DataIsGivenUpOnlyIfItsVotersAreNoMajorityAndEnoughPartsCanFoundAnother) {
+  const Site site = new_site(3, 3);
+  const auto outlook = [&](std::size_t fellows, std::size_t awaited, std::size_t reached) {
+    return outlook_of(site,
+                      {.voters = 3, .fellows = fellows, .awaited = awaited, .reached = reached});
+  };
+
+  EXPECT_EQ(outlook(2, 0, 3), Outlook::keep_data);
+  EXPECT_EQ(outlook(1, 2, 1), Outlook::keep_data);
+  EXPECT_EQ(outlook(1, 1, 2), Outlook::needs_awaited);
+  EXPECT_EQ(outlook(1, 0, 3), Outlook::hopeless);
+  EXPECT_EQ(outlook_of(site, {.reached = 3}), Outlook::needs_awaited);
+  EXPECT_EQ(outlook_of(new_site(7, 7), {.voters = 5, .fellows = 2, .awaited = 3, .reached = 4}),
+            Outlook::keep_data);
+}
+
+TEST(EtcdProgram, GetsTheOptionThatItsReleaseKnows) {
+  for (const char* old : {"etcd Version: 3.4.23\nGit SHA: none\n", "etcd Version: 3.5.21\n", ""})
+    EXPECT_EQ(san_option_for(old), "--experimental-peer-skip-client-san-verification") << old;
+  for (const char* version : {"3.6.0", "3.7.0-alpha.0", "3.10.1", "4.0.0"}) {
+    EXPECT_EQ(san_option_for(fmt::format("etcd Version: {}\n", version)),
+              "--peer-skip-client-san-verification");
+  }
 }
 
 TEST(EtcdFounding, WaitsUntilThePartsThatWereNotHeardFromCannotBeAQuorum) {

@@ -8,7 +8,6 @@
 #include <array>
 #include <list>
 #include <map>
-#include <set>
 #include <span>
 
 #include "base/back_off.h"
@@ -34,8 +33,18 @@ constexpr int repair_spans = 10;
 /// A cluster of two could lose its quorum in the middle of a removal.
 constexpr std::size_t voters_min = 2;
 constexpr const char* default_token = "etcd-cluster";
-/// Ends the token of a cluster that is founded beside a member of an earlier one at its addresses.
-constexpr const char* second_suffix = "+";
+/// The token of a site's later clusters ends in a random number up to this, so that a member of an
+/// earlier one cannot pass for a founder. The other founders find it by trying them all.
+constexpr int generation_max = 65'535;
+/// Before such a cluster is founded without a founder. Two that each took the lead would make two.
+constexpr Duration straggler_patience = 3s;
+/// An empty member that has been silent for so long is no longer expected to take the lead.
+constexpr Duration leader_patience = 20s;
+
+/// Release 0.3.1 had one generation, with no number.
+std::string token_of(const std::string& first_token, int generation) {
+  return first_token + "+" + (generation == 0 ? "" : std::to_string(generation));
+}
 
 /// etcd does not give out its token, but a founder's ID is the start of a hash of its URL and that.
 bool has_token(const std::string& token, const EtcdMember& founder) {
@@ -46,6 +55,24 @@ bool has_token(const std::string& token, const EtcdMember& founder) {
   std::uint64_t id = 0;
   for (const unsigned char byte : std::span(hash).first<sizeof id>()) id = (id << 8) | byte;
   return founder.id == std::to_string(id);
+}
+
+/// Sends that part a name, and gives its own if it is empty.
+std::optional<std::string> greet(const Context& context, const Part& other,
+                                 const std::string& name) {
+  const auto link = context.network->dial(other.address, empty_service);
+  std::optional<std::string> answer;
+  const auto stop = [&](auto&&...) { context.loop->stop(); };
+  link->start({.on_message =
+                   [&](std::string_view theirs) {
+                     answer = theirs;
+                     stop();
+                   },
+               .on_close = stop});
+  link->send(name);
+  const Hold deadline = context.loop->after(answer_patience, stop);
+  context.loop->run();
+  return answer;
 }
 
 /// A member in reserve has no keeper, so it answers commands and takes new keys itself. And it has
@@ -70,38 +97,36 @@ class Applicant {
         port_(port),
         site_(context.site),
         watch_(context.site.file),
-        empty_{self.name},
         serving_(port.serve(empty_service, std::bind_front(&Applicant::accept, this))) {}
 
   /// Nothing while it must still wait.
   std::optional<Admission> try_once() {
     if (auto site = watch_.look(); site && site->find(self_.name)) site_ = std::move(*site);
+    note_empty(self_.name);
     // All are asked first: a founder that is alone has no quorum, and its list counts only once the
     // others know of each other.
     std::vector<Part> witnesses = site_.parts_of(Kind::etcd);
     std::erase_if(witnesses,
                   [&](const Part& other) { return other.name == self_.name || is_waiting(other); });
     bool is_any_running = false;
-    Admission founding = as_founder(site_);
     for (const Part& witness : witnesses) {
       std::optional<EtcdMembers> members = list_members(context_, witness.address);
       if (!members) continue;
       is_any_running = true;
       if (is_founding() && is_awaited_founder(*members)) return as_late_founder(*members);
-      if (std::ranges::any_of(*members, std::bind_front(has_token, founding.token))) {
-        founding.token += second_suffix;
-      }
       members = list_current_members(context_, witness.address);
       if (!members) continue;
-      empty_ = {self_.name};
+      empty_.clear();
+      leading_since_.reset();
       return follow(witness, *members);
     }
     // A member cannot be blamed for the time in which the cluster has no quorum.
     away_since_.clear();
     // The members that stayed wait in vain for those that moved, and will join the new cluster.
-    if (is_any_running && !has_moved(self_)) return std::nullopt;
+    // Any other that runs sets its data aside if it has no hope of a quorum.
     // Members that start together each wait a second for the others' answers, so one leads.
-    if (is_founding() && leads_founders()) return founding;
+    if ((!is_any_running || has_moved(self_)) && is_founding() && leads_founders()) return found();
+    leading_since_.reset();
     return std::nullopt;
   }
 
@@ -125,10 +150,30 @@ class Applicant {
 
   [[nodiscard]] bool leads_founders() const {
     for (const Part& founder : etcd_founders(site_)) {
-      if (empty_.contains(founder.name)) return founder.name == self_.name;
+      const auto heard = empty_.find(founder.name);
+      if (heard != empty_.end() && context_.loop->now() - heard->second < leader_patience)
+        return founder.name == self_.name;
     }
     return false;
   }
+
+  /// Nothing while it waits for the other founders.
+  std::optional<Admission> found() {
+    Admission admission = as_founder(site_);
+    if (site_.id == SiteId{} && !has_had_data(self_)) return admission;
+    const Instant now = context_.loop->now();
+    leading_since_ = leading_since_.value_or(now);
+    const auto is_heard = [&](const Part& founder) { return empty_.contains(founder.name); };
+    if (!std::ranges::all_of(etcd_founders(site_), is_heard) &&
+        now - *leading_since_ < straggler_patience) {
+      return std::nullopt;
+    }
+    const auto generation = static_cast<int>(context_.loop->random() % generation_max) + 1;
+    admission.token = token_of(admission.token, generation);
+    return admission;
+  }
+
+  void note_empty(std::string_view name) { empty_[std::string(name)] = context_.loop->now(); }
 
   [[nodiscard]] std::string own_url() const { return etcd_url(self_.address, Door::peers); }
 
@@ -142,11 +187,15 @@ class Applicant {
   [[nodiscard]] Admission as_late_founder(const EtcdMembers& members) const {
     Admission admission = as_founder(site_);
     const auto is_listed = [&](const EtcdMember& one) { return find_part(site_, one) != nullptr; };
-    const auto is_in_use = [&](const std::string& token) {
-      return std::ranges::any_of(members, std::bind_front(has_token, token));
-    };
-    if (is_in_use(admission.token + second_suffix)) admission.token += second_suffix;
-    if (is_in_use(default_token) && std::ranges::all_of(members, is_listed))
+    const EtcdMember& self = *std::ranges::find(members, own_url(), &EtcdMember::peer_url);
+    if (has_token(admission.token, self)) return admission;
+    for (int generation = 0; generation <= generation_max; ++generation) {
+      std::string token = token_of(admission.token, generation);
+      if (!has_token(token, self)) continue;
+      admission.token = std::move(token);
+      return admission;
+    }
+    if (has_token(default_token, self) && std::ranges::all_of(members, is_listed))
       admission.token.clear();
     return admission;
   }
@@ -165,27 +214,16 @@ class Applicant {
     const auto caller = callers_.insert(callers_.end(), std::move(link));
     (*caller)->start({.on_message =
                           [this, caller](std::string_view name) {
-                            empty_.emplace(name);
+                            note_empty(name);
                             (*caller)->send(self_.name);
                           },
                       .on_close = [this, caller](const Error&) { callers_.erase(caller); }});
   }
 
   bool is_waiting(const Part& other) {
-    const auto link = context_.network->dial(other.address, empty_service);
-    bool answered = false;
-    const auto stop = [&](auto&&...) { context_.loop->stop(); };
-    link->start({.on_message =
-                     [&](std::string_view name) {
-                       empty_.emplace(name);
-                       answered = true;
-                       stop();
-                     },
-                 .on_close = stop});
-    link->send(self_.name);
-    const Hold deadline = context_.loop->after(answer_patience, stop);
-    context_.loop->run();
-    return answered;
+    const std::optional<std::string> name = greet(context_, other, self_.name);
+    if (name) note_empty(*name);
+    return name.has_value();
   }
 
   /// Takes the next step, given the members that `witness` knows of. etcd adds none while a voter
@@ -262,8 +300,11 @@ class Applicant {
   io::Port& port_;
   Site site_;
   SiteWatch watch_;
-  /// The members that have been empty at some time since a cluster was last seen to work.
-  std::set<std::string> empty_;
+  /// The members that have been empty at some time since a cluster was last seen to work, and when
+  /// each last said so.
+  std::map<std::string, Instant> empty_;
+  /// Since when it has been this member's turn to found a cluster.
+  std::optional<Instant> leading_since_;
   /// By ID, the members that served no read in the last round.
   std::map<std::string, Instant> away_since_;
   /// The last round found a working cluster with no place to fill.
@@ -296,6 +337,11 @@ Admission as_founder(const Site& site) {
   // while a member of the old cluster remembers it.
   admission.token = fmt::format("{}", fmt::join(admission.cluster, ","));
   return admission;
+}
+
+bool is_empty_member(const Context& context, const Part& member) {
+  // It takes the name that it is sent for that of an empty member.
+  return greet(context, member, member.name).has_value();
 }
 
 Result<Admission> await_admission(const Site& site, const Part& member) {

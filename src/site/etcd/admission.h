@@ -25,6 +25,9 @@ struct Admission {
 
 Admission as_founder(const Site& site);
 
+/// Whether that part answers that it is empty, and waits for its admission. It blocks.
+bool is_empty_member(const Context& context, const Part& member);
+
 /// Waits until a member of etcd whose folder is empty may start.
 ///
 /// An empty folder may be new or wiped, and a wiped member must not vote under its old identity. So

@@ -27,6 +27,12 @@ constexpr std::string_view rollback_panic = "panic: tocommit(";
 constexpr std::string_view removal_notice = "the member has been permanently removed";
 constexpr std::string_view no_space = "no space left on device";
 constexpr std::string_view no_quota = "disk quota exceeded";
+/// Go's words for the errors that a new start with the same data may not meet.
+constexpr std::array<std::string_view, 7> machine_troubles{
+    "address already in use", "cannot assign requested address",
+    "too many open files",    "cannot allocate memory",
+    "permission denied",      "read-only file system",
+    "file already locked"};
 constexpr std::uint64_t full_below_bytes = 4 << 20;
 
 /// On a thread of its own, since it blocks, and etcd stalls unless its messages are read. The
@@ -78,9 +84,12 @@ class Keeper {
   /// One that has never made its log would only fail again, and its starter says why. A death can
   /// free room, so the disk need not be full any more.
   [[nodiscard]] bool has_died_of_full_disk() const {
+    return saw_death_ && lacks_room() && has_log(member_);
+  }
+
+  [[nodiscard]] bool lacks_room() const {
     const auto disk = io::space_of(member_.dir());
-    const bool is_full = disk && disk->free_bytes < full_below_bytes;
-    return saw_death_ && (saw_no_space_ || is_full) && has_log(member_);
+    return saw_no_space_ || (disk && disk->free_bytes < full_below_bytes);
   }
 
   void relay() {
@@ -103,8 +112,23 @@ class Keeper {
     if (line.starts_with(R"({"level":"warn")")) return;
     std::ignore = write_all(STDERR_FILENO, line);
     if (line.starts_with(rollback_panic)) condemn("this member's disk is old");
-    saw_death_ |= line.starts_with("panic: ") || line.contains(R"("level":"fatal")");
     saw_no_space_ |= line.contains(no_space) || line.contains(no_quota);
+    saw_machine_trouble_ |= std::ranges::any_of(
+        machine_troubles, [&](std::string_view trouble) { return line.contains(trouble); });
+    // A bad page of its mapped database is a fault.
+    if (line.starts_with("panic: ") || line.contains(R"("level":"fatal")") ||
+        line.starts_with("fatal error: fault")) {
+      on_death();
+    }
+  }
+
+  /// etcd has many ways to say that its data is damaged, so that is the cause unless it names
+  /// another.
+  void on_death() {
+    saw_death_ = true;
+    saw_no_space_ = lacks_room();
+    if (!saw_no_space_ && !saw_machine_trouble_ && has_log(member_))
+      condemn("this member has died of its data");
   }
 
   /// At once, since systemd kills this process as soon as etcd has ended.
@@ -165,6 +189,7 @@ class Keeper {
   bool is_condemnation_noted_ = false;
   bool saw_death_ = false;
   bool saw_no_space_ = false;
+  bool saw_machine_trouble_ = false;
   bool has_killed_ = false;
   std::unique_ptr<io::Port> port_;
   std::optional<PartService> service_;

@@ -13,6 +13,7 @@
 #include "site/etcd/keeper.h"
 #include "site/etcd/membership.h"
 #include "site/etcd/peers.h"
+#include "site/etcd/program.h"
 #include "site/etcd/promotion.h"
 #include "site/etcd/questions.h"
 #include "site/lifecycle/launch.h"
@@ -28,6 +29,8 @@ Path log_folder(const Part& member) { return member.dir() / "data/member/wal"; }
 Path address_file(const Part& member) { return member.dir() / "address"; }
 
 Path move_mark(const Part& member) { return member.dir() / "moved"; }
+
+Path old_data(const Part& member) { return member.dir() / "data.old"; }
 
 Path condemnation_file(const Part& member) { return member.dir() / "data/condemned"; }
 
@@ -55,7 +58,7 @@ Result<std::vector<std::string>> set_up_tls(const PartContext& context) {
   std::vector<std::string> options{
       "--client-cert-auth", "--peer-client-cert-auth",
       // A peer's source address need not be the one that it listens on.
-      "--experimental-peer-skip-client-san-verification"};
+      san_option_for(ask_etcd_version())};
   for (const auto& [name, text] :
        {std::pair("trusted-ca", made.authorities), std::pair("cert", made.certificate),
         std::pair("key", made.private_key)}) {
@@ -105,22 +108,6 @@ Result<std::vector<std::string>> command_for(const PartContext& context) {
   context.keys.reread();
   for (std::string& option : TRY(set_up_tls(context))) words.push_back(std::move(option));
   return words;
-}
-
-/// etcd takes any option from a variable, ETCD_CONFIG_FILE overrides all of ours, and members would
-/// reach each other through a proxy that was meant for the web. It has little to do, and waking
-/// a second thread for each step of it costs half as much again.
-std::vector<std::string> environment_for_etcd() {
-  std::vector<std::string> kept{"GOMAXPROCS=1"};
-  for (char** entry = environ; *entry != nullptr; ++entry) {
-    const std::string_view variable = *entry;
-    const std::string_view name = variable.substr(0, variable.find('='));
-    if (!name.starts_with("ETCD_") && name != "GOMAXPROCS" && !name.ends_with("_PROXY") &&
-        !name.ends_with("_proxy")) {
-      kept.emplace_back(variable);
-    }
-  }
-  return kept;
 }
 
 /// Free bytes do not show a want of inodes, or a quota.
@@ -201,7 +188,7 @@ Result<> condemn_data(const Part& member, std::string_view why) {
 }
 
 Result<> set_data_aside(const Part& member, std::string_view why) {
-  const Path old = member.dir() / "data.old";
+  const Path old = old_data(member);
   std::error_code problem;
   std::filesystem::remove_all(old, problem);
   if (::rename((member.dir() / "data").c_str(), old.c_str()) != 0) {
@@ -224,6 +211,8 @@ void settle_move(const Part& member) {
 }
 
 bool has_log(const Part& member) { return ::access(log_folder(member).c_str(), F_OK) == 0; }
+
+bool has_had_data(const Part& member) { return ::access(old_data(member).c_str(), F_OK) == 0; }
 
 bool has_taken_its_space(const Part& member) { return spare_bytes(member) >= log_file_bytes; }
 

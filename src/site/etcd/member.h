@@ -12,6 +12,8 @@ Error become_etcd(const PartContext& context);
 
 /// Whether the member has ever made its log.
 [[nodiscard]] bool has_log(const Part& member);
+/// Whether it has ever set its data aside.
+[[nodiscard]] bool has_had_data(const Part& member);
 /// Whether it has taken the space for that and for the next file, 122 MiB in all.
 [[nodiscard]] bool has_taken_its_space(const Part& member);
 /// Records that the member's data has the address that site.toml gives it.

@@ -80,6 +80,15 @@ bool may_found_etcd(const Site& site, std::size_t empty_count) {
   return empty_count > etcd_founders(site).size() / 2 + site.etcd_reserve;
 }
 
+Outlook outlook_of(const Site& site, const Census& census) {
+  if (census.fellows > census.voters / 2 || !may_found_etcd(site, census.reached))
+    return Outlook::keep_data;
+  // A newcomer lists nobody until it has been sent the log.
+  const bool may_recover =
+      census.voters == 0 || census.fellows + census.awaited > census.voters / 2;
+  return may_recover ? Outlook::needs_awaited : Outlook::hopeless;
+}
+
 bool is_in_reserve(const Part& member) { return ::access(reserve_mark(member).c_str(), F_OK) == 0; }
 
 void note_in_reserve(const Part& member, bool is_so) {

@@ -54,6 +54,29 @@ struct EtcdRequest {
 /// Whether so many parts are empty that the rest cannot be a quorum, whichever were the voters.
 [[nodiscard]] bool may_found_etcd(const Site& site, std::size_t empty_count);
 
+/// What a member with no quorum has found at the site's etcd parts, itself included.
+struct Census {
+  /// By its own list.
+  std::size_t voters = 0;
+  /// Those voters that run under the ID which it has for them, and have its own for it.
+  std::size_t fellows = 0;
+  /// Those that may become fellows: they are silent, or have yet to run for the first time.
+  std::size_t awaited = 0;
+  /// The parts that run etcd, or are empty and wait to.
+  std::size_t reached = 0;
+};
+
+enum class Outlook : std::uint8_t {
+  /// Its data is not what stands in the way, or too few parts are there to found a cluster.
+  keep_data,
+  /// Only the awaited voters can bring a quorum back. The parts that are there could found one.
+  needs_awaited,
+  /// Not even they can.
+  hopeless,
+};
+
+[[nodiscard]] Outlook outlook_of(const Site& site, const Census& census);
+
 /// Whether the part has found that the cluster has no place for it. Only its own machine can tell.
 [[nodiscard]] bool is_in_reserve(const Part& member);
 void note_in_reserve(const Part& member, bool is_so);

@@ -18,6 +18,8 @@ using Json = nlohmann::json;
 constexpr Duration round_every = 2s;
 /// A newcomer that replays the log can take a former member at its address for itself.
 constexpr int outvoted_rounds_min = 3;
+/// For the same reason, and for founders that have yet to open their doors.
+constexpr Duration hopeless_patience = 10s;
 constexpr Duration compare_every = 10min;
 constexpr Duration compare_again_after = 10s;
 
@@ -65,6 +67,12 @@ std::string_view Review::run() {
       if (members->size() > 2 && is_damaged()) return "this member's data differs from the others'";
     } else {
       silent_since_.clear();
+    }
+    if (has_quorum || !members) {
+      outlook_ = Outlook::keep_data;
+    } else if (is_stranded(*members)) {
+      return "too few members of this one's cluster are left for a quorum, so the parts that are "
+             "there will found another";
     }
     outvoted_rounds = members && is_outvoted(*members, has_quorum) ? outvoted_rounds + 1 : 0;
   }
@@ -118,6 +126,42 @@ bool Review::is_outvoted(const EtcdMembers& members, bool has_quorum) const {
     }
   }
   return against > (has_quorum ? voters_wanted / 2 : 0);
+}
+
+Census Review::take_census(const EtcdMembers& members) const {
+  const auto listed_at = [](const EtcdMembers& list, const Part& part) -> const EtcdMember* {
+    const auto found = std::ranges::find_if(
+        list, [&](const EtcdMember& one) { return is_same_place(address_of(one), part.address); });
+    return found == list.end() ? nullptr : &*found;
+  };
+  const auto agree_on = [&](const EtcdMembers& theirs, const Part& part) {
+    const EtcdMember* one = listed_at(members, part);
+    return one != nullptr && std::ranges::count(theirs, one->id, &EtcdMember::id) > 0;
+  };
+  // A voter counts as awaited until its part has shown otherwise.
+  Census census{.voters = count_voters(members), .awaited = count_voters(members)};
+  for (const Part& part : site_.parts_of(Kind::etcd)) {
+    const std::optional<EtcdMembers> theirs =
+        part.name == member_.name ? members : list_members(context_, part.address);
+    if (!theirs && !is_empty_member(context_, part)) continue;
+    ++census.reached;
+    const EtcdMember* listed = listed_at(members, part);
+    if (listed == nullptr || listed->is_learner || (!theirs && !listed->has_run)) continue;
+    --census.awaited;
+    if (theirs && agree_on(*theirs, part) && agree_on(*theirs, member_)) ++census.fellows;
+  }
+  return census;
+}
+
+/// The site fills a new cluster again, so the data is not worth a long wait.
+bool Review::is_stranded(const EtcdMembers& members) {
+  const Outlook outlook = outlook_of(site_, take_census(members));
+  const Instant now = context_.loop->now();
+  if (std::exchange(outlook_, outlook) != outlook) outlook_since_ = now;
+  const Duration patience = outlook == Outlook::hopeless
+                                ? hopeless_patience
+                                : std::max(hopeless_patience, site_.patience.repair);
+  return outlook != Outlook::keep_data && now - outlook_since_ >= patience;
 }
 
 /// Whether two others agree on what the cluster held at one revision, and this member does not.

@@ -14,7 +14,7 @@ namespace perdure::site {
 ///
 /// It removes members that site.toml lacks and that have been silent for `repair_after_s`, and
 /// gives a lone member its new address. It finds out if the member is of another cluster than the
-/// rest, or if its disk has changed its data.
+/// rest, if its disk has changed its data, or if its cluster has lost its quorum for good.
 class Review {
  public:
   Review(const Context& context, const Part& member);
@@ -28,6 +28,8 @@ class Review {
   void remove_unlisted(const EtcdMembers& members);
   [[nodiscard]] bool is_outvoted(const EtcdMembers& members, bool has_quorum) const;
   bool is_damaged();
+  [[nodiscard]] Census take_census(const EtcdMembers& members) const;
+  bool is_stranded(const EtcdMembers& members);
 
   const Context& context_;
   const Part& member_;
@@ -39,6 +41,9 @@ class Review {
   /// By ID, the unlisted members that were silent in the last round.
   std::map<std::string, Instant> silent_since_;
   Instant next_comparison_;
+  /// The outlook of the last round, and since when every round has had it.
+  Outlook outlook_ = Outlook::keep_data;
+  Instant outlook_since_;
 };
 
 }  // namespace perdure::site

@@ -32,6 +32,8 @@ constexpr Duration names_patience = 2s;
 constexpr Duration explain_after = 1s;
 /// A new member of etcd may wait to be admitted, and the site works without it.
 constexpr Duration new_etcd_patience = 10s;
+/// For the keeper of a dead member of etcd to say that it will start another.
+constexpr Duration keeper_patience = 2s;
 
 /// Keeps a set of parts launched.
 class Starter {
@@ -46,6 +48,8 @@ class Starter {
     bool is_left_to_nodes = false;
     /// Its marks say so, and the nodes do not.
     bool has_old_marks = false;
+    /// When `launched` was first seen to have ended.
+    std::optional<Instant> ended_at;
   };
 
   Starter(const Site& site, std::vector<Part> parts) : site_(site) {
@@ -105,8 +109,16 @@ class Starter {
     const auto ending = member.launched ? member.launched->ending() : std::nullopt;
     const auto holder = holder_of(member.part);
     if (ending) {
-      // A member of etcd exits so when it learns that it was replaced, and then starts afresh.
-      const bool was_replaced = member.part.kind == Kind::etcd && member.launched->has_succeeded();
+      // A member of etcd exits when it learns that it was replaced, and dies of old or damaged
+      // data. Its keeper then starts it afresh.
+      const bool is_kept = member.part.kind == Kind::etcd;
+      const bool was_replaced = is_kept && (member.launched->has_succeeded() ||
+                                            is_announced(member.part) || holder_of(member.part));
+      member.ended_at = member.ended_at.value_or(Instant::clock::now());
+      member.address.reset();
+      if (is_kept && !was_replaced && Instant::clock::now() - *member.ended_at < keeper_patience)
+        return {};
+      member.ended_at.reset();
       member.is_left_to_nodes =
           member.launched->has_succeeded() && is_marked_replicated(member.part);
       member.launched.reset();
@@ -201,11 +213,11 @@ class Vigil {
   /// A part listens before it reads its folder, and answers only once it has accepted that.
   std::string first_starting() {
     std::vector<Attendee> silent;
-    for (const auto& [part, launched, address, is_new_etcd, is_left_to_nodes, has_old_marks] :
-         starter_.members()) {
-      if (is_left_to_nodes) continue;
-      if (!address) return fmt::format("{} is starting", part.name);
-      if (launched && !is_server(part.kind) && part.kind != Kind::etcd &&
+    for (const Starter::Member& member : starter_.members()) {
+      const Part& part = member.part;
+      if (member.is_left_to_nodes) continue;
+      if (!member.address) return fmt::format("{} is starting", part.name);
+      if (member.launched && !is_server(part.kind) && part.kind != Kind::etcd &&
           !answered_.contains(part.name)) {
         silent.push_back({part, part.address});
       }
