@@ -7,6 +7,7 @@
 #include <array>
 #include <atomic>
 
+#include "base/anchor.h"
 #include "base/id.h"
 #include "base/save_guard.h"
 
@@ -25,7 +26,7 @@ void guard_saves(std::function<Result<>()> guard) {
 }
 
 Result<Fd> open_file(const Path& path, int flags, mode_t mode) {
-  Fd fd(::open(path.c_str(), flags | O_CLOEXEC, mode));
+  Fd fd(::open(anchored(path).c_str(), flags | O_CLOEXEC, mode));
   if (!fd) return fail_errno("cannot open {}", path.string());
   return fd;
 }
@@ -89,10 +90,10 @@ Result<> sync_folder(const Path& folder) {
 
 Result<> make_folders(const Path& folder) {
   std::error_code ignored;
-  if (std::filesystem::is_directory(folder, ignored)) return {};
+  if (std::filesystem::is_directory(anchored(folder), ignored)) return {};
   TRY(make_folders(folder_of(folder)));
-  if (::mkdir(folder.c_str(), 0700) != 0 &&
-      (errno != EEXIST || !std::filesystem::is_directory(folder, ignored))) {
+  if (::mkdir(anchored(folder).c_str(), 0700) != 0 &&
+      (errno != EEXIST || !std::filesystem::is_directory(anchored(folder), ignored))) {
     return fail_errno("cannot make the folder {}", folder.string());
   }
   return sync_folder(folder_of(folder));
@@ -103,14 +104,14 @@ Result<> replace_file(const Path& path, std::string_view bytes, mode_t mode) {
   const Fd fd = TRY(open_file(draft, O_WRONLY | O_CREAT | O_EXCL, mode));
   if (const auto* guard = save_guard.load()) {
     if (Result<> allowed = (*guard)(); !allowed) {
-      ::unlink(draft.c_str());
+      ::unlink(anchored(draft).c_str());
       return allowed;
     }
   }
   if (!write_all(fd.get(), bytes) || ::fsync(fd.get()) != 0 ||
-      ::rename(draft.c_str(), path.c_str()) != 0) {
+      ::rename(anchored(draft).c_str(), anchored(path).c_str()) != 0) {
     auto error = fail_errno("cannot save {}", path.string());
-    ::unlink(draft.c_str());
+    ::unlink(anchored(draft).c_str());
     return error;
   }
   return sync_folder(folder_of(path));

@@ -7,6 +7,8 @@
 #include <csignal>
 
 #include "cli/command.h"
+#include "site/lifecycle/launch.h"
+#include "base/anchor.h"
 #include "cli/commands.h"
 #include "servers/ledger/ledger.h"
 #include "servers/queue/queue.h"
@@ -22,6 +24,7 @@ using site::Kind;
 
 struct Options {
   std::string site_file;
+  std::string node_folder;
   std::string owner;
   std::uint64_t ticket = 0;
 };
@@ -37,6 +40,7 @@ Result<int> serve(const Options& options) {
   ::prctl(PR_SET_NAME, "perdure");
   spdlog::set_level(spdlog::level::info);
   site::log_how_it_ends();
+  anchor_folder(options.node_folder, Fd(site::inherited_folder_fd));
   const volumes::Appointment appointment{TRY(io::Address::parse(options.owner)), options.ticket};
   site::Site site = TRY(site::parse_site(TRY(read_all(STDIN_FILENO)), options.site_file));
   const site::Context context = TRY(site::Context::open(std::move(site)));
@@ -54,6 +58,8 @@ void add_copy_command(CLI::App& app) {
                   [options] { return serve(*options); });
   command.group("");
   command.add_option("--site-file", options->site_file, "The site.toml whose text is the input")
+      ->required();
+  command.add_option("--node-folder", options->node_folder, "The folder that is descriptor 3")
       ->required();
   command.add_option("--owner", options->owner, "HOST:PORT of the node")->required();
   command.add_option("--ticket", options->ticket, "What the node knows this start by")->required();

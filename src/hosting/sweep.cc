@@ -3,6 +3,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <vector>
 
+#include "base/anchor.h"
 #include "kit/copies/folder.h"
 
 namespace perdure::hosting {
@@ -21,7 +22,7 @@ std::optional<VolumeId> volume_named(const std::string& name) {
 
 Result<> move(const Path& from, const Path& to) {
   TRY(make_folders(to.parent_path()));
-  if (::rename(from.c_str(), to.c_str()) != 0) {
+  if (::rename(anchored(from).c_str(), anchored(to).c_str()) != 0) {
     return fail_errno("cannot move {} to {}", from.string(), to.string());
   }
   return sync_folder(from.parent_path());
@@ -29,7 +30,7 @@ Result<> move(const Path& from, const Path& to) {
 
 Result<> remove_tree(const Path& folder) {
   std::error_code error;
-  std::filesystem::remove_all(folder, error);
+  std::filesystem::remove_all(anchored(folder), error);
   if (error) return fail(error.value(), "cannot remove {}: {}", folder.string(), error.message());
   return {};
 }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/anchor.h"
 #include "base/formats.h"
 #include "base/hash.h"
 
@@ -60,7 +61,7 @@ Result<> set_cache_aside(const Path& file, SiteId site) {
   const Path aside = Path(file) += "." + hex_of(site);
   spdlog::error("{} is another site's table of names, and is now {}; learning this site's",
                 file.string(), aside.filename().string());
-  if (::rename(file.c_str(), aside.c_str()) != 0)
+  if (::rename(anchored(file).c_str(), anchored(aside).c_str()) != 0)
     return fail_errno("cannot move {}", file.string());
   return sync_folder(file.parent_path());
 }

@@ -10,6 +10,7 @@
 #include <map>
 #include <ranges>
 
+#include "base/anchor.h"
 #include "io/timer.h"
 #include "serving/server_host.h"
 #include "serving/server_host.pb.h"
@@ -40,7 +41,7 @@ class Child {
     const Fd text(::memfd_create("site.toml", MFD_CLOEXEC));
     if (text.get() < 0) return fail_errno("cannot pass on site.toml");
     TRY(write_at(text.get(), 0, input));
-    pid_ = TRY(site::spawn_self(std::move(words), text, log_));
+    pid_ = TRY(site::spawn_self(std::move(words), text, log_, anchor_fd()));
     ending_ = Fd(static_cast<int>(::syscall(SYS_pidfd_open, pid_, 0)));
     return ending_.get() < 0 ? fail_errno("cannot watch it") : Result<>();
   }
@@ -180,7 +181,7 @@ class ChildLauncher final : public hosting::Launcher {
 
   [[nodiscard]] std::vector<std::string> command_for(const Host& host) const {
     return {"serve", "copies", "--site-file=" + node_.site.file.string(),
-            "--owner=" + node_.port->address().text(), fmt::format("--ticket={}", host.ticket)};
+            "--node-folder=" + node_.part.dir().string(), "--owner=" + node_.port->address().text(), fmt::format("--ticket={}", host.ticket)};
   }
 
   void on_spawned(Host& host, const Result<>& started) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "base/anchor.h"
 #include "base/invariant.h"
 #include "kit/copies/applier.h"
 #include "kit/copies/inspection.h"
@@ -34,7 +35,7 @@ Result<> claim(const Folder& folder, VolumeId volume) {
   }
   if (found || found.error().code == EBADMSG || ::access(folder.database().c_str(), F_OK) == 0) {
     const Path aside = Path(folder.path()) += ".foreign-" + to_hex(random_bytes(4));
-    if (::rename(folder.path().c_str(), aside.c_str()) != 0) {
+    if (::rename(anchored(folder.path()).c_str(), anchored(aside).c_str()) != 0) {
       return fail_errno("cannot move {} aside", folder.path().string());
     }
     spdlog::warn("{} held no copy of volume {}, and has been moved to {}", folder.path().string(),
@@ -56,7 +57,7 @@ class DiskCopy final : public Copy {
       state_.phase = folder_.phase();
       state_.digest = folder_.digest();
       if (state_.phase == Phase::needs_fetch) return begin_spooling();
-      ::unlink(folder_.spool().c_str());
+      ::unlink(anchored(folder_.spool()).c_str());
       applier_ = TRY(Applier::open(folder_));
       losses_ = Losses::of(folder_).summary();
       return {};
@@ -227,7 +228,7 @@ class DiskCopy final : public Copy {
     state_.digest = {};
     if (!*is_done) return {};
     spool_.reset();
-    ::unlink(folder_.spool().c_str());
+    ::unlink(anchored(folder_.spool()).c_str());
     return {};
   }
 

@@ -7,6 +7,7 @@
 
 #include <sstream>
 
+#include "base/anchor.h"
 #include "base/formats.h"
 #include "base/hash.h"
 #include "kit/sqlite/open.h"
@@ -110,7 +111,7 @@ Result<> Folder::mark(const char* name, std::string_view text) const {
 
 Result<> Folder::unmark(const char* name) const {
   const Path file = path_ / name;
-  if (::unlink(file.c_str()) != 0 && errno != ENOENT) {
+  if (::unlink(anchored(file).c_str()) != 0 && errno != ENOENT) {
     return fail_errno("cannot remove {}", file.string());
   }
   return sync_folder(path_);

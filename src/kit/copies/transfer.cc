@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "base/anchor.h"
 #include "base/strong_hash.h"
 #include "io/disk.h"
 #include "kit/copies/losses.h"
@@ -23,7 +24,7 @@ std::size_t size_of(const Chunk& chunk) {
 }
 
 Result<> remove_file(const Path& file) {
-  if (::unlink(file.c_str()) == 0 || errno == ENOENT) return {};
+  if (::unlink(anchored(file).c_str()) == 0 || errno == ENOENT) return {};
   return fail_errno("cannot remove {}", file.string());
 }
 

@@ -1,12 +1,17 @@
 #include "kit/sqlite/log_vfs.h"
 
+#include <fcntl.h>
 #include <sqlite3.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <memory>
 #include <string>
 #include <utility>
+
+#include "base/invariant.h"
+#include "base/anchor.h"
 
 namespace perdure::kit::sqlite {
 namespace {
@@ -173,6 +178,12 @@ int open(sqlite3_vfs* /*vfs*/, const char* path, sqlite3_file* file, int flags, 
   return SQLITE_OK;
 }
 
+int open_anchored(const char* path, int flags, int mode) {
+  return ::open(anchored(path).c_str(), flags, mode);
+}
+
+int unlink_anchored(const char* path) { return ::unlink(anchored(path).c_str()); }
+
 }  // namespace
 
 const char* log_vfs() {
@@ -181,6 +192,11 @@ const char* log_vfs() {
     // The count of memory in use costs a mutex at each allocation.
     sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0);
     default_vfs = sqlite3_vfs_find(nullptr);
+    for (const auto& [name, call] :
+         {std::pair("open", reinterpret_cast<sqlite3_syscall_ptr>(open_anchored)),
+          std::pair("unlink", reinterpret_cast<sqlite3_syscall_ptr>(unlink_anchored))}) {
+      INVARIANT(default_vfs->xSetSystemCall(default_vfs, name, call) == SQLITE_OK);
+    }
     vfs = *default_vfs;
     vfs.zName = "perdure-log";
     vfs.szOsFile += sizeof(Log);

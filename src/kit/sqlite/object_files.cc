@@ -8,6 +8,7 @@
 #include <future>
 #include <set>
 
+#include "base/anchor.h"
 #include "base/id.h"
 #include "io/disk.h"
 #include "kit/sqlite/object_room.h"
@@ -123,7 +124,7 @@ Result<Fd> ObjectFiles::create(File file) const {
   auto created = open_file(path, O_RDWR | O_CREAT);
   if (created || created.error().code != ENOENT) return created;
   for (const Path& folder : {folder_, path.parent_path()}) {
-    if (::mkdir(folder.c_str(), 0700) != 0 && errno != EEXIST) {
+    if (::mkdir(anchored(folder).c_str(), 0700) != 0 && errno != EEXIST) {
       return fail_errno("cannot make {}", folder.string());
     }
   }
@@ -281,7 +282,7 @@ Result<> ObjectFiles::clear(const Edit& edit) {
     TRY(clear({{edit.object, part}, start % part_bytes, end - start}, end % part_bytes == 0));
   }
   // This fails unless it is empty.
-  ::rmdir(far_folder_of(edit.object).c_str());
+  ::rmdir(anchored(far_folder_of(edit.object)).c_str());
   return {};
 }
 
@@ -289,7 +290,7 @@ Result<> ObjectFiles::clear(const Extent& extent, bool is_truncation) {
   TRY(note_change(extent.file));
   if (is_truncation && extent.offset == 0) {
     open_.erase(extent.file);
-    if (::unlink(path_of(extent.file).c_str()) == 0 || errno == ENOENT) return {};
+    if (::unlink(anchored(path_of(extent.file)).c_str()) == 0 || errno == ENOENT) return {};
     return fail_errno("cannot remove it");
   }
   const int fd = TRY(open(extent.file, false));
@@ -335,18 +336,18 @@ Result<> ObjectFiles::drop_unreadable() {
   if (objects == readable) return {};
   open_.clear();
   const Path aside = Path(folder_) += ".damaged-" + to_hex(random_bytes(4));
-  if (::rename(folder_.c_str(), aside.c_str()) != 0) {
+  if (::rename(anchored(folder_).c_str(), anchored(aside).c_str()) != 0) {
     return fail_errno("cannot move {} aside", folder_.string());
   }
   TRY(make_folders(folder_));
   for (const std::uint64_t object : readable) {
     // One that stays behind is dropped too.
     for (const Path& path : {path_of({object, 0}), far_folder_of(object)}) {
-      std::ignore = ::rename((aside / path.filename()).c_str(), path.c_str());
+      std::ignore = ::rename(anchored(aside / path.filename()).c_str(), anchored(path).c_str());
     }
   }
   std::error_code only_fsck_can;
-  std::filesystem::remove_all(aside, only_fsck_can);
+  std::filesystem::remove_all(anchored(aside), only_fsck_can);
   return {};
 }
 

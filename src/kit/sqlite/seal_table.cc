@@ -7,6 +7,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/anchor.h"
 #include "base/bulk_hash.h"
 
 namespace perdure::kit::sqlite {
@@ -158,7 +159,7 @@ void SealTable::sync() {
 
 void SealTable::remove() {
   close();
-  if (::unlink(path_.c_str()) == 0) std::ignore = sync_folder(path_.parent_path());
+  if (::unlink(anchored(path_).c_str()) == 0) std::ignore = sync_folder(path_.parent_path());
 }
 
 }  // namespace perdure::kit::sqlite

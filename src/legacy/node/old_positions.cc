@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/anchor.h"
 #include "base/fields.h"
 #include "base/hash.h"
 #include "io/disk.h"
@@ -87,8 +88,8 @@ Result<std::string> keep_old_positions(const Path& folder, store::Store& store,
   const Path file = folder / "old-positions";
   const std::vector<Path> fence_files = TRY(list_fence_files(folder / "store"));
   if (std::ranges::any_of(replicas, is_used_volume_shard)) {
-    for (const Path& fences : fence_files) ::unlink(fences.c_str());
-    ::unlink(file.c_str());
+    for (const Path& fences : fence_files) ::unlink(anchored(fences).c_str());
+    ::unlink(anchored(file).c_str());
     return positions.encode();
   }
   if (std::optional<std::string> saved = TRY(read_checked(file))) return *std::move(saved);

@@ -10,6 +10,8 @@
 #include <charconv>
 #include <map>
 
+#include "base/anchor.h"
+
 namespace perdure::node {
 namespace {
 
@@ -55,7 +57,7 @@ Result<> append_lines(const Path& path, std::string_view lines) {
     if (fitting > 0)
       TRY(write_all(file.get(), fmt::format("{}{}", mend, lines.substr(0, fitting))));
     lines.remove_prefix(fitting);
-    if (!lines.empty() && ::rename(path.c_str(), older(path).c_str()) != 0) {
+    if (!lines.empty() && ::rename(anchored(path).c_str(), anchored(older(path)).c_str()) != 0) {
       return fail_errno("cannot rename {}", path.string());
     }
   }
@@ -157,7 +159,7 @@ Result<> EventWriter::append(std::span<const Event> events) {
                     event.kind(), event.subject(), event.key(), event.text());
   }
   const Path folder = node_folder_ / "events";
-  if (::mkdir(folder.c_str(), 0700) != 0 && errno != EEXIST) {
+  if (::mkdir(anchored(folder).c_str(), 0700) != 0 && errno != EEXIST) {
     return fail_errno("cannot make {}", folder.string());
   }
   for (const auto& [name, text] : lines) TRY(append_lines(folder / name, text));

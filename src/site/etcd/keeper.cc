@@ -56,7 +56,6 @@ class Keeper {
       : context_(context), member_(member), keys_(std::move(keys)), etcd_(etcd) {}
 
   Result<> run() {
-    // etcd makes its next log files and snapshots by path.
     TRY(exit_if_folder_goes(context_.site, member_, [etcd = etcd_] {
       if (::getppid() == etcd) ::kill(etcd, SIGKILL);
     }));

@@ -6,6 +6,7 @@
 
 #include <set>
 
+#include "base/anchor.h"
 #include "control/etcd/certificates.h"
 #include "io/disk.h"
 #include "net/socket.h"
@@ -78,7 +79,8 @@ Result<std::vector<std::string>> command_for(const PartContext& context) {
   std::vector<std::string> words{
       "etcd",
       "--name=" + self.name,
-      "--data-dir=" + (self.dir() / "data").string(),
+      // Relative, so that it never writes to a disk that is mounted over its folder.
+      "--data-dir=data",
       "--listen-client-urls=" + etcd_url(local, Door::clients),
       "--advertise-client-urls=" + etcd_url(self.address, Door::clients),
       "--listen-peer-urls=" + etcd_url(local, Door::peers),
@@ -95,7 +97,7 @@ Result<std::vector<std::string>> command_for(const PartContext& context) {
   if (!has_log(self)) {
     // It has never taken part. etcd makes its database before its log, and panics at a torn one.
     std::error_code error;
-    std::filesystem::remove_all(self.dir() / "data", error);
+    std::filesystem::remove_all(anchored(self.dir() / "data"), error);
     if (error)
       return fail(error.value(), "cannot clear {}: {}", self.dir().string(), error.message());
     admission = TRY(await_admission(context.site, self));
@@ -116,7 +118,7 @@ bool takes_a_log_file(const Part& member) {
   const Path probe = member.dir() / "probe";
   const Result<Fd> file = open_file(probe, O_WRONLY | O_CREAT);
   if (!file) return !is_refusal(file.error().code);
-  ::unlink(probe.c_str());
+  ::unlink(anchored(probe).c_str());
   const off_t size = has_taken_its_space(member) ? 1 : log_file_bytes;
   const bool has_room = ::fallocate(file->get(), 0, 0, size) == 0 || !is_refusal(errno);
   // Some file systems free a removed file's blocks only later.
@@ -190,8 +192,8 @@ Result<> condemn_data(const Part& member, std::string_view why) {
 Result<> set_data_aside(const Part& member, std::string_view why) {
   const Path old = old_data(member);
   std::error_code problem;
-  std::filesystem::remove_all(old, problem);
-  if (::rename((member.dir() / "data").c_str(), old.c_str()) != 0) {
+  std::filesystem::remove_all(anchored(old), problem);
+  if (::rename(anchored(member.dir() / "data").c_str(), anchored(old).c_str()) != 0) {
     return fail_errno("cannot set aside the old data of {}", member.name);
   }
   TRY(sync_folder(member.dir()));
@@ -207,7 +209,7 @@ void note_address(const Part& member) {
 bool has_moved(const Part& member) { return ::access(move_mark(member).c_str(), F_OK) == 0; }
 
 void settle_move(const Part& member) {
-  if (has_moved(member) && has_log(member)) ::unlink(move_mark(member).c_str());
+  if (has_moved(member) && has_log(member)) ::unlink(anchored(move_mark(member)).c_str());
 }
 
 bool has_log(const Part& member) { return ::access(log_folder(member).c_str(), F_OK) == 0; }
@@ -250,6 +252,8 @@ Error become_etcd(const PartContext& context) {
   if (const Result<> room = await_room(context); !room) return room.error();
   auto words = command_for(context);
   if (!words) return words.error();
+  if (::chdir(context.part.dir().c_str()) != 0)
+    return fail_errno("cannot enter {}", context.part.dir().string()).error();
   if (const auto kept = start_keeper(context.site, context.part, context.keys.held()); !kept) {
     return kept.error();
   }

@@ -7,6 +7,8 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "base/anchor.h"
+
 namespace perdure::site {
 namespace {
 
@@ -97,7 +99,7 @@ void note_in_reserve(const Part& member, bool is_so) {
   if (is_so) {
     std::ignore = replace_file(reserve_mark(member), "");
   } else {
-    ::unlink(reserve_mark(member).c_str());
+    ::unlink(anchored(reserve_mark(member)).c_str());
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/anchor.h"
 #include "base/back_off.h"
 #include "site/etcd/admission.h"
 
@@ -16,7 +17,7 @@ Path learner_file(const Part& member) { return member.dir() / "learner"; }
 
 Result<> note_learner(const Part& member, const std::string& id) {
   if (!id.empty()) return replace_file(learner_file(member), id);
-  ::unlink(learner_file(member).c_str());
+  ::unlink(anchored(learner_file(member)).c_str());
   return {};
 }
 

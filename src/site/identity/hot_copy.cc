@@ -8,6 +8,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/anchor.h"
+
 namespace perdure::site {
 namespace {
 
@@ -47,17 +49,17 @@ Result<> mark_running(const Path& folder) {
   const Path draft = folder / "running";
   TRY(open_file(draft, O_WRONLY | O_CREAT));
   const std::optional<Path> mark = name_by_birth(draft);
-  if ((mark ? ::rename(draft.c_str(), mark->c_str()) : ::unlink(draft.c_str())) != 0) {
+  if ((mark ? ::rename(anchored(draft).c_str(), anchored(*mark).c_str()) : ::unlink(anchored(draft).c_str())) != 0) {
     return fail_errno("cannot rename {}", draft.string());
   }
   for (const Path& other : marks_in(folder)) {
-    if (other != mark) ::unlink(other.c_str());
+    if (other != mark) ::unlink(anchored(other).c_str());
   }
   return {};
 }
 
 void mark_stopped(const Path& folder) {
-  for (const Path& mark : marks_in(folder)) ::unlink(mark.c_str());
+  for (const Path& mark : marks_in(folder)) ::unlink(anchored(mark).c_str());
 }
 
 }  // namespace perdure::site

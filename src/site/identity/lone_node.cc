@@ -7,6 +7,7 @@
 #include <charconv>
 #include <set>
 
+#include "base/anchor.h"
 #include "site/identity/manifest.h"
 
 namespace perdure::site {
@@ -80,7 +81,7 @@ Result<> set_starts(const Path& folder, std::uint64_t starts,
   const Path mark = mark_of(folder, starts, prefix);
   if (before.empty()) TRY(open_file(mark, O_WRONLY | O_CREAT));
   for (const std::uint64_t other : before) {
-    if (::rename(mark_of(folder, other, prefix).c_str(), mark.c_str()) != 0) {
+    if (::rename(anchored(mark_of(folder, other, prefix)).c_str(), anchored(mark).c_str()) != 0) {
       return fail_errno("cannot make {}", mark.string());
     }
   }

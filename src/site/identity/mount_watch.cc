@@ -12,6 +12,7 @@
 #include <thread>
 #include <tuple>
 
+#include "base/anchor.h"
 #include "base/save_guard.h"
 #include "base/threads.h"
 #include "site/diagnosis/last_words.h"
@@ -164,7 +165,8 @@ void FileWatch::exit_if_gone() {
 Result<> exit_if_folder_goes(const Site& site, const Part& part,
                              std::function<void()> before_exit) {
   Fd mounts = TRY(open_file(mount_table, O_RDONLY));
-  const std::optional<Place> first = place_of(part.dir());
+  anchor_folder(part.dir(), TRY(open_file(part.dir(), O_PATH | O_DIRECTORY)));
+  const std::optional<Place> first = place_of(anchored(part.dir()));
   if (!first) return fail_errno("cannot examine {}", part.dir().string());
   InnerMounts inner(site, part, *first);
   guard_saves(std::bind_front(check_mounts, part.dir(), *first, inner));

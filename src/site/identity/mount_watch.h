@@ -29,7 +29,8 @@ class FileWatch {
 /// Ends this process, as a crash would, as soon as a mount or an unmount makes the part's folder
 /// another one, or a folder in it, or the site's control folder, and within a second of that
 /// folder's removal or move. It would otherwise write what it holds of the first folder into the
-/// second, or into files that have no name. The caller holds the folder's lock. A part that
+/// second, or into files that have no name. Until then, the first folder is its anchor (anchor.h).
+/// The caller holds the folder's lock. A part that
 /// executes another program is no longer watched. `before_exit` is called on another thread.
 Result<> exit_if_folder_goes(
     const Site& site, const Part& part, std::function<void()> before_exit = [] {});

@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "base/anchor.h"
+
 namespace perdure::site {
 namespace {
 
@@ -26,7 +28,7 @@ Result<> set_mark(const Part& server, Mark mark, VolumeId volume) {
 
 Result<> clear_mark(const Part& server, Mark mark) {
   const Path file = file_of(server, mark);
-  if (::unlink(file.c_str()) == 0) return sync_folder(server.dir());
+  if (::unlink(anchored(file).c_str()) == 0) return sync_folder(server.dir());
   if (errno == ENOENT) return {};
   return fail_errno("cannot remove {}", file.string());
 }

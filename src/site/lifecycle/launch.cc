@@ -9,6 +9,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/anchor.h"
 #include "base/hash.h"
 #include "base/random.h"
 #include "site/diagnosis/raw_log.h"
@@ -29,9 +30,9 @@ std::vector<std::string> command_for(const Path& program, const Site& site, cons
   return words;
 }
 
-/// Unless it is `Input::empty`, the child reads `source`.
+/// Unless it is `Input::empty`, the child reads `source`. It inherits `folder`, unless that is -1.
 Result<pid_t> spawn(const Path& program, std::vector<std::string> words, Input input, int source,
-                    const Fd& output) {
+                    const Fd& output, int folder = -1) {
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
   ::posix_spawn_file_actions_adddup2(&actions, output.get(), STDOUT_FILENO);
@@ -41,7 +42,8 @@ Result<pid_t> spawn(const Path& program, std::vector<std::string> words, Input i
   } else if (source != STDIN_FILENO) {
     ::posix_spawn_file_actions_adddup2(&actions, source, STDIN_FILENO);
   }
-  ::posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  if (folder >= 0) ::posix_spawn_file_actions_adddup2(&actions, folder, inherited_folder_fd);
+  ::posix_spawn_file_actions_addclosefrom_np(&actions, inherited_folder_fd + (folder >= 0 ? 1 : 0));
   ::posix_spawn_file_actions_addchdir_np(&actions, "/");
 
   posix_spawnattr_t attributes;
@@ -109,15 +111,15 @@ Result<pid_t> spawn_detached(std::vector<std::string> words, const Fd& output, I
   return spawn(program, std::move(words), input, STDIN_FILENO, output);
 }
 
-Result<pid_t> spawn_self(std::vector<std::string> arguments, const Fd& input, const Fd& output) {
+Result<pid_t> spawn_self(std::vector<std::string> arguments, const Fd& input, const Fd& output, int folder) {
   arguments.insert(arguments.begin(), TRY(own_path()));
-  return spawn("/proc/self/exe", std::move(arguments), Input::inherited, input.get(), output);
+  return spawn("/proc/self/exe", std::move(arguments), Input::inherited, input.get(), output, folder);
 }
 
 Result<Fd> open_log(const Path& log) {
   std::error_code error;
   if (std::filesystem::file_size(log, error) > log_bytes_max && !error) {
-    std::filesystem::rename(log, log.string() + ".old", error);
+    std::filesystem::rename(anchored(log), anchored(log.string() + ".old"), error);
   }
   return open_file(log, O_WRONLY | O_CREAT | O_APPEND);
 }
