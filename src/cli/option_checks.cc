@@ -6,6 +6,8 @@
 #include <charconv>
 #include <cmath>
 
+#include "site/config/local_path.h"
+
 namespace perdure::cli {
 namespace {
 
@@ -45,6 +47,11 @@ std::string check_real(const std::string& text, bool is_wait) {
   return fmt::format("'{}' is not above 0 and at most {:.0f}", text, seconds_max);
 }
 
+std::string check_local(const std::string& text) {
+  const Result<> local = site::check_is_local_path(text);
+  return local ? "" : local.error().message;
+}
+
 /// Text that is handed on as it is.
 bool may_be_empty(const CLI::App& command, const std::string& name) {
   return name == "body" || name == "memo" || name == "program" ||
@@ -65,6 +72,9 @@ void add_checks(const CLI::App& command, CLI::Option& option, std::span<char*> t
     add([is_wait = type == "SECONDS"](const std::string& text) {
       return check_real(text, is_wait);
     });
+  } else if (type == "DIR" || type == "FOLDER" || type == "FILE" ||
+             (name == "local" && command.get_name() == "get")) {
+    add(check_local);
   }
   if (!may_be_empty(command, name)) add(check_present);
   add([typed, bare = fmt::format("--{}=", name)](const std::string& text) {

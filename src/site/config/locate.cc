@@ -4,6 +4,7 @@
 
 #include "host/dots.h"
 #include "site/config/layout.h"
+#include "site/config/local_path.h"
 #include "site/config/site_file.h"
 #include "site/identity/part_folder.h"
 #include "site/identity/site_disk.h"
@@ -35,6 +36,8 @@ Result<Path> Location::site_file() const {
       return fail(EINVAL,
                   "PERDURE_DIR is empty; name a site in it, or unset it for your personal site");
     }
+    if (const Result<> local = check_is_local_path(folder); !local && dir.empty())
+      return fail(EINVAL, "PERDURE_DIR: {}", local.error().message);
     if (is_personal()) folder = TRY(state_folder()) / "perdure";
     path = folder / site_file_name;
   }
