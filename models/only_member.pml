@@ -10,7 +10,8 @@ mtype = {
   hear_every_node,    /* An only member waits until every other node has answered. */
   heed_later_members, /* It goes on waiting if one has a log with later members. */
   heed_tombstones,    /* Or if one has left the shard since. */
-  count_starts        /* Or if its folder has missed a start of the node. */
+  count_starts,       /* Or if its folder has missed a start of the node. */
+  witness_log         /* A site's only node notes the end of its log on another disk. */
 };
 
 hidden byte owner_has_all_committed;
@@ -64,8 +65,12 @@ active proctype only_member() {
   bool doubts;
 
 end_running:
-  /* Nothing can notice an old copy with the same members and the same count of starts. */
+  /* Only that note can show an old copy with the same members and the same count of starts. */
   if
+  :: atomic {
+       NODES == 1 && is_copied && starts == copy_starts -> is_restored = true;
+       doubts = keeps(witness_log) && entries > copy_entries
+     }
   :: atomic {
        is_copied && starts > copy_starts -> is_restored = true; doubts = keeps(count_starts)
      }

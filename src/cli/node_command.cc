@@ -25,8 +25,8 @@ namespace perdure::cli {
 namespace {
 
 node::Options options_of(const site::PartContext& context, site::Vintage vintage, bool is_hot_copy,
-                         site::NodeIdentity& identity, calls::Paths& paths,
-                         const std::string& site_text) {
+                         site::NodeIdentity& identity, const site::LogWitness& witness,
+                         calls::Paths& paths, const std::string& site_text) {
   const site::Site& site = context.site;
   const site::Part& part = context.part;
   net::Loop& loop = *context.loop;
@@ -35,6 +35,10 @@ node::Options options_of(const site::PartContext& context, site::Vintage vintage
     if (is_server(other.kind)) servers.insert(other.name);
   }
   const store::Resources size = site::size_of_node(site, part, site::size_of_host());
+  const bool is_judged = vintage == site::Vintage::current && !is_hot_copy;
+  const auto check_last_batch = [&site, &part, &witness, is_judged](std::uint64_t batch) {
+    return is_judged ? site::check_last_batch(site, part, witness, batch) : Result<>();
+  };
   return {.self = NodeId{part.number},
           .nodes = site.node_addresses(),
           .names = site.addresses_of(site::Kind::names),
@@ -45,6 +49,8 @@ node::Options options_of(const site::PartContext& context, site::Vintage vintage
           .may_join = std::bind_front(&site::NodeIdentity::may_join, &identity),
           .check_folder =
               [lock = site::FileWatch(site::lock_file(part))]() mutable { lock.exit_if_gone(); },
+          .check_last_batch = check_last_batch,
+          .note_last_batch = [&witness](std::uint64_t batch) { witness.note(batch); },
           .site = [&identity] { return identity.id(); },
           .hidden = private_paths(site, *part.machine),
           .trace_socket = part.machine->trace_socket,
@@ -92,18 +98,21 @@ Result<int> run_node(const site::PartContext& context) {
                  context.part.dir().string());
   }
   site::NodeIdentity identity(context);
+  site::LogWitness witness = site::log_witness_of(context.site, context.part);
+  const auto begin_witnessing = [&] { warn_unless(site::begin_witnessing(context.part, witness)); };
   node::purge_in_background();
   const auto tunnels = net::make_tunnels(*context.loop, context.keys);
   calls::Paths paths(*context.loop, *context.network, *tunnels);
   set_relays(paths, context.site, context.part);
   std::string site_text = TRY(read_file(context.site.file));
-  const auto node =
-      TRY(node::Node::open(*context.loop, *context.network, *context.port,
-                           options_of(context, vintage, is_hot_copy, identity, paths, site_text)));
+  const auto node = TRY(node::Node::open(
+      *context.loop, *context.network, *context.port,
+      options_of(context, vintage, is_hot_copy, identity, witness, paths, site_text)));
   bool is_counted = !is_hot_copy && (vintage == site::Vintage::uncounted ||
                                      (vintage == site::Vintage::current && node->has_replicas()));
   if (is_counted) {
     count_start(context);
+    begin_witnessing();
   } else if (!is_hot_copy) {
     warn_unless(site::mark_running(context.part.dir()));
   }
@@ -116,7 +125,7 @@ Result<int> run_node(const site::PartContext& context) {
     next_look.set_after(1s);
     if (!is_counted && node->is_refilled()) {
       is_counted = true;
-      counter->run([&context] { count_start(context); }, [] {});
+      counter->run([&context] { count_start(context); }, begin_witnessing);
     }
     if (const std::optional<site::Site> site = file.look()) {
       node->set_addresses(site->node_addresses());

@@ -41,11 +41,13 @@ struct Options {
   std::vector<io::Address> names;
   std::uint64_t shard_count = 0;
   Path folder;
-  /// These four are as in store::Options.
+  /// These six are as in store::Options.
   bool is_old_copy = false;
   bool is_hot_copy = false;
   store::MayJoin may_join;
   std::function<void()> check_folder;
+  std::function<Result<>(std::uint64_t batch)> check_last_batch;
+  std::function<void(std::uint64_t batch)> note_last_batch;
   /// For its table of names, as in names::open_cache.
   SiteIdSource site;
   /// What no process may see of the host: the site's folders and key.

@@ -1,6 +1,7 @@
 #include "site/identity/lone_node.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -95,6 +96,16 @@ Result<bool> is_another_sites(const Part& node, const Path& control) {
   return !homes.empty() && !std::ranges::includes(homes, TRY(numbers_in(node.dir(), home_prefix)));
 }
 
+Result<> refuse_old_copy(const Part& node, const Path& control, std::string_view evidence) {
+  return fail(ESTALE,
+              "the folder of {} is an old copy: {}. "
+              "Put the current one back. Or accept the loss: `perdure down`, `perdure server "
+              "rebind` for each server, and remove {}. The rebind makes the old handles stale, but "
+              "a process that had yet to attach when the copy was made would repeat its calls, so "
+              "start the node before any server, and `perdure kill` such processes",
+              node.name, evidence, mark_of(control, TRY(starts_in(control))).string());
+}
+
 Result<> compare_starts(const Part& node, const Path& control, std::uint64_t known) {
   if (::access((node.dir() / "store").c_str(), F_OK) != 0 && errno == ENOENT) {
     return set_starts(node.dir(), known);
@@ -106,13 +117,14 @@ Result<> compare_starts(const Part& node, const Path& control, std::uint64_t kno
   const std::set<std::uint64_t> counts = TRY(numbers_in(node.dir(), starts_prefix));
   const std::uint64_t seen = counts.empty() ? 0 : *counts.begin();
   if (seen >= known) return {};
-  return fail(ESTALE,
-              "the folder of {} is an old copy: it has seen {} of the node's {} starts. "
-              "Put the current one back. Or accept the loss: `perdure down`, `perdure server "
-              "rebind` for each server, and remove {}. The rebind makes the old handles stale, but "
-              "a process that had yet to attach when the copy was made would repeat its calls, so "
-              "start the node before any server, and `perdure kill` such processes",
-              node.name, seen, known, mark_of(control, TRY(starts_in(control))).string());
+  return refuse_old_copy(node, control,
+                         fmt::format("it has seen {} of the node's {} starts", seen, known));
+}
+
+dev_t device_of(Path path) {
+  struct stat status{};
+  while (::stat(path.c_str(), &status) != 0 && path.has_relative_path()) path = path.parent_path();
+  return status.st_dev;
 }
 
 }  // namespace
@@ -139,6 +151,23 @@ Result<> count_start(const Site& site, const Part& node) {
   TRY(set_starts(control, starts));
   const SiteId id = site_of_folder(node);
   return id == SiteId{} ? Result<>{} : write_manifest(control, {id, node.name});
+}
+
+LogWitness log_witness_of(const Site& site, const Part& node) {
+  const Path control = witness_of(site, node);
+  const bool is_apart = is_lone(site) && device_of(control) != device_of(node.dir() / "store");
+  return LogWitness(is_apart ? control / "last-batch" : Path());
+}
+
+Result<> check_last_batch(const Site& site, const Part& node, const LogWitness& witness,
+                          std::uint64_t batch) {
+  if (!witness.has_lost_batches(TRY(starts_in(node.dir())), batch)) return {};
+  return refuse_old_copy(node, witness_of(site, node),
+                         "its log lacks records that the node had confirmed");
+}
+
+Result<> begin_witnessing(const Part& node, LogWitness& witness) {
+  return witness.begin(TRY(starts_in(node.dir())));
 }
 
 Result<> witness_starts(const Site& site, const Part& server) {

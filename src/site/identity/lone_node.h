@@ -1,5 +1,6 @@
 #pragma once
 
+#include "site/identity/log_witness.h"
 #include "site/site.h"
 
 // A shard's only member has no other to tell it that its node's folder is old, and any node may
@@ -28,6 +29,15 @@ Result<Vintage> check_starts(const Site& site, const Part& node);
 /// Makes every earlier copy of the folder an old one. So for a folder that was old or empty, call
 /// it only once the store is refilled: until then the right disk can still return.
 Result<> count_start(const Site& site, const Part& node);
+
+/// It is idle unless this is a site's only node, and the count is on another file system than the
+/// node's folder. Otherwise a snapshot would have the note too.
+LogWitness log_witness_of(const Site& site, const Part& node);
+/// For a `current` folder, whose log ends with that batch. Fails if it is a snapshot.
+Result<> check_last_batch(const Site& site, const Part& node, const LogWitness& witness,
+                          std::uint64_t batch);
+/// After `count_start`.
+Result<> begin_witnessing(const Part& node, LogWitness& witness);
 
 /// For a server that has been admitted, so that its folder is this site's and this release's.
 Result<> witness_starts(const Site& site, const Part& server);
