@@ -145,6 +145,8 @@ One file for each key design decision: the problem, the options with their numbe
 - [Nodes that flap or crawl](quarantine.md)
 - [One ID for a site](site-id.md)
 - [Starting an etcd member whose folder is empty](starting-etcd.md)
+- [When etcd's members give up their data](etcd-without-a-quorum.md)
+- [Noticing a snapshot of a site's only node](witness-of-a-lone-node.md)
 - [A stolen key must not lead to its successor](stolen-keys.md)
 - [A watchdog, and last words, for every part](watchdog.md)
 - [Saying what is stuck, and keeping events](watching.md)

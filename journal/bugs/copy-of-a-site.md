@@ -71,6 +71,14 @@ tried only on a folder laid out like sysfs, in `DiskIdentities.*`.
 **Disks with no name.** On Btrfs, ZFS, NFS or a virtual disk with no serial number, another machine now counts as another disk. The token records the machine's ID and its cards' permanent addresses, which an image does not keep.
 So such a disk needs the operator's word when it moves to another machine. It was tried only on made-up identities, in `DiskIdentities.*`.
 
-**Still open.** A stopped original is not protected if a clone of its disk has the same name. Nor is it if neither has one, and the copy runs on the same machine or in a like container, out of the original's sight.
-It is also unprotected before its first start under this release.
-`copy-on-like-disks-takes-the-database` shows the second. Until the first disk returns, its steps are those of a move, which must be served. No fix can tell the two apart.
+## A copy on like disks took the database
+
+**How it showed.** Neither disk had a name, and the original was out of sight, so the copy passed for a move: `copy-on-like-disks-takes-the-database`.
+
+**Fix.** The two cannot be told apart, so both now need `not-a-copy`, for a start and for a rebind. A server with a root, and a proxy, had no guard at all. They now note what they use in the file `origin`
+(`kit/external/origin.h`). A copy in another place needs the same word, unless it names another root or URL. The test is `test_a_copy_of_a_stopped_site_serves_its_root_only_at_the_operators_word`.
+
+**Cost.** One `touch` for each such server after a move by copying.
+
+**Still open.** A block image on a drive and machine with the same names differs in nothing from its original. Nor does a copy on a file system with no times of birth, if its original is out of sight.
+A root or proxy is unprotected until its first start under this release.

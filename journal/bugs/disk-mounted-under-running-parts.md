@@ -28,5 +28,8 @@ their ports.
 A later mount hides the draft, so the rename fails, and no instant is left. That costs one reading of the table of mounts for each save. The same trial then left the disk empty.
 The test is `File.ReplacingAsksItsGuardOnceTheDraftIsMade`.
 
-**Still open.** Between the mount and the exit, a part can make or remove a file, as the script `part-writes-to-a-disk-just-mounted` shows with a node's `events`.
-To close that, every such call would have to go through an open folder, but SQLite and etcd go by path. A mount namespace of its own would do it, and needs a privilege that parts lack.
+**A fifth fix.** Between the mount and the exit, a part could still make or remove a file: `part-writes-to-a-disk-just-mounted`. Each part now keeps its folder open, and paths below it are
+rewritten to `/proc/self/fd/N` as they go to the kernel (`base/anchor.h`). SQLite's `open` and `unlink` are replaced to do the same, a node's server host inherits the descriptor, and etcd gets a working folder and a relative path.
+Making `Part::dir()` that alias was rejected, since every message would have shown it, and SQLite resolves it back. A mount namespace needs a privilege that parts lack.
+
+**Still open.** A mount *below* a part's folder, or over `control/`, has only the watch and the guard of `replace_file`. A call that bypasses `base/file.h` must remember `anchored`.

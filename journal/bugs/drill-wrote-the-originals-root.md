@@ -14,4 +14,6 @@
 
 **Failed attempts.** The first sign was a read lock on one far byte of the root. A second reader found that `F_GETLK` showed it to programs.
 
-**Still open.** An original that is stopped, or in another network namespace, is not seen: `drill-writes-a-stopped-originals-root`. A lasting mark on the root could not tell it from a site that was destroyed, whose successor must get that very folder by the same steps.
+**A second fix.** An original that was stopped, or in another network namespace, was not seen. No mark can tell it from a site that was destroyed, but the operator can.
+So `restore` now writes `"?"` for every root, database and proxy's URL, which starts and rebinds refuse, and the sockets are gone. A site.toml that the operator supplies counts as having named them.
+The tests are `drill-writes-a-stopped-originals-root` and `test_a_drill_has_no_root_until_one_is_named`. The cost is that a real recovery must type those names again.

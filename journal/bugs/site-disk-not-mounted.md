@@ -21,3 +21,12 @@ The site started after it was copied back to the bare mount point, and another c
 
 **A second fix.** An outside tester gave the command with another state folder, as a timer would, and the job ran again. No site is now made below an entry of `/etc/fstab` that is not mounted.
 The test is `SiteDisk.NoSiteIsMadeBelowAListedDiskThatIsNotMounted`. A disk that only a systemd unit mounts is still known only by the note.
+
+**A third fix.** The note is also a link in `/var/tmp`, for other state folders and users: `new-site-on-an-unlisted-mount-point`. Anybody can write there, and paths are used again, so it counts only if:
+
+- Its owner is the caller, root, or the owner of a folder on the site's path. Each of those could stop the caller anyway.
+- The folder above the mount point is older than the note, and its owner has not removed their own note.
+- The bare mount point is not a public folder such as `/tmp`, over which a service may have a private mount.
+
+The test is `test_a_shared_note_of_a_disk_holds_only_for_its_own_place_and_from_a_user_with_a_say`.
+Still not caught: root's `up` for another user's site below root's folders, since that note equals a forged one, and a service with a private `/var/tmp`.

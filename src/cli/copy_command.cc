@@ -6,9 +6,8 @@
 
 #include <csignal>
 
-#include "cli/command.h"
-#include "site/lifecycle/launch.h"
 #include "base/anchor.h"
+#include "cli/command.h"
 #include "cli/commands.h"
 #include "servers/ledger/ledger.h"
 #include "servers/queue/queue.h"
@@ -16,6 +15,7 @@
 #include "serving/server_host.h"
 #include "site/config/site_file.h"
 #include "site/diagnosis/last_words.h"
+#include "site/lifecycle/launch.h"
 
 namespace perdure::cli {
 namespace {

@@ -12,8 +12,8 @@
 #include "serving/creation.h"
 #include "serving/volume_requests.h"
 #include "serving/volume_shards.h"
+#include "site/config/sibling.h"
 #include "site/identity/manifest.h"
-#include "site/identity/root_sign.h"
 #include "site/identity/server_marks.h"
 
 namespace perdure::cli {
@@ -27,7 +27,7 @@ class Renewer : Renewal {
   explicit Renewer(const Renewal& renewal) : Renewal(renewal) {}
 
   Result<VolumeId> run() {
-    TRY(check_root());
+    TRY(site::check_is_named(context.site, server));
     begun_ = TRY(resume_intent(server));
     if (server.database.empty()) TRY(check_kind_of_data(server));
     const bool was_replicated = TRY(stop_if_replicated());
@@ -47,17 +47,6 @@ class Renewer : Renewal {
  private:
   /// Only the rebind of a replicated server leaves an intent.
   [[nodiscard]] bool is_repeat() const { return begun_ && begun_->command() == Intent::REBIND; }
-
-  /// Sites may share a root. But a restored one has the path only because its original had.
-  [[nodiscard]] Result<> check_root() const {
-    if (site::read_manifest(server.dir()).site == context.site.id ||
-        !does_another_site_serve_root(context.site, server))
-      return {};
-    return fail(EBUSY,
-                "another site is serving {}, and {} would write to the same files. Name a copy "
-                "under [roots] in {}, or stop the other server first",
-                server.root.string(), server.name, context.site.file.string());
-  }
 
   Result<bool> stop_if_replicated() const {
     if (!server.database.empty() || !server.root.empty()) return false;

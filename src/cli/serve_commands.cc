@@ -10,15 +10,16 @@
 #include "cli/private_files.h"
 #include "host/private_links.h"
 #include "host/site_data.h"
+#include "kit/external/origin.h"
 #include "servers/ledger/ledger.h"
 #include "servers/queue/queue.h"
 #include "servers/storage/storage.h"
 #include "serving/creation.h"
 #include "serving/serve.h"
+#include "site/config/sibling.h"
 #include "site/config/site_file.h"
 #include "site/diagnosis/last_words.h"
 #include "site/identity/part_folder.h"
-#include "site/identity/root_sign.h"
 #include "site/identity/twin.h"
 #include "site/lifecycle/intent.h"
 #include "site/lifecycle/launch.h"
@@ -73,6 +74,20 @@ void add_custodian_command(CLI::App& app) {
     return 0;
   });
   command.group("");
+}
+
+/// A personal site's root is all of its user's files, wherever the site has been put.
+Result<> check_origin(const site::Site& site, const site::Part& part) {
+  if (site.personal || (part.root.empty() && part.upstream.empty())) return {};
+  std::string target = part.root.empty() ? part.upstream : part.root.string();
+  if (target.starts_with(site::url_file_prefix)) {
+    target = read_file(site.file.parent_path() / target.substr(site::url_file_prefix.size()))
+                 .value_or(target);
+  }
+  const std::string what =
+      fmt::format("the {} of {} under [{}] in {}", part.root.empty() ? "database" : "folder",
+                  part.name, site::outside_table_of(part), site.file.string());
+  return kit::external::check_origin(part.dir(), target, what);
 }
 
 Result<kit::Program> open_in_folder(const site::Site& site, const site::Part& part) {
@@ -137,6 +152,7 @@ Result<> serve(const Options& options, Kind kind) {
   spdlog::set_level(spdlog::level::info);
   site::Site site = TRY(site::find_site(options.choice.location));
   const site::Part part = TRY(choose_server(site, options, kind));
+  TRY(site::check_is_named(site, part));
   // One whose data is in a database may be started from anywhere, and needs no folder of the
   // site's.
   TRY(site::check_no_twin_runs(
@@ -154,12 +170,9 @@ Result<> serve(const Options& options, Kind kind) {
     return serve_from_database(context, *context.port, part, options.database.empty(), folders);
   }
   if (TRY(serving::settle_mode(context)) == serving::Mode::done) return {};
-  Fd sign;
-  Result<> ending = serving::serve(context, *context.port, part, [&] {
-    Result<kit::Program> program = open_in_folder(context.site, part);
-    sign = site::sign_root(context.site, part);
-    return program;
-  });
+  TRY(check_origin(context.site, part));
+  Result<> ending = serving::serve(context, *context.port, part,
+                                   [&] { return open_in_folder(context.site, part); });
   if (ending || ending.error().code != ESTALE || !context.site.check_can_replicate(part))
     return ending;
   const site::ReplicatedServers servers = site::survey_servers(context);

@@ -180,8 +180,12 @@ class ChildLauncher final : public hosting::Launcher {
   }
 
   [[nodiscard]] std::vector<std::string> command_for(const Host& host) const {
-    return {"serve", "copies", "--site-file=" + node_.site.file.string(),
-            "--node-folder=" + node_.part.dir().string(), "--owner=" + node_.port->address().text(), fmt::format("--ticket={}", host.ticket)};
+    return {"serve",
+            "copies",
+            "--site-file=" + node_.site.file.string(),
+            "--node-folder=" + node_.part.dir().string(),
+            "--owner=" + node_.port->address().text(),
+            fmt::format("--ticket={}", host.ticket)};
   }
 
   void on_spawned(Host& host, const Result<>& started) {

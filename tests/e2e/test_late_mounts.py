@@ -102,6 +102,76 @@ def test_no_new_site_takes_the_place_of_one_whose_disk_is_not_mounted(empty_site
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_a_shared_note_of_a_disk_holds_only_for_its_own_place_and_from_a_user_with_a_say(
+        empty_site):
+    site, disk = empty_site, empty_site.work / "disk"
+    point = site.work / "mnt/data"
+    disk.mkdir()
+    point.mkdir(parents=True)
+    mine, other = ({**site.env, "XDG_STATE_HOME": str(site.work / name)} for name in "ab")
+
+    def note_disk():
+        with mounted(disk, point):
+            site.run("up", "--dir", point, "--only", "names-0", env=mine)
+            site.run("down", "--dir", point)
+
+    def refusal():
+        return site.run("ps", "--dir", point, check=False, env=other).stderr
+
+    note_disk()
+    note = re.search(r"not mounted .* remove the link (\S+)", refusal())[1]
+    try:
+        os.lchown(note, 65534, 65534)
+        assert "there is no site" in refusal()
+        os.lchown(note, 0, 0)
+
+        next(site.work.glob("a/perdure-disks/*")).unlink()
+        assert "there is no site" in refusal()
+
+        note_disk()
+        assert "not mounted" in refusal()
+        shutil.rmtree(point.parent)
+        point.mkdir(parents=True)
+        assert "there is no site" in refusal()
+    finally:
+        os.unlink(note)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_a_lone_node_on_its_own_disk_passes_a_crash_and_needs_a_word_for_a_snapshot(empty_site):
+    site, disk, old = empty_site, empty_site.work / "disk", empty_site.work / "old"
+    folder = site.dir / "node-0"
+    folder.mkdir(parents=True)
+    subprocess.run(["mkfs.ext4", "-q", disk, "1G"], check=True)
+
+    @contextlib.contextmanager
+    def running_from(image):
+        subprocess.run(["mount", "-o", "loop", image, folder], check=True)
+        try:
+            yield
+        finally:
+            site.kill()
+            subprocess.run(["umount", "--lazy", folder], check=True)
+
+    with running_from(disk):
+        site.up(nodes=1, storage=0, queue=0, ledger=0).run("run", "--name", "kept", "--", "true")
+        site.kill()
+        site.run("up")
+        subprocess.run(["fsfreeze", "--freeze", folder], check=True)
+        subprocess.run(["cp", disk, old], check=False)
+        subprocess.run(["fsfreeze", "--unfreeze", folder], check=True)
+        site.run("run", "--name", "lost", "--", "true")
+
+    with running_from(old):
+        assert "its log lacks records" in site.refusal("up")
+        Path(re.search(r"and remove (\S+)\. ", site.refusal("up"))[1]).unlink()
+        site.run("up")
+        site.kill()
+        site.run("up")
+        assert [one["name"] for one in site.json("ps")["processes"]] == ["kept"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
 def test_starts_are_counted_though_the_folder_of_the_site_file_cannot_be_written(lone):
     lone.run("down")
     etc, file = lone.work / "etc", lone.dir / "site.toml"

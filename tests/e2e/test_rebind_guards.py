@@ -4,6 +4,7 @@ import fcntl
 import os
 import shutil
 import struct
+import subprocess
 from pathlib import Path
 
 from conftest import Site, children_of, eventually, kill_and_wait
@@ -78,26 +79,55 @@ def test_another_kinds_data_is_refused(lone: Site) -> None:
     assert balance(lone.up()) == 7
 
 
-def test_a_drill_leaves_the_running_originals_root_alone(
-        empty_site: Site, make_site, tmp_path: Path) -> None:
-    root = tmp_path / "exports"
+def serving_a_root(site: Site, root: Path) -> Site:
     root.mkdir()
-    original = empty_site.up(nodes=1, storage=0, queue=0, ledger=0)
-    file = original.dir / "site.toml"
+    site.up(nodes=1, storage=0, queue=0, ledger=0)
+    file = site.dir / "site.toml"
     file.write_text(file.read_text().replace('"node-0"', '"node-0", "storage-0"')
                     + f'[roots]\nstorage-0 = "{root}"\n')
-    original.up().run("backup", tmp_path / "backup")
+    site.up().run("storage", "put", "-", "plan", input="real")
+    return site
+
+
+def test_a_drill_has_no_root_until_one_is_named(
+        empty_site: Site, make_site, tmp_path: Path) -> None:
+    root, own = tmp_path / "exports", tmp_path / "own"
+    original = serving_a_root(empty_site, root)
+    original.run("backup", tmp_path / "backup")
     folder = os.open(root, os.O_RDONLY)
     found = fcntl.fcntl(folder, fcntl.F_GETLK, struct.pack("h30x", fcntl.F_WRLCK))
     os.close(folder)
     assert struct.unpack("h30x", found) == (fcntl.F_UNLCK,)
     drill = make_site()
-    assert "name a copy under [roots]" in drill.run("restore", tmp_path / "backup").stdout
+    advice = 'in place of "?" under [roots]'
+    assert advice in drill.run("restore", tmp_path / "backup").stdout
     drill.run("up", "--except", "storage-0")
 
-    assert "another site is serving" in drill.refusal("server", "rebind", "storage-0")
-
+    assert advice in drill.refusal("server", "rebind", "storage-0")
     original.run("down")
+    assert advice in drill.refusal("server", "rebind", "storage-0")
+    assert advice in drill.refusal("up")
+
+    own.mkdir()
+    file = drill.dir / "site.toml"
+    file.write_text(file.read_text().replace('"?"', f'"{own}"'))
     drill.run("server", "rebind", "storage-0")
     drill.up().run("storage", "put", "-", "plan", input="new")
-    assert (root / "plan").read_text() == "new"
+    assert [(place / "plan").read_text() for place in (root, own)] == ["real", "new"]
+
+
+def test_a_copy_of_a_stopped_site_serves_its_root_only_at_the_operators_word(
+        empty_site: Site, make_site, tmp_path: Path) -> None:
+    original = serving_a_root(empty_site, tmp_path / "exports")
+    original.run("down")
+    copy = make_site()
+    subprocess.run(["cp", "-aT", original.dir, copy.dir], check=True)
+    word = copy.dir / "storage-0/not-a-copy"
+
+    assert f"`touch {word}`" in copy.refusal("up")
+
+    word.touch()
+    assert copy.up().run("storage", "cat", "plan").stdout == "real"
+    assert not word.exists()
+    copy.run("down")
+    copy.up()

@@ -50,11 +50,16 @@ def test_a_second_site_does_not_take_over_a_database(make_site, make_database,  
 def test_a_drill_leaves_the_running_originals_database_alone(make_site, make_database,  # noqa: F811
                                                              kind, server):
     original, drill = make_site(), make_site()
-    original.run("up", "--nodes=1", f"--{kind}=file:{make_database(kind).start().folder}/url")
+    url = f"file:{make_database(kind).start().folder}/url"
+    original.run("up", "--nodes=1", f"--{kind}={url}")
     pid = original.parts()[server]["pid"]
     omitted = original.json("backup", original.work / "backup")["not_covered"]
     drill.run("restore", original.work / "backup")
     drill.run("up", "--except", *omitted)
+    for command in (["server", "rebind", server], ["up", "--only", server]):
+        assert f'in place of "?" under [{kind}]' in drill.refusal(*command)
+    file = drill.dir / "site.toml"
+    file.write_text(file.read_text().replace('"?"', f'"{url}"'))
 
     assert "another server is serving" in drill.refusal("server", "rebind", server)
     shutil.rmtree(drill.dir / server)
@@ -98,13 +103,17 @@ def test_a_site_and_its_copy_never_share_a_database(make_site, make_database,  #
     write(original, server, "two")
     assert original.parts()[server]["pid"] == pid
 
-    # As if the copy were on another machine, where it cannot be told from a move. The first
+    # As if the copy were on another machine, where only the operator can call it a move. The first
     # would be refused anyway, since the database is ahead of its logs.
     original.run("down")
     copy = make_site()  # The first one's log may be torn.
     copy_site(original, copy)
     token = original.dir / server / "token"
     aside = token.rename(original.work / "token")
+    word = copy.dir / server / "not-a-copy"
+    for command in (["up"], ["server", "rebind", server]):
+        assert f"`touch {word}`" in copy.refusal(*command)
+    word.touch()
     copy.run("up")
     write(copy, server, "three")
     aside.rename(token)

@@ -17,11 +17,11 @@ TEST(SiteDisk, NoSiteIsMadeBelowAListedDiskThatIsNotMounted) {
                                               "/dev/vdb {0}/data/ ext4 nofail 0 2\n",
                                               scratch.path().string())));
 
-  EXPECT_FALSE(check_disk_is_mounted(scratch.path() / "data/site.toml", fstab));
-  EXPECT_FALSE(check_disk_is_mounted(scratch.path() / "data/site/site.toml", fstab));
-  EXPECT_TRUE(check_disk_is_mounted(scratch.path() / "database/site.toml", fstab));
-  EXPECT_TRUE(check_disk_is_mounted(scratch.path() / "old/site.toml", fstab));
-  EXPECT_TRUE(check_disk_is_mounted("/proc/site/site.toml", fstab));
+  EXPECT_FALSE(check_disk_is_mounted(scratch.path() / "data/site.toml", {fstab}));
+  EXPECT_FALSE(check_disk_is_mounted(scratch.path() / "data/site/site.toml", {fstab}));
+  EXPECT_TRUE(check_disk_is_mounted(scratch.path() / "database/site.toml", {fstab}));
+  EXPECT_TRUE(check_disk_is_mounted(scratch.path() / "old/site.toml", {fstab}));
+  EXPECT_TRUE(check_disk_is_mounted("/proc/site/site.toml", {fstab}));
 }
 
 }  // namespace

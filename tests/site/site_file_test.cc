@@ -8,6 +8,7 @@
 
 #include "site/config/layout.h"
 #include "site/config/ports.h"
+#include "site/config/sibling.h"
 #include "tests/base/scratch_folder.h"
 
 namespace perdure::site {
@@ -56,6 +57,32 @@ TEST(SiteFile, ReadsTheSameWithCrlfAndAByteOrderMark) {
 TEST(SiteFile, PassesOverTheDedicatedSettingOfTheFirstRelease) {
   EXPECT_EQ(format_site(parse_site(edited("dir =", "dedicated = true\ndir ="), file).value()),
             format_site(parse_site(example, file).value()));
+}
+
+TEST(SiteFile, ARestoredSiteNamesNoFolderOrDatabaseOfItsOriginal) {
+  const std::string text = text_for_sibling(R"(version = 1
+      roots = {storage-0 = "/original"}
+      postgres = {ledger-0 = "postgresql://original/books"}
+      redis = {queue-0 = "file:/original"}
+      proxies = {proxy-0 = "postgresql://original"}
+      [[machine]]
+      name = "a"
+      rack = "a"
+      host = "10.0.0.1"
+      port = 11000
+      parts = ["node-0", "names-0", "coordinator-0", "storage-0", "ledger-0", "queue-0", "proxy-0"]
+      )",
+                                            file)
+                               .value();
+
+  EXPECT_FALSE(text.contains("original")) << text;
+  const Site site = parse_site(text, file).value();
+  for (const Part& part : site.parts)
+    EXPECT_EQ(check_is_named(site, part).has_value(), !is_server(part.kind)) << part.name;
+}
+
+TEST(SiteFile, AUrlIsNoFolder) {
+  EXPECT_FALSE(parse_site(edited("/exports", "nfs://nas/exports"), file));
 }
 
 TEST(SiteFile, AwkwardTextSurvivesWriting) {

@@ -12,6 +12,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "site/config/ports.h"
+#include "site/config/sibling.h"
 #include "site/identity/part_folder.h"
 #include "site/identity/recorded_id.h"
 
@@ -110,11 +111,14 @@ Result<int> restore(const Options& options) {
     fmt::print("Put back the data of each of those, and run `perdure server rebind` for it.\n");
   }
   for (const site::Part& part : target.parts) {
-    if (part.root.empty()) continue;
-    fmt::print(
-        "{} will write to {}. If the original site has that too, first name a copy under "
-        "[roots].\n",
-        part.name, part.root.string());
+    if (const Result<> named = site::check_is_named(target.site, part); !named) {
+      fmt::print("{}.\n", named.error().message);
+    } else if (const std::string_view table = site::outside_table_of(part); !table.empty()) {
+      fmt::print(
+          "{} will write to what [{}] names. If the original site has that too, first name a "
+          "copy there.\n",
+          part.name, table);
+    }
   }
   if (site::recorded_id(target.site) != target.site.id) {
     fmt::print("{} is read-only, so add this line to it, below `version`: id = \"{}\"\n",

@@ -10,8 +10,8 @@
 #include <string>
 #include <utility>
 
-#include "base/invariant.h"
 #include "base/anchor.h"
+#include "base/invariant.h"
 
 namespace perdure::kit::sqlite {
 namespace {

@@ -16,6 +16,8 @@
 #include "base/text.h"
 #include "coordinator/placement.h"
 #include "names/protocol.h"
+#include "site/config/local_path.h"
+#include "site/config/sibling.h"
 
 namespace perdure::site {
 namespace {
@@ -91,7 +93,7 @@ class Reader {
     }
     for (const toml::node& machine : *machines) TRY(read_machine(*machine.as_table()));
     for (const auto& [part, root] : TRY(read_texts(top, "roots", Kind::storage))) {
-      part->root = resolve_path(folder_, root);
+      part->root = root == unnamed ? Path(root) : resolve_path(folder_, root);
     }
     for (const Kind kind : {Kind::ledger, Kind::queue}) {
       for (const auto& [part, url] : TRY(read_texts(top, database_of(kind), kind))) {
@@ -201,6 +203,11 @@ class Reader {
   /// has such a name is taken at its word.
   [[nodiscard]] Result<> check_is_literal(const toml::table& table, std::string_view key,
                                           const Path& given) const {
+    if (given.native().contains(':') && ::access((folder_ / *given.begin()).c_str(), F_OK) != 0) {
+      if (const Result<> local = check_is_local_path(given); !local) {
+        return wrong(table.get(key)->source(), fmt::format("'{}': {}", key, local.error().message));
+      }
+    }
     Path so_far;
     for (const Path& name : given) {
       const bool is_for_a_shell =

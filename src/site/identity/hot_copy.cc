@@ -49,7 +49,8 @@ Result<> mark_running(const Path& folder) {
   const Path draft = folder / "running";
   TRY(open_file(draft, O_WRONLY | O_CREAT));
   const std::optional<Path> mark = name_by_birth(draft);
-  if ((mark ? ::rename(anchored(draft).c_str(), anchored(*mark).c_str()) : ::unlink(anchored(draft).c_str())) != 0) {
+  if ((mark ? ::rename(anchored(draft).c_str(), anchored(*mark).c_str())
+            : ::unlink(anchored(draft).c_str())) != 0) {
     return fail_errno("cannot rename {}", draft.string());
   }
   for (const Path& other : marks_in(folder)) {

@@ -9,6 +9,8 @@
 #include <array>
 #include <climits>
 #include <memory>
+#include <optional>
+#include <set>
 
 #include "base/hash.h"
 #include "base/ownership.h"
@@ -49,18 +51,127 @@ Path noted_in(const Path& note) {
   return std::filesystem::read_symlink(note, ignored);
 }
 
-Result<> write_note(const Path& site_file) {
-  const Path note = TRY(note_of(site_file));
-  const Path disk = mount_point_of(real_path(site_file).parent_path());
+bool is_on(const Path& disk, const Path& file) {
+  return !file.lexically_relative(disk).native().starts_with("../");
+}
+
+Result<> write_note(const Path& note, const Path& disk) {
   const Path before = noted_in(note);
   if (before == disk) return {};
   if (!before.empty()) ::unlink(note.c_str());
   // The note would be gone whenever the site is.
-  if (!note.lexically_relative(disk).native().starts_with("../")) return {};
+  if (is_on(disk, note)) return {};
   TRY(check_root_may_write(nearest_existing(note.parent_path())));
   TRY(make_folders(note.parent_path()));
   if (::symlink(disk.c_str(), note.c_str()) != 0) return fail_errno("cannot note the site's disk");
   return sync_folder(note.parent_path());
+}
+
+/// A link in a folder that all users share. Only its owner or root can replace it there.
+struct SharedNote {
+  static Path path_of(const Path& folder, uid_t user, const Path& site_file) {
+    return folder /
+           fmt::format("{}{:016x}", prefix_of(user), hash64(real_path(site_file).native()));
+  }
+  static std::string prefix_of(uid_t user) { return fmt::format("perdure-disk-{}-", user); }
+
+  /// Nothing unless that user has made it.
+  static std::optional<SharedNote> read(const Path& link, uid_t user) {
+    struct stat status{};
+    if (::lstat(link.c_str(), &status) != 0 || status.st_uid != user) return std::nullopt;
+    const std::string text = noted_in(link);
+    const std::size_t end = text.find(separator);
+    if (end == std::string::npos) return std::nullopt;
+    return SharedNote{text.substr(0, end), text.substr(end + separator.size()),
+                      std::pair(status.st_mtim.tv_sec, status.st_mtim.tv_nsec)};
+  }
+
+  [[nodiscard]] std::string text() const {
+    return fmt::format("{}{}{}", disk.string(), separator, own_note.string());
+  }
+
+  /// False once its user has removed their own note, or the folder above the mount point is not the
+  /// one that was there. The path is then somebody else's.
+  [[nodiscard]] bool still_holds() const {
+    struct stat own{};
+    if (!own_note.empty() && ::lstat(own_note.c_str(), &own) != 0 && errno == ENOENT &&
+        ::access(own_note.parent_path().c_str(), F_OK) == 0) {
+      return false;
+    }
+    struct statx above{};
+    if (::statx(AT_FDCWD, disk.parent_path().c_str(), 0, STATX_BTIME, &above) != 0) return false;
+    return (above.stx_mask & STATX_BTIME) == 0 ||
+           Time(above.stx_btime.tv_sec, above.stx_btime.tv_nsec) <= written;
+  }
+
+  using Time = std::pair<std::int64_t, std::int64_t>;
+  /// No real path has this.
+  static constexpr std::string_view separator = "/./";
+
+  Path disk;
+  /// Empty if the user has none.
+  Path own_note;
+  Time written;
+};
+
+void drop_stale_notes(const Path& shared) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(shared, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (!entry->path().filename().native().starts_with(SharedNote::prefix_of(::geteuid())))
+      continue;
+    const auto note = SharedNote::read(*entry, ::geteuid());
+    if (note && !note->still_holds()) ::unlink(entry->path().c_str());
+  }
+}
+
+void share_note(const Path& shared, const Path& site_file, const SharedNote& note) {
+  const Path link = SharedNote::path_of(shared, ::geteuid(), site_file);
+  if (noted_in(link).native() == note.text()) {
+    // Old files are cleaned out of that folder.
+    ::utimensat(AT_FDCWD, link.c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
+    return;
+  }
+  ::unlink(link.c_str());
+  if (is_on(note.disk, real_path(shared) / link.filename())) return;
+  drop_stale_notes(shared);
+  if (::symlink(note.text().c_str(), link.c_str()) == 0) std::ignore = sync_folder(shared);
+}
+
+/// Those who could keep this user from making the site anyway.
+std::set<uid_t> users_with_a_say(const Path& site_file) {
+  std::set<uid_t> users{0, ::geteuid()};
+  for (Path folder = real_path(site_file); folder.has_relative_path();) {
+    folder = folder.parent_path();
+    struct stat status{};
+    if (::stat(folder.c_str(), &status) == 0) users.insert(status.st_uid);
+  }
+  return users;
+}
+
+/// A service or a container may have a mount of its own over a folder such as /tmp.
+bool is_public(const Path& folder) {
+  struct stat status{};
+  return ::stat(folder.c_str(), &status) == 0 && (status.st_mode & S_ISVTX) != 0;
+}
+
+std::unexpected<Error> not_mounted(const Path& site_file, const Path& disk, const Path& note) {
+  return fail(ENOMEDIUM,
+              "the site in {} is on a disk that is not mounted at {}. Mount it. If that site is "
+              "gone for good, remove the link {} to make a new one",
+              site_file.parent_path().string(), disk.string(), note.string());
+}
+
+Result<> check_shared_notes(const Path& shared, const Path& site_file) {
+  for (const uid_t user : users_with_a_say(site_file)) {
+    const Path link = SharedNote::path_of(shared, user, site_file);
+    const std::optional<SharedNote> note = SharedNote::read(link, user);
+    if (note && note->still_holds() && is_on(note->disk, real_path(site_file)) &&
+        !is_mount_point(note->disk) && !is_public(note->disk)) {
+      return not_mounted(site_file, note->disk, link);
+    }
+  }
+  return {};
 }
 
 Result<> check_listed_disks(const Path& folder, const Path& fstab) {
@@ -93,17 +204,20 @@ Result<Path> state_folder() {
   return home / ".local/state";
 }
 
-void note_disk(const Path& site_file) { std::ignore = write_note(site_file); }
+void note_disk(const Path& site_file, const DiskRecords& records) {
+  const Path disk = mount_point_of(real_path(site_file).parent_path());
+  const Path own = note_of(site_file).value_or("");
+  if (!own.empty()) std::ignore = write_note(own, disk);
+  share_note(records.shared, site_file,
+             {.disk = disk, .own_note = noted_in(own) == disk ? own : Path()});
+}
 
-Result<> check_disk_is_mounted(const Path& site_file, const Path& fstab) {
+Result<> check_disk_is_mounted(const Path& site_file, const DiskRecords& records) {
   const Path note = note_of(site_file).value_or("");
   const Path disk = noted_in(note);
-  if (disk.empty() || is_mount_point(disk))
-    return check_listed_disks(real_path(site_file).parent_path(), fstab);
-  return fail(ENOMEDIUM,
-              "the site in {} is on a disk that is not mounted at {}. Mount it. If that site is "
-              "gone for good, remove the link {} to make a new one",
-              site_file.parent_path().string(), disk.string(), note.string());
+  if (!disk.empty() && !is_mount_point(disk)) return not_mounted(site_file, disk, note);
+  TRY(check_listed_disks(real_path(site_file).parent_path(), records.fstab));
+  return check_shared_notes(records.shared, site_file);
 }
 
 }  // namespace perdure::site

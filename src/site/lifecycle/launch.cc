@@ -111,9 +111,11 @@ Result<pid_t> spawn_detached(std::vector<std::string> words, const Fd& output, I
   return spawn(program, std::move(words), input, STDIN_FILENO, output);
 }
 
-Result<pid_t> spawn_self(std::vector<std::string> arguments, const Fd& input, const Fd& output, int folder) {
+Result<pid_t> spawn_self(std::vector<std::string> arguments, const Fd& input, const Fd& output,
+                         int folder) {
   arguments.insert(arguments.begin(), TRY(own_path()));
-  return spawn("/proc/self/exe", std::move(arguments), Input::inherited, input.get(), output, folder);
+  return spawn("/proc/self/exe", std::move(arguments), Input::inherited, input.get(), output,
+               folder);
 }
 
 Result<Fd> open_log(const Path& log) {
