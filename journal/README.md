@@ -139,6 +139,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Backing up a running site](backups.md)
 - [Telling a hot copy from its original](hot-copies.md)
 - [Finding out old disks](old-disks.md)
+- [Renewing a lease while its server stalls](renewals-in-a-stall.md)
 - [Rights](rights.md)
 - [Metrics and the dashboard](monitoring.md)
 - [No code for running parts of an older release](no-mixed-releases.md)
