@@ -6,12 +6,21 @@
 
 namespace perdure::call_sim {
 
+outside::Spec ProcessModel::make_spec() const {
+  outside::Spec spec;
+  spec.set_name(process_name());
+  spec.set_checkpoint_interval_ns(Duration(routine ? 5s : 1500ms).count());
+  spec.add_grants("*");
+  if (number == 1 && !routine) spec.set_parallel_cores(2);
+  return spec;
+}
+
 class FakeKernels::FakeKernel final : public kernel::Kernel {
  public:
   FakeKernel(FakeKernels& factory, outside::Outside& outside, const outside::Spec& spec,
              Snapshot from)
       : factory_(factory),
-        shard_(factory.shard_),
+        model_(factory.model_),
         outside_(outside),
         is_parallel_(spec.has_parallel_cores()),
         image_(std::make_shared<Snapshot>(std::move(from))),
@@ -31,12 +40,14 @@ class FakeKernels::FakeKernel final : public kernel::Kernel {
     INVARIANT(state_ == State::ready);
     state_ = State::executing;
     plan_turn_end(outside_.loans.lend());
+    if (model_.routine) return stop_after(50us, State::trapped);
     const bool computes = loop_->random() % 40 == 0;
     stop_after(loop_->random() % (computes ? 100'000 : 300) * 1us, State::trapped);
   }
 
   void interrupt() override {
     // It may reach its next system call first.
+    if (model_.routine) return;
     if (state_ == State::executing && loop_->random() % 4 != 0) stop_after(20us, State::ready);
   }
 
@@ -50,9 +61,9 @@ class FakeKernels::FakeKernel final : public kernel::Kernel {
     }
     if (!take_signals()) return;
     if (is_parallel_) program().perturb(loop_->random());
-    program().step(outside_, shard_.record, !std::exchange(has_stepped_, true));
-    shard_.issued_max = std::max(shard_.issued_max, program().history().size());
-    state_ = program().state() % 4 == 0 ? State::ready : State::blocked;
+    program().step(outside_, model_.record, !std::exchange(has_stepped_, true));
+    model_.issued_max = std::max(model_.issued_max, program().history().size());
+    state_ = !model_.routine && program().state() % 4 == 0 ? State::ready : State::blocked;
   }
 
   void wake() override {
@@ -64,7 +75,7 @@ class FakeKernels::FakeKernel final : public kernel::Kernel {
   void signal(int number) override { image_->signals.push_back(number); }
 
   [[nodiscard]] bool wants_preemption() const override {
-    return !image_->signals.empty() || program().state() % 3 == 0;
+    return !image_->signals.empty() || (!model_.routine && program().state() % 3 == 0);
   }
 
   void preempt() override {
@@ -95,21 +106,21 @@ class FakeKernels::FakeKernel final : public kernel::Kernel {
 
  private:
   [[nodiscard]] Program& program() const { return image_->program; }
-  void count(const std::string& what) { ++shard_.record.counts[what]; }
+  void count(const std::string& what) { ++model_.record.counts[what]; }
 
   void plan_turn_end(const outside::LoanTerms& terms) {
     turn_end_.reset();
     if (terms.turn_end != nullptr) {
       count("the end of a turn was replayed");
       turn_end_ = *terms.turn_end;
-    } else if (terms.is_live && !is_parallel_ && loop_->random() % 16 == 0) {
+    } else if (terms.is_live && !is_parallel_ && !model_.routine && loop_->random() % 16 == 0) {
       turn_end_ = std::to_string(loop_->random());
     }
   }
 
   std::string keep_snapshot() {
-    shard_.snapshots.push_back(*image_);
-    return std::to_string(shard_.snapshots.size() - 1);
+    model_.snapshots.push_back(*image_);
+    return std::to_string(model_.snapshots.size() - 1);
   }
 
   void stop_after(Duration delay, State next) {
@@ -134,7 +145,7 @@ class FakeKernels::FakeKernel final : public kernel::Kernel {
   }
 
   FakeKernels& factory_;
-  Shard& shard_;
+  ProcessModel& model_;
   outside::Outside& outside_;
   bool is_parallel_;
   std::shared_ptr<Snapshot> image_;
@@ -153,7 +164,8 @@ class FakeKernels::FakeKernel final : public kernel::Kernel {
 Result<std::unique_ptr<kernel::Kernel>> FakeKernels::create(outside::Outside& outside,
                                                             const outside::Spec& spec, Fd,
                                                             const kernel::Origin&) {
-  return std::make_unique<FakeKernel>(*this, outside, spec, Snapshot{Program(shard_.number)});
+  return std::make_unique<FakeKernel>(*this, outside, spec,
+                                      Snapshot{Program(model_.number, model_.routine)});
 }
 
 Result<std::unique_ptr<kernel::Kernel>> FakeKernels::restore(outside::Outside& outside,
@@ -161,7 +173,7 @@ Result<std::unique_ptr<kernel::Kernel>> FakeKernels::restore(outside::Outside& o
                                                              std::string_view saved,
                                                              image::Source&) {
   return std::make_unique<FakeKernel>(*this, outside, spec,
-                                      shard_.snapshots.at(std::stoul(std::string(saved))));
+                                      model_.snapshots.at(std::stoul(std::string(saved))));
 }
 
 }  // namespace perdure::call_sim

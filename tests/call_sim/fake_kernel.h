@@ -1,9 +1,34 @@
 #pragma once
 
+#include <deque>
+
 #include "kernel/factory.h"
-#include "tests/call_sim/shard.h"
+#include "tests/call_sim/program.h"
 
 namespace perdure::call_sim {
+
+/// All that a fake kernel saves.
+struct Snapshot {
+  Program program;
+  bool is_blocked = true;
+  std::vector<int> signals;
+};
+
+/// What the lives of one process share, on whichever node. No fault touches it.
+struct ProcessModel {
+  [[nodiscard]] std::string process_name() const { return fmt::format("process-{}", number); }
+  /// It lacks an executable.
+  [[nodiscard]] outside::Spec make_spec() const;
+
+  std::size_t number;
+  Record& record;
+  /// With one, its kernels also leave nothing to chance.
+  std::optional<Routine> routine = {};
+  /// An image, or an ending's reason, names one by its place here.
+  std::deque<Snapshot> snapshots = {};
+  /// The most calls that a life has made.
+  std::size_t issued_max = 0;
+};
 
 /// Makes kernels that keep to kernel.h, and run a Program in place of a host process.
 ///
@@ -12,8 +37,8 @@ namespace perdure::call_sim {
 /// the gate lets out too early shows as an effect of lost work.
 class FakeKernels final : public kernel::Factory {
  public:
-  explicit FakeKernels(Shard& shard)
-      : shard_(shard), latest_(std::make_shared<Snapshot>(Program(shard.number))) {}
+  explicit FakeKernels(ProcessModel& model)
+      : model_(model), latest_(std::make_shared<Snapshot>(Program(model.number))) {}
 
   Result<std::unique_ptr<kernel::Kernel>> create(outside::Outside& outside,
                                                  const outside::Spec& spec, Fd trace,
@@ -31,7 +56,7 @@ class FakeKernels final : public kernel::Factory {
  private:
   class FakeKernel;
 
-  Shard& shard_;
+  ProcessModel& model_;
   std::shared_ptr<Snapshot> latest_;
   Task lose_ = [] {};
 };

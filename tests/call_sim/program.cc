@@ -15,6 +15,8 @@ void note_outcome(const Issued& call, Record& record) {
   if (!call.is_write() || call.outcome->error() == ESTALE) return;
   const auto [first, is_first] = record.first_outcomes.try_emplace(call.tag, *call.outcome);
   if (is_first && call.outcome->error() == ECANCELED) ++record.counts["a write was cancelled"];
+  if (is_first && call.code == PERDURE_OP_TRANSFER && call.outcome->error() == 0)
+    ++record.cents_paid;
   if (!same(first->second, *call.outcome)) {
     record.violation("P6: {} got two results", call.tag);
   }
@@ -35,6 +37,7 @@ void Program::step(outside::Outside& outside, Record& record, bool is_first_of_l
   outside_ = &outside;
   now_ = outside.time.read_clocks().running;
   state_ = hash64(now_.count(), state_);
+  const bool was_waiting = !pending_.empty();
   take_news(record, is_first_of_life);
   take_acknowledgements(record);
   if (is_draining_) {
@@ -43,6 +46,7 @@ void Program::step(outside::Outside& outside, Record& record, bool is_first_of_l
     }
     return outside.time.wake_at({});
   }
+  if (routine_) return follow_routine(was_waiting);
   if (now_ >= due_) {
     open_handles();
     for (auto count = draw(3) + 1; count > 0 && pending_.size() < pending_max; --count) act();
@@ -99,6 +103,7 @@ void Program::take(CallId id, Record& record) {
   outside_->calls.forget(id);
   pending_.erase(found);
   call.outcome = answer.outcome;
+  ++record.answers;
   note_outcome(call, record);
   const int error = answer.outcome.error();
   state_ = hash64(error, state_);
@@ -124,14 +129,32 @@ void Program::adopt(Role role, const outside::Answer& answer) {
   issue(ledger, make_operation(PERDURE_OP_OPEN_ACCOUNT, {0}, {"bank"}));
 }
 
+void Program::attach(Role role, const std::string& server) {
+  pending_[outside_->calls.attach(server, "").value()] = {history_.size(), role};
+  history_.push_back({.tag = next_tag(), .code = PERDURE_OP_ATTACH});
+  slots_[role].is_opening = true;
+}
+
+// Its pauses depend on no input, so that every version of the runtime meets the same load.
+void Program::follow_routine(bool was_waiting) {
+  if (history_.empty()) attach(ledger, routine_->ledger);
+  if (!pending_.empty() || !routine_->pause) return outside_->time.wake_at({});
+  if (was_waiting) {
+    due_ = now_ + Duration(hash64(history_.size(), number_) % (2 * routine_->pause->count()));
+  }
+  if (now_ < due_) return outside_->time.wake_at(due_);
+  issue(ledger, history_.size() % 2 == 0
+                    ? make_operation(PERDURE_OP_TRANSFER, {1}, {account_, "bank"})
+                    : make_operation(PERDURE_OP_BALANCE, {}, {account_}));
+  outside_->time.wake_at({});
+}
+
 void Program::open_handles() {
   for (const Role role : {ledger, queues, feed, jobs}) {
     Slot& slot = slots_[role];
     if (slot.handle || slot.is_opening) continue;
     if (role == ledger || role == queues) {
-      pending_[outside_->calls.attach(server_names[role], "").value()] = {history_.size(), role};
-      history_.push_back({.tag = next_tag(), .code = PERDURE_OP_ATTACH});
-      slot.is_opening = true;
+      attach(role, server_names[role]);
     } else if (slots_[queues].handle) {
       issue(queues, make_operation(PERDURE_OP_OPEN_QUEUE, {}, {"jobs"}), role);
       slot.is_opening = true;

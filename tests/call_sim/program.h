@@ -9,11 +9,20 @@ namespace perdure::call_sim {
 
 inline constexpr std::array server_names{"ledger-0", "queue-0"};
 
+/// A steady load, in place of a program's whims: one call at a time, which is a transfer or a read
+/// of its balance in turn.
+struct Routine {
+  std::string ledger;
+  /// The mean time from an answer to the next call. With none, it only opens its account.
+  std::optional<Duration> pause;
+};
+
 /// Stands for a process's memory and code: all that it does follows from its inputs, and a copy is
 /// a checkpoint. It pays from an account of its own, under a lease and a queue that all share.
 class Program {
  public:
-  explicit Program(std::size_t number) : number_(number), state_(number) {}
+  explicit Program(std::size_t number, std::optional<Routine> routine = {})
+      : number_(number), routine_(std::move(routine)), state_(number) {}
 
   /// Takes in what has happened, and makes some calls. No news is owed for the time before a life.
   void step(outside::Outside& outside, Record& record, bool is_first_of_life);
@@ -54,11 +63,14 @@ class Program {
   void adopt(Role role, const outside::Answer& answer);
   void open_handles();
   void act();
+  void attach(Role role, const std::string& server);
+  void follow_routine(bool was_waiting);
   void issue(Role role, calls::Operation operation, std::optional<Role> opens = {});
   void close(Role role);
   [[nodiscard]] std::string next_tag() const;
 
   std::size_t number_;
+  std::optional<Routine> routine_;
   std::uint64_t state_;
   /// These two last for one step.
   outside::Outside* outside_ = nullptr;

@@ -2,10 +2,10 @@
 #include <spdlog/spdlog.h>
 
 #include <ranges>
-#include <sstream>
 
 #include "base/hash.h"
 #include "tests/call_sim/node.h"
+#include "tests/call_sim/seeds.h"
 #include "tests/call_sim/services.h"
 #include "tests/control/memory_store.h"
 
@@ -453,35 +453,14 @@ class Ordeal {
   Relays relays_;
 };
 
-/// How to repeat the seed under way, which a broken invariant must print too.
-std::string repeat_command;
-
-void print_seed_and_die(int number) {
-  std::ignore = ::write(STDERR_FILENO, repeat_command.data(), repeat_command.size());
-  std::ignore = std::signal(number, SIG_DFL);
-  std::ignore = std::raise(number);
-}
-
 void run_seeds(const Habits& habits, bool has_relays = false) {
-  std::uint64_t first = 1;
-  std::uint64_t count = has_relays ? 60 : 200;
-  const char* seeds = std::getenv("PERDURE_SIM_SEEDS");
-  if (char colon = 0; seeds != nullptr) {
-    ASSERT_TRUE(std::istringstream(seeds) >> first >> colon >> count) << "write FIRST:COUNT";
-  }
-  for (const int number : {SIGABRT, SIGSEGV}) std::ignore = std::signal(number, print_seed_and_die);
-  Counts totals;
-  for (std::uint64_t seed = first; seed < first + count; ++seed) {
-    repeat_command = fmt::format("PERDURE_SIM_SEEDS={}:1\n", seed);
+  Counts totals = run_each_seed(has_relays ? 60 : 200, [&](std::uint64_t seed) {
     Ordeal ordeal(seed);
     ordeal.give_servers(habits);
     if (has_relays) ordeal.give_relays(false);
-    const Record& record = ordeal.run();
-    EXPECT_THAT(record.violations, ::testing::IsEmpty()) << repeat_command;
-    for (const auto& [what, times] : record.counts) totals[what] += times;
-  }
-  for (const auto& [what, times] : totals) fmt::print("{:>12}  {}\n", times, what);
-  if (seeds != nullptr) return;
+    return ordeal.run();
+  });
+  if (are_seeds_chosen()) return;
   for (const char* path :
        {"a server fenced a zombie", "an old disk was refused", "a lease ran out",
         "a program was pre-empted", "the end of a turn was replayed", "a rehearsed life went on",

@@ -52,7 +52,9 @@ class LeaseBook {
     return token_ != 0 && last_row_at_ - renewed_at_ < lease_term;
   }
   /// The time between an incarnation's last row and the next's admission is the grace.
-  [[nodiscard]] bool must_be_over() const { return token_ == 0 || served_ >= lease_term; }
+  [[nodiscard]] bool must_be_over() const {
+    return token_ == 0 || (served_ >= lease_term && !record_.leases_may_be_extended);
+  }
 
   void renew() {
     renewed_at_ = last_row_at_;

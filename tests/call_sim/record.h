@@ -54,11 +54,17 @@ using Counts = std::map<std::string, std::uint64_t>;
 struct Record {
   /// By tag, the first outcome of each write that any life got.
   std::map<std::string, calls::Outcome> first_outcomes;
+  /// How many of those are transfers that succeeded.
+  std::int64_t cents_paid = 0;
+  /// How many calls have ended, in any life.
+  std::uint64_t answers = 0;
   /// By process, the most of its journal that any life was told is durable.
   std::map<std::size_t, std::string> journals;
   std::vector<Volume> volumes;
   /// By its nonce, the wall time at which an incarnation of a server heard that it was admitted.
   std::map<std::uint64_t, Duration> admissions;
+  /// A replicated server does not count the time in which it waits for its shard against a lease.
+  bool leases_may_be_extended = false;
   std::vector<std::string> violations;
   Counts counts;
 

@@ -1,5 +1,6 @@
 #include "tests/call_sim/services.h"
 
+#include "io/multiplexer.h"
 #include "kit/sqlite/open.h"
 #include "names/bindings.h"
 #include "servers/ledger/ledger.h"
@@ -13,10 +14,12 @@ namespace {
 
 struct ReplicaProgram {
   ReplicaProgram(sim::Machine& machine, testing::ControlData& data, names::Replica::Options options)
-      : port(machine.network().listen({machine.host(), 1}).value()),
+      : network(io::accept_trunks(machine.loop(), machine.network())),
+        port(network->listen({machine.host(), 1}).value()),
         control(machine.loop(), data),
         replica(machine.loop(), machine.network(), *port, control, std::move(options)) {}
 
+  std::unique_ptr<io::Network> network;
   std::unique_ptr<io::Port> port;
   testing::MemoryStore control;
   names::Replica replica;

@@ -8,14 +8,9 @@ namespace perdure::call_sim {
 
 using store::LogIndex;
 
-Shard::Shard(std::size_t number, Record& record) : number(number), record(record) {
-  constexpr Duration checkpoint_interval = 1500ms;
-  outside::Spec spec;
-  spec.set_name(process_name());
+Shard::Shard(std::size_t number, Record& record) : ProcessModel{number, record} {
+  outside::Spec spec = make_spec();
   spec.set_executable(FileId{1, 1}.bytes());
-  spec.set_checkpoint_interval_ns(checkpoint_interval.count());
-  spec.add_grants("*");
-  if (number == 1) spec.set_parallel_cores(2);
   testing::MemoryShard store;
   process::ShardLog first(store, ShardId{number}, ballot, {});
   process::History::create(first, ProcessId{1, number}, process::first_base(spec));

@@ -4,22 +4,15 @@
 
 #include "io/loop.h"
 #include "process/history/shard_log.h"
-#include "tests/call_sim/program.h"
+#include "tests/call_sim/fake_kernel.h"
 #include "tests/process/memory_shard.h"
 #include "tests/store/whole_log_owner.h"
 
 namespace perdure::call_sim {
 
-/// All that a fake kernel saves.
-struct Snapshot {
-  Program program;
-  bool is_blocked = true;
-  std::vector<int> signals;
-};
-
 /// A shard with one process, as store.h promises it: only the highest ballot commits, and its
 /// successor finds everything committed, and a prefix of the rest.
-struct Shard {
+struct Shard : ProcessModel {
   struct Entry {
     std::string payload;
     std::vector<BlobId> blobs;
@@ -28,14 +21,11 @@ struct Shard {
 
   Shard(std::size_t number, Record& record);
 
-  [[nodiscard]] std::string process_name() const { return fmt::format("process-{}", number); }
   /// What a replica may have, which is a little behind or ahead of the commit.
   [[nodiscard]] std::vector<store::Record> peek(io::Loop& chance) const;
   /// Raises the ballot, and gives what its owner finds. All else is dropped.
   std::vector<store::Record> pass_on(io::Loop& chance);
 
-  std::size_t number;
-  Record& record;
   Ballot ballot{1};
   /// The first has the index 1.
   std::vector<Entry> log;
@@ -44,12 +34,9 @@ struct Shard {
   /// Until then its owner cannot reach a quorum.
   Instant stalled_until;
   std::map<BlobId, std::string> blobs;
-  /// An image, or an ending's reason, names one by its place here.
-  std::deque<Snapshot> snapshots;
 
-  /// The most checkpoints that an owner has reported, and the most calls that a life has made.
+  /// The most checkpoints that an owner has reported.
   std::uint64_t reported_checkpoints = 0;
-  std::size_t issued_max = 0;
 };
 
 /// One ballot's way to a Shard. Until `begin` it may only read.

@@ -35,11 +35,15 @@ def is_caught(scratch: Scratch, patch: Path) -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="for the builds")
+    parser.add_argument("suite", nargs="?", default="*", help="only the defects of this one")
     options = parser.parse_args()
+    patches = sorted(HERE.glob(f"{options.suite}/*.patch"))
+    if not patches:
+        parser.error(f"{options.suite} has no defects")
     with tempfile.TemporaryDirectory(prefix="perdure-defects-") as folder:
         scratch = Scratch(Path(folder), options.jobs)
         scratch.command("cmake", "--preset", "default", "-DBUILD_TESTING=ON")
-        verdicts = [is_caught(scratch, patch) for patch in sorted(HERE.glob("*/*.patch"))]
+        verdicts = [is_caught(scratch, patch) for patch in patches]
     return 0 if all(verdicts) else 1
 
 
