@@ -29,6 +29,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Splitting `Outside` by job](splitting-outside.md)
 - [How a program is trapped](stub.md)
 - [What /tmp is](temporary-folders.md)
+- [Keeping a killed process's private files](packing-after-a-kill.md)
 - [Upgrading a program, and what to do when the new one fails](upgrading-programs.md)
 - [Restarting a process that has failed](restarts.md)
 
@@ -89,6 +90,7 @@ One file for each key design decision: the problem, the options with their numbe
 
 - [A ledger in PostgreSQL, and queues in Redis](external-databases.md)
 - [Jobs whose taker fails](failed-jobs.md)
+- [Order after a take that gave up](order-after-a-given-up-take.md)
 - [A very fresh copy of a server's disk](fresh-copies.md)
 - [What a server writes for each commit](kit-commit-cost.md)
 - [Two name replicas for each client](name-replicas.md)

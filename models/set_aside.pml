@@ -11,9 +11,9 @@ mtype = {
   nothing,
   aside_if_changed,   /* A message is set aside if its taker has changed anything since the take. */
   mark_at_sending,    /* A write counts as a change when it is sent, and not when it is answered. */
-  mark_open_files,    /* So does a close of the queue while a file is open for writing. */
-  keep_after_close,   /* Any other close leaves it taken, until a change or the taker's end. */
+  keep_after_close,   /* A close leaves it taken, until a change or the taker's end. */
   keep_from_threads,  /* A take by another of the worker's threads does not return it. */
+  aside_at_take,      /* Nor does the taker's own, which sets it aside. */
   aside_if_unknown,   /* It is set aside if its taker was ended with writes in an unreplayed log. */
   aside_at_rebind,    /* And if its server is rebound. */
   delivery_limit      /* And once it has been delivered LIMIT times. */
@@ -45,7 +45,7 @@ inline send() {
 }
 
 active [WORKERS] proctype worker() {
-  bool marked, sent, buffered, closed, opened_late, moved_on;
+  bool marked, sent, buffered, closed;
 
 end_idle:
   atomic {
@@ -53,24 +53,20 @@ end_idle:
     check(takers_are_bounded, deliveries <= LIMIT)
   }
   do
-  :: atomic { !sent && !buffered && !moved_on -> send() }
-  :: atomic { !sent && !buffered && !moved_on -> buffered = true; opened_late = closed }
+  :: atomic { !sent && !buffered -> send() }
+  :: atomic { !sent && !buffered -> buffered = true }
   :: atomic { buffered -> buffered = false; send() }
   :: atomic { sent && !marked -> marked = true }                       /* The write is answered. */
   :: atomic { sent && message == TAKEN && holder == _pid -> message = DONE; break }
   :: atomic {
        !closed -> closed = true;
-       marked = marked || keeps(mark_open_files) && buffered;
        if
        :: marked || !keeps(keep_after_close) -> give_up(keeps(aside_if_changed) && marked)
        :: else
        fi
      }
   :: atomic { closed && marked -> give_up(keeps(aside_if_changed)) }
-  :: atomic {                                          /* It looks at the queue for other work. */
-       closed && !moved_on && (marked || !opened_late) -> moved_on = true;
-       give_up(keeps(aside_if_changed) && marked)
-     }
+  :: atomic { closed -> give_up(keeps(aside_at_take) || marked) }      /* It wants other work. */
   :: atomic { closed && !keeps(keep_from_threads) -> give_up(marked) } /* Another thread does. */
   :: atomic { give_up(keeps(aside_if_changed) && marked); break }      /* It ends. */
   :: atomic { give_up(keeps(aside_if_unknown) && sent); break }        /* It is ended, unreplayed. */

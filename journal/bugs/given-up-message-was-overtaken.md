@@ -17,3 +17,5 @@ The server runs that process's calls first. And [a removal is no longer given up
 No rule can prevent that while `dequeue` ends without its server. The server cannot know whether its reply arrived in time, so it would have to hold each message until the last one's node had spoken, and one absent node would stop the queue.
 
 **Failed attempts.** None was built. A pause of all removals after a stall was rejected, since it would make more of them give up.
+
+A later attempt [modelled four designs](../order-after-a-given-up-take.md), and each breaks another promise.

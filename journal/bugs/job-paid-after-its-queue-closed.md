@@ -34,7 +34,7 @@ The first now sets it aside, and the second keeps it (`test_a_job_is_not_returne
 **A child's copy of the queue.** The same tester had a forked helper's exit close the last copy, which returned the job of its living parent. The job is now kept for its taker, whoever closes the queue
 (the case with `fork` of `test_a_job_is_set_aside_if_its_taker_had_changed_something`).
 
-**Still open: the taker's own take.** A worker that retries after an exception, and one that gathers a batch with a `with` block for each job, make the same calls up to the second take. The first needs its job again, and the second must not get it.
+**The taker's own take, in 0.3.1.** A worker that retries after an exception, and one that gathers a batch with a `with` block for each job, make the same calls up to the second take. The first needs its job again, and the second must not get it.
 No rule in the runtime can serve both, and release 0.3.0 promised the first.
 One split was built: only a take that can wait returned the job. The second look of `reopened-queues-job-is-paid-twice` then got `EAGAIN`. But so did a retry by `try_take`, which gets its job today,
 and a batch that was gathered with `take` still held one job twice. So it broke a promised pattern and left the fault, and was dropped.
@@ -42,3 +42,8 @@ and a batch that was gathered with `take` still held one job twice. So it broke 
 **What the rule for threads broke.** A tester retried with `asyncio.to_thread` on another thread of the pool, and it hung, since the main thread waited in `epoll`. Now only the takers must wait for a thread, and the others may wait for anything
 (`test_a_retry_gets_its_job_on_another_thread_of_an_idle_pool`). So a taker that waits for a lock which a sleeping thread holds, and then pays, is not covered.
 A take with a timeout still does not get the job, since its taker may be waiting for just that timeout.
+
+**The fix after 0.3.1.** The promise of a retry by reopening the queue was withdrawn, since `release()` says the same without a guess. Wherever a take or a wait used to get a kept job back, that job is now set aside.
+Leaving it taken would be as safe, but a worker could then wait for ever beside a job that no operator sees. The job still returns once its closer has ended, and that is checked first: otherwise a waiting parent would have had a dead child's job set aside.
+The model's worker may now pay after it has looked for other work. The tests are `reopened-queues-job-is-paid-twice` and those of a closed queue in `test_bad_jobs.py`.
+Its rule about open files went, since the model showed that keeping the job now covers it. The runtime still applies that rule, which sets such a job aside at once.

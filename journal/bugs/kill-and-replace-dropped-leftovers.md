@@ -20,7 +20,7 @@ On a CPU that cannot restore the stored sites, the last checks only the reason. 
 
 **Cost.** Such a kill takes as long as the restore and replay, up to 20 s, and the process keeps its locks and jobs until then.
 
-**Still open.** The files are lost if the process cannot be restored, and the latest are if its replay takes over 20 s: `kill-in-a-long-replay-drops-new-files`. A kill must end, and a replay may wait for a server for ever.
+**Open in 0.3.1, and [fixed since](../packing-after-a-kill.md).** The files are lost if the process cannot be restored, and the latest are if its replay takes over 20 s: `kill-in-a-long-replay-drops-new-files`. A kill must end, and a replay may wait for a server for ever.
 A process that is not known to have files is restored only if it fits in its node's memory, since an operator may be killing a fleet because that does not.
 
 **Failed attempts.** That script first showed a false error: `kill` said that a healthy server "does not answer". Its 9 s for the servers were counted from the command's arrival, so the replay had used them up. They now count from the process's end.

@@ -7,6 +7,6 @@ So it was for a paused job, and for a file of 200 KB. One of 1 KB was kept.
 
 **Cause.** By reading: `Remains::end_unsealed` drops the writer with its archive, and records `killed({})`.
 
-**Not fixed.** There was no time to try a fix before release 0.3.1. The tester suggests keeping the last checkpoint until there is room to pack it, or at least a reason in `ps` and a warning from `kill`.
+**Fix.** A kill [keeps the checkpoint and log](../packing-after-a-kill.md) until the leftovers are stored.
 
-**Test.** `tests/known_issues/long/kill-on-a-full-disk-drops-leftovers.py`, which is expected to fail.
+**Test.** `kill-on-a-full-disk-drops-leftovers`, and `test_on_a_full_disk_they_wait_for_room_through_a_crash`.

@@ -7,6 +7,6 @@ No file was lost, and no kill for lack of memory was tried. Only replays cost me
 
 **Cause.** `Process::kill` claims no memory if `has_private_files()`.
 
-**Not fixed.** There was no time to try a fix before release 0.3.1. The tester suggests queueing such rehearsals by memory, and starting the 20 s at each one's turn.
+**Fix.** A kill [keeps the checkpoint and log](../packing-after-a-kill.md) until the leftovers are stored. So each replay can wait for memory, as a resume does.
 
-**Test.** `tests/known_issues/long/mass-kill-overruns-the-nodes-memory.py`, which is expected to fail.
+**Test.** `mass-kill-overruns-the-nodes-memory`.

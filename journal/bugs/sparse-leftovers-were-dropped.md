@@ -19,3 +19,5 @@ At an exit the holes were written out as zeros, and the archive was cut at `--di
 
 Those still go when 16 later programs have left files, or when they outgrow a quarter of `--disk`: `oldest-leftovers-are-dropped`. No fix is possible that keeps the other promises.
 A worker that leaves a file at each failure can be restarted for ever, and disks are finite. So either files go, or the restart is refused, and then a stray temporary file stops a service. A higher limit only moves the loss.
+
+After 0.3.1 the limit of 16 [was dropped](../packing-after-a-kill.md#earlier-programs-archives), so only the room remains.

@@ -63,3 +63,6 @@ It costs a log entry at each point at which a program with several threads holds
 **A pool that is never idle** was never upgraded. While an upgrade is asked for, a thread that has taken a job since its last point now waits there for the others, for up to 15 s in each minute (`kernel/intake_pause.h`).
 It also waits for what follows their acks, or the upgrade would always cut that off. `test_a_pool_that_is_never_idle_is_upgraded_between_jobs` shows it.
 It costs a log entry at each such point while another thread holds a job. A pool with a job that never ends loses a quarter of its time for as long as the upgrade waits.
+
+**The fix after 0.3.1.** The wait of 30 s for a late `ack` was a guess, and so was what the program's earlier jobs showed. Now no point counts while a job that its taker has worked on is held beside any other thread or child.
+A program that stops amid a job calls `release()` first. The test is `test_no_point_counts_while_a_paid_job_is_held_beside_a_thread_or_child`.

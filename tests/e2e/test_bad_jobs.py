@@ -25,6 +25,11 @@ def linger():
     time.sleep(1e6)
 job = jobs.take()
 """
+FINDS_NONE = """
+def finds_none(queue):
+    try: queue.try_take()
+    except perdure.CallError as error: return error.errno == 11
+assert finds_none"""
 
 
 @pytest.fixture
@@ -44,6 +49,14 @@ def work(site, rest, *options):
 def counts(site):
     found = site.json("queue", "length", "jobs")
     return found["waiting"], found["taken"], found.get("set_aside", 0)
+
+
+def await_setting_aside(site):
+    """Of the only job, while the worker waits for another. It must then get just that one."""
+    eventually(lambda: counts(site) == (0, 0, 1), "the job to be set aside")
+    site.run("queue", "enqueue", "jobs", "next")
+    site.run("wait", "w")
+    assert counts(site) == (0, 0, 1)
 
 
 def at_rest(site):
@@ -158,8 +171,8 @@ def test_a_takers_parent_and_its_ended_children_do_not_keep_a_job_from_returning
 
 @pytest.mark.parametrize("rest, expected", [
     ("pay()", (0, 0, 1)),
-    ("assert perdure.Queue.open('queue-0', 'jobs').length() == (1, 0); pay()", (0, 0, 1)),
-    ("perdure.Queue.open('queue-0', 'jobs').try_take().release()", (1, 0, 0))])
+    ("assert perdure.Queue.open('queue-0', 'jobs').length() == (0, 1); pay()", (0, 0, 1)),
+    (f"{FINDS_NONE}(perdure.Queue.open('queue-0', 'jobs'))", (0, 0, 1))])
 def test_what_follows_a_close_decides_its_jobs_fate_even_after_a_resume(site, rest, expected):
     site.run("queue", "enqueue", "jobs", "bad")
     work(site, f"jobs.handle.close(); print(flush=True)\n"
@@ -257,13 +270,11 @@ linger()""", "--memory", "128MiB", "--checkpoint-every", "3600")
     assert at_rest(site) == (0, 0, 1)
 
 
-def test_a_closed_queues_job_goes_to_a_take_that_waits_already(site):
+def test_a_closed_queues_job_is_set_aside_for_a_take_that_waits_already(site):
     site.run("queue", "enqueue", "jobs", "bad")
     work(site, "coming = perdure.Queue.open('queue-0', 'jobs').start_take(); "
                "jobs.handle.close(); coming.wait().ack()")
-    site.run("wait", "w")
-
-    assert counts(site) == (0, 0, 0)
+    await_setting_aside(site)
 
 
 OTHER_THREAD = """import threading
@@ -291,7 +302,7 @@ def test_a_closed_queues_job_goes_to_no_other_thread_while_its_taker_runs_on(sit
     assert at_rest(site) == (0, 0, 1)
 
 
-def test_a_retry_gets_its_job_on_another_thread_of_an_idle_pool(site):
+def test_a_closed_queues_job_goes_to_no_other_thread_of_an_idle_pool(site):
     site.run("queue", "enqueue", "jobs", "--lines", "-", input="good\nbad")
     work(site, """
 import asyncio
@@ -305,14 +316,39 @@ async def main():
     for succeeds, pool in enumerate([ThreadPoolExecutor(1), ThreadPoolExecutor(1)]):
         await asyncio.wrap_future(pool.submit(attempt, succeeds))
 asyncio.run(main())""")
+    await_setting_aside(site)
+
+
+def test_a_closed_queues_job_goes_to_no_thread_for_which_its_taker_waits(site):
+    site.run("queue", "enqueue", "jobs", "bad")
+    work(site, OTHER_THREAD + "jobs.handle.close(); in_another_thread(lambda: again.take().ack())")
+    await_setting_aside(site)
+
+
+def test_a_job_that_was_released_before_the_close_can_be_taken_again(site):
+    site.run("queue", "enqueue", "jobs", "bad")
+    work(site, "job.release(); jobs.handle.close(); "
+               "perdure.Queue.open('queue-0', 'jobs').take().ack()")
     site.run("wait", "w")
 
     assert counts(site) == (0, 0, 0)
 
 
-def test_a_closed_queues_job_goes_to_a_thread_for_which_its_taker_waits(site):
-    site.run("queue", "enqueue", "jobs", "bad")
-    work(site, OTHER_THREAD + "jobs.handle.close(); in_another_thread(lambda: again.take().ack())")
+def test_a_waiting_parent_gets_the_job_of_a_child_that_closed_its_queue_and_ended(site):
+    site.run("queue", "enqueue", "jobs", "--lines", "-", input="good\nbad")
+    work(site, """
+job.ack()
+if os.fork() == 0:
+    with perdure.Queue.open("queue-0", "jobs") as own: own.take()
+    print("closed", flush=True)
+    while not os.path.exists("/m/go"): time.sleep(0.02)
+    os._exit(1)
+while jobs.length().waiting: time.sleep(0.02)
+coming = jobs.start_take()
+print("waiting", flush=True)
+coming.wait().ack()""")
+    site.wait_for_lines("w", 2)
+    (site.dir / "storage-0/files/go").touch()
     site.run("wait", "w")
 
     assert counts(site) == (0, 0, 0)

@@ -4,12 +4,14 @@ import contextlib
 import io
 import os
 import re
+import shutil
 import subprocess
 import tarfile
 from pathlib import Path
 
 import pytest
-from conftest import BUILD, kill_and_wait
+from conftest import BUILD, PATIENCE_S, kill_and_wait
+from test_full_nodes import small_disks
 from test_restart import COUNT
 from test_temporary_folders import prefix  # noqa: F401
 from test_upgrade_watch import IDLE, printed, python, start, upgrading
@@ -67,6 +69,71 @@ def test_a_kill_keeps_those_that_only_the_log_knows_of(lone):
     while (victim := lone.wait_for("p", is_alive_or_parked))["state"] == "running":
         kill_and_wait([victim["pid"]])
     lone.run("kill", "p")
+
+    assert leftovers(lone) == KEPT
+
+
+BULKY = "with open('/tmp/bulk', 'wb') as file: file.write(os.urandom(4 << 20))\n"
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_on_a_full_disk_they_wait_for_room_through_a_crash(empty_site, is_paused):
+    site = empty_site
+    with small_disks(site, 1) as [disk]:
+        start(site, BULKY + REPORT + "time.sleep(1000)")
+        printed(site, "written")
+        site.run("pause" if is_paused else "checkpoint", "p")
+        with open(disk / "ballast", "wb") as ballast:
+            os.posix_fallocate(ballast.fileno(), 0, shutil.disk_usage(disk).free - (1 << 20))
+
+        site.run("kill", "p")
+        site.wait_for("p", lambda one: "wait for room" in (one["reason"] or ""))
+        site.kill()
+        (disk / "ballast").unlink()
+        site.run("up")
+
+        [(name, bulk), report] = leftovers(site)
+        assert (name, len(bulk), [report]) == ("tmp/bulk", 4 << 20, KEPT)
+        assert "`perdure leftovers` has" in site.processes()["p"]["reason"]
+
+
+def test_the_next_owner_packs_them_if_a_node_is_lost_amid_the_replay(site):
+    start(site, f"""
+end = time.monotonic() + 4
+while time.monotonic() < end: sum(range(10 ** 6))
+{REPORT}time.sleep(1000)""", "--checkpoint-every", 86400)
+    printed(site, "written")
+    kill_and_wait([site.processes()["p"]["pid"]])
+    site.wait_for_state("p", "resuming")
+
+    with site.start("kill", "p") as command:
+        site.kill(site.wait_for_state("p", "exited")["node"])
+        assert command.wait(PATIENCE_S) == 0
+
+    assert leftovers(site) == KEPT
+
+
+def test_the_replay_can_still_read_a_mapped_file_of_a_server(lone):
+    (lone.dir / "storage-0/files/table").write_bytes(b"17 routes" * 9999 + os.urandom(40 << 20))
+    start(lone, """
+import mmap
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+table = mmap.mmap(os.open("/d/table", os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+print("ready")
+signal.sigwait([signal.SIGUSR1])
+end = time.monotonic() + 2
+while time.monotonic() < end: sum(range(10 ** 6))
+with open("/tmp/report", "wb") as file: file.write(table[:9 * 9999])
+print("written")
+time.sleep(1000)""", "--checkpoint-every", 86400)
+    printed(lone, "ready")
+    lone.run("checkpoint", "p")
+    lone.run("kill", "--signal", "USR1", "p")
+    printed(lone, "written")
+    lone.kill("node-0")
+    lone.run("up")
+
+    lone.run("kill", "p", check=False)
 
     assert leftovers(lone) == KEPT
 

@@ -2,6 +2,8 @@
 
 import os
 
+import pytest
+
 READER = """
 import os, signal
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
@@ -78,3 +80,40 @@ os.lseek(fd, 0, os.SEEK_SET), os.write(fd, b"125")""")
 
     assert "PermissionError" in said
     assert lone.run("journal", "job", "state").stdout == "120"
+
+
+LONG_WRITE = """
+import os, threading, time
+def write(byte):
+    journal = os.open("/perdure/journal/long", os.O_WRONLY | os.O_CREAT)
+    assert os.write(journal, byte * (24 << 20)) == 24 << 20
+    assert os.lseek(journal, 0, os.SEEK_CUR) % (24 << 20) == 0
+"""
+
+
+@pytest.mark.parametrize("options", [(), ("--parallel=2",)])
+def test_long_writes_through_separate_openings_show_whole_and_do_not_mix(lone, options):
+    lone.run("run", "--name", "p", *options, "--", "/usr/bin/python3", "-c", LONG_WRITE + """
+journal = os.open("/perdure/journal/long", os.O_RDONLY | os.O_CREAT)
+writers = [threading.Thread(target=write, args=[byte]) for byte in (b"a", b"b")]
+for writer in writers: writer.start()
+while any(writer.is_alive() for writer in writers):
+    assert os.fstat(journal).st_size % (24 << 20) == 0
+    time.sleep(0.001)""")
+
+    got = lone.run("journal", "p", "long", text=False).stdout
+    is_whole = {got[:24 << 20], got[24 << 20:]} == {b"a" * (24 << 20), b"b" * (24 << 20)}
+    assert is_whole
+
+
+def test_a_kill_leaves_a_journal_at_its_last_whole_write(lone):
+    lone.run("run", "--detach", "--name", "p", "--", "/usr/bin/python3", "-uc",
+             LONG_WRITE + "while True: write(b'a'); print()")
+    lone.wait_for_lines("p", 1)
+
+    lone.run("kill", "p")
+    lone.run("run", "--replace", "--name", "p", "--", "sh", "-c",
+             "printf end >> /perdure/journal/long")
+
+    got = lone.run("journal", "p", "long", text=False).stdout
+    assert (len(got) % (24 << 20), got.lstrip(b"a")[:9]) == (3, b"end")

@@ -188,6 +188,24 @@ open("/d/go", "w")
     assert lone.json("queue", "length", "jobs") == {"waiting": 0, "taken": 0}
 
 
+@pytest.mark.parametrize("begin_helper", [
+    "threading.Thread(target=lambda: (threading.Event().wait(), job.ack())).start()",
+    "os.fork() or time.sleep(1e6)"])
+def test_no_point_counts_while_a_paid_job_is_held_beside_a_thread_or_child(lone, begin_helper):
+    lone.run("queue", "enqueue", "jobs", "first")
+    start(lone, f"""
+import threading
+job = perdure.Queue.open("queue-0", "jobs").take()
+{PAY}
+{begin_helper}
+print("paid")
+{IDLE}""")
+    printed(lone, "paid")
+
+    assert is_refused(lone)
+    assert lone.json("queue", "length", "jobs") == {"waiting": 0, "taken": 1}
+
+
 @pytest.mark.parametrize("options", [(), ("--parallel=2",)])
 def test_a_pool_that_is_never_idle_is_upgraded_between_jobs(lone, options):
     """Each thread finishes its job only once the other has taken a new one, or after a second."""

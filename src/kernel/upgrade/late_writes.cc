@@ -79,12 +79,20 @@ bool only_awaits_messages(System& system, const HeldMessages::Closer& closer) {
   return std::ranges::all_of(system.threads(), waits) && system.requests().only_await_messages();
 }
 
-/// Returns them to a call that waits for them, unless a taker may still be working on one.
+/// The program wants more work from their queue, but its process may yet finish these. So they must
+/// neither be delivered again, nor stay hidden from an operator.
+void give_up_kept(System& system, HandleId closed) {
+  outside::Messages& messages = system.outside().messages;
+  if (!system.has(quirk::takes_return_kept_jobs)) messages.expect_late_writes(closed);
+  messages.return_kept(closed);
+}
+
+/// Gives them up if a call waits on their queue, unless a taker is about to show what it does.
 void serve_waits(System& system, HandleId closed, HeldMessages::Closer& closer) {
   const std::vector<CallId> waits = system.outside().messages.waits_for_kept(closed);
   for (const CallId wait : waits) closer.takers.erase(system.requests().thread_of(wait));
   if (!waits.empty() && (closer.takers.empty() || only_awaits_messages(system, closer)))
-    system.outside().messages.return_kept(closed);
+    give_up_kept(system, closed);
 }
 
 /// Standard error would get the last words of every taker that fails.
@@ -180,11 +188,12 @@ void prepare_to_take(System& system, const Thread& thread, HandleId queue) {
   for (auto& [id, closer] : system.requests().held().closers()) {
     if (!system.outside().messages.keeps_for(id, queue)) continue;
     closer.takers.erase(thread.id);
-    if (closer.takers.empty()) system.outside().messages.return_kept(id);
+    if (closer.takers.empty()) give_up_kept(system, id);
   }
 }
 
 std::int64_t count_kept_messages(System& system, const Thread& thread, HandleId queue) {
+  if (!system.has(quirk::takes_return_kept_jobs)) return 0;
   std::int64_t count = 0;
   for (const auto& [id, closer] : system.requests().held().closers()) {
     const bool is_its_own = closer.takers.size() == closer.takers.count(thread.id);
@@ -194,14 +203,17 @@ std::int64_t count_kept_messages(System& system, const Thread& thread, HandleId 
 }
 
 void review_kept_messages(System& system) {
+  const auto is_over = [&](const HeldMessages::Closer& closer) {
+    const Process* process = system.find_process(closer.process);
+    return (process == nullptr || process->wait_status) && !may_commit_later(system);
+  };
   for (auto& [id, closer] : system.requests().held().closers()) {
     std::erase_if(closer.takers, [&](int taker) { return system.find_thread(taker) == nullptr; });
-    serve_waits(system, id, closer);
+    // Those that nobody can work on any more go back, below.
+    if (!is_over(closer) || system.has(quirk::takes_return_kept_jobs)) serve_waits(system, id, closer);
   }
   std::erase_if(system.requests().held().closers(), [&](const auto& entry) {
-    const Process* closer = system.find_process(entry.second.process);
-    const bool is_over = (closer == nullptr || closer->wait_status) && !may_commit_later(system);
-    return !system.outside().messages.review_kept(entry.first, is_over);
+    return !system.outside().messages.review_kept(entry.first, is_over(entry.second));
   });
 }
 

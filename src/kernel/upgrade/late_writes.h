@@ -17,9 +17,9 @@ void prepare_to_close(System& system, const Process& process, const files::FileR
 void prepare_handles_for_exit(System& system, const Process& process);
 void prepare_handles_for_exec(System& system, const Process& process);
 
-/// The thread is about to look for a message, so it has done with those that it left in this queue.
+/// The thread is about to look for a message, so those that it left in this queue are set aside.
 void prepare_to_take(System& system, const Thread& thread, HandleId queue);
-/// Those that stay taken after a close, and that this would return.
+/// Those that this would have returned to the queue in release 0.3.1, and otherwise 0.
 [[nodiscard]] std::int64_t count_kept_messages(System& system, const Thread& thread,
                                                HandleId queue);
 

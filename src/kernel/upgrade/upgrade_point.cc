@@ -24,11 +24,13 @@ constexpr Duration glance = 1ms;
 constexpr Duration send_period = 3s;
 constexpr Duration send_window = 2 * look_every;
 constexpr Duration childrens_grace = 3s;
-/// How long a job that may be finished waits at a point for an ack from another thread.
+/// With quirk::guessed_late_acks, how long a job waits at a point for an ack from another thread.
 constexpr Duration ack_wait_max = 30s;
 
-/// Its taker may have done all of it but the ack, and left that to a thread which is still busy.
+/// Its taker may have done all of it but the ack, and left that to another thread or a child.
 bool may_await_an_ack(System& system, const HeldMessages::Holder& holder) {
+  if (!system.has(quirk::guessed_late_acks))
+    return holder.is_worked_on && system.threads().size() > 1;
   if (!holder.first_point_at || system.requests().held().finishes_jobs_after_points() ||
       system.outside().time.last_clocks().running >= *holder.first_point_at + ack_wait_max) {
     return false;

@@ -16,5 +16,6 @@ time.sleep(999)
 need(until(lambda: "saved" in logs("job"), 70), "the job did not finish")
 kill("node-0")
 perdure("up")
-perdure("kill", "job")
-verdict("hours of work" in attempt("leftovers", "job").stdout, perdure("ps", "job").stdout)
+perdure("kill", "job", timeout=60)
+verdict("hours of work" in attempt("leftovers", "job", timeout=120).stdout,
+        perdure("ps", "job").stdout)

@@ -1,7 +1,6 @@
 #!/usr/bin/python3
 """A job's private file is in a completed checkpoint. The node's disk fills, the job is killed, and
-room is made. Right: `leftovers` has the file, or `kill` or `ps` says that it was lost. CONTROL=1
-leaves the disk free."""
+room is made. Right: `leftovers` has the file. CONTROL=1 leaves the disk free."""
 
 import os
 import shutil
@@ -32,5 +31,5 @@ time.sleep(6)
 
 left = attempt("leftovers", "job")
 words = said(killed) + str(state("job").get("reason") or "")
-verdict("hours of work" in left.stdout or any(w in words for w in ("lost", "gone", "dropped")),
+verdict("hours of work" in left.stdout,
         f"kill gave {killed.returncode}; it and ps said {words!r}; leftovers said {left.stderr!r}")

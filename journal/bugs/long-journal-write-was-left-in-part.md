@@ -1,0 +1,14 @@
+# A long journal write was left in part
+
+**Symptom.** A writer was killed amid one `write` of 64 MiB, and the journal kept some of it. A limit on age could drop the start of such a write, and two threads' pieces could mix.
+
+**Cause.** A write of over 1 MiB is logged in pieces, so that it holds up neither the node nor the log. Each piece counted at once.
+
+**Fix.** The pieces are marked as unfinished, and an empty entry ends the write. Until then the stream's end stays where it was, so no reader and no expiry sees them. Other writers wait while the writer lives.
+If it dies, the next append drops its pieces, as does the process's end. So no hook is needed where threads end. A write that fails midway is ended there, and returns its count.
+
+A checkpoint may have sealed pieces that are dropped before it is stored. The stream counts its dropped writes, so that the life then adopts only the blobs' bytes from before that write.
+
+**Rejected.** [One step for the whole write](open-issues-of-files.md) holds it all in memory, and a crash can still cut the log between two of its batches.
+
+**Test.** `kill-leaves-part-of-a-journal-write`, `test_a_kill_leaves_a_journal_at_its_last_whole_write`, and `Journal.ItEndsAtItsLastWholeWriteWhateverIsSealedOrDroppedMeanwhile`.
