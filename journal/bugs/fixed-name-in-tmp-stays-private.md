@@ -21,7 +21,11 @@ Dropped on paper: to reserve every private name on the host, which costs two dur
 **Hashes: built and taken out.** A run of 8 or more hexadecimal digits counted as a word too, or 10 where Python's `tempfile` may have drawn them. That made the script pass, and 20,000 of Python's names, 300 of `mktemp`'s and SQLite's temporary file all stayed private.
 But an outside tester of the fix showed that names from `uuid4().hex` became the host's. A reboot that emptied `/tmp` then took a job's partial results, and such a file could not be mapped. That is worse than the fault.
 
-**Still open.** A hash and a random number look alike, so no rule can tell them apart: `two-processes-hold-one-lock-in-tmp`.
+**Reservations.** A hash and a random number look alike, so no rule can tell them apart. Each private name is therefore reserved on the host, and a wrong guess gives the second taker `EEXIST` (`host/reservations.h`).
+The node does that itself with no sync, so it is no change and needs no commit of the log. It replaces the call that asked the server whether the name was free.
+A reservation is a symbolic link to a path that names its process. An empty file of mode 000 was dropped on paper: root could write to it, and after a crash nothing would show whose it was.
+With the owner in the link, a repeated call finds its own, and one listing at the process's end removes even those that a crash made it forget.
+A reboot that empties `/tmp` takes the reservations, as on Linux it would take the lock file. The tests are `two-processes-hold-one-lock-in-tmp` and `test_a_private_name_is_reserved_on_the_host_for_just_as_long_as_it_lasts`.
 
 **Test.** `test_a_name_that_the_user_gave_is_the_hosts_whatever_its_mode`. It fails on release 0.3.0. `test_named_pipes_in_a_closed_folder_of_the_hosts_are_as_on_linux` guards what worked before.
 

@@ -52,6 +52,9 @@ enum Query : std::uint32_t {
   /// Has one empty string. The node answers it once it has a later checkpoint, so that no replay
   /// needs the files that the image has unmapped.
   query_checkpoint = 8,
+  /// These two have only a path. The node answers them, as reservations.h says.
+  query_reserve = 9,
+  query_unreserve = 10,
 };
 
 [[nodiscard]] constexpr bool can_tell_way(std::uint32_t query) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "host/reservations.h"
 #include "outside/outside.h"
 #include "process/history/leftovers.h"
 #include "process/history/retention.h"
@@ -93,7 +94,21 @@ void ExitCleanup::end_unsealed(std::string reason, bool keeps_image) {
   history_.append(std::move(checkpoint), killed(std::move(reason)));
 }
 
+std::vector<std::string> ExitCleanup::find_reserving_folders() const {
+  std::vector<std::string> folders;
+  // An earlier owner has seen to one whose farewell is over.
+  if (history_.standing().state() >= Standing::ENDED && history_.checkpoint().servers().empty())
+    return folders;
+  for (const outside::Mount& mount : history_.spec().mounts()) {
+    if (mount.has_private_temporaries()) folders.push_back("/" + mount.folder());
+  }
+  return folders;
+}
+
 void ExitCleanup::follow_end() {
+  // At once, since whoever hears of the end may want those names.
+  for (const std::string& folder : std::exchange(reserving_folders_, {}))
+    host::unreserve_all(folder, history_.id());
   start_packing();
   if (history_.checkpoint().servers().empty() || has_said_farewell_) return;
   if (!farewell_) {

@@ -58,6 +58,7 @@ class ExitCleanup {
 
  private:
   void end_unsealed(std::string reason, bool keeps_image);
+  [[nodiscard]] std::vector<std::string> find_reserving_folders() const;
   void start_packing();
   void on_packed(Leftovers leftovers);
   void seal(Leftovers leftovers);
@@ -76,6 +77,9 @@ class ExitCleanup {
   std::string reason_;
   std::optional<Farewell> farewell_;
   bool has_said_farewell_ = false;
+  /// The host's folders where it may have reserved names. A purged history no longer has its
+  /// mounts.
+  std::vector<std::string> reserving_folders_ = find_reserving_folders();
   Lifetime lifetime_;
 };
 

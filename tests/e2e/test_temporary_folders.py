@@ -24,6 +24,11 @@ def prefix(request):
         shutil.rmtree(path) if path.is_dir() else path.unlink()
 
 
+def files_from(folder, start):
+    """Those whose names start so, but for the reservations of private names."""
+    return [path for path in folder.glob(start + "*") if not path.is_symlink()]
+
+
 def test_on_a_personal_site_files_there_are_the_hosts_at_once(empty_site, prefix):
     (prefix / "job.sh").write_text(f"mv data {prefix}; echo begun > {prefix}.log; sleep 1000")
     (empty_site.work / "data").write_text("precious")
@@ -188,6 +193,7 @@ def test_a_leftover_overwrites_nothing_that_has_taken_its_name(empty_site, prefi
     empty_site.run("run", "--detach", "--name", "job", "--", "sh", "-c", script)
     empty_site.wait_for_lines("job", 1)
     made = empty_site.run("logs", "job").stdout.strip()
+    Path(made).unlink()  # Its reservation.
     Path(made).write_text("theirs")
 
     (empty_site.work / "go").touch()
@@ -279,6 +285,39 @@ def test_links_empty_files_and_the_modes_of_folders_are_kept(lone):
     assert [stat.S_IMODE(one.stat().st_mode) for one in (out, out / "refused")] == [0o700, 0o500]
 
 
+@pytest.mark.parametrize("end", ["exit", "kill", "paused kill", "crash"])
+def test_a_private_name_is_reserved_on_the_host_for_just_as_long_as_it_lasts(
+        empty_site, prefix, end):
+    site = empty_site
+    site.run("run", "--detach", "--name", "job", "--", "python3", "-uc", f"""
+import os, signal, tempfile
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+def make(maker, suffix): return maker(prefix="{prefix}.", suffix=suffix)
+os.remove(make(tempfile.mkstemp, ".removed")[1])
+os.rmdir(make(tempfile.mkdtemp, ".emptied"))
+os.rename(make(tempfile.mkdtemp, ".moved"), "{prefix}-moved")
+make(tempfile.mkdtemp, ".folder")
+print(make(tempfile.mkstemp, ".file")[1])
+signal.sigwait([signal.SIGUSR1])""")
+    site.wait_for_lines("job", 1)
+
+    def suffixes(is_kind):
+        return sorted(one.suffix for one in prefix.parent.glob(prefix.name + ".*") if is_kind(one))
+
+    if end == "crash":
+        site.kill()
+        site.up()
+    assert suffixes(Path.is_symlink) == [".file", ".folder"]
+    with pytest.raises(FileExistsError):
+        open(site.run("logs", "job").stdout.strip(), "x")
+    if end == "paused kill":
+        site.run("pause", "job")
+    site.run("kill", *([] if "kill" in end else ["--signal", "USR1"]), "job")
+    site.wait_for_state("job", "exited")
+    assert suffixes(Path.is_symlink) == []
+    assert "kill" in end or suffixes(Path.exists) == [".file", ".folder"]
+
+
 def test_a_name_that_the_user_gave_is_the_hosts_whatever_its_mode(empty_site, prefix):
     claim = f"import os; os.open('{prefix}.run', os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)"
     empty_site.run("run", "--detach", "--name", "job", "--", "sh", "-ec", f"""
@@ -286,7 +325,7 @@ def test_a_name_that_the_user_gave_is_the_hosts_whatever_its_mode(empty_site, pr
         sleep 1000""")
     empty_site.wait_for_lines("job", 1)
 
-    made = prefix.parent.glob(prefix.name + ".*")
+    made = files_from(prefix.parent, prefix.name + ".")
     assert sorted(path.suffix for path in made) == [".results", ".run"]
 
 
@@ -299,7 +338,7 @@ time.sleep(1000)""")
     empty_site.run("run", "--detach", "--name", "job", "--", "python3", "job.py")
     empty_site.wait_for_lines("job", 1)
 
-    assert [path.suffix for path in prefix.parent.glob(prefix.name + ".*")] == [".run"]
+    assert [path.suffix for path in files_from(prefix.parent, prefix.name + ".")] == [".run"]
 
 
 def test_a_name_that_is_put_together_from_a_scripts_words_is_the_hosts(empty_site, prefix):
@@ -313,7 +352,7 @@ time.sleep(1000)""")
     empty_site.run("run", "--detach", "--name", "job", "--", "python3", "job.py")
     empty_site.wait_for_lines("job", 1)
 
-    names = [path.name for path in prefix.parent.glob(word + "*")]
+    names = [path.name for path in files_from(prefix.parent, word)]
     empty_site.run("kill", "job")
     for path in prefix.parent.glob(word + "*"):
         path.unlink()
@@ -335,7 +374,7 @@ time.sleep(1000)""")
     empty_site.run("run", "--detach", "--name", "job", "--", "python3", "job.py")
     empty_site.wait_for_lines("job", 1)
 
-    endings = {path.name.removeprefix(word) for path in prefix.parent.glob(word + "*")}
+    endings = {path.name.removeprefix(word) for path in files_from(prefix.parent, word)}
     empty_site.run("kill", "job")
     for path in prefix.parent.glob(word + "*"):
         path.rmdir() if path.is_dir() else path.unlink()

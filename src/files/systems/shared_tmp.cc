@@ -13,6 +13,7 @@
 #include "files/private/private_file.h"
 #include "files/saving.h"
 #include "host/paths.h"
+#include "host/query.h"
 #include "outside/quirks.h"
 #include "perdure/ops.h"
 
@@ -166,8 +167,50 @@ Result<bool> SharedTmp::is_free_at_top(Place& place) const {
   return !status;
 }
 
+Result<int> SharedTmp::ask_host(Memo& memo, std::uint32_t query, std::string_view name) const {
+  // The answer must outlast Memo::forget_calls.
+  const Key key("reservation", query, path(), name);
+  if (memo.note(key) != nullptr) return static_cast<int>(memo.first(key, 0));
+  const outside::Answer* answer = TRY(memo.ask(key, [&] {
+    const std::string on_host = fmt::format("/{}/{}", mount_.spec().folder(), name);
+    return mount_.services().outside.calls.ask_host(make_operation(query, {}, {on_host}));
+  }));
+  return static_cast<int>(memo.first(key, answer->outcome.error()));
+}
+
+Result<bool> SharedTmp::claim_at_top(Place& place) const {
+  if (mount_.services().has(quirk::unreserved_temporaries)) return is_free_at_top(place);
+  if (rest_of(place).empty() || rest_of(place).contains('/')) return false;
+  const int error = TRY(ask_host(place.caller.memo, host::query_reserve, rest_of(place)));
+  // A full folder, which takes nobody else's file either, must not stop a private one.
+  return error == 0 || error == EEXIST ? error == 0 : is_free_at_top(place);
+}
+
+Result<> SharedTmp::unreserve(Memo& memo, std::string_view name) const {
+  if (!mount_.services().has(quirk::unreserved_temporaries))
+    TRY(ask_host(memo, host::query_unreserve, name));
+  return {};
+}
+
+template <typename Step>
+Result<> SharedTmp::then_unreserve(Place& place, Step step) {
+  const std::string_view name = rest_of(place);
+  if (mount_.services().has(quirk::unreserved_temporaries) || name.empty() || name.contains('/') ||
+      !is_own(place)) {
+    return step();
+  }
+  Memo& memo = place.caller.memo;
+  const Key key("has given up", place.path);
+  if (memo.note(key) == nullptr) {
+    TRY(step());
+    if (top().names.contains(name)) return {};
+    memo.set_note(key, "");
+  }
+  return as_move(memo, place.path, [&] { return unreserve(memo, name); });
+}
+
 Result<FileSystem*> SharedTmp::system_to_add(Place& place) const {
-  if (is_own(place) || TRY(is_free_at_top(place))) return &own_;
+  if (is_own(place) || TRY(claim_at_top(place))) return &own_;
   return &mount_;
 }
 
@@ -272,7 +315,9 @@ Result<> SharedTmp::change(Place& place, const Change& change) {
     std::ignore = memo.first(key, is_copy ? fingerprint(own_.inodes(), inode) : 0);
   }
   const std::uint64_t found = memo.first(key, 0);
-  if (found == 0 || !TRY(is_free_at_top(place))) return {};
+  if (found == 0) return {};
+  TRY(unreserve(memo, rest_of(place)));
+  if (!TRY(is_free_at_top(place))) return {};
   return as_move(memo, place.path,
                  [&] { return move_folder_out(place, inode, found, place, RENAME_NOREPLACE); });
 }
@@ -293,7 +338,9 @@ Result<> SharedTmp::make_symlink(Place& place, std::string_view target) {
 
 Result<Status> SharedTmp::make_special(Place& place, std::uint32_t mode) {
   TRY(wait_for_moves(place));
-  FileSystem* system = TRY(system_to_add(place));
+  // Each image has its own pipes and sockets, so their names are not reserved.
+  FileSystem* system = &mount_;
+  if (is_own(place) || TRY(is_free_at_top(place))) system = &own_;
   if (system == &own_ || mount_.services().has(quirk::temporary_by_mode))
     return system->make_special(place, mode);
   Place nested = TRY(prepare_nested(place));
@@ -308,7 +355,7 @@ Result<> SharedTmp::remove(Place& place, bool folder) {
     prune(mirror);
     return {};
   }
-  return system_for(place).remove(place, folder);
+  return then_unreserve(place, [&] { return system_for(place).remove(place, folder); });
 }
 
 Result<> SharedTmp::rename_on_server(Place& from, Place& to, unsigned flags) {
@@ -332,6 +379,10 @@ Result<> SharedTmp::rename_on_server(Place& from, Place& to, unsigned flags) {
 Result<> SharedTmp::rename(Place& from, Place& to, unsigned flags) {
   TRY(wait_for_moves(from, true));
   TRY(wait_for_moves(to, true));
+  return then_unreserve(from, [&] { return rename_now(from, to, flags); });
+}
+
+Result<> SharedTmp::rename_now(Place& from, Place& to, unsigned flags) {
   if (is_own(from) == is_own(to))
     return is_own(from) ? own_.rename(from, to, flags) : rename_on_server(from, to, flags);
   // Links may yet lead either elsewhere.
@@ -357,7 +408,7 @@ Result<> SharedTmp::rename(Place& from, Place& to, unsigned flags) {
     }
   }
   // A copy would not get what is written through its descriptors.
-  if (TRY(is_free_at_top(to))) {
+  if (TRY((flags & RENAME_NOREPLACE) != 0 ? claim_at_top(to) : is_free_at_top(to))) {
     TRY(own_.rename(from, to, flags));
     inode.is_to_move_out = S_ISREG(source.mode);
     return {};
@@ -421,6 +472,7 @@ Result<> SharedTmp::replace_with_copy(Memo& memo, Inode& file, const std::string
       Key("file", name, file.opens, file.status.size, file.status.changed.count()).value();
   const bool is_unchanged = memo.first(Key("state at close"), state) == state;
   const std::string draft = TRY(copy_out_to_free_name(memo, mount_, inodes, file, ".perdure"));
+  if (is_unchanged) TRY(unreserve(memo, name));
   const auto rename = make_operation(PERDURE_OP_RENAME, {RENAME_NOREPLACE}, {draft, name});
   const auto renamed = is_unchanged ? mount_.ask_folder(memo, rename) : fail(EBUSY);
   if (renamed) {
@@ -458,6 +510,7 @@ Result<> SharedTmp::hand_over(Memo& memo, outside::Outside& outside) {
     const std::string name = (next++)->first;
     if (is_always_private(name)) continue;
     Inode& inode = *inodes.child(top(), name);
+    TRY(unreserve(memo, name));
     const std::string taken = TRY(copy_out_to_free_name(memo, mount_, inodes, inode, name));
     if (taken != name) {
       outside.control.report(

@@ -14,7 +14,8 @@ namespace perdure::files {
 ///
 /// Those are what mkstemp(3) and mkdtemp(3) make right in that folder, and named pipes and sockets.
 /// As private files they are quick, can be mapped, and outlast a reboot that empties the host's
-/// folder. Every other name is the server's.
+/// folder. Every other name is the server's. A name that only looks random may be meant to exclude
+/// others, so each temporary one is reserved on the host: see host/reservations.h.
 ///
 /// A named pipe or socket may also be **nested** in a folder of the server's that is closed to
 /// other users. It is then kept in a private tree that mirrors the paths of those folders.
@@ -75,6 +76,17 @@ class SharedTmp final : public FileSystem {
   [[nodiscard]] FileSystem& system_for(Place& place) const;
   /// The place is a name right in this folder, which the server does not have.
   [[nodiscard]] Result<bool> is_free_at_top(Place& place) const;
+  /// The same, and if so it is now reserved.
+  [[nodiscard]] Result<bool> claim_at_top(Place& place) const;
+  /// Makes a query of the host about a name in this folder, once in a system call. It gives the
+  /// error, or 0.
+  [[nodiscard]] Result<int> ask_host(Memo& memo, std::uint32_t query, std::string_view name) const;
+  Result<> unreserve(Memo& memo, std::string_view name) const;
+  /// Runs `step` until it has succeeded, and then ends the reservation of that place if its private
+  /// name is gone.
+  template <typename Step>
+  Result<> then_unreserve(Place& place, Step step);
+  Result<> rename_now(Place& from, Place& to, unsigned flags);
   /// Where a new name goes that may be private.
   [[nodiscard]] Result<FileSystem*> system_to_add(Place& place) const;
   /// The same for a file or folder, which is private only if it is temporary.

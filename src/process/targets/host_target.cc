@@ -5,6 +5,8 @@
 
 #include <atomic>
 
+#include "host/reservations.h"
+
 namespace perdure::process {
 namespace {
 
@@ -56,6 +58,8 @@ void HostTarget::start(Call& call) {
   calls::Request request = call.decode_request();
   const calls::Operation& query = request.operation();
   if (query.code() == host::query_lock) return lock(id, query);
+  if (query.code() == host::query_reserve || query.code() == host::query_unreserve)
+    return change_reservation(id, query);
   if (query.code() == host::query_unlock) {
     locks_.erase(query.strings(0));
     return context_.inbox.answer(id, {});
@@ -100,6 +104,19 @@ void HostTarget::lock(CallId id, const calls::Operation& query) {
         calls::Outcome outcome = taken.first;
         if (outcome.error() == 0) outcome.add_numbers(began_at_.count());
         context_.inbox.answer(id, outcome);
+      }));
+}
+
+void HostTarget::change_reservation(CallId id, const calls::Operation& query) {
+  context_.facilities.reader.compute(
+      [query, process = context_.history.id(), is_gone = is_gone_] {
+        const bool reserves = query.code() == host::query_reserve;
+        Result<> done = reserves ? host::reserve(query.strings(0), process) : Result<>{};
+        if (!reserves || *is_gone) host::unreserve(query.strings(0), process);
+        return done;
+      },
+      lifetime_.guard([this, id](const Result<>& done) {
+        context_.inbox.answer(id, done ? calls::Outcome() : outcome_of(done.error()));
       }));
 }
 

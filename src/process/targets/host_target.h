@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <set>
@@ -36,6 +37,7 @@ class HostTarget final : public RepeatableTarget {
   [[nodiscard]] host::Viewer viewer() const;
   void look(CallId id, const std::shared_ptr<const calls::Request>& request, bool has_shed);
   void lock(CallId id, const calls::Operation& query);
+  void change_reservation(CallId id, const calls::Operation& query);
   void refuse(CallId id, const Error& error);
   void answer_when_stored(CallId id, calls::Outcome outcome, const std::shared_ptr<const Pin>& pin);
 
@@ -53,6 +55,9 @@ class HostTarget final : public RepeatableTarget {
   std::map<std::string, HostLock> locks_;
   /// The reads that will be tried again.
   std::map<CallId, Hold> retries_;
+  /// For other threads, which must leave no reservation behind a process that has been killed.
+  std::shared_ptr<std::atomic<bool>> is_gone_ = std::make_shared<std::atomic<bool>>();
+  Hold going_{[this] { *is_gone_ = true; }};
   Lifetime lifetime_;
 };
 
