@@ -14,3 +14,11 @@ The proxy asks again if that word took over a second, since either machine may h
 **Cost.** A commit by a program that holds a lock may wait for a call to the lock's server. A `COMMIT` that PostgreSQL already has can still land late, as on a direct connection.
 
 **Failed attempts.** None.
+
+## A commit that waited for a standby
+
+**Cause.** No check before a `COMMIT` covers a wait inside it. The barrier that covered deferred triggers also made a login past its role's limit wait 60 s for another role's second connections.
+
+**Fix.** Such a lock has no term, and [a killed holder's locks wait for the outcome](../safe-reruns.md#commits-under-file-locks). The barrier and the second asking are gone.
+
+**Test.** `test_a_killed_holders_file_lock_waits_for_its_commit`, and the scripts `commit-at-a-standby-outlasts-its-lock` and `full-roles-login-hangs-beside-anothers-commits`.

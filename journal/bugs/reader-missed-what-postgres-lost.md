@@ -21,3 +21,5 @@ An open transaction that cannot be rerun ends with 08006 if commits from before 
 Still unseen: an unlogged table that a rolled-back read reached only through a function in a view, or that was first used in an open transaction which may not be rerun.
 
 **Failed attempts.** None.
+
+**Later.** A reader that could note no start missed a backup that had outgrown its loss. It now [ends at any restart](../safe-reruns.md#readers-and-extensions). The script is `reader-misses-an-outgrown-backup`.

@@ -14,3 +14,5 @@
 
 **Failed attempts.** A role that may update any sequence was counted as one that can act outside. `rerun-repeats-a-setval-from-data` then passed. But one audit trigger with `EXECUTE` took the rerun from
 every transaction of a role that owns a `serial` column, even a plain `INSERT` into another table, which 0.3.0 reruns. A sequence's lock cannot tell `setval` from `nextval`, and shows only after the statement, when a crash may already have come.
+
+**Later.** That cost was accepted: dynamic SQL is [never rerun](../safe-reruns.md#dynamic-sql), and the script passes.

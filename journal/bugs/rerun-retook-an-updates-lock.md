@@ -36,3 +36,9 @@ A table in which the first look found no trace is not read again, unless somebod
 **Attempt.** Transactions that had aborted were counted as rivals too. `rerun-misses-a-rival-that-rolled-back` passed, and `AnUpdateIsRedoneThoughOthersHaveHadOtherRows` failed: the session's own first run leaves the same trace.
 
 **Why it stays.** Noting the first run's ID would cost a round trip, and miss its savepoints and broken reruns. A client that was only waiting for the row gets it for an instant when the proxy dies, and leaves that trace as well. An advisory lock leaves none.
+
+## The end of that search
+
+**Fix.** The proxy no longer looks at rows. A rerun that holds a lock fails if its process has used anything else meanwhile, and otherwise needs no proof: see [safe reruns](../safe-reruns.md).
+
+**Test.** `ProxyRedo.NoLockIsTakenAgainIfItMayHaveGuardedSomethingOutside`, and the scripts `rerun-misses-a-rival-that-rolled-back` and `foreign-key-fails-a-rerun`.

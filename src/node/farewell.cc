@@ -30,7 +30,9 @@ void Farewell::start() {
                                    .on_mismatch = [this](CallId call) { on_answered(call, {}); },
                                    .on_fenced = [] {}});
   const auto& servers = history_.checkpoint().servers();
-  const bool may_have_strays = history_.standing().has_abandoned_calls() && servers.size() > 1;
+  const bool may_have_strays =
+      (history_.standing().has_abandoned_calls() || !history_.spec().connections().empty()) &&
+      servers.size() > 1;
   if (may_have_strays) deadline_.set_after(outside::lock_term(history_.spec()));
   for (const std::string& server : servers) {
     // The answer to a renewal says whether it has a lease there.

@@ -15,7 +15,8 @@ namespace perdure::node {
 /// server is down.
 ///
 /// A process that was killed may have left a write on its way. Its file locks go only once the
-/// other servers have answered, or that write's deadline has passed.
+/// other servers have answered, or that write's deadline has passed. The same goes for a commit
+/// through a proxy, which has no deadline.
 class Farewell {
  public:
   /// When all have answered, it notes that in the history and calls `done`, which must not destroy

@@ -57,6 +57,9 @@ class Calls {
   [[nodiscard]] virtual const Answer* answer(CallId call) const = 0;
   /// Some call has yet to be answered.
   [[nodiscard]] virtual bool awaits_answer() const = 0;
+  /// Rises whenever the process acts on a server or the network, or learns something from one. Its
+  /// output, the host's files and its conversations do not count.
+  [[nodiscard]] virtual std::uint64_t outside_uses() const { return 0; }
   /// Starts the call's timeout afresh. It leaves out time away and the runtime's own delays.
   virtual void set_timeout(CallId call, Duration allowance) = 0;
   /// The timeout last set has run out. The call itself goes on.

@@ -14,8 +14,10 @@ inline constexpr Duration old_default_lock_term = 30s;
   return spec.lock_term_ns() > 0 ? Duration(spec.lock_term_ns()) : old_default_lock_term;
 }
 
-/// Without a term, only an unlock or the end of the process frees its file locks.
+/// Without a term, only an unlock or the end of the process frees its file locks. A commit through
+/// a proxy may outlast any term, so one that an earlier release stored beside that is ignored.
 [[nodiscard]] inline bool has_lock_term(const Spec& spec) {
+  if (!spec.connections().empty()) return false;
   // Nothing can stop a commit that PostgreSQL has begun, so a lock must be able to wait for it.
   if (!spec.connections().empty()) return false;
   return spec.is_lock_term_chosen() || old_lock_term(spec) != old_default_lock_term;

@@ -140,8 +140,8 @@ class Program {
     } else if (image_.wish == calls::Update::CONFIRMATION) {
       logged_ = image_;
       prompt.set_is_confirmed(true);
-      prompt.set_rests_on_locks(has_file_lock_);
     }
+    if (outside_uses_) prompt.set_outside_uses(*outside_uses_);
     if (pause_) prompt.set_pause_ns(*pause_ / 1ns);
     mailbox_->put_prompt(prompt.SerializeAsString());
     return true;
@@ -156,6 +156,24 @@ class Program {
     }
     calls::Update update;
     return encoded && update.ParseFromString(*encoded) ? std::optional(update) : std::nullopt;
+  }
+
+  void take(const calls::Update& update) {
+    for (const calls::Note& note : update.notes()) image_.notes[note.key()] = note.value();
+    if (update.keep_from() > image_.kept_from) {
+      image_.kept.erase(0,
+                        update.keep_from() - std::exchange(image_.kept_from, update.keep_from()));
+    }
+    image_.wish = update.wish();
+    for (std::string_view rest = update.output(); !rest.empty();) {
+      const Message message{rest.substr(0, *claimed_size(rest))};
+      rest.remove_prefix(message.whole.size());
+      if (message.type() == script_[image_.step - 1].until) --image_.awaited;
+      if (message.type() == reply::key_data) image_.cancel_key = message.body();
+      if (message.type() == reply::parameter_status) continue;
+      if (image_.step > login_steps || message.type() == reply::error)
+        image_.transcript += line_of(message);
+    }
   }
 
   bool take_turn() {
@@ -183,18 +201,14 @@ class Program {
 
   /// From now on, its kernel says that the program itself took so long before each Prompt.
   void report_pause(Duration pause) { pause_ = pause; }
-  void take_file_lock() { has_file_lock_ = true; }
+  /// It uses a server, a socket or another connection.
+  void use_outside() { ++outside_uses_.value(); }
+  /// Its kernel says nothing of that, as release 0.3.1's did not.
+  void hide_outside_uses() { outside_uses_.reset(); }
   /// Between two steps, its kernel says that it has been away.
   void resume() {
     mailbox_->put_prompt({});
     take(await_update().value());
-  }
-  std::optional<calls::Update> confirm_under_locks() {
-    calls::Prompt prompt;
-    prompt.set_is_confirmed(true);
-    prompt.set_rests_on_locks(true);
-    mailbox_->put_prompt(prompt.SerializeAsString());
-    return await_update();
   }
   /// Its session runs on, as on a machine that is cut off.
   void lose_proxy() { mailbox_ = nullptr; }
@@ -233,30 +247,12 @@ class Program {
     for (const auto& [key, value] : image_.notes) calls::add_note(prompt, key, value);
   }
 
-  void take(const calls::Update& update) {
-    for (const calls::Note& note : update.notes()) image_.notes[note.key()] = note.value();
-    if (update.keep_from() > image_.kept_from) {
-      image_.kept.erase(0,
-                        update.keep_from() - std::exchange(image_.kept_from, update.keep_from()));
-    }
-    image_.wish = update.wish();
-    for (std::string_view rest = update.output(); !rest.empty();) {
-      const Message message{rest.substr(0, *claimed_size(rest))};
-      rest.remove_prefix(message.whole.size());
-      if (message.type() == script_[image_.step - 1].until) --image_.awaited;
-      if (message.type() == reply::key_data) image_.cancel_key = message.body();
-      if (message.type() == reply::parameter_status) continue;
-      if (image_.step > login_steps || message.type() == reply::error)
-        image_.transcript += line_of(message);
-    }
-  }
-
   Upstream& upstream_;
   Script script_;
   Image image_;
   Image logged_;
   std::optional<Duration> pause_;
-  bool has_file_lock_ = false;
+  std::optional<std::uint64_t> outside_uses_ = 0;
   Fd news_{::eventfd(0, 0)};
   std::list<Mailbox> mailboxes_;
   Mailbox* mailbox_ = nullptr;

@@ -121,30 +121,64 @@ TEST_F(ProxyRedo, ARowLockThatARivalHasHeldIsNotTakenAgainInSilence) {
   EXPECT_THAT(run_with_break(2, script), EndsWith("C COMMIT\nZ I\n"));
 }
 
-TEST_F(ProxyRedo, NorIsTheLockOfAnUpdateOrADelete) {
-  sql("CREATE TABLE mutex (id int PRIMARY KEY, n int)");
-  for (const char* lock : {"UPDATE mutex SET n = 0", "SAVEPOINT s; DELETE FROM mutex",
-                           "INSERT INTO mutex VALUES (1) ON CONFLICT (id) DO UPDATE SET n = 0"}) {
-    for (const char* rival : {"UPDATE mutex SET n = 0", "SELECT FROM mutex FOR UPDATE"}) {
-      sql("DELETE FROM mutex; INSERT INTO mutex VALUES (1, 0)");
-      EXPECT_THAT(run_with_break(2, queries({"BEGIN", lock, "END"}), rival), HasSubstr("40001"))
-          << lock << " against " << rival;
+TEST_F(ProxyRedo, NoLockIsTakenAgainIfItMayHaveGuardedSomethingOutside) {
+  sql(R"(CREATE TABLE mutex (id int PRIMARY KEY, n int); INSERT INTO mutex VALUES (1, 0);
+         CREATE TABLE orders (id int REFERENCES mutex); INSERT INTO t VALUES (1))");
+  for (const char* lock :
+       {"UPDATE t SET n = 1", "SAVEPOINT s; DELETE FROM t", "INSERT INTO mutex VALUES (2)",
+        "INSERT INTO mutex VALUES (1) ON CONFLICT (id) DO UPDATE SET n = 0",
+        "INSERT INTO orders VALUES (1)", "SELECT FROM t FOR UPDATE", "LOCK t", "TRUNCATE t",
+        "SELECT pg_advisory_xact_lock(1)"}) {
+    for (const bool is_used : {false, true}) {
+      Program program(*this, queries({"BEGIN", lock, "SELECT 1", "ROLLBACK"}));
+      program.run_steps(2);
+      if (is_used) program.use_outside();
+      program.lose_proxy();
+      EXPECT_EQ(program.finish().contains("40001"), is_used) << lock;
     }
   }
 }
 
-TEST_F(ProxyRedo, AnUpdateNoticesARivalThatHoldsItsRowDuringTheRedo) {
+TEST_F(ProxyRedo, WhatTheProgramDoesWhileItsRedoWaitsForALockCountsToo) {
   sql("INSERT INTO t VALUES (1)");
-  for (const char* lock : {"UPDATE t SET n = 1", "SELECT FROM t FOR UPDATE"}) {
+  Program program(*this, queries({"BEGIN; UPDATE t SET n = 1", "COMMIT"}));
+  program.run_steps(1);
+  program.stop(Mailbox::Stop::for_now);
+  std::optional<Rival> rival(std::in_place, *this,
+                             std::vector<Command>{{"BEGIN"}, {"UPDATE t SET n = 1"}});
+  program.take_turn();
+  program.prompt();
+  await_one("pg_locks WHERE NOT granted");
+  program.use_outside();
+  rival.reset();
+  program.take(program.await_update().value());
+  EXPECT_THAT(program.finish(), HasSubstr("40001"));
+}
+
+TEST_F(ProxyRedo, WhatItDidBeforeItsTransactionOrUnderNoLockDoesNotCount) {
+  sql("INSERT INTO t VALUES (1)");
+  Program program(*this, queries({"SELECT", "BEGIN; UPDATE t SET n = 1", "COMMIT",
+                                  "BEGIN; TABLE t; INSERT INTO t VALUES (2)", "COMMIT"}));
+  program.run_steps(1);
+  program.use_outside();
+  program.run_steps(2);
+  program.lose_proxy();
+  program.run_steps(4);
+  program.use_outside();
+  program.lose_proxy();
+  EXPECT_THAT(program.finish(), Not(HasSubstr("ERROR")));
+  EXPECT_EQ(count("t"), 2);
+}
+
+TEST_F(ProxyRedo, AnOldKernelsUpdateIsRedoneOnlyIfNobodyElseHasCommitted) {
+  sql("INSERT INTO t VALUES (1)");
+  for (const bool has_rival : {false, true}) {
     Program program(*this, queries({"BEGIN; UPDATE t SET n = 1", "COMMIT"}));
+    program.hide_outside_uses();
     program.run_steps(1);
     program.stop(Mailbox::Stop::for_now);
-    Rival rival(*this, {{"BEGIN"}, {lock}});
-    const std::jthread committer([&] {
-      await_one("pg_locks WHERE NOT granted");
-      rival.commit();
-    });
-    EXPECT_THAT(program.finish(), HasSubstr("40001")) << lock;
+    if (has_rival) sql("UPDATE t SET n = 1");
+    EXPECT_EQ(program.finish().contains("40001"), has_rival);
   }
 }
 
@@ -159,35 +193,15 @@ TEST_F(ProxyRedo, AnUpdateIsRedoneThoughOthersHaveHadOtherRows) {
   EXPECT_THAT(program.finish(), EndsWith("C COMMIT\nZ I\n"));
 }
 
-TEST_F(ProxyRedo, AForeignKeysCheckIsNoRivalForAnUpdate) {
-  sql(R"(CREATE TABLE firms (locker text, id int, address int, PRIMARY KEY (id, locker)) PARTITION BY HASH (id);
-         CREATE TABLE all_firms PARTITION OF firms FOR VALUES WITH (MODULUS 1, REMAINDER 0);
-         INSERT INTO firms VALUES ('a', 1), ('a', 2);
-         CREATE TABLE "Orders" (firm int, locker text, FOREIGN KEY (firm, locker) REFERENCES firms))");
-  const Script script = queries({"BEGIN; UPDATE firms SET address = 1 WHERE id = 1", "END"});
-  const std::string order = R"(INSERT INTO "Orders" VALUES (1, 'a'))";
-  const std::string lock = "SELECT FROM firms WHERE id = 1 FOR UPDATE";
-  EXPECT_THAT(run_with_break(1, script, order), EndsWith("C COMMIT\nZ I\n"));
-  const std::vector rivals{lock + "; " + order, R"(INSERT INTO "Orders" VALUES (2, 'a'); )" + lock,
-                           order + "; UPDATE firms SET address = 1"};
-  for (const std::string& rival : rivals) {
-    EXPECT_THAT(run_with_break(1, script, rival), HasSubstr("40001")) << rival;
+TEST_F(ProxyRedo, NoRivalFailsAnUpdateThatGuardedNothingAndHasTheSameResults) {
+  sql(R"(CREATE TABLE firms (id int PRIMARY KEY, n int); INSERT INTO firms VALUES (1), (2);
+         CREATE TABLE orders (firm int REFERENCES firms))");
+  for (const char* own : {"UPDATE firms SET n = 1 WHERE id = 1",
+                          "ALTER TABLE firms ADD m int; UPDATE firms SET m = 1"}) {
+    EXPECT_THAT(run_with_break(2, queries({"BEGIN", own, "END"}),
+                               "INSERT INTO orders VALUES (2), (1); UPDATE firms SET n = 2"),
+                EndsWith("C COMMIT\nZ I\n"));
   }
-
-  Program program(*this, script);
-  program.run_steps(1);
-  program.stop(Mailbox::Stop::for_now);
-  sql("INSERT INTO t VALUES (1)");
-  const Rival open(*this, {{"BEGIN"}, {"INSERT INTO t VALUES (2)"}, {order}});
-  EXPECT_THAT(program.finish(), EndsWith("C COMMIT\nZ I\n"));
-}
-
-TEST_F(ProxyRedo, AnAlteredTableIsRedoneUnlessARivalHasHadItsRows) {
-  sql("INSERT INTO t VALUES (1); CREATE TABLE noise ()");
-  const Script script = queries({"BEGIN; ALTER TABLE t ADD m int; UPDATE t SET m = 1", "END"});
-  EXPECT_THAT(run_with_break(1, script, "UPDATE t SET n = 1"), HasSubstr("40001"));
-  EXPECT_THAT(run_with_break(1, script, "INSERT INTO noise DEFAULT VALUES"),
-              EndsWith("C COMMIT\nZ I\n"));
 }
 
 TEST_F(ProxyRedo, ADiscardAllAmongOtherStatementsFailsAsInPostgres) {
@@ -207,6 +221,13 @@ TEST_F(ProxyRedo, AnExtensionsStateIsKeptOrItsLossIsTold) {
       queries({"BEGIN; SELECT isn_weak(true)", "END", "SELECT 1", "SELECT isn_weak()"});
   EXPECT_EQ(run_with_break(0, numbers), run_direct(numbers));
   EXPECT_THAT(run_with_break(2, numbers), HasSubstr("D 1\nC SELECT 1\nZ I\nE FATAL 08006"));
+}
+
+TEST_F(ProxyRedo, AnUnknownExtensionIsTakenToHaveState) {
+  sql("CREATE FUNCTION is_lax() RETURNS bool STABLE LANGUAGE c AS 'isn', 'weak_input_status'");
+  const Script script = queries({"SELECT is_lax()", "SELECT is_lax()"});
+  EXPECT_THAT(run_with_break(0, script), Not(HasSubstr("08006")));
+  EXPECT_THAT(run_with_break(1, script), HasSubstr("Z I\nE FATAL 08006"));
 }
 
 TEST_F(ProxyRedo, ARedoDoesNotWaitForALockForEver) {
@@ -320,6 +341,15 @@ TEST_F(ProxyRedo, AReaderTellsThemApartThoughTheBackupHasOutgrownTheLoss) {
   for (int n = 0; n < 30; ++n) sql("INSERT INTO t SELECT generate_series(1, 2000)");
   sql("CHECKPOINT");
   EXPECT_THAT(reader.finish(), ContainsRegex("(T\nD 1\nC SELECT 1\nZ I\n){2}E FATAL 08006"));
+}
+
+TEST_F(ProxyRedo, AReaderThatCouldNoteNoStartEndsAtARestartButAtNoOtherBreak) {
+  sql("GRANT SELECT ON t TO PUBLIC");
+  log_in_as_clerk();
+  database.sql("REVOKE CREATE ON DATABASE postgres FROM clerk");
+  const Script script = queries({"TABLE t", "TABLE t"});
+  EXPECT_THAT(run_with_break(1, script), Not(HasSubstr("08006")));
+  EXPECT_THAT(run_with_crash(1, script), HasSubstr("Z I\nE FATAL 08006 PostgreSQL has restarted"));
 }
 
 TEST_F(ProxyRedo, AReadersNoteOfAStartIsNoRival) {

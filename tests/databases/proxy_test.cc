@@ -267,14 +267,18 @@ TEST_F(Proxy, ACommitThatIsStillUnderWayIsEndedBeforeItsRecordIsRead) {
   EXPECT_EQ(count("t"), 1);
 }
 
-TEST_F(Proxy, ALateWordThatTheProgramHasItsLocksIsAskedForAgain) {
-  Program program(*this, queries({"INSERT INTO t VALUES (1)"}));
+TEST_F(Proxy, ASessionThatIsStoppedForGoodEndsOnlyOnceItsCommitHasAnOutcome) {
+  run(queries({"SELECT"}));
+  sql("ALTER ROLE perdure SET synchronous_commit = local");
+  database.kill();
+  database.start({"-c", "synchronous_standby_names=absent"});
+  Program program(*this, queries({"SET synchronous_commit = on", "INSERT INTO t VALUES (1)"}));
   program.run_to_commit();
-  std::this_thread::sleep_for(1100ms);
-
-  EXPECT_EQ(program.confirm_under_locks().value().wish(), calls::Update::CONFIRMATION);
+  program.prompt();
+  await_one("pg_stat_activity WHERE wait_event = 'SyncRep'");
   ASSERT_EQ(count("t"), 0);
-  EXPECT_THAT(program.finish(), EndsWith("C INSERT 0 1\nZ I\n"));
+  program.stop(Mailbox::Stop::for_good);
+  EXPECT_EQ(count("t"), 1);
 }
 
 TEST_F(Proxy, ACommitOutlastsACrashThoughSynchronousCommitIsOff) {
@@ -374,18 +378,10 @@ TEST_F(Proxy, ARedoIsForbiddenOnlyByWhatMayLeadOutside) {
       is_redone("INSERT INTO t VALUES (random()); COPY jobs TO STDOUT; SELECT pg_sleep(0)"));
 
   sql(fmt::format("CREATE ROLE clerk LOGIN PASSWORD '{}'", login.password()));
-  const auto is_redone_for_clerk = [&] {
-    const Login owner = login;
-    login.set_parameters(text("user") + text("clerk") + text("database") + text("postgres") + '\0');
-    const bool answer = is_redone("SELECT run(ROW('SELECT 1'))");
-    login = owner;
-    return answer;
-  };
-  EXPECT_TRUE(is_redone_for_clerk());
-  sql("GRANT pg_execute_server_program TO clerk");
-  EXPECT_FALSE(is_redone_for_clerk());
-  sql("REVOKE pg_execute_server_program FROM clerk; ALTER FUNCTION run_all SECURITY DEFINER");
-  EXPECT_FALSE(is_redone_for_clerk());
+  login.set_parameters(text("user") + text("clerk") + text("database") + text("postgres") + '\0');
+  // Any role may call setval, or signal its own sessions.
+  EXPECT_FALSE(is_redone("SELECT run(ROW('SELECT 1'))"));
+  EXPECT_TRUE(is_redone("SELECT 1"));
 }
 
 TEST_F(Proxy, CodeThatAnotherSessionHasJustAddedIsNotRunAgain) {

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import tempfile
 
+import pytest
 from conftest import PATIENCE_S, eventually, kill_and_wait
 from test_databases import make_database, postgres  # noqa: F401
 from test_open_databases import admit_by
@@ -167,27 +168,91 @@ connection.close()
     assert postgres.sql("TABLE legs") == ["1"]
 
 
-def test_nothing_is_committed_under_a_file_lock_that_was_lost(empty_site, postgres):  # noqa: F811
+def test_a_paused_holder_keeps_its_file_lock_and_commits_under_it(
+        empty_site, postgres):  # noqa: F811
     site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1, storage=1)
     mount = ["--mount", "/data=storage-0"]
-    proxied.options += [*mount, "--lock-term", 5]
+    proxied.options += mount
+    assert "--lock-term" in site.refusal("run", *proxied.options, "--lock-term", 5, "--", "true")
     with legs_locked(postgres):
         proxied.start("""
 import fcntl
 fcntl.flock(os.open("/data/lock", os.O_CREAT | os.O_WRONLY), fcntl.LOCK_EX)
 connection.autocommit = True
-try:
-    cursor.execute("INSERT INTO legs VALUES (1)")
-except psycopg2.OperationalError:
-    print("reset")
+cursor.execute("INSERT INTO legs VALUES (1)")
 """)
         await_lock_on_legs(postgres, "NOT granted")
         site.run("pause", "client")
-    site.run("run", *mount, "--", "flock", "/data/lock", "true")
+    assert not is_lock_free(site)
     site.run("resume", "--detach", "client")
 
-    assert proxied.finish() == "reset\n"
-    assert postgres.sql("TABLE legs") == []
+    proxied.finish()
+    assert postgres.sql("TABLE legs") == ["1"]
+
+
+def is_lock_free(site):
+    return site.run("run", "--mount", "/data=storage-0", "--", "sh", "-c",
+                    "flock -n /data/lock echo free || true").stdout == "free\n"
+
+
+@pytest.mark.parametrize("victim", ["child", "all"])
+def test_a_killed_holders_file_lock_waits_for_its_commit(empty_site, postgres,  # noqa: F811
+                                                         victim):
+    site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1, storage=1)
+    proxied.options += ["--mount", "/data=storage-0"]
+    postgres.sql("""
+        CREATE TABLE loads (n int);
+        CREATE FUNCTION late() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN LOCK legs; RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER late AFTER INSERT ON loads INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION late()""")
+    with legs_locked(postgres):
+        proxied.start("""
+import subprocess, time
+child = subprocess.Popen(["flock", "-F", "/data/lock", "psql", "-Xc",
+                          "INSERT INTO loads VALUES (1)", os.environ["URL"]])
+pause()
+child.kill()
+child.wait()
+pause()
+""")
+        await_lock_on_legs(postgres, "NOT granted")
+        if victim == "child":
+            site.run("kill", "--signal", "USR1", "client")
+            site.wait_for_lines("client", 2)
+            assert not is_lock_free(site)
+        else:
+            site.run("pause", "client")
+            site.run("kill", "client")
+            eventually(lambda: is_lock_free(site), "the lock to go")
+            assert not postgres.sql("SELECT 1 FROM pg_locks WHERE NOT granted")
+    eventually(lambda: is_lock_free(site), "the lock to go")
+    assert postgres.sql("TABLE loads") == (["1"] if victim == "child" else [])
+
+
+def test_a_lock_is_not_taken_again_after_the_use_of_another_connection(
+        empty_site, postgres):  # noqa: F811
+    site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1)
+    postgres.sql("CREATE TABLE mutex AS SELECT 0 AS n")
+    proxied.start("""
+other = psycopg2.connect(os.environ["URL"]).cursor()
+for is_used in (False, True):
+    cursor.execute("UPDATE mutex SET n = 0")
+    if is_used:
+        other.execute("SELECT")
+    pause()
+    try:
+        connection.commit()
+        print("committed")
+    except psycopg2.Error as error:
+        print(error.pgcode)
+""")
+    for lines in (1, 3):
+        site.wait_for_lines("client", lines)
+        site.kill("proxy-0")
+        site.up().run("kill", "--signal", "USR1", "client")
+
+    assert proxied.finish() == "committed\n40001\n"
 
 
 def test_a_frozen_node_times_no_transaction_out(empty_site, postgres):  # noqa: F811
@@ -211,8 +276,8 @@ print("committed")""")
     assert proxied.finish() == "committed\n"
 
 
-def psql_with_no_password(statement, role="perdure"):
-    return ["run", "--connect", "5432=proxy-0", "--", "psql", "-XAtwc", statement,
+def psql_with_no_password(statement, role="perdure", options=()):
+    return ["run", *options, "--connect", "5432=proxy-0", "--", "psql", "-XAtwc", statement,
             f"postgresql://{role}@localhost/postgres"]
 
 
@@ -242,16 +307,25 @@ def test_the_proxys_user_id_is_lent_only_to_the_role_of_its_url(empty_site, post
         assert site.run(*client).stdout == "1\n"
 
 
-def test_a_client_with_no_password_cannot_change_a_ledger(empty_site, postgres):  # noqa: F811
+def test_a_client_with_no_password_reads_a_ledger_only_by_a_grant_and_never_changes_it(
+        empty_site, postgres):  # noqa: F811
     admit_by(postgres, "trust")
     site = empty_site.up(nodes=1, postgres=postgres.url, proxy=f"postgresql://{postgres.address}")
     site.run("ledger", "open", "carrier", 100)
+    balance = "SELECT balance FROM ledger_0.accounts"
 
+    def granted(statement):
+        return psql_with_no_password(statement, options=["--grant", "ledger-0"])
+
+    for grant in ([], ["--grant", "ledger-0:account=carrier"]):
+        assert "--grant ledger-0" in site.refusal(*psql_with_no_password(balance, options=grant))
     for change in ("UPDATE ledger_0.accounts SET balance = 900", "DROP TABLE ledger_0.entries",
                    "DROP SCHEMA ledger_0 CASCADE", "ALTER FUNCTION ledger_0.kit_require STRICT"):
-        assert "a server's tables" in site.refusal(*psql_with_no_password(change))
-    site.run(*psql_with_no_password("CREATE TABLE own (); DROP TABLE own"))
-    read = site.run(*psql_with_no_password("SELECT balance FROM ledger_0.accounts"))
+        assert "a server's tables" in site.refusal(*granted(change))
+    site.run(*granted("CREATE TABLE own (); DROP TABLE own"))
+    postgres.sql("CREATE ROLE clerk LOGIN")
+    site.run(*psql_with_no_password("SELECT", "clerk"))
+    read = site.run(*granted(balance))
     assert read.stdout == "100\n"
 
 

@@ -319,6 +319,10 @@ Result<Program> prepare_program(const RunSpecOptions& options) {
   if (options.cores > 0) spec.set_parallel_cores(options.cores);
   if (options.clock == "paused") spec.set_clock(outside::Spec::PAUSED);
   if (options.clock == "wall") spec.set_clock(outside::Spec::WALL);
+  if (options.lock_term_s > 0 && !options.connections.empty()) {
+    return fail(EINVAL,
+                "--lock-term cannot go with --connect, since a commit may outlast any term");
+  }
   spec.set_lock_term_ns(to_ns(options.lock_term_s));
   spec.set_is_lock_term_chosen(options.lock_term_s > 0);
   return program;

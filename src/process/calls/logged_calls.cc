@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "calls/encoding.h"
 #include "io/loop_lock.h"
+#include "outside/network.h"
 #include "outside/quirks.h"
 #include "perdure/ops.h"
 #include "process/life/emulation.h"
@@ -52,6 +53,7 @@ calls::Operation undoing_of(const Call& call, std::int64_t delivery, bool is_act
 void LoggedCalls::restore(const Image& image) {
   servers_.restore(image, history_.checkpoint());
   table_.emplace(history_.id(), servers_, image.calls());
+  outside_uses_ = image.outside_uses();
   for (const SavedClose& close : image.closes()) {
     closed_.push_back({&servers_[close.server()], HandleId{close.handle()}, close.sequence()});
   }
@@ -63,6 +65,7 @@ void LoggedCalls::save(Image& image, Checkpoint& checkpoint) {
   emulation_ = {};
   servers_.save(image, checkpoint);
   save_closes(image);
+  image.set_outside_uses(outside_uses_);
   checkpoint.set_input_bytes(table_->input_offset());
   // Requests and answers may be many megabytes. Only the process's own job changes what is saved.
   const io::OffLoop off_loop;
@@ -216,6 +219,7 @@ Result<CallId> LoggedCalls::start(Target target, std::string_view server,
 }
 
 CallId LoggedCalls::start(CallPtr prepared) {
+  if (!prepared->is_answered) note_use(*prepared);
   // Before it is added, since this may end the replay, and a new dispatcher starts what it finds.
   if (!prepared->is_answered && prepared->has_effect()) {
     takes_.on_call(*prepared);
@@ -263,6 +267,7 @@ void LoggedCalls::on_answered(Call& call, const Entry::Answered& answered) {
     loaded_files_.on_mount_answer(call.handle, call.decode_request().operation(), answered);
   }
   table_->answer(call, answered);
+  if (!call.forgotten && (!call.has_effect() || call.may_wait())) note_use(call);
   const calls::Outcome& outcome = call.answer.outcome;
   if (call.is_take() && outcome.error() == 0) upgrade_point_.on_message_taken();
   if (call.server != nullptr) call.server->note(answered.seen());
@@ -276,6 +281,18 @@ void LoggedCalls::on_answered(Call& call, const Entry::Answered& answered) {
   const std::optional<HandleId> unwanted = call.answer.opened;
   table_->erase(call.id);
   if (unwanted) close(*unwanted);
+}
+
+void LoggedCalls::note_use(const Call& call) {
+  const auto& proxies = history_.spec().connections();
+  if (proxies.empty()) return;
+  const bool is_use =
+      call.is_to_server()
+          ? !is_runtimes_own(call.code) && call.code != PERDURE_OP_CONFIRM_LOCKS &&
+                call.code != PERDURE_OP_CHECK_GAP &&
+                std::ranges::count(proxies, call.server->name, &outside::Connection::server) == 0
+          : call.target == SavedCall::NETWORK && call.code != outside::network_confirm;
+  if (is_use) ++outside_uses_;
 }
 
 void LoggedCalls::note_standing(const Call& call) {

@@ -57,6 +57,7 @@ class LoggedCalls final : public outside::Calls {
 
   [[nodiscard]] const outside::Answer* answer(CallId id) const override;
   [[nodiscard]] bool awaits_answer() const override;
+  [[nodiscard]] std::uint64_t outside_uses() const override { return outside_uses_; }
   void set_timeout(CallId id, Duration allowance) override;
   [[nodiscard]] bool timed_out(CallId id) const override;
   [[nodiscard]] std::span<const CallId> take_news() override;
@@ -120,6 +121,8 @@ class LoggedCalls final : public outside::Calls {
   /// For a take or dequeue that the program has given up, and that may have got a message.
   void undo_unanswered(const Call& call);
   CallId start_undoing(const Call& call, const calls::Operation& undoing, bool is_awaited);
+  /// Counts it among `outside_uses`, unless it is a conversation's or the runtime's own.
+  void note_use(const Call& call);
   void note_standing(const Call& call);
   void announce(CallId id);
 
@@ -136,6 +139,7 @@ class LoggedCalls final : public outside::Calls {
   std::vector<CallId> news_;
   std::vector<CallId> taken_news_;
   bool has_changed_ = false;
+  std::uint64_t outside_uses_ = 0;
   /// Its log's, up to the checkpoint that follows a conversion.
   outside::Emulation emulation_;
   /// Closes from the image and the replay. Their servers may not have been told to forget them.

@@ -8,8 +8,6 @@
 
 #include <array>
 
-#include "base/back_off.h"
-
 namespace perdure::servers::proxy {
 namespace {
 
@@ -248,17 +246,13 @@ std::string Backend::add(const Command& command) {
   return types;
 }
 
-Result<std::vector<Rows>> Backend::run_all(const std::vector<Command>& commands,
-                                           const std::function<Result<>()>& meanwhile) {
+Result<std::vector<Rows>> Backend::run_all(const std::vector<Command>& commands) {
   for (const Command& command : commands) add(command);
   send(frame(request::sync));
   Result<std::vector<Rows>> results(commands.size());
   completed_ = 0;
   notices_.clear();
-  const auto start = std::chrono::steady_clock::now();
-  const auto pause = [&] { return back_off(std::chrono::steady_clock::now() - start, 1ms, 100ms); };
   while (true) {
-    while (meanwhile && !TRY(await_message(pause()))) TRY(meanwhile());
     const Message message = TRY(receive());
     if (message.type() == reply::ready) return results;
     if (message.type() == reply::data_row) results->at(completed_).push_back(row_of(message));

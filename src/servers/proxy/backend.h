@@ -45,9 +45,6 @@ class Backend {
   /// It cancels a statement of the client's that is running.
   ~Backend();
 
-  /// Until it has closed its connection.
-  void keep(Hold hold) { kept_ = std::move(hold); }
-
   /// It leaves at the next wait.
   void send(std::string_view message) { output_ += message; }
   /// Waits until little is left to send.
@@ -65,10 +62,8 @@ class Backend {
   /// Sends its messages, and gives their types.
   std::string add(const Command& command);
 
-  /// In one round trip, with nothing else under way. It gives the rows of each. `meanwhile`
-  /// is called again and again while no answer comes, and may fail the wait, but not as `rejected`.
-  Result<std::vector<Rows>> run_all(const std::vector<Command>& commands,
-                                    const std::function<Result<>()>& meanwhile = {});
+  /// In one round trip, with nothing else under way. It gives the rows of each.
+  Result<std::vector<Rows>> run_all(const std::vector<Command>& commands);
   Result<Rows> run(Command command);
   /// Rolls back all that `work` does, even an error, and leaves the client's transaction as it was.
   /// That must not have failed. `work` runs under these settings.
@@ -124,7 +119,6 @@ class Backend {
   std::map<std::string, std::string> prepared_;
   std::size_t completed_ = 0;
   std::vector<std::string> notices_;
-  Hold kept_;
 };
 
 }  // namespace perdure::servers::proxy

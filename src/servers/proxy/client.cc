@@ -10,9 +10,10 @@ using calls::Update;
 constexpr const char* mark_note = "mark";
 /// PostgreSQL's own.
 constexpr std::size_t packet_bytes_max = 10'000;
-/// The program's node may have been frozen after it checked its locks. This doubles at each try, so
-/// that a site which is only slow gets through.
-constexpr Duration lock_check_age_max = 1s;
+
+std::optional<std::uint64_t> outside_uses_of(const calls::Prompt& prompt) {
+  return prompt.has_outside_uses() ? std::optional(prompt.outside_uses()) : std::nullopt;
+}
 
 std::unexpected<Error> bad_length() {
   return end_with(make_error(sqlstate::protocol_violation, "invalid message length"));
@@ -21,13 +22,17 @@ std::unexpected<Error> bad_length() {
 }  // namespace
 
 Client::Client(Mailbox& mailbox, calls::Prompt first)
-    : mailbox_(mailbox), input_(std::move(*first.mutable_input())), input_from_(first.kept_from()) {
+    : mailbox_(mailbox),
+      outside_uses_(outside_uses_of(first)),
+      input_(std::move(*first.mutable_input())),
+      input_from_(first.kept_from()) {
   for (calls::Note& one : *first.mutable_notes())
     set_note(one.key(), std::move(*one.mutable_value()));
   changed_notes_.clear();
   handed_mark_ = note(mark_note);
   mark_.ParseFromString(handed_mark_);
   place_ = mark_.place();
+  mailbox_.set_has_open_commit(mark_.has_commit());
 }
 
 void Client::go_to_baseline() {
@@ -68,7 +73,7 @@ Result<> Client::set_baseline(Baseline baseline) {
   mark_.clear_told();
   mark_.clear_cannot_redo();
   mark_.clear_breaks();
-  mark_.clear_changed_tables();
+  mark_.clear_outside_uses();
   told_ = digest_ = 0;
   return {};
 }
@@ -172,16 +177,19 @@ Result<> Client::flush() {
   return {};
 }
 
-Result<bool> Client::confirm() {
+Result<> Client::confirm() {
   TRY(require_redone());
-  for (Duration patience = lock_check_age_max;;) {
-    const auto asked = std::chrono::steady_clock::now();
-    const calls::Prompt prompt = TRY(take_turn(Update::CONFIRMATION));
-    if (!prompt.is_confirmed()) continue;
-    if (!prompt.rests_on_locks()) return false;
-    if (std::chrono::steady_clock::now() - asked < patience) return true;
-    patience *= 2;
+  while (!TRY(take_turn(Update::CONFIRMATION)).is_confirmed()) {
   }
+  return {};
+}
+
+Result<Client::OutsideUse> Client::ask_about_outside_use() {
+  if (!mark_.has_outside_uses()) return OutsideUse::unknown;
+  Update update;
+  update.set_wish(Update::ROOM);
+  TRY(exchange(update));
+  return outside_uses_ == mark_.outside_uses() ? OutsideUse::none : OutsideUse::some;
 }
 
 void Client::end() {
@@ -194,6 +202,7 @@ Result<calls::Prompt> Client::take_turn(Update::Wish wish) {
   update.set_wish(wish);
   update.set_output(std::exchange(output_, {}));
   if (has_begun_ && !is_redoing()) {
+    if (mark_.told() == 0 && told_ > 0 && outside_uses_) mark_.set_outside_uses(*outside_uses_);
     mark_.set_told(told_);
     mark_.set_digest(digest_);
     *mark_.mutable_place() = place_;
@@ -207,8 +216,16 @@ Result<calls::Prompt> Client::take_turn(Update::Wish wish) {
   if (!update.output().empty()) mark_.clear_breaks();
   handed_mark_ = mark_.SerializeAsString();
   calls::add_note(update, mark_note, handed_mark_);
-  calls::Prompt prompt = TRY(mailbox_.take_turn(update));
+  update.set_has_open_commit(mark_.has_commit());
+  mailbox_.set_has_open_commit(mark_.has_commit());
+  calls::Prompt prompt = TRY(exchange(update));
   if (wish == Update::INPUT) input_ += prompt.input();
+  return prompt;
+}
+
+Result<calls::Prompt> Client::exchange(const Update& update) {
+  calls::Prompt prompt = TRY(mailbox_.take_turn(update));
+  outside_uses_ = outside_uses_of(prompt);
   return prompt;
 }
 

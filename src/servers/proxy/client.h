@@ -63,9 +63,8 @@ class Client {
   [[nodiscard]] std::size_t output_bytes() const { return output_.size(); }
   /// Hands over the output and the notes.
   Result<> flush();
-  /// The same, and waits until no crash can take them from the program. True if the program has
-  /// file locks, which it has just checked.
-  Result<bool> confirm();
+  /// The same, and waits until no crash can take them from the program.
+  Result<> confirm();
   /// The same, and ends the connection. It returns once the session is told to stop.
   void end();
   /// Drops all that has not been handed over, and counts a break in the mark.
@@ -73,10 +72,17 @@ class Client {
   /// Drops the same, and gives up the open transaction. It fails as `broken`.
   Result<> diverge();
 
+  /// It is `unknown` if the transaction began under release 0.3.1 or earlier.
+  enum class OutsideUse : std::uint8_t { none, some, unknown };
+  /// Whether, up to now, the program has used a server, a socket or another connection since it
+  /// was first told anything of this transaction. It hands nothing over.
+  Result<OutsideUse> ask_about_outside_use();
+
  private:
   [[nodiscard]] std::string_view unread() const;
   Result<> await_bytes(std::size_t count);
   Result<calls::Prompt> take_turn(calls::Update::Wish wish);
+  Result<calls::Prompt> exchange(const calls::Update& update);
   void drop_unhanded();
 
   Mailbox& mailbox_;
@@ -93,6 +99,8 @@ class Client {
   /// As it was last handed over.
   std::string handed_mark_;
   std::optional<std::uint64_t> pinned_;
+  /// As of the latest Prompt.
+  std::optional<std::uint64_t> outside_uses_;
   std::string input_;
   /// The offset of its first byte.
   std::uint64_t input_from_ = 0;

@@ -6,13 +6,14 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <sstream>
 
+#include "servers/proxy/extensions.h"
 #include "servers/proxy/prepared.h"
 #include "servers/proxy/stored_text.h"
 
 namespace perdure::servers::proxy {
 namespace {
 
-/// Nothing cheap shows that a role's rights have changed.
+/// Nothing cheap shows that a new trigger or view leads outside the database.
 constexpr Duration age_max = 60s;
 constexpr std::size_t relations_max = 10'000;
 
@@ -32,14 +33,15 @@ constexpr const char* opaque_functions = R"sql(
       WHERE p.oid >= 16384 AND lanname NOT IN ('internal', 'sql', 'plpgsql')
         AND (probin ~ 'tablefunc|pgrouting|pgxml' OR provolatile <> 'i' AND (lanname <> 'c' OR proretset)))sql";
 
-/// The functions that use what their extension keeps from call to call. PL/Python's SD is mostly a
-/// cache of plans, which fills again. dblink itself reports a connection that is missing.
+/// The functions that may use what their extension keeps from call to call. PL/Python's SD is
+/// mostly a cache of plans, which fills again.
 constexpr const char* stateful_functions = R"sql(
     SELECT proname FROM pg_proc AS p JOIN pg_language AS l ON l.oid = prolang
-    WHERE p.oid >= 16384 AND CASE
-      WHEN lanname = 'c' THEN proname = 'isn_weak' OR probin ~ 'pg_variables|session_variable'
+    WHERE p.oid >= 16384 AND lanname NOT IN ('internal', 'sql', 'plpgsql') AND CASE
+      WHEN lanname = 'c' THEN proname = 'isn_weak' OR provolatile <> 'i' AND NOT {}
       WHEN lanname ~ 'python|tcl' THEN prosrc ~ '\m[GS]D\M' AND prosrc !~ '(plpy.|spi_)prepare'
-      WHEN lanname ~ 'perl' THEN prosrc ~ '_SHARED' AND prosrc !~ 'spi_prepare' END)sql";
+      WHEN lanname ~ 'perl' THEN prosrc ~ '_SHARED' AND prosrc !~ 'spi_prepare'
+      ELSE provolatile <> 'i' END)sql";
 
 /// The constants that stored expressions pass to current_setting, as decimal bytes after a header
 /// of four. Unlike the text of an expression, this takes no lock.
@@ -130,11 +132,12 @@ const char* const Code::servers_version = R"(
 Result<> Code::read_functions() {
   std::vector<Rows> found;
   TRY(backend_.read_catalog([&]() -> Result<> {
-    found = TRY(backend_.run_all({{fmt::format("SELECT {}", functions_version)},
-                                  {fmt::format(function_bodies, function_text())},
-                                  {names_read},
-                                  {opaque_functions},
-                                  {stateful_functions}}));
+    found = TRY(backend_.run_all(
+        {{fmt::format("SELECT {}", functions_version)},
+         {fmt::format(function_bodies, function_text())},
+         {names_read},
+         {opaque_functions},
+         {fmt::format(stateful_functions, is_of_extension(stateless_extensions))}}));
     effects_ = TRY(OutsideEffects::read(backend_));
     return {};
   }));
@@ -182,7 +185,6 @@ Result<> Code::refresh_relations(const std::map<std::string, std::string>& versi
     const Traits traits = without_words(row.at(2));
     (when == "read" ? relation.on_read : relation.on_write).add(traits);
     if (when == "commit") relation.at_commit.add(traits);
-    relation.has_deferrable_triggers |= when == "commit";
     relation.may_defer |= when == "commit" || when == "check";
     relation.is_a_servers |= when == "server";
   }

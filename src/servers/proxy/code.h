@@ -20,8 +20,7 @@ class Code {
     Traits on_write;
     /// Its deferrable triggers. They are in `on_write` too.
     Traits at_commit;
-    bool has_deferrable_triggers = false;
-    /// The same, or a deferrable constraint.
+    /// It has such a trigger, or a deferrable constraint.
     bool may_defer = false;
     /// A server of a site, such as a ledger, keeps its data there.
     bool is_a_servers = false;

@@ -57,16 +57,6 @@ constexpr const char* commits_between = R"(
         AND xid(id) <> ALL ($3::xid[])
       LIMIT 10000) AS found)";
 
-/// The same up to now, with those that are still open. $3 is the highest commit in $1, and `age`
-/// counts from the next ID.
-constexpr const char* ids_since = R"(
-    SELECT ARRAY(
-      SELECT xid(id) FROM (
-        SELECT id FROM pg_snapshot_xip($1) AS id WHERE id::text::bigint <= $3 UNION ALL
-        SELECT generate_series($3 + 1, next::text::bigint + age(xid(next)) - 1)::text::xid8
-        FROM pg_snapshot_xmax(pg_current_snapshot()) AS next) AS since (id)
-      WHERE pg_xact_status(id) IS DISTINCT FROM 'aborted' AND xid(id) <> ALL ($2::xid[])))";
-
 /// Each is a commit, and changes no table.
 constexpr const char* analyses_since = R"(
     SELECT count(*) FROM pg_class
@@ -175,8 +165,6 @@ Result<> Continuity::check() {
       (old.has_lost_start() && mark.cannot_redo() && mark.told() > 0)) {
     return gone_back();
   }
-  // A standby may have all that was read, and not the note.
-  if (wal.has_new_timeline || identity != old.database()) old.clear_noted_start();
   if (has_restarted && old.read().commit_id() != 0) expected_start_ = old.noted_start();
   old.set_database(identity);
   old.set_recovered_to(recovered);
@@ -190,8 +178,14 @@ Result<> Continuity::check() {
 }
 
 Result<> Continuity::check_starts(const CommitRecord& record) const {
-  if (expected_start_.empty() || record.has_noted_start(expected_start_)) return {};
-  return gone_back();
+  if (!expected_start_) return {};
+  if (!expected_start_->empty())
+    return record.has_noted_start(*expected_start_) ? Result<>{} : gone_back();
+  return fail(
+      EIO,
+      "PostgreSQL has restarted, and Perdure cannot tell whether it still has all that this "
+      "session has read. That takes a table of commits for the role, and no synchronous "
+      "standby");
 }
 
 Result<> Continuity::note_start(CommitRecord& record) {
@@ -257,6 +251,7 @@ bool Continuity::is_start_stale() const {
 }
 
 void Continuity::after_reading(const Rows& probed) {
+  if (seen().noted_start() != seen().started()) seen().clear_noted_start();
   advance(*seen().mutable_read(), probed.at(0));
 }
 
@@ -276,15 +271,9 @@ Result<> Continuity::look_for_rivals(Backend& idle,
   return {};
 }
 
-Result<std::string> Continuity::list_rivals(Backend& idle, const std::string& harmless) {
-  const Mark::Moment& start = seen().start();
-  if (start.snapshot().empty()) return "{}";
-  const Command list{ids_since, {start.snapshot(), harmless, last_commit_in(start)}};
-  return TRY(idle.read_catalog({list}))[0].at(0).at(0);
-}
-
 Result<bool> Continuity::is_look_outdated() {
-  if (!has_looked()) return false;
+  // Rivals were only assumed.
+  if (looked_at_.snapshot().empty()) return false;
   const std::string now = TRY(backend_.run(probe())).at(0).at(snapshot);
   return TRY(count_commits(backend_, looked_at_, now, "{}")) > 0;
 }

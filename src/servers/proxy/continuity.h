@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "servers/proxy/backend.h"
@@ -18,7 +19,8 @@ class Continuity {
   /// Before anything else on a new backend. It ends the session if the database may lack a commit
   /// that the session has read.
   Result<> check();
-  /// After that. An older backup may have outgrown the loss, but lacks a start that was noted.
+  /// After that. An older backup may have outgrown the loss, but lacks the start that was noted
+  /// when the session last read. With no such note, a restart ends the session.
   [[nodiscard]] Result<> check_starts(const CommitRecord& record) const;
   /// Between transactions. It notes this start once the session has read something.
   Result<> note_start(CommitRecord& record);
@@ -45,10 +47,6 @@ class Continuity {
   /// those whose IDs `harmless` gives as an array. `idle` is any backend with no transaction.
   Result<> look_for_rivals(Backend& idle, const std::function<Result<std::string>()>& harmless);
   [[nodiscard]] bool has_rival() const { return has_rival_; }
-  /// The IDs of those commits, and of the transactions that are still open, as an array.
-  Result<std::string> list_rivals(Backend& idle, const std::string& harmless);
-  /// False if rivals were only assumed.
-  [[nodiscard]] bool has_looked() const { return !looked_at_.snapshot().empty(); }
   /// In the redo: it can see some commit that came after that look.
   Result<bool> is_look_outdated();
 
@@ -59,8 +57,8 @@ class Continuity {
   Client& client_;
   bool has_emptied_tables_ = false;
   std::string era_;
-  /// Empty if the database need have none.
-  std::string expected_start_;
+  /// Set if the session has read before a restart. Empty if no note of a start covers that.
+  std::optional<std::string> expected_start_;
   bool has_tried_to_note_start_ = false;
   std::chrono::steady_clock::time_point started_at_;
   bool has_rival_ = false;

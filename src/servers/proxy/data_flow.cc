@@ -50,8 +50,6 @@ void read_data_flow(Tokens tokens, Traits& traits) {
     traits.note(Deed::asks_for_lock, token.is("for") &&
                                          tokens[at + 1].is_any({"update", "no", "share", "key"}) &&
                                          clauses.back() != Clause::none);
-    traits.note(Deed::changes_rows,
-                token.is_any({"update", "delete"}) && !tokens[at - 1].is_any({"for", "key"}));
     is_source_next = precedes_source(tokens, at, clauses.back());
     if (is_source_next) {
       clauses.back() = Clause::sources;

@@ -116,7 +116,6 @@ Result<> Inspector::judge_locks(const Rows& locks, Findings& findings) {
     on_write.add(code.on_write);
     findings.at_commit.add(code_.with_callees(code.at_commit));
     findings.may_defer |= code.may_defer;
-    findings.may_defer_triggers |= code.has_deferrable_triggers;
     findings.has_written_for_a_server |= code.is_a_servers;
     // The other server commits by itself, with no record.
     if (lock.at(kind) == "f" && lock.at(mode) == "RowExclusiveLock")
@@ -140,13 +139,11 @@ Result<> Inspector::foresee_commit(Findings& findings) {
     Findings further;
     for (const Rows& locks : TRY(backend_.read_catalog(commands))) TRY(judge_locks(locks, further));
     late.add(further.by_relations);
-    findings.may_defer_again |= further.may_defer;
     findings.has_used_unlogged |= further.has_used_unlogged;
     findings.has_written_for_a_server |= further.has_written_for_a_server;
     if (!further.refusal.empty()) findings.refusal = further.refusal;
   }
   findings.by_relations.add(late);
-  findings.may_defer_again |= late.has(Deed::makes_sql);
   if (keeps_session_lock(late)) findings.refusal = session_lock;
   if (late.has(Deed::leaves_state)) {
     findings.refusal = "a temporary table, a cursor WITH HOLD or PREPARE in a deferred trigger";

@@ -21,9 +21,6 @@ class Inspector {
     Traits at_commit;
     /// The COMMIT may run checks or triggers.
     bool may_defer = false;
-    bool may_defer_triggers = false;
-    /// Those triggers may queue more, which only a COMMIT runs in the right order.
-    bool may_defer_again = false;
     bool has_written = false;
     bool has_written_for_a_server = false;
     bool has_used_relations = false;

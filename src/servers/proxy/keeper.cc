@@ -16,6 +16,17 @@ constexpr int blind_stalls_max = 30;
 constexpr const char* long_lock_wait =
     "SELECT FROM pg_locks WHERE pid = $1 AND waitstart < clock_timestamp() - interval '10s'";
 
+/// Gives a row if the transaction has a lock that a program could use as a mutex. A new row is one
+/// only under a unique index, and a foreign key's check shows as a RowShareLock.
+constexpr const char* excluding_lock = R"(
+    SELECT FROM pg_locks LEFT JOIN pg_class ON oid = relation
+    WHERE pid = pg_backend_pid() AND locktype IN ('relation', 'object') AND mode <> 'AccessShareLock'
+      AND relkind IS DISTINCT FROM 't' AND (
+        mode <> 'RowExclusiveLock' OR NOT current_setting('track_counts')::bool
+        OR pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid) > 0
+        OR EXISTS (SELECT FROM pg_index WHERE indrelid = relation AND (indisunique OR indisexclusion)))
+    LIMIT 1)";
+
 std::string emptied_tables() {
   return make_error(sqlstate::connection_failure,
                     "this session has used unlogged tables, which a crash or a failover of "
@@ -66,7 +77,6 @@ Result<> Keeper::rebuild(Mailbox& mailbox) {
     prepared_.adopt_changes();
     TRY(take_commit(mark.commit()));
   } else {
-    was_committing_ = mark.has_commit();
     mark.clear_commit();
   }
   mark.set_has_lost_private_state(mark.has_private_state());
@@ -79,8 +89,6 @@ Result<> Keeper::rebuild(Mailbox& mailbox) {
     client_.go_to_baseline();
   }
   TRY(client_.is_redoing() ? look_for_rivals(backend_) : before_block());
-  if (client_.is_redoing() && !was_committing_ && !mark.changed_tables().empty())
-    TRY(row_locks_.note_locked_rows(backend_, mark, TRY(list_rivals(backend_))));
   TRY(code_.read_functions());
   if (!has_password_) servers_version_ = TRY(read_servers_version(backend_));
   const std::uint64_t digest = code_.effects().digest();
@@ -122,7 +130,6 @@ Result<std::string> Keeper::admit(const Traits& shown) {
   if (!settings_.expect(traits.settings)) return too_many_settings();
   TRY(settings_.check_reads(traits.settings_read));
   TRY(check_private_state(traits));
-  RowLocks::expect(traits, client_.mark());
   if (traits.has(Deed::defines_code)) code_.on_code_defined();
   may_act_outside_ |= code_.effects().may_follow_from(shown);
   shown_.add(shown);
@@ -142,7 +149,7 @@ Result<bool> Keeper::forbid_redo() {
 }
 
 // No earlier backend has got past this point.
-Result<bool> Keeper::confirm() {
+Result<> Keeper::confirm() {
   has_missed_code_ = false;
   client_.mark().set_effects_digest(code_.effects().digest());
   return client_.confirm();
@@ -166,22 +173,34 @@ Result<> Keeper::check_redo() {
   bool has_locks = shown_.has(Deed::asks_for_lock);
   bool needs_its_moment = has_locks;
   bool sees_latest = false;
-  bool has_written = false;
+  bool has_write_locks = shown_.has(Deed::writes);
   if (can_look && !shown_.has(Deed::imports_snapshot)) {
     const Inspector::Findings found =
         TRY(inspector_.judge(TRY(backend_.run_all(Inspector::probes())), shown_));
     Traits called = code_.with_callees(shown_);
     called.add(found.by_relations);
     has_locks = found.advisory_locks > 0 || called.has(Deed::asks_for_lock);
-    has_written = found.has_written;
+    has_write_locks =
+        found.has_written && (called.has(Deed::defines_code) ||
+                              !TRY(backend_.read_catalog({Command{excluding_lock}}))[0].empty());
     sees_latest = !found.holds_snapshot;
     needs_its_moment = found.holds_snapshot || has_locks || called.has(Deed::copies) ||
                        (called.has(Deed::runs_data) && found.has_written);
   }
-  if (!needs_its_moment) return has_written && !was_committing_ ? check_row_locks() : Result<>{};
+  // Nobody held its locks between the break and the redo, and a rival that had them meanwhile need
+  // have left no trace. That is harmless only if they guarded nothing outside the database.
+  if (has_locks || has_write_locks) {
+    const Client::OutsideUse use = TRY(client_.ask_about_outside_use());
+    if (use == Client::OutsideUse::some) return client_.diverge();
+    needs_its_moment |= use == Client::OutsideUse::unknown;
+  }
+  return needs_its_moment ? check_moment(has_locks && !sees_latest) : Result<>{};
+}
+
+Result<> Keeper::check_moment(bool may_have_waited_unseen) {
   if (continuity_.has_rival()) return client_.diverge();
   // A rival may have committed while the redo waited for its lock.
-  if (has_locks && !sees_latest) return require_no_rival();
+  if (may_have_waited_unseen) return require_no_rival();
   if (!TRY(continuity_.is_look_outdated())) return {};
   // Only outside the client's transaction can harmless commits be told from others.
   return client_.mark().breaks() < looks_max ? fail(broken, "a commit came during a redo")
@@ -190,31 +209,6 @@ Result<> Keeper::check_redo() {
 
 Result<> Keeper::look_for_rivals(Backend& idle) {
   return continuity_.look_for_rivals(idle, [&] { return record_.signatures(idle); });
-}
-
-Result<std::string> Keeper::list_rivals(Backend& idle) {
-  return continuity_.list_rivals(idle, TRY(record_.signatures(idle)));
-}
-
-Result<> Keeper::check_row_locks() {
-  const bool is_outdated = TRY(continuity_.is_look_outdated());
-  if (!continuity_.has_rival() && !is_outdated) return {};
-  Rows tables = TRY(RowLocks::changed_tables(backend_));
-  // No second connection could read a table that the redo has altered.
-  if (continuity_.has_looked() && !is_outdated)
-    std::erase_if(tables, [&](const Row& table) { return row_locks_.was_untouched(table.at(0)); });
-  if (tables.empty()) return {};
-  const Result<std::unique_ptr<Backend>> other = connect_();
-  if (!other) {
-    return other.error().code == EAGAIN ? fail(broken, "PostgreSQL has gone") : client_.diverge();
-  }
-  const std::string rivals = TRY(list_rivals(**other));
-  if (rivals == "{}") return {};
-  for (const Row& table : tables) {
-    if (TRY(row_locks_.has_rival_had_any(backend_, **other, table.at(0), rivals)))
-      return client_.diverge();
-  }
-  return {};
 }
 
 Result<> Keeper::check_private_state(const Traits& called) const {
@@ -316,7 +310,6 @@ Result<> Keeper::commit(Mark::Commit commit, bool chains) {
   const CommitRecord::Writer writer{found.session_user, found.current_user,
                                     called.has(Deed::imports_snapshot)};
   std::vector<Command> recording;
-  std::optional<CommitBarrier> barrier;
   if (is_recorded) {
     auto writing = record_.writing(mark.commits() + 1, writer);
     if (!writing) return refuse(writing.error().message);
@@ -324,13 +317,11 @@ Result<> Keeper::commit(Mark::Commit commit, bool chains) {
     if (changes_settings) TRY(settings_.foresee(commit));
     doubt_late_changes(found.at_commit, commit);
     *mark.mutable_commit() = commit;
-    const bool has_file_locks = TRY(confirm());
-    if (has_file_locks && found.may_defer) barrier = TRY(guard_deferred_checks(found));
+    TRY(confirm());
   }
   std::vector<Command> probes{Inspector::listening(), Continuity::probe()};
   if (changes_settings) probes.push_back(settings_.probe());
-  const std::vector<Rows> after =
-      TRY(send_commit(std::move(recording), probes, found.may_defer, std::move(barrier)));
+  const std::vector<Rows> after = TRY(send_commit(std::move(recording), probes, found.may_defer));
   // From here on, only the record can say what has happened.
   if (!settings_.settle(changes_settings ? after.back() : before[settings_probe]))
     return unseen_end();
@@ -354,64 +345,15 @@ Result<> Keeper::commit(Mark::Commit commit, bool chains) {
   return take_commit(std::move(commit));
 }
 
-Result<std::optional<CommitBarrier>> Keeper::guard_deferred_checks(
-    const Inspector::Findings& found) {
-  if (found.may_defer_triggers) {
-    if (Result<std::unique_ptr<Backend>> other = connect_()) {
-      if (Result<CommitBarrier> barrier = CommitBarrier::raise(std::move(*other)))
-        return std::move(*barrier);
-    }
-  }
-  if (found.may_defer_again) {
-    // The try may have been slow.
-    TRY(confirm());
-  } else {
-    TRY(run_deferred_checks());
-  }
-  return std::nullopt;
-}
-
-Result<> Keeper::run_deferred_checks() {
-  backend_.set_running(Backend::Running::clients);
-  // That timeout does not apply to a COMMIT's checks.
-  const Result<std::vector<Rows>> checked =
-      backend_.run_all({{"SET LOCAL statement_timeout = 0"}, {"SET CONSTRAINTS ALL IMMEDIATE"}});
-  backend_.set_running(Backend::Running::own);
-  if (!checked && checked.error().code != rejected) return unseen_end();
-  if (checked) {
-    TRY(confirm());
-  } else {
-    client_.mark().clear_commit();
-  }
-  // A redo must not find these among what was told before the commit.
-  for (const std::string& notice : backend_.notices()) TRY(client_.tell(notice));
-  TRY(checked);
-  return {};
-}
-
 Result<std::vector<Rows>> Keeper::send_commit(std::vector<Command> commands,
-                                              const std::vector<Command>& probes, bool may_defer,
-                                              std::optional<CommitBarrier> barrier) {
-  std::function<Result<>()> attend;
-  if (barrier) {
-    commands.push_back(barrier->declaration());
-    attend = [&] {
-      return barrier->attend(backend_, [&]() -> Result<> {
-        TRY(confirm());
-        return {};
-      });
-    };
-  }
+                                              const std::vector<Command>& probes, bool may_defer) {
   const std::size_t commit_at = commands.size();
   commands.push_back({"COMMIT", {}, "commit"});
-  if (barrier) commands.push_back(CommitBarrier::closing());
   commands.insert(commands.end(), probes.begin(), probes.end());
   // Deferred checks may wait for a lock, and their triggers may give notices.
   if (may_defer) backend_.set_running(Backend::Running::clients);
-  Result<std::vector<Rows>> results = backend_.run_all(commands, attend);
+  Result<std::vector<Rows>> results = backend_.run_all(commands);
   backend_.set_running(Backend::Running::own);
-  // The error is not for the client if the barrier has fallen.
-  if (barrier && !results && results.error().code == rejected) TRY(attend());
   for (const std::string& notice : backend_.notices()) TRY(client_.tell(notice));
   if (results) return std::vector(results->end() - std::ssize(probes), results->end());
   if (results.error().code != rejected || backend_.completed() > commit_at) return unseen_end();
@@ -473,7 +415,6 @@ Result<> Keeper::set_baseline(Baseline baseline) {
   prepared_.settle();
   if (!continuity_.has_used_unlogged()) continuity_.enter_era();
   has_run_any_ = has_queried_ = may_act_outside_ = has_forbidden_redo_ = false;
-  was_committing_ = false;
   shown_ = {};
   return {};
 }

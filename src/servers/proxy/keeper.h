@@ -3,12 +3,10 @@
 #include <optional>
 #include <string>
 
-#include "servers/proxy/commit_barrier.h"
 #include "servers/proxy/commit_record.h"
 #include "servers/proxy/continuity.h"
 #include "servers/proxy/inspector.h"
 #include "servers/proxy/prepared.h"
-#include "servers/proxy/row_locks.h"
 
 namespace perdure::servers::proxy {
 
@@ -74,15 +72,10 @@ class Keeper {
 
  private:
   Result<bool> has_committed(Mailbox& mailbox);
-  Result<bool> confirm();
-  /// Deferred checks may wait for longer than the program keeps its file locks. So those are
-  /// confirmed again after the checks: at the barrier that this gives, or else before it returns.
-  Result<std::optional<CommitBarrier>> guard_deferred_checks(const Inspector::Findings& found);
-  /// Ahead of the COMMIT. A trigger could tell the difference.
-  Result<> run_deferred_checks();
+  Result<> confirm();
+  /// For a redo that is complete, and that would give other results at another moment.
+  Result<> check_moment(bool may_have_waited_unseen);
   Result<> look_for_rivals(Backend& idle);
-  Result<std::string> list_rivals(Backend& idle);
-  Result<> check_row_locks();
   Result<bool> has_redefined_a_server();
   [[nodiscard]] Result<> check_private_state(const Traits& called) const;
   Result<> note_rolled_back_uses();
@@ -92,8 +85,7 @@ class Keeper {
   Result<bool> approve(Inspector::Findings& found, const Traits& called);
   /// Runs these and the COMMIT, and gives the rows of `probes`, which follow.
   Result<std::vector<Rows>> send_commit(std::vector<Command> commands,
-                                        const std::vector<Command>& probes, bool may_defer,
-                                        std::optional<CommitBarrier> barrier);
+                                        const std::vector<Command>& probes, bool may_defer);
   /// The Inspector's probes, and then those of prepared statements and of settings.
   [[nodiscard]] std::vector<Command> probes();
   /// Between transactions. It gives the name of anything that cannot be rebuilt.
@@ -110,9 +102,6 @@ class Keeper {
   SettingsWatch settings_{backend_, client_};
   Code code_{backend_, settings_};
   Inspector inspector_{backend_, code_};
-  RowLocks row_locks_;
-  /// The transaction that is redone had its locks until the client asked to commit.
-  bool was_committing_ = false;
   /// These five are of the statements since the baseline.
   bool has_run_any_ = false;
   bool has_queried_ = false;

@@ -36,6 +36,9 @@ class Mailbox {
   void stop(Stop how);
   void cancel_statement();
   [[nodiscard]] bool has_ended() const { return has_ended_; }
+  /// A COMMIT of its may yet take effect. After a stop for good, the session ends only once that
+  /// is no longer so.
+  [[nodiscard]] bool has_open_commit() const { return has_open_commit_ && !has_ended_; }
 
   // The session's side. Waits fail with ECANCELED once it is told to stop.
   Result<calls::Prompt> await_prompt();
@@ -44,6 +47,7 @@ class Mailbox {
   /// After a stop for good: lets it tidy up, until the next stop.
   void go_on();
   void end();
+  void set_has_open_commit(bool has_one) { has_open_commit_ = has_one; }
   [[nodiscard]] Stop stop_order() const { return stop_; }
   [[nodiscard]] bool take_cancel() { return wants_cancel_.exchange(false); }
   /// The program has lately been away, as in a crash, or out of reach. So PostgreSQL's wait for
@@ -65,6 +69,7 @@ class Mailbox {
   std::atomic<Stop> stop_ = Stop::none;
   std::atomic<bool> wants_cancel_ = false;
   std::atomic<bool> has_ended_ = false;
+  std::atomic<bool> has_open_commit_ = false;
   /// These two are the session's own.
   int answers_in_doubt_ = 0;
   std::uint64_t hold_ups_ = 0;

@@ -7,6 +7,7 @@
 #include <array>
 
 #include "base/hash.h"
+#include "servers/proxy/extensions.h"
 #include "servers/proxy/stored_text.h"
 
 namespace perdure::servers::proxy {
@@ -96,37 +97,7 @@ constexpr const char* unconfined_function = R"sql(
     SELECT FROM pg_catalog.pg_proc AS p JOIN pg_catalog.pg_language AS l ON l.oid = prolang
     WHERE p.oid >= 16384 AND NOT lanpltrusted AND lanname <> 'internal' AND provolatile = 'v'
       AND prorettype::pg_catalog.regtype::pg_catalog.text NOT LIKE '%handler'
-      AND NOT EXISTS (
-        SELECT FROM pg_catalog.pg_depend JOIN pg_catalog.pg_extension AS e ON e.oid = refobjid
-        WHERE classid = 'pg_catalog.pg_proc'::pg_catalog.regclass AND objid = p.oid
-          AND deptype = 'e' AND extname IN (
-            'amcheck', 'dict_int', 'insert_username', 'isn', 'lo', 'moddatetime', 'pg_buffercache',
-            'pg_prewarm', 'pg_stat_statements', 'pg_trgm', 'pgcrypto', 'pgrouting', 'pgstattuple',
-            'postgis', 'postgis_topology', 'postgres_fdw', 'tablefunc', 'unaccent', 'uuid-ossp',
-            'vector'))
-    LIMIT 1)sql";
-
-/// Gives a row if SQL of the session's choice could act outside, as by calling a function in $2. It
-/// has the rights of each role that the login can become. A function in $1 may lend it its owner's,
-/// or its table's owner's if a foreign key's action fires it.
-constexpr const char* rights = R"sql(
-    WITH acting (id) AS (
-      SELECT usesysid FROM pg_catalog.pg_stat_get_activity(pg_catalog.pg_backend_pid())
-      UNION SELECT proowner FROM pg_catalog.pg_proc WHERE prosecdef AND oid = ANY ($1)
-      UNION SELECT relowner FROM pg_catalog.pg_class AS c
-        JOIN pg_catalog.pg_trigger ON tgrelid = c.oid JOIN pg_catalog.pg_constraint ON conrelid = c.oid
-        WHERE tgfoid = ANY ($1) AND (confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('c', 'n', 'd')))
-    SELECT FROM acting, pg_catalog.pg_roles AS r
-    WHERE pg_catalog.pg_has_role(id, r.oid, 'MEMBER') AND (
-      rolsuper OR rolcreaterole OR rolreplication
-      OR rolname IN ('pg_execute_server_program', 'pg_read_server_files', 'pg_write_server_files',
-                     'pg_signal_backend')
-      OR EXISTS (SELECT FROM pg_catalog.pg_foreign_table)
-      OR EXISTS (
-        SELECT FROM pg_catalog.pg_proc AS p
-        WHERE p.oid = ANY ($2) AND pg_catalog.has_function_privilege(r.oid, p.oid, 'EXECUTE') AND (
-          p.oid >= 16384 OR proacl IS NOT NULL OR (proname = 'pg_logical_emit_message'
-            AND pg_catalog.current_setting('wal_level') = 'logical'))))
+      AND NOT {}
     LIMIT 1)sql";
 
 /// Gives a row if any object uses a function in $1. pg_depend leaves out PostgreSQL's own, in $2.
@@ -157,19 +128,19 @@ struct Function {
   Traits traits;
 };
 
-bool leads_to(const std::set<std::string>& functions, const Traits& traits, bool has_rights) {
-  return traits.has(Deed::acts_outside) || (traits.has(Deed::makes_sql) && has_rights) ||
+bool leads_to(const std::set<std::string>& functions, const Traits& traits) {
+  return traits.has(Deed::acts_outside) || traits.has(Deed::makes_sql) ||
          std::ranges::any_of(traits.words,
                              [&](const auto& word) { return functions.contains(word); });
 }
 
 /// The functions and relations that may act outside, and the functions that name one.
 struct Reach {
-  Reach(const std::vector<Function>& all, const Rows& foreign, bool has_rights) {
+  Reach(const std::vector<Function>& all, const Rows& foreign) {
     for (const Row& row : foreign) names.insert({row.at(0), outline_of(row.at(0))});
     for (bool has_grown = true; std::exchange(has_grown, false);) {
       for (const auto& [name, id, traits] : all) {
-        if (names.contains(id) || !leads_to(names, traits, has_rights)) continue;
+        if (names.contains(id) || !leads_to(names, traits)) continue;
         names.insert({name, outline_of(name), id});
         ids.push_back(id);
         has_grown = true;
@@ -189,10 +160,11 @@ std::string array_of(const std::vector<std::string>& ids) {
 }  // namespace
 
 Result<OutsideEffects> OutsideEffects::read(Backend& backend) {
-  const std::vector<Rows> found = TRY(backend.run_all(
-      {{fmt::format(functions, function_text())}, {unconfined_function}, {foreign_relations}}));
+  const std::vector<Rows> found =
+      TRY(backend.run_all({{fmt::format(functions, function_text())},
+                           {fmt::format(unconfined_function, is_of_extension(confined_extensions))},
+                           {foreign_relations}}));
   std::vector<Function> all;
-  std::vector<std::string> built_in;
   for (const Row& row : found[0]) {
     const auto fits = [&](const char* glob) { return ::fnmatch(glob, row.at(0).c_str(), 0) == 0; };
     std::string_view kind = row.at(2);
@@ -200,7 +172,6 @@ Result<OutsideEffects> OutsideEffects::read(Backend& backend) {
       if (std::ranges::any_of(harmless, fits)) continue;
       kind = std::ranges::any_of(interpreters, fits) ? "makes sql" : "acts";
     }
-    if (kind == "acts") built_in.push_back(row.at(1));
     Traits traits = kind == "text" ? traits_of_body(row.at(3)) : Traits{};
     traits.note(Deed::makes_sql, kind != "text");
     traits.note(Deed::acts_outside, kind == "acts");
@@ -208,24 +179,20 @@ Result<OutsideEffects> OutsideEffects::read(Backend& backend) {
   }
 
   OutsideEffects effects;
-  Reach reach(all, found[2], true);
-  effects.has_rights_ =
-      !TRY(backend.run({rights, {array_of(reach.ids), array_of(built_in)}})).empty();
-  if (!effects.has_rights_) reach = Reach(all, found[2], false);
+  Reach reach(all, found[2]);
   effects.functions_ = std::move(reach.names);
   const std::string every_id = array_of(reach.ids);
   std::erase_if(reach.ids, [](const std::string& id) { return std::stoul(id) >= 16384; });
   effects.is_everywhere_ =
       !found[1].empty() || !TRY(backend.run({hidden_use, {every_id, array_of(reach.ids)}})).empty();
-  effects.digest_ =
-      hash64(effects.is_everywhere_
-                 ? ""
-                 : fmt::format("{} {}", effects.has_rights_, fmt::join(effects.functions_, " ")));
+  // Notes hold this digest, so its form stays as it is.
+  effects.digest_ = hash64(
+      effects.is_everywhere_ ? "" : fmt::format("true {}", fmt::join(effects.functions_, " ")));
   return effects;
 }
 
 bool OutsideEffects::may_follow_from(const Traits& statement) const {
-  return is_everywhere_ || leads_to(functions_, statement, has_rights_);
+  return is_everywhere_ || leads_to(functions_, statement);
 }
 
 }  // namespace perdure::servers::proxy

@@ -10,8 +10,7 @@ namespace perdure::servers::proxy {
 
 /// Decides whether a statement may do what no rollback undoes, and so must not be redone.
 ///
-/// It does not try to read SQL that is made at run time. Such SQL may do all that the session's
-/// role could, so it counts unless that role can do nothing outside the database.
+/// It does not try to read SQL that is made at run time, which therefore always counts.
 class OutsideEffects {
  public:
   /// From the catalog as it is now, within Backend::read_catalog.
@@ -22,8 +21,6 @@ class OutsideEffects {
   [[nodiscard]] std::uint64_t digest() const { return digest_; }
 
  private:
-  /// The session could act outside, with SQL of its choice.
-  bool has_rights_ = false;
   /// Something that no statement need name, such as a trigger, may lead there.
   bool is_everywhere_ = false;
   /// The names and OIDs of the functions that may, and the names of such relations.

@@ -43,7 +43,10 @@ class Proxy final : public kit::Service {
     for (Thread& thread : threads_) thread.mailbox->stop(Stop::for_now);
   }
 
-  Result<> start(kit::Context& /*context*/) override { return {}; }
+  Result<> start(kit::Context& context) override {
+    wake_server_ = context.waker();
+    return {};
+  }
   Result<kit::Object> attach(kit::Context& /*context*/, std::string_view /*folder*/) override {
     return kit::Object{};
   }
@@ -72,6 +75,16 @@ class Proxy final : public kit::Service {
     drop(holder, Stop::for_good);
   }
 
+  /// A process's node frees its file locks only after this answer, so that their next holder sees
+  /// all that it will ever have committed.
+  bool must_wait(const kit::Call& call) override {
+    if (call.operation.code() != PERDURE_OP_END_PROCESS) return false;
+    end_process(call.context, call.holder.process);
+    return std::ranges::any_of(threads_, [&](const Thread& thread) {
+      return thread.process == call.holder.process && thread.mailbox->has_open_commit();
+    });
+  }
+
   void end_process(kit::Context& /*context*/, ProcessId process) override {
     for (auto next = open_.lower_bound({process, HandleId{}});
          next != open_.end() && next->first.process == process;) {
@@ -91,6 +104,7 @@ class Proxy final : public kit::Service {
 
  private:
   struct Thread {
+    ProcessId process;
     std::shared_ptr<Mailbox> mailbox;
     std::jthread thread;
   };
@@ -121,11 +135,12 @@ class Proxy final : public kit::Service {
     threads_.remove_if([](const Thread& thread) { return thread.mailbox->has_ended(); });
     auto mailbox = std::make_shared<Mailbox>(
         TRY(make_eventfd()), std::bind_front(&Proxy::on_news, this, call.object.id));
-    threads_.push_back(
-        {mailbox, std::jthread([this, mailbox, name = std::string(call.process_name)] {
-           block_signals();
-           run_session(upstream_, *mailbox, name);
-         })});
+    threads_.push_back({call.holder.process, mailbox,
+                        std::jthread([this, mailbox, name = std::string(call.process_name)] {
+                          block_signals();
+                          run_session(upstream_, *mailbox, name);
+                          wake_server_();
+                        })});
     return mailbox;
   }
 
@@ -144,6 +159,7 @@ class Proxy final : public kit::Service {
 
   Upstream upstream_;
   Fd bell_;
+  std::function<void()> wake_server_;
   std::mutex mutex_;
   /// The objects whose sessions have something to say.
   std::vector<std::uint64_t> news_;

@@ -6,6 +6,7 @@
 #include "servers/proxy/defaults.h"
 #include "servers/proxy/login.h"
 #include "servers/proxy/relay.h"
+#include "servers/proxy/server_data.h"
 
 namespace perdure::servers::proxy {
 namespace {
@@ -18,12 +19,15 @@ class Session {
       : upstream_(upstream),
         mailbox_(mailbox),
         process_(process),
+        grants_(first.has_grants() ? std::optional(first.grants()) : std::nullopt),
         client_(mailbox, std::move(first)) {}
 
   void run() {
     const Error ending = serve_safely().error();
     if (ending.code == broken) {
       drop_backend();
+      // Its program may be paused, and then be killed before it starts over.
+      if (mailbox_.has_open_commit()) std::ignore = end_committer();
       if (is_rebuilt_) std::ignore = client_.note_break();
     } else if (mailbox_.stop_order() == Mailbox::Stop::none) {
       hang_up(ending);
@@ -49,11 +53,12 @@ class Session {
     if (!is_new) TRY(log_in_again());
 
     TRY(keep_defaults());
+    if (grants_ && login_.password().empty()) TRY(check_server_data(*backend_, *grants_));
     Continuity continuity(*backend_, client_);
     TRY(continuity.check());
     TRY(open_record());
     TRY(continuity.check_starts(*record_));
-    const auto connect = [this] { return upstream_.try_second_connection(login_, mailbox_); };
+    const auto connect = [this] { return upstream_.try_to_connect(login_, mailbox_); };
     Keeper keeper(*backend_, client_, *record_, continuity, connect, !login_.password().empty());
     if (is_new) TRY(welcome());
     TRY(keeper.rebuild(mailbox_));
@@ -130,13 +135,27 @@ class Session {
     backend_.reset();
   }
 
-  /// A row that stays does no harm.
+  /// Returns once the backend that may be committing has gone. It waits while PostgreSQL is away.
+  Result<> end_committer() {
+    drop_backend();
+    while (true) {
+      backend_ = TRY(upstream_.connect(login_, mailbox_));
+      Result<> ended = open_record();
+      if (ended) ended = record_->end_backend(client_.mark().backend(), mailbox_);
+      if (ended || ended.error().code != broken) return ended;
+      drop_backend();
+    }
+  }
+
+  /// A row that stays does no harm. Its removal waits for any synchronous standby, which then has
+  /// the session's last commit too.
   Result<> erase_record() {
-    if (client_.mark().commits() == 0 && !client_.mark().has_commit()) return {};
+    if (client_.mark().commits() == 0 && !mailbox_.has_open_commit()) return {};
     const std::string& site = client_.mark().backend().site();
     if (!site.empty() && site != upstream_.site()) return {};
     if (backend_ && !backend_->is_ready()) drop_backend();
     mailbox_.go_on();
+    if (mailbox_.has_open_commit()) TRY(end_committer());
     if (!record_) {
       backend_ = TRY(upstream_.try_to_connect(login_, mailbox_));
       TRY(open_record());
@@ -147,6 +166,7 @@ class Session {
   Upstream& upstream_;
   Mailbox& mailbox_;
   const std::string& process_;
+  std::optional<calls::Prompt::Grants> grants_;
   Client client_;
   Login login_;
   std::unique_ptr<Backend> backend_;

@@ -31,8 +31,6 @@ enum class Deed : std::uint8_t {
   /// It reads a table, other than the rows that it changes.
   reads,
   writes,
-  /// It updates or deletes rows, and so locks them.
-  changes_rows,
   /// What it writes depends on what it reads, and the client is not shown that.
   copies,
   truncates,

@@ -110,23 +110,6 @@ Result<std::unique_ptr<Backend>> Upstream::try_to_connect(const Login& login, Ma
   return end_with(make_error(code_of_refusal(why()), why()));
 }
 
-Result<std::unique_ptr<Backend>> Upstream::try_second_connection(const Login& login,
-                                                                 Mailbox& mailbox) {
-  ++second_connections_;
-  Hold counted([this] {
-    second_closed_at_ = std::chrono::steady_clock::now();
-    --second_connections_;
-  });
-  std::unique_ptr<Backend> backend = TRY(try_to_connect(login, mailbox));
-  backend->keep(std::move(counted));
-  return backend;
-}
-
-bool Upstream::may_have_second_connections() const {
-  return second_connections_ > 0 ||
-         std::chrono::steady_clock::now() - second_closed_at_.load() < 5s;
-}
-
 Result<std::unique_ptr<Backend>> Upstream::connect(const Login& login, Mailbox& mailbox) {
   const bool is_new = login.session().empty();
   Duration waited{};
@@ -141,12 +124,7 @@ Result<std::unique_ptr<Backend>> Upstream::connect(const Login& login, Mailbox& 
     const Error& error = backend.error();
     const Duration pause = back_off(waited, 20ms, 1s);
     refused = error.code == EAGAIN ? Duration{} : refused + pause;
-    const bool is_crowded_out =
-        error.code == fatal &&
-        field_of(error.message, Field::code) == sqlstate::too_many_connections &&
-        may_have_second_connections();
-    if (error.code != EAGAIN && ((is_new && !is_crowded_out) || refused > refusal_patience))
-      return backend;
+    if (error.code != EAGAIN && (is_new || refused > refusal_patience)) return backend;
     counted = note_wait(error.code == fatal ? std::string(field_of(error.message, Field::message))
                                             : error.message);
     TRY(mailbox.sleep(pause));

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <chrono>
 #include <functional>
 #include <map>
 #include <memory>
@@ -27,9 +26,6 @@ class Upstream {
   Result<std::unique_ptr<Backend>> connect(const Login& login, Mailbox& mailbox);
   /// One try. EAGAIN if PostgreSQL is away.
   Result<std::unique_ptr<Backend>> try_to_connect(const Login& login, Mailbox& mailbox);
-  /// The same for a session's second connection. A login that finds PostgreSQL full waits for
-  /// those.
-  Result<std::unique_ptr<Backend>> try_second_connection(const Login& login, Mailbox& mailbox);
 
   /// Logs why a session waits, and counts it while the result lasts.
   [[nodiscard]] Hold note_wait(const std::string& why);
@@ -47,15 +43,11 @@ class Upstream {
 
  private:
   void complain(const std::string& why);
-  /// PostgreSQL may count one for a moment after it has been closed.
-  [[nodiscard]] bool may_have_second_connections() const;
 
   const kit::postgres::Library& pq_;
   std::function<Result<std::string>()> url_;
   /// Only on some systems can PostgreSQL do so.
   std::atomic<bool> can_watch_clients_ = true;
-  std::atomic<int> second_connections_ = 0;
-  std::atomic<std::chrono::steady_clock::time_point> second_closed_at_;
   std::mutex mutex_;
   std::multimap<std::string, Mailbox*> by_cancel_key_;
   std::string complaint_;

@@ -91,15 +91,20 @@ def psql_through_proxy(statement: str) -> str:
                             statement, "postgresql://books@127.0.0.1/books")))
 
 
-def across_a_proxys_crash(before: str, meanwhile: Callable[[], object], after: str) -> str:
-    """The rows or the error that a session gets for its second statement."""
+def across_a_proxys_crash(before: str, meanwhile: Callable[[], object], after: str,
+                          polls: bool = True) -> str:
+    """The rows or the error that a session gets for its second statement. In between, it polls a
+    mount or else waits for a signal."""
     through_proxy(f"""
-import os, time
+import os, signal, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
 cursor = db.cursor()
 cursor.execute({before!r})
 print("ready", flush=True)
-while not os.path.exists("go"):
+while {polls} and not os.path.exists("go"):
     time.sleep(0.05)
+if not {polls}:
+    signal.sigwait([signal.SIGUSR1])
 try:
     cursor.execute({after!r})
     print(cursor.fetchall())
@@ -109,7 +114,10 @@ except psycopg2.Error as error:
     kill("proxy-0")
     meanwhile()
     perdure("up")
-    put("go")
+    if polls:
+        put("go")
+    else:
+        perdure("kill", "--signal", "USR1", "job")
     return str(ended("job"))
 
 

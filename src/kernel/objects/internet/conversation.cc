@@ -83,7 +83,14 @@ bool Conversation::must_finish() const {
          own_end().inbox_bytes > goodbye.size();
 }
 
+bool Conversation::has_stray_commit() const {
+  if (vfs_.has(quirk::unawaited_commits))
+    return state_.is_abandoned() && state_.rests_on_locks() && has_call();
+  return state_.rests_on_locks() && (state_.is_abandoned() || programs_end() == nullptr);
+}
+
 Result<> Conversation::linger() {
+  if (!vfs_.has(quirk::unawaited_commits) && has_stray_commit()) return {};
   if (has_call() && !state_.is_timed() && !must_finish()) {
     outside_.calls.set_timeout(CallId{state_.call()}, linger_max);
     state_.set_is_timed(true);
@@ -160,6 +167,8 @@ Result<> Conversation::take_piece(const calls::Outcome& outcome) {
   if (update.wish() == Update::INPUT)
     state_.set_answered(state_.kept_from() + state_.kept().size());
   state_.set_wish(update.wish());
+  if (!update.has_open_commit() && !vfs_.has(quirk::unawaited_commits))
+    state_.clear_rests_on_locks();
   if (!vfs_.has(quirk::untimed_conversations))
     state_.set_updated_at_ns(outside_.time.last_clocks().running / 1ns);
   return {};
@@ -224,8 +233,14 @@ bool Conversation::make_prompt() {
   const bool is_request = !prompt.input().empty();
   state_.mutable_kept()->append(prompt.input());
   prompt.set_is_confirmed(state_.is_confirmed());
-  prompt.set_rests_on_locks(state_.is_confirmed() && vfs_.has_unconfirmed_locks() &&
-                            !vfs_.has(quirk::unguarded_conversations));
+  was_used_ |= is_request;
+  const bool rests_on_locks = state_.is_confirmed() && vfs_.has_unconfirmed_locks() &&
+                              !vfs_.has(quirk::unguarded_conversations);
+  if (vfs_.has(quirk::unawaited_commits)) prompt.set_rests_on_locks(rests_on_locks);
+  if (!vfs_.has(quirk::terse_prompts)) {
+    prompt.set_outside_uses(outside_.calls.outside_uses() + state_.others_uses());
+    if (is_start) *prompt.mutable_grants()->mutable_all() = vfs_.spec().grants();
+  }
   if (state_.has_updated_at_ns() && !is_start && state_.wish() != Update::CONFIRMATION) {
     Duration pause{};
     if (!state_.owes_prompt())
@@ -239,7 +254,8 @@ bool Conversation::make_prompt() {
     for (const auto& [key, value] : notes_) calls::add_note(prompt, key, value);
   }
   if (!vfs_.has(quirk::forgotten_lock_losses)) {
-    state_.set_rests_on_locks(prompt.rests_on_locks());
+    if (rests_on_locks || vfs_.has(quirk::unawaited_commits))
+      state_.set_rests_on_locks(rests_on_locks);
     if (is_request) state_.clear_earlier_lock_losses();
     if (is_request && vfs_.has_unconfirmed_locks())
       state_.set_earlier_lock_losses(vfs_.locked_work().losses());
@@ -267,6 +283,7 @@ bool Conversation::deliver() {
   std::string bytes = state_.output().substr(state_.delivered(), target->room());
   const std::size_t delivered = state_.delivered() + bytes.size();
   if (!network_.deliver(*target, {std::move(bytes)})) return false;
+  was_used_ = true;
   state_.set_delivered(delivered);
   if (delivered == state_.output().size()) {
     std::string().swap(*state_.mutable_output());

@@ -26,10 +26,11 @@ class Conversation {
   [[nodiscard]] bool is_busy() const { return has_call() || memo_.has_calls(); }
   /// The program has ended with a failure, so its last requests need not finish.
   void abandon();
-  /// It was abandoned amid a commit under file locks, which their next holder must not miss.
-  [[nodiscard]] bool has_stray_commit() const {
-    return state_.is_abandoned() && state_.rests_on_locks() && has_call();
-  }
+  /// The program has left it amid a commit under file locks, which their next holder must not miss.
+  [[nodiscard]] bool has_stray_commit() const;
+  /// Whether it has carried any of the program's bytes, either way, since this was last asked.
+  bool take_use() { return std::exchange(was_used_, false); }
+  void on_use_of_another() { state_.set_others_uses(state_.others_uses() + 1); }
   [[nodiscard]] bool awaits_program() const {
     return !has_call() && state_.wish() == calls::Update::ROOM;
   }
@@ -65,6 +66,8 @@ class Conversation {
   files::Memo memo_{outside_};
   SavedConversation state_;
   std::map<std::string, std::string> notes_;
+  /// Never true between two calls of Conversations::advance.
+  bool was_used_ = false;
 };
 
 }  // namespace perdure::kernel

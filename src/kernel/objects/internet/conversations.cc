@@ -6,7 +6,13 @@ namespace perdure::kernel {
 
 bool Conversations::advance() {
   bool has_changed = false;
-  for (Conversation& conversation : all_) has_changed |= conversation.advance();
+  for (Conversation& conversation : all_) {
+    has_changed |= conversation.advance();
+    if (!conversation.take_use()) continue;
+    for (Conversation& other : all_) {
+      if (&other != &conversation) other.on_use_of_another();
+    }
+  }
   if (has_changed) all_.remove_if([](const Conversation& one) { return one.is_over(); });
   return has_changed;
 }

@@ -10,5 +10,5 @@ sql("CREATE TABLE firms (id int PRIMARY KEY, n int)", "INSERT INTO firms VALUES 
     "CREATE TABLE orders (firm int REFERENCES firms)")
 text = across_a_proxys_crash("UPDATE firms SET n = 1 WHERE id = 1",
                              lambda: sql(";".join(WRITES[::-1] if CONTROL else WRITES)),
-                             "SELECT 'went on'")
+                             "SELECT 'went on'", polls=False)
 verdict("went on" in text, text)

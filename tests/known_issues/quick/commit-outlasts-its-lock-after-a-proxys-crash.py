@@ -1,8 +1,10 @@
 #!/usr/bin/python3
-"""A COMMIT under a file lock waits for a synchronous standby. Its program is paused, and loses the
-lock. Right: no row appears after a rival has had the lock. CONTROL=1 lets the wait end first."""
+"""A COMMIT under a file lock waits for a synchronous standby. Its proxy crashes, and its program is
+killed before that is back. Right: no row appears after a rival has had the lock. CONTROL=1 lets the
+proxy live."""
 
-from known_case import CONTROL, MOUNT, need, perdure, put, python, reach, start, until, verdict
+from known_case import (CONTROL, MOUNT, attempt, kill, need, perdure, put, python, reach, start,
+                        until, verdict)
 from known_pg import PG, sql, start_postgres
 
 JOB = """
@@ -17,6 +19,7 @@ with open("lock", "w") as lock:
     db.commit()
     time.sleep(600)
 """
+COUNT = "SELECT count(*) FROM invoices"
 
 
 def demand_standby(name: str) -> None:
@@ -24,23 +27,21 @@ def demand_standby(name: str) -> None:
         "SELECT pg_sleep(1)", user="admin")
 
 
-def invoices() -> int:
-    return len(sql("TABLE invoices").split())
-
-
 start_postgres()
 sql("CREATE TABLE invoices (n int)")
 perdure("up", "--proxy", f"postgresql://{PG}", timeout=120)
-start("job", python(JOB), "--connect", "5432=proxy-0", *MOUNT, "--lock-term", 1)
+start("job", python(JOB), "--connect", "5432=proxy-0", *MOUNT)
 reach("job")
 demand_standby("absent")
 put("go")
 need(until(lambda: sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'"), 60),
      "the commit never waited")
 perdure("pause", "job")
-if CONTROL:
-    demand_standby("")
-perdure("run", *MOUNT, "--", "flock", "lock", "true")
-seen = invoices()
+if not CONTROL:
+    kill("proxy-0")
+    perdure("up")
+attempt("kill", "job")
+has_had_lock = attempt("run", *MOUNT, "--", "flock", "-w", 3, "lock", "true").returncode == 0
+seen = sql(COUNT).strip()
 demand_standby("")
-verdict(invoices() == seen, f"the rival saw {seen} rows, and there are now {invoices()}")
+verdict(not has_had_lock or seen == sql(COUNT).strip(), f"the rival saw {seen} rows, and more came")
