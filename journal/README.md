@@ -101,6 +101,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [What a replicated volume logs, and how its copies are kept](copies.md)
 - [Flushing in the background](background-flush.md)
 - [PostgreSQL connections that survive](postgres-sessions.md)
+- [The proxy reruns only what it knows to be safe](safe-reruns.md)
 - [Making replicated servers the default](replicated-by-default.md)
 - [Running a replicated server on its shard's owner](failover.md)
 - [One process for a node's servers, and one link to it](server-host.md)
