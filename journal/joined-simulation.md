@@ -26,22 +26,24 @@ The older simulations stay. Each has faults that this one lacks, such as full di
 
 ## Planted defects
 
-Each was planted alone. The table has the first seed that failed, of the 16 that CI runs, and its first violation.
+Each was planted alone. The table has the first two seeds that failed, of the 16 that CI runs, and the first violation. Any change to the code deals the seeds anew.
 
-| Defect | Seed | Violation |
-|---|--:|---|
-| A follower acknowledges before its sync | 1 | P1: an acknowledged journal write is lost |
-| The log is never synced | 1 | P9: a process does not come back |
-| One member's sync commits | 3 | P1 |
-| Two members' syncs commit | 1 | P1 |
-| The gate opens before the commit | 2 | P4: a replay diverges |
-| A journal write is acknowledged before its commit | 1 | P1 |
-| A command is answered without a quorum | 1 | P1 |
-| A server replies before its volume's commit | 2 | P6: a repeat gets another result |
-| A node tells its server of a commit at the append | 4 | P9: a call never ends |
-| A read sees an uncommitted write | 2 | P5: it saw a transfer that was then lost |
-| A deposed server reads without a lease | 2 | P8: it lacks a known write |
-| A copy is flushed without a sync | 1 | P9: a process makes no progress |
-| A server forgets its completion records | 1 | P5: a write runs twice |
+| Defect | Seeds | Violation |
+|---|---|---|
+| A follower acknowledges before its sync | 1, 2 | P1: an acknowledged journal write is lost |
+| The log is never synced | 1, 2 | P9: a process makes no progress |
+| One member's sync commits | 1, 2 | P1 |
+| Two members' syncs commit | 2, 5 | P8: a read lacks a known write |
+| The gate opens before the commit | 1, 2 | P4: a replay diverges |
+| A journal write is acknowledged before its commit | 1, 2 | P1 |
+| A command is answered without a quorum | 1, 3 | P1 |
+| A server replies before its volume's commit | 1, 2 | P6: a repeat gets another result |
+| A node tells its server of a commit at the append | 1, 2 | P6 |
+| A read sees an uncommitted write | 1, 3 | P5: it saw a transfer that was then lost |
+| A deposed server reads without a lease | 1, 7 | P8 |
+| A standby applies an uncommitted record | 13, 14 | P9 |
+| A copy is flushed without a sync | 1, 2 | P9 |
+| A server forgets its completion records | 1, 2 | P6 |
 
+The deposed server and the standby fail only those two seeds each, so a change to leases or to standbys should run a few hundred.
 Without a defect, the first 240 seeds passed, with 456,000 calls and 3,700 starts of servers.

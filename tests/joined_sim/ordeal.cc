@@ -99,9 +99,9 @@ bool Ordeal::await_repairs() {
 }
 
 bool Ordeal::await_progress() {
-  std::vector<std::size_t> issued;
+  std::array<std::size_t, process_count> issued{};
   for (const call_sim::ProcessModel& process : site_.processes)
-    issued.push_back(process.issued_max);
+    issued[process.number] = process.issued_max;
   const auto uses_both_servers = [&](std::size_t process, const Program& program) {
     std::set<std::string> volumes;
     for (const call_sim::Issued& call : program.history() | std::views::drop(issued[process])) {

@@ -27,6 +27,8 @@ class Ordeal {
   void strike();
   void mend();
   Host& any_host();
+  /// Or any, if none runs it.
+  Host& host_of_ledger();
   Duration any_span();
   void cut_all_power();
   void cut_power_after_news();

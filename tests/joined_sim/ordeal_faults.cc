@@ -76,6 +76,13 @@ void Ordeal::mend() {
 
 Host& Ordeal::any_host() { return site_.hosts[chance_.below(site_.hosts.size())]; }
 
+Host& Ordeal::host_of_ledger() {
+  const auto found = std::ranges::find_if(site_.hosts, [](const Host& host) {
+    return host.machine.running() && host.servers().runs(call_sim::server_names[0]);
+  });
+  return found == site_.hosts.end() ? any_host() : *found;
+}
+
 /// From within a commit to beyond a failover, and now and then beyond the wait for a repair.
 Duration Ordeal::any_span() {
   const std::uint64_t draw = chance_.below(40);
@@ -129,7 +136,14 @@ void Ordeal::slow_disks() {
 
 /// The first observer is with the few, where a deposed server or owner can still answer it.
 void Ordeal::partition() {
-  std::set<std::string> few{observers_[0].host(), any_host().machine.host()};
+  // The rest can only replace the few if little else is wrong.
+  if (chance_.percent(50)) {
+    mend();
+    site_.start_stopped(100);
+    site_.run_for(500ms);
+  }
+  std::set<std::string> few{observers_[0].host(),
+                            (chance_.percent(60) ? host_of_ledger() : any_host()).machine.host()};
   if (chance_.percent(40)) few.insert(any_host().machine.host());
   std::set<std::string> all{observers_[1].host(), site_.coordinator.host()};
   for (const Host& host : site_.hosts) all.insert(host.machine.host());
@@ -141,7 +155,7 @@ void Ordeal::partition() {
       fabric_.cut(other, one);
     }
   }
-  site_.run_for(chance_.between({}, 2s));
+  site_.run_for(chance_.between({}, 3s));
 }
 
 /// A site outlasts only one such loss at a time, so it first repairs the last. The loss is mostly

@@ -101,7 +101,7 @@ ServerHost::~ServerHost() = default;
 sim::Loop& ServerHost::loop() { return child_->loop; }
 
 Hold ServerHost::launch(const Order& order, Events events) {
-  launched_.emplace(order.ticket, std::move(events));
+  launched_.emplace(order.ticket, Launched{order.settings.name(), std::move(events)});
   loop().post([this, order] { child_->start(order); });
   return Hold(lifetime_.guard(
       [this, ticket = order.ticket] { loop().post([this, ticket] { child_->stop(ticket); }); }));
@@ -110,12 +110,16 @@ Hold ServerHost::launch(const Order& order, Events events) {
 void ServerHost::crash() {
   child_.reset();
   child_ = std::make_unique<Child>(*this);
-  for (const auto& [ticket, events] : launched_) tell_ended(ticket, "crashed");
+  for (const auto& [ticket, server] : launched_) tell_ended(ticket, "crashed");
+}
+
+bool ServerHost::runs(const std::string& server) const {
+  return std::ranges::any_of(launched_, [&](const auto& one) { return one.second.name == server; });
 }
 
 void ServerHost::tell_ended(std::uint64_t ticket, const std::string& how) {
   node_loop_.post(lifetime_.guard([this, ticket, how] {
-    if (auto ended = launched_.extract(ticket)) ended.mapped().on_ended(how);
+    if (auto ended = launched_.extract(ticket)) ended.mapped().events.on_ended(how);
   }));
 }
 

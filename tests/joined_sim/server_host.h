@@ -24,9 +24,14 @@ class ServerHost final : public hosting::Launcher {
   /// The child's, until it crashes.
   [[nodiscard]] sim::Loop& loop();
   void crash();
+  [[nodiscard]] bool runs(const std::string& server) const;
 
  private:
   class Child;
+  struct Launched {
+    std::string name;
+    Events events;
+  };
 
   void tell_ended(std::uint64_t ticket, const std::string& how);
 
@@ -37,7 +42,7 @@ class ServerHost final : public hosting::Launcher {
   const sim::Latency& job_latency_;
   call_sim::Record& record_;
   /// By ticket.
-  std::map<std::uint64_t, Events> launched_;
+  std::map<std::uint64_t, Launched> launched_;
   std::unique_ptr<Child> child_;
   Lifetime lifetime_;
 };
