@@ -109,7 +109,8 @@ enum {
    * where the file system can, and keeps the file's size. */
   PERDURE_OP_PUNCH_HOLE = 0x120,
   /* (1 for all of the server's files) -> (). Syncs the handle's file or folder, whoever has
-   * written to it. The server's own changes are synced before they are answered. */
+   * written to it. The server's own changes are synced before they are answered. With a second
+   * number of 1, any later change to the file will show in its times, where the disk allows. */
   PERDURE_OP_SYNC = 0x11a | PERDURE_OP_READ_BIT,
   /* (0, or the largest file that is worth copying) -> (size; version), and opens for reading a
    * nameless file that keeps the present bytes of the handle's. Equal capabilities with equal

@@ -276,4 +276,9 @@ inline constexpr Quirk late_write_errors{.until = 5};
 /// Every rdrand and rdseed stopped for the node, and none was patched into a jump.
 inline constexpr Quirk trapped_draws{.until = 5};
 
+// Version 5 (release 0.3.1): mappings.
+
+/// A copy of a mounted file began without making stores through the host's mappings set its times.
+inline constexpr Quirk unsettled_copies{.until = 5};
+
 }  // namespace perdure::quirk
