@@ -292,6 +292,25 @@ TEST(CopiedMapping, IsRefusedByNameIfItsFileKeepsChangingThoughEachReadingIsTheS
   EXPECT_THAT(run.outside.reports, ElementsAre(HasSubstr("keeps changing")));
 }
 
+TEST(CopiedMapping, IsRefusedAlsoIfThoseChangesAreStoresThroughAMapping) {
+  Copier run;
+  void* view = ::mmap(nullptr, Copier::table_bytes, PROT_WRITE, MAP_SHARED, run.table.get(), 0);
+  ASSERT_NE(view, MAP_FAILED);
+  std::memset(view, 'a', Copier::table_bytes);
+  bool is_settled = false;
+  run.outside.storage.before_call = [&](const calls::Operation& call) {
+    is_settled |= call.code() == PERDURE_OP_SYNC && call.numbers_size() == 2;
+    if (call.code() != PERDURE_OP_READ || call.numbers(0) % (5 << 20) != 0) return;
+    const char letter = call.numbers(0) == 0 ? 'a' : 'b';
+    // As on a disk, only the first store after a sync sets the times.
+    if (std::exchange(is_settled, false)) run.fill(letter);
+    std::memset(view, letter, Copier::table_bytes);
+  };
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "EAGAIN\n"}));
+  ::munmap(view, Copier::table_bytes);
+}
+
 TEST(CopiedMapping, IsRefusedAlsoIfItsFileGrowsMeanwhile) {
   Copier run;
   run.outside.storage.before_call =

@@ -6,6 +6,7 @@
 #include <functional>
 #include <vector>
 
+#include "files/mounts/mounted_file.h"
 #include "kernel/bytes.h"
 #include "kernel/records.h"
 #include "outside/quirks.h"
@@ -121,6 +122,9 @@ bool checks_copies(const Syscall& call) {
 Result<FileStamp> stamp_of(const Syscall& call, files::File& file) {
   files::Memo& memo = call.thread().memo;
   const files::Status status = TRY(file.stat(memo));
+  // It follows the status, or a store between the two would hide all later ones to that page.
+  auto* mounted = dynamic_cast<files::MountedFile*>(&file);
+  if (mounted != nullptr && !call.has(quirk::unsettled_copies)) TRY(mounted->settle_times(memo));
   memo.forget_calls();
   return FileStamp{status.size, status.changed};
 }
@@ -158,7 +162,8 @@ Result<bool> is_one_version(const Syscall& call, files::File& file, files::Key k
   const files::Key grown("has grown", key.value());
   if (memo.note(grown) == nullptr) {
     if (!TRY(matches(key))) return false;
-    const FileStamp after = TRY(stamp_of(call, file));
+    const files::Status after = TRY(file.stat(memo));
+    memo.forget_calls();
     if (after.size <= before.size)
       return after.size == before.size && after.changed == before.changed;
     if (call.has(quirk::lax_mapping_guards)) return true;

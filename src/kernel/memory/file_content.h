@@ -50,6 +50,7 @@ using CopyReader = std::function<Result<std::string>(std::uint64_t start, std::s
 
 /// False while it replays a release that did not check its copies of mounted files.
 [[nodiscard]] bool checks_copies(const Syscall& call);
+/// For a copy that is about to begin, so that any change from now on gives the file another stamp.
 /// It may block, and asks anew each time.
 Result<FileStamp> stamp_of(const Syscall& call, files::File& file);
 /// Reads a range again, and compares it with its copy. It may block, and keeps its place under

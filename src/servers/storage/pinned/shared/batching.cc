@@ -234,8 +234,13 @@ bool Batching::start_sync(const kit::Call& call) const {
   if (!own) return false;
   if (parts_.syncer.is_full()) return true;
   if (call.number(0) == 0) {
-    sync =
-        parts_.syncer.run([file = own->reopen_for_sync()] { return sync_descriptor(file.get()); });
+    std::optional<Status> settled;
+    if (call.number(1) != 0) settled = own->status().value_or(Status{});
+    // A store through a mapping sets the times only if its page has been synced since the last.
+    sync = parts_.syncer.run([file = own->reopen_for_sync(), settled] {
+      if (settled) wait_for_next_tick(*settled);
+      return sync_descriptor(file.get());
+    });
     return true;
   }
   std::map<std::uint64_t, Fd> disks;

@@ -33,13 +33,6 @@ Result<FileId> version_by_bytes(std::string times, int file) {
   }
 }
 
-/// Times are coarse, so a file that changed just now could change again and look the same.
-void wait_for_next_tick(const Status& status) {
-  const Duration tick = status.stx_ctime.tv_nsec == 0 ? Duration(2s) : Duration(20ms);
-  const Duration age(kernel_time_ns() - to_ns(status.stx_ctime));
-  std::this_thread::sleep_for(std::clamp(tick - age, Duration{}, tick));
-}
-
 Result<> check_room(const Status& source, int draft) {
   struct statvfs disk{};
   TRY(checked(::fstatvfs(draft, &disk)));
@@ -71,6 +64,12 @@ Result<> copy_bytes(int source, int draft, const Status& status,
 }
 
 }  // namespace
+
+void wait_for_next_tick(const Status& status) {
+  const Duration tick = status.stx_ctime.tv_nsec == 0 ? Duration(2s) : Duration(20ms);
+  const Duration age(kernel_time_ns() - to_ns(status.stx_ctime));
+  std::this_thread::sleep_for(std::clamp(tick - age, Duration{}, tick));
+}
 
 std::string times_of(const Inode& file) {
   const Result<Status> found = file.status();

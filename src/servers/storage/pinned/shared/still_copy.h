@@ -16,6 +16,9 @@ struct StillCopy {
 
 [[nodiscard]] inline ObjectId object_of(FileId version) { return ObjectId{version.high >> 1}; }
 
+/// Times are coarse, so a file that changed just now could change again and look the same.
+void wait_for_next_tick(const Status& status);
+
 /// With its identity and size. A power cut can take back a file's times and keep its bytes, so the
 /// times of one boot and mount never equal those of another.
 [[nodiscard]] std::string times_of(const Inode& file);
