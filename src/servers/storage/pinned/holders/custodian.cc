@@ -1,6 +1,7 @@
 // The custodian's side of custody.h.
 
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -59,11 +60,21 @@ class Custodian {
     return static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(next - now).count());
   }
 
+  /// The server was in no append, so that is no reason to stay.
+  void drop_pouch_if_empty() {
+    const auto pouch = kept_.find(CustodyNote::pouch);
+    int bytes = 0;
+    if (pouch != kept_.end() && ::ioctl(pouch->second.file.get(), FIONREAD, &bytes) == 0 &&
+        bytes == 0)
+      kept_.erase(pouch);
+  }
+
   void hear_server() {
     CustodyNote note;
     Result<std::vector<Fd>> files = receive_parcel(server_, note);
     if (!files) {
       server_ = {};
+      drop_pouch_if_empty();
       const Instant now = Instant::clock::now();
       for (auto& [key, kept] : kept_) kept.end = now + std::min(kept.end - now, kept.note.stay);
     } else if (files->empty()) {

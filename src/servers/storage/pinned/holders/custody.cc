@@ -59,7 +59,11 @@ std::vector<std::pair<CustodyNote, Fd>> Custody::inherit() {
   Result<std::vector<Fd>> files;
   while ((files = receive_parcel(socket_, note)) && !files->empty()) {
     kept_[note.key()] = {};
-    locks.emplace_back(note, std::move(files->front()));
+    if (note.key() == CustodyNote::pouch) {
+      pouch_ = std::move(files->front());
+    } else {
+      locks.emplace_back(note, std::move(files->front()));
+    }
   }
   // One that hangs up still has its server. One that is silent would pass for the host's program.
   if (!files && files.error().code == ECONNRESET) process_ = {};

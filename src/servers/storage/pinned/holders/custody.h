@@ -41,13 +41,16 @@ struct CustodyNote {
   Duration stay{};
 
   using Key = std::pair<std::uint64_t, std::uint64_t>;
+  /// In place of a file's, for the socket of an AppendWitness.
+  static constexpr Key pouch{0, 2};
   [[nodiscard]] Key key() const { return {object, is_whole_file}; }
 };
 
 /// How long either waits for the other.
 inline constexpr Duration custody_patience = 5s;
 
-/// The server's side. It starts a custodian at its first lock, and replaces one that dies or hangs.
+/// The server's side. It starts a custodian at its first lock or append, and replaces one that dies
+/// or hangs.
 class Custody {
  public:
   Custody(Path folder, Path root, LaunchCustodian launch);
@@ -58,6 +61,8 @@ class Custody {
 
   /// At a start: what is left of the last server's locks. Only `keep` lengthens their stay.
   std::vector<std::pair<CustodyNote, Fd>> inherit();
+  /// What that found under CustodyNote::pouch, if anything.
+  Fd take_pouch() { return std::exchange(pouch_, {}); }
   /// If `file` has expired, the custodian closes its copy too.
   void keep(CustodyNote::Key key, const std::weak_ptr<const Fd>& file, Duration stay);
   void do_chores();
@@ -79,6 +84,7 @@ class Custody {
   Fd socket_;
   Fd process_;
   std::map<CustodyNote::Key, Kept> kept_;
+  Fd pouch_;
   /// Then only the chores try again.
   bool has_failed_ = false;
 };

@@ -107,10 +107,12 @@ Result<> Editor::after_commit() {
       continue;
     }
     const Result<std::int64_t> offset = apply_edit(edit.intent, *edit.file, [&] {
-      if (is_under_lock(edit.intent) || edit.intent.kind() == Intent::APPEND)
-        attempts_.note_writing(edit.number, *edit.file);
+      const bool is_append = edit.intent.kind() == Intent::APPEND;
+      if (is_append) appends_.begin(edit.number, edit.file->writer().value_or(-1));
+      if (is_append || is_under_lock(edit.intent)) attempts_.note_writing(edit.number, *edit.file);
     });
     TRY(note_outcome(edit, offset));
+    appends_.end();
     if (!offset) {
       failed.insert(edit.id());
     } else if (edit.intent.kind() == Intent::WRITE && failed.contains(edit.id())) {

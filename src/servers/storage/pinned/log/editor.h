@@ -6,6 +6,7 @@
 
 #include "servers/storage/files/file_jobs.h"
 #include "servers/storage/files/syncer.h"
+#include "servers/storage/pinned/shared/append_witness.h"
 #include "servers/storage/pinned/shared/edit_redo.h"
 #include "servers/storage/pinned/shared/inventory.h"
 
@@ -29,13 +30,14 @@ struct Span {
 class Editor {
  public:
   Editor(Objects& objects, IntentLog& log, Attempts& attempts, Syncer& syncer, FileJobs& jobs,
-         Inventory& inventory)
+         Inventory& inventory, AppendWitness& appends)
       : objects_(objects),
         log_(log),
         attempts_(attempts),
         syncer_(syncer),
         jobs_(jobs),
-        inventory_(inventory) {}
+        inventory_(inventory),
+        appends_(appends) {}
 
   /// This must be the last step of a call that succeeds. `found` is the file's status.
   void add(Intent intent, ObjectId id, const Inode& file, const Status& found);
@@ -116,6 +118,7 @@ class Editor {
   Syncer& syncer_;
   FileJobs& jobs_;
   Inventory& inventory_;
+  AppendWitness& appends_;
 
   List unapplied_;
   List applied_;

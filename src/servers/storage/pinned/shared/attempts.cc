@@ -136,6 +136,13 @@ Result<> Attempts::try_change(std::size_t index, Marks::Way way, const Inode& fo
   return made;
 }
 
+void Attempts::note_unmade(std::int64_t number, std::int64_t size) {
+  if (found_.writing.number != number) return;
+  found_.writing.size = size;
+  // For the next start, if this one dies.
+  std::ignore = write(found_.writing, found_.writing);
+}
+
 std::optional<Attempts::Landing> Attempts::landing_of(std::int64_t number,
                                                       const Inode& file) const {
   const Landing& landing = found_.landings[number % landings_max];

@@ -75,6 +75,8 @@ class Attempts {
 
   // What the last incarnation left.
 
+  /// For an append that is proven never to have been made, in a file of this size.
+  void note_unmade(std::int64_t number, std::int64_t size);
   [[nodiscard]] std::optional<Landing> landing_of(std::int64_t number, const Inode& file) const;
   /// Whether it was applied, and nothing suggests that a power cut has taken that back.
   [[nodiscard]] bool has_landed(const Edit& edit, const Inode& file) const;
