@@ -49,3 +49,23 @@ The server never saw or confirmed the file. If the original is in reach, the ser
 ## A shared mapping in an outage
 
 The mapper's node used to look at the file itself, and went on if that showed no rewrite. It now always waits for the server, which is the only part that can know. This narrows **progress**, and deletes the guess.
+
+## An equal append after a kill
+
+[Times](time-of-death.md) cannot tell the server's append from the host's, if that came just before the kill. But the system call moves its descriptor's position, and a descriptor can outlive its process.
+
+| Option | Verdict |
+|---|---|
+| Give the custodian each appending descriptor | It would close them late, so a program that had just been written could give `ETXTBSY`, and a disk could stay busy |
+| **Keep the descriptor in a socket's queue during the call, and give the custodian that socket once** | Chosen. It costs three more system calls for each append, and wakes nobody. The custodian ends at once if the server dies with that queue empty |
+
+Only a position of zero is used, as proof that the call wrote nothing. Any other is judged as before.
+
+**What cannot be decided.** After a power cut, or if the custodian is killed too, [both histories leave the same disk](time-of-death.md#what-cannot-be-decided). An append that a start is redoing when it is killed again also goes by times alone.
+
+## Stores through the host's mapping
+
+Such a store sets the file's times only if its page has been synced since the last one. A copy now takes the file's status, and then has the server wait for the clock's next tick and sync the file. Any later store then shows.
+The order matters: a store between an earlier sync and the status would hide all that follow it. It costs one call and one sync for each copy of over 1 MiB, and for each mounted program.
+
+**What cannot be decided.** tmpfs never sets times for such stores, and in a growing file an append sets them too. More readings then only make a mix unlikely. A mapping of up to 1 MiB is a single `read`, which can mix versions on Linux too.

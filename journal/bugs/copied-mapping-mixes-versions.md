@@ -26,3 +26,5 @@ One that 0.2.0 had begun to load is finished unchecked.
 **Tests.** `CopiedMapping.*` and `CopiedProgram.*`. Four and two of them fail without the fix.
 
 **Cost.** Such a mapping sends twice its bytes through the log. That was not timed. It also fails if others keep overwriting another part of the file.
+
+After 0.3.1, the server first [makes mapped stores set the times](../errors-in-doubt.md#stores-through-the-hosts-mapping). `CopiedMapping.IsRefusedAlsoIfThoseChangesAreStoresThroughAMapping` failed without that.
