@@ -584,6 +584,27 @@ def test_the_message_of_a_dequeue_that_is_cut_short_returns(site, number):
     assert site.run("queue", "dequeue", "jobs").stdout == body
 
 
+def test_closes_that_wait_for_another_server_do_not_make_a_queue_look_empty(site):
+    site.run("queue", "enqueue", "jobs", "--lines", "-", input="first\nsecond")
+    work(site, """
+import resource, signal
+resource.setrlimit(resource.RLIMIT_NOFILE, (8192, 8192))
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+job.ack()
+files = [os.open("/m/tile", os.O_CREAT | os.O_RDWR) for _ in range(4500)]
+print("ready", flush=True)
+signal.sigwait([signal.SIGUSR1])
+for file in files: os.close(file)
+try: jobs.try_take().ack(), print("taken", flush=True)
+except OSError as error: print(error, flush=True)""")
+    site.wait_for_lines("w", 1)
+    site.kill("storage-0")
+    site.run("kill", "--signal", "USR1", "w")
+    site.wait_for_lines("w", 2)
+
+    assert site.run("logs", "w").stdout == "ready\ntaken\n"
+
+
 def test_a_body_that_is_not_text_leaves_as_json_whole(site):
     site.run("queue", "enqueue", "jobs", os.fsdecode(b"a\xff"))
     assert json.loads(site.run("queue", "dequeue", "jobs", "--json").stdout)["body_hex"] == "61ff"

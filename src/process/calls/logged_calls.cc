@@ -96,7 +96,10 @@ void LoggedCalls::go_live(std::unique_ptr<Dispatcher> dispatcher) {
   }
 }
 
-Result<> LoggedCalls::check_room() const {
+Result<> LoggedCalls::check_room(Target target, const KnownServer* server,
+                                 std::size_t bytes) const {
+  if (!emulation_.has(quirk::shared_room_for_calls))
+    return table_->check_room_at(target, server, bytes);
   return table_->check_room(emulation_.has(quirk::fewer_calls) ? outside::old_calls_max
                                                                : outside::calls_max);
 }
@@ -119,8 +122,9 @@ Result<CallId> LoggedCalls::attach(std::string_view server, std::string_view fol
 Result<CallId> LoggedCalls::call(HandleId handle, const calls::Operation& operation) {
   const io::OnLoop lock;
   if (is_runtimes_own(operation.code())) return fail(EINVAL);
-  TRY(check_room());
-  if (const Handle& used = table_->handles().at(handle); used.is_root) {
+  const Handle& used = table_->handles().at(handle);
+  TRY(check_room(SavedCall::SERVER, used.server, calls::string_bytes(operation)));
+  if (used.is_root) {
     const Result<> allowed = grants().check_call(used.server->name, operation);
     if (!allowed) return start(answered_call(calls::refusal(EACCES, allowed.error().message)));
   }
@@ -142,7 +146,8 @@ Result<CallId> LoggedCalls::call(HandleId handle, const calls::Operation& operat
 
 Result<CallId> LoggedCalls::call_soon(HandleId handle, const calls::Operation& operation) {
   const io::OnLoop lock;
-  TRY(check_room());
+  // It may gather any number of bytes.
+  TRY(check_room(SavedCall::SERVER, table_->handles().at(handle).server, SIZE_MAX));
   release_held(handle);
   CallPtr call = table_->prepare(handle, operation);
   if (call->is_answered) return start(std::move(call));
@@ -200,7 +205,7 @@ Result<CallId> LoggedCalls::read_input() {
     upgrade_point_.on_change();
     return start(SavedCall::INPUT, {}, {});
   }
-  TRY(check_room());
+  TRY(check_room(SavedCall::INPUT, nullptr, 0));
   return start(answered_call(outcome_of(std::string())));
 }
 
@@ -214,8 +219,9 @@ Result<CallId> LoggedCalls::read_stream(std::string_view stream, std::uint64_t o
 
 Result<CallId> LoggedCalls::start(Target target, std::string_view server,
                                   const calls::Operation& operation) {
-  TRY(check_room());
-  return start(table_->prepare(target, server, operation));
+  CallPtr call = table_->prepare(target, server, operation);
+  TRY(check_room(target, call->server, call->payload_bytes));
+  return start(std::move(call));
 }
 
 CallId LoggedCalls::start(CallPtr prepared) {
@@ -460,7 +466,11 @@ void LoggedCalls::abandon(CallId id) {
 
 bool LoggedCalls::has_room_to_abandon() const {
   const io::OnLoop lock;
-  return std::ranges::count_if(table_->unanswered(), &Call::forgotten) < abandoned_calls_max;
+  const bool counts_closes = emulation_.has(quirk::shared_room_for_calls);
+  const auto is_abandoned = [&](const Call& call) {
+    return call.forgotten && (counts_closes || call.code != PERDURE_OP_CLOSE);
+  };
+  return std::ranges::count_if(table_->unanswered(), is_abandoned) < abandoned_calls_max;
 }
 
 std::vector<CallId> LoggedCalls::stray_writes() const {

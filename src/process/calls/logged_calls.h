@@ -102,7 +102,8 @@ class LoggedCalls final : public outside::Calls {
   };
 
   void save_closes(Image& image) const;
-  [[nodiscard]] Result<> check_room() const;
+  [[nodiscard]] Result<> check_room(Target target, const KnownServer* server,
+                                    std::size_t bytes) const;
   [[nodiscard]] const outside::Grants& grants();
   /// A call that needs no handle.
   Result<CallId> start(Target target, std::string_view server, const calls::Operation& operation);
