@@ -1,8 +1,8 @@
 #include "servers/proxy/server_data.h"
 
-#include <algorithm>
+#include <fnmatch.h>
 
-#include "outside/grants.h"
+#include <algorithm>
 
 namespace perdure::servers::proxy {
 namespace {
@@ -19,14 +19,17 @@ constexpr const char* schemas_in_reach = R"(
 }  // namespace
 
 Result<> check_server_data(Backend& backend, const calls::Prompt::Grants& grants) {
-  outside::Spec spec;
-  *spec.mutable_grants() = grants.all();
-  const outside::Grants given(spec);
+  // A grant with a colon is for only a part of its server.
+  const auto has_all_of = [&](const std::string& server) {
+    return std::ranges::any_of(grants.all(), [&](const std::string& pattern) {
+      return !pattern.contains(':') && ::fnmatch(pattern.c_str(), server.c_str(), 0) == 0;
+    });
+  };
   const Rows schemas = TRY(backend.read_catalog({Command{schemas_in_reach}}))[0];
   for (const Row& schema : schemas) {
     std::string server = schema.at(0);
     std::ranges::replace(server, '_', '-');
-    if (given.has_all_of(server) || given.has_all_of(schema[0])) continue;
+    if (has_all_of(server) || has_all_of(schema[0])) continue;
     return end_with(make_error(
         sqlstate::invalid_authorization,
         fmt::format("this role can reach the tables of {0}, and PostgreSQL asks it for no "
