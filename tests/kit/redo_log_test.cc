@@ -1,5 +1,7 @@
 #include "kit/sqlite/redo_log.h"
 
+#include <sqlite3.h>
+
 #include <random>
 
 #include "tests/kit/support/world.h"
@@ -14,6 +16,16 @@ using kit::sqlite::Ticket;
 /// What SQLite itself has committed.
 std::string sqlite_files(const Path& folder) {
   return read_file(folder / "server.db").value() + read_file(folder / "server.db-wal").value_or("");
+}
+
+TEST(RedoLog, AReaderThatIsSqlitesFirstUserFindsItConfigured) {
+  const ScratchFolder folder;
+  ASSERT_TRUE(RedoLog::Reader(folder.path() / "server.db").load());
+
+  const auto database = Database::open(folder.path() / "server.db", Database::Mode::read_write);
+
+  ASSERT_TRUE(database);
+  EXPECT_EQ(sqlite3_memory_used(), 0);
 }
 
 using Logged = LedgerTest;

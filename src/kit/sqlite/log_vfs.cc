@@ -184,13 +184,15 @@ int open_anchored(const char* path, int flags, int mode) {
 
 int unlink_anchored(const char* path) { return ::unlink(anchored(path).c_str()); }
 
+/// SQLite's count of memory in use costs a mutex at each allocation. It can be turned off only
+/// before any other call of SQLite, so this runs before `main` and other static initialisers.
+[[gnu::constructor(101)]] void configure_sqlite() { sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0); }
+
 }  // namespace
 
 const char* log_vfs() {
   static sqlite3_vfs vfs;
   [[maybe_unused]] static const int registered = [] {
-    // The count of memory in use costs a mutex at each allocation.
-    sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0);
     default_vfs = sqlite3_vfs_find(nullptr);
     for (const auto& [name, call] :
          {std::pair("open", reinterpret_cast<sqlite3_syscall_ptr>(open_anchored)),
