@@ -330,6 +330,13 @@ void take_back(std::vector<SavedLog> earlier, std::vector<SavedLog>& logs,
   }
 }
 
+bool has_other_voters(const SavedLog& log) {
+  for (const SavedEntry& saved : std::views::reverse(log.entries)) {
+    if (saved.entry.is_config()) return voters(saved.entry.config()).size() > 1;
+  }
+  return voters(log.config).size() > 1;
+}
+
 }  // namespace
 
 std::uint64_t bytes_of(const SavedLog& log) {
@@ -372,7 +379,8 @@ Result<Recovered> recover(io::Disk& disk, std::span<const std::string> files,
     take_back(read_set_aside(disk, recovered->damaged_files, options), recovered->logs,
               options.rewrite_bytes_max);
     for (SavedLog& log : recovered->logs) {
-      const bool is_suspect = options.is_hot_copy || options.is_old_copy;
+      // A shard's only member has no other to catch up from, and has its own rule (Replica::prove).
+      const bool is_suspect = options.is_hot_copy || (options.is_old_copy && has_other_voters(log));
       if (is_suspect && std::exchange(log.whole, false)) log.is_hot_copy = true;
     }
   }
