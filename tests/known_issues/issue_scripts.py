@@ -29,7 +29,8 @@ def for_each_script_in(folder):
 @pytest.fixture(scope="module")
 def installed():
     """The build, installed where the unprivileged users of some scripts can run it."""
-    with tempfile.TemporaryDirectory(prefix="perdure-known-issues-") as prefix:
+    # A script with a personal site covers /tmp with a folder of its own.
+    with tempfile.TemporaryDirectory(prefix="perdure-known-issues-", dir="/var/tmp") as prefix:
         os.chmod(prefix, 0o755)
         subprocess.run(["cmake", "--install", BUILD, "--strip", "--prefix", prefix], check=True)
         yield prefix
