@@ -307,7 +307,7 @@ def test_a_drain_names_the_missing_quorum_and_the_last_member_keeps_its_data(emp
     place_members(site, [0, 1, 2], "repair_after_s = 1\n")
     site.kill("etcd-1", "etcd-2")
 
-    assert "etcd has no quorum" in site.refusal("drain", "node-0")
+    assert "etcd has no quorum, or is out of reach" in site.refusal("drain", "node-0")
 
     assert not (site.dir / "etcd-0/data.old").exists()
 
