@@ -20,3 +20,9 @@ saw.
 **Second reader.** Ran the original case again, which passed, and tried nothing new.
 
 **Later.** Registers are [converted now](../register-layouts.md), and the program's own `xsave` is emulated. So any machine may join, and `drain` asks for `--yes` only if the CPUs differ in AVX-512.
+
+**A failover still parked a process** that the successor could not run, though a like node was up. Now that node marks its replica as standing last, which volume shards did already, and hands the shard to an unmarked member.
+Each member refuses a shard once, so a shard of four moves at most three times, and the coordinator does not hand it back to a marked home. The mark is in memory, since a new machine or release comes with a restart.
+Marking the member as failing was set aside: the coordinator would replace it, later bring it back, and begin again. A list in the process's record would outlast the machine that it describes.
+The mark does not say which process was refused, so once all members have one, a later process is parked without a try elsewhere.
+The tests are `failover-to-another-cpu-parks-a-job`, `AShardThatNoMemberCanServeIsPassedToEachOnce` and `test_a_process_that_no_member_can_run_is_parked_until_one_can`.

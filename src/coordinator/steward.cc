@@ -299,7 +299,8 @@ class Steward::Round {
   bool hand_back(const ShardView& shard) {
     const NodeId home{shard.config().members(0)};
     if (home == shard.owner || !is_well(home) || !terrain_.may_hold(home) ||
-        shard.lacks_copies(home) || shard.is_failing(home)) {
+        shard.lacks_copies(home) || shard.is_failing(home) ||
+        std::ranges::count(shard.status.standing_last(), home.value()) > 0) {
       return false;
     }
     if (pauses_left_ == 0 || !receivers_.insert(home).second) return true;

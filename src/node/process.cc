@@ -20,6 +20,9 @@ using process::Standing;
 
 /// How long a killed process may wait for its last writes.
 constexpr Duration kill_grace = 2s;
+/// For a member that might run the process, but is away or behind.
+constexpr Duration heir_wait_max = 30s;
+constexpr Duration heir_check_every = 100ms;
 constexpr std::size_t reports_max = 32;
 constexpr Duration memory_check_every = 500ms;
 /// By then, every wait that it is in has lasted long enough to show whether it is stuck.
@@ -256,6 +259,7 @@ void Process::reach_point(const std::string& leftovers, bool may_hold_more) {
 
 void Process::on_life_ended(Life::End end, std::string reason) {
   if (end == Life::End::parted) return on_life_parted(reason);
+  const bool is_unfit = life_->is_unfit_here(end);
   drop_life();
   watchers_.notify();
   if (end == Life::End::exited) {
@@ -270,6 +274,7 @@ void Process::on_life_ended(Life::End end, std::string reason) {
     return cleanup_.follow_end();
   }
   spdlog::warn("{}: {}", history_->spec().name(), reason);
+  if (is_unfit) return pass_on(std::move(reason), facilities_.loop.now() + heir_wait_max);
   if (end == Life::End::stuck) return stand(Standing::PARKED, std::move(reason));
   note_event("lost", reason);
 
@@ -278,6 +283,16 @@ void Process::on_life_ended(Life::End end, std::string reason) {
   const auto delay = restarts_.on_lost(facilities_.loop.now(), std::move(reason), awaits_repair);
   if (!delay) return stand(Standing::PARKED, restarts_.describe_losses());
   retry_ = facilities_.loop.after(*delay, [this] { begin_life_if_still_owner(); });
+}
+
+void Process::pass_on(std::string reason, Instant until) {
+  const process::ShardLog& log = history_->log();
+  if (facilities_.loop.now() >= until || !log.store().pass_on(log.shard())) {
+    retry_ = {};
+    return stand(Standing::PARKED, std::move(reason));
+  }
+  retry_ = facilities_.loop.after(
+      heir_check_every, [this, reason = std::move(reason), until] { pass_on(reason, until); });
 }
 
 /// A node that wakes from a pause may have been replaced. Its checkpoint is then stale.

@@ -138,6 +138,8 @@ class Process {
   void ask_what_it_holds(const std::set<std::string>& servers, const std::string& leftovers);
   /// `may_hold_more` is of messages that its checkpoint has not counted.
   void reach_point(const std::string& leftovers, bool may_hold_more);
+  /// Parks it, unless another member of its shard takes that over by then.
+  void pass_on(std::string reason, Instant until);
   void on_life_ended(process::Life::End end, std::string reason);
   void on_checkpoint_appended(process::LogIndex index, std::size_t bytes, Instant at);
   void stop_at_checkpoint(Task done);

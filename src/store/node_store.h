@@ -43,6 +43,7 @@ class NodeStore final : public Store {
   void forget(ShardId shard, const std::vector<LogIndex>& records) override;
   void erase(ShardId shard, LogIndex index) override;
   void confirm(ShardId shard, Task done) override;
+  [[nodiscard]] bool pass_on(ShardId shard) override { return replicas_.find(shard)->pass_on(); }
   Hold put_blob(ShardId shard, BlobId id, std::shared_ptr<const std::string> bytes, PutHints hints,
                 Task done) override;
   Result<std::string> read_blob(BlobId id) override;

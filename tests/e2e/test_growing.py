@@ -5,7 +5,7 @@ import re
 import shutil
 import subprocess
 
-from conftest import eventually
+from conftest import Site, eventually
 from test_repair import shards, wipe
 
 # As a CPU that keeps its AVX registers elsewhere.
@@ -118,6 +118,24 @@ def test_another_cpu_may_join_but_a_drain_onto_it_needs_a_yes(site):
 
     wipe(site, "node-2")
     site.run("up", "--only", "node-2", env=other_cpu)
+
+
+def test_a_process_that_no_member_can_run_is_parked_until_one_can(site: Site) -> None:
+    subprocess.run(["gcc", "-shared", "-fPIC", "-x", "c", "-", "-o", site.work / "cpu.so"],
+                   input=OTHER_CPU, text=True, check=True)
+    other_cpu = {**site.env, "LD_PRELOAD": str(site.work / "cpu.so"),
+                 "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
+    site.run("run", "--detach", "--name", "job", "--", "sleep", 1000)
+    site.run("checkpoint", "job")
+    site.run("down", "--only", "node-*")
+    site.run("up", "--only", "node-*", env=other_cpu)
+
+    assert "layout for the AVX registers" in site.wait_for_state("job", "parked")["reason"]
+
+    site.run("down", "--only", "node-2")
+    site.run("up", "--only", "node-2")
+    site.run("resume", "--detach", "job")
+    assert site.wait_for_state("job", "running")["node"] == "node-2"
 
 
 def test_a_site_moves_from_its_only_node_to_another(empty_site):

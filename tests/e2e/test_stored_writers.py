@@ -1,5 +1,5 @@
 """Release 0.2.0 let a write on a mount return before its answer. Processes that it left with such
-writes must carry on once those have landed. One that was told of a success that was not so is ended.
+writes must carry on once those have landed. One whose write failed untold is ended.
 
 tests/stored_sites/make_writers.py has stored them.
 """

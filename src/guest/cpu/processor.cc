@@ -15,7 +15,7 @@ namespace perdure::guest {
 
 Processor::Processor(HostProcess& host, HostThread& thread, Memory& memory, const CpuModel& cpu,
                      VectorArea vectors)
-    : host_(host), thread_(thread), memory_(memory), cpu_(cpu), vectors_(vectors) {
+    : host_(host), thread_(thread), memory_(memory), cpu_(cpu), vectors_(std::move(vectors)) {
   vectors_.reset();
 }
 

@@ -92,6 +92,13 @@ class Life {
   /// As Kernel::early_status, while an upgrade watches it.
   [[nodiscard]] int early_status() const { return early_status_; }
   [[nodiscard]] bool has_kernel() const { return kernel_ != nullptr; }
+  /// Whether it came to that end because this node's CPU or release cannot run it.
+  [[nodiscard]] bool is_unfit_here(End end) const {
+    if (!is_restored_) return end == End::stuck;
+    const kernel::Kernel* last = kernel();
+    return last != nullptr && last->state() == kernel::Kernel::State::lost &&
+           last->ending().error == ENOTSUP;
+  }
   /// Null once the program has ended, and while it is in a slow system call.
   [[nodiscard]] const kernel::Kernel* kernel() const {
     return strand_.is_running() ? nullptr : kernel_.get();

@@ -87,6 +87,8 @@ class Replica {
   [[nodiscard]] Result<> hand_over(NodeId heir);
   [[nodiscard]] Result<> accept_loss(Duration wall_time);
   [[nodiscard]] Result<> vouch();
+  /// As Store has it.
+  [[nodiscard]] bool pass_on();
 
   /// Lets what has been appended leave, at the next `flow` or `step`.
   void launch();

@@ -68,6 +68,7 @@ ShardStatus status_of(const Replica& replica, const ReplicaContext& context) {
     const Report* report = replica.roster().find(node);
     if (!replica.leading()->keeps_up(report)) status.add_ailing(node.value());
     if (report != nullptr && report->is_failing) status.add_failing(node.value());
+    if (report != nullptr && report->stands_last) status.add_standing_last(node.value());
     if (!replica.is_complete(node)) status.add_lacking_copies(node.value());
   }
   status.set_needs_spares(replica.spare_watch().needs_spares());
