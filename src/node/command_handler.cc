@@ -278,7 +278,7 @@ void CommandHandler::create(JobPtr job) {
       job->must_finish = true;
       return retry_on_change(std::move(job), *earlier, &CommandHandler::create);
     }
-    if (earlier->history().is_unpacked()) {
+    if (earlier->history().is_unpacked() || earlier->remains().is_sealing()) {
       // Nobody would expect the new program long after the command was interrupted.
       if (facilities_.loop.now() - job->arrived_at > packing_wait_max) job->must_finish = false;
       return await_packing(std::move(job), *earlier, &CommandHandler::create);
@@ -286,7 +286,7 @@ void CommandHandler::create(JobPtr job) {
     if (const Result<> sealed = earlier->check_journals_are_sealed(); !sealed) {
       return confirm(std::move(job), std::unexpected(sealed.error()));
     }
-    if (earlier->is_unsealed()) earlier->remove(false);
+    if (earlier->is_unsealed()) earlier->remains().remove(false, true);
   }
   if (shard_.log().room().reported().bytes == 0) {
     return job->responder.refuse(no_room(shard_, "another process"));
@@ -415,6 +415,10 @@ void CommandHandler::command(JobPtr job, Process& process) {
       }
       if (const Result<> sealed = process.check_journals_are_sealed();
           !sealed && job->request.command() == Request::REMOVE) {
+        if (process.remains().is_sealing()) {
+          process.remains().give_up_leftovers();
+          return retry_on_change(std::move(job), process, &CommandHandler::act);
+        }
         return confirm(std::move(job), std::unexpected(sealed.error()));
       }
       process.remove(job->request.command() == Request::PURGE);

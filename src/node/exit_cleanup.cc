@@ -163,13 +163,21 @@ void ExitCleanup::on_sealed() {
   follow_end();
 }
 
-void ExitCleanup::remove(bool purge) {
+void ExitCleanup::give_up_leftovers() {
+  if (!history_.is_unpacked()) return;
+  sealer_.reset();
+  packer_.reset();
+  on_packed({.description = "its private files were given up"});
+}
+
+void ExitCleanup::remove(bool purge, bool keeps_leftovers) {
   INVARIANT(history_.standing().state() >= Standing::ENDED);
   sealer_.reset();
   packer_.reset();
   process::Checkpoint checkpoint = last_checkpoint();
   auto& streams = *checkpoint.mutable_streams();
   const auto dropped = std::ranges::remove_if(streams, [&](const process::Stream& stream) {
+    if (keeps_leftovers && process::holds_leftovers(stream.name())) return false;
     return purge || !outside::is_journal(stream.name());
   });
   streams.erase(dropped.begin(), dropped.end());

@@ -49,7 +49,9 @@ class ExitCleanup {
   /// It has ended: tells its servers, and packs its leftovers, unless that has been done.
   void follow_end();
   /// Of one that has ended: drops its output, and with `purge` its journals too.
-  void remove(bool purge);
+  void remove(bool purge, bool keeps_leftovers = false);
+  /// Of one that is unpacked: drops its image, and the private files that only that has.
+  void give_up_leftovers();
   /// Drops what its Retention no longer keeps. No replay may be left to do.
   void expire();
   /// Call it a few times a second while it is ending or unsealed. The end of one that an operator

@@ -149,6 +149,24 @@ def test_a_replacement_keeps_those_of_a_process_that_it_ends(lone):
     assert leftovers(lone) == [("tmp/third", b"3")]
 
 
+def test_a_replacement_amid_a_replay_keeps_the_earlier_ones_and_a_long_journal(lone):
+    start(lone, REPORT + IDLE)
+    printed(lone, "written")
+    start(lone, """
+os.write(os.open("/perdure/journal/j", os.O_WRONLY | os.O_CREAT), bytes(3 << 20))
+end = time.monotonic() + 2
+while time.monotonic() < end: sum(range(10 ** 6))
+print("busy")
+time.sleep(1000)""", "--replace", "--checkpoint-every", 86400)
+    printed(lone, "busy")
+    kill_and_wait([lone.processes()["p"]["pid"]])
+
+    lone.run("run", "--replace", "--name", "p", "--", "sh", "-c", "printf 2 > /tmp/second")
+
+    assert leftovers(lone) == [*KEPT, ("tmp/second", b"2")]
+    assert len(lone.run("journal", "p", "j", text=False).stdout) == 3 << 20
+
+
 def test_a_failed_replacement_hands_them_on(lone):
     start(lone, REPORT + IDLE)
     printed(lone, "written")
