@@ -36,6 +36,10 @@ def test_all_three_carry_on(unpack: Callable[[Path], Site], archive: Path,  # no
     for file in (stored / "appendonlydir").iterdir():
         shutil.copyfile(file, redis.data / "appendonlydir" / file.name)
     write_urls(site, postgres, redis.start())
+    # From 0.3.1 a server records its folder, and so can tell that this one is a copy.
+    if archive.name != "0.3.0.tar.xz":
+        for server in ("ledger-0", "queue-0"):
+            (site.dir / server / "not-a-copy").touch()
     site.run("up")
 
     site.run("ledger", "transfer", "customer", "carrier", 1)
