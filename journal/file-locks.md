@@ -12,7 +12,7 @@ program that is alone with its file, or durability would make SQLite less reliab
 | Option | Verdict |
 |---|---|
 | The kit's lease as it was: it ends at its term | A lone holder that is paused or down for a term gets `EIO`. A long term only trades that against waiters. |
-| No term: a lock lasts until its process ends | Simple and safe, since a durable process always comes back. But a parked process would block everyone until an operator came. |
+| No term: a lock lasts until its process ends | [Now the default](locks-have-no-term.md). Simple and safe, since a durable process always comes back. But a parked process would block everyone until an operator came. |
 | Take the lock again after the resume, if it is free | Wrong. Another process may have held it and changed the file in between. |
 | **Lapse at the term, revoke only on a conflict** | Chosen. It is NFSv4's "courteous server". |
 

@@ -7,6 +7,10 @@ The workers expect no error there, so two of them went on with a wrong idea of a
 
 **Cause.** While a process holds a lock, [all its calls carry the fencing token](../../docs/design/locks.md). That the lock was lost is inferred from the locking thread's error.
 
-**Still open.** No fix was tried. Perdure cannot always tell which threads work under a lock, so sparing the others could let a holder's change land.
+The check's lock was on another server than the failed calls. Those failed too, since each thread's write was guarded by that lock.
 
-**Test.** `lost-lock-fails-an-unrelated-thread` is expected to fail.
+**Fix.** Perdure cannot tell which threads work under a lock. So [a lock now has no term, and its loss ends the whole process](../locks-have-no-term.md).
+That also ends three related bugs: such a holder still printed, its polling helper's change landed, and its logging thread was refused for good.
+
+**Test.** `lost-lock-fails-an-unrelated-thread`, `holder-that-lost-its-lock-still-prints`, `polling-helper-outlasts-a-lost-lock` and `log-thread-is-refused-after-a-lost-lock` in `tests/fixed_issues`,
+and `tests/e2e/test_work_under_lost_locks.py`. The outside check's lapsers keep a term of 1 s, beside workers with none.

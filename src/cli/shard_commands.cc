@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/processes/lost_takers.h"
 #include "cli/shards.h"
 #include "coordinator/terrain.h"
 #include "site/identity/founding.h"
@@ -282,6 +283,14 @@ Result<int> accept_loss(const Options& options) {
     fmt::print(
         "A replicated server of these shards may lack confirmed writes, so it waits for `perdure "
         "server rebind`. `perdure status` lists them.\n");
+  }
+  std::fflush(stdout);
+  Fleet fleet(TRY(open_site(options.location)));
+  if (const Result<> freed = end_lost_lock_holders(fleet); !freed) {
+    fmt::print(stderr,
+               "perdure: {}. If a process was lost with a file lock, free that with `perdure kill "
+               "NAME` once its server runs\n",
+               freed.error().message);
   }
   return 0;
 }

@@ -37,6 +37,10 @@ Vfs::Parts::Parts(outside::Outside& outside, const outside::Spec& spec, MemoryGa
     for (auto& [server, held] : locks) TRY(held.confirm_for_elsewhere(memo));
     return {};
   };
+  services.confirm_locks_for_output = [this](Memo& memo) -> Result<> {
+    for (auto& [server, held] : locks) TRY(held.confirm_for_output(memo));
+    return {};
+  };
   for (int index = 0; index < spec.mounts_size(); ++index) {
     const std::uint64_t device = Mount::device_of(spec, index);
     auto& shared = locks.try_emplace(spec.mounts(index).server(), services, changes, locks, device)
@@ -166,6 +170,27 @@ std::vector<Duration> Vfs::lock_deadlines() const {
 
 Result<> Vfs::confirm_locks(Memo& memo) { return parts_->services.confirm_locks(memo); }
 
+Result<> Vfs::confirm_locks_for_output(Memo& memo) {
+  return parts_->services.confirm_locks_for_output(memo);
+}
+
+std::uint64_t Vfs::lock_token(const std::string& server) const {
+  const auto found = parts_->locks.find(server);
+  return found == parts_->locks.end() ? 0 : found->second.token();
+}
+
+void Vfs::on_lease_ended(const std::string& server, std::uint64_t token) {
+  if (const auto found = parts_->locks.find(server); found != parts_->locks.end())
+    found->second.on_lease_ended(token);
+}
+
+const std::string* Vfs::server_of_lost_locks() const {
+  for (const auto& [server, locks] : parts_->locks) {
+    if (locks.is_lost()) return &server;
+  }
+  return nullptr;
+}
+
 void Vfs::guard(calls::Operation& operation) const {
   for (const auto& [server, locks] : parts_->locks) locks.guard(operation);
 }
@@ -271,7 +296,7 @@ Result<> Vfs::drain(Memo& memo, bool has_failed) {
   const bool fails_on_trial =
       has_failed && has_shared_tmp() && !parts_->services.has(quirk::failed_trial_hands_over) &&
       memo.first(key, memo.note(key) == nullptr && outside().control.read_is_on_trial()) != 0;
-  if (!fails_on_trial) {
+  if (!fails_on_trial && server_of_lost_locks() == nullptr) {
     for (const auto& folder : parts_->shared_tmps) TRY(folder->hand_over(memo, outside()));
   }
   return write_behind() != nullptr ? write_behind()->check_none_lost() : Result<>{};

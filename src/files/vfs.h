@@ -130,6 +130,13 @@ class Vfs {
   /// Before a call that changes something: EIO if a lock on a mount has been lost. It blocks only
   /// after a resume or a refusal.
   Result<> confirm_locks(Memo& memo);
+  /// The same before output, as ServerLocks::confirm_for_output.
+  Result<> confirm_locks_for_output(Memo& memo);
+  /// As ServerLocks::token, and 0 for a server that is not mounted.
+  [[nodiscard]] std::uint64_t lock_token(const std::string& server) const;
+  void on_lease_ended(const std::string& server, std::uint64_t token);
+  /// A server that has taken its file locks away, or null. If there is one, the image must end.
+  [[nodiscard]] const std::string* server_of_lost_locks() const;
   /// After that, for a write to a server: it gets EIO too if one is lost before it runs.
   void guard(calls::Operation& operation) const;
   /// The running times at which waits in that, or in a change on a mount, give up.

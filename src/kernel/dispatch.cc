@@ -27,6 +27,7 @@ const Table& table_of(const System& system) {
 Reply run_handler(Syscall& call) {
   if (call.system().starting) return start_first_program(call);
   TRY(write_behind::hold_while_in_doubt(call));
+  if (call.vfs().server_of_lost_locks() != nullptr) return files::blocked();
   TRY(hold_for_early_writes(call));
   TRY(hold_for_upgrade(call));
   Space& space = *call.process().space;

@@ -290,8 +290,10 @@ bool finish_ending(System& system) {
   if (system.ending->status != 0) system.conversations().abandon();
   if (system.conversations().has_calls() && !system.killed_while_ending) return false;
   Ending& ending = *system.ending;
-  const bool is_killed = ending.signal == SIGKILL && system.has(quirk::kill_drops_leftovers);
-  const bool keeps = !system.has(quirk::no_leftovers) && !system.killed_while_ending && !is_killed;
+  const bool is_killed =
+      (ending.signal == SIGKILL && system.has(quirk::kill_drops_leftovers)) ||
+      (system.killed_while_ending && system.has(quirk::late_kill_drops_leftovers));
+  const bool keeps = !system.has(quirk::no_leftovers) && !is_killed;
   const Result<> kept = keeps ? system.vfs().keep_leftovers(system.ending_memo()) : fail(ECANCELED);
   if (!kept && files::must_run_again(kept.error())) return false;
   system.ending_memo().clear();
@@ -307,6 +309,11 @@ bool finish_ending(System& system) {
     ending.signal = SIGKILL;
     ending.status = signal_status_base + SIGKILL;
     ending.reason = "SIGKILL, before its last writes were answered";
+  }
+  if (const std::string* server = system.vfs().server_of_lost_locks()) {
+    if (ending.status == 0) ending.status = EX_IOERR;
+    ending.has_succeeded = false;
+    add_reason(fmt::format("it lost a file lock on {}", *server));
   }
   if (!sent && !files::must_run_again(sent.error())) {
     if (ending.status == 0) ending.status = EX_IOERR;

@@ -62,6 +62,17 @@ std::vector<std::string> HostedKernel::servers_with_locks() const {
   return system_.vfs().servers_with_locks();
 }
 
+std::uint64_t HostedKernel::lock_token(const std::string& server) const {
+  return system_.vfs().lock_token(server);
+}
+
+bool HostedKernel::on_lease_ended(const std::string& server, std::uint64_t token) {
+  system_.vfs().on_lease_ended(server, token);
+  if (system_.vfs().server_of_lost_locks() == nullptr) return false;
+  signal_all(system_, SIGKILL);
+  return true;
+}
+
 bool HostedKernel::holds_host_locks() const { return system_.vfs().holds_host_locks(); }
 
 int HostedKernel::host_pid() const {

@@ -26,6 +26,8 @@ class HostedKernel : public Kernel {
   [[nodiscard]] std::vector<guest::PageKeeper*> page_keepers() override;
   [[nodiscard]] Ending ending() const override;
   [[nodiscard]] std::vector<std::string> servers_with_locks() const override;
+  [[nodiscard]] std::uint64_t lock_token(const std::string& server) const override;
+  bool on_lease_ended(const std::string& server, std::uint64_t token) override;
   [[nodiscard]] bool holds_host_locks() const override;
   [[nodiscard]] int early_status() const override {
     return system_.aftermath ? system_.aftermath->ending.status : 0;

@@ -166,6 +166,12 @@ class Kernel {
   [[nodiscard]] virtual bool is_ending() const { return false; }
   /// The servers on which the program holds file locks.
   [[nodiscard]] virtual std::vector<std::string> servers_with_locks() const = 0;
+  /// Of the lease behind its locks on that server, or 0.
+  [[nodiscard]] virtual std::uint64_t lock_token(const std::string& /*server*/) const { return 0; }
+  /// An event, like `signal`. If it holds locks under that token it is killed, and this gives true.
+  virtual bool on_lease_ended(const std::string& /*server*/, std::uint64_t /*token*/) {
+    return false;
+  }
   [[nodiscard]] virtual bool holds_host_locks() const { return false; }
   /// A write on a mount has failed, and the program has not been told.
   [[nodiscard]] virtual bool has_untold_failure() const = 0;

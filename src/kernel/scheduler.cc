@@ -180,6 +180,15 @@ bool may_have_chores(System& system) {
           std::ranges::any_of(system.processes(), awaits_writes));
 }
 
+/// Nobody can tell which of its threads and children rely on a file lock, so its loss ends them
+/// all. True if any was left.
+bool kill_if_locks_are_lost(System& system) {
+  if (system.vfs().server_of_lost_locks() == nullptr || system.ending) return false;
+  const std::uint64_t pending = count_pending_signals(system);
+  signal_all(system, SIGKILL);
+  return count_pending_signals(system) != pending;
+}
+
 }  // namespace
 
 void settle(System& system) {
@@ -188,6 +197,7 @@ void settle(System& system) {
   tidy(system);
   // It has been told that a write succeeded, and must not act on that.
   if (system.vfs().early_writes().error() != 0) signal_all(system, SIGKILL);
+  kill_if_locks_are_lost(system);
   system.conversations().advance();
   announce_exits(system);
   fire_timers(system);
@@ -198,11 +208,12 @@ void settle(System& system) {
     serve_all(system);
     if (write_behind::conclude(system)) serve_all(system);
     abandon_after_failure(system);
-  } while (!system.lost() && (system.conversations().advance() || fire_timers(system) ||
-                              is_due(system, next_alarm(system, seen).at)));
+  } while (!system.lost() && (kill_if_locks_are_lost(system) || system.conversations().advance() ||
+                              fire_timers(system) || is_due(system, next_alarm(system, seen).at)));
   if (system.lost()) return;
 
   tidy(system);
+  if (kill_if_locks_are_lost(system)) return settle(system);
   if (system.vfs().locked_work().is_in_use() && std::ranges::none_of(system.threads(), can_run))
     note_idle_waiters(system);
   if (!system.is_parallel()) choose_thread(system);

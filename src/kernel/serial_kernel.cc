@@ -151,6 +151,11 @@ class SerialKernel final : public HostedKernel {
         write_behind::is_in_doubt(system())) {
       lender.withdraw_output();
     }
+    // A holder's output is checked against its locks.
+    if (lender.offers_output() && !system().has(quirk::survived_lock_losses) &&
+        !system().vfs().servers_with_locks().empty()) {
+      lender.withdraw_output();
+    }
     // The kernel must see a reading of the clock, to drop those bytes.
     const bool lends_time = !system().vfs().read_ahead().has_bytes();
     lender.lend(guest, thread, terms,

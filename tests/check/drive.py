@@ -17,6 +17,7 @@ import time
 import traceback
 from pathlib import Path
 
+import lapsers
 from failover import Failovers
 from faults import off, on, together
 from features import Features
@@ -111,6 +112,8 @@ def collect():
             str(path.relative_to(root)): path.read_bytes().decode("latin-1")
             for path in root.rglob("*")
             if path.is_file() and path.name != "bank.db"})
+    note("lapsers", **lapsers.evidence(lambda name: (root / name).read_text(),
+                                       lambda name: insist("journal", name, "lives")))
     try:
         bank = sqlite3.connect(root / "bank.db")
         note("bank", state=bank.execute("PRAGMA integrity_check").fetchone()[0],

@@ -474,6 +474,8 @@ class Faults:
     def pause(self):
         """Holders of leases and locks stay away for longer than their terms."""
         names = [f"{role}-{self.rng.randrange(3)}" for role in ("locker", "leaser", "taker")]
+        lapser = f"lapser-{self.rng.randrange(3)}"  # It may be between two starts.
+        self.world.command("pause", lapser)
         status = self.world.command("pause", *names)[0]
         since = time.time()
         self.cycle(self.pick(self.nodes, 2), 1)
@@ -482,6 +484,7 @@ class Faults:
             self.world.note("paused", since=since, names=names,
                             states=[one["state"] for one in self.load.processes(*names)])
         self.world.insist("resume", "--detach", *names)
+        self.world.command("resume", "--detach", lapser)
 
     def down_while_cut(self):
         """An orderly stop of a machine, while another is cut off."""

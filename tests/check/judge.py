@@ -15,6 +15,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 from types import SimpleNamespace
 
+import lapsers
 from judge_features import FeatureSteps
 from spoil import SPOILERS, TRACED_SPOILERS
 from traced.judge_operations import OperationsJudge
@@ -30,8 +31,8 @@ grants""".split()
 # The refusals that each call may get. ENOSPC is judged apart.
 REFUSALS = dict(transfer="EDQUOT ECANCELED ENOLCK", enqueue="ECANCELED", take="ETIMEDOUT EAGAIN",
                 dequeue="ETIMEDOUT", acquire="EAGAIN", renew="ENOLCK", release="ENOLCK",
-                locked="EIO", shared="EIO", claim="EEXIST", count="ESTALE", reopen="ESTALE",
-                sql="EBUSY EIO", overwrite="EIO ENOSPC", **{"pass": "ENOENT"})
+                claim="EEXIST", count="ESTALE", reopen="ESTALE",
+                sql="EBUSY", overwrite="EIO ENOSPC", **{"pass": "ENOENT"})
 # Under these ledger-0 is sound while its machine is on, and no link to it stays cut for a second.
 SPARE_THE_LEDGER = """names_away flap_link power_node power_two power_all power_in_recovery
 checkpoint_then_power kill_programs kill_parts pause nothing renamed_folder input_from_file upgrade
@@ -471,6 +472,10 @@ class Judge(FeatureSteps):
         for note in self.r.notes["outlived"]:
             self.need("journals", note["holds"] == note["wrote"], "the journal of the ended",
                       note["wrote"], "holds", repr(note["holds"]))
+        for note in self.r.notes["lock-gap"]:
+            self.need("lock-gaps", note["holds"] == "7", "the host's count became", note["holds"])
+            self.need("lock-gaps", "lost a file lock" in note["reason"] and not note["output"],
+                      "a holder that rests on an old read went on:", note)
         for note in self.r.notes["host-lock"]:
             self.need("host-locks", not note["got"], "a program of the host got a", note["how"],
                       "that a durable program held")
@@ -805,17 +810,16 @@ class Judge(FeatureSteps):
                 if call.ok:
                     self.need("locks", text.startswith(call.tag + "\n", call.val), name,
                               "lost the write of", call)
-                elif call.err == "EIO":
-                    self.need("locks", call.end - call.t >= 1, "lost a lock well inside its term:",
-                              call)
             self.effects(name, re.findall(r"locker-\d\.\w{6}:\d+:\w{10}(?=\n)", text), calls,
                          "locks", maybe=lambda _: True)
         for note in self.r.notes["bank"]:
             self.need("locks", note["state"] == "ok", "the SQLite file is damaged:", note["state"])
             self.need("locks", [n for n, _ in note["rows"]] == list(range(len(note["rows"]))),
                       "SQLite's rows are out of step")
-            self.effects("bank.db", [tag for _, tag in note["rows"]], self.r.of("sql"), "locks",
-                         maybe=lambda c: c.err == "EIO")
+            self.effects("bank.db", [tag for _, tag in note["rows"]], self.r.of("sql"), "locks")
+        for note in self.r.notes["lapsers"]:
+            for promise, what in lapsers.violations(note, has_host_locked=False):
+                self.need(promise, False, what)
 
     def appends(self):
         for name in ("log0", "log1", "log2", "spawned"):

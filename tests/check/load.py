@@ -11,6 +11,7 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
+import lapsers
 from world import HUB, PATIENCE, PERDURE, PREFIX, Stuck
 
 PYTHON = shutil.which("python3", path=os.defpath)  # Programs run as nobody.
@@ -84,9 +85,9 @@ class Load:
                 "run", "--name", name, *options, "--bundle", self.out / "app",
                 *(f"--grant={grant}" for grant in GRANTS.get(role, ["ledger-*", "queue-*"])),
                 *["--mount", mount] * bool(mount),
-                *(word for variable in variables for word in ("--env", variable)), "--lock-term",
-                3600 if role in ("holder", "sharer", "counter") else 2, "--checkpoint-every",
-                interval, "--", *self.program]))
+                *(word for variable in variables for word in ("--env", variable)),
+                *["--lock-term", 3600] * (role in ("holder", "sharer", "counter")),
+                "--checkpoint-every", interval, "--", *self.program]))
 
     def reaches(self, name, stage=DONE, patience=PATIENCE):
         deadline = time.time() + patience
@@ -158,6 +159,8 @@ class Load:
             "touch log0 log1 log2 spawned flock lockf news baton/first")
         for name in NAMES + ["victim"]:
             insist(*self.launch(name, "--detach"))
+        for words in lapsers.launches(PYTHON, ["--mount", "/m=storage-0"], "/m", "/m"):
+            insist(*words)
         self.feeders = [background(self.feed, name) for name in ("echo-0", "echo-1")]
         self.settle()
         self.ask_health("healthy")

@@ -197,7 +197,7 @@ SPOILERS = {
     "a host's append overwritten": ("host-appends", notes("host-appends", holds="spoiled")),
     "a lock that the host gets": ("host-locks", notes("host-lock", how="spoiled", got=True)),
     "a holder that overwrites the host's work":
-    expectation("lock-gaps"),
+    ("lock-gaps", notes("lock-gap", holds="1")),
     "a write that a failed disk confirms": ("failing-disk", confirm_on_failed_disk),
     "a program that outlives its node": ("no-orphans", notes("orphans", left=99)),
     "an old disk that answers": ("old-copy", serve_old),

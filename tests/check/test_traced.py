@@ -43,7 +43,7 @@ def holds_and_fails_when_spoiled(folder, kinds, spoilers_by_promise, **cast):
 
 def test_each_promise_holds_through_faults_and_fails_on_a_spoiled_record(tmp_path):
     kinds = """kill_site kill_during_recovery freeze_node kill_program wipe_node_folder checkpoint
-    pause_worker replace kill_some_parts fail_takers lose_feeder interrupt_down"""
+    pause_worker lose_lock replace kill_some_parts fail_takers lose_feeder interrupt_down"""
     holds_and_fails_when_spoiled(tmp_path / "run", kinds, spoil.SPOILERS, workers=3,
                                  has_relays=False)
 

@@ -14,7 +14,7 @@ import time
 import faults
 from faults import NEW_MOUNT_NAMESPACE, Faults, both_ways, off, on, together
 from load import PYTHON, background
-from world import CGROUP, PERDURE, SmallSite, Stuck, sh
+from world import CGROUP, PATIENCE, PERDURE, SmallSite, Stuck, sh
 
 KINDS = faults.KINDS + """fresh_copy_payer_running fresh_copy_payer_ended fresh_copy_command
 failed_sync host_edits host_shares moved_folder clean_stop interrupted_down interrupted_dequeue
@@ -254,8 +254,12 @@ class Trials(Faults):
                 os.utime(file.fileno(), ns=(before.st_atime_ns, before.st_mtime_ns))
                 os.fsync(file.fileno())
             self.annex.release()
-            self.insist("kill", "--signal", "USR1", name)
-            self.load.expect(name)
+            self.note("ended", name=name)
+            self.command("kill", "--signal", "USR1", name)  # It may have been ended already.
+            self.command("wait", name, timeout=PATIENCE)
+            [ended] = self.load.processes(name)
+            self.note("lock-gap", reason=ended["reason"] or "", holds=self.read_back(case),
+                      output=self.insist("logs", name))
 
     def moved_folder(self):
         """As the runbook moves a server: it is stopped, and its folder is copied."""

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from conftest import Site, children_of, eventually, kill_and_wait
+from lost_locks import output_of_loser, wake
 
 # It reads a count under the lock. At a signal it writes the next, by the system call that is named.
 HOLDER = """
@@ -78,6 +79,12 @@ def outcomes(site: Site) -> list[str]:
     return site.run("logs", "holder").stdout.split()[1::2]
 
 
+def assert_is_ended(site: Site, target: int = 0, invoices: str = "") -> None:
+    wake(site, "holder")
+    assert output_of_loser(site, "holder") == ["ready"]
+    assert (files(site, target) / "invoices").read_text() == invoices
+
+
 @pytest.mark.parametrize("source, target, way", ROUTES)
 def test_a_holder_does_not_act_on_what_the_host_has_changed(
         empty_site: Site, source: int, target: int, way: str) -> None:
@@ -86,8 +93,7 @@ def test_a_holder_does_not_act_on_what_the_host_has_changed(
     with gap(empty_site, "storage-0"):
         (files(empty_site, source) / "count").write_text("6")
 
-    assert outcomes(empty_site) == ["EIO", "done"]
-    assert (files(empty_site, target) / "invoices").read_text() == "7 "
+    assert_is_ended(empty_site, target)
 
 
 @pytest.mark.parametrize("source, target, way", ROUTES[1:])
@@ -109,7 +115,7 @@ def test_another_server_notices_a_change_from_its_own_outage(empty_site: Site) -
     with gap(empty_site):
         (files(empty_site, 1) / "count").write_text("6")
 
-    assert outcomes(empty_site) == ["EIO", "done"]
+    assert_is_ended(empty_site)
 
 
 def test_and_one_that_a_command_makes(empty_site: Site) -> None:
@@ -118,7 +124,7 @@ def test_and_one_that_a_command_makes(empty_site: Site) -> None:
     with gap(empty_site, "storage-0"):
         empty_site.run("storage", "put", "--server", "storage-1", "-", "count", input="6")
 
-    assert outcomes(empty_site) == ["EIO", "done"]
+    assert_is_ended(empty_site)
 
 
 def test_a_change_that_waits_through_the_gap_is_checked_too(empty_site: Site) -> None:
@@ -130,8 +136,7 @@ def test_a_change_that_waits_through_the_gap_is_checked_too(empty_site: Site) ->
         eventually(lambda: site.json("inspect", "holder")["threads"][0]["waits_in"] == "write")
         (files(site, 1) / "count").write_text("6")
 
-    site.wait_for_lines("holder", 2)
-    assert site.run("logs", "holder").stdout.split()[1] == "EIO"
+    assert_is_ended(site)
 
 
 @contextlib.contextmanager
@@ -165,9 +170,7 @@ def test_a_change_under_way_to_another_server_does_not_land_after_the_hosts(
         (files(site, 1) / "invoices").write_text("6 ")
     site.run("up")
 
-    site.wait_for_lines("holder", 2)
-    assert site.run("logs", "holder").stdout.split()[1] == "EIO"
-    assert (files(site, 1) / "invoices").read_text() == "6 "
+    assert_is_ended(site, 1, "6 ")
 
 
 # Two threads write at one cursor. The second waits for the first, which is sent back.

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 from conftest import PATIENCE_S, children_of, eventually, kill_and_wait
+from lost_locks import output_of_loser, resume, wake
 from test_writes_under_locks import LOCK, go_on, last_words, start
 
 HOLDER = LOCK + """
@@ -49,8 +50,9 @@ def custodian_of(site) -> int:
     return eventually(look)
 
 
-def test_it_keeps_the_host_out_through_each_crash_until_a_down(site):
-    start(site, HOLDER, "--lock-term", 3600)
+@pytest.mark.parametrize("term", [["--lock-term", 3600], []])
+def test_it_keeps_the_host_out_through_each_crash_until_a_down(site, term):
+    start(site, HOLDER, *term)
     for _ in range(2):
         site.kill("storage-0")
         assert not host_can_lock(site)
@@ -76,9 +78,58 @@ def test_a_waiter_of_the_host_takes_an_expired_lock(site, call):
     subprocess.run([sys.executable, "-c", waiter], cwd=site.dir / "storage-0/files", check=True,
                    timeout=PATIENCE_S)
 
-    site.run("resume", "--detach", "first")
+    resume(site, "first")
+    assert output_of_loser(site, "first") == ["ready"]
+
+
+READER = LOCK + """
+print(open("/m/weather").read(), end=" ")
+hold()
+print("mine")
+hold()
+print(attempt(lambda: os.write(lock, b"mine")))
+"""
+
+
+def test_unbroken_custody_is_no_gap(site):
+    """Nobody could take the lock, so the lock does not guard what the host has changed."""
+    (weather := site.dir / "storage-0/files/weather").write_text("rain")
+    start(site, READER)
+    custodian_of(site)
+    site.kill("storage-0")
+    weather.write_text("sun")
     go_on(site)
-    assert last_words(site) == ["EIO"]
+    site.wait_for_lines("first", 3)  # Its output does not wait for the server.
+
+    site.run("up")
+    go_on(site)
+
+    assert last_words(site) == ["done"]
+
+
+@pytest.mark.parametrize("only", [["--only", "storage-0"], []])
+def test_a_holder_with_no_term_prints_nothing_after_a_loss_in_a_gap(site, only):
+    (weather := site.dir / "storage-0/files/weather").write_text("rain")
+    start(site, READER)
+    site.run("down", *only)
+    weather.write_text("sun")
+
+    site.run("up")
+    site.run("storage", "ls")
+    wake(site, "first")
+
+    assert output_of_loser(site, "first") == ["rain ready"]
+
+
+def test_a_custodian_ends_once_its_servers_folder_is_deleted(site):
+    start(site, HOLDER)
+    custodian_of(site)
+    site.kill("storage-0")
+    assert not host_can_lock(site)
+
+    (site.dir / "storage-0/custody").unlink()
+
+    eventually(lambda: host_can_lock(site))
 
 
 def test_it_lets_the_host_in_after_its_term(site):

@@ -1,25 +1,30 @@
 """A process that has lost a lock on one server, and would change something on another."""
 
 import fcntl
+import shutil
 import socket
 
 import pytest
 from conftest import BUILD, eventually
+from lost_locks import output_of_loser, resume, wake
 from payments import open_accounts
 from test_python_signals import frozen
 
+MOUNTS = ["--mount", "/locks=storage-0", "--mount", "/data=storage-1"]
 HOLDER = """
-import errno, fcntl, os, signal, socket, sys
+import errno, fcntl, os, socket, sys, time
 sys.path.insert(0, "/locks")
 import perdure
-signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
 ledger = perdure.Ledger.open("ledger-0")
 data = os.open("/data/count", os.O_WRONLY | os.O_CREAT)
 lock = os.open("/locks/lock", os.O_WRONLY | os.O_CREAT)
 fcntl.flock(lock, fcntl.LOCK_EX)
 ledger.start_transfer("customer", "carrier", 1).wait()
+# It acts at once after its resume, so that its own call is what finds the loss.
+resumes = perdure.status().resumes
 print("locked", flush=True)
-signal.sigwait([signal.SIGUSR1])
+while perdure.status().resumes == resumes:
+    time.sleep(0.005)
 def attempt(change):
     try:
         change()
@@ -32,10 +37,9 @@ changes = [lambda: ledger.start_transfer("customer", "carrier", 1).wait(),
            lambda: socket.socket().connect(("127.0.0.1", int(sys.argv[1]))),
            lambda: os.ftruncate(data, 1),
            lambda: os.close(os.open("/data/new", os.O_WRONLY | os.O_CREAT))]
-print(*map(attempt, changes))
+first = int(sys.argv[2])
+print(*map(attempt, changes[first:] + changes[:first]))
 os.close(lock)
-print(*map(attempt, changes))
-fcntl.flock(os.open("/locks/lock", os.O_WRONLY), fcntl.LOCK_EX)
 print(*map(attempt, changes))
 """
 
@@ -46,30 +50,29 @@ def port():
         yield listener.getsockname()[1]
 
 
-@pytest.mark.parametrize("is_taken", [True, False])
-def test_it_changes_nothing_elsewhere_until_it_lets_go(empty_site, port, is_taken):
+@pytest.mark.parametrize("is_taken, first", [(False, 0), *[(True, first) for first in range(6)]])
+def test_it_changes_nothing_elsewhere(empty_site, port, is_taken, first):
     site = open_accounts(empty_site.up(nodes=1, storage=2))
     site.run("storage", "mkdir", "--server", "storage-0", "perdure")
     for file in (BUILD / "python" / "perdure").glob("*.*"):
         site.run("storage", "put", "--server", "storage-0", file, "perdure/")
-    mounts = ["--mount", "/locks=storage-0", "--mount", "/data=storage-1"]
     site.run("run", "--detach", "--name", "holder", "--lock-term", 1, "--grant", "ledger-0",
-             *mounts, "--", "/usr/bin/python3", "-c", HOLDER, port)
+             *MOUNTS, "--", "/usr/bin/python3", "-c", HOLDER, port, first)
     site.wait_for_lines("holder", 1)
     site.run("pause", "holder")
     if is_taken:
-        site.run("run", *mounts, "--", "flock", "/locks/lock", "true")
+        site.run("run", *MOUNTS, "--", "flock", "/locks/lock", "true")
 
-    site.run("resume", "--detach", "holder")
-    site.wait_for_state("holder", "running")
-    site.run("kill", "--signal", "USR1", "holder")
+    resume(site, "holder")
 
-    site.run("wait", "holder")
-    _, holding, afterwards, anew = site.run("logs", "holder").stdout.splitlines()
-    assert holding.split() == ["EIO" if is_taken else "done"] * 6
-    # A write that is only repeated may come from a buffer.
-    assert afterwards.split() == ["done"] * 2 + ["EIO" if is_taken else "done"] + ["done"] * 3
-    assert anew.split() == ["done"] * 6
+    if not is_taken:
+        site.run("wait", "holder")
+        assert site.run("logs", "holder").stdout.split() == ["locked"] + ["done"] * 12
+        return
+    assert output_of_loser(site, "holder") == ["locked"]
+    assert site.run("ledger", "balance", "carrier").stdout == "1\n"
+    assert site.run("storage", "ls", "--server", "storage-1").stdout.split()[-1:] == ["count"]
+    assert site.run("storage", "cat", "--server", "storage-1", "count").stdout == ""
 
 
 LATE_HOLDER = """
@@ -90,23 +93,25 @@ except OSError as error:
 
 def test_a_grant_that_is_read_after_a_resume_may_have_lapsed(empty_site):
     site = empty_site.up(nodes=1, storage=2)
-    mounts = ["--mount", "/locks=storage-0", "--mount", "/data=storage-1"]
-    site.run("run", "--detach", "--name", "first", "--lock-term", 1, *mounts, "--",
+    site.run("run", "--detach", "--name", "first", "--lock-term", 1, *MOUNTS, "--",
              "/usr/bin/python3", "-c", LATE_HOLDER)
     site.wait_for_lines("first", 1)
     with frozen(site, "storage-0"):
         site.run("kill", "--signal", "USR1", "first")
         eventually(lambda: site.json("inspect", "first")["threads"][0]["waits_in"] == "flock")
         site.run("pause", "first")
-    site.run("run", "--detach", "--name", "second", *mounts, "--",
+    site.run("run", "--detach", "--name", "second", *MOUNTS, "--",
              "flock", "/locks/lock", "sh", "-c", "echo locked; sleep infinity")
     site.wait_for_lines("second", 1)
 
-    site.run("resume", "--detach", "first")
+    resume(site, "first")
 
-    site.run("wait", "first")
-    # The second is the answer if the pause came before the request had left the node.
-    assert site.run("logs", "first").stdout.split()[-1] in ("EIO", "EAGAIN")
+    # It gets EAGAIN if the pause came before the request had left the node.
+    if site.wait_for_state("first", "exited")["exit_status"] == 0:
+        assert site.run("logs", "first").stdout.split() == ["opened", "EAGAIN"]
+    else:
+        assert output_of_loser(site, "first") == ["opened"]
+    assert site.run("storage", "cat", "--server", "storage-1", "count").stdout == ""
 
 
 BUSY_HOLDER = """
@@ -136,15 +141,14 @@ def test_a_holder_that_runs_on_without_its_locks_server_stops_changing_others(em
         fcntl.flock(lock, fcntl.LOCK_EX)
         before = site.run("storage", "cat", "--server", "storage-1", "count").stdout
         site.run("up")
-        site.run("wait", "holder")
+        assert output_of_loser(site, "holder") == ["locked"]
 
-    assert site.run("logs", "holder").stdout.split() == ["locked", "EIO"]
     assert site.run("storage", "cat", "--server", "storage-1", "count").stdout == before
 
 
 THREADED_HOLDER = """
-import errno, fcntl, os, signal, sys, threading
-signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1, signal.SIGUSR2])
+import errno, fcntl, os, signal, threading
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
 def change():
     signal.sigwait([signal.SIGUSR1])
     try:
@@ -156,32 +160,62 @@ other = threading.Thread(target=change)
 other.start()
 lock = os.open("/locks/lock", os.O_WRONLY | os.O_CREAT)
 fcntl.flock(lock, fcntl.LOCK_EX)
+open("/tmp/draft", "w").write("half")
 print("locked", flush=True)
-if sys.argv[1] == "guarded":
-    other.join()
-else:
-    signal.sigwait([signal.SIGUSR2])
+other.join()
 os.close(lock)
 """
 
 
-@pytest.mark.parametrize("work, outcome", [("guarded", "EIO"), ("unrelated", "done")])
-def test_another_thread_goes_on_only_if_the_taker_lets_go_without_it(empty_site, work, outcome):
+def pause_threaded_holder(empty_site, *options):
     site = empty_site.up(nodes=1, storage=2)
-    mounts = ["--mount", "/locks=storage-0", "--mount", "/data=storage-1"]
-    site.run("run", "--detach", "--name", "holder", "--lock-term", 1, *mounts, "--",
-             "/usr/bin/python3", "-c", THREADED_HOLDER, work)
+    site.run("run", "--detach", "--name", "holder", *options, *MOUNTS, "--",
+             "/usr/bin/python3", "-c", THREADED_HOLDER)
     site.wait_for_lines("holder", 1)
     site.run("pause", "holder")
-    site.run("run", *mounts, "--", "flock", "/locks/lock", "true")
-    site.run("resume", "--detach", "holder")
-    site.wait_for_state("holder", "running")
+    return site
 
-    site.run("kill", "--signal", "USR1", "holder")
-    if work == "unrelated":
-        eventually(lambda: "mkdir" in [thread["waits_in"] for thread
-                                       in site.json("inspect", "holder")["threads"]])
-        site.run("kill", "--signal", "USR2", "holder")
 
-    site.run("wait", "holder")
-    assert site.run("logs", "holder").stdout.split() == ["locked", outcome]
+def test_a_loss_ends_an_idle_holder_and_keeps_its_leftovers(empty_site):
+    site = pause_threaded_holder(empty_site, "--lock-term", 1)
+    site.run("run", *MOUNTS, "--", "flock", "/locks/lock", "true")
+
+    resume(site, "holder")
+
+    assert output_of_loser(site, "holder") == ["locked"]
+    archive = site.run("leftovers", "holder", text=False).stdout
+    assert b"draft" in archive and b"half" in archive
+
+
+def test_by_default_a_lock_has_no_term_and_its_paused_holder_is_named(empty_site):
+    site = pause_threaded_holder(empty_site)
+    site.run("run", "--detach", "--name", "rival", *MOUNTS, "--", "flock", "/locks/lock", "true")
+
+    eventually(lambda: "held by holder (paused)"
+               in site.run("ps", "--stuck", "--after", "0.2s", check=False).stdout)
+    [(expires_ns,)] = site.query("storage-0", "SELECT expires_ns FROM kit_leases")
+    assert expires_ns > 50 * 365 * 86400e9
+
+    resume(site, "holder")
+    [lease] = eventually(lambda: site.json("inspect", "holder").get("leases"))
+    assert (lease["term_s"], lease["left_s"]) == (None, None)
+    wake(site, "holder")
+    site.run("wait", "holder", "rival")
+    assert site.run("logs", "holder").stdout.split() == ["locked", "done"]
+
+
+def test_accept_loss_frees_the_lock_of_a_process_that_was_lost_with_its_disk(lone):
+    mount = ["--mount", "/locks=storage-0"]
+    lone.run("run", "--detach", "--name", "holder", *mount, "--",
+             "flock", "/locks/lock", "sh", "-c", "echo locked; sleep infinity")
+    lone.wait_for_lines("holder", 1)
+    lone.kill("node-0")
+    shutil.rmtree(lone.dir / "node-0")
+    lone.run("up", "--no-wait")
+
+    def accept():
+        done = lone.run("shard", "accept-loss", "--yes", check=False)
+        return done.returncode == 0 and done
+
+    assert "holder was lost with its shard's disks" in eventually(accept).stderr
+    lone.run("run", *mount, "--", "flock", "-n", "/locks/lock", "true")

@@ -10,6 +10,7 @@ import time
 
 import pytest
 from conftest import BUILD, ROOT, eventually
+from lost_locks import output_of_loser, resume
 from crashes import (MOUNT, TEN_CRASHES, await_life, crash, crash_until_done, give, stored,
                      survive_ten_crashes)
 from payments import open_accounts
@@ -298,23 +299,20 @@ def test_a_lock_that_lapsed_and_that_nobody_took_is_kept(site, puppet):
     assert holder("os.write(fd, b'kept'), os.fsync(fd)") == "(4, None)"
 
 
-def test_once_a_lock_is_taken_the_old_holder_can_change_nothing_until_it_lets_go(site, puppet):
+def test_once_a_lock_is_taken_the_old_holder_is_ended(site, puppet):
     old, new = puppet("old", "--lock-term", 1), puppet("new")
     assert old("lockf(fd, LOCK_EX)") == "None"
     site.run("pause", "old")
     assert new("lockf(fd, LOCK_EX), os.write(fd, b'new'), os.mkdir('guarded')") == "(None, 3, None)"
 
-    site.run("resume", "--detach", "old")
+    resume(site, "old")
 
-    for attempt in ("os.write(fd, b'old')", "os.write(fd, b'old')", "os.pread(fd, 3, 0)",
-                    "os.rmdir('guarded')", "lockf(fd, LOCK_SH)"):
-        assert old(attempt) == "EIO"
-    assert old("lockf(fd, LOCK_UN), os.pread(fd, 3, 0)") == "(None, b'new')"
-    assert old("lockf(fd, LOCK_EX | LOCK_NB)") == "EAGAIN"
-    assert new("os.path.isdir('guarded')") == "True"
+    assert output_of_loser(site, "old")[-1] == "None"
+    assert new("os.path.isdir('guarded'), os.pread(fd, 3, 0)") == "(True, b'new')"
+    assert puppet("third")("lockf(fd, LOCK_EX | LOCK_NB)") == "EAGAIN"
 
 
-def test_sqlite_does_not_blame_the_file_for_a_lost_lock(site, puppet):
+def test_a_reader_of_sqlite_is_ended_when_it_loses_its_shared_lock(site, puppet):
     site.run("run", *ON_MOUNT, "--", "sqlite3", "db",
              "CREATE TABLE early (n); CREATE TABLE late (n)")
     reader = puppet("reader", "--lock-term", 1)
@@ -323,11 +321,9 @@ def test_sqlite_does_not_blame_the_file_for_a_lost_lock(site, puppet):
     site.run("pause", "reader")
     site.run("run", *ON_MOUNT, "--", "sqlite3", "db", ".timeout 600000",
              "INSERT INTO late VALUES (1)")
-    site.run("resume", "--detach", "reader")
+    resume(site, "reader")
 
-    attempt = "try: db.execute('SELECT * FROM late')\nexcept db.Error as why: print(why, end=' ')"
-    assert reader(f"exec({attempt!r})") == "disk I/O error None"
-    assert reader("db.rollback(), db.execute('SELECT * FROM late').fetchall()") == "(None, [(1,)])"
+    assert output_of_loser(site, "reader")[-1] == "[]"
 
 
 def test_a_mapping_of_a_mounted_file_survives_crashes(site):
@@ -435,19 +431,22 @@ def test_sqlite_writers_that_lose_their_locks_lose_no_commit(site, seed):
         return [int(line) for line in site.run("logs", writer).stdout.split()]
 
     def rob_one():
-        """Stops a writer until the other has got on. True if it lost a lock that way."""
+        """Stops a writer until the other has got on. Names it if it lost a lock that way."""
         victim, other = chance.sample(writers, 2)
         site.wait_for_lines(victim, len(commits(victim)) + 1 + chance.randrange(3))
         site.run("pause", victim)
         site.wait_for_lines(other, len(commits(other)) + 2)
         done = len(commits(victim))
-        site.run("resume", "--detach", victim)
-        site.wait_for_lines(victim, done + 1)
-        return site.run("logs", victim).stderr
+        resume(site, victim)
+        site.wait_for(victim, lambda one: one["state"] == "exited" or len(commits(victim)) > done)
+        return site.wait_for_state(victim, "running", "exited")["state"] == "exited" and victim
 
-    eventually(rob_one, "a lost lock")
+    loser = eventually(rob_one, "a lost lock")
     give(site, "stop", b"")
-    site.run("wait", *writers)
+    site.run("wait", *set(writers) - {loser})
+
+    output_of_loser(site, loser)
+    assert [site.run("logs", writer).stderr for writer in writers] == ["", ""]
 
     rows = read_database(site)
     assert len(rows) == len(set(rows))

@@ -5,6 +5,8 @@ import os
 import signal
 
 import pytest
+from conftest import eventually
+from lost_locks import output_of_loser, resume
 from payments import open_accounts
 from test_wrappers import start_python
 
@@ -168,10 +170,9 @@ print(tuple(jobs.length()))
 """, "--lock-term", 1)
     lone.run("pause", "program")
     lone.run("run", "--mount", "/app=storage-0", "--", "flock", "/app/lock", "true")
-    lone.run("resume", "--detach", "program")
-    lone.wait_for_state("program", "running")
-    lone.run("kill", "--signal", "USR1", "program")
-    assert last_words(lone) == "(1, 0)"
+    resume(lone, "program")
+    assert len(output_of_loser(lone, "program")) == 1
+    eventually(lambda: lone.json("queue", "length", "jobs")["waiting"] == 1)
 
 
 @pytest.mark.parametrize("way", ["take", "dequeue"])

@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 from conftest import eventually
+from lost_locks import output_of_loser, resume, wake
 from crashes import give, survive_ten_crashes
 from test_mounts import ON_MOUNT, SCHEMA, check_database, inserts, puppet, site  # noqa: F401
 
@@ -51,12 +52,10 @@ def test_one_that_has_lost_its_locks_reads_nothing_stale(site, puppet):  # noqa:
     assert old(OPEN) == "[(1,)]"
     site.run("pause", "old")
     site.run("run", *ON_MOUNT, "--", "sh", "-c", INSERT)
-    site.run("resume", "--detach", "old")
+    resume(site, "old")
 
-    attempt = "try: db.execute('SELECT * FROM t')\nexcept db.Error as why: print(why, end=' ')"
-    assert old(f"exec({attempt!r})") == "disk I/O error None"
-    again = "db.close() or __import__('sqlite3').connect('db').execute('SELECT * FROM t')"
-    assert old(f"list({again})") == "[(1,), (2,)]"
+    assert output_of_loser(site, "old")[-1] == "[(1,)]"
+    assert site.run("run", *ON_MOUNT, "--", "sqlite3", "db", "SELECT * FROM t").stdout == "1\n2\n"
 
 
 def test_it_and_a_program_of_the_host_keep_each_other_out(empty_site):
@@ -105,8 +104,7 @@ threading.Thread(target=read).start()""")
     site.wait_for_lines("old", 1)
     site.run("pause", "old")
     site.run("run", *ON_MOUNT, "--", "sh", "-c", INSERT)
-    site.run("resume", "--detach", "old")
-    site.run("kill", "--signal", "USR1", "old")
+    resume(site, "old")
+    wake(site, "old")
 
-    site.run("wait", "old")
-    assert site.run("logs", "old").stdout == "reading\ndisk I/O error\n"
+    assert output_of_loser(site, "old") == ["reading"]

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from conftest import ROOT, Site
+from lost_locks import wake
 from test_stored_sites import resumed, unpack  # noqa: F401
 
 ARCHIVE = ROOT / "tests/stored_sites/locks/0.2.0.tar.xz"
@@ -51,5 +52,9 @@ def test_none_overwrites_what_the_host_has_changed_since(stored: Site) -> None:
     stored.run("up")
 
     for name in ("beside", "within"):
-        assert finish(stored, name) in (errno.EIO, errno.ESTALE), name
+        wake(stored, name)
+        # An old holder keeps its lock, and is only refused the write, if it has no read set.
+        ended = stored.wait_for_state(name, "exited")
+        assert ("it lost a file lock" in (ended["reason"] or "")
+                or ended["exit_status"] in (errno.EIO, errno.ESTALE)), ended
         assert (stored.dir / COUNTS[name]).read_text() == "17"

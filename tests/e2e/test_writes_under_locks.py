@@ -1,9 +1,11 @@
 """Writes that are still on their way when their lock, lease or caller goes."""
 
+import contextlib
 import socket
 
 import pytest
 from conftest import BUILD, PATIENCE_S, eventually
+from lost_locks import output_of_loser, resume, wake
 from payments import open_accounts
 from test_python_signals import frozen
 from test_time import DAY_S, up_later
@@ -83,9 +85,12 @@ def test_a_transfer_that_waited_is_made_only_if_its_lock_still_holds(site, is_ta
     if is_taken:
         take_lock(site)
 
-    site.run("resume", "--detach", "first")
+    resume(site, "first")
 
-    assert (last_words(site), paid(site)) == ((["EIO"], 0) if is_taken else (["done"], 1))
+    if is_taken:
+        assert (output_of_loser(site, "first"), paid(site)) == (["ready"], 0)
+    else:
+        assert (last_words(site), paid(site)) == (["done"], 1)
 
 
 def test_a_transfer_that_lay_at_a_frozen_ledger_is_not_made_after_its_lock_has_gone(site):
@@ -97,14 +102,15 @@ def test_a_transfer_that_lay_at_a_frozen_ledger_is_not_made_after_its_lock_has_g
         take_lock(site)
     assert paid(site) == 0
 
-    site.run("resume", "--detach", "first")
+    resume(site, "first")
 
-    assert (last_words(site), paid(site)) == (["EIO"], 0)
+    assert (output_of_loser(site, "first"), paid(site)) == (["ready"], 0)
 
 
+@pytest.mark.parametrize("term", [["--lock-term", 3600], []])
 @pytest.mark.parametrize("how", [["--signal", "TERM"], []])
-def test_a_lock_outlasts_the_transfer_of_a_holder_that_is_killed(site, how):
-    start(site, PAYER, "--lock-term", 3600)
+def test_a_lock_outlasts_the_transfer_of_a_holder_that_is_killed(site, how, term):
+    start(site, PAYER, *term)
     with frozen(site, "ledger-0"):
         go_on(site)
         await_transfer(site)
@@ -135,7 +141,7 @@ print(attempt(transfer.wait))
     assert (paid(site), last_words(site)) == (1, ["done"])
 
 
-def test_a_holder_that_has_lost_its_lock_writes_no_journal_until_it_lets_go(site):
+def test_a_holder_that_has_lost_its_lock_writes_no_journal(site):
     start(site, LOCK + """
 journal = os.open("/perdure/journal/result", os.O_WRONLY | os.O_CREAT)
 hold()
@@ -146,15 +152,15 @@ print(attempt(lambda: os.write(journal, b"free")))
     site.run("pause", "first")
     take_lock(site)
 
-    site.run("resume", "--detach", "first")
-    go_on(site)
+    resume(site, "first")
+    wake(site, "first")
 
-    assert last_words(site) == ["EIO", "done"]
-    assert site.run("journal", "first", "result").stdout == "free"
+    assert output_of_loser(site, "first") == ["ready"]
+    assert site.run("journal", "first", "result").stdout == ""
 
 
 @pytest.mark.parametrize("kind", [socket.SOCK_STREAM, socket.SOCK_DGRAM])
-def test_a_holder_that_has_lost_its_lock_sends_nothing_until_it_lets_go(site, kind):
+def test_a_holder_that_has_lost_its_lock_sends_nothing(site, kind):
     """The host changes what it has read while the server is down, which leaves its socket open."""
     with socket.socket(type=kind) as peer:
         peer.bind(("127.0.0.1", 0))
@@ -172,14 +178,16 @@ print(attempt(lambda: line.send(b"lost")), end=" ")
 os.close(lock)
 print(attempt(lambda: line.send(b"free")))
 """)
-        site.kill("storage-0")
+        site.run("down", "--only", "storage-0")
         (site.dir / "storage-0/files/balance").write_text("22")
         site.run("up")
-        go_on(site)
+        wake(site, "first")
 
-        assert last_words(site) == ["EIO", "done"]
+        assert output_of_loser(site, "first") == ["ready"]
         with peer.accept()[0] if kind == socket.SOCK_STREAM else peer as line:
-            assert line.recv(100) == b"free"
+            line.setblocking(False)
+            with contextlib.suppress(BlockingIOError, ConnectionResetError):
+                assert line.recv(100) == b""
 
 
 def await_more_than_a_term(site, seconds):

@@ -24,13 +24,14 @@ bool may_be_left_over(const SavedLockedWork::Use& use, std::string_view bytes) {
 
 void LockedWork::begin(SectionId id, std::uint64_t lock, FileKey file) {
   if (services_.has(quirk::forgotten_lock_losses)) return;
-  is_in_use_ = true;
   lock = hash64(services_.author.thread, lock);
   for (auto& [key, stale] : stale_) {
     if (key != file && stale.lost_lock() != lock) continue;
     stale.clear_is_seen();
     if (!stale.is_read()) stale.clear_unwritten_size();
   }
+  if (!services_.has(quirk::survived_lock_losses)) return;
+  is_in_use_ = true;
   Section& section = sections_[id];
   section = {.lock = lock, .earlier_losses = losses_, .threads = {services_.author.thread}};
   section.uses[file].set_is_seen(true);

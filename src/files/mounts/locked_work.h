@@ -10,7 +10,8 @@
 
 namespace perdure::files {
 
-/// Keeps the work that was begun under a lost lock from landing after the lock is released.
+/// Keeps the work that was begun under a lost lock from landing after the lock is released. Only
+/// an image under quirk::survived_lock_losses gets here: today such a loss ends it.
 ///
 /// An EIO makes a program unlock while it unwinds. Its helper threads may then still have changes
 /// to make, and its streams flush their buffers as they close. So each lock has a *section*: the

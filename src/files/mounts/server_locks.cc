@@ -25,6 +25,11 @@ bool shows_loss(const calls::Outcome& outcome) {
   return outcome.error() == ESTALE || outcome.numbers_size() > 1;
 }
 
+/// Of a check. Any other error, such as a dead disk's, says nothing about the locks.
+bool denies_lease(const calls::Outcome& outcome) {
+  return outcome.error() == ENOLCK || (outcome.error() == ESTALE && !outcome.spares_handle());
+}
+
 constexpr Duration letting_go_patience = 10s;
 
 constexpr auto has_left = [](const auto& entry) { return entry.second.has_left; };
@@ -32,7 +37,7 @@ constexpr auto has_left = [](const auto& entry) { return entry.second.has_left; 
 }  // namespace
 
 LockOwner ServerLocks::add_owner(HandleId handle, bool whole_file) {
-  work().on_asked();
+  if (survives_losses()) work().on_asked();
   last_owner_ = last_owner_.next();
   owners_[last_owner_] = {handle, whole_file};
   return last_owner_;
@@ -73,6 +78,28 @@ std::uint64_t ServerLocks::token() const {
     if (!owner.held.empty() && (oldest == 0 || owner.token < oldest)) oldest = owner.token;
   }
   return oldest;
+}
+
+bool ServerLocks::survives_losses() const { return services_.has(quirk::survived_lock_losses); }
+
+void ServerLocks::on_lease_ended(std::uint64_t token) {
+  is_lost_ |= !survives_losses() && std::ranges::any_of(owners_, [&](const auto& one) {
+    return !one.second.held.empty() && one.second.token == token;
+  });
+}
+
+std::unexpected<Error> ServerLocks::on_refused(const calls::Outcome& refusal) {
+  if (survives_losses()) return await_letting_go();
+  is_lost_ |= denies_lease(refusal);
+  return fail(EIO);
+}
+
+void ServerLocks::on_released(LockOwner id, const Owner& owner, const calls::Outcome& outcome,
+                              bool is_last) {
+  if (is_last) work().end({device_, id.value()}, shows_loss(outcome));
+  // The server had nothing to release.
+  const bool was_taken = outcome.error() == 0 ? shows_loss(outcome) : denies_lease(outcome);
+  is_lost_ |= !survives_losses() && was_taken && !owner.held.empty();
 }
 
 Result<> ServerLocks::set(Memo& memo, LockOwner id, std::uint64_t domain, const RecordLock& lock,
@@ -132,8 +159,8 @@ Result<> ServerLocks::try_to_set(Memo& memo, LockOwner id, std::uint64_t domain,
       owner.awaited_until = {};
       work().begin({device_, id.value()}, domain, owner.handle.value());
     }
-  } else if (held.empty()) {
-    work().end({device_, id.value()}, shows_loss(answer->outcome));
+  } else {
+    on_released(id, owner, answer->outcome, held.empty());
   }
   owner.held = std::move(held);
   return {};
@@ -218,10 +245,13 @@ Result<std::string> ServerLocks::check_gaps(Memo& memo, Key round) {
     };
     const calls::Outcome& outcome = TRY(memo.ask(key, confirm))->outcome;
     if (outcome.error() == 0) return outcome.strings().empty() ? "" : outcome.strings(0);
-    if (!is_refusal(outcome.error()) || outcome.numbers_size() < 2) return await_letting_go();
+    if (!is_refusal(outcome.error()) || outcome.numbers_size() < 2) return on_refused(outcome);
     for (auto& [server, other] : all_) {
-      if (&other != this && other.is_visited_ && !TRY(other.has_no_change_in(memo, outcome)))
-        return await_letting_go();
+      if (&other == this || !other.is_visited_ || TRY(other.has_no_change_in(memo, outcome)))
+        continue;
+      if (survives_losses()) return await_letting_go();
+      is_lost_ = true;
+      return fail(EIO);
     }
     checked_gap_ns_ = outcome.numbers(1);
   }
@@ -271,8 +301,13 @@ const std::string& ServerLocks::server() const {
 }
 
 Result<std::string> ServerLocks::confirm_for_elsewhere(Memo& memo, Key round) {
+  if (is_lost_) return fail(EIO);
   TRY(check_released(memo));
-  if (!needs_confirming()) return {};
+  if (!needs_confirming()) {
+    // A lock that has been closed is not known to have lasted until its release is answered.
+    TRY(confirm_for_output(memo));
+    return {};
+  }
   if (services_.has(quirk::unchecked_read_sets)) {
     TRY(confirm_unless_fresh(memo));
     return {};
@@ -281,6 +316,28 @@ Result<std::string> ServerLocks::confirm_for_elsewhere(Memo& memo, Key round) {
   if (memo.has_calls() && work().includes_caller(device_))
     std::ignore = memo.first(losses_key(), work().losses());
   return proof;
+}
+
+Result<> ServerLocks::confirm_for_output(Memo& memo) {
+  if (is_lost_) return fail(EIO);
+  const std::uint64_t held = token();
+  if (held == 0 || survives_losses()) return {};
+  outside::Outside& outside = services_.outside;
+  const Key key("confirm for output", device_, held, outside.time.resumes().count, memo.progress());
+  // A system call may be attempted any number of times, and must log this only once.
+  const Key freshness("is fresh", key.value());
+  const bool is_fresh =
+      memo.note(freshness) == nullptr && outside.host.read_lease_is_fresh(server(), held);
+  if (memo.first(freshness, is_fresh ? 1 : 0) != 0) return {};
+  const auto probe = [&] {
+    const auto has_it = [&](const auto& one) { return one.second.token == held; };
+    calls::Operation operation = make_operation(PERDURE_OP_PROBE);
+    operation.set_lease_token(held);
+    return outside.calls.call(std::ranges::find_if(owners_, has_it)->second.handle, operation);
+  };
+  const calls::Outcome& outcome = TRY(memo.ask(key, probe))->outcome;
+  if (outcome.error() != 0) return on_refused(outcome);
+  return {};
 }
 
 Result<> ServerLocks::check_released(Memo& memo) {
@@ -375,7 +432,7 @@ bool ServerLocks::release(LockOwner id, Owner& owner) {
   }
   const outside::Answer* answer = outside.calls.answer(*owner.unlocking);
   if (answer == nullptr) return false;
-  work().end({device_, id.value()}, shows_loss(answer->outcome));
+  on_released(id, owner, answer->outcome, true);
   outside.calls.forget(*owner.unlocking);
   return true;
 }
@@ -401,6 +458,7 @@ SavedLocks ServerLocks::save() const {
   saved.set_span(span_);
   saved.set_checked_gap_ns(checked_gap_ns_);
   saved.set_is_visited(is_visited_);
+  saved.set_is_lost(is_lost_);
   if (confirmed_in_) saved.set_confirmed_in(*confirmed_in_);
   return saved;
 }
@@ -420,6 +478,7 @@ void ServerLocks::restore(const SavedLocks& saved) {
   span_ = saved.span();
   checked_gap_ns_ = saved.checked_gap_ns();
   is_visited_ = saved.is_visited();
+  is_lost_ = saved.is_lost();
   if (saved.has_confirmed_in()) confirmed_in_ = saved.confirmed_in();
 }
 

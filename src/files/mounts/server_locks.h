@@ -20,8 +20,9 @@ using LockOwner = Id<struct LockOwnerTag>;
 ///
 /// A lock often guards other files than its own: SQLite's guards a journal, and a lock file guards
 /// anything. So while the image holds any, all its calls to that server carry the fencing token.
-/// Once the locks are lost those calls fail with EIO, until it has unlocked or closed them all. So
-/// do its changes on other servers. LockedWork refuses what is left over after that.
+/// Once the locks are lost the server refuses those calls, and each other way out of the image
+/// checks the token first. Whichever finds the loss sets `is_lost`, and the kernel ends the image.
+/// Under quirk::survived_lock_losses it ran on with EIO, and LockedWork refused what was left over.
 ///
 /// Those servers also record what the image sees there. After a gap, in which this one was down and
 /// the host could take its locks, they are asked whether any of that was changed meanwhile.
@@ -49,6 +50,12 @@ class ServerLocks {
   [[nodiscard]] const LockRanges& held_by(LockOwner owner) const { return owners_.at(owner).held; }
   [[nodiscard]] bool uses(HandleId handle) const;
   [[nodiscard]] bool holds_any() const { return token() != 0; }
+  /// The oldest token under which anything is held, which is a dead one if any is. Otherwise 0.
+  [[nodiscard]] std::uint64_t token() const;
+  /// This never becomes false again.
+  [[nodiscard]] bool is_lost() const { return is_lost_; }
+  /// The server no longer knows this token.
+  void on_lease_ended(std::uint64_t token);
   /// Whether this handle, or the calling thread, has locked any of the bytes that SQLite's file
   /// format sets aside for that.
   [[nodiscard]] bool holds_sqlites(HandleId handle) const;
@@ -85,11 +92,15 @@ class ServerLocks {
   Result<> confirm(Memo& memo, HandleId handle);
   /// Before a change on another server, which cannot check the token: `check_gaps`, for the locks
   /// that are still open.
-  /// A thread that does not work under a lost lock first waits a while for its release.
+  /// Under quirk::survived_lock_losses, a thread that does not work under a lost lock first waits
+  /// a while for its release.
   Result<std::string> confirm_for_elsewhere(Memo& memo, Key round = Key("elsewhere"));
   /// The running time at which that wait ends, or 0.
   [[nodiscard]] Duration awaited_until() const;
   [[nodiscard]] bool needs_confirming() const;
+  /// Before output: fails with EIO if the locks are lost. It asks the server only if the node's own
+  /// renewals leave a doubt.
+  Result<> confirm_for_output(Memo& memo);
   /// Before a change on this server: does that for each of the others. After a refusal it asks
   /// afresh for each `change`.
   Result<Confirmation> confirm_others(Memo& memo, std::uint32_t refusals = 0,
@@ -128,8 +139,6 @@ class ServerLocks {
     CallId last_stray;
   };
 
-  /// The oldest token under which anything is held, which is a dead one if any is. Otherwise 0.
-  [[nodiscard]] std::uint64_t token() const;
   /// Of those that hold something and have not left, the one with the oldest token, or null.
   [[nodiscard]] const Owner* any_holder() const;
   [[nodiscard]] bool has_any_elsewhere() const;
@@ -143,6 +152,12 @@ class ServerLocks {
   Result<> check_released(Memo& memo);
   [[nodiscard]] Key losses_key() const { return Key("earlier losses", device_); }
   [[nodiscard]] LockedWork& work() const { return *services_.locked_work; }
+  /// Whether it may lose locks and run on.
+  [[nodiscard]] bool survives_losses() const;
+  /// For a check that the server has answered with an error.
+  std::unexpected<Error> on_refused(const calls::Outcome& refusal);
+  /// For the answer to a release of all or a part of what the owner holds.
+  void on_released(LockOwner id, const Owner& owner, const calls::Outcome& outcome, bool is_last);
   /// Blocks, or fails with EIO.
   std::unexpected<Error> await_letting_go();
   [[nodiscard]] const std::string& server() const;
@@ -168,6 +183,7 @@ class ServerLocks {
   std::int64_t checked_gap_ns_ = 0;
   /// This server has been used under the locks that the image now has on others, or last had.
   bool is_visited_ = false;
+  bool is_lost_ = false;
 };
 
 }  // namespace perdure::files

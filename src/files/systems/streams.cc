@@ -107,13 +107,14 @@ class Input final : public File {
 class Output final : public File {
  public:
   Output(Services& services, std::string_view stream)
-      : File(O_WRONLY), outside_(services.outside), stream_(stream) {}
+      : File(O_WRONLY), services_(services), stream_(stream) {}
 
   Result<std::size_t> write(Memo& memo, std::string_view bytes, Offset) override {
-    TRY(pace_long_write(outside_, memo));
-    return append_to_stream(outside_, stream_, bytes, memo.progress() > 0);
+    TRY(pace_long_write(services_.outside, memo));
+    TRY(services_.confirm_locks_for_output(memo));
+    return append_to_stream(services_.outside, stream_, bytes, memo.progress() > 0);
   }
-  Result<> sync(Memo& memo) override { return sync_streams(outside_, memo); }
+  Result<> sync(Memo& memo) override { return sync_streams(services_.outside, memo); }
   int poll() override { return POLLOUT | POLLWRNORM; }
   /// It is never full.
   [[nodiscard]] std::optional<std::uint64_t> edges(int) const override { return 0; }
@@ -124,7 +125,7 @@ class Output final : public File {
   [[nodiscard]] std::string_view stream() const { return stream_; }
 
  private:
-  outside::Outside& outside_;
+  Services& services_;
   std::string stream_;
 };
 

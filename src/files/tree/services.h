@@ -47,8 +47,9 @@ struct Services {
   LockedWork* locked_work = nullptr;
   RecentNames* recent_names = nullptr;
   HeldSnapshots* snapshots = nullptr;
-  /// As the Vfs's.
+  /// These two are as the Vfs's.
   std::function<Result<>(Memo&)> confirm_locks;
+  std::function<Result<>(Memo&)> confirm_locks_for_output;
   /// Null unless the image began under quirk::writes_behind.
   WriteBehind* write_behind = nullptr;
   /// The kernel sets these three, through the Vfs.

@@ -8,6 +8,7 @@
 #include "kernel/objects/handle.h"
 #include "kernel/start_request.h"
 #include "kernel/system.h"
+#include "outside/quirks.h"
 #include "kernel/upgrade/upgrade_point.h"
 #include "kernel/write_behind/conversion.h"
 #include "perdure/abi.h"
@@ -22,6 +23,8 @@ stub::StartTerms KeptStarts::terms(System& system, const Process& process, CallI
   // A start may have to wait, or fail.
   if (system.upgrade_barrier.is_wanted() || write_behind::is_in_doubt(system)) return {};
   if (system.vfs().has_unconfirmed_locks() || !system.vfs().early_writes().are_stored()) return {};
+  // So it may while a lock that has been closed is being released.
+  if (system.vfs().is_releasing_locks() && !system.has(quirk::survived_lock_losses)) return {};
   if (process_ != process.id || descriptor_changes_ != process.descriptors.changes()) {
     process_ = process.id;
     descriptor_changes_ = process.descriptors.changes();

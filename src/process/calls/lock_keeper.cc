@@ -24,9 +24,16 @@ LockKeeper::Lease& LockKeeper::lease_on(const std::string& server) {
   return leases_.try_emplace(server, Lease{.term = term}).first->second;
 }
 
-void LockKeeper::follow(const std::vector<std::string>& servers) {
-  for (auto& [server, lease] : leases_) lease.has_locks = false;
-  for (const std::string& server : servers) lease_on(server).has_locks = true;
+void LockKeeper::follow(const std::map<std::string, std::uint64_t>& tokens) {
+  for (auto& [server, lease] : leases_) {
+    lease.has_locks = false;
+    lease.held = 0;
+  }
+  for (const auto& [server, token] : tokens) {
+    Lease& lease = lease_on(server);
+    lease.has_locks = true;
+    lease.held = token;
+  }
 }
 
 void LockKeeper::on_locked(const std::string& server) {
@@ -50,6 +57,7 @@ bool LockKeeper::tick() {
   for (auto& [server, lease] : leases_) {
     if (!lease.has_locks && !lease.kept_from) continue;
     has_any = true;
+    if (lease.has_locks && may_have_restarted(server, lease)) lease.due = {};
     renew_if_due(server, lease);
   }
   return has_any;
@@ -57,7 +65,7 @@ bool LockKeeper::tick() {
 
 Result<Instant> LockKeeper::sure_until(const std::string& server, std::uint64_t token) {
   Lease& lease = lease_on(server);
-  if (is_fresh(server, token)) return lease.sure_until;
+  if (is_recent(lease, token)) return lease.sure_until;
   if (token != lease.token && token <= lease.judged) return fail(ENOLCK);
   lease.granted = std::max(lease.granted, token);
   renew(server, lease);
@@ -66,10 +74,21 @@ Result<Instant> LockKeeper::sure_until(const std::string& server, std::uint64_t 
   return fail(EAGAIN);
 }
 
+bool LockKeeper::is_recent(const Lease& lease, std::uint64_t token) const {
+  return lease.token == token && facilities_.loop.now() + lease.term / 2 < lease.sure_until;
+}
+
+bool LockKeeper::may_have_restarted(const std::string& server, const Lease& lease) const {
+  return facilities_.client.state_of(server).rebuilt_at > lease.answered_at;
+}
+
 bool LockKeeper::is_fresh(const std::string& server, std::uint64_t token) const {
-  const auto lease = leases_.find(server);
-  return lease != leases_.end() && lease->second.token == token &&
-         facilities_.loop.now() + lease->second.term / 2 < lease->second.sure_until;
+  const auto found = leases_.find(server);
+  if (found == leases_.end()) return false;
+  const Lease& lease = found->second;
+  if (lease.token != token || may_have_restarted(server, lease)) return false;
+  const Duration term = outside::lock_term(history_.spec());
+  return facilities_.loop.now() + term / 2 < lease.sure_until - lease.term + term;
 }
 
 void LockKeeper::renew_if_due(const std::string& server, Lease& lease) {
@@ -103,18 +122,22 @@ void LockKeeper::send_renewal(const std::string& server, Lease& lease) {
   lease.call = last_call_ = last_call_.next();
   lease.sent_at = facilities_.loop.now();
   lease.granted_when_sent = lease.granted;
+  lease.held_when_sent = lease.held;
   session_->send(lease.call, server, request);
 }
 
 void LockKeeper::on_renewed(CallId id, const calls::Outcome& outcome) {
-  Lease& lease =
-      std::ranges::find(leases_, id, [](const auto& one) { return one.second.call; })->second;
+  auto& [server, lease] =
+      *std::ranges::find(leases_, id, [](const auto& one) { return one.second.call; });
   lease.is_renewing = false;
   // A failure names no token.
   lease.token = outcome.numbers().empty() ? 0 : static_cast<std::uint64_t>(outcome.numbers(0));
   lease.sure_until = lease.sent_at + lease.term;
+  lease.answered_at = facilities_.loop.now();
   lease.judged = lease.granted_when_sent;
   if (lease.token == 0 && lease.kept_from <= id) lease.kept_from.reset();
+  if (outcome.error() == 0 && lease.held_when_sent != 0 && lease.held_when_sent != lease.token)
+    on_lost_(server, lease.held_when_sent);
   if (on_news_) on_news_();
 }
 

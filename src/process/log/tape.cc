@@ -15,7 +15,7 @@ bool is_resume(const Entry& entry) { return entry.has_started() || entry.has_res
 bool is_event(const Entry& entry) {
   return entry.has_answered() || entry.has_timed_out() || entry.has_alarm() || entry.has_signal() ||
          entry.has_readings() || entry.has_expired() || entry.has_disk_bytes_max() ||
-         entry.has_memory_bytes_max();
+         entry.has_memory_bytes_max() || entry.has_lost_locks();
 }
 
 }  // namespace

@@ -572,10 +572,7 @@ def counter():
     T.note("ready", stage=1)
     T.flush()
     signal.sigwait([signal.SIGUSR1])
-    outcome = attempt(lambda: os.pwrite(file.fileno(), b"%d" % (count + 1), 0))
-    attempt(file.close), attempt(lock.close)
-    T.expect("lock-gaps", "a write that rests on an old read", "EIO", outcome)
-    T.expect("lock-gaps", "the host's count", "7", attempt(lambda: open(f"/x/{CASE}").read()))
+    print(attempt(lambda: os.pwrite(file.fileno(), b"%d" % (count + 1), 0)), flush=True)
 
 
 def worker():

@@ -10,12 +10,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 from faults import Faults
 
-from .load import until
+from .load import MOUNTS, until
 from .sites import NODES, SERVERS, send_signal
 
 KINDS = """kill_some_parts kill_site kill_during_recovery freeze_node freeze_parts kill_program
 wipe_node_folder wipe_names wipe_etcd rot_checkpoints pause_worker signal checkpoint down hand_over
-retire_node lose_node kill_for_good replace""".split()
+lose_lock retire_node lose_node kill_for_good replace""".split()
 
 
 class Crashes(Faults):
@@ -138,6 +138,32 @@ class Crashes(Faults):
         self.rng.choice([self.kill_site, self.kill_some_parts, lambda: self.wait(0, 3)])()
         self.steer("resume", [name], "--detach", name)
         return [name]
+
+    def lose_lock(self):
+        """A holder with a short term is paused, and a rival takes its lock."""
+        name, load = self.rng.choice(["lapser-0", "lapser-1"]), self.load
+
+        def lives():
+            # If it has ended, this cuts short the pause before its restart.
+            self.world.attempt("restart", name)
+            return load.lives_of(name).splitlines()
+
+        def pause_while_holding():
+            if lives()[-1:] != ["holding"] or self.world.attempt("pause", name).status != 0:
+                return None
+            if (told := load.lives_of(name).splitlines())[-1:] == ["holding"]:
+                return told
+            self.world.attempt("resume", "--detach", name)
+            return None
+        load.settle()
+        self.world.perdure("run", *MOUNTS, "--", "touch", f"/data/hold-{name}")
+        lines = until(pause_while_holding, f"{name} to hold its lock")
+        self.world.perdure("run", *MOUNTS, "--", "flock", "/locked/lapse-flock",
+                           "rm", f"/data/hold-{name}")
+        load.record["lapsers"]["taken"].append([name, len(lines)])
+        self.world.attempt("resume", "--detach", name)
+        until(lambda: len(lives()) > len(lines), f"{name} to start again")
+        return []
 
     def signal(self):
         """The worker's node dies at about the time when the command reaches it."""

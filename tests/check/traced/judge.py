@@ -7,6 +7,8 @@ run that was killed, the chain ends with the last event that the outside has see
 import re
 from collections import Counter, defaultdict
 
+import lapsers
+
 # The promise that each kind of effect falls under.
 PROMISES = {"print": "output", "print_error": "output", "journal": "journals",
             "journal_file": "journals", "append": "once-files", "child": "once-files",
@@ -19,12 +21,12 @@ TESTED_BY = {"held": "handles", "overwrite": "order", "enqueue": "queues", "acqu
 # The only errors that are right answers. The site's disks are never lost or full.
 ALLOWED = {"transfer": {"ECANCELED", "ENOLCK", "EALREADY", "EEXIST"},
            "take": {"ETIMEDOUT"}, "dequeue": {"ETIMEDOUT"},
-           "acquire": {"EAGAIN"}, "flock": {"EIO"}, "lockf": {"EIO"}, "send": {"ECONNRESET"},
+           "acquire": {"EAGAIN"}, "send": {"ECONNRESET"},
            "claim": {"EAGAIN"}, "idle": {"ETIMEDOUT"}}
 # What a request must have had for that error. EALREADY is the workers' word for a repeated key.
 CAUSES = {"ECANCELED": "cancel", "ENOLCK": "token", "EALREADY": "key", "EEXIST": "key"}
-# Their errors leave the effect unknown, as they are made of several calls or leave the site.
-UNKNOWN = {"flock", "lockf", "send"}
+# Their errors leave the effect unknown, as they leave the site.
+UNKNOWN = {"send"}
 # The recorder's clock may be slewed against the site's.
 CLOCK_ERROR_S = 0.005
 # What a program outside the site appends to the workers' files.
@@ -263,8 +265,10 @@ class Judge:
     def check_locks_and_leases(self):
         for place in ("flock", "lockf"):
             for number, line in enumerate(self.record["final"][place].splitlines()):
-                if line[16:] not in (f"{number:15}", f"{number:015}"):
+                if line[16:] != f"{number:15}":
                     yield "locks", f"two held {place} at once: line {number} is {line!r}"
+        has_host_locked = any(fault["kind"] == "lock_outside" for fault in self.record["faults"])
+        yield from lapsers.violations(self.record["lapsers"], has_host_locked)
         tokens = [token for stamp in self.places["transfer"]
                   if (token := self.events.get(stamp, {}).get("token"))]
         if tokens != sorted(tokens):

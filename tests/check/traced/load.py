@@ -9,6 +9,7 @@ import subprocess
 import time
 from pathlib import Path
 
+import lapsers
 from load import PYTHON
 from world import PATIENCE, Stuck
 
@@ -20,6 +21,7 @@ from .sites import CALLS, NODES, SERVERS, send_signal
 MONEY = 10**12
 PARALLEL_WORKERS = ["w2", "w4"]
 LONE_WORKERS = ["w6", "w7"]
+MOUNTS = ["--mount", "/data=storage-0", "--mount", "/locked=storage-1"]
 
 
 def until(condition, what):
@@ -44,7 +46,8 @@ class TracedLoad:
                        "signals": [], "outside": [], "troubles": [], "money": MONEY,
                        "operations": [], "relays": [], "limits": [], "kept": [], "vacancies": [],
                        "rotations": [], "replacements": [], "chores": [], "wrong_feeds": [],
-                       "downs": [], "paid_outside": [], "remains": [], "health": []}
+                       "downs": [], "paid_outside": [], "remains": [], "health": [],
+                       "lapsers": {"taken": []}}
         self.inputs = Inputs(self.folder, lambda pids: send_signal(pids, signal.SIGKILL))
         self.feeders = []
         # Texts that only purged processes had.
@@ -73,6 +76,8 @@ class TracedLoad:
             self.launch(f"w{number}")
         for name in relays.NAMES if has_relays else ():
             self.relays.launch(name)
+        for words in lapsers.launches(PYTHON, MOUNTS, "/locked", "/data"):
+            self.world.perdure(*words)
         self.settle()
 
     def launch(self, name, *options):
@@ -94,8 +99,7 @@ class TracedLoad:
         run = f"{name}.{len(self.record['faults'])}"
         self.world.perdure(
             "run", "--detach", "--name", name, *options, "--bundle", self.folder / "code",
-            "--mount", "/data=storage-0", "--mount", "/locked=storage-1", "--grant", "queue-0",
-            "--grant", "ledger-0", "--lock-term", 1,
+            *MOUNTS, "--grant", "queue-0", "--grant", "ledger-0",
             "--checkpoint-every", 1 + len(self.runs) % 3 * 2, "--env", f"RUN={run}",
             "--env", f"RECORDER={self.world.hub}", "--env", f"RECORDER_PORT={self.recorder.port}",
             "--", *command, **streams)
@@ -134,9 +138,13 @@ class TracedLoad:
             self.processes()
             moved = {run for run, at in list(self.recorder.progress.items()) if at > since}
             return moved >= {*self.runs.values(), *self.relays.runs.values()} and all(
-                process["state"] == "running" for process in self.processes().values())
+                process["state"] == "running" for name, process in self.processes().items()
+                if name not in lapsers.TERMS_S)
         until(all_moved, "every worker to run")
         self.world.note("recovered", promise="progress")
+
+    def lives_of(self, lapser):
+        return self.world.attempt("journal", lapser, "lives").output
 
     def await_whole_shards(self):
         def shards():
@@ -156,6 +164,7 @@ class TracedLoad:
     def finish(self, crash):
         """Ends the workers, crashes the site once more, and reads what is left."""
         self.world.perdure("kill", "--signal", "TERM", "--yes", *self.runs, *self.relays.runs)
+        self.world.attempt("kill", "--yes", *lapsers.TERMS_S)  # One may be between two starts.
         self.inputs.hurry()
         for name, run in self.runs.items():
             self.record["exits"][run] = self.world.attempt("wait", name).status
@@ -174,6 +183,9 @@ class TracedLoad:
         for op, path in (("append", data / "shared"), ("child", data / "children"),
                          ("flock", locked / "flock"), ("lockf", locked / "lockf")):
             final[op] = path.read_text()
+        self.record["lapsers"] |= lapsers.evidence(
+            lambda name: ((locked if name in lapsers.LOCKED else data) / name).read_text(),
+            self.lives_of)
         final["orphan"] = "".join(path.read_text() for path in data.glob("orphans"))
         final["create"] = "".join(path.read_text() for path in (data / "made").iterdir())
         final["send"] = "".join(self.recorder.received)

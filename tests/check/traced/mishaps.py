@@ -165,19 +165,19 @@ class Mishaps(Crashes):
             self.world.up()
 
     def lock_outside(self):
-        """A program of the host counts along with the workers."""
+        """A program of the host counts along with the lapsers, which may end them."""
         def count():
             with path.open("ab", 0) as file:
                 try:
                     lock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
                     number = os.fstat(file.fileno()).st_size // 32
                     time.sleep(0.01)
-                    file.write(f"outside {number:023}\n".encode())
+                    file.write(f"{number:031}\n".encode())
                 except BlockingIOError:
                     pass
             time.sleep(0.01)
         lock = self.rng.choice([fcntl.flock, fcntl.lockf])
-        path = self.world.files_of("storage-1") / lock.__name__
+        path = self.world.files_of("storage-1") / f"lapse-{lock.__name__}"
         until(path.exists, "a locked file")
         self.amid_the_crash_of("storage-1", count)
         sh("sync", path)  # The host's own writes are not under test.

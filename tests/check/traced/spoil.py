@@ -114,6 +114,23 @@ def share_a_lock(record):
     edit_lines(record, "flock", lambda lines: lines[:-1] + [lines[-1][:16] + " -1\n"])
 
 
+def report_after_a_loss(record):
+    record["lapsers"]["files"]["lapse-flock-reports"] += "0\n"
+
+
+def go_on_after_a_loss(record):
+    name, length = record["lapsers"]["taken"][0]
+    record["lapsers"]["lives"][name].insert(length, "went on")
+
+
+def lose_a_lock_with_no_term(record):
+    record["lapsers"]["lives"]["lapser-2"].append("start")
+
+
+def fail_under_a_lock_that_was_kept(record):
+    record["lapsers"]["lives"]["lapser-0"].append("error: EIO")
+
+
 def print_twice(record):
     edit_lines(record, "print/", lambda lines: lines + lines[-1:])
 
@@ -259,12 +276,12 @@ SPOILERS = {
     "working-folder": [follow_the_folders_name],
     "order": [reverse_the_appends, lose_an_overwrite],
     "progress": [drop_a_call],
-    "refusals": [refuse_with_no_cause],
+    "refusals": [fail_under_a_lock_that_was_kept, refuse_with_no_cause],
     "sleeps": [end_a_sleep_early, run_the_clock_fast],
     "outage": [charge_an_outage],
     "wall-clock": [sleep_through_a_deadline],
     "leases": [accept_an_expired_lease],
-    "locks": [share_a_lock],
+    "locks": [share_a_lock, report_after_a_loss, go_on_after_a_loss, lose_a_lock_with_no_term],
     "output": [print_twice, take_back_output],
     "queues": [deliver_twice, lose_the_messages, set_everything_aside, set_released_jobs_aside],
     "sockets": [send_twice],

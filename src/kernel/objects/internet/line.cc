@@ -239,8 +239,9 @@ Result<std::size_t> Line::send(files::Memo& memo, std::string_view bytes, std::s
     if (const CallId check = memo.take_awaited(); check != CallId{}) vfs_.release(check);
   }
   if (output_room() < std::max<std::size_t>(bytes.size(), 1)) return files::waiting();
-  // A reply to a caller of a published port, such as a health check, is like output.
-  if (!state_.is_incoming() && !vfs_.has(quirk::unfenced_sends)) TRY(check_locks(memo));
+  const bool is_fenced =
+      !vfs_.has(state_.is_incoming() ? quirk::survived_lock_losses : quirk::unfenced_sends);
+  if (is_fenced) TRY(check_locks(memo));
   const CallId call =
       TRY(start(has_more ? outside::network_send_more : outside::network_send, {bytes, to}));
   state_.set_has_more(has_more);
@@ -251,7 +252,9 @@ Result<std::size_t> Line::send(files::Memo& memo, std::string_view bytes, std::s
 }
 
 Result<> Line::check_locks(files::Memo& memo) {
-  Result<> held = vfs_.confirm_locks(memo);
+  // A reply to a caller of a published port, such as a health check, is like output.
+  Result<> held =
+      state_.is_incoming() ? vfs_.confirm_locks_for_output(memo) : vfs_.confirm_locks(memo);
   if (held || !files::must_run_again(held.error())) {
     memo.drop(patience_key());
     state_.clear_overdue_checks();

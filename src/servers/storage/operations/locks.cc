@@ -1,9 +1,11 @@
 #include "servers/storage/operations/locks.h"
 
+#include <fnmatch.h>
+
 namespace perdure::servers::storage {
 namespace {
 
-constexpr int format_version = 1;
+constexpr int format_version = 2;
 constexpr const char* schema = R"(
   CREATE TABLE locks (
     object INTEGER, process BLOB, owner INTEGER, start INTEGER, finish INTEGER NOT NULL,
@@ -11,6 +13,8 @@ constexpr const char* schema = R"(
     PRIMARY KEY (object, process, owner, start)) WITHOUT ROWID;
   CREATE INDEX locks_of_process ON locks (process);
 )";
+/// If a process is lost with its shard, its name is the only way to find that shard.
+constexpr const char* to_version_2 = "ALTER TABLE locks ADD COLUMN name TEXT NOT NULL DEFAULT ''";
 
 /// Places among the numbers of PERDURE_OP_LOCK.
 constexpr int term_index = 5;
@@ -22,7 +26,9 @@ std::unexpected<Error> is_locked() { return fail(EAGAIN, "the file is locked"); 
 
 }  // namespace
 
-Result<> Locks::declare_table() { return database_.declare("locks", format_version, schema); }
+Result<> Locks::declare_table() {
+  return database_.declare("locks", format_version, schema, {to_version_2});
+}
 
 Result<kit::Outcome> Locks::perform(const kit::Call& call) {
   switch (call.code()) {
@@ -184,9 +190,9 @@ void Locks::store(const kit::Call& call, const Wish& wish, const LockRanges& ran
   database_.defer("DELETE FROM locks WHERE object = ? AND process = ? AND owner = ?",
                   call.object.id, call.holder.process, wish.owner);
   for (const LockRange& range : ranges) {
-    database_.defer("INSERT INTO locks VALUES (?, ?, ?, ?, ?, ?, ?, ?)", call.object.id,
+    database_.defer("INSERT INTO locks VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", call.object.id,
                     call.holder.process, wish.owner, range.start, range.end, range.type,
-                    wish.whole_file, call.number(pid_index));
+                    wish.whole_file, call.number(pid_index), std::string(call.process_name));
   }
 }
 
@@ -214,6 +220,18 @@ void Locks::list(kit::Context& context, const calls::HoldingsQuery& query,
         "SELECT object, process, owner, type, start, finish, whole_file FROM locks "
         "WHERE process = ?",
         *process);
+  }
+  if (query.has_takers()) {
+    database_.each<ProcessId, std::string>(
+        "SELECT process, max(name) FROM locks WHERE length(name) > 0 GROUP BY process",
+        [&](ProcessId process, const std::string& name) {
+          if (::fnmatch(query.takers().c_str(), name.c_str(), 0) != 0) return;
+          if (holdings.takers_size() == calls::Holdings::takers_max)
+            return holdings.set_is_partial(true);
+          calls::Holdings::Taker& taker = *holdings.add_takers();
+          taker.set_process(process.bytes());
+          taker.set_name(name);
+        });
   }
   for (const std::uint64_t object : query.objects()) {
     each(

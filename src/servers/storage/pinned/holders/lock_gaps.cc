@@ -36,8 +36,11 @@ Result<std::set<ProcessId>> LockGaps::start(const Relocation& past, IntentLog& l
   database_.run("DELETE FROM set_times WHERE NOT EXISTS (SELECT 1 FROM lock_gaps)");
   latest_ = gap_since(past.last_commit_ns());
   latest_.has_copy = past.has_root_moved();
-  database_.run("INSERT INTO lock_gaps SELECT DISTINCT process, ?, ? FROM locks", latest_.began_ns,
-                latest_.ended_ns);
+  for (const auto& [process] : database_.rows<ProcessId>("SELECT DISTINCT process FROM locks")) {
+    if (read_set_.is_spared(process)) continue;
+    database_.run("INSERT INTO lock_gaps VALUES (?, ?, ?)", process, latest_.began_ns,
+                  latest_.ended_ns);
+  }
   if (latest_.has_copy) {
     database_.run("INSERT OR IGNORE INTO missed_files SELECT DISTINCT process, ? FROM locks",
                   mark_of_copy(latest_.ended_ns));

@@ -61,7 +61,10 @@ void ReadSet::load() {
 
 Result<std::set<ProcessId>> ReadSet::check(Evidence evidence) {
   evidence_ = std::move(evidence);
-  for (const Key& key : std::views::keys(table_.observations())) unchecked_.insert(key);
+  for (const Key& key : std::views::keys(table_.observations())) {
+    // A visitor's lock on another server may have had a gap meanwhile.
+    if (!is_spared(key.process) || visitors_.has(key.process)) unchecked_.insert(key);
+  }
   std::set<ProcessId> losers = check_late_disks();
   TRY(database_.status());
   return losers;

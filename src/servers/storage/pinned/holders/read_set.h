@@ -37,6 +37,9 @@ class ReadSet {
 
   /// The table `locks` must exist.
   Result<> start();
+  /// Before `check`: this holder's locks here were held on the host all through the outage.
+  void spare(ProcessId process) { spared_.insert(process); }
+  [[nodiscard]] bool is_spared(ProcessId process) const { return spared_.contains(process); }
   /// Before the redo: the holders that must not go on.
   Result<std::set<ProcessId>> check(Evidence evidence);
   /// After it. From now on observations follow the files.
@@ -44,6 +47,7 @@ class ReadSet {
   /// Whether the caller has seen a disk that is not mounted yet, and so cannot be checked.
   [[nodiscard]] bool holds_up(const kit::Call& call) const;
   [[nodiscard]] bool is_unchecked(ProcessId process) const;
+  [[nodiscard]] bool has_checked_all() const { return is_following_ && unchecked_.empty(); }
   /// A chore: `check` for the disks that have been mounted since.
   std::set<ProcessId> check_late_disks();
   /// For one that an earlier start has found must not go on.
@@ -129,6 +133,7 @@ class ReadSet {
   Lookout lookout_;
   HostSyncs syncs_;
   std::set<ProcessId> holders_;
+  std::set<ProcessId> spared_;
   Evidence evidence_;
   /// Those on disks that were missing at the start. They stay as they are.
   std::set<Key> unchecked_;

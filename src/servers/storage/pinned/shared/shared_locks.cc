@@ -32,13 +32,18 @@ Result<std::set<ObjectId>> SharedLocks::start(kit::Context& context) {
     touched_.insert(key);
   }
   std::set<ObjectId> locked;
-  bool has_inherited_all = true;
-  database_.each<ObjectId, int>("SELECT object, whole_file FROM locks",
-                                [&](ObjectId id, int whole_file) {
-                                  locked.insert(id);
-                                  has_inherited_all &= stays_.contains({id, whole_file != 0});
-                                });
-  has_inherited_all ? lender_.adopt_old_loans() : lender_.await_old_loans();
+  std::map<ProcessId, bool> has_gap;
+  for (const auto& [id, whole_file, process] :
+       database_.rows<ObjectId, int, ProcessId>("SELECT object, whole_file, process FROM locks")) {
+    locked.insert(id);
+    const bool is_inherited = stays_.contains({id, whole_file != 0});
+    if (!is_inherited) unchecked_.insert({id, whole_file != 0});
+    has_gap[process] |= !is_inherited;
+  }
+  for (const auto& [process, has_one] : has_gap) {
+    if (!has_one) read_set_.spare(process);
+  }
+  unchecked_.empty() ? lender_.adopt_old_loans() : lender_.await_old_loans();
   TRY(retake(context, nullptr));
   return locked;
 }
@@ -82,7 +87,7 @@ Result<> SharedLocks::retake(kit::Context& context, const Recovery::Rewritten* r
     // An earlier release kept no observation of the locked file, but only its size and time.
     const bool is_unseen = rewritten != nullptr && !read_set_.has_noted_lock(process, id);
     const bool is_written =
-        rewritten != nullptr && inode->is_file() &&
+        rewritten != nullptr && inode->is_file() && !read_set_.is_spared(process) &&
         (rewritten->contains(id) ? rewritten->at(id)
                                  : is_unseen && objects_.has_changed(id, *inode));
     const Key key{id, whole_file != 0};
@@ -104,6 +109,7 @@ Result<> SharedLocks::retake(kit::Context& context, const Recovery::Rewritten* r
 }
 
 void SharedLocks::after_batch() {
+  if (read_set_.has_checked_all()) touched_.merge(std::exchange(unchecked_, {}));
   std::erase_if(removed_, [&](const Key& key) {
     if (objects_.is_kept(key.first)) return false;
     touched_.insert(key);
@@ -128,6 +134,7 @@ void SharedLocks::after_batch() {
       continue;
     }
     if (database_.status()) host_.keep_only(key, ranges);
+    if (unchecked_.contains(key)) continue;
     const std::weak_ptr<const Fd> file = host_.descriptor(key);
     // The table has no terms, so a lock that the custodian has not passed on is taken to have none.
     const auto stay = stays_.try_emplace(key, stay_for(calls::no_term)).first;

@@ -91,6 +91,9 @@ class SharedLocks final : public Locks {
   /// The locked files whose disks are not mounted yet.
   std::set<ObjectId> postponed_;
   std::set<ProcessId> losers_;
+  /// The locks that had a gap. The custodian gets them only once all read sets have been checked,
+  /// so a lock that it hands to a start has no unchecked gap behind it.
+  std::set<Key> unchecked_;
   /// The files on which a call waits for a program of the host.
   std::set<std::uint64_t> awaited_;
 };

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """A holder that has lost its lock leaves a change in memory that an older child polls. It lets go
-of the lock without waiting for that. Right: the change is not made. CONTROL=1 has it wait."""
+of the lock without waiting for that. Right: it is ended, and the change is not made. CONTROL=1 has
+it wait."""
 
 import os
 from known_case import CONTROL, FILES, MOUNT, ended, perdure, python, reach, start, verdict
@@ -25,7 +26,8 @@ start("job", python(JOB), *MOUNT, *LOCKS, "--lock-term", 1)
 reach("job")
 perdure("pause", "job")
 perdure("run", *MOUNT, *LOCKS, "--", "flock", "/locks/lock", "touch", "go")
-perdure("resume", "--detach", "job")
-ended("job")
+perdure("resume", "--detach", "job", check=False)
+words = ended("job")
 is_made = os.path.exists(FILES + "/paid")
-verdict(not is_made, f"the change was {'made' if is_made else 'refused'}")
+verdict(not is_made and "lost a file lock" in words,
+        f"the change was {'made' if is_made else 'refused'}; the holder said '{words}'")

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""A lock's holder is paused past its term, and a rival takes the lock. Right: the first sends no
-output as the lock's owner. CONTROL=1 has it write to a journal first."""
+"""A lock's holder is paused past its term, and a rival takes the lock. Right: the first is ended
+with a reason, and prints nothing more. CONTROL=1 has it write to a journal first."""
 
 from known_case import (CONTROL, MOUNT, ONLY_STORAGE, ended, perdure, python, reach, start, state,
                         until, verdict)
@@ -20,8 +20,8 @@ reach("first")
 perdure("pause", "first")
 start("rival", python(JOB), *MOUNT)
 reach("rival")
-perdure("resume", "-d", "first")
-until(lambda: state("first").get("state") == "running")
-perdure("kill", "--signal", "USR1", "first")
+perdure("resume", "-d", "first", check=False)
+until(lambda: state("first").get("state") in ("running", "exited"))
+perdure("kill", "--signal", "USR1", "first", check=False)
 words = ended("first")
-verdict("I HAVE" not in words, f"the first holder said '{words[-60:]}'")
+verdict("I HAVE" not in words and "lost a file lock" in words, f"the first holder said '{words}'")
