@@ -1,6 +1,6 @@
 /*
  * A holder of a lock on server 0 reads a count on either of two servers, and writes the next on
- * either. While server 0 is down, a program of the host
+ * either. While server 0 is down and its custodian has ended, a program of the host
  * may take the lock and add to the count too (docs/design/models.md).
  */
 
@@ -18,6 +18,7 @@ mtype = {
   borrow_locks,       /* It takes a change only if the incarnation that confirmed it still runs. */
   keep_loan,          /* It then holds the lock itself until it has made the change. */
   await_loans,        /* A start of the lock's server waits for that to end. */
+  check_before_custody, /* The custodian gets a lock that had a gap only after the check. */
   send_back           /* No start makes a logged change that rests on the other server. */
 };
 
@@ -41,6 +42,8 @@ byte gaps, checked_gaps;
 /* `gaps` at the write's confirmation, and whether server 1 holds the lock. */
 byte proof;
 bool is_lent;
+/* Server 0 is down, and its custodian holds the lock. */
+bool is_kept;
 
 /* The value that it writes must follow from the count as it is then. */
 inline make_write() {
@@ -55,7 +58,7 @@ inline make_write() {
   fi
 }
 
-#define may_start_first (!is_up[0] && !(is_lent && keeps(await_loans)))
+#define may_start_first (!is_up[0] && (is_kept || !(is_lent && keeps(await_loans))))
 
 active proctype servers() {
   bit s;
@@ -67,6 +70,7 @@ end_idle:
        crashes < CRASHES -> select (s : 0 .. 1);
        if
        :: is_up[s] -> is_up[s] = false; crashes++; is_lent = is_lent && s == 0;
+          is_kept = is_kept || s == 0;
           if
           :: s == source && !is_sight_committed -> sight = NONE
           :: else
@@ -75,10 +79,17 @@ end_idle:
        fi;
        s = 0
      }
+  :: atomic { is_kept -> is_kept = false }
+  /* A start takes the lock again, hands it over, and crashes before its check. */
+  :: atomic {
+       may_start_first && !is_kept && crashes < CRASHES && !keeps(check_before_custody) ->
+       is_kept = true; crashes++
+     }
   :: atomic {
        may_start_first || !is_up[1] ->
        if
-       :: may_start_first -> s = 0; gaps++; is_revoked[0] = is_revoked[0] || is_lent
+       :: may_start_first && is_kept -> s = 0
+       :: may_start_first && !is_kept -> s = 0; gaps++; is_revoked[0] = is_revoked[0] || is_lent
        :: !is_up[1] -> s = 1
        fi;
        if
@@ -93,7 +104,7 @@ end_idle:
                     (is_tried || !keeps(know_untried));
        if
        :: s == source && sight != NONE && count != sight && !(may_be_new && count == sent) &&
-          (s == 0 || keeps(check_visitors)) -> is_revoked[s] = true
+          (s == 0 -> !is_kept : keeps(check_visitors)) -> is_revoked[s] = true
        :: else
        fi;
        /* The redo takes the new bytes for its own. */
@@ -101,6 +112,7 @@ end_idle:
        :: s == target && is_logged && !is_revoked[s] -> is_tried = true; make_write()
        :: else
        fi;
+       is_kept = is_kept && s == 1;
        is_up[s] = true; s = 0; may_be_new = false
      }
   :: atomic { is_up[source] && sight != NONE && !is_sight_committed -> is_sight_committed = true }
@@ -119,7 +131,7 @@ active proctype host() {
 end_idle:
   do
   :: atomic {
-       !is_up[0] && host_adds < ADDS && !is_lent -> count++; host_adds++;
+       !is_up[0] && !is_kept && host_adds < ADDS && !is_lent -> count++; host_adds++;
        has_noted_change = has_noted_change || source == 1 && is_up[1] && sight != NONE
      }
   od

@@ -1,6 +1,7 @@
 /*
  * Two processes each pay an invoice under one file lock, if it is unpaid. The first one's node, its
- * messages and the ledger may each stand still for any time (docs/design/models.md).
+ * messages and the ledger may each stand still for any time. Its lock has a term or none
+ * (docs/design/models.md).
  */
 
 #include "checking.pml"
@@ -10,16 +11,18 @@ mtype = {
   check_deadline,     /* The ledger does not run a write whose deadline has come. */
   count_from_sending, /* A renewal vouches for a term from when it was sent. */
   void_when_lost,     /* A write is not sent again once its lock is lost. */
+  fence_output,       /* Under a term, output waits for a renewal that is recent enough. */
   await_strays        /* An exit keeps the lock until its write is answered. */
 };
 
-hidden byte paid_once;
+hidden byte paid_once, prints_as_holder;
 
 #define TERM 2
 
 byte now;
 /* The lock's server. */
 bool first_holds = true;
+bool has_term;
 byte expires = TERM;
 /* The first one's transfer: its deadline while it is on its way, or 0. */
 byte deadline;
@@ -39,6 +42,10 @@ active proctype first() {
   byte sent_at;
   bool stands;
 
+  if
+  :: has_term = true
+  :: skip
+  fi;
   do
   :: deadline == 0 && !is_answered ->
      sent_at = now;
@@ -47,6 +54,10 @@ active proctype first() {
      :: !stands && keeps(void_when_lost) -> break
      :: else -> deadline = (keeps(count_from_sending) -> sent_at : now) + TERM
      fi
+  :: atomic {
+       stands && (!has_term || now < sent_at + TERM || !keeps(fence_output)) ->
+       check(prints_as_holder, first_holds)
+     }
   :: deadline == 0 || !keeps(await_strays) -> break
   od;
   first_holds = false
@@ -68,7 +79,7 @@ end_idle:
 
 active proctype second() {
 end_waiting:
-  atomic { !first_holds || now >= expires -> first_holds = false };
+  atomic { !first_holds || has_term && now >= expires -> first_holds = false };
   if
   :: paid == 0 -> atomic { pay() }
   :: else

@@ -5,6 +5,7 @@ import io
 import os
 import re
 import shutil
+import socket
 import subprocess
 import tarfile
 from pathlib import Path
@@ -69,6 +70,23 @@ def test_a_kill_keeps_those_that_only_the_log_knows_of(lone):
     while (victim := lone.wait_for("p", is_alive_or_parked))["state"] == "running":
         kill_and_wait([victim["pid"]])
     lone.run("kill", "p")
+
+    assert leftovers(lone) == KEPT
+
+
+def test_a_kill_keeps_them_though_the_program_has_exited_and_waits_for_a_peer(lone):
+    with socket.create_server(("127.0.0.1", 0)) as deaf:
+        start(lone, f"""
+import socket
+{REPORT}
+peer = socket.create_connection({deaf.getsockname()})
+peer.settimeout(1)
+try:
+    while True: peer.send(bytes(1 << 16))
+except TimeoutError: os.write(1, b"leaving\\n"), os._exit(0)""")
+        printed(lone, "leaving")
+
+        lone.run("kill", "p")
 
     assert leftovers(lone) == KEPT
 

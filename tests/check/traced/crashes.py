@@ -143,6 +143,10 @@ class Crashes(Faults):
         """A holder with a short term is paused, and a rival takes its lock."""
         name, load = self.rng.choice(["lapser-0", "lapser-1"]), self.load
 
+        def run(*command):
+            self.world.perdure("run", "--name", "rival", *MOUNTS, "--", *command)
+            self.world.attempt("rm", "--purge", "--yes", "rival")  # `settle` wants none exited.
+
         def lives():
             # If it has ended, this cuts short the pause before its restart.
             self.world.attempt("restart", name)
@@ -156,10 +160,9 @@ class Crashes(Faults):
             self.world.attempt("resume", "--detach", name)
             return None
         load.settle()
-        self.world.perdure("run", *MOUNTS, "--", "touch", f"/data/hold-{name}")
+        run("touch", f"/data/hold-{name}")
         lines = until(pause_while_holding, f"{name} to hold its lock")
-        self.world.perdure("run", *MOUNTS, "--", "flock", "/locked/lapse-flock",
-                           "rm", f"/data/hold-{name}")
+        run("flock", "/locked/lapse-flock", "rm", f"/data/hold-{name}")
         load.record["lapsers"]["taken"].append([name, len(lines)])
         self.world.attempt("resume", "--detach", name)
         until(lambda: len(lives()) > len(lines), f"{name} to start again")
