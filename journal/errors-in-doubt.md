@@ -69,3 +69,8 @@ Such a store sets the file's times only if its page has been synced since the la
 The order matters: a store between an earlier sync and the status would hide all that follow it. It costs one call and one sync for each copy of over 1 MiB, and for each mounted program.
 
 **What cannot be decided.** tmpfs never sets times for such stores, and in a growing file an append sets them too. More readings then only make a mix unlikely. A mapping of up to 1 MiB is a single `read`, which can mix versions on Linux too.
+
+## Appends that are numbered by one `fstat`
+
+A holder that was told a file's size used to be held to it only until its next append, for the sake of daemons that open a log in Python. No rule can tell the two apart, so the size now counts for as long as the lock.
+That is affordable because a lock that the custodian has kept has no gap. Such a daemon ends only if the host appends to its log after a reboot or `perdure down`, before the server is back.

@@ -175,7 +175,6 @@ TEST_F(Holder, ThatOnlyAppendsToAFileLetsItGrow) {
   put("log", "theirs\n");
   lock();
   const Handle log = open("log", O_WRONLY | O_CREAT);
-  ASSERT_EQ(call(log, PERDURE_OP_STAT, {0}, {""}).error(), 0);
   ASSERT_EQ(append(log, "ours\n"), 0);
 
   EXPECT_FALSE(loses_by("echo theirs >>log"));
@@ -184,13 +183,24 @@ TEST_F(Holder, ThatOnlyAppendsToAFileLetsItGrow) {
   EXPECT_TRUE(loses_by("rm log"));
 }
 
-TEST_F(Holder, ButNotBetweenBeingToldItsSizeAndItsNextAppend) {
+TEST_F(Holder, ButNotOnceItHasBeenToldItsSize) {
   put("invoices", "1\n");
   lock();
   ASSERT_EQ(call(open("invoices", O_WRONLY), PERDURE_OP_STAT, {0}, {""}).error(), 0);
 
   EXPECT_FALSE(loses_by("true"));
   EXPECT_TRUE(loses_by("echo 2 >>invoices"));
+}
+
+TEST_F(Holder, EvenIfItHasAppendedSince) {
+  put("invoices", "1\n");
+  lock();
+  const Handle invoices = open("invoices", O_WRONLY);
+  ASSERT_EQ(call(invoices, PERDURE_OP_STAT, {0}, {""}).error(), 0);
+  ASSERT_EQ(append(invoices, "2\n"), 0);
+
+  EXPECT_FALSE(loses_by("true"));
+  EXPECT_TRUE(loses_by("echo 3 >>invoices"));
 }
 
 TEST_F(Holder, LosesItsLockIfALookAlikeReplacesAFileThatItHasOpen) {

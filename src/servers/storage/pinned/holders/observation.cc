@@ -188,7 +188,6 @@ bool Observation::has_finished_edit(const EditTest& is_unfinished) const {
 // An edit may have failed, or have landed elsewhere, so the file itself has the last word.
 void Observation::finish_edits(const FileView& view, const EditTest& is_unfinished) {
   drop_replaced(*seen.mutable_size(), is_unfinished);
-  seen.clear_has_told_size();
   const bool has_new_time = drop_replaced(*seen.mutable_modified_ns(), is_unfinished);
   std::vector<std::int64_t> finished;
   for (const std::int64_t index : std::exchange(changing_blocks, {})) {
