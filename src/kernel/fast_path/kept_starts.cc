@@ -8,9 +8,9 @@
 #include "kernel/objects/handle.h"
 #include "kernel/start_request.h"
 #include "kernel/system.h"
-#include "outside/quirks.h"
 #include "kernel/upgrade/upgrade_point.h"
 #include "kernel/write_behind/conversion.h"
+#include "outside/quirks.h"
 #include "perdure/abi.h"
 
 namespace perdure::kernel {
