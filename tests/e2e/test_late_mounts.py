@@ -202,3 +202,32 @@ def test_a_part_ends_when_a_disk_is_mounted_over_some_of_its_files(lone, part, f
         eventually(lambda: not is_alive(early))
 
     assert "a mount has changed" in (lone.dir / part / "log").read_text()
+
+
+@pytest.mark.parametrize("have_missed_their_own", [False, True])
+def test_the_starts_of_a_site_that_was_founded_in_their_absence_make_no_disks_old(
+        empty_site, have_missed_their_own):
+    site, real = empty_site, empty_site.work / "real"
+    site.up(nodes=4, racks=4, storage=0, queue=0, ledger=0)
+    site.run("run", "--name", "job", "--", "sh", "-c", "echo kept > /perdure/journal/notes")
+    site.run("down")
+    real.mkdir()
+    folders = list(site.dir.glob("*-[0-9]"))
+    subprocess.run(["cp", "-a", *folders, real], check=True)
+    if have_missed_their_own:
+        site.up().run("down")
+    for folder in folders:
+        shutil.rmtree(folder)
+    site.run("up", check=False)
+    site.run("down")
+    site.up().run("down")
+    site.up().run("down")
+
+    for folder in folders:
+        shutil.rmtree(folder)
+        (real / folder.name).rename(folder)
+
+    if have_missed_their_own:
+        assert "may lack confirmed work" in site.refusal("up")
+    else:
+        assert site.up().run("journal", "job", "notes").stdout == "kept\n"

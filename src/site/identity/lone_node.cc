@@ -58,7 +58,7 @@ Path witness_of(const Site& site, const Part& node) {
 }
 
 /// A server's count names the site, since a rebind may bring its folder to another. It names the
-/// node, since another may come to be the only one.
+/// node, since another may come to be the only one. A witness keeps a former site's count likewise.
 std::string servers_prefix(SiteId id, const Part& node) {
   return fmt::format("site-{:x}-{}-starts-", id.value(), node.name);
 }
@@ -94,6 +94,24 @@ Result<bool> is_another_sites(const Part& node, const Path& control) {
   if (known != SiteId{}) return are_different_sites(known, site_of_folder(node));
   const std::set<std::uint64_t> homes = TRY(numbers_in(control, home_prefix));
   return !homes.empty() && !std::ranges::includes(homes, TRY(numbers_in(node.dir(), home_prefix)));
+}
+
+/// The witness is about to count for that site. The disks of the one before may yet be mounted.
+Result<> keep_former_count(const Part& node, const Path& control, SiteId id) {
+  const SiteId former = read_manifest(control).site;
+  if (!are_different_sites(former, id)) return {};
+  return set_starts(control, TRY(starts_in(control)), servers_prefix(former, node));
+}
+
+/// Whether the only starts that the folder has missed are those of a site that was founded in its
+/// absence.
+Result<bool> is_back_from_a_founding(const Site& site, const Part& node, const Path& control) {
+  const SiteId id = site_of_folder(node);
+  const bool is_listed = id == site.id || std::ranges::count(site.former_ids, id) > 0;
+  if (!is_listed || !are_different_sites(id, read_manifest(control).site)) return false;
+  const std::uint64_t known = TRY(starts_in(control, servers_prefix(id, node)));
+  const std::set<std::uint64_t> counts = TRY(numbers_in(node.dir(), starts_prefix));
+  return known > 0 && !counts.empty() && *counts.begin() >= known;
 }
 
 Result<> refuse_old_copy(const Part& node, const Path& control, std::string_view evidence) {
@@ -140,16 +158,19 @@ Result<Vintage> check_starts(const Site& site, const Part& node) {
     TRY(compare_starts(node, control, known));
     return known == 0 ? Vintage::uncounted : Vintage::current;
   };
-  return is_lone(site) ? judge() : judge().value_or(Vintage::old);
+  if (is_lone(site)) return judge();
+  if (is_back_from_a_founding(site, node, control).value_or(false)) return Vintage::current;
+  return judge().value_or(Vintage::old);
 }
 
 Result<> count_start(const Site& site, const Part& node) {
   const Path control = witness_of(site, node);
   const std::uint64_t own = std::max(TRY(starts_in(node.dir())), TRY(starts_in(control)));
   const std::uint64_t starts = std::max(own, TRY(starts_by_servers(site, node))) + 1;
+  const SiteId id = site_of_folder(node);
+  TRY(keep_former_count(node, control, id));
   TRY(set_starts(node.dir(), starts));
   TRY(set_starts(control, starts));
-  const SiteId id = site_of_folder(node);
   return id == SiteId{} ? Result<>{} : write_manifest(control, {id, node.name});
 }
 
@@ -179,7 +200,8 @@ Result<> witness_starts(const Site& site, const Part& server) {
 
 void note_site_of_starts(const Site& site, const Part& node, SiteId id) {
   // The next start that is counted tries again.
-  std::ignore = write_manifest(witness_of(site, node), {id, node.name});
+  const Path control = witness_of(site, node);
+  if (keep_former_count(node, control, id)) std::ignore = write_manifest(control, {id, node.name});
 }
 
 }  // namespace perdure::site
