@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "base/anchor.h"
 #include "base/time.h"
 #include "servers/storage/operations/rules.h"
 #include "servers/storage/pinned/shared/search.h"
@@ -524,7 +525,9 @@ Result<Inode> Objects::open_kept(ObjectId id) const {
   return kept ? kept : links_.open(id);
 }
 
-Path Objects::kept_path(ObjectId id) const { return kept_folder_ / std::to_string(id.value()); }
+Path Objects::kept_path(ObjectId id) const {
+  return anchored(kept_folder_ / std::to_string(id.value()));
+}
 
 void Objects::remember(ObjectId id, const Inode& inode) {
   open_.insert_or_assign(id, Open{inode, ++uses_});

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "base/anchor.h"
 #include "base/hash.h"
 #include "base/random.h"
 #include "base/threads.h"
@@ -76,7 +77,8 @@ void LockLender::adopt_old_loans() {
   if (Result<Fd> sign = open_file(sign_, O_RDWR); sign && is_on_loan(*sign)) {
     // New loans need a sign of their own, and there is room for only one old one.
     await_loans(old_sign_path());
-    if (std::rename(sign_.c_str(), old_sign_path().c_str()) != 0) await_loans(sign_);
+    if (std::rename(anchored(sign_).c_str(), anchored(old_sign_path()).c_str()) != 0)
+      await_loans(sign_);
   }
   if (Result<Fd> sign = open_file(old_sign_path(), O_RDWR); sign && is_on_loan(*sign))
     old_sign_ = std::make_shared<const Fd>(std::move(*sign));

@@ -6,6 +6,8 @@
 
 #include <csignal>
 
+#include "base/anchor.h"
+
 namespace perdure::servers::storage {
 namespace {
 
@@ -74,7 +76,7 @@ void KeptLinks::remove(ObjectId id) const {
     // A disk may be gone by the server's stop.
     if (link.has_parent_path()) ::unlinkat(top->anchor(), kept_links_folder, AT_REMOVEDIR);
   }
-  ::unlink(note_of(id).c_str());
+  ::unlink(anchored(note_of(id)).c_str());
 }
 
 void KeptLinks::remove_folder_if_empty() const {
