@@ -7,15 +7,17 @@
 namespace perdure::site {
 namespace {
 
-/// A colon between digits is more likely in a time of day.
+/// A colon before just two digits, and after another, is more likely in a time of day.
 bool names_a_host(std::string_view first_name) {
+  if (first_name.starts_with("\\\\")) return true;
   const std::size_t colon = first_name.find(':');
   if (colon == std::string_view::npos || colon == 0) return false;
   const auto is_digit_at = [&](std::size_t at) {
     return at < first_name.size() && std::isdigit(static_cast<unsigned char>(first_name[at])) != 0;
   };
-  return first_name.substr(0, colon).contains('@') || first_name.starts_with('[') ||
-         !is_digit_at(colon - 1) || !is_digit_at(colon + 1);
+  const bool is_time = is_digit_at(colon - 1) && is_digit_at(colon + 1) && is_digit_at(colon + 2) &&
+                       !is_digit_at(colon + 3);
+  return first_name.substr(0, colon).contains('@') || first_name.starts_with('[') || !is_time;
 }
 
 }  // namespace
