@@ -82,3 +82,11 @@ So such a disk needs the operator's word when it moves to another machine. It wa
 
 **Still open.** A block image on a drive and machine with the same names differs in nothing from its original. Nor does a copy on a file system with no times of birth, if its original is out of sight.
 A root or proxy is unprotected until its first start under this release.
+
+**Second reader.** Two kinds of copy still wrote to the original's root, and both now need the word. Each is a case of the same test, and failed before.
+
+- The root was a link in the site's folder. The copy's link has another path, so it passed for another root. The note now has the folder's real path.
+- The copy was made under 0.3.1, as for a rehearsal of the upgrade, so it had no `origin`. Such a folder is now refused if its database was born after its last write, and its root before that.
+  A root that was copied too is newer, and passes. A copy that does not keep times is missed. So is a proxy's, since nothing shows whether its URL has been changed.
+
+A copied proxy was refused, and started once its URL differed. A site that was renamed after a crash, or reached through a link, needed no word. Another user's `ps` and `up` were refused on a bare mount point.

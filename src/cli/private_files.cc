@@ -8,6 +8,7 @@
 #include <regex>
 #include <set>
 
+#include "base/text.h"
 #include "host/private_links.h"
 
 namespace perdure::cli {
@@ -66,7 +67,7 @@ std::vector<Path> secret_files(const site::Site& site) {
       const Path file = site.file.parent_path() / url.substr(site::url_file_prefix.size());
       files.insert(file);
       // Not every machine has it.
-      url = read_file(file).value_or("");
+      url = read_settings(file).value_or("");
     }
     std::error_code error;
     for (const Path& file : secret_files(part.kind, url)) {

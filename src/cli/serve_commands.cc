@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "base/text.h"
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/databases.h"
@@ -79,15 +80,16 @@ void add_custodian_command(CLI::App& app) {
 /// A personal site's root is all of its user's files, wherever the site has been put.
 Result<> check_origin(const site::Site& site, const site::Part& part) {
   if (site.personal || (part.root.empty() && part.upstream.empty())) return {};
-  std::string target = part.root.empty() ? part.upstream : part.root.string();
-  if (target.starts_with(site::url_file_prefix)) {
-    target = read_file(site.file.parent_path() / target.substr(site::url_file_prefix.size()))
-                 .value_or(target);
-  }
   const std::string what =
       fmt::format("the {} of {} under [{}] in {}", part.root.empty() ? "database" : "folder",
                   part.name, site::outside_table_of(part), site.file.string());
-  return kit::external::check_origin(part.dir(), target, what);
+  if (!part.root.empty()) return kit::external::check_origin_of_root(part.dir(), part.root, what);
+  std::string url = part.upstream;
+  if (url.starts_with(site::url_file_prefix)) {
+    url = read_settings(site.file.parent_path() / url.substr(site::url_file_prefix.size()))
+              .value_or(url);
+  }
+  return kit::external::check_origin(part.dir(), url, what);
 }
 
 Result<kit::Program> open_in_folder(const site::Site& site, const site::Part& part) {

@@ -7,6 +7,7 @@ import struct
 import subprocess
 from pathlib import Path
 
+import pytest
 from conftest import Site, children_of, eventually, kill_and_wait
 from payments import open_accounts
 from test_replicated_servers import balance, copies, pay
@@ -116,10 +117,22 @@ def test_a_drill_has_no_root_until_one_is_named(
     assert [(place / "plan").read_text() for place in (root, own)] == ["real", "new"]
 
 
+@pytest.mark.parametrize("kind", ["plain", "through a link", "with no origin"])
 def test_a_copy_of_a_stopped_site_serves_its_root_only_at_the_operators_word(
-        empty_site: Site, make_site, tmp_path: Path) -> None:
-    original = serving_a_root(empty_site, tmp_path / "exports")
+        empty_site: Site, make_site, tmp_path: Path, kind: str) -> None:
+    root = tmp_path / "exports"
+    original = serving_a_root(empty_site, root)
     original.run("down")
+    if kind == "through a link":
+        (original.dir / "data").symlink_to(root)
+        file = original.dir / "site.toml"
+        file.write_text(file.read_text().replace(str(root), "data"))
+        original.up().run("down")
+    elif kind == "with no origin":
+        # As release 0.3.1 left it. The original needs no word.
+        (original.dir / "storage-0/origin").unlink()
+        original.up().run("down")
+        (original.dir / "storage-0/origin").unlink()
     copy = make_site()
     subprocess.run(["cp", "-aT", original.dir, copy.dir], check=True)
     word = copy.dir / "storage-0/not-a-copy"
