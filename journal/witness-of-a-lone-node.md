@@ -21,3 +21,9 @@ It is kept only if that folder is on another file system than the store. On the 
   consistent. The state folder belongs to one user, and is often on the same disk, so the refusal would depend on who ran `up`. `whole-disks-snapshot-loses-a-journal` shows the loss.
 - **The servers' folders** would serve where `control/` shares the node's disk and they do not. The node would then write to a server's disk on its commit path, and stand still whenever that did.
 - **The power fails too.** The note is then as old as the kernel's last write-back, about 30 s by default. A snapshot from within that time passes.
+
+## Second reader
+
+A lone node on a disk of its own ran three jobs that wrote journals, through 88 restarts. They followed 21 cuts of its file system with no flush of the journal, 8 kills, 19 rounds of kills during a start, 15 clean stops,
+8 removals of the witness, 11 zeroed notes and 6 moves of `control/` by copying. It was never refused, and no journal lost a line that had been read.
+By reading, the note is written on the node's loop, so the node stands still while the file system of `control/` is frozen.

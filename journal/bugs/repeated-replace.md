@@ -32,3 +32,7 @@ If the script cannot be read, the command is still taken for a repeat, and says 
 A process that ends before its command has acknowledged it keeps that list in its last checkpoint, since its image is gone by then. One that is resuming is waited for, for a minute.
 Changed or unchecked code gives 1, and does not start afresh as an edited script does. Modules on mounts are judged by size and time, and a program may rewrite its own, so to replace on that evidence could pay twice.
 The cost is that a repeat is refused for a paused process, and for one that ended under 0.3.1. `test_a_repeat_is_refused_if_a_module_has_changed_or_cannot_be_checked` has the four states.
+
+**Second reader.** Python's imports were checked from three working folders, an unchanged repeat passed after a crash, and one whose server was down gave 1 after 62 s.
+One hole is open: code that was loaded by a path relative to a folder on a mount is forgotten when that folder is closed, as at the process's end. The repeat then gives 0 and the old output
+(`repeated-replace-misses-a-module-of-a-left-folder`). To call such code unchecked would refuse unchanged repeats. To look for it under the folder's old path would report a change whenever a job removes its own build folder. Neither was built.
