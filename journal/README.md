@@ -165,6 +165,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [What the Spin models found](models.md)
 - [The planner's search](planner-search.md)
 - [Do the fault tests notice anything?](proving-the-tests.md)
+- [Seven limits that became assumptions](stated-limits.md)
 - [One simulation of the whole commit path](joined-simulation.md)
 - [A quicker run of the tests](quicker-tests.md)
 - [Running the lab on many hosts](separate-hosts.md)
