@@ -24,4 +24,18 @@ inline std::uint64_t host_xsave_features() {
   return std::uint64_t{high} << 32 | low;
 }
 
+/// Whether `cpuid` puts each of those sets within the area whose size it gives. If not, as when a
+/// hypervisor mixes the answers of two CPUs, nothing shows where the registers really are.
+inline bool is_host_xsave_layout_known() {
+  constexpr std::uint32_t xsave_leaf = 0xd;
+  const std::uint64_t sets = host_xsave_features();
+  const std::uint32_t area_bytes = host_cpuid(xsave_leaf)[1];
+  for (std::uint32_t set = 2; set < 63; ++set) {
+    if ((sets >> set & 1) == 0) continue;
+    const auto place = host_cpuid(xsave_leaf, set);
+    if (place[0] + place[1] > area_bytes) return false;
+  }
+  return true;
+}
+
 }  // namespace perdure

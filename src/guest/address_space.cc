@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "base/cpu.h"
 #include "base/file.h"
 #include "guest/host/host_process.h"
 #include "guest/host/stall_watch.h"
@@ -27,6 +28,10 @@ Result<std::unique_ptr<AddressSpace>> AddressSpace::create(Launcher& launcher,
                                                            const CpuModel& cpu) {
   TRY(CpuModel::of_this_machine().check_baseline());
   TRY(cpu.check_runs_on(CpuModel::of_this_machine()));
+  if (cpu.xsave_layout() != CpuModel::of_this_machine().xsave_layout() &&
+      !is_host_xsave_layout_known()) {
+    return fail_on_this_cpu("places registers outside its XSAVE area, so none can be converted");
+  }
   if ((::getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0) {
     return fail(ENOTSUP, "the fsgsbase instructions are off. Boot Linux without nofsgsbase");
   }

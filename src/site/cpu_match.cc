@@ -10,8 +10,8 @@ std::string register_layout() {
   constexpr std::uint32_t xsave_leaf = 0xd;
   constexpr std::uint32_t avx = 2;
   constexpr std::uint64_t avx512 = 0xe0;
-  return fmt::format("{} {}", fmt::join(host_cpuid(xsave_leaf, avx), ","),
-                     host_xsave_features() & avx512);
+  return fmt::format("{} {} {}", fmt::join(host_cpuid(xsave_leaf, avx), ","),
+                     host_xsave_features() & avx512, is_host_xsave_layout_known());
 }
 
 Result<> check_cpus_match(const std::string& name, const std::string& layout,

@@ -4,7 +4,9 @@ import os
 import re
 import shutil
 import subprocess
+from pathlib import Path
 
+import pytest
 from conftest import Site, eventually
 from test_repair import shards, wipe
 
@@ -136,6 +138,25 @@ def test_a_process_that_no_member_can_run_is_parked_until_one_can(site: Site) ->
     site.run("up", "--only", "node-2")
     site.run("resume", "--detach", "job")
     assert site.wait_for_state("job", "running")["node"] == "node-2"
+
+
+@pytest.mark.skipif("avx512f" not in Path("/proc/cpuinfo").read_text(), reason="needs AVX-512")
+def test_a_cpu_that_misreports_its_registers_refuses_a_process_and_stays_up(site: Site) -> None:
+    subprocess.run(["gcc", "-shared", "-fPIC", "-x", "c", "-", "-o", site.work / "cpu.so"],
+                   input=OTHER_CPU.replace("set == 2) b += 64", "set == 7) b += 1 << 16"),
+                   text=True, check=True)
+    other_cpu = {**site.env, "LD_PRELOAD": str(site.work / "cpu.so"),
+                 "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
+    site.run("run", "--detach", "--name", "job", "--", "sleep", 1000)
+    site.run("checkpoint", "job")
+    site.run("down", "--only", "node-3")
+    site.run("up", "--only", "node-3", env=other_cpu)
+
+    assert "the CPUs of node-0 and node-3" in site.refusal("drain", "node-0")
+
+    site.run("down", "--only", "node-*")
+    site.run("up", "--only", "node-*", env=other_cpu)
+    assert "outside its XSAVE area" in site.wait_for_state("job", "parked")["reason"]
 
 
 def test_a_site_moves_from_its_only_node_to_another(empty_site):
