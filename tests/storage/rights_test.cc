@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "tests/storage/death.h"
 #include "tests/storage/fixture.h"
 
 namespace perdure::testing {
@@ -148,6 +149,21 @@ TEST_F(OrdinaryUser, HandlesOutliveTheModesOfTheFoldersAboveThem) {
   EXPECT_EQ(fs::status(files() / "shut").permissions(), fs::perms::none);
   set_mode("shut", 0700);
   EXPECT_TRUE(fs::is_directory(files() / "shut/inner/new"));
+}
+
+TEST_F(OrdinaryUser, AModeThatAStartLendsItselfPutsNoWriteInDoubt) {
+  put("plan", "draft");
+  const Handle plan = open("plan");
+  set_mode("plan", 0);
+  ASSERT_EQ(perform(plan, PERDURE_OP_WRITE, {0}, {"final"}).error(), 0);
+  commit();
+  die_before({"pwritev2"}, nullptr, [&] { apply(); });
+  kill();
+  wait_past_death();
+  restart();
+
+  EXPECT_THAT(overruled_, ::testing::Each(::testing::Property(&kit::Outcome::error, 0)));
+  EXPECT_EQ(read(plan), "final");
 }
 
 TEST_F(OrdinaryUser, IsToldTheOwnerOfAnothersFileAndItsOwnRightsToIt) {

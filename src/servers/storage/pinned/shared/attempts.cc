@@ -217,7 +217,11 @@ bool Attempts::is_written_since(Edits edits, const Inode& file) const {
 
 bool Attempts::is_changed_since(Edits edits, const Inode& file) const {
   if (is_written_since(edits, file)) return true;
-  const std::int64_t changed_ns = to_ns(file.status().value_or(Status{}).stx_ctime);
+  const Status status = file.status().value_or(Status{});
+  // To open it, this start may have lent itself a right since, which is a change too.
+  constexpr mode_t rights = S_IRUSR | S_IWUSR;
+  const bool may_be_lent = (status.stx_mode & rights) != rights;
+  const std::int64_t changed_ns = to_ns((may_be_lent ? file.first_status() : status).stx_ctime);
   // Every file of a copy has a new time of change.
   if (std::ranges::any_of(edits, [&](const Edit& edit) {
         return edit.intent.is_in_copy() || edit.intent.found().changed_ns() == changed_ns;
