@@ -158,6 +158,18 @@ TEST_F(MarkedDisk, IsAwaitedBesideAnotherUntilItIsGivenUp) {
   EXPECT_TRUE(starts_after("mount -o loop other.img root/live"));
 }
 
+TEST_F(MarkedDisk, ThatWasUnmountedUnderTheServerKeepsItsPlaceUntilItIsGivenUp) {
+  make_other_disk();
+  confirm_write("live/f");
+  ASSERT_TRUE(shell("umount -l root/live"));
+  stop();
+  restart();
+  EXPECT_FALSE(starts_after("mount -o loop other.img root/live"));
+
+  ASSERT_TRUE(starts_after("umount root/live && rmdir root/live"));
+  EXPECT_TRUE(starts_after("mkdir root/live && mount -o loop other.img root/live"));
+}
+
 TEST_F(MarkedDisk, IsAwaitedInACopyOfTheRootThoughItsMountPointHasAFile) {
   confirm_write("live/f");
   stop();

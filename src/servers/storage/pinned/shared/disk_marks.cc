@@ -212,6 +212,14 @@ void DiskMarks::bind(const std::string& path, const std::string& disk) {
   released_.erase(path);
 }
 
+std::set<std::string> DiskMarks::bound_paths() const {
+  std::set<std::string> paths;
+  for (const Mark& mark : std::views::values(synced_)) {
+    if (mark.binds) paths.insert(mark.path);
+  }
+  return paths;
+}
+
 void DiskMarks::release(const std::string& path) {
   for (Mark& mark : std::views::values(synced_)) {
     if (mark.path == path && std::exchange(mark.binds, false)) released_.insert(path);

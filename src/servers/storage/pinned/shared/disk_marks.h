@@ -57,6 +57,7 @@ class DiskMarks {
   [[nodiscard]] bool is_stranger(const std::string& path, const Inode& folder) const;
   /// Whether this folder holds an inner mark.
   [[nodiscard]] bool is_on(const Inode& folder) const;
+  [[nodiscard]] std::set<std::string> bound_paths() const;
   /// The operator has given up the disk at this path, so another may be mounted there.
   void release(const std::string& path);
   void before_commit();

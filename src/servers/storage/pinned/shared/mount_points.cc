@@ -42,6 +42,7 @@ Result<bool> MountPoints::start(bool forgets, std::int64_t last_served_ns) {
       strays_[path] = to_ns(folder->first_status().stx_ctime);
   }
   look_again();
+  look_at_forgotten();
   if (!dead_.empty()) objects_.close_all();
   for (const std::string& path : missing_) {
     spdlog::error(
@@ -90,6 +91,21 @@ void MountPoints::look_again() {
     if (state != State::other) continue;
     known_.erase(path);
     if (marks_ != nullptr) marks_->release(path);
+  }
+}
+
+void MountPoints::look_at_forgotten() {
+  if (marks_ == nullptr) return;
+  std::vector<std::string> away;
+  for (const std::string& path : marks_->bound_paths()) {
+    const auto is_above = [&](const std::string& one) { return is_within(path, one); };
+    if (known_.contains(path) || std::ranges::any_of(away, is_above)) continue;
+    const State state = state_of(path);
+    if (state == State::other) {
+      marks_->release(path);
+    } else if (state != State::mounted) {
+      away.push_back(path);
+    }
   }
 }
 

@@ -28,6 +28,8 @@ class MountPoints {
   [[nodiscard]] bool has_missing() const { return !missing_.empty(); }
   /// A disk is missing no more once that folder has gone, or has been given a file.
   void look_again();
+  /// The same frees the place of a disk that is not waited for, after `forget_unmounted`.
+  void look_at_forgotten();
   [[nodiscard]] bool holds_up(const kit::Call& call);
   /// The root, and the top of each file system below it that the server has gone on to.
   [[nodiscard]] std::vector<Inode> tops() const;
