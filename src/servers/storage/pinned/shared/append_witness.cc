@@ -5,15 +5,10 @@
 
 #include <array>
 
+#include "calls/no_term.h"
 #include "servers/storage/pinned/holders/local_socket.h"
 
 namespace perdure::servers::storage {
-namespace {
-
-/// Long enough for a restart. The file's disk cannot be unmounted meanwhile.
-constexpr Duration stay = 30s;
-
-}  // namespace
 
 AppendWitness::~AppendWitness() { custody_.keep(CustodyNote::pouch, {}, {}); }
 
@@ -36,7 +31,8 @@ void AppendWitness::begin(std::int64_t number, int writer) {
       return;
     mouth_ = Fd(ends[0]);
     pouch_ = std::make_shared<const Fd>(ends[1]);
-    custody_.keep(CustodyNote::pouch, pouch_, stay);
+    // As with a lock, the file's disk cannot be unmounted until the next start or `perdure down`.
+    custody_.keep(CustodyNote::pouch, pouch_, calls::no_term);
   }
   // No append ends there.
   is_filled_ = ::lseek(writer, 0, SEEK_SET) == 0 && send_parcel(mouth_, number, std::array{writer});
