@@ -424,6 +424,20 @@ TEST_P(CrashedAndMovedLargeFile, ThatHasNoHashIsFoundOnlyIfNoOtherCanHaveTakenIt
   EXPECT_EQ(append(tables[2], "!"), ESTALE);
 }
 
+TEST_P(CrashedAndMovedLargeFile, ThatHasNoHashIsNotFoundInACopyWithoutTimes) {
+  const std::string pad(8192, '.');
+  const Handle table = open("table");
+  append(table, pad + "ours" + pad);
+  end();
+  put("new", pad + "mine" + pad);
+  fs::rename(files() / "new", files() / "table");
+  // The server's own files come last, so that no folder is newer.
+  move("mkdir to && cp -r from/files to && cp -rn from/. to");
+  restart();
+
+  EXPECT_EQ(append(table, "!"), ESTALE);
+}
+
 TEST_P(CrashedAndMovedFolder, ChangesOfNamesThatWereOnlyCommittedAreMadeInTheCopy) {
   put("old", "");
   put("plan", "first");

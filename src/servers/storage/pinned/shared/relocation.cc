@@ -268,7 +268,11 @@ bool Relocation::is_copy(const Record& record, Edits edits, const Place& place) 
 
 bool Relocation::is_undisturbed(const Place& place) const {
   Result<Inode> folder = tree_.root();
-  const auto is_old = [&] { return folder && modified_ns(folder) <= found_.last_active_ns; };
+  const auto is_old = [&] {
+    // The times that a copier has given show only the order in which it worked.
+    return folder && modified_ns(folder) <= found_.last_active_ns &&
+           (found_.have_old_times || !was_modified_since_birth(*folder));
+  };
   const Result<std::string> path = tree_.path_of(place);
   if (!path) return false;
   for (const Path& name : Path(*path).parent_path()) {
