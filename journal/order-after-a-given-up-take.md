@@ -27,6 +27,18 @@ If it never returns, the failed call has had an effect. If it returns, it comes 
 
 So [the guarantees](../docs/guarantees.md#what-is-assumed) state it as an assumption. A `take` with no timeout is the third design, and a program that needs strict order can choose it.
 
+## Second reader
+
+The verdict stands. The model's sixteen checks were run again and gave the table above. Three more designs were considered, but not modelled:
+
+- A third party, such as A's shard or etcd, records whether A has the message. The server may be cut off from that too, and then has the same two runs.
+- The server offers the message until a deadline, and A may use it only once the server has confirmed its claim. That confirmation can be lost as the reply was.
+- The server sets the doubtful message aside. The failed call then has had an effect, and an operator's requeue breaks the order after all.
+
+One claim is too wide. A call with no timeout keeps the order only if nothing else makes it give up. A cancellation, an interrupt in Python, a kill or an upgrade gives its message back in the same way, as `release` does.
+
+The script only freezes the server, so the second design should pass it. That would hide the fault from the script at the price of every consumer's progress.
+
 ## The model
 
 Run `spin -DCUTS=1 -DDESIGN=2 -DPROPERTY=3 -a FILE && gcc -DSAFETY pan.c -o pan && ./pan -E`, with each design and property from 1 to 4.

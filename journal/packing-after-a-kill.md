@@ -45,3 +45,10 @@ The record that names the archive may be drafted before the servers answer, so t
 
 The limit of 16 was there because every base names each archive, and held small ones inline. They now go into blobs, and past the latest 16 each is charged 1 MiB of the room.
 A charge for all of them was rejected: a process with `--disk 1MiB` would then keep fewer than before. Past the room the oldest still go, since restarts are promised and disks are finite.
+
+## Second reader
+
+Amid the packing, the files survived each of: two crashes of the whole site, `down`, `drain`, a backup and its restore, a change of retention, `restart`, `run --replace` with and without a crash, and absent servers.
+So did those of 150 paused processes that were killed as a node failed, of 24 kills that raced their node's crash, and of crashed sites of 0.3.1. A damaged checkpoint gave an error that names `perdure rm`.
+
+One cost remains. While the server of a mapped file is away, the replay waits for it, and so the process's messages at other servers stay taken. `kill` says so, and `rm` frees them.

@@ -6,6 +6,7 @@
 #include <sysexits.h>
 
 #include "files/mounts/read_ahead.h"
+#include "files/systems/journal_system.h"
 #include "files/write_behind/write_behind.h"
 #include "kernel/futexes.h"
 #include "kernel/parallel_runs.h"
@@ -107,6 +108,7 @@ bool may_wait_to_exit(System& system, const Process& process) {
 /// Gives up any system call that it is in.
 void drop_call(System& system, Thread& thread) {
   thread.progress.reset();
+  files::abandon_long_write(thread.memo, system.outside());
   system.vfs().on_thread_ended({thread.process.id, thread.id}, thread.memo);
 }
 

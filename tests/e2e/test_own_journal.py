@@ -1,5 +1,6 @@
 """A program that reads its own journal back."""
 
+import json
 import os
 
 import pytest
@@ -117,3 +118,49 @@ def test_a_kill_leaves_a_journal_at_its_last_whole_write(lone):
 
     got = lone.run("journal", "p", "long", text=False).stdout
     assert (len(got) % (24 << 20), got.lstrip(b"a")[:9]) == (3, b"end")
+
+
+def test_a_long_write_that_passes_the_limit_is_absent(lone):
+    said = lone.run("run", "--name", "p", "--disk", "8MiB", "--", "/usr/bin/python3", "-c", """
+import errno, os
+journal = os.open("/perdure/journal/long", os.O_WRONLY | os.O_CREAT)
+os.write(journal, b"first ")
+try: os.write(journal, bytes(12 << 20))
+except OSError as error: print(errno.errorcode[error.errno], flush=True)
+os.write(journal, b"last")""", check=False)
+
+    assert (said.returncode, said.stdout) == (0, "EDQUOT\n")
+    assert lone.run("journal", "p", "long").stdout == "first last"
+
+
+def test_the_unfinished_writes_of_killed_children_take_none_of_the_limit(lone):
+    said = lone.run("run", "--name", "p", "--disk", "64MiB", "--", "/usr/bin/python3", "-c", """
+import os, time
+data = bytes(62 << 20)
+for number in range(20):
+    journal = os.open(f"/perdure/journal/{number}", os.O_WRONLY | os.O_CREAT)
+    ready, tell = os.pipe()
+    if (child := os.fork()) == 0: os.write(tell, b"x"), os.write(journal, data), time.sleep(600)
+    os.read(ready, 1), time.sleep(0.001), os.kill(child, 9), os.wait()
+    if os.fstat(journal).st_size > 0: break
+else: os.write(os.open("/perdure/journal/own", os.O_WRONLY | os.O_CREAT), data)""")
+
+    listing = lone.run("journal", "p", "--json").stdout.splitlines()
+    assert [one["end"] for one in map(json.loads, listing) if one["end"]] == [62 << 20], said
+
+
+def test_a_reader_gets_no_part_of_a_write_that_is_made_while_it_reads(lone):
+    lone.run("run", "--detach", "--name", "p", "--", "/usr/bin/python3", "-uc", """
+import os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+journal = os.open("/perdure/journal/long", os.O_WRONLY | os.O_CREAT)
+while True: os.write(journal, bytes(9 << 20)), print(), signal.sigwait([signal.SIGUSR1])""")
+    lone.wait_for_lines("p", 1)
+
+    with lone.start("journal", "p", "long", text=False) as reader:
+        first = reader.stdout.read(1)
+        lone.run("kill", "--signal", "USR1", "p")
+        lone.wait_for_lines("p", 2)
+        size = len(first + reader.stdout.read())
+
+    assert (reader.returncode, size) == (0, 9 << 20)

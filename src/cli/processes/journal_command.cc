@@ -60,7 +60,8 @@ remote::Request read_request(const Journal& journal, std::uint64_t offset) {
   return request;
 }
 
-/// Copies at least what the journal held when it was found, and corrects its extent to match.
+/// Copies what the journal held at the first read, and corrects its extent to match. A later read
+/// may stop in the middle of a newer write.
 /// `first` is the reply to a read at its start, if that has been made.
 Result<> copy(Fleet& fleet, Journal& journal, const Sink& sink,
               std::optional<remote::Reply> first = {}) {
@@ -69,15 +70,18 @@ Result<> copy(Fleet& fleet, Journal& journal, const Sink& sink,
   while (offset < extent.end()) {
     const remote::Reply reply =
         first ? *std::exchange(first, std::nullopt) : TRY(fleet.ask(read_request(journal, offset)));
-    if (offset == extent.start()) extent.set_start(offset = reply.offset());
+    if (offset == extent.start()) {
+      extent.set_start(offset = reply.offset());
+      extent.set_end(std::max(extent.end(), reply.extent().end()));
+    }
     if (reply.offset() != offset || (reply.bytes().empty() && offset < extent.end())) {
       return fail(ERANGE, "journal {} of {} was trimmed while it was read; try again",
                   extent.stream(), journal.process);
     }
-    TRY(sink(reply.bytes()));
-    offset += reply.bytes().size();
+    const auto bytes = std::string_view(reply.bytes()).substr(0, extent.end() - offset);
+    TRY(sink(bytes));
+    offset += bytes.size();
   }
-  extent.set_end(offset);
   return {};
 }
 

@@ -150,6 +150,14 @@ Result<> finish_long_write(Memo& memo, File& file, Offset at) {
   return static_cast<JournalFile&>(file).finish_long_write(at);
 }
 
+bool abandon_long_write(Memo& memo, outside::Outside& outside) {
+  if (memo.note(long_write) == nullptr || memo.progress() == 0) return false;
+  // This needs no room, so it cannot fail.
+  std::ignore = outside.output.append(*memo.note(long_write), "");
+  memo.drop(long_write);
+  return true;
+}
+
 void JournalSystem::add_kinds(Restorer& restorer) {
   NamedFile::add_kind(restorer, services_, journal_kind, [](Opening opening, const auto& saved) {
     return std::make_shared<JournalFile>(

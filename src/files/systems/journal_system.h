@@ -31,5 +31,7 @@ void begin_long_write(Memo& memo, std::string_view journal);
 [[nodiscard]] bool is_amid_long_write(const Memo& memo, std::string_view journal);
 /// Does nothing unless the call is amid one.
 Result<> finish_long_write(Memo& memo, File& file, Offset at);
+/// Drops the pieces so far, which frees their room. Gives false if the call is amid none.
+bool abandon_long_write(Memo& memo, outside::Outside& outside);
 
 }  // namespace perdure::files
