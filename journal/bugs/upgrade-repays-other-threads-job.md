@@ -66,3 +66,15 @@ It costs a log entry at each such point while another thread holds a job. A pool
 
 **The fix after 0.3.1.** The wait of 30 s for a late `ack` was a guess, and so was what the program's earlier jobs showed. Now no point counts while a job that its taker has worked on is held beside any other thread or child.
 A program that stops amid a job calls `release()` first. The test is `test_no_point_counts_while_a_paid_job_is_held_beside_a_thread_or_child`.
+
+**What that fix broke.** The traced load's relays change something between their take and their only point, and acknowledge the job themselves afterwards, beside a paying thread. None could be upgraded any more.
+The outside check reported `progress` in both runs of seed 26751, since `upgrade` gave no answer in 90 s.
+
+| Option | Verdict |
+|---|---|
+| Keep the bar, and give the relays another point | It closes every case. But a program that 0.3.1 upgraded rightly would hang its upgrade, and a fault test's load would change to suit the product |
+| Set the job aside | Each upgrade of a relay would leave work for an operator |
+| **Count the point once a taker has acknowledged such a job itself, while no thread has acknowledged another's** | Chosen. The wait of 30 s stays removed, so a first job's late `ack` is never missed |
+
+One case is open again, as it was in 0.3.1: a program that has acknowledged a job after a point, and is upgraded during its first hand-over of an `ack`. Until that `ack`, it makes the same calls as a relay.
+`first-handed-over-ack-is-missed` in `tests/known_issues` shows it. The relays' case is `test_a_taker_that_acks_its_jobs_after_its_point_is_upgraded_beside_a_thread`.

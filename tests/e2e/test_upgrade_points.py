@@ -206,6 +206,27 @@ print("paid")
     assert lone.json("queue", "length", "jobs") == {"waiting": 0, "taken": 1}
 
 
+def test_a_taker_that_acks_its_jobs_after_its_point_is_upgraded_beside_a_thread(lone):
+    for body in "first", "second":
+        lone.run("queue", "enqueue", "jobs", body)
+    start(lone, f"""
+import threading
+jobs = perdure.Queue.open("queue-0", "jobs")
+threading.Thread(target=threading.Event().wait).start()
+job = jobs.take()
+perdure.journal("progress").append(job.body)
+perdure.upgrade_point()
+job.ack()
+job = jobs.take()
+perdure.journal("progress").append(job.body)
+print("holding")
+{IDLE}""")
+    printed(lone, "holding")
+
+    lone.run("upgrade", "p", "--watch", 0, *python("v2", IDLE))
+    eventually(lambda: lone.json("queue", "length", "jobs") == {"waiting": 1, "taken": 0})
+
+
 @pytest.mark.parametrize("options", [(), ("--parallel=2",)])
 def test_a_pool_that_is_never_idle_is_upgraded_between_jobs(lone, options):
     """Each thread finishes its job only once the other has taken a new one, or after a second."""
