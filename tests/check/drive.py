@@ -71,6 +71,7 @@ def cause_faults():
         # Or else the next one hits the recovery.
         load.settle() if rng.random() < 0.6 else faults.wait(0, 1)
     load.settle()
+    lapsers.await_work(world)
 
 
 def report(stuck):

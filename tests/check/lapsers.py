@@ -1,9 +1,12 @@
 """The workers that share locks with a short term, beside one whose locks have none. A holder that
 loses its lock must end with no later effect, and one that keeps it must see no error."""
 
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
+
+from world import PATIENCE, Site, Stuck
 
 SOURCE = (Path(__file__).parent / "client" / "lapser.py").read_text()
 TERMS_S = {"lapser-0": 1, "lapser-1": 1, "lapser-2": None}
@@ -16,6 +19,20 @@ def launches(python: str, mounts: list[str], locks: str, other: str) -> Iterator
         yield ["run", "--detach", "--name", name, "--restart", "on-failure",
                "--restart-limit", "1000", *mounts, *(["--lock-term", str(term)] if term else []),
                "--", python, "-Sc", SOURCE, name, locks, other]
+
+
+def await_work(site: Site) -> None:
+    """With no fault left, each lock must be taken again. One with no term that was never let go
+    would stop the workers for good, and their files would show nothing wrong."""
+    def read(name: str) -> str:
+        return str(site.insist("storage", "cat", "--server", "storage-0", name))
+
+    before = {name: read(name) for name in REPORTS}
+    deadline = time.time() + PATIENCE
+    while idle := [name for name in REPORTS if read(name) == before[name]]:
+        if time.time() > deadline:
+            raise Stuck("progress", f"no holder of a lock has added to {idle[0]} for {PATIENCE} s")
+        time.sleep(0.5)
 
 
 def evidence(read_file: Callable[[str], str], read_journal: Callable[[str], str]) -> dict[str, Any]:

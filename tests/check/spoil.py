@@ -198,6 +198,12 @@ SPOILERS = {
     "a lock that the host gets": ("host-locks", notes("host-lock", how="spoiled", got=True)),
     "a holder that overwrites the host's work":
     ("lock-gaps", notes("lock-gap", holds="1")),
+    "a holder that prints after its loss": ("lock-gaps", notes("lock-gap", output="EIO\n")),
+    "a holder that is not ended": ("lock-gaps", notes("lock-gap", reason="")),
+    "a lock with no term that is lost":
+    ("locks", notes("lapsers", lives={"lapser-2": ["start", "start"]})),
+    "an error under a lock that was kept":
+    ("refusals", notes("lapsers", lives={"lapser-0": ["start", "error: EIO"]})),
     "a write that a failed disk confirms": ("failing-disk", confirm_on_failed_disk),
     "a program that outlives its node": ("no-orphans", notes("orphans", left=99)),
     "an old disk that answers": ("old-copy", serve_old),
