@@ -74,3 +74,16 @@ The order matters: a store between an earlier sync and the status would hide all
 
 A holder that was told a file's size used to be held to it only until its next append, for the sake of daemons that open a log in Python. No rule can tell the two apart, so the size now counts for as long as the lock.
 That is affordable because a lock that the custodian has kept has no gap. Such a daemon ends only if the host appends to its log after a reboot or `perdure down`, before the server is back.
+
+## Second reader
+
+Six jobs made writes, cuts, appends, renames and changes of mode and time, and checked their files after each, while the server was killed or its disk lost power. The server ran as an ordinary user, and the host changed nothing.
+In 91 crashes no byte was wrong and no append was lost or repeated, but 34 writes gave `EIO`, where 0.3.1 gave none. After [the fix](bugs/undone-write-was-made-again.md), 42 crashes gave none.
+
+Three more faults were fixed: [a disk that could not be given up](bugs/old-snapshot-below-the-root.md), [a look-alike after `cp -r`](bugs/moved-handle-reached-a-look-alike.md), and [an equal append after a long outage](bugs/hosts-equal-append-passed-for-the-jobs.md).
+
+The arguments for the touched snapshot, the clock, the copy that lacks a file, the append at a power cut and the stores on tmpfs were not refuted.
+The look-alike is a matter of cost and not of proof, since a hash of all blocks would tell. Its window is also wider than was claimed, so it stays a known issue.
+
+The moved scripts are unchanged. The four tests that were altered now ask for the new rules, and each still checks the file's bytes or the lock's loss.
+One price was not listed: while a shared mapper's input waits for its server, a signal waits too if the mapper is in a call, and `kill` ends it but gives status 1 until that server answers.

@@ -33,3 +33,9 @@ Code that stays writable is not patched, so an `xsave` that a JIT compiler gener
 
 Only on an AMD EPYC with AVX-512. Three sites that 0.3.0 and 0.3.1 stored on a Xeon resume there, Python and the shell included.
 `OtherCpuTest` runs programs under the documented layouts of Haswell, Skylake, Sapphire Rapids, Zen 3 and Zen 4. No Intel machine, and none without AVX-512, has run the new code.
+
+## Second reader
+
+A program was started under a falsified layout, and resumed under the true one. Four threads in two processes kept values in AVX-512 registers across their own `xsave` and `xrstor`, signal handlers that overwrote them, and four crashes.
+It also forked, ran `execve` and bound symbols lazily. No value was wrong, with or without `--parallel`. The two altered tests ask for the new rule, and a CPU that moves the AVX registers is still refused.
+[One fault](bugs/other-cpu.md) was found and fixed.

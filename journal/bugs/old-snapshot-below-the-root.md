@@ -30,3 +30,6 @@ Still open: a snapshot whose top is changed before the start. Rejected: a hidden
 
 After 0.3.1, a mount point is bound to its disk, and a disk whose top takes no attribute gets a mark further down. [The decision](../errors-in-doubt.md) has the options, and what cannot be decided.
 Five of the six tests in `MarkedDisk.*` failed without that. The sixth shows that a personal site still accepts another disk.
+
+**Second reader.** A clean stop forgets a disk that was unmounted under the server, but its mount point stayed bound, and only awaited disks could be given up. So the manual's steps did not admit a new disk.
+They now free any bound mount point. `MarkedDisk.ThatWasUnmountedUnderTheServerKeepsItsPlaceUntilItIsGivenUp` failed without that.

@@ -26,3 +26,6 @@ Each member refuses a shard once, so a shard of four moves at most three times, 
 Marking the member as failing was set aside: the coordinator would replace it, later bring it back, and begin again. A list in the process's record would outlast the machine that it describes.
 The mark does not say which process was refused, so once all members have one, a later process is parked without a try elsewhere.
 The tests are `failover-to-another-cpu-parks-a-job`, `AShardThatNoMemberCanServeIsPassedToEachOnce` and `test_a_process_that_no_member_can_run_is_parked_until_one_can`.
+
+**A node aborted** at its first process from another layout if its own `cpuid` put registers outside the XSAVE area, and a drain onto three such nodes stopped the site. A library that falsifies `cpuid` showed it, and no real machine has.
+Such a node now refuses the process by name, and `drain` counts it as another kind of CPU. `test_a_cpu_that_misreports_its_registers_refuses_a_process_and_stays_up` failed without that.

@@ -39,3 +39,6 @@ To draw from a logged seed inside the program would need a jump at each site, an
 hands its notes to the node about 2,000 at a time. At a load of about 60, 300,000 draws took 0.040 to 0.047 s in four runs, against 0.010 to 0.011 s outside Perdure. Each draw still takes about 10 bytes of log.
 Drawing from a logged key would save those, but a checkpoint in the middle of a replay would lose the key, since the stub is no part of the image. A site that is followed at once by a call or a return stays slow.
 `test_a_loop_of_rdrand_seldom_stops_for_its_node_and_is_replayed` counts the stops, and replaces the script that timed them.
+
+**Second reader of the stub's draws.** Six threads in two processes drew 360,000 numbers by `rdrand` and `rdseed` under a timer's signals, through four crashes. None repeated, and none differed in a replay, with `--parallel` and after an upgrade from 0.3.1 too.
+The script that timed the loop allowed five times the native time. On an overloaded machine it measured 3.5 to 5.8 times, and passed 9 runs of 11. The test that counts stops sets no such bound, but does not depend on the load.

@@ -25,3 +25,6 @@ With no limit, a loop that waited for room never got through, which another test
 If one has failed and no `fsync` or `close` has told the program, it is killed with that reason, as after a failed burst. Otherwise the failures are forgotten, so no new file can inherit one.
 Telling it at its next call was the old way, and no rule about that call could tell a retry from an overwrite of the only copy. The emptied `WriteBehind` stays, since a call that was blocked at the conversion must end under the
 old rules, so such a process still has no gathered writes or read-ahead. The tests are `AConvertedProcessIsEndedForAWriteThatItWasNotToldOf` and `test_stored_writers.py`.
+
+**Second reader of the conversion.** Four jobs with threads and children were crashed under 0.1.0 and under 0.2.0 while their server was frozen and their writes were unanswered. They were converted, crashed again, and finished with every byte in place.
+The altered tests now demand the kill, its reason and the untouched files. The process whose upgrade used to be refused is ended before it can be upgraded, which is tested in its place.

@@ -402,10 +402,11 @@ INSTANTIATE_TEST_SUITE_P(Endings, CrashedAndMovedLargeFile, ::testing::Values(En
 
 TEST_P(CrashedAndMovedLargeFile, ThatHasNoHashIsFoundOnlyIfNoOtherCanHaveTakenItsPath) {
   const std::string pad(8192, '.');
+  const std::string ours = pad + "ours" + pad;
   std::vector<Handle> tables;
   for (const std::string folder : {"alone", "file", "folder/inner"}) {
     put(folder + "/table", "");
-    append(tables.emplace_back(open(folder + "/table")), pad + "ours" + pad);
+    append(tables.emplace_back(open(folder + "/table")), ours);
   }
   end();
   const auto make_look_alike = [&](const Path& path, const Path& of) {
