@@ -24,6 +24,11 @@ with another log (`without.fresh_token`). So a later founding draws one of 65,53
 
 Equal tokens had hidden a race, in which two empty members each take the lead. With drawn tokens that would make two clusters, until one was outvoted. So the leader first waits up to 3 s to hear from every founder.
 
+## Second reader
+
+The count of parts in reach included those that had yet to join, so [growing etcd could cost a sound member its data](bugs/growing-etcd-condemned-a-sound-member.md). That is fixed.
+Clusters of three and five went through 109 random rounds of pauses of up to 20 s, kills and stops in the middle of a start, and no member set its data aside.
+
 ## Limits
 
 The model has three members and five faults, and no learners or reserve. The simulator does not run etcd. If fewer parts run than could found a cluster, they wait.

@@ -53,6 +53,14 @@ TEST(EtcdOutlook, DataIsGivenUpOnlyIfItsVotersAreNoMajorityAndEnoughPartsCanFoun
             Outlook::keep_data);
 }
 
+TEST(EtcdOutlook, NewPartsDoNotOutvoteASilentMajorityThatTheSiteStillLists) {
+  Census census{.voters = 3, .fellows = 1, .awaited = 2, .reached = 3, .silent = 2};
+  EXPECT_EQ(outlook_of(new_site(5, 5), census), Outlook::keep_data);
+
+  census.silent = 0;
+  EXPECT_EQ(outlook_of(new_site(3, 3), census), Outlook::needs_awaited);
+}
+
 TEST(EtcdProgram, GetsTheOptionThatItsReleaseKnows) {
   for (const char* old : {"etcd Version: 3.4.23\nGit SHA: none\n", "etcd Version: 3.5.21\n", ""})
     EXPECT_EQ(san_option_for(old), "--experimental-peer-skip-client-san-verification") << old;

@@ -85,6 +85,8 @@ bool may_found_etcd(const Site& site, std::size_t empty_count) {
 Outlook outlook_of(const Site& site, const Census& census) {
   if (census.fellows > census.voters / 2 || !may_found_etcd(site, census.reached))
     return Outlook::keep_data;
+  // They may have a quorum beyond a partition. Parts that have yet to join do not outvote them.
+  if (census.silent > census.voters / 2) return Outlook::keep_data;
   // A newcomer lists nobody until it has been sent the log.
   const bool may_recover =
       census.voters == 0 || census.fellows + census.awaited > census.voters / 2;

@@ -64,6 +64,8 @@ struct Census {
   std::size_t awaited = 0;
   /// The parts that run etcd, or are empty and wait to.
   std::size_t reached = 0;
+  /// Those of the awaited that are silent, and that site.toml still lists.
+  std::size_t silent = 0;
 };
 
 enum class Outlook : std::uint8_t {

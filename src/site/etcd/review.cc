@@ -143,10 +143,14 @@ Census Review::take_census(const EtcdMembers& members) const {
   for (const Part& part : site_.parts_of(Kind::etcd)) {
     const std::optional<EtcdMembers> theirs =
         part.name == member_.name ? members : list_members(context_, part.address);
-    if (!theirs && !is_empty_member(context_, part)) continue;
-    ++census.reached;
     const EtcdMember* listed = listed_at(members, part);
-    if (listed == nullptr || listed->is_learner || (!theirs && !listed->has_run)) continue;
+    const bool is_voter = listed != nullptr && !listed->is_learner;
+    if (!theirs && !is_empty_member(context_, part)) {
+      census.silent += is_voter ? 1 : 0;
+      continue;
+    }
+    ++census.reached;
+    if (!is_voter || (!theirs && !listed->has_run)) continue;
     --census.awaited;
     if (theirs && agree_on(*theirs, part) && agree_on(*theirs, member_)) ++census.fellows;
   }
