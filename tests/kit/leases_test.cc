@@ -1,3 +1,5 @@
+#include <list>
+
 #include "tests/kit/support/world.h"
 
 namespace perdure::testing {
@@ -95,6 +97,35 @@ TEST_F(StalledLeases, ARenewalThatArrivedInTimeCountsAndSoDoTheCallsBeforeIt) {
 
   world.run_for(10s + 10ms);
   EXPECT_THAT(rival_tries(), Succeeds());
+}
+
+TEST_F(StalledLeases, NoneIsLostBecauseOtherHoldersCallsFillTheBatch) {
+  struct Holder {
+    Holder(World& world, const std::string& server) : node(world), root(life.attach(server)) {}
+
+    Node node;
+    Life life{node};
+    Handle root;
+    std::int64_t token = life.call(root, acquire(life.caller.process.hex())).numbers(0);
+    std::vector<CallId> calls;
+  };
+  std::list<Holder> holders;
+  while (holders.size() < 40) holders.emplace_back(world, ledger.name);
+  life.call(root, renew);
+
+  stall(30s);
+  for (auto& [own_node, own_life, own_root, own_token, calls] : holders) {
+    while (calls.size() < 20)
+      calls.push_back(own_life.start(own_root, under(own_token, balance("a"))));
+    calls.push_back(own_life.start(own_root, make_operation(PERDURE_OP_LEASE_RENEW, {own_token})));
+  }
+  world.run_for(15s);
+  const CallId late = life.start(root, under(token, transfer(1)));
+
+  for (Holder& holder : holders) {
+    for (const CallId call : holder.calls) ASSERT_THAT(holder.life.wait(call), Succeeds());
+  }
+  EXPECT_THAT(life.wait(late), FailsWith(ENOLCK));
 }
 
 TEST_F(StalledLeases, OneThatArrivedTooLateDoesNot) {

@@ -245,7 +245,8 @@ void Engine::begin(Clocks clocks) {
   }
   volume_.leases.on_departures(departures_);
   departures_.clear();
-  if (!awaits_admission()) run_timely_renewals();
+  // If some are left for the next batch, so are the other calls and the leases' ends.
+  if (!awaits_admission() && !run_timely_renewals()) return executor_.end_batch();
   expire_leases(clocks.now);
 }
 
@@ -256,9 +257,9 @@ void Engine::expire_leases(Instant as_of) {
 
 // A renewal that arrived within its term is not late, however long the server kept it waiting. It
 // runs as of its arrival, after its process's earlier calls, and before any that came too late.
-void Engine::run_timely_renewals() {
+bool Engine::run_timely_renewals() {
   const Leases& leases = volume_.leases;
-  if (leases.next_expiry().value_or(Duration::max()) > volume_.timeline.running_time()) return;
+  if (leases.next_expiry().value_or(Duration::max()) > volume_.timeline.running_time()) return true;
   const auto is_renewal = [](const Arrival& one) {
     return one.header.kind == Arrival::Kind::call &&
            one.operation.code() == PERDURE_OP_LEASE_RENEW && one.operation.numbers_size() > 0;
@@ -272,19 +273,21 @@ void Engine::run_timely_renewals() {
   std::ranges::sort(renewals);
   for (const auto& [arrived_at, process, token] : renewals) {
     if (leases.is_overdue(token)) expire_leases(arrived_at);
-    while (leases.is_overdue(token) && !executor_.batch_ended() && volume_.backend.status()) {
+    while (leases.is_overdue(token)) {
+      if (has_sequel_ || !has_room_for_work()) return false;
       const Arrival* next = inbox_.first_of(process);
       if (next == nullptr || next->header.arrived_at > arrived_at) break;
       const bool takes_nothing = is_renewal(*next) || next->header.kind != Arrival::Kind::call;
-      if (!takes_nothing && batch_is_full()) break;
       const auto waiter = takes_nothing ? std::nullopt : volume_.waiters.next_due();
       waiter ? work_on_waiter(*waiter) : work_on(inbox_.take_first_of(process));
     }
   }
+  return true;
 }
 
-bool Engine::batch_is_full() const {
-  return batch_calls_ >= batch_calls_max || batch_bytes_ >= batch_bytes_max;
+bool Engine::has_room_for_work() const {
+  return !executor_.batch_ended() && batch_calls_ < batch_calls_max &&
+         batch_bytes_ < batch_bytes_max && volume_.backend.status();
 }
 
 Result<> Engine::finish_start() {
@@ -305,7 +308,7 @@ Result<> Engine::do_chores() {
 
 // Waiters go first, so that a newcomer never takes what an older call was woken for.
 void Engine::work() {
-  while (!executor_.batch_ended() && !batch_is_full() && volume_.backend.status()) {
+  while (has_room_for_work()) {
     if (const auto place = volume_.waiters.next_due()) {
       work_on_waiter(*place);
     } else if (!inbox_.is_empty()) {

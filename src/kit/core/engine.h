@@ -121,8 +121,9 @@ class Engine {
   Duration take_time_not_running(const Clocks& clocks);
   void begin(Clocks clocks);
   void expire_leases(Instant as_of);
-  void run_timely_renewals();
-  [[nodiscard]] bool batch_is_full() const;
+  /// False if this batch cannot take them all.
+  bool run_timely_renewals();
+  [[nodiscard]] bool has_room_for_work() const;
   Result<> finish_start();
   Result<> do_chores();
   void work();
