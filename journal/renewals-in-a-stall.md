@@ -18,6 +18,13 @@ So a holder that dies with a renewal in flight keeps the lease for one term afte
 
 **Cost.** A pinned server ran small batches on its loop, where a stalled disk also kept it from reading its sockets. While it holds a program's lease, it now leaves every batch to its worker, which adds thread switches to each call. That was not timed. Replicated servers already run theirs without holding the loop.
 
-**What stays.** A program that waits for some other call, and so sends no renewal for a whole term, loses its lease. So does one whose renewal waits behind more than a batch of its own calls.
+**What stays.** A program that waits for some other call, and so sends no renewal for a whole term, loses its lease. So does one whose renewal waits behind a call on the same handle that the service has parked.
+
+**Second reader.** The calls before all renewals had to fit into one batch, so [a few dozen busy holders lost their leases](bugs/full-batch-ended-renewed-leases.md). That is fixed.
+The term that begins with a reply's departure is not saved until the next batch. A crash just then leaves the term that began when the renewal ran, and the token still fences the holder.
+
+The simulator's check of P13 went by the time of a call's batch, and so failed five tests of `tests/call_sim` once these rules were in. It now also watches the server's port.
+It accepts a call after the term only if a renewal arrived within the term and no sooner than that call, and it counts a renewed term from the reply's departure, or from the next batch if that is sooner.
+All else is checked as before. It fails at once if the server is made to accept a renewal that arrived late.
 
 **Tests.** `StalledLeases`, `LedgerFailover.ARenewedTermBeginsWhenItsReplyLeaves`, and the script `stalled-disk-ends-a-renewed-lease`.

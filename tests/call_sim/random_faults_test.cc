@@ -461,11 +461,11 @@ void run_seeds(const Habits& habits, bool has_relays = false) {
     return ordeal.run();
   });
   if (are_seeds_chosen()) return;
-  for (const char* path :
-       {"a server fenced a zombie", "an old disk was refused", "a lease ran out",
-        "a program was pre-empted", "the end of a turn was replayed", "a rehearsed life went on",
-        "a hand-over found its shard at rest", "event: paused",
-        "a write was sent again whose outcome a lost life had seen"}) {
+  for (const char* path : {"a server fenced a zombie", "an old disk was refused", "a lease ran out",
+                           "a program was pre-empted", "the end of a turn was replayed",
+                           "a rehearsed life went on", "a hand-over found its shard at rest",
+                           "event: paused", "a renewal waited until after its term",
+                           "a write was sent again whose outcome a lost life had seen"}) {
     EXPECT_GT(totals[path], 0) << path;
   }
   EXPECT_EQ(totals["a relay woke after its caller had gone direct"] > 0, has_relays);

@@ -28,9 +28,13 @@ class LeaseBook {
       const auto found = record_.admissions.find(row.results.numbers(0));
       admitted_at_ =
           found == record_.admissions.end() ? Duration::max() : real_time_of(found->second);
+      traffic_ = &record_.traffic[row.results.numbers(0)];
+      reply_left_at_ = {};
     } else {
       if (row.kind == kit::audit_kind::write) admitted_at_ = std::min(admitted_at_, now);
-      served_ += now - std::clamp(admitted_at_, last_row_at_, now);
+      // A reply has left before the next batch, even if its link was closed.
+      if (now > renewed_at_) reply_left_at_ = std::min(reply_left_at_, now);
+      served_ += now - std::clamp(std::max(admitted_at_, reply_left_at_), last_row_at_, now);
     }
     last_row_at_ = now;
     if (row.kind == kit::audit_kind::lease_expired) ++record_.counts["a lease ran out"];
@@ -52,17 +56,38 @@ class LeaseBook {
     return token_ != 0 && last_row_at_ - renewed_at_ < lease_term;
   }
   /// The time between an incarnation's last row and the next's admission is the grace.
-  [[nodiscard]] bool must_be_over() const {
-    return token_ == 0 || (served_ >= lease_term && !record_.leases_may_be_extended);
+  [[nodiscard]] bool must_be_over(const kit::AuditRow& row) {
+    if (token_ == 0) return true;
+    if (served_ < lease_term || record_.leases_may_be_extended) return false;
+    if (!precedes_timely_renewal(row)) return true;
+    ++record_.counts["a renewal waited until after its term"];
+    return false;
+  }
+
+  /// Whether a renewal arrived within the term, and no sooner than this call.
+  [[nodiscard]] bool precedes_timely_renewal(const kit::AuditRow& row) const {
+    const Duration arrived_at = real_time_of(traffic_->arrivals.at(row.tag));
+    const Duration term_end = last_row_at_ - (served_ - lease_term);
+    const auto [first, last] = traffic_->renewals.equal_range(token_);
+    return std::any_of(first, last, [&](const auto& renewal) {
+      const Duration at = real_time_of(renewal.second);
+      return at >= arrived_at && at < term_end;
+    });
   }
 
   void renew() {
     renewed_at_ = last_row_at_;
-    served_ = {};
+    reply_left_at_ = served_ = {};
+  }
+
+  void begin_term_at_reply(const kit::AuditRow& row) {
+    const auto left = traffic_->departures.lower_bound(row.position);
+    reply_left_at_ =
+        left == traffic_->departures.end() ? Duration::max() : real_time_of(left->second);
   }
 
   void acquire(const kit::AuditRow& row) {
-    if (row.error == EAGAIN && must_be_over())
+    if (row.error == EAGAIN && must_be_over(row))
       record_.violation("P13: {} met a dead lease", row.tag);
     if (row.error != 0) return;
     const auto token = static_cast<std::uint64_t>(row.results.numbers(0));
@@ -81,8 +106,12 @@ class LeaseBook {
       token_ = 0;
     }
     if (row.error != 0) return;
-    if (token != token_ || must_be_over()) record_.violation("P13: {} used a dead lease", row.tag);
-    if (row.code == PERDURE_OP_LEASE_RENEW) renew();
+    if (token != token_ || must_be_over(row))
+      record_.violation("P13: {} used a dead lease", row.tag);
+    if (row.code == PERDURE_OP_LEASE_RENEW) {
+      renew();
+      begin_term_at_reply(row);
+    }
     if (row.code == PERDURE_OP_LEASE_RELEASE) token_ = 0;
   }
 
@@ -93,7 +122,10 @@ class LeaseBook {
   Duration renewed_at_{};
   Duration last_row_at_{};
   Duration admitted_at_{};
-  /// Since the last renewal.
+  const Traffic* traffic_ = nullptr;
+  /// That of the last renewal, if this incarnation ran it.
+  Duration reply_left_at_{};
+  /// Since the grant, or the reply to the last renewal.
   Duration served_{};
 };
 

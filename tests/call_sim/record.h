@@ -47,6 +47,16 @@ struct Volume {
   bool is_destroyed = false;
 };
 
+/// What has passed the port of one incarnation of a server, with the wall times.
+struct Traffic {
+  /// By tag, of each call's first.
+  std::map<std::string, Duration> arrivals;
+  /// By token, the arrivals of renewals.
+  std::multimap<std::uint64_t, Duration> renewals;
+  /// By position, of the first message that told of it.
+  std::map<std::uint64_t, Duration> departures;
+};
+
 /// How often each fault and rare path was reached.
 using Counts = std::map<std::string, std::uint64_t>;
 
@@ -63,6 +73,8 @@ struct Record {
   std::vector<Volume> volumes;
   /// By its nonce, the wall time at which an incarnation of a server heard that it was admitted.
   std::map<std::uint64_t, Duration> admissions;
+  /// By that nonce too.
+  std::map<std::uint64_t, Traffic> traffic;
   /// A replicated server does not count the time in which it waits for its shard against a lease.
   bool leases_may_be_extended = false;
   std::vector<std::string> violations;

@@ -7,6 +7,7 @@
 #include "servers/queue/queue.h"
 #include "tests/base/scratch_folder.h"
 #include "tests/call_sim/sqlite_disk.h"
+#include "tests/call_sim/watched_port.h"
 #include "tests/control/memory_store.h"
 
 namespace perdure::call_sim {
@@ -60,12 +61,13 @@ class Hesitant final : public kit::Service {
 struct ServerProgram {
   ServerProgram(sim::Machine& machine, const std::string& name, const Path& folder,
                 const Habits& habits, std::optional<Error>& failure, Record& record)
-      : port(machine.network().listen({machine.host(), habits.port}).value()),
+      : port(machine.loop(), machine.network().listen({machine.host(), habits.port}).value()),
         shard(machine.loop(), [this, &habits] {
           habits.lacks_shard ? shard.set_after(50ms) : registrar->on_logged();
         }) {
     const auto open = kind_of(name) == "ledger" ? servers::open_ledger : servers::open_queue;
     const auto enrol = [&](names::Registration registration, names::Registrar::Events events) {
+      port.note_in(record.traffic[registration.nonce]);
       events.on_accepted = [&machine, &record, nonce = registration.nonce,
                             tell = events.on_accepted] {
         record.admissions[nonce] = machine.loop().wall_time();
@@ -84,7 +86,7 @@ struct ServerProgram {
       if (habits.hesitates) {
         program.service = std::make_unique<Hesitant>(machine.loop(), std::move(program.service));
       }
-      server = TRY(kit::serve(machine.loop(), *port, std::move(program),
+      server = TRY(kit::serve(machine.loop(), port, std::move(program),
                               {.name = name,
                                .audit = true,
                                .batches_on_loop = habits.batches_on_loop,
@@ -98,7 +100,7 @@ struct ServerProgram {
     if (const Result<> started = start(); !started) failure = started.error();
   }
 
-  std::unique_ptr<io::Port> port;
+  WatchedPort port;
   io::Timer shard;
   /// The server's.
   names::Registrar* registrar = nullptr;

@@ -1,0 +1,64 @@
+#include "tests/call_sim/watched_port.h"
+
+#include "calls/wire.pb.h"
+
+namespace perdure::call_sim {
+namespace {
+
+class WatchedLink final : public io::Link {
+ public:
+  WatchedLink(const io::Loop& loop, std::unique_ptr<io::Link> link, Traffic& traffic)
+      : loop_(loop), link_(std::move(link)), traffic_(traffic) {}
+
+  void start(Events events) override {
+    events.on_message = [this, tell = events.on_message](std::string_view bytes) {
+      note_arrivals(bytes);
+      tell(bytes);
+    };
+    link_->start(std::move(events));
+  }
+  void send(std::string_view bytes) override {
+    note_departure(bytes);
+    link_->send(bytes);
+  }
+  void send_now(std::string_view bytes) override {
+    note_departure(bytes);
+    link_->send_now(bytes);
+  }
+  [[nodiscard]] std::size_t backlog_bytes() const override { return link_->backlog_bytes(); }
+
+ private:
+  void note_arrivals(std::string_view bytes) {
+    calls::ToServer message;
+    message.ParseFromString(std::string(bytes));
+    for (const calls::Call& call : message.calls()) {
+      const calls::Operation& operation = call.request().operation();
+      traffic_.arrivals.try_emplace(operation.tag(), loop_.wall_time());
+      if (operation.code() == PERDURE_OP_LEASE_RENEW)
+        traffic_.renewals.emplace(operation.numbers(0), loop_.wall_time());
+    }
+  }
+
+  void note_departure(std::string_view bytes) {
+    calls::ToClient message;
+    message.ParseFromString(std::string(bytes));
+    traffic_.departures.try_emplace(message.position().commit(), loop_.wall_time());
+  }
+
+  const io::Loop& loop_;
+  std::unique_ptr<io::Link> link_;
+  Traffic& traffic_;
+};
+
+}  // namespace
+
+Hold WatchedPort::serve(std::string service,
+                        std::function<void(std::unique_ptr<io::Link>)> accept) {
+  if (service != calls::service_name) return port_->serve(std::move(service), std::move(accept));
+  return port_->serve(std::move(service),
+                      [this, accept = std::move(accept)](std::unique_ptr<io::Link> link) {
+                        accept(std::make_unique<WatchedLink>(loop_, std::move(link), *traffic_));
+                      });
+}
+
+}  // namespace perdure::call_sim
