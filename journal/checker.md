@@ -92,3 +92,18 @@ A replicated server also starts afresh with no recorded fault, as when its shard
 So a server could be idle for a whole term, move, and still accept the lease. It now excuses only the time for which a write waited, with one second before that for the failover and one for unsaved time.
 The whole gap is excused only if two racks were harmed, since the callers may then have stood still too. A wait for a quorum under one incarnation is no longer excused, as running time goes on through it.
 To demand a recorded cause for each start was rejected: the promise is about running time, whatever stops it. The tests are `RenewalsAfterAMove.*`.
+
+## A freeze of the lab's host
+
+A server leaves the time in which it was frozen out of its leases' terms. When the lab's whole virtual machine is paused, no fault is recorded, so P13 blamed the leases. The lab now watches for its own freezes as servers do, and takes them off every server's terms.
+
+**Second reader.** The rule is sound for a paused host, and it can excuse little else.
+
+- Only `surely_over` reads freezes. So no freeze excuses two holders, a token out of order, a call under a lease that has ended or been granted again, or a lease that ends early.
+- A lease may be longer by just the part of a freeze that lies within it. Spans are joined, so a freeze during an outage is not taken off twice. Runs on separate machines note no such freezes.
+- A wait for a core is no freeze. Three runs under disk and CPU faults, on 32 cores with a load of over 30, noted none.
+- It does excuse too much if the lab stands still and its servers do not. After `SIGSTOP` to the lab alone for 3 s, all 16 servers were excused for 3 s. A lease that was too long by less than that, at just that time, would pass.
+  Such a run has a caveat if one freeze lasted a second, and `run.json` lists every freeze. Do not count a run with that caveat as evidence for the length of terms.
+
+P13 still agrees with [renewals in a stall](renewals-in-a-stall.md). It counts a term from a renewal's answer, which follows the reply's departure, and up to a call's issue, which precedes its arrival.
+Renewals that have waited run in the order of their arrival, so no later call moves that bound. It held in `stalled-disk`, pinned and replicated, and with terms of 2 s in `slow-disk` and `slow-cpu`.

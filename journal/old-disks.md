@@ -44,3 +44,7 @@ A folder that has missed a start now counts as a hot copy does, in every shard. 
 
 **What it cannot see.** Copies that were made since the node's last start, or that go back together with the count, as in a snapshot of the whole machine. If a quorum of those starts and no node that saw them later is reachable, it serves without the record.
 Every byte within its reach is then what a power cut at the time of the copies would have left, so no rule can refuse it without refusing that restart too. The script `old-machines-with-no-witness-lose-a-journal` shows it.
+
+**Second reader.** I found no witness that the table leaves out: whatever the running machines hold went back with them, and to wait for the others is to refuse a restart with a rack away.
+The Spin model needs no new step, since a folder that has missed a start is one of its wiped replicas that has copied some entries.
+One use of 0.3.1 now needs an operator. If all folders of a stopped site are put back without `control/`, after a later start, the site waits. `perdure shard vouch` then starts it with all that the copy holds.

@@ -32,3 +32,5 @@ In `accepted-loss-admits-an-old-copy`, every node loses its disk, the loss is ac
 | Ask clients | Those that still run do show their positions, and the copy is then refused. A command that has ended cannot |
 
 What is left on the disks equals a history in which the power failed just before the transfer, and in that history the folder must be admitted. So this stays an assumption of the guarantees, and a known issue.
+
+**Second reader.** I could not refute this. Any further witness must be written before each reply, and is one more disk that the same accident can take.
