@@ -87,3 +87,5 @@ The look-alike is a matter of cost and not of proof, since a hash of all blocks 
 
 The moved scripts are unchanged. The four tests that were altered now ask for the new rules, and each still checks the file's bytes or the lock's loss.
 One price was not listed: while a shared mapper's input waits for its server, a signal waits too if the mapper is in a call, and `kill` ends it but gives status 1 until that server answers.
+
+A test that waits for the host to take a lock after a kill now needs `--lock-term`, since a lock has no term by default. With that, a holder still never acted on what the host had changed.
