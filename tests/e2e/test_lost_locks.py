@@ -5,7 +5,7 @@ import shutil
 import socket
 
 import pytest
-from conftest import BUILD, eventually
+from conftest import BUILD, Site, eventually
 from lost_locks import output_of_loser, resume, wake
 from payments import open_accounts
 from test_python_signals import frozen
@@ -219,3 +219,45 @@ def test_accept_loss_frees_the_lock_of_a_process_that_was_lost_with_its_disk(lon
 
     assert "holder was lost with its shard's disks" in eventually(accept).stderr
     lone.run("run", *mount, "--", "flock", "-n", "/locks/lock", "true")
+
+
+# The unlock is on its way when its thread dies, so the later close finds nothing to release.
+KILLED_UNLOCKER = """
+import fcntl, os, signal, sys, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+is_locked, may_unlock = os.pipe(), os.pipe()
+if (child := os.fork()) == 0:
+    lock, file = getattr(fcntl, sys.argv[1]), open("/locks/lock", "w")
+    lock(file, fcntl.LOCK_EX)
+    os.write(is_locked[1], b"!")
+    os.read(may_unlock[0], 1)
+    lock(file, fcntl.LOCK_UN)
+    signal.pause()
+os.read(is_locked[0], 1)
+print("ready", flush=True)
+signal.sigwait([signal.SIGUSR1])
+os.write(may_unlock[1], b"!")
+signal.sigwait([signal.SIGUSR1])
+os.kill(child, signal.SIGKILL)
+print("killed", flush=True)
+os.wait()
+getattr(fcntl, sys.argv[1])(open("/locks/lock", "w"), fcntl.LOCK_EX)
+print("done")
+"""
+
+
+@pytest.mark.parametrize("call", ["flock", "lockf"])
+def test_a_child_that_is_killed_while_it_unlocks_is_no_loss(empty_site: Site, call: str) -> None:
+    site = empty_site.up(nodes=1, storage=2)
+    site.run("run", "--detach", "--name", "holder", *MOUNTS, "--",
+             "/usr/bin/python3", "-c", KILLED_UNLOCKER, call)
+    site.wait_for_lines("holder", 1)
+
+    with frozen(site, "storage-0"):
+        wake(site, "holder")
+        site.wait_for("holder", lambda one: "storage-0" in (one["waiting_for"] or ""))
+        wake(site, "holder")
+        eventually(lambda: "killed" in site.run("logs", "holder").stdout)
+
+    site.run("wait", "holder")
+    assert site.run("logs", "holder").stdout.split() == ["ready", "killed", "done"]

@@ -97,9 +97,13 @@ std::unexpected<Error> ServerLocks::on_refused(const calls::Outcome& refusal) {
 void ServerLocks::on_released(LockOwner id, const Owner& owner, const calls::Outcome& outcome,
                               bool is_last) {
   if (is_last) work().end({device_, id.value()}, shows_loss(outcome));
-  // The server had nothing to release.
-  const bool was_taken = outcome.error() == 0 ? shows_loss(outcome) : denies_lease(outcome);
-  is_lost_ |= !survives_losses() && was_taken && !owner.held.empty();
+  is_lost_ |= !survives_losses() && denies_lease(outcome) && !owner.held.empty();
+}
+
+// That the server has nothing to release proves no loss: it may have run an earlier unlock, whose
+// thread died or has yet to read the answer.
+void ServerLocks::stamp_release(const Owner& owner, calls::Operation& operation) const {
+  if (!survives_losses() && !owner.held.empty()) operation.set_lease_token(owner.token);
 }
 
 Result<> ServerLocks::set(Memo& memo, LockOwner id, std::uint64_t domain, const RecordLock& lock,
@@ -140,8 +144,7 @@ Result<> ServerLocks::try_to_set(Memo& memo, LockOwner id, std::uint64_t domain,
                                   : outside::lock_term(services_.spec);
         operation.add_numbers(term.count());
         operation.add_numbers(lock.pid);
-        // Giving up a lock needs no token, which is how a program gets over a loss.
-        if (!unlocks) stamp(operation);
+        unlocks ? stamp_release(owner, operation) : stamp(operation);
         const CallId call = TRY(services_.outside.calls.call(owner.handle, operation));
         if (owner.held.empty()) owner.first_grant = call;
         return call;
@@ -425,8 +428,9 @@ bool ServerLocks::release(LockOwner id, Owner& owner) {
     const WriteBehind* old = services_.write_behind;
     if (old != nullptr && !old->are_answered_through(owner.last_write, device_)) return false;
     if (changes_.has_abandoned(device_) || has_strays(owner)) return false;
-    const Result<CallId> call =
-        outside.calls.call(owner.handle, about_lock(PERDURE_OP_LOCK, id, owner.whole_file, {}));
+    calls::Operation operation = about_lock(PERDURE_OP_LOCK, id, owner.whole_file, {});
+    stamp_release(owner, operation);
+    const Result<CallId> call = outside.calls.call(owner.handle, operation);
     if (!call) return false;
     owner.unlocking = *call;
   }

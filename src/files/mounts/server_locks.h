@@ -156,6 +156,9 @@ class ServerLocks {
   [[nodiscard]] bool survives_losses() const;
   /// For a check that the server has answered with an error.
   std::unexpected<Error> on_refused(const calls::Outcome& refusal);
+  /// Has the server refuse a release if the locks are lost. A program that may survive a loss gets
+  /// over it by unlocking, so its releases carry no token.
+  void stamp_release(const Owner& owner, calls::Operation& operation) const;
   /// For the answer to a release of all or a part of what the owner holds.
   void on_released(LockOwner id, const Owner& owner, const calls::Outcome& outcome, bool is_last);
   /// Blocks, or fails with EIO.
