@@ -625,7 +625,12 @@ void CommandHandler::confirm_when_settled(JobPtr job, Reply reply, std::string_v
   std::vector<std::string> servers = farewells.in_doubt(name);
   std::erase_if(servers, [&](const std::string& server) { return !facilities_.may_exist(server); });
   if (servers.empty()) return confirm(std::move(job), std::move(reply));
-  const bool is_away = !facilities_.client.state_of(servers.front()).trouble.empty();
+  const auto has_trouble = [&](const std::string& server) {
+    return !facilities_.client.state_of(server).trouble.empty();
+  };
+  // The server of its file locks may only be waiting for that one.
+  std::ranges::stable_partition(servers, has_trouble);
+  const bool is_away = has_trouble(servers.front());
   if (!job->settling_since) job->settling_since = facilities_.loop.now();
   if (facilities_.loop.now() - *job->settling_since >=
       (is_away ? farewell_wait_max : busy_farewell_wait_max)) {

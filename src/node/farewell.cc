@@ -2,8 +2,9 @@
 
 #include <algorithm>
 
-#include "outside/lock_term.h"
+#include "calls/no_term.h"
 #include "perdure/ops.h"
+#include "process/calls/lock_keeper.h"
 
 namespace perdure::node {
 
@@ -30,10 +31,13 @@ void Farewell::start() {
                                    .on_mismatch = [this](CallId call) { on_answered(call, {}); },
                                    .on_fenced = [] {}});
   const auto& servers = history_.checkpoint().servers();
+  const bool may_commit = !history_.spec().connections().empty();
   const bool may_have_strays =
-      (history_.standing().has_abandoned_calls() || !history_.spec().connections().empty()) &&
-      servers.size() > 1;
-  if (may_have_strays) deadline_.set_after(outside::lock_term(history_.spec()));
+      (history_.standing().has_abandoned_calls() || may_commit) && servers.size() > 1;
+  if (may_have_strays) {
+    deadline_.set_after(may_commit ? calls::no_term
+                                   : process::LockKeeper::sure_time(history_.spec()));
+  }
   for (const std::string& server : servers) {
     // The answer to a renewal says whether it has a lease there.
     const bool must_ask = may_have_strays && std::ranges::count(history_.spec().mounts(), server,

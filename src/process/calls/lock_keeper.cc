@@ -13,15 +13,16 @@ namespace {
 constexpr int renewals_in_a_term = 8;
 /// A renewal that is due waits for a tick, and then for the quorum.
 constexpr Duration renewal_slack = 500ms;
-/// A lock with a longer term, or none, can still be lost to a rebind or in a gap. So no answer of
-/// its server is relied on for longer than this.
-constexpr Duration sure_time_max = 30s;
 
 }  // namespace
 
+// A lock with a longer term, or none, can still be lost to a rebind or in a gap.
+Duration LockKeeper::sure_time(const outside::Spec& spec) {
+  return std::min<Duration>(outside::lock_term(spec), 30s);
+}
+
 LockKeeper::Lease& LockKeeper::lease_on(const std::string& server) {
-  const Duration term = std::min(outside::lock_term(history_.spec()), sure_time_max);
-  return leases_.try_emplace(server, Lease{.term = term}).first->second;
+  return leases_.try_emplace(server, Lease{.term = sure_time(history_.spec())}).first->second;
 }
 
 void LockKeeper::follow(const std::map<std::string, std::uint64_t>& tokens) {
@@ -42,6 +43,11 @@ void LockKeeper::on_locked(const std::string& server) {
   renew_if_due(server, lease);
 }
 
+void LockKeeper::doubt(const std::string& server) {
+  if (const auto found = leases_.find(server); found != leases_.end() && found->second.has_locks)
+    found->second.doubted_until = last_call_.next();
+}
+
 void LockKeeper::keep(const std::string& server, Duration term) {
   Lease& lease = lease_on(server);
   if (!lease.kept_from || term < lease.term) {
@@ -57,7 +63,7 @@ bool LockKeeper::tick() {
   for (auto& [server, lease] : leases_) {
     if (!lease.has_locks && !lease.kept_from) continue;
     has_any = true;
-    if (lease.has_locks && may_have_restarted(server, lease)) lease.due = {};
+    if (lease.has_locks && is_in_doubt(server, lease)) lease.due = {};
     renew_if_due(server, lease);
   }
   return has_any;
@@ -78,15 +84,15 @@ bool LockKeeper::is_recent(const Lease& lease, std::uint64_t token) const {
   return lease.token == token && facilities_.loop.now() + lease.term / 2 < lease.sure_until;
 }
 
-bool LockKeeper::may_have_restarted(const std::string& server, const Lease& lease) const {
-  return facilities_.client.state_of(server).rebuilt_at > lease.answered_at;
+bool LockKeeper::is_in_doubt(const std::string& server, const Lease& lease) const {
+  return lease.doubted_until || facilities_.client.state_of(server).rebuilt_at > lease.answered_at;
 }
 
 bool LockKeeper::is_fresh(const std::string& server, std::uint64_t token) const {
   const auto found = leases_.find(server);
   if (found == leases_.end()) return false;
   const Lease& lease = found->second;
-  if (lease.token != token || may_have_restarted(server, lease)) return false;
+  if (lease.token != token || is_in_doubt(server, lease)) return false;
   const Duration term = outside::lock_term(history_.spec());
   return facilities_.loop.now() + term / 2 < lease.sure_until - lease.term + term;
 }
@@ -135,6 +141,7 @@ void LockKeeper::on_renewed(CallId id, const calls::Outcome& outcome) {
   lease.sure_until = lease.sent_at + lease.term;
   lease.answered_at = facilities_.loop.now();
   lease.judged = lease.granted_when_sent;
+  if (lease.doubted_until <= id) lease.doubted_until.reset();
   if (lease.token == 0 && lease.kept_from <= id) lease.kept_from.reset();
   if (outcome.error() == 0 && lease.held_when_sent != 0 && lease.held_when_sent != lease.token)
     on_lost_(server, lease.held_when_sent);

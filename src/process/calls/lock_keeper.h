@@ -19,10 +19,15 @@ class LockKeeper {
   LockKeeper(Facilities& facilities, const History& history)
       : facilities_(facilities), history_(history) {}
 
+  /// For how long a renewal of file locks is relied on. No write under them has a later deadline.
+  [[nodiscard]] static Duration sure_time(const outside::Spec& spec);
+
   /// Takes the servers on which it holds file locks now, each with the token of those.
   void follow(const std::map<std::string, std::uint64_t>& tokens);
   /// That server has just granted it one.
   void on_locked(const std::string& server);
+  /// That server has refused a call for some lease, so its locks are not fresh until a new renewal.
+  void doubt(const std::string& server);
   /// Renews a lease that is not for file locks, until its server says that it has ended.
   void keep(const std::string& server, Duration term);
   /// Call it a few times a second. False if there is nothing to renew.
@@ -36,7 +41,7 @@ class LockKeeper {
   using OnLost = std::function<void(const std::string& server, std::uint64_t token)>;
   void set_on_lost(OnLost on_lost) { on_lost_ = std::move(on_lost); }
   /// A renewal has shown that the lease has this token, and nothing since puts that in doubt: its
-  /// server has not started again, and any term has not run low.
+  /// server has not started again or refused a call, and any term has not run low.
   [[nodiscard]] bool is_fresh(const std::string& server, std::uint64_t token) const;
 
  private:
@@ -48,6 +53,8 @@ class LockKeeper {
     std::uint64_t held_when_sent = 0;
     /// The first renewal that was sent after the latest `keep`, if that still holds.
     std::optional<CallId> kept_from;
+    /// The first renewal that is sent after the latest `doubt`, until that is answered.
+    std::optional<CallId> doubted_until;
     Instant due{};
     /// A renewal waits for the quorum, or is in flight as `call` since `sent_at`.
     bool is_renewing = false;
@@ -67,8 +74,9 @@ class LockKeeper {
   Lease& lease_on(const std::string& server);
   /// The lease has this token, and half of its term left at least.
   [[nodiscard]] bool is_recent(const Lease& lease, std::uint64_t token) const;
-  /// Only a start of its server, or a rebind, can take a lock that has not lapsed.
-  [[nodiscard]] bool may_have_restarted(const std::string& server, const Lease& lease) const;
+  /// Since the latest renewal its server has refused a call, or may have started again. A start or
+  /// a rebind can take a lock that has not lapsed.
+  [[nodiscard]] bool is_in_doubt(const std::string& server, const Lease& lease) const;
   void renew_if_due(const std::string& server, Lease& lease);
   void renew(const std::string& server, Lease& lease);
   void send_renewal(const std::string& server, Lease& lease);

@@ -278,6 +278,8 @@ void LoggedCalls::on_answered(Call& call, const Entry::Answered& answered) {
   if (call.is_take() && outcome.error() == 0) upgrade_point_.on_message_taken();
   if (call.server != nullptr) call.server->note(answered.seen());
   if (outcome.standing_term_ns() > 0) note_standing(call);
+  if (outcome.error() == ENOLCK && call.server != nullptr && live())
+    dispatcher_->servers().on_lease_refused(call);
   takes_.on_answered(call, outcome);
   release_held(call.handle);
   if (!call.forgotten) return announce(call.id);

@@ -29,6 +29,7 @@ class ServerTarget final : public CallTarget, private calls::Sender {
   void on_committed(Mark mark) { gate_.on_committed(mark); }
   /// The call has been granted a standing lease, which is renewed from now on.
   void on_standing(const Call& call);
+  void on_lease_refused(const Call& call) { locks_.doubt(call.server->name); }
   /// Lets the server forget a handle whose close an earlier life saw answered.
   void settle_close(KnownServer& server, HandleId handle, std::uint64_t sequence);
   [[nodiscard]] auto unconfirmed_closes(const calls::Route& route) {
