@@ -36,9 +36,9 @@ Result<std::set<ObjectId>> SharedLocks::start(kit::Context& context) {
   for (const auto& [id, whole_file, process] :
        database_.rows<ObjectId, int, ProcessId>("SELECT object, whole_file, process FROM locks")) {
     locked.insert(id);
-    const bool is_inherited = stays_.contains({id, whole_file != 0});
-    if (!is_inherited) unchecked_.insert({id, whole_file != 0});
-    has_gap[process] |= !is_inherited;
+    const Key key{id, whole_file != 0};
+    if (!has_kept_host_out(key)) unchecked_.insert(key);
+    has_gap[process] |= unchecked_.contains(key);
   }
   for (const auto& [process, has_one] : has_gap) {
     if (!has_one) read_set_.spare(process);
@@ -46,6 +46,17 @@ Result<std::set<ObjectId>> SharedLocks::start(kit::Context& context) {
   unchecked_.empty() ? lender_.adopt_old_loans() : lender_.await_old_loans();
   TRY(retake(context, nullptr));
   return locked;
+}
+
+// A lock on a missing disk is let go, and one on the original does not guard a copy in its place.
+bool SharedLocks::has_kept_host_out(Key key) {
+  const ObjectId id = key.first;
+  if (!stays_.contains(key)) return false;
+  if (objects_.is_kept(id)) return true;
+  const Result<Inode> inode = objects_.open(id);
+  if (!inode) return objects_.state_of(id).stamp == Objects::stamp_if_removed;
+  host_.drop_unless_of(key, *inode);
+  return !host_.descriptor(key).expired();
 }
 
 Result<> SharedLocks::after_redo(kit::Context& context, const Recovery::Rewritten& rewritten) {
@@ -134,7 +145,10 @@ void SharedLocks::after_batch() {
       continue;
     }
     if (database_.status()) host_.keep_only(key, ranges);
-    if (unchecked_.contains(key)) continue;
+    if (unchecked_.contains(key)) {
+      custody_.keep({id.value(), whole_file}, {}, {});
+      continue;
+    }
     const std::weak_ptr<const Fd> file = host_.descriptor(key);
     // The table has no terms, so a lock that the custodian has not passed on is taken to have none.
     const auto stay = stays_.try_emplace(key, stay_for(calls::no_term)).first;

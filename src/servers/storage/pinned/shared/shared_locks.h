@@ -52,6 +52,8 @@ class SharedLocks final : public Locks {
   /// With `only`, it leaves the other files' locks alone.
   Result<> retake(kit::Context& context, const Recovery::Rewritten* rewritten,
                   const std::set<ObjectId>* only = nullptr);
+  /// At a start: the custodian has held these locks on the file that the host's programs now find.
+  bool has_kept_host_out(Key key);
   /// Revokes the lapsed leases whose locks a program of the host waits for.
   void yield_to_host(kit::Context& context);
 
