@@ -54,7 +54,7 @@ def waiting_commit(proxied: Proxied, statement: str = "SELECT FROM customers FOR
                           text=True) as clerk:
         print(f"BEGIN; {statement};", file=clerk.stdin, flush=True)
         await_backend("backend_xid IS NOT NULL AND state = 'idle in transaction'")
-        proxied.options += [*MOUNT, "--lock-term", 1]
+        proxied.options += MOUNT
         proxied.start(INVOICER)
         await_backend("wait_event_type = 'Lock'")
         yield
@@ -65,19 +65,33 @@ def invoices(proxied: Proxied) -> str:
     return proxied.database.sql("LOCK invoices; SELECT count(*) FROM invoices")[-1]
 
 
-def test_it_does_not_land_after_its_lock_was_lost(proxied):
+def is_locked(proxied: Proxied) -> bool:
+    rival = ["flock", "--nonblock", "--conflict-exit-code", 9, "/data/lock", "true"]
+    return proxied.site.run("run", *MOUNT, "--", *rival, check=False).returncode == 9
+
+
+def test_a_paused_holder_keeps_its_lock_for_it(proxied):
     with waiting_commit(proxied):
         proxied.site.run("pause", "client")
-        proxied.site.run("run", *MOUNT, "--", "flock", "/data/lock", "true")
+        assert is_locked(proxied)
     proxied.site.run("resume", "--detach", "client")
 
-    assert (proxied.finish(), invoices(proxied)) == ("reset\n", "0")
+    assert (proxied.finish(), invoices(proxied)) == ("committed\n", "1")
 
 
-@pytest.mark.parametrize("signal", ["KILL", "TERM"])
-def test_nor_after_a_killed_holders_lock_has_gone(proxied, signal):
+def test_so_does_a_holder_that_a_signal_has_ended(proxied):
     with waiting_commit(proxied):
-        proxied.site.run("kill", "--signal", signal, "client")
+        proxied.site.run("kill", "--signal", "TERM", "client")
+        eventually(lambda: not proxied.site.json("inspect", "client").get("threads"))
+        assert is_locked(proxied)
+    proxied.site.run("run", *MOUNT, "--", "flock", "/data/lock", "true")
+
+    assert proxied.database.sql("SELECT count(*) FROM invoices")[-1] == "1"
+
+
+def test_it_does_not_land_after_a_killed_holders_lock_has_gone(proxied):
+    with waiting_commit(proxied):
+        proxied.site.run("kill", "--signal", "KILL", "client")
         proxied.site.run("run", *MOUNT, "--", "flock", "/data/lock", "true")
 
     assert invoices(proxied) == "0"
