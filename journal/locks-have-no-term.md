@@ -58,3 +58,23 @@ Linux's NFS server frees its clients' locks to local programs in the same way wh
 
 On one host, the server that makes a change [borrows the lock](lending-locks.md). No descriptor crosses machines, so a change on another machine, or bytes on a TCP connection, can land just after a gap has begun.
 On Linux too, a request that has been sent outlives its sender's `flock` when that machine reboots. With no term, only a reboot, `down` or a killed custodian begins a gap. This is an assumption as well.
+
+## Second reader
+
+The argument about half-done work holds for a reboot. Only a change on disk outlasts one, such as taking the lock file's permissions away. That gives the host's programs an error in place of a wait, does not stop root, and alters the user's files.
+It does not show that `down` has no fix. A custodian that outlives `down` for holders that have changed something would pass the script, at the costs in the table. So that half is a trade-off, and the row stays a known issue.
+
+Testing found four faults in the change: [a sound holder was ended](bugs/repeated-unlock-ends-a-holder.md), [a gap went unchecked](bugs/missing-disk-hides-a-gap.md), [a refused holder printed](bugs/refused-holder-prints.md),
+and [a killed holder's lock waited without limit](bugs/killed-holders-lock-waits.md). The changed scripts and fault tests ask at least as much as before, with one exception: the outside check no longer has the host take the locks of its traced workers, only those of the workers that may be ended.
+
+Four older cases asked for what this decision removes. Each passed once it was adapted:
+
+| Case | It now asks |
+|---|---|
+| A reader of SQLite is not told that its database is malformed | The reader is ended with no output, and the database is sound. |
+| A forked child does not keep a lost WAL lock | The process is ended, and a new one can use the database and the mount. |
+| A holder does not act on what the host changed after a crash | The same, after a crash and a `down`, since the custodian now keeps the host out. |
+| A holder that has lost its lock does not commit through the proxy | With no term the rival waits, and the two take different numbers. |
+
+`test_commits_under_locks.py` gave a term beside `--connect`, which is now refused. It now asks that a paused or ended holder keeps its lock until its commit has an outcome.
+One protection has gone with the proxy's barrier: a `COMMIT` that waits in PostgreSQL for a deferred check can land after the host has taken its lock in a gap. That was seen with a `down`, and belongs to the row of changes that are in flight.
