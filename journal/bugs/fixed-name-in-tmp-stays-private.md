@@ -27,6 +27,13 @@ A reservation is a symbolic link to a path that names its process. An empty file
 With the owner in the link, a repeated call finds its own, and one listing at the process's end removes even those that a crash made it forget.
 A reboot that empties `/tmp` takes the reservations, as on Linux it would take the lock file. The tests are `two-processes-hold-one-lock-in-tmp` and `test_a_private_name_is_reserved_on_the_host_for_just_as_long_as_it_lasts`.
 
+**What the first reservations broke.** A tester found three plain uses that had worked in 0.3.1. Each now has a test in `test_temporary_folders.py`.
+
+- `os.makedirs(name, 0o700, exist_ok=True)` failed in a second process, if the name passed for a random one. So does `/tmp/pytest-of-USER`, and a second `pytest` fell back to another name. A `mkdir` that meets a reservation now gives `EEXIST` and makes a private stand-in.
+  A real folder as the reservation was dropped on paper: its owner's end would remove it under a process that had yet to fill it. A program that waits for such a folder to vanish, and never tries `mkdir` again, waits for ever on its stand-in.
+- An upgrade failed if the new program made the old one's name, since the old one is kept for going back. The link now names both.
+- A listing of `/tmp` gave a process's own files the type of their links, so `find -type f` missed them.
+
 **Test.** `test_a_name_that_the_user_gave_is_the_hosts_whatever_its_mode`. It fails on release 0.3.0. `test_named_pipes_in_a_closed_folder_of_the_hosts_are_as_on_linux` guards what worked before.
 
 **Cost.** Such a folder has the speed of a mount, and takes no writable shared mappings.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/file.h"
 #include "base/id.h"
 #include "base/result.h"
@@ -11,9 +13,10 @@
 /// These block, and sync nothing.
 namespace perdure::host {
 
-/// EEXIST if the name is taken, other than by a reservation of this process.
-Result<> reserve(const Path& name, ProcessId process);
-/// Does nothing unless this process has reserved it.
+/// EBUSY if another process has reserved the name, and EEXIST if anything else has it. A process
+/// shares the reservation of the one that it is an upgrade of, since only one of them will run on.
+Result<> reserve(const Path& name, ProcessId process, std::optional<ProcessId> predecessor);
+/// Does nothing unless this process has reserved it. The link goes with its last process.
 void unreserve(const Path& name, ProcessId process);
 /// The same for every name in the folder.
 void unreserve_all(const Path& folder, ProcessId process);

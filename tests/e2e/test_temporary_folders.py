@@ -11,7 +11,9 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from conftest import eventually
+from conftest import BUILD, eventually
+
+LIBRARY = ("--bundle", BUILD / "python", "--env", f"PYTHONPATH={BUILD / 'python'}")
 
 
 @pytest.fixture(params=["/tmp", "/var/tmp"])
@@ -316,6 +318,89 @@ signal.sigwait([signal.SIGUSR1])""")
     site.wait_for_state("job", "exited")
     assert suffixes(Path.is_symlink) == []
     assert "kill" in end or suffixes(Path.exists) == [".file", ".folder"]
+
+
+def test_a_listing_shows_a_private_name_as_what_it_is(empty_site, prefix):
+    listed = empty_site.run("run", "--", "python3", "-c", f"""
+import os, tempfile
+made = tempfile.mkstemp(prefix="{prefix}.")[1], tempfile.mkdtemp(prefix="{prefix}.")
+print([one.is_symlink() for one in os.scandir("{prefix.parent}") if one.path in made])""")
+    assert listed.stdout == "[False, False]\n"
+
+
+def hashed_name(prefix):
+    """A program's first lines, which compute a name that looks random, and that name."""
+    return f"""
+import hashlib, os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+name = "{prefix}." + hashlib.sha256(b"x").hexdigest()[:12]
+def step(word):
+    print(word, flush=True)
+    signal.sigwait([signal.SIGUSR1])
+def try_to_make():
+    try:
+        os.mkdir(name, 0o700)
+        return "made"
+    except FileExistsError:
+        return "taken"
+""", Path(f"{prefix}.{hashlib.sha256(b'x').hexdigest()[:12]}")
+
+
+def test_anothers_private_folder_excludes_a_taker_but_not_one_that_only_needs_a_folder(
+        empty_site, prefix):
+    site, (head, name) = empty_site, hashed_name(prefix)
+
+    def run(code, *options):
+        return site.run("run", *options, "--", "python3", "-c", head + code).stdout
+
+    run("step(try_to_make()); os.rmdir(name)", "--detach", "--name", "holder")
+    site.wait_for_lines("holder", 1)
+    assert run("""os.makedirs(name, 0o700, exist_ok=True)
+open(name + "/file", "w").close()
+os.remove(name + "/file")
+print(try_to_make())""") == "taken\n"
+    assert files_from(prefix.parent, prefix.name + ".") == []
+    run("step(try_to_make()); step(try_to_make())", "--detach", "--name", "waiter")
+    site.wait_for_lines("waiter", 1)
+    site.kill()
+    site.up().run("kill", "--signal", "USR1", "holder")
+    site.run("wait", "holder")
+    site.run("kill", "--signal", "USR1", "waiter")
+
+    site.wait_for_lines("waiter", 2)
+    assert site.run("logs", "waiter").stdout == "taken\nmade\n"
+    assert name.is_symlink()
+
+
+@pytest.mark.parametrize("fails", [False, True])
+def test_an_upgrade_takes_its_programs_private_name_again_and_it_stays_reserved(
+        empty_site, prefix, fails):
+    site, (head, name) = empty_site, hashed_name(prefix)
+    program = head + """
+import perdure, sys, time
+os.open(name, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
+if sys.argv[1] == "False":
+    os.mkdir("a-change")  # The old program ends before that.
+print("has it", flush=True)
+while sys.argv[1] != "True":
+    perdure.upgrade_point()
+    time.sleep(0.01)
+sys.exit(1)"""
+    site.run("run", "--detach", "--name", "job", *LIBRARY, "--", "python3", "-c", program, "old")
+    site.wait_for_lines("job", 1)
+
+    with site.start("upgrade", "job", "--watch", 600, "--", "python3", "-c", program,
+                    fails) as upgrade:
+        if fails:
+            assert "the old one carries on" in upgrade.communicate()[1]
+        site.wait_for_lines("job", 2)
+        upgrade.kill()
+
+    assert site.run("logs", "job").stdout == "has it\n" * 2
+    assert name.is_symlink()
+    site.run("pause", "job")
+    site.run("kill", "job")
+    assert not name.is_symlink()
 
 
 def test_a_name_that_the_user_gave_is_the_hosts_whatever_its_mode(empty_site, prefix):

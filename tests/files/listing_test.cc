@@ -23,7 +23,7 @@ class PlaceInAFolder : public ::testing::Test {
       }
       return page;
     };
-    const auto entry = listing_.peek(fetch, 1, [] { return std::vector<host::Entry>{}; });
+    const auto entry = listing_.peek(fetch, 1, [] { return std::vector<host::Entry>{}; }, true);
     if (!entry) return ::strerrorname_np(entry.error().code);
     if (*entry == nullptr) return "";
     std::string name = (*entry)->name;

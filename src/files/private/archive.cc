@@ -41,6 +41,7 @@ Result<Inode> restore_inode(const SavedInodes::Inode& saved, const Packs& packs)
   inode.linkable = saved.linkable();
   inode.could_not_move = saved.could_not_move();
   inode.is_to_move_out = saved.is_to_move_out();
+  inode.is_stand_in = saved.is_stand_in();
   if (saved.has_window()) inode.window = saved.window();
   return inode;
 }
@@ -128,6 +129,7 @@ SavedInodes Archive::describe(Inodes& inodes) const {
     saved_inode.set_linkable(inode.linkable);
     saved_inode.set_could_not_move(inode.could_not_move);
     saved_inode.set_is_to_move_out(inode.is_to_move_out);
+    saved_inode.set_is_stand_in(inode.is_stand_in);
     if (inode.window) saved_inode.set_window(*inode.window);
     for (const auto& [name, child] : inode.names) {
       SavedInodes::Name& saved_name = *saved_inode.add_names();

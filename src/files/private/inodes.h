@@ -33,6 +33,8 @@ struct Inode {
   bool could_not_move = false;
   /// While it was open, it was renamed to what should be a name of the host's.
   bool is_to_move_out = false;
+  /// A folder whose name another process has reserved: see SharedTmp.
+  bool is_stand_in = false;
 
   // The open files keep these, so they are not saved.
   std::size_t opens = 0;

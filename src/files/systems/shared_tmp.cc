@@ -30,6 +30,10 @@ bool names_a_lock(std::string_view name) {
   return std::ranges::any_of(words, [&](const char* word) { return name.contains(word); });
 }
 
+Key reservation_key(std::uint32_t query, std::string_view folder, std::string_view name) {
+  return Key("reservation", query, folder, name);
+}
+
 constexpr std::string_view mirror_name = "nested";
 constexpr std::size_t misses_max = 64;
 constexpr std::string_view move_kind = "temporary-move";
@@ -169,7 +173,7 @@ Result<bool> SharedTmp::is_free_at_top(Place& place) const {
 
 Result<int> SharedTmp::ask_host(Memo& memo, std::uint32_t query, std::string_view name) const {
   // The answer must outlast Memo::forget_calls.
-  const Key key("reservation", query, path(), name);
+  const Key key = reservation_key(query, path(), name);
   if (memo.note(key) != nullptr) return static_cast<int>(memo.first(key, 0));
   const outside::Answer* answer = TRY(memo.ask(key, [&] {
     const std::string on_host = fmt::format("/{}/{}", mount_.spec().folder(), name);
@@ -183,7 +187,12 @@ Result<bool> SharedTmp::claim_at_top(Place& place) const {
   if (rest_of(place).empty() || rest_of(place).contains('/')) return false;
   const int error = TRY(ask_host(place.caller.memo, host::query_reserve, rest_of(place)));
   // A full folder, which takes nobody else's file either, must not stop a private one.
-  return error == 0 || error == EEXIST ? error == 0 : is_free_at_top(place);
+  return error == 0 || error == EEXIST || error == EBUSY ? error == 0 : is_free_at_top(place);
+}
+
+bool SharedTmp::is_empty_stand_in(std::string_view name) const {
+  const Inode* folder = own_.inodes().child(top(), name);
+  return folder != nullptr && folder->is_stand_in && folder->names.empty();
 }
 
 Result<> SharedTmp::unreserve(Memo& memo, std::string_view name) const {
@@ -327,7 +336,17 @@ Result<> SharedTmp::make_folder(Place& place, std::uint32_t mode) {
   if (find_nested(place)) return fail(EEXIST);
   // mv(1) asks as mkdtemp(3) does.
   if (has_missed(place, "rename")) place.is_temporary = false;
-  return TRY(system_to_make(place))->make_folder(place, mode);
+  const std::string_view name = rest_of(place);
+  if (is_empty_stand_in(name) && is_own(place) && TRY(claim_at_top(place)))
+    TRY(own_.remove(place, true));
+  FileSystem* system = TRY(system_to_make(place));
+  const Key asked = reservation_key(host::query_reserve, path(), name);
+  Memo& memo = place.caller.memo;
+  if (memo.note(asked) == nullptr || memo.first(asked, 0) != EBUSY)
+    return system->make_folder(place, mode);
+  TRY(own_.make_folder(place, mode));
+  own_.inodes().child(top(), name)->is_stand_in = true;
+  return fail(EEXIST);
 }
 
 Result<> SharedTmp::make_symlink(Place& place, std::string_view target) {
@@ -509,6 +528,10 @@ Result<> SharedTmp::hand_over(Memo& memo, outside::Outside& outside) {
   for (auto next = top().names.begin(); next != top().names.end();) {
     const std::string name = (next++)->first;
     if (is_always_private(name)) continue;
+    if (is_empty_stand_in(name)) {
+      finish_moving_out(memo, inodes, top(), name);
+      continue;
+    }
     Inode& inode = *inodes.child(top(), name);
     TRY(unreserve(memo, name));
     const std::string taken = TRY(copy_out_to_free_name(memo, mount_, inodes, inode, name));

@@ -17,6 +17,10 @@ namespace perdure::files {
 /// folder. Every other name is the server's. A name that only looks random may be meant to exclude
 /// others, so each temporary one is reserved on the host: see host/reservations.h.
 ///
+/// Whoever cannot make a folder because of another's reservation may be after a lock, or may just
+/// want the folder to exist. So it gets EEXIST, and a private **stand-in** of that name. While that
+/// is empty, a later mkdir(2) succeeds once the name is free.
+///
 /// A named pipe or socket may also be **nested** in a folder of the server's that is closed to
 /// other users. It is then kept in a private tree that mirrors the paths of those folders.
 ///
@@ -81,6 +85,7 @@ class SharedTmp final : public FileSystem {
   /// Makes a query of the host about a name in this folder, once in a system call. It gives the
   /// error, or 0.
   [[nodiscard]] Result<int> ask_host(Memo& memo, std::uint32_t query, std::string_view name) const;
+  [[nodiscard]] bool is_empty_stand_in(std::string_view name) const;
   Result<> unreserve(Memo& memo, std::string_view name) const;
   /// Runs `step` until it has succeeded, and then ends the reservation of that place if its private
   /// name is gone.

@@ -21,7 +21,8 @@ Result<Page> parse_page(const calls::Outcome& outcome) {
 }
 
 Result<const Entry*> Listing::peek(const Fetch& fetch, std::uint64_t own_inode,
-                                   const std::function<std::vector<Entry>()>& extra) {
+                                   const std::function<std::vector<Entry>()>& extra,
+                                   bool hides_links) {
   if (is_lost_) return fail(EOVERFLOW);
   if (!started_) {
     entries_ = {{".", DT_DIR, own_inode}, {"..", DT_DIR, own_inode}};
@@ -35,11 +36,11 @@ Result<const Entry*> Listing::peek(const Fetch& fetch, std::uint64_t own_inode,
     if (!entries_.empty()) return &entries_.front();
     if (finished_ && sought_ != 0) return fail(EOVERFLOW);
     if (finished_) return nullptr;
-    take(TRY(fetch(after_)), extra());
+    take(TRY(fetch(after_)), extra(), hides_links);
   }
 }
 
-void Listing::take(Page page, std::vector<Entry> extra) {
+void Listing::take(Page page, std::vector<Entry> extra, bool hides_links) {
   finished_ = !page.more || page.entries.empty();
   const std::string last = page.entries.empty() ? after_ : page.entries.back().name;
   // A folder that is made up gives all of its entries at once.
@@ -48,8 +49,10 @@ void Listing::take(Page page, std::vector<Entry> extra) {
     const bool belongs_here = entry.name > after_ && (finished_ || entry.name <= last);
     if (belongs_here) page.entries.push_back(std::move(entry));
   }
-  // The folder's own entry comes first, and so is the one that is kept.
-  std::ranges::stable_sort(page.entries, {}, &Entry::name);
+  // The folder's own entry comes first, and so is the one that is kept, unless it is hidden.
+  std::ranges::stable_sort(page.entries, {}, [&](const Entry& entry) {
+    return std::pair(std::string_view(entry.name), hides_links && entry.type == DT_LNK);
+  });
   const auto repeats = std::ranges::unique(page.entries, {}, &Entry::name);
   entries_.assign(std::move_iterator(page.entries.begin()), std::move_iterator(repeats.begin()));
   after_ = last;

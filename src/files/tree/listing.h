@@ -31,8 +31,10 @@ class Listing {
   using Fetch = std::function<Result<Page>(const std::string& after)>;
 
   /// The next entry, or null at the end. `extra` are listed whether or not `fetch` gives them.
+  /// With `hides_links`, each replaces a link of its name, which may be its reservation.
   Result<const host::Entry*> peek(const Fetch& fetch, std::uint64_t own_inode,
-                                  const std::function<std::vector<host::Entry>()>& extra);
+                                  const std::function<std::vector<host::Entry>()>& extra,
+                                  bool hides_links);
   /// The next entry if it has been fetched, or else null.
   [[nodiscard]] const host::Entry* at_hand() const {
     return entries_.empty() ? nullptr : &entries_.front();
@@ -48,7 +50,7 @@ class Listing {
   Result<> restore(const SavedListing& saved);
 
  private:
-  void take(Page page, std::vector<host::Entry> extra);
+  void take(Page page, std::vector<host::Entry> extra, bool hides_links);
   void remember(std::string name);
   /// Places as counts: they count the entries for as long as the folder does not change.
   std::uint64_t advance_count(std::uint64_t place);

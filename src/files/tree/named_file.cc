@@ -58,7 +58,8 @@ Result<const host::Entry*> NamedFile::peek_entry(Memo& memo) {
     return fail(ENOENT);
   if (!listing_) listing_ = std::make_unique<Listing>();
   return listing_->peek([&](const std::string& after) { return list(memo, after); }, status_.inode,
-                        [&] { return services_.mounts.entries_in(path_.text()); });
+                        [&] { return services_.mounts.entries_in(path_.text()); },
+                        !services_.has(quirk::unreserved_temporaries));
 }
 
 std::uint64_t NamedFile::skip_entry() {

@@ -109,9 +109,11 @@ void HostTarget::lock(CallId id, const calls::Operation& query) {
 
 void HostTarget::change_reservation(CallId id, const calls::Operation& query) {
   context_.facilities.reader.compute(
-      [query, process = context_.history.id(), is_gone = is_gone_] {
+      [query, process = context_.history.id(), is_gone = is_gone_,
+       predecessor = ProcessId::parse(context_.history.upgrade().predecessor())] {
         const bool reserves = query.code() == host::query_reserve;
-        Result<> done = reserves ? host::reserve(query.strings(0), process) : Result<>{};
+        Result<> done =
+            reserves ? host::reserve(query.strings(0), process, predecessor) : Result<>{};
         if (!reserves || *is_gone) host::unreserve(query.strings(0), process);
         return done;
       },
