@@ -47,5 +47,24 @@ Locks now have no term, and `run` refuses one beside `--connect`. So the barrier
 - If a child dies or the program fails, the kernel holds back the release until the proxy says that no commit is open.
 - If the process is killed, its node tells the proxy first. That ends the backend and waits until it has gone. Merely waiting for the commit would deadlock with a deferred trigger that waits for the rival.
 
-**Still open.** If the proxy also crashes during that commit, and the process is killed before it has reached the new proxy, nobody is left who can log in and find the backend.
-The proxy would have to store clients' passwords. A stored cancel key needs no login, but costs a sync at each commit, and PostgreSQL does not confirm a cancel. Neither was built.
+**If the proxy crashes too.** The notes go with a killed process, so a proxy that had crashed during the commit had no way to log in and find the backend, and answered at once.
+
+| Option | Outcome |
+|---|---|
+| Store the backend's cancel key | It needs no login, but PostgreSQL does not confirm a cancel. Not built |
+| Have the node send the notes with the process's end | A paused or parked process would first need a replay. Not built |
+| Wait for an operator after every crash of the proxy | Right, but it stalls locks after faults that need nobody. Not built |
+| Store the login and the backend in the proxy's folder | Chosen |
+
+The file is synced once for each backend, before its first commit under a file lock, and other sessions store nothing. It puts a password on the proxy's disk, as the program's image already does on the nodes' disks.
+It stays between commits, so after a crash of the proxy a kill can wait for PostgreSQL with no commit under way. To remove it after each commit would cost a sync for each.
+A refused login does not end the wait. The proxy's log names the file, and an operator who removes it gives the wait up.
+
+## Second reader
+
+- An `UPDATE` that guarded nothing is rightly rerun despite a rival. The client has seen the same results and has done nothing else, so the run equals a later first run.
+  A read that the same transaction made earlier is compared too. The tests that asked for 40001 there were replaced by ones that ask for it with nine kinds of lock, once anything outside was used.
+- A lock that guards only standard output could be covered, by counting output. That is a choice against failing every `psql` script, and not an impossibility. The guarantees state it.
+- The argument about a backup from the same start stands: the two databases differ in nothing that a reader has left behind.
+- The tests of the commit barrier and of a late confirmation went with locks' terms. Nothing that they checked can happen without a term.
+- A case from 0.3.1 paused a holder past its `--lock-term`, which `--connect` now refuses. With no term, the rival waited through a pause of 35 s, and the two took different numbers.

@@ -1,6 +1,6 @@
 /*
  * A program uses a lock in PostgreSQL to guard work outside it, and a file lock to guard a commit.
- * Its backend may be lost, and it may be killed (docs/design/models.md).
+ * Its backend or its proxy may be lost, and it may be killed (docs/design/models.md).
  */
 
 #include "checking.pml"
@@ -10,6 +10,7 @@ mtype = {
   refuse_after_use, /* A redo that has locks fails if the program has used anything outside. */
   ask_after_redo,   /* That is asked once the redo has its locks again. */
   await_committer,  /* The proxy answers a process's end once its backend has gone. */
+  store_committer,  /* The proxy has that backend on its disk before it commits. */
   proxy_first       /* File locks go only after that answer. */
 };
 mtype:step = { open, broken, redoing, redone, committing, committed, failed };
@@ -20,6 +21,8 @@ mtype:step step = open;
 bool has_row_lock = true, has_file_lock = true, is_alive = true;
 /* `was_used` is what the proxy last heard of `is_used`. */
 bool is_used, was_used, has_row_rival, has_file_rival, has_proxy_answered;
+/* The running proxy knows which backend may be committing. */
+bool knows_committer;
 byte faults;
 
 active proctype everything() {
@@ -44,14 +47,16 @@ end_idle:
        :: else -> check(work_was_guarded, !(is_used && has_row_rival)); has_row_rival = false; step = open
        fi
      }
-  :: atomic { is_alive && step == open -> step = committing }
+  :: atomic { is_alive && step == open -> knows_committer = true; step = committing }
+  :: atomic { faults < FAULTS && step == committing -> faults++; knows_committer = keeps(store_committer) }
   :: atomic { step == committing -> check(rival_saw_every_commit, !has_file_rival); step = committed }
 
   /* A kill, and what the node then tells the servers. */
   :: atomic { is_alive -> is_alive = false }
   :: atomic { !is_alive && step == committing -> step = failed }
   :: atomic {
-       !is_alive && !has_proxy_answered && (step != committing || !keeps(await_committer)) ->
+       !is_alive && !has_proxy_answered &&
+       (step != committing || !knows_committer || !keeps(await_committer)) ->
        has_proxy_answered = true
      }
   :: atomic {

@@ -22,3 +22,6 @@ The proxy asks again if that word took over a second, since either machine may h
 **Fix.** Such a lock has no term, and [a killed holder's locks wait for the outcome](../safe-reruns.md#commits-under-file-locks). The barrier and the second asking are gone.
 
 **Test.** `test_a_killed_holders_file_lock_waits_for_its_commit`, and the scripts `commit-at-a-standby-outlasts-its-lock` and `full-roles-login-hangs-beside-anothers-commits`.
+
+**After a crash of the proxy.** A restarted proxy knew nothing of a commit that its last run had sent, so a kill freed the lock before that commit had ended. It now [stores its committers](../safe-reruns.md#commits-under-file-locks).
+The tests are `commit-outlasts-its-lock-after-a-proxys-crash` and `test_a_restarted_proxy_keeps_a_killed_committers_lock_until_it_has_asked_postgres`.

@@ -18,8 +18,6 @@ inline constexpr Duration old_default_lock_term = 30s;
 /// a proxy may outlast any term, so one that an earlier release stored beside that is ignored.
 [[nodiscard]] inline bool has_lock_term(const Spec& spec) {
   if (!spec.connections().empty()) return false;
-  // Nothing can stop a commit that PostgreSQL has begun, so a lock must be able to wait for it.
-  if (!spec.connections().empty()) return false;
   return spec.is_lock_term_chosen() || old_lock_term(spec) != old_default_lock_term;
 }
 

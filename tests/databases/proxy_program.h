@@ -241,13 +241,16 @@ class Program {
   void start_session(calls::Prompt& prompt) {
     mailbox_ = &mailboxes_.emplace_back(Fd(::eventfd(0, EFD_NONBLOCK)),
                                         [this] { ::eventfd_write(news_.get(), 1); });
-    threads_.emplace_back(run_session, std::ref(upstream_), std::ref(*mailbox_), "test");
+    threads_.emplace_back(run_session, std::ref(upstream_), std::ref(committers_),
+                          std::ref(*mailbox_), ProcessId{}, "test");
     prompt.set_input(image_.kept);
     prompt.set_kept_from(image_.kept_from);
     for (const auto& [key, value] : image_.notes) calls::add_note(prompt, key, value);
   }
 
   Upstream& upstream_;
+  /// It takes no file lock, so it has none.
+  Committers committers_{{}};
   Script script_;
   Image image_;
   Image logged_;

@@ -230,6 +230,46 @@ pause()
     assert postgres.sql("TABLE loads") == (["1"] if victim == "child" else [])
 
 
+@pytest.mark.parametrize("way_out", ["postgres returns", "operator gives up"])
+def test_a_restarted_proxy_keeps_a_killed_committers_lock_until_it_has_asked_postgres(
+        empty_site, postgres, way_out):  # noqa: F811
+    site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1, storage=1)
+    proxied.options += ["--mount", "/data=storage-0"]
+    folder = site.dir / "proxy-0"
+    proxied.start("""
+import fcntl
+cursor.execute("CREATE TABLE legs (n int)")
+connection.commit()
+pause()
+fcntl.flock(os.open("/data/lock", os.O_CREAT | os.O_WRONLY), fcntl.LOCK_EX)
+cursor.execute("INSERT INTO legs VALUES (1)")
+connection.commit()
+pause()
+""")
+    site.wait_for_lines("client", 1)
+    assert not list(folder.glob("committers/*"))
+    site.run("kill", "--signal", "USR1", "client")
+    site.wait_for_lines("client", 2)
+    [file] = folder.glob("committers/*")
+    assert file.stat().st_mode & 0o077 == 0
+    site.run("pause", "client")
+    site.kill("proxy-0")
+    postgres.order("kill")
+    site.up()
+
+    with site.start("kill", "client") as killer:
+        eventually(lambda: file.name in (folder / "log").read_text(), "the proxy to say why")
+        assert not is_lock_free(site)
+        if way_out == "postgres returns":
+            postgres.start()
+            proxied.follow()
+        else:
+            file.unlink()
+        killer.communicate()
+    eventually(lambda: is_lock_free(site), "the lock to go")
+    assert not file.exists()
+
+
 def test_a_lock_is_not_taken_again_after_the_use_of_another_connection(
         empty_site, postgres):  # noqa: F811
     site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1)

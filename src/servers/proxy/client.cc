@@ -226,6 +226,7 @@ Result<calls::Prompt> Client::take_turn(Update::Wish wish) {
 Result<calls::Prompt> Client::exchange(const Update& update) {
   calls::Prompt prompt = TRY(mailbox_.take_turn(update));
   outside_uses_ = outside_uses_of(prompt);
+  has_file_locks_ = prompt.rests_on_locks();
   return prompt;
 }
 

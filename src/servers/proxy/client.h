@@ -65,6 +65,8 @@ class Client {
   Result<> flush();
   /// The same, and waits until no crash can take them from the program.
   Result<> confirm();
+  /// As of that confirmation.
+  [[nodiscard]] bool has_file_locks() const { return has_file_locks_; }
   /// The same, and ends the connection. It returns once the session is told to stop.
   void end();
   /// Drops all that has not been handed over, and counts a break in the mark.
@@ -96,6 +98,7 @@ class Client {
   Mark::Place place_;
   bool has_begun_ = false;
   bool has_just_failed_ = false;
+  bool has_file_locks_ = false;
   /// As it was last handed over.
   std::string handed_mark_;
   std::optional<std::uint64_t> pinned_;

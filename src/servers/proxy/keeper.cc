@@ -318,6 +318,12 @@ Result<> Keeper::commit(Mark::Commit commit, bool chains) {
     doubt_late_changes(found.at_commit, commit);
     *mark.mutable_commit() = commit;
     TRY(confirm());
+    if (const Result<> enlisted = client_.has_file_locks() ? enlist_() : Result<>{}; !enlisted) {
+      mark.clear_commit();
+      return refuse(make_error(
+          sqlstate::io_error,
+          "Perdure's proxy cannot record a commit under a file lock: " + enlisted.error().message));
+    }
   }
   std::vector<Command> probes{Inspector::listening(), Continuity::probe()};
   if (changes_settings) probes.push_back(settings_.probe());

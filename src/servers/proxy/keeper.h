@@ -16,14 +16,17 @@ class Keeper {
  public:
   /// One try at a second connection of the session's login, to look from outside its transaction.
   using Connect = std::function<Result<std::unique_ptr<Backend>>()>;
+  /// Makes this backend one of the Committers.
+  using Enlist = std::function<Result<>()>;
 
   Keeper(Backend& backend, Client& client, CommitRecord record, Continuity& continuity,
-         Connect connect, bool has_password)
+         Connect connect, Enlist enlist, bool has_password)
       : backend_(backend),
         client_(client),
         record_(std::move(record)),
         continuity_(continuity),
         connect_(std::move(connect)),
+        enlist_(std::move(enlist)),
         has_password_(has_password) {}
 
   /// Settles any commit whose outcome is open, and brings the backend to the baseline. The client
@@ -97,6 +100,7 @@ class Keeper {
   CommitRecord record_;
   Continuity& continuity_;
   Connect connect_;
+  Enlist enlist_;
   bool has_password_;
   Prepared prepared_{backend_, client_};
   SettingsWatch settings_{backend_, client_};

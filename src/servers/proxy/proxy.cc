@@ -37,15 +37,17 @@ Result<Fd> make_eventfd() {
 class Proxy final : public kit::Service {
  public:
   Proxy(const kit::postgres::Library& pq, std::function<Result<std::string>()> url,
-        std::function<std::string()> site_id, Fd bell)
-      : upstream_(pq, std::move(url), std::move(site_id)), bell_(std::move(bell)) {}
+        std::function<std::string()> site_id, const Path& folder, Fd bell)
+      : upstream_(pq, std::move(url), std::move(site_id)),
+        committers_(folder / "committers"),
+        bell_(std::move(bell)) {}
   ~Proxy() override {
     for (Thread& thread : threads_) thread.mailbox->stop(Stop::for_now);
   }
 
   Result<> start(kit::Context& context) override {
     wake_server_ = context.waker();
-    return {};
+    return committers_.load();
   }
   Result<kit::Object> attach(kit::Context& /*context*/, std::string_view /*folder*/) override {
     return kit::Object{};
@@ -79,10 +81,18 @@ class Proxy final : public kit::Service {
   /// all that it will ever have committed.
   bool must_wait(const kit::Call& call) override {
     if (call.operation.code() != PERDURE_OP_END_PROCESS) return false;
-    end_process(call.context, call.holder.process);
-    return std::ranges::any_of(threads_, [&](const Thread& thread) {
-      return thread.process == call.holder.process && thread.mailbox->has_open_commit();
-    });
+    const ProcessId process = call.holder.process;
+    end_process(call.context, process);
+    bool has_threads = false;
+    for (const Thread& thread : threads_) {
+      if (thread.process != process) continue;
+      if (thread.mailbox->has_open_commit()) return true;
+      has_threads |= !thread.mailbox->has_ended();
+    }
+    if (!committers_.has_any(process)) return false;
+    // A session removes its own as it ends. If this fails, a later batch tries again.
+    if (!has_threads) std::ignore = start_ending_committers(call);
+    return true;
   }
 
   void end_process(kit::Context& /*context*/, ProcessId process) override {
@@ -118,7 +128,7 @@ class Proxy final : public kit::Service {
     auto found = open_.find(call.holder);
     if (ask.token == 0 && (found == open_.end() || !found->second.turns.is_repeat(ask))) {
       drop(call.holder, Stop::for_now);
-      const std::shared_ptr<Mailbox> mailbox = TRY(start_thread(call));
+      const std::shared_ptr<Mailbox> mailbox = TRY(start_session(call));
       found = open_.emplace(call.holder, Conversation{mailbox, {*mailbox, random_number()}}).first;
       sessions_ = open_.size();
     }
@@ -128,19 +138,35 @@ class Proxy final : public kit::Service {
     return outcome;
   }
 
-  Result<std::shared_ptr<Mailbox>> start_thread(const kit::Call& call) {
+  Result<std::shared_ptr<Mailbox>> start_session(const kit::Call& call) {
     if (open_.size() >= proxy_sessions_max) {
       return fail(ENOBUFS, "a proxy serves at most {} connections", proxy_sessions_max);
     }
+    return start_thread(call, [this, process = call.holder.process,
+                               name = std::string(call.process_name)](Mailbox& mailbox) {
+      run_session(upstream_, committers_, mailbox, process, name);
+    });
+  }
+
+  Result<std::shared_ptr<Mailbox>> start_ending_committers(const kit::Call& call) {
+    return start_thread(call, [this, process = call.holder.process,
+                               name = std::string(call.process_name)](Mailbox& mailbox) {
+      committers_.end_all(process, name, upstream_, mailbox);
+      mailbox.end();
+    });
+  }
+
+  Result<std::shared_ptr<Mailbox>> start_thread(const kit::Call& call,
+                                                std::function<void(Mailbox&)> work) {
     threads_.remove_if([](const Thread& thread) { return thread.mailbox->has_ended(); });
     auto mailbox = std::make_shared<Mailbox>(
         TRY(make_eventfd()), std::bind_front(&Proxy::on_news, this, call.object.id));
-    threads_.push_back({call.holder.process, mailbox,
-                        std::jthread([this, mailbox, name = std::string(call.process_name)] {
-                          block_signals();
-                          run_session(upstream_, *mailbox, name);
-                          wake_server_();
-                        })});
+    threads_.push_back(
+        {call.holder.process, mailbox, std::jthread([this, mailbox, work = std::move(work)] {
+           block_signals();
+           work(*mailbox);
+           wake_server_();
+         })});
     return mailbox;
   }
 
@@ -158,6 +184,7 @@ class Proxy final : public kit::Service {
   }
 
   Upstream upstream_;
+  Committers committers_;
   Fd bell_;
   std::function<void()> wake_server_;
   std::mutex mutex_;
@@ -179,7 +206,7 @@ Result<kit::Program> open_proxy(const Path& folder, std::function<Result<std::st
   const int number = bell.get();
   kit::Program program =
       TRY(kit::sqlite::open_program(folder, "proxy", [&](kit::sqlite::Database&) {
-        return std::make_unique<proxy::Proxy>(pq, std::move(url), std::move(site_id),
+        return std::make_unique<proxy::Proxy>(pq, std::move(url), std::move(site_id), folder,
                                               std::move(bell));
       }));
   program.bell = number;

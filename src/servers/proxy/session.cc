@@ -15,10 +15,13 @@ constexpr const char* login_note = "login";
 
 class Session {
  public:
-  Session(Upstream& upstream, Mailbox& mailbox, const std::string& process, calls::Prompt first)
+  Session(Upstream& upstream, Committers& committers, Mailbox& mailbox, ProcessId process,
+          const std::string& name, calls::Prompt first)
       : upstream_(upstream),
+        committers_(committers),
         mailbox_(mailbox),
-        process_(process),
+        process_id_(process),
+        process_(name),
         grants_(first.has_grants() ? std::optional(first.grants()) : std::nullopt),
         client_(mailbox, std::move(first)) {}
 
@@ -32,7 +35,9 @@ class Session {
     } else if (mailbox_.stop_order() == Mailbox::Stop::none) {
       hang_up(ending);
     }
-    if (mailbox_.stop_order() == Mailbox::Stop::for_good) std::ignore = erase_record();
+    const bool is_erased = mailbox_.stop_order() == Mailbox::Stop::for_good && erase_record();
+    if (is_erased || !mailbox_.has_open_commit())
+      committers_.remove(process_id_, login_, client_.mark().backend());
   }
 
  private:
@@ -59,9 +64,15 @@ class Session {
     TRY(open_record());
     TRY(continuity.check_starts(*record_));
     const auto connect = [this] { return upstream_.try_to_connect(login_, mailbox_); };
-    Keeper keeper(*backend_, client_, *record_, continuity, connect, !login_.password().empty());
+    const auto enlist = [this] {
+      return committers_.add(process_id_, login_, client_.mark().backend());
+    };
+    Keeper keeper(*backend_, client_, *record_, continuity, connect, enlist,
+                  !login_.password().empty());
     if (is_new) TRY(welcome());
+    const Mark::Backend old = client_.mark().backend();
     TRY(keeper.rebuild(mailbox_));
+    committers_.remove(process_id_, login_, old);
     if (client_.mark().breaks() >= tries_max) {
       return fail(EIO, "Perdure has given up a statement that lost its backend {} times",
                   tries_max);
@@ -164,7 +175,9 @@ class Session {
   }
 
   Upstream& upstream_;
+  Committers& committers_;
   Mailbox& mailbox_;
+  ProcessId process_id_;
   const std::string& process_;
   std::optional<calls::Prompt::Grants> grants_;
   Client client_;
@@ -176,9 +189,10 @@ class Session {
 
 }  // namespace
 
-void run_session(Upstream& upstream, Mailbox& mailbox, const std::string& process) {
+void run_session(Upstream& upstream, Committers& committers, Mailbox& mailbox, ProcessId process,
+                 const std::string& name) {
   if (Result<calls::Prompt> first = mailbox.await_prompt()) {
-    Session(upstream, mailbox, process, std::move(*first)).run();
+    Session(upstream, committers, mailbox, process, name, std::move(*first)).run();
   }
   mailbox.end();
 }

@@ -46,7 +46,7 @@ inline constexpr std::string_view connection_failure = "08006", connection_rejec
                                   syntax_error = "42601", invalid_authorization = "28000",
                                   too_many_connections = "53300", unknown_database = "3D000",
                                   in_failed_transaction = "25P02", reserved_name = "42939",
-                                  division_by_zero = "22012";
+                                  division_by_zero = "22012", io_error = "58030";
 }
 
 inline constexpr std::size_t header_bytes = 5;

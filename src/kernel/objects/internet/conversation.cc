@@ -236,7 +236,7 @@ bool Conversation::make_prompt() {
   was_used_ |= is_request;
   const bool rests_on_locks = state_.is_confirmed() && vfs_.has_unconfirmed_locks() &&
                               !vfs_.has(quirk::unguarded_conversations);
-  if (vfs_.has(quirk::unawaited_commits)) prompt.set_rests_on_locks(rests_on_locks);
+  prompt.set_rests_on_locks(rests_on_locks);
   if (!vfs_.has(quirk::terse_prompts)) {
     prompt.set_outside_uses(outside_.calls.outside_uses() + state_.others_uses());
     if (is_start) *prompt.mutable_grants()->mutable_all() = vfs_.spec().grants();

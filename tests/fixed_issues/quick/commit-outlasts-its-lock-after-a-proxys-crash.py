@@ -1,11 +1,11 @@
 #!/usr/bin/python3
 """A COMMIT under a file lock waits for a synchronous standby. Its proxy crashes, and its program is
-killed before that is back. Right: no row appears after a rival has had the lock. CONTROL=1 lets the
-proxy live."""
+killed before it has reached the new one. Right: a rival gets the lock only once that commit has
+ended, and no row appears afterwards. CONTROL=1 lets the proxy live."""
 
-from known_case import (CONTROL, MOUNT, attempt, kill, need, perdure, put, python, reach, start,
-                        until, verdict)
-from known_pg import PG, sql, start_postgres
+from known_case import (CONTROL, MOUNT, attempt, kill, launch, need, perdure, put, python, reach,
+                        start, until, verdict)
+from known_pg import PG, PG_BIN, sql, start_postgres
 
 JOB = """
 import fcntl, os, psycopg2, time
@@ -40,8 +40,13 @@ perdure("pause", "job")
 if not CONTROL:
     kill("proxy-0")
     perdure("up")
-attempt("kill", "job")
-has_had_lock = attempt("run", *MOUNT, "--", "flock", "-w", 3, "lock", "true").returncode == 0
-seen = sql(COUNT).strip()
+killer = launch("kill", "job")
+need(until(lambda: "exited" in attempt("ps", "job").stdout, 60), "the job did not end")
+was_early = attempt("run", *MOUNT, "--", "flock", "-w", 3, "lock", "true").returncode == 0
 demand_standby("")
-verdict(not has_had_lock or seen == sql(COUNT).strip(), f"the rival saw {seen} rows, and more came")
+seen = attempt("run", *MOUNT, "--", "flock", "lock", PG_BIN + "/psql", "-XAtc", COUNT,
+               f"postgresql://books@{PG}/books").stdout.strip()
+killer.wait()
+verdict(not was_early and seen == sql(COUNT).strip() == "1",
+        f"the rival had the lock {'before' if was_early else 'after'} the commit's end, and saw "
+        f"{seen} rows")
