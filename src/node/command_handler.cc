@@ -442,8 +442,9 @@ void CommandHandler::confirm_kill(JobPtr job, Process& process) {
   if (cleanup.is_farewell_held()) {
     return confirm(std::move(job),
                    fail(ETIMEDOUT,
-                        "{} has ended, but {}. It maps files of its servers, so until then they "
-                        "keep its locks and messages; repeat this command to wait",
+                        "{0} has ended, but {1}. It maps files of its servers, so until then they "
+                        "keep its locks and messages; repeat this command to wait, or give up its "
+                        "private files and output with `perdure rm {0}`",
                         process.history().spec().name(), cleanup.describe_packing()));
   }
   confirm_when_settled(std::move(job), reply_about(process), "has ended");
