@@ -325,6 +325,18 @@ def test_a_member_that_dies_because_its_port_is_taken_keeps_its_data(empty_site)
     assert not (site.dir / "etcd-2/data.old").exists()
 
 
+def test_an_empty_member_that_was_taken_for_a_founder_by_mistake_asks_again(empty_site):
+    refusal = '{"level":"fatal","error":"member 7 has already been bootstrapped"}'
+    script = f"""case "$*" in *--name=etcd-2*)
+            if mkdir {empty_site.work}/refused; then echo '{refusal}' >&2; exit 1; fi;; esac
+        exec {shutil.which("etcd")} "$@" """
+
+    empty_site.run("up", "--nodes", 3, *NO_SERVERS, env=with_etcd_as(empty_site, script))
+
+    await_one_cluster(empty_site)
+    assert (empty_site.work / "refused").exists()
+
+
 def test_a_release_of_etcd_with_no_experimental_options_is_given_none(empty_site):
     script = f"""case "$*" in --version) echo "etcd Version: 3.7.0"; exit;;
                               *--experimental*) exit 2;; esac

@@ -25,6 +25,9 @@ namespace {
 
 constexpr std::string_view rollback_panic = "panic: tocommit(";
 constexpr std::string_view removal_notice = "the member has been permanently removed";
+/// One member has told an empty one that it had never run, and another knows better.
+constexpr std::string_view stale_admission = "has already been bootstrapped";
+constexpr Duration stale_admission_pause = 1s;
 constexpr std::string_view no_space = "no space left on device";
 constexpr std::string_view no_quota = "disk quota exceeded";
 /// Go's words for the errors that a new start with the same data may not meet.
@@ -67,9 +70,13 @@ class Keeper {
     exporter_.reset();
     service_.reset();
     port_.reset();
-    if (condemned_for_.empty() && !has_killed_ && !has_died_of_full_disk()) return {};
+    if (condemned_for_.empty() && !has_killed_ && !was_admitted_wrongly_ &&
+        !has_died_of_full_disk()) {
+      return {};
+    }
 
     if (!restarting_) restarting_ = announce_start(member_);
+    if (was_admitted_wrongly_) std::this_thread::sleep_for(stale_admission_pause);
     while (holder_of(member_) == etcd_) std::this_thread::sleep_for(2ms);
     if (!condemned_for_.empty() && !is_condemnation_noted_) {
       const Fd lock = TRY(lock_folder(member_));
@@ -111,6 +118,7 @@ class Keeper {
     if (line.starts_with(R"({"level":"warn")")) return;
     std::ignore = write_all(STDERR_FILENO, line);
     if (line.starts_with(rollback_panic)) condemn("this member's disk is old");
+    was_admitted_wrongly_ |= line.contains(stale_admission);
     saw_no_space_ |= line.contains(no_space) || line.contains(no_quota);
     saw_machine_trouble_ |= std::ranges::any_of(
         machine_troubles, [&](std::string_view trouble) { return line.contains(trouble); });
@@ -189,6 +197,7 @@ class Keeper {
   bool saw_death_ = false;
   bool saw_no_space_ = false;
   bool saw_machine_trouble_ = false;
+  bool was_admitted_wrongly_ = false;
   bool has_killed_ = false;
   std::unique_ptr<io::Port> port_;
   std::optional<PartService> service_;
