@@ -151,6 +151,19 @@ TEST_F(Balancing, AMemberWhoseCopyKeepsFailingIsReplacedAndTriedAgainMuchLater) 
   EXPECT_TRUE(is_member());
 }
 
+TEST_F(Balancing, AShardIsNotHandedBackToAHomeThatCouldNotRunIt) {
+  make_site(10, 5);
+  const NodeId home = owners[0];
+  shards[0].add_standing_last(home.value());
+  owners[0] = NodeId{shards[0].config().members(1)};
+
+  EXPECT_EQ(run(600), 0);
+
+  shards[0].clear_standing_last();
+  run(200);
+  EXPECT_EQ(owners[0], home);
+}
+
 TEST_F(Balancing, NoneIsReplacedIfMostFail) {
   make_site(10, 5);
   for (const int place : {0, 1, 2}) shards[0].add_failing(shards[0].config().members(place));
