@@ -27,7 +27,8 @@ def peer_ports(site, through):
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
                                              urllib.request.HTTPSHandler(context=tls))
         with opener.open(f"https://{host}:{int(port) + 1}/members", timeout=PATIENCE_S) as reply:
-            members = json.load(reply)
+            # It answers null until it has replayed some of its log.
+            members = json.load(reply) or []
     except OSError:
         return {}
     return {one["name"]: int(one["peerURLs"][0].rsplit(":", 1)[1]) for one in members
