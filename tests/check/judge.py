@@ -818,6 +818,7 @@ class Judge(FeatureSteps):
                       "SQLite's rows are out of step")
             self.effects("bank.db", [tag for _, tag in note["rows"]], self.r.of("sql"), "locks")
         for note in self.r.notes["lapsers"]:
+            self.need("refusals", True, counts=False)
             for promise, what in lapsers.violations(note, has_host_locked=False):
                 self.need(promise, False, what)
 
