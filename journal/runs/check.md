@@ -153,3 +153,34 @@ Rows 129 to 132 were added with it, for that guard, rights, viewers and hot copi
 |---|--:|---|---|
 | `a597b208` | 118613 | The five that had had no turn | 36 held and none broken: 71,971 calls and 8 faults |
 | `a597b208` | 861832 | Both of `mapped_file`, and the six new ones | 37 held and none broken: 147,361 calls and 9 faults. All four writes under a shared mapping gave `ETXTBSY` |
+
+## After 0.3.1
+
+These runs had only three to six cores each, on a machine with a load average of 100 to 300. A whole run needs about 20, so **none of them is a whole run**, and one is still due.
+A seed deals a shorter list of kinds in another order, so only the first run began as 26751 did on 0.3.1.
+
+| System | Seed | Kinds | Result |
+|---|--:|---|---|
+| `df70354d` | 26751 | All, on six cores | Stopped after 3 minutes, when five of seven sites had not reached their first fault. **`progress` broke** once, in `upgrade+pinned`. 76,585 calls and 2 faults |
+| `df70354d` | 26751 | `*+pinned`, and 19 of the first load | **`progress` broke** twice, in `upgrade+pinned` and `upgrade_paused+pinned`, so neither traced site's last data was read. 38 held, `full-node` among them. 201,832 calls and 26 faults |
+| `ced25226` | 640482 | Ten of the first load, with `drain` and `host_takes_lock` | 42 held and none broken: 90,924 calls and 11 faults. All 62 spoiled records were caught |
+| `ced25226` | 640482 | `*+replicated` | Inconclusive, since four of 43 kinds had no turn. 38 held and none broken: 167,740 calls and 39 faults |
+| `ced25226` | 26751 | Twelve of `*+pinned` | 32 held and none broken: 63,571 calls and 12 faults. They included `upgrade`, `upgrade_paused`, `drain`, `lose_lock` and `node_disks_fail_in_sync` |
+
+All three reports were that `perdure upgrade r0 r1 r2 r3` gave no answer in 90 s. That was the product's fault: [no point of a relay counted any more](../bugs/upgrade-repays-other-threads-job.md). The relays were not changed.
+
+The lab ran `faults.toml` on `df70354d` at the scale `tiny`, with `--pinned`, two cores and the seed 20270104. The last two runs may have started parts with the fix above. No promise broke.
+
+| Scenario | Calls | Failovers | Timeouts | False ones |
+|---|--:|--:|--:|--:|
+| `stalled-disk` | 101,889 | 82 | 2,202 | 0 |
+| `slow-disk` | 126,953 | 30 | 1,594 | 22, which this scenario does not forbid |
+| `full-disk` | 77,903 | 60 | 0 | 0 |
+
+**Second reader of the check's locks.** Two workers with a term of 1 s remain beside one with none. A holder that kept its lock may give no error, which is stricter than before.
+`lose_lock` and `host_takes_lock` show that one that lost it is ended with no later effect. No judge assumes that a closed queue's job is taken again. Two things were added, and nobody else has read them yet:
+
+- Nothing asked that these workers made progress, so a lock with no term that was never let go would have passed. Each lock must now be taken again after the last fault.
+- The first load had no spoiled record for these workers, or for a holder that is not ended. It has four now. One was missed in the second run above, since the step for locks had not named `refusals`. It does now.
+
+In a run with `lock_outside`, the pinned traced site excuses every restart of the worker with no term. The other sites excuse none.
