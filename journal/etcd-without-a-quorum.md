@@ -29,6 +29,9 @@ Equal tokens had hidden a race, in which two empty members each take the lead. W
 The count of parts in reach included those that had yet to join, so [growing etcd could cost a sound member its data](bugs/growing-etcd-condemned-a-sound-member.md). That is fixed.
 Clusters of three and five went through 109 random rounds of pauses of up to 20 s, kills and stops in the middle of a start, and no member set its data aside.
 
+`test_etcd.py` now takes a member's answer of `null` for an empty list, where it used to raise an error. That is as strict as before: every caller waits for a list that is not empty, or looks a name up in it.
+A member that lists nobody for good still fails. Only one that does so for a while passes, as one that refuses connections always did.
+
 ## Limits
 
 The model has three members and five faults, and no learners or reserve. The simulator does not run etcd. If fewer parts run than could found a cluster, they wait.

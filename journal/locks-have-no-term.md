@@ -78,3 +78,10 @@ Four older cases asked for what this decision removes. Each passed once it was a
 
 `test_commits_under_locks.py` gave a term beside `--connect`, which is now refused. It now asks that a paused or ended holder keeps its lock until its commit has an outcome.
 One protection has gone with the proxy's barrier: a `COMMIT` that waits in PostgreSQL for a deferred check can land after the host has taken its lock in a gap. That was seen with a `down`, and belongs to the row of changes that are in flight.
+
+Two late changes to tests were read by somebody else, and not run:
+
+- **`test_commits_under_locks.py`** is as strict for `SIGKILL`. For a pause and `SIGTERM` it asks for the new rule, but tries the lock only once, just after the fault, and then lets the commit through.
+  A product that freed the lock a few seconds later, or that still applied a term of 30 s, would pass those two. No case there is left in which a living holder loses its lock during a commit, as by a rebind.
+- **The outside check's `await_work`** only adds demands, as do its four new spoiled records. It asks for one more report under each lock, from any worker, once the faults are over.
+  So it misses one worker that waits for ever while the others go on, and a stuck lock that a later fault happens to free.

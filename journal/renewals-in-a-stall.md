@@ -27,4 +27,13 @@ The simulator's check of P13 went by the time of a call's batch, and so failed f
 It accepts a call after the term only if a renewal arrived within the term and no sooner than that call, and it counts a renewed term from the reply's departure, or from the next batch if that is sooner.
 All else is checked as before. It fails at once if the server is made to accept a renewal that arrived late.
 
+**Second reader of that check,** by reading alone. It is as strict as before about two holders, old tokens, a lease that ends early, and one whose holder sent no timely renewal. It is looser in two ways that P13 now allows, and it does not demand the new rules. A wrong server could get away with these:
+
+- It could keep a lease for as long again as the renewal's reply was held, even if that was under the quarter of a term for which the real server moves nothing.
+- It could serve a call after the term because a timely renewal had arrived, and then never run that renewal. The check does not ask who sent the renewal either.
+- It could end a lease one term after the renewal's batch, or despite a timely renewal, since `must_hold` is unchanged. The seeds only ask that some renewal has waited and been kept. `StalledLeases` and `LedgerFailover` test these rules.
+- It could add a little to a term after a slow reply. The check's author planted 50 ms there, and no seed failed. The rule has no slack for that, so the likely reason is that no call fell within those 50 ms.
+
+The joined simulation sets `leases_may_be_extended`, so it checks no upper bound on a term.
+
 **Tests.** `StalledLeases`, `LedgerFailover.ARenewedTermBeginsWhenItsReplyLeaves`, and the script `stalled-disk-ends-a-renewed-lease`.

@@ -11,3 +11,8 @@ Only calls that arrived before a lease's end go first, so the others wait for a 
 **Not chosen.** A batch with no limit could pass the size of a record in the volume's log.
 
 **Test.** `StalledLeases.NoneIsLostBecauseOtherHoldersCallsFillTheBatch`.
+
+**Second reader.** A reading found no way to keep a dead lease or to run a call twice. Each batch sorts the waiting renewals again and ends leases as of each one's arrival, so a late renewal revives nothing.
+A renewal by another process, or behind a parked call, leaves the loop, and the lease then ends in that batch.
+A lease with no renewal can outlast its term by these batches, but the only calls that run meanwhile arrived before its end.
+The bound on the others' wait holds for one stall. If the holders' own calls take more than a term to work off, their next renewals go first again. That was not run.

@@ -7,6 +7,8 @@ This is a regression of 6132fcb6.
 
 **Cause.** `Upstream::may_have_second_connections` counts for all roles and databases, and for 5 s after each.
 
-**Not fixed.** There was no time to try a fix before release 0.3.1. The tester suggests counting by role, and waiting only for second connections that were open when the login was refused.
+**Not fixed in 0.3.1.** There was no time to try a fix before release 0.3.1. The tester suggests counting by role, and waiting only for second connections that were open when the login was refused.
 
-**Test.** `tests/known_issues/long/full-roles-login-hangs-beside-anothers-commits.py`, which is expected to fail.
+**Fix.** The second connections went with [the commit barrier](../safe-reruns.md#commits-under-file-locks), so such a login is refused at once.
+
+**Test.** `full-roles-login-hangs-beside-anothers-commits` in `tests/fixed_issues`.

@@ -78,3 +78,11 @@ The outside check reported `progress` in both runs of seed 26751, since `upgrade
 
 One case is open again, as it was in 0.3.1: a program that has acknowledged a job after a point, and is upgraded during its first hand-over of an `ack`. Until that `ack`, it makes the same calls as a relay.
 `first-handed-over-ack-is-missed` in `tests/known_issues` shows it. The relays' case is `test_a_taker_that_acks_its_jobs_after_its_point_is_upgraded_beside_a_thread`.
+
+**Second reader of the exception,** by reading alone. It admits no upgrade that 0.3.1 refused, and both of its flags are in the checkpoint. But it is wider than the table says:
+
+- A `release` or a setting aside after a point counts as an `ack` does, from the moment that it is started, even if it then fails.
+- One such job, of any thread or child and from any queue, opens the exception for the rest of the program's run. That includes a job from before the program had a second thread.
+
+So a program that has once released a job after a point can also have its first handed-over job paid twice. The manual now says so.
+The new test has only the side on which the point counts. No test was added for the rule that another thread's `ack` closes the exception again.
