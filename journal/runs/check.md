@@ -178,7 +178,7 @@ The lab ran `faults.toml` on `df70354d` at the scale `tiny`, with `--pinned`, tw
 | `full-disk` | 77,903 | 60 | 0 | 0 |
 
 **Second reader of the check's locks.** Two workers with a term of 1 s remain beside one with none. A holder that kept its lock may give no error, which is stricter than before.
-`lose_lock` and `host_takes_lock` show that one that lost it is ended with no later effect. No judge assumes that a closed queue's job is taken again. Two things were added, and nobody else has read them yet:
+`lose_lock` and `host_takes_lock` show that one that lost it is ended with no later effect. No judge assumes that a closed queue's job is taken again. Two things were added, and [read by somebody else](../locks-have-no-term.md#second-reader):
 
 - Nothing asked that these workers made progress, so a lock with no term that was never let go would have passed. Each lock must now be taken again after the last fault.
 - The first load had no spoiled record for these workers, or for a holder that is not ended. It has four now. One was missed in the second run above, since the step for locks had not named `refusals`. It does now.
