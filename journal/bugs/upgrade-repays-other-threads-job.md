@@ -66,3 +66,23 @@ It costs a log entry at each such point while another thread holds a job. A pool
 
 **The fix after 0.3.1.** The wait of 30 s for a late `ack` was a guess, and so was what the program's earlier jobs showed. Now no point counts while a job that its taker has worked on is held beside any other thread or child.
 A program that stops amid a job calls `release()` first. The test is `test_no_point_counts_while_a_paid_job_is_held_beside_a_thread_or_child`.
+
+**What that fix broke.** The traced load's relays change something between their take and their only point, and acknowledge the job themselves afterwards, beside a paying thread. None could be upgraded any more.
+The outside check reported `progress` in both runs of seed 26751, since `upgrade` gave no answer in 90 s.
+
+| Option | Verdict |
+|---|---|
+| Keep the bar, and give the relays another point | It closes every case. But a program that 0.3.1 upgraded rightly would hang its upgrade, and a fault test's load would change to suit the product |
+| Set the job aside | Each upgrade of a relay would leave work for an operator |
+| **Count the point once a taker has acknowledged such a job itself, while no thread has acknowledged another's** | Chosen. The wait of 30 s stays removed, so a first job's late `ack` is never missed |
+
+One case is open again, as it was in 0.3.1: a program that has acknowledged a job after a point, and is upgraded during its first hand-over of an `ack`. Until that `ack`, it makes the same calls as a relay.
+`first-handed-over-ack-is-missed` in `tests/known_issues` shows it. The relays' case is `test_a_taker_that_acks_its_jobs_after_its_point_is_upgraded_beside_a_thread`.
+
+**Second reader of the exception,** by reading alone. It admits no upgrade that 0.3.1 refused, and both of its flags are in the checkpoint. But it is wider than the table says:
+
+- A `release` or a setting aside after a point counts as an `ack` does, from the moment that it is started, even if it then fails.
+- One such job, of any thread or child and from any queue, opens the exception for the rest of the program's run. That includes a job from before the program had a second thread.
+
+So a program that has once released a job after a point can also have its first handed-over job paid twice. The manual now says so.
+The new test has only the side on which the point counts. No test was added for the rule that another thread's `ack` closes the exception again.

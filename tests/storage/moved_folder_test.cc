@@ -402,10 +402,11 @@ INSTANTIATE_TEST_SUITE_P(Endings, CrashedAndMovedLargeFile, ::testing::Values(En
 
 TEST_P(CrashedAndMovedLargeFile, ThatHasNoHashIsFoundOnlyIfNoOtherCanHaveTakenItsPath) {
   const std::string pad(8192, '.');
+  const std::string ours = pad + "ours" + pad;
   std::vector<Handle> tables;
   for (const std::string folder : {"alone", "file", "folder/inner"}) {
     put(folder + "/table", "");
-    append(tables.emplace_back(open(folder + "/table")), pad + "ours" + pad);
+    append(tables.emplace_back(open(folder + "/table")), ours);
   }
   end();
   const auto make_look_alike = [&](const Path& path, const Path& of) {
@@ -422,6 +423,20 @@ TEST_P(CrashedAndMovedLargeFile, ThatHasNoHashIsFoundOnlyIfNoOtherCanHaveTakenIt
   EXPECT_EQ(append(tables[0], "!"), 0);
   EXPECT_EQ(append(tables[1], "!"), ESTALE);
   EXPECT_EQ(append(tables[2], "!"), ESTALE);
+}
+
+TEST_P(CrashedAndMovedLargeFile, ThatHasNoHashIsNotFoundInACopyWithoutTimes) {
+  const std::string pad(8192, '.');
+  const Handle table = open("table");
+  append(table, pad + "ours" + pad);
+  end();
+  put("new", pad + "mine" + pad);
+  fs::rename(files() / "new", files() / "table");
+  // The server's own files come last, so that no folder is newer.
+  move("mkdir to && cp -r from/files to && cp -rn from/. to");
+  restart();
+
+  EXPECT_EQ(append(table, "!"), ESTALE);
 }
 
 TEST_P(CrashedAndMovedFolder, ChangesOfNamesThatWereOnlyCommittedAreMadeInTheCopy) {
