@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/invariant.h"
-#include "base/trial.h"
 #include "store/log/context.h"
 
 namespace perdure::store {
@@ -48,7 +47,7 @@ void Partners::step(const Roster& roster, std::uint64_t committed, Instant now) 
     if (flight.index > committed) break;
     if (!std::exchange(flight.is_committed, true)) commit_time_.note(now - flight.began);
   }
-  const Duration limit = TRIAL('l') ? commit_limit_max : commit_time_.limit();
+  const Duration limit = commit_time_.limit();
   auto flight = flights_.begin();
   for (; flight != flights_.end() && flight->began + limit <= now; ++flight) {
     due_ = flight->index;
@@ -71,7 +70,7 @@ std::optional<Instant> Partners::deadline() const {
     return !flight.is_committed && flight.index > launched_to_all_;
   });
   if (waiting == flights_.end()) return std::nullopt;
-  return waiting->began + (TRIAL('l') ? commit_limit_max : commit_time_.limit());
+  return waiting->began + commit_time_.limit();
 }
 
 }  // namespace perdure::store
