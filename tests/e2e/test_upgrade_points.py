@@ -206,19 +206,14 @@ print("paid")
     assert lone.json("queue", "length", "jobs") == {"waiting": 0, "taken": 1}
 
 
-def test_a_taker_that_acks_its_jobs_after_its_point_is_upgraded_beside_a_thread(lone):
-    for body in "first", "second":
-        lone.run("queue", "enqueue", "jobs", body)
+def test_a_change_before_a_take_is_no_work_on_its_job(lone):
+    lone.run("queue", "enqueue", "jobs", "first")
     start(lone, f"""
 import threading
 jobs = perdure.Queue.open("queue-0", "jobs")
 threading.Thread(target=threading.Event().wait).start()
+perdure.journal("progress").append(b"ready")
 job = jobs.take()
-perdure.journal("progress").append(job.body)
-perdure.upgrade_point()
-job.ack()
-job = jobs.take()
-perdure.journal("progress").append(job.body)
 print("holding")
 {IDLE}""")
     printed(lone, "holding")

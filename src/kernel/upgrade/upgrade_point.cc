@@ -29,13 +29,9 @@ constexpr Duration ack_wait_max = 30s;
 
 /// Its taker may have done all of it but the ack, and left that to another thread or a child.
 bool may_await_an_ack(System& system, const HeldMessages::Holder& holder) {
-  const HeldMessages& held = system.requests().held();
-  if (!system.has(quirk::guessed_late_acks)) {
-    // Such a program has its point amid its jobs on purpose, and may have no other.
-    const bool acks_its_own = held.finishes_jobs_after_points() && !held.passes_jobs_on();
-    return holder.is_worked_on && system.threads().size() > 1 && !acks_its_own;
-  }
-  if (!holder.first_point_at || held.finishes_jobs_after_points() ||
+  if (!system.has(quirk::guessed_late_acks))
+    return holder.is_worked_on && system.threads().size() > 1;
+  if (!holder.first_point_at || system.requests().held().finishes_jobs_after_points() ||
       system.outside().time.last_clocks().running >= *holder.first_point_at + ack_wait_max) {
     return false;
   }

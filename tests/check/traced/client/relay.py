@@ -1,7 +1,9 @@
 """The load that is upgraded. Each release hands a *baton* to the next.
 
 A baton is the stamp of the last writes before an upgrade point, one to a journal and one to a file.
-They are still in flight at the point, as are transfers, and a lease and a taken message are held.
+They are still in flight at the point, as are transfers, and a lease is held. Half of the programs
+also hold a message there. They take it last, since no point counts for a job that has been worked
+on beside another thread. The others take it after the point, so that no take waits for the writes.
 """
 
 import ctypes
@@ -82,6 +84,7 @@ class Relay:
         if has_predecessor:
             call("inherit", lambda _: self.parcels.dequeue().body.decode())
         self.clerk = Clerk()
+        self.holds_a_parcel = chance.random() < 0.5
         self.baton = os.open(BATON, os.O_WRONLY | os.O_CREAT, 0o666)
 
     def work(self):
@@ -105,11 +108,16 @@ class Relay:
             os.pwrite(self.baton, line(stamp, 16), 0)
             appends.append(perdure.journal("log").start_append(line(stamp, 16)))
         call("post", lambda stamp: self.parcels.enqueue(line(stamp, PARCEL_BYTES)))
-        call("collect", collect)
+        collecting = note(op="collect") if self.holds_a_parcel else None
         paying = note(op="transfer", cents=3)
         transfer = self.ledger.start_transfer("bank", "shop", 3, paying)
         pass_baton(baton := note(op="baton", size=16))
+        parcel = collect(None) if collecting else None
         perdure.upgrade_point()
+        if collecting:
+            finish(collecting, lambda: parcel)
+        else:
+            call("collect", collect)
         finish(paying, transfer.wait)
         finish(baton, appends[0].wait)
         if FAILS == "late":
