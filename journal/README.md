@@ -167,6 +167,8 @@ One file for each key design decision: the problem, the options with their numbe
 - [Do the fault tests notice anything?](proving-the-tests.md)
 - [Seven limits that became assumptions](stated-limits.md)
 - [One simulation of the whole commit path](joined-simulation.md)
+- [Counting at the devices, and a budget that the tests hold](true-counters.md)
+- [Five cheap changes to a node's cost](cheap-changes.md)
 - [A quicker run of the tests](quicker-tests.md)
 - [Running the lab on many hosts](separate-hosts.md)
 - [Slow machines in the lab](slow-machines.md)

@@ -86,3 +86,12 @@ One case is open again, as it was in 0.3.1: a program that has acknowledged a jo
 
 So a program that has once released a job after a point can also have its first handed-over job paid twice. The manual now says so.
 The new test has only the side on which the point counts. No test was added for the rule that another thread's `ack` closes the exception again.
+
+**The exception was taken out.** A job that is paid twice is worse than an upgrade that waits and says why, and the relays broke the new rule, so their load had to change.
+Each relay now takes turns in three manners: the old order with no second thread, the take just before the point beside the paying thread, and the take after the point. `first-handed-over-ack-is-missed` passes.
+
+The second manner still hung, which showed another bug. The flag that says "something has changed" is read only while a job is held, so a change from *before* a take was put down to that job.
+The take now clears it, under the new emulation only. `test_a_change_before_a_take_is_no_work_on_its_job` hung without that.
+
+A second reader found a first version of this load weaker, since it had no worked-on job and chose its manner at random, and found that the flag was cleared in old logs too. Both are mended, and the result was not read again.
+One handover no longer has a held message, writes in flight and a second thread all at once.

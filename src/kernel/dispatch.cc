@@ -75,7 +75,11 @@ bool attempt_system_call(System& system, Thread& thread) {
   attribute_changes(system, 0);
   note_telling(system, thread);
   const std::uint64_t files_before = system.vfs().private_revision();
+  const bool had_no_job = system.requests().held().empty();
   const Reply reply = run_handler(call);
+  // Nobody asks about changes while no job is held, and those are no work on a new one.
+  if (had_no_job && !system.requests().held().empty() && !system.has(quirk::guessed_late_acks))
+    system.outside().messages.take_change();
   if (system.vfs().private_revision() != files_before) note_file_change(system, thread);
   attribute_changes(system, thread.id);
   if (may_hear && (reply || reply.error().code != files::waiting_code))

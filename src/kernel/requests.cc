@@ -85,8 +85,6 @@ void Requests::on_read(CallId call, int thread) {
   const auto& numbers = outside_.calls.answer(call)->outcome.numbers();
   if (numbers.empty()) return;
   request.holds = numbers[0];
-  // Nobody asks about changes while no job is held, and those are no work on this one.
-  if (held_.empty()) outside_.messages.take_change();
   // A stored answer of release 0.1.0 has no count of deliveries.
   held_.on_taken(numbers[0], {request.handle, thread, request.owner, numbers.size() > 1});
 }

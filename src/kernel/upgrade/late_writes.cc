@@ -210,7 +210,8 @@ void review_kept_messages(System& system) {
   for (auto& [id, closer] : system.requests().held().closers()) {
     std::erase_if(closer.takers, [&](int taker) { return system.find_thread(taker) == nullptr; });
     // Those that nobody can work on any more go back, below.
-    if (!is_over(closer) || system.has(quirk::takes_return_kept_jobs)) serve_waits(system, id, closer);
+    if (!is_over(closer) || system.has(quirk::takes_return_kept_jobs))
+      serve_waits(system, id, closer);
   }
   std::erase_if(system.requests().held().closers(), [&](const auto& entry) {
     return !system.outside().messages.review_kept(entry.first, is_over(entry.second));

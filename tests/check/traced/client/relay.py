@@ -1,9 +1,12 @@
 """The load that is upgraded. Each release hands a *baton* to the next.
 
 A baton is the stamp of the last writes before an upgrade point, one to a journal and one to a file.
-They are still in flight at the point, as are transfers, and a lease is held. Half of the programs
-also hold a message there. They take it last, since no point counts for a job that has been worked
-on beside another thread. The others take it after the point, so that no take waits for the writes.
+They are still in flight at the point, as are transfers, and a lease is held. No point counts for a
+job that has been worked on beside another thread, so the programs take turns in three manners:
+
+- `first`: it takes its message before those writes and holds it, and has no second thread.
+- `last`: it takes the message just before the point, and holds it beside a thread that pays.
+- `after`: beside such a thread, it takes the message only after the point.
 """
 
 import ctypes
@@ -21,6 +24,7 @@ from worker import Clerk, call, chance, draining, finish, line, note
 NAME = os.environ["CLIENT"]
 # With `early` it fails before its first change, and with `late` after one round.
 FAILS = sys.argv[1]
+MANNER = ["last", "first", "after"][(int(os.environ["RELEASE"]) + ord(NAME[-1])) % 3]
 CALLS = ctypes.CDLL(str(Path(__file__).with_name("libcheck_calls.so")))
 BATON = Path(f"/data/baton-{NAME}")
 BATON_BYTES = 17
@@ -84,7 +88,6 @@ class Relay:
         if has_predecessor:
             call("inherit", lambda _: self.parcels.dequeue().body.decode())
         self.clerk = Clerk()
-        self.holds_a_parcel = chance.random() < 0.5
         self.baton = os.open(BATON, os.O_WRONLY | os.O_CREAT, 0o666)
 
     def work(self):
@@ -108,7 +111,9 @@ class Relay:
             os.pwrite(self.baton, line(stamp, 16), 0)
             appends.append(perdure.journal("log").start_append(line(stamp, 16)))
         call("post", lambda stamp: self.parcels.enqueue(line(stamp, PARCEL_BYTES)))
-        collecting = note(op="collect") if self.holds_a_parcel else None
+        if MANNER == "first":
+            call("collect", collect)
+        collecting = note(op="collect") if MANNER == "last" else None
         paying = note(op="transfer", cents=3)
         transfer = self.ledger.start_transfer("bank", "shop", 3, paying)
         pass_baton(baton := note(op="baton", size=16))
@@ -116,7 +121,7 @@ class Relay:
         perdure.upgrade_point()
         if collecting:
             finish(collecting, lambda: parcel)
-        else:
+        elif MANNER == "after":
             call("collect", collect)
         finish(paying, transfer.wait)
         finish(baton, appends[0].wait)
@@ -138,12 +143,14 @@ def main():
     relay = Relay(batons[0] is not None)
     side = threading.Thread(target=pay_on_the_side, name="side")
     signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGALRM})
-    side.start()
+    if MANNER != "first":
+        side.start()
     signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGALRM})
     while not draining.is_set():
         relay.run_a_round()
         time.sleep(chance.random() * 0.03)
-    side.join()
+    if MANNER != "first":
+        side.join()
     note(mark="end")
 
 
