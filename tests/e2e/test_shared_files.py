@@ -92,8 +92,8 @@ def test_a_transaction_fails_if_the_host_committed_while_the_server_was_down(lon
     on_host(files, "insert into t values('host')")
     (files / "go").touch()
     lone.run("up")
-    assert lone.run("wait", "p", check=False).returncode == 1
-    assert "sqlite3.OperationalError" in lone.run("logs", "p").stderr
+    ended = lone.run("wait", "p", check=False)
+    assert ended.returncode == 137 and "it lost a file lock on storage-0" in ended.stderr
     assert on_host(files, "select who from t") == [("host",)]
 
 

@@ -243,7 +243,9 @@ threading.Thread(target=work).start()
 
 
 IN_CHILD = "os.wait() if os.fork() else (work(), os._exit(1))"
-IN_THREAD = "thread = threading.Thread(target=work); thread.start(); thread.join()"
+# Python's `join` returns a little before its thread has ended.
+IN_THREAD = """thread = threading.Thread(target=work); thread.start(); thread.join()
+while len(os.listdir("/proc/self/task")) > 1: time.sleep(0.01)"""
 PAY = "perdure.journal('paid').append('x')"
 
 

@@ -40,12 +40,16 @@ TEST(Queue, ALargeMessageComesBackWhole) {
   EXPECT_EQ(error_of(queue.try_dequeue()), EAGAIN);
 }
 
-TEST(Queue, AJobReturnsUnlessItIsAcknowledged) {
+TEST(Queue, AClosedQueuesJobIsSetAsideAtTheNextTake) {
   const Queue queue = open_queue("lent");
   queue.enqueue("job").value();
   EXPECT_EQ(open_queue("lent").take().value().body(), "job");
 
-  queue.take().value().ack().value();
+  queue.enqueue("next").value();
+  const perdure::Job next = queue.take().value();
+  EXPECT_EQ(next.body(), "next");
+  next.ack().value();
+  EXPECT_EQ(queue.list_set_aside().value().size(), 1);
   EXPECT_EQ(queue.length().value().waiting + queue.length().value().taken, 0);
 }
 

@@ -47,12 +47,16 @@ class Cases(unittest.TestCase):
         with self.refused(errno.EAGAIN):
             queue.try_dequeue()
 
-    def test_a_job_returns_unless_it_is_acknowledged(self):
+    def test_a_closed_queues_job_is_set_aside_at_the_next_take(self):
         queue = open_queue("lent")
         queue.enqueue("job")
         with open_queue("lent") as other:
             self.assertEqual(other.take().body, b"job")
-        queue.take().ack()
+        queue.enqueue("next")
+        job = queue.take()
+        self.assertEqual(job.body, b"next")
+        job.ack()
+        self.assertEqual([one.body for one in queue.list_set_aside()], [b"job"])
         self.assertEqual(queue.length(), (0, 0))
 
     def test_a_copy_that_is_dropped_closes_nothing(self):
