@@ -175,6 +175,7 @@ One file for each key design decision: the problem, the options with their numbe
 
 ## Runs
 
+- [What the fixes after 0.3.1 cost](runs/known-issues-after-0.3.1.md)
 - [Bugs that the audit found](runs/audit.md)
 - [The baseline](runs/baseline.md)
 - [Random faults on an overloaded host](runs/random-faults-under-load.md)
