@@ -21,7 +21,7 @@ Nor does the proxy know a program's grants, so it would also refuse readers that
 
 **Shared files.** In a small C program, an unguarded mapping touched a hole of a memfd. A reader that was guarded as today then read 0, and one with `UFFDIO_REGISTER_MODE_MINOR` read the right byte.
 But that reader's `write` from a page that it had not touched failed, though the page was in memory. And each piece costs each process a fault: a scan of 256 MiB took 36 to 88 ms, against 17 to 22 ms, on a busy machine.
-So checkpoints, the tracking of writes and the node's own reads would all have to change. That is the fix to build, and it was too large for a release of fixes.
+So checkpoints, the tracking of writes and the node's own reads would all have to change. That was too large for a release of fixes, and [has since been built](zeros-in-a-shared-file.md).
 The seccomp filter cannot do it, since the stub must be able to map a descriptor that it is handed. One memfd for each process would hold a large file once for each.
 
 ## Not tried

@@ -12,6 +12,33 @@ namespace {
 /// All that Linux lets a process map.
 constexpr Range host_range{0x10000, (1ULL << 47) - page_bytes};
 
+/// A fault maps what is loaded of an aligned stretch of the file. Each costs about as much as
+/// mapping so many bytes more.
+constexpr std::uint64_t shown_bytes_max = 1 << 20;
+
+/// Gives the bytes mapped before the first page that is there already, or a negated errno value.
+std::int64_t map_pages(int tracker, Range range) {
+  uffdio_continue request{.range = {range.start, range.size()},
+                          .mode = UFFDIO_CONTINUE_MODE_DONTWAKE};
+  return ::ioctl(tracker, UFFDIO_CONTINUE, &request) == 0 || request.mapped > 0 ? request.mapped
+                                                                                : -errno;
+}
+
+/// Passes over the rest of a piece at each page that is mapped already.
+void map_what_is_missing(int tracker, Range range) {
+  constexpr std::uint64_t step = LazyFile::piece_bytes;
+  std::uint64_t size_max = range.size();
+  while (range.start < range.end) {
+    const Range part{range.start, std::min(range.end, range.start + size_max)};
+    const std::int64_t mapped = map_pages(tracker, part);
+    if (mapped == -ENOENT && part.size() > step) {
+      size_max = step;  // The host holds the range as several mappings.
+    } else {
+      range.start += mapped > 0 ? mapped : step;
+    }
+  }
+}
+
 FileFaults::View part_of(const FileFaults::View& view, Range range) {
   return {range, view.file, view.offset + (range.start - view.range.start)};
 }
@@ -63,11 +90,10 @@ std::vector<FileFaults::View> FileFaults::cut_to(Range range) const {
   return parts;
 }
 
-// Noting writes turns off Linux's mapping of neighbouring pages.
 Result<> FileFaults::guard(Range range, bool is_writable) const {
-  uffdio_register request{
-      .range = {range.start, range.size()},
-      .mode = UFFDIO_REGISTER_MODE_MISSING | (is_writable ? UFFDIO_REGISTER_MODE_WP : 0)};
+  uffdio_register request{.range = {range.start, range.size()},
+                          .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_MINOR |
+                                  (is_writable ? UFFDIO_REGISTER_MODE_WP : 0)};
   if (::ioctl(tracker_.get(), UFFDIO_REGISTER, &request) == 0) return {};
   return fail_errno("cannot watch the program's mapping of a file");
 }
@@ -90,6 +116,36 @@ void FileFaults::serve_fault() {
   found.empty() ? wake({}) : serve(found.front());
 }
 
+void FileFaults::serve(const View& page) {
+  std::unique_lock lock(mutex_);
+  const bool is_shown = show_locked(page.range.start);
+  if (!is_shown) awaited_.insert(page.range.start);
+  lock.unlock();
+  is_shown ? wake({}) : page.file->request(page.offset, shared_from_this());
+}
+
+bool FileFaults::show(Address page) {
+  const std::scoped_lock lock(mutex_);
+  return show_locked(page);
+}
+
+// Under the lock, whatever is guarded at an address is what the table says.
+bool FileFaults::show_locked(Address page) {
+  const auto found = views_.upper_bound(page);
+  if (found == views_.end() || found->second.range.start > page) return false;
+  const View& view = found->second;
+  const Address origin = view.range.start - view.offset;
+  const std::uint64_t offset = page - origin;
+  const std::uint64_t stretch = offset - offset % shown_bytes_max;
+  const Range bounds{std::max(stretch, view.offset),
+                     std::min(stretch + shown_bytes_max, view.offset + view.range.size())};
+  return view.file->with_loaded(offset, bounds, [&](Range loaded) {
+    if (map_pages(tracker_.get(), {page, origin + loaded.end}) == -ENOENT)
+      map_pages(tracker_.get(), page_at(page));
+    map_what_is_missing(tracker_.get(), {origin + loaded.start, origin + loaded.end});
+  });
+}
+
 std::optional<FileFaults::View> FileFaults::find_or(Address page,
                                                     const std::function<void()>& otherwise) {
   const std::scoped_lock lock(mutex_);
@@ -101,12 +157,13 @@ std::optional<FileFaults::View> FileFaults::find_or(Address page,
 
 // A thread whose own page is still missing faults again.
 void FileFaults::wake(const Result<>& loaded) {
+  const std::scoped_lock lock(mutex_);
   if (loaded) {
+    for (const Address page : std::exchange(awaited_, {})) show_locked(page);
     const uffdio_range all{host_range.start, host_range.size()};
     ::ioctl(tracker_.get(), UFFDIO_WAKE, &all);
     return;
   }
-  const std::scoped_lock lock(mutex_);
   failure_ = loaded.error();
   if (pid_ != 0) ::kill(pid_, SIGKILL);
 }

@@ -14,6 +14,9 @@ namespace perdure::image {
 /// A mapping is in this table, and then guarded, before it can be touched. It leaves the table only
 /// once the host has dropped it.
 ///
+/// Linux maps no page of a guarded mapping by itself, not even one that the memfd has, since
+/// another program may have filled that with zeros. This class maps those that the node has loaded.
+///
 /// Calls are safe on any thread.
 class FileFaults final : public LazyFile::Waiter, public std::enable_shared_from_this<FileFaults> {
  public:
@@ -34,7 +37,7 @@ class FileFaults final : public LazyFile::Waiter, public std::enable_shared_from
   void erase(Range range);
   /// Those that overlap `range`, each cut to fit it.
   [[nodiscard]] std::vector<View> within(Range range);
-  /// Has Linux report each touch of a missing page, and note writes if `is_writable`.
+  /// Has Linux report each touch of a page that is not mapped, and note writes if `is_writable`.
   Result<> guard(Range range, bool is_writable) const;
   /// Gives the program its own copy of some pages, which spares reading the file's. It may do only
   /// the first few.
@@ -47,7 +50,10 @@ class FileFaults final : public LazyFile::Waiter, public std::enable_shared_from
   /// which it cannot come to.
   [[nodiscard]] std::optional<View> find_or(Address page, const std::function<void()>& otherwise);
   /// Kills the process if the page cannot be read.
-  void serve(const View& page) { page.file->request(page.offset, shared_from_this()); }
+  void serve(const View& page);
+  /// Maps the page and its neighbours, if it shows a lazy file that has them loaded. It wakes
+  /// nobody.
+  bool show(Address page);
   /// Why it has killed the process, if it has.
   [[nodiscard]] std::optional<Error> failure();
 
@@ -57,6 +63,7 @@ class FileFaults final : public LazyFile::Waiter, public std::enable_shared_from
   // These need the lock.
   [[nodiscard]] std::vector<View> cut_to(Range range) const;
   void remove(Range range);
+  bool show_locked(Address page);
 
   Fd tracker_;
   std::mutex mutex_;
@@ -64,6 +71,8 @@ class FileFaults final : public LazyFile::Waiter, public std::enable_shared_from
   pid_t pid_;
   /// By their ends.
   std::map<Address, View> views_;
+  /// The pages that threads wait for, until their pieces come.
+  std::set<Address> awaited_;
   std::optional<Error> failure_;
 };
 

@@ -9,13 +9,13 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 #include <future>
 
 #include "base/background.h"
 #include "base/file.h"
 #include "base/lifetime.h"
 #include "base/time.h"
-#include "image/pages.h"
 #include "io/loop_lock.h"
 
 namespace perdure::image {
@@ -144,6 +144,21 @@ void LazyFile::request(std::uint64_t offset, const std::shared_ptr<Waiter>& wait
   for (const Pieces run : runs) load(run);
 }
 
+bool LazyFile::with_loaded(std::uint64_t offset, Range bounds,
+                           const std::function<void(Range)>& visit) {
+  const std::scoped_lock lock(mutex_);
+  const auto is_loaded = [&](std::uint64_t at) {
+    return state_of(at / piece_bytes) == State::present;
+  };
+  if (offset >= size_ || !is_loaded(offset)) return false;
+  Range loaded{offset - offset % piece_bytes, offset - offset % piece_bytes + piece_bytes};
+  while (loaded.start > bounds.start && is_loaded(loaded.start - 1)) loaded.start -= piece_bytes;
+  while (loaded.end < bounds.end && is_loaded(loaded.end)) loaded.end += piece_bytes;
+  visit(
+      {std::max(loaded.start, bounds.start), std::min({loaded.end, bounds.end, page_ceil(size_)})});
+  return true;
+}
+
 LazyFile::State LazyFile::state_of(std::size_t piece) const {
   const auto found = states_.find(piece);
   return found == states_.end() ? State::absent : found->second;
@@ -224,6 +239,10 @@ Result<> LazyFile::install(Pieces pieces, std::string bytes) {
                      .len = bytes.size() - done};
     if (::ioctl(pool_.filler_.get(), UFFDIO_COPY, &copy) == 0 || copy.copy > 0) {
       done += copy.copy;
+    } else if (errno == EEXIST) {
+      // An unguarded mapping has put zeros there.
+      std::memcpy(mapping_ + pieces.first * piece_bytes + done, &bytes[done], page_bytes);
+      done += page_bytes;
     } else if (errno != EAGAIN) {
       const auto failure = fail_errno("cannot put a mapped file's page into memory");
       punch(pieces);

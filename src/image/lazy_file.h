@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/fd.h"
+#include "image/pages.h"
 #include "image/snapshot.h"
 
 namespace perdure::image {
@@ -16,8 +17,9 @@ namespace perdure::image {
 /// Bytes that never change, in a memfd that a node's processes share. Each **piece** of 64 KiB is a
 /// hole until somebody needs it, and may become one again when memory is short.
 ///
-/// Linux fills a hole with zeros, for everybody, if it is touched through a mapping that no
-/// userfaultfd guards. So use the descriptor only to map the file, as FileFaults describes.
+/// Linux fills a hole with zeros if it is touched through a mapping that no userfaultfd guards, and
+/// a program that tampers with its stub can make one. So that a page is in the memfd says nothing.
+/// Use the descriptor only to map the file, as FileFaults describes.
 ///
 /// Calls are safe on any thread.
 class LazyFile : public std::enable_shared_from_this<LazyFile> {
@@ -74,6 +76,9 @@ class LazyFile : public std::enable_shared_from_this<LazyFile> {
 
   /// Wakes the waiter once the piece with this byte has come, or has failed to.
   void request(std::uint64_t offset, const std::shared_ptr<Waiter>& waiter);
+  /// Calls `visit` with the unbroken stretch of loaded bytes around `offset`, as far as it lies
+  /// within `bounds`. None of it is evicted meanwhile. False if that byte is not loaded.
+  bool with_loaded(std::uint64_t offset, Range bounds, const std::function<void(Range)>& visit);
   // These two block, until they are done or the caller's job is cancelled.
   Result<> fetch(std::uint64_t offset);
   /// Gives fewer bytes only at the end of the file.
@@ -108,7 +113,7 @@ class LazyFile : public std::enable_shared_from_this<LazyFile> {
   std::shared_ptr<Source> source_;
   /// It is open only for reading.
   Fd fd_;
-  /// The node's own mapping, which it never touches.
+  /// The node's own mapping, through which it fills the holes.
   char* mapping_ = nullptr;
 
   std::mutex mutex_;

@@ -83,6 +83,8 @@ class Source {
   [[nodiscard]] virtual Result<PinnedFile> file(FileId id) = 0;
   /// Without one, a restore brings in every page before the program runs.
   [[nodiscard]] virtual Pager* pager() { return nullptr; }
+  /// The program was asleep, so even its hot pages are left out until it touches them.
+  [[nodiscard]] virtual bool leaves_asleep() const { return false; }
 };
 
 }  // namespace perdure::image

@@ -1,5 +1,7 @@
 """Large files on mounts and in bundles come in as they are used, once for each node."""
 
+import contextlib
+import mmap
 import os
 import random
 import shutil
@@ -57,15 +59,24 @@ class Readers:
         self.check()
 
 
-def lazy_bytes(site):
-    """What node-0 holds of each lazy file."""
-    sizes = []
+def lazy_files(site):
+    """Those of node-0."""
+    links = []
     for link in Path(f"/proc/{site.parts()['node-0']['pid']}/fd").iterdir():
         try:
             if "memfd:lazy" in os.readlink(link):
-                sizes.append(link.stat().st_blocks * 512)
+                links.append(link)
         except FileNotFoundError:
             pass
+    return links
+
+
+def lazy_bytes(site):
+    """What node-0 holds of each lazy file."""
+    sizes = []
+    for link in lazy_files(site):
+        with contextlib.suppress(FileNotFoundError):
+            sizes.append(link.stat().st_blocks * 512)
     return sizes
 
 
@@ -89,6 +100,20 @@ def test_a_mapping_outlasts_its_files_replacement_and_the_loss_of_its_node(site)
     shutil.rmtree(site.dir / node / "store")
 
     readers.read(3)
+
+
+def test_an_unguarded_mapping_spoils_a_file_for_no_program(lone):
+    """A program that tampers with its stub can get such a mapping."""
+    content = random.Random(5).randbytes(8 * MIB)
+    put(lone, content)
+    readers = Readers(lone, "/data/matrix", content)
+    readers.read(0)
+    (link,) = lazy_files(lone)
+
+    with open(link, "rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as view:
+        assert view[-MIB:] == bytes(MIB)
+
+    readers.read(7)
 
 
 @pytest.mark.pinned

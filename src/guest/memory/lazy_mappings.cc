@@ -102,7 +102,9 @@ Result<> LazyMappings::reach(Range rest, const char* written) {
   const Range pages{image::page_ceil(rest.start), image::page_floor(view.range.end)};
   if (written != nullptr && pages.start == rest.start && pages.end > pages.start)
     return faults_->overlay(pages, written);
-  return view.file->fetch(view.offset);
+  TRY(view.file->fetch(view.offset));
+  faults_->show(image::page_floor(rest.start));
+  return {};
 }
 
 Result<> LazyMappings::share_faults_with(std::shared_ptr<image::AbsentPages> absent) {
