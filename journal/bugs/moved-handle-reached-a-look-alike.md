@@ -13,5 +13,5 @@
 **Second reader.** After `cp -r`, every folder looked undisturbed if the server's own files were copied last, and the look-alike passed. A folder with a copier's time now proves nothing.
 `CrashedAndMovedLargeFile.ThatHasNoHashIsNotFoundInACopyWithoutTimes` failed without that.
 
-**Still open.** A refused start gives the database a later time, which hides an earlier swap (`refused-start-hides-a-look-alike`). The time of the last change that the server made would not move,
-but it would refuse files that were only opened since. Recording the time of every commit would do, at the cost of one more row in each.
+**A refused start** gave the database a later time, which hid an earlier swap (`refused-start-hides-a-look-alike`). The time of the last change that the server made would not move,
+but it would refuse files that were only opened since. So every commit of a pinned server now records its time, as those under a lock already did, at the cost of one more row in each.

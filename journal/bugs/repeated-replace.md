@@ -34,5 +34,8 @@ Changed or unchecked code gives 1, and does not start afresh as an edited script
 The cost is that a repeat is refused for a paused process, and for one that ended under 0.3.1. `test_a_repeat_is_refused_if_a_module_has_changed_or_cannot_be_checked` has the four states.
 
 **Second reader.** Python's imports were checked from three working folders, an unchanged repeat passed after a crash, and one whose server was down gave 1 after 62 s.
-One hole is open: code that was loaded by a path relative to a folder on a mount is forgotten when that folder is closed, as at the process's end. The repeat then gives 0 and the old output
-(`repeated-replace-misses-a-module-of-a-left-folder`). To call such code unchecked would refuse unchanged repeats. To look for it under the folder's old path would report a change whenever a job removes its own build folder. Neither was built.
+
+**Relative paths.** Code that was loaded by a path relative to a folder on a mount was forgotten when that folder was closed, as at the process's end. The repeat then gave 0 and the old output
+(`repeated-replace-misses-a-module-of-a-left-folder`). To call such code unchecked would refuse unchanged repeats. It is now looked for under the path that the folder was opened by.
+That alone would report a change whenever a job removes or renames its own build folder, so the job's own changes drop what is below them, through whichever folder they are made
+(`test_a_repeat_is_not_refused_for_code_that_the_job_itself_has_removed`).

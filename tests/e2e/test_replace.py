@@ -99,6 +99,21 @@ def test_a_repeat_is_refused_if_a_module_has_changed_or_cannot_be_checked(lone, 
     assert lone.run("journal", "job", "notes").stdout == "12\n1500\n"
 
 
+def test_a_repeat_is_not_refused_for_code_that_the_job_itself_has_removed(lone):
+    run = ["run", "--replace", "--name", "job", "--mount", "/m=storage-0", "--", "sh", "-c",
+           "mkdir /m/a /m/b; for d in a b; do (cd /m/$d; echo : > $d.sh; . ./$d.sh); done;"
+           "rm -r /m/a; mv /m/b /m/c; echo ran; until [ -e /m/go ]; do sleep .1; done"]
+    with lone.start(*run) as command:
+        assert command.stdout.readline() == "ran\n"
+        command.kill()
+    lone.run("storage", "put", "-", "go", input="")
+    lone.run("wait", "job")
+
+    repeat = lone.run(*run)
+
+    assert repeat.stdout == "ran\n" and "mkdir" not in repeat.stderr
+
+
 def test_a_smaller_count_names_the_processes_that_it_leaves(lone):
     def fleet(count):
         return lone.run("run", "--detach", "--name", "w", "--count", count, "--", "sleep", "1d")

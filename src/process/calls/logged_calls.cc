@@ -267,12 +267,15 @@ void LoggedCalls::on_answered(Call& call, const Entry::Answered& answered) {
   } else if (call.is_write() && call.code == PERDURE_OP_CLOSE) {
     closed_.push_back({call.server, call.handle, call.sequence});
   }
+  std::optional<calls::Operation> on_mount;
   if (call.target == SavedCall::HOST) {
     loaded_files_.on_answer(call.decode_request().operation(), answered);
   } else if (call.is_to_server() && LoadedFiles::follows(call.code)) {
-    loaded_files_.on_mount_answer(call.handle, call.decode_request().operation(), answered);
+    on_mount = call.decode_request().operation();
   }
   table_->answer(call, answered);
+  if (on_mount)
+    loaded_files_.on_mount_answer(call.handle, *on_mount, call.answer.outcome, call.answer.opened);
   if (!call.forgotten && (!call.has_effect() || call.may_wait())) note_use(call);
   const calls::Outcome& outcome = call.answer.outcome;
   if (call.is_take() && outcome.error() == 0) upgrade_point_.on_message_taken();

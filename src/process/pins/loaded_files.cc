@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <string_view>
 
 #include "base/hash.h"
@@ -66,6 +67,8 @@ std::optional<std::uint64_t> link_hash(const calls::Outcome& outcome) {
 std::uint64_t content_hash(FileId id) { return hash64(id.bytes()); }
 
 void LoadedFiles::restore(const Image& image) {
+  for (const OpenedFolder& folder : image.opened_folders())
+    folders_[HandleId{folder.handle()}] = {HandleId{folder.root()}, folder.path()};
   for (LoadedFile file : image.loaded_files()) {
     if (file.folder() != 0) {
       mounted_[{HandleId{file.folder()}, file.path()}] = file;
@@ -79,6 +82,12 @@ void LoadedFiles::restore(const Image& image) {
 void LoadedFiles::save(Image& image) const {
   for (LoadedFile& file : all()) *image.add_loaded_files() = std::move(file);
   for (const auto& [key, file] : mounted_) *image.add_loaded_files() = file;
+  for (const auto& [handle, place] : folders_) {
+    OpenedFolder& folder = *image.add_opened_folders();
+    folder.set_handle(handle.value());
+    folder.set_root(place.first.value());
+    folder.set_path(place.second);
+  }
 }
 
 void LoadedFiles::on_answer(const calls::Operation& query, const Entry::Answered& answered) {
@@ -102,22 +111,26 @@ bool LoadedFiles::follows(std::uint32_t code) {
 }
 
 void LoadedFiles::on_mount_answer(HandleId folder, const calls::Operation& operation,
-                                  const Entry::Answered& answered) {
-  if (std::ranges::none_of(operation.strings(), is_code) || operation.numbers().empty()) return;
+                                  const calls::Outcome& outcome, std::optional<HandleId> opened) {
+  if (operation.strings().empty() || operation.numbers().empty()) return;
   const bool is_open = operation.code() == PERDURE_OP_OPEN;
   if (is_open ? (operation.numbers(0) & O_ACCMODE) != O_RDONLY
               : operation.code() != PERDURE_OP_STAT) {
-    // The program knows of its own changes.
-    for (const std::string& path : operation.strings()) mounted_.erase({folder, path});
+    if (outcome.error() != 0) return;
+    for (const std::string& path : operation.strings()) forget({folder, path});
     return;
   }
   const std::string& path = operation.strings(0);
   // Only the process itself may start a path at an object that it has open.
-  if (path.starts_with('/') || (!is_open && !stands_for_a_cache(path))) return;
+  if (path.starts_with('/')) return;
+  if (opened && outcome.numbers_size() > mode && S_ISDIR(outcome.numbers(mode))) {
+    Place place = from_root({folder, path});
+    if (place.second.size() < PATH_MAX) folders_[*opened] = std::move(place);
+    return;
+  }
+  if (is_open ? !is_code(path) : !stands_for_a_cache(path)) return;
   const bool is_new = !mounted_.contains({folder, path});
   if (is_new ? mounted_.size() == loaded_files_max : !is_open) return;
-  calls::Outcome outcome;
-  calls::decode_outcome(answered.outcome(), outcome);
   std::optional<LoadedFile> file = describe_file(outcome);
   if (const auto link = link_hash(outcome)) file.emplace().set_content(*link);
   if (file) {
@@ -127,8 +140,43 @@ void LoadedFiles::on_mount_answer(HandleId folder, const calls::Operation& opera
   }
 }
 
+LoadedFiles::Place LoadedFiles::from_root(const Place& place) const {
+  const auto folder = folders_.find(place.first);
+  if (folder == folders_.end()) return place;
+  const auto& [root, path] = folder->second;
+  return {root, path + (path.empty() || place.second.empty() ? "" : "/") + place.second};
+}
+
+void LoadedFiles::forget(const Place& place) {
+  const auto erase = [&](HandleId folder, const std::string& path) {
+    mounted_.erase({folder, path});
+    // '0' follows '/'.
+    mounted_.erase(mounted_.lower_bound({folder, path + '/'}),
+                   mounted_.lower_bound({folder, path + '0'}));
+  };
+  erase(place.first, place.second);
+  const auto [root, path] = from_root(place);
+  erase(root, path);
+  for (auto next = folders_.begin(); next != folders_.end();) {
+    const auto& [its_root, its_path] = next->second;
+    const std::string start = its_path.empty() ? "" : its_path + '/';
+    if (its_root == root && path.starts_with(start)) erase(next->first, path.substr(start.size()));
+    const bool has_left = its_root == root && start.starts_with(path + '/');
+    next = has_left ? folders_.erase(next) : std::next(next);
+  }
+}
+
 void LoadedFiles::on_closed(HandleId folder) {
-  mounted_.erase(mounted_.lower_bound({folder, ""}), mounted_.lower_bound({folder.next(), ""}));
+  for (auto next = mounted_.lower_bound({folder, ""});
+       next != mounted_.end() && next->first.first == folder;) {
+    auto entry = mounted_.extract(next++);
+    if (!folders_.contains(folder)) continue;
+    entry.key() = from_root(entry.key());
+    entry.mapped().set_folder(entry.key().first.value());
+    entry.mapped().set_path(entry.key().second);
+    mounted_.insert(std::move(entry));
+  }
+  folders_.erase(folder);
 }
 
 LoadedCode LoadedFiles::code(const CallTable& table) const {

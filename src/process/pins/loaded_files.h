@@ -31,9 +31,11 @@ class LoadedFiles {
   void on_answer(const calls::Operation& query, const Entry::Answered& answered);
   /// Whether `on_mount_answer` has any use for a server's operation.
   [[nodiscard]] static bool follows(std::uint32_t code);
+  /// `opened` is the handle that the answer has made.
   void on_mount_answer(HandleId folder, const calls::Operation& operation,
-                       const Entry::Answered& answered);
-  /// What was loaded through that handle can be looked for no more.
+                       const calls::Outcome& outcome, std::optional<HandleId> opened);
+  /// What was loaded through that handle is now looked for at the path that the folder was opened
+  /// by.
   void on_closed(HandleId folder);
   /// The host's, in the order of their paths.
   [[nodiscard]] std::vector<LoadedFile> all() const;
@@ -41,8 +43,18 @@ class LoadedFiles {
   [[nodiscard]] LoadedCode code(const CallTable& table) const;
 
  private:
+  /// A path from a handle.
+  using Place = std::pair<HandleId, std::string>;
+
+  /// The same place, from its mount's own folder.
+  [[nodiscard]] Place from_root(const Place& place) const;
+  /// The program itself has changed what is at or below that place.
+  void forget(const Place& place);
+
   std::map<std::string, LoadedFile> files_;
-  std::map<std::pair<HandleId, std::string>, LoadedFile> mounted_;
+  std::map<Place, LoadedFile> mounted_;
+  /// The open folders, each from its mount's own.
+  std::map<HandleId, Place> folders_;
 };
 
 /// Of the regular file whose STAT is in `outcome`, with its time as the evidence. Nothing for an

@@ -268,9 +268,10 @@ bool Relocation::is_copy(const Record& record, Edits edits, const Place& place) 
 
 bool Relocation::is_undisturbed(const Place& place) const {
   Result<Inode> folder = tree_.root();
+  const std::int64_t ended_ns = std::max(found_.last_served_ns, last_commit_ns());
   const auto is_old = [&] {
     // The times that a copier has given show only the order in which it worked.
-    return folder && modified_ns(folder) <= found_.last_active_ns &&
+    return folder && modified_ns(folder) <= ended_ns &&
            (found_.have_old_times || !was_modified_since_birth(*folder));
   };
   const Result<std::string> path = tree_.path_of(place);

@@ -44,7 +44,7 @@ class Relocation {
 
   /// Those are the paths at which the last server went on to another file system.
   Result<> start(std::set<std::string> mount_points);
-  /// Call it in each transaction that changes anything while a lock is held.
+  /// Call it in each transaction that changes anything.
   void note_alive();
   /// When that was last committed. Release 0.1.0 left only the times of its files.
   [[nodiscard]] std::int64_t last_commit_ns() const;
