@@ -30,3 +30,10 @@ of use, and the test's pretended minutes pass in milliseconds, so the survey mis
 is committed, and until then the process is listed as running with none. The test now waits for a pid or the parking.
 A second reader found it as strict. Its assertions and its limit of time are the same, and it still kills every pid that it is shown. A process that
 stays running with no pid fails the wait, and one that is never parked still never ends the loop.
+
+`Allocations.AWarmCallMakesNone` failed about one run in 300 on a busy machine. An abort at the allocation showed the test's own stand-in for the network growing its buffer, for a message that was longer than those of the warming rounds.
+The channel's timers had been suspected first, wrongly. That buffer is now reserved, and 100,000 runs passed under load. Every allocation of the product is still counted.
+
+`test_two_sqlite_writers_share_a_database_through_crashes` twice passed the 120 s that any one command may take, with a pinned server, beside the other tests. It takes 26 s alone, as under 0.3.1.
+Each of its 200 transactions makes about 40 syncs on the server, and the node's commits between them, so its time is the disk's: with no crash and a busy machine, 100 took 23 s.
+That limit is meant to end a hang, and not to judge speed. It now applies to each growth of the database. The transactions, the crashes, the seed and the checks are the same.

@@ -368,6 +368,24 @@ def check_database(site, writers, count):
     assert sorted(read_database(site)) == [(who, n) for who in writers for n in range(count)]
 
 
+def wait_while_database_grows(site, writers):
+    """A transaction takes dozens of syncs in turn, so their sum follows the disk's speed. Only a
+    database that has stopped growing shows a hang."""
+    def size():
+        entries = site.json("storage", "ls")["entries"]
+        return next(entry["size"] for entry in entries if entry["name"] == "db")
+
+    with site.start("wait", *writers) as waiter:
+        try:
+            while waiter.poll() is None:
+                before = size()
+                eventually(lambda: waiter.poll() is not None or size() > before,
+                           "more rows, or the writers' end")
+        finally:
+            waiter.kill()
+        assert waiter.returncode == 0, waiter.stderr.read()
+
+
 @each_seed
 def test_the_sqlite_shell_goes_through_ten_crashes(site, seed):
     count = 150
@@ -397,7 +415,7 @@ def test_two_sqlite_writers_share_a_database_through_crashes(site, seed):
             crash(site, victim, kind)
             site.run("up")
 
-    site.run("wait", *writers)
+    wait_while_database_grows(site, writers)
 
     check_database(site, writers, count)
     assert sum(process["resumes"] for process in site.processes().values()) > 0

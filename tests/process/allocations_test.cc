@@ -50,6 +50,8 @@ TEST(Allocations, AWarmCallMakesNone) {
   net::Loop loop;
   io::Deferred stop(loop, [&] { loop.stop(); });
   Wire wire;
+  // On a busy machine two rounds can share a message, and this buffer is not the product's.
+  wire.sent.reserve(4096);
   calls::Channel channel(loop, wire, "ledger-0");
   names::Entry entry;
   entry.set_volume(VolumeId::random().bytes());
