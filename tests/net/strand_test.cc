@@ -8,6 +8,7 @@
 #include <random>
 
 #include "io/strand_loop.h"
+#include "io/thread_usage.h"
 #include "net/loop.h"
 
 namespace perdure::io {
@@ -44,6 +45,61 @@ TEST_F(StrandTest, TheLoopAndOtherStrandsRunWhileAJobIsBlocked) {
 
   EXPECT_EQ(order, "neighbour slow");
   EXPECT_GE(scheduler.slow_jobs(), 1);
+}
+
+class SlowJobs : public StrandTest {
+ protected:
+  bool is_slow_after(const std::function<void()>& work) {
+    int jobs = 0;
+    Strand strand(scheduler, [&] {
+      off_loop(work);
+      ++jobs < 3 ? strand.schedule() : loop.stop();
+    });
+    strand.schedule();
+    while (jobs < 3 || strand.is_running()) loop.run();
+    return strand.is_slow();
+  }
+};
+
+TEST_F(SlowJobs, OneThatComputesIsSlow) {
+  EXPECT_TRUE(is_slow_after([] {
+    for (const Duration until = thread_cpu_time() + 3ms; thread_cpu_time() < until;) continue;
+  }));
+}
+
+TEST_F(SlowJobs, OneThatBlocksIsSlow) {
+  EXPECT_TRUE(is_slow_after([] { std::this_thread::sleep_for(10ms); }));
+}
+
+// The clock moves on while the job neither computes nor sleeps.
+TEST(SlowJobsOnAFullMachine, OneThatOnlyWaitsForACoreIsNotSlow) {
+  struct Stalling final : Loop {
+    [[nodiscard]] Instant now() const override { return real.now() + lost; }
+    [[nodiscard]] Duration wall_time() const override { return real.wall_time(); }
+    std::uint64_t random() override { return real.random(); }
+    void post(Task task) override { real.post(std::move(task)); }
+    Hold after(Duration delay, Task task) override { return real.after(delay, std::move(task)); }
+    Hold watch(int fd, Task task) override { return real.watch(fd, std::move(task)); }
+    std::unique_ptr<Worker> make_worker(std::string_view, int) override { return nullptr; }
+
+    net::Loop real;
+    Duration lost{};
+  } loop;
+  Scheduler scheduler(
+      loop, LoopLock::create(loop, {[&] { loop.real.run(); }, [&] { loop.real.stop(); }}).value());
+  int jobs = 0;
+  int quick_jobs = 0;
+  Strand strand(scheduler, [&] {
+    loop.lost += 2ms;
+    quick_jobs += strand.is_slow() ? 0 : 1;
+    ++jobs < 200 ? strand.schedule() : loop.real.stop();
+  });
+
+  strand.schedule();
+  loop.real.run();
+
+  // A virtual machine may charge a thread for a stall of its host.
+  EXPECT_GT(quick_jobs, 100);
 }
 
 TEST_F(StrandTest, ManyJobsCanBeBlockedAtOnce) {
