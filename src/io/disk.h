@@ -43,6 +43,8 @@ class File {
   /// `block_bytes`, and `write` copies bytes that are not from `aligned_within`. Call it before the
   /// file is shared among threads.
   virtual void bypass_cache() {}
+  /// For a DirectWriter, or -1 if the cache is not bypassed.
+  [[nodiscard]] virtual int direct_fd() const { return -1; }
   [[nodiscard]] virtual std::size_t block_bytes() const = 0;
 
   [[nodiscard]] virtual Result<std::uint64_t> size() = 0;

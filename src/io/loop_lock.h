@@ -34,7 +34,9 @@ class LoopLock {
   };
 
   /// Call it, and destroy the lock, on the thread that runs the loop. No job may outlast it.
-  static Result<std::unique_ptr<LoopLock>> create(Loop& loop, Controls controls);
+  static Result<std::shared_ptr<LoopLock>> create(Loop& loop, Controls controls);
+  /// Null if it has none, as under the simulator.
+  static std::shared_ptr<LoopLock> of(const Loop& loop);
   ~LoopLock();
 
   // These are for the Scheduler, which holds the lock.

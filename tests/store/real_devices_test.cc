@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
+#include "io/loop_lock.h"
 #include "net/network.h"
 #include "store/open.h"
 #include "tests/base/scratch_folder.h"
@@ -78,6 +79,9 @@ class RealDevices : public ::testing::Test {
   }
 
   net::Loop loop;
+  /// So that the loop submits the log's writes, as a node's does.
+  std::shared_ptr<io::LoopLock> lock =
+      io::LoopLock::create(loop, {[this] { loop.run(); }, [this] { loop.stop(); }}).value();
   std::unique_ptr<io::Network> network =
       net::make_network(loop, {net::Key(random_bytes(net::Key::secret_bytes))});
   std::map<NodeId, io::Address> addresses;
@@ -117,7 +121,7 @@ TEST_F(RealDevices, RecordsOfEverySizeAreReadBackFromFilesThatWereReused) {
   RealNode& node = wait_for_owner();
   std::vector<std::string> kept;
   for (std::size_t count = 0; count < 200; ++count) {
-    kept.push_back(random_bytes(count * 997 % 9000));
+    kept.push_back(random_bytes(count % 40 == 5 ? 40'000 : count * 997 % 9000));
     const LogIndex index = node.store->append(shard, kept.back(), {});
     node.store->hurry({});
     run_until([&] { return node.committed >= index; });

@@ -10,7 +10,9 @@
 #include <sys/time.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
+#include <cstdarg>
 #include <cstdlib>
 #include <ctime>
 
@@ -72,3 +74,18 @@ extern "C" time_t time(time_t* reading) noexcept {
 
 extern "C" int fsync(int file) { return sync_with(SYS_fsync, file); }
 extern "C" int fdatasync(int file) { return sync_with(SYS_fdatasync, file); }
+
+// A node's write through AIO is a sync too. Refused, it goes to `fdatasync`, and fails there.
+extern "C" long syscall(long call, ...) noexcept {  // NOLINT(cert-dcl50-cpp)
+  static const auto real = reinterpret_cast<long (*)(long, ...)>(::dlsym(RTLD_NEXT, "syscall"));
+  if (call == SYS_io_submit && dials().sync_error != 0) {
+    errno = static_cast<int>(dials().sync_error);
+    return -1;
+  }
+  std::array<long, 6> with{};
+  va_list arguments;
+  va_start(arguments, call);
+  for (long& argument : with) argument = va_arg(arguments, long);
+  va_end(arguments);
+  return real(call, with[0], with[1], with[2], with[3], with[4], with[5]);
+}

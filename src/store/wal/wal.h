@@ -3,6 +3,7 @@
 #include <functional>
 #include <span>
 
+#include "io/direct_writer.h"
 #include "io/loop.h"
 #include "store/log/log.h"
 #include "store/open.h"
@@ -71,6 +72,9 @@ class Wal {
   bool rewrite(Log& log);
   void free_oldest_file();
   void write();
+  [[nodiscard]] bool append_directly();
+  void append_on_worker();
+  void on_appended(const Result<>& written);
   void on_written(const Result<WalWriter::Usage>& usage);
 
   /// From the start of a batch until it is durable, however often it fails.
@@ -119,7 +123,11 @@ class Wal {
   /// These two belong to the worker while it writes.
   WalBatch batch_;
   WalWriter writer_;
+  /// The file whose staged frame is being written.
+  const OpenFile* appending_ = nullptr;
   std::unique_ptr<io::Worker> worker_;
+  /// It takes most batches, where the loop has a lock and the file system has direct writes.
+  std::optional<io::DirectWriter> direct_;
 };
 
 }  // namespace perdure::store
