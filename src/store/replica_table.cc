@@ -120,7 +120,8 @@ void ReplicaTable::find_deadline() {
 }
 
 void ReplicaTable::tick() {
-  if (awake_.empty()) return;
+  const bool has_speed_news = context_.commit_time.answers.tick(context_.self);
+  if (awake_.empty() && !has_speed_news) return;
   // A tick may call the Owner, who may stir others.
   for (Slot* slot : std::exchange(awake_, {})) {
     slot->is_awake = false;

@@ -8,9 +8,8 @@
 namespace perdure::store {
 namespace {
 
-constexpr Duration commit_limit_max = 10ms;
-/// A partner that was late is likely to be so again soon.
-constexpr Duration distrust = 50ms;
+/// It is high, so that a site which is slow all over does not add a third to its packets and syncs.
+constexpr Duration commit_limit_max = 50ms;
 
 }  // namespace
 
@@ -21,11 +20,16 @@ Duration CommitTime::limit() const { return std::min(2 * mean_ + 1ms, commit_lim
 void Partners::choose(Nodes voters, const ReplicaContext& context) {
   const auto rank = [&](NodeId node) {
     return std::tuple(node != context.self, context.drained.contains(node),
-                      -context.shards_shared.at(node), node < context.self, node);
+                      commit_time_.answers.is_slow(node), -context.shards_shared.at(node),
+                      node < context.self, node);
   };
   std::ranges::sort(voters, {}, rank);
-  voters.resize(quorum_of(voters.size()));
-  relied_on_.assign(voters.begin(), voters.end());
+  const auto before = std::exchange(voters_, {});
+  for (const NodeId node : voters) {
+    const auto known = std::ranges::find(before, node, &Voter::node);
+    voters_.push_back(known != before.end() ? *known : Voter{node});
+    voters_.back().is_relied_on = voters_.size() <= quorum_of(voters.size());
+  }
 }
 
 void Partners::launch(std::uint64_t index) {
@@ -34,8 +38,23 @@ void Partners::launch(std::uint64_t index) {
 }
 
 bool Partners::is_prompt(const Report* report) const {
-  return report != nullptr && report->proven && report->fit &&
-         report->head >= Position{ballot_, due_};
+  return has_synced(report, due_) && report->proven && report->fit;
+}
+
+bool Partners::has_synced(const Report* report, std::uint64_t index) const {
+  return report != nullptr && report->head >= Position{ballot_, index};
+}
+
+void Partners::time_answer(Voter& voter, const Report* report, Instant now) {
+  if (voter.timed == 0) return;
+  const Duration taken = now - voter.timed_since;
+  const bool is_late = taken >= commit_time_.limit();
+  if (has_synced(report, voter.timed)) {
+    commit_time_.answers.on_answer(voter.node, taken, is_late);
+    voter.timed = 0;
+  } else if (is_late && !std::exchange(voter.is_overdue, true)) {
+    commit_time_.answers.on_overdue(voter.node);
+  }
 }
 
 void Partners::step(const Roster& roster, std::uint64_t committed, Instant now) {
@@ -55,14 +74,33 @@ void Partners::step(const Roster& roster, std::uint64_t committed, Instant now) 
   }
   flights_.erase(flights_.begin(), flight);
 
-  const auto is_late = [&](NodeId node) { return !is_prompt(roster.find(node)); };
-  if (committed < due_ || std::ranges::any_of(relied_on_, is_late)) wary_until_ = now + distrust;
-  if (relied_on_.empty() || now < wary_until_) launched_to_all_ = launched_;
+  bool is_wary = voters_.empty() || committed < due_;
+  for (Voter& voter : voters_) {
+    const Report* report = roster.find(voter.node);
+    time_answer(voter, report, now);
+    is_wary |= voter.is_relied_on && !is_prompt(report);
+    // What is committed needs no more help.
+    is_wary |=
+        voter.is_relied_on && committed < launched_ && commit_time_.answers.is_late(voter.node);
+  }
+  if (is_wary) launched_to_all_ = launched_;
+  // Only what leaves in this step is known to have left now.
+  for (Voter& voter : voters_) {
+    const std::uint64_t awaited = voter.is_relied_on ? launched_ : launched_to_all_;
+    if (std::exchange(voter.awaited, awaited) >= awaited || voter.timed != 0 ||
+        has_synced(roster.find(voter.node), awaited)) {
+      continue;
+    }
+    voter.timed = awaited;
+    voter.timed_since = now;
+    voter.is_overdue = false;
+  }
   INVARIANT(due_ <= launched_ && launched_to_all_ <= launched_);
 }
 
 std::uint64_t Partners::awaited_from(NodeId node) const {
-  return std::ranges::count(relied_on_, node) > 0 ? launched_ : launched_to_all_;
+  const auto voter = std::ranges::find(voters_, node, &Voter::node);
+  return voter != voters_.end() && voter->is_relied_on ? launched_ : launched_to_all_;
 }
 
 std::optional<Instant> Partners::deadline() const {
