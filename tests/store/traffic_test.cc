@@ -60,7 +60,7 @@ class Traffic : public ::testing::Test {
     site.world.clock.after(std::chrono::duration_cast<Duration>(draw * gap),
                            [this, node] { offer_load(node); });
     const ShardId shard{node + nodes() * chance.below(coordinator::shards_per_node)};
-    if (site.machine(node).running() && site.node(node).owns(shard)) {
+    if (node != unloaded && site.machine(node).running() && site.node(node).owns(shard)) {
       site.node(node).append(shard, 200, {}, patience);
     }
   }
@@ -98,6 +98,12 @@ class Traffic : public ::testing::Test {
     return costs;
   }
 
+  std::uint64_t syncs_of(std::size_t node, Duration period) {
+    const std::uint64_t before = site.machine(node).disk().syncs();
+    measure(period);
+    return site.machine(node).disk().syncs() - before;
+  }
+
   Duration time_until_all_are_owned() {
     const Instant began = site.world.clock.now();
     for (std::size_t shard = 0; shard < site.shape().shards; ++shard) {
@@ -109,6 +115,7 @@ class Traffic : public ::testing::Test {
   }
 
   Duration gap = 2ms;
+  std::optional<std::size_t> unloaded;
   Duration patience = setting("PERDURE_SIM_PATIENCE_US", 2000) * 1us;
   SimulatedSite site{1, shape()};
 };
@@ -163,6 +170,49 @@ TEST_F(Traffic, AReturningRackDelaysNobody) {
   site.run_for(1s);
   site.start_stopped_nodes();
   EXPECT_LT(measure(500ms).p99, 7ms);
+}
+
+TEST_F(Traffic, CommitsGoRoundAPartnerThatStaysSlowAndComeBackOnceItIsNot) {
+  unloaded = 0;
+  // It stands still for half of the time.
+  bool is_slow = true;
+  std::function<void()> stall = [&] {
+    if (!is_slow) return;
+    site.machine(0).loop().pause(20ms);
+    site.world.clock.after(40ms, stall);
+  };
+  stall();
+  site.run_for(2s);
+  EXPECT_LT(syncs_of(0, 1s), 50);
+  EXPECT_LT(measure(500ms).worst, 7ms);
+
+  is_slow = false;
+  const Duration usual_gap = std::exchange(gap, 100ms);
+  site.run_for(15s);
+  gap = usual_gap;
+  EXPECT_GT(syncs_of(0, 1s), 200);
+}
+
+TEST_F(Traffic, OneLongStallChangesNoPartner) {
+  unloaded = 0;
+  site.machine(0).loop().pause(300ms);
+  site.run_for(1s);
+  EXPECT_GT(syncs_of(0, 1s), 200);
+}
+
+TEST_F(Traffic, ARoundLeavesWithItsLastRecord) {
+  patience = 100ms;
+  const Costs costs = measure(1s);
+  // A timer that gives as few messages has a median of over 4.5 ms.
+  EXPECT_LT(costs.messages, 2.1);
+  EXPECT_LT(costs.median, 4400us);
+}
+
+TEST_F(Traffic, ASiteThatIsSlowAllOverKeepsToItsPartners) {
+  const double usual = measure(1s).messages;
+  site.world.fabric.set_latency({6ms, 8ms});
+  site.run_for(1s);
+  EXPECT_LT(measure(1s).messages, 1.1 * usual);
 }
 
 TEST_F(Traffic, ASlowDiskIsLeftOutUntilItRecovers) {

@@ -1,26 +1,33 @@
 #include "store/log/group_commit.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace perdure::store {
 namespace {
 
+/// Hurries that come closer together count as one, so that a burst does not pass for a high rate.
+constexpr Duration gap_min = 100us;
 /// So that a node is busy after a few dozen records, however long it was quiet.
 constexpr Duration gap_max = 50ms;
 constexpr Duration busy_gap_max = 8ms;
 /// A longer wait saves ever fewer rounds, and adds itself to the latency of calls.
 constexpr Duration wait_max = 3ms;
+/// A round holds as many records as usually come in this time.
+constexpr Duration round_gap = 5ms;
 
 }  // namespace
 
 void GroupCommit::hurry(Instant now, Duration patience) {
   patience = std::min(patience, wait_max);
-  const Duration gap = std::min(now - std::exchange(last_hurry_, now), gap_max);
-  mean_gap_ = std::min(mean_gap_ + (gap - mean_gap_) / 16, gap_max);
-  const bool expects_company = mean_gap_ < std::min(4 * patience, busy_gap_max);
-  const Instant latest = expects_company ? now + patience : now;
-  next_ = std::min(next_, latest);
+  if (now - last_hurry_ >= gap_min) {
+    mean_gap_ =
+        std::min(mean_gap_ + (std::min(now - last_hurry_, gap_max) - mean_gap_) / 16, gap_max);
+    last_hurry_ = now;
+    ++gathered_;
+  }
+  const bool is_full = gathered_ > 1 && gathered_ * mean_gap_ >= round_gap;
+  const bool expects_company = !is_full && mean_gap_ < std::min(4 * patience, busy_gap_max);
+  next_ = std::min(next_, expects_company ? now + patience : now);
 }
 
 }  // namespace perdure::store
