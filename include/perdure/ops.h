@@ -161,8 +161,8 @@ enum {
    * process has changed anything since, or if its deliveries have reached the queue's limit. */
   PERDURE_OP_TAKE = 0x203,
   PERDURE_OP_TAKE_WAIT = 0x203 | PERDURE_OP_WAIT_BIT,
-  /* (message ID, 0, the take's deliveries or 0 for any) -> (). ENOENT unless this process has it
-   * from that take. */
+  /* (message ID, 0, the take's deliveries or 0 for any; result) -> (). ENOENT unless this process
+   * has it from that take. The result is kept only if the message has a key. */
   PERDURE_OP_ACK = 0x204,
   /* () -> (messages waiting, messages taken) */
   PERDURE_OP_QUEUE_LENGTH = 0x205 | PERDURE_OP_READ_BIT,
@@ -195,8 +195,42 @@ enum {
   /* Sent by the runtime. (number of a dequeue's call, 1 if it may have been acted on) -> (). Its
    * program never claimed its message, which returns to its place, or with 1 is set aside. */
   PERDURE_OP_UNDO_DEQUEUE = 0x210,
-  /* () -> (), once a message is waiting. */
-  PERDURE_OP_AWAIT_MESSAGE = 0x211 | PERDURE_OP_READ_BIT | PERDURE_OP_WAIT_BIT
+  /* () -> (), once a message is waiting. Each new message ends one such wait. The others end about
+   * a second later, if it is still there. */
+  PERDURE_OP_AWAIT_MESSAGE = 0x211 | PERDURE_OP_READ_BIT | PERDURE_OP_WAIT_BIT,
+
+  /* A key belongs to one queue and one client. A gateway names the client after the caller's token.
+   * Programs and commands usually leave it empty, and so share their keys. */
+
+  /* (; body, key, client) -> (message ID, 1, 1 if repeated). An enqueue, unless the key is kept.
+   * Then nothing is added, and the ID is the first one's. EEXIST if that had another body, and
+   * EDQUOT if the client's keys and results have filled their space. */
+  PERDURE_OP_ENQUEUE_ONCE = 0x212,
+  /* (; bodies, key, client) -> (first message ID, how many, 1 if repeated). The same for a batch,
+   * which is added whole or not at all, under consecutive IDs. Each body follows its size, in 4
+   * little-endian bytes. */
+  PERDURE_OP_ENQUEUE_BATCH_ONCE = 0x213,
+  /* (index in the batch, from 0; key, client) -> (message ID, a PERDURE_JOB_ state, jobs under the
+   * key, how many of those are unfinished; the result, or why it is set aside). ENOENT unless the
+   * key is kept. The second waits for as long as the job is waiting or taken. */
+  PERDURE_OP_JOB = 0x214 | PERDURE_OP_READ_BIT,
+  PERDURE_OP_JOB_WAIT = 0x214 | PERDURE_OP_READ_BIT | PERDURE_OP_WAIT_BIT,
+  /* (seconds, bytes) -> (seconds, bytes). Sets how long a key is kept after its last job has
+   * finished, and the space for each client's keys and results. A 0 leaves that one as it is. */
+  PERDURE_OP_KEEP_KEYS = 0x215
+};
+
+enum { PERDURE_KEY_MAX = 255, PERDURE_BATCH_MAX = 1000, PERDURE_RESULT_MAX = 65536 };
+
+enum {
+  PERDURE_JOB_WAITING = 0,
+  PERDURE_JOB_TAKEN = 1,
+  PERDURE_JOB_SET_ASIDE = 2,
+  /* These three are finished. */
+  PERDURE_JOB_DONE = 3,
+  PERDURE_JOB_DISCARDED = 4,
+  /* A dequeue has removed it, so it has no result. */
+  PERDURE_JOB_DEQUEUED = 5
 };
 
 /* Ledgers, all on the root. Money is whole cents. */

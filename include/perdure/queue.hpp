@@ -45,6 +45,10 @@ class Job : public Message {
   Expected<> ack() const {
     return queue_.call<void>({PERDURE_OP_ACK, {id(), 0, deliveries_}}, detail::nothing);
   }
+  /// Whoever enqueued it under a key can fetch the result. EMSGSIZE past PERDURE_RESULT_MAX.
+  Expected<> ack(std::string_view result) const {
+    return queue_.call<void>({PERDURE_OP_ACK, {id(), 0, deliveries_}, {result}}, detail::nothing);
+  }
   /// Gives it back for another try, whatever the process has changed.
   Expected<> release() const {
     return queue_.call<void>({PERDURE_OP_RELEASE, {id(), 0, deliveries_}}, detail::nothing);
@@ -72,6 +76,30 @@ struct SetAside {
   std::string body;
 };
 
+/// What was enqueued under a key. If it is `repeated`, nothing was added this time.
+struct Enqueued {
+  /// The other messages of a batch follow it.
+  std::int64_t id;
+  std::int64_t count;
+  bool repeated;
+};
+
+enum class JobState : std::uint8_t {
+  waiting = PERDURE_JOB_WAITING,
+  taken = PERDURE_JOB_TAKEN,
+  set_aside = PERDURE_JOB_SET_ASIDE,
+  done = PERDURE_JOB_DONE,
+  discarded = PERDURE_JOB_DISCARDED,
+  dequeued = PERDURE_JOB_DEQUEUED,
+};
+
+struct JobStatus {
+  std::int64_t id;
+  JobState state;
+  /// What was passed to `ack`, or why it is set aside.
+  std::string result;
+};
+
 /// One named queue. Its calls apply in order, so one that waits for a message holds up later ones:
 /// a thread that waits should open the queue for itself.
 class Queue {
@@ -97,6 +125,36 @@ class Queue {
   }
   Call<std::int64_t> start_enqueue(std::string_view body) const {
     return handle_.start<std::int64_t>({PERDURE_OP_ENQUEUE, {}, {body}}, detail::first_number);
+  }
+
+  /// An enqueue that happens once for its key, whichever process or command sends it. EEXIST if the
+  /// key was used with another body, and EDQUOT if the queue has no space for more keys.
+  Expected<Enqueued> enqueue_once(std::string_view key, std::string_view body) const {
+    return handle_.call<Enqueued>({PERDURE_OP_ENQUEUE_ONCE, {}, {body, key}}, enqueued);
+  }
+  Call<Enqueued> start_enqueue_once(std::string_view key, std::string_view body) const {
+    return handle_.start<Enqueued>({PERDURE_OP_ENQUEUE_ONCE, {}, {body, key}}, enqueued);
+  }
+  /// The same for up to PERDURE_BATCH_MAX messages, which are added together or not at all.
+  Expected<Enqueued> enqueue_batch_once(std::string_view key,
+                                        const std::vector<std::string>& bodies) const {
+    std::string packed;
+    for (const std::string& body : bodies) {
+      const auto size = static_cast<std::uint32_t>(body.size());
+      packed.append(reinterpret_cast<const char*>(&size), sizeof size).append(body);
+    }
+    return handle_.call<Enqueued>({PERDURE_OP_ENQUEUE_BATCH_ONCE, {}, {packed, key}}, enqueued);
+  }
+
+  /// How the job under a key stands. `index` is its place in a batch. ENOENT for an unknown key.
+  [[nodiscard]] Expected<JobStatus> job(std::string_view key, std::int64_t index = 0) const {
+    return handle_.call<JobStatus>({PERDURE_OP_JOB, {index}, {key}}, job_status);
+  }
+  /// The same, once it is neither waiting nor taken.
+  Expected<JobStatus> await_job(std::string_view key, std::int64_t index = 0,
+                                Timeout timeout = {}) const {
+    return handle_.start<JobStatus>({PERDURE_OP_JOB_WAIT, {index}, {key}}, job_status)
+        .wait_or_cancel(timeout);
   }
 
   /// Waits for the oldest message, and removes it. ETIMEDOUT means that none is gone.
@@ -179,6 +237,13 @@ class Queue {
   Queue(Handle handle, std::string server, std::string name)
       : handle_(std::move(handle)), server_(std::move(server)), name_(std::move(name)) {}
 
+  static Enqueued enqueued(const Reply& reply) {
+    return {reply.numbers.at(0), reply.numbers.at(1), reply.numbers.at(2) != 0};
+  }
+  static JobStatus job_status(Reply reply) {
+    return {reply.numbers.at(0), static_cast<JobState>(reply.numbers.at(1)),
+            std::move(reply.strings.at(0))};
+  }
   static Nanoseconds running_time() {
     const Expected<perdure_status> now = status();
     return Nanoseconds(now ? now->running_ns : 0);

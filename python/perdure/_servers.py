@@ -4,11 +4,11 @@ import contextlib
 import errno
 import functools
 import weakref
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple, Self
 
-from ._calls import Call, CallError, Data, Handle, Reply, first_number, status
+from ._calls import Call, CallError, Data, Handle, Reply, encode, first_number, status
 from ._interrupts import Forks, watch_handlers
 from ._lease import Lease
 from ._library import WAIT_BIT, Op
@@ -90,8 +90,9 @@ class Job(Message):
     _queue: Handle = field(repr=False)
     deliveries: int = 1
 
-    def ack(self) -> None:
-        self._queue.call(Op.ACK, [self.id, 0, self.deliveries])
+    def ack(self, result: Data | None = None) -> None:
+        """Whoever enqueued it under a key can fetch the result. EMSGSIZE past 64 KiB."""
+        self._queue.call(Op.ACK, [self.id, 0, self.deliveries], [] if result is None else [result])
 
     def release(self) -> None:
         """Gives it back for another try, whatever the process has changed."""
@@ -113,6 +114,33 @@ class SetAside(Message):
 class Length(NamedTuple):
     waiting: int
     taken: int
+
+
+class Enqueued(NamedTuple):
+    """If it is `repeated`, nothing was added. The other messages of a batch follow `id`."""
+
+    id: int
+    jobs: int
+    repeated: bool
+
+
+def _enqueued(reply: Reply) -> Enqueued:
+    return Enqueued(reply.numbers[0], reply.numbers[1], bool(reply.numbers[2]))
+
+
+_JOB_STATES = ("waiting", "taken", "set_aside", "done", "discarded", "dequeued")
+
+
+class JobStatus(NamedTuple):
+    """`result` is what was passed to `ack`, or why the job is set aside."""
+
+    id: int
+    state: str
+    result: bytes
+
+
+def _job_status(reply: Reply) -> JobStatus:
+    return JobStatus(reply.numbers[0], _JOB_STATES[reply.numbers[1]], reply.strings[0])
 
 
 class Transfer(NamedTuple):
@@ -175,6 +203,30 @@ class Queue(_Client):
 
     def start_enqueue(self, body: Data) -> Call[int]:
         return self.handle.start(Op.ENQUEUE, [], [body], decode=first_number)
+
+    def enqueue_once(self, key: Data, body: Data) -> Enqueued:
+        """An enqueue that happens once for its key, whichever process or command sends it.
+
+        EEXIST if the key was used with another body, and EDQUOT if the queue has no space for more.
+        """
+        return _enqueued(self.handle.call(Op.ENQUEUE_ONCE, [], [body, key]))
+
+    def start_enqueue_once(self, key: Data, body: Data) -> Call[Enqueued]:
+        return self.handle.start(Op.ENQUEUE_ONCE, [], [body, key], decode=_enqueued)
+
+    def enqueue_batch_once(self, key: Data, bodies: Iterable[Data]) -> Enqueued:
+        """The same for up to 1,000 messages, which are added together or not at all."""
+        packed = b"".join(len(body).to_bytes(4, "little") + body for body in map(encode, bodies))
+        return _enqueued(self.handle.call(Op.ENQUEUE_BATCH_ONCE, [], [packed, key]))
+
+    def job(self, key: Data, index: int = 0) -> JobStatus:
+        """How the job under a key stands. `index` is its place in a batch. ENOENT if unknown."""
+        return _job_status(self.handle.call(Op.JOB, [index], [key]))
+
+    def await_job(self, key: Data, index: int = 0, timeout: float | None = None) -> JobStatus:
+        """The same, once it is neither waiting nor taken."""
+        with self.handle.start(Op.JOB_WAIT, [index], [key], decode=_job_status) as wait:
+            return wait.wait_or_cancel(timeout)
 
     def dequeue(self, timeout: float | None = None) -> Message:
         """Waits for the oldest message, and removes it. ETIMEDOUT means that none is gone."""

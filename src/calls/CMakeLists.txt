@@ -1,1 +1,1 @@
-perdure_library(calls DEPENDS perdure::names perdure::net)
+perdure_library(calls DEPENDS perdure::names perdure::net nlohmann_json::nlohmann_json)

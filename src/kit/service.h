@@ -52,6 +52,11 @@ class Context {
   virtual void wake(std::uint64_t object) = 0;
   /// The same, but every one of them, for waiters that do not all want the same thing.
   virtual void wake_all(std::uint64_t object) = 0;
+  /// The same, but only one more of them, for waiters that use nothing up.
+  virtual void wake_one(std::uint64_t object) = 0;
+  /// If this call has to wait, it does so on `topic`, which those three take in place of its
+  /// object. A topic is any number that no object has. Lower numbers are woken first.
+  virtual void wait_on(std::uint64_t topic) = 0;
 
   // A process may have one standing lease, which its node renews. When its term runs out it lapses,
   // and every waiting call is tried again. But it ends only if it is revoked, so a holder that
@@ -145,6 +150,12 @@ class Service {
   /// Whether this read would see nothing that the uncommitted batch has changed. If so, it may be
   /// performed and answered before that batch is synced, even after `before_commit`.
   [[nodiscard]] virtual bool is_unaffected(const Call& /*read*/) { return false; }
+
+  /// Whether this operation could take what the calls that wait on its object were woken for. If
+  /// not, it may run before them, when they are too many for one batch.
+  [[nodiscard]] virtual bool rivals_waiters(const calls::Operation& /*operation*/) const {
+    return true;
+  }
 
   /// Comes just before `close` or `end_process`, for a server that needs `Call::parting`.
   virtual void on_parting(const Call& /*call*/) {}

@@ -3,6 +3,7 @@
 #include <deque>
 #include <random>
 
+#include "calls/jobs.h"
 #include "tests/databases/support.h"
 
 namespace perdure::testing {
@@ -139,6 +140,41 @@ TEST_F(SameAnswers, QueueOnRedis) {
     if (closed < handles) batch.emplace_back(closed, make_operation(PERDURE_OP_CLOSE));
     compare(batch);
     if (closed < handles) add_handle(closed, queue_of(closed));
+  }
+}
+
+TEST_F(SameAnswers, KeysOnRedis) {
+  constexpr int handles = 4;
+  ScratchDatabase database(Kind::redis, {"--auto-aof-rewrite-percentage", "0"});
+  start(conformance::in_folders(servers::open_queue)(), database.new_data());
+  for (int place = 0; place < handles; ++place) add_handle(place, place % 2 == 0 ? "a" : "b");
+
+  const auto any = [&] {
+    const std::string key = std::string(awkward[draw(awkward.size())]) + std::to_string(draw(9));
+    const std::string client = draw(2) == 0 ? "" : "a \"b\"";
+    const std::string body(awkward[draw(2)]);
+    switch (draw(8)) {
+      case 0:
+        return make_operation(PERDURE_OP_ENQUEUE_ONCE, {}, {body, key, client});
+      case 1:
+        return make_operation(PERDURE_OP_ENQUEUE_BATCH_ONCE, {},
+                              {calls::pack_batch({{body, key}}), key, client});
+      case 2:
+        return make_operation(PERDURE_OP_KEEP_KEYS, {0, 500 + draw(20'000)});
+      case 3:
+        return make_operation(PERDURE_OP_DEQUEUE);
+      case 4:
+        return make_operation(PERDURE_OP_TAKE);
+      case 5:
+        return make_operation(PERDURE_OP_ACK, {draw(200)}, {key});
+      default:
+        return make_operation(PERDURE_OP_JOB, {draw(2)}, {key, client});
+    }
+  };
+  for (int turn = 0; turn < 200 && !HasFailure(); ++turn) {
+    std::vector<std::pair<std::size_t, calls::Operation>> batch;
+    for (int left = draw(60); left > 0; --left) batch.emplace_back(draw(handles), any());
+    compare(batch);
   }
 }
 

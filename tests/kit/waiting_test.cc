@@ -65,6 +65,76 @@ TEST_F(Waiting, ManyMoreWaitersThanCreditDoNotBlockTheirWaker) {
   }
 }
 
+struct Awaiting : Waiting {
+  Awaiting() {
+    for (int count = 0; count < 5; ++count) {
+      Handle handle = open_jobs(life);
+      awaiters.push_back(life.start(handle, make_operation(PERDURE_OP_AWAIT_MESSAGE)));
+    }
+    world.run_for(100ms);
+  }
+  std::ptrdiff_t told_after(Duration time) {
+    world.run_for(time);
+    return std::ranges::count_if(awaiters, [&](CallId call) { return life.answered(call); });
+  }
+
+  std::vector<CallId> awaiters;
+};
+
+TEST_F(Awaiting, EachMessageTellsOneCaller) {
+  producer.call(feed, enqueue("one"));
+  producer.call(feed, enqueue("two"));
+  EXPECT_EQ(told_after(100ms), 2);
+
+  life.call(jobs, make_operation(PERDURE_OP_DEQUEUE));
+  life.call(jobs, make_operation(PERDURE_OP_DEQUEUE));
+
+  EXPECT_EQ(told_after(10s), 2);
+}
+
+TEST_F(Awaiting, AMessageThatNobodyFetchesTellsTheRest) {
+  producer.call(feed, enqueue("one"));
+
+  EXPECT_EQ(told_after(2s), 5);
+}
+
+TEST_F(Awaiting, AMessageThatAWaiterTakesTellsNobody) {
+  const CallId taker = start_waiting(life, jobs);
+
+  producer.call(feed, enqueue("one"));
+
+  EXPECT_THAT(life.wait(taker), HasString("one"));
+  EXPECT_EQ(told_after(10s), 0);
+}
+
+TEST_F(Waiting, OtherCallersPassAFloodOfWokenWaitersButTakeNothingOfTheirs) {
+  constexpr int count = 30;
+  Life hoarder(node);
+  Handle hoard = open_jobs(hoarder);
+  for (int added = 0; added < count; ++added) {
+    producer.call(feed, enqueue(std::string(1 << 20, 'x')));
+    hoarder.call(hoard, make_operation(PERDURE_OP_TAKE));
+  }
+  std::vector<CallId> waiters;
+  for (int added = 0; added < count; ++added) {
+    Handle handle = open_jobs(life);
+    waiters.push_back(life.start(handle, make_operation(PERDURE_OP_TAKE_WAIT)));
+  }
+  Handle root = life.attach(queue.name);
+  Handle other = life.open(root, make_operation(PERDURE_OP_OPEN_QUEUE, {}, {"other"}));
+  Life rival(node);
+  Handle same = open_jobs(rival);
+
+  hoarder.start(hoard, make_operation(PERDURE_OP_CLOSE));
+  const CallId grab = rival.start(same, make_operation(PERDURE_OP_TAKE));
+  const CallId bystander = life.start(other, make_operation(PERDURE_OP_TAKE));
+
+  EXPECT_THAT(rival.wait(grab), FailsWith(EAGAIN));
+  EXPECT_THAT(life.wait(waiters.back()), Succeeds());
+  const auto& order = life.answer_order;
+  EXPECT_LT(std::ranges::find(order, bystander), std::ranges::find(order, waiters[2]));
+}
+
 TEST_F(Waiting, CancelBecomesTheCompletionRecord) {
   Handle checkpoint = jobs;
   const CallId waiter = start_waiting(life, jobs);

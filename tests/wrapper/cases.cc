@@ -40,6 +40,25 @@ TEST(Queue, ALargeMessageComesBackWhole) {
   EXPECT_EQ(error_of(queue.try_dequeue()), EAGAIN);
 }
 
+TEST(Queue, AJobUnderAKeyIsAddedOnceAndItsResultCanBeAwaited) {
+  const Queue queue = open_queue("keyed");
+  const perdure::Enqueued first = queue.enqueue_once("order", "job").value();
+  EXPECT_FALSE(first.repeated);
+  EXPECT_TRUE(queue.start_enqueue_once("order", "job").wait().value().repeated);
+  EXPECT_EQ(error_of(queue.enqueue_once("order", "other")), EEXIST);
+  EXPECT_EQ(queue.enqueue_batch_once("batch", {"a", "b"}).value().count, 2);
+  EXPECT_EQ(error_of(queue.await_job("order", 0, 50ms)), ETIMEDOUT);
+
+  std::jthread worker([] { open_queue("keyed").take().value().ack("plan").value(); });
+
+  const perdure::JobStatus done = queue.await_job("order").value();
+  EXPECT_EQ(done.id, first.id);
+  EXPECT_EQ(done.state, perdure::JobState::done);
+  EXPECT_EQ(done.result, "plan");
+  EXPECT_EQ(queue.job("batch", 1).value().state, perdure::JobState::waiting);
+  EXPECT_EQ(error_of(queue.job("unknown")), ENOENT);
+}
+
 TEST(Queue, AClosedQueuesJobIsSetAsideAtTheNextTake) {
   const Queue queue = open_queue("lent");
   queue.enqueue("job").value();

@@ -47,6 +47,27 @@ class Cases(unittest.TestCase):
         with self.refused(errno.EAGAIN):
             queue.try_dequeue()
 
+    def test_a_job_under_a_key_is_added_once_and_its_result_can_be_awaited(self):
+        queue = open_queue("keyed")
+        first = queue.enqueue_once("order", "job")
+        self.assertEqual(first, (first.id, 1, False))
+        self.assertEqual(queue.start_enqueue_once("order", "job").wait(), (first.id, 1, True))
+        with self.refused(errno.EEXIST):
+            queue.enqueue_once("order", "other")
+        batch = queue.enqueue_batch_once("batch", ["é", b"b"])
+        with self.refused(errno.ETIMEDOUT):
+            queue.await_job("order", timeout=0.05)
+
+        worker = threading.Thread(target=lambda: open_queue("keyed").take().ack("plan"))
+        worker.start()
+
+        self.assertEqual(queue.await_job("order"), (first.id, "done", b"plan"))
+        worker.join()
+        self.assertEqual(queue.job("batch", 1), (batch.id + 1, "waiting", b""))
+        self.assertEqual(queue.dequeue().body, "é".encode())
+        with self.refused(errno.ENOENT):
+            queue.job("unknown")
+
     def test_a_closed_queues_job_is_set_aside_at_the_next_take(self):
         queue = open_queue("lent")
         queue.enqueue("job")

@@ -127,6 +127,13 @@ Result<calls::Outcome> Connection::call(HandleId handle, std::uint32_t code, Num
   return calls_.call(handle, calls::make_operation(code, numbers, strings));
 }
 
+Result<> Connection::wait_for(HandleId handle, calls::Operation read, Duration patience) {
+  const Hold timer = context_.loop->after(patience, [this] { calls_.cancel(); });
+  const Result<calls::Outcome> outcome = calls_.call(handle, std::move(read));
+  if (outcome || outcome.error().code == ECANCELED) return {};
+  return std::unexpected(outcome.error());
+}
+
 Result<HandleId> Connection::open(std::uint32_t code, Numbers numbers, Strings strings) {
   const WaitNotice notice(context_, awaited_);
   return calls_.open(root_, calls::make_operation(code, numbers, strings));

@@ -24,6 +24,8 @@ class Connection {
 
   Result<calls::Outcome> call(HandleId handle, std::uint32_t code, Numbers numbers = {},
                               Strings strings = {});
+  /// Sends a read that may wait, and gives it up after `patience`, which is no failure.
+  Result<> wait_for(HandleId handle, calls::Operation read, Duration patience);
   /// For an operation on the root that opens a handle.
   Result<HandleId> open(std::uint32_t code, Numbers numbers, Strings strings);
   // As in calls::BlockingClient, for many calls at once.

@@ -4,12 +4,16 @@
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "base/text.h"
+#include "calls/jobs.h"
+#include "calls/protocol.h"
 #include "cli/clients/connection.h"
 #include "cli/clients/dequeue.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/watching/duration_option.h"
 #include "perdure/ops.h"
 
 namespace perdure::cli {
@@ -20,12 +24,21 @@ using Json = nlohmann::ordered_json;
 /// How much of a body a table shows.
 constexpr std::size_t shown_bytes_max = 60;
 constexpr std::size_t list_bytes_max = 256 << 20;
+/// So many of a list's messages are in flight at once.
+constexpr std::size_t window_messages = 1024;
+constexpr std::size_t window_bytes = 4 << 20;
 
 struct Options {
   std::string queue;
   std::string body;
   std::vector<std::int64_t> ids;
   std::optional<std::int64_t> limit;
+  std::optional<std::string> key;
+  std::string client;
+  std::int64_t index = 0;
+  /// Of a wait, or of keeping keys.
+  std::optional<Duration> time;
+  std::int64_t space_mib = 0;
   bool lines = false;
   bool all = false;
   bool taken = false;
@@ -46,16 +59,51 @@ Result<std::vector<std::string>> bodies_of(const Options& options) {
   return lines;
 }
 
+Result<> enqueue_once(Connection& server, HandleId queue, const Options& options,
+                      const std::vector<std::string>& bodies) {
+  if (bodies.empty()) return {};
+  const calls::Outcome added = TRY(server.call(
+      queue, options.lines ? PERDURE_OP_ENQUEUE_BATCH_ONCE : PERDURE_OP_ENQUEUE_ONCE, {},
+      {options.lines ? calls::pack_batch(bodies) : bodies.front(), *options.key, options.client}));
+  if (added.numbers(2) != 0) complain("that key was used before, so nothing was added");
+  const auto ids = std::views::iota(added.numbers(0), added.numbers(0) + added.numbers(1));
+  return write_all(STDOUT_FILENO, fmt::format("{}\n", fmt::join(ids, "\n")));
+}
+
+/// Sends as many of them as fit in a window, prints their IDs, and counts them in `added`.
+Result<> enqueue_some(Connection& server, HandleId queue, std::span<const std::string> bodies,
+                      std::size_t& added) {
+  Connection::Calls calls;
+  for (std::size_t bytes = 0; const std::string& body : bodies) {
+    calls.push_back({queue, calls::make_operation(PERDURE_OP_ENQUEUE, {}, {body})});
+    if ((bytes += body.size()) >= window_bytes || calls.size() == window_messages) break;
+  }
+  const std::size_t sent = calls.size();
+  auto outcomes = server.outcomes_of(std::move(calls));
+  if (!outcomes && sent > 1) {
+    return fail(outcomes.error().code, "{}\nUp to {} messages were on their way.",
+                outcomes.error().message, sent);
+  }
+  std::string ids;
+  Result<> verdict;
+  for (calls::Outcome& outcome : TRY(std::move(outcomes))) {
+    const Result<calls::Outcome> one = calls::unless_refused(std::move(outcome));
+    if (!one) verdict = std::unexpected(one.error());
+    if (!one) continue;
+    ids += fmt::format("{}\n", one->numbers(0));
+    ++added;
+  }
+  TRY(write_all(STDOUT_FILENO, ids));
+  return verdict;
+}
+
 Result<> enqueue(Connection& server, HandleId queue, const Options& options) {
   const std::vector<std::string> bodies = TRY(bodies_of(options));
-  std::size_t added = 0;
-  const auto add = [&](const std::string& body) -> Result<> {
-    const std::int64_t id = TRY(server.call(queue, PERDURE_OP_ENQUEUE, {}, {body})).numbers(0);
-    ++added;
-    return write_all(STDOUT_FILENO, fmt::format("{}\n", id));
-  };
-  for (const std::string& body : bodies) {
-    Result<> done = add(body);
+  if (options.key) return enqueue_once(server, queue, options, bodies);
+  for (std::size_t added = 0; added < bodies.size();) {
+    // The first goes alone, so that output which cannot be written stops the list there.
+    const auto next = std::span(bodies).subspan(added, added == 0 ? 1 : std::dynamic_extent);
+    Result<> done = enqueue_some(server, queue, next, added);
     if (done) continue;
     if (added == 0) return done;
     // Not EPIPE, which would end the command without a word.
@@ -63,6 +111,37 @@ Result<> enqueue(Connection& server, HandleId queue, const Options& options) {
                 "{}\nBefore that it added {} of the {} messages, and a repeat adds those again.",
                 done.error().message, added, bodies.size());
   }
+  return {};
+}
+
+Result<> show_job(Connection& server, HandleId queue, const Options& options) {
+  if (options.time) {
+    TRY(server.wait_for(
+        queue,
+        calls::make_operation(PERDURE_OP_JOB_WAIT, {options.index}, {*options.key, options.client}),
+        *options.time));
+  }
+  const calls::Outcome job =
+      TRY(server.call(queue, PERDURE_OP_JOB, {options.index}, {*options.key, options.client}));
+  if (options.json) {
+    print_json(calls::describe_job(job));
+    return {};
+  }
+  if (job.numbers(1) == PERDURE_JOB_DONE) {
+    return write_all(STDOUT_FILENO, job.strings(0) + (::isatty(STDOUT_FILENO) == 1 ? "\n" : ""));
+  }
+  return fail(EAGAIN, "message {} has no result: its state is {}{}", job.numbers(0),
+              calls::name_of_job_state(job.numbers(1)),
+              job.strings(0).empty() ? "" : ", since " + json_text(job.strings(0)));
+}
+
+Result<> keep(Connection& server, HandleId queue, const Options& options) {
+  if (options.time && *options.time < 1s) return fail(EINVAL, "keys are kept for at least 1 s");
+  const auto terms = TRY(server.call(queue, PERDURE_OP_KEEP_KEYS,
+                                     {options.time.value_or(0s) / 1s, options.space_mib << 20}))
+                         .numbers();
+  fmt::print("Keys are kept for {} s after their jobs finish, in {} MiB for each client.\n",
+             terms[0], terms[1] >> 20);
   return {};
 }
 
@@ -195,6 +274,30 @@ void add_queue_commands(CLI::App& app) {
   send.add_option("body", options->body, "The message, or - for standard input")->required();
   send.add_flag("--lines", options->lines,
                 "Make a message of each line that is not blank, trimmed");
+  CLI::Option* key = send.add_option(
+      "--key", options->key,
+      "A repeat under this key adds nothing. With --lines, it is for a batch of up to 1000");
+  key->type_name("TEXT");
+  CLI::App& asker = add({"result", "Print the result of the job under a key. Fails if it has none",
+                         "perdure queue result jobs order-17 --wait 30s"},
+                        show_job);
+  asker.add_option("key", options->key, "Its key")->required();
+  asker.add_option("--index", options->index, "Its place in a batch. Default: 0")->type_name("N");
+  add_duration_option(asker, "--wait", options->time, "Wait so long while it is waiting or taken");
+  asker.add_flag("--json", options->json, "Print its state as JSON, with any result");
+  const auto add_client = [&](CLI::App& command) {
+    return command.add_option("--client", options->client, "The key is that gateway client's")
+        ->type_name("NAME");
+  };
+  add_client(send)->needs(key);
+  add_client(asker);
+  CLI::App& keeper = add({"keep", "Show or set how long a queue keeps keys and results",
+                          "perdure queue keep jobs --for 7d --space-mib 8192"},
+                         keep);
+  add_duration_option(keeper, "--for", options->time,
+                      "After a key's last job has finished. A new queue's is 24h");
+  keeper.add_option("--space-mib", options->space_mib, "For each client. A new queue's is 4096")
+      ->check(CLI::Range(1, 1 << 30));
   add({"dequeue", "Remove the oldest message and print it. Fails if there is none",
        "perdure queue dequeue jobs"},
       dequeue_one)

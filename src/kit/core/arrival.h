@@ -43,6 +43,8 @@ struct Arrival {
     Holder holder;
     std::uint64_t sequence = 0;
     Seal capability;
+    /// As in Context::wait_on.
+    std::optional<std::uint64_t> topic;
   };
 
   Header header;

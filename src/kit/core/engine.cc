@@ -317,6 +317,25 @@ void Engine::work() {
       return;
     }
   }
+  if (volume_.waiters.next_due()) pass_waiters();
+}
+
+// Woken waiters may fill many batches. Each of those then has half as much room again for others.
+void Engine::pass_waiters() {
+  const Waiters& waiters = volume_.waiters;
+  const auto may_pass = [&](const Arrival& one) {
+    return one.header.kind != Arrival::Kind::call ||
+           !waiters.is_woken(one.header.capability.object.id) ||
+           !service_.rivals_waiters(one.operation);
+  };
+  batch_calls_ = batch_calls_max / 2;
+  batch_bytes_ = batch_bytes_max / 2;
+  // A cancelled call must be answered before its process's ending is settled.
+  while (has_room_for_work() && !waiters.has_woken_calls()) {
+    Arrivals one = inbox_.take_next_if(may_pass);
+    if (one.empty()) return;
+    work_on(std::move(one));
+  }
 }
 
 void Engine::work_on_waiter(Waiters::Place place) {

@@ -127,6 +127,7 @@ class Engine {
   Result<> finish_start();
   Result<> do_chores();
   void work();
+  void pass_waiters();
   void work_on_waiter(Waiters::Place place);
   void work_on(Arrivals one);
   void answer(Arrivals one, Executor::Fate fate);

@@ -119,7 +119,7 @@ Executor::Fate Executor::execute(Arrival& arrival) {
 }
 
 Call Executor::call_of(Arrival& arrival) {
-  progress_ = &arrival.progress;
+  running_ = &arrival;
   return {.context = *this,
           .holder = arrival.header.holder,
           .process_name = arrival.process_name,
@@ -259,7 +259,7 @@ bool Executor::must_put_off(const Call& call) {
 
 void Executor::add_wake(Wake wake) {
   if (wakes_) return wakes_->push_back(wake);
-  wake.is_for_all ? volume_.waiters.wake_all(wake.object) : volume_.waiters.wake(wake.object);
+  (volume_.waiters.*wake.how)(wake.object);
 }
 
 Outcome Executor::attempt(const Call& call) {

@@ -74,8 +74,10 @@ class Executor final : public Context {
 
   [[nodiscard]] Duration wall_time() const override { return volume_.timeline.wall_time(); }
   [[nodiscard]] calls::Capability grant(const Object& object) override;
-  void wake(std::uint64_t object) override { add_wake({object, false}); }
-  void wake_all(std::uint64_t object) override { add_wake({object, true}); }
+  void wake(std::uint64_t object) override { add_wake({object, &Waiters::wake}); }
+  void wake_all(std::uint64_t object) override { add_wake({object, &Waiters::wake_all}); }
+  void wake_one(std::uint64_t object) override { add_wake({object, &Waiters::wake_one}); }
+  void wait_on(std::uint64_t topic) override { running_->header.topic = topic; }
   Result<std::uint64_t> stand(ProcessId process, Duration term) override;
   [[nodiscard]] bool is_standing(ProcessId process) const override {
     return volume_.leases.is_standing(process);
@@ -85,7 +87,7 @@ class Executor final : public Context {
             const Outcome& values) override;
   void end_batch() override { batch_ended_ = true; }
   void continue_later() override { continues_later_ = true; }
-  [[nodiscard]] std::any& progress() override { return *progress_; }
+  [[nodiscard]] std::any& progress() override { return running_->progress; }
   [[nodiscard]] std::function<void()> waker() override { return waker_; }
   void answer_later() override { answers_later_ = true; }
   void overrule(const Holder& holder, std::uint64_t sequence,
@@ -96,7 +98,7 @@ class Executor final : public Context {
  private:
   struct Wake {
     std::uint64_t object = 0;
-    bool is_for_all = false;
+    void (Waiters::*how)(std::uint64_t) = nullptr;
   };
 
   void add_wake(Wake wake);
@@ -118,8 +120,8 @@ class Executor final : public Context {
   Service& service_;
   std::function<void()> waker_;
   std::string outcome_;
-  /// Of the call that runs.
-  std::any* progress_ = nullptr;
+  /// The call that runs.
+  Arrival* running_ = nullptr;
   /// That call's own. If it waits, it has changed nothing, and two such would wake each other for
   /// ever.
   std::optional<std::vector<Wake>> wakes_;

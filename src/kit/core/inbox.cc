@@ -64,6 +64,13 @@ Arrivals Inbox::take_next() {
   return one;
 }
 
+Arrivals Inbox::take_next_if(const std::function<bool(const Arrival&)>& is_wanted) {
+  for (const Lane& lane : turns_) {
+    if (is_wanted(lane.arrivals.front())) return take_first_of(lane.process);
+  }
+  return {};
+}
+
 const Arrival* Inbox::first_of(ProcessId process) const {
   const auto found = lanes_.find(process);
   return found == lanes_.end() ? nullptr : &found->second->arrivals.front();

@@ -23,6 +23,8 @@ class Inbox {
 
   /// Gives a list of one.
   [[nodiscard]] Arrivals take_next();
+  /// The same for the first process whose next arrival is wanted. The list is empty if none is.
+  [[nodiscard]] Arrivals take_next_if(const std::function<bool(const Arrival&)>& is_wanted);
   /// These two are for a process out of its turn. The first gives null if it has none.
   [[nodiscard]] const Arrival* first_of(ProcessId process) const;
   [[nodiscard]] Arrivals take_first_of(ProcessId process);

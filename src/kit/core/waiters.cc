@@ -4,12 +4,20 @@ namespace perdure::kit {
 
 void Waiters::add(Arrivals one) {
   const Arrival::Header& header = one.front().header;
-  const Place place{header.capability.object.id, ++last_turn_};
+  const Place place{header.topic.value_or(header.capability.object.id), ++last_turn_};
   by_holder_.emplace(header.holder, place);
   waiters_.emplace(place, std::move(one));
 }
 
 Arrivals Waiters::remove(Place place) {
+  const auto woken = woken_objects_.find(place.first);
+  if (!woken_calls_.contains(place) && woken != woken_objects_.end() && --woken->second == 0) {
+    woken_objects_.erase(woken);
+  }
+  return take_out(place);
+}
+
+Arrivals Waiters::take_out(Place place) {
   Arrivals one = std::move(waiters_.extract(place).mapped());
   by_holder_.erase({one.front().header.holder, place});
   woken_calls_.erase(place);
@@ -19,7 +27,7 @@ Arrivals Waiters::remove(Place place) {
 std::optional<Waiters::Place> Waiters::next_due() {
   if (!woken_calls_.empty()) return *woken_calls_.begin();
   for (; !woken_objects_.empty(); woken_objects_.erase(woken_objects_.begin())) {
-    const std::uint64_t object = *woken_objects_.begin();
+    const std::uint64_t object = woken_objects_.begin()->first;
     const auto oldest = waiters_.lower_bound({object, 0});
     if (oldest != waiters_.end() && oldest->first.first == object) return oldest->first;
   }
@@ -31,7 +39,11 @@ void Waiters::waits_on(Place place) {
 }
 
 void Waiters::wake(std::uint64_t object) {
-  if (!waiters_.empty()) woken_objects_.insert(object);
+  if (!waiters_.empty()) woken_objects_[object] = waiters_.size();
+}
+
+void Waiters::wake_one(std::uint64_t object) {
+  if (!waiters_.empty()) ++woken_objects_[object];
 }
 
 void Waiters::wake_all(std::uint64_t object) {
@@ -60,7 +72,7 @@ void Waiters::cancel(const Arrival::Header& cancel) {
     const Arrival::Header& call = at(place).header;
     if (call.connection != cancel.connection || call.ticket != cancel.ticket) continue;
     if (!cancel.is_ending) return mark_cancelled(place);
-    remove(place);
+    take_out(place);
     return;
   }
 }
@@ -80,7 +92,7 @@ void Waiters::mark_cancelled(Place place) {
 void Waiters::drop_connection(ConnectionId connection) {
   for (auto next = waiters_.begin(); next != waiters_.end();) {
     const auto& [place, waiter] = *next++;
-    if (waiter.front().header.connection == connection) remove(place);
+    if (waiter.front().header.connection == connection) take_out(place);
   }
 }
 

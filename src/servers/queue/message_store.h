@@ -15,7 +15,7 @@
 
 namespace perdure::servers {
 
-inline constexpr std::int64_t redis_format = 4;
+inline constexpr std::int64_t redis_format = 5;
 
 /// Where a queue server keeps its messages, within the kit's transactions. It knows no rules, but
 /// may rely on one: when an operation ends, each message is waiting, taken, dequeued or set aside.
@@ -95,6 +95,7 @@ class MessageStore {
 
   virtual void add_dequeued(const Dequeued& dequeued) = 0;
   virtual void erase_dequeued(const Dequeued& dequeued) = 0;
+  virtual bool is_dequeued(Queue queue, std::int64_t id) = 0;
   /// Those from calls up to `last_call`.
   virtual std::vector<Dequeued> dequeued_by(std::optional<ProcessId> process,
                                             std::uint64_t last_call) = 0;

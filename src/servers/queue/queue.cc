@@ -6,9 +6,11 @@
 #include <atomic>
 #include <set>
 
+#include "calls/jobs.h"
 #include "kit/external/open.h"
 #include "kit/sqlite/open.h"
 #include "metrics/page.h"
+#include "servers/queue/keys.h"
 #include "servers/queue/message_store.h"
 
 namespace perdure::servers {
@@ -29,6 +31,17 @@ constexpr std::size_t name_bytes_max = 255;
 constexpr std::size_t reason_bytes_max = 1024;
 constexpr Number usual_deliveries_max = 3;
 constexpr std::uint64_t every_call = UINT64_MAX;
+/// A commit ends once keyed batches have added so many messages to it.
+constexpr std::size_t batched_per_commit_max = 2000;
+/// How long a caller that was told of a message has to fetch it, before all the others are told.
+constexpr Duration head_start = 250ms;
+
+/// What PERDURE_OP_AWAIT_MESSAGE waits on. The queue's own waiters, which take, come first.
+std::uint64_t arrivals_in(MessageStore::Queue queue) { return queue | std::uint64_t{1} << 62; }
+/// What PERDURE_OP_JOB_WAIT waits on.
+std::uint64_t outcome_of(Number id) {
+  return static_cast<std::uint64_t>(id) | std::uint64_t{1} << 63;
+}
 
 Parting::Takes takes_on(const Parting& parting, HandleId handle) {
   const auto found = std::ranges::find(parting.takes(), handle.value(), &Parting::Takes::handle);
@@ -48,10 +61,12 @@ HandleId keeper_of(const Taken& taken, const Parting& parting) {
 
 class Queues final : public kit::Service {
  public:
-  explicit Queues(std::unique_ptr<MessageStore> messages) : messages_(std::move(messages)) {}
+  Queues(std::unique_ptr<MessageStore> messages, std::unique_ptr<KeyStore> keys)
+      : messages_(std::move(messages)), keys_(std::move(keys)) {}
 
   Result<> start(Context&) override {
     TRY(messages_->open());
+    TRY(keys_.open());
     may_have_terms_ = std::ranges::any_of(messages_->taken_by({}), &Taken::has_term);
     aside_count_ = messages_->count_aside({});
     return {};
@@ -72,13 +87,24 @@ class Queues final : public kit::Service {
         return open_queue(call);
       case PERDURE_OP_ENQUEUE:
         return enqueue(call);
+      case PERDURE_OP_ENQUEUE_ONCE:
+        return enqueue_once(call, {call.string(0)});
+      case PERDURE_OP_ENQUEUE_BATCH_ONCE:
+        return enqueue_once(call, TRY(calls::unpack_batch(call.string(0))));
+      case PERDURE_OP_JOB:
+        return describe_job(call);
+      case PERDURE_OP_KEEP_KEYS: {
+        const KeyStore::Terms terms =
+            TRY(keys_.change_terms(queue, call.number(0), call.number(1)));
+        return success({terms.keep / 1s, terms.bytes_max});
+      }
       case PERDURE_OP_DEQUEUE:
         return dequeue(call);
       case PERDURE_OP_UNDO_DEQUEUE:
         undo_take(call);
         return undo_dequeue(call);
       case PERDURE_OP_AWAIT_MESSAGE & ~PERDURE_OP_WAIT_BIT:
-        return messages_->count_waiting(queue) > 0 ? Result<Outcome>(success()) : fail(EAGAIN);
+        return await_message(call);
       case PERDURE_OP_TAKE:
       case PERDURE_OP_TAKE_FOR:
         return take(call);
@@ -99,7 +125,7 @@ class Queues final : public kit::Service {
       case PERDURE_OP_REQUEUE:
         return requeue(call);
       case PERDURE_OP_DISCARD:
-        messages_->erase(queue, TRY(pick_up(queue, call.number(0))).id);
+        finish(call.context, queue, TRY(pick_up(queue, call.number(0))).id, PERDURE_JOB_DISCARDED);
         return success();
       case PERDURE_OP_LIMIT_DELIVERIES:
         if (call.number(0) < 1) return fail(EINVAL, "the limit of deliveries is at least 1");
@@ -108,6 +134,18 @@ class Queues final : public kit::Service {
       default:
         return kit::unsupported(call);
     }
+  }
+
+  bool rivals_waiters(const calls::Operation& operation) const override {
+    const std::uint32_t code = operation.code() & ~PERDURE_OP_WAIT_BIT;
+    return code == PERDURE_OP_DEQUEUE || code == PERDURE_OP_TAKE || code == PERDURE_OP_TAKE_FOR;
+  }
+
+  kit::WhenFull when_full(const Call& call) const override {
+    const bool adds = call.code() == PERDURE_OP_ENQUEUE_ONCE ||
+                      call.code() == PERDURE_OP_ENQUEUE_BATCH_ONCE ||
+                      (call.code() == PERDURE_OP_ACK && call.string(0).size() > reason_bytes_max);
+    return adds ? kit::WhenFull::wait : Service::when_full(call);
   }
 
   void on_parting(const Call& call) override {
@@ -119,11 +157,11 @@ class Queues final : public kit::Service {
     }
     const ProcessId process = call.holder.process;
     const calls::Claims& claims = call.parting.claims();
-    if (call.parting.has_claims()) erase_claimed(process, claims);
+    if (call.parting.has_claims()) erase_claimed(call, claims);
     if (call.code() == PERDURE_OP_CLOSE) return;
     for (const Dequeued& one : messages_->dequeued_by(process, every_call)) {
       const bool is_acted_on = std::ranges::binary_search(claims.acted_on(), one.call);
-      call.parting.has_claims() ? undo(call, one, is_acted_on) : erase(one);
+      call.parting.has_claims() ? undo(call, one, is_acted_on) : erase(call.context, one);
     }
   }
 
@@ -158,7 +196,9 @@ class Queues final : public kit::Service {
     return read.object.id != root.id && std::ranges::count(changed_, read.object.id) == 0;
   }
 
-  bool has_chores() const override { return may_have_terms_ || !damaged_.empty(); }
+  bool has_chores() const override {
+    return may_have_terms_ || !damaged_.empty() || !announced_.empty() || keys_.may_have_any();
+  }
 
   // The flag stays set for one more turn, in case this batch is undone.
   Result<> do_chores(Context& context) override {
@@ -168,7 +208,9 @@ class Queues final : public kit::Service {
       }
     }
     damaged_.clear();
-    may_have_terms_ = false;
+    keys_.expire(context.wall_time());
+    announce_again(context);
+    if (!std::exchange(may_have_terms_, false)) return {};
     for (const Taken& taken : messages_->taken_by({})) {
       may_have_terms_ = may_have_terms_ || taken.has_term;
       if (!taken.has_term || context.is_standing(taken.holder.process)) continue;
@@ -187,7 +229,9 @@ class Queues final : public kit::Service {
 
   Result<> after_commit() override {
     changed_.clear();
+    batched_ = 0;
     messages_->on_committed();
+    keys_.on_committed();
     if (next_aside_count_) aside_count_ = *std::exchange(next_aside_count_, std::nullopt);
     return {};
   }
@@ -218,6 +262,75 @@ class Queues final : public kit::Service {
   void offer(Context& context, MessageStore::Queue queue, Number id, Number deliveries) {
     messages_->add_waiting(queue, id, deliveries);
     context.wake(queue);
+    if (!has_had_awaiters_) return;
+    context.wake_one(arrivals_in(queue));
+    announced_.try_emplace(queue, context.wall_time());
+  }
+
+  Result<Outcome> await_message(const Call& call) {
+    if (messages_->count_waiting(call.object.id) > 0) return success();
+    has_had_awaiters_ = true;
+    call.context.wait_on(arrivals_in(call.object.id));
+    return fail(EAGAIN);
+  }
+
+  /// The caller that was told of a message may never come for it.
+  void announce_again(Context& context) {
+    std::erase_if(announced_, [&](const auto& one) {
+      const auto& [queue, since] = one;
+      if (std::chrono::abs(context.wall_time() - since) < head_start) return false;
+      context.wake(arrivals_in(queue));
+      return true;
+    });
+  }
+
+  Result<Outcome> enqueue_once(const Call& call, const std::vector<std::string_view>& bodies) {
+    const MessageStore::Queue queue = call.object.id;
+    Keys::Key key =
+        TRY(keys_.claim({queue, std::string(call.string(2)), std::string(call.string(1))},
+                        call.code(), call.string(0), std::ssize(bodies)));
+    if (key.first != 0) return success({key.first, key.count, 1});
+    for (const std::string_view body : bodies) {
+      const Number id = messages_->add(queue, body);
+      if (key.first == 0) key.first = id;
+      offer(call.context, queue, id, 0);
+    }
+    keys_.add(key, call.context.wall_time());
+    if ((batched_ += bodies.size()) >= batched_per_commit_max) call.context.end_batch();
+    return success({key.first, key.count, 0});
+  }
+
+  Result<Outcome> describe_job(const Call& call) {
+    const MessageStore::Queue queue = call.object.id;
+    const Keys::Key key =
+        TRY(keys_.find({queue, std::string(call.string(1)), std::string(call.string(0))}));
+    if (call.number(0) < 0 || call.number(0) >= key.count) {
+      return fail(ENOENT, "that key's jobs have the indexes 0 to {}", key.count - 1);
+    }
+    const Number id = key.first + call.number(0);
+    const auto report = [&](Number state, std::string_view text = {}) {
+      return success({id, state, key.count, key.unfinished}, {text});
+    };
+    if (const auto ending = keys_.ending_of(key, id)) return report(ending->state, ending->result);
+    const auto taken = messages_->next_taken(queue, id - 1);
+    const bool is_taken = (taken && taken->id == id) || messages_->is_dequeued(queue, id);
+    if (!is_taken && messages_->count_aside(queue) > 0) {
+      const auto aside = messages_->next_aside(queue, id - 1);
+      if (aside && aside->id == id) return report(PERDURE_JOB_SET_ASIDE, aside->reason);
+    }
+    if (!calls::may_wait(call.operation))
+      return report(is_taken ? PERDURE_JOB_TAKEN : PERDURE_JOB_WAITING);
+    call.context.wait_on(outcome_of(id));
+    return fail(EAGAIN);
+  }
+
+  /// The one way in which a message leaves for good.
+  void finish(Context& context, MessageStore::Queue queue, Number id, int state,
+              std::string_view result = {}) {
+    messages_->erase(queue, id);
+    if (!keys_.finish(queue, id, state, result, context.wall_time())) return;
+    changed_.push_back(queue);
+    context.wake(outcome_of(id));
   }
 
   Result<Outcome> peek(MessageStore::Queue queue, Number id) {
@@ -231,6 +344,7 @@ class Queues final : public kit::Service {
   std::optional<MessageStore::Message> pop_sound(Context& context, MessageStore::Queue queue) {
     for (;;) {
       auto oldest = messages_->pop_waiting(queue);
+      if (!announced_.empty() && messages_->count_waiting(queue) == 0) announced_.erase(queue);
       if (!oldest || oldest->body) return oldest;
       damaged_.insert(queue);
       changed_.push_back(queue);
@@ -245,10 +359,10 @@ class Queues final : public kit::Service {
     if (!oldest) return fail(EAGAIN);
     Outcome outcome = success({oldest->id}, {*oldest->body});
     if (!call.parting.has_claims()) {
-      messages_->erase(queue, oldest->id);
+      finish(call.context, queue, oldest->id, PERDURE_JOB_DEQUEUED);
       return outcome;
     }
-    erase_claimed(call.holder.process, call.parting.claims());
+    erase_claimed(call, call.parting.claims());
     messages_->add_dequeued(
         {call.holder.process, call.parting.call(), queue, oldest->id, oldest->deliveries});
     outcome.set_is_kept(true);
@@ -281,15 +395,15 @@ class Queues final : public kit::Service {
     return true;
   }
 
-  void erase_claimed(ProcessId process, const calls::Claims& claims) {
-    for (const Dequeued& one : messages_->dequeued_by(process, claims.latest())) {
-      if (!std::ranges::binary_search(claims.passed_over(), one.call)) erase(one);
+  void erase_claimed(const Call& call, const calls::Claims& claims) {
+    for (const Dequeued& one : messages_->dequeued_by(call.holder.process, claims.latest())) {
+      if (!std::ranges::binary_search(claims.passed_over(), one.call)) erase(call.context, one);
     }
   }
 
-  void erase(const Dequeued& one) {
+  void erase(Context& context, const Dequeued& one) {
     messages_->erase_dequeued(one);
-    messages_->erase(one.queue, one.id);
+    finish(context, one.queue, one.id, PERDURE_JOB_DEQUEUED);
   }
 
   void undo(const Call& call, const Dequeued& one, bool is_acted_on) {
@@ -327,6 +441,10 @@ class Queues final : public kit::Service {
     if (call.string(0).size() > reason_bytes_max && call.code() == PERDURE_OP_SET_ASIDE) {
       return fail(EMSGSIZE, "a reason holds at most {} bytes", reason_bytes_max);
     }
+    if (call.string(0).size() > PERDURE_RESULT_MAX && call.code() == PERDURE_OP_ACK) {
+      return fail(EMSGSIZE, "a result holds at most {} bytes, so the job is still taken",
+                  +PERDURE_RESULT_MAX);
+    }
     const Number id = call.number(0);
     // After an operator's requeue, another thread of the same process may have it.
     if (call.number(2) != 0 && id > 0) {
@@ -338,7 +456,7 @@ class Queues final : public kit::Service {
     auto taken = messages_->erase_taken(call.holder.process, call.object.id, id);
     if (!taken) return fail(ENOENT, "this process has not taken message {} from this queue", id);
     if (call.code() == PERDURE_OP_ACK) {
-      messages_->erase(taken->queue, id);
+      finish(call.context, taken->queue, id, PERDURE_JOB_DONE, call.string(0));
     } else if (call.code() == PERDURE_OP_RELEASE && call.number(1) == 1) {
       --taken->deliveries;
       put_back(call.context, *taken);
@@ -393,6 +511,7 @@ class Queues final : public kit::Service {
     context.note("set_aside", taken.holder, taken.queue, success({taken.id}, {reason}));
     messages_->add_aside({taken.queue, taken.id, taken.deliveries, context.wall_time(), taken.taker,
                           std::move(reason)});
+    context.wake(outcome_of(taken.id));
     has_moved_aside_ = true;
   }
 
@@ -432,10 +551,16 @@ class Queues final : public kit::Service {
   }
 
   std::unique_ptr<MessageStore> messages_;
+  Keys keys_;
   /// The queues that this batch may have changed.
   std::vector<MessageStore::Queue> changed_;
   /// Those that may begin with a damaged message, since a call that finds no sound one is undone.
   std::set<MessageStore::Queue> damaged_;
+  /// Those with a message that only some callers of PERDURE_OP_AWAIT_MESSAGE were told of, and
+  /// when.
+  std::map<MessageStore::Queue, Duration> announced_;
+  bool has_had_awaiters_ = false;
+  std::size_t batched_ = 0;
   bool may_have_terms_ = false;
   bool has_moved_aside_ = false;
   std::optional<Number> next_aside_count_;
@@ -445,7 +570,7 @@ class Queues final : public kit::Service {
 
 constexpr const char* kind = "queue";
 constexpr auto make_queues = [](auto& database) {
-  return std::make_unique<Queues>(make_message_store(database));
+  return std::make_unique<Queues>(make_message_store(database), make_key_store(database));
 };
 
 }  // namespace

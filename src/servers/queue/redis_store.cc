@@ -231,6 +231,7 @@ class RedisStore final : public MessageStore {
     transaction_.erase(dequeued_, {one.process, one.call});
     hashes_.put(dequeued_hash, std::to_string(one.id), std::nullopt);
   }
+  bool is_dequeued(Queue queue, Number id) override { return lines_[queue].dequeued.contains(id); }
   std::vector<Dequeued> dequeued_by(std::optional<ProcessId> process,
                                     std::uint64_t last_call) override {
     return select(dequeued_, process, last_call);

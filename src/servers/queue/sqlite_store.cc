@@ -10,7 +10,7 @@
 namespace perdure::servers {
 namespace {
 
-constexpr std::int64_t sqlite_format = 4;
+constexpr std::int64_t sqlite_format = 5;
 
 using kit::sqlite::checksum_of;
 using kit::sqlite::Ticket;
@@ -58,6 +58,18 @@ constexpr const char* to_format_4 = R"(
   CREATE TABLE dequeued (process BLOB, call INT, queue INT, id INTEGER PRIMARY KEY, deliveries INT);
 )";
 
+// These are for sqlite_keys.cc. A key's row has the ID of its first message.
+constexpr const char* to_format_5 = R"(
+  CREATE TABLE keys (first INTEGER PRIMARY KEY, queue INT, client BLOB, key BLOB, count INT,
+                     fingerprint BLOB, unfinished INT, bytes INT, expiry_ns INT);
+  CREATE UNIQUE INDEX keys_by_name ON keys (queue, client, key);
+  CREATE INDEX keys_by_expiry ON keys (expiry_ns) WHERE unfinished = 0;
+  CREATE TABLE endings (id INTEGER PRIMARY KEY, state INT, result BLOB);
+  CREATE TABLE key_space (
+    queue INT, client BLOB, bytes INT, PRIMARY KEY (queue, client)) WITHOUT ROWID;
+  CREATE TABLE key_terms (queue INTEGER PRIMARY KEY, keep_ns INT, bytes_max INT);
+)";
+
 bool is_sound(Number checksum, Number id, MessageStore::Queue queue, std::string_view body) {
   return checksum == 0 || checksum == checksum_of(id, queue, body);
 }
@@ -71,7 +83,8 @@ class SqliteStore final : public MessageStore {
 
   Result<> open() override {
     db_.check_pages();
-    return db_.declare("queue", sqlite_format, schema, {to_format_2, to_format_3, to_format_4});
+    return db_.declare("queue", sqlite_format, schema,
+                       {to_format_2, to_format_3, to_format_4, to_format_5});
   }
 
   Queue find_or_add(std::string_view name) override {
@@ -212,6 +225,7 @@ class SqliteStore final : public MessageStore {
     db_.supersede(known.dequeued_rows.at(one.id));
     known.dequeued_rows.erase(one.id);
   }
+  bool is_dequeued(Queue, Number id) override { return memory().dequeued_rows.contains(id); }
   std::vector<Dequeued> dequeued_by(std::optional<ProcessId> process,
                                     std::uint64_t last_call) override {
     return select(memory().dequeued, process, last_call);

@@ -1,0 +1,204 @@
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <map>
+
+#include "base/hash.h"
+#include "servers/queue/key_store.h"
+
+namespace perdure::servers {
+namespace {
+
+using kit::sqlite::Blob;
+using kit::sqlite::Ticket;
+using Number = std::int64_t;
+
+/// Past this, memory is emptied.
+constexpr std::size_t memory_bytes_max = 16 << 20;
+/// What a key or an ending takes there, besides its names or its result.
+constexpr std::size_t item_bytes = 256;
+
+/// Every change is deferred, and is also kept in memory. So the tables are read as they stand, and
+/// only for what memory lacks. Their schema is in sqlite_store.cc.
+class SqliteKeys final : public KeyStore {
+ public:
+  explicit SqliteKeys(kit::sqlite::Database& database) : db_(database) {
+    db_.on_undo([this] { memory_.reset(); });
+  }
+
+  Result<> open() override { return db_.status(); }
+
+  std::optional<Key> find(const Name& name) override {
+    const Memory& known = memory();
+    if (const auto first = known.firsts.find(name); first != known.firsts.end()) {
+      return known.keys.at(first->second).first;
+    }
+    auto key = select("SELECT * FROM keys WHERE queue = ? AND client = ? AND key = ?", name.queue,
+                      Blob{name.client}, Blob{name.key});
+    return key && !known.erased.contains(key->first) ? key : std::nullopt;
+  }
+  std::optional<Key> find_holder(Number id) override {
+    const Memory& known = memory();
+    if (auto next = known.keys.upper_bound(id); next != known.keys.begin()) {
+      if (const Key& key = (--next)->second.first; key.holds(id)) return key;
+    }
+    auto key = select("SELECT * FROM keys WHERE first <= ? ORDER BY first DESC LIMIT 1", id);
+    return key && key->holds(id) ? key : std::nullopt;
+  }
+  // A finished key never changes, so its row is right once it is there.
+  std::optional<Key> next_expired(Duration now) override {
+    Memory& known = memory();
+    auto& [expiry, first] = known.swept_to;
+    for (;;) {
+      auto key = select(
+          "SELECT * FROM keys WHERE unfinished = 0 AND expiry_ns = ? AND first > ? "
+          "ORDER BY first LIMIT 1",
+          expiry.count(), first);
+      if (!key) {
+        key = select(
+            "SELECT * FROM keys WHERE unfinished = 0 AND expiry_ns > ? "
+            "ORDER BY expiry_ns, first LIMIT 1",
+            expiry.count());
+      }
+      if (!key || key->expiry > now) break;
+      known.swept_to = {key->expiry, key->first};
+      if (!known.erased.contains(key->first)) return key;
+    }
+    // A row that is still deferred may land behind this place.
+    known.swept_to = {};
+    return std::nullopt;
+  }
+  void save(const Key& key) override {
+    Memory& known = memory();
+    const auto [entry, is_new] = known.keys.try_emplace(key.first);
+    auto& [kept, row] = entry->second;
+    kept = key;
+    db_.replace(row,
+                db_.defer("REPLACE INTO keys VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", key.first,
+                          key.name.queue, Blob{key.name.client}, Blob{key.name.key}, key.count,
+                          Blob{key.fingerprint}, key.unfinished, key.bytes, key.expiry.count()));
+    if (!is_new) return;
+    known.firsts[key.name] = key.first;
+    known.bytes += item_bytes + 2 * (key.name.client.size() + key.name.key.size());
+  }
+  void erase(const Key& key) override {
+    Memory& known = memory();
+    db_.defer("DELETE FROM keys WHERE first = ?", key.first);
+    db_.defer("DELETE FROM endings WHERE id >= ? AND id < ?", key.first, key.first + key.count);
+    known.keys.erase(key.first);
+    known.firsts.erase(key.name);
+    known.erased.insert(key.first);
+    known.bytes += 2 * sizeof key.first;
+  }
+
+  std::optional<Ending> ending_of(Number id) override {
+    const Memory& known = memory();
+    if (const auto found = known.endings.find(id); found != known.endings.end())
+      return found->second;
+    const Hold as_it_stands = db_.ignore_deferred();
+    auto row = db_.row<Number, std::string>("SELECT state, result FROM endings WHERE id = ?", id);
+    if (!row) return std::nullopt;
+    return std::make_from_tuple<Ending>(*std::move(row));
+  }
+  void add_ending(Number id, const Ending& ending) override {
+    Memory& known = memory();
+    db_.defer("INSERT INTO endings VALUES (?, ?, ?)", id, ending.state, Blob{ending.result});
+    known.endings.emplace(id, ending);
+    known.bytes += item_bytes + ending.result.size();
+  }
+
+  Number space_used(const Name& name) override {
+    const auto found = memory().space.find({name.queue, name.client});
+    return found == memory_->space.end() ? 0 : found->second.first;
+  }
+  void set_space_used(const Name& name, Number bytes) override {
+    const auto entry = memory().space.try_emplace({name.queue, name.client}).first;
+    auto& [used, row] = entry->second;
+    used = bytes;
+    const Blob client{name.client};
+    if (bytes > 0) {
+      return db_.replace(
+          row, db_.defer("REPLACE INTO key_space VALUES (?, ?, ?)", name.queue, client, bytes));
+    }
+    db_.defer("DELETE FROM key_space WHERE queue = ? AND client = ?", name.queue, client);
+    memory_->space.erase(entry);
+  }
+  bool has_keys(std::optional<Queue> queue) override { return has_users(memory().space, queue); }
+
+  std::optional<Terms> terms_of(Queue queue) override {
+    const auto found = memory().terms.find(queue);
+    return found == memory_->terms.end() ? std::nullopt : std::optional(found->second);
+  }
+  void set_terms(Queue queue, Terms terms) override {
+    memory().terms[queue] = terms;
+    db_.defer("REPLACE INTO key_terms VALUES (?, ?, ?)", queue, terms.keep.count(),
+              terms.bytes_max);
+  }
+
+  void on_committed() override {
+    if (memory_ && memory_->bytes > memory_bytes_max) memory_.reset();
+  }
+
+ private:
+  struct HashOfName {
+    std::size_t operator()(const Name& name) const {
+      return hash64(name.key, hash64(name.client, name.queue));
+    }
+  };
+
+  /// It is dropped only as a whole. So whatever it lacks has nothing deferred.
+  struct Memory {
+    /// Of the next four, which have what has changed since it was made.
+    std::size_t bytes = 0;
+    /// By their first messages, with the statements that write their rows.
+    std::map<Number, std::pair<Key, Ticket>> keys;
+    boost::unordered_flat_map<Name, Number, HashOfName> firsts;
+    boost::unordered_flat_set<Number> erased;
+    boost::unordered_flat_map<Number, Ending> endings;
+    /// These two are whole.
+    std::map<User, std::pair<Number, Ticket>> space;
+    std::map<Queue, Terms> terms;
+    /// The expiry and the first message of the last row that `next_expired` has passed.
+    std::pair<Duration, Number> swept_to;
+  };
+
+  /// Its queries run all that is deferred.
+  Memory& memory() {
+    if (memory_) return *memory_;
+    Memory& known = memory_.emplace(Memory{});
+    db_.each<Queue, std::string, Number>("SELECT * FROM key_space",
+                                         [&](Queue queue, std::string client, Number bytes) {
+                                           known.space[{queue, std::move(client)}].first = bytes;
+                                         });
+    db_.each<Queue, Duration, Number>(
+        "SELECT * FROM key_terms",
+        [&](Queue queue, Duration keep, Number bytes) { known.terms[queue] = {keep, bytes}; });
+    return known;
+  }
+
+  template <typename... Args>
+  std::optional<Key> select(std::string_view query, const Args&... args) {
+    const Hold as_it_stands = db_.ignore_deferred();
+    auto row = db_.row<Number, Queue, std::string, std::string, Number, std::string, Number, Number,
+                       Duration>(query, args...);
+    if (!row) return std::nullopt;
+    auto& [first, queue, client, key, count, fingerprint, unfinished, bytes, expiry] = *row;
+    return Key{{queue, std::move(client), std::move(key)},
+               first,
+               count,
+               std::move(fingerprint),
+               unfinished,
+               bytes,
+               expiry};
+  }
+
+  kit::sqlite::Database& db_;
+  std::optional<Memory> memory_;
+};
+
+}  // namespace
+
+std::unique_ptr<KeyStore> make_key_store(kit::sqlite::Database& database) {
+  return std::make_unique<SqliteKeys>(database);
+}
+
+}  // namespace perdure::servers

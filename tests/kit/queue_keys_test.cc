@@ -1,0 +1,189 @@
+#include "calls/jobs.h"
+#include "tests/kit/support/world.h"
+
+namespace perdure::testing {
+namespace {
+
+struct QueueKeys : QueueTest {
+  Outcome once(std::string_view key, std::string_view body, std::string_view client = "") {
+    return producer.call(feed, make_operation(PERDURE_OP_ENQUEUE_ONCE, {}, {body, key, client}));
+  }
+  Outcome batch(std::string_view key, const std::vector<std::string>& bodies) {
+    return producer.call(
+        feed, make_operation(PERDURE_OP_ENQUEUE_BATCH_ONCE, {}, {calls::pack_batch(bodies), key}));
+  }
+  Outcome job(std::string_view key, std::int64_t index = 0, std::string_view client = "") {
+    return producer.call(feed, make_operation(PERDURE_OP_JOB, {index}, {key, client}));
+  }
+  std::int64_t state(std::string_view key) { return job(key).numbers(1); }
+  Outcome keep(std::int64_t seconds, std::int64_t bytes) {
+    return producer.call(feed, make_operation(PERDURE_OP_KEEP_KEYS, {seconds, bytes}));
+  }
+  Outcome length() { return producer.call(feed, make_operation(PERDURE_OP_QUEUE_LENGTH)); }
+  std::int64_t take() { return life.call(jobs, make_operation(PERDURE_OP_TAKE)).numbers(0); }
+  Outcome ack(std::int64_t id, std::string_view result = "") {
+    return life.call(jobs, make_operation(PERDURE_OP_ACK, {id}, {result}));
+  }
+  CallId await(std::string_view key) {
+    Handle apart = open_jobs(producer);
+    return producer.start(apart, make_operation(PERDURE_OP_JOB_WAIT, {0}, {key}));
+  }
+};
+
+TEST_F(QueueKeys, ARepeatAddsNothingAtAnyStageAndAnotherBodyIsRefused) {
+  const auto check = [&](int expected) {
+    for (int round = 0; round < 2; ++round) {
+      EXPECT_THAT(once("k", "body"), HasNumbers(1, 1, 1));
+      EXPECT_THAT(once("k", "other"), FailsWith(EEXIST));
+      EXPECT_EQ(state("k"), expected);
+      queue.restart();
+    }
+  };
+  EXPECT_THAT(once("k", "body"), HasNumbers(1, 1, 0));
+  check(PERDURE_JOB_WAITING);
+  take();
+  check(PERDURE_JOB_TAKEN);
+  ack(1, "plan");
+  check(PERDURE_JOB_DONE);
+
+  EXPECT_THAT(job("k"), HasString("plan"));
+  EXPECT_THAT(length(), HasNumbers(0, 0));
+}
+
+TEST_F(QueueKeys, EachClientAndEachQueueHasKeysOfItsOwn) {
+  Handle root = life.attach(queue.name);
+  Handle other = life.open(root, make_operation(PERDURE_OP_OPEN_QUEUE, {}, {"other"}));
+  once("k", "body", "ann");
+
+  EXPECT_THAT(job("k", 0, "bob"), FailsWith(ENOENT));
+  EXPECT_THAT(life.call(other, make_operation(PERDURE_OP_JOB, {}, {"k", "ann"})),
+              FailsWith(ENOENT));
+  EXPECT_THAT(once("k", "other", "bob"), HasNumbers(2, 1, 0));
+}
+
+TEST_F(QueueKeys, ABatchHasAResultForEachJobAndAPlainMessageHasNone) {
+  EXPECT_THAT(batch("k", {"a", "", "c"}), HasNumbers(1, 3, 0));
+  producer.call(feed, enqueue("plain"));
+  EXPECT_THAT(batch("k", {"a", "", "c"}), HasNumbers(1, 3, 1));
+  EXPECT_THAT(batch("k", {"a", "c", ""}), FailsWith(EEXIST));
+  for (int count = 0; count < 4; ++count) take();
+
+  ack(2, "second");
+  queue.restart();
+  ack(4, "dropped");
+  ack(3, "third");
+
+  EXPECT_THAT(job("k", 0), HasNumbers(1, PERDURE_JOB_TAKEN, 3, 1));
+  EXPECT_THAT(job("k", 1), HasString("second"));
+  EXPECT_THAT(job("k", 2), HasString("third"));
+  EXPECT_THAT(job("k", 3), FailsWith(ENOENT));
+  EXPECT_THAT(job("k", -1), FailsWith(ENOENT));
+}
+
+TEST_F(QueueKeys, WhatPassesALimitIsRefusedWhole) {
+  EXPECT_THAT(once("", "body"), FailsWith(EINVAL));
+  EXPECT_THAT(once(std::string(PERDURE_KEY_MAX + 1, 'k'), "body"), FailsWith(EINVAL));
+  EXPECT_THAT(batch("k", {}), FailsWith(EINVAL));
+  EXPECT_THAT(batch("k", std::vector<std::string>(PERDURE_BATCH_MAX + 1)), FailsWith(EMSGSIZE));
+  const std::string packed = calls::pack_batch({{"one", "two"}});
+  for (const std::size_t size : {9, 13}) {
+    const auto cut =
+        make_operation(PERDURE_OP_ENQUEUE_BATCH_ONCE, {}, {packed.substr(0, size), "k"});
+    EXPECT_THAT(producer.call(feed, cut), FailsWith(EINVAL));
+  }
+  EXPECT_THAT(length(), HasNumbers(0, 0));
+
+  once("k", "body");
+  EXPECT_THAT(ack(take(), std::string(PERDURE_RESULT_MAX + 1, 'r')), FailsWith(EMSGSIZE));
+  EXPECT_THAT(ack(1, std::string(PERDURE_RESULT_MAX, 'r')), Succeeds());
+}
+
+TEST_F(QueueKeys, AWaitEndsWithItsOwnJobAndHoldsUpNoTaker) {
+  once("first", "body");
+  once("second", "body");
+  const CallId first = await("first");
+  const CallId second = await("second");
+  take();
+  take();
+  const CallId taker = life.start(jobs, make_operation(PERDURE_OP_TAKE_WAIT));
+  world.run_for(100ms);
+  producer.call(feed, enqueue("plain"));
+  EXPECT_THAT(life.wait(taker), HasString("plain"));
+  queue.restart();
+
+  ack(2, "plan");
+
+  EXPECT_THAT(producer.wait(second), HasString("plan"));
+  EXPECT_FALSE(producer.answered(first));
+  life.call(jobs, make_operation(PERDURE_OP_SET_ASIDE, {1}, {"no route"}));
+  EXPECT_THAT(producer.wait(first), HasString("no route"));
+}
+
+TEST_F(QueueKeys, EveryWayOutOfTheQueueShowsInTheState) {
+  once("bad", "body");
+  once("gone", "body");
+  life.call(jobs, make_operation(PERDURE_OP_SET_ASIDE, {take()}));
+  EXPECT_EQ(state("bad"), PERDURE_JOB_SET_ASIDE);
+  EXPECT_EQ(state("gone"), PERDURE_JOB_WAITING);
+
+  life.call(jobs, make_operation(PERDURE_OP_DISCARD, {1}));
+  life.call(jobs, make_operation(PERDURE_OP_DEQUEUE));
+
+  EXPECT_EQ(state("bad"), PERDURE_JOB_DISCARDED);
+  EXPECT_EQ(state("gone"), PERDURE_JOB_DEQUEUED);
+}
+
+TEST_F(QueueKeys, AKeyLastsUntilItsLastJobHasFinishedAndThenForItsTerm) {
+  EXPECT_THAT(keep(60, 0), HasNumbers(60, std::int64_t{4} << 30));
+  batch("k", {"a", "b"});
+  ack(take(), "plan");
+  world.run_for(10min);
+  ack(take(), "plan");
+  world.run_for(55s);
+  queue.restart();
+  EXPECT_THAT(job("k"), HasString("plan"));
+
+  world.run_for(15s);
+
+  EXPECT_THAT(job("k"), FailsWith(ENOENT));
+  queue.stop();
+  EXPECT_EQ(queue.count("keys") + queue.count("endings") + queue.count("key_space"), 0);
+  queue.restart();
+  EXPECT_THAT(once("k", "other"), HasNumbers(3, 1, 0));
+}
+
+TEST_F(QueueKeys, AClientThatFillsItsSpaceLosesNoKeyAndHindersNoOther) {
+  keep(60, 1000);
+  once("first", "body", "ann");
+  ack(take(), std::string(900, 'r'));
+
+  EXPECT_THAT(once("second", "body", "ann"), FailsWith(EDQUOT));
+  EXPECT_THAT(once("first", "body", "ann"), HasNumbers(1, 1, 1));
+  EXPECT_THAT(once("second", "body", "bob"), Succeeds());
+  world.run_for(70s);
+  EXPECT_THAT(once("second", "body", "ann"), Succeeds());
+}
+
+TEST_F(QueueKeys, KeysOutlastTheEmptyingOfMemoryAndAllExpire) {
+  constexpr int count = 1500;
+  const auto result_of = [](int number) {
+    return std::string(20'000, 'r') + std::to_string(number);
+  };
+  keep(3600, 0);
+  for (int number = 0; number < count; ++number) {
+    once(std::to_string(number), "body");
+    ack(take(), result_of(number));
+  }
+  for (int number = 0; number < count; number += 7) {
+    ASSERT_THAT(once(std::to_string(number), "body"), HasNumbers(number + 1, 1, 1));
+    ASSERT_THAT(job(std::to_string(number)), HasString(result_of(number)));
+  }
+
+  world.run_for(61min);
+
+  queue.stop();
+  EXPECT_EQ(queue.count("keys") + queue.count("endings") + queue.count("key_space"), 0);
+}
+
+}  // namespace
+}  // namespace perdure::testing
