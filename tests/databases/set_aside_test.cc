@@ -230,6 +230,7 @@ TEST_P(SetAside, DataInFormatOneIsKeptWhole) {
         must(Database::open(kit::sqlite::database_file(folder.path()), Database::Mode::read_write));
     database->script(R"(
       UPDATE versions SET version = 1 WHERE owner = 'queue'; DROP TABLE aside;
+      DROP TABLE keys; DROP TABLE endings; DROP TABLE key_space; DROP TABLE key_terms;
       DROP TABLE dequeued;
       DROP INDEX queues_with_aside; ALTER TABLE messages DROP checksum;
       ALTER TABLE queues DROP waiting_count; ALTER TABLE queues DROP aside_count;
