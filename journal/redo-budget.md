@@ -21,3 +21,20 @@ It yields to a congested node, and spares checkpoints of over 2 MiB and interval
 The steady figures are of one run each, and understate the cost: the first seconds had no early checkpoints yet. Most of a checkpoint's cost follows its dirty pages, which follow time.
 
 **What failed.** The period was first counted from the last checkpoint. After a stall of the disks, all were saved in one second, and nothing would have parted them again. Each life now keeps to its own random point.
+
+## Only what is spare
+
+**Problem.** On a full host the budget made 40% of the checkpoints, where the CPU was what held everything back. It also began 9 to 12 s after a restart, for all processes within 3 s.
+Checkpoints then went from 130 a second to 245, and p99 to 50 ms, so the 30 s of quick calls that count as resumed began again.
+
+| Option | Verdict |
+|---|---|
+| No budget | A restart of a roomy site would redo more for nothing |
+| Judge by the node's own CPU time | Nodes may share a host, and so do its programs and servers |
+| Judge by how late the loop is | That shows only once calls already queue |
+| **Judge by the idle time of the cores that the node may use, and by how long small checkpoints take to store** | Chosen. The second covers all four replicas' disks and links |
+
+Each life draws one of 30 ranks. Every 2 s the node lets in one more rank if the cores are under 35% busy. It drops half of them if the cores are over 45% busy, or if a small checkpoint took over 0.5 s.
+A node starts with none, which replaces the rule that delayed each resumed life.
+
+**Costs.** A full host now restarts as the column "Without" above has it: a process redoes 2.4 bursts and not 1.3. A CPU quota of a cgroup is not seen, so a container on an idle host keeps the budget.

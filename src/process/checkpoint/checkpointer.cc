@@ -21,6 +21,9 @@ constexpr Duration rest_max = 1s;
 constexpr std::size_t express_bytes_max = 2 << 20;
 /// No larger one is taken early for the sake of the RedoBudget.
 constexpr std::size_t cheap_bytes_max = 2 << 20;
+/// One of those that takes longer to store shows that some disk or link has nothing to spare. It
+/// waits up to 200 ms for company.
+constexpr Duration cheap_flight_max = 500ms;
 
 }  // namespace
 
@@ -29,10 +32,6 @@ void Checkpointer::start() {
   schedule_.emplace(interval(), now, facilities_.loop.random());
   if (history_.checkpoint().count() == 0) return;
   schedule_->start_quietly(now);
-  // The first checkpoints after a resume are large. So the budget's begin only once the neighbours
-  // have all had theirs, and keep the same order.
-  const Instant firsts_from = now + interval() / 5;
-  redo_.begin_at(firsts_from + interval() + RedoBudget::period_for(schedule_->due() - firsts_from));
   // No log shows how many lives it has lost, and if all are short it would never get on.
   if (outside_.is_parallel()) schedule_->hurry(now);
 }
@@ -377,6 +376,9 @@ void Checkpointer::on_appended(LogIndex index, std::size_t bytes, Instant taken_
   place_.move_to(std::nullopt);
   if (turn_) turn_->on_stored();
   turn_.reset();
+  if (bytes <= cheap_bytes_max && facilities_.loop.now() - taken_at > cheap_flight_max) {
+    facilities_.redo.on_slow_checkpoint();
+  }
   // A first checkpoint holds the whole heap, so it says little of the next.
   if (history_.checkpoint().count() > 1 && schedule_) {
     last_bytes_ = bytes;
