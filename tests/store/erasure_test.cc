@@ -1,4 +1,5 @@
 // What an owner asks to have erased must leave every replica's files.
+#include "base/local_blob_id.h"
 #include "tests/store/scenario.h"
 
 namespace perdure::store::testing {
@@ -48,6 +49,18 @@ class Erasure : public Scenario {
 };
 
 TEST_F(Erasure, ReachesTheLogsAndBlobsOfEveryReplica) {
+  owner().trim(shard, 0);
+  EXPECT_TRUE(is_erased());
+}
+
+TEST_F(Erasure, ReachesALocalBlobThatNobodyHasClaimedSinceARestart) {
+  const Hold hold = site.node(3).store().put_blob(shard, make_local_blob_id(),
+                                                  std::make_shared<const std::string>(secret_text),
+                                                  {.is_local = true}, [] {});
+  site.run_for(1s);
+  cut_power({3});
+  site.start_stopped_nodes();
+  site.run_for(5s);
   owner().trim(shard, 0);
   EXPECT_TRUE(is_erased());
 }

@@ -1,3 +1,4 @@
+#include "base/local_blob_id.h"
 #include "store/timing.h"
 #include "tests/store/blobs_on_disk.h"
 #include "tests/store/scenario.h"
@@ -49,6 +50,58 @@ TEST_F(Pushes, InTheBackgroundShareTheirSyncs) {
   std::set<std::uint64_t> batches;
   for (const Placement& placement : pack_on(disk(2))->list()) batches.insert(placement.serial);
   EXPECT_LE(batches.size(), 500ms / tick_length + 1);
+}
+
+class LocalBlobs : public Pushes {
+ protected:
+  static constexpr BlobId id{local_blob_mark << 8, 5000};
+
+  void SetUp() override {
+    Pushes::SetUp();
+    node = *site.owner_of(shard);
+    hold = put(id, {.is_local = true});
+    site.run_for(5s);
+  }
+  Store& store() { return site.node(node).store(); }
+  void restart() {
+    cut_power({node});
+    site.start_stopped_nodes();
+    site.run_for(20s);
+  }
+
+  std::size_t node = 0;
+  Hold hold;
+};
+
+TEST_F(LocalBlobs, StayOnOneNodeUntilTheyAreLetGo) {
+  EXPECT_EQ(copies(id), 1);
+  EXPECT_EQ(store().read_blob(id).value(), content_of(id));
+  hold = {};
+  site.run_for(5s);
+  EXPECT_FALSE(store().read_blob(id));
+}
+
+TEST_F(LocalBlobs, OutliveARestartIfTheyAreHeldAgain) {
+  restart();
+  hold = store().put_blob(shard, id, nullptr, {.is_local = true}, [] {});
+  site.run_for(11min);
+  EXPECT_EQ(store().read_blob(id).value(), content_of(id));
+}
+
+TEST_F(LocalBlobs, GoSomeTimeAfterARestartOtherwise) {
+  restart();
+  EXPECT_TRUE(store().read_blob(id));
+  site.run_for(11min);
+  EXPECT_FALSE(store().read_blob(id));
+}
+
+TEST_F(LocalBlobs, ThatRotAreNeitherSoughtNorCountedAsLost) {
+  disk(node).flip_bit(std::string(blob_data_file), pack_on(disk(node))->find(id)->offset + 10);
+  EXPECT_FALSE(store().read_blob(id));
+  site.run_for(10s);
+  EXPECT_FALSE(store().read_blob(id));
+  site.run_for(10s);
+  EXPECT_EQ(store().count_lost_blobs(), 0);
 }
 
 class Recipes : public Pushes {

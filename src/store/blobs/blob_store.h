@@ -84,6 +84,9 @@ class BlobStore {
   /// They linger no longer.
   void hurry_erasing() { erase_at_ = std::min(erase_at_, now_); }
 
+  /// As PutHints::is_local says. Such a blob is never missed, so nothing seeks it or waits for it.
+  [[nodiscard]] Hold keep_local(const Blob& blob);
+
   /// Writes a retained blob, unless it is here or on its way to the disk, or does not fit.
   void store(const Blob& blob, Need need);
   [[nodiscard]] Scheduler& scheduler() { return scheduler_; }
@@ -128,6 +131,7 @@ class BlobStore {
     /// It was here at the start, or has been retained for long. So it is likely to be named again.
     bool is_lasting = false;
     bool was_stray = false;
+    bool is_local = false;
     /// It waits in `unchecked_`.
     bool is_unchecked = false;
     /// How often in a row it has been found damaged, up to a limit.
@@ -150,6 +154,7 @@ class BlobStore {
   template <typename Value>
   using ById = boost::unordered_flat_map<BlobId, Value, std::hash<BlobId>>;
 
+  void remove_unclaimed();
   void salvage(BlobId id);
   void salvage_next();
   void doubt(BlobId id);
@@ -179,6 +184,8 @@ class BlobStore {
   ById<Item> items_;
   /// Those that the index lists and no saved log names, with their sizes.
   ById<std::size_t> strays_;
+  /// The local blobs that were found at the start, until they are kept again or their time is up.
+  ById<std::size_t> unclaimed_;
   /// Until `remove_strays`, one that is retained and released is a stray again.
   bool keeps_strays_ = true;
   /// Strays that are wanted after all. They count as being written. One that is awaited is listed

@@ -47,6 +47,10 @@ struct PutHints {
   /// If there are any, Options::build_blob makes it of these parts of the shard's earlier blobs.
   /// Only that function knows what their offsets mean.
   std::vector<BlobPart> origins = {};
+  /// Only this node stores it, if that has room, and nothing waits for it: `done` is never called.
+  /// No record may name it, and its ID comes from base/local_blob_id.h. After a restart it is kept
+  /// for ten minutes, within which a put with null bytes holds it again.
+  bool is_local = false;
 };
 
 /// What the blobs on a node wait for. Each list has the bytes of each kind.
