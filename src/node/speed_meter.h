@@ -4,25 +4,25 @@
 #include <optional>
 
 #include "base/time.h"
+#include "node/cpu_pool.h"
 #include "store/admin.pb.h"
 
 namespace perdure::node {
 
-/// Corrects what a node tells the coordinator for how fast its machine really is.
+/// Tells the coordinator how full a node's cores are, and what each of its shards costs there.
 ///
 /// The node's own CPU time is shared among its shards by their records, so the same work weighs
-/// more on a slow machine. A volume shard also weighs for its servers. Cores count only for the
-/// part of their time that a hypervisor does not take.
+/// more on a slow machine. Its servers' is shared among its volume shards in the same way.
 class SpeedMeter {
  public:
-  /// Running totals. The last two are the host's, in any one unit.
+  /// Running totals.
   struct Sample {
     Instant at;
     Duration node_cpu{};
-    std::uint64_t busy = 0;
-    std::uint64_t stolen = 0;
+    Duration servers_cpu{};
+    CpuPool pool;
   };
-  [[nodiscard]] static Sample sample_host(Instant now);
+  [[nodiscard]] static Sample sample_host(Instant now, Duration servers_cpu = {});
 
   /// `reply` has the node's nominal size, its replicas, and what their programs use.
   void correct(const Sample& sample, store::AdminReply& reply);
@@ -34,9 +34,7 @@ class SpeedMeter {
   /// These two are by shard.
   std::map<std::uint64_t, std::uint64_t> heads_;
   std::map<std::uint64_t, double> cores_;
-  /// Of the host's time lately.
-  double busy_ = 0;
-  double stolen_ = 0;
+  std::optional<store::CpuStatus> cpu_;
 };
 
 }  // namespace perdure::node

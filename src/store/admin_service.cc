@@ -44,11 +44,15 @@ void AdminService::drop(std::uint64_t number) {
 void AdminService::handle_first(std::uint64_t number) {
   Client& asker = clients_.at(number);
   asker.wants_stop |= asker.requests.front().quiesce();
+  if (!asker.requests.front().notes().empty()) notes_ = asker.requests.front().notes();
   handler_(asker.requests.front(), [this, number](const AdminReply& reply) {
     const auto found = clients_.find(number);
     if (found == clients_.end()) return;
     Client& client = found->second;
-    client.link->send(reply.SerializeAsString());
+    AdminReply extra;
+    if (client.requests.front().wants_notes()) extra.set_notes(notes_);
+    // Two messages in a row are read as one.
+    client.link->send(reply.SerializeAsString() + extra.SerializeAsString());
     client.requests.pop_front();
     if (!client.requests.empty()) handle_first(number);
   });

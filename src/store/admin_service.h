@@ -38,6 +38,7 @@ class AdminService {
   Handler handler_;
   std::function<void()> on_stop_abandoned_;
   std::uint64_t accepted_ = 0;
+  std::string notes_;
   std::map<std::uint64_t, Client> clients_;
   Hold service_;
 };

@@ -82,6 +82,7 @@ DiskStatus DiskRoom::status() const {
   status.set_state(is_full() ? DiskStatus::FULL : is_low() ? DiskStatus::LOW : DiskStatus::OK);
   status.set_size_bytes(level_.disk.size_bytes);
   status.set_room_bytes(room_bytes());
+  status.set_held_bytes(blob_bytes_ + log_bytes_);
   return status;
 }
 
