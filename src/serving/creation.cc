@@ -199,9 +199,10 @@ class Creation {
 }  // namespace
 
 VolumeId draw_volume(const site::Site& site, const site::Part& server) {
-  const auto is_at_home = volumes_at_home(site, *server.machine);
+  const ShardId shard = deal_volume_shard(site, server);
+  const volumes::Layout layout = volumes::Layout::after(site.shard_count);
   for (;;) {
-    if (const VolumeId volume = VolumeId::random(); is_at_home(volume)) return volume;
+    if (const VolumeId volume = VolumeId::random(); layout.shard_of(volume) == shard) return volume;
   }
 }
 

@@ -11,7 +11,7 @@ enum class Mode : std::uint8_t {
   done,
 };
 
-/// A fresh ID, whose shard is at home on the server's machine if any is.
+/// A fresh ID, whose shard is the one that `deal_volume_shard` gives.
 [[nodiscard]] VolumeId draw_volume(const site::Site& site, const site::Part& server);
 
 /// What a listed server's part does before it opens its folder. One with no data there asks what

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <ranges>
 #include <set>
 #include <sstream>
 
@@ -10,19 +11,24 @@
 namespace perdure::serving {
 namespace {
 
+using ShardsAtHome = std::map<std::string, std::set<ShardId>>;
+
+/// By machine, the volume shards that a new site places there.
+ShardsAtHome shards_at_home(const volumes::Layout& layout, const site::Site& site) {
+  std::map<NodeId, std::string> machines;
+  for (const coordinator::NodePlace& place : site.node_places()) machines[place.id] = place.machine;
+  ShardsAtHome shards;
+  for (std::uint64_t number = 0; number < layout.count; ++number) {
+    const ShardId shard{layout.first_shard + number};
+    shards[machines.at(layout.homes[layout.first_home_of(shard)].first)].insert(shard);
+  }
+  return shards;
+}
+
 std::function<bool(VolumeId)> volumes_at_home(const std::shared_ptr<const volumes::Layout>& layout,
                                               const site::Site& site,
                                               const site::Machine& machine) {
-  std::set<NodeId> nodes;
-  for (const coordinator::NodePlace& place : site.node_places()) {
-    if (place.machine == machine.name) nodes.insert(place.id);
-  }
-  std::set<ShardId> shards;
-  for (std::uint64_t number = 0; number < layout->count; ++number) {
-    const ShardId shard{layout->first_shard + number};
-    if (nodes.contains(layout->homes[layout->first_home_of(shard)].first)) shards.insert(shard);
-  }
-  return [layout, shards = std::move(shards)](VolumeId volume) {
+  return [layout, shards = shards_at_home(*layout, site)[machine.name]](VolumeId volume) {
     return shards.empty() || shards.contains(layout->shard_of(volume));
   };
 }
@@ -57,6 +63,43 @@ std::shared_ptr<const volumes::Layout> volume_layout(const site::Site& site) {
 std::function<bool(VolumeId)> volumes_at_home(const site::Site& site,
                                               const site::Machine& machine) {
   return volumes_at_home(volume_layout(site), site, machine);
+}
+
+ShardId deal_volume_shard(const site::Site& site, const site::Part& server) {
+  const auto layout = volume_layout(site);
+  ShardsAtHome at_home = shards_at_home(*layout, site);
+  std::vector<const site::Part*> servers;
+  for (const site::Part& part : site.parts) {
+    if (part.name == server.name) {
+      servers.push_back(&server);
+    } else if (site::is_server(part.kind) && part.kind != site::Kind::proxy) {
+      servers.push_back(&part);
+    }
+  }
+  if (site.find(server.name) == nullptr) servers.push_back(&server);
+  const std::size_t share = (servers.size() + layout->count - 1) / layout->count;
+
+  std::map<ShardId, std::size_t> counts;
+  for (std::uint64_t number = 0; number < layout->count; ++number) {
+    counts[ShardId{layout->first_shard + number}] = 0;
+  }
+  const auto count_of = [&](ShardId shard) { return counts.at(shard); };
+  std::vector<const site::Part*> rest;
+  for (const site::Part* one : servers) {
+    const std::set<ShardId>& own = at_home[one->machine->name];
+    const auto emptiest = std::ranges::min_element(own, {}, count_of);
+    if (emptiest == own.end() || count_of(*emptiest) == share) {
+      rest.push_back(one);
+      continue;
+    }
+    if (one == &server) return *emptiest;
+    ++counts[*emptiest];
+  }
+  for (auto one = rest.begin();; ++one) {
+    const ShardId emptiest = std::ranges::min(std::views::keys(counts), {}, count_of);
+    if (*one == &server) return emptiest;
+    ++counts[emptiest];
+  }
 }
 
 void use_volume_shards(const site::Context& context, const site::Part& part,
