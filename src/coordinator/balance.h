@@ -13,27 +13,35 @@ namespace perdure::coordinator {
 struct Amount {
   double memory_bytes = 0;
   double cores = 0;
-  /// Of a use: the part of `cores` that was measured, and is no allowance.
-  double busy_cores = 0;
+
+  Amount& operator+=(Amount other);
 };
+
+[[nodiscard]] Amount amount_of(const store::Resources& resources);
 
 /// Each node's size and each shard's use, as the surveys have told them.
 struct Census {
   /// A use is an average over about `span`, or longer for the cores, so that a burst moves nothing.
   void observe(const Survey& survey, Instant now, Duration span);
+  [[nodiscard]] Amount use_of(const ShardView& shard) const;
+
+  struct Use {
+    Amount mean;
+    int surveys = 0;
+  };
 
   std::map<NodeId, Amount> sizes;
-  std::map<std::uint64_t, Amount> uses;
+  std::map<std::uint64_t, Use> uses;
   Instant observed_at;
 };
 
 /// How full the nodes would be with each shard at a given home.
 ///
-/// A node's pressure is the share of its memory or of its cores that its shards take, whichever is
-/// more, over that of the whole site. Beside its use, each shard takes an equal part of a quarter
-/// of the site. So an idle site is spread by size, and small differences of use move nothing. Nor
-/// does any use of cores that leaves half of a node's idle, since no process then waits for one. If
-/// any node's size is unknown, shards are only counted.
+/// Each shard takes an equal part of a quarter of the site's memory and cores, and the memory that
+/// it uses. A node's pressure is the share of either that its shards take, whichever is more, over
+/// that of the whole site. So a site is spread by size, and small differences of use move nothing.
+/// Nor does any use of a node's first quarter of memory. What shards use of the cores is left to
+/// Headroom. If any node's size is unknown, shards are only counted.
 class Balance {
  public:
   /// `homes` is indexed by shard. Only `nodes` have a pressure, or count towards the site's.
@@ -51,14 +59,16 @@ class Balance {
  private:
   struct Tank {
     Amount size;
-    Amount taken;
+    int shards = 0;
+    double used_bytes = 0;
   };
 
-  [[nodiscard]] double pressure(NodeId node, Amount change, double sign) const;
+  [[nodiscard]] double share_of(const Tank& tank) const;
+  [[nodiscard]] double pressure(NodeId node, int more_shards, double more_bytes) const;
 
   std::map<NodeId, Tank> tanks_;
   Amount allowance_;
-  std::vector<Amount> weights_;
+  std::vector<double> used_bytes_;
   double site_share_ = 1;
 };
 

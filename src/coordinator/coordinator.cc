@@ -17,6 +17,30 @@ constexpr Duration watch_gap_max = 3 * election_term;
 constexpr Duration node_patience = 1s;
 constexpr Duration creation_patience = 3s;
 constexpr Duration pause_min = 2ms;
+constexpr std::size_t note_keepers = 3;
+
+std::optional<Notes> latest_notes(const Survey& survey, const NodeAdmin::Replies& replies) {
+  std::optional<Notes> latest;
+  for (const NodeId node : survey.answered) {
+    Notes notes;
+    if (!notes.ParseFromString(replies.at(node)->notes()) || notes.round() == 0) continue;
+    if (!latest || notes.round() > latest->round()) latest = std::move(notes);
+  }
+  return latest;
+}
+
+/// In different racks, as far as that goes.
+std::map<NodeId, std::string> entrust(const Notes& notes, const Survey& survey,
+                                      const Terrain& terrain) {
+  std::map<NodeId, std::string> kept;
+  Nodes keepers;
+  for (const NodeId node : survey.answered) {
+    if (keepers.size() == note_keepers || !terrain.fits(node, keepers)) continue;
+    keepers.push_back(node);
+    kept[node] = notes.SerializeAsString();
+  }
+  return kept;
+}
 
 bool all_answered(const NodeAdmin::Replies& replies, const store::ShardConfig& config) {
   return std::ranges::all_of(members_of(config), [&](NodeId node) {
@@ -109,15 +133,24 @@ void Coordinator::begin_round() {
     if (std::exchange(is_elected_, elected) != elected) {
       spdlog::info(elected ? "elected" : "no longer elected");
     }
-    // How long a node has been away is known only to one who has kept watching. But a coordinator
-    // whose link flaps may keep its lease, and would get nothing done if it started afresh each
-    // time.
+    // Another may have watched since. But a coordinator whose link flaps may keep its lease, and
+    // knows more than its notes say.
     if (loop_.now() - elected_at_ > watch_gap_max) steward_.reset();
     if (!elected) return end_round(held ? Result<>{} : std::unexpected(held.error()));
     elected_at_ = loop_.now();
-    if (!steward_) steward_.emplace(options_.patience);
-    nodes_.ask_all({}, node_patience, [this](const Replies& replies) { on_replies(replies); });
+    nodes_.ask_each(survey_requests(), node_patience,
+                    [this](const Replies& replies) { on_replies(replies); });
   }));
+}
+
+NodeAdmin::Requests Coordinator::survey_requests() const {
+  NodeAdmin::Requests requests;
+  for (const auto& [node, address] : options_.roll.addresses) {
+    store::AdminRequest& request = requests[node];
+    request.set_wants_notes(!steward_);
+    if (steward_ && notes_.contains(node)) request.set_notes(notes_.at(node));
+  }
+  return requests;
 }
 
 void Coordinator::end_round(const Result<>& outcome) {
@@ -284,8 +317,14 @@ void Coordinator::write(StoredPlan stored) {
 void Coordinator::tend(const Survey& survey, const Replies& replies, StoredPlan stored,
                        std::string obstacle) {
   const Coordinator::Roll& roll = options_.roll;
-  Steward::Advice advice = steward_->advise(survey, Terrain(roll.places, exclusions_.retired),
-                                            loop_.now(), exclusions_.quarantined);
+  const Terrain terrain(roll.places, exclusions_.retired);
+  if (!steward_) {
+    steward_.emplace(options_.patience);
+    if (const auto notes = latest_notes(survey, replies))
+      steward_->recall(*notes, survey, loop_.now());
+  }
+  Steward::Advice advice = steward_->advise(survey, terrain, loop_.now(), exclusions_.quarantined);
+  notes_ = entrust(steward_->notes(loop_.now()), survey, terrain);
   for (const NodeId node : survey.answered) {
     for (const std::uint64_t unknown : replies.at(node)->unknown_nodes()) {
       const auto address = roll.addresses.find(NodeId{unknown});

@@ -11,8 +11,8 @@
 namespace perdure::coordinator {
 
 /// Stands for election. While elected, it places a new site's shards and creates them, and from
-/// then on passes a Steward's proposals to their owners. It keeps nothing of its own, and two that
-/// both think that they are elected do no harm.
+/// then on passes a Steward's proposals to their owners. It keeps nothing of its own but notes,
+/// and two that both think that they are elected do no harm.
 ///
 /// Creating a shard lets its replicas start empty, which would be wrong for a node that has lost
 /// its disk, and the control store may have been wiped or rolled back too. So each round first
@@ -55,6 +55,7 @@ class Coordinator {
   using Replies = NodeAdmin::Replies;
 
   void begin_round();
+  [[nodiscard]] NodeAdmin::Requests survey_requests() const;
   void end_round(const Result<>& outcome);
   void on_replies(const Replies& replies);
   Result<> on_plan(StoredPlan stored, const Replies& replies);
@@ -71,8 +72,10 @@ class Coordinator {
   std::optional<Roll> next_roll_;
   NodeAdmin nodes_;
   bool is_elected_ = false;
-  /// From its election until it has been out of office for a few terms.
+  /// From its first survey until it has been out of office for a few terms.
   std::optional<Steward> steward_;
+  /// The steward's latest, for these nodes to keep.
+  std::map<NodeId, std::string> notes_;
   Instant elected_at_;
   /// What the plan said when it was last read.
   bool all_created_ = false;

@@ -12,9 +12,13 @@ void NodeAdmin::set_nodes(std::map<NodeId, io::Address> nodes) {
 
 void NodeAdmin::ask_all(const store::AdminRequest& request, Duration patience, Done done) {
   Requests requests;
-  for (const auto& [node, address] : nodes_) {
+  for (const auto& [node, address] : nodes_) requests.emplace(node, request);
+  ask_each(requests, patience, std::move(done));
+}
+
+void NodeAdmin::ask_each(const Requests& requests, Duration patience, Done done) {
+  for (const auto& [node, request] : requests) {
     if (!links_.contains(node)) dial(node);
-    requests.emplace(node, request);
   }
   ask_again(requests, patience, std::move(done));
 }

@@ -28,6 +28,8 @@ class NodeAdmin {
 
   /// `done` is called when every node has answered or failed, or else after `patience`.
   void ask_all(const store::AdminRequest& request, Duration patience, Done done);
+  /// The same, with a request for each.
+  void ask_each(const Requests& requests, Duration patience, Done done);
 
   /// The same, but it never dials. So a request can reach only the boot of the node that answered
   /// in the last round.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <optional>
 #include <set>
 #include <tuple>
@@ -14,6 +15,19 @@ namespace {
 
 /// How many nodes are spares of one home's shards.
 constexpr std::size_t pool_size = 6;
+/// Machines that follow each other in site.toml tend to have like loads, as when the busiest
+/// servers come first. So from this size on, a node's neighbour is this part of the way round. It
+/// is the golden section, which keeps any run of machines furthest apart.
+constexpr std::size_t nodes_to_stride_min = 16;
+constexpr double stride_share = 0.382;
+
+/// Steps of this length meet every seat once.
+std::size_t stride_among(std::size_t seats) {
+  if (seats < nodes_to_stride_min) return 1;
+  auto stride = static_cast<std::size_t>(stride_share * static_cast<double>(seats));
+  while (std::gcd(stride, seats) != 1) ++stride;
+  return stride;
+}
 
 /// A node, with its names turned into numbers, and what it has been given so far.
 struct Seat {
@@ -62,7 +76,7 @@ std::ptrdiff_t count_sharing(const std::vector<Seat>& seats, const Members& memb
 }
 
 /// The cheapest seat that may join `members`, or that follows the home among them if `or_a_member`.
-/// Ties go to the nearest after the home.
+/// Ties go to the fewest strides after the home.
 std::optional<std::size_t> choose(const std::vector<Seat>& seats, const Members& members,
                                   bool or_a_member, auto cost) {
   const auto full_cost = [&](std::size_t seat) {
@@ -71,8 +85,9 @@ std::optional<std::size_t> choose(const std::vector<Seat>& seats, const Members&
                       cost(seats[seat], is_member));
   };
   std::optional<std::size_t> best;
+  const std::size_t stride = stride_among(seats.size());
   for (std::size_t step = 1; step < seats.size(); ++step) {
-    const std::size_t seat = (members.front() + step) % seats.size();
+    const std::size_t seat = (members.front() + step * stride) % seats.size();
     const bool may_be_chosen = count_sharing(seats, members, seat, &Seat::domain) == 0 ||
                                (or_a_member && std::ranges::count(members, seat) > 0);
     if (may_be_chosen && (!best || full_cost(seat) < full_cost(*best))) best = seat;

@@ -65,8 +65,8 @@ std::optional<Rehoming::Move> Rehoming::best_move(NodeId giver,
     if (pressure > limit) return;
     const double cost =
         handicap + pressure + std::max(pressure, balance_.pressure_without(giver, candidate.shard));
-    if (best && cost >= least_cost) return;
-    if (auto members = with_home(candidate.members, taker)) {
+    if ((best && cost >= least_cost) || !consents_(candidate.shard, taker)) return;
+    if (auto members = with_home(candidate.members, taker, terrain_, replicas_)) {
       best = {candidate.shard, std::move(*members)};
       least_cost = cost;
     }
@@ -83,13 +83,13 @@ bool Rehoming::may_take(const Candidate& candidate, NodeId node) const {
          nodes_.contains(node);
 }
 
-/// A newcomer displaces the fullest of the members that would make room for it.
-std::optional<Nodes> Rehoming::with_home(Nodes members, NodeId home) {
+std::optional<Nodes> with_home(Nodes members, NodeId home, const Terrain& terrain,
+                               std::map<NodeId, Replicas>& replicas) {
   if (std::ranges::count(members, home) == 0) {
     Nodes leavers = members;
-    std::erase_if(leavers, [&](NodeId one) { return !terrain_.fits(home, without(members, one)); });
+    std::erase_if(leavers, [&](NodeId one) { return !terrain.fits(home, without(members, one)); });
     if (leavers.empty()) return std::nullopt;
-    const auto fullness = [&](NodeId node) { return replicas_[node].count; };
+    const auto fullness = [&](NodeId node) { return replicas[node].count; };
     std::ranges::replace(members, std::ranges::max(leavers, {}, fullness), home);
   }
   std::iter_swap(members.begin(), std::ranges::find(members, home));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -15,6 +16,10 @@ struct Replicas {
   int count = 0;
   int arriving = 0;
 };
+
+/// `members` with another home. A newcomer displaces the fullest of those that would make room.
+[[nodiscard]] std::optional<Nodes> with_home(Nodes members, NodeId home, const Terrain& terrain,
+                                             std::map<NodeId, Replicas>& replicas);
 
 /// Chooses shards that are to have another home, so that the pressures come closer. Each move
 /// lowers the higher of two pressures, so while uses stay the same no shard ever moves back.
@@ -34,14 +39,18 @@ class Rehoming {
     Nodes members;
   };
 
+  /// Whether a shard may have that node as its home now.
+  using Consent = std::function<bool(std::uint64_t shard, NodeId)>;
+
   /// Only `nodes` give or take.
   Rehoming(const Terrain& terrain, const std::set<NodeId>& nodes, const std::set<NodeId>& roomy,
-           Balance balance, std::map<NodeId, Replicas> replicas)
+           Balance balance, std::map<NodeId, Replicas> replicas, Consent consents)
       : terrain_(terrain),
         nodes_(nodes),
         roomy_(roomy),
         balance_(std::move(balance)),
-        replicas_(std::move(replicas)) {}
+        replicas_(std::move(replicas)),
+        consents_(std::move(consents)) {}
 
   /// Relieves the nodes under most pressure first, each of one shard at most.
   [[nodiscard]] std::vector<Move> choose(const std::vector<Candidate>& candidates,
@@ -53,13 +62,13 @@ class Rehoming {
                                               const std::vector<const Candidate*>& candidates,
                                               const Nodes& outsiders);
   [[nodiscard]] bool may_take(const Candidate& candidate, NodeId node) const;
-  [[nodiscard]] std::optional<Nodes> with_home(Nodes members, NodeId home);
 
   const Terrain& terrain_;
   const std::set<NodeId>& nodes_;
   const std::set<NodeId>& roomy_;
   Balance balance_;
   std::map<NodeId, Replicas> replicas_;
+  Consent consents_;
 };
 
 }  // namespace perdure::coordinator

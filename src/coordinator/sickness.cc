@@ -27,7 +27,7 @@ void Sickness::observe(const Survey& survey, const Terrain& terrain,
     records_.try_emplace(place.id, Record{.catching_up_since = now});
     if (const auto crawl = crawl_of(place.id, symptoms, now)) crawls[place.id] = crawl;
   }
-  if (crawls.size() * 2 >= survey.answered.size()) crawls.clear();
+  if (crawls.size() * 2 >= survey.answered.size() || survey.is_in_upheaval()) crawls.clear();
 
   std::vector<std::ptrdiff_t> counts;
   for (auto& [node, record] : records_) {
@@ -109,7 +109,7 @@ std::optional<store::Ailment> Sickness::diagnose(const Record& record) const {
 }
 
 store::Quarantine Sickness::review(const store::Quarantine& present, const Terrain& terrain,
-                                   Instant now) {
+                                   bool may_add_crawler, Instant now) {
   store::Quarantine wanted;
   const std::size_t room = terrain.nodes_to_spare();
   for (auto& [node, record] : records_) {
@@ -118,7 +118,7 @@ store::Quarantine Sickness::review(const store::Quarantine& present, const Terra
       if (record.sick_at) record = {.catching_up_since = now};
       continue;
     }
-    // A new coordinator does not know for how long it has been well.
+    // After a restart of the site, nobody knows for how long it has been well.
     record.sick_at = record.sick_at.value_or(now);
     if (now - *record.sick_at < quarantine_spans * patience_ && wanted.size() < room) {
       wanted[node] = present.at(node);
@@ -126,9 +126,55 @@ store::Quarantine Sickness::review(const store::Quarantine& present, const Terra
   }
   for (const auto& [node, record] : records_) {
     if (wanted.size() == room || present.contains(node)) continue;
-    if (const auto ailment = diagnose(record)) wanted[node] = *ailment;
+    const std::optional<store::Ailment> ailment = diagnose(record);
+    if (!ailment) continue;
+    if (*ailment != store::FLAPPING) {
+      if (!may_add_crawler || (added_crawler_at_ && now - *added_crawler_at_ < patience_ / 2))
+        continue;
+      added_crawler_at_ = now;
+    }
+    wanted[node] = *ailment;
   }
   return wanted;
+}
+
+bool Sickness::is_crawling(NodeId node) const {
+  return records_.contains(node) && records_.at(node).crawled >= patience_ / 4;
+}
+
+void Sickness::save(Notes& notes, Ages ages) const {
+  for (const auto& [node, record] : records_) {
+    if (record.drop_outs.empty() && record.crawled == Duration{} && !record.sick_at) continue;
+    Notes::Node& noted = (*notes.mutable_nodes())[node.value()];
+    for (const auto& [began, ended] : record.drop_outs) {
+      Notes::DropOut& drop_out = *noted.add_drop_outs();
+      drop_out.set_began_ms(ages.of(began));
+      drop_out.set_ended_ms(ages.of(ended));
+    }
+    noted.set_is_out(record.is_out);
+    noted.set_crawled_for_ms(record.crawled / 1ms);
+    noted.set_crawl(record.crawl);
+    if (record.sick_at) noted.set_sick_ms(ages.of(*record.sick_at));
+    if (record.catching_up_since)
+      noted.set_catching_up_since_ms(ages.of(*record.catching_up_since));
+  }
+}
+
+void Sickness::recall(const Notes& notes, Ages ages) {
+  for (const auto& [node, noted] : notes.nodes()) {
+    if (noted.drop_outs().empty() && noted.crawled_for_ms() == 0 && !noted.has_sick_ms()) continue;
+    Record& record = records_[NodeId{node}];
+    for (const Notes::DropOut& one : noted.drop_outs()) {
+      record.drop_outs.push_back({ages.instant(one.began_ms()), ages.instant(one.ended_ms())});
+    }
+    record.is_out = noted.is_out() && !record.drop_outs.empty();
+    record.crawled = 1ms * noted.crawled_for_ms();
+    record.crawl = noted.crawl();
+    if (noted.has_sick_ms()) record.sick_at = ages.instant(noted.sick_ms());
+    if (noted.has_catching_up_since_ms()) {
+      record.catching_up_since = ages.instant(noted.catching_up_since_ms());
+    }
+  }
 }
 
 }  // namespace perdure::coordinator

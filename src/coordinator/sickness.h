@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "coordinator/notes.h"
 #include "coordinator/symptoms.h"
 
 namespace perdure::coordinator {
@@ -20,14 +21,21 @@ class Sickness {
   /// drop-outs that are too short for a survey to meet.
   void observe(const Survey& survey, const Terrain& terrain, const std::set<NodeId>& deposed,
                Instant now);
-  /// The nodes that are to be in quarantine from now on, given those that are.
+  /// The nodes that are to be in quarantine from now on, given those that are. One that only crawls
+  /// is added if `may_add_crawler`, and then alone: the site must first show that it can carry
+  /// that.
   [[nodiscard]] store::Quarantine review(const store::Quarantine& present, const Terrain& terrain,
-                                         Instant now);
+                                         bool may_add_crawler, Instant now);
 
   /// It keeps dropping out, so that one more drop-out is no news.
   [[nodiscard]] bool is_unsteady(NodeId node) const;
   /// For how long it was away in its recent drop-outs together.
   [[nodiscard]] Duration absence_of(NodeId node) const;
+  /// It has been slow for a while, so a replica that is built there may never keep up.
+  [[nodiscard]] bool is_crawling(NodeId node) const;
+
+  void save(Notes& notes, Ages ages) const;
+  void recall(const Notes& notes, Ages ages);
 
  private:
   struct DropOut {
@@ -62,6 +70,7 @@ class Sickness {
   /// The median node's count.
   std::ptrdiff_t usual_drop_outs_ = 0;
   std::optional<Instant> observed_at_;
+  std::optional<Instant> added_crawler_at_;
 };
 
 }  // namespace perdure::coordinator

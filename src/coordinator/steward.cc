@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/hash.h"
+#include "coordinator/busy_servers.h"
+#include "coordinator/disk_forecast.h"
 #include "coordinator/rehoming.h"
 #include "coordinator/spare_choice.h"
 
@@ -12,6 +15,24 @@ namespace {
 /// How many replicas a node may be building at once.
 constexpr int repairs_per_node = 4;
 constexpr int moves_per_node = 1;
+/// The site builds one replica at a time for every so many nodes, and a part of that unless it is
+/// quiet. Urgent repairs go past this, and leave the less for the rest.
+constexpr std::size_t nodes_per_build = 4;
+constexpr std::size_t builds_min = 8;
+constexpr std::size_t crawl_divisor = 4;
+/// A replica that takes longer is stuck or huge, and must not hold up the others.
+constexpr Duration build_time_max = 2min;
+/// A repair waits for quiet for at most this many times Patience::repair.
+constexpr int repair_spans_max = 5;
+/// After a restart, balance waits for this many times Patience::calm.
+constexpr int calm_spans_after_restart = 2;
+/// A shard that uses less is not worth a pause.
+constexpr double shed_cores_min = 0.005;
+constexpr std::size_t sheds_per_round_min = 2;
+/// The placement of a new site is sought only if at most one shard in this many would then move
+/// between nodes that both have their share.
+constexpr std::ptrdiff_t shards_per_needless_move = 8;
+constexpr std::ptrdiff_t needless_moves_min = 2;
 /// A round pauses at most one shard in this many, so that no percentile of the site's calls shows
 /// it.
 constexpr std::size_t shards_per_pause = 200;
@@ -45,27 +66,49 @@ Nodes replacing(Nodes nodes, NodeId leaver, NodeId newcomer) {
   return nodes;
 }
 
+/// Null unless a change is under way that has yet to count on it.
+std::optional<NodeId> newcomer_of(const ShardView& shard) {
+  if (shard.config().next().empty()) return std::nullopt;
+  const NodeId last = store::participants(shard.config()).back();
+  return store::is_voter(shard.config(), last) ? std::nullopt : std::optional(last);
+}
+
+std::uint64_t digest_of(const std::set<NodeId>& answered,
+                        const std::map<std::uint64_t, std::uint64_t>& ballots) {
+  std::uint64_t digest = 0;
+  for (const NodeId node : answered) digest = hash64(node.value(), digest);
+  for (const auto& [shard, ballot] : ballots) digest = hash64(ballot, digest);
+  return digest;
+}
+
 }  // namespace
 
 /// The decisions of one survey. The loads include what is under way, and what it has decided.
 class Steward::Round {
  public:
-  Round(Steward& steward, const Survey& survey, const Terrain& terrain, Instant now)
+  Round(Steward& steward, const Survey& survey, const Terrain& terrain, Weather weather,
+        Instant now)
       : steward_(steward),
         survey_(survey),
         terrain_(terrain),
+        weather_(weather),
         now_(now),
         pauses_left_(std::max<std::size_t>(1, survey.shards.size() / shards_per_pause)),
-        repairs_left_(std::max(repairs_per_round_min, survey.shards.size() / shards_per_repair)) {
+        repairs_left_(std::max(repairs_per_round_min, survey.shards.size() / shards_per_repair)),
+        builds_left_(std::max(builds_min, terrain.places().size() / nodes_per_build) /
+                     (weather == Weather::quiet ? 1 : crawl_divisor)) {
     for (const ShardView& shard : survey.shards) {
       const auto& config = shard.config();
       const auto& coming = config.next().empty() ? config.members() : config.next();
       count(Nodes(coming.begin(), coming.end()), members_of(config), 1);
     }
+    for (const auto& [shard, since] : steward.building_since_) {
+      if (now - since < build_time_max) --builds_left_;
+    }
   }
 
   Advice decide() {
-    std::vector<const ShardView*> sound;
+    Shards sound;
     for (const ShardView& shard : survey_.shards) {
       if (!shard.owner) continue;
       if (shard.status.changing()) {
@@ -76,7 +119,22 @@ class Steward::Round {
         sound.push_back(&shard);
       }
     }
-    if (!is_calm()) return std::move(advice_);
+    const Duration since_restart = steward_.since_restart(now_);
+    if (since_restart >= steward_.patience_.calm && !survey_.is_in_upheaval()) relieve(sound);
+    if (since_restart >= calm_spans_after_restart * steward_.patience_.calm &&
+        steward_.is_calm(survey_, now_)) {
+      balance(std::move(sound));
+    }
+    return std::move(advice_);
+  }
+
+ private:
+  using Shards = std::vector<const ShardView*>;
+
+  /// How much a new replica is needed.
+  enum class Need : std::uint8_t { balance, repair, urgent };
+
+  void balance(Shards sound) {
     // Not before the site is calm, as it takes long for a large one.
     if (std::exchange(steward_.places_, terrain_.places()) != terrain_.places() ||
         steward_.ideal_.size() != survey_.shards.size()) {
@@ -91,30 +149,24 @@ class Steward::Round {
     });
     if (is_repairing_ &&
         now_ - steward_.disturbed_at_ < steward_.patience_.repair + repair_time_max) {
-      return std::move(advice_);
+      return;
     }
     std::erase_if(sound, [&](const ShardView* shard) {
       if (!shard->status.ailing().empty()) return true;
+      if (busy_.is_warm(*shard)) {
+        keep_apart(*shard);
+        return true;
+      }
       return seeks_ideal(*shard) ? approach_ideal(*shard) : even_out_replicas(*shard);
     });
     even_out_homes(sound);
-    return std::move(advice_);
   }
 
- private:
   void count(const Nodes& members, const Nodes& present, int sign) {
     for (const NodeId node : members) {
       loads_[node].count += sign;
       if (std::ranges::count(present, node) == 0) loads_[node].arriving += sign;
     }
-  }
-
-  [[nodiscard]] bool is_calm() const {
-    const bool is_recovering =
-        survey_.recovering &&
-        now_ - std::max(steward_.recovered_at_, steward_.disturbed_at_) < recovery_time_max;
-    return now_ - steward_.disturbed_at_ >= steward_.patience_.calm && !is_recovering &&
-           std::ranges::all_of(survey_.shards, [](const auto& s) { return s.owner.has_value(); });
   }
 
   [[nodiscard]] bool is_away_for(NodeId node, Duration duration) const {
@@ -152,6 +204,11 @@ class Steward::Round {
     const Nodes present = members_of(shard.config());
     count(present, present, -1);
     count(members, present, 1);
+    for (const NodeId node : members) {
+      if (std::ranges::count(present, node) > 0) continue;
+      --builds_left_;
+      disks_.note_arrival(node, shard);
+    }
     store::ShardConfig& wanted = *advice_.requests[*shard.owner].add_propose();
     wanted.set_shard(shard.config().shard());
     wanted.set_version(shard.config().version());
@@ -163,22 +220,58 @@ class Steward::Round {
     }
   }
 
+  /// Whether it could ever take a replica of that shard, as things are.
+  [[nodiscard]] bool has_room(NodeId node, const ShardView& shard) const {
+    return survey_.can_take_more(node) && disks_.can_hold(node, shard);
+  }
+
+  /// Whether a replica that is only for balance may be begun there now. It replaces a sound one.
+  [[nodiscard]] bool may_build(NodeId node, const ShardView& shard) {
+    return builds_left_ > 0 && loads_[node].arriving < moves_per_node && is_well(node) &&
+           steward_.headroom_.has_spare(node) && !steward_.sickness_.is_crawling(node) &&
+           !has_failed(shard, node) && disks_.holds_easily(node, shard);
+  }
+
   /// The running node that best joins `others`, if it is not too busy just now. A spare that holds
   /// the log comes first, and a suspect is the last resort.
-  std::optional<NodeId> choose_newcomer(const ShardView& shard, const Nodes& others,
-                                        int arriving_max) {
+  std::optional<NodeId> choose_newcomer(const ShardView& shard, const Nodes& others, Need need,
+                                        const std::function<bool(NodeId)>& is_barred = {}) {
+    if (need != Need::urgent && builds_left_ <= 0) return std::nullopt;
     Nodes candidates = terrain_.candidates(others);
     std::erase_if(candidates, [&](NodeId node) {
-      return !survey_.can_take_more(node) || store::takes_part(shard.config(), node) ||
-             has_failed(shard, node);
+      return store::takes_part(shard.config(), node) || (is_barred && is_barred(node)) ||
+             (need == Need::balance ? !may_build(node, shard)
+                                    : !has_room(node, shard) || has_failed(shard, node));
     });
     const auto best = std::ranges::min_element(candidates, {}, [&](NodeId node) {
-      return std::tuple(steward_.is_suspect(node), !shard.replicas.contains(node),
-                        terrain_.count_in_rack_of(node, others), survey_.low.contains(node),
-                        survey_.drained.contains(node), loads_[node].count, loads_[node].arriving);
+      const bool is_slow =
+          !steward_.headroom_.has_spare(node) || steward_.sickness_.is_crawling(node);
+      return std::tuple(steward_.is_suspect(node), is_slow && !shard.status.needs_spares(),
+                        !shard.replicas.contains(node), terrain_.count_in_rack_of(node, others),
+                        survey_.low.contains(node), survey_.drained.contains(node),
+                        loads_[node].count, loads_[node].arriving);
     });
-    if (best == candidates.end() || loads_[*best].arriving >= arriving_max) return std::nullopt;
+    if (best == candidates.end() || loads_[*best].arriving >= repairs_per_node) return std::nullopt;
     return *best;
+  }
+
+  [[nodiscard]] static Need need_of(const ShardView& shard) {
+    return shard.is_one_loss_from_stopping() ? Need::urgent : Need::repair;
+  }
+
+  [[nodiscard]] bool must_wait(const ShardView& shard) const {
+    return weather_ == Weather::rough && !shard.is_one_loss_from_stopping();
+  }
+
+  /// Its disk is running out, and the shard's sound members have far more.
+  [[nodiscard]] bool is_outgrown(NodeId newcomer, const ShardView& shard) const {
+    const auto room_of = [&](NodeId node) {
+      return survey_.disks.contains(node) ? survey_.disks.at(node).room_bytes() : 0;
+    };
+    return (survey_.low.contains(newcomer) || survey_.full.contains(newcomer)) &&
+           std::ranges::all_of(members_of(shard.config()), [&](NodeId member) {
+             return terrain_.may_hold(member) && room_of(member) / 2 > room_of(newcomer);
+           });
   }
 
   void call_off_if_hopeless(const ShardView& shard) {
@@ -187,10 +280,12 @@ class Steward::Round {
     const auto is_here = [&](NodeId node) {
       return !is_away_for(node, steward_.patience_.repair / 4);
     };
-    const NodeId last = store::participants(config).back();
+    const std::optional<NodeId> newcomer = newcomer_of(shard);
+    const bool is_too_small = newcomer && is_outgrown(*newcomer, shard);
+    if (is_too_small) steward_.copy_failures_.note(shard, *newcomer, now_);
     const bool lacks_newcomer =
-        !store::is_voter(config, last) && (!is_here(last) || !terrain_.may_hold(last) ||
-                                           shard.is_failing(last) || survey_.full.contains(last));
+        newcomer && (!is_here(*newcomer) || !terrain_.may_hold(*newcomer) || is_too_small ||
+                     shard.is_failing(*newcomer) || survey_.full.contains(*newcomer));
     const store::DecidingSet next{.members = Nodes(config.next().begin(), config.next().end())};
     if (lacks_newcomer || (shard.status.needs_spares() && !next.has_majority(is_here))) {
       propose(shard, members_of(config), {});
@@ -204,6 +299,14 @@ class Steward::Round {
       return !shard.is_ailing(node) && !shard.lacks_copies(node);
     };
     if (!set.has_majority(is_ready)) return false;
+    // Spares that are only sick are better than a change in rough weather.
+    if (weather_ == Weather::rough && shard.config().spares_size() == store::spares_max &&
+        shard.status.unready_spares().empty() &&
+        std::ranges::all_of(store::spares(shard.config()), [&](NodeId node) {
+          return survey_.can_take_more(node) && terrain_.may_hold(node);
+        })) {
+      return false;
+    }
     const Nodes spares = spare_choice_.choose(shard, set.members);
     if (std::ranges::is_permutation(spares, store::spares(shard.config()))) return false;
     propose(shard, set.members, spares);
@@ -219,6 +322,10 @@ class Steward::Round {
       const bool may_leave = !shard.status.needs_spares() || shard.is_ailing(member);
       if (terrain_.is_retired(member) && may_leave && replace(shard, member)) return true;
       if (!is_lost(shard, member)) continue;
+      if (must_wait(shard) || (need_of(shard) != Need::urgent && builds_left_ <= 0)) {
+        is_repairing_ = true;
+        return false;
+      }
       // One that runs on its spares cannot wait, and they have its data already.
       const bool takes_turn = !shard.status.needs_spares();
       if (takes_turn && repairs_left_ == 0) return true;
@@ -228,7 +335,7 @@ class Steward::Round {
     }
     if (members.size() > terrain_.members_possible()) return drop_surplus(shard);
     if (members.size() == terrain_.members_possible()) return replace_sick(shard);
-    const auto newcomer = choose_newcomer(shard, members, repairs_per_node);
+    const auto newcomer = choose_newcomer(shard, members, need_of(shard));
     if (!newcomer) return false;
     members.push_back(*newcomer);
     propose(shard, members);
@@ -238,11 +345,12 @@ class Steward::Round {
   /// A sick member is better than none, so it leaves only for a sound newcomer. While it keeps up,
   /// it also leaves the spare racks to any member that does not.
   bool replace_sick(const ShardView& shard) {
+    if (must_wait(shard)) return false;
     const Nodes members = members_of(shard.config());
     for (const NodeId member : members) {
       if (!is_sick(member) && !steward_.copy_failures_.is_to_leave(shard, member)) continue;
       if (!shard.is_ailing(member) && !shard.status.ailing().empty()) continue;
-      const auto newcomer = choose_newcomer(shard, without(members, member), repairs_per_node);
+      const auto newcomer = choose_newcomer(shard, without(members, member), need_of(shard));
       if (!newcomer || steward_.is_suspect(*newcomer)) continue;
       propose(shard, replacing(members, member, *newcomer));
       return true;
@@ -273,7 +381,7 @@ class Steward::Round {
   bool replace(const ShardView& shard, NodeId leaver) {
     const Nodes members = members_of(shard.config());
     const Nodes others = without(members, leaver);
-    if (const auto newcomer = choose_newcomer(shard, others, repairs_per_node)) {
+    if (const auto newcomer = choose_newcomer(shard, others, need_of(shard))) {
       Nodes next = replacing(members, leaver, *newcomer);
       // A shard that has left its home already stays where it is, or it would pause once more.
       const auto owner = std::ranges::find(next, *shard.owner);
@@ -286,8 +394,7 @@ class Steward::Round {
       propose(shard, others);
       return true;
     }
-    if (std::ranges::none_of(candidates,
-                             [&](NodeId node) { return survey_.can_take_more(node); })) {
+    if (std::ranges::none_of(candidates, [&](NodeId node) { return has_room(node, shard); })) {
       advice_.obstacle = fmt::format(
           "the replicas of node-{} wait for it: no running node with room is in a {} that their "
           "shards lack",
@@ -296,15 +403,25 @@ class Steward::Round {
     return false;
   }
 
-  bool hand_back(const ShardView& shard) {
+  /// Whether that member could run it.
+  [[nodiscard]] bool may_own(NodeId node, const ShardView& shard) const {
+    return is_well(node) && terrain_.may_hold(node) && !shard.lacks_copies(node) &&
+           !shard.is_failing(node) &&
+           std::ranges::count(shard.status.standing_last(), node.value()) == 0;
+  }
+
+  bool hand_back(const ShardView& shard) { return hand_back(shard, pauses_left_); }
+
+  /// Says if it is to go home, now or in a later round.
+  bool hand_back(const ShardView& shard, std::size_t& pauses_left) {
     const NodeId home{shard.config().members(0)};
-    if (home == shard.owner || !is_well(home) || !terrain_.may_hold(home) ||
-        shard.lacks_copies(home) || shard.is_failing(home) ||
-        std::ranges::count(shard.status.standing_last(), home.value()) > 0) {
+    const Headroom& headroom = steward_.headroom_;
+    if (home == shard.owner || !may_own(home, shard) ||
+        (headroom.is_short(home) && !headroom.is_short(*shard.owner))) {
       return false;
     }
-    if (pauses_left_ == 0 || !receivers_.insert(home).second) return true;
-    --pauses_left_;
+    if (pauses_left == 0 || !receivers_.insert(home).second) return true;
+    --pauses_left;
     store::HandOver& wish = *advice_.requests[*shard.owner].add_hand_over();
     wish.set_shard(shard.config().shard());
     wish.set_heir(home.value());
@@ -312,28 +429,118 @@ class Steward::Round {
     return true;
   }
 
+  /// Takes shards off the nodes that are short of CPU time, the fullest first. Each gets a new home
+  /// in one round, and goes there in the next.
+  void relieve(Shards& sound) {
+    Headroom& headroom = steward_.headroom_;
+    const auto calmer = std::ranges::stable_partition(
+        sound, [&](const ShardView* shard) { return headroom.is_short(*shard->owner); });
+    Shards strained(sound.begin(), calmer.begin());
+    std::ranges::stable_sort(strained, std::greater{}, [&](const ShardView* shard) {
+      return std::pair(headroom.load(*shard->owner), use_of(*shard).cores);
+    });
+    std::size_t sheds_left = std::max(sheds_per_round_min, pauses_left_);
+    std::size_t pauses_left = sheds_left;
+    for (const ShardView* shard : strained) {
+      const NodeId home = home_of(*shard);
+      if (headroom.is_short(home) || !hand_back(*shard, pauses_left)) {
+        if (sheds_left == 0 || !headroom.must_shed(*shard->owner) || !shed(*shard)) continue;
+        --sheds_left;
+      }
+      std::erase(sound, shard);
+    }
+  }
+
+  /// The more of its latest and its usual.
+  [[nodiscard]] Amount use_of(const ShardView& shard) const {
+    Amount use = steward_.census_.use_of(shard);
+    use.cores = std::max(use.cores, amount_of(shard.status.use()).cores);
+    return use;
+  }
+
+  /// To the emptiest member that has room, or else to a node that must first copy it.
+  bool shed(const ShardView& shard) {
+    Headroom& headroom = steward_.headroom_;
+    const Amount use = use_of(shard);
+    if (use.cores < shed_cores_min) return false;
+    const Nodes members = members_of(shard.config());
+    const auto lacks_room = [&](NodeId node) {
+      return !headroom.may_relieve(node, *shard.owner, use);
+    };
+    Nodes takers = without(members, *shard.owner);
+    std::erase_if(takers, [&](NodeId node) { return !may_own(node, shard) || lacks_room(node); });
+    if (takers.empty() && shard.status.ailing().empty() && builds_left_ > 0) {
+      takers = terrain_.candidates({});
+      std::erase_if(takers, [&](NodeId node) {
+        return store::takes_part(shard.config(), node) || lacks_room(node) ||
+               !may_build(node, shard);
+      });
+    }
+    std::ranges::stable_sort(takers, {}, [&](NodeId node) { return headroom.load(node); });
+    for (const NodeId taker : takers) {
+      const std::optional<Nodes> next = with_home(members, taker, terrain_, loads_);
+      if (!next) continue;
+      headroom.note_shed(*shard.owner, taker, use);
+      propose(shard, *next);
+      return true;
+    }
+    return false;
+  }
+
+  [[nodiscard]] bool may_settle(const ShardView& shard, NodeId home) const {
+    return home == home_of(shard) ||
+           steward_.headroom_.may_settle(home, *shard.owner, use_of(shard));
+  }
+
+  void keep_apart(const ShardView& shard) {
+    const Headroom& headroom = steward_.headroom_;
+    if (home_of(shard) != shard.owner || pauses_left_ == 0) return;
+    const auto may_be_home = [&](NodeId node) {
+      return may_own(node, shard) && headroom.may_relieve(node, *shard.owner, use_of(shard));
+    };
+    const auto choose = [&](const Nodes& others) {
+      return choose_newcomer(shard, others, Need::balance,
+                             [&](NodeId node) { return busy_.holds_one(node); });
+    };
+    const std::optional<Nodes> members = busy_.step_apart(shard, {may_be_home, choose});
+    if (!members) return;
+    if (members->front() != shard.owner) --pauses_left_;
+    propose(shard, *members);
+  }
+
   [[nodiscard]] Nodes ideal_of(const ShardView& shard) const {
     return members_of(steward_.ideal_.at(shard.config().shard()));
   }
 
   /// Only a new site's placement has fixed partners and evenly spread successors. A site that has
-  /// been repaired is still close to that, and a large one that has grown is not.
+  /// been repaired is still close to that, and one that has grown is not.
   [[nodiscard]] bool is_ideal_in_reach() const {
     std::size_t replicas = 0;
     std::size_t in_place = 0;
+    // By node, the shards that would come to it, and those that would leave.
+    std::map<NodeId, std::pair<int, int>> traffic;
     for (const ShardView& shard : survey_.shards) {
-      for (const NodeId node : ideal_of(shard)) {
+      const Nodes ideal = ideal_of(shard);
+      for (const NodeId node : ideal) {
         if (!is_well(node)) return false;
         ++replicas;
         in_place += store::takes_part(shard.config(), node) ? 1 : 0;
       }
+      if (ideal.front() == home_of(shard)) continue;
+      ++traffic[ideal.front()].first;
+      ++traffic[home_of(shard)].second;
     }
-    return in_place * 3 >= replicas * 2;
+    int needless = 0;
+    for (const auto& [node, moves] : traffic) needless += std::min(moves.first, moves.second);
+    return in_place * 3 >= replicas * 2 &&
+           needless <=
+               std::max(needless_moves_min, std::ssize(survey_.shards) / shards_per_needless_move);
   }
 
   /// A shard that a misfit has or should have goes where the balance wants it instead.
   [[nodiscard]] bool seeks_ideal(const ShardView& shard) const {
-    return !may_go_anywhere(shard) && !steward_.misfits_.roomy.contains(home_of(shard));
+    return !may_go_anywhere(shard) && !steward_.misfits_.roomy.contains(home_of(shard)) &&
+           may_settle(shard, ideal_of(shard).front()) && !busy_.is_warm(shard);
   }
 
   [[nodiscard]] bool may_go_anywhere(const ShardView& shard) const {
@@ -374,8 +581,7 @@ class Steward::Round {
       if (std::ranges::count(ideal, leaver) > 0 || (pauses && pauses_left_ == 0)) continue;
       const Nodes others = without(members, leaver);
       const auto newcomer = std::ranges::find_if(ideal, [&](NodeId node) {
-        return terrain_.fits(node, others) && loads_[node].arriving < moves_per_node &&
-               !has_failed(shard, node);
+        return terrain_.fits(node, others) && may_build(node, shard);
       });
       if (newcomer == ideal.end()) continue;
       if (pauses) --pauses_left_;
@@ -403,8 +609,8 @@ class Steward::Round {
       const int enough = is_crowded(leaver) ? INT32_MAX : load - std::max(2, load / 8);
       if (least_load() >= enough || (leaver == shard.owner && pauses_left_ == 0)) continue;
       const Nodes others = without(members, leaver);
-      const auto newcomer = choose_newcomer(shard, others, moves_per_node);
-      if (!newcomer || !is_well(*newcomer) || loads_[*newcomer].count >= enough) continue;
+      const auto newcomer = choose_newcomer(shard, others, Need::balance);
+      if (!newcomer || loads_[*newcomer].count >= enough) continue;
       if (terrain_.may_hold(leaver) && terrain_.count_in_rack_of(*newcomer, others) >
                                            terrain_.count_in_rack_of(leaver, others)) {
         continue;
@@ -430,7 +636,7 @@ class Steward::Round {
 
   /// A later round hands each shard to its new home. Those that may go only to their ideal home or
   /// a roomy node are the ones that `approach_ideal` would bring back from anywhere else.
-  void even_out_homes(const std::vector<const ShardView*>& movable) {
+  void even_out_homes(const Shards& movable) {
     std::vector<Rehoming::Candidate> candidates;
     for (const ShardView* shard : movable) {
       if (home_of(*shard) != shard->owner) continue;
@@ -438,19 +644,30 @@ class Steward::Round {
       if (!may_go_anywhere(*shard)) candidates.back().rightful_home = ideal_of(*shard).front();
     }
     const std::set<NodeId> nodes = well_nodes();
-    Rehoming rehoming(terrain_, nodes, steward_.misfits_.roomy, balance_of(nodes, home_of), loads_);
+    const auto consents = [&](std::uint64_t number, NodeId node) {
+      const ShardView& shard = survey_.shards[number];
+      return may_settle(shard, node) &&
+             (store::takes_part(shard.config(), node) || may_build(node, shard));
+    };
+    Rehoming rehoming(terrain_, nodes, steward_.misfits_.roomy, balance_of(nodes, home_of), loads_,
+                      consents);
     for (const auto& [shard, members] : std::move(rehoming).choose(candidates, pauses_left_)) {
-      propose(survey_.shards[shard], members);
+      // Those before it may have used up the budget.
+      if (consents(shard, members.front())) propose(survey_.shards[shard], members);
     }
   }
 
   Steward& steward_;
   const Survey& survey_;
   const Terrain& terrain_;
+  Weather weather_;
   Instant now_;
   std::size_t pauses_left_;
   std::size_t repairs_left_;
-  /// Some lost member is being replaced.
+  std::ptrdiff_t builds_left_;
+  DiskForecast disks_{survey_};
+  BusyServers busy_{survey_, steward_.census_};
+  /// Some lost member is being replaced, or waits for that.
   bool is_repairing_ = false;
   bool is_ideal_in_reach_ = false;
   std::map<NodeId, Replicas> loads_;
@@ -468,25 +685,95 @@ Steward::Advice Steward::advise(const Survey& survey, const Terrain& terrain, In
   quarantined_ = quarantined;
   if (!is_cut_off(survey, terrain)) observe(survey, terrain, now);
   census_.observe(survey, now, patience_.calm);
+  headroom_.observe(survey, terrain, census_, now);
+  ++round_;
   if (terrain.places().empty()) return {};
-  Advice advice = Round(*this, survey, terrain, now).decide();
+  const Weather weather = judge_weather(survey, now);
+  Advice advice = Round(*this, survey, terrain, weather, now).decide();
   // The lists that most nodes keep may be later than those of a control store that was rolled back.
   const bool hears_most = survey.answered.size() > survey.silent.size();
-  advice.quarantined = hears_most ? sickness_.review(quarantined, terrain, now) : quarantined;
+  // A slow node still carries some of the load.
+  const bool may_add_crawler = weather != Weather::rough && !headroom_.is_site_short();
+  advice.quarantined =
+      hears_most ? sickness_.review(quarantined, terrain, may_add_crawler, now) : quarantined;
   return advice;
+}
+
+bool Steward::is_calm(const Survey& survey, Instant now) const {
+  const bool is_recovering = (survey.recovering || survey.is_in_upheaval()) &&
+                             now - std::max(recovered_at_, disturbed_at_) < recovery_time_max;
+  return now - disturbed_at_ >= patience_.calm && !is_recovering &&
+         std::ranges::all_of(survey.shards, [](const auto& s) { return s.owner.has_value(); });
+}
+
+Steward::Weather Steward::judge_weather(const Survey& survey, Instant now) {
+  const bool is_quiet = is_calm(survey, now) && !headroom_.is_site_short() &&
+                        since_restart(now) >= calm_spans_after_restart * patience_.calm;
+  if (is_quiet || !quiet_at_) quiet_at_ = now;
+  if (is_quiet) return Weather::quiet;
+  return now - *quiet_at_ >= repair_spans_max * patience_.repair ? Weather::overdue
+                                                                 : Weather::rough;
+}
+
+Notes Steward::notes(Instant now) const {
+  const Ages ages{now};
+  Notes notes;
+  notes.set_round(round_);
+  notes.set_digest(digest_of(answered_, ballots_));
+  notes.set_disturbed_ms(ages.of(disturbed_at_));
+  if (restarted_at_) notes.set_restarted_ms(ages.of(*restarted_at_));
+  notes.set_recovered_ms(ages.of(recovered_at_));
+  notes.set_quiet_ms(ages.of(quiet_at_.value_or(now)));
+  auto& nodes = *notes.mutable_nodes();
+  for (const auto& [node, since] : away_since_)
+    nodes[node.value()].set_away_since_ms(ages.of(since));
+  for (const auto& [node, at] : unwell_at_) {
+    if (now - at < patience_.calm) nodes[node.value()].set_unwell_ms(ages.of(at));
+  }
+  headroom_.save(notes, ages);
+  sickness_.save(notes, ages);
+  copy_failures_.save(notes, ages);
+  return notes;
+}
+
+void Steward::recall(const Notes& notes, const Survey& survey, Instant now) {
+  const Ages ages{now};
+  round_ = notes.round();
+  answered_ = survey.answered;
+  for (const ShardView& shard : survey.shards) {
+    if (shard.owner) ballots_[shard.config().shard()] = shard.status.ballot();
+  }
+  const bool is_as_it_was = notes.digest() == digest_of(answered_, ballots_);
+  disturbed_at_ = is_as_it_was ? ages.instant(notes.disturbed_ms()) : now;
+  if (notes.has_restarted_ms()) restarted_at_ = ages.instant(notes.restarted_ms());
+  recovered_at_ = ages.instant(notes.recovered_ms());
+  quiet_at_ = ages.instant(notes.quiet_ms());
+  for (const auto& [node, noted] : notes.nodes()) {
+    if (noted.has_away_since_ms()) away_since_[NodeId{node}] = ages.instant(noted.away_since_ms());
+    if (noted.has_unwell_ms()) unwell_at_[NodeId{node}] = ages.instant(noted.unwell_ms());
+  }
+  headroom_.recall(notes, ages);
+  sickness_.recall(notes, ages);
+  copy_failures_.recall(notes, ages);
 }
 
 void Steward::observe(const Survey& survey, const Terrain& terrain, Instant now) {
   Nodes changed;
   std::ranges::set_symmetric_difference(answered_, survey.answered, std::back_inserter(changed));
   answered_ = survey.answered;
-  if (!survey.recovering) recovered_at_ = now;
+  if (!survey.recovering && !survey.is_in_upheaval()) recovered_at_ = now;
   if (!std::ranges::all_of(changed, std::bind_front(&Steward::is_suspect, this))) {
     disturbed_at_ = now;
   }
   std::erase_if(away_since_, [&](const auto& entry) { return survey.can_write(entry.first); });
   for (const NodeId node : survey.drained) unwell_at_[node] = now;
-  for (const ShardView& shard : survey.shards) {
+  for (std::size_t number = 0; number < survey.shards.size(); ++number) {
+    const ShardView& shard = survey.shards[number];
+    if (newcomer_of(shard)) {
+      building_since_.emplace(number, now);
+    } else {
+      building_since_.erase(number);
+    }
     for (const NodeId node : store::participants(shard.config())) {
       if (!survey.can_write(node)) {
         away_since_.emplace(node, now);
@@ -501,11 +788,14 @@ void Steward::observe(const Survey& survey, const Terrain& terrain, Instant now)
 
 std::set<NodeId> Steward::observe_owners(const Survey& survey, Instant now) {
   std::set<NodeId> deposed;
+  std::size_t interrupted = 0;
   for (const ShardView& shard : survey.shards) {
+    if (!shard.owner && shard.status.head_index() > 0) ++interrupted;
     if (!shard.owner) continue;
     const store::ShardStatus& status = shard.status;
     const std::uint64_t last = std::exchange(ballots_[shard.config().shard()], status.ballot());
     if (last == status.ballot()) continue;
+    if (status.has_former_owner()) ++interrupted;
     const auto heir = heirs_.extract(shard.config().shard());
     if (!heir.empty() && heir.mapped() == shard.owner) continue;
     const NodeId former{status.former_owner()};
@@ -513,6 +803,7 @@ std::set<NodeId> Steward::observe_owners(const Survey& survey, Instant now) {
     if (has_changed && !status.inherited()) deposed.insert(former);
     if (!has_changed || !is_suspect(former)) disturbed_at_ = now;
   }
+  if (2 * interrupted > survey.shards.size()) restarted_at_ = now;
   return deposed;
 }
 

@@ -6,6 +6,7 @@
 #include "base/time.h"
 #include "coordinator/balance.h"
 #include "coordinator/copy_failures.h"
+#include "coordinator/headroom.h"
 #include "coordinator/sickness.h"
 #include "coordinator/survey.h"
 #include "coordinator/terrain.h"
@@ -29,12 +30,28 @@ class Steward {
   [[nodiscard]] Advice advise(const Survey& survey, const Terrain& terrain, Instant now,
                               const store::Quarantine& quarantined = {});
 
+  [[nodiscard]] Notes notes(Instant now) const;
+  /// Goes on from another's notes. Only before the first advice, which is to be on this survey.
+  void recall(const Notes& notes, const Survey& survey, Instant now);
+
  private:
   class Round;
+
+  /// What the site can bear just now, from the least to the most.
+  enum class Weather : std::uint8_t {
+    rough,    ///< Only what a shard needs to outlive one more loss.
+    overdue,  ///< It has not been quiet for too long, so repairs go on at a crawl.
+    quiet,    ///< It is calm, and has CPU time to spare.
+  };
 
   void observe(const Survey& survey, const Terrain& terrain, Instant now);
   /// Notes which shards have changed hands, and gives the nodes that lost one unasked.
   std::set<NodeId> observe_owners(const Survey& survey, Instant now);
+  [[nodiscard]] Duration since_restart(Instant now) const {
+    return restarted_at_ ? now - *restarted_at_ : Duration::max();
+  }
+  [[nodiscard]] bool is_calm(const Survey& survey, Instant now) const;
+  [[nodiscard]] Weather judge_weather(const Survey& survey, Instant now);
   /// More trouble is expected of it, and does not disturb the site.
   [[nodiscard]] bool is_suspect(NodeId node) const {
     return quarantined_.contains(node) || sickness_.is_unsteady(node);
@@ -45,6 +62,7 @@ class Steward {
   std::vector<store::ShardConfig> ideal_;
   std::vector<NodePlace> places_;
   Census census_;
+  Headroom headroom_;
   Misfits misfits_;
   Sickness sickness_;
   CopyFailures copy_failures_{patience_};
@@ -55,8 +73,14 @@ class Steward {
   std::map<NodeId, Instant> unwell_at_;
   /// When a node that is no suspect last came, went, or lost a shard unasked.
   Instant disturbed_at_;
-  /// When every process had last resumed.
+  /// When most shards last had a new owner or none, as after a restart of the site.
+  std::optional<Instant> restarted_at_;
+  /// When every process had last resumed, and few nodes were troubled.
   Instant recovered_at_;
+  std::optional<Instant> quiet_at_;
+  /// By shard: since when it has been building a replica.
+  std::map<std::uint64_t, Instant> building_since_;
+  std::uint64_t round_ = 0;
   std::set<NodeId> answered_;
   /// By shard: the ballot of its last owner, and who was asked to have it next.
   std::map<std::uint64_t, std::uint64_t> ballots_;

@@ -62,6 +62,16 @@ bool ShardView::is_failing(NodeId node) const {
   return std::ranges::count(status.failing(), node.value()) > 0;
 }
 
+bool ShardView::is_one_loss_from_stopping() const {
+  const auto unsound = std::ranges::count_if(config().members(), [&](std::uint64_t node) {
+    return is_ailing(NodeId{node}) || lacks_copies(NodeId{node});
+  });
+  const bool has_spares =
+      config().spares_size() == store::spares_max && status.unready_spares().empty();
+  const auto size = static_cast<std::size_t>(config().members_size());
+  return size - unsound + (has_spares ? 1 : 0) <= store::quorum_of(size);
+}
+
 std::vector<NodeId> ShardView::lacking_tombstones() const {
   std::vector<NodeId> nodes(config().former().begin(), config().former().end());
   std::erase_if(nodes, [&](NodeId node) {
@@ -90,7 +100,10 @@ Survey::Survey(const NodeAdmin::Replies& replies, std::size_t shard_count)
     for (const std::uint64_t peer : reply->peers()) unreached.try_emplace(NodeId{peer}, node);
     if (reply->disk().state() == store::DiskStatus::FULL) full.insert(node);
     if (reply->disk().state() == store::DiskStatus::LOW) low.insert(node);
+    if (reply->recovering() || reply->is_troubled()) ++unsettled;
+    disks[node] = reply->disk();
     sizes[node] = reply->size();
+    if (reply->cpu().millicores() > 0) cpus[node] = reply->cpu();
     delays[node] = reply->delays();
     for (const store::ShardStatus& status : reply->shards()) {
       if (status.disk_fails() && reply->disk().state() != store::DiskStatus::FULL) {
@@ -137,6 +150,10 @@ void Survey::announce_eras(const std::map<NodeId, io::Address>& addresses,
       }
     }
   }
+}
+
+bool Survey::knows_sizes() const {
+  return std::ranges::all_of(sizes, [](const auto& one) { return one.second.millicores() > 0; });
 }
 
 std::optional<NodeId> Survey::first_missing() const {

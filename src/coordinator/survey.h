@@ -29,6 +29,8 @@ struct ShardView {
   [[nodiscard]] bool is_ailing(NodeId node) const;
   [[nodiscard]] bool lacks_copies(NodeId node) const;
   [[nodiscard]] bool is_failing(NodeId node) const;
+  /// The loss of one more node could stop it: a member is not sound, and no spares make up for two.
+  [[nodiscard]] bool is_one_loss_from_stopping() const;
   /// The former members and spares that showed no current tombstone. Each may have lost its disk,
   /// and would then help an old disk to revive the set that it was in.
   [[nodiscard]] std::vector<NodeId> lacking_tombstones() const;
@@ -45,6 +47,14 @@ struct Survey {
   [[nodiscard]] bool can_take_more(NodeId node) const {
     return can_write(node) && !full.contains(node);
   }
+
+  /// Many nodes are resuming processes, or find their peers late.
+  [[nodiscard]] bool is_in_upheaval() const {
+    return unsettled > 1 && 4 * unsettled > answered.size();
+  }
+
+  /// Not so in a site on one host, unless site.toml gives them.
+  [[nodiscard]] bool knows_sizes() const;
 
   [[nodiscard]] bool awaits_import() const { return volume_shards == 0; }
   [[nodiscard]] bool is_volume_shard(std::size_t number) const {
@@ -85,7 +95,9 @@ struct Survey {
   /// Those whose disk is full, and those where it is nearly so.
   std::set<NodeId> full;
   std::set<NodeId> low;
+  std::map<NodeId, store::DiskStatus> disks;
   std::map<NodeId, store::Resources> sizes;
+  std::map<NodeId, store::CpuStatus> cpus;
   std::map<NodeId, store::Delays> delays;
   /// By their own word or, if they are silent, by any other node's.
   std::set<NodeId> drained;
@@ -100,6 +112,8 @@ struct Survey {
   std::size_t volume_shards = 0;
   /// Some process has yet to resume.
   bool recovering = false;
+  /// How many nodes have such a process, or are troubled.
+  std::size_t unsettled = 0;
 };
 
 }  // namespace perdure::coordinator

@@ -22,12 +22,26 @@ store::Resources resources(double memory_gib, double cores) {
   return made;
 }
 
+/// What a node's figures follow from, beside its shards.
+struct Machine {
+  /// Its shards' uses are this many times what they would be elsewhere.
+  double slowness = 1;
+  /// What other tenants, the kernel and its replicas take.
+  double other_cores = 0;
+  Duration loop_delay = 100us;
+  /// 0 if it is not reported. Each replica takes 1 GiB.
+  std::uint64_t disk_gib = 0;
+  bool is_troubled = false;
+};
+
 class Balancing : public ::testing::Test {
  protected:
-  void make_site(std::size_t nodes, std::size_t rack_count) {
+  void make_site(std::size_t nodes, std::size_t rack_count, bool has_servers = false) {
     racks = rack_count;
     while (places.size() < nodes) add_node();
-    for (const store::ShardConfig& config : place_shards(places, shards_per_node * nodes)) {
+    shard_count = shards_per_node * nodes;
+    for (const store::ShardConfig& config :
+         place_shards(places, shard_count, has_servers ? nodes : 0)) {
       *shards.emplace_back().mutable_config() = config;
       shards.back().set_ballot(1);
       owners.emplace_back(config.members(0));
@@ -36,8 +50,10 @@ class Balancing : public ::testing::Test {
 
   void add_node(const store::Resources& size = resources(8, 2)) {
     const std::size_t node = places.size();
-    places.push_back({NodeId{node}, std::to_string(node), std::to_string(node % racks)});
+    places.push_back(
+        {NodeId{node}, std::to_string(node), std::to_string(node % racks), std::to_string(node)});
     sizes.push_back(size);
+    machines.emplace_back();
   }
 
   void use(std::size_t shard, double memory_gib, double cores) {
@@ -48,7 +64,11 @@ class Balancing : public ::testing::Test {
   int run(int seconds) {
     int requests = 0;
     for (; seconds > 0; --seconds) {
-      const auto advice = steward.advise(survey(), Terrain(places, {}), now += 1s);
+      const auto advice = steward.advise(survey(), Terrain(places, {}), now += 1s, quarantined);
+      quarantined = advice.quarantined;
+      for (store::ShardStatus& shard : shards) {
+        if (shard.changing() && !builds_stall) finish_change(shard);
+      }
       for (const auto& [node, request] : advice.requests) {
         for (const store::ShardConfig& wanted : request.propose()) change(wanted);
         for (const auto& wish : request.hand_over()) hand_over(wish.shard(), NodeId{wish.heir()});
@@ -68,6 +88,48 @@ class Balancing : public ::testing::Test {
     for (std::size_t shard = 0; shard < shards.size(); ++shard) {
       if (owners[shard] == node) hand_over(shard, NodeId{shards[shard].config().members(1)});
     }
+  }
+
+  /// As in a restart of the site, after which each of these has gone to its successor.
+  void restart(const std::set<std::size_t>& displaced) {
+    steward = Steward({});
+    for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+      shards[shard].set_former_owner(owners[shard].value());
+      shards[shard].set_ballot(shards[shard].ballot() + 1);
+      if (displaced.contains(shard)) owners[shard] = NodeId{shards[shard].config().members(1)};
+    }
+  }
+
+  void change_coordinator() {
+    const Notes notes = steward.notes(now);
+    steward = Steward({});
+    // Another machine's clock.
+    steward.recall(notes, survey(), now += 1000h);
+  }
+
+  void use_everywhere(double memory_gib, double cores) {
+    for (std::size_t shard = 0; shard < shards.size(); ++shard) use(shard, memory_gib, cores);
+  }
+
+  [[nodiscard]] int replicas_on(std::size_t node) const {
+    return static_cast<int>(std::ranges::count_if(shards, [&](const store::ShardStatus& shard) {
+      return store::takes_part(shard.config(), NodeId{node});
+    }));
+  }
+
+  [[nodiscard]] int builds_under_way() const {
+    return static_cast<int>(std::ranges::count_if(shards, &store::ShardStatus::changing));
+  }
+
+  /// The part of each node's cores that is wanted.
+  [[nodiscard]] std::vector<double> loads() const {
+    std::vector<double> loads = cores_used();
+    for (std::size_t node = 0; node < loads.size(); ++node) {
+      const Machine& machine = machines[node];
+      loads[node] = (machine.slowness * loads[node] + machine.other_cores) * 1000 /
+                    std::max(1U, sizes[node].millicores());
+    }
+    return loads;
   }
 
   /// By node, over the shards that it owns.
@@ -91,7 +153,12 @@ class Balancing : public ::testing::Test {
   std::size_t racks = 0;
   std::vector<NodePlace> places;
   std::vector<store::Resources> sizes;
+  std::vector<Machine> machines;
+  std::size_t shard_count = 0;
   std::set<NodeId> away;
+  store::Quarantine quarantined;
+  /// Changes with a newcomer stay unfinished.
+  bool builds_stall = false;
   std::vector<store::ShardStatus> shards;
   std::vector<NodeId> owners;
   int pauses = 0;
@@ -101,29 +168,59 @@ class Balancing : public ::testing::Test {
  private:
   Survey survey() const {
     NodeAdmin::Replies replies;
+    const std::vector<double> taken = loads();
     for (const NodePlace& place : places) {
-      *replies[place.id]->mutable_size() = sizes[place.id.value()];
+      const std::size_t node = place.id.value();
+      const Machine& machine = machines[node];
+      store::AdminReply& reply = *replies[place.id];
+      *reply.mutable_size() = sizes[node];
+      reply.mutable_cpu()->set_pool(node);
+      reply.mutable_cpu()->set_millicores(sizes[node].millicores());
+      reply.mutable_cpu()->set_taken_millicores(
+          static_cast<std::uint32_t>(std::min(taken[node], 1.0) * sizes[node].millicores()));
+      reply.mutable_delays()->set_loop_us(machine.loop_delay / 1us);
+      reply.set_is_troubled(machine.is_troubled);
+      if (machine.disk_gib == 0) continue;
+      const std::uint64_t held_gib = replicas_on(node);
+      EXPECT_LT(held_gib, machine.disk_gib) << "the disk of node " << node << " is full";
+      reply.mutable_disk()->set_size_bytes(machine.disk_gib * gib);
+      reply.mutable_disk()->set_held_bytes(held_gib * gib);
+      reply.mutable_disk()->set_room_bytes((machine.disk_gib - held_gib) * gib);
+      if (10 * held_gib > 9 * machine.disk_gib)
+        reply.mutable_disk()->set_state(store::DiskStatus::LOW);
     }
     for (std::size_t shard = 0; shard < shards.size(); ++shard) {
       store::ShardStatus& status = *replies[owners[shard]]->add_shards() = shards[shard];
       status.set_owned(true);
+      if (status.has_use()) {
+        const double slowness = machines[owners[shard].value()].slowness;
+        status.mutable_use()->set_millicores(
+            static_cast<std::uint32_t>(slowness * status.use().millicores()));
+      }
       for (const NodeId node : members_of(status.config())) {
         if (away.contains(node)) status.add_ailing(node.value());
       }
     }
     for (const NodeId node : away) replies[node] = fail(ETIMEDOUT, "no answer");
-    return {replies, shards.size()};
+    return {replies, shard_count};
   }
 
   void change(const store::ShardConfig& wanted) {
-    store::ShardConfig& config = *shards[wanted.shard()].mutable_config();
-    store::ShardConfig step = store::begin_change(config, wanted).value();
-    while (!step.next().empty()) step = store::advance_change(step);
-    config = step;
+    store::ShardStatus& shard = shards[wanted.shard()];
+    *shard.mutable_config() = store::begin_change(shard.config(), wanted).value();
+    shard.set_changing(std::ssize(store::participants(shard.config())) >
+                       shard.config().members_size());
+    if (!builds_stall || !shard.changing()) finish_change(shard);
+  }
+
+  void finish_change(store::ShardStatus& shard) {
+    store::ShardConfig& config = *shard.mutable_config();
+    while (!config.next().empty()) config = store::advance_change(config);
+    shard.set_changing(false);
     std::set<std::size_t> used;
     for (const std::uint64_t node : config.members()) EXPECT_TRUE(used.insert(node % racks).second);
-    if (!store::is_voter(config, owners[wanted.shard()])) {
-      hand_over(wanted.shard(), NodeId{config.members(0)});
+    if (!store::is_voter(config, owners[config.shard()])) {
+      hand_over(config.shard(), NodeId{config.members(0)});
     }
   }
 
@@ -312,6 +409,249 @@ TEST_F(Balancing, ItComesToRestWhateverTheSizesAndUses) {
     }
     ASSERT_NO_FATAL_FAILURE(settle());
   }
+}
+
+TEST_F(Balancing, TwoMachinesThatJoinASmallSiteTakeTheirShareAndNothingElseMoves) {
+  for (const std::size_t nodes : {4, 8, 10, 15}) {
+    SCOPED_TRACE(nodes);
+    places.clear();
+    sizes.clear();
+    machines.clear();
+    shards.clear();
+    owners.clear();
+    steward = Steward({});
+    make_site(nodes, nodes % 5 == 0 ? 5 : 4);
+    run(1);
+    pauses = 0;
+    add_node();
+    add_node();
+
+    settle();
+
+    const double share = static_cast<double>(shards.size()) / static_cast<double>(nodes + 2);
+    EXPECT_THAT(owned(), Each(AllOf(Ge(share - 1.5), Le(share + 1.5))));
+    EXPECT_LE(pauses, 2 * share + 2);
+  }
+}
+
+TEST_F(Balancing, UnevenHostsThatAllHaveRoomMoveNothing) {
+  make_site(60, 10, true);
+  std::minstd_rand random(3);
+  std::lognormal_distribution spread(0.0, 0.3);
+  for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+    use(shard, 0.1 * spread(random), 0.04 * spread(random));
+  }
+  for (std::size_t node = 0; node < places.size(); node += 10) {
+    machines[node] = {.slowness = 2, .other_cores = 0.5};
+  }
+
+  EXPECT_EQ(run(300), 0);
+}
+
+TEST_F(Balancing, NothingMovesJustAfterARestart) {
+  make_site(10, 5);
+  restart({0, 11});
+
+  EXPECT_EQ(run(38), 0);
+  EXPECT_EQ(run(10), 2);
+}
+
+TEST_F(Balancing, ATenthAtHalfSpeedShedWithinSecondsAndOnlyOnce) {
+  make_site(300, 10, true);
+  use_everywhere(0.1, 0.1);
+  for (Machine& machine : machines) machine.other_cores = 0.2;
+  ASSERT_EQ(run(30), 0);
+
+  for (std::size_t node = 0; node < places.size(); node += 11) {
+    machines[node] = {.slowness = 2, .other_cores = 0.4};
+  }
+  ASSERT_GT(std::ranges::max(loads()), 1);
+  run(20);
+
+  EXPECT_THAT(loads(), Each(Le(0.85)));
+  EXPECT_LE(pauses, 28 * 4);
+  EXPECT_EQ(run(400), 0);
+}
+
+TEST_F(Balancing, NoShardGoesBackToAMachineThatWouldShedItAgain) {
+  for (const double slowness : {1.8, 2.5, 5.0}) {
+    SCOPED_TRACE(slowness);
+    if (places.empty()) make_site(10, 5);
+    use_everywhere(0.1, 0.11);
+    machines[3].slowness = slowness;
+
+    run(30);
+
+    EXPECT_THAT(loads(), Each(Le(0.85)));
+    run(600);
+    EXPECT_EQ(run(1200), 0);
+  }
+}
+
+TEST_F(Balancing, AMachineThatIsKeptWaitingShedsThoughItSeemsIdle) {
+  make_site(10, 5);
+  use_everywhere(0.1, 0.05);
+  run(30);
+
+  machines[3].loop_delay = 8ms;
+  run(15);
+
+  EXPECT_EQ(owned()[3], 0);
+  EXPECT_EQ(run(600), 0);
+}
+
+TEST_F(Balancing, ASiteThatIsFullEverywhereMovesNothingAndQuarantinesNone) {
+  make_site(10, 5);
+  use_everywhere(0.1, 0.1);
+  for (Machine& machine : machines) machine.other_cores = 1;
+  machines[3] = {.slowness = 2, .other_cores = 1, .loop_delay = 40ms};
+
+  EXPECT_EQ(run(600), 0);
+  EXPECT_TRUE(quarantined.empty());
+
+  for (Machine& machine : machines) machine.other_cores = 0;
+  run(60);
+  EXPECT_TRUE(quarantined.contains(NodeId{3}));
+}
+
+TEST_F(Balancing, AFullSiteGivesShardsToMachinesThatAreAdded) {
+  make_site(10, 5);
+  use_everywhere(0.1, 0.22);
+  run(60);
+
+  for (int count = 0; count < 5; ++count) add_node();
+  settle();
+
+  EXPECT_THAT(loads(), Each(Le(0.8)));
+  EXPECT_LE(pauses, 32);
+}
+
+TEST_F(Balancing, RepairWaitsForSpareCpuButNotForEver) {
+  make_site(20, 10);
+  for (Machine& machine : machines) machine.other_cores = 1.8;
+  run(30);
+  const int replicas = replicas_on(3);
+
+  lose(NodeId{3});
+  run(240);
+  EXPECT_EQ(replicas_on(3), replicas);
+
+  builds_stall = true;
+  run(60);
+  EXPECT_EQ(builds_under_way(), 2);
+  builds_stall = false;
+  run(60);
+  EXPECT_EQ(replicas_on(3), 0);
+}
+
+TEST_F(Balancing, RepairWaitsWhileManyNodesAreTroubledAndThenKeepsToOneBudget) {
+  make_site(60, 10);
+  run(30);
+  builds_stall = true;
+  lose(NodeId{3});
+  lose(NodeId{13});
+  for (Machine& machine : machines) machine.is_troubled = true;
+
+  run(100);
+  EXPECT_EQ(builds_under_way(), 0);
+
+  for (Machine& machine : machines) machine.is_troubled = false;
+  run(30);
+  EXPECT_EQ(builds_under_way(), 15);
+}
+
+TEST_F(Balancing, AShardThatIsOneLossFromStoppingWaitsForNothing) {
+  // With five racks there are no spares.
+  make_site(20, 5);
+  for (Machine& machine : machines) machine = {.other_cores = 2, .is_troubled = true};
+  builds_stall = true;
+
+  lose(NodeId{3});
+  run(60 + 8);
+
+  EXPECT_GT(builds_under_way(), 20);
+}
+
+TEST_F(Balancing, TheClocksOfRepairBalanceAndQuarantineOutliveTheCoordinator) {
+  make_site(10, 5);
+  const auto run_under_many = [&](int seconds) {
+    for (; seconds > 0; seconds -= 5) {
+      run(5);
+      change_coordinator();
+    }
+  };
+
+  lose(NodeId{3});
+  run_under_many(100);
+  EXPECT_EQ(replicas_on(3), 0);
+
+  away.clear();
+  run_under_many(400);
+  EXPECT_EQ(owned()[3], 8);
+
+  machines[4].loop_delay = 40ms;
+  run_under_many(120);
+  EXPECT_TRUE(quarantined.contains(NodeId{4}));
+  machines[4] = {};
+  run_under_many(850);
+  EXPECT_TRUE(quarantined.empty());
+}
+
+TEST_F(Balancing, NeitherBalanceNorRepairFillsASmallDisk) {
+  make_site(4, 4);
+  for (Machine& machine : machines) machine.disk_gib = 100;
+  run(1);
+  racks = 5;
+  add_node();
+  machines[4].disk_gib = 12;
+
+  settle();
+  EXPECT_THAT(replicas_on(4), AllOf(Ge(4), Le(6)));
+
+  lose(NodeId{0});
+  run(200);
+  EXPECT_EQ(replicas_on(4), 10);
+}
+
+TEST_F(Balancing, AMoveIsCalledOffIfItsNewcomerRunsOutOfRoom) {
+  make_site(4, 4);
+  for (Machine& machine : machines) machine.disk_gib = 100;
+  run(1);
+  racks = 5;
+  add_node();
+  machines[4].disk_gib = 100;
+  while (replicas_on(4) < 10) run(1);
+  builds_stall = true;
+  run(1);
+  ASSERT_EQ(builds_under_way(), 1);
+
+  machines[4].disk_gib = replicas_on(4) + 1;
+  run(2);
+
+  EXPECT_EQ(builds_under_way(), 0);
+}
+
+TEST_F(Balancing, BusyServersAreSetApartWithTheirCopiesAndStayApartAfterARestart) {
+  make_site(15, 5, true);
+  use_everywhere(0.05, 0.03);
+  const std::vector<std::size_t> busy{shard_count + 3, shard_count + 4, shard_count + 5};
+  for (const std::size_t shard : busy) use(shard, 0, 0.5);
+  const auto holders = [&] {
+    std::set<std::uint64_t> nodes;
+    for (const std::size_t shard : busy) {
+      nodes.insert(shards[shard].config().members().begin(),
+                   shards[shard].config().members().end());
+    }
+    return nodes.size();
+  };
+  ASSERT_LT(holders(), 10);
+
+  settle();
+
+  EXPECT_EQ(holders(), 12);
+  EXPECT_LE(pauses, 2);
+  restart({});
+  EXPECT_EQ(run(300), 0);
 }
 
 }  // namespace

@@ -108,6 +108,23 @@ INSTANTIATE_TEST_SUITE_P(Sizes, Placement,
                          ::testing::Values(Size{3, 3}, Size{4, 4}, Size{8, 4}, Size{13, 5},
                                            Size{24, 6}, Size{300, 10}));
 
+TEST(LargePlacement, MachinesThatFollowEachOtherHoldNoCopiesForOneAnother) {
+  std::vector<NodePlace> nodes = make_nodes(300, 10);
+  for (NodePlace& node : nodes) node.rack = fmt::format("rack-{}", node.id.value() % 10);
+  const auto shards = place_shards(nodes, 300 * shards_per_node, 300);
+
+  int shared = 0;
+  for (std::size_t first = 300 * shards_per_node; first + 3 <= shards.size(); ++first) {
+    std::set<std::uint64_t> holders;
+    for (std::size_t shard = first; shard < first + 3; ++shard) {
+      holders.insert(shards[shard].members().begin(), shards[shard].members().end());
+    }
+    shared += 12 - static_cast<int>(holders.size());
+  }
+
+  EXPECT_LT(shared, 100);
+}
+
 TEST(SmallPlacement, WithFewRacksMembersAreOnDifferentMachines) {
   std::vector<NodePlace> nodes = make_nodes(4, 2);
   nodes[1].machine = nodes[0].machine;

@@ -136,6 +136,20 @@ TEST_F(Repair, ALostMachineIsReplacedAfterAMinuteAndGetsItsShareWhenItReturns) {
   EXPECT_GE(owned()[2], 3);
 }
 
+TEST_F(Repair, IsNotPutOffByCoordinatorsThatKeepBeingRestarted) {
+  make_site(5, 5);
+  cut_power(4);
+
+  for (int restarts = 0; restarts < 7; ++restarts) {
+    site->run_for(20s);
+    site->coordinator_host(0).kill();
+    site->coordinator_host(1).kill();
+    site->start_stopped_coordinators();
+  }
+
+  EXPECT_EQ(replicas()[4], 0);
+}
+
 TEST_F(Repair, OfALostMachineBeginsAFewShardsAtATimeAndMovesNoneAgain) {
   make_site(9, 9);
   cut_power(2);
