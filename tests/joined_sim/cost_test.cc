@@ -36,9 +36,9 @@ struct Costs {
 // clang-format off
 //                           store      store copy                      local    node  server
 //                    calls  syncs      bytes sync  packets     bytes packets   wakes   wakes   jobs
-constexpr Costs idle {    0,   100,     56832,  11,    1648,    63452,     35,   1537,    130,   255};
-constexpr Costs light{ 2151,  6868,  19426816,  43,   15009,  5080249,   2194,  35267,   6631,  7263};
-constexpr Costs heavy{20195, 24365, 187131392, 113,   68500, 43696585,  24340, 192944,  45768, 24643};
+constexpr Costs idle {    0,   100,     56832,  11,    1648,    63962,     35,   1537,    130,   255};
+constexpr Costs light{ 2151,  6868,  19426816,  43,   15009,  5080759,   2194,  35267,   6631,  7263};
+constexpr Costs heavy{20195, 24365, 187131392, 113,   68500, 43697095,  24340, 192944,  45768, 24643};
 // clang-format on
 
 using Row = std::array<std::uint64_t, sizeof(Costs) / sizeof(std::uint64_t)>;
