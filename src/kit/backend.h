@@ -97,9 +97,12 @@ class Backend {
   /// is asked for only once it has ended. If it fails, the server must stop.
   using Job = std::function<Result<>()>;
   [[nodiscard]] virtual Job background_upkeep() { return nullptr; }
-  /// In place of `flush`, unless it is null. Operations may wait for it while `is_flushing`, and do
-  /// its work themselves if it has not begun.
+  /// In place of `flush`, unless it gives null: does what needs no wait for the disk, and gives the
+  /// rest. Operations may wait for that while `is_flushing`, and do it themselves if it has not
+  /// begun. A batch must follow it, after which `flush_within` may ask for a further step.
   [[nodiscard]] virtual Job flush_in_background() { return nullptr; }
+  /// A flush that is due may wait for a few more batches.
+  [[nodiscard]] virtual bool may_put_off_flush() const { return false; }
   [[nodiscard]] virtual bool is_flushing() const { return false; }
 
   /// Whether the data may grow, after a commit has found no room. Between transactions.

@@ -91,8 +91,62 @@ TEST_F(Records, AFlushHasEveryObjectWhetherOrNotTheirSyncAheadHasRun) {
   }
 }
 
+TEST_F(Records, AFlushInTheBackgroundSyncsNothingBetweenBatchesAndCountsOnlyOnceItIsSynced) {
+  kit::Backend& backend = writer->backend();
+  const auto write = [&](std::uint64_t object) {
+    ASSERT_THAT(writer->run([&](Database& db) { return db.objects().write(object, 0, "kept"); }),
+                IsOk());
+    commit();
+  };
+  const auto run_empty_batch = [&] {
+    ASSERT_THAT(writer->run([](Database&) { return Result<>(); }), IsOk());
+  };
+  const auto next_step = [&] {
+    const auto sync = std::exchange(fake_disk().sync, nullptr);
+    kit::Backend::Job job = backend.flush_in_background();
+    EXPECT_EQ(fake_disk().syncs, 0);
+    fake_disk().sync = sync;
+    return job;
+  };
+  ASSERT_THAT(backend.flush(), IsOk());
+  const Stamp before = writer->replication().flushed();
+  write(0);
+  const kit::Backend::Job sync_objects = next_step();
+  write(1);
+  EXPECT_EQ(backend.flush_within(), std::nullopt);
+  ASSERT_THAT(sync_objects(), IsOk());
+  write(2);
+  EXPECT_EQ(backend.flush_within(), Duration{});
+
+  const kit::Backend::Job sync_rows = next_step();
+  run_empty_batch();
+  EXPECT_EQ(writer->replication().flushed(), before);
+  ASSERT_THAT(sync_rows(), IsOk());
+  run_empty_batch();
+  EXPECT_EQ(writer->replication().flushed(), log.back().stamp);
+
+  writer.reset();
+  disk.cut_power(serving);
+  EXPECT_THAT(Data::in(serving).objects, ::testing::Each(::testing::StartsWith("kept")));
+}
+
+TEST_F(Records, AFlushWhoseLaterSyncFailsNeverCounts) {
+  ASSERT_THAT(run("INSERT INTO counters VALUES (1, 1)"), IsOk());
+  commit();
+  const Stamp before = writer->replication().flushed();
+  const kit::Backend::Job sync_rows = writer->backend().flush_in_background();
+
+  fake_disk() = {.syncs_fail = true};
+  EXPECT_THAT(sync_rows(), IsError(EIO, "cannot sync"));
+  fake_disk() = {};
+
+  EXPECT_THAT(writer->backend().flush(), IsError(EIO, "cannot sync"));
+  EXPECT_EQ(writer->replication().flushed(), before);
+}
+
 TEST_F(Records, EachCopyHoldsJustWhatWasCommittedThroughRandomFaults) {
   std::minstd_rand random(1);
+  std::minstd_rand steps(2);
   Data committed = writer->data;
   for (int batch = 0; batch < 1500 && !HasFailure(); ++batch) {
     SCOPED_TRACE(batch);
@@ -107,6 +161,10 @@ TEST_F(Records, EachCopyHoldsJustWhatWasCommittedThroughRandomFaults) {
       EXPECT_THAT(writer->backend().flush(), IsOk());
     }
     if (random() % 5 == 0) catch_up(*standby);
+    if (steps() % 2 == 0) {
+      const kit::Backend::Job job = writer->backend().flush_in_background();
+      EXPECT_TRUE(!job || steps() % 3 == 0 || job());
+    }
     if (random() % 20 == 0) {
       EXPECT_THAT(standby->flush(), IsOk());
     }

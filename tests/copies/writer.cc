@@ -165,7 +165,10 @@ void Writer::send(std::vector<kit::Replication::Record>& log) const {
 ObjectDisk::ObjectDisk() {
   fake_disk() = {.sync = [this](int fd) {
     const Path path = fs::read_symlink(fmt::format("/proc/self/fd/{}", fd));
-    if (path.parent_path().filename() == "objects") synced_[path] = read_file(path).value();
+    // A sync ahead may come after its file's removal.
+    if (path.parent_path().filename() == "objects" && fs::exists(path)) {
+      synced_[path] = read_file(path).value();
+    }
     std::erase_if(synced_, [&](const auto& file) {
       return file.first.parent_path() == path && !fs::exists(file.first);
     });

@@ -1,5 +1,6 @@
 #include "kit/sqlite/committed_objects.h"
 
+#include "base/invariant.h"
 #include "io/disk.h"
 #include "kit/sqlite/object_checksums.h"
 
@@ -98,9 +99,11 @@ Result<> CommittedObjects::sync() {
   return files_.sync();
 }
 
-void CommittedObjects::save() {
+void CommittedObjects::save(std::string unsynced) {
+  INVARIANT(unsynced.empty() || backlog_.empty());
+  has_had_backlog_ |= !unsynced.empty();
   if (!has_had_backlog_) return;
-  std::string all;
+  std::string all = std::move(unsynced);
   for (const auto& [object, fields] : backlog_) all += fields;
   if (all.empty()) {
     db_.run("DELETE FROM kit_edits WHERE id = 2");

@@ -13,7 +13,7 @@ namespace perdure::kit::sqlite {
 /// a removal always frees its space.
 ///
 /// An edit that lacks an inode does not hold up a flush either. That saves the backlog as row 2 of
-/// `kit_edits`.
+/// `kit_edits`. So it may the edits that it has not synced, which are a backlog at the next start.
 class CommittedObjects {
  public:
   /// More than a shard's log holds.
@@ -32,8 +32,9 @@ class CommittedObjects {
   Result<std::string> read(std::uint64_t object, std::uint64_t offset, std::size_t size);
   Result<> apply(const Edit& edit);
   Result<> sync();
-  /// In the transaction that follows each `sync`.
-  void save();
+  /// In the transaction that follows each `sync`. If there is no backlog, `unsynced` may have the
+  /// StatementFields of the edits since then.
+  void save(std::string unsynced = {});
 
  private:
   void put_off(const Edit& edit);

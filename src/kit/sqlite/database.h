@@ -212,6 +212,8 @@ class Database {
   /// Moves the main file on, so that no later log fits a copy of it as it is now. Such a mix would
   /// hold the latest commit, and pass for current, beside old copies of the folder's other files.
   Result<> leave_backups_behind();
+  /// While the result lasts, a commit is written and not synced: seal_vfs.h.
+  [[nodiscard]] Hold leave_commit_unsynced();
   /// Makes durable whatever an earlier writer has left in the two logs.
   Result<> sync_logs() const;
   /// For a reader. Begins a transaction that sees just what the main file has, and keeps that file

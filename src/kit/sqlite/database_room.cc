@@ -55,6 +55,8 @@ Result<> shrink_copy(Database& database) {
       !folder.lock_to_fetch()) {
     return database.status();
   }
+  // The last flush may have left its sync for later.
+  TRY(database.sync_logs());
   database.vacuum();
   if (const Result<> done = database.status(); !done && done.error().code == ENOSPC) {
     database.roll_back();

@@ -61,7 +61,7 @@ class Log : public sqlite3_file {
     if (is_at_tail) gathered_.resize(page_end - start_);
     if (const int code = flush(); code != SQLITE_OK) return code;
     if (is_at_tail && page_end > size_) grow(page_end);
-    return inner()->pMethods->xSync(inner(), flags);
+    return flags == only_write ? SQLITE_OK : inner()->pMethods->xSync(inner(), flags);
   }
 
   int truncate(Offset size) {

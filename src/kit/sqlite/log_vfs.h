@@ -16,4 +16,8 @@ namespace perdure::kit::sqlite {
 /// of a stopped server's folder replaces whatever log an earlier copy has left in its place.
 [[nodiscard]] const char* log_vfs();
 
+/// In place of SQLite's flags for a log's `xSync`: the file gets all that was written, and is not
+/// synced.
+inline constexpr int only_write = 0;
+
 }  // namespace perdure::kit::sqlite

@@ -16,6 +16,8 @@ constexpr std::uint64_t block_bytes = ObjectChecksums::block_bytes;
 /// Writes leave so much free, for the database and its logs.
 constexpr std::uint64_t margin_bytes = 1 << 20;
 constexpr std::uint64_t room_bytes_max = 1 << 20;
+/// To write more than this a second time takes as long as a sync.
+constexpr std::size_t straggler_bytes_max = 256 << 10;
 
 std::uint64_t disk_bytes_of(const Edit& edit) {
   return io::round_up(edit.is_allocation ? edit.size : edit.bytes.size(), block_bytes);
@@ -230,6 +232,7 @@ std::shared_future<Result<>> ObjectStore::sync_ahead() {
     ahead_ = std::async(
         std::launch::deferred,
         [files = files_.files().split_off_unsynced()]() mutable { return files.sync(); });
+    stragglers_.emplace();
   }
   return ahead_;
 }
@@ -238,22 +241,37 @@ bool ObjectStore::has_synced_ahead() const {
   return ahead_.valid() && ahead_.wait_for(0s) == std::future_status::ready;
 }
 
-Result<> ObjectStore::sync() {
+bool ObjectStore::may_skip_sync() const {
+  return waiting_.empty() && files_.backlog_bytes() == 0 &&
+         (ahead_.valid() ? has_synced_ahead() && stragglers_ : synced_ahead_ == first_);
+}
+
+Result<std::string> ObjectStore::skip_sync() {
   allocated_bytes_ = {0, allocated_bytes_[0]};
   // One that has failed is kept, and so fails every later sync.
   if (ahead_.valid()) TRY(Result<>(ahead_.get()));
   ahead_ = {};
+  return std::exchange(stragglers_, std::nullopt).value_or("");
+}
+
+Result<> ObjectStore::sync() {
+  TRY(skip_sync());
   synced_ahead_ = first_;
   return files_.sync();
 }
 
 Result<> ObjectStore::settle(std::uint64_t end) {
   for (; first_ < end; ++first_, waiting_.pop_front()) {
-    if (Result<> done = files_.apply(waiting_.front().edit); !done) {
+    const Edit& edit = waiting_.front().edit;
+    if (Result<> done = files_.apply(edit); !done) {
       room_bytes_ = 0;
       return done;
     }
-    forget(waiting_.front().edit);
+    if (stragglers_ && stragglers_->size() + edit.bytes.size() > straggler_bytes_max) {
+      stragglers_.reset();
+    }
+    if (stragglers_) edit.append_to(*stragglers_);
+    forget(edit);
   }
   if (files_.backlog_bytes() > 0) room_bytes_ = 0;
   return {};

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <future>
+#include <optional>
 #include <unordered_map>
 #include <vector>
 
@@ -51,6 +52,11 @@ class ObjectStore final : public Objects {
   /// waits for. Until that, it gives the same one. It is not valid if there is nothing to sync.
   std::shared_future<Result<>> sync_ahead();
   [[nodiscard]] bool has_synced_ahead() const;
+  [[nodiscard]] bool is_syncing_ahead() const { return ahead_.valid() && !has_synced_ahead(); }
+  /// Whether that has left so few edits that a flush can save them, and need not sync.
+  [[nodiscard]] bool may_skip_sync() const;
+  /// If so, in place of `sync`. Gives their StatementFields.
+  Result<std::string> skip_sync();
 
  private:
   struct Waiting {
@@ -82,6 +88,8 @@ class ObjectStore final : public Objects {
   /// It, or an earlier sync, has the edits before that number.
   std::shared_future<Result<>> ahead_;
   std::uint64_t synced_ahead_ = 0;
+  /// While `ahead_` is valid: the edits that the files have taken since, unless those are many.
+  std::optional<std::string> stragglers_;
   /// What the waiting edits may take on the disk.
   std::uint64_t waiting_bytes_ = 0;
   /// So much may be written before the disk is asked again what it has free.

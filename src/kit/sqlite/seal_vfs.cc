@@ -129,6 +129,8 @@ class alignas(8) File : public sqlite3_file {
   sqlite3_file* inner() { return reinterpret_cast<sqlite3_file*>(this + 1); }
   [[nodiscard]] bool is_sealed() const { return main_->is_sealed_; }
 
+  void leave_commits_unsynced(bool leaves) { leaves_unsynced_ = leaves; }
+
   [[nodiscard]] bool lacks_table() const {
     return is_sealed() && table_.reached() != table_.sought();
   }
@@ -145,7 +147,8 @@ class alignas(8) File : public sqlite3_file {
     if (ending.changes.empty()) return inner()->pMethods->xSync(inner(), flags);
     SealTable& table = main_->table_;
     table.prepare(ending.commit, ending.changes);
-    const int code = inner()->pMethods->xSync(inner(), flags);
+    const int code =
+        inner()->pMethods->xSync(inner(), main_->leaves_unsynced_ ? only_write : flags);
     code == SQLITE_OK&& ending.commit ? table.seek(*ending.commit) : table.retract();
     return code;
   }
@@ -328,10 +331,11 @@ class alignas(8) File : public sqlite3_file {
   std::optional<std::uint32_t> announced_;
   Offset end_of_write_ = 0;
   ResetGuard resets_;
-  /// These three are a main file's.
+  /// The rest are a main file's.
   SealTable table_;
   Transaction transaction_;
   bool is_table_synced_ = false;
+  bool leaves_unsynced_ = false;
 };
 
 template <auto method, typename... Args>
@@ -400,6 +404,10 @@ const char* seal_vfs() {
 }
 
 bool is_sealed(sqlite3_file* main) { return File::of(main).is_sealed(); }
+
+void leave_commits_unsynced(sqlite3_file* main, bool leaves) {
+  File::of(main).leave_commits_unsynced(leaves);
+}
 
 bool lacks_seal_table(sqlite3_file* main) { return File::of(main).lacks_table(); }
 

@@ -25,6 +25,10 @@ inline constexpr int seal_bytes = 16;
 /// Of a main file that this VFS has opened, as of the connection's last transaction.
 [[nodiscard]] bool is_sealed(sqlite3_file* main);
 
+/// While this is set, the connection's commits are written and not synced. At most one may be left
+/// so, since the SealTable must never be further ahead of the disk.
+void leave_commits_unsynced(sqlite3_file* main, bool leaves);
+
 /// Whether its pages have seals, and no SealTable checks them.
 [[nodiscard]] bool lacks_seal_table(sqlite3_file* main);
 

@@ -1,5 +1,8 @@
 #include "kit/sqlite/write_behind.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <bit>
 #include <utility>
 
@@ -20,6 +23,19 @@ constexpr std::size_t edit_bytes_per_live_weight = 32;
 /// A background flush, what gathers meanwhile, and one more batch.
 constexpr std::size_t weights_on_a_roomy_disk = 3;
 
+/// The log is opened before it is written, so that the sync hears of any failed write-back.
+Result<std::shared_future<Result<>>> prepare_sync(const Database& database) {
+  const Path path = Path(database.file()) += "-wal";
+  return std::async(std::launch::deferred,
+                    [path, log = TRY(open_file(path, O_RDONLY))]() -> Result<> {
+                      if (::fdatasync(log.get()) == 0) return {};
+                      // Whatever the cause, a later sync may succeed without these pages.
+                      return fail(EIO, "{}",
+                                  fail_errno("cannot sync {}", path.string()).error().message);
+                    })
+      .share();
+}
+
 }  // namespace
 
 WriteBehind::WriteBehind(Database& database, copies::Primary* primary)
@@ -39,6 +55,9 @@ void WriteBehind::begin() {
   // A server that is stopping may begin again over a batch whose record has been written.
   if (written_) std::ignore = commit();
   if (background_ && background_->flush->is_finished()) finish_background();
+  if (pending_sync_.valid() && pending_sync_.wait_for(0s) == std::future_status::ready) {
+    finish_sync();
+  }
   is_in_batch_ = true;
   is_staged_ = false;
   if (const Result<> settled = settle_edits(); !settled && settled.error().code != ENOSPC) {
@@ -183,6 +202,10 @@ bool WriteBehind::is_nearly_full() const {
   return !fits(weight_max_ - weight_max_ / 4, background_.value_or(Background{}));
 }
 
+bool WriteBehind::is_overfull() const {
+  return !is_roomy_ || !fits(2 * weight_max_, background_.value_or(Background{}));
+}
+
 bool WriteBehind::may_log_batch() const {
   if (!db_.watch().pragma().empty() || db_.watch().has_last_row_id()) return false;
   return fits(weight_max_, {}) ||
@@ -263,29 +286,38 @@ void WriteBehind::end_batch() {
   }
 }
 
-void WriteBehind::save_edits() {
+void WriteBehind::save_edits(std::string unsynced) {
   if (objects_.end() > logged_edits_) {
     db_.run("REPLACE INTO kit_edits VALUES (1, ?)", Blob{objects_.encode(logged_edits_)});
   } else if (has_saved_edits_) {
     db_.run("DELETE FROM kit_edits WHERE id = 1");
   }
-  objects_.committed().save();
+  objects_.committed().save(std::move(unsynced));
 }
 
-Result<> WriteBehind::flush() {
-  INVARIANT(primary_ == nullptr || (primary_->is_all_committed() && queue_.size() == logged_));
+Result<> WriteBehind::flush(Sync sync) {
+  INVARIANT(primary_ == nullptr ? sync == Sync::now
+                                : primary_->is_all_committed() && queue_.size() == logged_);
   finish_background();
+  finish_sync();
   second_connection_.reset();
   TRY(db_.status());
   // The commit lets go of the log that has these edits.
-  Result<> synced = settle_edits();
-  if (synced) synced = objects_.sync();
-  if (!synced) db_.fail_with(synced.error());
+  const Result<std::string> unsynced = [&]() -> Result<std::string> {
+    TRY(settle_edits());
+    if (sync == Sync::later && objects_.may_skip_sync()) return objects_.skip_sync();
+    TRY(objects_.sync());
+    return "";
+  }();
+  if (!unsynced) db_.fail_with(unsynced.error());
+  const bool has_unsynced = unsynced && !unsynced->empty();
+  std::shared_future<Result<>> later;
+  if (sync == Sync::later && !db_.lacks_seal_table()) later = prepare_sync(db_).value_or(later);
   open_transaction();
   catch_up(queue_.size());
   std::optional<std::uint64_t> salt;
   is_own_ = true;
-  save_edits();
+  save_edits(unsynced.value_or(""));
   if (primary_ != nullptr) {
     primary_->begin_flush().save(db_);
   } else if (log_.is_used() || (weight_max_ > 0 && !log_.has_started())) {
@@ -293,22 +325,33 @@ Result<> WriteBehind::flush() {
     salt = save_new_salt(db_);
   }
   db_.count_commit();
-  run_own("COMMIT");
+  {
+    const Hold leaving = later.valid() ? db_.leave_commit_unsynced() : Hold();
+    run_own("COMMIT");
+  }
   TRY(db_.status());
 
   if (salt) log_.start_over(*salt);
-  if (primary_ != nullptr) primary_->end_flush();
+  pending_sync_ = std::move(later);
+  if (primary_ != nullptr && !pending_sync_.valid()) primary_->end_flush();
   queue_.drop(queue_.size());
-  has_saved_edits_ = std::exchange(logged_edits_, objects_.end()) < objects_.end();
+  has_saved_edits_ = std::exchange(logged_edits_, objects_.end()) < objects_.end() || has_unsynced;
   logged_ = logged_texts_ = edit_bytes_ = applied_ = visible_ = checked_ = 0;
   is_in_transaction_ = is_in_batch_ = has_direct_changes_ = has_background_failed_ = false;
   make_seal_table_if_due();
   return {};
 }
 
+void WriteBehind::finish_sync() {
+  if (!pending_sync_.valid()) return;
+  const Result<> synced = std::exchange(pending_sync_, {}).get();
+  synced ? primary_->end_flush() : db_.fail_with(synced.error());
+}
+
 // Each try reads the whole database, so they come ever more rarely. A failure is the next batch's.
 void WriteBehind::make_seal_table_if_due() {
   if (db_.lacks_seal_table() && std::has_single_bit(++flushes_without_seal_table_)) {
+    finish_sync();
     is_own_ = true;
     std::ignore = db_.recover_seals();
     is_own_ = false;
@@ -318,13 +361,13 @@ void WriteBehind::make_seal_table_if_due() {
 std::shared_ptr<BackgroundFlush> WriteBehind::flush_in_background() {
   INVARIANT(primary_ == nullptr || primary_->is_all_committed());
   finish_background();
+  finish_sync();
   // A small flush takes less than a second connection does. And calls that have had most of these
   // statements run would wait for them to be run again.
   if (!is_roomy_ || !is_nearly_full() || applied_ > logged_ / 2 || logged_ != queue_.size() ||
       edit_bytes_ > 0 || has_saved_edits_ || has_background_failed_ || !db_.status()) {
     return nullptr;
   }
-  visible_ = std::max(visible_, applied_);
   abandon_transaction();
   std::function<void(Database&)> note;
   if (primary_ != nullptr) {
@@ -360,7 +403,7 @@ void WriteBehind::finish_background() {
 
 void WriteBehind::abandon_transaction() {
   if (std::exchange(is_in_transaction_, false)) run_own("ROLLBACK");
-  applied_ = 0;
+  visible_ = std::max(visible_, std::exchange(applied_, 0));
 }
 
 void WriteBehind::roll_back() {

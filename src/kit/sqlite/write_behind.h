@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <optional>
 #include <unordered_map>
 
@@ -53,13 +54,27 @@ class WriteBehind {
     return logged_ > 0 || edit_bytes_ > 0 || has_saved_edits_;
   }
   [[nodiscard]] bool is_nearly_full() const;
+  /// A Primary's flush should not wait for a few more batches.
+  [[nodiscard]] bool is_overfull() const;
   /// Between batches. It fails as `commit` does.
-  Result<> flush();
+  ///
+  /// A Primary's may leave its syncs for `later`. It then waits for no disk, if its objects have
+  /// been synced ahead, and counts only once `pending_sync` has run.
+  enum class Sync { now, later };
+  Result<> flush(Sync sync = Sync::now);
+  /// Any thread may run it. The next flush waits for it. It is not valid if there is none.
+  [[nodiscard]] std::shared_future<Result<>> pending_sync() const { return pending_sync_; }
+  Result<> await_sync() {
+    finish_sync();
+    return db_.status();
+  }
   /// In its place, if that would pay. Batches then go on, and a statement that must see what it
   /// commits waits for it. Null if none has begun.
   std::shared_ptr<BackgroundFlush> flush_in_background();
   [[nodiscard]] bool is_flushing() const { return background_.has_value(); }
-  /// Just before a flush, which then runs every statement afresh.
+  /// Hands the committed edits to the files.
+  Result<> settle_edits();
+  /// Between batches. Its statements run again when they are next needed.
   void abandon_transaction();
 
  private:
@@ -85,15 +100,14 @@ class WriteBehind {
   [[nodiscard]] bool may_log_batch() const;
   /// If it has found the disk full, its statements are left for the next flush.
   void finish_background();
+  void finish_sync();
   [[nodiscard]] bool logs_all() const { return primary_ != nullptr || db_.has_objects(); }
   bool before_statement(Database::Access access, std::string_view sql);
   Result<> verdict_on(std::string_view sql, bool is_change);
   /// These fail the operation, or else the batch.
   void check_statement(std::string_view sql, bool is_change);
   void check_deferred();
-  /// Hands the committed edits to the files.
-  Result<> settle_edits();
-  void save_edits();
+  void save_edits(std::string unsynced);
   /// A database lacks it after it has been sealed, or after a full disk.
   void make_seal_table_if_due();
   Result<> commit_as_record();
@@ -116,6 +130,7 @@ class WriteBehind {
   bool is_roomy_ = false;
   std::optional<Background> background_;
   std::shared_ptr<BackgroundFlush::Connection> second_connection_;
+  std::shared_future<Result<>> pending_sync_;
   /// The redo log then keeps the segment before, until a flush has succeeded.
   bool has_background_failed_ = false;
   /// How many of the queue's statements are durable in the log, and how many of its texts.
