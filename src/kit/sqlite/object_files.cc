@@ -24,12 +24,25 @@ constexpr std::size_t open_files_max = single_syncs_max + 1;
 /// Past this, a sync is worth a thread.
 constexpr auto quick_sync_time_max = std::chrono::milliseconds(2);
 
-/// Returns an errno, or 0. Syncs that run together share a commit of the file system's journal.
+/// Writes the files' pages, and returns an errno or 0. A file system such as ext4 finds blocks for
+/// them only now, so the first sync's commit of its journal then serves all of these files.
+int write_back(const std::vector<int>& files) {
+  if (files.size() < 2) return 0;
+  for (const unsigned step : {SYNC_FILE_RANGE_WRITE, SYNC_FILE_RANGE_WAIT_AFTER}) {
+    for (const int file : files) {
+      // A failed write that this reports is not reported to the sync again.
+      if (::sync_file_range(file, 0, 0, step) != 0 && errno != ENOSYS) return errno;
+    }
+  }
+  return 0;
+}
+
+/// Returns an errno, or 0. Slow syncs run together, so that they share the disk's flushes.
 int sync_files(const std::vector<int>& files) {
   const auto sync = [](int file) { return ::fdatasync(file) == 0 ? 0 : errno; };
   std::vector<std::future<int>> together;
   bool is_slow = false;
-  int error = 0;
+  int error = write_back(files);
   for (const int file : files) {
     if (is_slow) {
       together.push_back(std::async(sync, file));
@@ -37,7 +50,8 @@ int sync_files(const std::vector<int>& files) {
     }
     const auto began = std::chrono::steady_clock::now();
     error = std::max(error, sync(file));
-    is_slow = std::chrono::steady_clock::now() - began > quick_sync_time_max;
+    is_slow =
+        file != files.front() && std::chrono::steady_clock::now() - began > quick_sync_time_max;
   }
   for (std::future<int>& one : together) error = std::max(error, one.get());
   return error;
@@ -108,6 +122,7 @@ Result<int> ObjectFiles::open(File file, bool may_create) {
   auto opened = open_file(path_of(file), access_);
   if (!opened && opened.error().code == ENOENT) {
     if (!may_create) return -1;
+    are_names_synced_ = false;
     opened = create(file);
   }
   if (open_.size() >= open_files_max) {
@@ -282,7 +297,7 @@ Result<> ObjectFiles::clear(const Edit& edit) {
     TRY(clear({{edit.object, part}, start % part_bytes, end - start}, end % part_bytes == 0));
   }
   // This fails unless it is empty.
-  ::rmdir(anchored(far_folder_of(edit.object)).c_str());
+  if (::rmdir(anchored(far_folder_of(edit.object)).c_str()) == 0) are_names_synced_ = false;
   return {};
 }
 
@@ -290,6 +305,7 @@ Result<> ObjectFiles::clear(const Extent& extent, bool is_truncation) {
   TRY(note_change(extent.file));
   if (is_truncation && extent.offset == 0) {
     open_.erase(extent.file);
+    are_names_synced_ = false;
     if (::unlink(anchored(path_of(extent.file)).c_str()) == 0 || errno == ENOENT) return {};
     return fail_errno("cannot remove it");
   }
@@ -335,6 +351,7 @@ Result<> ObjectFiles::drop_unreadable() {
   }
   if (objects == readable) return {};
   open_.clear();
+  are_names_synced_ = false;
   const Path aside = Path(folder_) += ".damaged-" + to_hex(random_bytes(4));
   if (::rename(anchored(folder_).c_str(), anchored(aside).c_str()) != 0) {
     return fail_errno("cannot move {} aside", folder_.string());
@@ -353,7 +370,7 @@ Result<> ObjectFiles::drop_unreadable() {
 
 ObjectFiles ObjectFiles::split_off_unsynced() {
   ObjectFiles other = std::exchange(*this, ObjectFiles(folder_.parent_path(), access_));
-  is_folder_synced_ = other.is_folder_synced_;
+  are_names_synced_ = other.are_names_synced_ || !other.unsynced_.empty();
   return other;
 }
 
@@ -368,22 +385,21 @@ Result<> ObjectFiles::sync() {
   // Whatever the cause, a later sync may succeed without these edits. So none may be tried.
   if (!synced) return fail(EIO, "{}", synced.error().message);
   unsynced_.clear();
+  are_names_synced_ = true;
   disk_ = {};
   return {};
 }
 
 Result<> ObjectFiles::sync_singly() {
   std::vector<int> files;
-  // A process that was killed may have made the names, and not synced them.
-  std::set<Path> folders{folder_};
+  std::set<Path> folders;
+  if (!are_names_synced_) folders = {folder_, folder_.parent_path()};
   for (const File& file : unsynced_) {
     if (const int fd = TRY(open(file, false)); fd >= 0) files.push_back(fd);
     if (file.second > 0) folders.insert(far_folder_of(file.first));
   }
   errno = sync_files(files);
   if (errno != 0) return fail_errno("cannot sync {}", folder_.string());
-  if (!files.empty() && !std::exchange(is_folder_synced_, true))
-    folders.insert(folder_.parent_path());
   for (const Path& folder : folders) {
     if (Result<> synced = sync_folder(folder); !synced && synced.error().code != ENOENT)
       return synced;

@@ -55,7 +55,8 @@ class ObjectFiles {
 
   /// Makes the edits so far durable.
   Result<> sync();
-  /// Leaves that to the result's `sync`, which any thread may call.
+  /// Leaves that to the result's `sync`, which any thread may call. That must succeed before this
+  /// one's next `sync` counts.
   [[nodiscard]] ObjectFiles split_off_unsynced();
 
  private:
@@ -91,7 +92,8 @@ class ObjectFiles {
   /// The parent, opened before the first of those changed. A descriptor is not told of an earlier
   /// failed write-back that any other program has been told of.
   Fd disk_;
-  bool is_folder_synced_ = false;
+  /// Those in the folder, and its own. At first, a process that was killed may have made some.
+  bool are_names_synced_ = false;
 };
 
 }  // namespace perdure::kit::sqlite

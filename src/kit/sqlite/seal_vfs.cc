@@ -138,6 +138,7 @@ class alignas(8) File : public sqlite3_file {
   int lock(int first, int count, int flags) {
     if (first == write_lock) transaction_ = {};
     is_table_synced_ = false;
+    log_salt_.reset();
     return resets_.lock(inner(), first, count, flags);
   }
 
@@ -195,14 +196,9 @@ class alignas(8) File : public sqlite3_file {
   }
 
   int read(void* bytes, int size, Offset offset) {
+    if (is_log() && size == sealed_page_bytes) return read_frame(bytes, offset);
     const int code = get(bytes, size, offset);
-    if (code != SQLITE_OK && code != SQLITE_IOERR_SHORT_READ) return code;
-    if (is_log()) {
-      if (code != SQLITE_OK || size != sealed_page_bytes) return code;
-      const auto number = number_in_frame(offset);
-      if (!number) return SQLITE_IOERR_READ;
-      return is_of_earlier_log(offset) ? SQLITE_IOERR_DATA : check(bytes, *number);
-    }
+    if (is_log() || (code != SQLITE_OK && code != SQLITE_IOERR_SHORT_READ)) return code;
     if (offset + size <= header_bytes) {
       mend_header_fields(bytes, size, offset);
       return code;
@@ -221,6 +217,7 @@ class alignas(8) File : public sqlite3_file {
   }
 
   int write(const void* bytes, int size, Offset offset) {
+    if (is_log() && offset == 0) main_->log_salt_.reset();
     // A frame's page follows its header, unless it replaces a page of the same transaction.
     auto number = std::exchange(announced_, std::nullopt);
     if (is_log() && size == frame_header_bytes) announced_ = number_in(bytes);
@@ -259,13 +256,25 @@ class alignas(8) File : public sqlite3_file {
   }
 
   /// The log is reused, so a write that the disk has dropped leaves a sound frame of another time.
-  bool is_of_earlier_log(Offset page_offset) {
-    std::uint64_t of_log = 0;
+  bool is_of_earlier_log(const char* frame_header) {
     std::uint64_t of_frame = 0;
-    return get(&of_log, sizeof of_log, log_salt_at) == SQLITE_OK &&
-           get(&of_frame, sizeof of_frame, page_offset - frame_header_bytes + frame_salt_at) ==
-               SQLITE_OK &&
-           std::popcount(of_log ^ of_frame) > 1;
+    std::memcpy(&of_frame, frame_header + frame_salt_at, sizeof of_frame);
+    if (main_->log_salt_ == of_frame) return false;
+    std::uint64_t of_log = 0;
+    if (get(&of_log, sizeof of_log, log_salt_at) != SQLITE_OK) return false;
+    main_->log_salt_ = of_log;
+    return std::popcount(of_log ^ of_frame) > 1;
+  }
+
+  /// Gives its page, and reads its header in the same system call.
+  int read_frame(void* page, Offset page_offset) {
+    std::array<char, frame_header_bytes + sealed_page_bytes> frame;
+    const int code = get(frame.data(), frame.size(), page_offset - frame_header_bytes);
+    if (code != SQLITE_OK && code != SQLITE_IOERR_SHORT_READ) return code;
+    std::memcpy(page, &frame[frame_header_bytes], sealed_page_bytes);
+    if (code != SQLITE_OK) return code;
+    return is_of_earlier_log(frame.data()) ? SQLITE_IOERR_DATA
+                                           : check(page, number_in(frame.data()));
   }
 
   static std::uint32_t number_at(Offset offset) { return offset / sealed_page_bytes + 1; }
@@ -336,6 +345,8 @@ class alignas(8) File : public sqlite3_file {
   Transaction transaction_;
   bool is_table_synced_ = false;
   bool leaves_unsynced_ = false;
+  /// As last read. No other connection can start the log over until this one changes its locks.
+  std::optional<std::uint64_t> log_salt_;
 };
 
 template <auto method, typename... Args>
