@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include "kit/sqlite/open.h"
-#include "volumes/volume_log.h"
 
 namespace perdure::hosting {
 
@@ -50,11 +49,9 @@ Result<> Applier::check_folder() const {
 }
 
 Result<> Applier::apply(const LoggedVolume::Record& logged) {
-  const volumes::Record parsed = TRY(volumes::parse_record(logged.index, logged.entry.payload()));
-  const volumes::ServerRecord& record = parsed.server_record();
-  const std::optional<BlobId> blob = BlobId::parse(record.blob());
-  if (!blob) return copy_->apply(record.bytes());
-  return copy_->apply(TRY(store_.read_blob(*blob)));
+  const auto record = volumes::ServerRecordView::of(logged.entry.payload()).value();
+  if (!record.blob) return copy_->apply(record.bytes);
+  return copy_->apply(TRY(store_.read_blob(*record.blob)));
 }
 
 }  // namespace perdure::hosting

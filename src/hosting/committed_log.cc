@@ -24,13 +24,16 @@ void CommittedLog::follow(const store::FollowedShard& shard, Instant now,
     read_ = read_.next();
     const store::Entry& entry = shard.at(read_);
     if (!entry.is_record()) continue;
+    if (const auto view = volumes::ServerRecordView::of(entry.payload())) {
+      add(*view, entry);
+      continue;
+    }
     const Result<volumes::Record> record = volumes::parse_record(read_, entry.payload());
     if (!record) {
       trouble_ = record.error().message;
       return spdlog::error("shard {}: {}", shard.id().value(), trouble_);
     }
     for (const volumes::Volume& volume : record->volumes()) note(volume);
-    if (record->has_server_record()) add(record->server_record(), entry);
     if (!record->is_summary()) continue;
     Summary& summary = summaries_.emplace_back(read_, now);
     for (const auto& [id, logged] : volumes_) summary.last.emplace(id, logged.last().index);
@@ -68,12 +71,14 @@ void CommittedLog::note(const volumes::Volume& volume) {
   logged.trimmed = last;
 }
 
-void CommittedLog::add(const volumes::ServerRecord& record, const store::Entry& entry) {
-  LoggedVolume& logged = volumes_.at(VolumeId::parse(record.volume()).value());
-  INVARIANT(record.stamp().index() == logged.last().index + 1);
-  const std::size_t size_bytes = entry.weight() + record.blob_bytes();
-  logged.records.emplace_back(read_, from_message(record.stamp()), size_bytes, entry);
-  *logged.volume.mutable_replication()->mutable_last() = record.stamp();
+void CommittedLog::add(const volumes::ServerRecordView& record, const store::Entry& entry) {
+  LoggedVolume& logged = volumes_.at(record.volume);
+  INVARIANT(record.stamp.index == logged.last().index + 1);
+  const std::size_t size_bytes = entry.weight() + record.blob_bytes;
+  logged.records.emplace_back(read_, record.stamp, size_bytes, entry);
+  volumes::RecordStamp& last = *logged.volume.mutable_replication()->mutable_last();
+  last.set_index(record.stamp.index);
+  last.set_hash(record.stamp.hash);
   logged.size_bytes += size_bytes;
   size_bytes_ += size_bytes;
 }

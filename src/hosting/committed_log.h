@@ -6,6 +6,7 @@
 
 #include "store/followed_shard.h"
 #include "volumes/replicated/stamps.h"
+#include "volumes/server_record.h"
 
 namespace perdure::hosting {
 
@@ -74,7 +75,7 @@ class CommittedLog {
 
  private:
   void note(const volumes::Volume& volume);
-  void add(const volumes::ServerRecord& record, const store::Entry& entry);
+  void add(const volumes::ServerRecordView& record, const store::Entry& entry);
   void trim(LoggedVolume& logged, store::LogIndex through);
   void add_arrear(LoggedVolume& logged, const LoggedVolume::Record& record);
   void forget_arrears(LoggedVolume& logged, std::uint64_t through = UINT64_MAX);

@@ -3,6 +3,8 @@
 #include "base/formats.h"
 #include "names/table.h"
 #include "volumes/layout.h"
+#include "volumes/replicated/stamps.h"
+#include "volumes/server_record.h"
 
 namespace perdure::volumes {
 namespace {
@@ -44,6 +46,11 @@ Result<Record> parse_record(store::LogIndex index, std::string_view payload) {
 
 void Contents::read(store::LogIndex index, std::string_view payload) {
   if (!soundness) return;
+  if (const auto added = ServerRecordView::of(payload)) {
+    *volumes[added->volume.bytes()].mutable_replication()->mutable_last() =
+        to_message(added->stamp);
+    return;
+  }
   const Result<Record> record = parse_record(index, payload);
   if (!record) {
     soundness = std::unexpected(record.error());
@@ -51,9 +58,6 @@ void Contents::read(store::LogIndex index, std::string_view payload) {
   }
   for (const Volume& volume : record->volumes()) volumes[volume.id()] = volume;
   rested = std::max(rested, Ballot{record->rested_ballot()});
-  if (!record->has_server_record()) return;
-  const ServerRecord& added = record->server_record();
-  *volumes[added.volume()].mutable_replication()->mutable_last() = added.stamp();
 }
 
 VolumeLog::VolumeLog(io::Loop& loop, store::Store& store, ShardId shard, Instant unopposed_since,
