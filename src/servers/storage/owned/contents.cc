@@ -80,15 +80,20 @@ std::string Contents::read_pieces(const Attributes& file, std::int64_t offset, s
 }
 
 void Contents::write_pieces(const Attributes& file, std::int64_t offset, std::string_view bytes) {
-  const std::int64_t end = offset + std::ssize(bytes);
-  const std::int64_t from = offset - offset % piece_bytes;
-  const std::int64_t to =
-      std::clamp(file.size, end, (end + piece_bytes - 1) / piece_bytes * piece_bytes);
-  std::string whole = read_pieces(file, from, to - from);
-  whole.replace(offset - from, bytes.size(), bytes);
-  for (std::int64_t at = from; at < to; at += piece_bytes) {
-    database_.defer("REPLACE INTO pieces VALUES (?, ?)", key_of(file, at),
-                    kit::sqlite::Blob{std::string_view(whole).substr(at - from, piece_bytes)});
+  while (!bytes.empty()) {
+    const std::int64_t within = offset % piece_bytes;
+    const kit::sqlite::Blob part{bytes.substr(0, piece_bytes - within)};
+    const std::int64_t end = offset + std::ssize(part.bytes);
+    if (within == 0 && (end % piece_bytes == 0 || end >= file.size)) {
+      database_.defer("REPLACE INTO pieces VALUES (?, ?)", key_of(file, offset), part);
+    } else {
+      database_.defer(
+          "INSERT INTO pieces VALUES (?1, kit_lay_over(NULL, ?2, ?3)) "
+          "ON CONFLICT DO UPDATE SET bytes = kit_lay_over(bytes, ?2, ?3)",
+          key_of(file, offset), within, part);
+    }
+    offset = end;
+    bytes.remove_prefix(part.bytes.size());
   }
 }
 

@@ -13,7 +13,7 @@ namespace perdure::servers::storage::owned {
 /// Each method takes the attributes from before the change. Its caller saves the new size.
 class Contents {
  public:
-  /// Four fill a page of the database. A write logs each piece that it touches, whole.
+  /// Each fills about a page of the database.
   static constexpr std::int64_t piece_bytes = 992;
   static constexpr std::int64_t pieces_max = 32;
   static constexpr std::int64_t small_bytes_max = piece_bytes * pieces_max;
