@@ -186,6 +186,70 @@ TEST_F(Records, EachCopyHoldsJustWhatWasCommittedThroughRandomFaults) {
   EXPECT_EQ(standby->state().digest, Copy::inspect(serving)->digest);
 }
 
+TEST_F(Records, AStatementsTextIsLoggedOnceAndEveryCopyKnowsItsNumber) {
+  constexpr const char* sql = "INSERT INTO counters VALUES (?, 5)";
+  const auto insert = [&](std::int64_t key) {
+    ASSERT_THAT(writer->run([&](Database& database) {
+      database.defer(sql, key);
+      return Result<>();
+    }),
+                IsOk());
+    commit();
+  };
+  insert(1);
+  EXPECT_THAT(log.back().bytes, HasSubstr(sql));
+  catch_up(*standby);
+  ASSERT_THAT(standby->flush(), IsOk());
+  standby.reset();
+  standby = Copy::open(standing_by, volume).value();
+
+  insert(2);
+  EXPECT_THAT(log.back().bytes, ::testing::Not(HasSubstr("INSERT")));
+  fail_over();
+  insert(3);
+  insert(4);
+  fail_over();
+
+  EXPECT_EQ(writer->database().value<int>("SELECT count(*) FROM counters WHERE key <= 4"), 4);
+  EXPECT_EQ(writer->database().value<int>("SELECT count(*) FROM kit_texts WHERE sql = ?", sql), 1);
+}
+
+TEST_F(Records, APartOfABlobChangesAlikeOnEveryCopy) {
+  using namespace std::string_literals;
+  ASSERT_THAT(run(R"(
+    CREATE TABLE blobs (bytes BLOB);
+    INSERT INTO blobs VALUES (kit_lay_over(NULL, 2, x'61006200'));
+    UPDATE blobs SET bytes = kit_lay_over(kit_lay_over(bytes, 7, 'z'), 3, 'xy')
+  )"),
+              IsOk());
+  commit();
+
+  fail_over();
+
+  EXPECT_EQ(writer->database().value<std::string>("SELECT bytes FROM blobs"), "\0\0axy\0\0z"s);
+}
+
+TEST_F(Records, AFlushSyncsTheFolderOfObjectsOnlyIfItsNamesHaveChanged) {
+  const auto folder_syncs = [&](const std::function<Result<>(Database&)>& operation) {
+    int syncs = 0;
+    fake_disk() = {.sync = [&](int fd) {
+      const Path path = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd));
+      syncs += path.filename() == "objects" ? 1 : 0;
+      return 0;
+    }};
+    EXPECT_THAT(writer->run(operation), IsOk());
+    commit();
+    EXPECT_THAT(writer->backend().flush(), IsOk());
+    fake_disk() = {};
+    return syncs;
+  };
+
+  EXPECT_EQ(folder_syncs([](Database& db) { return db.objects().write(8, 0, "new"); }), 1);
+  EXPECT_EQ(folder_syncs([](Database& db) { return db.objects().write(8, 3, "more"); }), 0);
+  EXPECT_EQ(folder_syncs([](Database& db) { return db.objects().write(9, 0, "new"); }), 1);
+  EXPECT_EQ(folder_syncs([](Database& db) { return db.objects().truncate(8, 0); }), 1);
+}
+
 TEST_F(Records, ACopyWhoseRowsDifferHasAnotherDigest) {
   catch_up(*standby);
   ASSERT_THAT(standby->flush(), IsOk());

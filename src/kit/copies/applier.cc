@@ -58,7 +58,7 @@ Result<bool> Applier::take(std::string_view batch) {
   const auto changes = TRY(sqlite::Changes::decode(batch));
   TRY(sqlite::for_each_edit(changes.edits,
                             std::bind_front(&sqlite::CommittedObjects::apply, &files_)));
-  batches_.emplace_back(changes.fields);
+  batches_.push_back({std::string(changes.text_numbers), std::string(changes.fields)});
   all_bytes_ += batch.size();
   statement_bytes_ += changes.fields.size();
   is_moot_.resize(is_moot_.size() + changes.statements);
@@ -108,8 +108,9 @@ Result<> Applier::commit() {
   std::size_t next = 0;
   const std::function<bool()> is_skipped = [&] { return is_moot_.at(next++); };
   std::vector<std::string_view> texts;
-  for (const std::string& fields : batches_) {
+  for (const auto& [text_numbers, fields] : batches_) {
     texts.clear();
+    texts_.decode_numbers(text_numbers, texts);
     db_->run_encoded(fields, texts, is_skipped);
   }
   files_.save();

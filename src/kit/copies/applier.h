@@ -7,6 +7,7 @@
 #include "kit/copies/folder.h"
 #include "kit/sqlite/committed_objects.h"
 #include "kit/sqlite/record.h"
+#include "kit/sqlite/text_table.h"
 
 namespace perdure::kit::copies {
 
@@ -30,6 +31,12 @@ class Applier {
   [[nodiscard]] bool wants_flush() const;
 
  private:
+  /// As in sqlite::Changes.
+  struct Batch {
+    std::string text_numbers;
+    std::string fields;
+  };
+
   Result<bool> take(std::string_view batch);
   Result<> commit();
 
@@ -37,8 +44,9 @@ class Applier {
   sqlite::CommittedObjects& files_;
   Progress progress_;
   Stamp flushed_;
-  /// The StatementFields of each batch since the flush, and whether each statement is superseded.
-  std::vector<std::string> batches_;
+  sqlite::TextTable texts_{*db_};
+  /// Those since the flush, and whether each of their statements is superseded.
+  std::vector<Batch> batches_;
   std::vector<bool> is_moot_;
   /// Their size, with and without their edits.
   std::size_t all_bytes_ = 0;

@@ -15,7 +15,8 @@ enum : std::uint8_t {
   statements_field,
   superseded_field,
   digest_field,
-  edits_field
+  edits_field,
+  text_numbers_field
 };
 enum : std::uint8_t { first_part_flag = 1, last_part_flag = 2 };
 
@@ -54,6 +55,9 @@ Result<Changes> Changes::decode(std::string_view bytes) {
       case bytes_field(edits_field):
         changes.edits = read_bytes(reader);
         break;
+      case bytes_field(text_numbers_field):
+        changes.text_numbers = read_bytes(reader);
+        break;
       default:
         return fail(EPROTO, "a volume's record has the unknown field {}", reader.tag());
     }
@@ -64,13 +68,17 @@ Result<Changes> Changes::decode(std::string_view bytes) {
 
 std::string Changes::encode(std::string_view texts) const {
   std::string bytes;
-  bytes.reserve(texts.size() + fields.size() + edits.size() + 3 * superseded.size() + 32);
+  bytes.reserve(texts.size() + fields.size() + edits.size() + text_numbers.size() +
+                3 * superseded.size() + 32);
   protozero::pbf_writer writer(bytes);
   writer.add_bytes_vectored(fields_field, texts, fields);
   writer.add_uint64(statements_field, statements);
   writer.add_packed_uint64(superseded_field, superseded.begin(), superseded.end());
   if (asks_for_digest) writer.add_bool(digest_field, true);
   if (!edits.empty()) writer.add_bytes(edits_field, edits.data(), edits.size());
+  if (!text_numbers.empty()) {
+    writer.add_bytes(text_numbers_field, text_numbers.data(), text_numbers.size());
+  }
   return bytes;
 }
 

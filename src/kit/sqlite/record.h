@@ -14,7 +14,8 @@ using volumes::Stamp;
 
 /// What one batch has changed in a replicated volume, as a protobuf message.
 struct Changes {
-  /// Field 1: the StatementFields of its statements, with the texts that they use.
+  /// Field 1: the StatementFields of its statements, with the texts that they use, unless field 6
+  /// stands for those.
   std::string_view fields;
   /// Field 2: how many statements those are.
   std::uint64_t statements = 0;
@@ -25,6 +26,9 @@ struct Changes {
   bool asks_for_digest = false;
   /// Field 5: the StatementFields of its edits.
   std::string_view edits;
+  /// Field 6, packed: for each text that field 1 would begin with, its number in the TextTable, or
+  /// 0 if it is not used.
+  std::string_view text_numbers;
 
   /// The result views `bytes`.
   static Result<Changes> decode(std::string_view bytes);

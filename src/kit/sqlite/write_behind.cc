@@ -238,6 +238,7 @@ void WriteBehind::note_logged() {
 }
 
 Result<> WriteBehind::commit_as_record() {
+  if (has_changes()) texts_.number_new_texts();
   check_deferred();
   if (const std::string& pragma = db_.watch().pragma(); !pragma.empty()) {
     db_.fail_with({EINVAL, "a replicated server may not set PRAGMA " + pragma});
@@ -246,11 +247,14 @@ Result<> WriteBehind::commit_as_record() {
   if (has_changes()) {
     const std::string edits = objects_.encode(logged_edits_);
     edit_bytes_ += edits.size();
+    const std::optional<std::string> numbers = texts_.encode_numbers(logged_);
     primary_->add({.fields = queue_.bytes(logged_, queue_.size()),
                    .statements = queue_.size() - logged_,
                    .superseded = queue_.superseded_since(logged_),
-                   .edits = edits},
-                  queue_.encode_texts_used(logged_), objects_.end());
+                   .edits = edits,
+                   .text_numbers = numbers ? std::string_view(*numbers) : ""},
+                  numbers ? "" : queue_.encode_texts_used(logged_), objects_.end());
+    texts_.on_logged();
     note_logged();
   }
   end_batch();

@@ -6,6 +6,7 @@
 
 #include "kit/sqlite/background_flush.h"
 #include "kit/sqlite/redo_log.h"
+#include "kit/sqlite/text_table.h"
 
 namespace perdure::kit::copies {
 class Primary;
@@ -37,6 +38,9 @@ class WriteBehind {
     weight_max_ = bytes;
     is_roomy_ = is_roomy;
   }
+
+  /// For a Primary, in a batch: its records are to have numbers in place of texts.
+  void number_texts() { texts_.open(); }
 
   // These are as in Backend.
 
@@ -126,6 +130,7 @@ class WriteBehind {
   ObjectStore& objects_;
   copies::Primary* primary_;
   RedoLog log_;
+  TextTable texts_{db_};
   std::size_t weight_max_ = 0;
   bool is_roomy_ = false;
   std::optional<Background> background_;
