@@ -23,6 +23,7 @@ mtype = {
   end_with_ballot,    /* a server ends with its owner's ballot, even if that node is elected again */
   reply_after_commit, /* a write is answered once it is committed */
   read_after_commit,  /* ... and so is a read that sees it */
+  subjects_in_flight, /* ... by the subjects of all the writes in flight, and not only of the last */
   read_needs_lease,   /* a read is answered under a lease */
   lease_by_quorum,    /* ... which a quorum has confirmed */
   lease_from_asking,  /* ... and which runs from the question, not from the answer */
@@ -225,16 +226,26 @@ inline ask(m, n) {
 }
 
 #define may_take(m) lease[m].is_asked
-#define may_read(m) \
+/* A read sees the writes of one subject, or all. Odd and even entries change different subjects. */
+#define ODD 170
+#define EVEN 85
+#define ALL 255
+#define remembered(m) \
+  (keeps(subjects_in_flight) -> member[m].memory : member[m].memory & (1 << member[m].head))
+#define may_read(m, subject) \
   (READS && serves(m) && (lease[m].is_held || !keeps(read_needs_lease)) && \
-   (covers(chain[member[m].known], member[m].memory) || !keeps(read_after_commit)))
+   (covers(chain[member[m].known], (remembered(m) & subject)) || !keeps(read_after_commit)))
 
-inline read(m) {
-  printf("%d answers a read\n", m);
-  check(shown_write_is_served, covers(me.memory, shown));
-  chosen = me.memory;
+inline read(m, subject) {
+  printf("%d answers a read of %d\n", m, subject);
+  check(shown_write_is_served, covers(me.memory, (shown & subject)));
+  chosen = me.memory & subject;
   show_chosen()
 }
+
+#define for_subjects(m) \
+  step(may_read(m, ODD), read(m, ODD)) step(may_read(m, EVEN), read(m, EVEN)) \
+  step(may_read(m, ALL), read(m, ALL))
 
 #define may_crash(m) (member[m].has_server && restarts < RESTARTS)
 
@@ -288,7 +299,7 @@ end:
   for_three(may_confirm, confirm)
   for_pairs(may_ask, ask)
   for_three(may_take, take_lease)
-  for_three(may_read, read)
+  for_subjects(0) for_subjects(1) for_subjects(2)
   for_three(may_crash, crash)
   for_three(may_rest, rest)
   od

@@ -24,6 +24,9 @@ class Replication {
   [[nodiscard]] virtual volumes::Stamp flushed() const = 0;
   /// Those that have been made and not yet logged. The server empties it between batches.
   [[nodiscard]] virtual std::vector<Record>& records() = 0;
+  /// The index of the last that has been made, and of the last that is known to be committed.
+  [[nodiscard]] virtual std::uint64_t last_made() const = 0;
+  [[nodiscard]] virtual std::uint64_t last_committed() const = 0;
   [[nodiscard]] virtual bool is_all_committed() const = 0;
 
   // These are safe while a batch runs on another thread.

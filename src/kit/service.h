@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/id.h"
 #include "base/result.h"
@@ -156,6 +157,17 @@ class Service {
   [[nodiscard]] virtual bool rivals_waiters(const calls::Operation& /*operation*/) const {
     return true;
   }
+
+  // A replicated server runs further batches while its shard commits earlier ones. A read waits for
+  // all of those, unless these two show that it has seen nothing of them.
+
+  /// A number for all that this read's outcome depends on, such as its file or account. Different
+  /// things may share one.
+  [[nodiscard]] virtual std::optional<std::uint64_t> subject_of(const Call& /*read*/) {
+    return std::nullopt;
+  }
+  /// Just before `after_commit`: adds every subject that the batch may have changed.
+  virtual void list_changed_subjects(std::vector<std::uint64_t>& /*subjects*/) const {}
 
   /// Comes just before `close` or `end_process`, for a server that needs `Call::parting`.
   virtual void on_parting(const Call& /*call*/) {}

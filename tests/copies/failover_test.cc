@@ -131,6 +131,58 @@ TEST_F(LedgerFailover, NeitherAWriteNorAReadOfItIsAnsweredBeforeTheCommit) {
   EXPECT_THAT(reader.wait(read), HasNumbers(30));
 }
 
+TEST_F(LedgerFailover, AReadWaitsOnlyForTheRecordsThatItMayHaveSeen) {
+  for (const char* account : {"c", "d", "e"}) {
+    life.call(root, make_operation(PERDURE_OP_OPEN_ACCOUNT, {7}, {account}));
+  }
+  shard.commits = false;
+  life.start(root, transfer(30));
+  world.run_for(10ms);
+  life.start(root, make_operation(PERDURE_OP_TRANSFER, {1}, {"d", "e"}));
+  world.run_for(10ms);
+
+  EXPECT_THAT(reader.call(readers_root, balance("c")), HasNumbers(7));
+  const CallId of_a_writer = life.start(root, balance("c"));
+  const CallId of_the_first_record = reader.start(readers_root, balance("b"));
+  world.run_for(10ms);
+  const CallId behind_that = reader.start(readers_root, balance("c"));
+  world.run_for(100ms);
+  EXPECT_FALSE(life.answered(of_a_writer));
+  EXPECT_FALSE(reader.answered(of_the_first_record));
+  EXPECT_FALSE(reader.answered(behind_that));
+
+  shard.commits = true;
+  EXPECT_THAT(reader.wait(of_the_first_record), HasNumbers(30));
+  EXPECT_THAT(reader.wait(behind_that), HasNumbers(7));
+}
+
+TEST_F(LedgerFailover, AReadThatPassesRecordsStillNeedsALease) {
+  shard.commits = shard.renews_lease = false;
+  life.start(root, transfer(30));
+  world.run_for(volumes::lease);
+
+  const CallId read = reader.start(readers_root, balance("c"));
+  world.run_for(1s);
+
+  EXPECT_FALSE(reader.answered(read));
+}
+
+TEST_F(LedgerFailover, BatchesGoOnWhileAFlushWaitsForTheRecordsInFlight) {
+  shard.commits = false;
+  life.start(root, transfer(1));
+  world.run_for(10ms);
+  shard.server->on_flush();
+  const std::size_t records = shard.log.size();
+
+  life.start(root, transfer(1));
+  world.run_for(10ms);
+  EXPECT_EQ(shard.log.size(), records + 1);
+
+  shard.commits = true;
+  world.run_for(10ms);
+  EXPECT_EQ(shard.flushed, shard.log.size());
+}
+
 // If that record were lost, the next start would take the same incarnation.
 TEST_F(LedgerFailover, NothingIsAnsweredBeforeTheStartIsCommittedEvenUnderALease) {
   fail_over();

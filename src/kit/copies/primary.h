@@ -22,6 +22,8 @@ class Primary final : public Replication {
 
   [[nodiscard]] VolumeId volume() const override { return volume_; }
   [[nodiscard]] Stamp flushed() const override { return flushed_; }
+  [[nodiscard]] std::uint64_t last_made() const override { return last_.index; }
+  [[nodiscard]] std::uint64_t last_committed() const override { return committed_; }
   std::vector<Record>& records() override { return records_; }
   [[nodiscard]] bool is_all_committed() const override { return committed_ >= last_.index; }
   void set_committed(std::uint64_t index) override { committed_ = index; }

@@ -81,6 +81,9 @@ Result<std::unique_ptr<Engine>> Engine::start(Backend& backend, Service& service
   TRY(engine->prepare_commit());
   TRY(backend.commit());
   engine->note_commit();
+  if (const Replication* copy = backend.replication()) {
+    volume.in_flight.add_everything(copy->last_made());
+  }
   engine->first_position_ = volume.timeline.saved_position();
   TRY(service.after_commit());
   engine->executor_.set_full(!backend.has_room());
@@ -166,6 +169,7 @@ Result<Engine::Report> Engine::conclude() {
   if (!result_)
     return was_starting ? std::unexpected(result_.error()) : recover_from(result_.error());
   note_commit();
+  note_in_flight();
   TRY(service_.after_commit());
   step_ = Step::between_batches;
   if (volume_.backend.has_filled()) executor_.set_full(true);
@@ -230,6 +234,9 @@ void Engine::begin(Clocks clocks) {
   batch_patience_ = patience_max;
   has_sequel_ = false;
   inbox_.bring_back();
+  if (const Replication* copy = volume_.backend.replication()) {
+    volume_.in_flight.on_committed(copy->last_committed());
+  }
   volume_.backend.begin();
   executor_.begin_batch();
   volume_.timeline.set_time(clocks.now, clocks.wall_time);
@@ -390,7 +397,9 @@ void Engine::answer(Arrivals one, Fate fate) {
     replies_.acknowledge(arrival);
   } else {
     ++batch_calls_;
-    batch_patience_ = std::min(batch_patience_, arrival.header.patience);
+    if (fate != Fate::answered_early) {
+      batch_patience_ = std::min(batch_patience_, arrival.header.patience);
+    }
     batch_bytes_ += calls::string_bytes(arrival.operation) + executor_.outcome().size();
     const Answer::Kind kind = fate == Fate::fenced     ? Answer::FENCED
                               : fate == Fate::mismatch ? Answer::MISMATCH
@@ -422,6 +431,15 @@ void Engine::note_commit() {
   volume_.records.on_saved();
   volume_.timeline.on_saved();
   logged_due_ = clocks_.now + logged_patience;
+}
+
+void Engine::note_in_flight() {
+  const Replication* copy = volume_.backend.replication();
+  if (copy == nullptr) return;
+  subjects_.clear();
+  service_.list_changed_subjects(subjects_);
+  volume_.in_flight.add(copy->last_made(), subjects_);
+  for (const Holder& holder : executor_.awaiting_sync()) volume_.in_flight.add(holder.process);
 }
 
 void Engine::forget_arrivals() {

@@ -58,7 +58,7 @@ class Engine {
     std::optional<Error> overflow;
     /// Until there is room, calls that add data wait or fail.
     bool is_full = false;
-    /// That of its least patient call.
+    /// That of the least patient call whose reply waits for it.
     Duration patience{};
     /// As Leases::has_ordinary. The time at which a renewal arrives then matters.
     bool has_leases = false;
@@ -92,7 +92,8 @@ class Engine {
   /// stop.
   Result<Report> conclude();
 
-  /// The caller empties these three. Only the first may be sent before `conclude` has succeeded.
+  /// The caller empties these three. Only the first may be sent before `conclude` has succeeded,
+  /// or before the records in flight are committed.
   [[nodiscard]] Replies& early_replies() { return early_replies_; }
   [[nodiscard]] Replies& replies() { return replies_; }
   [[nodiscard]] Arrivals& spent() { return spent_; }
@@ -133,6 +134,7 @@ class Engine {
   void answer(Arrivals one, Executor::Fate fate);
   Result<> prepare_commit();
   void note_commit();
+  void note_in_flight();
   void forget_arrivals();
   void look_for_room();
   Result<> do_all_upkeep();
@@ -184,6 +186,8 @@ class Engine {
   Duration batch_patience_{};
   std::size_t batch_calls_ = 0;
   std::size_t batch_bytes_ = 0;
+  /// It is kept for its memory.
+  std::vector<std::uint64_t> subjects_;
 
   std::vector<names::Position> earlier_incarnations_;
 };

@@ -227,11 +227,20 @@ Executor::Fate Executor::run(const Call& call, Records::Run turn, bool is_cancel
 bool Executor::is_independent(const Call& read) {
   if (volume_.backend.reads_need_commit() || read.operation.lease_token() != 0 ||
       read.operation.has_locks() || service_.needs_commit() ||
-      std::ranges::count(awaiting_sync_, read.holder) > 0) {
+      std::ranges::count(awaiting_sync_, read.holder) > 0 || !may_pass_records(read)) {
     return false;
   }
   if (!volume_.backend.has_changes() || read.code() == PERDURE_OP_PROBE) return true;
   return service_.is_unaffected(read);
+}
+
+bool Executor::may_pass_records(const Call& read) {
+  const InFlight& in_flight = volume_.in_flight;
+  if (in_flight.is_empty()) return true;
+  if (in_flight.holds_up(read.holder.process)) return false;
+  if (read.code() == PERDURE_OP_PROBE) return true;
+  const std::optional<std::uint64_t> subject = service_.subject_of(read);
+  return subject && !in_flight.has_changed(*subject);
 }
 
 bool Executor::try_beside_sync(Arrival& arrival) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "kit/core/in_flight.h"
 #include "kit/core/leases.h"
 #include "kit/core/records.h"
 #include "kit/core/sealer.h"
@@ -24,6 +25,7 @@ struct Volume {
   Timeline timeline;
   Leases leases;
   Waiters waiters;
+  InFlight in_flight;
 };
 
 /// Takes one call at a time through the kit's checks to its operation, and records its completion.
@@ -32,7 +34,7 @@ class Executor final : public Context {
   enum class Fate : std::uint8_t {
     /// With `outcome`, once the batch is synced.
     answered,
-    /// With `outcome`, which does not depend on the batch.
+    /// With `outcome`, which depends neither on the batch nor on any record in flight.
     answered_early,
     fenced,
     mismatch,
@@ -69,6 +71,8 @@ class Executor final : public Context {
   [[nodiscard]] std::string_view outcome() const { return outcome_; }
   /// Set if a call has proved that the volume has lost writes, which ends the batch.
   [[nodiscard]] const std::optional<std::string>& disproof() const { return disproof_; }
+  /// The handles with an answer that waits for this batch.
+  [[nodiscard]] const std::vector<Holder>& awaiting_sync() const { return awaiting_sync_; }
   [[nodiscard]] bool batch_ended() const { return batch_ended_ || halted_; }
   [[nodiscard]] const std::optional<Error>& halted() const { return halted_; }
 
@@ -109,6 +113,7 @@ class Executor final : public Context {
   Fate run(const Call& call, Records::Run turn, bool is_cancelled);
   Fate answer_with(const Outcome& outcome);
   [[nodiscard]] bool is_independent(const Call& read);
+  [[nodiscard]] bool may_pass_records(const Call& read);
   [[nodiscard]] bool must_put_off(const Call& call);
   Outcome attempt(const Call& call);
   void note_if_full(Outcome& outcome);
@@ -125,7 +130,6 @@ class Executor final : public Context {
   /// That call's own. If it waits, it has changed nothing, and two such would wake each other for
   /// ever.
   std::optional<std::vector<Wake>> wakes_;
-  /// The handles with an answer that waits for this batch's sync.
   std::vector<Holder> awaiting_sync_;
   /// The handles with a call that this batch has put off.
   std::set<Holder> put_off_;

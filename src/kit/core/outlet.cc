@@ -27,6 +27,16 @@ void Outlet::add(Replies& replies) {
   held_.push_back({std::exchange(replies, {}), basis, loop_.now()});
 }
 
+void Outlet::add_early(Replies& replies) {
+  if (replies.items().empty()) return;
+  if (records_ != nullptr && allows({.made_at = records_->log().prepare_reply(0)})) {
+    release();
+    if (held_before_early_ == 0) return pass(replies, records_->committed_position());
+  }
+  add(replies);
+  held_before_early_ = held_.size();
+}
+
 Outlet::Basis Outlet::prepare() {
   if (records_ == nullptr) return {synced_, 0, log_->prepare_reply(synced_)};
   const std::uint64_t record = records_->last_sent();
@@ -39,6 +49,11 @@ bool Outlet::allows(const Basis& basis) const {
 }
 
 void Outlet::send(Front::Haste haste) {
+  release();
+  front_.send(haste);
+}
+
+void Outlet::release() {
   const std::size_t before = held_.size();
   for (; !held_.empty(); held_.pop_front()) {
     auto& [replies, basis, since] = held_.front();
@@ -52,11 +67,11 @@ void Outlet::send(Front::Haste haste) {
     pass(replies, basis.position);
   }
   if (held_.size() < before) {
+    held_before_early_ -= std::min(held_before_early_, before - held_.size());
     front_.end_hold();
     looks_in_vain_ = looks_at_slow_shard_ = 0;
     held_.empty() && !paused_at_ ? look_.cancel() : look_.set_after(look_period);
   }
-  front_.send(haste);
 }
 
 void Outlet::set_paused(bool is_paused) {
@@ -113,8 +128,10 @@ void Outlet::move_departures_to(std::vector<Departure>& departures) {
 }
 
 void Outlet::pass(Replies& replies, std::uint64_t position) {
-  if (position > lineage_.current().commit()) departures_.push_back({position, loop_.now()});
-  lineage_.advance(position);
+  if (position > lineage_.current().commit()) {
+    departures_.push_back({position, loop_.now()});
+    lineage_.advance(position);
+  }
   front_.gather(replies);
 }
 

@@ -17,7 +17,7 @@ namespace perdure::kit {
 
 /// Replies on their way to the Front. They leave in order, once the volume's shard has committed
 /// the position or the records that they depend on, and has confirmed this incarnation. Later
-/// batches run meanwhile.
+/// batches run meanwhile. Only early replies overtake others.
 class Outlet {
  public:
   /// With neither a `log` nor `records`, nothing waits. It alone advances `lineage`, which every
@@ -33,6 +33,8 @@ class Outlet {
 
   /// Empties `replies`, which depend on no more than the last position that was synced.
   void add(Replies& replies);
+  /// The same for replies that depend on no record in flight. Under a lease they leave at once.
+  void add_early(Replies& replies);
   void on_synced(std::uint64_t position) { synced_ = position; }
   /// Sends all that may leave. Call it after `add`, and when the log has made progress.
   void send(Front::Haste haste = Front::Haste::usual);
@@ -71,6 +73,8 @@ class Outlet {
   Basis prepare();
   [[nodiscard]] bool allows(const Basis& basis) const;
   void pass(Replies& replies, std::uint64_t position);
+  /// Passes on those that are held and may leave.
+  void release();
   void look_at_held();
   [[nodiscard]] bool is_shard_only_slow();
 
@@ -82,6 +86,8 @@ class Outlet {
   std::uint64_t synced_;
   std::deque<Held> held_;
   std::vector<Departure> departures_;
+  /// How many of those, from the first, must leave before any more early replies do.
+  std::size_t held_before_early_ = 0;
   std::size_t held_bytes_ = 0;
   std::size_t answers_held_ = 0;
   std::chrono::duration<double> time_held_{};

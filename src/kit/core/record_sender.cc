@@ -23,19 +23,24 @@ RecordSender::RecordSender(io::Loop& loop, Replication& replication,
     const std::uint64_t committed = log_->committed();
     replication_.set_committed(committed);
     replication_.set_shard_room(log_->room());
-    while (!in_flight_.empty() && in_flight_.front() <= committed) in_flight_.pop_front();
+    for (; !in_flight_.empty() && in_flight_.front().last_record <= committed;
+         in_flight_.pop_front()) {
+      committed_position_ = in_flight_.front().position;
+    }
     then();
   };
+  const std::uint64_t position = start.position.commit();
   log_ = open(std::move(start), std::move(events));
-  send();
+  send(position);
   comparison_.set_after(Duration(loop.random() % comparison_tick.count()));
 }
 
-void RecordSender::send() {
+void RecordSender::send(std::uint64_t position) {
   if (replication_.flushed().index > flushed_) note_flushed();
   std::vector<Replication::Record>& records = replication_.records();
   if (records.empty()) return;
-  in_flight_.push_back(last_sent_ = records.back().stamp.index);
+  last_sent_ = records.back().stamp.index;
+  in_flight_.push_back({last_sent_, position});
   for (auto& [stamp, bytes] : records) log_->append(stamp, std::move(bytes));
   records.clear();
 }

@@ -19,11 +19,14 @@ class RecordSender {
   RecordSender& operator=(const RecordSender&) = delete;
   ~RecordSender() { replication_.interrupt(); }
 
-  /// After each batch, and after each flush.
-  void send();
+  /// After each batch, which has left the volume at that position.
+  void send(std::uint64_t position = 0);
   /// The records so far are to wait for no company.
   void hurry();
   void note_flushed() { log_->note_flushed(flushed_ = replication_.flushed().index); }
+
+  /// That of the last batch that is committed. The start counts as one.
+  [[nodiscard]] std::uint64_t committed_position() const { return committed_position_; }
 
   [[nodiscard]] volumes::RecordLog& log() const { return *log_; }
   [[nodiscard]] std::uint64_t last_sent() const { return last_sent_; }
@@ -40,8 +43,13 @@ class RecordSender {
   std::unique_ptr<volumes::RecordLog> log_;
   std::uint64_t last_sent_ = 0;
   std::uint64_t flushed_;
-  /// The last record of each batch that is not known to be committed.
-  std::deque<std::uint64_t> in_flight_;
+  /// The batches that are not known to be committed.
+  struct Batch {
+    std::uint64_t last_record = 0;
+    std::uint64_t position = 0;
+  };
+  std::deque<Batch> in_flight_;
+  std::uint64_t committed_position_ = 0;
   io::Timer comparison_{loop_, [this] { compare_if_due(); }};
 };
 

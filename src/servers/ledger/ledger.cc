@@ -118,8 +118,17 @@ class Ledger final : public kit::Service {
   }
 
   bool is_unaffected(const Call& read) override {
-    return read.code() == PERDURE_OP_BALANCE &&
-           std::ranges::count(changed_, hash64(read.string(0))) == 0;
+    const std::optional<std::uint64_t> account = subject_of(read);
+    return account && std::ranges::count(changed_, *account) == 0;
+  }
+
+  std::optional<std::uint64_t> subject_of(const Call& read) override {
+    if (read.code() != PERDURE_OP_BALANCE) return std::nullopt;
+    return hash64(read.string(0));
+  }
+
+  void list_changed_subjects(std::vector<std::uint64_t>& subjects) const override {
+    subjects.insert(subjects.end(), changed_.begin(), changed_.end());
   }
 
   Result<> before_commit() override {

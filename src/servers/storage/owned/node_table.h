@@ -29,6 +29,7 @@ class NodeTable {
   void save_reads();
 
   [[nodiscard]] bool has_uncommitted(ObjectId id) const { return uncommitted_.contains(id); }
+  [[nodiscard]] const std::unordered_set<ObjectId>& uncommitted() const { return uncommitted_; }
   void after_commit() { uncommitted_.clear(); }
 
  private:

@@ -52,6 +52,16 @@ class OwnedStorage final : public kit::Service {
            !volume_.nodes().has_uncommitted(ObjectId{call.object.id});
   }
 
+  // Any change to a file's bytes saves its node.
+  std::optional<std::uint64_t> subject_of(const kit::Call& call) override {
+    if (call.code() != PERDURE_OP_READ) return std::nullopt;
+    return call.object.id;
+  }
+
+  void list_changed_subjects(std::vector<std::uint64_t>& subjects) const override {
+    for (const ObjectId id : volume_.nodes().uncommitted()) subjects.push_back(id.value());
+  }
+
   bool must_wait(const kit::Call& call) override {
     const bool waits = is_promised(call) && !can_keep_promises(folder_.get());
     awaits_room_ |= waits;
