@@ -36,9 +36,9 @@ struct Costs {
 // clang-format off
 //                           store      store copy                      local    node  server
 //                    calls  syncs      bytes sync  packets     bytes packets   wakes   wakes   jobs
-constexpr Costs idle {    0,   100,     56832,  11,    1648,    63962,     35,   1537,    130,   255};
-constexpr Costs light{ 2151,  6868,  19426816,  43,   15009,  5080759,   2194,  35267,   6631,  7263};
-constexpr Costs heavy{20195, 24365, 187131392, 113,   68500, 43697095,  24340, 192944,  45768, 24643};
+constexpr Costs idle {    0,    99,     56320,   9,    1648,    63926,     37,   1541,    134,   256};
+constexpr Costs light{ 2152,  6873,  18007552,  41,   15011,  3848235,   2204,  35298,   6663,  7277};
+constexpr Costs heavy{20449, 23976, 172875264, 110,   69539, 33730582,  24108, 195306,  50224, 24404};
 // clang-format on
 
 using Row = std::array<std::uint64_t, sizeof(Costs) / sizeof(std::uint64_t)>;
