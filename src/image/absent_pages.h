@@ -27,7 +27,8 @@ class PartSource {
   [[nodiscard]] virtual bool has_failed_on(BlobId id) = 0;
 };
 
-/// The pages of a host process that its restore left out, and the means to bring them in.
+/// The pages of a host process that its restore left out, or that it gave up to sleep, and the
+/// means to bring them in.
 ///
 /// Linux reports each touch of a missing page in the guarded ranges, whether it is absent or has
 /// never been written. The program then waits for `serve_fault`, but an access by the kernel or by
@@ -41,6 +42,8 @@ class AbsentPages {
       : tracker_(std::move(tracker)), source_(source), pid_(pid) {}
   /// Before the process is reaped, and its ID can be reused.
   void detach();
+  /// For another to take over: it brings in nothing more, and gives the ranges that it guards.
+  [[nodiscard]] Ranges retire();
 
   // In this order, before any of the rest.
 
@@ -48,6 +51,8 @@ class AbsentPages {
   void leave_out(const SavedBlob& blob);
   /// Comes before any page is written there, since a huge page would fill its neighbours too.
   Result<> guard(Range anonymous);
+  /// These are guarded already.
+  void inherit(const Ranges& guarded);
   /// Puts pages that are not absent into tracked anonymous memory.
   Result<> install(Range range, const char* bytes) const;
   /// It keeps those to the absent pages. They are in the order of their pages.
@@ -73,6 +78,9 @@ class AbsentPages {
   void pass_faults_to(std::shared_ptr<FileFaults> files);
   /// Brings in some pages that nothing has asked for yet.
   Result<> fetch_more();
+  /// While this is set, a page comes only if it or a neighbour is touched.
+  void set_on_demand(bool is_on_demand) { is_on_demand_ = is_on_demand; }
+  [[nodiscard]] bool is_on_demand() const { return is_on_demand_; }
   /// Whether the program is likely to want those soon.
   [[nodiscard]] bool is_urgent() const { return is_urgent_ && !is_complete(); }
   [[nodiscard]] std::uint64_t absent_bytes() const { return absent_count_ * page_bytes; }
@@ -87,6 +95,8 @@ class AbsentPages {
     BlobId id;
     std::string pages;
     bool is_hot = false;
+    /// While on demand. It needs the lock.
+    std::uint32_t fault_count = 0;
   };
 
   /// Neighbouring places in one blob.
@@ -98,6 +108,8 @@ class AbsentPages {
 
   [[nodiscard]] static Piece piece_around(Slot slot, std::uint32_t count);
   Result<> load(Piece piece, bool is_urgent);
+  /// It waits a while for the store to mend a rotten blob.
+  Result<> load_patiently(Piece piece);
   Result<> track(Range range, std::uint64_t mode) const;
 
   // These need the lock.
@@ -113,6 +125,7 @@ class AbsentPages {
   std::vector<Blob> blobs_;
   std::atomic<std::size_t> absent_count_ = 0;
   std::atomic<bool> is_urgent_ = false;
+  std::atomic<bool> is_on_demand_ = false;
 
   /// Never held during a read.
   std::mutex mutex_;

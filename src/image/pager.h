@@ -26,6 +26,8 @@ class Pager {
   /// The Hold must outlive neither this nor the process's ID.
   Result<Hold> serve(std::shared_ptr<AbsentPages> pages);
   Result<Hold> serve(std::shared_ptr<FileFaults> files);
+  /// Some that it serves are no longer on demand.
+  void reconsider();
 
  private:
   struct Client {

@@ -31,13 +31,16 @@ bool IdleProcesses::try_add(const Process& process) {
             .logged_bytes = history.logged_bytes(),
             .oldest = history.oldest()};
   if (const process::Life* life = process.live()) {
-    note.resident_bytes = life->weight().resident_bytes();
+    note.resident_bytes = life->held_bytes();
     note.servers = servers_awaited(*life);
     if (std::ranges::any_of(
             note.servers, std::bind_front(is_in_trouble, std::cref(process.facilities().client)))) {
       return false;
     }
-    if (const auto offset = life->sleepers_offset()) sleepers_[history.id()] = *offset;
+    if (const auto offset = life->sleepers_offset()) {
+      sleepers_[history.id()] = *offset;
+      new_sleepers_.insert(history.id());
+    }
   }
   count(note, 1);
   by_age_.emplace(note.oldest, history.id());
@@ -53,6 +56,7 @@ void IdleProcesses::remove(ProcessId id) {
   count(note, -1);
   by_age_.erase({note.oldest, id});
   sleepers_.erase(id);
+  new_sleepers_.erase(id);
   for (const std::string& server : note.servers) {
     waiters_[server].erase(id);
     if (waiters_[server].empty()) waiters_.erase(server);

@@ -34,6 +34,9 @@ class IdleProcesses {
   }
   /// Those with a timer set, each with its running time less the host's monotonic clock.
   [[nodiscard]] const std::map<ProcessId, Duration>& sleepers() const { return sleepers_; }
+  /// Those of them that have come since the last call.
+  [[nodiscard]] std::set<ProcessId> take_new_sleepers() { return std::exchange(new_sleepers_, {}); }
+  [[nodiscard]] bool is_new_sleeper(ProcessId id) const { return new_sleepers_.contains(id); }
   /// Those that wait at a server which has since run into trouble.
   [[nodiscard]] std::set<ProcessId> troubled(const calls::Client& client) const;
 
@@ -54,6 +57,7 @@ class IdleProcesses {
   Totals totals_;
   std::set<std::pair<process::LogIndex, ProcessId>> by_age_;
   std::map<ProcessId, Duration> sleepers_;
+  std::set<ProcessId> new_sleepers_;
   /// By the server that they wait at.
   std::map<std::string, std::set<ProcessId>> waiters_;
 };

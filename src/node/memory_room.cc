@@ -19,6 +19,15 @@ constexpr Duration youth = 10s;
 constexpr std::uint64_t unknown_bytes = 64 << 20;
 /// But it is counted as so large that only this many load at once on an empty node.
 constexpr std::uint64_t unknown_at_once = 8;
+/// A waker that is first in line and does not fit then goes to the back, so that smaller ones pass.
+constexpr Duration first_in_line_max = 10s;
+/// How long a node may be overfull, while its idle processes fall asleep.
+constexpr Duration sleepers_wait_max = 10s;
+
+/// Sets a claim's part of one of the room's sums.
+void set_part(std::uint64_t& sum, std::uint64_t& part, std::uint64_t value) {
+  sum = sum - std::exchange(part, value) + value;
+}
 
 std::uint64_t within(std::uint64_t limit, std::uint64_t bytes) {
   return limit == 0 ? bytes : std::min(limit, bytes);
@@ -33,9 +42,10 @@ MemoryRoom::Claim::Claim(MemoryRoom& room, Holder holder)
 }
 
 MemoryRoom::Claim::~Claim() {
-  room_.held_ -= held_;
-  room_.taken_ -= taken_;
-  room_.wanted_ -= wanted_;
+  if (is_granted_ && refused_since_) room_.wakers_.remove(this);
+  is_granted_ = false;
+  refused_since_.reset();
+  recount();
   room_.claims_.erase(this);
   if (--room_.fleets_[holder_.fleet].claims == 0) room_.fleets_.erase(holder_.fleet);
 }
@@ -72,8 +82,39 @@ bool MemoryRoom::Claim::decide(bool fits) {
   return fits;
 }
 
-void MemoryRoom::Claim::on_weighed(std::uint64_t bytes) {
-  if (std::exchange(bytes_, bytes) == bytes) return;
+void MemoryRoom::Claim::on_asleep() {
+  is_new_ = false;
+  if (!std::exchange(is_asleep_, true)) recount();
+}
+
+bool MemoryRoom::Claim::try_wake() {
+  if (refused_since_) return false;
+  if (absent_bytes_ == 0 || (room_.wakers_.empty() && can_wake())) {
+    wake();
+    return true;
+  }
+  refused_since_ = room_.loop_.now();
+  if (room_.wakers_.empty()) room_.first_since_ = *refused_since_;
+  room_.wakers_.push_back(this);
+  recount();
+  return false;
+}
+
+// If all the others sleep, none will make room.
+bool MemoryRoom::Claim::can_wake() const {
+  return room_.awake_ == 0 || room_.held_ + room_.promised() + absent_bytes_ <= room_.capacity_;
+}
+
+void MemoryRoom::Claim::wake() {
+  is_asleep_ = false;
+  refused_since_.reset();
+  recount();
+}
+
+void MemoryRoom::Claim::on_weighed(std::uint64_t bytes, std::uint64_t absent_bytes) {
+  if (bytes_ == bytes && absent_bytes_ == absent_bytes) return;
+  bytes_ = bytes;
+  absent_bytes_ = absent_bytes;
   Fleet& fleet = room_.fleets_.at(holder_.fleet);
   fleet.largest_bytes = std::max(fleet.largest_bytes, bytes);
   recount();
@@ -87,7 +128,7 @@ void MemoryRoom::Claim::on_loaded() {
 }
 
 std::uint64_t MemoryRoom::Claim::expected_bytes() const {
-  if (!is_new_ || room_.loop_.now() - granted_at_ >= youth) return bytes_;
+  if (!is_new_ || room_.loop_.now() - granted_at_ >= youth) return held_bytes();
   const Fleet& fleet = room_.fleets_.at(holder_.fleet);
   const std::uint64_t guess =
       fleet.is_known ? 0 : std::max(unknown_bytes, room_.for_starts() / unknown_at_once);
@@ -95,12 +136,14 @@ std::uint64_t MemoryRoom::Claim::expected_bytes() const {
 }
 
 void MemoryRoom::Claim::recount() {
-  room_.held_ -= std::exchange(held_, is_granted_ ? bytes_ : 0);
-  room_.held_ += held_;
-  room_.taken_ -= std::exchange(taken_, is_granted_ ? expected_bytes() : 0);
-  room_.taken_ += taken_;
-  room_.wanted_ -= std::exchange(wanted_, refused_since_ && !is_new_ ? bytes_ : 0);
-  room_.wanted_ += wanted_;
+  const bool is_awake = is_granted_ && !is_asleep_;
+  set_part(room_.held_, held_, is_granted_ ? held_bytes() : 0);
+  set_part(room_.taken_, taken_, is_granted_ ? expected_bytes() : 0);
+  set_part(room_.wanted_, wanted_, refused_since_ && !is_new_ ? bytes_ - held_ : 0);
+  set_part(room_.awake_, awake_, is_awake ? bytes_ : 0);
+  set_part(room_.coming_, coming_, is_awake ? absent_bytes_ : 0);
+  set_part(room_.refused_, refused_, refused_since_ ? 1 : 0);
+  room_.admit_soon();
 }
 
 std::string MemoryRoom::Claim::explain() const {
@@ -126,6 +169,29 @@ std::size_t MemoryRoom::waiting() const {
   });
 }
 
+std::size_t MemoryRoom::asleep() const {
+  return std::ranges::count_if(
+      claims_, [](const Claim* claim) { return claim->held_bytes() < claim->bytes_; });
+}
+
+void MemoryRoom::admit_soon() {
+  if (wakers_.empty() || admission_) return;
+  admission_ = loop_.after(Duration{}, [this] {
+    admit();
+    admission_ = {};
+  });
+}
+
+void MemoryRoom::admit() {
+  while (!wakers_.empty() && wakers_.front()->can_wake()) {
+    Claim& claim = *wakers_.front();
+    wakers_.pop_front();
+    first_since_ = loop_.now();
+    claim.wake();
+    claim.holder_.on_admitted();
+  }
+}
+
 std::uint64_t MemoryRoom::for_starts() const {
   return capacity_ - static_cast<std::uint64_t>(static_cast<double>(capacity_) * size_.reserve);
 }
@@ -144,10 +210,30 @@ std::uint64_t MemoryRoom::room_for_files(std::uint64_t resident) const {
 void MemoryRoom::review() {
   timer_ = loop_.after(review_every, [this] { review(); });
   for (Claim* claim : claims_) claim->recount();
-  const std::uint64_t all = size_.bytes > 0 ? size_.bytes : held_ + size_.free_on_host();
+  const std::uint64_t all = size_.bytes > 0 ? size_.bytes : held_ - coming_ + size_.free_on_host();
   capacity_ = all - all / own_divisor;
+  if (held_ <= capacity_) fitted_at_ = loop_.now();
   // Where other programs have filled a host, ours are not the ones to stop.
-  if (size_.bytes > 0 && held_ + wanted_ > capacity_) keep_the_oldest();
+  if (size_.bytes > 0 && held_ + wanted_ > capacity_ && !awaits_sleepers()) keep_the_oldest();
+  if (!wakers_.empty() && loop_.now() - first_since_ >= first_in_line_max) {
+    wakers_.splice(wakers_.end(), wakers_, wakers_.begin());
+    first_since_ = loop_.now();
+  }
+  if (!std::exchange(was_short_, is_short()) && was_short_) {
+    for (Claim* claim : claims_) {
+      if (claim->is_granted_ && !claim->is_asleep_) claim->holder_.on_shortage();
+    }
+  }
+}
+
+bool MemoryRoom::awaits_sleepers() const {
+  return held_ > capacity_ && loop_.now() - fitted_at_ < sleepers_wait_max &&
+         std::ranges::any_of(
+             claims_,
+             [this](const Claim* claim) {
+               const std::optional<Instant> since = claim->holder_.idle_since();
+               return since && *since < fitted_at_ + 3 * review_every;
+             });
 }
 
 void MemoryRoom::keep_the_oldest() {
@@ -159,8 +245,8 @@ void MemoryRoom::keep_the_oldest() {
   std::ranges::sort(by_age);
   std::uint64_t kept = 0;
   for (const auto& [age, claim] : by_age) {
-    if (kept == 0 || kept + claim->bytes_ <= capacity_) {
-      kept += claim->bytes_;
+    if (kept == 0 || kept + claim->held_bytes() <= capacity_) {
+      kept += claim->held_bytes();
       claim->is_next_ = !claim->is_granted_;
     } else if (claim->is_granted_) {
       claim->is_evicted_ = claim->holder_.evict();

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <list>
 #include <map>
 #include <optional>
 #include <set>
@@ -15,7 +16,8 @@ namespace perdure::node {
 ///
 /// It goes by what they hold, since `--memory` is a limit that most never come near. New processes
 /// leave room for those of a lost rack, and resumes may use that. If those that have run need
-/// more than all of it, the youngest wait.
+/// more than all of it, the youngest wait. One that sleeps takes only what it has kept, and waits
+/// in line for room for the rest before it runs.
 class MemoryRoom {
  public:
   struct Size {
@@ -38,6 +40,12 @@ class MemoryRoom {
       std::function<Duration()> born;
       /// Has it stop at a checkpoint, and drop the claim later. False if it cannot now.
       std::function<bool()> evict;
+      /// It may wake, after a refusal.
+      std::function<void()> on_admitted = [] {};
+      /// The room has become short, so it should sleep if it can.
+      std::function<void()> on_shortage = [] {};
+      /// Set while it is idle, and has pages that it could give up.
+      std::function<std::optional<Instant>()> idle_since = [] { return std::nullopt; };
     };
 
     Claim(MemoryRoom& room, Holder holder);
@@ -49,12 +57,18 @@ class MemoryRoom {
     [[nodiscard]] bool try_start();
     /// For one whose checkpoint says what it held. New ones leave room for it meanwhile.
     [[nodiscard]] bool try_resume(std::uint64_t bytes);
-    void on_weighed(std::uint64_t bytes);
+    /// `absent_bytes` of those have yet to come back from the disk.
+    void on_weighed(std::uint64_t bytes, std::uint64_t absent_bytes = 0);
+    /// Of a granted one. It takes no room for what is absent, until it may wake.
+    void on_asleep();
+    /// If it is refused, `on_admitted` follows in its turn.
+    [[nodiscard]] bool try_wake();
     /// It has had its first checkpoint, so its fleet's size is roughly known.
     void on_loaded();
 
     /// What it holds, or needs.
     [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
+    [[nodiscard]] std::uint64_t absent_bytes() const { return absent_bytes_; }
     [[nodiscard]] bool is_granted() const { return is_granted_; }
     [[nodiscard]] std::optional<Instant> refused_since() const { return refused_since_; }
     /// Why it is refused.
@@ -65,7 +79,12 @@ class MemoryRoom {
 
     /// What it is counted as, which for a young one allows for growth.
     [[nodiscard]] std::uint64_t expected_bytes() const;
+    [[nodiscard]] std::uint64_t held_bytes() const {
+      return bytes_ - (is_asleep_ ? absent_bytes_ : 0);
+    }
     bool decide(bool fits);
+    [[nodiscard]] bool can_wake() const;
+    void wake();
     void recount();
 
     MemoryRoom& room_;
@@ -73,15 +92,20 @@ class MemoryRoom {
     bool is_granted_ = false;
     bool is_new_ = false;
     bool is_evicted_ = false;
+    bool is_asleep_ = false;
     /// It waits, and younger ones are making room for it.
     bool is_next_ = false;
     Instant granted_at_;
     std::optional<Instant> refused_since_;
     std::uint64_t bytes_ = 0;
+    std::uint64_t absent_bytes_ = 0;
     /// Its part of the room's sums.
     std::uint64_t held_ = 0;
     std::uint64_t taken_ = 0;
     std::uint64_t wanted_ = 0;
+    std::uint64_t awake_ = 0;
+    std::uint64_t coming_ = 0;
+    std::uint64_t refused_ = 0;
   };
 
   MemoryRoom(io::Loop& loop, Size size);
@@ -93,6 +117,9 @@ class MemoryRoom {
   [[nodiscard]] std::uint64_t room_for_files(std::uint64_t resident) const;
   /// How many have been refused for long enough to tell the operator.
   [[nodiscard]] std::size_t waiting() const;
+  /// Some wait, or the reserve is used.
+  [[nodiscard]] bool is_short() const { return refused_ > 0 || held_ > for_starts(); }
+  [[nodiscard]] std::size_t asleep() const;
   /// What the processes hold leaves too little for those of a lost rack.
   [[nodiscard]] bool is_reserve_used() const { return size_.reserve > 0 && held_ > for_starts(); }
 
@@ -105,7 +132,11 @@ class MemoryRoom {
 
   [[nodiscard]] std::uint64_t for_starts() const;
   void review();
+  /// Whether sleep may yet spare an eviction.
+  [[nodiscard]] bool awaits_sleepers() const;
   void keep_the_oldest();
+  void admit_soon();
+  void admit();
   /// What those that are next need.
   [[nodiscard]] std::uint64_t promised() const;
 
@@ -115,8 +146,20 @@ class MemoryRoom {
   /// What granted claims hold, and what they are counted as.
   std::uint64_t held_ = 0;
   std::uint64_t taken_ = 0;
-  /// What refused resumes need.
+  /// What refused resumes and wakes need.
   std::uint64_t wanted_ = 0;
+  /// Of `held_`: what is not asleep, and what of that is still absent.
+  std::uint64_t awake_ = 0;
+  std::uint64_t coming_ = 0;
+  /// How many claims wait.
+  std::uint64_t refused_ = 0;
+  bool was_short_ = false;
+  /// The last review that found room for all.
+  Instant fitted_at_ = loop_.now();
+  /// Those that wait to wake, and since when the first has been first.
+  std::list<Claim*> wakers_;
+  Instant first_since_;
+  Hold admission_;
   std::set<Claim*> claims_;
   std::map<std::string, Fleet> fleets_;
   Hold timer_;

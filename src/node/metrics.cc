@@ -86,6 +86,7 @@ void report_meters(metrics::Page& page, const process::Meters& meters) {
 void report_memory(metrics::Page& page, const MemoryRoom& memory) {
   page.gauge("perdure_memory_bytes", "What its processes may hold together.", memory.capacity());
   page.gauge("perdure_memory_held_bytes", "What they hold.", memory.held());
+  page.gauge("perdure_memory_asleep", "Idle processes that have given up pages.", memory.asleep());
   page.gauge("perdure_memory_waiting", "Processes that wait for memory.", memory.waiting());
   page.gauge("perdure_memory_reserve_used", "1 if too little is left for a lost rack's processes.",
              memory.is_reserve_used() ? 1 : 0);

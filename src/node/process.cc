@@ -25,6 +25,10 @@ constexpr Duration heir_wait_max = 30s;
 constexpr Duration heir_check_every = 100ms;
 constexpr std::size_t reports_max = 32;
 constexpr Duration memory_check_every = 500ms;
+/// While memory is short, a process naps once it has been idle for so long, and sleeps so many
+/// times sooner.
+constexpr Duration nap_after = 100ms;
+constexpr int hurry_in_shortage = 10;
 /// By then, every wait that it is in has lasted long enough to show whether it is stuck.
 constexpr Duration idle_after = 2 * Watchers::wait_max + 1s;
 
@@ -128,12 +132,22 @@ MemoryRoom::Claim& Process::claim_memory() {
     const process::Checkpoint& last = history_->checkpoint();
     return last.count() == 0 ? Duration::max() : Duration(last.first_wall_ns());
   };
+  const auto on_admitted = [this] {
+    bedtime_.on_awake(facilities_.loop.now());
+    life_->on_admitted();
+  };
+  const auto idle_since = [this] {
+    return live() && life_->could_sleep() ? std::optional(life_->ran_at()) : std::nullopt;
+  };
   return memory_.emplace(
       admission_.memory(),
       MemoryRoom::Claim::Holder{.fleet = std::string(remote::fleet_of(history_->spec().name())),
                                 .limit_bytes = history_->memory_bytes_max(),
                                 .born = born,
-                                .evict = [this] { return evict(); }});
+                                .evict = [this] { return evict(); },
+                                .on_admitted = on_admitted,
+                                .on_shortage = [this] { wake(); },
+                                .idle_since = idle_since});
 }
 
 bool Process::evict() {
@@ -146,8 +160,53 @@ bool Process::evict() {
 }
 
 void Process::follow_weight() {
-  const std::uint64_t bytes = live() ? life_->weight().resident_bytes() : 0;
-  if (bytes > 0) memory_->on_weighed(bytes);
+  if (!live() || life_->weight().whole_bytes() == 0) return;
+  memory_->on_weighed(life_->weight().whole_bytes(), life_->weight().absent_bytes());
+  if (life_->is_asleep()) memory_->on_asleep();
+}
+
+bool Process::follow_sleep(Instant now) {
+  if (!live()) return false;
+  const bool is_saved =
+      !life_->has_unsaved_work() && checkpoint_age_.count() == history_->checkpoint().count();
+  if (is_saved) log_sleep();
+  if (!life_->could_sleep()) return false;
+  const bool is_short = admission_.memory().is_short();
+  // Its memory is then the only other copy of its pages.
+  if (!is_short && !history_->log().has_other_replicas()) return false;
+
+  const Duration idle = now - life_->ran_at();
+  if (is_short && idle >= nap_after) life_->nap();
+  const Duration patience = bedtime_.patience(life_->weight().absent_bytes());
+  if (idle < patience / (is_short ? hurry_in_shortage : 1)) return true;
+  if (is_saved) {
+    life_->sleep();
+  } else if (is_short && life_->has_unsaved_work()) {
+    life_->checkpoint_early();
+  }
+  return true;
+}
+
+void Process::on_asleep() {
+  if (life_->is_fast_asleep())
+    bedtime_.on_asleep(facilities_.loop.now(), memory_->absent_bytes(),
+                       life_->weight().absent_bytes());
+  follow_weight();
+  log_sleep();
+}
+
+void Process::log_sleep() {
+  if (life_->is_fast_asleep() && life_->weight().absent_bytes() > 0 &&
+      !history_->checkpoint().has_asleep_bytes() && !memory_->refused_since()) {
+    history_->mark_asleep(life_->held_bytes());
+  }
+}
+
+bool Process::try_wake() {
+  follow_weight();
+  if (!memory_->try_wake()) return false;
+  bedtime_.on_awake(facilities_.loop.now());
+  return true;
 }
 
 void Process::drop_life() {
@@ -170,7 +229,7 @@ void Process::begin_life(std::unique_ptr<Life> rehearsed) {
   late_holding_check_ = {};
   stopping_since_.reset();
   MemoryRoom::Claim& memory = claim_memory();
-  if (!memory.is_granted() && !memory.try_resume(history_->checkpoint().resident_bytes())) {
+  if (!memory.is_granted() && !memory.try_resume(history_->bytes_to_resume())) {
     retry_ = facilities_.loop.after(memory_check_every, [this] { begin_life_if_still_owner(); });
     return;
   }
@@ -196,7 +255,9 @@ Life::Events Process::life_events() {
                 process::Upgrade detail;
                 detail.set_failure(fmt::format("{}, so the old program carries on", obstacle));
                 upgrades_.on_input(*this, UpgradeInput::withdrawal, std::move(detail));
-              }};
+              },
+          .on_asleep = [this] { on_asleep(); },
+          .may_wake = [this] { return try_wake(); }};
 }
 
 void Process::on_life_changed() {
@@ -501,14 +562,15 @@ void Process::follow_room(Instant now) {
 void Process::tick(Instant now) {
   history_->allowance().tick();
   if (history_->has_retention()) follow_retention();
-  const bool is_life_active = live() ? life_->tick() : life_ != nullptr;
   follow_weight();
+  const bool may_sleep = follow_sleep(now);
+  const bool is_life_active = live() ? life_->tick() : life_ != nullptr;
   follow_room(now);
   checkpoint_age_.on_tick(now, live() && life_->has_unsaved_work());
   const bool awaits_life = state() == Standing::RUNNING && !life_;
-  if (is_life_active || awaits_life || room_wait_.is_waiting() || cleanup_.is_ending() ||
-      cleanup_.is_unsealed() || history_->is_unpacked() || state() == Standing::PURGED ||
-      history_->is_at(process::Upgrade::WATCHED)) {
+  if (is_life_active || may_sleep || awaits_life || room_wait_.is_waiting() ||
+      cleanup_.is_ending() || cleanup_.is_unsealed() || history_->is_unpacked() ||
+      state() == Standing::PURGED || history_->is_at(process::Upgrade::WATCHED)) {
     active_at_ = now;
   }
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "node/admission.h"
+#include "node/bedtime.h"
 #include "node/checkpoint_age.h"
 #include "node/exit_cleanup.h"
 #include "node/memory_room.h"
@@ -125,6 +126,12 @@ class Process {
   MemoryRoom::Claim& claim_memory();
   bool evict();
   void follow_weight();
+  /// True while it may yet fall asleep, and so needs ticks.
+  [[nodiscard]] bool follow_sleep(Instant now);
+  void on_asleep();
+  /// So that a restart leaves it asleep.
+  void log_sleep();
+  [[nodiscard]] bool try_wake();
   void begin_life(std::unique_ptr<process::Life> rehearsed = nullptr);
   [[nodiscard]] process::Life::Events life_events();
   void begin_life_if_still_owner();
@@ -176,6 +183,7 @@ class Process {
   RoomWait room_wait_;
   ExitCleanup cleanup_{facilities_, uploads_, admission_.memory(), *history_};
   Restarts restarts_;
+  Bedtime bedtime_;
 
   Instant feeder_seen_at_;
   std::optional<Instant> stopping_since_;

@@ -15,7 +15,7 @@ void Rehearsal::add(std::unique_ptr<process::History> history) {
                                    .fleet = std::string(remote::fleet_of(history->spec().name())),
                                    .born = [] { return Duration::max(); },
                                    .evict = [] { return false; }});
-  if (!part.memory->try_resume(checkpoint.resident_bytes())) {
+  if (!part.memory->try_resume(history->bytes_to_resume())) {
     parts_.erase(history->id());
     return;
   }

@@ -138,8 +138,10 @@ void Shard::inherit(Inheritance inheritance) {
 
 void Shard::on_wake(ProcessId id) {
   Process& process = *awake_.emplace_back(processes_.at(id).get());
-  if (const auto sleeper = idle_.sleepers().find(id); sleeper != idle_.sleepers().end()) {
+  const auto sleeper = idle_.sleepers().find(id);
+  if (sleeper != idle_.sleepers().end() && !idle_.is_new_sleeper(id)) {
     process.history().on_tick(sleepers_logged_at_.time_since_epoch() + sleeper->second);
+    woken_sleepers_[id] = process.history().ticked();
   }
   idle_.remove(id);
 }
@@ -188,7 +190,7 @@ std::optional<store::Resources> Shard::use() const {
     }
     const process::Life* life = process->live();
     if (life == nullptr) continue;
-    use.set_memory_bytes(use.memory_bytes() + life->weight().resident_bytes());
+    use.set_memory_bytes(use.memory_bytes() + life->held_bytes());
     cores += life->weight().cores(facilities_.loop.now());
   }
   use.set_millicores(static_cast<std::uint32_t>(1000 * cores));
@@ -262,7 +264,9 @@ void Shard::log_sleepers(Instant now) {
     auto& sleeper = *record.mutable_tick()->add_sleepers();
     sleeper.set_process(id.bytes());
     sleeper.set_running_ns(running.count());
+    return &sleeper;
   };
+  for (const auto& [id, running] : std::exchange(woken_sleepers_, {})) add(id, running);
   for (const Process* process : awake_) {
     const process::Life* life = process->live();
     const std::optional<Duration> running = life == nullptr ? std::nullopt : life->unlogged_sleep();
@@ -270,9 +274,16 @@ void Shard::log_sleepers(Instant now) {
     process->history().on_tick(*running);
     add(process->history().id(), *running);
   }
-  if (now - sleepers_logged_at_ >= process::unlogged_sleep_max) {
+  // A node's shards do this at the same tick, and so share one write.
+  const auto period_of = [](Instant at) {
+    return at.time_since_epoch() / process::unlogged_sleep_max;
+  };
+  if (period_of(now) != period_of(sleepers_logged_at_) && !idle_.sleepers().empty()) {
     sleepers_logged_at_ = now;
-    for (const auto& [id, offset] : idle_.sleepers()) add(id, now.time_since_epoch() + offset);
+    record.mutable_tick()->set_owner(inherited_.value());
+    record.mutable_tick()->set_clock_ns(now.time_since_epoch().count());
+    for (const ProcessId id : idle_.take_new_sleepers())
+      add(id, now.time_since_epoch() + idle_.sleepers().at(id))->set_follows_clock(true);
   }
   if (record.has_tick()) log_.append(record, {});
 }

@@ -114,6 +114,8 @@ class Shard {
   std::array<process::LogIndex, 2> gone_before_;
   /// When the log last had the running times of the idle sleepers.
   Instant sleepers_logged_at_;
+  /// Those that have woken since, which the log still takes to follow the clock.
+  std::map<ProcessId, Duration> woken_sleepers_;
   /// As of the last general change: the wall clock less the steady one, and Room::is_tight.
   Duration wall_offset_{};
   bool is_room_tight_ = false;

@@ -8,7 +8,14 @@ from test_repair import assert_nothing_lost, is_in_order, start_bank
 
 # Leaves the cores out of it, since the payers use whatever they can get.
 MANY_CORES = "cores = 10000\n"
-HOLDER = "import time; held = b'x' * (96 << 20); print('full', flush=True); time.sleep(10**6)"
+# It is never idle for long enough to give up its pages.
+HOLDER = """
+import time
+held = b'x' * (96 << 20)
+print('full', flush=True)
+while True:
+    time.sleep(0.2)
+"""
 
 
 def owned(site):

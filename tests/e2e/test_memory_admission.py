@@ -2,15 +2,17 @@
 
 from conftest import eventually
 
-# It takes its memory at SIGUSR1, and ends at the next.
+# It takes its memory at SIGUSR1, and ends at the next. It is never idle for long enough to sleep.
 GROWER = """
 import signal, sys
 signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGUSR1})
+def wait():
+    while not signal.sigtimedwait({signal.SIGUSR1}, 0.05): pass
 print("small", flush=True)
-signal.sigwait({signal.SIGUSR1})
+wait()
 held = b"x" * (int(sys.argv[1]) << 20)
 print("large", flush=True)
-signal.sigwait({signal.SIGUSR1})
+wait()
 print(held.count(b"x") >> 20)
 """
 

@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 
 #include <csignal>
+#include <random>
 #include <thread>
 
 #include "perdure/abi.h"
@@ -204,6 +205,8 @@ TEST_F(PagingTest, TheProgramWaitsWhileARottenBlobIsRepaired) {
   blob_store.failures_left = 3;
 
   EXPECT_EQ(load(page(9)), 10);
+  blob_store.failures_left = 3;
+  EXPECT_EQ(must(memory().read_value<std::uint64_t>(page(900))), 901) << "and so does the node";
 }
 
 TEST_F(PagingTest, ABlobThatStaysRottenLosesTheProcessAndIsNotLeftOutAgain) {
@@ -348,6 +351,73 @@ TEST_F(PagingTest, AProgramThatWritesWhileItIsCopiedIsSavedAsItLastStopped) {
     crash_and_restore();
     ASSERT_TRUE(read(heap, heap_bytes) == before) << "round " << round;
   }
+}
+
+class SleepTest : public PagingTest {
+ protected:
+  void SetUp() override {
+    PagingTest::SetUp();
+    blob_store.start_pager(0s);
+    checkpoint();
+  }
+  void sleep() { must(memory().pages().sleep(blob_store)); }
+};
+
+TEST_F(SleepTest, OnlyTheTouchedPagesComeBackUntilItRefills) {
+  sleep();
+  EXPECT_LT(space->resident_bytes(), heap_bytes / 8);
+  EXPECT_GE(space->used_bytes(), heap_bytes);
+
+  EXPECT_EQ(load(page(700)), 701);
+  EXPECT_EQ(must(memory().read_value<std::uint64_t>(page(1500))), 1501);
+  EXPECT_EQ(blob_store.part_reads, 3) << "the two pages, and the code";
+  EXPECT_EQ(checkpoint(), 0);
+
+  memory().pages().refill();
+  while (memory().pages().absent_bytes() > 0) std::this_thread::sleep_for(1ms);
+  EXPECT_EQ(load(page(9)), 10);
+}
+
+TEST_F(SleepTest, APageWrittenSinceTheSaveIsKeptAndSavedLater) {
+  must(memory().write_value<std::uint64_t>(page(5), 99));
+  sleep();
+
+  EXPECT_EQ(load(page(4)), 5);
+  EXPECT_EQ(load(page(5)), 99);
+  checkpoint();
+  crash_and_restore();
+  EXPECT_EQ(load(page(5)), 99);
+}
+
+TEST_F(SleepTest, APageDiscardedSinceTheSaveDoesNotComeBack) {
+  must(memory().discard(page(5), page_bytes));
+  EXPECT_TRUE(memory().pages().needs_save_before_sleep());
+  sleep();
+  EXPECT_EQ(load(page(5)), 0);
+}
+
+TEST_F(SleepTest, MemoryStaysRightThroughManySleepsChangesAndRestores) {
+  const Address extra = map_pages(heap_pages);
+  must(memory().write(extra, std::string(heap_bytes, 'x')));
+  std::string model = read(heap, heap_bytes);
+  std::mt19937 chance(1);
+  for (int round = 0; round < 60; ++round) {
+    for (int change = 0; change < 40; ++change) {
+      const std::uint64_t number = chance() % (change % 2 == 0 ? 64 : heap_pages);
+      auto& first = reinterpret_cast<std::uint64_t&>(model[number * page_bytes]);
+      ASSERT_EQ(change % 3 == 0 ? must(memory().read_value<std::uint64_t>(page(number)))
+                                : load(page(number)),
+                first);
+      first = chance() % 8 == 0 ? 0 : chance();
+      must(first == 0 ? memory().discard(page(number), page_bytes)
+                      : memory().write_value(page(number), first));
+    }
+    if (round % 5 != 4) prepared_checkpoint(Instant(round * 5s));
+    if (round % 20 == 10) crash_and_restore();
+    sleep();
+    if (round % 7 == 0) memory().pages().refill();
+  }
+  EXPECT_TRUE(read(heap, heap_bytes) == model);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include <list>
 
+#include "node/bedtime.h"
 #include "sim/machine.h"
 
 namespace perdure::node {
@@ -129,6 +130,85 @@ TEST_F(Memory, WithoutAShareItTakesWhatTheHostHasFreeAndEvictsNothing) {
   free = 200 * mib;
   world.clock.run_for(2s);
   EXPECT_TRUE(guest.claims.back().try_start());
+}
+
+class Sleepers : public Memory {
+ protected:
+  /// It keeps 10 MiB.
+  Claim& add_sleeper(std::uint64_t bytes) {
+    const int number = static_cast<int>(node.claims.size());
+    Claim& claim = node.claims.emplace_back(
+        node.room, Claim::Holder{.born = [number] { return number * 1s; },
+                                 .evict = [] { return ADD_FAILURE(), false; },
+                                 .on_admitted = [this, number] { admitted.push_back(number); }});
+    EXPECT_TRUE(claim.try_resume(10 * mib));
+    claim.on_weighed(bytes, bytes - 10 * mib);
+    claim.on_asleep();
+    return claim;
+  }
+
+  std::vector<int> admitted;
+};
+
+TEST_F(Sleepers, WakesWaitInLineAndNeverOverrunTheNode) {
+  for (int count = 0; count < 20; ++count) add_sleeper(200 * mib);
+  EXPECT_EQ(node.room.held(), 200 * mib);
+  EXPECT_FALSE(node.room.is_short());
+
+  EXPECT_EQ(std::ranges::count_if(node.claims, [](Claim& claim) { return claim.try_wake(); }), 3);
+  world.clock.run_for(5s);
+  EXPECT_TRUE(node.room.is_short());
+  EXPECT_THAT(admitted, ElementsAre());
+
+  node.claims.front().on_asleep();
+  node.claims.erase(std::next(node.claims.begin(), 3));
+  node.claims.erase(std::next(node.claims.begin()));
+  world.clock.run_for(1ms);
+  EXPECT_THAT(admitted, ElementsAre(4, 5, 6));
+  EXPECT_LE(node.room.held(), node.room.capacity());
+}
+
+TEST_F(Sleepers, OneThatDoesNotFitLetsOthersPassAndWakesOnceItIsAlone) {
+  ASSERT_TRUE(add_sleeper(500 * mib).try_wake());
+  EXPECT_FALSE(add_sleeper(945 * mib).try_wake());
+  EXPECT_FALSE(add_sleeper(100 * mib).try_wake());
+  world.clock.run_for(12s);
+  EXPECT_THAT(admitted, ElementsAre(2));
+
+  node.claims.front().on_asleep();
+  node.claims.back().on_asleep();
+  world.clock.run_for(1ms);
+  EXPECT_THAT(admitted, ElementsAre(2, 1));
+}
+
+TEST_F(Sleepers, AnOverfullNodeEvictsNobodyWhileAnIdleProcessMayYetSleep) {
+  Claim& idle = node.claims.emplace_back(
+      node.room, Claim::Holder{.born = [] { return 0s; }, .idle_since = [] { return Instant{}; }});
+  ASSERT_TRUE(idle.try_resume(600 * mib));
+  Claim& young = node.add("young");
+  ASSERT_TRUE(young.try_resume(100 * mib));
+  young.on_weighed(600 * mib);
+
+  world.clock.run_for(5s);
+  EXPECT_THAT(node.evicted, ElementsAre());
+  world.clock.run_for(6s);
+  EXPECT_THAT(node.evicted, ElementsAre("young"));
+}
+
+TEST(Bedtime, PatienceDoublesWhileSleepsAreTooShortToRepayTheirReads) {
+  Bedtime bedtime;
+  Instant now;
+  const auto sleep = [&](Duration length, std::uint64_t absent_before) {
+    bedtime.on_asleep(now, absent_before, 160 * mib);
+    bedtime.on_awake(now += length);
+  };
+  sleep(5s, 0);
+  EXPECT_EQ(bedtime.patience(157 * mib), 10s);
+  EXPECT_EQ(bedtime.patience(0), 20s);
+  sleep(5s, 0);
+  EXPECT_EQ(bedtime.patience(0), 40s);
+  sleep(1h, 0);
+  EXPECT_EQ(bedtime.patience(0), 10s);
 }
 
 }  // namespace

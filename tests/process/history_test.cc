@@ -340,5 +340,40 @@ TEST_F(LoggedHistory, AReplayThatMakesAnotherRequestGetsNothingAndRecordsNothing
   EXPECT_EQ(recorder.mark(), before);
 }
 
+TEST_F(LoggedHistory, ASleeperFollowsItsOwnersClockUntilItIsListedAgainOrTheOwnerChanges) {
+  const auto tick = [&](std::uint64_t owner, Duration clock, std::optional<Duration> running = {},
+                        bool follows = true) {
+    Record record;
+    record.mutable_tick()->set_owner(owner);
+    record.mutable_tick()->set_clock_ns(clock.count());
+    if (running) {
+      Tick::Sleeper& sleeper = *record.mutable_tick()->add_sleepers();
+      sleeper.set_process(history->id().bytes());
+      sleeper.set_running_ns(running->count());
+      sleeper.set_follows_clock(follows);
+    }
+    log.append(record, {});
+    return recovered()->ticked();
+  };
+  EXPECT_EQ(tick(0, 100s, 7s), 7s);
+  EXPECT_EQ(tick(0, 103s), 10s);
+  EXPECT_EQ(tick(9, 5000s), 10s);
+  EXPECT_EQ(tick(9, 5001s, 11s), 11s);
+  EXPECT_EQ(tick(9, 5002s, 11s, false), 11s);
+  EXPECT_EQ(tick(9, 5009s), 11s);
+}
+
+TEST_F(LoggedHistory, AProcessIsAsleepUntilItLogsAnythingButAResume) {
+  history->mark_asleep(5);
+  Entry resume;
+  resume.set_resumed_ns(0);
+  recorder.record(resume);
+  recorder.flush();
+  EXPECT_EQ(recovered()->bytes_to_resume(), 5);
+
+  log_bytes("x");
+  EXPECT_FALSE(recovered()->is_asleep());
+}
+
 }  // namespace
 }  // namespace perdure::process

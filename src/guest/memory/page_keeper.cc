@@ -3,6 +3,7 @@
 #include "guest/host/host_features.h"
 #include "guest/memory/copy_round.h"
 #include "guest/memory/host_pages.h"
+#include "guest/memory/map_commands.h"
 #include "guest/memory/memory.h"
 #include "image/pager.h"
 #include "image/pages.pb.h"
@@ -20,11 +21,23 @@ constexpr std::size_t free_rounds_max = 4;
 constexpr std::uint64_t short_round_pages_max = 512;
 /// Less memory than this is worth neither a trip to a worker nor a survey.
 constexpr std::size_t small_pages = 256;
+/// The stub frees so much well within the time that a flush allows.
+constexpr std::uint64_t discarded_pages_max = 1 << 16;
 
 bool tracks_writes() { return HostFeatures::get().tracks_writes; }
 
 void append(image::Ranges& ranges, std::span<const Range> more) {
   ranges.insert(ranges.end(), more.begin(), more.end());
+}
+
+image::Ranges all_but(std::span<const Range> ranges) {
+  image::Ranges rest{{0, page_floor(~0ULL)}};
+  for (const Range& range : ranges) {
+    const Address end = std::exchange(rest.back().end, range.start);
+    if (rest.back().size() == 0) rest.pop_back();
+    rest.push_back({range.end, end});
+  }
+  return rest;
 }
 
 }  // namespace
@@ -49,6 +62,7 @@ Result<> PageKeeper::fetch(Range range) {
 
 void PageKeeper::forget(Range range) {
   has_all_dirty_ = false;
+  saved_.reset();
   hashes_.forget(range);
   if (absent_) absent_->forget(range);
   if (round_) return forgotten_.push_back(range);
@@ -101,6 +115,7 @@ bool PageKeeper::should_begin_survey(Instant now) const {
 
 Result<PageKeeper::Chore> PageKeeper::begin_round(Instant now, bool holds_program) {
   TRY(host_.flush());
+  saved_.reset();
   const bool is_first = round_counts_.empty();
   const bool begins_survey = is_first && should_begin_survey(now);
   Pagemap pagemap = TRY(Pagemap::open(host_.pid()));
@@ -113,7 +128,7 @@ Result<PageKeeper::Chore> PageKeeper::begin_round(Instant now, bool holds_progra
                 .files = file_ranges(map_),
                 .left_open = holds_program ? open_.for_last_scan() : open_.ranges(),
                 .pages_max = is_large_ ? 0 : short_round_pages_max,
-                .tidies = is_first,
+                .tidies = is_first && !is_asleep_,
                 .ends_survey = is_first && survey_.should_end(),
                 .begins_survey = begins_survey,
                 .dirty = take_owed()});
@@ -192,10 +207,11 @@ Result<> PageKeeper::save(image::SavedPages& saved, image::Snapshot& snapshot) {
   const std::uint64_t count = image::count_pages(dirty);
   std::size_t moves_max = image::PageStore::moves_for(count);
   if (prepared_at_) moves_max = pause_pages_max - std::min(count, pause_pages_max - 1);
-  if (!round_counts_.empty()) moves_max = 0;
+  if (!round_counts_.empty() || is_asleep_) moves_max = 0;
   TRY(store_.copy(dirty, moves_max, pages));
   store_.hand_over(saved, snapshot);
   saved.set_is_surveyed(survey_.has_ended());
+  remember(saved);
   snapshot.write_faults += std::exchange(write_faults_, 0);
 
   if (absent_ && absent_->is_complete()) TRY(end_paging());
@@ -223,34 +239,107 @@ bool PageKeeper::holds_any(Range range) const { return store_.index().first_in(r
 Result<> PageKeeper::restore(const image::SavedPages& saved, image::Source& source) {
   TRY(host_.flush());
   if (saved.is_surveyed()) survey_.on_restored();
-  // A guard can cut a region in three, and the host's limit leaves room for twice `regions_max`.
-  const bool has_room_for_guards = map_.regions().size() <= regions_max / 2;
-  image::Pager* pager = tracks_writes() && has_room_for_guards ? source.pager() : nullptr;
+  image::Pager* pager = pager_of(source);
+  is_asleep_ = source.leaves_asleep();
   std::set<const image::SavedBlob*> left_out;
   for (const image::SavedBlob& blob : saved.blobs()) {
     const std::optional<BlobId> id = BlobId::parse(blob.id());
-    if (pager != nullptr && id && !blob.is_first() && !pager->source().has_failed_on(*id)) {
+    const bool can_wait = is_asleep_ ? !blob.covers_files() : !blob.is_first();
+    if (pager != nullptr && id && can_wait && !pager->source().has_failed_on(*id)) {
       left_out.insert(&blob);
     }
   }
   const std::vector<image::Patch> patches = TRY(store_.restore_patches(saved, source));
-  if (!left_out.empty()) {
-    Fd tracker = TRY(host_.borrow(stub::tracker_fd));
-    absent_ =
-        std::make_shared<image::AbsentPages>(host_.pid(), std::move(tracker), pager->source());
-    for (const image::SavedBlob* blob : left_out) absent_->leave_out(*blob);
-    for (const Range& range : anonymous_ranges(map_)) TRY(absent_->guard(range));
-    absent_->set_patches(patches);
-    TRY(host_.lazy_mappings().share_faults_with(absent_));
-    paging_ = TRY(pager->serve(absent_));
-  }
+  if (!left_out.empty()) TRY(begin_paging(left_out, {}, patches, *pager));
 
   HostPages pages = access();
   TRY(store_.restore(saved, source, pages, patches,
                      [&](const image::SavedBlob& blob) { return left_out.contains(&blob); }));
   // What was just written is in the image already.
   TRY(take_written());
+  remember(saved);
   return pages.probe();
+}
+
+image::Pager* PageKeeper::pager_of(image::Source& source) const {
+  // A guard can cut a region in three, and the host's limit leaves room for twice `regions_max`.
+  const bool has_room_for_guards = map_.regions().size() <= regions_max / 2;
+  return tracks_writes() && has_room_for_guards ? source.pager() : nullptr;
+}
+
+Result<> PageKeeper::begin_paging(const std::set<const image::SavedBlob*>& blobs,
+                                  const image::Ranges& kept, std::vector<image::Patch> patches,
+                                  image::Pager& pager) {
+  const auto absent = std::make_shared<image::AbsentPages>(
+      host_.pid(), TRY(host_.borrow(stub::tracker_fd)), pager.source());
+  absent->set_on_demand(is_asleep_);
+  for (const image::SavedBlob* blob : blobs) absent->leave_out(*blob);
+  for (const Range& range : kept) absent->forget(range);
+  absent->set_patches(std::move(patches));
+
+  const auto take_over = [&]() -> Result<> {
+    const image::Ranges guarded = absent_ ? absent_->retire() : image::Ranges{};
+    paging_ = {};
+    absent_ = absent;
+    pager_ = &pager;
+    for (const Range& range : anonymous_ranges(map_)) TRY(absent_->guard(range));
+    absent_->inherit(guarded);
+    TRY(host_.lazy_mappings().share_faults_with(absent_));
+    paging_ = TRY(pager.serve(absent_));
+    return {};
+  };
+  const Result<> taken = take_over();
+  if (!taken) std::ignore = host_.lose(taken.error());
+  return taken;
+}
+
+void PageKeeper::remember(const image::SavedPages& saved) {
+  const bool is_large = store_.size() * page_bytes >= sleeping_bytes_min;
+  saved_ = is_large ? std::make_shared<const image::SavedPages>(saved) : nullptr;
+}
+
+bool PageKeeper::needs_save_before_sleep() const {
+  return saved_ ? !open_.ranges().empty()
+                : round_ || store_.size() * page_bytes >= sleeping_bytes_min;
+}
+
+// A clean page that is in no blob holds zeros, and goes too.
+Result<> PageKeeper::sleep(image::Source& source) {
+  image::Pager* pager = pager_of(source);
+  if (!saved_ || pager == nullptr) return {};
+  std::vector<image::Patch> patches = TRY(image::PageStore().restore_patches(*saved_, source));
+  const Result<bool> scanned = scan(0);
+  has_all_dirty_ = false;
+  TRY(access().probe());
+  if (!scanned) return host_.lose(scanned.error());
+
+  owed_ = image::unite(std::move(owed_));
+  const image::Ranges clean = image::intersect(anonymous_ranges(map_), all_but(owed_));
+  std::set<const image::SavedBlob*> blobs;
+  for (const image::SavedBlob& blob : saved_->blobs()) blobs.insert(&blob);
+  is_asleep_ = true;
+  TRY(begin_paging(blobs, all_but(clean), std::move(patches), *pager));
+
+  std::uint64_t pages = 0;
+  for (Range rest : clean) {
+    while (rest.size() > 0) {
+      const Address first = store_.index().first_in(rest).value_or(rest.end);
+      const Range part{rest.start, std::min(rest.end, first + discarded_pages_max * page_bytes)};
+      queue_change(host_, stub::Command::Kind::discard, part);
+      rest.start = part.end;
+      pages += (part.end - first) / page_bytes;
+      if (pages < discarded_pages_max) continue;
+      pages = 0;
+      TRY(host_.flush());
+    }
+  }
+  return host_.flush();
+}
+
+void PageKeeper::refill() {
+  if (!absent_ || !absent_->is_on_demand()) return;
+  absent_->set_on_demand(false);
+  pager_->reconsider();
 }
 
 std::uint64_t PageKeeper::absent_bytes() const { return absent_ ? absent_->absent_bytes() : 0; }

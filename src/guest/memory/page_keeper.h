@@ -22,7 +22,7 @@ struct CopyRound;
 class HostPages;
 
 /// Keeps the pages of one address space in step with its checkpoints: it saves those that are
-/// written, and after a restore sees that each comes back by the time it is needed.
+/// written, and after a restore or a sleep sees that each comes back by the time it is needed.
 ///
 /// Use it only while the program is stopped.
 class PageKeeper {
@@ -37,6 +37,9 @@ class PageKeeper {
     bool is_short = false;
   };
 
+  /// An address space with less keeps its pages in its sleep.
+  static constexpr std::uint64_t sleeping_bytes_min = 8 << 20;
+
   PageKeeper(HostProcess& host, const MemoryMap& map) : host_(host), map_(map) {}
 
   // Memory reports all that it does.
@@ -49,7 +52,7 @@ class PageKeeper {
   /// Even for free ones, a round that is under way must hear of that.
   void forget(Range range);
   void on_growth(Range growth);
-  void on_resume() { has_all_dirty_ = false; }
+  void on_resume() { has_all_dirty_ = is_asleep_ = false; }
 
   /// While the disks are behind, it leaves more waste and stores fewer pages again.
   void be_frugal(bool is_frugal) { is_frugal_ = is_frugal; }
@@ -62,7 +65,14 @@ class PageKeeper {
 
   /// Into a new address space, whose regions with pages are mapped and writable.
   Result<> restore(const image::SavedPages& saved, image::Source& source);
-  /// Of the pages that the restore left out, and that have yet to come back.
+  /// Gives up each anonymous page that has not been written since the last save, whose blobs must
+  /// be in the store by now. From then on, pages come back only as they are touched. It blocks.
+  Result<> sleep(image::Source& source);
+  /// Otherwise it would keep most of its pages, or all.
+  [[nodiscard]] bool needs_save_before_sleep() const;
+  /// Lets the pages that it gave up come back untouched, slowly.
+  void refill();
+  /// Of the pages that were left out or given up, and that have yet to come back.
   [[nodiscard]] std::uint64_t absent_bytes() const;
   /// Brings in whatever is absent, and lists the pages that differ from their mapping's start.
   Result<image::Ranges> list_own();
@@ -80,6 +90,12 @@ class PageKeeper {
   [[nodiscard]] bool should_begin_survey(Instant now) const;
   Result<> fetch(Range range);
   Result<> end_paging();
+  /// Null if it cannot leave pages out.
+  [[nodiscard]] image::Pager* pager_of(image::Source& source) const;
+  /// The host has none of those blobs' pages, or is about to drop them, but for the `kept`.
+  Result<> begin_paging(const std::set<const image::SavedBlob*>& blobs, const image::Ranges& kept,
+                        std::vector<image::Patch> patches, image::Pager& pager);
+  void remember(const image::SavedPages& saved);
 
   HostProcess& host_;
   const MemoryMap& map_;
@@ -92,7 +108,12 @@ class PageKeeper {
   bool is_frugal_ = false;
 
   std::shared_ptr<image::AbsentPages> absent_;
+  image::Pager* pager_ = nullptr;
   Hold paging_;
+  /// The last save, if it is large enough to sleep on and no page has been forgotten since.
+  std::shared_ptr<const image::SavedPages> saved_;
+  /// The program has not run since it gave up its pages. To tidy would bring them back.
+  bool is_asleep_ = false;
 
   // Of the checkpoint that is being prepared.
 

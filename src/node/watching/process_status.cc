@@ -114,6 +114,9 @@ ProcessInfo describe(const Process& process, Duration stuck_after) {
   if (process.refused_claim() != nullptr) info.set_reason("waits for memory");
   if (process.state() == Standing::RUNNING && life != nullptr) {
     info.set_waiting_for(life->waiting_for());
+    const process::Weight& weight = life->weight();
+    info.set_is_asleep(life->is_fast_asleep() &&
+                       (weight.absent_bytes() > 0 || weight.whole_bytes() == 0));
   }
   if (const process::PublishedPort* port = process.published()) {
     if (port->listener()) {

@@ -344,6 +344,18 @@ LogIndex History::mark_outdated() {
   return append(standing());
 }
 
+LogIndex History::mark_asleep(std::uint64_t bytes) {
+  base_.mutable_checkpoint()->set_asleep_bytes(bytes);
+  return append(standing());
+}
+
+bool History::is_asleep() const {
+  return checkpoint().has_asleep_bytes() &&
+         std::ranges::all_of(batches_, [](const LoggedBatch& logged) {
+           return std::ranges::all_of(logged.batch.decode().entries(), &Entry::has_resumed_ns);
+         });
+}
+
 LogIndex History::limit_memory(std::uint64_t bytes) {
   base_.set_memory_bytes_max(bytes);
   return append(standing());

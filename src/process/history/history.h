@@ -84,6 +84,12 @@ class History {
   }
   [[nodiscard]] std::size_t batch_bytes() const { return batch_bytes_; }
   [[nodiscard]] const Streams& streams() const { return streams_; }
+  /// It fell asleep at its checkpoint, and nothing has happened since but resumes.
+  [[nodiscard]] bool is_asleep() const;
+  /// The memory that a resume needs.
+  [[nodiscard]] std::uint64_t bytes_to_resume() const {
+    return is_asleep() ? checkpoint().asleep_bytes() : checkpoint().resident_bytes();
+  }
   /// Running time has reached at least this.
   [[nodiscard]] Duration ticked() const { return Duration(base_.running_ns()); }
   /// For a successor that starts at this time: how long the programs before it did not run.
@@ -132,6 +138,8 @@ class History {
   LogIndex append(const outside::Retention& retention);
   LogIndex append(const Launch& launch);
   LogIndex mark_outdated();
+  /// With the memory that it still holds. The next checkpoint undoes it.
+  LogIndex mark_asleep(std::uint64_t bytes);
   LogIndex limit_memory(std::uint64_t bytes);
   /// The files of a new spec are on a quorum.
   LogIndex append(Upgrade upgrade);

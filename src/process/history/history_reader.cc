@@ -18,6 +18,24 @@ void HistoryReader::read(LogIndex index, std::string_view payload) {
   if (outcome_) outcome_ = gather(index, payload);
 }
 
+void HistoryReader::follow(const Tick& tick) {
+  if (tick.has_owner()) {
+    if (std::exchange(owner_, tick.owner()) != tick.owner()) end_followers();
+    owners_clock_ = Duration(tick.clock_ns());
+  }
+  for (const auto& sleeper : tick.sleepers()) {
+    const auto id = stored_id<ProcessId>(sleeper.process());
+    gathered_[id].ticked = Duration(sleeper.running_ns());
+    followers_.erase(id);
+    if (sleeper.follows_clock()) followers_[id] = gathered_[id].ticked - owners_clock_;
+  }
+}
+
+void HistoryReader::end_followers() {
+  for (const auto& [id, offset] : std::exchange(followers_, {}))
+    gathered_[id].ticked = owners_clock_ + offset;
+}
+
 Result<> HistoryReader::gather(LogIndex index, std::string_view payload) {
   Record record;
   // It has passed its checksum, so this is no damage.
@@ -30,9 +48,7 @@ Result<> HistoryReader::gather(LogIndex index, std::string_view payload) {
     TRY(check_format("its log", record.version(), record_version));
   clock_s_ = std::max(clock_s_, record.clock_s());
   gone_through_ = std::max(gone_through_, LogIndex{record.gone_through()});
-  for (const auto& sleeper : record.tick().sleepers()) {
-    gathered_[stored_id<ProcessId>(sleeper.process())].ticked = Duration(sleeper.running_ns());
-  }
+  follow(record.tick());
   if (record.has_tick()) return {};
   Gathered& process = gathered_[stored_id<ProcessId>(record.process())];
   if (record.has_base()) {
@@ -46,6 +62,7 @@ Result<> HistoryReader::gather(LogIndex index, std::string_view payload) {
 }
 
 bool HistoryReader::digest() {
+  end_followers();
   for (std::size_t bytes = 0; outcome_ && !gathered_.empty();) {
     if (bytes >= store::adoption_step_bytes) return false;
     const Result<std::size_t> taken = digest_next();

@@ -36,6 +36,9 @@ class HistoryReader {
     Duration ticked{};
   };
 
+  void follow(const Tick& tick);
+  /// Gives them the running times that the latest Tick implies.
+  void end_followers();
   Result<> gather(LogIndex index, std::string_view payload);
   /// Takes one step with the first that is gathered, and returns how many bytes that looked at.
   Result<std::size_t> digest_next();
@@ -45,6 +48,11 @@ class HistoryReader {
   LogIndex last_index_;
   std::int64_t clock_s_ = 0;
   LogIndex gone_through_;
+  /// Of the latest Tick that had them.
+  std::uint64_t owner_ = 0;
+  Duration owners_clock_{};
+  /// The sleepers that follow that clock, each with its running time less the clock's.
+  std::map<ProcessId, Duration> followers_;
   /// Processes move from one to the other. The last to arrive may still lack batches.
   std::map<ProcessId, Gathered> gathered_;
   std::vector<History::Saved> digested_;

@@ -48,6 +48,9 @@ class Life {
     std::function<void()> on_first_change;
     /// It is held at an upgrade point, but to end there would lose something.
     std::function<void(std::string_view why)> on_upgrade_obstacle;
+    /// It has been weighed, and runs no more until `may_wake` gives true, or `on_admitted`.
+    std::function<void()> on_asleep = [] {};
+    std::function<bool()> may_wake = [] { return true; };
   };
 
   Life(Facilities& facilities, Uploads& uploads, History& history, Events events,
@@ -70,7 +73,25 @@ class Life {
   [[nodiscard]] int host_pid() const;
   [[nodiscard]] const Weight& weight() const { return weight_; }
 
+  /// It counts as only the memory that it has, and must ask before it runs.
+  [[nodiscard]] bool is_asleep() const { return sleep_ != Sleep::awake; }
+  /// That is because it has given up all the pages that it can.
+  [[nodiscard]] bool is_fast_asleep() const { return sleep_ == Sleep::deep; }
+  [[nodiscard]] std::uint64_t held_bytes() const {
+    return weight_.whole_bytes() - (is_asleep() ? weight_.absent_bytes() : 0);
+  }
+
   // The rest need a live one.
+
+  /// All its threads wait, and it has enough pages to give up.
+  [[nodiscard]] bool could_sleep() const;
+  /// When the program was last let run.
+  [[nodiscard]] Instant ran_at() const { return ran_at_; }
+  /// These two do nothing if the program runs first. One that naps keeps its pages, but no longer
+  /// claims those that have yet to come back since its last sleep.
+  void sleep();
+  void nap();
+  void on_admitted();
 
   [[nodiscard]] std::uint64_t resumes() const { return outside_.clocks().resumes().count; }
   /// Set while a file that it maps lacks a page, and its server is away.
@@ -150,6 +171,8 @@ class Life {
  private:
   using State = kernel::Kernel::State;
   enum class DiskWait : std::uint8_t { none, credit, room };
+  enum class Sleep : std::uint8_t { awake, light, deep };
+  enum class Wish : std::uint8_t { none, nap, sleep, awaits_checkpoint, sleep_after_checkpoint };
 
   void on_restored(Result<Restorer::Restored>& restored);
   void on_live();
@@ -189,6 +212,13 @@ class Life {
   }
   /// Parks a program that holds more of the host's memory than it may.
   void weigh();
+
+  /// Falls asleep, if it has been asked to.
+  void follow_sleep();
+  void give_up_pages(bool has_fresh_checkpoint);
+  /// The last word before the program runs. It is then awake.
+  [[nodiscard]] bool may_run();
+  void refill_if_long_awake();
 
   /// Holds a program that is at its upgrade point, and ends the life there.
   void follow_upgrade();
@@ -240,7 +270,12 @@ class Life {
   /// So does a `follow_retention`.
   bool is_retention_due_ = false;
   /// The program has run since it was last weighed.
-  bool is_unweighed_ = false;
+  bool is_unweighed_ = history_.is_asleep();
+  Sleep sleep_ = is_unweighed_ ? Sleep::deep : Sleep::awake;
+  Wish wish_ = Wish::none;
+  Instant ran_at_ = facilities_.loop.now();
+  /// Set while it is brought only the pages that it touches.
+  std::optional<Instant> woke_at_;
   Instant stirred_at_ = facilities_.loop.now();
   /// Of the last `check_on_program`.
   Instant checked_at_;
