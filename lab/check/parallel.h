@@ -20,4 +20,20 @@ void in_parallel(std::size_t count, const auto& work) {
   }
 }
 
+/// Splits the items into runs, and calls `work(item, result)` with one result for each run, on all
+/// cores. The results are in the items' order.
+template <typename Part>
+std::vector<Part> in_parts(const auto& items, const auto& work) {
+  constexpr std::size_t parts_max = 128;
+  std::vector<Part> parts(std::min(items.size(), parts_max));
+  in_parallel(parts.size(), [&](std::size_t part) {
+    // Neighbours in `parts` would share cache lines.
+    Part result{};
+    const std::size_t end = items.size() * (part + 1) / parts.size();
+    for (std::size_t i = items.size() * part / parts.size(); i < end; ++i) work(items[i], result);
+    parts[part] = std::move(result);
+  });
+  return parts;
+}
+
 }  // namespace perdure::lab::check

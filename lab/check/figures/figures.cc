@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
 
 #include "lab/check/figures/moves.h"
+#include "lab/check/parallel.h"
 #include "lab/check/properties/findings.h"
 
 namespace perdure::lab::check {
@@ -117,12 +119,13 @@ std::optional<double> cpu_us_per_call(const History& history, std::span<const Ti
   const std::vector<UsageSample> usage = steady_usage(history.run);
   if (usage.size() < 2) return std::nullopt;
   const Span span{usage.front().time, usage.back().time};
-  std::size_t bursts = 0;
-  for (const Process& process : history.processes) {
-    bursts += std::ranges::count_if(process.nodes, [&](const Node& node) {
-      return node.step->has(trace::Step::burst) && span.from <= node.seen && node.seen < span.until;
+  const auto parts = in_parts<std::size_t>(history.processes, [&](const Process& process,
+                                                                  std::size_t& sum) {
+    sum += std::ranges::count_if(process.nodes, [&](const Node& node) {
+      return span.from <= node.seen && node.seen < span.until && node.step->has(trace::Step::burst);
     });
-  }
+  });
+  const std::size_t bursts = std::reduce(parts.begin(), parts.end());
   const double burst_s = static_cast<double>(bursts) * history.run.cpu_burst_ms / 1000;
   return per_call(history.run, timings, &UsageSample::cpu_s, 1e6, burst_s);
 }
@@ -275,6 +278,15 @@ struct Counts {
   std::uint64_t failovers = 0;
   /// By name, from the start of the steady span.
   std::map<std::string, std::uint64_t> errors;
+
+  void add(const Counts& more) {
+    calls += more.calls;
+    timeouts += more.timeouts;
+    false_timeouts += more.false_timeouts;
+    restores += more.restores;
+    failovers += more.failovers;
+    for (const auto& [name, count] : more.errors) errors[name] += count;
+  }
 };
 
 void count(const History& history, const Process& process, Counts& counts) {
@@ -303,7 +315,10 @@ void count(const History& history, const Process& process, Counts& counts) {
 Json figures_of(const History& history, const Measurements& measurements) {
   const Run& run = history.run;
   Counts counts;
-  for (const Process& process : history.processes) count(history, process, counts);
+  for (const Counts& part :
+       in_parts<Counts>(history.processes, std::bind_front(count, std::cref(history)))) {
+    counts.add(part);
+  }
   std::vector<double> latencies = latencies_ms(due_in(measurements.timings, run.steady));
   const auto served = static_cast<double>(served_in(measurements.timings, run.steady));
   const std::optional<Recovery>& resume = measurements.resume;

@@ -4,6 +4,7 @@
 
 #include "lab/check/figures/comeback.h"
 #include "lab/check/figures/moves.h"
+#include "lab/check/parallel.h"
 
 namespace perdure::lab::check {
 namespace {
@@ -66,15 +67,28 @@ Time last_launch(const Run& run, Span span) {
 Recovery time_recovery(const History& history, std::span<const Timing> timings, Time from,
                        Span span, std::vector<Probe> probes, Counted counted) {
   Recovery recovery{.from = from, .restored = from, .caught_up = from, .ready = from};
+  struct Comeback {
+    const Life* life = nullptr;
+    Time ready = never;
+    std::vector<Probe> probes;
+  };
+  std::vector<Comeback> comebacks(history.processes.size());
+  in_parallel(comebacks.size(), [&](std::size_t i) {
+    Comeback& one = comebacks[i];
+    one.life = recovered_life(history, history.processes[i], span);
+    if (one.life == nullptr) return;
+    one.ready = ready_time(*one.life);
+    add_probes(history.processes[i], *one.life, history.run.load.until, one.probes);
+  });
   for (const Process& process : history.processes) {
-    const Life* life = recovered_life(history, process, span);
+    const auto& [life, ready, own_probes] = comebacks[process.index];
     if (life == nullptr) continue;
     recovery.went_down.push_back(process.index);
     const bool came_back = life->traced->opened >= span.from && life->running.until >= from;
     recovery.restored = std::max(recovery.restored, came_back ? life->traced->opened : never);
     recovery.caught_up = std::max(recovery.caught_up, came_back ? life->caught_up : never);
-    recovery.ready = std::max(recovery.ready, came_back ? ready_time(*life) : never);
-    add_probes(process, *life, history.run.load.until, probes);
+    recovery.ready = std::max(recovery.ready, came_back ? ready : never);
+    probes.insert(probes.end(), own_probes.begin(), own_probes.end());
   }
   recovery.probed = all_answered(history, probes,
                                  std::max(recovery.ready, last_launch(history.run, span)), counted);

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "lab/check/figures/moves.h"
+#include "lab/check/parallel.h"
 
 namespace perdure::lab::check {
 
@@ -12,6 +13,24 @@ using trace::Issue;
 using trace::Op;
 
 namespace {
+
+using Timings = std::vector<Timing>;
+
+Timings in_order(std::vector<Timings> parts) {
+  in_parallel(parts.size(), [&](std::size_t i) { std::ranges::sort(parts[i], {}, &Timing::due); });
+  while (parts.size() > 1) {
+    parts.resize(parts.size() + parts.size() % 2);
+    std::vector<Timings> merged(parts.size() / 2);
+    in_parallel(merged.size(), [&](std::size_t i) {
+      const Timings one = std::move(parts[2 * i]);
+      const Timings other = std::move(parts[2 * i + 1]);
+      merged[i].reserve(one.size() + other.size());
+      std::ranges::merge(one, other, std::back_inserter(merged[i]), {}, &Timing::due, &Timing::due);
+    });
+    parts = std::move(merged);
+  }
+  return parts.empty() ? Timings() : std::move(parts.front());
+}
 
 /// A paused process offers nothing, which would hide the pause. So the calls that followed it for
 /// as long again are counted once more, as if they had been due during it and had waited for its
@@ -49,8 +68,7 @@ Timing timing_of(const History& history, const Call& call) {
 }
 
 std::vector<Timing> time_calls(const History& history) {
-  std::vector<Timing> timings;
-  for (const Process& process : history.processes) {
+  const auto add = [&](const Process& process, Timings& timings) {
     const std::size_t first = timings.size();
     for (const Call& call : process.calls) {
       if (call.issue->has(Issue::offered)) timings.push_back(timing_of(history, call));
@@ -58,9 +76,8 @@ std::vector<Timing> time_calls(const History& history) {
     for (const Life& life : process.lives) {
       if (const auto move = move_into(history, process, life)) add_put_off(*move, first, timings);
     }
-  }
-  std::ranges::sort(timings, {}, &Timing::due);
-  return timings;
+  };
+  return in_order(in_parts<Timings>(history.processes, add));
 }
 
 std::span<const Timing> due_in(std::span<const Timing> timings, Span span) {

@@ -28,28 +28,18 @@ bool is_for_a_server(const MachineRecord& machine) {
   return machine.servers.size() == 1 && machine.name.ends_with(machine.servers.front());
 }
 
-/// A node did not count toward its shards' quorums.
-struct Absence {
-  std::string node;
-  std::string_view rack;
-  Span span;
-};
-
-/// Those that come of faults between these times.
-std::vector<Absence> absences_of_nodes(const Run& run, Time from, Time until) {
+/// Empty if it halts no node.
+std::vector<Absence> absences_in(const Run& run, const FaultRecord& fault) {
   std::vector<Absence> absences;
-  for (const FaultRecord& fault : run.faults) {
-    if (!touches({fault.start, fault.end}, from, until)) continue;
-    if (!kills(fault) && !silences(fault) && fault.kind != "stall_disk") continue;
-    const Span span{fault.start, fault.end == never ? never : fault.end + recovery_time};
-    std::set<std::string_view> victims(fault.machines.begin(), fault.machines.end());
-    victims.insert(fault.parts.begin(), fault.parts.end());
-    for (std::size_t i = 0; i < run.machines.size(); ++i) {
-      const MachineRecord& machine = run.machines[i];
-      std::string node = fmt::format("node-{}", i);
-      if (!is_for_a_server(machine) && (victims.contains(machine.name) || victims.contains(node))) {
-        absences.push_back({std::move(node), machine.rack, span});
-      }
+  if (!kills(fault) && !silences(fault) && fault.kind != "stall_disk") return absences;
+  const Span span{fault.start, fault.end == never ? never : fault.end + recovery_time};
+  std::set<std::string_view> victims(fault.machines.begin(), fault.machines.end());
+  victims.insert(fault.parts.begin(), fault.parts.end());
+  for (std::size_t i = 0; i < run.machines.size(); ++i) {
+    const MachineRecord& machine = run.machines[i];
+    std::string node = fmt::format("node-{}", i);
+    if (!is_for_a_server(machine) && (victims.contains(machine.name) || victims.contains(node))) {
+      absences.push_back({std::move(node), machine.rack, span});
     }
   }
   return absences;
@@ -57,7 +47,7 @@ std::vector<Absence> absences_of_nodes(const Run& run, Time from, Time until) {
 
 /// Whether the shard surely has a quorum up to `until` without the `absent` nodes, by the rules of
 /// docs/design/spares.md.
-bool has_quorum(const Run& run, const Replicas& replicas, std::span<const Absence> absent,
+bool has_quorum(const Faults& faults, const Replicas& replicas, std::span<const Absence> absent,
                 Time until) {
   Replicas left = replicas;
   Time first_loss = until;
@@ -72,7 +62,7 @@ bool has_quorum(const Run& run, const Replicas& replicas, std::span<const Absenc
   }
   const auto is_left = [&](const Absence& absence) { return left.members.contains(absence.node); };
   return left.members.size() == 2 && left.spares.size() == 2 &&
-         std::ranges::none_of(absences_of_nodes(run, first_loss - recovery_time, until), is_left);
+         std::ranges::none_of(faults.absences_of_nodes(first_loss - recovery_time, until), is_left);
 }
 
 template <typename T>
@@ -101,6 +91,7 @@ Faults::Faults(const Run& run) : run_(run), harms_(run.machines.size()), last_en
     launches_.emplace(launch.server, launch.time);
     last_end_ = std::max(last_end_, launch.time);
   }
+  for (const FaultRecord& fault : run.faults) absences_.push_back(absences_in(run, fault));
   std::vector<FaultRecord> faults = run.faults;
   std::ranges::stable_sort(faults, {}, &FaultRecord::start);
   for (const FaultRecord& fault : faults) {
@@ -224,8 +215,17 @@ const Replicas* Faults::replicas_of(trace::ServerId server, Time from, Time unti
   return nullptr;
 }
 
+std::vector<Absence> Faults::absences_of_nodes(Time from, Time until) const {
+  std::vector<Absence> absences;
+  for (std::size_t i = 0; i < absences_.size(); ++i) {
+    if (!touches({run_.faults[i].start, run_.faults[i].end}, from, until)) continue;
+    absences.insert(absences.end(), absences_[i].begin(), absences_[i].end());
+  }
+  return absences;
+}
+
 bool Faults::may_lack_quorum(trace::ServerId server, Time from, Time until) const {
-  const std::vector<Absence> absences = absences_of_nodes(run_, from, until);
+  const std::vector<Absence> absences = absences_of_nodes(from, until);
   const Replicas* replicas = replicas_of(server, from, until);
   std::set<Time> losses;
   for (const Absence& absence : absences) losses.insert(absence.span.from);
@@ -234,7 +234,7 @@ bool Faults::may_lack_quorum(trace::ServerId server, Time from, Time until) cons
     std::erase_if(absent, [&](const Absence& one) { return !touches(one.span, time, time); });
     const bool in_two_racks =
         std::ranges::adjacent_find(absent, std::not_equal_to(), &Absence::rack) != absent.end();
-    return in_two_racks && (replicas == nullptr || !has_quorum(run_, *replicas, absent, until));
+    return in_two_racks && (replicas == nullptr || !has_quorum(*this, *replicas, absent, until));
   });
 }
 

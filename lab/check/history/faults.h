@@ -16,6 +16,13 @@ namespace perdure::lab::check {
 /// Whether the fault left its victims working, only slowly.
 [[nodiscard]] bool is_slowdown(const FaultRecord& fault);
 
+/// A node did not count toward its shards' quorums.
+struct Absence {
+  std::string node;
+  std::string_view rack;
+  Span span;
+};
+
 /// What the injected faults meant for each server and machine. A slowdown is no outage and no harm,
 /// and moves no deadline: only a stalled disk can cost a server its disk or its quorum.
 class Faults {
@@ -54,6 +61,8 @@ class Faults {
   [[nodiscard]] bool was_harmed(std::uint32_t machine, Time from, Time until) const;
   /// How many racks had a machine harmed at any time in this span, besides a server's own.
   [[nodiscard]] std::size_t racks_harmed(Time from, Time until) const;
+  /// Those that come of faults between these times.
+  [[nodiscard]] std::vector<Absence> absences_of_nodes(Time from, Time until) const;
   /// Faults in this span halted nodes, or stalled their disks, in two racks at once, and the record
   /// does not show that the server's shard had enough others. A node that is still recovering from
   /// a fault counts as halted.
@@ -92,6 +101,8 @@ class Faults {
   std::map<trace::ServerId, std::vector<Time>> disk_losses_;
   std::map<trace::ServerId, std::vector<Span>> stalls_;
   std::multimap<std::string, Time> launches_;
+  /// For each of the run's faults.
+  std::vector<std::vector<Absence>> absences_;
   /// For each machine.
   std::vector<std::vector<Harm>> harms_;
   Time last_end_;

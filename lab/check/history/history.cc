@@ -27,6 +27,34 @@ void narrow_times(std::vector<Effect>& effects, Time clock_error) {
   }
 }
 
+/// Other volumes do the same meanwhile. A call keeps its first effect in the order of the volumes.
+void find_calls(Volume& volume, std::vector<Process>& processes) {
+  volume.effects.reserve(volume.disk->rows.size());
+  for (const Row& row : volume.disk->rows) {
+    Effect& effect = volume.effects.emplace_back(Effect{&row, &volume});
+    if (!row.tag || row.tag->process >= processes.size()) continue;
+    Call* call = processes[row.tag->process].find(*row.tag);
+    if (call == nullptr) continue;
+    effect.call = call;
+    const std::atomic_ref first(call->effect);
+    const Effect* known = first.load();
+    while ((known == nullptr || known->volume > &volume) &&
+           !first.compare_exchange_weak(known, &effect)) {
+    }
+  }
+}
+
+void mark_inherited(Volume& volume) {
+  for (Effect& effect : volume.effects) {
+    if (effect.call == nullptr) continue;
+    const Effect& first = *effect.call->effect;
+    effect.inherited = first.volume != &volume && first.volume->disk->destroyed &&
+                       first.volume->disk->server == volume.disk->server &&
+                       first.row->position == effect.row->position &&
+                       first.row->incarnation == effect.row->incarnation;
+  }
+}
+
 void mark_exposed_steps(Process& process) {
   for (const Call& call : process.lost_calls) {
     if (call.is_exposed()) process.nodes[call.issued_in - process.nodes.data()].exposed = true;
@@ -61,22 +89,47 @@ History::History(const Evidence& from)
   for (std::size_t i = 0; i < volumes.size(); ++i) {
     volumes[i].disk = &evidence.disks[i];
     final_volumes[evidence.disks[i].server] = &volumes[i];
-    join_effects(volumes[i]);
   }
-  for (Process& process : processes) mark_exposed_steps(process);
+  in_parallel(volumes.size(), [&](std::size_t i) { find_calls(volumes[i], processes); });
+  in_parallel(volumes.size(), [&](std::size_t i) {
+    mark_inherited(volumes[i]);
+    narrow_times(volumes[i].effects, run.clock_error);
+  });
+  in_parallel(processes.size(), [&](std::size_t i) { mark_exposed_steps(processes[i]); });
+  for (const Process& process : processes) {
+    for (const Call& call : process.lost_calls) {
+      if (trace::is_server_write(call.issue->op)) lost_writes_[call.issue->server].push_back(&call);
+    }
+  }
   note_prompt_answers();
 }
 
+std::span<const Call* const> History::lost_writes_to(trace::ServerId server) const {
+  const auto found = lost_writes_.find(server);
+  return found == lost_writes_.end() ? std::span<const Call* const>{} : found->second;
+}
+
 void History::note_prompt_answers() {
-  for (const Process& process : processes) {
+  using Answers = decltype(prompt_answers_);
+  const auto parts = in_parts<Answers>(processes, [&](const Process& process, Answers& answers) {
     for (const Call& call : process.calls) {
-      if (call.on_server() && call.succeeded() && faults.is_replicated(call.issue->server) &&
-          call.answered() - call.not_before() < second / 2) {
-        prompt_answers_[call.issue->server].push_back(call.answered());
+      if (call.on_server() && call.succeeded() &&
+          call.answered() - call.not_before() < second / 2 &&
+          faults.is_replicated(call.issue->server)) {
+        answers[call.issue->server].push_back(call.answered());
       }
     }
+  });
+  for (const Answers& part : parts) {
+    for (const auto& [server, times] : part) {
+      std::vector<Time>& all = prompt_answers_[server];
+      all.insert(all.end(), times.begin(), times.end());
+    }
   }
-  for (auto& [server, times] : prompt_answers_) std::ranges::sort(times);
+  std::vector<std::vector<Time>*> lists;
+  lists.reserve(prompt_answers_.size());
+  for (auto& [server, times] : prompt_answers_) lists.push_back(&times);
+  in_parallel(lists.size(), [&](std::size_t i) { std::ranges::sort(*lists[i]); });
 }
 
 bool History::was_serving(trace::ServerId server, Time from, Time until) const {
@@ -98,24 +151,6 @@ bool History::is_false_timeout(const Process& process, const Report& timeout) co
                                        !faults.was_full(issue.server, from, until));
   return issue.op != trace::Op::dequeue_wait && was_up &&
          !faults.was_harmed(process.lives[timeout.node->life].traced->machine, from, until);
-}
-
-void History::join_effects(Volume& volume) {
-  volume.effects.reserve(volume.disk->rows.size());
-  for (const Row& row : volume.disk->rows) {
-    Effect& effect = volume.effects.emplace_back(Effect{&row, &volume});
-    if (!row.tag || row.tag->process >= processes.size()) continue;
-    Call* call = processes[row.tag->process].find(*row.tag);
-    if (call == nullptr) continue;
-    effect.call = call;
-    if (call->effect == nullptr) call->effect = &effect;
-    const Effect& first = *call->effect;
-    effect.inherited = first.volume != &volume && first.volume->disk->destroyed &&
-                       first.volume->disk->server == volume.disk->server &&
-                       first.row->position == row.position &&
-                       first.row->incarnation == row.incarnation;
-  }
-  narrow_times(volume.effects, run.clock_error);
 }
 
 }  // namespace perdure::lab::check

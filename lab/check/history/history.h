@@ -146,6 +146,8 @@ class History {
 
   /// Its server was up and reachable for the whole allowance. A blocking dequeue's never is false.
   [[nodiscard]] bool is_false_timeout(const Process& process, const Report& timeout) const;
+  /// Those of Process::lost_calls.
+  [[nodiscard]] std::span<const Call* const> lost_writes_to(trace::ServerId server) const;
 
   const Evidence& evidence;
   const Run& run;
@@ -158,13 +160,13 @@ class History {
   std::vector<std::string> gaps;
 
  private:
-  void join_effects(Volume& volume);
   void note_prompt_answers();
   /// Whether it gave other calls prompt answers in each second of that span.
   [[nodiscard]] bool was_serving(trace::ServerId server, Time from, Time until) const;
 
   /// Of replicated servers, in order.
   std::map<trace::ServerId, std::vector<Time>> prompt_answers_;
+  std::map<trace::ServerId, std::vector<const Call*>> lost_writes_;
 };
 
 /// Fills in all but the calls' effects. Returns the first gap in its trace, if there is one.

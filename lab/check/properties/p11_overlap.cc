@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <unordered_set>
 
+#include "lab/check/parallel.h"
 #include "lab/check/properties/properties.h"
 
 namespace perdure::lab::check {
@@ -59,12 +60,12 @@ bool OverlapCases::all_seen() const {
 }
 
 OverlapCases count_overlap_cases(const History& history) {
-  OverlapCases cases;
-  const auto counts_for = [&](const Call& call) {
-    const auto* op = std::ranges::find(OverlapCases::ops, call.issue->op);
-    return op == OverlapCases::ops.end() ? nullptr : &cases.counts[op - OverlapCases::ops.begin()];
-  };
-  for (const Process& process : history.processes) {
+  const auto count = [&](const Process& process, OverlapCases& cases) {
+    const auto counts_for = [&](const Call& call) {
+      const auto* op = std::ranges::find(OverlapCases::ops, call.issue->op);
+      return op == OverlapCases::ops.end() ? nullptr
+                                           : &cases.counts[op - OverlapCases::ops.begin()];
+    };
     for (const Call& call : process.lost_calls) {
       if (auto* counts = counts_for(call)) ++(*counts)[OverlapCases::unsent];
     }
@@ -75,8 +76,14 @@ OverlapCases count_overlap_cases(const History& history) {
       if (counts == nullptr) continue;
       count_call(history, process, call, read_and_lost.contains(&call), *counts);
     }
+  };
+  OverlapCases all;
+  for (const OverlapCases& part : in_parts<OverlapCases>(history.processes, count)) {
+    for (std::size_t op = 0; op < all.counts.size(); ++op) {
+      std::ranges::transform(all.counts[op], part.counts[op], all.counts[op].begin(), std::plus());
+    }
   }
-  return cases;
+  return all;
 }
 
 }  // namespace perdure::lab::check

@@ -4,6 +4,7 @@
 #include <map>
 #include <unordered_set>
 
+#include "lab/check/parallel.h"
 #include "lab/check/properties/properties.h"
 
 namespace perdure::lab::check {
@@ -94,8 +95,7 @@ std::optional<Time> launched_before(const Faults& faults, trace::ServerId server
 }
 
 FirstAnswers first_answers(const History& history) {
-  FirstAnswers firsts;
-  for (const Process& process : history.processes) {
+  const auto note = [&](const Process& process, FirstAnswers& firsts) {
     for (const Call& call : process.calls) {
       if (!call.on_server() || !call.succeeded()) continue;
       // An earlier call's answer may be the last incarnation's, taken from a log.
@@ -103,6 +103,13 @@ FirstAnswers first_answers(const History& history) {
       if (!launch || call.issued() < *launch) continue;
       Time& first = firsts.try_emplace({call.issue->server, *launch}, never).first->second;
       first = std::min(first, call.answered());
+    }
+  };
+  FirstAnswers firsts;
+  for (const FirstAnswers& part : in_parts<FirstAnswers>(history.processes, note)) {
+    for (const auto& [launch, time] : part) {
+      Time& first = firsts.try_emplace(launch, never).first->second;
+      first = std::min(first, time);
     }
   }
   return firsts;
@@ -134,10 +141,15 @@ bool was_kept_from_server(const History& history, const FirstAnswers& firsts,
 }  // namespace
 
 void check_false_timeouts(const History& history, Findings& findings) {
-  std::optional<FirstAnswers> firsts;
-  for (const Process& process : history.processes) {
+  using Reports = std::vector<Report>;
+  const auto note = [&](const Process& process, Reports& reports) {
     for (const Report& timeout : process.timeouts) {
-      if (!history.is_false_timeout(process, timeout)) continue;
+      if (history.is_false_timeout(process, timeout)) reports.push_back(timeout);
+    }
+  };
+  std::optional<FirstAnswers> firsts;
+  for (const Reports& part : in_parts<Reports>(history.processes, note)) {
+    for (const Report& timeout : part) {
       if (!firsts) firsts = first_answers(history);
       if (was_kept_from_server(history, *firsts, timeout)) {
         findings.add(p12, *timeout.call, "timed out while the runtime kept it from its server");

@@ -98,20 +98,18 @@ std::vector<Time> issues_of_writes(const History& history, const Volume& volume)
     if (effect.call != nullptr) issues.push_back(effect.call->issued());
   }
   const auto outages = faults.outages(server);
-  for (const Process& process : history.processes) {
-    for (const Call& call : process.lost_calls) {
-      if (call.issue->server != server || !trace::is_server_write(call.issue->op)) continue;
-      const Time issued = call.issued();
-      const auto outage = std::ranges::find_if(
-          outages, [&](const Faults::Outage& each) { return each.span.from > issued; });
-      if (call.outcome != nullptr || outage == outages.end()) continue;
-      const Time crash = outage->span.from;
-      const bool stalled = faults.was_stalled(server, issued, issued) &&
-                           faults.was_stalled(server, crash - 1, crash - 1);
-      // Any other slowdown explains the wait with no hang of the server.
-      if (!stalled && faults.slowed(issued, crash)) continue;
-      if (process.lives[call.issued_in->life].running.until >= crash) issues.push_back(issued);
-    }
+  for (const Call* call : history.lost_writes_to(server)) {
+    const Time issued = call->issued();
+    const auto outage = std::ranges::find_if(
+        outages, [&](const Faults::Outage& each) { return each.span.from > issued; });
+    if (call->outcome != nullptr || outage == outages.end()) continue;
+    const Time crash = outage->span.from;
+    const bool stalled = faults.was_stalled(server, issued, issued) &&
+                         faults.was_stalled(server, crash - 1, crash - 1);
+    // Any other slowdown explains the wait with no hang of the server.
+    if (!stalled && faults.slowed(issued, crash)) continue;
+    const Life& life = history.processes[call->process()].lives[call->issued_in->life];
+    if (life.running.until >= crash) issues.push_back(issued);
   }
   for (Time& issued : issues) issued -= history.run.clock_error;
   std::ranges::sort(issues);

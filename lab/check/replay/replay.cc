@@ -2,6 +2,8 @@
 
 #include <cerrno>
 
+#include "lab/check/parallel.h"
+
 namespace perdure::lab::check {
 namespace {
 
@@ -84,8 +86,7 @@ ReadsByOpen gather_reads(const History& history) {
     /// How many of the handle's reads have a later write.
     std::size_t followed = 0;
   };
-  ReadsByOpen reads;
-  for (const Process& process : history.processes) {
+  const auto gather = [](const Process& process, ReadsByOpen& reads) {
     std::unordered_map<std::uint32_t, Cursor> handles;
     for (const Call& call : process.calls) {
       const Op op = call.issue->op;
@@ -100,7 +101,10 @@ ReadsByOpen gather_reads(const History& history) {
       cursor.last_write = call.effect->row->position;
       while (cursor.followed < own.size()) own[cursor.followed++].before = cursor.last_write;
     }
-  }
+  };
+  ReadsByOpen reads;
+  // An open is one process's, so no two parts have the same.
+  for (ReadsByOpen& part : in_parts<ReadsByOpen>(history.processes, gather)) reads.merge(part);
   return reads;
 }
 
