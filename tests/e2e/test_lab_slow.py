@@ -8,7 +8,7 @@ import tomllib
 import pytest
 
 from conftest import ROOT
-from test_lab import passing_run
+from test_lab import lab, passing_run
 
 SCENARIOS = tomllib.loads((ROOT / "workloads" / "faults.toml").read_text())["scenario"]
 
@@ -36,3 +36,16 @@ def test_every_promise_holds_on_slow_machines(tmp_path):
     assert result["faults"].keys() == {"slow_disk", "stall_disk", "slow_cpu", "slow_link",
                                        "lossy_link", "power_cut"}
     shutil.rmtree(tmp_path / "out")
+
+
+@pytest.mark.parametrize("workload, scale, scenario, step", [
+    ("crowded", "four", "four", "power_cut"), ("uneven", "ten", "uneven", "slow_cpu"),
+    ("uneven", "ten", "uneven-restart", "slow_cpu")])
+def test_the_crowded_and_uneven_workloads_can_be_played(workload, scale, scenario, step):
+    hosts = ",".join(f"127.0.0.{1 + host}" for host in range(4 if scale == "four" else 10))
+
+    timeline = lab("timeline", ROOT / "workloads" / f"{workload}.toml", "--scale", scale,
+                   "--scenario", scenario, "--hosts", hosts)
+
+    assert timeline.returncode == 0, timeline.stderr
+    assert step in timeline.stdout
