@@ -207,7 +207,10 @@ void Examiner::advance() {
   Findings findings{judge(site_, *stores_, readings_, knew_names_), stores_->drained};
   findings.replicated = *replicated_;
   judge_copies(findings.replicated, findings.problems);
+  findings.shards = site::judge_shards(*stores_, site_);
   for (const Reading& one : readings_) {
+    ++findings.attendance[one.kind].asked;
+    if (one.page) ++findings.attendance[one.kind].answered;
     if (one.kind == Kind::etcd && one.page) findings.etcd_up.insert(one.part);
     if (one.is_in_reserve()) findings.in_reserve.insert(one.part);
   }

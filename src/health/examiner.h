@@ -10,6 +10,7 @@
 #include "names/subscriber.h"
 #include "site/context.h"
 #include "site/status/replicated_servers.h"
+#include "site/status/shard_health.h"
 #include "volumes/replicated/inquiry.h"
 
 namespace perdure::health {
@@ -26,6 +27,12 @@ class Examiner {
     /// The names of all that answer, in reserve or not.
     std::set<std::string> etcd_up;
     site::ReplicatedServers replicated;
+    struct Attendance {
+      std::size_t asked = 0;
+      std::size_t answered = 0;
+    };
+    std::map<site::Kind, Attendance> attendance;
+    site::ShardHealth shards;
   };
   using Done = std::function<void(const Findings&)>;
 
