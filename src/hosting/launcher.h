@@ -6,6 +6,7 @@
 #include "base/file.h"
 #include "base/id.h"
 #include "base/lifetime.h"
+#include "base/time.h"
 #include "volumes/volumes.pb.h"
 
 namespace perdure::hosting {
@@ -35,6 +36,8 @@ class Launcher {
   virtual Hold launch(const Order& order, Events events) = 0;
   /// The file that has the messages of the servers of that name.
   [[nodiscard]] virtual Path log_of(const std::string& name) const = 0;
+  /// What the children that run now have used.
+  [[nodiscard]] virtual Duration cpu_time() const { return {}; }
   /// What a thread calls to get a server's priority, when a server's start waits for it.
   [[nodiscard]] virtual std::function<void()> expediter() const {
     return [] {};

@@ -124,6 +124,19 @@ class ChildLauncher final : public hosting::Launcher {
     return node_.part.dir() / "servers.log";
   }
 
+  [[nodiscard]] Duration cpu_time() const override {
+    Duration total{};
+    for (const Host& host : hosts_) {
+      clockid_t clock = 0;
+      timespec used{};
+      if (host.watch && ::clock_getcpuclockid(host.child.pid(), &clock) == 0 &&
+          ::clock_gettime(clock, &used) == 0) {
+        total += used.tv_sec * 1s + used.tv_nsec * 1ns;
+      }
+    }
+    return total;
+  }
+
   [[nodiscard]] std::function<void()> expediter() const override { return site::outrank_programs; }
 
  private:

@@ -63,6 +63,7 @@ class Dispatcher {
 
   [[nodiscard]] ServerTarget& servers() { return servers_; }
   [[nodiscard]] const ServerTarget& servers() const { return servers_; }
+  [[nodiscard]] const NetworkTarget& network() const { return network_; }
   [[nodiscard]] bool wants_input() const { return input_.is_waiting(); }
   void feed(std::string bytes) { input_.feed(std::move(bytes)); }
   void on_program_ended() { network_.on_program_ended(); }

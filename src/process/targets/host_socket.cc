@@ -16,6 +16,11 @@
 namespace perdure::process {
 namespace {
 
+/// A TLS server sends tickets and settings after a connection's first request, and before its
+/// answer. So what comes this soon is not taken for one.
+constexpr std::string_view tls_handshake = "\x16\x03";
+constexpr Duration tls_greeting_time = 2s;
+
 struct AddressBuffer {
   sockaddr_storage storage{};
   socklen_t size = sizeof storage;
@@ -208,8 +213,12 @@ Result<calls::Outcome> HostSocket::send(const calls::Operation& operation) {
     const ssize_t taken = ::sendto(fd_.get(), bytes.data() + sent_, bytes.size() - sent_,
                                    MSG_NOSIGNAL | more, as_address(to), to.size());
     if (taken < 0) return fail(errno);
+    if (bytes_sent_ == 0 && bytes.starts_with(tls_handshake)) {
+      greeting_until_ = loop_->now() + tls_greeting_time;
+    }
     sent_ += taken;
     bytes_sent_ += taken;
+    if (is_stream_ && !asked_at_) asked_at_ = loop_->now();
   } while (sent_ < bytes.size());
   return calls::success();
 }
@@ -219,6 +228,7 @@ Result<calls::Outcome> HostSocket::receive() {
   AddressBuffer sender;
   const ssize_t size =
       ::recvfrom(fd_.get(), bytes.data(), bytes.size(), 0, sender.get(), &sender.size);
+  if (size > 0 ? loop_->now() >= greeting_until_ : size == 0 || errno != EAGAIN) asked_at_.reset();
   if (size < 0) return fail(errno);
   bytes.resize(size);
   return calls::success({}, {bytes, is_stream_ ? "" : sender.bytes()});

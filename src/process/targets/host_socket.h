@@ -9,6 +9,7 @@
 #include "base/id.h"
 #include "base/result.h"
 #include "calls/call.pb.h"
+#include "io/loop.h"
 
 namespace perdure::process {
 
@@ -25,7 +26,8 @@ class HostSocket {
   using Answer = std::function<void(CallId, Result<calls::Outcome>)>;
 
   /// `answer` must not call back into this.
-  HostSocket(CallId opening, Answer answer) : opening_(opening), answer_(std::move(answer)) {}
+  HostSocket(const io::Loop& loop, CallId opening, Answer answer)
+      : loop_(&loop), opening_(opening), answer_(std::move(answer)) {}
 
   /// Adds the socket to `epoll`, edge-triggered and under the number of the opening call.
   void open(const calls::Operation& operation, int epoll);
@@ -49,6 +51,11 @@ class HostSocket {
   [[nodiscard]] bool is_incoming() const { return is_incoming_; }
   /// Rises whenever the host takes some.
   [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
+  /// When it first sent a stream's bytes that nothing has come after. Empty while it is not
+  /// reading.
+  [[nodiscard]] std::optional<Instant> unanswered_since() const {
+    return receiving_ && !is_incoming_ ? asked_at_ : std::nullopt;
+  }
   /// Unless the program has closed it in order, the peer gets a reset when this goes.
   void reset_unless_closed();
 
@@ -68,6 +75,7 @@ class HostSocket {
   /// False if the call must wait on.
   bool conclude(CallId id, Result<calls::Outcome> result);
 
+  const io::Loop* loop_;
   Fd fd_;
   std::optional<CallId> opening_;
   Answer answer_;
@@ -76,6 +84,8 @@ class HostSocket {
   bool is_closing_ = false;
   bool is_draining_ = false;
   std::uint64_t bytes_sent_ = 0;
+  std::optional<Instant> asked_at_;
+  Instant greeting_until_;
   std::deque<Job> output_;
   /// How much of the first of those the host has taken.
   std::size_t sent_ = 0;

@@ -92,7 +92,8 @@ Result<> NetworkTarget::prepare_line() {
 }
 
 HostSocket& NetworkTarget::add_line(CallId opening) {
-  lines_.emplace(opening, Line{HostSocket(opening, std::bind_front(&NetworkTarget::answer, this))});
+  lines_.emplace(opening, Line{HostSocket(context_.facilities.loop, opening,
+                                          std::bind_front(&NetworkTarget::answer, this))});
   ++context_.facilities.sockets;
   return lines_.at(opening).socket;
 }
@@ -157,6 +158,14 @@ void NetworkTarget::watch_acknowledgements(Duration pause) {
 
 void NetworkTarget::on_program_ended() {
   if (!ended_at_) ended_at_ = context_.facilities.loop.now();
+}
+
+std::vector<Instant> NetworkTarget::unanswered_requests() const {
+  std::vector<Instant> times;
+  for (const auto& [opening, line] : lines_) {
+    if (const auto since = line.socket.unanswered_since()) times.push_back(*since);
+  }
+  return times;
 }
 
 void NetworkTarget::stop_draining() {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "process/targets/call_target.h"
 #include "process/targets/host_socket.h"
@@ -32,6 +33,8 @@ class NetworkTarget final : public CallTarget {
   [[nodiscard]] CallReport report_on(const Call& call) const override;
   /// Its closed sockets must not hold up the end of the process for long.
   void on_program_ended();
+  /// When each was sent that an outside server has yet to begin to answer.
+  [[nodiscard]] std::vector<Instant> unanswered_requests() const;
 
  private:
   struct Line {
