@@ -333,6 +333,8 @@ TEST_F(ReplacedServer, OfTwoHalvesOnlyOneAdmitsAFolder) {
   for (const std::size_t near : {0, 2}) {
     for (const std::size_t far : {1, 3, 4}) part(site.nodes[near], site.nodes[far]);
   }
+  // Otherwise both reach the shard's quorum, which rightly admits whichever comes first.
+  for (const std::size_t far : {1, 3, 4}) part(site.twin, site.nodes[far]);
   ASSERT_TRUE(site.await_verdict());
   site.world.clock.run_for(10s);
   EXPECT_TRUE(site.fate.is_admitted);
