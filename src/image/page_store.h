@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "image/page_index.h"
 #include "image/patch_store.h"
+#include "image/shortcuts.h"
 #include "image/snapshot.h"
 #include "image/tidying.h"
 
@@ -32,6 +33,7 @@ class PageAccess {
 /// Knows which blob holds the last saved copy of each page of one address space. It keeps the pages
 /// that the program uses in blobs of their own, and among those the ones that it writes for every
 /// save, which would leave waste beside the rest. It stores pages again as tidying.h says.
+/// Where it may, it leaves the hot blobs untidy, and makes shortcuts (shortcuts.h).
 /// A page that has changed only a little keeps its copy, and gets a patch.
 ///
 /// After a failure it no longer matches the image, and must be dropped.
@@ -103,6 +105,14 @@ class PageStore {
   [[nodiscard]] std::vector<Origin> origins_of(std::span<const Page> pages) const;
   /// Gives those that must be stored whole.
   Result<Ranges> patch(std::span<const Range> dirty, PageAccess& memory);
+  [[nodiscard]] bool has_shortcuts() const;
+  Result<> make_shortcut(std::size_t written, std::size_t moves_max, PageAccess& memory);
+  /// If the shortcut cannot be read, the blobs are.
+  Result<> restore_bypassed(Shortcuts::Number shortcut, std::span<const std::uint32_t> numbers,
+                            Source& source, PageAccess& memory, const std::vector<Patch>& patches);
+  Result<> restore_blob(std::uint32_t number, Source& source, PageAccess& memory,
+                        const std::vector<Patch>& patches);
+  [[nodiscard]] Ranges live_pages(std::span<const std::uint32_t> numbers) const;
   Result<> store_alike(std::span<const Page> pages, PageAccess& memory);
   Result<> store_by_kind(std::span<Page> pages, PageAccess& memory);
   Result<> copy_again(std::span<const Run> runs, Blob& blob, PageAccess& memory);
@@ -120,6 +130,8 @@ class PageStore {
   /// A slot's mark is its page's heat.
   PageIndex index_;
   PatchStore patches_;
+  Shortcuts shortcuts_;
+  bool allows_shortcuts_ = false;
   /// During a `copy`: where the pages were that it moves unchanged.
   std::map<Address, Origin> origins_;
   /// The pages that were written for this save, in any order, for the last, and for the last two.

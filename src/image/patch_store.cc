@@ -120,6 +120,16 @@ void PatchStore::unfollow(Address page) {
   if (const auto found = pages_.find(page); found != pages_.end()) found->second.hashes.reset();
 }
 
+void PatchStore::keep_lines_of(std::span<const Range> pages) {
+  for (const Range& range : followed_in(pages)) {
+    for (Address address = range.start; address < range.end; address += page_bytes) {
+      Page& page = pages_.at(address);
+      for (unsigned rest = page.mask; rest != 0; rest &= rest - 1)
+        (*page.hashes)[std::countr_zero(rest)] = 0;
+    }
+  }
+}
+
 std::uint32_t PatchStore::lines_of(Address page) const {
   const auto found = pages_.find(page);
   return found == pages_.end() ? 0 : std::popcount(found->second.mask);

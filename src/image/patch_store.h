@@ -40,6 +40,9 @@ class PatchStore {
   [[nodiscard]] Ranges plan_moves(std::size_t moves_max) const;
   void move(Address address, const char* bytes);
   [[nodiscard]] Ranges pages_in(const std::set<BlobId>& ids) const;
+  /// A copy has been made of these pages with their patches. So each later patch must have those
+  /// lines too, even if they go back to what they were.
+  void keep_lines_of(std::span<const Range> pages);
   /// Its next change will be stored whole.
   void unfollow(Address page);
 

@@ -44,6 +44,12 @@ struct Snapshot {
   /// Of the blobs that are partly dead: the part that is still in use, from 0 to 1.
   std::map<BlobId, double> live_parts;
   std::set<FileId> files;
+  /// Whether the next one may have shortcuts (shortcuts.h). They save writes, and take more space.
+  bool allows_shortcuts = false;
+  /// All of its shortcuts, which are in none of the above. Only new ones have bytes.
+  std::map<BlobId, std::string> shortcuts;
+  /// The blobs that a restore reads at once only if it lacks some shortcut.
+  std::set<BlobId> bypassed;
   /// About how many faults it cost the program to have its writes tracked.
   std::uint64_t write_faults = 0;
 

@@ -23,6 +23,8 @@ struct Tally {
   std::uint32_t quiet_saves = 0;
   /// The size of the patches to its live pages, which moving those would end.
   std::uint32_t patch_bytes = 0;
+  /// It has yet to be handed over.
+  bool is_fresh = false;
 };
 
 /// By place among the tallies.
@@ -33,6 +35,8 @@ struct Tidying {
   std::vector<std::uint32_t> skimmed;
   /// More should have moved than was allowed.
   bool is_cut_short = false;
+  /// How many pages move.
+  std::size_t moves = 0;
 };
 
 enum class Effort : std::uint8_t {
@@ -45,8 +49,13 @@ enum class Effort : std::uint8_t {
 };
 
 /// `incoming` wanted pages are about to be stored, and `patched` more were written. Tallies with no
-/// live pages are ignored.
+/// live pages are ignored. Shortcuts keep dead pages from a restore, so more of those may stay.
 [[nodiscard]] Tidying plan_tidying(std::span<const Tally> tallies, std::size_t incoming,
-                                   std::size_t moves_max, Effort effort, std::size_t patched = 0);
+                                   std::size_t moves_max, Effort effort, std::size_t patched = 0,
+                                   bool has_shortcuts = false);
+/// The hot blobs that a new shortcut should bypass, so that a restore reads as little as if they
+/// were emptied. Each older shortcut has one tally, in place of the blobs that it bypasses.
+[[nodiscard]] Tidying plan_shortcut(std::span<const Tally> tallies, std::size_t written,
+                                    std::size_t moves_max);
 
 }  // namespace perdure::image

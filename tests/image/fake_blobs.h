@@ -29,12 +29,21 @@ class FakeBlobs : public image::Source {
     std::erase_if(blobs, [&](const auto& entry) { return !snapshot.kept.contains(entry.first); });
     EXPECT_EQ(blobs.size(), snapshot.kept.size()) << "it keeps a blob that is gone";
     for (auto& [id, bytes] : snapshot.added) blobs.emplace(id, std::move(bytes));
+    std::erase_if(shortcuts,
+                  [&](const auto& entry) { return !snapshot.shortcuts.contains(entry.first); });
+    for (auto& [id, bytes] : snapshot.shortcuts) {
+      shortcut_bytes += bytes.size();
+      if (!bytes.empty()) shortcuts.emplace(id, std::move(bytes));
+    }
     kept_files_ = std::move(snapshot.files);
   }
 
   Result<std::string> blob(BlobId id) override {
-    if (!blobs.contains(id)) return fail(ENOENT, "no such blob");
-    return blobs.at(id);
+    const auto& held = shortcuts.contains(id) ? shortcuts : blobs;
+    if (!held.contains(id)) return fail(ENOENT, "no such blob");
+    ++reads;
+    read_bytes += held.at(id).size();
+    return held.at(id);
   }
 
   Result<image::PinnedFile> file(FileId id) override {
@@ -55,7 +64,13 @@ class FakeBlobs : public image::Source {
   }
 
   std::map<BlobId, std::string> blobs;
+  std::map<BlobId, std::string> shortcuts;
   std::map<FileId, image::PinnedFile> files;
+  /// Of all that it has been given.
+  std::size_t shortcut_bytes = 0;
+  /// Of whole blobs.
+  std::atomic<std::size_t> reads = 0;
+  std::atomic<std::size_t> read_bytes = 0;
   /// Of the blobs with origins: those that are equal to them, and the rest.
   std::size_t built_bytes = 0;
   std::size_t misbuilt_bytes = 0;

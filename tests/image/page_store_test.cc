@@ -65,7 +65,7 @@ class PageStoreTest : public ::testing::Test {
   std::size_t save() {
     std::vector<Range> ranges;
     for (const Address page : std::exchange(dirty, {})) ranges.push_back({page, page + page_bytes});
-    Snapshot snapshot{.lost = std::exchange(lost, {})};
+    Snapshot snapshot{.lost = std::exchange(lost, {}), .allows_shortcuts = allows_shortcuts};
     saved.Clear();
     EXPECT_TRUE(store.save(ranges, memory, saved, snapshot));
     std::size_t bytes = 0;
@@ -91,7 +91,44 @@ class PageStoreTest : public ::testing::Test {
     return count;
   }
 
+  /// In pages, but for `reads`. The last two are of a restore.
+  struct Costs {
+    double written = 0;
+    double replicated = 0;
+    double local = 0;
+    double held = 0;
+    double read = 0;
+    double reads = 0;
+  };
+  /// For each save, once a working set has had many.
+  Costs measure(std::size_t working, int writes) {
+    constexpr int settling = 60;
+    constexpr int rounds = 100;
+    std::mt19937_64 random(5);
+    Costs sum;
+    for (int round = -settling; round < rounds; ++round) {
+      if (round == 0) sum = {};
+      for (int i = 0; i < writes; ++i) set(random() % working, 1 + random() % 1000);
+      blob_store.shortcut_bytes = blob_store.read_bytes = blob_store.reads = 0;
+      sum.written += dirty.size();
+      sum.replicated += save();
+      sum.local += blob_store.shortcut_bytes / 1.0 / page_bytes;
+      sum.held += stored_pages();
+      FakeMemory other;
+      EXPECT_TRUE(PageStore().restore(saved, blob_store, other));
+      EXPECT_TRUE(other.values == memory.values);
+      sum.read += blob_store.read_bytes / 1.0 / page_bytes;
+      sum.reads += blob_store.reads;
+    }
+    for (double* each :
+         {&sum.written, &sum.replicated, &sum.local, &sum.held, &sum.read, &sum.reads}) {
+      *each /= rounds;
+    }
+    return sum;
+  }
+
   FakeMemory memory;
+  bool allows_shortcuts = false;
   std::set<Address> dirty;
   std::set<BlobId> lost;
   PageStore store;
@@ -288,6 +325,56 @@ TEST_F(PageStoreTest, SpaceFreedByUnmappingIsReclaimedALittleAtATime) {
   for (int round = 0; round < 6; ++round) ASSERT_LT(save(), 2 * blob_pages_max);
 
   EXPECT_LE(stored_pages(), 4096 * 3 / 2 + 16);
+  crash_and_restore();
+}
+
+TEST_F(PageStoreTest, ShortcutsSpareTheReplicasMostMovesAndARestoreReadsNoMore) {
+  const Costs tidy = measure(400, 64);
+  allows_shortcuts = true;
+  const Costs bypassed = measure(400, 64);
+
+  EXPECT_GT(tidy.replicated, 1.4 * tidy.written);
+  EXPECT_LT(bypassed.replicated, 1.07 * bypassed.written);
+  EXPECT_LT(bypassed.local, 0.5 * bypassed.written);
+  EXPECT_LT(bypassed.read, 1.02 * tidy.read);
+  EXPECT_LT(bypassed.reads, tidy.reads + 1);
+  EXPECT_LT(bypassed.held, 3 * 400);
+}
+
+TEST_F(PageStoreTest, ANodeThatLacksTheShortcutsRestoresWithoutThemAndMakesItsOwn) {
+  allows_shortcuts = true;
+  const Costs before = measure(400, 64);
+  blob_store.shortcuts.clear();
+  crash_and_restore();
+
+  EXPECT_LT(save(), 20);
+  blob_store.read_bytes = 0;
+  crash_and_restore();
+  EXPECT_LT(blob_store.read_bytes / page_bytes, 1.05 * before.read);
+}
+
+TEST_F(PageStoreTest, GivesBackTheSpaceOnceShortcutsAreNoLongerAllowed) {
+  allows_shortcuts = true;
+  std::ignore = measure(400, 64);
+  allows_shortcuts = false;
+  save();
+  EXPECT_TRUE(blob_store.shortcuts.empty());
+  save();
+  EXPECT_LE(stored_pages(), 400 * 3 / 2 + 16);
+  crash_and_restore();
+}
+
+TEST_F(PageStoreTest, ALargeWorkingSetHasNoShortcuts) {
+  allows_shortcuts = true;
+  std::mt19937_64 random(6);
+  fill(3 * Shortcuts::pages_max);
+  for (int round = 0; round < 30; ++round) {
+    save();
+    for (int i = 0; i < 1000; ++i) set(random() % (3 * Shortcuts::pages_max), round + 1);
+  }
+  save();
+  EXPECT_TRUE(blob_store.shortcuts.empty());
+  EXPECT_LE(stored_pages(), 2 * 3 * Shortcuts::pages_max);
   crash_and_restore();
 }
 

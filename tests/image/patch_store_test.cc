@@ -48,7 +48,7 @@ class Patches : public ::testing::Test, public PageAccess {
   }
   Ranges take_dirty() { return unite(std::exchange(dirty_, {})); }
   std::size_t save() {
-    Snapshot snapshot{.lost = std::exchange(lost_, {})};
+    Snapshot snapshot{.lost = std::exchange(lost_, {}), .allows_shortcuts = allows_shortcuts_};
     saved_.Clear();
     EXPECT_TRUE(store_.save(take_dirty(), *this, saved_, snapshot));
     std::size_t bytes = 0;
@@ -69,6 +69,7 @@ class Patches : public ::testing::Test, public PageAccess {
   std::string memory_;
   Ranges dirty_;
   std::set<BlobId> lost_;
+  bool allows_shortcuts_ = false;
   PageStore store_;
   SavedPages saved_;
   testing::FakeBlobs blobs_;
@@ -137,6 +138,43 @@ TEST_F(Patches, RandomHistoriesRestoreExactly) {
     ASSERT_TRUE(restores_exactly(random_() % 40 == 0)) << "round " << round;
   }
   EXPECT_GT(patched, 500);
+}
+
+// Values of 0 and 1 often go back to what a whole copy has, after a shortcut has caught them.
+TEST_F(Patches, RandomHistoriesWithShortcutsRestoreExactlyWithThemOrWithout) {
+  const auto flip = [&] {
+    const Address at = random_() % (memory_.size() / page_bytes) * page_bytes + random_() % 2 * 512;
+    memory_[at] ^= 1;
+    dirty_.push_back(page_at(page_floor(at)));
+    return at;
+  };
+  load(200);
+  int with_both = 0;
+  for (int round = 0; round < 2000; ++round) {
+    allows_shortcuts_ = random_() % 100 != 0;
+    for (int count = 0; count < 120; ++count) flip();
+    for (int count = 0; count < 12; ++count) scribble(page_floor(random_() % memory_.size()), 4096);
+    if (random_() % 8 == 0) {
+      const Range gone = page_at(page_floor(random_() % memory_.size()));
+      std::fill_n(&memory_[gone.start], page_bytes, '\0');
+      store_.forget(gone);
+    }
+    // A round copies while the program makes changes, which it then undoes.
+    const Ranges scanned = take_dirty();
+    const std::array passing{flip(), flip(), flip()};
+    ASSERT_TRUE(store_.copy(scanned, random_() % 300, *this));
+    for (const Address at : passing) memory_[at] ^= 1;
+    if (random_() % 32 == 0) {
+      const auto rotten = std::next(blobs_.blobs.begin(), random_() % blobs_.blobs.size());
+      lost_.insert(blobs_.blobs.extract(rotten).key());
+    }
+    save();
+    with_both += saved_.patches_size() > 0 && !blobs_.shortcuts.empty() ? 1 : 0;
+    if (random_() % 20 == 0 && !blobs_.shortcuts.empty())
+      blobs_.shortcuts.erase(blobs_.shortcuts.begin());
+    ASSERT_TRUE(restores_exactly(random_() % 40 == 0)) << "round " << round;
+  }
+  EXPECT_GT(with_both, 500);
 }
 
 TEST_F(Patches, TwoAddressSpacesShareTheirEqualStretches) {

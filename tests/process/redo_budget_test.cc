@@ -48,7 +48,8 @@ struct Fleet {
     }
   }
 
-  /// How many were saved early, at each time of the last half minute, and in each 3 s from the start.
+  /// How many were saved early, at each time of the last half minute, and in each 3 s from the
+  /// start.
   std::map<Duration, int> saved;
   std::array<int, 40> by_period{};
 };

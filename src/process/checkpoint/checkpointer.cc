@@ -163,6 +163,8 @@ void Checkpointer::take(kernel::Kernel& kernel) {
 
   CheckpointWriter::Draft draft{.standing = history_.standing()};
   draft.snapshot.lost = find_lost_blobs();
+  draft.snapshot.allows_shortcuts =
+      history_.log().has_other_replicas() && !history_.log().room().reported().is_tight;
   auto saved = [&] {
     const io::OffLoop off_loop;
     return kernel.save(draft.snapshot);

@@ -19,11 +19,15 @@ class StoreSource final : public image::Source {
       : facilities_(facilities), files_(files) {}
 
   /// Gives the disk all these at once.
-  void read_ahead(std::span<const store::BlobPart> whole) {
+  void read_ahead(std::span<const BlobId> ids) {
+    std::vector<store::BlobPart> whole;
+    for (const BlobId id : ids) whole.push_back({id});
     auto packed = facilities_.store.read_blob_parts(whole, store::Urgency::urgent);
     for (std::size_t i = 0; i < whole.size(); ++i)
       ahead_.emplace(whole[i].id, std::move(packed[i]));
   }
+
+  [[nodiscard]] bool has_read(BlobId id) const { return ahead_.at(id).has_value(); }
 
   Result<std::string> blob(BlobId id) override {
     const auto read = ahead_.extract(id);
@@ -79,12 +83,16 @@ Restorer::Restorer(const History& history, std::shared_ptr<const outside::Spec> 
       origin_{history.id(), first_emulation(history)},
       is_rehearsal_(is_rehearsal),
       first_count_(history.checkpoint().first_blobs()),
+      bypassed_count_(history.checkpoint().bypassed_blobs()),
       files_(history.checkpoint().files().begin(), history.checkpoint().files().end()) {
   for (const std::string& piece : history.checkpoint().image()) {
     image_.push_back(stored_id<BlobId>(piece));
   }
   for (const std::string& blob : history.checkpoint().blobs()) {
     blobs_.push_back(stored_id<BlobId>(blob));
+  }
+  for (const std::string& shortcut : history.checkpoint().shortcuts()) {
+    shortcuts_.push_back(stored_id<BlobId>(shortcut));
   }
   for (const auto& logged : history.batches()) {
     if (logged.batch.is_plain()) continue;
@@ -110,11 +118,14 @@ Result<Restorer::Restored> Restorer::restore(Facilities& facilities,
                                              outside::Outside& outside) const {
   Restored restored;
   StoreSource source(facilities, restored.files);
-  std::vector<store::BlobPart> first;
-  first.reserve(image_.size() + first_count_);
-  for (const BlobId id : image_) first.push_back({id});
-  for (const BlobId id : blobs_ | std::views::take(first_count_)) first.push_back({id});
+  std::vector<BlobId> first = image_;
+  std::ranges::copy(blobs_ | std::views::take(first_count_), std::back_inserter(first));
+  std::ranges::copy(shortcuts_, std::back_inserter(first));
   source.read_ahead(first);
+  if (!std::ranges::all_of(shortcuts_, [&](BlobId id) { return source.has_read(id); })) {
+    source.read_ahead(std::span(blobs_) | std::views::drop(first_count_) |
+                      std::views::take(bypassed_count_));
+  }
 
   restored.image = TRY(read_image(source, image_));
   for (const auto& pin : TRY(facilities.pins.load(files_))) restored.files[pin->id] = {pin};

@@ -40,6 +40,9 @@ class Restorer {
   std::vector<BlobId> blobs_;
   /// How many of those, from the start, are wanted at once.
   std::size_t first_count_;
+  /// How many more are, if some shortcut is not here.
+  std::size_t bypassed_count_;
+  std::vector<BlobId> shortcuts_;
   std::vector<FileRef> files_;
 };
 

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "process/history/packing.h"
+#include "process/history/record.pb.h"
+
 namespace perdure::process {
 namespace {
 
@@ -33,6 +36,17 @@ void Allowance::on_base(std::span<const BlobId> blobs) {
   for (const BlobId id : blobs) named_bytes_ += log_.store().size_of(id);
   if (named_bytes_ < before) log_.room().on_garbage(before - named_bytes_);
   if (!reserved_bytes_) reserved_bytes_ = named_bytes_;
+}
+
+void Allowance::keep_shortcuts_of(const Checkpoint& checkpoint) {
+  std::vector<Hold> holds;
+  for (const std::string& id : checkpoint.shortcuts())
+    holds.push_back(keep_shortcut(stored_id<BlobId>(id), nullptr));
+  shortcuts_ = std::move(holds);
+}
+
+Hold Allowance::keep_shortcut(BlobId id, store::Bytes bytes) {
+  return log_.store().put_blob(log_.shard(), id, std::move(bytes), {.is_local = true}, [] {});
 }
 
 void Allowance::on_stored() {

@@ -8,6 +8,8 @@
 
 namespace perdure::process {
 
+class Checkpoint;
+
 /// Keeps one process within its share of its shard's disks (ShardRoom::affords). Past that its
 /// blobs wait here and its program is held, until there is room again. It sees no error, and loses
 /// nothing.
@@ -22,6 +24,10 @@ class Allowance {
 
   /// Its latest base names these blobs.
   void on_base(std::span<const BlobId> blobs);
+  /// That base has this checkpoint. It holds those of its shortcuts that this node has.
+  void keep_shortcuts_of(const Checkpoint& checkpoint);
+  /// Shortcuts count for no share, since none is made while room is tight.
+  Hold keep_shortcut(BlobId id, store::Bytes bytes);
   /// Its life has recorded so much since its last checkpoint began, logged yet or not.
   void on_recorded(std::uint64_t bytes);
   /// Its output and journals keep `bytes` as its life has them, and `logged_bytes` as its log does.
@@ -91,6 +97,7 @@ class Allowance {
   std::uint64_t settled_bytes_ = UINT64_MAX;
   std::uint64_t grown_bytes_ = 0;
   Hold flood_;
+  std::vector<Hold> shortcuts_;
   std::uint64_t unlogged_bytes_ = 0;
   /// Cut off its streams, and freed by the checkpoint that logs this. So they do not hold that up.
   std::uint64_t unlogged_cut_bytes_ = 0;

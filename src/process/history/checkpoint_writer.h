@@ -25,6 +25,8 @@ class CheckpointWriter {
     image::Snapshot snapshot;
     /// Each runs on the packer, and gives a rotten blob of a pinned file anew.
     std::vector<std::function<PackedBlob()>> lost_chunks;
+    /// The snapshot's new ones, once they are packed.
+    std::vector<PackedBlob> shortcuts;
     store::Urgency urgency = store::Urgency::urgent;
   };
 
