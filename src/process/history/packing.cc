@@ -4,8 +4,6 @@
 #include <zstd.h>
 
 #include <algorithm>
-#include <array>
-#include <cmath>
 #include <cstring>
 #include <numeric>
 
@@ -142,28 +140,9 @@ std::string pack(std::string_view bytes, Word format) {
   return packed;
 }
 
-/// Most of what Zstandard saves comes from coding the bytes that LZ4 leaves as they are. Their
-/// entropy says how much that is, for a tenth of the time that a trial takes.
-bool has_skewed_literals(std::string_view bytes) {
-  constexpr double bits_max = 6.8;
-  std::string sample;
-  for (std::size_t part = 0; part < samples; ++part)
-    sample += bytes.substr(part * bytes.size() / samples, sample_bytes / 4);
-  const std::string packed = pack(sample, lz4_format);
-  std::array<std::uint32_t, 256> counts{};
-  for (const char byte : packed) ++counts[static_cast<unsigned char>(byte)];
-  const auto size = static_cast<double>(packed.size());
-  double bits = 0;
-  for (const std::uint32_t count : counts) bits -= count == 0 ? 0 : count * std::log2(count / size);
-  return bits < bits_max * size;
-}
-
 /// Zstandard takes about twice the time, so it must save a fifth on some samples.
 Word choose_format(std::string_view bytes, std::size_t all_bytes) {
-  if (std::max(bytes.size(), all_bytes) < sampled_bytes_min) {
-    const bool is_worth_it = all_bytes > 0 && bytes.size() >= samples * sample_bytes / 4;
-    return is_worth_it && has_skewed_literals(bytes) ? zstd_format : lz4_format;
-  }
+  if (std::max(bytes.size(), all_bytes) < sampled_bytes_min) return lz4_format;
   std::string sample;
   for (std::size_t part = 0; part < samples; ++part)
     sample += bytes.substr((2 * part + 1) * bytes.size() / (2 * samples), sample_bytes);
