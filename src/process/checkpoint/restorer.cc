@@ -15,8 +15,8 @@ namespace {
 
 class StoreSource final : public image::Source {
  public:
-  StoreSource(Facilities& facilities, const PinnedFiles& files)
-      : facilities_(facilities), files_(files) {}
+  StoreSource(Facilities& facilities, const PinnedFiles& files, bool leaves_asleep)
+      : facilities_(facilities), files_(files), leaves_asleep_(leaves_asleep) {}
 
   /// Gives the disk all these at once.
   void read_ahead(std::span<const BlobId> ids) {
@@ -36,6 +36,7 @@ class StoreSource final : public image::Source {
   }
 
   image::Pager* pager() override { return facilities_.pager; }
+  [[nodiscard]] bool leaves_asleep() const override { return leaves_asleep_; }
 
   Result<image::PinnedFile> file(FileId id) override {
     const auto found = files_.find(id);
@@ -46,6 +47,7 @@ class StoreSource final : public image::Source {
  private:
   Facilities& facilities_;
   const PinnedFiles& files_;
+  bool leaves_asleep_;
   std::map<BlobId, Result<std::string>> ahead_;
 };
 
@@ -82,7 +84,8 @@ Restorer::Restorer(const History& history, std::shared_ptr<const outside::Spec> 
       spec_(std::move(spec)),
       origin_{history.id(), first_emulation(history)},
       is_rehearsal_(is_rehearsal),
-      first_count_(history.checkpoint().first_blobs()),
+      is_asleep_(history.is_asleep()),
+      first_count_(is_asleep_ ? 0 : history.checkpoint().first_blobs()),
       bypassed_count_(history.checkpoint().bypassed_blobs()),
       files_(history.checkpoint().files().begin(), history.checkpoint().files().end()) {
   for (const std::string& piece : history.checkpoint().image()) {
@@ -92,7 +95,7 @@ Restorer::Restorer(const History& history, std::shared_ptr<const outside::Spec> 
     blobs_.push_back(stored_id<BlobId>(blob));
   }
   for (const std::string& shortcut : history.checkpoint().shortcuts()) {
-    shortcuts_.push_back(stored_id<BlobId>(shortcut));
+    if (!is_asleep_) shortcuts_.push_back(stored_id<BlobId>(shortcut));
   }
   for (const auto& logged : history.batches()) {
     if (logged.batch.is_plain()) continue;
@@ -117,7 +120,7 @@ Result<Restorer::Restored> Restorer::run(Facilities& facilities, outside::Outsid
 Result<Restorer::Restored> Restorer::restore(Facilities& facilities,
                                              outside::Outside& outside) const {
   Restored restored;
-  StoreSource source(facilities, restored.files);
+  StoreSource source(facilities, restored.files, is_asleep_);
   std::vector<BlobId> first = image_;
   std::ranges::copy(blobs_ | std::views::take(first_count_), std::back_inserter(first));
   std::ranges::copy(shortcuts_, std::back_inserter(first));

@@ -35,6 +35,7 @@ class Restorer {
   std::shared_ptr<const outside::Spec> spec_;
   kernel::Origin origin_;
   bool is_rehearsal_;
+  bool is_asleep_;
   std::vector<BlobId> image_;
   /// The others that the image reaches.
   std::vector<BlobId> blobs_;

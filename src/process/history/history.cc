@@ -126,6 +126,7 @@ std::unique_ptr<History> History::create(ShardLog& log, ProcessId id, Base base)
 std::unique_ptr<History> History::load(ShardLog& log, Saved saved) {
   std::unique_ptr<History> history(new History(log, std::move(saved)));
   history->allowance_.on_base(blobs_of(history->base_));
+  history->allowance_.keep_shortcuts_of(history->checkpoint());
   return history;
 }
 
@@ -456,6 +457,7 @@ void History::write_base() {
   *record.mutable_base() = base_;
   std::vector<BlobId> blobs = blobs_of(base_);
   allowance_.on_base(blobs);
+  allowance_.keep_shortcuts_of(checkpoint());
   base_index_ = log_.append(record, blobs);
 }
 
