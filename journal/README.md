@@ -44,6 +44,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [How saved pages are kept](page-store.md)
 - [Storing less of each page](patches.md)
 - [Sending less: recipes, groups, and what a node's bytes are](recipes.md)
+- [Shortcuts: tidying on one disk](shortcuts.md)
 - [Who goes first: calls, small checkpoints, large ones](checkpoint-scheduling.md)
 - [A fleet of real planners: what to redo, and what to write](real-planners.md)
 - [How a process is laid out in its shard's log](process-log.md)

@@ -25,7 +25,7 @@ The first three rows, less the moved pages, come to about 15 MB/s on a node's di
 | Option | Verdict |
 |---|---|
 | **Shortcuts.** Replicas leave hot blobs until they are nearly dead. The owner alone writes the live pages together, and a restore reads that | Chosen |
-| Zstandard for small checkpoints too, where the entropy of LZ4's output promises a gain | Built in ZSTD_COMMIT, and removed. Python planners wrote and sent 5% less. Their checkpoints took a quarter more CPU on the worker, and their restores a seventh more |
+| Zstandard for small checkpoints too, where the entropy of LZ4's output promises a gain | Built, and removed. Python planners wrote and sent 5% less. Their checkpoints took a quarter more CPU on the worker, and their restores a seventh more |
 | No tidying, and a restore that reads only the 4 KiB pieces with live pages | Not built. By arithmetic it reads today's bytes, in about 65 requests for 13. On this machine's virtual disk a request cost 6 µs of CPU and 14 µs of the device, as much as 32 KB more in another |
 | Frugal tidying everywhere | It is the mode of an overloaded node. A restore reads 1.4 to 1.8 times as much |
 | A shortcut on the successor too | Not built. It would double their cost, for restores that a [rehearsal](rehearsals.md) mostly hides |
@@ -58,8 +58,6 @@ Four nodes, with one pair of runs for each load, side by side. Each cell has the
 | The same in Python | 32 | 1.84; 1.71 | 0.66; 0.10 | 1.57; 1.57 | 43.8; 44.9 | 135; 133 |
 | `bulky.toml` | 160 | 4.57; 4.17 | 0.54; 0 | 7.11; 6.93 | 30.1; 29.4 | 70; 78 |
 | `chatty.toml` | 20 | 0.30; 0.30 | 0; 0 | 1.38; 1.38 | 5.7; 5.6 | 17; 18 |
-
-FOUR_RUNS
 
 ## Costs
 
