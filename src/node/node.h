@@ -108,6 +108,7 @@ class Node final : public store::Owner {
   Node(io::Loop& loop, Options options);
 
   Result<> open_store(io::Network& network, io::Port& port);
+  void rehearse_own_shards();
   void on_owned(ShardId shard, Ballot ballot, process::HistoryReader log);
   void serve(remote::Request request, Responder responder);
   [[nodiscard]] remote::Reply survey(const remote::Request::Survey& survey) const;
@@ -155,6 +156,7 @@ class Node final : public store::Owner {
   Hold offering_import_;
   std::vector<Task> awaiting_quiet_;
   bool is_shrinking_ = false;
+  Hold first_rehearsals_;
   Hold tick_;
   Hold quiescing_;
   /// Set while a planned stop is under way.

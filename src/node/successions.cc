@@ -1,10 +1,16 @@
 #include "node/successions.h"
 
+#include <algorithm>
+
+#include "store/log/position.h"
+
 namespace perdure::node {
 namespace {
 
 /// By then another member has been elected, or none can be.
 constexpr Duration rehearsal_time_max = 3s;
+/// The machines of a site start up to this far apart.
+constexpr Duration voters_wait_max = 60s;
 /// Overload makes owners late, and must not be fed by the false alarms that this causes.
 constexpr Duration wary_time = 30s;
 /// It is copied in one turn of the loop.
@@ -24,29 +30,59 @@ process::HistoryReader read_all(const std::vector<std::string>& records) {
 void Successions::expect(ShardId shard) {
   if (facilities_.loop.now() < wary_until_ || successions_.contains(shard)) return;
   // In a restart, owners are late because they are as busy as this node.
-  if (successions_.empty() && facilities_.replays.is_crowded()) return;
+  const auto is_own = [](const auto& entry) { return entry.second.last_owner.has_value(); };
+  if (std::ranges::all_of(successions_, is_own) && facilities_.replays.is_crowded()) return;
+  if (Succession* succession = rehearse(shard)) {
+    succession->deadline =
+        facilities_.loop.after(rehearsal_time_max, [this, shard] { call_off(shard); });
+  }
+}
+
+void Successions::expect_again(ShardId shard, NodeId self) {
+  if (successions_.contains(shard) || !has_latest_ballot(shard, self)) return;
+  if (Succession* succession = rehearse(shard)) {
+    succession->last_owner = self;
+    succession->deadline =
+        facilities_.loop.after(voters_wait_max, [this, shard] { successions_.erase(shard); });
+  }
+}
+
+Successions::Succession* Successions::rehearse(ShardId shard) {
   std::vector<std::string> records;
   std::size_t bytes = 0;
   facilities_.store.peek(shard, [&](std::string_view record) {
     bytes += record.size();
     if (bytes <= log_bytes_max) records.emplace_back(record);
   });
-  if (records.empty() || bytes > log_bytes_max) return;
+  if (records.empty() || bytes > log_bytes_max) return nullptr;
 
   Succession& succession = successions_[shard];
-  succession.deadline =
-      facilities_.loop.after(rehearsal_time_max, [this, shard] { call_off(shard); });
   facilities_.reader.compute(
       [records = std::move(records)] { return read_all(records); },
       succession.lifetime.guard([this, shard, &succession](process::HistoryReader log) {
         succession.shard = Shard::rehearse(facilities_, admission_, shard, std::move(log));
       }));
+  return &succession;
+}
+
+bool Successions::has_latest_ballot(ShardId shard, NodeId node) const {
+  const auto status = facilities_.store.find_status(shard);
+  return status && !status->removed() && status->ballot() != 0 &&
+         store::node_of(Ballot{status->ballot()}) == node;
+}
+
+void Successions::tick() {
+  std::erase_if(successions_, [&](const auto& entry) {
+    const auto& [shard, succession] = entry;
+    return succession.last_owner && !has_latest_ballot(shard, *succession.last_owner);
+  });
 }
 
 void Successions::call_off(ShardId shard) {
-  if (!successions_.contains(shard)) return;
-  wary_until_ = facilities_.loop.now() + wary_time;
-  successions_.erase(shard);
+  const auto succession = successions_.extract(shard);
+  if (succession && !succession.mapped().last_owner) {
+    wary_until_ = facilities_.loop.now() + wary_time;
+  }
 }
 
 std::unique_ptr<Shard> Successions::take(ShardId shard) {

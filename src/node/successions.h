@@ -7,7 +7,8 @@
 
 namespace perdure::node {
 
-/// The shards that this node rehearses, since their owners have gone quiet and it is next in line.
+/// The shards that this node rehearses, since it is likely to own them soon: their owners have gone
+/// quiet and it is next in line, or it was their last owner and has just started.
 class Successions {
  public:
   Successions(process::Facilities& facilities, Admission& admission)
@@ -16,6 +17,11 @@ class Successions {
   /// As in store::Owner.
   void expect(ShardId shard);
   void call_off(ShardId shard);
+  /// Rehearses a shard whose latest ballot is `self`'s, until another node has a later one. So the
+  /// restores need not wait for the slowest voter's start.
+  void expect_again(ShardId shard, NodeId self);
+  /// Called a few times a second.
+  void tick();
   /// For a shard that is now owned. Null unless it is being rehearsed.
   [[nodiscard]] std::unique_ptr<Shard> take(ShardId shard);
 
@@ -23,9 +29,15 @@ class Successions {
   struct Succession {
     /// Null while its log is being read.
     std::unique_ptr<Shard> shard;
+    /// This node, if it was the last owner.
+    std::optional<NodeId> last_owner;
     Hold deadline;
     Lifetime lifetime;
   };
+
+  /// Null if the log is empty, or too long.
+  Succession* rehearse(ShardId shard);
+  [[nodiscard]] bool has_latest_ballot(ShardId shard, NodeId node) const;
 
   process::Facilities& facilities_;
   Admission& admission_;
