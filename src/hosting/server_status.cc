@@ -13,14 +13,18 @@ constexpr int doubt_ticks_min = 1;
 /// After a restart of the site, the others may only be slow to start.
 constexpr int first_doubt_ticks_min = 30;
 /// Callers wait much longer unasked, and a restart of the site should not fill it with signals.
-constexpr int start_ticks_min = 5;
+constexpr int start_ticks_min = 10;
+/// Each signal makes them wait as long again.
+constexpr int start_ticks_apart = 5;
 /// Calls to a server whose start hangs must time out.
 constexpr int start_ticks_max = 300;
 
 std::optional<names::Signal::Word> word_for(Outlook outlook, int ticks, bool has_heard_quorum) {
   if (outlook == Outlook::stays_down) return names::Signal::DOWN;
   if (outlook == Outlook::starts) {
-    if (ticks >= start_ticks_min && ticks < start_ticks_max) return names::Signal::STARTING;
+    if (ticks >= start_ticks_min && ticks < start_ticks_max && ticks % start_ticks_apart == 0) {
+      return names::Signal::STARTING;
+    }
   } else if (ticks >= (has_heard_quorum ? doubt_ticks_min : first_doubt_ticks_min)) {
     return names::Signal::DOUBT;
   }

@@ -101,13 +101,15 @@ void BeaconWatch::on_signal(Signal& signal) {
   speaker->serial = signal.serial();
   speaker->last_heard = now;
   speaker->word = signal.word();
+  const bool is_wanted = !signal.is_replicated() || is_needed_(signal);
   if (!(signal.is_admitted() || signal.is_logged()) || !on_admitted_(signal)) signal.clear_entry();
   if (is_doubt && has_quorum_ && has_quorum_(signal.name())) {
     this->signal(signal.name(), Signal::DENIAL);
   }
+  sweeping_.set_by(now + remember_for);
+  if (!is_wanted) return;
   *unsent_.add_signals() = std::move(signal);
   passing_.set_by(std::max(now, passed_on_at_ + batch_gap));
-  sweeping_.set_by(now + remember_for);
 }
 
 void BeaconWatch::pass_on() {

@@ -32,6 +32,10 @@ class BeaconWatch {
                                                  std::uint64_t other_than) const;
   [[nodiscard]] bool is_said_down(const std::string& name) const;
   void signal(const std::string& name, Signal::Word word);
+  /// `is_needed` is asked of each signal of a replicated server, before `on_admitted`.
+  void pass_on_only(std::function<bool(const Signal&)> is_needed) {
+    is_needed_ = std::move(is_needed);
+  }
   void deny_doubts(Subscriber::HasQuorum has_quorum) { has_quorum_ = std::move(has_quorum); }
 
  private:
@@ -55,6 +59,7 @@ class BeaconWatch {
   io::Network& network_;
   OnAdmitted on_admitted_;
   Subscriber::HasQuorum has_quorum_;
+  std::function<bool(const Signal&)> is_needed_ = [](const Signal&) { return true; };
   std::list<std::unique_ptr<io::Link>> senders_;
   std::list<SignalLink> neighbours_;
   /// By name. A copy may start beside its original.

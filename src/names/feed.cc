@@ -19,24 +19,52 @@ std::optional<Batch> read_batch(std::string_view message, SiteId own) {
 }
 
 Feed::Feed(io::Loop& loop, io::Port& port, std::string_view service, const Table& table,
-           std::uint32_t witnesses, SiteIdSource site)
+           std::uint32_t witnesses, SiteIdSource site, Start start)
     : loop_(loop),
       table_(table),
       witnesses_(witnesses),
       site_(std::move(site)),
+      start_(start),
       serving_(port.serve(std::string(service), std::bind_front(&Feed::accept, this))) {}
 
 void Feed::accept(std::unique_ptr<io::Link> link) {
-  const auto place = links_.insert(links_.end(), std::move(link));
-  (*place)->start({.on_message = [](std::string_view) {},
-                   .on_close = [this, place](const Error&) { links_.erase(place); }});
+  const auto list = std::make_shared<Links*>(start_ == Start::at_once ? &links_ : &askers_);
+  const auto place = (*list)->insert((*list)->end(), std::move(link));
+  const auto on_message = [this, list, place](std::string_view bytes) {
+    Query query;
+    if (*list == &links_ || !query.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
+        !answer(**place, std::move(query))) {
+      return;
+    }
+    links_.splice(links_.end(), askers_, place);
+    *list = &links_;
+  };
+  (*place)->start({.on_message = on_message,
+                   .on_close = [list, place](const Error&) { (*list)->erase(place); }});
+  if (start_ == Start::at_once) send_table(**place);
+}
+
+bool Feed::answer(io::Link& link, Query query) {
+  if (query.names().empty() && query.digest() != table_.digest()) {
+    send_table(link);
+    return true;
+  }
+  std::vector<std::string> known;
+  for (std::string& name : *query.mutable_names()) {
+    if (table_.find(name) != nullptr) known.push_back(std::move(name));
+  }
+  for (const std::string& batch : encode(known)) link.send(batch);
+  return query.names().empty();
+}
+
+void Feed::send_table(io::Link& link) {
   if (snapshot_.empty()) {
     std::vector<std::string> names;
     for (const auto& [name, row] : table_.rows()) names.push_back(name);
     snapshot_ = encode(names);
     snapshot_expiry_ = loop_.after(snapshot_life, [this] { snapshot_.clear(); });
   }
-  for (const std::string& batch : snapshot_) (*place)->send(batch);
+  for (const std::string& batch : snapshot_) link.send(batch);
 }
 
 void Feed::set_complete() {
@@ -52,6 +80,7 @@ void Feed::set_unchecked(bool unchecked) {
 void Feed::publish(const std::vector<std::string>& names) {
   snapshot_.clear();
   std::erase_if(links_, [](const auto& link) { return link->backlog_bytes() > backlog_bytes_max; });
+  if (links_.empty()) return;
   for (const std::string& batch : encode(names)) {
     for (const auto& link : links_) link->send(batch);
   }

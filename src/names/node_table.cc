@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <set>
+#include <unordered_set>
 
 #include "names/beacon_watch.h"
 #include "names/feed.h"
@@ -24,6 +26,17 @@ constexpr Duration save_delay = 500ms;
 constexpr std::size_t lenders_max = 9;
 /// Lenders that are too few for so many rounds give way to others.
 constexpr int rounds_per_choice = 5;
+/// So do those that answer, after longer, in case they and all that they follow are cut off too.
+constexpr int rounds_per_following = 15;
+/// A replicated server that runs finds a restarted replica well within this, and its callers wait.
+/// After a restart of the site it is just late, and no node knows better.
+constexpr Duration doubt_patience = 10s;
+/// How long callers wait for a replicated server after each sign of it (process/calls/timeouts.h).
+constexpr Duration callers_wait = 30s;
+/// So after its first few signals, one in so many is enough.
+constexpr std::uint64_t signals_per_sign = 5;
+/// Changes gather for so long before they go to the nodes that follow this one.
+constexpr Duration lending_gap = 100ms;
 
 /// Nothing in another site's table does.
 bool supersedes(const Entry& entry, const Entry& earlier) {
@@ -49,17 +62,21 @@ class NodeTable final : public Subscriber {
         network_(network),
         on_change_(std::move(on_change)),
         site_(std::move(cached.site)),
-        recall_(loop, port, recall_service, kept_, 0, site_),
+        recall_(loop, port, recall_service, kept_, 0, site_, Feed::Start::on_query),
         beacons_(loop, network, port, std::bind_front(&NodeTable::on_admitted, this)),
         saver_(loop, kept_, save_delay, std::move(cached.save)),
         live_(subscribe(loop, network, std::move(replicas),
                         std::bind_front(&NodeTable::on_live_change, this), site_)),
         was_lost_(cached.entries.empty()) {
-    for (const Entry& entry : cached.entries) kept_.merge(entry, 0);
+    for (const Entry& entry : cached.entries) {
+      kept_.merge(entry, 0);
+      if (entry.is_replicated()) likely_dead_.insert(entry.name());
+    }
     const bool needs_check = cached.lacked_site && share_a_volume(cached.entries, cached.entries);
     if (needs_check) unchecked_ = std::move(cached.entries);
     recall_.set_unchecked(!unchecked_.empty());
     recall_.set_complete();
+    beacons_.pass_on_only(std::bind_front(&NodeTable::may_be_needed, this));
     look_later();
   }
 
@@ -68,14 +85,21 @@ class NodeTable final : public Subscriber {
     const Entry* kept = kept_.find(name);
     if (live == nullptr) return stands_in_ ? kept : nullptr;
     if (kept == nullptr) return live;
-    return supersedes(*kept, *live) || (has_waited_ && adds_address(*kept, *live)) ? kept : live;
+    return supersedes(*kept, *live) || (has_waited_for(*kept) && adds_address(*kept, *live)) ? kept
+                                                                                             : live;
   }
   [[nodiscard]] bool complete() const override { return live_->complete(); }
   [[nodiscard]] bool is_current() const override { return live_->is_current(); }
   [[nodiscard]] bool may_be_behind() const override { return live_->may_be_behind(); }
   [[nodiscard]] std::optional<Starting> starting(const std::string& name,
                                                  std::uint64_t other_than) const override {
-    return beacons_.starting(name, other_than);
+    const std::optional<Starting> start = beacons_.starting(name, other_than);
+    // Without an entry, the callers cannot know that it is worth waiting for.
+    const Entry* kept = kept_.find(name);
+    if (kept == nullptr || !kept->is_replicated() || find(name) != nullptr || is_said_down(name)) {
+      return start;
+    }
+    return Starting{started_at_, (start ? start->until : started_at_) + callers_wait};
   }
   [[nodiscard]] bool is_said_down(const std::string& name) const override {
     return beacons_.is_said_down(name);
@@ -106,12 +130,13 @@ class NodeTable final : public Subscriber {
     }
     for (const std::string& name : names) {
       const Entry& entry = *live_->find(name);
-      kept_.merge(entry, 0);
+      keep(entry);
       if (entry.running() && entry.is_replicated()) seen_running_.insert(entry.volume());
       if (entry.address().empty() && entry.position().incarnation() > 0) {
-        in_doubt_.insert(name);
+        in_doubt_.emplace(name, entry.is_replicated() ? loop_.now() + doubt_patience : Instant{});
       } else {
         in_doubt_.erase(name);
+        likely_dead_.erase(name);
       }
     }
     if (!names.empty()) save_soon();
@@ -125,7 +150,7 @@ class NodeTable final : public Subscriber {
       if (told_.empty() || !is_told_whole) return;
       spdlog::error("this node kept another site's table of names; learning this site's");
       for (const Entry& entry : unchecked_) kept_.erase(entry.name());
-      for (const Entry& entry : told_) kept_.merge(entry, 0);
+      for (const Entry& entry : told_) keep(entry);
     }
     unchecked_ = {};
     told_ = {};
@@ -151,7 +176,7 @@ class NodeTable final : public Subscriber {
     if (!signal.is_admitted() && !seen_running_.contains(kept->volume())) return false;
     if (kept->position().nonce() == signal.nonce() && !kept->address().empty()) return false;
     if (signal.entry().name() != signal.name()) {
-      in_doubt_.insert(signal.name());
+      in_doubt_[signal.name()] = {};
       return false;
     }
     Entry entry = signal.entry();
@@ -170,39 +195,106 @@ class NodeTable final : public Subscriber {
     }
     // So it is dialled until a replica says otherwise.
     entry.set_running(true);
-    kept_.merge(entry, 0);
+    keep(entry);
+    likely_dead_.erase(entry.name());
     save_soon();
     return true;
+  }
+
+  void keep(const Entry& entry) {
+    kept_.merge(entry, 0);
+    unlent_.insert(entry.name());
+    recall_.size() == 0 ? lend() : lending_.set_by(loop_.now() + lending_gap);
+  }
+
+  /// With no changes, it sends a heartbeat.
+  void lend() {
+    std::erase_if(unlent_, [&](const std::string& name) { return kept_.find(name) == nullptr; });
+    recall_.publish({unlent_.begin(), unlent_.end()});
+    unlent_.clear();
+  }
+
+  /// Whether some node's callers may need a replicated server's signal, as far as this one can
+  /// tell.
+  [[nodiscard]] bool may_be_needed(const Signal& signal) const {
+    const Entry* live = live_->find(signal.name());
+    if (live != nullptr && live->running() && live->position().nonce() == signal.nonce()) {
+      return live_->may_be_behind();
+    }
+    const Entry* kept = kept_.find(signal.name());
+    if (kept == nullptr || !kept->is_replicated() || signal.is_admitted()) return true;
+    if (signal.is_logged() && seen_running_.contains(kept->volume())) return true;
+    // It is only a sign of life, and after a restart of the site all callers wait anyway.
+    return loop_.now() >= started_at_ + callers_wait / 2 &&
+           (signal.serial() < signals_per_sign || signal.serial() % signals_per_sign == 0);
+  }
+
+  /// The replicas have had their first word, and have had time to hear from that server.
+  [[nodiscard]] bool has_waited_for(const Entry& kept) const {
+    return has_waited_ && !likely_dead_.contains(kept.name());
   }
 
   void look_later() {
     timer_ = loop_.after(replica_patience + patience_per_server * kept_.rows().size(), [this] {
       look_later();
-      if (!std::exchange(has_waited_, true)) offer_kept_addresses();
-      if (std::exchange(in_doubt_, {}).empty() && live_->is_current()) return borrowing_.reset();
-      if (!borrowing_ || borrowing_->is_done() || ++rounds_ % rounds_per_choice == 0) borrow();
+      lend();
+      has_waited_ = true;
+      const std::vector<std::string> doubted = take_due_doubts();
+      offer_kept_addresses(doubted);
+      if (!live_->is_current()) return follow_others();
+      if (doubted.empty()) return borrowing_.reset();
+      // An old table is checked against a whole one.
+      Query query;
+      if (unchecked_.empty()) query.mutable_names()->Add(doubted.begin(), doubted.end());
+      borrow({.query = [query] { return query; }, .follows = false});
     });
   }
 
-  void offer_kept_addresses() {
-    std::vector<std::string> names;
-    for (const auto& [name, row] : kept_.rows()) {
-      const Entry* live = live_->find(name);
-      if (live != nullptr && adds_address(row.entry, *live)) names.push_back(name);
+  std::vector<std::string> take_due_doubts() {
+    std::vector<std::string> due;
+    for (const auto& [name, until] : in_doubt_) {
+      if (until <= loop_.now() || !live_->is_current()) due.push_back(name);
     }
+    for (const std::string& name : due) {
+      in_doubt_.erase(name);
+      likely_dead_.erase(name);
+    }
+    return due;
+  }
+
+  void offer_kept_addresses(std::vector<std::string> names) {
+    std::erase_if(names, [&](const std::string& name) {
+      const Entry* live = live_->find(name);
+      const Entry* kept = kept_.find(name);
+      return live == nullptr || kept == nullptr || !adds_address(*kept, *live);
+    });
     if (!names.empty()) on_change_(names);
   }
 
   /// A server may have been replaced while this node was away, and its original may wake. With no
   /// replica to say so, other nodes must.
-  void borrow() {
+  void follow_others() {
+    if (borrowing_ && borrowing_->follows() &&
+        ++rounds_ < (borrowing_->is_done() ? rounds_per_following : rounds_per_choice)) {
+      return;
+    }
+    rounds_ = 0;
+    const auto query = [this] {
+      Query whole;
+      if (unchecked_.empty()) whole.set_digest(kept_.digest());
+      return whole;
+    };
+    borrow({.query = query, .follows = true});
+  }
+
+  void borrow(const Recall::Wish& wish) {
     const std::size_t first = static_cast<std::uint32_t>(loop_.random());
     std::vector<io::Address> lenders(std::min(nodes_.size(), lenders_max));
     for (std::size_t index = 0; index < lenders.size(); ++index) {
       lenders[index] = nodes_[(first + index) % nodes_.size()];
     }
     borrowing_.emplace(loop_, network_, lenders, std::bind_front(&NodeTable::on_borrowed, this),
-                       site_);
+                       site_, wish);
     on_borrowed({});
   }
 
@@ -218,6 +310,7 @@ class NodeTable final : public Subscriber {
     }
     if (!stands_in_ && !has_heard_replica_ && is_believed() && borrowing_->is_done()) {
       stands_in_ = true;
+      likely_dead_.clear();
       return on_change_(kept_.take_changes());
     }
     std::erase_if(news, [&](const std::string& name) { return find(name) == nullptr; });
@@ -245,9 +338,16 @@ class NodeTable final : public Subscriber {
   bool has_waited_ = false;
   /// Other nodes may know better of these than the replicas that answer: those have missed an
   /// admission, or have only what they had saved before they restarted.
-  std::set<std::string> in_doubt_;
+  /// Each has the time until which it is left to the replicas.
+  std::map<std::string, Instant> in_doubt_;
+  /// The replicated servers whose addresses are known only from the disk, and are not yet dialled.
+  std::unordered_set<std::string> likely_dead_;
   /// The replicated volumes whose servers a replica has listed as running, since this node started.
   std::set<std::string> seen_running_;
+  /// The changes that the nodes which follow this one have yet to get.
+  std::set<std::string> unlent_;
+  io::Timer lending_{loop_, [this] { lend(); }};
+  Instant started_at_ = loop_.now();
   Hold timer_;
   int rounds_ = 0;
   std::optional<Recall> borrowing_;

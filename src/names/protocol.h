@@ -12,7 +12,7 @@ inline constexpr std::string_view table_service = "names.table/2";
 inline constexpr std::string_view reread_service = "names.reread/2";
 inline constexpr std::string_view peer_service = "names.peer/2";
 /// Served by nodes: the table that each keeps.
-inline constexpr std::string_view recall_service = "names.recall/2";
+inline constexpr std::string_view recall_service = "names.recall/3";
 
 /// Each client keeps this many replicas, so that losing one costs no time.
 inline constexpr std::size_t replicas_per_client = 2;
@@ -23,6 +23,9 @@ inline constexpr Duration server_heartbeat = 5s;
 /// A server that commits says so this often, so most old copies are refused even after their
 /// shard's loss has been accepted.
 inline constexpr Duration progress_period = 500ms;
+/// A replica that still answers a server this long after admitting it has told the nodes, even
+/// those that had lost it.
+inline constexpr Duration telling_time = 2s;
 /// A link that misses this many heartbeats is given up.
 inline constexpr int missed_heartbeats_max = 4;
 

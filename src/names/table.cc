@@ -1,7 +1,10 @@
 #include "names/table.h"
 
 #include <algorithm>
+#include <array>
 #include <tuple>
+
+#include "base/hash.h"
 
 namespace perdure::names {
 namespace {
@@ -86,6 +89,18 @@ std::vector<Entry> Table::entries() const {
   entries.reserve(rows_.size());
   for (const auto& [name, row] : rows_) entries.push_back(row.entry);
   return entries;
+}
+
+std::uint64_t Table::digest() const {
+  std::string all;
+  for (const auto& [name, row] : rows_) {
+    const auto [binding, incarnation, nonce] = age_of(row.entry);
+    const std::array numbers{binding, incarnation, nonce};
+    all.append(name).append(1, ' ').append(row.entry.address()).append(1, ' ');
+    all.append(row.entry.volume());
+    all.append(reinterpret_cast<const char*>(numbers.data()), sizeof numbers);
+  }
+  return hash64(all);
 }
 
 std::vector<std::string> Table::take_changes() {

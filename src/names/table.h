@@ -48,6 +48,8 @@ class Table {
   [[nodiscard]] const Entry* find(const std::string& name) const;
   [[nodiscard]] const std::map<std::string, Row>& rows() const { return rows_; }
   [[nodiscard]] std::vector<Entry> entries() const;
+  /// Tables with the same one name the same starts, at the same addresses.
+  [[nodiscard]] std::uint64_t digest() const;
   /// The names changed since the last call. A later commit alone is no change.
   [[nodiscard]] std::vector<std::string> take_changes();
   [[nodiscard]] bool has_changes() const { return !changed_.empty(); }

@@ -195,6 +195,73 @@ TEST(LateStart, AFailoverNeedsNoNameServiceButARestartOfTheSiteDoes) {
   EXPECT_EQ(site.true_timeouts + site.false_timeouts, 0);
 }
 
+void restart_nodes(Site& site, std::size_t count) {
+  for (auto& node : site.nodes) node.machine.cut_power();
+  for (std::size_t node = 0; node < count; ++node) site.start_node(node);
+}
+
+TEST(LateStart, ARestartOfTheSiteSignalsNothing) {
+  for (const Duration names_late_by : {0s, 5s}) {
+    Site site(1, 12, 12);
+    site.replicate_server();
+    site.crash_server(true);
+    for (NamesHost& replica : site.replicas) replica.machine.cut_power();
+    restart_nodes(site, 12);
+    site.start_server();
+    site.run_for(names_late_by);
+    for (NamesHost& replica : site.replicas) replica.start();
+    site.expect_all_answered();
+
+    const auto has_heard = [](const Site::NodeHost& node) {
+      return node.caller->name_table().starting(server_name, 0).has_value();
+    };
+    // With no replica in touch, it tries a few nodes, and they keep it to themselves.
+    EXPECT_EQ(std::ranges::count_if(site.nodes, has_heard), names_late_by == 0s ? 0 : 4);
+    EXPECT_EQ(site.true_timeouts + site.false_timeouts, 0);
+  }
+}
+
+TEST(LateStart, NoCallToAReplicatedServerTimesOutHoweverLateItsAdmission) {
+  // Three nodes are too few to trust their own tables, so they do not know what they call.
+  for (const std::size_t nodes_on : {3, 9}) {
+    for (const bool are_names_on : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} nodes, names {}", nodes_on, are_names_on));
+      Site site(1, 9, 9);
+      site.replicate_server();
+      site.crash_server(true);
+      for (NamesHost& replica : site.replicas) {
+        are_names_on ? site.restart_replica(replica, true) : replica.machine.cut_power();
+      }
+      restart_nodes(site, nodes_on);
+      site.start_server();
+      site.run_for(100s);
+      for (NamesHost& replica : site.replicas) site.restart_replica(replica, false);
+      site.expect_all_answered();
+      EXPECT_EQ(site.true_timeouts + site.false_timeouts, 0);
+    }
+  }
+}
+
+TEST(LateStart, NodesFindAReplicatedServerWhoseAdmissionNoReplicaLivedToTell) {
+  for (const bool power_cut : {false, true}) {
+    Site site(1, 12, 12);
+    site.replicate_server();
+    for (NamesHost& replica : site.replicas) {
+      for (auto& node : site.nodes)
+        site.world.fabric.cut(replica.machine.host(), node.machine.host());
+    }
+    site.crash_server(false);
+    restart_nodes(site, 12);
+    site.start_server();
+    site.run_for(100ms);
+    for (NamesHost& each : site.replicas)
+      power_cut ? each.machine.cut_power() : each.machine.kill();
+    site.run_for(6s);
+    for (auto& node : site.nodes) EXPECT_EQ(node.caller->waiting(), 0) << node.machine.host();
+    EXPECT_EQ(site.true_timeouts + site.false_timeouts, 0);
+  }
+}
+
 TEST(LateStart, NoCallTimesOutWhileItsServerWaitsForShards) {
   for (int seed = 1; seed <= 10; ++seed) {
     SCOPED_TRACE(seed);
@@ -336,6 +403,24 @@ void strike_at_random(Site& site) {
       if (!site.server.machine.running()) return site.start_server();
       site.crash_server(power_cut);
       if (are_all) site.start_server();
+  }
+}
+
+TEST(LateStart, NoCallToARunningReplicatedServerTimesOutUnderRandomFaults) {
+  for (int seed = 1; seed <= 60; ++seed) {
+    SCOPED_TRACE(seed);
+    Site site(seed, 12, 5);
+    site.replicate_server();
+    for (int step = 0; step < 30; ++step) {
+      strike_at_random(site);
+      if (!site.server.machine.running() && site.world.chance.percent(50)) site.start_server();
+      site.run_for(site.world.chance.between({}, site.world.chance.percent(30) ? 20ms : 4s));
+    }
+    site.control.available = true;
+    for (NamesHost& replica : site.replicas) site.restart_replica(replica, false);
+    if (!site.server.machine.running()) site.start_server();
+    site.expect_all_answered();
+    EXPECT_EQ(site.false_timeouts, 0);
   }
 }
 

@@ -67,7 +67,7 @@ TEST_F(AbsentServers, OneThatIsSlowToStartIsSaidToBeStartingForFiveMinutes) {
   site.starts_hang = true;
   site.crash_server(site.owner().value(), 0);
   site.run_for(301s);
-  EXPECT_THAT(site.signals["0"], AllOf(SizeIs(Ge(290)), Each(starting)));
+  EXPECT_THAT(site.signals["0"], AllOf(SizeIs(290 / 5), Each(starting)));
 
   site.signals.clear();
   site.run_for(5s);

@@ -362,6 +362,47 @@ TEST_P(MissedReplacement, ButNotOfAnotherSitesServer) {
   EXPECT_FALSE(world.clock.run_until([&] { return entry().volume() != volume.bytes(); }, 10s));
 }
 
+/// The same, with many more servers.
+class ManyNames : public MissedReplacement {
+ protected:
+  ManyNames() {
+    for (int i = 0; i < count; ++i) start_server(1, VolumeId(3, i), 0, fmt::format("queue-{}", i));
+    world.clock.run_for(3s);
+    for (sim::Machine& server : servers) server.cut_power();
+  }
+
+  /// In the next `span`, counted in whole tables.
+  double tables_sent(Duration span) {
+    const std::uint64_t before = world.fabric.bytes_sent();
+    world.clock.run_for(span);
+    return static_cast<double>(world.fabric.bytes_sent() - before) /
+           static_cast<double>(count * node_cache.back().ByteSizeLong());
+  }
+
+  static constexpr int count = 300;
+};
+
+TEST_P(ManyNames, NodesWithNoReplicaSendEachOtherOnlyNews) {
+  for (sim::Machine& replica : replicas) replica.kill();
+
+  // Heartbeats and dials come to about one and a half.
+  EXPECT_LT(tables_sent(30s), 3);
+}
+
+TEST_P(ManyNames, OneLateServerMakesNobodyFetchAWholeTable) {
+  for (sim::Machine& replica : replicas) replica.kill();
+  for (sim::Machine& other : others) other.kill();
+  node_machine.kill();
+  start_replicas();
+  start_others();
+  restart_node();
+  for (int i = 0; i < count; ++i) start_server(2, VolumeId(3, i), 0, fmt::format("queue-{}", i));
+  world.clock.run_for(900ms);
+
+  EXPECT_LT(tables_sent(3s), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ManyNames, ::testing::Range(0, 2));
 INSTANTIATE_TEST_SUITE_P(Seeds, MissedReplacement, ::testing::Range(0, 10));
 
 TEST_P(Names, OfTwoNewVolumesOnlyOneGetsTheName) {

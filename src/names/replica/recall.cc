@@ -8,24 +8,26 @@
 namespace perdure::names {
 
 Recall::Recall(io::Loop& loop, io::Network& network, const std::vector<io::Address>& nodes,
-               std::function<void(const Batch&)> on_batch, SiteIdSource site)
+               std::function<void(const Batch&)> on_batch, SiteIdSource site, const Wish& wish)
     : loop_(loop),
       on_batch_(std::move(on_batch)),
       site_(std::move(site)),
-      needed_(nodes.empty() ? 0 : nodes.size() / 2 + 1) {
+      needed_(nodes.empty() ? 0 : nodes.size() / 2 + 1),
+      follows_(wish.follows) {
+  const auto greeting = [query = wish.query] { return query().SerializeAsString(); };
   for (const io::Address& address : nodes) {
     const auto on_message = [this, node = links_.size()](std::size_t, std::string_view message) {
       this->on_message(node, message);
     };
-    links_.push_back(std::make_unique<Uplinks>(loop, network, std::vector{address}, recall_service,
-                                               table_heartbeat,
-                                               Uplinks::Events{.on_message = on_message}));
+    links_.push_back(std::make_unique<Uplinks>(
+        loop, network, std::vector{address}, recall_service, table_heartbeat,
+        Uplinks::Events{.greeting = greeting, .on_message = on_message}));
   }
 }
 
 void Recall::on_message(std::size_t node, std::string_view message) {
   const std::optional<Batch> batch = read_batch(message, site_());
-  if (!batch) return;
+  if (!batch || (!follows_ && heard_.contains(node))) return;
   if (batch->complete()) heard_.insert(node);
   if (known_ != nullptr && batch->unchecked()) {
     std::ranges::copy(batch->entries(), std::back_inserter(arriving_[node]));
@@ -67,6 +69,7 @@ std::vector<Entry> Recall::agreed_table() const {
 }
 
 void Recall::hang_up_soon() {
+  if (follows_) return;
   loop_.post(lifetime_.guard([this] {
     if (is_done()) return links_.clear();
     for (const std::size_t node : heard_) links_[node].reset();

@@ -17,11 +17,20 @@ namespace perdure::names {
 /// tell a new site from one that has lost its control store and every replica's cache.
 class Recall {
  public:
+  struct Wish {
+    /// Asked for at each dial.
+    std::function<Query()> query;
+    /// It stays connected, and goes on to get the nodes' changes.
+    bool follows;
+  };
+
   /// `on_batch` gets each piece of a node's table. A node of another site counts as away.
   Recall(io::Loop& loop, io::Network& network, const std::vector<io::Address>& nodes,
-         std::function<void(const Batch&)> on_batch, SiteIdSource site = no_site_id);
+         std::function<void(const Batch&)> on_batch, SiteIdSource site = no_site_id,
+         const Wish& wish = {[] { return Query(); }, false});
 
   [[nodiscard]] bool is_done() const { return heard_.size() >= needed_ && held_.empty(); }
+  [[nodiscard]] bool follows() const { return follows_; }
 
   /// From now on an unchecked table is held back, and is dropped unless it shares a volume with
   /// `known`. While that is empty, a table on which most nodes agree stands in for it.
@@ -41,6 +50,7 @@ class Recall {
   std::function<void(const Batch&)> on_batch_;
   SiteIdSource site_;
   std::size_t needed_;
+  bool follows_;
   std::set<std::size_t> heard_;
   const Table* known_ = nullptr;
   bool has_read_bindings_ = false;
