@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "hosting/launcher.h"
+#include "hosting/opening_turns.h"
 #include "io/loop.h"
 #include "io/network.h"
 #include "names/beacon.pb.h"
@@ -61,8 +62,7 @@ struct Facilities {
   Signal signal;
   /// Whether this node's table of names is current, and lacks that one.
   std::function<bool(const std::string& name)> is_unbound;
-  /// As in Hosting::yield_to.
-  std::function<bool()> is_node_busy = [] { return false; };
+  OpeningTurns opening_turns{loop};
   /// For copies that a server waits for, for the others, and for their digests.
   LazyWorker promoter{loop, "promote", 4};
   LazyWorker applier{loop, "apply", 2};

@@ -64,6 +64,7 @@ Hosting::Hosting(io::Loop& loop, io::Network& network, io::Port& port, store::St
             for (auto& [shard, member] : members_) member->copies.flush();
           })) {
   store.set_follower(this);
+  for (auto& [shard, member] : members_) member->copies.open_in_turn();
 }
 
 Hosting::~Hosting() { stop_work(); }

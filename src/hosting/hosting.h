@@ -30,10 +30,9 @@ class Hosting final : public volumes::Host, private store::Follower {
   /// Without `finish`, it ends as in a crash.
   ~Hosting() override;
 
-  /// For a few seconds after the node's start, while `is_node_busy`, it opens only the copies that
-  /// servers wait for.
+  /// As in OpeningTurns.
   void yield_to(std::function<bool()> is_node_busy) {
-    facilities_.is_node_busy = std::move(is_node_busy);
+    facilities_.opening_turns.yield_to(std::move(is_node_busy));
   }
   /// As in store::Owner.
   void on_hand_over(ShardId shard, Task done);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
 #include <set>
 
 #include "hosting/sweep.h"
@@ -98,16 +99,34 @@ void ShardCopies::count_inodes() {
       });
 }
 
-bool ShardCopies::must_yield() {
-  constexpr Duration wait_max = 5s;
-  constexpr Duration look_every = 200ms;
-  if (waiting_since_ && facilities_.loop.now() < *waiting_since_ + wait_max &&
-      facilities_.is_node_busy()) {
-    next_look_.set_by(facilities_.loop.now() + look_every);
-  } else {
-    waiting_since_.reset();
+bool ShardCopies::are_awaited() const {
+  if (shard_.owner() == facilities_.self || facilities_.store.room(shard_.id()).is_tight ||
+      log_.size_bytes() >= facilities_.limits.patient_bytes / 2) {
+    return true;
   }
-  return waiting_since_.has_value();
+  const store::Nodes nodes = store::named_nodes(shard_.config());
+  return std::ranges::any_of(std::views::keys(log_.volumes()), [&](VolumeId volume) {
+    return std::ranges::any_of(nodes, [&](NodeId node) {
+      const CopyState::Phase phase = reports_.of(node, volume).phase();
+      return phase == CopyState::SEEDING || phase == CopyState::FAILED;
+    });
+  });
+}
+
+bool ShardCopies::must_yield() {
+  if (opens_in_turn_ && are_awaited()) stop_yielding();
+  if (opens_in_turn_ && !turn_) {
+    turn_ = facilities_.opening_turns.ask([this] {
+      stop_yielding();
+      on_change_();
+    });
+  }
+  return opens_in_turn_;
+}
+
+void ShardCopies::stop_yielding() {
+  opens_in_turn_ = false;
+  turn_ = {};
 }
 
 void ShardCopies::compare(VolumeId volume, Standby& standby) const {
@@ -205,6 +224,7 @@ void ShardCopies::sweep() {
 }
 
 void ShardCopies::flush() {
+  stop_yielding();
   for (auto& [volume, standby] : standbys_) {
     if (is_needed(volume)) standby.flush();
   }

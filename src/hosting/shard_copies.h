@@ -24,6 +24,9 @@ class ShardCopies {
   /// The part of it that every member knows.
   [[nodiscard]] volumes::VolumeStatus describe(const volumes::Volume& volume) const;
 
+  /// For a shard that the node had at its start. Its standbys stay closed until they are awaited,
+  /// or have their turn (opening_turns.h).
+  void open_in_turn() { opens_in_turn_ = true; }
   /// Reads what has been committed. Returns whether a `tend` may have something to do.
   bool follow();
   /// Sets the standbys to work, and tells the other members how they are.
@@ -40,7 +43,10 @@ class ShardCopies {
   [[nodiscard]] kit::copies::Peers peers_of(VolumeId volume) const;
   void count_inodes();
   void compare(VolumeId volume, Standby& standby) const;
+  /// A server, a trim or another member's seeding may soon wait for the standbys.
+  [[nodiscard]] bool are_awaited() const;
   [[nodiscard]] bool must_yield();
+  void stop_yielding();
   void publish();
   void sweep();
 
@@ -67,9 +73,9 @@ class ShardCopies {
                           is_sweep_due_ = true;
                           on_change_();
                         }};
-  /// Empty once the standbys have begun.
-  std::optional<Instant> waiting_since_ = facilities_.loop.now();
-  io::Timer next_look_{facilities_.loop, [this] { on_change_(); }};
+  /// False once the standbys have begun.
+  bool opens_in_turn_ = false;
+  Hold turn_;
   io::Timer has_crashed_{facilities_.loop, [this] { on_change_(); }};
 };
 

@@ -1,0 +1,86 @@
+#include "hosting/opening_turns.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/hosting/site.h"
+
+namespace perdure::hosting::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using volumes::CopyState;
+
+struct Asker {
+  explicit Asker(sim::Machine& machine) : loop(machine.loop()), turns(loop) {
+    turns.yield_to([this] { return is_busy; });
+    for (Hold& place : places) place = turns.ask([this] { given.push_back(loop.now() - start); });
+  }
+
+  io::Loop& loop;
+  const Instant start = loop.now();
+  bool is_busy = true;
+  std::vector<Duration> given;
+  OpeningTurns turns;
+  std::array<Hold, 3> places;
+};
+
+auto about(Duration time) {
+  return ::testing::AllOf(::testing::Ge(time), ::testing::Lt(time + OpeningTurns::gap / 2));
+}
+
+TEST(OpeningTurns, TheyComeOneAtATimeOnceTheNodeIsNoLongerBusy) {
+  sim::World world(1);
+  sim::Machine machine(world, "node");
+  auto& asker = machine.start<Asker>();
+  asker.places[1] = {};
+  world.clock.run_for(2950ms);
+  asker.is_busy = false;
+  world.clock.run_for(1s);
+
+  EXPECT_THAT(asker.given, ElementsAre(about(3s), about(3100ms)));
+}
+
+TEST(OpeningTurns, ANodeThatStaysBusyGetsThemInTheEnd) {
+  sim::World world(1);
+  sim::Machine machine(world, "node");
+  const auto& asker = machine.start<Asker>();
+  world.clock.run_for(20s);
+
+  EXPECT_THAT(asker.given, ElementsAre(about(10s), about(10100ms), about(10200ms)));
+}
+
+/// Node 1 owns the shard. The others have just restarted.
+struct RestartedStandbys : ::testing::Test {
+  RestartedStandbys() {
+    for (const std::size_t node : {2, 3, 4}) {
+      site.nodes[node].kill();
+      site.start_node(node);
+      site.run_for(100ms);
+    }
+  }
+
+  CopyState::Phase phase_on(std::uint64_t node) {
+    return site.describe(0).copies().at(node).phase();
+  }
+
+  Site site{1};
+};
+
+TEST_F(RestartedStandbys, StayClosedUntilTheirTurn) {
+  site.run_for(300ms);
+  EXPECT_EQ(phase_on(4), CopyState::UNKNOWN);
+
+  EXPECT_TRUE(site.await([&] { return phase_on(4) == CopyState::WHOLE; }, 2s));
+}
+
+TEST_F(RestartedStandbys, OpenAtOnceForAMemberThatMustBeSeeded) {
+  site.nodes[1].cut_power();
+  site.lose_copies(1);
+  site.start_node(1);
+
+  EXPECT_TRUE(site.await([&] { return site.launches > 0 && phase_on(4) == CopyState::WHOLE; }));
+  EXPECT_TRUE(site.await_replies());
+}
+
+}  // namespace
+}  // namespace perdure::hosting::testing
