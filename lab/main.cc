@@ -26,6 +26,7 @@ struct RunOptions {
   std::optional<double> mix_s;
   bool databases = false;
   bool pinned = false;
+  int carriers = 0;
   std::string next_perdure;
   std::string solvers;
   std::string out;
@@ -103,7 +104,7 @@ Result<int> run(const RunOptions& options) {
 
   const Result<Sandbox> sandbox = Sandbox::enter();
   const auto make_rig = [&](const std::vector<MachineSpec>& machines) {
-    return make_host_rig(sandbox, machines, folder / "machines", programs);
+    return make_host_rig(sandbox, machines, folder / "machines", programs, options.carriers);
   };
   TRY(direct_run(plan, make_rig, folder, programs));
   fmt::print(stderr, "checking the record in {}\n", folder.string());
@@ -220,6 +221,9 @@ CLI::App& add_run_command(CLI::App& app, RunOptions& options) {
   // It puts the PostgreSQL and Redis back ends under the lab's faults, and is not for speed. It is
   // off because it needs both installed, and 25 more servers at `small`. Use it after a change to
   // either back end. See journal/external-databases.md.
+  command.add_option("--carriers", options.carriers, "Ordinary threads to carry the packets")
+      ->type_name("COUNT")
+      ->check(CLI::Range(0, 64));
   command.add_flag("--databases", options.databases,
                    "Keep each ledger in a PostgreSQL, and each server's queues in a Redis");
   command.add_option("--out", options.out, "A new or empty folder for the record, logs and plot")

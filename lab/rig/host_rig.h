@@ -10,9 +10,11 @@ namespace perdure::lab {
 /// With a sandbox, each has its own file system and network stack, and faults are true to life.
 /// With the error of a refused one, they share loopback and the host's file system, and the rig's
 /// shortcomings say so. `programs` is the folder that holds the keeper and the preloaded library.
+/// `carriers` is as in make_bridge_wiring.
 Result<std::unique_ptr<Rig>> make_host_rig(const Result<Sandbox>& sandbox,
                                            const std::vector<MachineSpec>& machines,
-                                           const Path& folder, const Path& programs);
+                                           const Path& folder, const Path& programs,
+                                           int carriers = 0);
 
 struct MemberSetup {
   /// For each machine, the address of its host.

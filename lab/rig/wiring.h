@@ -31,8 +31,10 @@ class Wiring {
 /// Linux's limit on the ports of a bridge.
 constexpr int host_machines_max = 1023;
 
-/// A network namespace for each machine, joined by a bridge inside the sandbox.
-Result<std::unique_ptr<Wiring>> make_bridge_wiring(const Sandbox& sandbox, int machines);
+/// A network namespace for each machine, joined by a bridge inside the sandbox. Unless `carriers`
+/// is 0, so many threads carry the packets to and from it (carriers.h).
+Result<std::unique_ptr<Wiring>> make_bridge_wiring(const Sandbox& sandbox, int machines,
+                                                   int carriers);
 
 /// A loopback address for each machine. It needs no rights, and cannot unplug, isolate or degrade.
 std::unique_ptr<Wiring> make_loopback_wiring();
