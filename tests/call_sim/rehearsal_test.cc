@@ -40,12 +40,12 @@ TEST(Rehearsal, OneThatIsDroppedBeforeItsRestoreBeginsReadsNoBlob) {
   heir.take_over(shard);
   const std::uint64_t checkpoints = shard.reported_checkpoints;
   owner_host.kill();
-  // The first checkpoint takes up to three ticks.
   world.clock.run_for(restore_begins + 750ms - world.clock.now());
 
   EXPECT_THAT(record.violations, ::testing::IsEmpty());
   EXPECT_EQ(record.counts["event: restored"], 1);
-  EXPECT_GT(shard.reported_checkpoints, checkpoints);
+  // The first checkpoint comes at a random point of the interval.
+  EXPECT_TRUE(world.clock.run_until([&] { return shard.reported_checkpoints > checkpoints; }, 3s));
   for (ServerHost& server : servers) server.crash(false);
 }
 
