@@ -36,9 +36,9 @@ struct Costs {
 // clang-format off
 //                           store      store copy                      local    node  server
 //                    calls  syncs      bytes sync  packets     bytes packets   wakes   wakes   jobs
-constexpr Costs idle {    0,    99,     56320,   9,    1648,    63926,     37,   1541,    134,   256};
-constexpr Costs light{ 2152,  6873,  18007552,  41,   15011,  3848235,   2204,  35298,   6663,  7277};
-constexpr Costs heavy{20449, 23976, 172875264, 110,   69539, 33730582,  24108, 195306,  50224, 24404};
+constexpr Costs idle {    0,    99,     56320,   9,    1480,    58066,     25,   1434,    100,   256};
+constexpr Costs light{ 2152,  6873,  18007552,  41,   14843,  3842375,   2192,  35191,   6634,  7277};
+constexpr Costs heavy{20449, 23976, 172875264, 110,   69361, 33724672,  24096, 195203,  50191, 24404};
 // clang-format on
 
 using Row = std::array<std::uint64_t, sizeof(Costs) / sizeof(std::uint64_t)>;
