@@ -1,6 +1,7 @@
 """Plans routes on a small site, and checks that each job is paid once through two faults.
 
-Mid-plan, the whole site is killed and restarted. Then a rack is lost, with its disks and servers.
+The jobs come in through gateways. Mid-plan, the whole site is killed and restarted. Then a rack
+is lost, with its disks and servers.
 """
 
 import contextlib
@@ -16,6 +17,8 @@ import subprocess
 import sys
 import tempfile
 import time
+import urllib.error
+import urllib.request
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -136,6 +139,39 @@ class Site:
         return self.run("journal", f"plan-{planner}")
 
 
+@dataclass
+class Orders:
+    """An outside system, which has only a token and the gateways' addresses."""
+
+    gateways: list[str]
+    token: str
+
+    def ask(self, target: str, key: str = "", body: bytes | None = None) -> Any:
+        """Tries each gateway, until one answers."""
+        headers = {"Authorization": f"Bearer {self.token}", "Idempotency-Key": key}
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+        def attempt() -> Any:
+            for gateway in self.gateways:
+                url = f"{gateway}/v1/queues/queue-0/jobs/{target}"
+                try:
+                    with direct.open(urllib.request.Request(url, body, headers),
+                                     timeout=PATIENCE_S) as answer:
+                        return json.load(answer)
+                except urllib.error.HTTPError as refusal:
+                    require(refusal.code == 503, f"{url}: {refusal.read().decode()}")
+                except OSError:
+                    pass
+            return None
+        return wait_until(attempt, "a gateway")
+
+    def send(self, jobs: list[Job]) -> list[int]:
+        return [self.ask("jobs", job.name, job.path.encode())["id"] for job in jobs]
+
+    def result_of(self, job: Job) -> str:
+        return str(self.ask(f"jobs/{job.name}?wait=60").get("result"))
+
+
 def kill(parts: list[dict[str, Any]]) -> int:
     """Sends SIGKILL to those that are running, and says how many there were once they are gone."""
     victims = []
@@ -167,19 +203,22 @@ def plans_in(journal: str) -> list[tuple[str, str]]:
     return re.findall(r"^Plan (\S+)\n(.*?^Cost \d+\n)", journal, re.MULTILINE | re.DOTALL)
 
 
-def start(site: Site, jobs: list[Job]) -> None:
+def start(site: Site, jobs: list[Job]) -> Orders:
     say(f"1. Starting a site of {NODES} nodes in {site.folder}")
-    site.run("up", "--nodes", NODES)
-    say(f"2. Queueing {len(jobs)} jobs of {CUSTOMERS} customers for {PLANNERS} planners,"
+    site.run("up", "--nodes", NODES, "--gateway", 2)
+    say(f"2. Sending {len(jobs)} jobs of {CUSTOMERS} customers over HTTP to {PLANNERS} planners,"
         " which have no recovery code")
+    orders = Orders([part["url"] for part in site.parts() if part["kind"] == "gateway"],
+                    site.run("token", "create", "orders", "--grant", "queue-0:queue=jobs").strip())
     site.run("ledger", "open", "customer", BUDGET_CENTS)
     site.run("ledger", "open", "carrier")
     for job in jobs:
         site.run("storage", "put", "-", f"{job.name}.vrp", stdin=job.text())
-        site.run("queue", "enqueue", "jobs", job.path)
+    orders.send(jobs)
     site.run("run", "--detach", "--name", "plan", "--count", PLANNERS, "--checkpoint-every", 1,
              "--mount", "/plans=storage-0", "--grant", "queue-0", "--grant", "ledger-0",
              "--", BIN / "perdure-planner", "--seconds", SECONDS_PER_JOB)
+    return orders
 
 
 def crash_mid_plan(site: Site, jobs: list[Job]) -> list[str]:
@@ -189,7 +228,7 @@ def crash_mid_plan(site: Site, jobs: list[Job]) -> list[str]:
     journals = [site.journal(planner) for planner in range(PLANNERS)]
     paid = {payment["memo"] for payment in site.payments()}
     killed = kill(site.parts())
-    say(f"3. kill -9 to all {killed} parts (nodes, servers, name service, coordinators, etcd),"
+    say(f"3. kill -9 to all {killed} parts (nodes, servers, gateways, names, coordinators, etcd),"
         f" with {len(paid)} of {len(jobs)} jobs paid")
     for planner, journal in enumerate(journals):
         for path, plan in plans_in(journal)[-1:]:
@@ -211,6 +250,11 @@ def restart(site: Site, old_ports: dict[str, str]) -> None:
     for server, port in site.ports().items():
         say(f"     {server:<9}  port {old_ports[server]} -> {port}")
     say(f"     all {PLANNERS} planners were running again {took:.2f} s after `perdure up` began")
+
+
+def send_again(orders: Orders, jobs: list[Job]) -> None:
+    require(orders.send(jobs) == [*range(1, len(jobs) + 1)], "a repeated job got a new ID")
+    say(f"     all {len(jobs)} jobs were sent again under their keys, which added none")
 
 
 def lose_rack_mid_plan(site: Site) -> None:
@@ -236,7 +280,7 @@ def lose_rack_mid_plan(site: Site) -> None:
     say(f"     all were running again {took:.2f} s later, with no command given")
 
 
-def check_job(site: Site, job: Job, payments: list[dict[str, Any]], journals: list[str]) -> None:
+def check_job(site: Site, job: Job, payments: list[dict[str, Any]], journals: list[str]) -> int:
     solution = site.run("storage", "cat", f"{job.name}.sol")
     cost = job.cost_of(solution)
     paid = [payment for payment in payments if payment["memo"] == job.path]
@@ -249,18 +293,21 @@ def check_job(site: Site, job: Job, payments: list[dict[str, Any]], journals: li
             f"the journal for {job.name} is not one search that ends in its .sol file: {costs}")
     say(f"     {job.name:<8} cost {costs[0]} -> {cost}, feasible,"
         f" paid once by {paid[0]['process']}")
+    return cost
 
 
-def check(site: Site, jobs: list[Job], journals_before: list[str]) -> None:
+def check(site: Site, orders: Orders, jobs: list[Job], journals_before: list[str]) -> None:
     wait_until(lambda: not any(site.json("queue", "length", "jobs").values()),
                "every job to be acknowledged")
-    say("6. Checking the ledger, the files and the journals")
+    say("6. Checking the ledger, the files, the journals and the results")
     payments = site.payments()
     journals = [site.journal(planner) for planner in range(PLANNERS)]
     require(all(map(str.startswith, journals, journals_before)), "a journal changed in the crash")
     require(len(payments) == len(jobs), f"{len(payments)} payments for {len(jobs)} jobs")
     for job in jobs:
-        check_job(site, job, payments, journals)
+        cost = check_job(site, job, payments, journals)
+        result = orders.result_of(job)
+        require(result.endswith(f"paid {cost} cents"), f"{job.name} has the result '{result}'")
     total = sum(payment["cents"] for payment in payments)
     balances = [site.json("ledger", "balance", name)["cents"] for name in ("customer", "carrier")]
     require(balances == [BUDGET_CENTS - total, total], f"the balances are {balances}")
@@ -273,12 +320,13 @@ def main() -> int:
     jobs = [Job.generate(town) for town in TOWNS]
     try:
         with scratch_site() as site:
-            start(site, jobs)
+            orders = start(site, jobs)
             ports = site.ports()
             journals = crash_mid_plan(site, jobs)
             restart(site, ports)
+            send_again(orders, jobs)
             lose_rack_mid_plan(site)
-            check(site, jobs, journals)
+            check(site, orders, jobs, journals)
     except (Failure, OSError, subprocess.TimeoutExpired) as failure:
         print(f"FAILED: {failure}\n`perdure doctor` checks this machine.", file=sys.stderr)
         return 1

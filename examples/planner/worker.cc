@@ -11,8 +11,9 @@
 namespace planner {
 namespace {
 
-void plan_and_pay(std::filesystem::path path, const perdure::Ledger& ledger,
-                  const Settings& settings) {
+/// Gives the job's result.
+std::string plan_and_pay(std::filesystem::path path, const perdure::Ledger& ledger,
+                         const Settings& settings) {
   const std::string name = path;
   if (Text{path.extension().native()}.upper() != ".VRP") throw Rejection("not a .vrp file");
 
@@ -24,8 +25,9 @@ void plan_and_pay(std::filesystem::path path, const perdure::Ledger& ledger,
   if (plan.cents() > 0) {
     ledger.transfer(settings.customer, settings.carrier, plan.cents(), name).value();
   }
-  std::cout << fmt::format("{}: {} routes, paid {} cents\n", name, plan.routes.size(), plan.cents())
-            << std::flush;
+  std::string result = fmt::format("{} routes, paid {} cents", plan.routes.size(), plan.cents());
+  std::cout << fmt::format("{}: {}\n", name, result) << std::flush;
+  return result;
 }
 
 }  // namespace
@@ -39,16 +41,18 @@ void work(const Settings& settings) {
     if (settings.until_empty && !job && job.error().code == EAGAIN) return;
 
     const std::string_view path = trim(job.value().body());
+    std::string result;
     try {
-      plan_and_pay(path, ledger, settings);
+      result = plan_and_pay(path, ledger, settings);
     } catch (const Rejection& rejection) {
       std::cerr << fmt::format("{}: rejected: {}\n", path, rejection.what());
+      result = fmt::format("rejected: {:.1000}", rejection.what());
     } catch (const Unsolved& unsolved) {
       std::cerr << fmt::format("{}: set aside: {}\n", path, unsolved.what());
       job->set_aside(unsolved.what()).value();
       continue;
     }
-    job->ack().value();
+    job->ack(result).value();
   }
 }
 

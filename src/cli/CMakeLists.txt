@@ -3,6 +3,7 @@ perdure_library(cli EXCLUDE "/main\\.cc$" DEPENDS
   perdure::backup
   perdure::coredump
   perdure::dashboard
+  perdure::gateway
   perdure::node
   perdure::servers
   perdure::serving

@@ -47,6 +47,9 @@ void add_backup_commands(CLI::App& app);
 
 void add_key_commands(CLI::App& app);
 
+void add_token_commands(CLI::App& app);
+void add_gateway_command(CLI::App& app);
+
 void add_shard_commands(CLI::App& app);
 
 void add_part_commands(CLI::App& app);

@@ -39,6 +39,7 @@ void add_commands(CLI::App& app, std::span<char*> typed) {
   add_drain_commands(app);
   add_backup_commands(app);
   add_key_commands(app);
+  add_token_commands(app);
   add_shard_commands(app);
 
   add_serve_commands(app, typed);
@@ -54,6 +55,7 @@ void add_commands(CLI::App& app, std::span<char*> typed) {
   add_node_command(app);
   add_retire_command(app);
   add_part_commands(app);
+  add_gateway_command(app);
   add_option_checks(app, typed);
 }
 

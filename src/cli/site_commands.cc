@@ -36,6 +36,7 @@ constexpr int nodes_max = 1000;
 /// A busy loop keeps about so many cores at work, with its programs and their servers.
 constexpr int cores_per_node = 3;
 constexpr int servers_of_a_kind_max = 5000;
+constexpr int gateways_max = 100;
 constexpr int usual_racks = 4;
 
 /// Which of a site's parts a command is about.
@@ -87,6 +88,8 @@ struct UpOptions {
   std::optional<int> storage;
   std::optional<int> queue;
   std::optional<int> ledger;
+  std::optional<int> gateway;
+  std::optional<int> gateway_port;
   std::string postgres;
   std::string redis;
   std::string proxy;
@@ -100,9 +103,10 @@ struct UpOptions {
 
 Result<site::Shape> shape_for(const UpOptions& options) {
   const bool is_sized = options.nodes || options.racks || options.storage || options.queue ||
-                        options.ledger || options.audit || !options.postgres.empty() ||
-                        !options.redis.empty() || !options.proxy.empty() || options.pinned ||
-                        options.replicated || options.one_machine;
+                        options.ledger || options.gateway || options.gateway_port ||
+                        options.audit || !options.postgres.empty() || !options.redis.empty() ||
+                        !options.proxy.empty() || options.pinned || options.replicated ||
+                        options.one_machine;
   if (!is_sized && options.selection.location.is_personal()) return site::personal_shape;
   const int cores = static_cast<int>(site::size_of_host().millicores() / 1000);
   const int nodes = options.nodes.value_or(
@@ -130,6 +134,8 @@ Result<site::Shape> shape_for(const UpOptions& options) {
                      .storage = options.storage.value_or(1),
                      .queue = options.queue.value_or(1),
                      .ledger = options.ledger.value_or(1),
+                     .gateway = options.gateway.value_or(options.gateway_port ? 1 : 0),
+                     .gateway_port = static_cast<std::uint16_t>(options.gateway_port.value_or(0)),
                      .audit = options.audit,
                      .postgres = options.postgres,
                      .redis = options.redis,
@@ -147,7 +153,8 @@ Result<> check_sizes(const site::Site& site, const UpOptions& options) {
         std::tuple("racks", options.racks, racks.size()),
         std::tuple("storage", options.storage, count(Kind::storage)),
         std::tuple("queue", options.queue, count(Kind::queue)),
-        std::tuple("ledger", options.ledger, count(Kind::ledger))}) {
+        std::tuple("ledger", options.ledger, count(Kind::ledger)),
+        std::tuple("gateway", options.gateway, count(Kind::gateway))}) {
     if (!wanted || std::cmp_equal(*wanted, actual)) continue;
     return fail(EEXIST,
                 "the site in {} was made with --{} {}, not {}; leave the option out, use another "
@@ -173,6 +180,13 @@ Result<> check_sizes(const site::Site& site, const UpOptions& options) {
     return fail(EEXIST,
                 "no proxy has that URL; in {}, add \"proxy-0\" to a machine's parts, and its URL "
                 "to a [proxies] table",
+                site.file.string());
+  }
+  const auto has_that_port = [&](const site::Part& part) {
+    return part.entrance && part.entrance->address.port == options.gateway_port;
+  };
+  if (options.gateway_port && std::ranges::none_of(site.parts, has_that_port)) {
+    return fail(EEXIST, "no gateway has that port; see the [gateways] table of {}",
                 site.file.string());
   }
   if (options.one_machine && site.machines.size() > 1) {
@@ -239,6 +253,12 @@ Result<> stop_outdated(const site::Site& site, const std::vector<site::Part>& ch
   return {};
 }
 
+void print_entrances(const std::vector<site::Part>& parts) {
+  for (const site::Part& part : parts) {
+    if (part.entrance) fmt::print("The address of {} is {}\n", part.name, part.entrance->url());
+  }
+}
+
 Result<int> up(const UpOptions& options) {
   const Selection& selection = options.selection;
   const bool may_make = selection.location.file.empty() && selection.machine.empty();
@@ -284,6 +304,7 @@ Result<int> up(const UpOptions& options) {
   const bool is_ready = await == site::Await::ready && parts.size() == site.parts.size();
   fmt::print("Started {} of the {} parts in {}.{}\n", launched, site.parts.size(),
              site.file.string(), is_ready ? " The site is ready." : "");
+  print_entrances(parts);
   if (is_ready && launched > 0) TRY(watch_resume(site, began));
   return 0;
 }
@@ -352,6 +373,7 @@ nlohmann::ordered_json to_json(const site::Status& status,
                      {"retired", is_retired(part, status)},
                      {"reserve", found.in_reserve.contains(part.name)},
                      {"replicated", replicated ? json_of(*replicated) : Json()}});
+    if (part.entrance) parts.back()["url"] = part.entrance->url();
   }
   const site::ShardHealth& shards = status.shards;
   return {{"parts", parts},
@@ -406,6 +428,7 @@ void print_status(const site::Status& status, const health::Examiner::Findings& 
     fmt::print("{0} is retired, and holds no replicas until `perdure node retire --undo {0}`.\n",
                one.part.name);
   }
+  for (const site::PartStatus& one : status.parts) print_entrances({one.part});
   print_endings(status);
   if (std::ranges::count(status.parts, "locked-out", &site::PartStatus::state) > 0) {
     fmt::print(
@@ -461,6 +484,10 @@ void add_up(CLI::App& app, std::span<char*> typed) {
   add_size("--storage", options->storage, "Storage servers. Default: 1", 0, servers_of_a_kind_max);
   add_size("--queue", options->queue, "Queue servers. Default: 1", 0, servers_of_a_kind_max);
   add_size("--ledger", options->ledger, "Ledger servers. Default: 1", 0, servers_of_a_kind_max);
+  add_size("--gateway", options->gateway, "Gateways for HTTP, on loopback. Default: 0", 0,
+           gateways_max);
+  add_size("--gateway-port", options->gateway_port,
+           "The first gateway's. Each takes two ports. Default: free ones", 1, 65'000);
   add_database_option(command, Kind::ledger, options->postgres, typed).group("For a new site");
   add_database_option(command, Kind::queue, options->redis, typed).group("For a new site");
   add_database_option(command, Kind::proxy, options->proxy, typed).group("For a new site");

@@ -235,6 +235,9 @@ class Judge {
                is_kind(Kind::names));
     add_silent("etcd-down", false, "etcd member", "down", is_kind(Kind::etcd));
     add_silent("coordinator-down", false, "coordinator", "down", is_kind(Kind::coordinator));
+    const auto is_open = [](const Reading& one) { return one.kind == Kind::gateway && one.page; };
+    add_silent("gateway-down", std::ranges::none_of(readings_, is_open), "gateway", "down",
+               is_kind(Kind::gateway));
   }
 
   /// If no replica answers at all, that is listed already.

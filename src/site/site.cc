@@ -12,8 +12,8 @@
 namespace perdure::site {
 namespace {
 
-constexpr std::array<std::string_view, 8> kind_names{"node",    "names", "coordinator", "etcd",
-                                                     "storage", "queue", "ledger",      "proxy"};
+constexpr std::array<std::string_view, 9> kind_names{
+    "node", "names", "coordinator", "etcd", "gateway", "storage", "queue", "ledger", "proxy"};
 
 }  // namespace
 
@@ -23,6 +23,12 @@ std::optional<Kind> parse_kind(std::string_view name) {
   const auto* found = std::ranges::find(kind_names, name);
   if (found == kind_names.end()) return std::nullopt;
   return static_cast<Kind>(found - kind_names.begin());
+}
+
+std::string Entrance::url() const {
+  const std::string& host = address.host;
+  return fmt::format("{}://{}:{}", certificate.empty() ? "http" : "https",
+                     host.contains(':') ? "[" + host + "]" : host, address.port);
 }
 
 const Part* Site::find(std::string_view name) const {
@@ -111,6 +117,8 @@ std::vector<Path> Site::private_paths(const Machine& machine) const {
       others.insert(spare_witness_of(part));
     }
     if (const auto url_file = url_file_of(part)) others.insert(*url_file);
+    if (part.entrance && !part.entrance->private_key.empty())
+      others.insert(part.entrance->private_key);
   }
   for (const Machine& other : machines) {
     if (other.host == machine.host) others.insert(host::private_links_in(other.dir));

@@ -17,7 +17,17 @@
 
 namespace perdure::site {
 
-enum class Kind : std::uint8_t { node, names, coordinator, etcd, storage, queue, ledger, proxy };
+enum class Kind : std::uint8_t {
+  node,
+  names,
+  coordinator,
+  etcd,
+  gateway,
+  storage,
+  queue,
+  ledger,
+  proxy
+};
 
 std::string_view name_of(Kind kind);
 std::optional<Kind> parse_kind(std::string_view name);
@@ -46,6 +56,16 @@ struct Machine {
   std::uint32_t cores = 0;
 };
 
+/// Where a gateway serves HTTP.
+struct Entrance {
+  io::Address address;
+  /// Both may be empty on a loopback address.
+  Path certificate;
+  Path private_key;
+
+  [[nodiscard]] std::string url() const;
+};
+
 /// One OS process of a site.
 struct Part {
   /// KIND-NUMBER.
@@ -63,6 +83,8 @@ struct Part {
   std::string database;
   /// For a proxy: the same for the PostgreSQL that it stands before, with no password.
   std::string upstream;
+  /// For a gateway. Its own `address` has the port after that one.
+  std::shared_ptr<const Entrance> entrance;
 
   /// Its own folder.
   [[nodiscard]] Path dir() const { return machine->dir / name; }

@@ -1,6 +1,6 @@
 #include "web/target.h"
 
-#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string.hpp>
 #include <boost/url.hpp>
 #include <charconv>
 
@@ -10,6 +10,11 @@ std::optional<Target> Target::parse(std::string_view text) {
   const auto url = boost::urls::parse_origin_form(text);
   if (!url) return std::nullopt;
   Target target{.path = url->path()};
+  // The library's own list of segments drops a leading ".".
+  std::vector<std::string> encoded;
+  boost::split(encoded, std::string_view(url->encoded_path()).substr(1), boost::is_any_of("/"));
+  for (const std::string& one : encoded)
+    target.segments.push_back(boost::urls::pct_string_view(one).decode());
   for (const auto& pair : url->params()) target.query[pair.key] = pair.value;
   return target;
 }

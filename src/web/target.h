@@ -4,12 +4,15 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace perdure::web {
 
 /// What a request asks for, decoded.
 struct Target {
   std::string path;
+  /// Those of the path. Each may hold a slash that was encoded.
+  std::vector<std::string> segments;
   std::map<std::string, std::string> query;
 
   /// From "/PATH?KEY=VALUE&...".

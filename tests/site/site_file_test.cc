@@ -81,6 +81,43 @@ TEST(SiteFile, ARestoredSiteNamesNoFolderOrDatabaseOfItsOriginal) {
     EXPECT_EQ(check_is_named(site, part).has_value(), !is_server(part.kind)) << part.name;
 }
 
+Result<Site> with_gateway(const std::string& fields) {
+  return parse_site(edited("\"node-7\"", "\"gateway-0\"") + "[gateways]\n" + fields, file);
+}
+
+TEST(SiteFile, AGatewayHasTwoPortsAndHidesItsPrivateKey) {
+  const Site read =
+      with_gateway(R"(gateway-0 = {port = 8443, certificate = "a.pem", private_key = "b.pem"})")
+          .value();
+
+  const Site site = parse_site(format_site(read), file).value();
+
+  const Part& gateway = *site.find("gateway-0");
+  EXPECT_EQ(gateway.entrance->url(), "https://10.0.0.1:8443");
+  EXPECT_EQ(gateway.address.text(), "10.0.0.1:8444");
+  EXPECT_THAT(site.private_paths(site.machines[0]), ::testing::Contains("/srv/site/b.pem"));
+}
+
+TEST(SiteFile, AMistakeInAGatewayIsNamed) {
+  for (const auto& [fields, words] :
+       {std::pair("", "give gateway-0 a port"),
+        {"gateway-0 = 8080", "{ port = 8080 }"},
+        {"gateway-1 = {port = 8080}", "not a gateway here"},
+        {"gateway-0 = {port = 8080}", "clear text on 10.0.0.1"},
+        {R"(gateway-0 = {port = 8080, certificate = "a.pem"})", "'private_key' is missing"},
+        {R"(gateway-0 = {port = 10999, host = "::1"})", "11000 is taken"}}) {
+    EXPECT_THAT(with_gateway(fields).error().message, HasSubstr(words));
+  }
+}
+
+TEST(SiteFile, ASiblingsGatewayHasOtherPorts) {
+  const std::string text = format_site(lay_out({.gateway = 1, .gateway_port = 8080}, file, 11000));
+
+  const Site sibling = parse_site(text_for_sibling(text, file).value(), file).value();
+
+  EXPECT_NE(sibling.find("gateway-0")->entrance->address.port, 8080);
+}
+
 TEST(SiteFile, AUrlIsNoFolder) {
   EXPECT_FALSE(parse_site(edited("/exports", "nfs://nas/exports"), file));
 }

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <span>
+
 #include "coordinator/placement.h"
 #include "site/config/ports.h"
 #include "site/config/site_file.h"
@@ -55,6 +57,14 @@ Site lay_out(const Shape& shape, const Path& file, std::uint16_t first_port) {
   deal(Kind::queue, shape.queue);
   deal(Kind::ledger, shape.ledger);
   deal(Kind::proxy, shape.proxy.empty() ? 0 : 1);
+  deal(Kind::gateway, shape.gateway);
+  int port =
+      shape.gateway_port != 0 ? shape.gateway_port : first_port + shape.nodes * ports_per_slot;
+  for (Part& gateway : std::span(site.parts).last(shape.gateway)) {
+    gateway.entrance =
+        std::make_shared<Entrance>(io::Address{loopback, static_cast<std::uint16_t>(port)});
+    port += ports_per_gateway;
+  }
   // The first machines are in different racks. Two members of etcd would be no safer than one.
   const int copies = std::min(machines, 3);
   const bool has_five = std::min(shape.racks, shape.nodes) >= etcd_members_max;
@@ -81,7 +91,8 @@ Result<Site> read_or_make_site(const Path& file, const Shape& shape) {
     return fail_errno("cannot lock {}", file.parent_path().string());
   }
   if (::access(file.c_str(), F_OK) != 0) {
-    const std::uint16_t first_port = TRY(find_free_ports(loopback, shape.nodes * ports_per_slot));
+    const std::uint16_t first_port = TRY(find_free_ports(
+        loopback, shape.nodes * ports_per_slot + shape.gateway * ports_per_gateway));
     const bool may_hold_passwords = !shape.postgres.empty() || !shape.redis.empty();
     TRY(replace_file(file, format_site(lay_out(shape, file, first_port)),
                      may_hold_passwords ? 0600 : 0644));

@@ -13,6 +13,9 @@ struct Shape {
   int storage = 1;
   int queue = 1;
   int ledger = 1;
+  int gateway = 0;
+  /// The first gateway's. With 0, the gateways' ports follow the machines'.
+  std::uint16_t gateway_port = 0;
   bool audit = false;
   /// storage-0 serves "/", and `run` may start the site.
   bool personal = false;

@@ -13,7 +13,7 @@ namespace {
 int count_ports(const Site& site, const Machine& machine) {
   int slots = 1;
   for (const Part& part : site.parts) {
-    if (part.machine->name != machine.name) continue;
+    if (part.machine->name != machine.name || part.entrance) continue;
     slots = std::max(slots, ((part.address.port - machine.port) / ports_per_slot) + 1);
   }
   return slots * ports_per_slot;
@@ -35,6 +35,10 @@ Result<std::string> text_for_sibling(std::string_view text, const Path& file) {
       table.erase("dir");
       table.insert_or_assign("port",
                              TRY(find_free_ports(machine.host, count_ports(site, machine))));
+    }
+    for (const Part& gateway : site.parts_of(Kind::gateway)) {
+      top["gateways"][gateway.name].as_table()->insert_or_assign(
+          "port", TRY(find_free_ports(gateway.machine->host, ports_per_gateway)));
     }
   }
   std::ostringstream out;

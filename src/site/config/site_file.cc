@@ -74,10 +74,26 @@ class Reader {
           fmt::format("this Perdure reads version {}, not {}; run the release that the file is for",
                       format_version, version));
     }
-    TRY(allow_only(
-        top, {"version", "id", "former_ids", "key", "audit", "personal", "shards", "volume_shards",
-              "repair_after_s", "balance_after_s", "quarantine_after_s", "etcd_reserve", "pinned",
-              "metrics_from", "machine", "roots", "postgres", "redis", "proxies"}));
+    TRY(allow_only(top, {"version",
+                         "id",
+                         "former_ids",
+                         "key",
+                         "audit",
+                         "personal",
+                         "shards",
+                         "volume_shards",
+                         "repair_after_s",
+                         "balance_after_s",
+                         "quarantine_after_s",
+                         "etcd_reserve",
+                         "pinned",
+                         "metrics_from",
+                         "machine",
+                         "roots",
+                         "postgres",
+                         "redis",
+                         "proxies",
+                         "gateways"}));
     TRY(read_ids(top));
     site_.key_file = TRY(path(top, "key", "key"));
     site_.audit = TRY(field<bool>(top, "audit", false));
@@ -101,6 +117,7 @@ class Reader {
       }
     }
     TRY(read_proxies(top));
+    TRY(read_gateways(top));
     TRY(check_roles());
     TRY(read_etcd_reserve(top));
     if (const toml::node* pinned = top.get("pinned")) TRY(read_pinned(*pinned));
@@ -303,7 +320,7 @@ class Reader {
     if (!part) {
       return wrong(node.source(),
                    fmt::format("'{}' is not a part; write KIND-NUMBER, with node, "
-                               "names, coordinator, etcd, storage, queue, ledger or proxy",
+                               "names, coordinator, etcd, gateway, storage, queue, ledger or proxy",
                                name));
     }
     if (!part_places_.emplace(name, site_.parts.size()).second) {
@@ -366,6 +383,58 @@ class Reader {
       return fail(EINVAL, "{}: give {} the URL of its PostgreSQL in a [proxies] table",
                   site_.file.string(), part.name);
     }
+    return {};
+  }
+
+  Result<> read_gateways(const toml::table& top) {
+    const toml::node* node = top.get("gateways");
+    if (node != nullptr && !node->is_table()) {
+      return wrong(node->source(), "'gateways' must be a [gateways] table");
+    }
+    const toml::table none;
+    for (const auto& [key, value] : node != nullptr ? *node->as_table() : none) {
+      const auto place = part_places_.find(std::string(key.str()));
+      if (place == part_places_.end() || site_.parts[place->second].kind != Kind::gateway) {
+        return wrong(key.source(), fmt::format("'{}' is not a gateway here", key.str()));
+      }
+      if (!value.is_table()) {
+        return wrong(value.source(), fmt::format("write {} = {{ port = 8080 }}", key.str()));
+      }
+      TRY(read_gateway(*value.as_table(), site_.parts[place->second]));
+    }
+    for (const Part& part : site_.parts) {
+      if (part.kind != Kind::gateway || part.entrance) continue;
+      return fail(EINVAL, "{0}: give {1} a port in a [gateways] table, as {1} = {{ port = 8080 }}",
+                  site_.file.string(), part.name);
+    }
+    return {};
+  }
+
+  Result<> read_gateway(const toml::table& table, Part& part) {
+    TRY(allow_only(table, {"host", "port", "certificate", "private_key"}));
+    Entrance entrance;
+    entrance.address.host = TRY(field<std::string>(table, "host", part.machine->host));
+    entrance.address.port = TRY(number(table, "port", port_max - 1));
+    if (!is_host(entrance.address.host)) {
+      return wrong(table.source(), "'host' must be a host name or an IP address, with no port");
+    }
+    if (table.contains("certificate") || table.contains("private_key")) {
+      entrance.certificate = TRY(path(table, "certificate"));
+      entrance.private_key = TRY(path(table, "private_key"));
+    } else if (!web::is_loopback(entrance.address.host)) {
+      return wrong(table.source(),
+                   fmt::format("{} would take tokens in clear text on {}; give it a 'certificate' "
+                               "and a 'private_key', or host = \"127.0.0.1\"",
+                               part.name, entrance.address.host));
+    }
+    part.address.port = entrance.address.port + 1;
+    for (const int port : {entrance.address.port, part.address.port}) {
+      if (ports_.emplace(part.machine->host, port).second) continue;
+      return wrong(table.source(),
+                   fmt::format("{} needs the ports {} and {}, and {} is taken", part.name,
+                               entrance.address.port, part.address.port, port));
+    }
+    part.entrance = std::make_shared<const Entrance>(std::move(entrance));
     return {};
   }
 
@@ -482,6 +551,16 @@ std::string format_site(const Site& site) {
       tables["roots"] += fmt::format("{} = {}\n", part.name, quote(part.root));
     if (!part.upstream.empty())
       tables["proxies"] += fmt::format("{} = {}\n", part.name, quote(part.upstream));
+    if (const auto& entrance = part.entrance) {
+      const std::string files =
+          entrance->certificate.empty()
+              ? ""
+              : fmt::format(", certificate = {}, private_key = {}", path(entrance->certificate),
+                            path(entrance->private_key));
+      tables["gateways"] +=
+          fmt::format("{} = {{ host = {}, port = {}{} }}\n", part.name,
+                      quote(entrance->address.host), entrance->address.port, files);
+    }
     if (part.database.empty()) continue;
     tables[database_of(part.kind)] += fmt::format("{} = {}\n", part.name, quote(part.database));
   }

@@ -13,6 +13,8 @@ inline constexpr std::string_view site_file_name = "site.toml";
 /// etcd on the three after that, and its first coordinator on the last. A second of a kind is this
 /// much further on.
 inline constexpr int ports_per_slot = 6;
+/// One for HTTP, and the next for the site's own commands.
+inline constexpr int ports_per_gateway = 2;
 
 Result<Site> read_site(const Path& file);
 

@@ -34,7 +34,8 @@ std::vector<std::string> files_in(const Path& folder) {
 
 /// The others only cache what the site can tell them again.
 bool keeps_data(const Part& part, bool is_listed) {
-  return !is_listed || (part.kind != Kind::names && part.kind != Kind::coordinator);
+  return !is_listed ||
+         (part.kind != Kind::names && part.kind != Kind::coordinator && part.kind != Kind::gateway);
 }
 
 }  // namespace

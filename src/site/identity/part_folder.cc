@@ -59,7 +59,8 @@ nlohmann::json read_record(const Part& part) {
 
 /// A member of etcd moves by a change of etcd's members, and a server has no fixed port.
 bool keeps_its_slot(const Part& part) {
-  return part.kind == Kind::node || part.kind == Kind::names || part.kind == Kind::coordinator;
+  return part.kind == Kind::node || part.kind == Kind::names || part.kind == Kind::coordinator ||
+         part.kind == Kind::gateway;
 }
 
 int port_offset_of(const Part& part) { return part.address.port - part.machine->port; }

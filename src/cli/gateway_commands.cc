@@ -1,0 +1,197 @@
+// `perdure gateway`, and the commands of `perdure token`.
+
+#include <fmt/chrono.h>
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "calls/make_client.h"
+#include "cli/command.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/watching/duration_option.h"
+#include "gateway/gateway.h"
+#include "gateway/tokens.h"
+#include "net/socket.h"
+#include "site/identity/manifest.h"
+#include "site/monitoring/exporter.h"
+
+namespace perdure::cli {
+namespace {
+
+using gateway::Token;
+using gateway::Tokens;
+using Json = nlohmann::ordered_json;
+
+struct Options {
+  site::Location location;
+  std::string name;
+  std::string client;
+  std::vector<std::string> grants;
+  std::vector<std::string> folders;
+  std::optional<Duration> lifetime;
+  std::uint32_t rate = gateway::usual_rate;
+  bool json = false;
+};
+
+Result<int> run_gateway(const site::PartContext& context) {
+  const site::Entrance& entrance = *context.part.entrance;
+  site::stamp_folder(context.part, context.site.id);
+  Fd listener = TRY(net::open_listener(entrance.address));
+  const auto control = context.control_store();
+  const auto client = calls::make_client(*context.loop, *context.network,
+                                         context.site.addresses_of(site::Kind::names));
+  const auto gateway =
+      TRY(gateway::Gateway::open(*context.loop, *client, *control, std::move(listener),
+                                 {context.part.name, entrance.certificate, entrance.private_key}));
+  const site::Exporter exporter(context, *context.port, context.part,
+                                {.report = [&](metrics::Page& page) { gateway->report(page); }});
+  spdlog::info("serving {}", entrance.url());
+  context.run();
+  return 0;
+}
+
+Result<std::optional<control::Item>> read_item(const site::Context& context,
+                                               control::Store& store) {
+  return ask_control_store<std::optional<control::Item>>(
+      context, [&](auto done) { store.get(gateway::tokens_key, std::move(done)); });
+}
+
+/// `edit` may be called again, if another command has got in between.
+Result<> change_tokens(const site::Context& context, const std::function<Result<>(Tokens&)>& edit) {
+  const auto store = context.control_store();
+  for (bool is_done = false; !is_done;) {
+    const std::optional<control::Item> item = TRY(read_item(context, *store));
+    Tokens tokens = TRY(gateway::decode_tokens(item));
+    TRY(edit(tokens));
+    const std::string value = TRY(gateway::encode_tokens(std::move(tokens)));
+    is_done = TRY(ask_control_store<bool>(context, [&](auto done) {
+      store->compare_and_put(gateway::tokens_key, item.value_or(control::Item{}).revision, value,
+                             std::move(done));
+    }));
+  }
+  return {};
+}
+
+Result<int> create(const Options& options) {
+  const site::Context context = TRY(open_site(options.location));
+  const std::string secret = gateway::draw_secret();
+  const Duration now = context.loop->wall_time();
+  Token token;
+  token.set_name(options.name);
+  token.set_hash(gateway::hash_of(secret));
+  token.set_client(options.client.empty() ? options.name : options.client);
+  for (const std::string& grant : options.grants) token.add_grants(grant);
+  for (const std::string& folder : options.folders) token.add_folders(folder);
+  token.set_created_ns(now.count());
+  if (options.lifetime) token.set_expires_ns((now + *options.lifetime).count());
+  token.set_rate(options.rate);
+  TRY(gateway::check_token(token));
+  TRY(change_tokens(context, [&](Tokens& tokens) -> Result<> {
+    const auto same = std::ranges::find(tokens.tokens(), options.name, &Token::name);
+    if (same == tokens.tokens().end()) {
+      *tokens.add_tokens() = token;
+    } else if (same->hash() != token.hash()) {
+      return fail(EEXIST,
+                  "a token is named '{0}' already. Revoke it first, or give the new one another "
+                  "name and --client {1}",
+                  options.name, same->client());
+    }
+    return {};
+  }));
+  fmt::print("{}\n", secret);
+  return 0;
+}
+
+Result<int> revoke(const Options& options) {
+  const site::Context context = TRY(open_site(options.location));
+  bool was_there = false;
+  TRY(change_tokens(context, [&](Tokens& tokens) -> Result<> {
+    const auto found = std::ranges::find(tokens.tokens(), options.name, &Token::name);
+    if (found != tokens.tokens().end()) {
+      tokens.mutable_tokens()->erase(found);
+      was_there = true;
+    }
+    if (was_there) return {};
+    return fail(ENOENT, "no token is named '{}'; `perdure token list` shows them", options.name);
+  }));
+  return 0;
+}
+
+Result<int> list(const Options& options) {
+  const site::Context context = TRY(open_site(options.location));
+  const Tokens tokens =
+      TRY(gateway::decode_tokens(TRY(read_item(context, *context.control_store()))));
+  const auto time = [](std::int64_t ns) {
+    return fmt::format("{:%F %T}", fmt::gmtime(ns / std::nano::den));
+  };
+  Json all = Json::array();
+  std::vector<Row> rows{{"NAME", "CLIENT", "CREATED (UTC)", "EXPIRES", "RATE", "GRANTS", "READS"}};
+  for (const Token& token : tokens.tokens()) {
+    const bool has_expired = gateway::has_expired(token, context.loop->wall_time());
+    const std::vector<std::string> grants(token.grants().begin(), token.grants().end());
+    const std::vector<std::string> folders(token.folders().begin(), token.folders().end());
+    all.push_back({{"name", token.name()},
+                   {"client", token.client()},
+                   {"created_ns", token.created_ns()},
+                   {"expires_ns", token.expires_ns() == 0 ? Json() : Json(token.expires_ns())},
+                   {"expired", has_expired},
+                   {"rate", token.rate()},
+                   {"grants", grants},
+                   {"reads", folders}});
+    const std::string expiry = token.expires_ns() == 0 ? "never" : time(token.expires_ns());
+    rows.push_back({token.name(), token.client(), time(token.created_ns()),
+                    has_expired ? "expired" : expiry, std::to_string(token.rate()),
+                    fmt::to_string(fmt::join(grants, " ")),
+                    fmt::to_string(fmt::join(folders, " "))});
+  }
+  options.json ? print_json({{"tokens", std::move(all)}}) : print_table(rows);
+  return 0;
+}
+
+}  // namespace
+
+void add_token_commands(CLI::App& app) {
+  const std::string example = "perdure token create orders --grant queue-0:queue=jobs";
+  CLI::App& group =
+      add_group(app, {"token", "Make, list and revoke the tokens that gateways accept", example});
+  const auto options = std::make_shared<Options>();
+  const auto add = [&](const Help& help, auto action) -> CLI::App& {
+    CLI::App& command = add_command(group, help, [=] { return action(*options); });
+    add_site_options(command, options->location);
+    return command;
+  };
+
+  CLI::App& maker = add({"create", "Make a token, and print it. The site keeps only its hash",
+                         example + " --read storage-0:/plans --expires 90d"},
+                        create);
+  maker.add_option("name", options->name, "A name for it")->required();
+  maker.add_option("--grant", options->grants, "As for `perdure run`. It may be repeated")
+      ->allow_extra_args(false)
+      ->type_name("SERVER[:RIGHT=NAME]");
+  maker.add_option("--read", options->folders, "It may read the files under this folder")
+      ->allow_extra_args(false)
+      ->type_name("SERVER:/FOLDER");
+  add_duration_option(maker, "--expires", options->lifetime, "After so long. Default: never");
+  maker
+      .add_option("--client", options->client, "Whose keys and results it uses. Default: its name")
+      ->type_name("NAME");
+  maker
+      .add_option(
+          "--rate", options->rate,
+          fmt::format("Requests a second at each gateway. Default: {}", gateway::usual_rate))
+      ->check(CLI::Range(1, 1'000'000));
+  add({"list", "List the tokens", "perdure token list"}, list)
+      .add_flag("--json", options->json, "Print JSON");
+  add({"revoke", "Remove a token. Gateways refuse it within a second",
+       "perdure token revoke orders"},
+      revoke)
+      .add_option("name", options->name, "Its name")
+      ->required();
+}
+
+void add_gateway_command(CLI::App& app) {
+  add_part_command(app, site::Kind::gateway, "Run a gateway in the foreground", run_gateway);
+}
+
+}  // namespace perdure::cli

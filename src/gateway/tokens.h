@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "control/store.h"
+#include "gateway/tokens.pb.h"
+
+namespace perdure::gateway {
+
+inline constexpr const char* tokens_key = "gateway/tokens";
+inline constexpr std::uint32_t usual_rate = 20'000;
+
+/// From the control store's item, if it has one.
+Result<Tokens> decode_tokens(const std::optional<control::Item>& item);
+/// It refuses more than the site can keep.
+Result<std::string> encode_tokens(Tokens tokens);
+
+/// Whether a new token's names, grants and folders are well formed.
+Result<> check_token(const Token& token);
+[[nodiscard]] bool has_expired(const Token& token, Duration wall_time);
+/// `path` is from the server's root, begins with a slash, and has no "." or "..".
+[[nodiscard]] bool has_folder_for(const Token& token, std::string_view server,
+                                  std::string_view path);
+
+/// It has 256 random bits, so a quick hash hides it as well as a slow one.
+[[nodiscard]] std::string draw_secret();
+[[nodiscard]] std::string hash_of(std::string_view secret);
+
+}  // namespace perdure::gateway
