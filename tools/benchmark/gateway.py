@@ -2,7 +2,7 @@
 
 Usage: /usr/bin/python3 tools/benchmark/gateway.py [SECONDS [WAITERS]]. A site of NODES nodes
 (default: 4) is made in TMPDIR. Every job has a random key and 100 bytes. What the gateway adds is
-the client's time less the call's, which each answer gives, so it includes this program's own work.
+the client's time less the call's, which each answer gives, so it includes the client's own delays.
 """
 
 import asyncio
@@ -13,7 +13,6 @@ import resource
 import sys
 import time
 import urllib.request
-import uuid
 from collections.abc import Iterable
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -21,7 +20,6 @@ from urllib.parse import urlsplit
 from scratch_site import BIN, Site, scratch_site
 
 NODES = int(os.environ.get("NODES", 4))
-BODY = "x" * 100
 WORKER = """
 import perdure
 jobs = perdure.Queue.open("queue-0", "awaited")
@@ -52,16 +50,6 @@ class Line(asyncio.Protocol):
         self.transport.write(f"{start} {self.head}{rest}".encode())
         return self.answer
 
-    async def enqueue(self, queue: str, key: str) -> tuple[float, float]:
-        """The milliseconds that it took, and that its call did."""
-        began = time.monotonic()
-        answer = await self.ask(f"POST /v1/queues/queue-0/{queue}/jobs", f"Idempotency-Key: {key}"
-                                f"\r\nContent-Length: {len(BODY)}\r\n\r\n{BODY}")
-        taken = (time.monotonic() - began) * 1000
-        if not answer.startswith(b"HTTP/1.1 201"):
-            sys.exit(answer.decode())
-        return taken, float(answer.partition(b"dur=")[2].partition(b"\r")[0])
-
 
 def spread(values: Iterable[float]) -> str:
     ranked = sorted(values)
@@ -80,34 +68,22 @@ class Benchmark:
                                   1_000_000).strip()
         parts = {one["name"]: one for one in json.loads(site.perdure("status", "--json"))["parts"]}
         self.gateway, self.server = parts["gateway-0"], parts["queue-0"]
+        self.url = urlsplit(self.gateway["url"])
+        site.native("g++", "-std=c++23", "-O2", "-o", "orders",
+                    Path(__file__).resolve().with_name("orders.cc"))
 
     async def connect(self) -> Line:
-        url = urlsplit(self.gateway["url"])
         return (await asyncio.get_running_loop().create_connection(
-            lambda: Line(self.token), str(url.hostname), url.port or 0))[1]
+            lambda: Line(self.token), str(self.url.hostname), self.url.port or 0))[1]
 
-    async def enqueue_for(self, seconds: float, label: str, clients: int, rate: int = 0) -> None:
-        """With a rate, each client sends at its own times, unless it has fallen behind."""
-        lines = [await self.connect() for _ in range(clients)]
-        await lines[0].enqueue("jobs", uuid.uuid4().hex)
-        times: list[tuple[float, float]] = []
+    def enqueue_for(self, seconds: float, label: str, clients: int, rate: int = 0) -> None:
         pids = self.gateway["pid"], self.server["pid"]
-        cpu, began = [cpu_seconds(pid) for pid in pids], time.monotonic()
-
-        async def send(place: int) -> None:
-            due = began + (rate and place / rate)
-            while (now := time.monotonic()) < began + seconds:
-                if due > now:
-                    await asyncio.sleep(due - now)
-                times.append(await lines[place].enqueue("jobs", uuid.uuid4().hex))
-                due += rate and clients / rate
-            lines[place].transport.close()
-
-        await asyncio.gather(*map(send, range(clients)))
+        cpu = [cpu_seconds(pid) for pid in pids]
+        printed = self.site.native("./orders", self.url.port, self.token, seconds, clients, rate)
+        times = [tuple(map(float, line.split())) for line in printed.splitlines()]
         used = (f"{(cpu_seconds(pid) - before) / len(times) * 1e6:.0f}"
                 for pid, before in zip(pids, cpu))
-        print(f"| {label} | {len(times) / (time.monotonic() - began):.0f} "
-              f"| {spread(whole for whole, _ in times)} "
+        print(f"| {label} | {len(times) / seconds:.0f} | {spread(whole for whole, _ in times)} "
               f"| {spread(whole - call for whole, call in times)} | {'; '.join(used)} |",
               flush=True)
 
@@ -121,7 +97,9 @@ class Benchmark:
     async def wait(self, seconds: float, count: int) -> None:
         before = self.resident_mib()
         lines = [await self.connect() for _ in range(count)]
-        await asyncio.gather(*(line.enqueue("awaited", str(n)) for n, line in enumerate(lines)))
+        await asyncio.gather(*(
+            line.ask("POST /v1/queues/queue-0/awaited/jobs", f"Idempotency-Key: {number}\r\n\r\n")
+            for number, line in enumerate(lines)))
 
         async def result_of(number: int) -> None:
             target = f"GET /v1/queues/queue-0/awaited/jobs/{number}?wait=60"
@@ -133,23 +111,25 @@ class Benchmark:
         while self.waits() < count:
             await asyncio.sleep(0.1)
         grown = self.resident_mib() - before
-        await self.enqueue_for(seconds, f"1 client, while {count} wait", 1)
+        self.enqueue_for(seconds, f"1 client, while {count} wait", 1)
         began = time.monotonic()
         await asyncio.to_thread(
             self.site.perdure, "run", "--detach", "--name", "work", "--count", 8, "--grant",
             "queue-0", "--bundle", BIN.parent / "python", "--env",
             f"PYTHONPATH={BIN.parent / 'python'}", "--", "/usr/bin/python3", "-c", WORKER)
         await results
+        for line in lines:
+            line.transport.close()
         print(f"\nThe {count} waiting clients took {grown} MiB of the gateway's memory. All had "
               f"their results {time.monotonic() - began:.1f} s after 8 workers were started.")
 
     async def run(self, seconds: float, waiters: int) -> None:
         print("| Load | Enqueues a second | p50; p99, ms | Added by the gateway: p50; p99, ms "
               "| CPU for each, µs: gateway; queue server |\n|---|--:|--:|--:|--:|")
-        await self.enqueue_for(seconds, "1 client", 1)
-        await self.enqueue_for(seconds, "100 a second, from 10 clients", 10, 100)
-        await self.enqueue_for(seconds, "10,000 a second, from 200 clients", 200, 10_000)
-        await self.enqueue_for(seconds, "200 clients", 200)
+        self.enqueue_for(seconds, "1 client", 1)
+        self.enqueue_for(seconds, "100 a second, from 10 clients", 10, 100)
+        self.enqueue_for(seconds, "10,000 a second, from 1,000 clients", 1000, 10_000)
+        self.enqueue_for(seconds, "200 clients", 200)
         await self.wait(seconds, waiters)
 
 
