@@ -41,6 +41,10 @@ def test_the_guide_to_porting(reader):
     assert reader.run("perdure ledger balance carrier") == f"{1250 + 900 + 4100}\n"
 
 
+def test_the_page_on_sending_work_in(reader):
+    reader.follow(page("gateway"))
+
+
 PRACTICE, *ENTRIES = page("runbook").split("\n## ")[1:]
 
 
