@@ -282,7 +282,8 @@ void add_queue_commands(CLI::App& app) {
                          "perdure queue result jobs order-17 --wait 30s"},
                         show_job);
   asker.add_option("key", options->key, "Its key")->required();
-  asker.add_option("--index", options->index, "Its place in a batch. Default: 0")->type_name("N");
+  asker.add_option("--index", options->index, "Its place in a batch. Default: 0")
+      ->check(CLI::Range(0, PERDURE_BATCH_MAX - 1));
   add_duration_option(asker, "--wait", options->time, "Wait so long while it is waiting or taken");
   asker.add_flag("--json", options->json, "Print its state as JSON, with any result");
   const auto add_client = [&](CLI::App& command) {
