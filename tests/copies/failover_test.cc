@@ -1,5 +1,10 @@
+#include <fcntl.h>
+
+#include <list>
+
 #include "servers/ledger/ledger.h"
 #include "servers/queue/queue.h"
+#include "servers/storage/storage.h"
 #include "tests/copies/writer.h"
 
 namespace perdure::testing {
@@ -383,6 +388,45 @@ TEST_F(LedgerFailover, ACopyCannotBeServedWithoutItsLog) {
   EXPECT_THAT(kit::serve(world.loop(), *port, open(folder).value(), {.name = "server-0"}),
               IsError(EINVAL, "only its node may serve"));
   EXPECT_THAT(kit::sqlite::renew_volume(folder), IsError(EINVAL, "changes only by its log"));
+}
+
+struct StorageFailover : Failover {
+  StorageFailover() : Failover(servers::open_owned_storage) {}
+
+  static calls::Operation opening(const char* name, int flags = 0) {
+    return make_operation(PERDURE_OP_OPEN, {O_RDWR | O_CREAT | flags, 0600}, {name});
+  }
+};
+
+TEST_F(StorageFailover, AReadWaitsOnlyForChangesToItsOwnFileHoweverTheyAreMade) {
+  const auto append = make_operation(PERDURE_OP_APPEND, {}, {"more"});
+  const auto read = make_operation(PERDURE_OP_READ, {0, 100});
+  Handle root = life.attach("server-0");
+  Handle appended = life.open(root, opening("appended"));
+  for (const char* name : {"emptied", "untouched"}) {
+    Handle file = life.open(root, opening(name));
+    life.call(file, append);
+  }
+  std::list<std::pair<Life, Handle>> readers;
+  for (const char* name : {"appended", "emptied", "untouched"}) {
+    auto& [reader, file] = readers.emplace_back(node, Handle());
+    Handle readers_root = reader.attach("server-0");
+    file = reader.open(readers_root, opening(name));
+  }
+  shard.commits = false;
+  life.start(appended, append);
+  world.run_for(10ms);
+  life.start(root, opening("emptied", O_TRUNC));
+  world.run_for(10ms);
+
+  std::vector<bool> answered;
+  for (auto& [reader, file] : readers) {
+    const CallId call = reader.start(file, read);
+    world.run_for(10ms);
+    answered.push_back(reader.answered(call));
+  }
+
+  EXPECT_THAT(answered, ::testing::ElementsAre(false, false, true));
 }
 
 struct QueueFailover : Failover {
