@@ -15,7 +15,7 @@ The counts of the simulation are exact. Its load is ledgers only.
 
 ## What each change gains
 
-The first five were in one pair, against `1fe5871f`. Each row has the counters that only it can move.
+The first five were in one pair, against `1fe5871f`. They were not timed one by one, so each row has the counters that it moves most.
 
 | Change | Gain | Cost |
 |---|---|---|
@@ -38,8 +38,9 @@ Passing reads moved neither p50 nor p99 clearly, since two thirds of calls are w
 | **Commit without a sync, and save the edits that are not synced with the rows** | Chosen. They go where the backlog of a full disk goes, which seeding, digests and backups already handle |
 | Flush only the committed statements, so as never to wait for a commit | The open transaction would have to run again. A flush instead waits for a gap between records, for up to 16 batches |
 
-What is left of the pause is CPU time: 1.9 ms for each step, on average. On the crowded machine a step took 3 to 5 ms at the median and about 50 at p99, and nine tenths of that was a wait for a core.
-Servers were paused for 0.4% of the time. SQLite still syncs its log's header when it starts the log over, at about every third flush.
+What is left of the pause is CPU time: 1.5 ms for each step, on average. On the crowded machine a step took 3 to 6 ms at the median and 50 to 100 at p99, and nine tenths of that was a wait for a core.
+Servers were paused for 0.5 to 0.9% of the time. A node's flushing threads ran or waited for a core for 56 ms a second, against 85 before. No calm machine or slow disk has been measured.
+SQLite still syncs its log's header when it starts the log over, at about every third flush.
 
 Pinned servers are unchanged.
 
