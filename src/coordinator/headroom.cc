@@ -26,16 +26,19 @@ constexpr Duration rise_span = 4s;
 constexpr Duration fall_span = 60s;
 /// A hand-over, the restores, and a measurement.
 constexpr Duration shed_shows_after = 8s;
-constexpr Duration rest_after_shedding = 5min;
+constexpr Duration shed_time_max = 5min;
+constexpr Duration rest_min = 5min;
+constexpr Duration rest_max = 6h;
+/// A rest is forgotten after this many times its length.
+constexpr int rest_memory_spans = 3;
 constexpr Duration survey_gap_max = 2s;
 
 }  // namespace
 
 void Headroom::observe(const Survey& survey, const Terrain& terrain, const Census& census,
-                       Instant now) {
+                       bool is_in_upheaval, Instant now) {
   const Duration passed = std::min(now - std::exchange(now_, now), survey_gap_max);
-  std::erase_if(sheds_, [&](const Shed& shed) { return now - shed.at >= shed_shows_after; });
-  std::erase_if(shed_at_, [&](const auto& one) { return now - one.second >= rest_after_shedding; });
+  follow_sheds(survey);
   std::erase_if(gauges_, [&](const auto& one) { return !terrain.may_hold(one.first); });
 
   if (!survey.knows_sizes()) {
@@ -71,8 +74,7 @@ void Headroom::observe(const Survey& survey, const Terrain& terrain, const Censu
       if (gauge.size.cores >= cores) gauge.size.cores = 0;
     }
     const double load = load_of(gauge, 0, 0);
-    // A restart fills every core for a while.
-    const bool counts = !survey.is_in_upheaval();
+    const bool counts = !is_in_upheaval;
     gauge.strain = std::clamp(gauge.strain + (counts && load >= full_load ? passed : -passed),
                               Duration{}, strain_max);
     const Duration span = load > gauge.usual_load ? rise_span : fall_span;
@@ -81,6 +83,21 @@ void Headroom::observe(const Survey& survey, const Terrain& terrain, const Censu
   }
   const auto is_high = [](double load) { return load > spare_load; };
   is_site_short_ = 2 * std::ranges::count_if(loads, is_high) > std::ssize(loads);
+}
+
+void Headroom::follow_sheds(const Survey& survey) {
+  for (Shed& shed : sheds_) {
+    if (shed.shard >= survey.shards.size() || now_ - shed.began >= shed_time_max) continue;
+    const ShardView& shard = survey.shards[shed.shard];
+    const bool is_leaving =
+        shard.owner == shed.giver &&
+        (shard.status.changing() || shard.config().members(0) != shed.giver.value());
+    if (is_leaving) shed.at = now_;
+  }
+  std::erase_if(sheds_, [&](const Shed& shed) { return now_ - shed.at >= shed_shows_after; });
+  std::erase_if(rests_, [&](const auto& entry) {
+    return now_ - entry.second.since >= rest_memory_spans * entry.second.length;
+  });
 }
 
 double Headroom::load_of(const Gauge& gauge, double own_cores, double pool_cores) {
@@ -94,7 +111,7 @@ double Headroom::load_with(NodeId node, double cores) const {
   if (!gauges_.contains(node)) return 0;
   double own_cores = cores;
   double pool_cores = cores;
-  for (const auto& [at, giver, taker, use] : sheds_) {
+  for (const auto& [began, at, shard, giver, taker, use] : sheds_) {
     own_cores += use.cores * ((taker == node) - (giver == node));
     pool_cores += use.cores * (share_a_pool(taker, node) - share_a_pool(giver, node));
   }
@@ -106,8 +123,8 @@ bool Headroom::share_a_pool(NodeId one, NodeId other) const {
          gauges_.at(one).pool == gauges_.at(other).pool;
 }
 
-bool Headroom::has_shed_within(NodeId node, Duration span) const {
-  return shed_at_.contains(node) && now_ - shed_at_.at(node) < span;
+bool Headroom::is_resting(NodeId node) const {
+  return rests_.contains(node) && now_ - rests_.at(node).since < rests_.at(node).length;
 }
 
 bool Headroom::must_shed(NodeId node) const {
@@ -116,7 +133,7 @@ bool Headroom::must_shed(NodeId node) const {
 }
 
 bool Headroom::is_short(NodeId node) const {
-  return has_shed_within(node, shed_shows_after) ||
+  return std::ranges::count(sheds_, node, &Shed::giver) > 0 ||
          (gauges_.contains(node) && gauges_.at(node).strain == strain_max);
 }
 
@@ -126,7 +143,7 @@ bool Headroom::has_spare(NodeId node) const {
 
 bool Headroom::may_relieve(NodeId taker, NodeId giver, Amount use) const {
   if (!gauges_.contains(taker) || !gauges_.contains(giver) || share_a_pool(taker, giver) ||
-      shed_at_.contains(taker)) {
+      is_resting(taker)) {
     return false;
   }
   const Gauge& to = gauges_.at(taker);
@@ -139,7 +156,7 @@ bool Headroom::may_relieve(NodeId taker, NodeId giver, Amount use) const {
 }
 
 bool Headroom::may_settle(NodeId taker, NodeId giver, Amount use) const {
-  if (shed_at_.contains(taker)) return false;
+  if (is_resting(taker)) return false;
   if (!gauges_.contains(taker) || share_a_pool(taker, giver)) return true;
   const Gauge& gauge = gauges_.at(taker);
   const double excess = std::max(0.0, gauge.usual_load - load_of(gauge, 0, 0));
@@ -148,20 +165,26 @@ bool Headroom::may_settle(NodeId taker, NodeId giver, Amount use) const {
          std::clamp(givers, settled_load, spare_load);
 }
 
-void Headroom::note_shed(NodeId giver, NodeId taker, Amount use) {
-  sheds_.push_back({now_, giver, taker, use});
-  shed_at_[giver] = now_;
+void Headroom::note_shed(const ShardView& shard, NodeId taker, Amount use) {
+  const NodeId giver = *shard.owner;
+  sheds_.push_back({now_, now_, shard.config().shard(), giver, taker, use});
+  Rest& rest = rests_.try_emplace(giver, now_, rest_min).first->second;
+  if (!is_resting(giver)) rest.length = std::min(2 * rest.length, rest_max);
+  rest.since = now_;
 }
 
 void Headroom::save(Notes& notes, Ages ages) const {
-  for (const auto& [node, at] : shed_at_) {
-    (*notes.mutable_nodes())[node.value()].set_shed_ms(ages.of(at));
+  for (const auto& [node, rest] : rests_) {
+    Notes::Node& noted = (*notes.mutable_nodes())[node.value()];
+    noted.set_shed_ms(ages.of(rest.since));
+    noted.set_rests_for_ms(rest.length / 1ms);
   }
 }
 
 void Headroom::recall(const Notes& notes, Ages ages) {
   for (const auto& [node, noted] : notes.nodes()) {
-    if (noted.has_shed_ms()) shed_at_[NodeId{node}] = ages.instant(noted.shed_ms());
+    if (!noted.has_shed_ms()) continue;
+    rests_[NodeId{node}] = {ages.instant(noted.shed_ms()), 1ms * noted.rests_for_ms()};
   }
 }
 

@@ -17,7 +17,9 @@ namespace perdure::coordinator {
 /// one.
 class Headroom {
  public:
-  void observe(const Survey& survey, const Terrain& terrain, const Census& census, Instant now);
+  /// Loads in an upheaval count for nothing, since a restart fills every core for a while.
+  void observe(const Survey& survey, const Terrain& terrain, const Census& census,
+               bool is_in_upheaval, Instant now);
 
   /// It has been all but full for some seconds, and what it has shed will not mend that.
   [[nodiscard]] bool must_shed(NodeId node) const;
@@ -33,8 +35,8 @@ class Headroom {
   /// The same for a move that is in no hurry. It asks for so much more room that no shard goes back
   /// to a node that would shed it again.
   [[nodiscard]] bool may_settle(NodeId taker, NodeId giver, Amount use) const;
-  /// Counts until the nodes' own figures have had time to show it.
-  void note_shed(NodeId giver, NodeId taker, Amount use);
+  /// Counts until the shard has gone, and the nodes' own figures have had time to show that.
+  void note_shed(const ShardView& shard, NodeId taker, Amount use);
 
   void save(Notes& notes, Ages ages) const;
   void recall(const Notes& notes, Ages ages);
@@ -56,20 +58,30 @@ class Headroom {
   };
 
   struct Shed {
+    Instant began;
+    /// When it was last seen on its way.
     Instant at;
+    std::uint64_t shard;
     NodeId giver;
     NodeId taker;
     Amount use;
   };
 
+  /// A node that has shed takes nothing for a while, which doubles each time that it sheds again.
+  struct Rest {
+    Instant since;
+    Duration length;
+  };
+
+  void follow_sheds(const Survey& survey);
   [[nodiscard]] static double load_of(const Gauge& gauge, double own_cores, double pool_cores);
   [[nodiscard]] double load_with(NodeId node, double cores) const;
   [[nodiscard]] bool share_a_pool(NodeId one, NodeId other) const;
-  [[nodiscard]] bool has_shed_within(NodeId node, Duration span) const;
+  [[nodiscard]] bool is_resting(NodeId node) const;
 
   std::map<NodeId, Gauge> gauges_;
   std::deque<Shed> sheds_;
-  std::map<NodeId, Instant> shed_at_;
+  std::map<NodeId, Rest> rests_;
   bool is_site_short_ = false;
   Instant now_;
 };

@@ -16,7 +16,7 @@ constexpr Duration survey_gap_max = 3s;
 }  // namespace
 
 void Sickness::observe(const Survey& survey, const Terrain& terrain,
-                       const std::set<NodeId>& deposed, Instant now) {
+                       const std::set<NodeId>& deposed, bool is_in_upheaval, Instant now) {
   const Duration passed = std::min(now - observed_at_.value_or(now), survey_gap_max);
   observed_at_ = now;
   std::erase_if(records_, [&](const auto& entry) { return !terrain.may_hold(entry.first); });
@@ -27,7 +27,7 @@ void Sickness::observe(const Survey& survey, const Terrain& terrain,
     records_.try_emplace(place.id, Record{.catching_up_since = now});
     if (const auto crawl = crawl_of(place.id, symptoms, now)) crawls[place.id] = crawl;
   }
-  if (crawls.size() * 2 >= survey.answered.size() || survey.is_in_upheaval()) crawls.clear();
+  if (crawls.size() * 2 >= survey.answered.size() || is_in_upheaval) crawls.clear();
 
   std::vector<std::ptrdiff_t> counts;
   for (auto& [node, record] : records_) {

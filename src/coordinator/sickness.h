@@ -20,7 +20,7 @@ class Sickness {
   /// `deposed` have lost a shard since the last survey without handing it over, which shows
   /// drop-outs that are too short for a survey to meet.
   void observe(const Survey& survey, const Terrain& terrain, const std::set<NodeId>& deposed,
-               Instant now);
+               bool is_in_upheaval, Instant now);
   /// The nodes that are to be in quarantine from now on, given those that are. One that only crawls
   /// is added if `may_add_crawler`, and then alone: the site must first show that it can carry
   /// that.

@@ -43,6 +43,8 @@ constexpr std::size_t repairs_per_round_min = 4;
 constexpr Duration repair_time_max = 5min;
 /// A process that takes longer to resume waits for something else, such as a server.
 constexpr Duration recovery_time_max = 2min;
+/// One that lasts longer may come of the slow nodes themselves, which must then shed.
+constexpr Duration upheaval_time_max = 30s;
 
 /// Hearing from only one rack of several says more of the coordinator's own link than of the nodes.
 /// If the rest were really down, their shards' new ballots will show it.
@@ -120,7 +122,7 @@ class Steward::Round {
       }
     }
     const Duration since_restart = steward_.since_restart(now_);
-    if (since_restart >= steward_.patience_.calm && !survey_.is_in_upheaval()) relieve(sound);
+    if (since_restart >= steward_.patience_.calm && !steward_.is_in_upheaval(now_)) relieve(sound);
     if (since_restart >= calm_spans_after_restart * steward_.patience_.calm &&
         steward_.is_calm(survey_, now_)) {
       balance(std::move(sound));
@@ -480,7 +482,7 @@ class Steward::Round {
     for (const NodeId taker : takers) {
       const std::optional<Nodes> next = with_home(members, taker, terrain_, loads_);
       if (!next) continue;
-      headroom.note_shed(*shard.owner, taker, use);
+      headroom.note_shed(shard, taker, use);
       propose(shard, *next);
       return true;
     }
@@ -683,9 +685,11 @@ class Steward::Round {
 Steward::Advice Steward::advise(const Survey& survey, const Terrain& terrain, Instant now,
                                 const store::Quarantine& quarantined) {
   quarantined_ = quarantined;
+  upheaval_since_ =
+      survey.is_in_upheaval() ? std::optional(upheaval_since_.value_or(now)) : std::nullopt;
   if (!is_cut_off(survey, terrain)) observe(survey, terrain, now);
   census_.observe(survey, now, patience_.calm);
-  headroom_.observe(survey, terrain, census_, now);
+  headroom_.observe(survey, terrain, census_, is_in_upheaval(now), now);
   ++round_;
   if (terrain.places().empty()) return {};
   const Weather weather = judge_weather(survey, now);
@@ -697,6 +701,10 @@ Steward::Advice Steward::advise(const Survey& survey, const Terrain& terrain, In
   advice.quarantined =
       hears_most ? sickness_.review(quarantined, terrain, may_add_crawler, now) : quarantined;
   return advice;
+}
+
+bool Steward::is_in_upheaval(Instant now) const {
+  return upheaval_since_ && now - *upheaval_since_ < upheaval_time_max;
 }
 
 bool Steward::is_calm(const Survey& survey, Instant now) const {
@@ -783,7 +791,7 @@ void Steward::observe(const Survey& survey, const Terrain& terrain, Instant now)
     }
   }
   copy_failures_.observe(survey, now);
-  sickness_.observe(survey, terrain, observe_owners(survey, now), now);
+  sickness_.observe(survey, terrain, observe_owners(survey, now), is_in_upheaval(now), now);
 }
 
 std::set<NodeId> Steward::observe_owners(const Survey& survey, Instant now) {

@@ -50,6 +50,7 @@ class Steward {
   [[nodiscard]] Duration since_restart(Instant now) const {
     return restarted_at_ ? now - *restarted_at_ : Duration::max();
   }
+  [[nodiscard]] bool is_in_upheaval(Instant now) const;
   [[nodiscard]] bool is_calm(const Survey& survey, Instant now) const;
   [[nodiscard]] Weather judge_weather(const Survey& survey, Instant now);
   /// More trouble is expected of it, and does not disturb the site.
@@ -77,6 +78,7 @@ class Steward {
   std::optional<Instant> restarted_at_;
   /// When every process had last resumed, and few nodes were troubled.
   Instant recovered_at_;
+  std::optional<Instant> upheaval_since_;
   std::optional<Instant> quiet_at_;
   /// By shard: since when it has been building a replica.
   std::map<std::uint64_t, Instant> building_since_;

@@ -500,6 +500,48 @@ TEST_F(Balancing, AMachineThatIsKeptWaitingShedsThoughItSeemsIdle) {
   EXPECT_EQ(run(600), 0);
 }
 
+TEST_F(Balancing, AMachineWhoseOwnLoadKeepsItWaitingIsTriedLessAndLessOften) {
+  make_site(10, 5);
+  use_everywhere(0.1, 0.05);
+  const auto requests_in = [&](int seconds) {
+    int requests = 0;
+    for (; seconds > 0; --seconds) {
+      machines[3].loop_delay = owned()[3] > 5 ? 8ms : 0ms;
+      requests += run(1);
+    }
+    return requests;
+  };
+
+  EXPECT_GT(requests_in(3000), 0);
+  EXPECT_EQ(requests_in(1500), 0);
+}
+
+TEST_F(Balancing, ASlowMachineShedsThoughItKeepsTheOthersTroubled) {
+  make_site(10, 5);
+  use_everywhere(0.1, 0.05);
+  for (Machine& machine : machines) machine.is_troubled = true;
+  machines[3].loop_delay = 8ms;
+
+  EXPECT_EQ(run(30), 0);
+  run(15);
+
+  EXPECT_EQ(owned()[3], 0);
+}
+
+TEST_F(Balancing, AMachineShedsNoMoreWhileItsShardsAreBeingCopied) {
+  make_site(10, 5);
+  use_everywhere(0.1, 0.05);
+  for (Machine& machine : machines) machine.other_cores = 1.15;
+  use(3, 0.1, 0.3);
+  for (int count = 0; count < 8; ++count) add_node();
+  builds_stall = true;
+
+  // Balance has yet to begin.
+  run(19);
+
+  EXPECT_EQ(builds_under_way(), 1);
+}
+
 TEST_F(Balancing, ASiteThatIsFullEverywhereMovesNothingAndQuarantinesNone) {
   make_site(10, 5);
   use_everywhere(0.1, 0.1);
