@@ -16,6 +16,8 @@ using site::Kind;
 constexpr Duration names_patience = Probe::patience;
 /// A shard that is being handed over has no owner for a moment.
 constexpr Duration hand_over_time = 100ms;
+constexpr int probing_threads = 4;
+constexpr std::size_t parts_for_threads_min = 200;
 
 }  // namespace
 
@@ -34,6 +36,8 @@ void Examiner::examine(Done done) {
   waiting_.push_back(std::move(done));
   if (waiting_.size() == 1) begin_round();
 }
+
+void Examiner::use_threads() { threads_ = context_.loop->make_worker("probe", probing_threads); }
 
 const Probe* Examiner::probe_of(const std::string& part) const {
   const auto found = probes_.find(part);
@@ -144,6 +148,29 @@ void Examiner::ask_servers() {
     ask_server(part.name, part.kind, locate(part));
   }
   for (const std::string& name : unlisted) ask_server(name, Kind::storage, io::Address{});
+  if (threads_) ask_on_threads();
+}
+
+void Examiner::ask_on_threads() {
+  std::vector<std::vector<ProbeTarget>> targets(probing_threads);
+  std::vector<std::vector<std::size_t>> places(probing_threads);
+  for (auto& [target, at] : std::exchange(unasked_, {})) {
+    targets[at % probing_threads].push_back(std::move(target));
+    places[at % probing_threads].push_back(at);
+  }
+  for (std::size_t thread = 0; thread < targets.size(); ++thread) {
+    threads_->compute(
+        [key_file = site_.key_file, own = std::move(targets[thread])] {
+          return probe_all(key_file, own);
+        },
+        [this, own = std::move(places[thread])](std::vector<Result<metrics::Page>> pages) {
+          for (std::size_t i = 0; i < own.size(); ++i) {
+            readings_[own[i]].page = std::move(pages[i]);
+            awaited_.erase(own[i]);
+          }
+          advance();
+        });
+  }
 }
 
 void Examiner::ask(const std::string& name, Kind kind, Result<io::Address> address) {
@@ -154,6 +181,7 @@ void Examiner::ask(const std::string& name, Kind kind, Result<io::Address> addre
   const std::size_t at = readings_.size();
   readings_.push_back({name, kind, {}});
   awaited_.insert(at);
+  if (threads_ && is_server(kind)) return unasked_.push_back({{name, *address}, at});
   probes_.try_emplace(name, *context_.loop, *context_.network, name, *address)
       .first->second.refresh([this, at](Result<metrics::Page> page) {
         readings_[at].page = std::move(page);
@@ -221,6 +249,7 @@ void Examiner::advance() {
 
 Examiner::Findings examine(const site::Context& context) {
   Examiner examiner(context, context.site);
+  if (context.site.parts.size() > parts_for_threads_min) examiner.use_threads();
   return *context.wait_for<Examiner::Findings>([&](auto done) { examiner.examine(done); });
 }
 

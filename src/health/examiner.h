@@ -6,7 +6,7 @@
 
 #include "control/etcd/gateway.h"
 #include "health/judge.h"
-#include "health/probe.h"
+#include "health/probe_all.h"
 #include "names/subscriber.h"
 #include "site/context.h"
 #include "site/status/replicated_servers.h"
@@ -42,6 +42,10 @@ class Examiner {
   /// Starts a round, or joins the one under way. It takes 4 s at most.
   void examine(Done done);
 
+  /// From now on it keeps no link to a server, and asks them on several threads. A first round is
+  /// mostly their handshakes.
+  void use_threads();
+
   /// Null if that part has not been asked.
   [[nodiscard]] const Probe* probe_of(const std::string& part) const;
 
@@ -53,6 +57,7 @@ class Examiner {
   /// Says why each replicated server that is silent is so.
   void explain_silences();
   void ask(const std::string& name, site::Kind kind, Result<io::Address> address);
+  void ask_on_threads();
   void ask_etcd(const site::Part& member);
   void ask_if_in_reserve(const site::Part& member, std::size_t at);
   /// Where the part is, as far as this machine's folders tell. Port 0 leaves it open.
@@ -81,12 +86,15 @@ class Examiner {
   std::optional<coordinator::Survey> stores_;
   std::optional<volumes::Survey> copies_survey_;
   std::optional<site::ReplicatedServers> replicated_;
+  /// The servers that wait for `ask_on_threads`, and their places in `readings_`.
+  std::vector<std::pair<ProbeTarget, std::size_t>> unasked_;
   bool has_asked_servers_ = false;
   /// Whether the table had a word on each of them.
   bool knew_names_ = false;
   Hold names_deadline_;
   Hold etcd_deadline_;
   Hold second_look_;
+  std::unique_ptr<io::Worker> threads_;
   Lifetime lifetime_;
 };
 
