@@ -152,6 +152,8 @@ class Node final : public store::Owner {
   std::optional<Reception> reception_;
   std::optional<calls::Relay> relay_;
   std::optional<hosting::Hosting> hosting_;
+  /// That one's.
+  const hosting::Launcher* launcher_ = nullptr;
   std::optional<volumes::ShardService> volume_shards_;
   Hold offering_import_;
   std::vector<Task> awaiting_quiet_;

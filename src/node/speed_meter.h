@@ -22,7 +22,7 @@ class SpeedMeter {
     Duration servers_cpu{};
     CpuPool pool;
   };
-  [[nodiscard]] static Sample sample_host(Instant now, Duration servers_cpu = {});
+  [[nodiscard]] static Sample sample_host(Instant now, Duration servers_cpu);
 
   /// `reply` has the node's nominal size, its replicas, and what their programs use.
   void correct(const Sample& sample, store::AdminReply& reply);
