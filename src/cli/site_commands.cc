@@ -38,6 +38,8 @@ constexpr int cores_per_node = 3;
 constexpr int servers_of_a_kind_max = 5000;
 constexpr int gateways_max = 100;
 constexpr int usual_racks = 4;
+/// `status` sums up a site that has more parts.
+constexpr std::size_t parts_listed_max = 200;
 
 /// Which of a site's parts a command is about.
 struct Selection {
@@ -402,8 +404,36 @@ void print_endings(const site::Status& status) {
   }
 }
 
+void print_owned(const site::ShardHealth& shards) {
+  fmt::print("\n{} of {} shards are owned.\n", shards.owned, shards.count);
+  if (shards.without_quorum > 0) fmt::print("{} have no quorum.\n", shards.without_quorum);
+  if (shards.volumes.owned < shards.volumes.count) {
+    fmt::print("{} of {} volume shards have no owner.\n",
+               shards.volumes.count - shards.volumes.owned, shards.volumes.count);
+  }
+}
+
+void print_problems(const health::Problems& problems) {
+  fmt::print("{}", problems.empty() ? "The site is healthy.\n" : health::text_of(problems));
+}
+
+void print_summary(const health::Examiner::Findings& found) {
+  std::vector<Row> rows{{"KIND", "PARTS", "ANSWERING"}};
+  for (const auto& [kind, count] : found.attendance) {
+    rows.push_back(
+        {std::string(name_of(kind)), std::to_string(count.asked), std::to_string(count.answered)});
+  }
+  print_table(rows);
+  print_owned(found.shards);
+  if (!found.shards.drained.empty() || !found.shards.retired.empty()) {
+    fmt::print("Of the nodes, {} are drained and {} retired.\n", found.shards.drained.size(),
+               found.shards.retired.size());
+  }
+  print_problems(found.problems);
+  fmt::print("`perdure status --all` lists every part.\n");
+}
+
 void print_status(const site::Status& status, const health::Examiner::Findings& found) {
-  const health::Problems& problems = found.problems;
   std::vector<Row> rows{{"PART", "STATE", "MACHINE", "RACK", "PID", "ADDRESS", "VERSION"}};
   for (const auto& [part, pid, address, state, version, ending, folder, replicated] :
        status.parts) {
@@ -416,13 +446,7 @@ void print_status(const site::Status& status, const health::Examiner::Findings& 
   }
   print_table(rows);
   print_copies(status);
-  const site::ShardHealth& shards = status.shards;
-  fmt::print("\n{} of {} shards are owned.\n", shards.owned, shards.count);
-  if (shards.without_quorum > 0) fmt::print("{} have no quorum.\n", shards.without_quorum);
-  if (shards.volumes.owned < shards.volumes.count) {
-    fmt::print("{} of {} volume shards have no owner.\n",
-               shards.volumes.count - shards.volumes.owned, shards.volumes.count);
-  }
+  print_owned(status.shards);
   for (const site::PartStatus& one : status.parts) {
     if (!is_retired(one.part, status)) continue;
     fmt::print("{0} is retired, and holds no replicas until `perdure node retire --undo {0}`.\n",
@@ -442,14 +466,18 @@ void print_status(const site::Status& status, const health::Examiner::Findings& 
         "down`, on every machine, and then start it with `perdure up`.\n",
         version());
   }
-  fmt::print("{}", problems.empty() ? "The site is healthy.\n" : health::text_of(problems));
+  print_problems(found.problems);
 }
 
-Result<int> show_status(const site::Location& location, bool json) {
+Result<int> show_status(const site::Location& location, bool json, bool all) {
   // Unlike other commands, it also takes a site that runs another release.
   site::Site site = TRY(site::find_site(location));
   TRY(site::check_no_twin_runs(site, site::Purpose::command));
   const site::Context context = TRY(site::Context::open_to_look(std::move(site)));
+  if (!json && !all && context.site.parts.size() > parts_listed_max) {
+    print_summary(health::examine(context));
+    return 0;
+  }
   site::Status status = site::read_status(context);
   site::ask_distant_parts(context, status);
   const health::Examiner::Findings found = health::examine(context);
@@ -526,14 +554,17 @@ void add_status(CLI::App& app) {
   struct Options {
     site::Location location;
     bool json = false;
+    bool all = false;
   };
   const auto options = std::make_shared<Options>();
-  CLI::App& command =
-      add_command(app,
-                  {"status", "List a site's parts, and what is wrong with it",
-                   "perdure status --dir demo --json"},
-                  [options] { return show_status(options->location, options->json); });
+  CLI::App& command = add_command(
+      app,
+      {"status", "List a site's parts, and what is wrong with it",
+       "perdure status --dir demo --json"},
+      [options] { return show_status(options->location, options->json, options->all); });
   add_site_options(command, options->location);
+  command.add_flag("--all", options->all,
+                   fmt::format("List every part, even if there are over {}", parts_listed_max));
   command.add_flag("--json", options->json, "Print one JSON object");
 }
 
