@@ -66,6 +66,28 @@ TEST_F(Bounds, ALongLogThatIsTrimmedLosesItsFilesAFewAtEachBatch) {
   EXPECT_TRUE(site.world.clock.run_until(has_shrunk, 2s));
 }
 
+TEST_F(Bounds, ALogThatIsTrimmedInBurstsReusesItsFilesAndGivesThemBackOnceItIsQuiet) {
+  constexpr std::uint64_t file_bytes = 1 << 20;
+  site.has_noisy_records = true;
+  // Each fills eight files in 4 s.
+  const auto write_bursts = [&](int count) {
+    const std::uint64_t before = disk(0).bytes_written();
+    for (int record = 1; record <= 512 * count; ++record) {
+      owner().append(shard, 16 << 10);
+      if (record % 512 == 0) owner().trim(shard, 2);
+      site.run_for(8ms);
+    }
+    return disk(0).bytes_written() - before;
+  };
+  write_bursts(3);
+
+  EXPECT_LT(write_bursts(2), 22 * file_bytes);
+  EXPECT_GT(disk(0).used_bytes(), 9 * file_bytes);
+
+  site.run_for(11s);
+  EXPECT_LT(disk(0).used_bytes(), 9 * file_bytes);
+}
+
 /// Shard 1 is a volume shard.
 class BoundsWithVolumes : public Scenario {
  protected:

@@ -91,12 +91,19 @@ class WalWriter {
   void leave_condemned();
   [[nodiscard]] bool has_condemned_files() const;
   [[nodiscard]] bool has_spare() const;
+  /// From now on it keeps spares for three times as many files as it has begun since the last
+  /// review. So they expire once the log is quiet. Beyond a few, they take `room_bytes` at most.
+  void review_spares(std::uint64_t room_bytes);
+  void limit_spares(std::uint64_t room_bytes);
   /// Each batch retires only a few, so further ones must be written even if they are empty.
-  [[nodiscard]] bool has_dead_files() const { return can_retire_a_file(oldest_needed_); }
+  [[nodiscard]] bool has_dead_files() const {
+    return can_retire_a_file(oldest_needed_) || has_unwanted_spare();
+  }
 
  private:
   [[nodiscard]] std::string_view payload_of(WalBatch& batch) const;
   [[nodiscard]] bool can_retire_a_file(std::uint64_t oldest_needed) const;
+  [[nodiscard]] bool has_unwanted_spare() const { return layout_.spare.size() > spares_wanted_; }
   [[nodiscard]] Usage usage() const;
   Result<WalFile> make_file(std::size_t first_payload_bytes);
   Result<> begin_file(std::uint64_t first_batch, std::string_view payload, std::uint64_t salt);
@@ -109,6 +116,8 @@ class WalWriter {
   NodeId node_;
   std::uint64_t file_bytes_;
   WalLayout layout_;
+  std::size_t spares_wanted_;
+  std::uint64_t reviewed_generation_;
   /// The last live file, while it may be written.
   std::optional<OpenFile> open_;
   /// The last live file holds the present batch, and has yet to be recorded.

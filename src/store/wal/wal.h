@@ -119,6 +119,8 @@ class Wal {
   /// Until the next spare may be made. Empty while one is being made.
   std::optional<Ticks> spare_in_ = spare_ticks;
   std::optional<WalFile> new_spare_;
+  static constexpr Ticks spare_review_ticks = ticks(5s);
+  Ticks spare_review_in_ = spare_review_ticks;
 
   /// These two belong to the worker while it writes.
   WalBatch batch_;
