@@ -208,6 +208,17 @@ TEST_F(Traffic, ARoundLeavesWithItsLastRecord) {
   EXPECT_LT(costs.median, 4400us);
 }
 
+TEST_F(Traffic, RecordsWaitLessWhereCommitsAreQuick) {
+  patience = 100ms;
+  gap = 1200us;
+  site.world.fabric.set_latency({100us, 200us});
+  for (std::size_t node = 0; node < nodes(); ++node) {
+    site.machine(node).set_job_latency({100us, 200us});
+  }
+  site.run_for(500ms);
+  EXPECT_LT(measure(500ms).median, 1500us);
+}
+
 TEST_F(Traffic, ASiteThatIsSlowAllOverKeepsToItsPartners) {
   const double usual = measure(1s).messages;
   site.world.fabric.set_latency({6ms, 8ms});

@@ -13,7 +13,7 @@ namespace perdure::store {
 /// likely to come meanwhile, so on a quiet node nothing waits.
 class GroupCommit {
  public:
-  void hurry(Instant now, Duration patience);
+  void hurry(Instant now, Duration patience, Duration usual_commit);
   /// Instant::max if nothing is hurried.
   [[nodiscard]] Instant next() const { return next_; }
   void on_left() {

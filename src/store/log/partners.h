@@ -15,6 +15,7 @@ struct ReplicaContext;
 class CommitTime {
  public:
   void note(Duration taken);
+  [[nodiscard]] Duration usual() const { return mean_; }
   /// A commit that has taken this long is late.
   [[nodiscard]] Duration limit() const;
 
