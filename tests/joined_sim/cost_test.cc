@@ -38,7 +38,7 @@ struct Costs {
 //                    calls  syncs      bytes sync  packets     bytes packets   wakes   wakes   jobs
 constexpr Costs idle {    0,    99,     56320,   9,    1480,    58066,     25,   1434,    100,   256};
 constexpr Costs light{ 2152,  6873,  18007552,  41,   14843,  3842375,   2192,  35191,   6634,  7277};
-constexpr Costs heavy{20449, 23976, 172875264, 110,   69361, 33724672,  24096, 195203,  50191, 24404};
+constexpr Costs heavy{20868, 32074, 180768256, 111,   80451, 34736847,  26121, 221616,  54543, 32442};
 // clang-format on
 
 using Row = std::array<std::uint64_t, sizeof(Costs) / sizeof(std::uint64_t)>;
