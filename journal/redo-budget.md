@@ -37,4 +37,6 @@ Checkpoints then went from 130 a second to 245, and p99 to 50 ms, so the 30 s of
 Each life draws one of 30 ranks. Every 2 s the node lets in one more rank if the cores are under 35% busy. It drops half of them if the cores are over 45% busy, or if a small checkpoint took over 0.5 s.
 A node starts with none, which replaces the rule that delayed each resumed life.
 
+**Gain.** A full node writes about 6 MB/s less, by [these runs](shortcuts.md#what-it-gave). The step after a restart is gone in the unit test, and was not timed on a site.
+
 **Costs.** A full host now restarts as the column "Without" above has it: a process redoes 2.4 bursts and not 1.3. A CPU quota of a cgroup is not seen, so a container on an idle host keeps the budget.

@@ -25,7 +25,7 @@ The first three rows, less the moved pages, come to about 15 MB/s on a node's di
 | Option | Verdict |
 |---|---|
 | **Shortcuts.** Replicas leave hot blobs until they are nearly dead. The owner alone writes the live pages together, and a restore reads that | Chosen |
-| Zstandard for small checkpoints too, where the entropy of LZ4's output promises a gain | Built, and removed. Python planners wrote and sent 5% less. Their checkpoints took a quarter more CPU on the worker, and their restores a seventh more |
+| Zstandard for small checkpoints too, where the entropy of LZ4's output promises a gain | Built in `a25b1c53`, and removed. Python planners wrote and sent 5% less. Their checkpoints took a quarter more CPU on the worker, and their restores a seventh more |
 | No tidying, and a restore that reads only the 4 KiB pieces with live pages | Not built. By arithmetic it reads today's bytes, in about 65 requests for 13. On this machine's virtual disk a request cost 6 µs of CPU and 14 µs of the device, as much as 32 KB more in another |
 | Frugal tidying everywhere | It is the mode of an overloaded node. A restore reads 1.4 to 1.8 times as much |
 | A shortcut on the successor too | Not built. It would double their cost, for restores that a [rehearsal](rehearsals.md) mostly hides |
@@ -59,15 +59,28 @@ Four nodes, with one pair of runs for each load, side by side. Each cell has the
 | `bulky.toml` | 160 | 4.57; 4.17 | 0.54; 0 | 7.11; 6.93 | 30.1; 29.4 | 70; 78 |
 | `chatty.toml` | 20 | 0.30; 0.30 | 0; 0 | 1.38; 1.38 | 5.7; 5.6 | 17; 18 |
 
+Then came one run each of four nodes as full as those of `box`, with 532 processes that were 45 to 85 s old. Both passed the checker.
+The second also has the [redo budget that spends only what is spare](redo-budget.md#only-what-is-spare), which the busy host kept off, and that day's changes to the log and the servers. So only the first two rows are due to checkpoints alone.
+
+| For a node | `1fe5871f` | With both |
+|---|--:|--:|
+| Blobs written, MB/s | 28.3 | 18.5 |
+| CPU of the threads that copy, build and write blobs, µs a call | 108 | 57 |
+| All written; read; sent, MB/s | 47.7; 14.7; 20.1 | 35.9; 1.5; 16.6 |
+| Memory added to each process, KiB | 813 | 791 |
+
+Scaled from the 160 processes above, about 6 of the 10 MB/s are the budget's, and 3.5 to 4 the shortcuts'.
+
 ## Costs
 
 - **A restore on another node reads up to twice as much,** as the last column of the second table shows. It then makes its own shortcut.
-- **Hot pages take about three times their size on each disk, and not 1.5.** For the reference load that is about a quarter more space in all. Once a shard's room is tight, its processes drop their shortcuts and tidy as before.
+  When a rack of 30 processes was lost at the age of 100 s, their restores read 73 MB against 40. They were back in 0.57 and 0.61 s, against 0.62. A sleeper wakes from the same blobs.
+- **Hot pages take about three times their size on each disk, and not 1.5.** By arithmetic, for the reference load that is about a quarter more space in all. Once a shard's room is tight, its processes drop their shortcuts and tidy as before.
 - A checkpoint names about ten more blobs. The memory added to each process was 1,036 KiB against 1,021, which is within the noise.
 
 ## What is left
 
 - A new process gathers its working set once, on all four disks. That was 40 pages in each checkpoint of its first 30 s. A shortcut could do it for the first minute, by when a written working set has moved by itself.
-  The pager would have to take a cold blob of which some pages are present.
+  A cold blob could be listed twice, once as hot with all but the wanted pages dead. A failover in that minute would then read whole heaps.
 - Padding is 5% of the bytes. The kernel's state, the patches and the fleeting pages could share a blob.
-- Pushes are still encrypted on the loop, and a checkpoint still passes [six gates](checkpoint-scheduling.md).
+- Pushes are still encrypted on the loop, and a checkpoint still passes [six gates](checkpoint-scheduling.md). Those are a matter of code size: in a profile of the loop, no function of theirs had over 0.1%.
