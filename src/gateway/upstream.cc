@@ -46,6 +46,12 @@ Upstream::Upstream(io::Loop& loop, calls::Client& client, std::string server, st
   session_->set_write_life(write_life);
 }
 
+void Upstream::abandon() {
+  is_broken_ = true;
+  session_.reset();
+  calls_.clear();
+}
+
 void Upstream::open_root(std::string_view kind, Opened opened) {
   if (kind_ == kind) return opened(root_);
   if (!kind_.empty()) return opened(fail(ENOENT, "{} is not a {} server", server_, kind));

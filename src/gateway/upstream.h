@@ -30,6 +30,9 @@ class Upstream : public std::enable_shared_from_this<Upstream> {
   /// It is broken, and owes its server nothing more.
   [[nodiscard]] bool has_ended() const { return session_ == nullptr; }
 
+  /// Drops every call, and so the requests that keep this alive.
+  void abandon();
+
   /// ENOENT if the server is of another kind. These two remember what they have opened.
   void open_root(std::string_view kind, Opened opened);
   void open_queue(const std::string& name, Opened opened);
@@ -81,6 +84,9 @@ class Upstreams {
   /// Ledgers and audits show `caller` in place of a process's name.
   Upstreams(io::Loop& loop, calls::Client& client, std::string caller)
       : loop_(loop), client_(client), caller_(std::move(caller)) {}
+  ~Upstreams() {
+    for (const auto& [server, upstream] : current_) upstream->abandon();
+  }
 
   /// One that is not broken.
   Result<std::shared_ptr<Upstream>> find(const std::string& server);

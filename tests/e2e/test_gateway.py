@@ -218,6 +218,37 @@ def test_a_server_that_is_down_is_named_and_then_served_again(site):
     assert ("gateway-down", "gateway-0") in pairs(site.json("status")["problems"])
 
 
+def test_it_follows_a_rebind_and_stops_cleanly_while_a_client_waits(site):
+    shop = client_of(site, "shop", *ON_JOBS)
+    shop.post(f"{JOBS}/jobs", "k", b"north")
+    site.run("down", "--only", "queue-0")
+    site.run("server", "rebind", "queue-0", "--yes")
+    site.run("up")
+
+    eventually(lambda: shop.post(f"{JOBS}/jobs", "k", b"north").body == {"id": 1, "count": 1})
+    waiting = shop.send("GET", f"{JOBS}/jobs/k?wait=60")
+    eventually(lambda: waits_at(site) == 1)
+    site.run("down", "--only", "gateway-0")
+
+    with pytest.raises(ConnectionError):
+        shop.receive(waiting)
+    assert site.parts()["gateway-0"]["ending"] is None
+
+
+def test_a_host_folder_does_not_give_away_the_sites_key(site):
+    reader = client_of(site, "reader", "--grant", "storage-1")
+    file = site.dir / "site.toml"
+    file.write_text(file.read_text().replace('"storage-0"', '"storage-0", "storage-1"')
+                    + f'[roots]\nstorage-1 = "{site.dir.parent}"\n')
+    (site.work / "plan").write_text("open to all")
+    site.run("up")
+
+    assert reader.get("/v1/files/storage-1/work/plan").body == b"open to all"
+    for path in ("key", "control/gateway/tokens.item", "queue-0/server.db"):
+        assert (site.dir / path).exists()
+        assert reader.get(f"/v1/files/storage-1/site/{path}").status in (403, 404)
+
+
 def test_beyond_loopback_it_needs_a_certificate_which_can_be_renewed(site):
     def certify():
         subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=x",

@@ -1,3 +1,6 @@
+#include <deque>
+#include <random>
+
 #include "calls/jobs.h"
 #include "tests/kit/support/world.h"
 
@@ -164,7 +167,7 @@ TEST_F(QueueKeys, AClientThatFillsItsSpaceLosesNoKeyAndHindersNoOther) {
   EXPECT_THAT(once("second", "body", "ann"), Succeeds());
 }
 
-TEST_F(QueueKeys, KeysOutlastTheEmptyingOfMemoryAndAllExpire) {
+TEST_F(QueueKeys, KeysOutlastManyFlushesAndAllExpire) {
   constexpr int count = 1500;
   const auto result_of = [](int number) {
     return std::string(20'000, 'r') + std::to_string(number);
@@ -183,6 +186,50 @@ TEST_F(QueueKeys, KeysOutlastTheEmptyingOfMemoryAndAllExpire) {
 
   queue.stop();
   EXPECT_EQ(queue.count("keys") + queue.count("endings") + queue.count("key_space"), 0);
+}
+
+// Flushes in the background, restarts and expiries fall at any point in a key's life.
+TEST_F(QueueKeys, RandomCallsAgreeWithAModel) {
+  struct Known {
+    std::int64_t id = 0;
+    std::optional<Duration> done_at;
+  };
+  constexpr Duration term = 3s;
+  const std::string result(3000, 'r');
+  std::mt19937_64 random(1);
+  std::map<std::string, Known> known;
+  std::deque<std::string> unfinished;
+  std::int64_t last_id = 0;
+  int expired = 0;
+  keep(term / 1s, 0);
+  for (int step = 0; step < 8000; ++step) {
+    if (random() % 200 == 0) world.run_for(random() % 4000 * 1ms);
+    if (random() % 1000 == 0) queue.restart();
+    if (random() % 2 == 0 && !unfinished.empty()) {
+      Known& oldest = known[unfinished.front()];
+      oldest.done_at = world.loop().wall_time();
+      ASSERT_EQ(take(), oldest.id);
+      ASSERT_THAT(ack(oldest.id, result + unfinished.front()), Succeeds());
+      unfinished.pop_front();
+    }
+    const std::string key = std::to_string(random() % 700);
+    Known& one = known[key];
+    const Outcome state = job(key);
+    const Outcome added = once(key, "body");
+    if (added.numbers(2) == 1) {
+      ASSERT_EQ(added.numbers(0), one.id);
+      ASSERT_THAT(state, HasString(one.done_at ? result + key : ""));
+      continue;
+    }
+    if (one.id != 0) {
+      ASSERT_TRUE(one.done_at && world.loop().wall_time() >= *one.done_at + term) << key;
+      ++expired;
+    }
+    ASSERT_EQ(added.numbers(0), ++last_id);
+    one = {last_id};
+    unfinished.push_back(key);
+  }
+  EXPECT_GT(expired, 1000);
 }
 
 }  // namespace

@@ -48,6 +48,9 @@ class StatementQueue {
   /// have seen it.
   void supersede(Ticket earlier);
 
+  /// Whether SQLite has committed it, so that even a query that ignores the queue sees it.
+  [[nodiscard]] bool is_flushed(Ticket ticket) const { return ticket.value() < first_ticket_; }
+
   [[nodiscard]] std::size_t size() const { return statements_.size(); }
   /// Of those from `first` up to, and without, `end`.
   [[nodiscard]] std::string_view bytes(std::size_t first, std::size_t end) const;

@@ -1,5 +1,6 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <deque>
 #include <map>
 
 #include "base/hash.h"
@@ -12,13 +13,8 @@ using kit::sqlite::Blob;
 using kit::sqlite::Ticket;
 using Number = std::int64_t;
 
-/// Past this, memory is emptied.
-constexpr std::size_t memory_bytes_max = 16 << 20;
-/// What a key or an ending takes there, besides its names or its result.
-constexpr std::size_t item_bytes = 256;
-
-/// Every change is deferred, and is also kept in memory. So the tables are read as they stand, and
-/// only for what memory lacks. Their schema is in sqlite_store.cc.
+/// Every change is deferred, and is also kept in memory until it is flushed. So the tables are read
+/// as they stand, and only for what memory lacks. Their schema is in sqlite_store.cc.
 class SqliteKeys final : public KeyStore {
  public:
   explicit SqliteKeys(kit::sqlite::Database& database) : db_(database) {
@@ -76,18 +72,17 @@ class SqliteKeys final : public KeyStore {
                 db_.defer("REPLACE INTO keys VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", key.first,
                           key.name.queue, Blob{key.name.client}, Blob{key.name.key}, key.count,
                           Blob{key.fingerprint}, key.unfinished, key.bytes, key.expiry.count()));
-    if (!is_new) return;
-    known.firsts[key.name] = key.first;
-    known.bytes += item_bytes + 2 * (key.name.client.size() + key.name.key.size());
+    known.changes.push_back({row, Change::key, key.first});
+    if (is_new) known.firsts[key.name] = key.first;
   }
   void erase(const Key& key) override {
     Memory& known = memory();
-    db_.defer("DELETE FROM keys WHERE first = ?", key.first);
+    const Ticket row = db_.defer("DELETE FROM keys WHERE first = ?", key.first);
     db_.defer("DELETE FROM endings WHERE id >= ? AND id < ?", key.first, key.first + key.count);
     known.keys.erase(key.first);
     known.firsts.erase(key.name);
     known.erased.insert(key.first);
-    known.bytes += 2 * sizeof key.first;
+    known.changes.push_back({row, Change::erasure, key.first});
   }
 
   std::optional<Ending> ending_of(Number id) override {
@@ -101,9 +96,10 @@ class SqliteKeys final : public KeyStore {
   }
   void add_ending(Number id, const Ending& ending) override {
     Memory& known = memory();
-    db_.defer("INSERT INTO endings VALUES (?, ?, ?)", id, ending.state, Blob{ending.result});
+    const Ticket row =
+        db_.defer("INSERT INTO endings VALUES (?, ?, ?)", id, ending.state, Blob{ending.result});
     known.endings.emplace(id, ending);
-    known.bytes += item_bytes + ending.result.size();
+    known.changes.push_back({row, Change::ending, id});
   }
 
   Number space_used(const Name& name) override {
@@ -135,7 +131,12 @@ class SqliteKeys final : public KeyStore {
   }
 
   void on_committed() override {
-    if (memory_ && memory_->bytes > memory_bytes_max) memory_.reset();
+    if (!memory_) return;
+    auto& changes = memory_->changes;
+    for (; !changes.empty() && db_.deferred().is_flushed(changes.front().row);
+         changes.pop_front()) {
+      memory_->forget(changes.front());
+    }
   }
 
  private:
@@ -145,10 +146,27 @@ class SqliteKeys final : public KeyStore {
     }
   };
 
-  /// It is dropped only as a whole. So whatever it lacks has nothing deferred.
+  struct Change {
+    enum Kind : std::uint8_t { key, erasure, ending };
+    Ticket row;
+    Kind kind = key;
+    /// Of the message, or of a key's first.
+    Number id = 0;
+  };
+
+  /// Whatever it lacks has nothing deferred.
   struct Memory {
-    /// Of the next four, which have what has changed since it was made.
-    std::size_t bytes = 0;
+    void forget(const Change& change) {
+      if (change.kind == Change::erasure) erased.erase(change.id);
+      if (change.kind == Change::ending) endings.erase(change.id);
+      const auto found = keys.find(change.id);
+      if (found == keys.end() || found->second.second != change.row) return;
+      firsts.erase(found->second.first.name);
+      keys.erase(found);
+    }
+
+    /// Those that have put something in the next four, oldest first.
+    std::deque<Change> changes;
     /// By their first messages, with the statements that write their rows.
     std::map<Number, std::pair<Key, Ticket>> keys;
     boost::unordered_flat_map<Name, Number, HashOfName> firsts;
