@@ -47,7 +47,18 @@ So a batch that waiters have filled gets half as much room again, for calls that
 
 ## Measurements
 
-MEASUREMENTS
+These are from `tools/benchmark/gateway.py 12`, with four nodes, a replicated queue and disks in memory, over plain HTTP. The machine's 32 cores had a load average of about 120 from other work, so the times
+are poor bounds, and the tails say nothing. The two builds ran side by side, once. The first emptied the memory of keys whole, and the second does not.
+
+| Load | Enqueues a second | p50, ms | Of that, outside the call | CPU for each, µs: gateway; queue server |
+|---|--:|--:|--:|--:|
+| One client | 1,420 and 1,406 | 0.48 and 0.46 | 0.06 | 98; 129 and 102; 134 |
+| 10,000 a second offered | 9,990 and 9,928 | 39 and 27 | 28 and 17 | 41; 52 and 41; 53 |
+| 200 clients | 10,783 and 11,602 | 13 | 7 | 39; 61 and 39; 59 |
+| One client, while 10,000 wait | 1,672 and 1,526 | 0.43 and 0.49 | 0.07 | 105; 164 and 110; 177 |
+
+So the change is within the noise here. The 10,000 waiting clients took 31 MiB of the gateway's memory. The goal of adding under 2 ms holds for one client. At 10,000 a second it was missed on this machine,
+where the time outside the call includes the client's own wait for a core. That needs a run on quiet cores.
 
 Of the queue server's two busy threads, one looks up each new key in the index, and the other rewrites a page of that index for nearly every key, as each copy does too. Keys that rise, such as order numbers, should share pages, but that was not measured.
 An index in parts, with a Bloom filter for each, would make random keys as cheap. It was not built.

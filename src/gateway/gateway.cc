@@ -53,6 +53,7 @@ class HttpGateway final : public Gateway {
 
   void report(metrics::Page& page) const override {
     std::vector<std::pair<std::string, double>> answers;
+    answers.reserve(facilities_.answers.size());
     for (const auto& [status, count] : facilities_.answers) {
       answers.emplace_back(std::to_string(std::to_underlying(status)), count);
     }

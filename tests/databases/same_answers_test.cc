@@ -152,7 +152,7 @@ TEST_F(SameAnswers, KeysOnRedis) {
   const auto any = [&] {
     const std::string key = std::string(awkward[draw(awkward.size())]) + std::to_string(draw(9));
     const std::string client = draw(2) == 0 ? "" : "a \"b\"";
-    const std::string body(awkward[draw(2)]);
+    const std::string& body = awkward[draw(2)];
     switch (draw(8)) {
       case 0:
         return make_operation(PERDURE_OP_ENQUEUE_ONCE, {}, {body, key, client});

@@ -76,7 +76,8 @@ Result<> enqueue_some(Connection& server, HandleId queue, std::span<const std::s
   Connection::Calls calls;
   for (std::size_t bytes = 0; const std::string& body : bodies) {
     calls.push_back({queue, calls::make_operation(PERDURE_OP_ENQUEUE, {}, {body})});
-    if ((bytes += body.size()) >= window_bytes || calls.size() == window_messages) break;
+    bytes += body.size();
+    if (bytes >= window_bytes || calls.size() == window_messages) break;
   }
   const std::size_t sent = calls.size();
   auto outcomes = server.outcomes_of(std::move(calls));

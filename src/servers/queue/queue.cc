@@ -296,7 +296,8 @@ class Queues final : public kit::Service {
       offer(call.context, queue, id, 0);
     }
     keys_.add(key, call.context.wall_time());
-    if ((batched_ += bodies.size()) >= batched_per_commit_max) call.context.end_batch();
+    batched_ += bodies.size();
+    if (batched_ >= batched_per_commit_max) call.context.end_batch();
     return success({key.first, key.count, 0});
   }
 

@@ -64,9 +64,9 @@ class RedisKeys final : public KeyStore {
     return first == firsts_.end() ? std::nullopt : std::optional(keys_.at(first->second));
   }
   std::optional<Key> find_holder(Number id) override {
-    auto next = keys_.upper_bound(id);
-    if (next == keys_.begin() || !(--next)->second.holds(id)) return std::nullopt;
-    return next->second;
+    const auto next = keys_.upper_bound(id);
+    if (next == keys_.begin() || !std::prev(next)->second.holds(id)) return std::nullopt;
+    return std::prev(next)->second;
   }
   std::optional<Key> next_expired(Duration now) override {
     if (finished_.empty() || finished_.begin()->first > now) return std::nullopt;
