@@ -104,6 +104,8 @@ class StorageTest : public ::testing::Test, private kit::Context {
   calls::Capability grant(const kit::Object& object) override;
   void wake(std::uint64_t /*object*/) override {}
   void wake_all(std::uint64_t /*object*/) override {}
+  void wake_one(std::uint64_t /*object*/) override {}
+  void wait_on(std::uint64_t /*topic*/) override {}
   Result<std::uint64_t> stand(ProcessId /*process*/, Duration /*term*/) override { return 1; }
   [[nodiscard]] bool is_standing(ProcessId /*process*/) const override { return true; }
   void revoke(ProcessId process) override { revoked_.push_back(process); }
