@@ -71,8 +71,8 @@ install(FILES ${PROJECT_BINARY_DIR}/perdure.pc DESTINATION ${CMAKE_INSTALL_LIBDI
 
 # The server kit: one archive of all the folders that a server is made of, and their headers.
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME kit)
-set(kit_folders base metrics io net web store control names volumes coordinator calls kit conformance
-    host image outside remote site serving)
+set(kit_folders base metrics io liveness net web store control names volumes coordinator calls kit
+    conformance host image outside remote site serving)
 add_library(perdure_server_kit STATIC)
 add_library(perdure::server_kit ALIAS perdure_server_kit)
 foreach(folder IN LISTS kit_folders)

@@ -109,6 +109,9 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
     [[nodiscard]] std::size_t backlog_bytes() const override {
       return overflow ? unsent_bytes_max : unsent_bytes;
     }
+    [[nodiscard]] Duration unacknowledged_for() const override {
+      return trunk->link_->unacknowledged_for();
+    }
 
     void drop_unsent() {
       unlink();

@@ -60,6 +60,10 @@ class Link {
   }
   /// What has been queued and the network has not yet taken. Senders bound it.
   [[nodiscard]] virtual std::size_t backlog_bytes() const = 0;
+  /// For how long the far machine's kernel has acknowledged nothing, if it owes that, and otherwise
+  /// zero. A program that is slow or frozen does not delay it, but a loss of power does. It is
+  /// Duration::max until the link has connected, and where that cannot be told.
+  [[nodiscard]] virtual Duration unacknowledged_for() const { return Duration::max(); }
   /// What this end sends then gives way to other links' packets, in queues that have classes.
   virtual void mark_as_bulk() {}
 

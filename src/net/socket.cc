@@ -119,6 +119,14 @@ void let_last_bytes_leave(int socket) {
   if (info.tcpi_retransmits == 0 && info.tcpi_backoff == 0) set_drops_at_close(socket, false);
 }
 
+Duration unacknowledged_for(const Fd& socket) {
+  const tcp_info info = info_of(socket.get());
+  if (info.tcpi_state != TCP_ESTABLISHED) return Duration::max();
+  // A peer that reads nothing is sent only probes of its window, of which one may be on its way.
+  const bool owes = info.tcpi_unacked > 0 || info.tcpi_probes > 1;
+  return owes ? 1ms * info.tcpi_last_ack_recv : Duration{};
+}
+
 void mark_as_bulk(const Fd& socket) {
   set_option(socket, IPPROTO_IP, IP_TOS, IPTOS_DSCP_AF11);
   set_option(socket, IPPROTO_IPV6, IPV6_TCLASS, IPTOS_DSCP_AF11);

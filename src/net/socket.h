@@ -36,6 +36,9 @@ void let_last_bytes_leave(int socket);
 inline constexpr Duration silence_review_period = 10s;
 bool review_silence_limit(int socket);
 
+/// As in io::Link. The socket may be closed.
+[[nodiscard]] Duration unacknowledged_for(const Fd& socket);
+
 /// Its packets get the class AF11, for high-throughput data, which Linux puts in its lowest band.
 void mark_as_bulk(const Fd& socket);
 

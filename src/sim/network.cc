@@ -1,6 +1,7 @@
 #include "sim/network.h"
 
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "base/invariant.h"
@@ -52,6 +53,9 @@ struct Fabric::End : std::enable_shared_from_this<End> {
   std::size_t backlog_bytes = 0;
   Duration retry = first_retry;
   Instant sent_at = Instant::min();
+  /// Empty until it has connected.
+  std::optional<Instant> acknowledged_at;
+  bool has_lost_acknowledgement = false;
 };
 
 class Fabric::Link final : public io::Link {
@@ -82,6 +86,11 @@ class Fabric::Link final : public io::Link {
     patience_.set_by(end_->loop->now() + patience);
   }
   [[nodiscard]] std::size_t backlog_bytes() const override { return end_->backlog_bytes; }
+  [[nodiscard]] Duration unacknowledged_for() const override {
+    if (end_->closed || !end_->acknowledged_at) return Duration::max();
+    const bool owes = !end_->in_flight.empty() || end_->has_lost_acknowledgement;
+    return owes ? end_->loop->now() - *end_->acknowledged_at : Duration{};
+  }
 
   void set_farewell(std::string reason) { farewell_ = std::move(reason); }
 
@@ -156,6 +165,8 @@ void Fabric::End::carry() {
       const Duration wait = in_flight.front().arrival - fabric.clock_.now();
       if (wait > Duration{}) return carry_later(wait);
       backlog_bytes -= in_flight.front().bytes.size();
+      has_lost_acknowledgement = !fabric.is_open({route.second, route.first});
+      if (!has_lost_acknowledgement) acknowledged_at = fabric.clock_.now();
       arrive(std::move(in_flight.front()));
     }
     tell([](const io::Link::Events& to) {
@@ -194,6 +205,7 @@ void Fabric::End::connect(const std::string& service) {
   if (port == fabric.ports_.end()) return arrive({.kind = Segment::Kind::close});
   const auto far = std::make_shared<End>(fabric, Route{route.second, route.first});
   far->other_end = weak_from_this();
+  far->acknowledged_at = acknowledged_at;
   other_end = far;
   port->second->accept(far, service);
 }

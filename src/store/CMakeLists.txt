@@ -1,1 +1,1 @@
-perdure_library(store DEPENDS perdure::io)
+perdure_library(store DEPENDS perdure::io perdure::liveness)

@@ -75,6 +75,10 @@ class NodeStore final : public Store {
   [[nodiscard]] bool is_crowded_by_bulk() const override {
     return blobs_.scheduler().is_crowded_by_bulk();
   }
+  [[nodiscard]] bool is_calm() const override { return mesh_.liveness().is_calm(); }
+  [[nodiscard]] Duration extra_patience() const override {
+    return tick_length * static_cast<int>(mesh_.liveness().extra_patience());
+  }
   void peek(ShardId shard, const std::function<void(std::string_view)>& visit) const override;
   void set_follower(Follower* follower) override;
   [[nodiscard]] std::map<NodeId, std::string> addresses() const override;

@@ -1,28 +1,16 @@
 #pragma once
 
-#include <cstdint>
-
-#include "base/time.h"
+#include "liveness/timing.h"
 
 namespace perdure::store {
 
-/// The store counts ticks instead of reading the clock. A stall of this node, however long, is one
-/// tick, so it never blames its peers for its own absence. No rule of safety depends on these.
-using Ticks = std::uint64_t;
-
-inline constexpr Duration tick_length = 50ms;
-
-constexpr Ticks ticks(Duration duration) { return duration / tick_length; }
+/// The store counts the failure detector's ticks. No rule of safety depends on these constants.
+using liveness::tick_length;
+using liveness::ticks;
+using liveness::Ticks;
 
 /// Whatever nobody waits for leaves with a heartbeat.
-inline constexpr Ticks heartbeat_ticks = ticks(100ms);
-/// Between two nodes that only follow the same owners.
-inline constexpr Ticks slow_heartbeat_ticks = ticks(1s);
-/// A peer is overdue after this, and its successors get ready.
-inline constexpr Ticks overdue_ticks = ticks(200ms);
-/// A peer is silent after this: a 300 ms stall, the gap before it, a tick, and 100 ms of slack.
-/// A busy owner leaves no gap to its partners, without whom there is no election.
-inline constexpr Ticks silence_ticks = ticks(550ms);
+using liveness::heartbeat_ticks;
 
 /// How long a candidate waits for a preferred one that it has not heard from since it started.
 inline constexpr Ticks latecomer_ticks = ticks(1s);

@@ -47,7 +47,7 @@ struct ReplicatedVolumes : ::testing::Test {
 TEST_F(ReplicatedVolumes, AfterTheOwnersSilenceItsLeasesHaveEndedAlready) {
   site.nodes[1].cut_power();
 
-  EXPECT_LT(longest_pause(), store::silence_ticks * store::tick_length + volumes::lease / 2);
+  EXPECT_LT(longest_pause(), liveness::silence_ticks * liveness::tick_length + volumes::lease / 2);
   EXPECT_THAT(site.owner(), Optional(2));
 }
 

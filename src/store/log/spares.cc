@@ -47,13 +47,14 @@ bool SpareWatch::tick(const Proof& proof, const Tenure* tenure, const IsComplete
   unanswered_ticks_ = tally ? unanswered_ticks_ + 1 : 0;
   short_ticks_ = is_short ? short_ticks_ + 1 : 0;
   owned_ticks_ = tenure != nullptr ? owned_ticks_ + 1 : 0;
-  if (short_ticks_ >= shortage_ticks ||
-      std::max(unanswered_ticks_, owned_ticks_) >= spare_check_ticks) {
+  const bool has_waited =
+      short_ticks_ >= shortage_ticks + context_.mesh.liveness().extra_patience();
+  if (has_waited || std::max(unanswered_ticks_, owned_ticks_) >= spare_check_ticks) {
     contacts_.seek_spares();
   }
 
   // A proof needs only a dormant spare's answer.
-  const bool needs = is_short ? needs_spares_ || (!tally && short_ticks_ >= shortage_ticks)
+  const bool needs = is_short ? needs_spares_ || (!tally && has_waited)
                               : needs_spares_ && !can_do_without(tenure, is_complete);
   if (std::exchange(needs_spares_, needs) != needs) {
     spdlog::info("shard {}: its spares are {}", config.shard(),

@@ -12,6 +12,8 @@
 #include "base/id.h"
 #include "io/loop.h"
 #include "io/network.h"
+#include "liveness/backoff.h"
+#include "liveness/detector.h"
 #include "store/identity.h"
 #include "store/open.h"
 #include "store/peers/lineage.h"
@@ -20,9 +22,9 @@
 
 namespace perdure::store {
 
-enum class Presence { unheard, present, silent };
+using liveness::Presence;
 
-/// Keeps one link, a *session*, to each peer, and notices peers that fall silent.
+/// Keeps one link, a *session*, to each peer, and feeds the node's failure detector from them.
 ///
 /// Packets of a session arrive in order. Some may be lost when it ends, so both ends start afresh
 /// at `on_session`. Either end dials; the lower node chooses among the links, so they agree.
@@ -60,7 +62,8 @@ class Mesh {
   /// To its peers, this node has restarted: nothing that it has said so far counts any more.
   void renew_boot();
 
-  [[nodiscard]] Presence presence(NodeId node) const;
+  [[nodiscard]] const liveness::Detector& liveness() const { return detector_; }
+  [[nodiscard]] Presence presence(NodeId node) const { return detector_.presence(node); }
   /// 0 if it has not been heard since this node started.
   [[nodiscard]] std::uint64_t boot_of(NodeId node) const;
   [[nodiscard]] bool connected(NodeId node) const;
@@ -109,7 +112,7 @@ class Mesh {
     std::optional<wire::Hello> greeting;
     std::optional<wire::Hello> answer;
     bool has_answered = false;
-    Ticks deadline = 0;
+    Ticks began = 0;
   };
 
   struct Peer {
@@ -119,19 +122,13 @@ class Mesh {
     /// The encoded wire::Packet that is to leave next, and whether it leaves at the next `flush`.
     std::string outbox;
     bool outbox_is_due = false;
-    /// When something last came from it, and last left for it.
-    Ticks heard = 0;
+    /// When something last left for it.
     Ticks sent = 0;
-    /// Until then it counts as late: it was heard after a gap that passes for silence.
-    Ticks late_until = 0;
 
-    Presence presence = Presence::unheard;
     /// It is to get fast heartbeats.
     bool is_close = true;
-    bool is_overdue = false;
-    /// What each end has announced in this session.
-    bool we_beat_slowly = false;
-    bool it_beats_slowly = false;
+    /// What this end has announced in this session.
+    bool beats_slowly = false;
     std::uint64_t boot = 0;
     Moment boot_learned = 0;
     /// The last to answer a dial, and those that `boot` has replaced.
@@ -146,13 +143,20 @@ class Mesh {
     std::uint64_t session = 0;
     Moment link_opened = 0;
     Ticks next_dial = 0;
+    liveness::Backoff backoff;
   };
 
   Peer& peer_of(NodeId node);
   /// Null if it has not been met; or if there is no session.
   [[nodiscard]] Peer* find(NodeId node) const;
   [[nodiscard]] Peer* in_session(NodeId node) const;
+  /// Whether the machine at the far end of that link has power, as far as the link shows.
+  [[nodiscard]] bool is_answered(const Handshake& handshake) const;
+  /// Whether a dial to it has connected that is younger than `age`, and may yet succeed.
+  [[nodiscard]] bool is_dialling(const Peer& peer, Ticks age) const;
   void dial(Peer& peer);
+  void redial(Peer& peer);
+  void check_address(Peer& peer);
   void greet(std::unique_ptr<io::Link> link, std::optional<NodeId> dialled);
   [[nodiscard]] wire::Hello make_hello(std::uint64_t session) const;
   void on_hello(Moment opened, std::string_view message);
@@ -173,9 +177,10 @@ class Mesh {
   void on_close(Moment opened, const Error& error);
   void hang_up(Peer& peer);
   void transmit(Peer& peer);
-  void hear(Peer& peer) const;
-  [[nodiscard]] bool suspects_overload() const;
-  void watch(Peer& peer, Ticks extra_patience);
+  Result<> on_rumour(std::string_view message);
+  void ask(Peer& peer);
+  void act_on(const liveness::Detector::Finding& finding);
+  void tend(Peer& peer);
   void send(NodeId to, int field, const google::protobuf::MessageLite& message);
   void on_queued(Peer& peer);
   void make_due(Peer& peer);
@@ -186,6 +191,7 @@ class Mesh {
   Identity& identity_;
   Lineage& lineage_;
   Events events_;
+  liveness::Detector detector_;
   std::uint64_t boot_;
   Ticks now_ = 0;
   /// The latest.

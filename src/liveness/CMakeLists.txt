@@ -1,0 +1,1 @@
+perdure_library(liveness DEPENDS perdure::base)

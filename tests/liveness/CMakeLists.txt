@@ -1,0 +1,1 @@
+perdure_tests(liveness DEPENDS perdure::liveness)
