@@ -138,7 +138,8 @@ void Detector::sound(NodeId node, Peer& peer, const Unacknowledged& unacknowledg
   gap.worst_unreachable = std::max(gap.worst_unreachable, gap.unreachable);
 }
 
-Ticks Detector::lateness_of_third_rack(const std::function<Ticks(const Peer&)>& of) const {
+Ticks Detector::shared_lateness(const std::function<Ticks(const Peer&)>& of,
+                                bool needs_most) const {
   const auto peers = std::views::values(peers_);
   if (std::cmp_less_equal(std::ranges::count_if(peers, of), lost_racks_max)) return 0;
   std::map<std::string_view, Ticks> racks;
@@ -151,18 +152,21 @@ Ticks Detector::lateness_of_third_rack(const std::function<Ticks(const Peer&)>& 
     // Such a site outlives only the loss of machines.
     std::ranges::transform(peers, std::back_inserter(lateness), of);
   }
-  std::ranges::nth_element(lateness, lateness.begin() + lost_racks_max, std::greater());
-  return lateness[lost_racks_max];
+  const std::size_t rank = std::max(lost_racks_max, needs_most ? lateness.size() / 2 : 0);
+  std::ranges::sort(lateness, std::greater());
+  return lateness[rank];
 }
 
 void Detector::review_site() {
   const auto patience = [&](auto past, auto present) {
-    const Ticks learned = patience_for(lateness_of_third_rack(past), site_patience_ticks_max);
+    const Ticks learned = patience_for(shared_lateness(past, false), site_patience_ticks_max);
     // If three peers are all that it has, their silence is a partition as likely as not.
     if (peers_.size() <= lost_racks_max + 1) return learned;
-    const Ticks lateness = lateness_of_third_rack([&](const Peer& peer) {
+    // Peers that have yet to come back may be dead, and they are if most others are prompt.
+    const auto past_or_present = [&](const Peer& peer) {
       return std::max(past(peer), peer.has_link ? beyond(present(peer), late_ticks) : 0);
-    });
+    };
+    const Ticks lateness = shared_lateness(past_or_present, true);
     return std::max(learned, patience_for(lateness, extra_patience_ticks_max));
   };
   site_.slow = patience([](const Peer& peer) { return peer.recent.slow.value(); },

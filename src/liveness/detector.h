@@ -134,7 +134,9 @@ class Detector {
   void begin_gap(Peer& peer) const;
   void forget_the_past();
   void sound(NodeId node, Peer& peer, const Unacknowledged& unacknowledged);
-  [[nodiscard]] Ticks lateness_of_third_rack(const std::function<Ticks(const Peer&)>& of) const;
+  /// The lateness that more than two racks have reached, and if asked most of them.
+  [[nodiscard]] Ticks shared_lateness(const std::function<Ticks(const Peer&)>& of,
+                                      bool needs_most) const;
   void review_site();
   [[nodiscard]] Darkness darkness_of(const std::string& rack) const;
   [[nodiscard]] Ticks silence_limit(const Peer& peer) const;

@@ -30,7 +30,7 @@ inline constexpr Ticks silence_ticks = ticks(550ms);
 /// The same without the slack, if its rack has gone quiet with it.
 inline constexpr Ticks rack_silence_ticks = ticks(450ms);
 /// The same if its machine still acknowledges packets. A frozen node is replaced within 3 s.
-inline constexpr Ticks hang_ticks = ticks(2400ms);
+inline constexpr Ticks hang_ticks = ticks(2500ms);
 
 /// A wait grows by this many times the lateness that has been seen.
 inline constexpr Ticks patience_per_lateness = 4;

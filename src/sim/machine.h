@@ -43,6 +43,11 @@ class Machine {
     return *program;
   }
 
+  /// Its kernel stands still too, as when a hypervisor gives it no CPU.
+  void stall(Duration duration) {
+    loop().pause(duration);
+    world_.fabric.stall(host_, world_.clock.now() + duration);
+  }
   /// As SIGKILL: links close, and unsynced writes stay in the cache.
   void kill();
   /// Links go quiet, and unsynced writes are torn or lost.

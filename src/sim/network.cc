@@ -159,6 +159,10 @@ void Fabric::End::carry_later(Duration delay) {
 }
 
 void Fabric::End::carry() {
+  if (const auto stall = fabric.stalls_.find(route.second);
+      stall != fabric.stalls_.end() && stall->second > fabric.clock_.now()) {
+    return carry_later(stall->second - fabric.clock_.now());
+  }
   if (fabric.is_open(route)) {
     retry = first_retry;
     for (; !in_flight.empty(); in_flight.pop_front()) {
@@ -260,6 +264,7 @@ Duration Fabric::draw_latency(const Route& route) {
 std::unique_ptr<io::Link> Network::dial(const io::Address& to, std::string_view service) {
   auto end = std::make_shared<Fabric::End>(fabric_, Fabric::Route{host_, to.host});
   end->dialled_port = to.port;
+  ++fabric_.dials_;
   end->send(Segment::Kind::open, service);
   return std::make_unique<Fabric::Link>(std::move(end), loop_);
 }

@@ -30,9 +30,12 @@ class Fabric {
   void isolate(const std::string& host) { isolated_.insert(host); }
   void heal();
   void set_power(const std::string& host, bool on);
+  /// Until then, what is sent to that host waits in its queues, and is not acknowledged.
+  void stall(const std::string& host, Instant until) { stalls_[host] = until; }
 
   [[nodiscard]] std::uint64_t bytes_sent() const { return bytes_sent_; }
   [[nodiscard]] std::uint64_t messages_sent() const { return messages_sent_; }
+  [[nodiscard]] std::uint64_t dials() const { return dials_; }
 
   /// A packet is all that a link is given at one instant, however large. Real links gather a turn's
   /// messages in the same way.
@@ -61,10 +64,12 @@ class Fabric {
   std::set<Route> refusals_;
   std::set<std::string> isolated_;
   std::set<std::string> unpowered_;
+  std::map<std::string, Instant> stalls_;
   std::map<io::Address, Port*> ports_;
   std::uint16_t next_free_port_ = 32768;
   std::uint64_t bytes_sent_ = 0;
   std::uint64_t messages_sent_ = 0;
+  std::uint64_t dials_ = 0;
   Traffic between_hosts_;
   Traffic within_hosts_;
 };

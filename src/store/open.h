@@ -15,8 +15,6 @@ struct Options {
   NodeId self;
   /// Where each node of the site listens, this one included.
   std::map<NodeId, io::Address> nodes;
-  /// The name of this node's rack.
-  std::string rack = {};
   /// The size of a file of the write-ahead log.
   std::uint64_t log_file_bytes = 4 << 20;
   /// No log is written afresh in a batch that would then pass this. A frame holds under 2 GiB, and
@@ -46,6 +44,8 @@ struct Options {
   BuildBlob build_blob = {};
   /// Whether `open` may read on threads of its own while it decodes. A simulated disk allows none.
   bool reads_ahead = false;
+  /// The name of this node's rack.
+  std::string rack = {};
 };
 
 /// Reads the replicas on `disk`, which the store has to itself, and starts serving them on `port`.

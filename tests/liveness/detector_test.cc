@@ -35,15 +35,19 @@ class Detection : public ::testing::Test {
 
   void run_for(Duration duration) {
     for (Ticks left = ticks(duration); left > 0; --left) {
-      for (std::uint64_t number = 0; number < peer_count; ++number) {
-        if (states[number].first == State::prompt) detector.on_heard(NodeId{number});
-      }
+      hear_prompt_peers();
       ++now;
       for (const auto [node, kind] : detector.tick([&](NodeId peer) { return waited(peer); })) {
         found.emplace(node.value(), kind);
         if (kind == Kind::question) detector.on_asked(node);
         if (kind == Kind::silent) detector.on_hang_up(node);
       }
+    }
+    hear_prompt_peers();
+  }
+  void hear_prompt_peers() {
+    for (std::uint64_t number = 0; number < peer_count; ++number) {
+      if (states[number].first == State::prompt) detector.on_heard(NodeId{number});
     }
   }
   Duration waited(NodeId node) {
@@ -91,7 +95,7 @@ TEST_F(Detection, AFrozenNodeGetsLongerAndCostsNoRehearsalMeanwhile) {
   set({0}, State::frozen);
   run_for(2s);
   EXPECT_FALSE(found.contains({0, Kind::overdue}));
-  EXPECT_EQ(time_until_silent(0), 400ms);
+  EXPECT_EQ(time_until_silent(0), 500ms);
 }
 
 TEST_F(Detection, AFrozenNodeThatLosesPowerIsSilentSoonAfter) {

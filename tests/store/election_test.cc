@@ -14,7 +14,7 @@ TEST_F(Election, TheHomeOwnsANewShard) {
 TEST_F(Election, AStallOfAnyThreeNodesCausesNoFailover) {
   for (std::size_t round = 0; round < 40; ++round) {
     for (std::size_t node = 0; node < 4; ++node) {
-      if (node != round % 4) site.machine(node).loop().pause(300ms);
+      if (node != round % 4) site.machine(node).stall(300ms);
     }
     site.run_for(1007ms);
   }
@@ -49,7 +49,7 @@ TEST_F(Election, ThePlannedSuccessorTakesOverFromASilentOwner) {
 TEST_F(Election, OnlyTheSuccessorExpectsToSucceedAnOverdueOwner) {
   site.run_for(2s);
 
-  site.machine(0).loop().pause(300ms);
+  site.machine(0).stall(300ms);
   site.run_for(1s);
 
   EXPECT_THAT(site.node(1).successions, ::testing::ElementsAre(true, false));

@@ -179,7 +179,7 @@ TEST_F(Quarantining, ItHoldsOneRacksWorthAndFurtherFlappingNodesStopNothing) {
 TEST_F(Quarantining, DropOutsThatNoSurveyMeetsCountIfTheyCostTheNodeItsShards) {
   make_site(5, 5);
 
-  repeat(30s, [&] { site->machine(1).loop().pause(900ms); });
+  repeat(30s, [&] { site->machine(1).stall(900ms); });
 
   ASSERT_TRUE(is_any_quarantined_within(130s));
   EXPECT_THAT(site->quarantined(), ElementsAre(Pair(NodeId{1}, FLAPPING)));

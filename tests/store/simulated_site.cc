@@ -183,6 +183,7 @@ Options SimulatedSite::options_of(std::size_t node) const {
                   .is_old_copy = old_copies.contains(node),
                   .is_hot_copy = hot_copies.contains(node),
                   .may_join = may_join};
+  if (shape_.racks > 0) options.rack = std::to_string(node % shape_.racks);
   options.build_blob = [](std::span<const BlobPart> origins,
                           const ReadParts& read) -> Result<Bytes> {
     std::string bytes;

@@ -108,6 +108,8 @@ class SimulatedSite {
     /// In files of the log.
     std::uint64_t reserve = 4;
     std::uint64_t rewrite_bytes_max = Options{}.rewrite_bytes_max;
+    /// Node N is in rack N modulo this. With 0, no node knows its rack.
+    std::size_t racks = 0;
   };
 
   /// Starts the nodes.
