@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/back_off.h"
 #include "calls/channel.h"
 
 namespace perdure::process {
@@ -12,7 +11,11 @@ namespace {
 constexpr Duration stall = 100ms;
 /// How often an account is brought up to date, so that it misses no long spell.
 constexpr Duration charge_every = 1s;
-constexpr Duration overdue_check_every = 50ms;
+/// The longest that news which ends a grace may go unnoticed.
+constexpr Duration news_delay_max = 500ms;
+/// A survey takes in every call, so the next waits this long for each. That keeps a slow node from
+/// making itself slower.
+constexpr Duration rest_for_each_call = 100us;
 /// A server may be this long between two signs of life.
 constexpr Duration sign_gap_max = 2s;
 /// A server that no names replica answers tells the nodes so within this long of its launch.
@@ -40,7 +43,9 @@ void Timeouts::check() {
   if (survey.now - timer_.due() > stall) return timer_.set(survey.now + stall);
 
   Instant next = Instant::max();
+  Duration rest{};
   for (Call& call : table_.unanswered()) {
+    rest += rest_for_each_call;
     if (!call.count || call.stage == Call::Stage::answered) continue;
     if (const std::optional<Instant> again = review(call, survey)) {
       next = std::min(next, *again);
@@ -51,7 +56,8 @@ void Timeouts::check() {
     }
   }
   // An allowance may be far shorter than the delay that it is waiting out.
-  if (next != Instant::max()) timer_.set(std::max(next, survey.now + 1ms));
+  if (next != Instant::max())
+    timer_.set(std::max(next, survey.now + std::max<Duration>(rest, 1ms)));
 }
 
 std::optional<Instant> Timeouts::review(Call& call, Survey& survey) const {
@@ -62,8 +68,13 @@ std::optional<Instant> Timeouts::review(Call& call, Survey& survey) const {
     const bool is_due_fixed = !has_server || (call.may_wait() && call.is_in_outbox());
     return is_due_fixed ? due : std::min(due, now + charge_every);
   }
-  if (!has_server || !is_put_off(call, due, survey)) return std::nullopt;
-  return now + back_off(now - due, 1ms, overdue_check_every);
+  if (!has_server) return std::nullopt;
+  const Instant until = put_off_until(call, due, survey);
+  if (until <= now) return std::nullopt;
+  // A call that waits by its nature is usually put off only for the answer to one ping.
+  const bool is_routine = call.may_wait() || seeks_message(call);
+  const Duration pause = std::max((now - due) / 4, is_routine ? Duration{} : call.allowance / 16);
+  return std::min(until, now + std::min(pause, news_delay_max));
 }
 
 Instant Timeouts::charge(Call& call, Survey& survey) const {
@@ -97,7 +108,7 @@ Instant Timeouts::charge(Call& call, Survey& survey) const {
   return since + call.allowance - spent;
 }
 
-bool Timeouts::is_put_off(const Call& call, Instant due, Survey& survey) const {
+Instant Timeouts::put_off_until(const Call& call, Instant due, Survey& survey) const {
   const Instant now = survey.now;
   const ServerState& server = state_of(call, survey);
   calls::Channel& channel = call.route->channel;
@@ -105,9 +116,11 @@ bool Timeouts::is_put_off(const Call& call, Instant due, Survey& survey) const {
 
   // A take is followed by its cancel, and a dequeue is several calls. They share their graces.
   Instant first_due = due;
+  Instant latest = Instant::max();
   if (seeks_message(call)) {
     first_due = std::min(due, channel.overdue_since_served());
-    if (now >= first_due + grace) return false;
+    latest = first_due + grace;
+    if (now >= latest) return now;
   }
 
   const Lane* lane = lane_of(call, survey);
@@ -118,22 +131,26 @@ bool Timeouts::is_put_off(const Call& call, Instant due, Survey& survey) const {
   const bool has_no_room = server.refused_at > sent_at;
   if (has_nothing || has_no_room) {
     // Another may have taken its place since it said so.
-    if (!is_replicated || channel.has_answered_since(due)) return false;
+    if (!is_replicated || channel.has_answered_since(due)) return now;
   } else if (!server.is_down) {
     const Instant sign_of_life =
         std::max(server.rebuilt_at, is_queueing(call, survey) ? server.served_at : Instant{});
-    if (now < sign_of_life + std::min(call.allowance, sign_gap_max)) return true;
+    const Instant next_sign = sign_of_life + std::min(call.allowance, sign_gap_max);
+    if (now < next_sign) return std::min(latest, next_sign);
   }
 
-  if (server.is_said_down) return false;
+  if (server.is_said_down) return now;
   const Instant news_due = std::min(first_due, call.count->started + call.allowance);
-  if (server.may_have_restarted && now < news_due + news_wait_max) return true;
+  if (server.may_have_restarted && now < news_due + news_wait_max) {
+    return std::min(latest, news_due + news_wait_max);
+  }
   const bool has_spoken = channel.heard_at() > std::max(sent_at, call.count->started);
   const bool is_only_slow = channel.is_behind() && (is_replicated || has_spoken);
   const bool may_fail_over =
       is_replicated && !(channel.has_answered_since(due) && channel.is_in_touch());
-  return (is_only_slow || may_fail_over) &&
-         now < channel.overdue_since_sign(std::max(server.rebuilt_at, server.served_at)) + grace;
+  if (!is_only_slow && !may_fail_over) return now;
+  const Instant last_sign = std::max(server.rebuilt_at, server.served_at);
+  return std::min(latest, channel.overdue_since_sign(last_sign) + grace);
 }
 
 const Timeouts::ServerState& Timeouts::state_of(const Call& call, Survey& survey) const {

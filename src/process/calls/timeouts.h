@@ -57,8 +57,9 @@ class Timeouts {
   [[nodiscard]] std::optional<Instant> review(Call& call, Survey& survey) const;
   /// Brings its account up to date, and returns when its allowance is spent.
   [[nodiscard]] Instant charge(Call& call, Survey& survey) const;
-  /// Whether a call to a server waits on, although its allowance was spent at `due`.
-  [[nodiscard]] bool is_put_off(const Call& call, Instant due, Survey& survey) const;
+  /// Until when a call to a server waits on if no news comes, although its allowance was spent at
+  /// `due`. That is past if it does not.
+  [[nodiscard]] Instant put_off_until(const Call& call, Instant due, Survey& survey) const;
   [[nodiscard]] const ServerState& state_of(const Call& call, Survey& survey) const;
   [[nodiscard]] Lanes lanes() const;
   /// The lane whose calls this one is among, or waits behind. Null if there is none.
