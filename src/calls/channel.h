@@ -11,6 +11,7 @@
 #include "io/multiplexer.h"
 #include "io/network.h"
 #include "io/timer.h"
+#include "liveness/backoff.h"
 #include "names/names.pb.h"
 
 namespace perdure::calls {
@@ -78,6 +79,9 @@ class Channel {
   void keep_ticking();
   void tick();
   void test_link();
+  [[nodiscard]] Duration extra_patience() const;
+  /// The server's machine acknowledges what it is sent, so a new link or path would be no faster.
+  [[nodiscard]] bool is_only_slow() const;
   void ping();
   /// Before it is marked as unreachable or silent.
   void note_trouble();
@@ -132,7 +136,7 @@ class Channel {
   /// The server was seen to run, so until then a wait for it is not its fault.
   Instant excused_until_;
   /// Before the next dial, if this link fails.
-  Duration back_off_{};
+  liveness::Backoff backoff_;
   /// Runs only while a reply is awaited.
   io::Timer tick_{loop_, [this] { tick(); }};
   io::Timer settle_timer_{loop_, [this] { on_settle_timer(); }};

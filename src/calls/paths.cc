@@ -8,13 +8,12 @@
 #include "calls/protocol.h"
 #include "calls/relay.h"
 #include "calls/relay.pb.h"
+#include "liveness/timing.h"
 
 namespace perdure::calls {
 namespace {
 
 constexpr Duration tick_period = 100ms;
-/// Longer than a hiccup, which must change nothing.
-constexpr Duration silence_min = 400ms;
 /// A doubt that is not repeated for this long has ended with its calls.
 constexpr Duration doubt_life = 3s;
 constexpr Duration trial_gap = 1s;
@@ -86,7 +85,7 @@ void Paths::doubt(const Server& server, bool is_connected) {
   const auto known = std::ranges::find(host.silent_, server.name, &Server::name);
   (known == host.silent_.end() ? host.silent_.emplace_back() : *known) = server;
   if (std::ranges::count(troubled_, &host) == 0) troubled_.push_back(&host);
-  tick_.set_by(host.doubted_at_ + silence_min);
+  tick_.set_by(host.doubted_at_ + liveness::acknowledgement_wait);
 }
 
 std::size_t Paths::relayed_hosts() const {
@@ -123,9 +122,10 @@ std::vector<io::Address> Paths::choose_relays() {
 
 bool Paths::begin_trial() {
   const Instant now = loop_.now();
+  const Duration patience = liveness::acknowledgement_wait + extra_patience();
   Host* host = nullptr;
   for (Host* each : troubled_) {
-    if (each->silent_.empty() || each->is_on_trial_ || now < each->doubted_since_ + silence_min) {
+    if (each->silent_.empty() || each->is_on_trial_ || now < each->doubted_since_ + patience) {
       continue;
     }
     if (host == nullptr || each->tried_at_ < host->tried_at_) host = each;

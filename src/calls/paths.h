@@ -89,6 +89,15 @@ class Paths {
   /// of these methods.
   void watch(std::function<void(const Host&)> on_change) { on_change_ = std::move(on_change); }
 
+  /// `extra_patience` is as in the node's liveness::Detector, and must outlive the result.
+  [[nodiscard]] Hold consult(std::function<Duration()> extra_patience) {
+    extra_patience_ = std::move(extra_patience);
+    return Hold([this] { extra_patience_ = nullptr; });
+  }
+  [[nodiscard]] Duration extra_patience() const {
+    return extra_patience_ ? extra_patience_() : Duration{};
+  }
+
   [[nodiscard]] Host& to(const std::string& host) { return hosts_[host]; }
   /// To its calls service, by the present path.
   [[nodiscard]] std::unique_ptr<io::Link> dial(const Server& server);
@@ -133,6 +142,7 @@ class Paths {
   io::Network& network_;
   io::Tunnels& tunnels_;
   std::function<void(const Host&)> on_change_;
+  std::function<Duration()> extra_patience_;
   /// The nodes of each rack that may relay.
   std::vector<std::vector<io::Address>> racks_;
   std::map<std::string, Host> hosts_;

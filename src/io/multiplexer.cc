@@ -17,8 +17,8 @@ constexpr std::size_t piece_bytes_max = 64 << 10;
 constexpr std::size_t backlog_bytes_max = 256 << 10;
 /// The most that all of its streams keep. Senders that mind their backlogs come nowhere near it.
 constexpr std::size_t unsent_bytes_max = 256 << 20;
-/// A trunk that has gone unanswered for this long gets no new stream. After an outage, TCP may wait
-/// for seconds before it tries an old connection again.
+/// A trunk gets no new stream once it has gone unanswered for this long, by the far machine too.
+/// After an outage, TCP may wait for seconds before it tries an old connection again.
 constexpr Duration silence_max = 1s;
 
 template <typename Number>
@@ -68,7 +68,8 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
 
   [[nodiscard]] bool takes_streams() const {
     return !has_ended_ && last_number_ < UINT32_MAX &&
-           (!unanswered_since_ || loop_.turn_time() - *unanswered_since_ < silence_max);
+           (!unanswered_since_ || loop_.turn_time() - *unanswered_since_ < silence_max ||
+            link_->unacknowledged_for() < silence_max);
   }
 
   std::unique_ptr<Link> open(std::uint16_t port, std::string_view service) {

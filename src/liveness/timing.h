@@ -47,6 +47,8 @@ inline constexpr Ticks outage_ticks = ticks(5s);
 /// A site is calm while no third rack is later than this.
 inline constexpr Ticks calm_lateness_ticks_max = ticks(100ms);
 
+/// A kernel that runs acknowledges a packet within this long.
+inline constexpr Duration acknowledgement_delay_max = 100ms;
 /// A machine that has power acknowledges a packet within this long, even after a hiccup.
 inline constexpr Duration acknowledgement_wait = 400ms;
 
