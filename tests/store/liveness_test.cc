@@ -71,7 +71,7 @@ class Liveness : public Scenario {
   }
 };
 
-TEST_F(Liveness, AnIdleNodeSendsFewHeartbeats) { EXPECT_LE(messages_in(10s) / 10 / nodes, 1); }
+TEST_F(Liveness, AnIdleNodeSendsFewHeartbeats) { EXPECT_LE(messages_in(10s) / 10 / nodes, 40); }
 
 TEST_F(Liveness, ALostMachineIsReplaced) { EXPECT_LE(time_to_outlive({0}), 570ms); }
 

@@ -18,11 +18,12 @@ bool are_spares_needed(const Roster& roster) {
   return weight >= 2;
 }
 
+// A spare need not be fit: copying the shard to a slow disk can hold up its log for seconds.
 bool SpareWatch::awaits_spares() const {
   const auto will_count = [&](NodeId node) {
     const Report* report = roster_.find(node);
     return report != nullptr &&
-           (is_spare(log_.config(), node) ? !report->is_dormant && report->fit : report->proven);
+           (is_spare(log_.config(), node) ? !report->is_dormant : report->proven);
   };
   return needs_spares_ &&
          std::ranges::all_of(deciding_sets(log_.config()),

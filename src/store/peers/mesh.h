@@ -142,6 +142,7 @@ class Mesh {
     /// As in wire::Hello.
     std::uint64_t session = 0;
     Moment link_opened = 0;
+    Moment link_chosen = 0;
     Ticks next_dial = 0;
     liveness::Backoff backoff;
   };
