@@ -91,7 +91,7 @@ class Mesh {
   }
   void send_room(NodeId to, std::uint64_t bytes);
 
-  /// The same, for what nobody waits for: it leaves with the next packet or heartbeat.
+  /// The same, for what nobody waits for: it leaves with the next packet, or within 100 ms.
   void send_later(NodeId to, wire::BlobNotice::Kind kind, BlobId id);
 
   /// Only these, and any that are met later, are to notice this node's silence soon.
