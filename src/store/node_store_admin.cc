@@ -170,6 +170,7 @@ void NodeStore::describe_node(AdminReply& reply) const {
   *reply.mutable_disk() = room_.status();
   *reply.mutable_delays() = delay_meter_.delays();
   reply.set_recovering(context_.owner.is_recovering());
+  reply.set_is_troubled(!is_calm());
   exclusions_.describe(reply);
   for (const NodeId node : mesh_.other_nodes()) {
     if (mesh_.connected(node)) reply.add_peers(node.value());

@@ -28,6 +28,7 @@ class BusyServer : public ::testing::Test, private io::Network {
     explicit Link(BusyServer& server) : server(server) {}
     void start(Events given) override { events = std::move(given); }
     void send(std::string_view) override {
+      if (server.is_frozen) return;
       reply = server.loop.after(1ms, [this] {
         ToClient message;
         message.set_worked(server.worked);
@@ -44,6 +45,7 @@ class BusyServer : public ::testing::Test, private io::Network {
       std::exchange(events, {}).on_message(message.SerializeAsString());
     }
     [[nodiscard]] std::size_t backlog_bytes() const override { return 0; }
+    [[nodiscard]] Duration unacknowledged_for() const override { return server.unacknowledged; }
 
     BusyServer& server;
     Events events;
@@ -63,6 +65,8 @@ class BusyServer : public ::testing::Test, private io::Network {
   std::uint64_t worked = 0;
   bool is_full = false;
   bool answers_another = false;
+  bool is_frozen = false;
+  Duration unacknowledged = Duration::max();
   int refusals = 0;
   Channel channel{loop, *this, "server"};
   Caller caller;
@@ -92,6 +96,21 @@ TEST_F(BusyServer, AFullOneIsDialledSeldomUnlessItAnswersOtherCalls) {
   clock.run_for(3s);
 
   EXPECT_GT(refusals, 20);
+}
+
+TEST_F(BusyServer, OneThatFreezesKeepsItsLinkForAsLongAsItsMachineAnswers) {
+  clock.run_for(100ms);
+  is_frozen = true;
+  unacknowledged = {};
+  clock.run_for(10s);
+  EXPECT_EQ(channel.lost_at(), Instant{});
+  EXPECT_TRUE(channel.is_down());
+  EXPECT_NE(channel.trouble(), "");
+
+  unacknowledged = 1s;
+  clock.run_for(1s);
+
+  EXPECT_NE(channel.lost_at(), Instant{});
 }
 
 }  // namespace

@@ -20,11 +20,15 @@ class UnconnectedClient final : public calls::Client, private io::Network {
     return channels_.try_emplace(server, loop_, network, server).first->second;
   }
   void prepare(const std::string&) override {}
-  ServerState state_of(const std::string&) const override { return state; }
+  ServerState state_of(const std::string&) const override {
+    ++looks;
+    return state;
+  }
   calls::Sighting last_seen(const std::string&) const override { return {}; }
   void recall(const std::string&, const calls::Sighting&) override {}
 
   ServerState state{.volume = "volume"};
+  mutable int looks = 0;
   /// Those of the last link to each port.
   std::map<std::uint16_t, io::Link::Events> links;
 

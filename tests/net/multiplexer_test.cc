@@ -169,6 +169,17 @@ TEST_F(SimulatedMultiplexer, AnIdleTrunkTakesNewStreamsButAnUnansweredOneDoesNot
   EXPECT_THAT(after_outage.heard, ElementsAre("a3"));
 }
 
+TEST_F(SimulatedMultiplexer, SoDoesOneToAProcessThatIsOnlySlow) {
+  exchange();
+  far.loop().pause(5s);
+  exchange();
+  world.clock.run_for(3s);
+
+  const Caller meanwhile(dialler, process, a);
+
+  EXPECT_EQ(dialler.dials, 1);
+}
+
 TEST_F(SimulatedMultiplexer, AMalformedMessageEndsItsTrunkAndNoOther) {
   using namespace std::string_view_literals;
   for (const std::string_view bytes : {""sv, "\1\0\0\0"sv, "\1\0\0\0\0x"sv, "\0\0\0\0\0xxy"sv}) {

@@ -62,6 +62,17 @@ TEST_F(DialledSocket, NorOnceItHasBeenGivenUp) {
   EXPECT_LT(close_and_receive(), sent);
 }
 
+TEST_F(DialledSocket, IsOwedNothingByAPeerThatOnlyReadsNothing) {
+  send_more_than_is_read();
+  while (unacknowledged_for(caller) > Duration{}) ::poll(nullptr, 0, 1);
+
+  callee = {};
+  await(caller, POLLIN);
+
+  EXPECT_EQ(unacknowledged_for(caller), Duration::max());
+  EXPECT_EQ(unacknowledged_for(Fd()), Duration::max());
+}
+
 TEST_F(DialledSocket, HasNoTimeLimitOnlyWhileBytesWaitForAPeerThatAnswers) {
   const auto limit_ms = [&] {
     int ms = -1;

@@ -278,6 +278,18 @@ TEST_F(ReplicatedTimeouts, ATakeEndsOnceItsServerHasShownThatItStillHasNothing) 
   EXPECT_THAT(expired, ElementsAre(take));
 }
 
+TEST_F(ReplicatedTimeouts, OverdueCallsAreSeldomLookedAtAndStillEndWithTheirGrace) {
+  start(PERDURE_OP_APPEND);
+  end_server();
+  clock.run_for(31900ms);
+  EXPECT_THAT(expired, IsEmpty());
+  EXPECT_LT(client.looks, 80);
+
+  clock.run_for(150ms);
+
+  EXPECT_EQ(expired.size(), 1);
+}
+
 class FrozenNode : public CallTimeouts, public ::testing::WithParamInterface<int> {};
 
 TEST_P(FrozenNode, UsesNoneOfAnAllowance) {

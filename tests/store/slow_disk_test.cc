@@ -152,17 +152,37 @@ TEST_F(SlowDisk, ThatIsCatchingUpStillTakesItsOwnCheckpoints) {
   EXPECT_LT(status(3).head_index(), status(0).head_index());
 }
 
-TEST_F(SlowDisk, IsSharedEquallyByOwnersThatBeginAtDifferentTimes) {
-  site.machine(3).set_disk_speed(8 * mib);
-  put(0, 50 * mib);
-  site.run_for(2s);
-  put(1, 30 * mib);
-  site.run_for(3s);
-  const std::array before{saved(0), saved(1)};
+// The shares of one run depend on how the owners' bursts happen to fall, so it adds up four.
+TEST(SlowDisks, AreSharedEquallyByOwnersThatBeginAtDifferentTimes) {
+  struct Trial final : SlowDisk {
+    void TestBody() override {
+      SetUp();
+      site.run_for(head_start);
+      site.machine(3).set_disk_speed(8 * mib);
+      put(0, 50 * mib);
+      site.run_for(2s);
+      put(1, 30 * mib);
+      site.run_for(3s);
+      const std::array before{saved(0), saved(1)};
+      site.run_for(3s);
+      shares = {saved(0) - before[0], saved(1) - before[1]};
+      TearDown();
+    }
+    Duration head_start{};
+    std::array<std::uint64_t, 2> shares{};
+  };
+  std::uint64_t earlier = 0;
+  std::uint64_t later = 0;
 
-  site.run_for(3s);
+  for (int round = 0; round < 4; ++round) {
+    Trial trial;
+    trial.head_start = round * 1013ms;
+    trial.TestBody();
+    earlier += trial.shares[0];
+    later += trial.shares[1];
+  }
 
-  EXPECT_NEAR(1.0 * (saved(1) - before[1]) / (saved(0) - before[0]), 1, 0.3);
+  EXPECT_NEAR(1.0 * later / earlier, 1, 0.3);
 }
 
 TEST_F(SlowDisk, IsSharedInFavourOfTheOwnerWhoseCheckpointsAreLater) {
