@@ -10,6 +10,8 @@ namespace {
 
 /// A site outlives the loss of this many racks.
 constexpr std::size_t lost_racks_max = 2;
+/// One shard's other members and spares. If most of so few are quiet, they may well be dead.
+constexpr std::size_t few_peers = 5;
 /// A handshake takes about this many round trips.
 constexpr Ticks handshake_round_trips = 4;
 /// Successors get ready this long before a peer is silent.
@@ -160,8 +162,7 @@ Ticks Detector::shared_lateness(const std::function<Ticks(const Peer&)>& of,
 void Detector::review_site() {
   const auto patience = [&](auto past, auto present) {
     const Ticks learned = patience_for(shared_lateness(past, false), site_patience_ticks_max);
-    // If three peers are all that it has, their silence is a partition as likely as not.
-    if (peers_.size() <= lost_racks_max + 1) return learned;
+    if (peers_.size() <= few_peers) return learned;
     // Peers that have yet to come back may be dead, and they are if most others are prompt.
     const auto past_or_present = [&](const Peer& peer) {
       return std::max(past(peer), peer.has_link ? beyond(present(peer), late_ticks) : 0);
