@@ -13,8 +13,8 @@ constexpr Duration stall = 100ms;
 constexpr Duration charge_every = 1s;
 /// The longest that news which ends a grace may go unnoticed.
 constexpr Duration news_delay_max = 500ms;
-/// A survey takes in every call, so the next waits this long for each. That keeps a slow node from
-/// making itself slower.
+/// A survey takes in every call. So while any is overdue, the next waits this long for each, which
+/// keeps a slow node from making itself slower.
 constexpr Duration rest_for_each_call = 100us;
 /// A server may be this long between two signs of life.
 constexpr Duration sign_gap_max = 2s;
@@ -56,8 +56,8 @@ void Timeouts::check() {
     }
   }
   // An allowance may be far shorter than the delay that it is waiting out.
-  if (next != Instant::max())
-    timer_.set(std::max(next, survey.now + std::max<Duration>(rest, 1ms)));
+  const Duration pause = std::max<Duration>(1ms, survey.has_put_off ? rest : Duration{});
+  if (next != Instant::max()) timer_.set(std::max(next, survey.now + pause));
 }
 
 std::optional<Instant> Timeouts::review(Call& call, Survey& survey) const {
@@ -71,6 +71,7 @@ std::optional<Instant> Timeouts::review(Call& call, Survey& survey) const {
   if (!has_server) return std::nullopt;
   const Instant until = put_off_until(call, due, survey);
   if (until <= now) return std::nullopt;
+  survey.has_put_off = true;
   // A call that waits by its nature is usually put off only for the answer to one ping.
   const bool is_routine = call.may_wait() || seeks_message(call);
   const Duration pause = std::max((now - due) / 4, is_routine ? Duration{} : call.allowance / 16);

@@ -50,6 +50,7 @@ class Timeouts {
     Instant now;
     std::optional<Lanes> lanes;
     std::map<const KnownServer*, ServerState> servers;
+    bool has_put_off = false;
   };
 
   void check();
