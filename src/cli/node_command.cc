@@ -61,7 +61,8 @@ node::Options options_of(const site::PartContext& context, site::Vintage vintage
                      .free_on_host = site::free_memory_of_host},
           .paths = paths,
           .launcher = serving::make_child_launcher(context, site_text),
-          .controls = {.run = [&loop] { loop.run(); }, .stop = [&loop] { loop.stop(); }}};
+          .controls = {.run = [&loop] { loop.run(); }, .stop = [&loop] { loop.stop(); }},
+          .rack = part.machine->rack};
 }
 
 void set_relays(calls::Paths& paths, const site::Site& site, const site::Part& self) {

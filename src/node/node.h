@@ -63,6 +63,8 @@ struct Options {
   /// Of the loop, so that other threads can run it.
   io::LoopLock::Controls controls;
   std::optional<StandIns> stand_ins = {};
+  /// As in store::Options.
+  std::string rack = {};
 };
 
 /// A machine's runtime. It only wires the store, the call client and the processes together: when
@@ -133,6 +135,8 @@ class Node final : public store::Owner {
   names::Subscriber* table_ = nullptr;
   std::unique_ptr<io::Disk> disk_;
   std::unique_ptr<store::Store> store_;
+  /// The paths to servers ask the store's failure detector.
+  Hold paths_consult_;
   std::optional<ShardWatch> shard_watch_;
   std::unique_ptr<image::LazyFile::Pool> lazy_files_;
   std::optional<process::Pins> pins_;
