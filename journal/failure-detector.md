@@ -48,7 +48,7 @@ These are simulated, in `tests/store/liveness_test.cc` with 30 nodes in ten rack
 | A peer's past | Stalls of 350, 600, 400, 1,200 and 2,000 ms in turn cause no failover | Its real loss is noticed up to 2 s later for 30 s |
 | Late racks | Stalls of the whole network for 1.5 and 4 s cause no failover | A node that is cut off resigns up to 2 s later |
 | A dark rack | All its shards have new owners within 470 ms, against 570 for one machine | None seen |
-| Watchers | Five idle nodes send 1,069 packets in 6 s, not 1,648. Of 30, each sends 36 messages a second | A report and a question to each peer whenever an owner is late. Nothing changes under load |
+| Watchers | Five idle nodes send 913 packets in 6 s, not 1,480. Of 30, each sends 36 messages a second | A report and a question to each peer whenever an owner is late. Nothing changes under load |
 | One dial | A frozen node is not dialled again for 15 s, where each peer dialled every 400 ms | |
 | Overdue calls | Under 80 looks at a call in its grace of 30 s, where polling every 50 ms took over 600 | News that ends a grace early is noticed up to 500 ms later |
 

@@ -36,9 +36,9 @@ struct Costs {
 // clang-format off
 //                           store      store copy                      local    node  server
 //                    calls  syncs      bytes sync  packets     bytes packets   wakes   wakes   jobs
-constexpr Costs idle {    0,    99,     56320,   9,    1480,    58066,     25,   1434,    100,   256};
-constexpr Costs light{ 2152,  6873,  18007552,  41,   14843,  3842375,   2192,  35191,   6634,  7277};
-constexpr Costs heavy{20868, 32074, 180768256, 111,   80451, 34736847,  26121, 221616,  54543, 32442};
+constexpr Costs idle {    0,    72,     36864,   9,     913,    52141,     24,   1398,    100,   234};
+constexpr Costs light{ 2151,  6851,  18001920,  42,   14814,  3837993,   2193,  35141,   6634,  7265};
+constexpr Costs heavy{20872, 32106, 180865024, 111,   80414, 34739846,  26124, 221413,  54662, 32438};
 // clang-format on
 
 using Row = std::array<std::uint64_t, sizeof(Costs) / sizeof(std::uint64_t)>;
