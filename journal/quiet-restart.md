@@ -1,0 +1,56 @@
+# A restart that waits for less, and floods nothing
+
+## Problem
+
+In release 0.3.1, 300 lightly loaded nodes were back 1.94 s after a power cut, and restores waited for elections that ended up to 1.55 s after the launch.
+Each node's work also grew with the site. At 20, 40 and 80 nodes it read 5,400, 12,600 and 36,500 beacon signals, and borrowed 4,500, 8,700 and 26,200 names.
+With ordinary threads carrying the packets, 40 nodes on five cores were not back in 22 s.
+
+## Changes
+
+| Change | Gain by itself | Cost |
+|---|---|---|
+| A node rehearses the shards that it last owned | In a prototype, with peers 0.5 s late, 2.02 and 1.71 s became 1.36 and 1.21. None with prompt peers | A node that returns to a running site may restore for a quarter of a second in vain, if it hears of no new owner within 30 ms |
+| Replicated servers signal only when a start goes badly, and nodes pass on only what a caller may need | In the simulator an ordinary restart has no signal. A prototype took 80 nodes from 11.1 to 9.8 s | See below |
+| Nodes ask each other for single names, compare digests, and follow changes in place of polling | With no replica, three nodes with 300 names send 1.4 tables' worth in 30 s, all of it heartbeats and dials. A prototype gave 8.2 s | A restarted node takes 10 s, not 1.4, to find a replicated server that a restarted replica cannot hear |
+| Standbys open late, and one shard at a time | Their 90 core-ms a node leave the restart. A prototype gave 8.3 s | For 1 to 10 s a failover must first open its copy, a planned move is refused, and the log is not trimmed |
+| [A cheaper handshake](handshakes.md) | Four to five times less CPU for each | |
+
+The prototypes' figures are one run each. The finished changes were measured only together, with `tools/benchmark/restart.py` on a machine whose load was 90 to 130. So trust the counts more than the times.
+
+RESULTS
+
+## Who decides that a signal is needless
+
+**Wrong guess.** At first a replicated server stayed silent for 15 s, since callers wait 30 s for it anyway. Random faults in `tests/call_sim` then gave false timeouts in one seed of 60:
+after a long outage the callers have used that wait up. The server cannot know this, but a node can, because no caller waits longer than its node has run.
+So the server tells four nodes after a second, and a node that has run for under 15 s keeps that to itself.
+
+One gap is left. Calls can time out falsely for up to 15 s if a server returns from an outage of over 30 s, no replica admits it, and the four nodes that it tells have all just restarted while its callers' nodes have not.
+
+A node that has no replica, and too few other nodes to check its table against, gives its callers no entry. They could not know that the server is replicated, so the table now tells them to wait.
+
+`names-twice` and `late-servers` in `workloads/late.toml` fail P12 with replicated servers, with and without these changes. Their steps start a stopped server while the name service is away, and that command waits for it. They pass with `--pinned`.
+
+## What a restart still costs
+
+`perf` sampled four machines with 60 processes and four servers each, from the power's return until all were running.
+
+| Threads | Share after 40 s of load | After 14 s |
+|---|--:|--:|
+| Programs, three quarters of it in their own code | 43% | 40% |
+| The main threads of nodes, server hosts and the other parts | 26% | 27% |
+| Restores | 17% | 8% |
+| Pages that come on demand | under 1% | 12% |
+| etcd | 6% | 5% |
+| Opening the servers' copies | 3% | 2% |
+
+The shorter run took a quarter more CPU in all. Its processes were too young to have whole working sets on record, and by the amount filled they then fetched their whole heaps.
+In the main threads of that run, sending was the largest item, at 3% of the whole.
+
+## Not built
+
+- **Starting servers before restores.** Their host already loads with the node, and it and the threads that open their copies outrank programs. In the profile, copies were opened while the first restores ran.
+  A server cannot start before its shard's election, since only then is the end of its log known.
+- **A table that does not grow.** Each node still gets every server's entry from two replicas, twice in a restart, and dials each host that it calls. That is about 8,000 entries at 300 nodes, by arithmetic.
+- **Spawning without a copy of the node's descriptors.** All spawning was under 2% of the profile.
