@@ -25,6 +25,8 @@ struct Limits {
   std::size_t untrimmed_bytes_max = 64 << 20;
   /// But not those of a volume that has less of it.
   std::size_t fair_share_bytes = 1 << 20;
+  /// After a restart, so many shards' standbys are too few to be worth putting off.
+  int prompt_shards = 4;
 };
 
 /// A Worker that has no threads until it is first used.
@@ -62,7 +64,7 @@ struct Facilities {
   Signal signal;
   /// Whether this node's table of names is current, and lacks that one.
   std::function<bool(const std::string& name)> is_unbound;
-  OpeningTurns opening_turns{loop};
+  OpeningTurns opening_turns{loop, limits.prompt_shards};
   /// For copies that a server waits for, for the others, and for their digests.
   LazyWorker promoter{loop, "promote", 4};
   LazyWorker applier{loop, "apply", 2};

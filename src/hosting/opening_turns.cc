@@ -6,7 +6,7 @@ namespace perdure::hosting {
 
 Hold OpeningTurns::ask(Task on_turn) {
   const auto place = waiters_.insert(waiters_.end(), {loop_.now(), std::move(on_turn)});
-  if (!timer_.is_set()) timer_.set_after(wait_min);
+  if (!timer_.is_set()) timer_.set_after(prompt_turns_ > 0 ? 0s : wait_min);
   return Hold([this, place] { waiters_.erase(place); });
 }
 
@@ -15,7 +15,9 @@ void OpeningTurns::give_turn() {
       std::ranges::find_if(waiters_, [](const Waiter& each) { return each.on_turn != nullptr; });
   if (first == waiters_.end()) return;
   timer_.set_after(gap);
-  if (loop_.now() < first->since + (is_node_busy_() ? wait_max : wait_min)) return;
+  const Duration wait = is_node_busy_() ? wait_max : prompt_turns_ > 0 ? 0s : wait_min;
+  if (loop_.now() < first->since + wait) return;
+  if (prompt_turns_ > 0 && --prompt_turns_ > 0) timer_.set_after(0s);
   std::exchange(first->on_turn, nullptr)();
 }
 

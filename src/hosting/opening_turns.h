@@ -17,7 +17,8 @@ class OpeningTurns {
   static constexpr Duration wait_max = 10s;
   static constexpr Duration gap = 100ms;
 
-  explicit OpeningTurns(io::Loop& loop) : loop_(loop) {}
+  /// The first `prompt_turns` wait only while the node is busy.
+  OpeningTurns(io::Loop& loop, int prompt_turns) : loop_(loop), prompt_turns_(prompt_turns) {}
 
   /// While this holds, only those that have waited for `wait_max` get a turn.
   void yield_to(std::function<bool()> is_node_busy) { is_node_busy_ = std::move(is_node_busy); }
@@ -34,6 +35,7 @@ class OpeningTurns {
   void give_turn();
 
   io::Loop& loop_;
+  int prompt_turns_;
   std::function<bool()> is_node_busy_ = [] { return false; };
   std::list<Waiter> waiters_;
   io::Timer timer_{loop_, [this] { give_turn(); }};

@@ -11,7 +11,8 @@ using ::testing::ElementsAre;
 using volumes::CopyState;
 
 struct Asker {
-  explicit Asker(sim::Machine& machine) : loop(machine.loop()), turns(loop) {
+  explicit Asker(sim::Machine& machine, int prompt_turns = 0)
+      : loop(machine.loop()), turns(loop, prompt_turns) {
     turns.yield_to([this] { return is_busy; });
     for (Hold& place : places) place = turns.ask([this] { given.push_back(loop.now() - start); });
   }
@@ -38,6 +39,16 @@ TEST(OpeningTurns, TheyComeOneAtATimeOnceTheNodeIsNoLongerBusy) {
   world.clock.run_for(1s);
 
   EXPECT_THAT(asker.given, ElementsAre(about(3s), about(3100ms)));
+}
+
+TEST(OpeningTurns, TheFirstFewComeAtOnceOnAnIdleNode) {
+  sim::World world(1);
+  sim::Machine machine(world, "node");
+  auto& asker = machine.start<Asker>(2);
+  asker.is_busy = false;
+  world.clock.run_for(2s);
+
+  EXPECT_THAT(asker.given, ElementsAre(about(0s), about(0s), about(1s)));
 }
 
 TEST(OpeningTurns, ANodeThatStaysBusyGetsThemInTheEnd) {
@@ -73,13 +84,10 @@ TEST_F(RestartedStandbys, StayClosedUntilTheirTurn) {
   EXPECT_TRUE(site.await([&] { return phase_on(4) == CopyState::WHOLE; }, 2s));
 }
 
-TEST_F(RestartedStandbys, OpenAtOnceForAMemberThatMustBeSeeded) {
-  site.nodes[1].cut_power();
-  site.lose_copies(1);
-  site.start_node(1);
+TEST_F(RestartedStandbys, OpenAtOnceWhenTheLogGrowsLong) {
+  site.set_writes(100, 20'000);
 
-  EXPECT_TRUE(site.await([&] { return site.launches > 0 && phase_on(4) == CopyState::WHOLE; }));
-  EXPECT_TRUE(site.await_replies());
+  EXPECT_TRUE(site.await([&] { return phase_on(4) == CopyState::WHOLE; }, 700ms));
 }
 
 }  // namespace
