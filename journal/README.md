@@ -50,6 +50,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [How a process is laid out in its shard's log](process-log.md)
 - [Working set first, or all at once](restore-on-demand.md)
 - [A restart with less to do](restart-work.md)
+- [A restart that waits for less, and floods nothing](quiet-restart.md)
 - [Why some restarts do not settle](bad-windows.md)
 - [A budget for what a node must redo](redo-budget.md)
 - [Replaying during the silence](rehearsals.md)
@@ -79,6 +80,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [The event loop and its links](event-loop.md)
 - [False timeouts](false-timeouts.md)
 - [Links: TLS on a bare socket, with a key exchange](links.md)
+- [A cheaper handshake](handshakes.md)
 - [Long turns of a node's loop](long-turns.md)
 - [Letting a node's events gather](napping.md)
 - [One record for each call](one-record.md)

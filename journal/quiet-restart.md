@@ -12,13 +12,21 @@ With ordinary threads carrying the packets, 40 nodes on five cores were not back
 |---|---|---|
 | A node rehearses the shards that it last owned | In a prototype, with peers 0.5 s late, 2.02 and 1.71 s became 1.36 and 1.21. None with prompt peers | A node that returns to a running site may restore for a quarter of a second in vain, if it hears of no new owner within 30 ms |
 | Replicated servers signal only when a start goes badly, and nodes pass on only what a caller may need | In the simulator an ordinary restart has no signal. A prototype took 80 nodes from 11.1 to 9.8 s | See below |
-| Nodes ask each other for single names, compare digests, and follow changes in place of polling | With no replica, three nodes with 300 names send 1.4 tables' worth in 30 s, all of it heartbeats and dials. A prototype gave 8.2 s | A restarted node takes 10 s, not 1.4, to find a replicated server that a restarted replica cannot hear |
-| Standbys open late, and one shard at a time | Their 90 core-ms a node leave the restart. A prototype gave 8.3 s | For 1 to 10 s a failover must first open its copy, a planned move is refused, and the log is not trimmed |
+| Nodes ask each other for single names, compare digests, and follow changes in place of polling | With no replica, three nodes with 300 names send 1.4 tables' worth of bytes in 30 s, heartbeats and dials included. A prototype gave 8.2 s | A restarted node takes 10 s, not 1.4, to find a replicated server that a restarted replica cannot hear |
+| Standbys open late, and one shard at a time, but for four on an idle node | Their 90 core-ms a node leave the restart. A prototype gave 8.3 s | For up to 10 s a failover must first open its copy, `status` shows it as lacking, a drain waits, and the log is not trimmed |
 | [A cheaper handshake](handshakes.md) | Four to five times less CPU for each | |
 
 The prototypes' figures are one run each. The finished changes were measured only together, with `tools/benchmark/restart.py` on a machine whose load was 90 to 130. So trust the counts more than the times.
 
-RESULTS
+| Build | Nodes | Cores | Checker | Back, s | Silences | A node's dials | Its core-ms |
+|---|--:|---|---|--:|--:|--:|--:|
+| Before (`1fe5871f`) | 20 | five, shared | passed | 1.97 | 0 | 119 | 377 |
+| After | 20 | any | passed | 0.93 | 0 | 65 | 248 |
+| After | 40 | five, shared | passed | 9.5 | 0 | 311 | 833 |
+| After, with `perf` tracing the dials | 40 | five, shared | **failed P10 and P12, among others** | never | 1,355 | 251 | 796 |
+
+Each is one run. The first two had different cores, so their times do not compare. The marks for 40 nodes are 8 s, 110 dials and 850 core-ms.
+The last run had all its processes running after 5 s, and then collapsed, with 468 resignations and up to 60 dials a second from each node. **So these changes alone do not end the collapse.** None of these builds had the new failure detector.
 
 ## Who decides that a signal is needless
 
