@@ -17,7 +17,8 @@ void OpeningTurns::give_turn() {
   timer_.set_after(gap);
   const Duration wait = is_node_busy_() ? wait_max : prompt_turns_ > 0 ? 0s : wait_min;
   if (loop_.now() < first->since + wait) return;
-  if (prompt_turns_ > 0 && --prompt_turns_ > 0) timer_.set_after(0s);
+  prompt_turns_ = std::max(prompt_turns_ - 1, 0);
+  if (prompt_turns_ > 0) timer_.set_after(0s);
   std::exchange(first->on_turn, nullptr)();
 }
 
