@@ -22,7 +22,7 @@ install(FILES packaging/completion/perdure.bash RENAME perdure
 install(FILES packaging/completion/_perdure
         DESTINATION ${CMAKE_INSTALL_DATADIR}/zsh/vendor-completions)
 
-foreach(kind node names coordinator etcd storage queue ledger proxy)
+foreach(kind node names coordinator etcd gateway storage queue ledger proxy)
   string(REGEX REPLACE "storage|queue|ledger|proxy" "serve \\0" command ${kind})
   set(stop "")
   set(kill "# Only the part gets SIGTERM. Its children are killed once it has gone.

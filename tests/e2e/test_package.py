@@ -58,7 +58,7 @@ def test_systemd_accepts_the_units_and_perdure_their_commands(user):
         for command in re.findall(r"^Exec(?:Start|Stop)=(.*--site.*)", text, re.MULTILINE):
             status, output = user.attempt(command.replace("/etc/perdure", "absent"))
             assert status == 1 and "there is no site at" in output
-    assert len(units) == 9
+    assert len(units) == 10
 
 
 def test_each_part_is_ordered_so_that_a_stop_of_the_target_waits_for_it(user):
