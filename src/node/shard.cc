@@ -231,6 +231,7 @@ remote::Tally Shard::tally() {
 void Shard::tick() {
   const Instant now = facilities_.loop.now();
   log_.room().refresh();
+  uploads_.tick();
   if (!processes_.empty()) log_.keep_clock(now);
   if (take_general_change(now)) {
     for (const auto& [id, process] : processes_) process->wake();
@@ -309,6 +310,7 @@ void Shard::erase_purged() {
     sweep_before_ = process->history().append(process->history().standing());
     log_.store().erase(log_.shard(), sweep_before_);
     is_erasure_due_ = true;
+    uploads_.drop_recent();
   }
 }
 

@@ -31,6 +31,7 @@ class MemoryShard : public store::Store {
   void confirm(ShardId, Task done) override { done(); }
   Hold put_blob(ShardId, BlobId id, std::shared_ptr<const std::string> bytes, store::PutHints,
                 Task done) override {
+    if (!bytes) return {};
     blobs[id] = *bytes;
     done();
     return {};
