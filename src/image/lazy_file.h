@@ -25,6 +25,8 @@ namespace perdure::image {
 class LazyFile : public std::enable_shared_from_this<LazyFile> {
  public:
   static constexpr std::uint64_t piece_bytes = 64 << 10;
+  /// A smaller local one must behave just as if it were held whole, since a replay may find either.
+  static constexpr std::uint64_t large_bytes_min = 32 << 20;
 
   /// Where the bytes come from.
   class Source {
@@ -50,6 +52,7 @@ class LazyFile : public std::enable_shared_from_this<LazyFile> {
     explicit Pool(Pager& pager) : pager_(pager) {}
 
     Result<std::shared_ptr<LazyFile>> open(std::uint64_t size, std::shared_ptr<Source> source);
+    [[nodiscard]] std::size_t count() { return files().size(); }
     [[nodiscard]] std::uint64_t resident_bytes();
     /// Drops pieces until about so much is left. Each file gives up the same part of what it holds.
     void shrink_to(std::uint64_t bytes);

@@ -82,9 +82,12 @@ bool MemoryRoom::Claim::decide(bool fits) {
   return fits;
 }
 
-void MemoryRoom::Claim::on_asleep() {
+void MemoryRoom::Claim::on_asleep(bool only_naps) {
+  if (is_asleep_ && only_naps_ == only_naps) return;
   is_new_ = false;
-  if (!std::exchange(is_asleep_, true)) recount();
+  is_asleep_ = true;
+  only_naps_ = only_naps;
+  recount();
 }
 
 bool MemoryRoom::Claim::try_wake() {
@@ -100,9 +103,10 @@ bool MemoryRoom::Claim::try_wake() {
   return false;
 }
 
-// If all the others sleep, none will make room.
+// If all the others are fast asleep or in line, none will make room.
 bool MemoryRoom::Claim::can_wake() const {
-  return room_.awake_ == 0 || room_.held_ + room_.promised() + absent_bytes_ <= room_.capacity_;
+  return room_.awake_ == awake_ ||
+         room_.held_ + room_.promised() + absent_bytes_ <= room_.capacity_;
 }
 
 void MemoryRoom::Claim::wake() {
@@ -140,7 +144,8 @@ void MemoryRoom::Claim::recount() {
   set_part(room_.held_, held_, is_granted_ ? held_bytes() : 0);
   set_part(room_.taken_, taken_, is_granted_ ? expected_bytes() : 0);
   set_part(room_.wanted_, wanted_, refused_since_ && !is_new_ ? bytes_ - held_ : 0);
-  set_part(room_.awake_, awake_, is_awake ? bytes_ : 0);
+  set_part(room_.awake_, awake_,
+           is_awake || (is_granted_ && only_naps_ && !refused_since_) ? held_ : 0);
   set_part(room_.coming_, coming_, is_awake ? absent_bytes_ : 0);
   set_part(room_.refused_, refused_, refused_since_ ? 1 : 0);
   room_.admit_soon();

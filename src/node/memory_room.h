@@ -59,8 +59,9 @@ class MemoryRoom {
     [[nodiscard]] bool try_resume(std::uint64_t bytes);
     /// `absent_bytes` of those have yet to come back from the disk.
     void on_weighed(std::uint64_t bytes, std::uint64_t absent_bytes = 0);
-    /// Of a granted one. It takes no room for what is absent, until it may wake.
-    void on_asleep();
+    /// Of a granted one. It takes no room for what is absent, until it may wake. One that
+    /// only naps has yet to give up its pages.
+    void on_asleep(bool only_naps = false);
     /// If it is refused, `on_admitted` follows in its turn.
     [[nodiscard]] bool try_wake();
     /// It has had its first checkpoint, so its fleet's size is roughly known.
@@ -93,6 +94,7 @@ class MemoryRoom {
     bool is_new_ = false;
     bool is_evicted_ = false;
     bool is_asleep_ = false;
+    bool only_naps_ = false;
     /// It waits, and younger ones are making room for it.
     bool is_next_ = false;
     Instant granted_at_;
@@ -148,7 +150,7 @@ class MemoryRoom {
   std::uint64_t taken_ = 0;
   /// What refused resumes and wakes need.
   std::uint64_t wanted_ = 0;
-  /// Of `held_`: what is not asleep, and what of that is still absent.
+  /// Of `held_`: what a later sleep may free, and what is claimed but still absent.
   std::uint64_t awake_ = 0;
   std::uint64_t coming_ = 0;
   /// How many claims wait.

@@ -162,7 +162,7 @@ bool Process::evict() {
 void Process::follow_weight() {
   if (!live() || life_->weight().whole_bytes() == 0) return;
   memory_->on_weighed(life_->weight().whole_bytes(), life_->weight().absent_bytes());
-  if (life_->is_asleep()) memory_->on_asleep();
+  if (life_->is_asleep()) memory_->on_asleep(!life_->is_fast_asleep());
 }
 
 bool Process::follow_sleep(Instant now) {

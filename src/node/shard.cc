@@ -13,6 +13,9 @@ using process::LogIndex;
 
 constexpr std::size_t gone_max = 4096;
 constexpr Duration count_stuck_every = 3s;
+/// An idle process has waited for over 10 s, and a crash may add so much to that. Each record costs
+/// a block on every replica.
+constexpr Duration idle_sleep_logged_every = 2s;
 constexpr Duration reclaim_every = 500ms;
 /// A process that has had no checkpoint for this many reclaims is copied to the end of the log.
 constexpr std::size_t reclaims_before_carrying = 24;
@@ -276,9 +279,7 @@ void Shard::log_sleepers(Instant now) {
     add(process->history().id(), *running);
   }
   // A node's shards do this at the same tick, and so share one write.
-  const auto period_of = [](Instant at) {
-    return at.time_since_epoch() / process::unlogged_sleep_max;
-  };
+  const auto period_of = [](Instant at) { return at.time_since_epoch() / idle_sleep_logged_every; };
   if (period_of(now) != period_of(sleepers_logged_at_) && !idle_.sleepers().empty()) {
     sleepers_logged_at_ = now;
     record.mutable_tick()->set_owner(inherited_.value());

@@ -91,6 +91,9 @@ void run(const Command& command) {
     case Command::Kind::join:
       system_call(SYS_madvise, command.address, command.size, MADV_DODUMP);
       return;
+    case Command::Kind::enlarge:
+      system_call(SYS_madvise, command.address, command.size, MADV_HUGEPAGE);
+      return;
     case Command::Kind::move:
       return move(command.address, command.size, command.argument);
     case Command::Kind::grow:

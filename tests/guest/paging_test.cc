@@ -353,6 +353,23 @@ TEST_F(PagingTest, AProgramThatWritesWhileItIsCopiedIsSavedAsItLastStopped) {
   }
 }
 
+TEST_F(PagingTest, MemoryInHugePagesIsSavedSleepsAndIsRestored) {
+  blob_store.start_pager(1h);
+  const Address start = map_pages(heap_pages);
+  memory().prefer_huge_pages({start, start + heap_bytes});
+  for (std::uint64_t round = 1; round <= 3; ++round) {
+    must(memory().write_value(start + round * 600 * page_bytes, round));
+    prepared_checkpoint();
+    must(memory().pages().sleep(blob_store));
+  }
+  const std::string maps = must(read_file(fmt::format("/proc/{}/smaps", space->host_pid())));
+  EXPECT_EQ(maps.contains(" hg "), std::filesystem::exists("/sys/kernel/mm/transparent_hugepage"));
+
+  crash_and_restore();
+  for (std::uint64_t round = 0; round <= 3; ++round)
+    EXPECT_EQ(load(start + round * 600 * page_bytes), round);
+}
+
 class SleepTest : public PagingTest {
  protected:
   void SetUp() override {

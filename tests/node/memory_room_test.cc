@@ -195,6 +195,18 @@ TEST_F(Sleepers, AnOverfullNodeEvictsNobodyWhileAnIdleProcessMayYetSleep) {
   EXPECT_THAT(node.evicted, ElementsAre("young"));
 }
 
+TEST_F(Sleepers, AWakeWaitsForOneThatNapsToGiveUpItsPages) {
+  Claim& napper = add_sleeper(600 * mib);
+  ASSERT_TRUE(napper.try_wake());
+  napper.on_weighed(600 * mib, 10 * mib);
+  napper.on_asleep(true);
+
+  EXPECT_FALSE(add_sleeper(600 * mib).try_wake());
+  napper.on_weighed(600 * mib, 590 * mib);
+  world.clock.run_for(1ms);
+  EXPECT_THAT(admitted, ElementsAre(1));
+}
+
 TEST(Bedtime, PatienceDoublesWhileSleepsAreTooShortToRepayTheirReads) {
   Bedtime bedtime;
   Instant now;

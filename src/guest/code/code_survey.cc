@@ -181,16 +181,16 @@ CodeSurvey survey_lazy(const ElfFile& elf, const image::PinnedFile& file) {
   }
   if (code_bytes > code_bytes_max || end > 2 * code_bytes_max) return {};
   const Result<std::string> bytes = file.read(0, end);
-  return bytes ? survey_segments(elf, *bytes) : CodeSurvey{};
+  return bytes ? survey_segments(elf, *bytes) : CodeSurvey{.is_unread = true};
 }
 
 }  // namespace
 
 CodeSurvey CodeSurvey::of(const image::PinnedFile& file) {
   // A restore must not wait for a server.
-  if (file.lazy && !file.lazy->is_local()) return {};
+  if (file.lazy && !file.lazy->is_local()) return {.is_unread = true};
   const Result<ElfFile> elf = ElfFile::parse(file);
-  if (!elf) return {};
+  if (!elf) return {.is_unread = file.lazy && elf.error().code != ENOEXEC};
   if (file.lazy) return survey_lazy(*elf, file);
   void* bytes = ::mmap(nullptr, file.size, PROT_READ, MAP_PRIVATE, file.fd, 0);
   if (bytes == MAP_FAILED) return {};
@@ -204,12 +204,33 @@ bool CodeSurvey::covers(Range offsets) const {
 }
 
 std::shared_ptr<const CodeSurvey> CodeSurveys::of(FileId id, const image::PinnedFile& file) {
+  return make_once(id, [&] { return CodeSurvey::of(file); });
+}
+
+void CodeSurveys::adopt(FileId id, CodeSurvey survey) {
+  make_once(id, [&] { return std::move(survey); });
+}
+
+std::shared_ptr<const CodeSurvey> CodeSurveys::find(FileId id) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = known_.find(id);
+  if (found == known_.end() || !found->second->is_done) return nullptr;
+  return {found->second, &found->second->survey};
+}
+
+std::shared_ptr<const CodeSurvey> CodeSurveys::make_once(FileId id,
+                                                         const std::function<CodeSurvey()>& make) {
   std::unique_lock lock(mutex_);
   if (known_.size() > files_max) known_.clear();
   if (!known_.contains(id)) known_[id] = std::make_shared<Known>();
   const std::shared_ptr<Known> known = known_[id];
   lock.unlock();
-  std::call_once(known->once, [&] { known->survey = CodeSurvey::of(file); });
+  std::call_once(known->once, [&] {
+    known->survey = make();
+    known->is_done = !known->survey.is_unread;
+    const std::scoped_lock relock(mutex_);
+    if (!known->is_done) known_.erase(id);
+  });
   return {known, &known->survey};
 }
 

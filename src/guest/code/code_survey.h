@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -29,18 +30,27 @@ struct CodeSurvey {
   /// The offsets of the opcodes of rdrand and rdseed in its functions. A file that may ask cpuid
   /// has none, since it is told that they are missing.
   std::vector<std::uint64_t> random_sites;
+  /// It is empty because a lazy file could not be read. Such a one is not kept.
+  bool is_unread = false;
 };
 
 /// Surveys each file once. Any thread may call it, and waits only for the file that it asks for.
 class CodeSurveys {
  public:
   [[nodiscard]] std::shared_ptr<const CodeSurvey> of(FileId id, const image::PinnedFile& file);
+  /// These two let an image carry a file's survey, so that its restore need not read the code. The
+  /// first is null unless the file has been surveyed.
+  [[nodiscard]] std::shared_ptr<const CodeSurvey> find(FileId id);
+  void adopt(FileId id, CodeSurvey survey);
 
  private:
   struct Known {
     std::once_flag once;
     CodeSurvey survey;
+    std::atomic<bool> is_done = false;
   };
+
+  std::shared_ptr<const CodeSurvey> make_once(FileId id, const std::function<CodeSurvey()>& make);
 
   std::mutex mutex_;
   std::map<FileId, std::shared_ptr<Known>> known_;

@@ -4,6 +4,7 @@
 #include "guest/code/instruction.h"
 #include "guest/memory/map_commands.h"
 #include "guest/memory/memory.h"
+#include "image/lazy_file.h"
 
 namespace perdure::guest {
 namespace {
@@ -16,11 +17,14 @@ constexpr std::uint64_t arithmetic_flags = 0x8d5;
 
 Result<> patch_random_sites(HostProcess& host, Memory& memory, const Region& region,
                             const image::PinnedFile& file) {
-  // A replay might find no survey of a lazy file.
-  if (!region.file || file.lazy || region.is_shared() ||
+  // A replay might find no survey of a large lazy file, or of a server's.
+  const bool may_lack_survey =
+      file.lazy && (!file.lazy->is_local() || file.size >= image::LazyFile::large_bytes_min);
+  if (!region.file || may_lack_survey || region.is_shared() ||
       region.protection != (PROT_READ | PROT_EXEC))
     return {};
   const auto survey = host.survey_of(region.file->id, file);
+  if (survey->is_unread) return host.lose({EIO, "cannot read a library that the program maps"});
   for (const std::uint64_t site : survey->random_sites) {
     const std::uint64_t place = site - region.file->offset;
     if (place < region.range.size())

@@ -31,6 +31,7 @@ bool sets_protection(Kind kind) {
     case Kind::store:
     case Kind::thread:
     case Kind::trap:
+    case Kind::enlarge:
       break;
   }
   return false;

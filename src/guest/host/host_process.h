@@ -80,6 +80,7 @@ class HostProcess {
 
   [[nodiscard]] int wake_fd() const { return doorbell_.fd(); }
   [[nodiscard]] pid_t pid() const { return pid_; }
+  [[nodiscard]] CodeSurveys& surveys() { return launcher_.surveys(); }
   [[nodiscard]] std::shared_ptr<const CodeSurvey> survey_of(FileId id,
                                                             const image::PinnedFile& file) {
     return launcher_.surveys().of(id, file);

@@ -162,6 +162,16 @@ Result<> Memory::discard(Address address, std::uint64_t size) {
   return {};
 }
 
+// Each hint may split one of the host's mappings in three.
+void Memory::prefer_huge_pages(Range range) {
+  constexpr std::uint64_t huge_page_bytes = 2 << 20;
+  if (map_.regions().size() > regions_max / 4) return;
+  for (const Region& region : map_.within(range)) {
+    if (!region.file && region.range.size() >= huge_page_bytes)
+      queue_change(host_, stub::Command::Kind::enlarge, region.range);
+  }
+}
+
 std::string Memory::find_resident(Range range) {
   constexpr int present_bit = 63;
   std::vector<std::uint64_t> entries(range.size() / page_bytes);

@@ -84,6 +84,32 @@ Result<> copy_pages(std::span<const Range> ranges, const MemoryMap& map, HostPag
 
 std::unexpected<Error> damaged() { return fail(EBADMSG, "the image's memory map is damaged"); }
 
+/// A smaller file is read whole by a restore anyway.
+constexpr std::uint64_t surveyed_bytes_min = 4 << 20;
+
+void save_survey(const CodeSurvey& survey, SavedFile& file) {
+  // Otherwise they would not be encoded as they are.
+  if (image::unite(survey.code) != survey.code) return;
+  SavedSurvey& saved = *file.mutable_survey();
+  saved.set_code(image::encode(survey.code));
+  for (const auto& [offset, traps] : survey.pages) {
+    saved.add_pages(offset);
+    saved.mutable_traps()->push_back(static_cast<char>(traps));
+  }
+  saved.mutable_random_sites()->Assign(survey.random_sites.begin(), survey.random_sites.end());
+}
+
+Result<> adopt_survey(const SavedFile& file, CodeSurveys& surveys) {
+  const SavedSurvey& saved = file.survey();
+  const std::optional<FileId> id = FileId::parse(file.id());
+  if (!id || std::cmp_not_equal(saved.pages_size(), saved.traps().size())) return damaged();
+  CodeSurvey survey{.code = image::decode(saved.code()),
+                    .random_sites = {saved.random_sites().begin(), saved.random_sites().end()}};
+  for (int i = 0; i < saved.pages_size(); ++i) survey.pages[saved.pages(i)] = saved.traps()[i];
+  surveys.adopt(*id, std::move(survey));
+  return {};
+}
+
 Result<MappableFile> open_file(const SavedFile& saved, image::Source& source) {
   const std::optional<FileId> id = FileId::parse(saved.id());
   if (!id) return damaged();
@@ -116,6 +142,9 @@ Result<> Memory::save(SavedMemory& saved, image::Snapshot& snapshot) {
       file.set_id(region.file->id.bytes());
       file.set_size(region.file->file_size);
       if (!region.is_shared()) snapshot.keep_file(region.file->id);
+      const auto survey =
+          file.size() >= surveyed_bytes_min ? host_.surveys().find(region.file->id) : nullptr;
+      if (survey) save_survey(*survey, file);
     }
     entry.set_file(number->second);
     entry.set_file_offset(region.file->offset / page_bytes);
@@ -124,6 +153,9 @@ Result<> Memory::save(SavedMemory& saved, image::Snapshot& snapshot) {
 }
 
 Result<> Memory::restore(const SavedMemory& saved, image::Source& source) {
+  for (const SavedFile& file : saved.files()) {
+    if (file.has_survey()) TRY(adopt_survey(file, host_.surveys()));
+  }
   Builder builder(host_, map_);
   Address previous_end = 0;
   for (const SavedRegion& entry : saved.regions()) {

@@ -85,6 +85,7 @@ Restorer::Restorer(const History& history, std::shared_ptr<const outside::Spec> 
       origin_{history.id(), first_emulation(history)},
       is_rehearsal_(is_rehearsal),
       is_asleep_(history.is_asleep()),
+      has_other_replicas_(history.log().has_other_replicas()),
       first_count_(is_asleep_ ? 0 : history.checkpoint().first_blobs()),
       bypassed_count_(history.checkpoint().bypassed_blobs()),
       files_(history.checkpoint().files().begin(), history.checkpoint().files().end()) {
@@ -131,7 +132,8 @@ Result<Restorer::Restored> Restorer::restore(Facilities& facilities,
   }
 
   restored.image = TRY(read_image(source, image_));
-  for (const auto& pin : TRY(facilities.pins.load(files_))) restored.files[pin->id] = {pin};
+  for (const auto& pin : TRY(facilities.pins.load(files_, has_other_replicas_)))
+    restored.files[pin->id] = {pin};
   if (restored.image.has_ending()) return restored;
   for (const SavedSnapshot& snapshot : restored.image.snapshots()) {
     auto pin = TRY(facilities.snapshots->open(snapshot));

@@ -36,6 +36,7 @@ class Restorer {
   kernel::Origin origin_;
   bool is_rehearsal_;
   bool is_asleep_;
+  bool has_other_replicas_;
   std::vector<BlobId> image_;
   /// The others that the image reaches.
   std::vector<BlobId> blobs_;

@@ -22,7 +22,10 @@ inline constexpr std::uint64_t pinned_bytes_max = std::uint64_t{2} << 30;
 /// Of one that a command uploads. Each of its process's checkpoints lists all its blobs.
 inline constexpr std::uint64_t uploaded_bytes_max = std::uint64_t{16} << 30;
 /// A file of this size comes back from the store only as it is used.
-inline constexpr std::uint64_t lazy_bytes_min = 32 << 20;
+inline constexpr std::uint64_t lazy_bytes_min = image::LazyFile::large_bytes_min;
+/// So does one of this size, where other replicas could mend its blobs. A smaller one, such as
+/// libc, costs a node less to read once than its processes would pay in faults.
+inline constexpr std::uint64_t lazy_library_bytes_min = 4 << 20;
 
 class SavedSnapshot;
 class StoredFile;
@@ -67,7 +70,7 @@ class Pins {
   Result<std::shared_ptr<const Pin>> pin(int fd, std::uint64_t bytes_max = UINT64_MAX);
   /// Reads back the files that records name, and gives them in any order. Blocks. A restart asks
   /// for the same libraries on every thread, and those then share the work.
-  Result<Loaded> load(std::span<const FileRef> files);
+  Result<Loaded> load(std::span<const FileRef> files, bool has_other_replicas = false);
   /// How many one process may have. It is no more than it leaves to its neighbours.
   [[nodiscard]] std::size_t share() const;
 

@@ -71,6 +71,15 @@ Reply set_mark(const Syscall& call, Address address, std::uint64_t size, Mark ma
   return 0;
 }
 
+/// A sparse array takes far more memory in huge pages, which must not bring it to its limit.
+Reply prefer_huge_pages(const Syscall& call, Address address, std::uint64_t size) {
+  const Range range = TRY(mapped_pages_of(call, address, size));
+  const std::uint64_t limit = call.system().spec().memory_bytes_max();
+  if (limit == 0 || space_of(call).charged_bytes() <= limit / 2)
+    memory_of(call).prefer_huge_pages(range);
+  return 0;
+}
+
 Reply sys_madvise(Syscall& call, Address address, std::uint64_t size, int advice) {
   if (call.has(quirk::fewer_options)) {
     if (advice == MADV_WIPEONFORK || advice == MADV_KEEPONFORK) return fail(EINVAL);
@@ -90,6 +99,8 @@ Reply sys_madvise(Syscall& call, Address address, std::uint64_t size, int advice
       [[fallthrough]];
     case MADV_KEEPONFORK:
       return set_mark(call, address, size, Mark::wiped_on_fork, advice == MADV_WIPEONFORK);
+    case MADV_HUGEPAGE:
+      return prefer_huge_pages(call, address, size);
     case MADV_FREE:
       TRY(check_anonymous(call, address, size));
       [[fallthrough]];
@@ -98,7 +109,6 @@ Reply sys_madvise(Syscall& call, Address address, std::uint64_t size, int advice
     case MADV_RANDOM:
     case MADV_SEQUENTIAL:
     case MADV_WILLNEED:
-    case MADV_HUGEPAGE:
     case MADV_NOHUGEPAGE:
     case MADV_COLD:
     case MADV_PAGEOUT:

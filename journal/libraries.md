@@ -1,0 +1,28 @@
+# Uploading libraries once, and reading them back as they are used
+
+Each start of a Python planner with numpy and OR-Tools pinned 215 MB of files, and the site wrote 860 MiB, even 3 s after the same program had ended. Blobs that nothing names go after 2 s.
+
+| Option | Outcome |
+|---|---|
+| Let such blobs linger in every replica's store | It needs a new flag on the wire, and a second queue of releases |
+| Name them in a record of the log | That record would have to be written again at each trim |
+| **Keep each shard's holds on them** | A hold already keeps a blob on the replicas, with no traffic. It ends with the shard's ownership, and a purge drops it |
+
+A file that the node has stored is now also offered without being read. If a replica has not taken the offer within 1 s, the bytes follow, in case the node's own copy has rotted.
+
+| Four nodes, on a host with a load of over 100 | Written, MiB | The nodes' CPU time, s | Start, s |
+|---|--:|--:|--:|
+| Before | 852 to 857 | 2.2 to 3.4 | 2.3 to 3.6 |
+| The first on another node, which copies the files into its memory | 189 to 207 | 1.1 to 1.4 | 1.9 to 2.5 |
+| Repeated on a node | 1 | 0.8 to 1.0 | 1.4 to 1.6 |
+
+What is left is mostly trips between the program, the loop and the threads that look paths up. The host's answers are not remembered. One `stat` of a file does not show a change to a parent's rights, or that a folder has become a site's.
+
+## Restores
+
+A restore read every file of under 32 MiB whole. It now pages in those of 4 MiB or more, which for that planner are five files of 79 MB in all.
+Smaller ones are still read whole, since each lazy mapping costs every process some faults, and a whole file costs its node one read. A fleet of small C++ programs is therefore unchanged.
+
+Two things had depended on a file being whole. Its code is scanned when it is mapped, so the checkpoint now carries the result. And `rdrand` was not patched in a lazy file, so a replay would have differed from the first run. Files of under 32 MiB are now patched either way.
+
+The gain in time has not been measured on a quiet machine. Nor has that of passing on `MADV_HUGEPAGE`, which cut numpy's faults to a tenth in a prototype.
