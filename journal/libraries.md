@@ -25,4 +25,5 @@ Smaller ones are still read whole, since each lazy mapping costs every process s
 
 Two things had depended on a file being whole. Its code is scanned when it is mapped, so the checkpoint now carries the result. And `rdrand` was not patched in a lazy file, so a replay would have differed from the first run. Files of under 32 MiB are now patched either way.
 
-The gain in time has not been measured on a quiet machine. Nor has that of passing on `MADV_HUGEPAGE`, which cut numpy's faults to a tenth in a prototype.
+With that, and with its hot pages left out, a sleeping planner's restore took 175 ms where it had taken 592, in one run each on a busy host.
+The gain in time has not been measured by itself, or on a quiet machine. Nor has that of passing on `MADV_HUGEPAGE`, which cut numpy's faults to a tenth in a prototype.

@@ -6,10 +6,10 @@ All figures are from one planner of 127 MB on four nodes, on a host with a load 
 
 | | Resident | Asleep | Asleep through a restart |
 |---|--:|--:|--:|
-| Its own memory, MB | 127 | 3.6 | 21 |
-| The same after a short job | 127 | 16 to 20 | 22 |
-| From `queue enqueue` until it runs, ms | 29 to 54 | 57 to 105 | 47 |
-| Until the job is done, ms | 36 to 77 | 92 to 158 | 104 |
+| Its own memory, MB | 127 | 3.6 | 14 |
+| The same after a short job | 127 | 16 to 20 | 19 |
+| From `queue enqueue` until it runs, ms | 18 to 54 | 40 to 105 | 35 |
+| Until the job is done, ms | 23 to 77 | 84 to 158 | 86 |
 
 A restored sleeper holds more because the blobs with its libraries' data also have hot anonymous pages. Storing those apart would remove that.
 
@@ -18,7 +18,7 @@ A restored sleeper holds more because the blobs with its libraries' data also ha
 | Question | Options | Why |
 |---|---|---|
 | How to free the memory | Stop it at a checkpoint, as an eviction does. **Drop its pages in place** | A resume closes sockets, and a program can see it |
-| Which pages | All but the hot ones. **All that are clean** | Keeping the hot ones would cost about 17 MB for each, to save 30 to 60 ms. It was not built |
+| Which pages | All but the hot ones. **All that are clean** | Keeping the hot ones would cost about 17 MB for each, to save 20 to 60 ms. It was not built |
 | What describes them | The page store's own index. **The last `SavedPages`** | A sleep then takes the path of a restore, and needs to know nothing of patches or tidying |
 | A second sleep | Reuse the `AbsentPages`. **Retire it, and make another** | A slow read of a page's old version could land after the page had been changed, saved and dropped again |
 | What a wake claims | What it touches. **All that it held** | A fault cannot wait for memory without the risk of a deadlock. To keep the line moving, a process that is idle again gives back its claim at once |
@@ -30,7 +30,8 @@ A restored sleeper holds more because the blobs with its libraries' data also ha
 
 - A wake that met a rotten blob waited for its repair only if the program touched the page. If the node did, to deliver a signal, the process was resumed. Four of six runs showed it.
 - An overfull node evicted a process a moment before its idle neighbours would have slept. It now waits for them, for up to 10 s.
-- A wake was let in whenever no other process was awake. Those that had only given back their claims counted as asleep, and twelve planners reached 792 MB on a node of 570.
+- A wake was let in whenever no other process was awake. Those that had only given back their claims counted as asleep, though they would soon have made room.
+- The kernel's wrapper of a restore's source did not pass on that the process was asleep. Its pages then came back in the background, uncounted, and twelve planners reached 897 MB on a node of 570. They now reach 407.
 
 ## Left
 

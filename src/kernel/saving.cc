@@ -261,6 +261,7 @@ class MappedFiles final : public image::Source {
     return id == image::shared_pages_id ? shared_.file() : source_.file(id);
   }
   image::Pager* pager() override { return source_.pager(); }
+  [[nodiscard]] bool leaves_asleep() const override { return source_.leaves_asleep(); }
 
  private:
   image::Source& source_;

@@ -1,6 +1,7 @@
 """An idle process gives up its pages, and gets back those that it touches."""
 
 import re
+import time
 from pathlib import Path
 
 from conftest import eventually
@@ -77,6 +78,7 @@ def test_it_sleeps_in_place_and_stays_asleep_through_a_restart(site):
     site.kill()
     site.up()
     resumed = site.wait_for(left, lambda process: process["state"] == "running")
+    time.sleep(5)  # Any other process's pages would be coming back by then.
     assert resumed["asleep"] and held_mib(resumed) < HEAP_MIB / 4
 
     finish(site, [woken], 1)
