@@ -39,6 +39,8 @@ One file for each key design decision: the problem, the options with their numbe
 - [Writing fewer bytes](fewer-bytes.md)
 - [Mapping, running and holding large files](large-files.md)
 - [One copy of a large file for each node, read as it is used](lazy-files.md)
+- [Letting idle processes sleep in place](sleep.md)
+- [Uploading libraries once, and reading them back as they are used](libraries.md)
 - [No shared mapping misses a write in silence](shared-mappings.md)
 - [The log's share of a resume, and of memory](log-resume.md)
 - [How saved pages are kept](page-store.md)

@@ -36,9 +36,9 @@ struct Costs {
 // clang-format off
 //                           store      store copy                      local    node  server
 //                    calls  syncs      bytes sync  packets     bytes packets   wakes   wakes   jobs
-constexpr Costs idle {    0,    72,     36864,   9,     913,    52141,     24,   1398,    100,   234};
-constexpr Costs light{ 2151,  6851,  18001920,  42,   14814,  3837993,   2193,  35141,   6634,  7265};
-constexpr Costs heavy{20872, 32106, 180865024, 111,   80414, 34739846,  26124, 221413,  54662, 32438};
+constexpr Costs idle {    0,    95,     49152,   9,     932,    54373,     25,   1420,    100,   245};
+constexpr Costs light{ 2152,  6847,  17997312,  41,   14829,  3836248,   2190,  35158,   6638,  7250};
+constexpr Costs heavy{20872, 32147, 179077632, 135,   80515, 34741194,  26128, 221616,  54680, 32475};
 // clang-format on
 
 using Row = std::array<std::uint64_t, sizeof(Costs) / sizeof(std::uint64_t)>;
