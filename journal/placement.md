@@ -21,7 +21,7 @@ Only the chosen ones were built. The other verdicts are from reasoning.
 | CPU time | Keep it in the pressure, which is relative, and tune the margins | A relative figure moves shards between idle hosts, and an average of 100 s cannot act in seconds |
 | | An absolute load for each node, which sheds from 0.85 and takes up to 0.75 | Chosen. The pressure keeps only sizes and memory |
 | Moving back | Remember each shed shard | More state for the next coordinator to inherit |
-| | Every unhurried move needs room for twice the shard's cost, and a node that shed rests for 5 minutes | Chosen |
+| | Every unhurried move needs room for twice the shard's cost, and a node that shed rests for 5 minutes, and twice as long each further time | Chosen |
 | Clocks | Write them to etcd | A write each second for ever, and they would outlive a restart of the site, which should reset them |
 | | Let the other coordinators watch too | Doubles the surveys, and a rolling restart still resets them all |
 | | Leave notes with three nodes, inside the survey | Chosen. It costs 510 bytes in each row of the cost budget, and no packet |
@@ -51,6 +51,11 @@ The cost is that a repair on six racks or more may wait five times `repair_after
 - Each further member was sought one stride further round, with the old search from there. That made more distinct pairs of partners, and 30% of restarts with five dark machines stopped a server. Walking the whole ring by the stride keeps the pairs, and 28%.
 - A site returns to a new site's placement only if few shards would move between nodes that have their share. With one shard in eight as the only limit, five nodes with ten shards never returned after a quarantine. Two such moves are now always allowed.
 - Any bytes from a server counted as its answer. But a TLS 1.3 server sends tickets after the first request, so the first 2 s of such a connection do not count.
+
+## `status`
+
+It asked each part twice, with a handshake each time, and printed 311 KB. A large site's summary asks once, and asks the servers on four threads. With 12 nodes and 500 servers on one busy machine it took 0.28 to 0.36 s,
+and 0.16 to 0.20 s of CPU time for 547 connections. The full size needs about 2,900, and was not run. Asking only one server of each host was rejected, since the summary would then miss a hung one.
 
 ## The checker
 

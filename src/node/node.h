@@ -11,6 +11,7 @@
 #include "io/disk.h"
 #include "kernel/factory.h"
 #include "metrics/page.h"
+#include "node/answer_wait.h"
 #include "node/command_handler.h"
 #include "node/reception.h"
 #include "node/speed_meter.h"
@@ -91,6 +92,7 @@ class Node final : public store::Owner {
   void on_quiesce(Task done) override;
   void on_stop_abandoned() override;
   void on_hand_over(ShardId shard, Task done) override;
+  [[nodiscard]] bool delays_hand_over(ShardId shard) const override;
   [[nodiscard]] bool is_recovering() const override;
   void weigh(store::AdminReply& reply) const override;
 
@@ -103,6 +105,7 @@ class Node final : public store::Owner {
     std::unique_ptr<Shard> shard;
     std::unique_ptr<CommandHandler> commands;
     Hold hand_over;
+    std::optional<AnswerWait> answers;
   };
 
   class Adoption;
