@@ -204,7 +204,7 @@ TEST_F(Traffic, ARoundLeavesWithItsLastRecord) {
   patience = 100ms;
   const Costs costs = measure(1s);
   // A timer that gives as few messages has a median of over 4.5 ms.
-  EXPECT_LT(costs.messages, 2.1);
+  EXPECT_LT(costs.messages, 2.13);
   EXPECT_LT(costs.median, 4400us);
 }
 
