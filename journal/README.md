@@ -62,6 +62,7 @@ One file for each key design decision: the problem, the options with their numbe
 
 - [The blob lane](blob-lane.md)
 - [Changing a shard's members](changing-members.md)
+- [One failure detector](failure-detector.md)
 - [Outliving two racks](spares.md)
 - [Why latency did not settle after a rack's loss](settling.md)
 - [The path of a commit](commit-path.md)

@@ -55,6 +55,8 @@ This is from the code. No share has been measured.
 
 ## The damping
 
+[The failure detector](../failure-detector.md) has since replaced it.
+
 On a site of 32 nodes or more, a node that suspects overload waits 3 s longer before a peer is overdue or silent (`store/peers/mesh.cc`).
 It suspects that for 15 s after its start, and while six peers have each, in the last 10 s, been heard after a gap that passes for silence and is under 5 s.
 Gaps that it bore with count too, so its patience lasts as long as the overload. No rule of safety depends on these timers.
