@@ -24,9 +24,10 @@ The prototypes' figures are one run each. The finished changes were measured onl
 | After | 20 | any | passed | 0.93 | 0 | 65 | 248 |
 | After | 40 | five, shared | passed | 9.5 | 0 | 311 | 833 |
 | After, with `perf` tracing the dials | 40 | five, shared | **failed P10 and P12, among others** | never | 1,355 | 251 | 796 |
+| With the new failure detector too (`f2b6260e`), at a load of 280 | 40 | five, shared | passed | 8.2 | 14 | 186 | 591 |
 
 Each is one run. The first two had different cores, so their times do not compare. The marks for 40 nodes are 8 s, 110 dials and 850 core-ms.
-The last run had all its processes running after 5 s, and then collapsed, with 468 resignations and up to 60 dials a second from each node. **So these changes alone do not end the collapse.** None of these builds had the new failure detector.
+The traced run had all its processes running after 5 s, and then collapsed, with 468 resignations and up to 60 dials a second from each node. **So these changes alone do not end the collapse.** Only the last row has the new failure detector.
 
 ## Who decides that a signal is needless
 
