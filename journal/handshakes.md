@@ -23,19 +23,22 @@ OpenSSL's handshake took 180 to 330 µs at each end. So about 100 µs are arithm
 |---|--:|---|
 | No key exchange | under 10, estimated | A leaked key would open all recorded traffic |
 | Noise NNpsk0 on libsodium | 90, estimated | Not built. Noise forbids using an ephemeral key twice, so 74 µs is its floor. A part of an earlier release could no longer be refused by name, and that refusal counts as a sign that the site is running |
-| The same TLS 1.3, put together from OpenSSL's primitives | 93, 100, 152 | Built |
-| That, with one key share for handshakes that overlap | 53, 58, 73 | **Chosen** |
-| OpenSSL's own, as before | 227, 271, 326 | |
+| The same TLS 1.3, put together from OpenSSL's primitives | 93, 100, 152 | Built in `6f8cf5bb` |
+| That, with one key share for handshakes that overlap | 53, 58, 73 | Built in `6f8cf5bb`, and taken out again |
+| OpenSSL's own, as before | 227, 271, 326 | **Kept** |
 
 The measured rows are the CPU time of 1,600 handshakes over socket pairs, system calls included, eight at a time but for the third row. The old and new programs ran in turn on a busy machine.
-So a storm's handshakes are four to five times cheaper, and a lone one about twice. The wire has not changed, and no library was added.
+So a storm's handshakes were four to five times cheaper, and a lone one about twice, with the same wire.
 
-## What it costs
+## Why it was taken out
 
-- The project now has about 330 lines that parse and sequence a handshake, and strangers can reach the parser. It knows one cipher, one group and one mode, and has no certificates, retries, tickets or early data.
-  The tests run it against OpenSSL in both roles, flip each bit of each flight, and replay a recording. The parser is a fuzz target. No cryptographer has reviewed it.
+- It gave the project about 330 lines that parse and sequence a handshake, and strangers could reach the parser. It knew one cipher, one group and one mode, and had no certificates, retries, tickets or early data.
+  Its tests ran it against OpenSSL in both roles, flipped each bit of each flight, and replayed a recording. But no cryptographer had reviewed it, and it would get none of a library's fixes.
 - Whoever reads a part's memory while a key share lives, and has the site's key, can open the recordings of the handshakes that used that share. They all began within one second.
   A share lives until its last handshake ends, which takes at most 10 s. Sharing only among handshakes that overlap needs no timer, and leaves no secret in an idle part.
+
+The site's key controls everything, so its handshake stays in a maintained library. By the figures above that costs about 200 µs at each end, or 75 core-ms for a node that dials and accepts 186 times.
+The [restarts that were measured](quiet-restart.md) at 20 and 40 nodes had the cheaper handshake. What is left is to make fewer: a node still opens several links to one peer.
 
 ## Not built
 

@@ -14,7 +14,7 @@ With ordinary threads carrying the packets, 40 nodes on five cores were not back
 | Replicated servers signal only when a start goes badly, and nodes pass on only what a caller may need | In the simulator an ordinary restart has no signal. A prototype took 80 nodes from 11.1 to 9.8 s | See below |
 | Nodes ask each other for single names, compare digests, and follow changes in place of polling | With no replica, three nodes with 300 names send 1.4 tables' worth of bytes in 30 s, heartbeats and dials included. A prototype gave 8.2 s | A restarted node takes 10 s, not 1.4, to find a replicated server that a restarted replica cannot hear |
 | Standbys open late, and one shard at a time, but for four on an idle node | Their 90 core-ms a node leave the restart. A prototype gave 8.3 s | For up to 10 s a failover must first open its copy, `status` shows it as lacking, a drain waits, and the log is not trimmed |
-| [A cheaper handshake](handshakes.md) | Four to five times less CPU for each | |
+| [A cheaper handshake](handshakes.md) | Four to five times less CPU for each | Taken out again, since the protocol was our own code |
 
 The prototypes' figures are one run each. The finished changes were measured only together, with `tools/benchmark/restart.py` on a machine whose load was 90 to 130. So trust the counts more than the times.
 

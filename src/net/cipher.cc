@@ -1,20 +1,48 @@
 #include "net/cipher.h"
 
 #include <intel-ipsec-mb.h>
+#include <openssl/core_names.h>
 #include <openssl/crypto.h>
+#include <openssl/kdf.h>
+#include <openssl/params.h>
 
 #include <algorithm>
 #include <memory>
 
 #include "base/invariant.h"
-#include "net/key_schedule.h"
 
 namespace perdure::net {
 namespace {
 
-void expand_into(std::string_view secret, std::string_view label, std::span<unsigned char> out) {
-  std::ranges::copy_n(expand_label(secret, label, {}, out.size()).data(), std::ssize(out),
-                      out.begin());
+/// Finding the algorithms costs more than running them, so each thread does that once.
+EVP_KDF_CTX* label_expander() {
+  thread_local const std::unique_ptr<EVP_KDF_CTX, void (*)(EVP_KDF_CTX*)> expander(
+      [] {
+        EVP_KDF* kdf = EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_TLS1_3_KDF, nullptr);
+        EVP_KDF_CTX* context = EVP_KDF_CTX_new(kdf);
+        EVP_KDF_free(kdf);
+        int mode = EVP_KDF_HKDF_MODE_EXPAND_ONLY;
+        std::string digest = "SHA256";
+        std::string prefix = "tls13 ";
+        const std::array settings{
+            OSSL_PARAM_construct_int(OSSL_KDF_PARAM_MODE, &mode),
+            OSSL_PARAM_construct_utf8_string(OSSL_KDF_PARAM_DIGEST, digest.data(), 0),
+            OSSL_PARAM_construct_octet_string(OSSL_KDF_PARAM_PREFIX, prefix.data(), prefix.size()),
+            OSSL_PARAM_construct_end()};
+        INVARIANT(context != nullptr && EVP_KDF_CTX_set_params(context, settings.data()) == 1);
+        return context;
+      }(),
+      EVP_KDF_CTX_free);
+  return expander.get();
+}
+
+void expand_label(std::string_view secret, std::string_view label, std::span<unsigned char> out) {
+  const auto bytes = [](const char* name, std::string_view value) {
+    return OSSL_PARAM_construct_octet_string(name, const_cast<char*>(value.data()), value.size());
+  };
+  const std::array inputs{bytes(OSSL_KDF_PARAM_KEY, secret), bytes(OSSL_KDF_PARAM_LABEL, label),
+                          OSSL_PARAM_construct_end()};
+  INVARIANT(EVP_KDF_derive(label_expander(), out.data(), out.size(), inputs.data()) == 1);
 }
 
 /// The fastest of the library's routines that this CPU can run. OpenSSL's take two to three times
@@ -64,14 +92,15 @@ TrafficKey TrafficKey::from_secret(std::string_view secret) {
   TrafficKey made;
   INVARIANT(secret.size() == made.secret.size());
   std::ranges::copy(secret, made.secret.begin());
-  expand_into(secret, "key", made.key);
-  expand_into(secret, "iv", made.iv);
+  expand_label(secret, "key", made.key);
+  expand_label(secret, "iv", made.iv);
   return made;
 }
 
 TrafficKey TrafficKey::next() const {
-  return from_secret(
-      expand_label({reinterpret_cast<const char*>(secret.data()), secret.size()}, "traffic upd"));
+  decltype(secret) later{};
+  expand_label({reinterpret_cast<const char*>(secret.data()), secret.size()}, "traffic upd", later);
+  return from_secret({reinterpret_cast<const char*>(later.data()), later.size()});
 }
 
 void TrafficKey::seal(std::uint64_t number, std::string_view header, std::span<char> body) const {

@@ -1,32 +1,45 @@
 #pragma once
 
+#include <openssl/ssl.h>
+
 #include <memory>
 #include <optional>
 
 #include "net/byte_queue.h"
 #include "net/cipher.h"
-#include "net/handshake.h"
 #include "net/key_ring.h"
 
 namespace perdure::net {
 
-/// The settings and keys that one thread's TLS streams share.
+enum class Side : std::uint8_t { client, server };
+
+/// The settings and keys that all of a process's TLS streams share.
 class TlsContext {
  public:
+  struct Credential {
+    /// Sent in the clear, to say which key the client holds.
+    std::string identity;
+    std::string secret;
+    Key key;
+    /// The identity and the secret are those of that key's viewer key.
+    bool is_viewer = false;
+  };
+  using Credentials = std::vector<std::shared_ptr<const Credential>>;
+
   /// Section 5.5 of RFC 8446 allows AES-GCM about 2^24.5 records under one key.
   explicit TlsContext(KeyRing keys, std::uint64_t records_per_key = 1 << 24);
   TlsContext(const TlsContext&) = delete;
   TlsContext& operator=(const TlsContext&) = delete;
+  ~TlsContext();
 
   /// From now on a server takes viewer keys too. Its caller must heed `TlsStream::is_viewers`.
   void admit_viewers();
 
+  [[nodiscard]] SSL_CTX* get() const { return context_; }
   [[nodiscard]] const KeyRing& keys() const { return keys_; }
   [[nodiscard]] std::uint64_t records_per_key() const { return records_per_key_; }
 
  private:
-  friend class TlsStream;
-
   void derive_credentials();
 
   KeyRing keys_;
@@ -34,14 +47,14 @@ class TlsContext {
   bool admits_viewers_ = false;
   Credentials credentials_;
   Hold watch_;
-  mutable KeyShares shares_;
+  SSL_CTX* context_;
 };
 
 /// TLS 1.3 over a connected non-blocking socket, which it does not own. It never waits.
 ///
-/// After the handshake only the two traffic keys stay. Any later record but data or a key update
-/// ends the stream.
-class TlsStream final : private Handshake::Records {
+/// OpenSSL makes the handshake, and its 14 KiB of state then goes. Only the two traffic keys stay,
+/// as when a kernel takes a stream over. Any later record but data or a key update ends the stream.
+class TlsStream {
  public:
   /// So that one busy link cannot hold the loop.
   static constexpr std::size_t read_bytes_max = 256 << 10;
@@ -50,9 +63,10 @@ class TlsStream final : private Handshake::Records {
   TlsStream(const TlsContext& context, int socket, Side side);
   TlsStream(const TlsStream&) = delete;
   TlsStream& operator=(const TlsStream&) = delete;
+  ~TlsStream();
 
   /// The peer has proved that it holds the key.
-  [[nodiscard]] bool established() const { return handshake_ == nullptr; }
+  [[nodiscard]] bool established() const { return ssl_ == nullptr; }
 
   /// Reads the socket once, carries on with the handshake, and adds what it decrypts to `text`.
   Result<> read(ByteQueue& text);
@@ -76,24 +90,27 @@ class TlsStream final : private Handshake::Records {
   [[nodiscard]] std::string peers_proof(const Key& key) const { return proof(key, in_); }
 
  private:
+  friend class TlsContext;
+
   struct Direction {
-    void begin(const Digest& secret);
     void update_key();
 
     /// Under `key`.
     std::uint64_t records = 0;
     TrafficKey key;
-    /// Proofs rest on this one, since an update may pass one on its way. Empty until the hellos.
+    /// Proofs rest on this one, since an update may pass one on its way.
     std::optional<TrafficKey> first_key;
   };
 
   static std::string proof(const Key& key, const Direction& direction);
-  void send_messages(std::string_view messages) override;
-  void read_under(const Digest& secret) override { in_.begin(secret); }
-  void write_under(const Digest& secret) override { out_.begin(secret); }
-  /// Gives the handshake its whole records, and returns the rest.
-  Result<std::string_view> shake_hands(std::string_view bytes);
-  [[nodiscard]] bool take_handshake_record(std::string_view header, std::string_view body);
+  static int present_key(SSL* ssl, const EVP_MD* digest, const unsigned char** identity,
+                         std::size_t* size, SSL_SESSION** session);
+  static int find_key(SSL* ssl, const unsigned char* identity, std::size_t size,
+                      SSL_SESSION** session);
+  static BIO* make_bio(TlsStream* stream);
+  static void take_secret(const SSL* ssl, const char* line);
+  /// Gives how many of the bytes it took.
+  Result<std::size_t> shake_hands(std::string_view bytes);
   /// Adds the text of the whole records to `text`, and keeps the rest.
   Result<> open_records(std::string_view bytes, ByteQueue& text);
   /// Gives the end of the record.
@@ -106,14 +123,16 @@ class TlsStream final : private Handshake::Records {
   int socket_error_ = 0;
   std::uint64_t records_per_key_;
   /// Null after the handshake.
-  std::unique_ptr<Handshake> handshake_;
+  SSL* ssl_;
   /// The start of a record.
   ByteQueue partial_;
   /// Encrypted, and not yet taken by the socket.
   ByteQueue unsent_;
   Direction in_;
   Direction out_;
-  std::shared_ptr<const Credential> credential_;
+  std::shared_ptr<const TlsContext::Credential> credential_;
+  /// What the handshake has still to read, while `shake_hands` runs.
+  std::string_view flight_;
 };
 
 }  // namespace perdure::net

@@ -2,7 +2,6 @@
 
 #include "host/entries.h"
 #include "net/framing.h"
-#include "net/hello.h"
 #include "process/history/output_frames.h"
 #include "tests/fuzz/target.h"
 
@@ -29,29 +28,6 @@ bool read_link(std::string_view input) {
 Seeds link_seeds() { return {link_frame("calls/2") + link_frame("") + link_frame("hello")}; }
 
 const Registration link_framing("link_framing", {read_link, link_seeds});
-
-/// These two are read before the peer has shown any key.
-bool read_hello(std::string_view input) {
-  if (const auto hello = net::ServerHello::parse(input)) {
-    INVARIANT(input.contains(hello->key_share));
-    return true;
-  }
-  const auto hello = net::ClientHello::parse(input);
-  if (!hello) return false;
-  INVARIANT(input.starts_with(hello->bound) && hello->bound.contains(hello->key_share) &&
-            hello->bound.contains(hello->identity) &&
-            input.substr(hello->bound.size()).contains(hello->binder));
-  return true;
-}
-
-Seeds hello_seeds() {
-  const std::string nonce(net::hello_nonce_bytes, 'n');
-  const std::string share(32, 's');
-  return {net::ClientHello::begin(nonce, share, "0123456789abcdef") + std::string(32, 'b'),
-          net::ServerHello::make(nonce, share, "")};
-}
-
-const Registration hellos("tls_hellos", {read_hello, hello_seeds});
 
 bool read_output(std::string_view input) {
   std::string again;
