@@ -1,6 +1,7 @@
 #include <fcntl.h>
 
 #include <list>
+#include <ranges>
 
 #include "servers/ledger/ledger.h"
 #include "servers/queue/queue.h"
@@ -429,6 +430,80 @@ TEST_F(StorageFailover, AReadWaitsOnlyForChangesToItsOwnFileHoweverTheyAreMade) 
   EXPECT_THAT(answered, ::testing::ElementsAre(false, false, true));
 }
 
+TEST_F(StorageFailover, NoReadShowsAChangeThatIsNotCommitted) {
+  const std::vector<std::pair<const char*, calls::Operation>> changes{
+      {"file", make_operation(PERDURE_OP_WRITE, {5}, {"small"})},
+      {"file", make_operation(PERDURE_OP_WRITE, {6}, {"within"})},
+      {"file", make_operation(PERDURE_OP_PUNCH_HOLE, {6, 2})},
+      {"file", make_operation(PERDURE_OP_ALLOCATE, {0, 100'000})},
+      {"file", make_operation(PERDURE_OP_WRITE, {0}, {"large"})},
+      {"file", make_operation(PERDURE_OP_SNAPSHOT)},
+      {"file", make_operation(PERDURE_OP_PUNCH_HOLE, {0, 2})},
+      {"file", make_operation(PERDURE_OP_LOCK, {1, 0, F_WRLCK, 0, -1, Duration(1h).count(), 1})},
+      {"", make_operation(PERDURE_OP_TRUNCATE, {4}, {"file"})},
+      {"", make_operation(PERDURE_OP_SET_MODE, {0700}, {"file"})},
+      {"", make_operation(PERDURE_OP_SYMLINK, {}, {"name", "file"})},
+      {"", make_operation(PERDURE_OP_REMOVE, {0}, {"name"})},
+      {"", make_operation(PERDURE_OP_LINK, {}, {"file", "name"})},
+      {"", make_operation(PERDURE_OP_REMOVE, {0}, {"name"})},
+      {"", make_operation(PERDURE_OP_RENAME, {0}, {"file", "name"})},
+      {"", make_operation(PERDURE_OP_MAKE_FOLDER, {0700}, {"file"})},
+      {"", make_operation(PERDURE_OP_REMOVE, {0}, {"name"})}};
+  const std::vector<std::pair<const char*, calls::Operation>> reads{
+      {"file", make_operation(PERDURE_OP_READ, {0, 100})},
+      {"file", make_operation(PERDURE_OP_STAT, {0}, {""})},
+      {"file", make_operation(PERDURE_OP_TEST_LOCK, {2, 0, F_WRLCK, 0, -1})},
+      {"", make_operation(PERDURE_OP_STAT, {0}, {"name"})},
+      {"", make_operation(PERDURE_OP_LOCATE, {}, {"file"})},
+      {"", make_operation(PERDURE_OP_READ_LINK, {}, {"name"})},
+      {"", make_operation(PERDURE_OP_LIST, {1}, {""})}};
+  const auto open_at = [](Life& who, const char* name) {
+    Handle root = who.attach("server-0");
+    return *name == '\0' ? root : who.open(root, opening(name));
+  };
+  std::map<std::string, Handle> handles{{"", open_at(life, "")}, {"file", open_at(life, "file")}};
+  // Each read has a process for the change's own batch, and one for a later batch.
+  struct Reader {
+    Reader(Node& node, calls::Operation read) : life(node), read(std::move(read)) {}
+    Life life;
+    calls::Operation read;
+    Handle handle;
+    std::string before;
+    CallId call;
+  };
+  std::array<std::list<Reader>, 2> readers;
+  for (auto& group : readers) {
+    for (const auto& [name, read] : reads) {
+      Reader& reader = group.emplace_back(node, read);
+      reader.handle = open_at(reader.life, name);
+    }
+  }
+  auto all = std::views::join(readers);
+
+  for (const auto& [name, change] : changes) {
+    SCOPED_TRACE(change.code());
+    // The first round moves the access times.
+    for (int round = 0; round < 2; ++round) {
+      for (Reader& one : all) one.before = one.life.call(one.handle, one.read).SerializeAsString();
+    }
+    shard.commits = false;
+    const CallId changing = life.start(handles.at(name), change);
+    for (auto& group : readers) {
+      for (Reader& one : group) one.call = one.life.start(one.handle, one.read);
+      world.run_for(10ms);
+    }
+
+    for (Reader& one : all) {
+      EXPECT_TRUE(!one.life.answered(one.call) ||
+                  one.life.wait(one.call).SerializeAsString() == one.before)
+          << one.read.code();
+    }
+    shard.commits = true;
+    EXPECT_THAT(life.wait(changing), Succeeds());
+    for (Reader& one : all) one.life.wait(one.call);
+  }
+}
+
 struct QueueFailover : Failover {
   QueueFailover() : Failover(servers::open_queue) {}
 
@@ -458,6 +533,30 @@ TEST_F(QueueFailover, AStalledCommitUsesUpOnlyAPartOfAStandingLease) {
 
   for (int commits = 0; commits < 5; ++commits) stall(10s);
   EXPECT_THAT(life.call(queue, make_operation(PERDURE_OP_KEEP_TAKEN, {term})), FailsWith(ENOLCK));
+}
+
+TEST_F(QueueFailover, AKeyIsNotShownAsGoneBeforeItsExpiryIsCommitted) {
+  Handle jobs = open_jobs(life);
+  life.call(jobs, make_operation(PERDURE_OP_KEEP_KEYS, {1, 0}));
+  life.call(jobs, make_operation(PERDURE_OP_ENQUEUE_ONCE, {}, {"job", "key", ""}));
+  ASSERT_THAT(life.call(jobs, make_operation(PERDURE_OP_DEQUEUE)), Succeeds());
+  shard.commits = false;
+
+  // A large batch leaves the loop. From then on all are so slow that each has some of these reads.
+  world.set_job_latency({5ms, 5ms});
+  const auto ask = make_operation(PERDURE_OP_JOB, {0}, {"key", ""});
+  std::vector<CallId> reads;
+  while (shard.log.size() == shard.committed) {
+    reads.push_back(life.start(jobs, ask));
+    if (reads.size() > 500) world.run_for(2ms);
+  }
+  world.run_for(100ms);
+
+  for (const CallId read : reads) {
+    EXPECT_TRUE(!life.answered(read) || life.wait(read).error() == 0);
+  }
+  shard.commits = true;
+  EXPECT_THAT(life.call(jobs, ask), FailsWith(ENOENT));
 }
 
 TEST_F(QueueFailover, OrderTakenMessagesAndWaitingCallsCross) {

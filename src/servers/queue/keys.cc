@@ -108,6 +108,7 @@ void Keys::erase_expired(Duration now, Number jobs) {
     const std::optional<Key> key = store_->next_expired(now);
     if (!key) break;
     store_->erase(*key);
+    has_erased_ = true;
     charge(*key, -key->bytes);
     jobs -= key->count;
   }

@@ -38,7 +38,12 @@ class Keys {
   /// While this is true, call `expire` about once a second, first in its batch.
   [[nodiscard]] bool may_have_any() const { return may_have_any_; }
   void expire(Duration now);
-  void on_committed() { store_->on_committed(); }
+  /// Whether this batch has erased any, in whichever queue.
+  [[nodiscard]] bool has_erased() const { return has_erased_; }
+  void on_committed() {
+    has_erased_ = false;
+    store_->on_committed();
+  }
 
  private:
   KeyStore::Terms terms_of(Queue queue);
@@ -50,6 +55,7 @@ class Keys {
   bool may_have_any_ = false;
   /// More have expired than `expire` has erased, so each new key erases some.
   bool is_behind_ = false;
+  bool has_erased_ = false;
 };
 
 }  // namespace perdure::servers

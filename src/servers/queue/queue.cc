@@ -193,6 +193,7 @@ class Queues final : public kit::Service {
   }
 
   bool is_unaffected(const Call& read) override {
+    if (read.code() == PERDURE_OP_JOB && keys_.has_erased()) return false;
     return read.object.id != root.id && std::ranges::count(changed_, read.object.id) == 0;
   }
 
