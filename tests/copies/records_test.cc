@@ -1,3 +1,4 @@
+#include "base/hash.h"
 #include "tests/copies/writer.h"
 
 namespace perdure::testing {
@@ -406,13 +407,27 @@ TEST_F(Records, AFolderHasOneWriterAtATime) {
   EXPECT_THAT(kit::sqlite::open_program(standing_by, "", nullptr), IsError(EBUSY, "is in use"));
 }
 
+// Release 0.3.1 reads format 2, and no record with numbered texts.
+TEST_F(Records, ACopyOfFormat2IsMarkedAsNewerBeforeItTakesARecord) {
+  standby.reset();
+  const std::string fields = fmt::format("2 {:016x} {:016x}", volume.high, volume.low);
+  ASSERT_THAT(
+      replace_file(standing_by / "copy", fmt::format("{} {:016x}\n", fields, hash64(fields))),
+      IsOk());
+
+  standby = Copy::open(standing_by, volume).value();
+
+  EXPECT_EQ(standby->state().phase, Copy::Phase::whole);
+  EXPECT_THAT(read_file(standing_by / "copy").value(), ::testing::StartsWith("3 "));
+}
+
 TEST_F(Records, ACopyOfANewerFormatIsLeftAlone) {
   standby.reset();
-  ASSERT_THAT(replace_file(standing_by / "copy", "3 something else"), IsOk());
+  ASSERT_THAT(replace_file(standing_by / "copy", "4 something else"), IsOk());
 
-  EXPECT_THAT(Copy::open(standing_by, volume), IsError(ENOTSUP, "format 3"));
+  EXPECT_THAT(Copy::open(standing_by, volume), IsError(ENOTSUP, "format 4"));
 
-  EXPECT_EQ(read_file(standing_by / "copy"), "3 something else");
+  EXPECT_EQ(read_file(standing_by / "copy"), "4 something else");
 }
 
 }  // namespace

@@ -21,8 +21,8 @@ namespace perdure::kit::copies {
 class Folder {
  public:
   /// It also covers the records: sqlite/record.h. 2 brought the checksum, and format 2 of the
-  /// objects.
-  static constexpr std::uint64_t format = 2;
+  /// objects. 3 brought numbered texts and `kit_lay_over`.
+  static constexpr std::uint64_t format = 3;
 
   explicit Folder(Path path) : path_(std::move(path)) {}
 
