@@ -1,4 +1,8 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include "base/hash.h"
+#include "kit/copies/transfer.h"
 #include "tests/copies/writer.h"
 
 namespace perdure::testing {
@@ -185,6 +189,80 @@ TEST_F(Records, EachCopyHoldsJustWhatWasCommittedThroughRandomFaults) {
   ASSERT_THAT(writer->backend().flush(), IsOk());
   EXPECT_GT(standby->state().digest.index, 0);
   EXPECT_EQ(standby->state().digest, Copy::inspect(serving)->digest);
+}
+
+TEST_F(Records, PowerCutsAndSeedingsAmidBackgroundFlushesLoseNothing) {
+  using namespace kit::copies;
+  std::map<Path, std::string> synced_logs;
+  fake_disk().sync = [&, sync_object = fake_disk().sync](int fd) {
+    const Path path = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd));
+    if (path.filename() == "server.db-wal") synced_logs[path] = read_file(path).value();
+    return sync_object(fd);
+  };
+  const Hold restoring([] { fake_disk() = {}; });
+  const auto cut_power = [&] {
+    const Path database = std::filesystem::canonical(Folder(serving).database());
+    const Path wal = Path(database) += "-wal";
+    writer.reset();
+    disk.cut_power(serving);
+    std::filesystem::remove(Path(database) += "-shm");
+    EXPECT_TRUE(write_all(open_file(wal, O_WRONLY | O_TRUNC).value().get(), synced_logs[wal]));
+  };
+  std::minstd_rand random(1);
+  kit::Backend::Job job;
+  const auto step = [&] {
+    writer->run_random_batch();
+    commit();
+    if (job && random() % 2 == 0) {
+      EXPECT_THAT(std::exchange(job, nullptr)(), IsOk());
+    }
+    if (!job) job = writer->backend().flush_in_background();
+  };
+  const auto seed_standby = [&]() -> Result<> {
+    TRY(standby->condemn("a test says so"));
+    {
+      const auto source =
+          TRY(SeedSource::open(Folder(serving), volume, standby->fetch_index_min()));
+      const auto sink = TRY(SeedSink::open(Folder(standing_by)));
+      for (std::optional request = SeedRequest(); request; step()) {
+        request = TRY(sink->take(TRY(source->serve(*request))));
+      }
+    }
+    // The fake disk does not see the sink's `syncfs`.
+    const Path objects = standing_by / "objects";
+    for (const auto& file : std::filesystem::directory_iterator(objects)) {
+      ::fdatasync(TRY(open_file(file.path(), O_RDONLY)).get());
+    }
+    TRY(sync_folder(objects));
+    catch_up(*standby);
+    TRY(standby->flush());
+    TRY(standby->on_fetched());
+    while (standby->state().wants_flush) TRY(standby->flush());
+    standby->set_mark(log.size());
+    if (const Copy::Job inspection = standby->take_job()) inspection();
+    TRY(standby->flush());
+    return Folder(standing_by).check_whole();
+  };
+  int commits_lost = 0;
+  for (int round = 0; round < 40 && !HasFailure(); ++round) {
+    SCOPED_TRACE(round);
+    for (auto steps = random() % 12; steps > 0; --steps) step();
+    if (random() % 3 == 0) {
+      ASSERT_THAT(seed_standby(), IsOk());
+    }
+    const Data committed = writer->data;
+    const Stamp flushed = writer->replication().flushed();
+    const Stamp written = Copy::inspect(serving)->flushed;
+    job = nullptr;
+    cut_power();
+    fail_over(random());
+    commit();
+    if (standby->state().flushed != written) ++commits_lost;
+    EXPECT_TRUE(writer->data == committed);
+    EXPECT_EQ(standby->state().phase, Copy::Phase::whole) << standby->state().trouble;
+    EXPECT_GE(standby->state().flushed.index, flushed.index);
+  }
+  EXPECT_GT(commits_lost, 0);
 }
 
 TEST_F(Records, AStatementsTextIsLoggedOnceAndEveryCopyKnowsItsNumber) {
