@@ -32,6 +32,7 @@ A restored sleeper holds more because the blobs with its libraries' data also ha
 - An overfull node evicted a process a moment before its idle neighbours would have slept. It now waits for them, for up to 10 s.
 - A wake was let in whenever no other process was awake. Those that had only given back their claims counted as asleep, though they would soon have made room.
 - The kernel's wrapper of a restore's source did not pass on that the process was asleep. Its pages then came back in the background, uncounted, and twelve planners reached 897 MB on a node of 570. They now reach 407.
+- A wake could wait for ever. Two younger processes that polled took the memory that a sleeper had given up, and it was still in line over 5 minutes after its signal. After 5 minutes, a wake now counts as a resume does, so younger processes stop for it. A shorter wait would stop planners in the middle of their jobs whenever a fleet takes turns.
 
 ## Left
 

@@ -21,6 +21,8 @@ constexpr std::uint64_t unknown_bytes = 64 << 20;
 constexpr std::uint64_t unknown_at_once = 8;
 /// A waker that is first in line and does not fit then goes to the back, so that smaller ones pass.
 constexpr Duration first_in_line_max = 10s;
+/// After so long in line, it has younger ones stopped as a resume does. They may never fall asleep.
+constexpr Duration in_line_max = 5min;
 /// How long a node may be overfull, while its idle processes fall asleep.
 constexpr Duration sleepers_wait_max = 10s;
 
@@ -105,12 +107,12 @@ bool MemoryRoom::Claim::try_wake() {
 
 // If all the others are fast asleep or in line, none will make room.
 bool MemoryRoom::Claim::can_wake() const {
-  return room_.awake_ == awake_ ||
-         room_.held_ + room_.promised() + absent_bytes_ <= room_.capacity_;
+  const std::uint64_t others = room_.held_ + (is_next_ ? 0 : room_.promised());
+  return room_.awake_ == awake_ || others + absent_bytes_ <= room_.capacity_;
 }
 
 void MemoryRoom::Claim::wake() {
-  is_asleep_ = false;
+  is_asleep_ = is_next_ = false;
   refused_since_.reset();
   recount();
 }
@@ -250,15 +252,20 @@ void MemoryRoom::keep_the_oldest() {
   std::ranges::sort(by_age);
   std::uint64_t kept = 0;
   for (const auto& [age, claim] : by_age) {
-    if (kept == 0 || kept + claim->held_bytes() <= capacity_) {
+    const auto fits = [&](std::uint64_t bytes) { return kept == 0 || kept + bytes <= capacity_; };
+    const bool is_due =
+        !claim->is_granted_ ||
+        (claim->refused_since_ && loop_.now() - *claim->refused_since_ >= in_line_max);
+    claim->is_next_ = is_due && fits(claim->bytes_);
+    if (claim->is_next_) {
+      kept += claim->bytes_;
+    } else if (fits(claim->held_bytes())) {
       kept += claim->held_bytes();
-      claim->is_next_ = !claim->is_granted_;
     } else if (claim->is_granted_) {
       claim->is_evicted_ = claim->holder_.evict();
-    } else {
-      claim->is_next_ = false;
     }
   }
+  wakers_.sort([](const Claim* a, const Claim* b) { return a->is_next_ && !b->is_next_; });
 }
 
 std::uint64_t MemoryRoom::promised() const {

@@ -195,6 +195,33 @@ TEST_F(Sleepers, AnOverfullNodeEvictsNobodyWhileAnIdleProcessMayYetSleep) {
   EXPECT_THAT(node.evicted, ElementsAre("young"));
 }
 
+TEST_F(Sleepers, YoungerProcessesThatNeverSleepKeepOneFromWakingForOnlySoLong) {
+  Claim& sleeper = add_sleeper(400 * mib);
+  for (const char* name : {"elder", "middle", "youngest"})
+    ASSERT_TRUE(node.add(name).try_resume(250 * mib));
+  ASSERT_FALSE(sleeper.try_wake());
+
+  world.clock.run_for(4min);
+  EXPECT_THAT(node.evicted, ElementsAre());
+  world.clock.run_for(2min);
+  ASSERT_THAT(node.evicted, ElementsAre("youngest"));
+
+  node.claims.pop_back();
+  EXPECT_FALSE(node.add("youngest").try_resume(250 * mib));
+  world.clock.run_for(1ms);
+  EXPECT_THAT(admitted, ElementsAre(0));
+}
+
+TEST_F(Sleepers, OneThatOlderProcessesKeepFromWakingStaysInPlace) {
+  ASSERT_TRUE(node.add("elder").try_resume(700 * mib));
+  ASSERT_FALSE(add_sleeper(400 * mib).try_wake());
+
+  world.clock.run_for(1h);
+
+  EXPECT_THAT(node.evicted, ElementsAre());
+  EXPECT_THAT(admitted, ElementsAre());
+}
+
 TEST_F(Sleepers, AWakeWaitsForOneThatNapsToGiveUpItsPages) {
   Claim& napper = add_sleeper(600 * mib);
   ASSERT_TRUE(napper.try_wake());
