@@ -8,6 +8,8 @@ Each start of a Python planner with numpy and OR-Tools pinned 215 MB of files, a
 | Name them in a record of the log | That record would have to be written again at each trim |
 | **Keep each shard's holds on them** | A hold already keeps a blob on the replicas, with no traffic. It ends with the shard's ownership, and a purge drops it |
 
+At first each shard could keep an eighth of the free room, so the 32 shards of a node could take all but 1 GiB of a small disk. Each now keeps at most half of its share, and all together at most a third of what was free.
+
 A file that the node has stored is now also offered without being read. If a replica has not taken the offer within 1 s, the bytes follow, in case the node's own copy has rotted.
 
 | Four nodes, on a host with a load of over 100 | Written, MiB | The nodes' CPU time, s | Start, s |
