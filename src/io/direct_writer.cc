@@ -25,7 +25,10 @@ DirectWriter::DirectWriter(Loop& loop, std::shared_ptr<LoopLock> lock, Done done
       done_(std::move(done)),
       bell_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       scheduler_(loop, std::move(lock)) {
-  if (!bell_ || ::syscall(SYS_io_setup, 1, &context_) != 0) {
+  // A write whose result a seccomp filter withheld would never end, so that call is tried first.
+  timespec no_wait{};
+  if (!bell_ || ::syscall(SYS_io_setup, 1, &context_) != 0 ||
+      ::syscall(SYS_io_getevents, context_, 0, 0, nullptr, &no_wait) != 0) {
     spdlog::info("a thread will write the log, which takes more CPU: {}",
                  fail_errno("cannot set up AIO").error().message);
     declines_until_ = Instant::max();

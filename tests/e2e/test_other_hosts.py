@@ -3,12 +3,15 @@
 tools/on-debian-kernel runs tests on the real one.
 """
 
+import errno
+import json
 import subprocess
 from pathlib import Path
 
 import pytest
 from conftest import PERDURE, ROOT, SANITIZED, Site
 from crashes import await_life, crash
+from payments import paying
 
 LESSER_HOST = [ROOT / "tools" / "confined", ROOT / "tests" / "guest" / "lesser_host.json"]
 CONTAINER = [ROOT / "tools" / "confined", ROOT / "packaging" / "seccomp.json"]
@@ -74,6 +77,34 @@ def test_a_process_goes_from_a_host_with_every_feature_to_one_with_none_and_back
         lone.command = [PERDURE]
 
     await_more_draws(lone, 3)
+
+
+# EAGAIN is what a node gets once others have used up fs.aio-max-nr.
+@pytest.mark.parametrize("call, error", [
+    ("io_setup", errno.EAGAIN), ("io_submit", errno.EPERM), ("io_getevents", errno.EPERM)])
+def test_a_node_that_is_refused_aio_still_commits(empty_site, call, error):
+    profile = empty_site.work / "profile.json"
+    profile.write_text(json.dumps({"defaultAction": "SCMP_ACT_ALLOW", "syscalls": [
+        {"names": [call], "action": "SCMP_ACT_ERRNO", "errnoRet": error}]}))
+    empty_site.command = [ROOT / "tools" / "confined", profile, PERDURE]
+    site = empty_site.up(nodes=1)
+    site.command = [PERDURE]
+
+    with paying(site, 20):
+        pass
+
+
+def test_the_containers_profile_leaves_a_node_its_aio(empty_site):
+    if SANITIZED:
+        pytest.skip("the sanitizers make system calls that the profile refuses")
+    empty_site.command = [*CONTAINER, PERDURE]
+    site = empty_site.up(nodes=1)
+    site.command = [PERDURE]
+
+    with paying(site, 20):
+        pass
+
+    assert "cannot set up AIO" not in (site.dir / "node-0" / "log").read_text()
 
 
 def run_on_lesser_host(site, folder, source, *options):
