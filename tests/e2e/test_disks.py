@@ -149,6 +149,29 @@ def test_power_cuts_during_checkpoints_and_journal_writes_lose_nothing(empty_sit
                 site.run("up")
 
 
+def test_each_commit_flushes_the_devices_cache(empty_site, image):
+    """A direct write outlasts `cut_power` even if it was never synced, so flushes are counted."""
+    site, node, payments = empty_site, empty_site.dir / "node-0", 200
+    site.run("up", "--nodes", 1, "--pinned", "--only", "names-0")
+    node.mkdir()
+
+    with new_loop_device(image[-1]) as device:
+        def flushes():
+            return int(Path("/sys/block", Path(device).name, "stat").read_text().split()[15])
+
+        subprocess.run(["mount", device, node], check=True)
+        try:
+            site.up()
+            before = flushes()
+            with paying(site, payments):
+                pass
+
+            assert flushes() - before >= payments
+        finally:
+            kill_users(site.dir.parent)
+            eventually(lambda: subprocess.run(["umount", node]).returncode == 0, "the unmount")
+
+
 def test_a_node_whose_disk_has_failed_is_replaced_and_still_reported(empty_site, image):
     site, node = empty_site, empty_site.dir / "node-4"
     site.run("up", "--nodes", 5, "--racks", 5, "--only", "names-0")

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <array>
@@ -40,10 +41,26 @@ TEST_F(DirectWriterTest, WritesTheBytesWhereTheyBelong) {
   EXPECT_EQ(read_file(path).value(), std::string("\0\0abc", 5));
 }
 
+// Linux accepts the submission, and gives the error as its result.
 TEST_F(DirectWriterTest, ReportsAWriteThatFails) {
-  const Fd full(::open("/dev/full", O_WRONLY | O_CLOEXEC));
-  ASSERT_TRUE(writer.write(full.get(), 0, "abc"));
-  EXPECT_FALSE(wait_for_result());
+  const Fd sealed(::memfd_create("sealed", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  ASSERT_EQ(::fcntl(sealed.get(), F_ADD_SEALS, F_SEAL_WRITE), 0);
+  ASSERT_TRUE(writer.write(sealed.get(), 0, "abc"));
+  const Result<> written = wait_for_result();
+  ASSERT_FALSE(written);
+  EXPECT_EQ(written.error().code, EPERM);
+}
+
+TEST_F(DirectWriterTest, ReportsAShortWriteAsFailed) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK), 0);
+  const Fd reading(ends[0]);
+  const Fd writing(ends[1]);
+  const std::string bytes(::fcntl(writing.get(), F_GETPIPE_SZ) + 1, 'x');
+  ASSERT_TRUE(writer.write(writing.get(), 0, bytes));
+  const Result<> written = wait_for_result();
+  ASSERT_FALSE(written);
+  EXPECT_EQ(written.error().code, EIO);
 }
 
 TEST_F(DirectWriterTest, LeavesAWriteThatIsRefusedToItsCallerAndThenDeclines) {

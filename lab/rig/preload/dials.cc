@@ -5,12 +5,14 @@
 
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <linux/aio_abi.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <unistd.h>
 
 #include <array>
+#include <bit>
 #include <cerrno>
 #include <cstdarg>
 #include <cstdlib>
@@ -75,17 +77,26 @@ extern "C" time_t time(time_t* reading) noexcept {
 extern "C" int fsync(int file) { return sync_with(SYS_fsync, file); }
 extern "C" int fdatasync(int file) { return sync_with(SYS_fdatasync, file); }
 
-// A node's write through AIO is a sync too. Refused, it goes to `fdatasync`, and fails there.
+// A node's write through AIO is a sync too. It is accepted, writes nothing, and ends with the
+// error. So a node that took it for done would lack those bytes after a power cut.
 extern "C" long syscall(long call, ...) noexcept {  // NOLINT(cert-dcl50-cpp)
   static const auto real = reinterpret_cast<long (*)(long, ...)>(::dlsym(RTLD_NEXT, "syscall"));
-  if (call == SYS_io_submit && dials().sync_error != 0) {
-    errno = static_cast<int>(dials().sync_error);
-    return -1;
-  }
   std::array<long, 6> with{};
   va_list arguments;
   va_start(arguments, call);
   for (long& argument : with) argument = va_arg(arguments, long);
   va_end(arguments);
-  return real(call, with[0], with[1], with[2], with[3], with[4], with[5]);
+  if (const long error = call == SYS_io_submit ? dials().sync_error : 0; error != 0) {
+    iocb emptied = **std::bit_cast<iocb**>(with[2]);
+    emptied.aio_nbytes = 0;
+    emptied.aio_data = error;
+    iocb* requests = &emptied;
+    return real(call, with[0], 1L, &requests);
+  }
+  const long result = real(call, with[0], with[1], with[2], with[3], with[4], with[5]);
+  if (call == SYS_io_getevents && result == 1) {
+    io_event& event = *std::bit_cast<io_event*>(with[3]);
+    if (event.res == 0) event.res = -static_cast<long>(event.data);
+  }
+  return result;
 }
