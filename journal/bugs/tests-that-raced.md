@@ -37,3 +37,10 @@ The channel's timers had been suspected first, wrongly. That buffer is now reser
 `test_two_sqlite_writers_share_a_database_through_crashes` twice passed the 120 s that any one command may take, with a pinned server, beside the other tests. It takes 26 s alone, as under 0.3.1.
 Each of its 200 transactions makes about 40 syncs on the server, and the node's commits between them, so its time is the disk's: with no crash and a busy machine, 100 took 23 s.
 That limit is meant to end a hang, and not to judge speed. It now applies to each growth of the database. The transactions, the crashes, the seed and the checks are the same.
+
+**Second reader** of the last two changes. The allocations test is as strict: the reserved buffer is the stand-in's, and any other allocation in a warm round still fails it.
+The SQLite test is as strict about answers, since the writers must both succeed and the same rows are demanded. A hang still fails it within 120 s, because the file grows about every four rows.
+It no longer notices a run that is only slow, which that limit was never meant to judge.
+
+`ReplacedServer.OfTwoHalvesOnlyOneAdmitsAFolder` expected the original folder to be admitted, though its twin could reach the shard's quorum too. The twin is now cut off from it.
+A second reader found the assertions unchanged, but the case in which both reach the quorum lost. `OfTwoFoldersThatBothReachTheQuorumExactlyOneIsAdmitted` now has that case, and lets either win.

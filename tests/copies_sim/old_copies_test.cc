@@ -351,6 +351,25 @@ TEST_F(ReplacedServer, OfTwoHalvesOnlyOneAdmitsAFolder) {
   EXPECT_TRUE(std::ranges::includes(site.read_accounts(), exposed));
 }
 
+TEST_F(ReplacedServer, OfTwoFoldersThatBothReachTheQuorumExactlyOneIsAdmitted) {
+  site.stop_ledger();
+  site.start_twin();
+  site.start_ledger();
+  site.world.fabric.heal();
+  for (const sim::Machine* near : {&site.names[0], &site.twin, &site.nodes[0], &site.nodes[2]}) {
+    for (const sim::Machine* far : {&site.names[1], &site.ledger}) part(*near, *far);
+  }
+  for (const sim::Machine* near : {&site.names[0], &site.nodes[0], &site.nodes[2]}) {
+    for (const std::size_t far : {1, 3, 4}) part(*near, site.nodes[far]);
+  }
+
+  ASSERT_TRUE(site.world.clock.run_until(
+      [&] { return site.fate.is_admitted || site.twin_fate.is_admitted; }, 30s));
+  site.world.clock.run_for(40s);
+
+  EXPECT_NE(site.fate.is_admitted, site.twin_fate.is_admitted);
+}
+
 TEST_F(ReplacedServer, ALateReplyThatOnlyADeposedOwnerGotDoesNotCondemnTheCopy) {
   site.load.shards = 1;
   site.world.fabric.delay(site.nodes[0].host(), site.ledger.host(), 300ms);
