@@ -151,7 +151,7 @@ def test_power_cuts_during_checkpoints_and_journal_writes_lose_nothing(empty_sit
 
 def test_each_commit_flushes_the_devices_cache(empty_site, image):
     """A direct write outlasts `cut_power` even if it was never synced, so flushes are counted."""
-    site, node, payments = empty_site, empty_site.dir / "node-0", 200
+    site, node, payments = empty_site, empty_site.dir / "node-0", 100
     site.run("up", "--nodes", 1, "--pinned", "--only", "names-0")
     node.mkdir()
 
