@@ -64,6 +64,8 @@ struct Facilities {
   Signal signal;
   /// Whether this node's table of names is current, and lacks that one.
   std::function<bool(const std::string& name)> is_unbound;
+  /// As in names::Subscriber.
+  std::function<bool()> is_a_server_missed;
   OpeningTurns opening_turns{loop, limits.prompt_shards};
   /// For copies that a server waits for, for the others, and for their digests.
   LazyWorker promoter{loop, "promote", 4};

@@ -55,7 +55,8 @@ Hosting::Hosting(io::Loop& loop, io::Network& network, io::Port& port, store::St
                   .launcher = std::move(options.launcher),
                   .limits = options.limits,
                   .signal = std::move(options.signal),
-                  .is_unbound = std::move(options.is_unbound)},
+                  .is_unbound = std::move(options.is_unbound),
+                  .is_a_server_missed = std::move(options.is_a_server_missed)},
       serving_records_(port.serve(std::string(volumes::records_service),
                                   std::bind_front(&Hosting::accept, this))),
       serving_seeds_(kit::copies::serve_seeds(

@@ -13,12 +13,13 @@ namespace perdure::hosting {
 
 struct Options {
   NodeId self;
-  /// These five are as in Facilities.
+  /// These six are as in Facilities.
   Path folder;
   std::unique_ptr<Launcher> launcher;
   Limits limits;
   Signal signal;
   std::function<bool(const std::string& name)> is_unbound = [](const auto&) { return false; };
+  std::function<bool()> is_a_server_missed = [] { return false; };
 };
 
 /// Keeps a copy of each replicated volume of the node's shards, and runs the servers of those that

@@ -13,25 +13,28 @@ constexpr int doubt_ticks_min = 1;
 /// After a restart of the site, the others may only be slow to start.
 constexpr int first_doubt_ticks_min = 30;
 /// Callers wait much longer unasked, and a restart of the site should not fill it with signals.
+/// After a long outage they may not, and then some node says that it misses a server.
 constexpr int start_ticks_min = 10;
 /// Each signal makes them wait as long again.
 constexpr int start_ticks_apart = 5;
 /// Calls to a server whose start hangs must time out.
 constexpr int start_ticks_max = 300;
 
-std::optional<names::Signal::Word> word_for(Outlook outlook, int ticks, bool has_heard_quorum) {
-  if (outlook == Outlook::stays_down) return names::Signal::DOWN;
-  if (outlook == Outlook::starts) {
-    if (ticks >= start_ticks_min && ticks < start_ticks_max && ticks % start_ticks_apart == 0) {
+}  // namespace
+
+std::optional<names::Signal::Word> ServerStatus::word_for(const Absence& absence) const {
+  const int ticks = absence.ticks;
+  if (absence.outlook == Outlook::stays_down) return names::Signal::DOWN;
+  if (absence.outlook == Outlook::starts) {
+    const bool is_needed = ticks >= start_ticks_min || facilities_.is_a_server_missed();
+    if (is_needed && ticks >= absence.next_start_tick && ticks < start_ticks_max) {
       return names::Signal::STARTING;
     }
-  } else if (ticks >= (has_heard_quorum ? doubt_ticks_min : first_doubt_ticks_min)) {
+  } else if (ticks >= (has_heard_quorum_ ? doubt_ticks_min : first_doubt_ticks_min)) {
     return names::Signal::DOUBT;
   }
   return std::nullopt;
 }
-
-}  // namespace
 
 std::map<std::string, Outlook> ServerStatus::survey(const Ownership* ownership) const {
   if (ownership != nullptr) return ownership->outlooks();
@@ -72,8 +75,9 @@ void ServerStatus::update(const Ownership* ownership) {
 
   tick_.set_after(tick_period);
   for (auto& [name, absence] : absences_) {
-    auto& [outlook, ticks, is_given_up] = absence;
-    const auto word = word_for(outlook, ticks, has_heard_quorum_);
+    auto& [outlook, ticks, next_start_tick, is_given_up] = absence;
+    const auto word = word_for(absence);
+    if (word == names::Signal::STARTING) next_start_tick = ticks + start_ticks_apart;
     is_given_up = word && *word != names::Signal::STARTING;
     if (word) facilities_.signal(name, *word);
     ++ticks;

@@ -30,10 +30,13 @@ class ServerStatus {
     Outlook outlook;
     /// Counted in ticks and not in time, so that a node that was stalled blames nobody.
     int ticks = 0;
+    /// The first tick at which it may be said to be starting.
+    int next_start_tick = 1;
     /// It has been said to be down, or doubted.
     bool is_given_up = false;
   };
 
+  [[nodiscard]] std::optional<names::Signal::Word> word_for(const Absence& absence) const;
   /// By name. It leaves out the servers that serve, and those of which this node cannot tell.
   [[nodiscard]] std::map<std::string, Outlook> survey(const Ownership* ownership) const;
 

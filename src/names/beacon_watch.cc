@@ -1,6 +1,7 @@
 #include "names/beacon_watch.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace perdure::names {
 namespace {
@@ -8,11 +9,13 @@ namespace {
 constexpr std::size_t radix = 8;
 /// A lone signal leaves at once. In a restart they gather for this long.
 constexpr Duration batch_gap = 100ms;
-/// They come each second.
+constexpr Duration signal_period = 1s;
 constexpr Duration signal_life = 2500ms;
 /// A doubt counts from its third signal, by when a denial has had time to come. Signals that waited
 /// in a dead link come all at once, and so never count.
 constexpr Duration doubt_time_min = 1500ms;
+/// It outlasts a change of the node that says so.
+constexpr Duration missed_life = 10s;
 /// Far longer than a signal goes round, so that none is passed on for ever.
 constexpr Duration remember_for = 1min;
 constexpr std::size_t name_bytes_max = 64;
@@ -60,6 +63,18 @@ bool BeaconWatch::is_said_down(const std::string& name) const {
   return found != speakers_.end() && std::ranges::any_of(found->second, says_so);
 }
 
+bool BeaconWatch::is_a_server_missed() const { return loop_.now() < missed_until_; }
+
+void BeaconWatch::set_misses_a_server(bool misses) {
+  if (!misses) return missing_.cancel();
+  if (!missing_.is_set()) say_missed();
+}
+
+void BeaconWatch::say_missed() {
+  missing_.set_after(signal_period);
+  if (loop_.now() >= spoken_for_until_) signal({}, Signal::MISSED);
+}
+
 void BeaconWatch::signal(const std::string& name, Signal::Word word) {
   if (serial_ == 0) nonce_ = loop_.random();
   Signal signal;
@@ -101,15 +116,33 @@ void BeaconWatch::on_signal(Signal& signal) {
   speaker->serial = signal.serial();
   speaker->last_heard = now;
   speaker->word = signal.word();
+  if (signal.word() == Signal::MISSED) on_missed(signal);
   const bool is_wanted = !signal.is_replicated() || is_needed_(signal);
   if (!(signal.is_admitted() || signal.is_logged()) || !on_admitted_(signal)) signal.clear_entry();
+  speaker->withheld = is_wanted ? std::nullopt : std::optional(signal);
   if (is_doubt && has_quorum_ && has_quorum_(signal.name())) {
     this->signal(signal.name(), Signal::DENIAL);
   }
   sweeping_.set_by(now + remember_for);
-  if (!is_wanted) return;
+  if (is_wanted) pass_on_soon(std::move(signal));
+}
+
+void BeaconWatch::on_missed(const Signal& signal) {
+  const Instant now = loop_.turn_time();
+  // All nodes may miss it, and one voice is enough.
+  if (signal.nonce() > nonce_) spoken_for_until_ = now + signal_life;
+  if (now < std::exchange(missed_until_, now + missed_life)) return;
+  for (Speaker& speaker : speakers_ | std::views::values | std::views::join) {
+    std::optional<Signal> last = std::exchange(speaker.withheld, {});
+    if (last && now < speaker.last_heard + signal_life && is_needed_(*last)) {
+      pass_on_soon(*std::move(last));
+    }
+  }
+}
+
+void BeaconWatch::pass_on_soon(Signal signal) {
   *unsent_.add_signals() = std::move(signal);
-  passing_.set_by(std::max(now, passed_on_at_ + batch_gap));
+  passing_.set_by(std::max(loop_.turn_time(), passed_on_at_ + batch_gap));
 }
 
 void BeaconWatch::pass_on() {

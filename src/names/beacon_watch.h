@@ -31,6 +31,9 @@ class BeaconWatch {
   [[nodiscard]] std::optional<Starting> starting(const std::string& name,
                                                  std::uint64_t other_than) const;
   [[nodiscard]] bool is_said_down(const std::string& name) const;
+  [[nodiscard]] bool is_a_server_missed() const;
+  /// While that holds, this node or another keeps saying so.
+  void set_misses_a_server(bool misses);
   void signal(const std::string& name, Signal::Word word);
   /// `is_needed` is asked of each signal of a replicated server, before `on_admitted`.
   void pass_on_only(std::function<bool(const Signal&)> is_needed) {
@@ -48,10 +51,15 @@ class BeaconWatch {
     Signal::Word word = Signal::STARTING;
     /// Since when it has repeated a doubt with no pause, and no word to the contrary.
     std::optional<Instant> doubts_since;
+    /// Its last signal, if that was not passed on.
+    std::optional<Signal> withheld;
   };
 
   void accept(std::unique_ptr<io::Link> link);
   void on_signal(Signal& signal);
+  void on_missed(const Signal& signal);
+  void say_missed();
+  void pass_on_soon(Signal signal);
   void pass_on();
   void sweep();
 
@@ -69,6 +77,10 @@ class BeaconWatch {
   std::uint64_t serial_ = 0;
   Signals unsent_;
   Instant passed_on_at_;
+  Instant missed_until_;
+  /// Another node speaks for this one until then.
+  Instant spoken_for_until_;
+  io::Timer missing_{loop_, [this] { say_missed(); }};
   io::Timer passing_{loop_, [this] { pass_on(); }};
   io::Timer sweeping_{loop_, [this] { sweep(); }};
   Hold serving_;

@@ -35,6 +35,9 @@ constexpr Duration doubt_patience = 10s;
 constexpr Duration callers_wait = 30s;
 /// So after its first few signals, one in so many is enough.
 constexpr std::uint64_t signals_per_sign = 5;
+/// Longer than a failover. With the time that a replica takes to miss a server, it is still within
+/// the callers' wait.
+constexpr Duration missed_after = 5s;
 /// Changes gather for so long before they go to the nodes that follow this one.
 constexpr Duration lending_gap = 100ms;
 
@@ -104,6 +107,7 @@ class NodeTable final : public Subscriber {
   [[nodiscard]] bool is_said_down(const std::string& name) const override {
     return beacons_.is_said_down(name);
   }
+  [[nodiscard]] bool is_a_server_missed() const override { return beacons_.is_a_server_missed(); }
   void signal(const std::string& name, Signal::Word word) override { beacons_.signal(name, word); }
   void deny_doubts(const HasQuorum& has_quorum) override { beacons_.deny_doubts(has_quorum); }
   void set_replicas(const std::vector<io::Address>& replicas) override {
@@ -224,9 +228,25 @@ class NodeTable final : public Subscriber {
     const Entry* kept = kept_.find(signal.name());
     if (kept == nullptr || !kept->is_replicated() || signal.is_admitted()) return true;
     if (signal.is_logged() && seen_running_.contains(kept->volume())) return true;
-    // It is only a sign of life, and after a restart of the site all callers wait anyway.
-    return loop_.now() >= started_at_ + callers_wait / 2 &&
+    // It is only a sign of life.
+    return (!has_just_started() || is_a_server_missed()) &&
            (signal.serial() < signals_per_sign || signal.serial() % signals_per_sign == 0);
+  }
+
+  /// Then this node's callers wait unasked. After a restart of the site, so do all others.
+  [[nodiscard]] bool has_just_started() const {
+    return loop_.now() < started_at_ + callers_wait / 2;
+  }
+
+  void look_for_missed_servers() {
+    const auto is_absent = [&](const auto& named) {
+      const Entry& kept = named.second.entry;
+      if (!kept.is_replicated() || kept.volume().empty()) return false;
+      const Entry* live = live_->is_current() ? live_->find(named.first) : nullptr;
+      return live == nullptr || !live->running();
+    };
+    if (std::ranges::none_of(kept_.rows(), is_absent)) all_ran_at_ = loop_.now();
+    beacons_.set_misses_a_server(!has_just_started() && loop_.now() >= all_ran_at_ + missed_after);
   }
 
   /// The replicas have had their first word, and have had time to hear from that server.
@@ -238,6 +258,7 @@ class NodeTable final : public Subscriber {
     timer_ = loop_.after(replica_patience + patience_per_server * kept_.rows().size(), [this] {
       look_later();
       lend();
+      look_for_missed_servers();
       has_waited_ = true;
       const std::vector<std::string> doubted = take_due_doubts();
       offer_kept_addresses(doubted);
@@ -348,6 +369,8 @@ class NodeTable final : public Subscriber {
   std::set<std::string> unlent_;
   io::Timer lending_{loop_, [this] { lend(); }};
   Instant started_at_ = loop_.now();
+  /// When a replica last listed every replicated server as running.
+  Instant all_ran_at_ = started_at_;
   Hold timer_;
   int rounds_ = 0;
   std::optional<Recall> borrowing_;

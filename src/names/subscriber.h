@@ -51,6 +51,8 @@ class Subscriber {
   /// The owner of that server's shard has just said that it cannot run, or is not to. Or a member
   /// keeps doubting that the shard has a quorum, and no other denies it.
   [[nodiscard]] virtual bool is_said_down(const std::string& /*name*/) const { return false; }
+  /// Some node has long been without a replicated server, so its callers may not wait unasked.
+  [[nodiscard]] virtual bool is_a_server_missed() const { return false; }
   /// For a node's table: says that to all nodes. It holds for a little over two seconds.
   virtual void signal(const std::string& /*name*/, Signal::Word /*word*/) {}
   /// For a node's table: has it answer each doubt that this node knows better of.

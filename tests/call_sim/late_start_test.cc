@@ -242,6 +242,27 @@ TEST(LateStart, NoCallToAReplicatedServerTimesOutHoweverLateItsAdmission) {
   }
 }
 
+TEST(LateStart, NodesThatHaveJustStartedPassOnSignalsForCallersWhoseWaitIsUsedUp) {
+  for (int seed = 1; seed <= 24; ++seed) {
+    SCOPED_TRACE(seed);
+    Site site(seed, 24, 1);
+    site.replicate_server();
+    site.crash_server(true);
+    for (NamesHost& replica : site.replicas) {
+      seed % 2 == 0 ? site.restart_replica(replica, true) : replica.machine.cut_power();
+    }
+    for (auto& node : site.nodes | std::views::drop(1)) node.machine.cut_power();
+    site.run_for(40s + site.world.chance.between({}, 4s));
+    ASSERT_GT(site.true_timeouts, 0);
+
+    for (std::size_t node = 1; node < site.nodes.size(); ++node) site.start_node(node);
+    site.start_server();
+    site.run_for(25s);
+
+    EXPECT_EQ(site.false_timeouts, 0);
+  }
+}
+
 TEST(LateStart, NodesFindAReplicatedServerWhoseAdmissionNoReplicaLivedToTell) {
   for (const bool power_cut : {false, true}) {
     Site site(1, 12, 12);

@@ -75,5 +75,14 @@ TEST_F(AbsentServers, OneThatIsSlowToStartIsSaidToBeStartingForFiveMinutes) {
   EXPECT_THAT(site.signals, IsEmpty());
 }
 
+TEST_F(AbsentServers, AfterALongOutageThatIsSaidAtOnce) {
+  site.set_writes(0);
+  site.starts_hang = true;
+  site.is_a_server_missed = true;
+  site.crash_server(site.owner().value(), 0);
+  site.run_for(2s);
+  EXPECT_THAT(site.signals["0"], AllOf(SizeIs(1), Each(starting)));
+}
+
 }  // namespace
 }  // namespace perdure::hosting::testing

@@ -127,7 +127,8 @@ class Site::NodeProgram final : public store::Owner {
                     site.signals[name].push_back(word);
                     if (beacons_) beacons_->signal(name, word);
                   },
-                  [](const std::string& name) { return name == "new"; }}),
+                  [](const std::string& name) { return name == "new"; },
+                  [&site] { return site.is_a_server_missed; }}),
         service_(machine.loop(), machine.network(), *port_, *store_, &hosting_) {}
 
   std::unique_ptr<store::Adoption> on_elected(ShardId id, Ballot ballot) override {

@@ -92,6 +92,8 @@ class Site {
   std::optional<std::size_t> starts_fail_on;
   /// A server that is launched while it is set never greets its node.
   bool starts_hang = false;
+  /// As the nodes' tables of names would say.
+  bool is_a_server_missed = false;
 
  private:
   class NodeProgram;
