@@ -35,11 +35,13 @@ The traced run had all its processes running after 5 s, and then collapsed, with
 after a long outage the callers have used that wait up. The server cannot know this, but a node can, because no caller waits longer than its node has run.
 So the server tells four nodes after a second, and a node that has run for under 15 s keeps that to itself.
 
-One gap is left. Calls can time out falsely for up to 15 s if a server returns from an outage of over 30 s, no replica admits it, and the four nodes that it tells have all just restarted while its callers' nodes have not.
+That left [a gap](bugs/young-nodes-kept-signals-back.md) when only some nodes were young, so an older node now says when its callers may need the signals.
 
 A node that has no replica, and too few other nodes to check its table against, gives its callers no entry. They could not know that the server is replicated, so the table now tells them to wait.
 
-`names-twice` and `late-servers` in `workloads/late.toml` fail P12 with replicated servers, with and without these changes. Their steps start a stopped server while the name service is away, and that command waits for it. They pass with `--pinned`.
+`names-twice` and `late-servers` in `workloads/late.toml` failed P12 with replicated servers, with and without these changes. `late-servers` did so on 0.3.1 too. The lab was wrong. Their steps start a stopped server while the name service is away.
+That command waits for the service, so the server was off and its shard said so, but the lab took it for up from the command's launch. It now allows for that wait.
+The command could skip the service and start the volume that its folder names. But that may be one which a rebind has stopped and not yet fenced, and nodes that missed the rebind would call it.
 
 ## What a restart still costs
 

@@ -63,5 +63,42 @@ TEST_F(FalseTimeouts, ThatLeavesTrueOnesAlone) {
   EXPECT_THAT(verdict(8 * second), IsEmpty());
 }
 
+/// The command that starts a stopped, replicated server has just been given.
+class StartCommand : public FalseTimeouts {
+ public:
+  StartCommand() {
+    evidence.run.forbids_false_timeouts = true;
+    evidence.run.names_replicas = 1;
+    evidence.run.replicated.insert("ledger-0");
+    evidence.run.faults.back().kind = "stop_servers";
+  }
+
+  void stop_names(Time from, Time until) {
+    evidence.run.faults.push_back({"stop_servers", now + from, now + until, {}, {"names-0"}});
+  }
+};
+
+TEST_F(StartCommand, ItsServerIsOffWhileTheNameServiceIsAway) {
+  stop_names(0, 3 * second);
+  stop_names(3200 * millisecond, 9 * second);
+  EXPECT_THAT(verdict(8 * second), IsEmpty());
+}
+
+TEST_F(StartCommand, ButNotOnceThatHasReturned) {
+  stop_names(0, 5 * second);
+  EXPECT_THAT(verdict(8 * second), ElementsAre("P12"));
+}
+
+TEST_F(StartCommand, NorIfItLeavesLater) {
+  stop_names(2 * second, 9 * second);
+  EXPECT_THAT(verdict(8 * second), ElementsAre("P12"));
+}
+
+TEST_F(StartCommand, APinnedServerStartsWithoutIt) {
+  evidence.run.replicated.clear();
+  stop_names(0, 9 * second);
+  EXPECT_THAT(verdict(8 * second), ElementsAre("P12"));
+}
+
 }  // namespace
 }  // namespace perdure::lab::check

@@ -10,6 +10,8 @@ namespace {
 
 /// How long a node may take, once its fault has ended, to count toward its shards' quorums again.
 constexpr Time recovery_time = 5 * second;
+/// How long a command may take to reach a names replica that has just started.
+constexpr Time command_time = 1 * second;
 
 bool touches(Span span, Time from, Time until) { return span.from <= until && from < span.until; }
 bool kills(const FaultRecord& fault) {
@@ -63,6 +65,43 @@ bool has_quorum(const Faults& faults, const Replicas& replicas, std::span<const 
   const auto is_left = [&](const Absence& absence) { return left.members.contains(absence.node); };
   return left.members.size() == 2 && left.spares.size() == 2 &&
          std::ranges::none_of(faults.absences_of_nodes(first_loss - recovery_time, until), is_left);
+}
+
+/// When the first names replica returned, if all were stopped or paused at `time`. Otherwise
+/// `time`.
+Time names_return(const Run& run, Time time) {
+  std::set<std::string_view> away;
+  Time first_back = never;
+  for (const FaultRecord& fault : run.faults) {
+    if (fault.kind != "stop_servers" && fault.kind != "pause") continue;
+    if (!touches({fault.start, fault.end}, time, time)) continue;
+    // A machine that was set apart for a replica is named after it.
+    for (const std::string_view victim : fault.parts.empty() ? fault.machines : fault.parts) {
+      const std::size_t at = victim.find("names-");
+      if (at == std::string_view::npos) continue;
+      away.insert(victim.substr(at));
+      first_back = std::min(first_back, fault.end);
+    }
+  }
+  return !away.empty() && away.size() == run.names_replicas ? first_back : time;
+}
+
+/// A replicated server that was stopped stays so until the command that starts it reaches a names
+/// replica, since only that can say which volume has the name.
+bool may_await_its_start(const Run& run, trace::ServerId server, Time from, Time until) {
+  const std::string name = name_of(server);
+  return std::ranges::any_of(run.faults, [&](const FaultRecord& fault) {
+    if (fault.kind != "stop_servers" || fault.end == never || fault.parts != std::vector{name}) {
+      return false;
+    }
+    Time reached = fault.end;
+    while (reached != never) {
+      const Time back = names_return(run, reached + command_time);
+      if (back == reached + command_time) break;
+      reached = back;
+    }
+    return touches({fault.start, names_return(run, reached)}, from, until);
+  });
 }
 
 template <typename T>
@@ -246,7 +285,7 @@ bool Faults::may_be_unavailable(trace::ServerId server, Time from, Time until) c
     return (!outage.fails_over || outage.full) && touches(outage.span, from, until);
   };
   return std::ranges::any_of(outages(server), keeps_it_down) ||
-         may_lack_quorum(server, from, until);
+         may_await_its_start(run_, server, from, until) || may_lack_quorum(server, from, until);
 }
 
 Time Faults::next_change(Time after) const {
