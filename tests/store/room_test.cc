@@ -1,4 +1,5 @@
 // Disks that fill up, and what keeps them from it.
+#include "base/local_blob_id.h"
 #include "io/reserve.h"
 #include "store/blobs/blob_store.h"
 #include "tests/store/blobs_on_disk.h"
@@ -232,6 +233,46 @@ TEST_F(SmallDisks, ABlobOfADamagedLogOutlivesTheEntriesThatNamedItForAWhile) {
       site.run_for(tick_length);
     }
   }
+}
+
+// The index lists a blob that has been removed until its entry is reused.
+TEST_F(SmallDisks, ALocalBlobThatWasFreedBeforeAStartCastsNoDoubtOnTheDisk) {
+  sim::Loop& loop = site.machine(0).loop();
+  DiskRoom room(loop, disk(0), site.options_of(0));
+  sim::Disk other(site.world.chance);
+  const auto blob_of = [](std::uint64_t number) {
+    const BlobId id{local_blob_mark << 8 | number, blob_bytes};
+    return Blob{id, std::make_shared<const std::string>(content_of(id))};
+  };
+  const Blob freed = blob_of(1);
+  const Blob rotten = blob_of(2);
+  {
+    const std::unique_ptr<Pack> pack = pack_on(other);
+    ASSERT_TRUE(pack->write({&freed, 1}, Urgency::urgent));
+    pack->remove({&freed.id, 1});
+    ASSERT_TRUE(pack->erase());
+  }
+  BlobStore blob_store(loop, pack_on(other), room,
+                       {.on_stored = [](BlobId) {}, .on_missing = [](BlobId) {}});
+  const auto fail_to_read = [&](BlobId id) {
+    ASSERT_TRUE(blob_store.has(id));
+    EXPECT_FALSE(blob_store.read(id));
+    blob_store.tick();
+    site.run_for(tick_length);
+    EXPECT_FALSE(blob_store.has(id));
+  };
+
+  const Hold first = blob_store.keep_local({freed.id, nullptr});
+  fail_to_read(freed.id);
+  EXPECT_EQ(blob_store.read_health(), ReadHealth::sound);
+
+  const Hold second = blob_store.keep_local(rotten);
+  site.run_for(1s);
+  blob_store.tick();
+  site.run_for(1s);
+  rot_blob_on(other, rotten.id, 10);
+  fail_to_read(rotten.id);
+  EXPECT_EQ(blob_store.read_health(), ReadHealth::doubtful);
 }
 
 TEST_F(SmallDisks, DeadBlobsDoNotPileUpBehindAReplicaThatCannotCatchUp) {

@@ -132,6 +132,8 @@ class BlobStore {
     bool is_lasting = false;
     bool was_stray = false;
     bool is_local = false;
+    /// A local one that the index listed at the start. Its space may have been given back.
+    bool may_lack_bytes = false;
     /// It waits in `unchecked_`.
     bool is_unchecked = false;
     /// How often in a row it has been found damaged, up to a limit.
