@@ -76,6 +76,7 @@ Scaled from the 160 processes above, about 6 of the 10 MB/s are the budget's, an
 - **A restore on another node reads up to twice as much,** as the last column of the second table shows. It then makes its own shortcut.
   When a rack of 30 processes was lost at the age of 100 s, their restores read 73 MB against 40. They were back in 0.57 and 0.61 s, against 0.62. A sleeper wakes from the same blobs.
 - **Hot pages take about three times their size on each disk, and not 1.5.** By arithmetic, for the reference load that is about a quarter more space in all. Once a shard's room is tight, its processes drop their shortcuts and tidy as before.
+  At first only those that ran did so. On disks of 128 MiB, ten programs that had written 4 MB of hot pages and gone idle then held up two more for good, where all twelve had fitted without shortcuts. Now an idle one takes three checkpoints for it.
 - A checkpoint names about ten more blobs. The memory added to each process was 1,036 KiB against 1,021, which is within the noise.
 
 ## What is left

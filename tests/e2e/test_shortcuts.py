@@ -1,8 +1,10 @@
 """An owner's own copy of a process's hot pages speeds a restore up, and nothing depends on it."""
 
 import secrets
+import shutil
 
 from conftest import eventually
+from test_full_nodes import MIB, small_disks
 from test_purge import files_with
 
 # At each signal it checks all its pages, and writes a fifth of them anew.
@@ -68,3 +70,30 @@ def test_only_the_owner_has_them_and_a_purge_reaches_them(site):
     site.run("rm", "--purge", "it")
 
     eventually(lambda: not files_with(site, token), "the erasure")
+
+
+def test_an_idle_process_tidies_up_once_the_room_is_tight(empty_site):
+    site = empty_site
+    with small_disks(site, 4) as folders:
+        # Room is tight by comparison with what the disks hold.
+        site.run("run", "--detach", "--name", "large", "--", "sh", "-c",
+                 "head -c 16M /dev/urandom > /tmp/large; echo; sleep 1000")
+        site.wait_for_lines("large", 1)
+        site.run("checkpoint", "large")
+        start(site)
+        before = site.processes()["it"]["checkpoints"]
+
+        def has_tidied():
+            for folder in folders:
+                with open(folder / "ballast", "ab") as ballast:
+                    ballast.write(bytes(max(0, shutil.disk_usage(folder).free - 12 * MIB)))
+            return site.processes()["it"]["checkpoints"] >= before + 3
+        eventually(has_tidied, "its checkpoints")
+
+        for folder in folders:
+            (folder / "ballast").unlink()
+        site.kill()
+        site.run("up")
+        site.wait_for_state("it", "running")
+        step(site)
+        assert site.run("logs", "it").stdout.split() == ["True"] * 18

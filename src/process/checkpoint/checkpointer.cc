@@ -24,6 +24,8 @@ constexpr std::size_t cheap_bytes_max = 2 << 20;
 /// One of those that takes longer to store shows that some disk or link has nothing to spare. It
 /// waits up to 200 ms for company.
 constexpr Duration cheap_flight_max = 500ms;
+/// After the one that drops its shortcuts. The first may move only what fits in a pause.
+constexpr int tidyings_after_shortcuts = 2;
 
 }  // namespace
 
@@ -136,6 +138,12 @@ void Checkpointer::tick(const kernel::Kernel& kernel) {
   }
 }
 
+void Checkpointer::give_back_space_if_tight() {
+  if (!history_.log().room().reported().is_tight || is_pending()) return;
+  if (tidyings_owed_ > 0 || !history_.checkpoint().shortcuts().empty())
+    want(store::Urgency::background);
+}
+
 // A process that has not run since its last checkpoint has no timer, and costs nothing.
 void Checkpointer::arm() {
   const bool has_changed = has_run_since_last_ || recorder_.bytes_since_cut() > 0;
@@ -165,6 +173,8 @@ void Checkpointer::take(kernel::Kernel& kernel) {
   draft.snapshot.lost = find_lost_blobs();
   draft.snapshot.allows_shortcuts =
       history_.log().has_other_replicas() && !history_.log().room().reported().is_tight;
+  tidyings_owed_ = history_.checkpoint().shortcuts().empty() ? std::max(tidyings_owed_ - 1, 0)
+                                                             : tidyings_after_shortcuts;
   auto saved = [&] {
     const io::OffLoop off_loop;
     return kernel.save(draft.snapshot);

@@ -58,6 +58,9 @@ class Checkpointer {
   void give_up_turn_if_blocked() {
     if (writer_ && history_.allowance().is_blocked()) turn_.reset();
   }
+  /// Shortcuts, and the dead pages that they excuse, go only at checkpoints. So an idle program has
+  /// a few once the room is tight. Called as often.
+  void give_back_space_if_tight();
   /// Sets the timer for the next one, if there will be anything new to save.
   void arm();
 
@@ -126,6 +129,8 @@ class Checkpointer {
   bool is_abandoned_ = false;
   bool is_copying_ = false;
   int copy_rounds_ = 0;
+  /// How many more it takes to tidy the blobs that shortcuts have bypassed.
+  int tidyings_owed_ = 0;
   std::optional<Instant> held_since_;
   /// The longest yet for this checkpoint.
   Duration pause_{};
