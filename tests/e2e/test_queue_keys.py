@@ -17,7 +17,7 @@ def test_a_keyed_enqueue_is_not_repeated_after_a_crash(site):
     assert "at most 1000" in site.refusal(*batch, input="x\n" * 1001)
     assert site.json("queue", "length", "jobs") == {"waiting": 2, "taken": 0}
     assert site.json("queue", "result", "jobs", "order-1") == {
-        "id": 1, "state": "done", "count": 1, "unfinished": 0, "result": ""}
+        "id": 1, "state": "dequeued", "count": 1, "unfinished": 0}
     assert "message 3 has no result: its state is waiting" in site.refusal(
         "queue", "result", "jobs", "night", "--index", 1, "--wait", "100ms")
     assert "no such key" in site.refusal("queue", "result", "jobs", "night", "--client", "shop")

@@ -458,7 +458,10 @@ class Queues final : public kit::Service {
     auto taken = messages_->erase_taken(call.holder.process, call.object.id, id);
     if (!taken) return fail(ENOENT, "this process has not taken message {} from this queue", id);
     if (call.code() == PERDURE_OP_ACK) {
-      finish(call.context, taken->queue, id, PERDURE_JOB_DONE, call.string(0));
+      // `perdure queue dequeue` borrows a message while it prints it, and does no work on it.
+      const bool is_dequeue = call.is_command && taken->has_term;
+      finish(call.context, taken->queue, id, is_dequeue ? PERDURE_JOB_DEQUEUED : PERDURE_JOB_DONE,
+             call.string(0));
     } else if (call.code() == PERDURE_OP_RELEASE && call.number(1) == 1) {
       --taken->deliveries;
       put_back(call.context, *taken);
