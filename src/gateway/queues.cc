@@ -86,9 +86,6 @@ Result<> post_batch(const RequestPtr& request) {
   if (!jobs.is_array() || jobs.empty() || !std::ranges::all_of(jobs, &Json::is_string)) {
     return fail(EINVAL, "'jobs' must be a list of one or more strings");
   }
-  if (jobs.size() > PERDURE_BATCH_MAX) {
-    return fail(EMSGSIZE, "a batch holds at most {} jobs", +PERDURE_BATCH_MAX);
-  }
   const std::string packed = calls::pack_batch(jobs.get<std::vector<std::string>>());
   if (packed.size() > batch_bytes_max + jobs.size() * sizeof(std::uint32_t)) {
     return fail(EMSGSIZE, "a batch's jobs hold at most {} bytes together", batch_bytes_max);

@@ -14,6 +14,8 @@ constexpr std::size_t key_bytes_max = 128;
 constexpr std::size_t requests_per_token_max = 12'000;
 constexpr std::size_t bytes_per_token_max = 128 << 20;
 constexpr std::size_t bytes_max = 1 << 30;
+/// The parser's account of a mistake takes 8 bytes, and a call of snprintf, for each of them.
+constexpr std::ptrdiff_t tabs_and_line_ends_max = 16'000;
 
 std::string text_of(const Json& json) {
   return json.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
@@ -137,13 +139,21 @@ Result<std::int64_t> Request::number(const std::string& name, std::int64_t most,
 }
 
 Result<Json> Request::json(std::initializer_list<std::string_view> fields) const {
+  if (std::ranges::count_if(body, [](unsigned char one) { return one < ' '; }) >
+      tabs_and_line_ends_max) {
+    return fail(EMSGSIZE, "JSON holds at most {} tabs and line ends here", tabs_and_line_ends_max);
+  }
   std::vector<std::string> seen;
+  std::size_t items = 0;
   // Each of these checks also bounds what the parser builds.
   const auto check = [&](int depth, Json::parse_event_t event, Json& parsed) {
     using enum Json::parse_event_t;
     if ((event == object_start && depth > 0) || (event == array_start && depth != 1) ||
         (event == value && depth == 0)) {
       throw std::invalid_argument("it must be one object, with nothing nested but a list");
+    }
+    if (event == value && depth > 1 && ++items > PERDURE_BATCH_MAX) {
+      throw std::length_error(fmt::format("a list holds at most {} items", +PERDURE_BATCH_MAX));
     }
     if (event != key) return true;
     const std::string name = parsed;
@@ -156,6 +166,8 @@ Result<Json> Request::json(std::initializer_list<std::string_view> fields) const
   };
   try {
     return Json::parse(body, check);
+  } catch (const std::length_error& error) {
+    return fail(EMSGSIZE, "{}", error.what());
   } catch (const std::exception& error) {
     return fail(EINVAL, "the body is not the JSON that is wanted: {:.200}", error.what());
   }

@@ -27,7 +27,7 @@ const std::vector<Route> routes{
     {"GET", {"v1", "queues", "*", "*", "jobs", "*"}, get_job, 0, {"index", "wait"}},
     {"GET", {"v1", "queues", "*", "*"}, get_queue},
     {"GET", {"v1", "ledgers", "*", "accounts", "*"}, get_account},
-    {"POST", {"v1", "ledgers", "*", "transfers"}, post_transfer, 128 << 10},
+    {"POST", {"v1", "ledgers", "*", "transfers"}, post_transfer, 512 << 10},
     {"GET", {"v1", "files", "*", "**"}, get_file, 0, {"offset", "length"}},
 };
 

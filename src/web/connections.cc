@@ -95,7 +95,9 @@ class Session : public std::enable_shared_from_this<Session> {
   void respond(Response response, std::shared_ptr<void> kept) {
     if (!socket_ || stage_ >= Stage::answer) return;
     const auto& request = parser_->get();
-    goes_on_ = parser_->is_done() && request.keep_alive();
+    // Where a request ends is unknown if its header is refused.
+    is_read_ = stage_ != Stage::header && parser_->is_done();
+    goes_on_ = is_read_ && request.keep_alive();
     http::response<http::string_body> reply(
         http::int_to_status(std::to_underlying(response.status)), request.version(),
         std::move(response.body));
@@ -183,6 +185,11 @@ class Session : public std::enable_shared_from_this<Session> {
   }
 
   void on_header() {
+    // The parser would take such a body for none, or pass it on in its coding.
+    if (parser_->get().count(http::field::transfer_encoding) > 0 &&
+        !boost::iequals(header("Transfer-Encoding"), "chunked")) {
+      return refuse(http::error::bad_transfer_encoding);
+    }
     enter(Stage::handler, owner_.busy_, exchange_time_max);
     auto exchange = std::make_shared<Exchange>();
     exchange->session_ = shared_from_this();
@@ -222,7 +229,7 @@ class Session : public std::enable_shared_from_this<Session> {
     if (!unsent_.empty() || stage_ != Stage::answer) return watch();
     kept_.reset();
     if (goes_on_) return await_request();
-    if (has_ended_ || (parser_->is_done() && !tls_)) return close();
+    if (has_ended_ || (is_read_ && !tls_)) return close();
     ::shutdown(socket_.get(), SHUT_WR);
     received_.clear();
     enter(Stage::lingering, owner_.idle_, linger_time);
@@ -248,6 +255,8 @@ class Session : public std::enable_shared_from_this<Session> {
   bool is_watching_ = false;
   /// The caller will send no more.
   bool has_ended_ = false;
+  /// All of the request that this answers has been read.
+  bool is_read_ = false;
   /// Another request may follow this answer.
   bool goes_on_ = false;
   std::size_t body_bytes_max_ = 0;

@@ -11,6 +11,7 @@ import subprocess
 import threading
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from conftest import eventually
@@ -186,6 +187,52 @@ def test_what_passes_a_limit_is_refused_and_adds_nothing(site):
     slow = client_of(site, "slow", *ON_JOBS, "--rate", 1)
     assert eventually(lambda: slow.get(JOBS).headers["Retry-After"])
     assert shop.get(JOBS).status == 200
+
+
+@pytest.mark.parametrize("coding", ["identity", "gzip, chunked", "chunked, gzip"])
+def test_a_body_in_an_unknown_coding_is_neither_a_job_nor_the_next_request(site, coding):
+    shop = client_of(site, "shop", *ON_JOBS)
+    with socket.create_connection((shop.address.hostname, shop.address.port)) as line:
+        line.sendall(f"POST {JOBS}/jobs HTTP/1.1\r\nAuthorization: Bearer {shop.token}\r\n"
+                     f"Idempotency-Key: k\r\nTransfer-Encoding: {coding}\r\n\r\n"
+                     "2\r\nhi\r\n0\r\n\r\n".encode())
+        line.shutdown(socket.SHUT_WR)
+        received = line.makefile().read()
+
+    assert re.findall(r"HTTP/1.1 (\d+)", received) == ["400"]
+    assert shop.get(JOBS).body["waiting"] == 0
+
+
+def test_json_is_refused_before_it_swells_in_memory(site):
+    def peak_mib():
+        status = Path(f"/proc/{site.parts()['gateway-0']['pid']}/status").read_text()
+        return int(re.search(r"VmHWM:\s+(\d+)", status)[1]) >> 10
+
+    shop = client_of(site, "shop", *ON_JOBS)
+    spaced = json.dumps({"jobs": ["a"] * 1000}, indent="\t").replace("\n", "\r\n")
+    assert shop.post(f"{JOBS}/batches", "spaced", spaced).status == 201
+    before = peak_mib()
+
+    for filling in (b"0," * 2_000_000, b'"",' * 1_300_000, b"\n" * 4_000_000):
+        assert shop.post(f"{JOBS}/batches", "k", b'{"jobs": [' + filling + b"x]}").status == 413
+    assert peak_mib() - before < 48
+
+
+def test_the_longest_memo_may_be_all_escapes(site):
+    shop = client_of(open_accounts(site), "shop", *PAYING)
+    longest = PAYMENT | {"memo": "\1" * (64 << 10)}
+
+    assert [shop.post(TRANSFERS, "k", longest).body for _ in range(2)] == [{"entry": 1}] * 2
+    assert shop.post(TRANSFERS, "other", PAYMENT | {"memo": "x" * 65_537}).status == 413
+
+
+def test_a_job_that_an_operator_dequeues_is_not_called_done(site):
+    shop = client_of(site, "shop", *ON_JOBS)
+    shop.post(f"{JOBS}/jobs", "k", b"north")
+
+    site.run("queue", "dequeue", "jobs")
+
+    assert shop.get(f"{JOBS}/jobs/k").body["state"] == "dequeued"
 
 
 def test_requests_may_follow_each_other_and_one_that_hangs_up_waits_no_more(site):
