@@ -50,6 +50,7 @@ Result<> begin(const std::shared_ptr<Download>& download, const Result<Outcome>&
   if (!opened && opened.error().code == ELOOP) {
     return fail(ENOENT, "that path has a symbolic link, which is not followed");
   }
+  if (!opened && opened.error().code == ENXIO) return fail(ENOENT, "that is not a plain file");
   if (!opened) return std::unexpected(opened.error());
   download->file = opened->opened();
   download->handle = download->request->upstream->adopt(download->file);

@@ -41,13 +41,16 @@ class HttpGateway final : public Gateway {
     if (options_.certificate.empty()) return {};
     renewal_ = facilities_.loop.after(1s, [this] {
       const Result<> read = read_certificate();
-      if (!read) spdlog::warn("{}; the one before stays in use", read.error().message);
+      if (!std::exchange(has_warned_, !read) && !read) {
+        spdlog::warn("{}; the one before stays in use", read.error().message);
+      }
     });
     std::error_code ignored;
     const std::pair times{last_write_time(options_.certificate, ignored),
                           last_write_time(options_.private_key, ignored)};
-    if (std::exchange(file_times_, times) == times) return {};
+    if (file_times_ == times) return {};
     certificate_ = TRY(web::Certificate::read(options_.certificate, options_.private_key));
+    file_times_ = times;
     return {};
   }
 
@@ -85,8 +88,10 @@ class HttpGateway final : public Gateway {
 
   Options options_;
   std::optional<web::Certificate> certificate_;
+  /// Of the files that it was read from.
   std::optional<std::pair<std::filesystem::file_time_type, std::filesystem::file_time_type>>
       file_times_;
+  bool has_warned_ = false;
   Hold renewal_;
   Facilities facilities_;
   web::Connections connections_;

@@ -4,6 +4,7 @@ import collections
 import http.client
 import itertools
 import json
+import os
 import re
 import socket
 import ssl
@@ -288,20 +289,22 @@ def test_a_host_folder_does_not_give_away_the_sites_key(site):
     file.write_text(file.read_text().replace('"storage-0"', '"storage-0", "storage-1"')
                     + f'[roots]\nstorage-1 = "{site.dir.parent}"\n')
     (site.work / "plan").write_text("open to all")
+    os.mkfifo(site.work / "pipe")
     site.run("up")
 
     assert reader.get("/v1/files/storage-1/work/plan").body == b"open to all"
+    assert reader.get("/v1/files/storage-1/work/pipe").refusal == (404, "not_found")
     for path in ("key", "control/gateway/tokens.item", "queue-0/server.db"):
         assert (site.dir / path).exists()
         assert reader.get(f"/v1/files/storage-1/site/{path}").status in (403, 404)
 
 
 def test_beyond_loopback_it_needs_a_certificate_which_can_be_renewed(site):
-    def certify():
+    def certify(folder=site.dir):
         subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=x",
                         "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", "tls.key", "-out",
-                        "tls.crt"], cwd=site.dir, check=True, capture_output=True)
-        return ssl.create_default_context(cafile=site.dir / "tls.crt")
+                        "tls.crt"], cwd=folder, check=True, capture_output=True)
+        return ssl.create_default_context(cafile=folder / "tls.crt")
 
     def is_served(client):
         try:
@@ -327,6 +330,18 @@ def test_beyond_loopback_it_needs_a_certificate_which_can_be_renewed(site):
     assert not is_served(plain)
     shop.context = certify()
     eventually(lambda: is_served(shop), "the new certificate")
+
+    # As when a file is mended by chmod, its time does not show that it has become usable.
+    (site.dir / "tls.key").write_text("half written")
+    times = {name: (site.dir / name).stat().st_mtime_ns for name in ("tls.key", "tls.crt")}
+    warnings = (site.dir / "gateway-0" / "log").read_text
+    eventually(lambda: "the one before stays in use" in warnings())
+    assert is_served(shop)
+    shop.context = certify(site.work)
+    for name, time in times.items():
+        os.utime(site.work / name, ns=(time, time))
+        (site.work / name).rename(site.dir / name)
+    eventually(lambda: is_served(shop), "the mended certificate")
 
 
 def test_clients_retry_through_two_gateways_and_each_job_is_done_and_paid_once(empty_site):
