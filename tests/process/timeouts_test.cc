@@ -248,6 +248,25 @@ TEST_F(ReplicatedTimeouts, SoIsAServerThatAnswersPingsButHasNotGotToTheCall) {
   EXPECT_THAT(expired, ElementsAre(write));
 }
 
+// A backlog goes in one message, which its server may take seconds to finish.
+TEST_F(ReplicatedTimeouts, AnyAnswerEndsTheGraceThatTheDequeuesOfAnOutageShare) {
+  const CallId write = start(PERDURE_OP_APPEND);
+  const CallId early = start(PERDURE_OP_DEQUEUE);
+  answer_pings_for(20s);
+  start(PERDURE_OP_DEQUEUE);
+  answer_pings_for(11s);
+
+  calls::ToClient reply;
+  reply.set_credit(calls::credit_min);
+  reply.add_answers()->set_ticket(table.find(write)->ticket.value());
+  client.links.at(1).on_message(reply.SerializeAsString());
+  table.find(write)->count.reset();
+  serve_others_for(2s);
+
+  EXPECT_THAT(sender.answered, ElementsAre(write.value()));
+  EXPECT_THAT(expired, ElementsAre(early));
+}
+
 TEST_F(ReplicatedTimeouts, AndAPinnedOneThatDoes) {
   names::Entry entry = client.channel_to("server").entry();
   entry.set_is_replicated(false);
