@@ -22,6 +22,17 @@ TEST_F(Election, AStallOfAnyThreeNodesCausesNoFailover) {
   EXPECT_EQ(site.node(0).losses, 0);
 }
 
+TEST_F(Election, NorDoesAPauseOfTheirLoops) {
+  for (std::size_t round = 0; round < 40; ++round) {
+    for (std::size_t node = 0; node < 4; ++node) {
+      if (node != round % 4) site.machine(node).loop().pause(300ms);
+    }
+    site.run_for(1007ms);
+  }
+  EXPECT_EQ(site.history(shard).owners(), 1);
+  EXPECT_EQ(site.node(0).losses, 0);
+}
+
 TEST_F(Election, StalledNodesDoNotBlameEachOther) {
   for (std::size_t node = 0; node < 4; ++node) site.machine(node).loop().pause(10s);
   site.run_for(13s);
@@ -51,6 +62,17 @@ TEST_F(Election, OnlyTheSuccessorExpectsToSucceedAnOverdueOwner) {
 
   site.machine(0).stall(300ms);
   site.run_for(1s);
+
+  EXPECT_THAT(site.node(1).successions, ::testing::ElementsAre(true, false));
+  for (const std::size_t node : {0, 2, 3})
+    EXPECT_THAT(site.node(node).successions, ::testing::Each(false));
+}
+
+TEST_F(Election, OnlyTheSuccessorExpectsToSucceedAFrozenOwner) {
+  site.run_for(2s);
+
+  site.machine(0).loop().pause(2250ms);
+  site.run_for(3s);
 
   EXPECT_THAT(site.node(1).successions, ::testing::ElementsAre(true, false));
   for (const std::size_t node : {0, 2, 3})

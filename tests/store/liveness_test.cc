@@ -64,6 +64,27 @@ class Liveness : public Scenario {
     return time_to_replace(lost);
   }
 
+  /// Until some node other than these has committed a record in each shard.
+  Duration time_to_commit_without(const std::vector<std::size_t>& lost) {
+    const Instant began = site.world.clock.now();
+    time_to_replace(lost);
+    std::vector<std::pair<std::size_t, ShardId>> owners;
+    for (std::uint32_t each = 0; each < site.shape().shards; ++each) {
+      for (std::size_t node = 0; node < nodes; ++node) {
+        if (std::ranges::count(lost, node) > 0 || !site.node(node).owns(ShardId{each})) continue;
+        site.node(node).append(ShardId{each});
+        owners.emplace_back(node, ShardId{each});
+      }
+    }
+    EXPECT_EQ(owners.size(), site.shape().shards);
+    const auto is_done = [&](const auto& owner) {
+      TestNode& node = site.node(owner.first);
+      return node.owns(owner.second) && node.all_committed(owner.second);
+    };
+    EXPECT_TRUE(site.run_until([&] { return std::ranges::all_of(owners, is_done); }, 20s, 10ms));
+    return site.world.clock.now() - began;
+  }
+
   std::uint64_t messages_in(Duration duration) {
     const std::uint64_t before = site.world.fabric.messages_sent();
     site.run_for(duration);
@@ -147,6 +168,63 @@ TEST_F(Liveness, AFrozenNodeIsDialledOnceByEachPeer) {
   site.run_for(10s);
 
   EXPECT_EQ(site.world.fabric.dials(), before);
+}
+
+TEST_F(Liveness, PatienceShrinksAgain) {
+  for (std::size_t node = 0; node < nodes; ++node) {
+    site.world.fabric.stall(site.machine(node).host(), site.world.clock.now() + 2s);
+  }
+  site.run_for(33s);
+
+  EXPECT_LE(time_to_outlive({0}), 570ms);
+}
+
+TEST_F(Liveness, AnOwnerThatIsHeardByNobodyIsReplaced) {
+  for (std::size_t node = 1; node < nodes; ++node) cut(0, node);
+
+  EXPECT_LE(time_to_commit_without({0}), 700ms);
+}
+
+TEST_F(Liveness, AnOwnerThatHearsNobodyIsReplaced) {
+  for (std::size_t node = 1; node < nodes; ++node) cut(node, 0);
+
+  EXPECT_LE(time_to_commit_without({0}), 3500ms);
+}
+
+/// For each of shard 0's followers in turn, so two of the runs strike a watcher.
+class LivenessOfAFollower : public Liveness, public ::testing::WithParamInterface<std::size_t> {
+ protected:
+  std::size_t home() { return site.config_of(shard).members(0); }
+  std::size_t follower(std::size_t ahead = 0) {
+    return site.config_of(shard).members(static_cast<int>(1 + (GetParam() + ahead) % 3));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Each, LivenessOfAFollower, ::testing::Range(0UZ, 3UZ));
+
+TEST_P(LivenessOfAFollower, ItsRackIsLostWithTheOwners) {
+  std::vector<std::size_t> lost = rack(home() % racks);
+  std::ranges::copy(rack(follower() % racks), std::back_inserter(lost));
+  for (const std::size_t node : lost) site.machine(node).cut_power();
+
+  EXPECT_LE(time_to_commit_without(lost), 1s);
+}
+
+TEST_P(LivenessOfAFollower, ItFreezesWithTheOwner) {
+  for (const std::size_t node : {home(), follower()}) site.machine(node).loop().pause(1min);
+
+  EXPECT_LE(time_to_commit_without({home(), follower()}), 3s);
+}
+
+TEST_P(LivenessOfAFollower, ItCannotReachTheOthersWhenTheOwnerIsLost) {
+  for (const std::size_t other : {follower(1), follower(2)}) {
+    cut(follower(), other);
+    cut(other, follower());
+  }
+  site.run_for(5s);
+  site.machine(home()).cut_power();
+
+  EXPECT_LE(time_to_commit_without({home()}), 1s);
 }
 
 }  // namespace

@@ -185,6 +185,15 @@ TEST_F(Quarantining, DropOutsThatNoSurveyMeetsCountIfTheyCostTheNodeItsShards) {
   EXPECT_THAT(site->quarantined(), ElementsAre(Pair(NodeId{1}, FLAPPING)));
 }
 
+TEST_F(Quarantining, FreezesCountIfTheyCostTheNodeItsShards) {
+  make_site(5, 5);
+
+  repeat(30s, [&] { site->machine(1).loop().pause(2900ms); });
+
+  ASSERT_TRUE(is_any_quarantined_within(130s));
+  EXPECT_THAT(site->quarantined(), ElementsAre(Pair(NodeId{1}, FLAPPING)));
+}
+
 TEST_F(Quarantining, ACoordinatorWhoseLinkFlapsBlamesNoNodeAndStillBalances) {
   make_site(5, 5);
   reboot(3, 2s);

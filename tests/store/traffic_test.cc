@@ -203,9 +203,9 @@ TEST_F(Traffic, OneLongStallChangesNoPartner) {
 TEST_F(Traffic, ARoundLeavesWithItsLastRecord) {
   patience = 100ms;
   const Costs costs = measure(1s);
-  // A timer that gives as few messages has a median of over 4.5 ms.
+  // Rounds that hold 5 ms of records give 2.05 messages and 4.1 ms. A timer gives 1.85 and 5 ms.
   EXPECT_LT(costs.messages, 2.13);
-  EXPECT_LT(costs.median, 4400us);
+  EXPECT_LT(costs.median, 4050us);
 }
 
 TEST_F(Traffic, RecordsWaitLessWhereCommitsAreQuick) {
