@@ -30,7 +30,9 @@ TEST(AnswerWait, IsNoneWithoutARequestOrForOneThatIsVeryOld) {
 }
 
 TEST(AnswerWait, LastsUntilJustAfterTheAnswer) {
-  const auto one = [](Duration waited) { return std::vector<Instant>(waited <= 8s ? 1 : 0, start - 1s); };
+  const auto one = [](Duration waited) {
+    return std::vector<Instant>(waited <= 8s ? 1 : 0, start - 1s);
+  };
 
   EXPECT_EQ(wait_with(one), 8100ms);
 }
