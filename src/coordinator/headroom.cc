@@ -1,7 +1,5 @@
 #include "coordinator/headroom.h"
 
-#include "base/trial.h"
-
 #include <algorithm>
 #include <cmath>
 
@@ -130,7 +128,6 @@ bool Headroom::is_resting(NodeId node) const {
 }
 
 bool Headroom::must_shed(NodeId node) const {
-  if (TRIAL('b')) return false;
   return gauges_.contains(node) && gauges_.at(node).strain == strain_max &&
          load(node) > relieved_load;
 }

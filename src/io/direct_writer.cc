@@ -1,7 +1,5 @@
 #include "io/direct_writer.h"
 
-#include "base/trial.h"
-
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 #include <sys/syscall.h>
@@ -29,7 +27,7 @@ DirectWriter::DirectWriter(Loop& loop, std::shared_ptr<LoopLock> lock, Done done
       scheduler_(loop, std::move(lock)) {
   // A write whose result a seccomp filter withheld would never end, so that call is tried first.
   timespec no_wait{};
-  if (TRIAL('a') || !bell_ || ::syscall(SYS_io_setup, 1, &context_) != 0 ||
+  if (!bell_ || ::syscall(SYS_io_setup, 1, &context_) != 0 ||
       ::syscall(SYS_io_getevents, context_, 0, 0, nullptr, &no_wait) != 0) {
     spdlog::info("a thread will write the log, which takes more CPU: {}",
                  fail_errno("cannot set up AIO").error().message);

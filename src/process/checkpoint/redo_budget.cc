@@ -1,7 +1,5 @@
 #include "process/checkpoint/redo_budget.h"
 
-#include "base/trial.h"
-
 #include "base/hash.h"
 
 namespace perdure::process {
@@ -44,7 +42,6 @@ void RedoBudget::Share::set_active(bool is_active) {
 }
 
 int RedoBudget::level_at(Instant now) {
-  if (TRIAL('r')) return level_max;
   if (reviewed_at_ && now - *reviewed_at_ < review_every) return level_;
   const CoreTicks before = std::exchange(ticks_, meter_ ? meter_() : CoreTicks::read());
   const bool are_disks_slow = std::exchange(has_slow_checkpoint_, false);

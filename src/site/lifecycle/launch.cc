@@ -14,7 +14,6 @@
 #include "base/random.h"
 #include "site/diagnosis/raw_log.h"
 #include "site/identity/part_folder.h"
-#include "site/lifecycle/precedence.h"
 
 namespace perdure::site {
 namespace {
@@ -144,7 +143,6 @@ Result<Launched> Launched::start(const Site& site, const Part& part) {
   announce_on(log);
   const off_t log_start = ::lseek(log.get(), 0, SEEK_END);
   const pid_t pid = TRY(spawn_detached(command_for(program, site, part), log));
-  if (part.kind != Kind::etcd && part.kind != Kind::coordinator) give_head_start(pid);
   return Launched(pid, log_file(part), log_start);
 }
 

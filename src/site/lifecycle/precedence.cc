@@ -1,32 +1,17 @@
 #include "site/lifecycle/precedence.h"
 
-#include "base/trial.h"
-
-#include <fcntl.h>
 #include <sched.h>
 #include <sys/resource.h>
-#include <unistd.h>
-
-#include "base/file.h"
 
 namespace perdure::site {
 namespace {
 
 constexpr int loop_nice = -15;
 constexpr int server_nice = -10;
-/// Where Linux shares the CPUs among sessions, each server otherwise weighs as much as the node
-/// with all its programs.
-constexpr std::string_view session_nice = "-10";
 
 bool has_chosen_priority() {
   return ::getpriority(PRIO_PROCESS, 0) != 0 ||
          (::sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) != SCHED_OTHER;
-}
-
-Result<> favour_session(std::string_view process) {
-  if (!TRIAL('w')) return {};
-  const Result<Fd> session = open_file(fmt::format("/proc/{}/autogroup", process), O_WRONLY);
-  return session ? write_all(session->get(), session_nice) : Result<>();
 }
 
 }  // namespace
@@ -39,13 +24,7 @@ Result<> take_precedence() {
     return fail_errno("cannot set nice {}, which takes root or a limit of 35 from `ulimit -e`",
                       loop_nice);
   }
-  // A node in the foreground shares its session with a shell.
-  if (::getsid(0) != ::getpid()) return {};
-  return favour_session("self");
-}
-
-void give_head_start(pid_t child) {
-  if (!has_chosen_priority()) std::ignore = favour_session(std::to_string(child));
+  return {};
 }
 
 void outrank_programs() {

@@ -1,7 +1,5 @@
 #include "store/log/group_commit.h"
 
-#include "base/trial.h"
-
 #include <algorithm>
 
 namespace perdure::store {
@@ -28,7 +26,7 @@ void GroupCommit::hurry(Instant now, Duration patience, Duration usual_commit) {
     last_hurry_ = now;
     ++gathered_;
   }
-  const bool is_full = gathered_ > 1 && gathered_ * mean_gap_ >= (TRIAL('g') ? 5ms : round_gap + usual_commit);
+  const bool is_full = gathered_ > 1 && gathered_ * mean_gap_ >= round_gap + usual_commit;
   const bool expects_company = !is_full && mean_gap_ < std::min(4 * patience, busy_gap_max);
   next_ = std::min(next_, expects_company ? now + patience : now);
 }
