@@ -140,7 +140,7 @@ class [[nodiscard]] OnLoop {
 };
 
 /// Runs `work` in an OffLoop.
-auto off_loop(auto work) {
+auto off_loop(const auto& work) {
   const OffLoop scope;
   return work();
 }
