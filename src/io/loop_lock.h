@@ -140,9 +140,9 @@ class [[nodiscard]] OnLoop {
 };
 
 /// Runs `work` in an OffLoop.
-auto off_loop(const auto& work) {
+auto off_loop(auto&& work) {
   const OffLoop scope;
-  return work();
+  return std::forward<decltype(work)>(work)();
 }
 
 /// This thread's job belongs to a strand that is being closed, and the loop is waiting for it. Long
