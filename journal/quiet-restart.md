@@ -41,6 +41,7 @@ A node that has no replica, and too few other nodes to check its table against, 
 
 `names-twice` and `late-servers` in `workloads/late.toml` failed P12 with replicated servers, with and without these changes. `late-servers` did so on 0.3.1 too. The lab was wrong. Their steps start a stopped server while the name service is away.
 That command waits for the service, so the server was off and its shard said so, but the lab took it for up from the command's launch. It now allows for that wait.
+A second reader found that the allowance holds only for a replicated server that a step stopped, and only until the first names replica returns.
 The command could skip the service and start the volume that its folder names. But that may be one which a rebind has stopped and not yet fenced, and nodes that missed the rebind would call it.
 
 ## What a restart still costs
