@@ -35,8 +35,9 @@ The last run's real cut came about 20 s after its parts had stopped, so the kern
 
 - **A call costs 0.86 to 0.90 of the CPU, and that is too little.** Hosts with little stolen time were still only 15 to 25% idle.
   In the first run such a host spent about 0.85 cores in nodes, 0.8 in programs, 0.25 in servers, 0.75 on virtual I/O and 0.45 on its tunnel. Disk writes a second fell by only a tenth.
-- **With a slow host the new code broke P3 far more often than 0.3.1.** The slow host's share differed between the runs, so this is no clean comparison. But 0.3.1 broke it only 4 times with the slowest host of all, which it emptied by a quarantine.
-  The new code moves a shard only to a node that will stay under a load of 0.75, and hardly any was. Its quarantine also waits for a quiet site. So on a nearly full site a slow host keeps most of its work. That is the likeliest cause, and has not been tested.
+- **With a slow host the new code broke P3 far more often than 0.3.1.** The slow host's share differed between the runs, so this is no clean comparison. But 0.3.1 broke it only 4 times with the slowest host of all, which it emptied, probably by a quarantine.
+  The new code moves a shard only to a node that will stay under a load of 0.75, and few were. Its quarantine also waits for a quiet site. In the first run the slow host still had 11 of its 18 shards at the restart. In the third it was given two more shortly before it became slow, and shed in earnest only a minute after that.
+  That is the likeliest cause, and has not been tested.
 - **Shedding also acts where it gains nothing.** In the first run it began 15 s into the fleet's first start, and one node ended with 13 shards against 9. In the fifth it left 83 to 185 processes on a machine.
 - **"Back" is set by later moves,** in every run but the first. A planned move that takes over a second counts as time down, and on these hosts some do. The row above it is from the judge's count of running processes.
 - **The second question has no answer.** The late tail did not return on the second set of hosts. A further restart there, seed 81510, had two hosts that lost 27 and 46% of their time, and all were running after 7.1 s. It was stopped then, unchecked.
