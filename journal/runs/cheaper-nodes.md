@@ -47,4 +47,25 @@ One `rack-loss` of the new code, seed 81512, passed the checker. The rack's 800 
 
 ## `box`
 
-BOX
+`site-restart` on 32 cores with disks in memory. Release 0.3.1 and `b1ca69f5` ran in turn, both under the later lab. The checker passed all six runs, with no timeout.
+In the second round the machine's cores waited for their host for 196 and 139 s, against 3 to 10 s in the others.
+
+| Seeds 81410; 81411; 81412 | 0.3.1 | `b1ca69f5` | Target |
+|---|--:|--:|--:|
+| Back, s | 1.76; 2.36; 1.88 | 2.02; 2.31; 1.93 | |
+| Time to resume, s | 2.71; never; 10.96 | 2.02; never; 1.99 | 1.3 |
+| p99 after, ms | 31; 151; 35 | 15; 63; 17 | |
+| p50, ms | 11.5; 26.6; 13.0 | 5.9; 13.5; 6.7 | 4 |
+| p99, ms | 59; 142; 46 | 22; 58; 24 | 15 |
+| CPU for a call, µs | 1,340; 1,350; 1,280 | 1,192; 1,234; 1,213 | 0.7 of 0.3.1's |
+| A node writes, MB/s | 49.7; 47.5; 48.9 | 43.5; 42.4; 43.2 | 30 |
+| A node's disk writes a second | 1,277; 999; 1,193 | 1,357; 1,105; 1,320 | |
+| A node sends, MB/s | 20.7; 20.2; 20.4 | 16.7; 16.8; 16.8 | 16 |
+
+Latency has halved, and on a calm machine the site now settles as soon as it is back. **Every target is still missed, and it is back no sooner:** in the calm rounds, 0.26 and 0.04 s later.
+The likely cause is that a busy node now redoes more, since [the redo budget](../redo-budget.md) spends only idle cores. The first second of load also had about 3,300 slow calls, against 300 and 600, for a reason that was not looked into.
+
+A node writes more here than the 36 MB/s that it did in a longer run, probably because the lab measures while young processes [still gather their working sets](../shortcuts.md).
+
+An earlier series compared `599a7261`, before the failure detector, on seeds 81400 to 81402. Its first two rounds waited 186 to 978 s for the host, and 0.3.1 broke P3 in both, 3,047 and 5 times, while the later commit passed.
+They were back in 32.3 and 6.0 s, against 3.2 and 3.2, but 0.3.1's runs waited three times as long. In the calm round, 0.3.1 was back in 1.67 s and resumed in 3.18, with a p99 of 41 ms. The later commit took 1.79 and 1.93 s, with 17 ms.
