@@ -61,6 +61,7 @@ In the second round the machine's cores waited for their host for 196 and 139 s,
 | A node writes, MB/s | 49.7; 47.5; 48.9 | 43.5; 42.4; 43.2 | 30 |
 | A node's disk writes a second | 1,277; 999; 1,193 | 1,357; 1,105; 1,320 | |
 | A node sends, MB/s | 20.7; 20.2; 20.4 | 16.7; 16.8; 16.8 | 16 |
+| Added memory for a process, KiB | 922; 816; 783 | 728; 724; 719 | 700 |
 
 Latency has halved, and on a calm machine the site now settles as soon as it is back. **Every target is still missed, and it is back no sooner:** in the calm rounds, 0.26 and 0.04 s later.
 The likely cause is that a busy node now redoes more, since [the redo budget](../redo-budget.md) spends only idle cores. The first second of load also had about 3,300 slow calls, against 300 and 600, for a reason that was not looked into.
@@ -69,3 +70,8 @@ A node writes more here than the 36 MB/s that it did in a longer run, probably b
 
 An earlier series compared `599a7261`, before the failure detector, on seeds 81400 to 81402. Its first two rounds waited 186 to 978 s for the host, and 0.3.1 broke P3 in both, 3,047 and 5 times, while the later commit passed.
 They were back in 32.3 and 6.0 s, against 3.2 and 3.2, but 0.3.1's runs waited three times as long. In the calm round, 0.3.1 was back in 1.67 s and resumed in 3.18, with a p99 of 41 ms. The later commit took 1.79 and 1.93 s, with 17 ms.
+
+## The budget
+
+In six runs of `test_a_call_stays_within_its_budget_of_bytes`, side by side, a call sent 24,900 to 25,700 bytes, so that budget fell from 29,500 to 28,000.
+It wrote 67,900 to 74,600, which is no less than [before](../true-counters.md#the-budget), so that budget stays. The test's processes are young, and its cores mostly idle.
