@@ -292,8 +292,8 @@ def test_a_host_folder_does_not_give_away_the_sites_key(site):
     os.mkfifo(site.work / "pipe")
     site.run("up")
 
-    assert reader.get("/v1/files/storage-1/work/plan").body == b"open to all"
-    assert reader.get("/v1/files/storage-1/work/pipe").refusal == (404, "not_found")
+    assert reader.get(f"/v1/files/storage-1/{site.work.name}/plan").body == b"open to all"
+    assert reader.get(f"/v1/files/storage-1/{site.work.name}/pipe").refusal == (404, "not_found")
     for path in ("key", "control/gateway/tokens.item", "queue-0/server.db"):
         assert (site.dir / path).exists()
         assert reader.get(f"/v1/files/storage-1/site/{path}").status in (403, 404)
