@@ -117,10 +117,14 @@ class PageStore {
   Result<> store_by_kind(std::span<Page> pages, PageAccess& memory);
   Result<> copy_again(std::span<const Run> runs, Blob& blob, PageAccess& memory);
   void take_pages(std::uint32_t number, std::uint32_t heat_min, std::vector<Page>& pages);
+  /// Lists a cold blob again, as a hot one that has its wanted pages.
+  void borrow_from(std::uint32_t lender);
   Result<> store(std::span<const Page> pages, PageAccess& memory);
   std::uint32_t add_blob(Blob blob, bool is_hot, std::size_t page_count);
   void record(Run run, std::uint32_t blob, std::uint32_t heat);
   void vacate(Address page, Slot& slot);
+  /// The same, but the page keeps its patch.
+  void leave_blob(Address page, Slot& slot);
   void set_heat(Slot& slot, std::uint32_t heat);
   [[nodiscard]] std::vector<bool> choose_first() const;
 

@@ -27,8 +27,8 @@ class Shortcuts {
   /// As in SavedBlob.shortcut.
   using Number = std::uint32_t;
   static constexpr Number none = 0;
-  /// A store with more live pages in hot blobs has no shortcuts.
-  static constexpr std::size_t pages_max = blob_bytes_max / page_bytes;
+  static constexpr std::size_t pages_max = shortcut_pages_max;
+  static_assert(pages_max * page_bytes <= blob_bytes_max);
 
   /// Its `emptied` are the blobs that a new shortcut should bypass. `written` is how many pages the
   /// program has written since the last save.

@@ -8,10 +8,15 @@
 ///
 /// A restore reads the hot blobs whole, so they may hold only so much that the program does not
 /// want. Cold blobs are read later, and are tidied only to save space.
+///
+/// A new working set lies in cold blobs, and most of it soon moves by being written. So while there
+/// may be shortcuts, it is only *borrowed* at first, and what is left of it moves later.
 namespace perdure::image {
 
 /// A blob of its own costs about as much as this many more pages in another.
 inline constexpr std::size_t pages_per_read = 4;
+/// A store with more live pages in hot blobs has no shortcuts.
+inline constexpr std::size_t shortcut_pages_max = 2048;
 
 struct Tally {
   bool is_hot = false;
@@ -25,6 +30,10 @@ struct Tally {
   std::uint32_t patch_bytes = 0;
   /// It has yet to be handed over.
   bool is_fresh = false;
+  /// It is hot, and is the wanted part of a cold blob. The rest of that counts as dead here.
+  bool is_borrowed = false;
+  /// How many saves have listed it in this life.
+  std::uint32_t saves = 0;
 };
 
 /// By place among the tallies.
@@ -33,6 +42,8 @@ struct Tidying {
   std::vector<std::uint32_t> emptied;
   /// Cold ones whose wanted pages move.
   std::vector<std::uint32_t> skimmed;
+  /// Cold ones whose wanted pages stay, and are listed as a borrowed blob for a shortcut to bypass.
+  std::vector<std::uint32_t> lent;
   /// More should have moved than was allowed.
   bool is_cut_short = false;
   /// How many pages move.

@@ -364,6 +364,69 @@ TEST_F(PageStoreTest, GivesBackTheSpaceOnceShortcutsAreNoLongerAllowed) {
   crash_and_restore();
 }
 
+/// A heap of two blobs, of which a survey has just found every fourth page in use.
+class NewWorkingSet : public PageStoreTest {
+ protected:
+  static constexpr std::size_t heap = 2 * blob_pages_max;
+  static constexpr std::size_t working = heap / 4;
+
+  void SetUp() override {
+    allows_shortcuts = true;
+    fill(heap);
+    save();
+    Ranges used;
+    for (std::size_t page = 0; page < heap; page += 4) used.push_back(page_at(page * page_bytes));
+    store.note_use(used);
+  }
+  /// In pages, with the cold blobs left out.
+  std::size_t restore_reads() {
+    FakeMemory other;
+    blob_store.read_bytes = 0;
+    const auto is_cold = [](const SavedBlob& blob) { return !blob.is_first(); };
+    PageStore restored;
+    const auto patches = restored.restore_patches(saved, blob_store).value();
+    EXPECT_TRUE(restored.restore(saved, blob_store, other, patches, is_cold));
+    EXPECT_EQ(other.values.size(), working);
+    return blob_store.read_bytes / page_bytes;
+  }
+};
+
+TEST_F(NewWorkingSet, ThatIsWrittenIsGatheredOnOneDiskAndReachesTheOthersByItself) {
+  std::mt19937_64 random(7);
+  std::size_t moved = 0;
+  for (int round = 0; round < 12; ++round) {
+    for (int i = 0; i < 100; ++i) set(random() % working * 4, 1 + random() % 1000);
+    const std::size_t written = dirty.size();
+    moved += save() - written;
+    ASSERT_LT(restore_reads(), 2 * working) << round;
+  }
+
+  EXPECT_LT(moved, working / 8);
+  blob_store.shortcuts.clear();
+  crash_and_restore();
+}
+
+TEST_F(NewWorkingSet, ThatIsOnlyReadSoonMovesOnEveryDisk) {
+  EXPECT_EQ(save(), 0);
+  EXPECT_EQ(restore_reads(), working);
+  crash_and_restore();
+
+  for (int round = 0; round < 5; ++round) save();
+
+  blob_store.shortcuts.clear();
+  EXPECT_EQ(restore_reads(), working);
+  crash_and_restore();
+}
+
+TEST_F(NewWorkingSet, MovesOnceShortcutsAreNoLongerAllowed) {
+  save();
+  allows_shortcuts = false;
+  save();
+
+  EXPECT_EQ(save(), working);
+  EXPECT_EQ(restore_reads(), working);
+}
+
 TEST_F(PageStoreTest, ALargeWorkingSetHasNoShortcuts) {
   allows_shortcuts = true;
   std::mt19937_64 random(6);

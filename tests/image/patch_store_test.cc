@@ -177,6 +177,35 @@ TEST_F(Patches, RandomHistoriesWithShortcutsRestoreExactlyWithThemOrWithout) {
   EXPECT_GT(with_both, 500);
 }
 
+TEST_F(Patches, RandomHistoriesWithBorrowedBlobsRestoreExactlyWithShortcutsOrWithout) {
+  constexpr std::size_t pages = 400;
+  const auto is_borrowed = [](const SavedBlob& blob) { return blob.is_borrowed(); };
+  int with_both = 0;
+  for (int round = 0; round < 600; ++round) {
+    allows_shortcuts_ = random_() % 100 != 0;
+    if (round % 15 == 0) {
+      store_.forget({0, pages * page_bytes});
+      load(pages);
+    }
+    for (int count = 0; count < 30; ++count) scribble(random_() % (memory_.size() / 4), 8);
+    for (int count = 0; count < 4; ++count) scribble(page_floor(random_() % memory_.size()), 4096);
+    if (random_() % 3 == 0) {
+      const Address start = random_() % (pages / 2) * page_bytes;
+      store_.note_use(Ranges{{start, start + (1 + random_() % (pages / 2)) * page_bytes}});
+    }
+    ASSERT_TRUE(store_.copy(take_dirty(), random_() % 300, *this));
+    if (random_() % 32 == 0) {
+      const auto rotten = std::next(blobs_.blobs.begin(), random_() % blobs_.blobs.size());
+      lost_.insert(blobs_.blobs.extract(rotten).key());
+    }
+    save();
+    with_both += saved_.patches_size() > 0 && std::ranges::any_of(saved_.blobs(), is_borrowed);
+    if (random_() % 10 == 0) blobs_.shortcuts.clear();
+    ASSERT_TRUE(restores_exactly(random_() % 10 == 0)) << "round " << round;
+  }
+  EXPECT_GT(with_both, 100);
+}
+
 TEST_F(Patches, TwoAddressSpacesShareTheirEqualStretches) {
   load(3 * blob_pages_max);
   const std::map<BlobId, std::string> parents = blobs_.blobs;
