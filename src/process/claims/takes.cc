@@ -33,6 +33,7 @@ void Takes::restore(const Checkpoint& checkpoint, const Image& image, const Call
   // Release 0.1.0 did not count.
   const bool is_unknown = !checkpoint.has_messages_held() && !table.handles().empty();
   held_ = is_unknown ? uncounted : checkpoint.messages_held();
+  acknowledged_ = checkpoint.messages_acknowledged();
   for (const auto& takes : saved.takes()) handles_[HandleId{takes.handle()}] = takes;
   has_fresh_ = !handles_.empty();
   latest_claim_ = CallId{saved.claims().latest()};
@@ -94,6 +95,7 @@ void Takes::on_answered(const Call& call, const calls::Outcome& outcome) {
     const bool lets_go =
         code == PERDURE_OP_ACK || code == PERDURE_OP_RELEASE || code == PERDURE_OP_SET_ASIDE;
     if (code == PERDURE_OP_TAKE) ++held_;
+    if (code == PERDURE_OP_ACK) ++acknowledged_;
     if (lets_go && held_ > 0) --held_;
   }
   if (code != PERDURE_OP_TAKE || outcome.error() != 0 || call.forgotten) return;

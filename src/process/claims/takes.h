@@ -71,6 +71,7 @@ class Takes {
   [[nodiscard]] calls::Claims claims(const CallTable& table) const;
   /// It holds no more messages than this.
   [[nodiscard]] std::uint64_t held() const { return held_; }
+  [[nodiscard]] std::uint64_t acknowledged() const { return acknowledged_; }
   /// Release 0.1.0 began the process, so `held` says nothing until `on_none_held`.
   [[nodiscard]] bool is_uncounted() const { return held_ > uncounted / 2; }
   void on_none_held() { held_ = 0; }
@@ -86,6 +87,7 @@ class Takes {
 
   std::map<HandleId, calls::Parting::Takes> handles_;
   std::uint64_t held_ = 0;
+  std::uint64_t acknowledged_ = 0;
   CallId latest_claim_;
   /// What that was at the latest change.
   CallId claim_before_change_;

@@ -104,6 +104,7 @@ class Life {
   [[nodiscard]] LoadedCode loaded_code() const { return outside_.loaded_code(); }
   /// What its queues are to be told if it ends now.
   [[nodiscard]] calls::Parting parting() const { return outside_.parting(); }
+  [[nodiscard]] const Takes& takes() const { return outside_.takes(); }
   /// The program has packed some private files at its end.
   [[nodiscard]] bool has_leftovers() {
     return outside_.streams().all().find(outside::leftovers) != nullptr;

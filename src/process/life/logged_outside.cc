@@ -44,6 +44,7 @@ void LoggedOutside::save(Image& image, CheckpointWriter::Draft& draft) {
   host_.save(calls_.table(), image, draft);
   *draft.checkpoint.mutable_parting() = parting();
   draft.checkpoint.set_messages_held(takes_.held());
+  draft.checkpoint.set_messages_acknowledged(takes_.acknowledged());
   control_.save(draft.checkpoint);
   draft.checkpoint.set_boot_lead_ns(tape_.boot_lead().count());
   draft.checkpoint.set_away_ns(tape_.position().away_ns());

@@ -63,6 +63,7 @@ class LoggedOutside {
   [[nodiscard]] const LoggedControl& control() const { return control_; }
   [[nodiscard]] LoadedCode loaded_code() const { return loaded_files_.code(calls_.table()); }
   [[nodiscard]] Takes& takes() { return takes_; }
+  [[nodiscard]] const Takes& takes() const { return takes_; }
   [[nodiscard]] LockKeeper& lock_keeper() { return lock_keeper_; }
   [[nodiscard]] UpgradePoint& upgrade_point() { return upgrade_point_; }
   /// Null until the life is live.
