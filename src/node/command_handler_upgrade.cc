@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "node/command_handler.h"
+#include "node/restart_policy.h"
 #include "node/spec_check.h"
 #include "node/watching/process_status.h"
 #include "outside/lock_term.h"
@@ -97,7 +98,7 @@ void CommandHandler::upgrade(JobPtr job, Process& process) {
   if (is_skipped) {
     shard_.upgrades().on_input(process, UpgradeInput::withdrawal);
     reply.set_has_program(true);
-  } else if (!is_repeat && is_running) {
+  } else if (!is_repeat && (is_running || awaits_restart(history))) {
     if (history.is_at(Upgrade::WATCHED) && are_same(spec, history.spec())) {
       if (facilities_.loop.now() - job->arrived_at < watch_wait_max) {
         return retry_on_change(std::move(job), process, &CommandHandler::act);

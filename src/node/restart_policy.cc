@@ -13,6 +13,9 @@ using process::Standing;
 
 constexpr Duration first_delay = 1s;
 constexpr std::uint32_t doublings_max = 6;
+/// A pause is longer or shorter by up to this part of it, so that processes which have failed
+/// together do not keep coming back together.
+constexpr int jitter_divisor = 4;
 /// A failure after so much running time is the first of a new series.
 constexpr Duration healthy_time = 1min;
 
@@ -30,14 +33,14 @@ bool has_failed_its_watch(const History& history) {
          (upgrade.has_ended_program() && upgrade.successor() == history.id().bytes());
 }
 
+}  // namespace
+
 std::uint32_t count_earlier_failures(const History& history) {
   const bool counts_outages = history.spec().clock() == outside::Spec::WALL;
   const Duration away(counts_outages ? history.checkpoint().away_ns() : 0);
   const Duration ran_for = history.ticked() - process::first_running_time - away;
   return ran_for >= healthy_time ? 0 : history.failures_in_a_row();
 }
-
-}  // namespace
 
 int signal_of(const Standing& ending) {
   return ending.has_signal() ? ending.signal() : kernel::signal_named_by(ending.exit_status());
@@ -75,14 +78,21 @@ bool is_restart_due(const History& history) {
          !has_failed_its_watch(history) && !has_used_up_input && check_can_restart(history);
 }
 
-process::Base base_after_failure(const History& failed) {
+bool awaits_restart(const History& history) { return history.standing().resume_after_ns() > 0; }
+
+Duration with_jitter(Duration pause, std::uint64_t chance) {
+  const Duration most = pause / jitter_divisor;
+  return pause - most + Duration(chance % static_cast<std::uint64_t>(2 * most.count() + 1));
+}
+
+process::Base base_after_failure(const History& failed, std::uint64_t chance) {
   const std::uint32_t earlier = count_earlier_failures(failed);
   const Duration delay = first_delay * (1 << std::min(earlier, doublings_max));
   process::Base base = failed.restarted();
   base.set_failures_in_a_row(earlier + 1);
   Standing& standing = *base.mutable_standing();
   standing.set_state(Standing::PAUSED);
-  standing.set_resume_after_ns(delay.count());
+  standing.set_resume_after_ns(with_jitter(delay, chance).count());
   standing.set_reason(fmt::format("for {} s after status {}, before restart {} of {}", delay / 1s,
                                   failed.standing().exit_status(), earlier + 1,
                                   failed.spec().restarts_max()));

@@ -19,7 +19,17 @@ Result<> check_can_restart(const process::History& history);
 /// Whether it has failed, and its `--restart` says to start it again.
 [[nodiscard]] bool is_restart_due(const process::History& history);
 
-/// The first record of that next process, which is paused for its back-off.
-[[nodiscard]] process::Base base_after_failure(const process::History& failed);
+/// It is such a next process, in the pause before its first step. So it has no memory to lose.
+[[nodiscard]] bool awaits_restart(const process::History& history);
+
+/// How many failures in a row have led to this run. They are forgotten once it has lasted a minute.
+[[nodiscard]] std::uint32_t count_earlier_failures(const process::History& history);
+
+/// Up to a quarter longer or shorter, by a random number.
+[[nodiscard]] Duration with_jitter(Duration pause, std::uint64_t chance);
+
+/// The first record of that next process, which is paused for its back-off. `chance` is random.
+[[nodiscard]] process::Base base_after_failure(const process::History& failed,
+                                               std::uint64_t chance);
 
 }  // namespace perdure::node

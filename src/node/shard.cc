@@ -74,7 +74,8 @@ void Shard::review(const std::string& name) {
   upgrades_.review(name);
   const History& history = found->second->history();
   if (!is_restart_due(history)) return;
-  restart({facilities_.loop.random(), facilities_.loop.random()}, base_after_failure(history));
+  io::Loop& loop = facilities_.loop;
+  restart({loop.random(), loop.random()}, base_after_failure(history, loop.random()));
 }
 
 void Shard::restart(ProcessId id, process::Base base) {

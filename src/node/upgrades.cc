@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/invariant.h"
+#include "node/restart_policy.h"
 #include "node/shard.h"
 #include "outside/leftovers.h"
 
@@ -194,7 +195,10 @@ void Upgrades::on_input(Process& process, UpgradeInput input, Upgrade detail) {
       detail.set_predecessor(history.id().bytes());
       history.append(std::move(detail));
       if (process.live()) process.live()->on_upgrade_changed();
-      return;
+      if (!awaits_restart(history)) return;
+      // A program that has yet to begin needs nothing in its memory.
+      history.append(Standing());
+      return on_input(process, UpgradeInput::point);
     case UpgradeStep::cancel:
       record(history, Upgrade::FAILED, detail.failure());
       if (process.live()) process.live()->on_upgrade_changed();

@@ -3,7 +3,7 @@
 import os
 
 import pytest
-from conftest import BUILD, eventually
+from conftest import BUILD, PATIENCE_S, eventually
 from test_time import DAY_S, up_later
 
 # Each run adds a line to its journal, and prints how many that has.
@@ -192,3 +192,28 @@ def test_an_outage_does_not_make_a_short_run_a_healthy_one(lone):
 
     assert lone.run("wait", "job", check=False).returncode == 7
     assert lone.run("logs", "job").stdout == "run 1\nrun 2\n"
+
+
+def test_an_upgrade_replaces_a_program_that_is_in_a_crash_loop(lone):
+    lone.run("run", "-d", "--name", "job", *ON_FAILURE, "--restart-limit", 1000,
+             "--", "sh", "-c", COUNT + "exit 7")
+    lone.wait_for("job", lambda process: process["restarts"] >= 2)
+
+    upgraded = lone.run("upgrade", "job", "--watch", 0,
+                        "--", "sh", "-c", "wc -l </perdure/journal/runs")
+
+    assert upgraded.stdout == "1 upgraded\n"
+    assert lone.run("wait", "job").returncode == 0
+    *runs, last = lone.run("logs", "job").stdout.splitlines()
+    assert int(last) == len(runs) >= 2
+
+
+def test_an_upgrade_is_asked_for_again_if_the_old_program_fails_before_its_point(lone):
+    lone.run("run", "-d", "--name", "job", *ON_FAILURE, "--", "sleep", 1000)
+    with lone.start("upgrade", "job", "--watch", 0, "--", "echo", "mended") as upgrade:
+        lone.wait_for("job", lambda process: process["upgrade"] == "asked")
+        lone.run("kill", "--signal", "USR1", "job")
+
+        assert upgrade.communicate(timeout=PATIENCE_S)[0] == "1 upgraded\n"
+    assert lone.run("wait", "job").returncode == 0
+    assert lone.run("logs", "job").stdout == "mended\n"

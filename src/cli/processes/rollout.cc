@@ -113,6 +113,7 @@ void Rollout::begin_turn(const remote::Reply& reply, const std::string& successo
   const ProcessInfo& process = reply.process();
   Turn turn{process.upgrade().successor(), fleet_.loop().now()};
   turn.is_earlier_watch = reply.has_program();
+  turn.restarts = process.restarts();
   const bool was_watched = asked_again_.erase(process.name()) > 0;
   // An earlier command may have begun the same upgrade.
   const auto under_way = reply.has_program() ? UpgradeInfo::watched : UpgradeInfo::asked;
@@ -160,7 +161,12 @@ bool Rollout::is_late(const Turn& turn) const {
 bool Rollout::judge(const ProcessInfo& process, Turn& turn) {
   turn.is_asked = is_at(process, UpgradeInfo::asked);
   if (process.upgrade().successor() != turn.successor) {
-    judge_without_turn(process);
+    // An old program that fails before its point takes the request with it.
+    if (process.restarts() > turn.restarts && !process.has_upgrade()) {
+      waiting_.push_front(process.name());
+    } else {
+      judge_without_turn(process);
+    }
   } else if (turn.is_asked) {
     turn.is_withdrawn = is_late(turn) || is_stopped(process);
     return false;

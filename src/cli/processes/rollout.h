@@ -56,6 +56,8 @@ class Rollout {
     bool is_withdrawn = false;
     /// Its new program was running already when this command asked.
     bool is_earlier_watch = false;
+    /// The process's, when it was asked.
+    std::uint64_t restarts = 0;
   };
 
   [[nodiscard]] remote::Request request_to_upgrade(const std::string& name) const;
