@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "kit/sqlite/open.h"
+#include "kit/sqlite/read_ahead.h"
 
 namespace perdure::hosting {
 
@@ -26,6 +27,7 @@ Result<Applier::Outcome> Applier::run(const Errand& errand) {
 
 Result<> Applier::carry_out(const Errand& errand) {
   if (errand.flushes || errand.closes) TRY(check_folder());
+  if (!copy_ || errand.closes) read_ahead(errand);
   if (!copy_) copy_ = TRY(Copy::open(folder_, volume_));
   if (!errand.condemnation.empty()) TRY(copy_->condemn(errand.condemnation));
   TRY(copy_->require(errand.trimmed));
@@ -38,6 +40,14 @@ Result<> Applier::carry_out(const Errand& errand) {
   if (errand.remedy == Remedy::appeal) TRY(copy_->appeal());
   if (errand.mark) copy_->set_mark(*errand.mark);
   return errand.flushes || errand.closes ? copy_->flush() : Result<>();
+}
+
+void Applier::read_ahead(const Errand& errand) const {
+  kit::sqlite::EditsReadAhead edits(folder_);
+  for (const LoggedVolume::Record& logged : errand.records) {
+    const auto record = volumes::ServerRecordView::of(logged.entry.payload()).value();
+    if (!record.blob) edits.add(record.bytes);
+  }
 }
 
 // What it flushed into files with no name would count towards a trim of the log.

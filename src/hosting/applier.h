@@ -47,6 +47,7 @@ class Applier {
 
  private:
   Result<> carry_out(const Errand& errand);
+  void read_ahead(const Errand& errand) const;
   [[nodiscard]] Result<> check_folder() const;
   Result<> apply(const LoggedVolume::Record& logged);
 

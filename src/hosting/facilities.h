@@ -68,7 +68,7 @@ struct Facilities {
   std::function<bool()> is_a_server_missed;
   OpeningTurns opening_turns{loop, limits.prompt_shards};
   /// For copies that a server waits for, for the others, and for their digests.
-  LazyWorker promoter{loop, "promote", 4};
+  LazyWorker promoter{loop, "promote", 8};
   LazyWorker applier{loop, "apply", 2};
   LazyWorker inspector{loop, "digest", 1};
 

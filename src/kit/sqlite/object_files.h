@@ -39,6 +39,8 @@ class ObjectFiles {
   Result<std::uint64_t> size_of(std::uint64_t object);
   /// Its first byte from that one on which is in no hole.
   Result<std::optional<std::uint64_t>> find_data(std::uint64_t object, std::uint64_t offset);
+  /// Asks the kernel for the block with that byte, and does not wait for it.
+  void read_ahead(std::uint64_t object, std::uint64_t offset);
   /// Lets the next read see the disk, and not the kernel's cache.
   Result<> forget_cache(std::uint64_t object);
   /// Whether the file in which the edit ends exists.

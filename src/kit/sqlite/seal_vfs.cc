@@ -420,6 +420,14 @@ void leave_commits_unsynced(sqlite3_file* main, bool leaves) {
   File::of(main).leave_commits_unsynced(leaves);
 }
 
+void cache_if_small(sqlite3_file* main, std::int64_t bytes_max) {
+  sqlite3_file* raw = File::of(main).inner();
+  Offset size = 0;
+  if (raw->pMethods->xFileSize(raw, &size) != SQLITE_OK || size == 0 || size > bytes_max) return;
+  std::string unused(size, '\0');
+  raw->pMethods->xRead(raw, unused.data(), static_cast<int>(size), 0);
+}
+
 bool lacks_seal_table(sqlite3_file* main) { return File::of(main).lacks_table(); }
 
 bool recover_seal_table(sqlite3_file* main, sqlite3_file* log, std::uint32_t pages,

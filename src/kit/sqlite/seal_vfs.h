@@ -25,6 +25,9 @@ inline constexpr int seal_bytes = 16;
 /// Of a main file that this VFS has opened, as of the connection's last transaction.
 [[nodiscard]] bool is_sealed(sqlite3_file* main);
 
+/// Brings a main file of at most so many bytes into the kernel's cache, in one read.
+void cache_if_small(sqlite3_file* main, std::int64_t bytes_max);
+
 /// While this is set, the connection's commits are written and not synced. At most one may be left
 /// so, since the SealTable must never be further ahead of the disk.
 void leave_commits_unsynced(sqlite3_file* main, bool leaves);
