@@ -3,13 +3,48 @@
 #include <liburing.h>
 
 #include <algorithm>
+#include <condition_variable>
+#include <mutex>
 
 #include "base/invariant.h"
+#include "base/lifetime.h"
 
 namespace perdure::io {
 namespace {
 
 constexpr std::size_t depth = 32;
+/// A batch ends with the read that reaches this.
+constexpr std::size_t batch_bytes = 512 << 10;
+
+/// Limits the bytes that a process's batches have at the device. A disk is no faster with more, but
+/// every other read and sync waits behind them: in a restart, those of elections and of servers.
+class Window {
+ public:
+  /// Enough for 1 GB/s from a disk that answers in 1 ms.
+  static constexpr std::size_t bytes_max = 1 << 20;
+
+  /// In the order of their coming.
+  Hold enter(std::size_t bytes) {
+    std::unique_lock lock(mutex_);
+    const std::uint64_t ticket = next_ticket_++;
+    changed_.wait(lock, [&] { return ticket == admitted_ && bytes_ < bytes_max; });
+    ++admitted_;
+    bytes_ += bytes;
+    changed_.notify_all();
+    return Hold([this, bytes] {
+      const std::scoped_lock relock(mutex_);
+      bytes_ -= bytes;
+      changed_.notify_all();
+    });
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::uint64_t next_ticket_ = 0;
+  std::uint64_t admitted_ = 0;
+  std::size_t bytes_ = 0;
+};
 
 class Ring {
  public:
@@ -57,10 +92,17 @@ class Ring {
 }  // namespace
 
 void read_together(int fd, std::span<File::Read> reads) {
+  static Window window;
   thread_local Ring ring;
   for (File::Read& read : reads) read.got = 0;
-  for (std::size_t done = 0; done < reads.size(); done += depth) {
-    ring.read(fd, reads.subspan(done, std::min(depth, reads.size() - done)));
+  while (!reads.empty()) {
+    std::size_t count = 0;
+    std::size_t bytes = 0;
+    for (; count < std::min(depth, reads.size()) && bytes < batch_bytes; ++count)
+      bytes += reads[count].into.size();
+    const Hold turn = window.enter(bytes);
+    ring.read(fd, reads.first(count));
+    reads = reads.subspan(count);
   }
 }
 
