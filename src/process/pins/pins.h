@@ -24,7 +24,8 @@ inline constexpr std::uint64_t uploaded_bytes_max = std::uint64_t{16} << 30;
 /// A file of this size comes back from the store only as it is used.
 inline constexpr std::uint64_t lazy_bytes_min = image::LazyFile::large_bytes_min;
 /// So does one of this size, where other replicas could mend its blobs. A smaller one, such as
-/// libc, costs a node less to read once than its processes would pay in faults.
+/// libc, costs a node less to read once than its processes would pay in faults, as does one that
+/// many of them map.
 inline constexpr std::uint64_t lazy_library_bytes_min = 4 << 20;
 
 class SavedSnapshot;
@@ -86,6 +87,8 @@ class Pins {
 
   using Wanted = std::vector<const FileRef*>;
 
+  /// Counts one more restore. False once they have paid as much as the whole library would cost.
+  [[nodiscard]] bool is_worth_paging(const FileRef& library);
   /// Moves those that the node has to `loaded`, and takes out some that no other thread is reading.
   /// It waits if others are reading all the rest.
   [[nodiscard]] Wanted take_batch(Wanted& wanted, Loaded& loaded);
@@ -104,6 +107,7 @@ class Pins {
   std::condition_variable batch_ended_;
   std::map<FileId, std::weak_ptr<const Pin>> pins_;
   std::map<Version, Seen> versions_;
+  std::map<FileId, std::uint64_t> paging_costs_;
   std::deque<std::shared_ptr<const Pin>> recent_;
   std::uint64_t recent_bytes_ = 0;
 };
