@@ -93,6 +93,9 @@ void read_process(Section& section, ProcessPlan& process) {
   section.number("matrix_places", {16, 20'000}, process.matrix_places);
   section.number("solver_stops", {0, static_cast<double>(process.matrix_places)},
                  process.solver_stops);
+  section.number("idle_share", share, process.idle_share);
+  section.number("work_s", {0.1, 86'400}, process.work_s);
+  section.number("rest_s", {0.1, 86'400}, process.rest_s);
   section.flag("parallel", process.parallel);
 }
 

@@ -57,6 +57,10 @@ struct ProcessPlan {
   /// them from the places of a matrix that all share.
   int solver_stops = 0;
   int matrix_places = 4096;
+  /// This share of the processes work for `work_s`, then do nothing at all for `rest_s`, and so on.
+  double idle_share = 0;
+  double work_s = 5;
+  double rest_s = 35;
   /// They are run with `--parallel`, to put that under the lab's faults. It is off because the
   /// reference load only loses by it, with a p50 of 32 ms for 3.7. Set it to test that mode. See
   /// journal/parallel-runs.md.

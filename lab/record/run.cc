@@ -13,7 +13,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UsageSample, time, cpu_s, pss_bytes, servers_
                                    hosts_cpu_s, sleeps, packets, nodes, sent_bytes, disk_writes,
                                    written_bytes, read_bytes, metrics)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ArrivalSample, part, time, connections, segments, bytes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointSample, asked, answered, ages_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointSample, asked, answered, ages_s, asleep)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FootprintSample, time, memory_bytes, descriptors, disk_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Span, from, until)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StallRecord, kind, span, machines)

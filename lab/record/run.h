@@ -124,6 +124,8 @@ struct CheckpointSample {
   Time answered = 0;
   /// By process index. Negative for one that is not running or has no checkpoint yet.
   std::vector<double> ages_s;
+  /// How many had given up their pages.
+  int asleep = 0;
 };
 
 struct Span {

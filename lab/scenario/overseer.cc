@@ -121,7 +121,9 @@ void Overseer::drain() {
   run_.load.until = real_time();
   say("draining");
   tolerate(console_.tell_planners_to_drain());
-  await(&Progress::drained, "drained", deadline_s + plan_.calls.blocking_dequeue_wait_s);
+  // A planner that rests sees the signal only afterwards.
+  const double rest_s = plan_.process.idle_share > 0 ? plan_.process.rest_s : 0;
+  await(&Progress::drained, "drained", deadline_s + plan_.calls.blocking_dequeue_wait_s + rest_s);
 }
 
 bool Overseer::await(std::uint32_t Progress::* count, std::string_view word, double limit_s) {

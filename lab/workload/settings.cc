@@ -39,6 +39,9 @@ void each_setting(Settings& settings, auto visit) {
   visit("threaded_share", plan.process.threaded_share);
   visit("python_share", plan.process.python_share);
   visit("solver_stops", plan.process.solver_stops);
+  visit("idle_share", plan.process.idle_share);
+  visit("work_s", plan.process.work_s);
+  visit("rest_s", plan.process.rest_s);
   visit("journal_writes_per_s", plan.process.journal_writes_per_s);
   spread("journal_write_bytes", plan.process.journal_write_bytes);
 

@@ -228,6 +228,12 @@ std::optional<double> checkpoint_age_p99_s(const Run& run) {
   return quantile(ages, 0.99);
 }
 
+int asleep_max(const Run& run) {
+  int most = 0;
+  for (const CheckpointSample& sample : run.checkpoints) most = std::max(most, sample.asleep);
+  return most;
+}
+
 /// Of the processes that stayed up, from the fault until the site had resumed, or for a second.
 std::optional<double> survivor_p99_ms(const History& history, const Measurements& measurements) {
   const std::optional<Recovery>& resume = measurements.resume;
@@ -347,6 +353,7 @@ Json figures_of(const History& history, const Measurements& measurements) {
       {"read_mb_per_s", rounded(per_node_per_s(run, &UsageSample::read_bytes, 1e6))},
       {"added_kib_per_process", rounded(added_kib_per_process(history))},
       {"checkpoint_age_p99_s", rounded(checkpoint_age_p99_s(run))},
+      {"asleep_max", asleep_max(run)},
       {"false_timeouts", counts.false_timeouts},
       {"timeouts", counts.timeouts},
       {"failovers", counts.failovers},

@@ -28,5 +28,6 @@ int planner_act() { return planner->act() ? 1 : 0; }
 void planner_compute() { planner->compute(); }
 std::uint64_t planner_state() { return planner->state(); }
 void planner_note_progress(std::uint64_t result) { planner->note_progress(result); }
+void planner_await_work() { planner->await_work(); }
 void planner_report_damage() { planner->report_damage(); }
 }

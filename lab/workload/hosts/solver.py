@@ -3,6 +3,7 @@
 The heartbeat thread makes the calls of every other planner. Each solution's cost goes into its next
 step, so a replay must bring the search to the same point. Each day's distances come from the shared
 matrix, and the checker is told if those are wrong, or if a day's routes do not add up.
+While an idle planner rests, its search waits too, and goes on from there after its sleep.
 """
 
 import ctypes
@@ -62,6 +63,7 @@ def plan_day(distances: Table, chance: random.Random, heartbeat: threading.Threa
     model.AddDimension(loads, 0, VAN_LOAD, True, "load")
 
     def on_solution() -> None:
+        planner.planner_await_work()
         if not heartbeat.is_alive():
             os._exit(0)
         planner.planner_note_progress(ctypes.c_uint64(model.CostVar().Max()))

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cmath>
 #include <ctime>
+#include <numbers>
 
 #include "base/hash.h"
 #include "lab/workload/request.h"
@@ -69,8 +71,10 @@ bool Planner::act() {
 }
 
 std::int64_t Planner::deadline_ns() const {
-  const bool can_part = phase_ == Phase::parting || phase_ == Phase::releasing;
+  const bool can_part =
+      phase_ == Phase::tiring || phase_ == Phase::parting || phase_ == Phase::releasing;
   if (owes_resume_write_ || (can_part && is_quiet())) return 0;
+  if (phase_ == Phase::resting) return change_due_ns_;
   const std::int64_t deadline = std::min(after(context_.now_ns, sleep_max_s), traffic_.due_ns());
   if (phase_ != Phase::offering) return deadline;
   return std::min({deadline, lease_.due_ns(), journal_due_ns_, burst_due_ns_});
@@ -142,6 +146,21 @@ void Planner::advance_phase() {
   if (phase_ < Phase::settling && step_.inputs.stopping != 0) {
     phase_ = step_.inputs.stopping == to_drain ? Phase::settling : Phase::parting;
     traffic_.stop();
+    set_resting(false);
+  } else if (phase_ == Phase::offering && context_.now_ns >= change_due_ns_) {
+    phase_ = Phase::tiring;
+    traffic_.stop();
+  } else if (phase_ == Phase::tiring && quiet) {
+    phase_ = Phase::resting;
+    lease_.release();
+    change_due_ns_ = after(context_.now_ns, settings_.plan.process.rest_s);
+    set_resting(true);
+  } else if (phase_ == Phase::resting && context_.now_ns >= change_due_ns_) {
+    phase_ = Phase::offering;
+    set_resting(false);
+    start_timers();
+    reading_due_ns_ = context_.now_ns;
+    change_due_ns_ = after(context_.now_ns, settings_.plan.process.work_s);
   } else if (phase_ == Phase::parting && quiet) {
     phase_ = Phase::releasing;
     lease_.release();
@@ -152,6 +171,10 @@ void Planner::advance_phase() {
     phase_ = Phase::offering;
     step_.flags |= Step::started;
     start_timers();
+    // Their rests are spread out, so that a fault meets some at every stage.
+    const ProcessPlan& plan = settings_.plan.process;
+    if (is_idle())
+      change_due_ns_ = after(context_.now_ns, context_.chance.fraction() * plan.rest_s);
   } else if (phase_ == Phase::settling && quiet) {
     phase_ = Phase::probing;
     handles_.probe_all();
@@ -176,6 +199,14 @@ void Planner::hand_over() {
            .state = state_}
       .offer();
   phase_ = Phase::opening;
+}
+
+bool Planner::is_idle() const {
+  return std::fmod(context_.process * std::numbers::sqrt2, 1) < settings_.plan.process.idle_share;
+}
+
+void Planner::set_resting(bool is_resting) {
+  if (is_resting_.exchange(is_resting) != is_resting) is_resting_.notify_all();
 }
 
 void Planner::start_timers() {

@@ -35,17 +35,23 @@ class Planner {
 
   [[nodiscard]] std::uint64_t state() const { return state_; }
 
-  // These two are for any thread.
+  // These three are for any thread.
 
   /// Makes a result of other work an input of the next step.
   void note_progress(std::uint64_t result) { progress_ += result; }
   /// Reports that memory outside the heap does not hold what was put there.
   void report_damage() { damaged_ = true; }
+  /// Blocks for as long as it rests.
+  void await_work() const { is_resting_.wait(true); }
 
  private:
   enum class Phase : std::uint8_t {
     opening,
     offering,
+    /// An idle planner waits for the calls that it has offered, before its rest.
+    tiring,
+    /// It has no call, lease or timer but the end of this, so its process may sleep.
+    resting,
     /// An upgrade waits. So does this, for the calls that it has offered.
     parting,
     /// Waits until it has given up its leases.
@@ -70,6 +76,8 @@ class Planner {
   void advance_phase();
   /// Returns only if the upgrade has been withdrawn.
   void hand_over();
+  [[nodiscard]] bool is_idle() const;
+  void set_resting(bool is_resting);
   void start_timers();
   void run_timers();
   void write_journal(std::uint8_t flags);
@@ -93,11 +101,14 @@ class Planner {
   std::uint32_t resumes_ = 0;
   std::atomic<std::uint64_t> progress_ = 0;
   std::atomic<bool> damaged_ = false;
+  std::atomic<bool> is_resting_ = false;
   bool owes_resume_write_ = false;
   int resume_writes_outstanding_ = 0;
 
   std::int64_t entropy_due_ns_ = 0;
   std::int64_t upgrade_check_due_ns_ = 0;
+  /// The end of an idle planner's work, or of its rest.
+  std::int64_t change_due_ns_ = no_deadline;
   std::int64_t journal_due_ns_ = no_deadline;
   std::int64_t burst_due_ns_ = no_deadline;
   std::int64_t reading_due_ns_ = no_deadline;
