@@ -126,7 +126,8 @@ enum {
    * for fcntl(2), F_RDLCK, F_WRLCK or F_UNLCK, the first byte, and the one after the last or -1.
    * They last as long as the process's standing lease. */
 
-  /* (LOCK, term in ns, pid) -> (token of the lease, or 0 after an unlock). EAGAIN on a conflict. */
+  /* (LOCK, term in ns, pid, 1 if the caller would wait) -> (token of the lease, or 0 after an
+   * unlock). EAGAIN on a conflict. For one that would wait, an earlier waiter's turn is one too. */
   PERDURE_OP_LOCK = 0x110,
   /* (LOCK) -> () if it could be had, or else (type, first, after last, pid or 0 if another's) */
   PERDURE_OP_TEST_LOCK = 0x111 | PERDURE_OP_READ_BIT,

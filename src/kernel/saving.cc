@@ -359,6 +359,7 @@ Result<std::string> System::save(image::Snapshot& snapshot) {
   upgrade_barrier.save(saved);
   intake_pause.save(saved);
   written_names.save(saved);
+  io_signals.save(saved, saver);
   if (aftermath) {
     save_ending(aftermath->ending, *saved.mutable_aftermath());
     saved.mutable_aftermath()->set_terminating(aftermath->is_terminating);
@@ -432,6 +433,7 @@ Result<> System::restore(std::string_view bytes, image::Source& source, int trac
   upgrade_barrier.restore(saved);
   intake_pause.restore(saved);
   written_names.restore(saved);
+  TRY(io_signals.restore(saved, restorer));
   if (saved.has_aftermath()) {
     const SavedAftermath& entry = saved.aftermath();
     aftermath = {restore_ending(entry), entry.terminating()};

@@ -51,6 +51,7 @@ bool serve(System& system, int thread_id) {
   if (thread == nullptr || thread->run || system.lost()) return false;
   bool changed =
       thread->progress && may_move(system, *thread) && attempt_system_call(system, *thread);
+  changed |= system.io_signals.send(system);
   const bool was_stopped = thread->process.stopped;
   if (!thread->ended && !system.lost()) changed |= deliver_signals(system, *thread);
   if (changed && was_stopped && !thread->ended) serve(system, thread_id);
@@ -201,6 +202,7 @@ void settle(System& system) {
   system.conversations().advance();
   announce_exits(system);
   fire_timers(system);
+  system.io_signals.send(system);
   // A handler that reads a clock may bring a timer or a deadline due.
   outside::Clocks seen{};
   do {
@@ -209,7 +211,8 @@ void settle(System& system) {
     if (write_behind::conclude(system)) serve_all(system);
     abandon_after_failure(system);
   } while (!system.lost() && (kill_if_locks_are_lost(system) || system.conversations().advance() ||
-                              fire_timers(system) || is_due(system, next_alarm(system, seen).at)));
+                              fire_timers(system) || system.io_signals.send(system) ||
+                              is_due(system, next_alarm(system, seen).at)));
   if (system.lost()) return;
 
   tidy(system);

@@ -18,6 +18,7 @@
 #include "kernel/proc/proc_tree.h"
 #include "kernel/records.h"
 #include "kernel/requests.h"
+#include "kernel/signals/io_signals.h"
 #include "kernel/upgrade/intake_pause.h"
 #include "kernel/upgrade/upgrade_barrier.h"
 #include "kernel/written_names.h"
@@ -152,6 +153,7 @@ class System {
   /// In no fixed order.
   std::set<const TimerFile*> timer_files;
   Pipes pipes{.system = this};
+  IoSignals io_signals;
   WrittenNames written_names;
   /// The first thread is still loading the program.
   bool starting = true;

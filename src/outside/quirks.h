@@ -281,4 +281,13 @@ inline constexpr Quirk trapped_draws{.until = 5};
 /// A copy of a mounted file began without making stores through the host's mappings set its times.
 inline constexpr Quirk unsettled_copies{.until = 5};
 
+// Version 5 (release 0.3.1): waits for locks, SIGIO and deep folders.
+
+/// A call that would wait for a file lock did not say so, and could pass those that waited already.
+inline constexpr Quirk unordered_lock_waits{.until = 5};
+/// O_ASYNC, FIOASYNC and the commands of fcntl(2) for SIGIO were refused.
+inline constexpr Quirk no_io_signals{.until = 5};
+/// No path could be longer than PATH_MAX, even if it was reached by relative steps.
+inline constexpr Quirk shallow_folders{.until = 5};
+
 }  // namespace perdure::quirk

@@ -34,7 +34,7 @@ def show(action):
 def connect_from_port():
     with socket.socket() as client:
         client.bind(("127.0.0.1", 4000)); client.connect(("127.0.0.1", 9))
-show(lambda: fcntl.fcntl(os.pipe()[0], fcntl.F_SETFL, os.O_ASYNC))
+show(lambda: fcntl.fcntl(socket.socket(), fcntl.F_SETFL, os.O_ASYNC))
 show(lambda: fcntl.fcntl(os.pipe()[1], fcntl.F_SETFL, os.O_DIRECT))
 show(lambda: fcntl.flock(os.open("/etc/passwd", os.O_RDONLY), fcntl.LOCK_EX))
 show(lambda: socket.socket().setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 5)))

@@ -146,6 +146,69 @@ TEST_P(FileLocks, ARangeOfNoBytesIsRefused) {
   EXPECT_THAT(rival.call(rivals_file, lock(F_WRLCK, 30, 30)), FailsWith(EINVAL));
 }
 
+/// Owners 2, 3 and 4 of `rival` wait for the ten bytes, in that order, and `life` lets go of them.
+struct LockLine : FileLocks {
+  void line_up_and_release(int type) {
+    for (int owner = 2; owner <= 4; ++owner) {
+      Handle own_number = rivals_file;
+      own_number.id = HandleId{1000U + owner};
+      own_number.sequence = 0;
+      waits.push_back(
+          rival.start(own_number, make_operation(PERDURE_OP_AWAIT_LOCK, {owner, 0, type, 0, 10})));
+      world.run_for(10ms);
+    }
+    life.call(file, lock(F_UNLCK));
+  }
+  static calls::Operation lock_that_would_wait(int owner, int type = F_WRLCK) {
+    return make_operation(PERDURE_OP_LOCK, {owner, 0, type, 0, 10, Duration(1h).count(), 2, 1});
+  }
+  std::vector<bool> woken() {
+    world.run_for(100ms);
+    return {rival.answered(waits[0]), rival.answered(waits[1]), rival.answered(waits[2])};
+  }
+
+  std::vector<CallId> waits;
+};
+
+TEST_P(LockLine, EachReleaseWakesOnlyTheOldestWriter) {
+  line_up_and_release(F_WRLCK);
+  EXPECT_EQ(woken(), (std::vector{true, false, false}));
+
+  ASSERT_THAT(rival.call(rivals_file, lock_that_would_wait(2)), Succeeds());
+  world.run_for(5s);
+  EXPECT_EQ(woken(), (std::vector{true, false, false}));
+
+  rival.call(rivals_file, lock_that_would_wait(2, F_UNLCK));
+  EXPECT_EQ(woken(), (std::vector{true, true, false}));
+}
+
+TEST_P(LockLine, ReadersAreWokenTogether) {
+  line_up_and_release(F_RDLCK);
+  EXPECT_EQ(woken(), (std::vector{true, true, true}));
+}
+
+TEST_P(LockLine, OnlyACallThatWouldNotWaitPassesIt) {
+  line_up_and_release(F_WRLCK);
+
+  EXPECT_THAT(life.call(file, lock_that_would_wait(1)), FailsWith(EAGAIN));
+  EXPECT_THAT(life.call(file, lock(F_WRLCK)), Succeeds());
+}
+
+TEST_P(LockLine, WaitersThatNeverComeCostOneDelayInAll) {
+  line_up_and_release(F_WRLCK);
+  world.run_for(2100ms);
+
+  EXPECT_EQ(woken(), (std::vector{true, true, true}));
+  EXPECT_THAT(life.call(file, lock_that_would_wait(1)), Succeeds());
+}
+
+TEST_P(LockLine, AWaiterThatClosesItsFilePassesItsTurnOn) {
+  line_up_and_release(F_WRLCK);
+  rival.call(rivals_file, lock_that_would_wait(2, F_UNLCK));
+
+  EXPECT_EQ(woken(), (std::vector{true, true, false}));
+}
+
 struct ConvertedLocks : FileLocks {
   void convert() {
     const ScratchFolder scratch;
@@ -195,6 +258,7 @@ TEST_P(ConvertedLocks, OutlastATimeInAnOutageThatTheServerItselfHasSet) {
 
 INSTANTIATE_TEST_SUITE_P(Owned, ConvertedLocks, ::testing::Values(false));
 INSTANTIATE_TEST_SUITE_P(Owned, FileLocks, ::testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Owned, LockLine, ::testing::Bool());
 INSTANTIATE_TEST_SUITE_P(Owned, Deadlock, ::testing::Bool());
 
 }  // namespace

@@ -114,7 +114,7 @@ Result<> ServerLocks::set(Memo& memo, LockOwner id, std::uint64_t domain, const 
   const Owner& owner = owners_.at(id);
   // The wait itself takes nothing, so a signal may end it, and the handle's calls pass it.
   while (true) {
-    const Result<> taken = try_to_set(memo, id, domain, lock);
+    const Result<> taken = try_to_set(memo, id, domain, lock, waits);
     if (taken || taken.error().code != EAGAIN || !waits) return taken;
     const auto freed = memo.ask(Key("await lock"), [&] {
       calls::Operation wait = about_lock(PERDURE_OP_AWAIT_LOCK, id, owner.whole_file, lock);
@@ -128,7 +128,7 @@ Result<> ServerLocks::set(Memo& memo, LockOwner id, std::uint64_t domain, const 
 }
 
 Result<> ServerLocks::try_to_set(Memo& memo, LockOwner id, std::uint64_t domain,
-                                 const RecordLock& lock) {
+                                 const RecordLock& lock, bool waits) {
   Owner& owner = owners_.at(id);
   const bool unlocks = lock.type == F_UNLCK;
   LockRanges held = TRY(with_lock(owner.held, lock));
@@ -144,6 +144,8 @@ Result<> ServerLocks::try_to_set(Memo& memo, LockOwner id, std::uint64_t domain,
                                   : outside::lock_term(services_.spec);
         operation.add_numbers(term.count());
         operation.add_numbers(lock.pid);
+        if (waits && !unlocks && !services_.has(quirk::unordered_lock_waits))
+          operation.add_numbers(1);
         unlocks ? stamp_release(owner, operation) : stamp(operation);
         const CallId call = TRY(services_.outside.calls.call(owner.handle, operation));
         if (owner.held.empty()) owner.first_grant = call;

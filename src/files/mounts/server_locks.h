@@ -164,7 +164,8 @@ class ServerLocks {
   /// Blocks, or fails with EIO.
   std::unexpected<Error> await_letting_go();
   [[nodiscard]] const std::string& server() const;
-  Result<> try_to_set(Memo& memo, LockOwner id, std::uint64_t domain, const RecordLock& lock);
+  Result<> try_to_set(Memo& memo, LockOwner id, std::uint64_t domain, const RecordLock& lock,
+                      bool waits);
   /// A change on another server, which began under its locks and which nobody waits for, may yet
   /// land. The next holder would miss it.
   [[nodiscard]] bool has_strays(Owner& owner) const;

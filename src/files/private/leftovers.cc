@@ -12,6 +12,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/deep_paths.h"
 #include "files/systems/streams.h"
 #include "image/ranges.h"
 #include "io/disk.h"
@@ -27,10 +28,16 @@ constexpr std::uint64_t too_large_bytes = 1ULL << 33;
 enum class Form : std::uint8_t {
   /// For quirk::only_bytes_left_over.
   only_bytes,
+  /// As the next, for quirk::shallow_folders.
+  shallow,
   /// A replay must make the same archive, so the holes of mapped files are not looked for.
   logged,
   in_memory,
 };
+
+Form form_of(bool only_bytes, bool is_shallow) {
+  return only_bytes ? Form::only_bytes : is_shallow ? Form::shallow : Form::logged;
+}
 
 struct Leftover {
   /// Without the first slash.
@@ -51,15 +58,16 @@ bool is_programs(const std::string& path) {
   });
 }
 
-/// `only_bytes` is for quirk::only_bytes_left_over.
-std::vector<Leftover> find_leftovers(Inodes& inodes, bool only_bytes) {
+std::vector<Leftover> find_leftovers(Inodes& inodes, Form form) {
+  const bool only_bytes = form == Form::only_bytes;
+  const std::size_t path_bytes_max = form <= Form::shallow ? PATH_MAX : deep_path_bytes_max;
   std::vector<Leftover> found;
   for (std::deque<Leftover> folders{{"", &inodes.root()}}; !folders.empty(); folders.pop_front()) {
     const std::string& path = folders.front().path;
     for (const auto& [name, number] : folders.front().inode->names) {
       Inode* inode = inodes.find(number);
       const Status& status = inode->status;
-      if (S_ISDIR(status.mode) && path.size() < PATH_MAX) {
+      if (S_ISDIR(status.mode) && path.size() < path_bytes_max) {
         folders.push_back({path + name + "/", inode});
         if (!only_bytes && is_programs(path)) found.push_back(folders.back());
       } else if (only_bytes ? S_ISREG(status.mode) && status.size > 0
@@ -197,7 +205,7 @@ Result<> for_each_part(Inodes& inodes, Form form, const auto& add) {
     return add(text.size(),
                [&](std::size_t at, std::size_t size) { return text.substr(at, size); });
   };
-  std::vector<Leftover> files = find_leftovers(inodes, form == Form::only_bytes);
+  std::vector<Leftover> files = find_leftovers(inodes, form);
   if (form != Form::only_bytes) compact(files, inodes, form);
   for (const Leftover& file : files) {
     TRY(add_text(file.extents ? sparse_header_of(file, *file.extents)
@@ -218,8 +226,11 @@ Result<> for_each_part(Inodes& inodes, Form form, const auto& add) {
 Result<> archive_leftovers(Memo& memo, Inodes& inodes, const Services& services) {
   outside::Outside& outside = services.outside;
   // A process that is converted midway finishes the archive as it began it.
-  const bool is_old = services.has(quirk::only_bytes_left_over) || memo.progress() > 0;
-  const bool only_bytes = memo.first(Key("only bytes are left over"), is_old ? 1 : 0) != 0;
+  const auto began_under = [&](outside::Quirk quirk, Key key) {
+    return memo.first(key, services.has(quirk) || memo.progress() > 0 ? 1 : 0) != 0;
+  };
+  const bool only_bytes = began_under(quirk::only_bytes_left_over, Key("only bytes are left over"));
+  const bool is_shallow = began_under(quirk::shallow_folders, Key("leftovers are shallow"));
   std::uint64_t end = 0;
   const auto add = [&](std::uint64_t size, const auto& read) -> Result<> {
     const std::uint64_t start = std::exchange(end, end + size);
@@ -231,7 +242,7 @@ Result<> archive_leftovers(Memo& memo, Inodes& inodes, const Services& services)
     }
     return {};
   };
-  return for_each_part(inodes, only_bytes ? Form::only_bytes : Form::logged, add);
+  return for_each_part(inodes, form_of(only_bytes, is_shallow), add);
 }
 
 std::uint64_t weigh_leftovers(Inodes& inodes) {
@@ -266,7 +277,9 @@ bool has_files(Inodes& inodes) {
 std::string name_leftovers(Inodes& inodes, const Services& services) {
   constexpr std::size_t named_max = 3;
   std::vector<std::string> paths;
-  for (const Leftover& file : find_leftovers(inodes, services.has(quirk::only_bytes_left_over))) {
+  const Form form =
+      form_of(services.has(quirk::only_bytes_left_over), services.has(quirk::shallow_folders));
+  for (const Leftover& file : find_leftovers(inodes, form)) {
     if (is_folder(file)) continue;
     paths.push_back(paths.size() < named_max ? "/" + file.path : "and more");
     if (paths.size() > named_max) break;

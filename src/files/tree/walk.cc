@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <climits>
 
+#include "base/deep_paths.h"
 #include "files/tree/named_file.h"
 #include "files/tree/status.h"
 #include "host/paths.h"
@@ -152,7 +153,8 @@ Result<> Walk::replace_link(std::size_t size, const std::shared_ptr<NamedFile>& 
 }
 
 Result<Place> Walk::place_of(std::size_t size, bool follow) {
-  if (path_.size() >= PATH_MAX) return fail(ENAMETOOLONG);
+  if (path_.size() >= (services_.has(quirk::shallow_folders) ? PATH_MAX : deep_path_bytes_max))
+    return fail(ENAMETOOLONG);
   std::string path = size == 0 ? "/" : path_.substr(0, size);
   FileSystem& system = mounts_.system_at(path);
   Place place{caller_, *this, system, std::move(path), follow};

@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <array>
 #include <climits>
 
 #include "files/tree/named_file.h"
@@ -152,26 +153,73 @@ Reply sys_readahead(Syscall& call, int descriptor) {
   return named != nullptr && !named->is_folder() ? Reply(0) : fail(EINVAL);
 }
 
-Reply set_status_flags(Syscall& call, File& file, int flags) {
+/// Turns O_ASYNC on or off, for a file that IoSignals::are_sent_by.
+void set_async(Syscall& call, int descriptor, const FileRef& file, bool is_on) {
+  IoSignals::Settings settings = call.system().io_signals.settings_of(file);
+  if (std::exchange(settings.is_on, is_on) == is_on) return;
+  settings.descriptor = descriptor;
+  call.system().io_signals.set(file, settings);
+}
+
+bool sends_io_signals(const Syscall& call, const File& file) {
+  return !call.has(quirk::no_io_signals) && IoSignals::are_sent_by(file);
+}
+
+/// For F_SETOWN and its kin.
+Reply steer_io_signal(Syscall& call, const FileRef& file, int command, std::uint64_t argument) {
+  System& system = call.system();
+  IoSignals::Settings settings = system.io_signals.settings_of(file);
+  f_owner_ex& owner = settings.owner;
+  const auto number = static_cast<int>(argument);
+  switch (command) {
+    case F_GETOWN:
+      return owner.type == F_OWNER_PGRP ? -owner.pid : owner.pid;
+    case F_GETOWN_EX:
+      return zero_or_error(call.write(argument, owner));
+    case F_GETSIG:
+      return settings.signal;
+    case F_SETSIG:
+      if (number != 0 && !is_signal(number)) return fail(EINVAL);
+      settings.signal = number;
+      break;
+    case F_SETOWN:
+      if (number == INT_MIN) return fail(EINVAL);
+      owner = {number < 0 ? F_OWNER_PGRP : F_OWNER_PID, std::abs(number)};
+      break;
+    default: {
+      const auto [type, id] = TRY((call.read<std::array<int, 2>>(argument)));
+      if (type < F_OWNER_TID || type > F_OWNER_PGRP) return fail(EINVAL);
+      owner = {static_cast<decltype(owner.type)>(type), id};
+    }
+  }
+  const auto is_owner = [&](const auto& entry) {
+    return entry.first == owner.pid || entry.second.group == owner.pid;
+  };
+  if (command != F_SETSIG && owner.pid != 0 && system.find_thread(owner.pid) == nullptr &&
+      std::ranges::none_of(system.processes(), is_owner)) {
+    return fail(ESRCH);
+  }
+  system.io_signals.set(file, settings);
+  return 0;
+}
+
+Reply set_status_flags(Syscall& call, int descriptor, int flags) {
+  const FileRef file = TRY(opened_file(call, descriptor));
+  const bool is_async = (flags & O_ASYNC) != 0;
+  const bool may_be_async = sends_io_signals(call, *file);
   // On a file in the tree, Linux does nothing for O_ASYNC, and O_DIRECT only avoids a cache.
-  if (!call.has(quirk::unreported_unsupported) && !file.seekable()) {
-    if ((flags & O_ASYNC) != 0) return call.unsupported("O_ASYNC", EINVAL);
+  if (!call.has(quirk::unreported_unsupported) && !file->seekable()) {
+    if (is_async && !may_be_async) return call.unsupported("O_ASYNC", EINVAL);
     if ((flags & O_DIRECT) != 0) return call.unsupported("O_DIRECT on a pipe or socket", EINVAL);
   }
-  file.set_status_flags(flags);
+  file->set_status_flags(flags);
+  if (may_be_async) set_async(call, descriptor, file, is_async);
   return 0;
 }
 
 /// Null unless Linux has the command, and it is not emulated.
 const char* missing_command(int command) {
   switch (command) {
-    case F_GETOWN:
-    case F_SETOWN:
-    case F_GETOWN_EX:
-    case F_SETOWN_EX:
-    case F_GETSIG:
-    case F_SETSIG:
-      return "fcntl for SIGIO";
     case F_GETLEASE:
     case F_SETLEASE:
       return "file lease";
@@ -208,10 +256,19 @@ Reply sys_fcntl(Syscall& call, int descriptor, int command) {
     case F_SETFD:
       return zero_or_error(table.set_close_on_exec(descriptor, (number & FD_CLOEXEC) != 0));
     case F_GETFL:
-      return file->flags() |
+      return file->flags() | (call.system().io_signals.settings_of(file).is_on ? O_ASYNC : 0) |
              (file->seekable() && (file->flags() & O_PATH) == 0 ? large_file_flag : 0);
     case F_SETFL:
-      return set_status_flags(call, *TRY(opened_file(call, descriptor)), number);
+      return set_status_flags(call, descriptor, number);
+    case F_GETOWN:
+    case F_SETOWN:
+    case F_GETOWN_EX:
+    case F_SETOWN_EX:
+    case F_GETSIG:
+    case F_SETSIG:
+      if (!call.has(quirk::unchecked_arguments)) TRY(opened_file(call, descriptor));
+      if (!sends_io_signals(call, *file)) return call.unsupported("fcntl for SIGIO", EINVAL);
+      return steer_io_signal(call, file, command, argument);
     case F_GETPIPE_SZ:
       return pipe_capacity(*file, std::nullopt);
     case F_SETPIPE_SZ:
@@ -261,6 +318,16 @@ Reply sys_ioctl(Syscall& call, int descriptor, unsigned request) {
     case FIONBIO: {
       const int others = file->flags() & ~O_NONBLOCK;
       file->set_status_flags(TRY(call.read<int>(address)) != 0 ? others | O_NONBLOCK : others);
+      return 0;
+    }
+    case FIOASYNC: {
+      if (call.has(quirk::no_io_signals)) return refuse_request(call, *file, request);
+      const bool is_on = TRY(call.read<int>(address)) != 0;
+      if (sends_io_signals(call, *file)) {
+        set_async(call, descriptor, file, is_on);
+      } else if (is_on) {
+        return file->seekable() ? fail(ENOTTY) : call.unsupported("O_ASYNC", EINVAL);
+      }
       return 0;
     }
     case FIONREAD: {

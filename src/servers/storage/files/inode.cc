@@ -48,6 +48,29 @@ Result<std::string> read_link_at(int folder, const std::string& name) {
   return std::string(text.data(), size);
 }
 
+/// ENOENT if it has been removed, or is a mount point.
+Result<std::string> name_in(const Inode& parent, const Inode& folder) {
+  const std::vector<FolderEntry> entries = TRY(parent.entries());
+  for (const FolderEntry& entry : entries) {
+    if (entry.inode != folder.first_status().stx_ino) continue;
+    if (const auto found = parent.child(entry.name); found && found->is(folder)) return entry.name;
+  }
+  return fail(ENOENT);
+}
+
+/// For a folder whose path is longer than PATH_MAX.
+Result<std::string> path_by_parents(Inode folder) {
+  constexpr int listings_max = 128;
+  std::string below;
+  for (int count = 0; count < listings_max; ++count) {
+    const Inode parent = TRY(Inode::at(folder.alias() + "/.."));
+    below.insert(0, "/" + TRY(name_in(parent, folder)));
+    if (const auto above = read_link_at(AT_FDCWD, parent.alias())) return *above + below;
+    folder = parent;
+  }
+  return fail(ENAMETOOLONG);
+}
+
 /// The file system's own name for the inode, which includes its generation.
 std::string handle_of(int fd) {
   alignas(file_handle) std::array<char, sizeof(file_handle) + MAX_HANDLE_SZ> room{};
@@ -96,7 +119,9 @@ Result<Inode> Inode::child_despite_mode(const std::string& name) const {
 std::string Inode::alias() const { return fmt::format("/proc/self/fd/{}", anchor()); }
 
 Result<std::string> Inode::real_path() const {
-  std::string path = TRY(read_link_at(AT_FDCWD, alias()));
+  Result<std::string> told = read_link_at(AT_FDCWD, alias());
+  if (!told && told.error().code == ENAMETOOLONG && is_folder()) return path_by_parents(*this);
+  std::string path = TRY(std::move(told));
   if (path.ends_with(" (deleted)")) {
     // That is how the kernel marks a removed name, but it may also be the name.
     const auto namesake = at(path);

@@ -8,6 +8,7 @@
 #include <array>
 #include <climits>
 
+#include "base/deep_paths.h"
 #include "servers/storage/operations/rules.h"
 
 namespace perdure::servers::storage {
@@ -123,9 +124,13 @@ Result<std::string> Tree::path_of(const Place& place) const {
   std::string path = TRY(path_of(place.folder));
   if (place.name == ".") return path;
   path = join_path(path, place.name);
-  if (root_path_.size() + 1 + path.size() >= PATH_MAX) return fail(ENAMETOOLONG);
+  if (root_path_.size() + 1 + path.size() >= deep_path_bytes_max) return fail(ENAMETOOLONG);
   if (is_hidden(path)) return fail(EACCES);
   return path;
+}
+
+bool Tree::is_only_for_folders(std::string_view path) const {
+  return root_path_.size() + 1 + path.size() >= PATH_MAX;
 }
 
 bool Tree::shelters_hidden(std::string_view path) const {

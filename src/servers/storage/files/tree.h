@@ -43,6 +43,8 @@ class Tree {
   /// The present path from the root. ENOENT for what has been removed, or moved out of the tree.
   [[nodiscard]] Result<std::string> path_of(const Inode& inode) const;
   [[nodiscard]] Result<std::string> path_of(const Place& place) const;
+  /// It is so long that Linux would not tell where an open file is. A folder's can be worked out.
+  [[nodiscard]] bool is_only_for_folders(std::string_view path) const;
   /// Whether moving this path would move something hidden.
   [[nodiscard]] bool shelters_hidden(std::string_view path) const;
 

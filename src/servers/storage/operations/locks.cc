@@ -19,6 +19,7 @@ constexpr const char* to_version_2 = "ALTER TABLE locks ADD COLUMN name TEXT NOT
 /// Places among the numbers of PERDURE_OP_LOCK.
 constexpr int term_index = 5;
 constexpr int pid_index = 6;
+constexpr int would_wait_index = 7;
 /// And among those of PERDURE_OP_AWAIT_LOCK.
 constexpr int waiters_pid_index = 5;
 
@@ -62,6 +63,15 @@ Result<Locks::Wish> Locks::wish_of(const kit::Call& call) {
 
 Result<kit::Outcome> Locks::lock(const kit::Call& call) {
   const Wish wish = TRY(wish_of(call));
+  // One that would not wait may pass, since nobody holds the lock.
+  const bool gives_way =
+      call.number(would_wait_index) != 0 && turns_.is_anothers(call.object.id, wish.turn(call));
+  Result<kit::Outcome> outcome = gives_way ? is_locked() : grant(call, wish);
+  turns_.end(call.context, call.object.id, wish.turn(call), outcome.has_value());
+  return outcome;
+}
+
+Result<kit::Outcome> Locks::grant(const kit::Call& call, const Wish& wish) {
   const Conflicts conflicts = find_conflicts(call, wish);
   if (conflicts.standing) return is_locked();
   const LockRanges before = held(call, wish);
@@ -109,7 +119,7 @@ Result<kit::Outcome> Locks::test(const kit::Call& call) {
 Result<kit::Outcome> Locks::await(const kit::Call& call) {
   const Wish wish = TRY(wish_of(call));
   LockWaits::end(call);
-  if (find_conflicts(call, wish).standing) {
+  if (turns_.is_anothers(call.object.id, wish.turn(call)) || find_conflicts(call, wish).standing) {
     // Linux looks for no deadlock among the locks of flock(2).
     const std::int64_t pid = call.number(waiters_pid_index);
     if (wish.whole_file || pid == 0) return is_locked();
@@ -117,7 +127,10 @@ Result<kit::Outcome> Locks::await(const kit::Call& call) {
                      [&](const auto& wait) { return find_holders(call.context, wait); }));
     return is_locked();
   }
-  if (!TRY(find_on_host(wish.key(call), wish.range))) return kit::success();
+  if (!TRY(find_on_host(wish.key(call), wish.range))) {
+    turns_.give(call.object.id, wish.turn(call));
+    return kit::success();
+  }
   on_awaited(ObjectId{call.object.id});
   return is_locked();
 }
@@ -242,6 +255,7 @@ void Locks::list(kit::Context& context, const calls::HoldingsQuery& query,
 }
 
 void Locks::release_process(kit::Context& context, ProcessId process) {
+  turns_.end_all_of(context, process);
   if (Borrowers borrowers = lender_.withdraw(process); borrowers.are_any_left())
     keep_on_host(process, std::move(borrowers));
   const auto released = database_.rows<ObjectId, int>(

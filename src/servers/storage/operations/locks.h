@@ -6,6 +6,7 @@
 
 #include "base/lock_ranges.h"
 #include "kit/service.h"
+#include "servers/storage/operations/lock_turns.h"
 #include "servers/storage/operations/lock_waits.h"
 #include "servers/storage/operations/request.h"
 #include "servers/storage/pinned/holders/lock_loans.h"
@@ -36,6 +37,8 @@ class Locks {
   void evict(kit::Context& context, const std::set<ProcessId>& processes);
   void release_process(kit::Context& context, ProcessId process);
   void release_all();
+  [[nodiscard]] virtual bool has_chores() const { return turns_.has_chores(); }
+  virtual void do_chores(kit::Context& context) { turns_.do_chores(context); }
   /// Lets go of the locks of other servers. Call it once a batch is applied, or undone.
   void give_back_loans(const std::function<bool(ProcessId)>& is_still_changing) {
     borrower_.give_back(is_still_changing);
@@ -90,6 +93,9 @@ class Locks {
     [[nodiscard]] Key key(const kit::Call& call) const {
       return {ObjectId{call.object.id}, whole_file};
     }
+    [[nodiscard]] LockTurns::Turn turn(const kit::Call& call) const {
+      return {call.holder.process, owner, whole_file, range};
+    }
   };
   struct Conflict {
     ProcessId process;
@@ -103,6 +109,7 @@ class Locks {
   };
 
   Result<kit::Outcome> lock(const kit::Call& call);
+  Result<kit::Outcome> grant(const kit::Call& call, const Wish& wish);
   Result<kit::Outcome> test(const kit::Call& call);
   Result<kit::Outcome> await(const kit::Call& call);
   static Result<Wish> wish_of(const kit::Call& call);
@@ -116,6 +123,7 @@ class Locks {
 
   LockBorrower borrower_;
   LockWaits waits_;
+  LockTurns turns_;
 };
 
 }  // namespace perdure::servers::storage

@@ -1,6 +1,6 @@
 #include "servers/storage/operations/place.h"
 
-#include <climits>
+#include "base/deep_paths.h"
 
 namespace perdure::servers::storage {
 
@@ -14,7 +14,7 @@ std::string join_path(std::string_view folder, std::string_view name) {
 }
 
 Result<> check_form(std::string_view path) {
-  if (path.size() >= PATH_MAX) return fail(ENAMETOOLONG);
+  if (path.size() >= deep_path_bytes_max) return fail(ENAMETOOLONG);
   if (path.starts_with('/') || path.contains('\0') || fmt::format("/{}/", path).contains("/../")) {
     return fail(EINVAL, "a path must be relative to its handle, and hold no \"..\" or zero byte");
   }

@@ -126,10 +126,12 @@ class OwnedStorage final : public kit::Service {
   }
 
   [[nodiscard]] bool has_chores() const override {
-    return awaits_room_ || guards_.has_waiters() || volume_.nodes().has_unsaved_reads();
+    return awaits_room_ || guards_.has_waiters() || volume_.nodes().has_unsaved_reads() ||
+           locks_.has_chores();
   }
 
-  Result<> do_chores(kit::Context& /*context*/) override {
+  Result<> do_chores(kit::Context& context) override {
+    locks_.do_chores(context);
     awaits_room_ = false;
     volume_.nodes().save_reads();
     return {};

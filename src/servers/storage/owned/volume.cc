@@ -4,6 +4,8 @@
 
 #include <climits>
 
+#include "base/deep_paths.h"
+
 namespace perdure::servers::storage::owned {
 namespace {
 
@@ -103,7 +105,7 @@ Result<std::string> Volume::path_of(const Node& node) {
              "SELECT folder, name FROM entries WHERE node = ? LIMIT 1", id)) {
     const auto& [folder, name] = *entry;
     path = path.empty() ? name : join_path(name, path);
-    if (path.size() >= PATH_MAX) return fail(ENAMETOOLONG);
+    if (path.size() >= deep_path_bytes_max) return fail(ENAMETOOLONG);
     id = folder;
   }
   if (paths_.size() >= cached_paths_max) paths_.clear();
@@ -114,7 +116,7 @@ Result<std::string> Volume::path_of(const Node& node) {
 Result<std::string> Volume::path_of(const Place& place) {
   std::string path = TRY(path_of(place.folder));
   if (place.name != ".") path = join_path(path, place.name);
-  if (path.size() >= PATH_MAX) return fail(ENAMETOOLONG);
+  if (path.size() >= deep_path_bytes_max) return fail(ENAMETOOLONG);
   return path;
 }
 

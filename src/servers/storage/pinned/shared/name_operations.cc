@@ -53,6 +53,7 @@ Result<> SharedRequest::remove(const Place& place) {
 Result<> SharedRequest::rename(const Place& from, const Place& to, unsigned flags) {
   Intent intent = TRY(intent_for(Intent::RENAME, to));
   intent.set_source(TRY(parts_.tree.path_of(from)));
+  if (parts_.tree.is_only_for_folders(intent.source())) return fail(ENAMETOOLONG);
   intent.set_flags(flags);
   if (parts_.tree.shelters_hidden(intent.source())) {
     return fail(EBUSY, "{} holds the site's own files", from.name);
@@ -80,6 +81,7 @@ Result<> SharedRequest::symlink(const Place& place, std::string_view target) {
 Result<> SharedRequest::link(const Place& existing, const Place& added) {
   Intent intent = TRY(intent_for(Intent::LINK, added));
   intent.set_source(TRY(parts_.tree.path_of(existing)));
+  if (parts_.tree.is_only_for_folders(intent.source())) return fail(ENAMETOOLONG);
   intent.set_identity(existing.entry->identity());
   touch(*existing.entry, intent);
   parts_.objects.add_path(*existing.entry, intent.path());

@@ -59,6 +59,9 @@ Result<Place> SharedRequest::walk(std::string_view& path) {
 Result<Intent> SharedRequest::intent_for(Intent::Kind kind, const Place& place) const {
   Intent intent = make_intent(kind);
   intent.set_path(TRY(parts_.tree.path_of(place)));
+  const bool is_about_folder =
+      kind == Intent::MAKE_FOLDER || (kind == Intent::REMOVE && place.entry->is_folder());
+  if (!is_about_folder && parts_.tree.is_only_for_folders(intent.path())) return fail(ENAMETOOLONG);
   intent.set_folder(place.folder.identity());
   if (makes_entry(intent) || kind == Intent::REMOVE)
     intent.set_draft(".perdure-" + to_hex(random_bytes(8)));

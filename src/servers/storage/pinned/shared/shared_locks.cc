@@ -189,6 +189,7 @@ void SharedLocks::yield_to_host(kit::Context& context) {
 }
 
 void SharedLocks::do_chores(kit::Context& context) {
+  Locks::do_chores(context);
   yield_to_host(context);
   std::erase_if(lent_, [&](Lent& lent) {
     if (lent.borrowers.are_any_left()) return false;

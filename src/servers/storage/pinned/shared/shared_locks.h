@@ -36,11 +36,11 @@ class SharedLocks final : public Locks {
 
   /// Lets go on the host of what is no longer locked. Call it once a batch is applied, or undone.
   void after_batch();
-  [[nodiscard]] bool has_chores() const {
+  [[nodiscard]] bool has_chores() const override {
     return !awaited_.empty() || read_set_.has_holders() || !lent_.empty() || !touched_.empty() ||
-           !removed_.empty();
+           !removed_.empty() || Locks::has_chores();
   }
-  void do_chores(kit::Context& context);
+  void do_chores(kit::Context& context) override;
 
  private:
   /// The locks of a holder that has ended or lost them.
