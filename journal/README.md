@@ -123,6 +123,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Storage that no other program shares](owned-storage.md)
 - [How file calls block, and how many calls a path costs](file-calls.md)
 - [File locks as leases](file-locks.md)
+- [A lock's waiters take turns](waiting-for-locks.md)
 - [A file lock has no term, and its loss ends the process](locks-have-no-term.md)
 - [A lock's holder is checked by what it has seen](holders-read-sets.md)
 - [A server that makes a holder's change holds its lock meanwhile](lending-locks.md)
