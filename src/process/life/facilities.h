@@ -51,6 +51,9 @@ struct Facilities {
   /// The node's numeric address, and the ports that its processes publish there.
   std::string own_host;
   std::map<ProcessId, const PublishedPort*> published;
+  /// How to reach the site's nodes, this one too.
+  io::Network* network = nullptr;
+  std::map<NodeId, io::Address> nodes;
   /// Without one, a restore brings in every page at once.
   image::Pager* pager = nullptr;
   /// Without it, no file of a mount can be mapped.
