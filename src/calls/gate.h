@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/caller_patience.h"
 #include "base/fifo.h"
 #include "calls/rpc.h"
 #include "io/timer.h"
@@ -123,6 +124,7 @@ class Gate {
   Mark committed_;
   /// Of the latest answer, or else of the start.
   Instant answered_at_ = loop_.turn_time();
+  CallerPatience patience_;
   bool has_log_;
   bool is_shut_ = false;
   boost::unordered_flat_map<HandleId, Lane, std::hash<HandleId>> lanes_;

@@ -373,9 +373,10 @@ void Process::on_checkpoint_appended(process::LogIndex index, std::size_t bytes,
   const process::Checkpoint& checkpoint = history_->checkpoint();
   facilities_.meters.checkpoint_bytes += bytes;
   facilities_.meters.checkpoint_pauses.observe(Duration(checkpoint.pause_ns()));
-  history_->log().when_committed(index, lifetime_.guard([this, count = checkpoint.count(), at] {
+  const auto note_age = [this, count = checkpoint.count(), at] {
     checkpoint_age_.on_committed(count, at);
-  }));
+  };
+  history_->log().when_committed(index, lifetime_.guard(note_age), Duration::max());
 }
 
 void Process::kill() {

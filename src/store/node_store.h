@@ -11,6 +11,7 @@
 #include "store/eraser.h"
 #include "store/identity.h"
 #include "store/kept_exclusions.h"
+#include "store/log/gathering.h"
 #include "store/log/group_commit.h"
 #include "store/log/inventory.h"
 #include "store/open.h"
@@ -110,7 +111,10 @@ class NodeStore final : public Store {
   /// Whom a blob is offered to, and how many of them must store it.
   [[nodiscard]] std::pair<Nodes, std::size_t> blob_peers_of(ShardId shard) const;
   void wake_blobs();
+  [[nodiscard]] Duration site_time() const { return mesh_.clock().at(loop_.now()); }
   void turn();
+  /// Returns when the sync that it holds back is to begin, or Duration::max.
+  Duration sync_if_due(Duration now);
   void tick();
   void note_disk_trouble();
   void time_writes();
@@ -126,6 +130,7 @@ class NodeStore final : public Store {
   void on_overdue(NodeId peer, bool is_overdue);
   void on_silence(NodeId peer);
   void on_room(NodeId peer, std::uint64_t bytes);
+  void on_round(NodeId peer, Duration sent, Duration period);
   void on_old_disk(NodeId node);
   /// Null unless the report gives this node a part in the shard.
   Replica* learn_of_shard(const wire::Report& report);
@@ -150,9 +155,14 @@ class NodeStore final : public Store {
   Options options_;
   Lifetime lifetime_;
   io::Deferred turn_{loop_, [this] { turn(); }};
-  /// Wakes it when records are to leave, or a commit is late.
+  /// Wakes it when records are to leave, a sync is to begin, or a commit is late.
   io::Timer alarm_{loop_, [this] { turn_.schedule(); }};
   GroupCommit group_commit_;
+  Gathering gathering_;
+  /// By the site's clock, while a sync is held back.
+  std::optional<Duration> sync_due_since_;
+  /// The next round is a beat.
+  bool is_beat_due_ = false;
   /// The blob service has something to do in the next turn.
   bool are_blobs_due_ = false;
   /// Blobs that no log names go once the logs that were read are known to be durable.

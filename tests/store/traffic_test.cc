@@ -127,14 +127,18 @@ TEST_F(Traffic, RecordsShareTheirPacketsAndSyncs) {
   EXPECT_LT(costs.p99, 7ms);
 }
 
-TEST_F(Traffic, PatientRecordsWaitNoLongerWhereCommitsAreSlow) {
+TEST_F(Traffic, RoundsAreFewerWhileCommitsAreSlow) {
   patience = 100ms;
-  EXPECT_LT(measure(1s).p99, 7ms);
   site.world.fabric.set_latency({2ms, 3ms});
   site.run_for(500ms);
   const Costs slow = measure(1s);
-  EXPECT_LT(slow.messages, 2.1);
-  EXPECT_LT(slow.p99, 11ms);
+  EXPECT_LT(slow.messages, 1.35);
+  EXPECT_LT(slow.syncs, 0.28);
+  EXPECT_LT(slow.p99, 15ms);
+
+  site.world.fabric.set_latency({500us, 1ms});
+  site.run_for(500ms);
+  EXPECT_LT(measure(1s).p99, 7ms);
 }
 
 TEST_F(Traffic, AnImpatientRecordWaitsForNoOther) {
@@ -200,12 +204,28 @@ TEST_F(Traffic, OneLongStallChangesNoPartner) {
   EXPECT_GT(syncs_of(0, 1s), 200);
 }
 
-TEST_F(Traffic, ARoundLeavesWithItsLastRecord) {
+TEST_F(Traffic, TheRoundsOfThreeNodesShareOneSync) {
   patience = 100ms;
+  site.run_for(500ms);
   const Costs costs = measure(1s);
-  // Rounds that hold 5 ms of records give 2.05 messages and 4.1 ms. A timer gives 1.85 and 5 ms.
+  // A slot of 4 ms holds two records. Rounds that did not share would make 1.3 syncs for each.
+  EXPECT_LT(costs.syncs, 0.6);
   EXPECT_LT(costs.messages, 2.13);
-  EXPECT_LT(costs.median, 4050us);
+  EXPECT_LT(costs.p99, 7ms);
+}
+
+TEST_F(Traffic, NodesThatStartedAtDifferentTimesShareTheirSyncsToo) {
+  patience = 100ms;
+  for (std::size_t node = 0; node < nodes(); ++node) site.machine(node).cut_power();
+  for (std::size_t node = 0; node < nodes(); ++node) {
+    site.start(node);
+    site.run_for(1700us);
+  }
+  time_until_all_are_owned();
+  site.run_for(1s);
+  const Costs costs = measure(1s);
+  EXPECT_LT(costs.syncs, 0.7);
+  EXPECT_LT(costs.p99, 8ms);
 }
 
 TEST_F(Traffic, RecordsWaitLessWhereCommitsAreQuick) {
@@ -216,7 +236,9 @@ TEST_F(Traffic, RecordsWaitLessWhereCommitsAreQuick) {
     site.machine(node).set_job_latency({100us, 200us});
   }
   site.run_for(500ms);
-  EXPECT_LT(measure(500ms).median, 1500us);
+  const Costs costs = measure(500ms);
+  EXPECT_LT(costs.median, 1800us);
+  EXPECT_LT(costs.p99, 3ms);
 }
 
 TEST_F(Traffic, ASiteThatIsSlowAllOverKeepsToItsPartners) {

@@ -12,9 +12,6 @@ constexpr std::size_t uncommitted_bytes_max = 8 << 20;
 /// With no more than this uncommitted, a process does not wait because others crowd the log.
 constexpr std::size_t light_bytes_max = 64 << 10;
 constexpr std::size_t since_cut_bytes_max = 32 << 20;
-/// A process's commit may wait for company for this share of the time since its last commit. So one
-/// that calls now and then is slowed by 10% at most, and one that calls in a loop hardly at all.
-constexpr int patience_divisor = 10;
 
 }  // namespace
 
@@ -113,7 +110,7 @@ void Recorder::await(LogIndex index, InFlight record) {
   in_flight_.push(record);
   ShardLog& log = history_.log();
   log.room().on_batch_sent(record.bytes);
-  const Duration patience = (loop_.turn_time() - committed_at_) / patience_divisor;
+  const Duration patience = patience_.after_pause(loop_.turn_time() - committed_at_);
   log.when_committed(index, lifetime_.guard([this] { on_committed(); }), patience);
 }
 

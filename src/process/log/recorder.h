@@ -3,6 +3,7 @@
 #include <functional>
 #include <vector>
 
+#include "base/caller_patience.h"
 #include "base/fifo.h"
 #include "io/timer.h"
 #include "process/history/history.h"
@@ -106,6 +107,7 @@ class Recorder {
   /// Of the batches that are held or in flight.
   std::size_t uncommitted_bytes_ = 0;
   Instant committed_at_ = loop_.turn_time();
+  CallerPatience patience_;
   std::optional<Instant> hurried_at_;
   /// Entries are dropped until the next cut.
   bool is_broken_ = false;

@@ -1,6 +1,7 @@
 #include "store/log/group_commit.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace perdure::store {
 namespace {
@@ -10,25 +11,42 @@ constexpr Duration gap_min = 100us;
 /// So that a node is busy after a few dozen records, however long it was quiet.
 constexpr Duration gap_max = 50ms;
 constexpr Duration busy_gap_max = 8ms;
-/// A longer wait saves ever fewer rounds, and adds itself to the latency of calls.
-constexpr Duration wait_max = 3ms;
-/// A round holds as many records as usually come in this time and that of a commit. Where commits
-/// are slow, cores are probably short, and a shorter wait would gain little.
-constexpr Duration round_gap = 2ms;
 
 }  // namespace
 
-void GroupCommit::hurry(Instant now, Duration patience, Duration usual_commit) {
-  patience = std::min(patience, wait_max);
+bool GroupCommit::is_busy(Duration now) const {
+  return mean_gap_ < busy_gap_max && now - last_hurry_ < gap_max;
+}
+
+void GroupCommit::ask_for_slot(Duration now) {
+  slot_ = std::min(slot_, now - now % period_ + period_);
+  next_ = std::min(next_, slot_);
+}
+
+void GroupCommit::hurry(Duration now, Duration patience) {
   if (now - last_hurry_ >= gap_min) {
     mean_gap_ =
         std::min(mean_gap_ + (std::min(now - last_hurry_, gap_max) - mean_gap_) / 16, gap_max);
     last_hurry_ = now;
-    ++gathered_;
   }
-  const bool is_full = gathered_ > 1 && gathered_ * mean_gap_ >= round_gap + usual_commit;
-  const bool expects_company = !is_full && mean_gap_ < std::min(4 * patience, busy_gap_max);
+  patience = std::min(patience, period_max);
+  const bool expects_company = is_busy(now) && mean_gap_ < 4 * patience;
+  if (expects_company) ask_for_slot(now);
   next_ = std::min(next_, expects_company ? now + patience : now);
+}
+
+void GroupCommit::join(Duration now) {
+  if (is_busy(now)) return ask_for_slot(now);
+  next_ = std::min(next_, now);
+}
+
+Duration GroupCommit::on_left(Duration now, Duration usual_commit) {
+  next_ = Duration::max();
+  // Where commits are slow, cores or disks are probably short, and a shorter wait would gain
+  // little. Each period's slots are among those of the shorter ones.
+  if (period_ < period_max && 3 * usual_commit >= 4 * period_) period_ *= 2;
+  if (period_ > period_min && 2 * usual_commit < period_) period_ /= 2;
+  return std::exchange(slot_, Duration::max()) <= now ? period_ : Duration{};
 }
 
 }  // namespace perdure::store

@@ -4,29 +4,36 @@
 
 namespace perdure::store {
 
-/// Decides when a node's appended records leave, all together: once as many have gathered as a
-/// round should hold, or else when the least patient must. Nothing else on a call's path waits for
-/// company.
+/// Decides when a node's appended records leave, all together, as a *round*. Nothing else on a
+/// call's path waits for company. Its times are readings of the SiteClock.
 ///
-/// For a given number of rounds, a count makes records wait less than a timer does. A round that
-/// leaves with its last record also needs no wake-up of its own. Waiting only pays if others are
-/// likely to come meanwhile, so on a quiet node nothing waits.
+/// A busy node's rounds leave in *slots*, at the multiples of a period. Its peers' slots are the
+/// same, so one sync there can take the rounds of several nodes (gathering.h). A record that cannot
+/// wait for the slot leaves sooner. On a quiet node nothing waits, since no company would come.
 class GroupCommit {
  public:
-  void hurry(Instant now, Duration patience, Duration usual_commit);
-  /// Instant::max if nothing is hurried.
-  [[nodiscard]] Instant next() const { return next_; }
-  void on_left() {
-    next_ = Instant::max();
-    gathered_ = 0;
-  }
+  static constexpr Duration period_min = 2ms;
+  static constexpr Duration period_max = 8ms;
+
+  void hurry(Duration now, Duration patience);
+  /// Asks for a round for what nobody waits for.
+  void join(Duration now);
+  /// Duration::max if no round is asked for.
+  [[nodiscard]] Duration next() const { return next_; }
+  /// Returns the period if that round had a slot, or else zero.
+  Duration on_left(Duration now, Duration usual_commit);
 
  private:
-  Instant next_ = Instant::max();
-  Instant last_hurry_;
+  [[nodiscard]] bool is_busy(Duration now) const;
+  void ask_for_slot(Duration now);
+
+  Duration period_ = period_min;
+  Duration next_ = Duration::max();
+  /// The one that is asked for, which is not before `next_`.
+  Duration slot_ = Duration::max();
+  Duration last_hurry_{};
   /// Between two hurries, lately.
   Duration mean_gap_ = 1s;
-  int gathered_ = 0;
 };
 
 }  // namespace perdure::store

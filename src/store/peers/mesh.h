@@ -17,6 +17,7 @@
 #include "store/identity.h"
 #include "store/open.h"
 #include "store/peers/lineage.h"
+#include "store/peers/site_clock.h"
 #include "store/timing.h"
 #include "store/wire.pb.h"
 
@@ -49,6 +50,8 @@ class Mesh {
     /// new boot.
     std::function<void(NodeId node)> on_old_disk;
     std::function<void(NodeId peer, std::uint64_t bytes)> on_room;
+    /// After the messages of a packet that left with a slot's round, at that time by the `clock`.
+    std::function<void(NodeId peer, Duration sent, Duration period)> on_round;
     /// For each message in a wire::Packet, with its field's number. A failure ends the session.
     std::function<Result<>(NodeId peer, int field, std::string_view message)> on_message;
   };
@@ -63,6 +66,7 @@ class Mesh {
   void renew_boot();
 
   [[nodiscard]] const liveness::Detector& liveness() const { return detector_; }
+  [[nodiscard]] const SiteClock& clock() const { return clock_; }
   [[nodiscard]] Presence presence(NodeId node) const { return detector_.presence(node); }
   /// 0 if it has not been heard since this node started.
   [[nodiscard]] std::uint64_t boot_of(NodeId node) const;
@@ -97,7 +101,8 @@ class Mesh {
   /// Only these, and any that are met later, are to notice this node's silence soon.
   void keep_close(std::span<const NodeId> nodes);
 
-  void flush();
+  /// If a round is leaving in its slot, `period` is that of the slots.
+  void flush(Duration period);
   /// Follow it with a `flush`.
   void tick();
 
@@ -177,7 +182,7 @@ class Mesh {
   Result<> on_packet(Peer& peer, std::string_view packet);
   void on_close(Moment opened, const Error& error);
   void hang_up(Peer& peer);
-  void transmit(Peer& peer);
+  void transmit(Peer& peer, Duration period = {});
   Result<> on_rumour(std::string_view message);
   void ask(Peer& peer);
   void act_on(const liveness::Detector::Finding& finding);
@@ -193,6 +198,7 @@ class Mesh {
   Lineage& lineage_;
   Events events_;
   liveness::Detector detector_;
+  SiteClock clock_{loop_.now()};
   std::uint64_t boot_;
   Ticks now_ = 0;
   /// The latest.

@@ -30,13 +30,15 @@ class Wal {
   /// Call it whenever `log` may have changed.
   void note(Log& log);
 
-  /// Starts a batch, unless one is under way or no change is pressing. Other changes ride along.
+  /// Looks after the files. Returns whether a change is pressing, and no batch is under way.
+  [[nodiscard]] bool prepare();
+  /// Starts the batch that `prepare` has found due. Other changes ride along.
   void flush();
   [[nodiscard]] bool is_writing() const { return is_writing_; }
   /// Of the batch under way, or else of the last one.
   [[nodiscard]] std::uint64_t batch_number() const { return batch_.number(); }
-  /// Makes all the changes so far pressing.
-  void press() { is_pressed_ = true; }
+  /// Makes all the changes so far pressing, unless a batch has begun since the last tick.
+  void press() { is_pressed_ |= !has_begun_batch_; }
   void tick();
 
   [[nodiscard]] std::span<Log* const> logs() const { return logs_; }
@@ -80,6 +82,7 @@ class Wal {
   /// From the start of a batch until it is durable, however often it fails.
   bool is_writing_ = true;
   bool is_pressed_ = false;
+  bool has_begun_batch_ = false;
   /// The files are to be looked after, which happens between batches.
   bool is_upkeep_due_ = true;
   /// False once a look at all logs has found none, until one changes that does.

@@ -1,0 +1,41 @@
+#include "store/log/gathering.h"
+
+#include <algorithm>
+
+#include "store/log/group_commit.h"
+
+namespace perdure::store {
+namespace {
+
+/// A peer that beats with its rounds sends one this seldom, and so is never expected.
+constexpr Duration memory = 50ms;
+
+}  // namespace
+
+void Gathering::on_round(NodeId peer, Duration sent, Duration period, Duration now) {
+  if (period < GroupCommit::period_min || period > GroupCommit::period_max) return;
+  const auto is_gone = [&](const auto& entry) { return entry.second.next_slot + memory < now; };
+  sources_.erase(std::remove_if(sources_.begin(), sources_.end(), is_gone), sources_.end());
+  const Duration slot = sent - sent % period;
+  const Duration delay = std::min(now - slot, period);
+  const auto [found, is_new] = sources_.try_emplace(peer, Source{.mean_delay = delay});
+  Source& source = found->second;
+  source.next_slot = slot + period;
+  source.deviation += (abs(delay - source.mean_delay) - source.deviation) / 8;
+  source.mean_delay += (delay - source.mean_delay) / 8;
+  const Duration usual_max = source.mean_delay + 3 * source.deviation + 100us;
+  const bool is_awaited = !is_new && source.mean_delay <= period / 2;
+  source.allowance = is_awaited ? std::min(usual_max, period * 3 / 4) : Duration{};
+}
+
+Duration Gathering::release(Duration due_since) const {
+  Duration release = due_since;
+  for (const auto& [peer, source] : sources_) {
+    if (source.next_slot <= due_since) {
+      release = std::max(release, source.next_slot + source.allowance);
+    }
+  }
+  return release;
+}
+
+}  // namespace perdure::store

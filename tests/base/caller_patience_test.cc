@@ -1,0 +1,17 @@
+#include "base/caller_patience.h"
+
+#include <gtest/gtest.h>
+
+namespace perdure {
+namespace {
+
+TEST(CallerPatience, OutlastsTwoShortPausesButNotALoop) {
+  CallerPatience patience;
+  EXPECT_EQ(patience.after_pause(200ms), 20ms);
+  EXPECT_EQ(patience.after_pause(1ms), 20ms);
+  EXPECT_EQ(patience.after_pause(1ms), 20ms);
+  EXPECT_EQ(patience.after_pause(1ms), 100us);
+}
+
+}  // namespace
+}  // namespace perdure
