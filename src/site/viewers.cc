@@ -25,6 +25,8 @@ bool only_looks_at_processes(std::string_view message) {
       return true;
     case Request::kFollow:
       return !request.follow().feeds();
+    case Request::kFleet:
+      return request.fleet().only_looks() && !request.fleet().has_program();
     case Request::kCommand:
       return request.command() == Request::DESCRIBE;
     default:
