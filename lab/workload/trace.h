@@ -134,6 +134,8 @@ struct Step {
     burst = 16,
     /// The first of a new release, which carries on from the last step of the one before.
     upgraded = 32,
+    /// It does nothing at all until its next step, which may be long in coming.
+    resting = 64,
   };
 
   std::uint16_t version = trace::version;

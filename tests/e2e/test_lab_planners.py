@@ -1,4 +1,4 @@
-"""The two main scenarios, with real planners. They need SOLVERS: see workloads/planners.toml."""
+"""The two main scenarios, with planners that sleep. Real ones need SOLVERS: see planners.toml."""
 
 import json
 import os
@@ -10,6 +10,41 @@ from conftest import ROOT
 from test_lab import BRISK, lab
 
 PLANNERS = ROOT / "workloads" / "planners.toml"
+
+# The same fleet with no solver. Its rests are spread over 20 s, and a sleep begins 10 s into one.
+RESTING = """
+[scale.six]
+racks = 5
+machines = 5
+processes = 20
+servers = { storage = 2, queue = 2, ledger = 1 }
+
+[process]
+idle_share = 0.8
+rest_s = 20
+heap_kib = { fixed = 12288 }
+handles = { storage = 2, queue = 3, ledger = 1 }
+
+[scenario.site-restart]
+warm_s = 25
+steps = [
+  { at_s = 0, do = "power_cut", what = "site" },
+  { at_s = 3, do = "power_on", what = "site" },
+]
+"""
+
+
+def test_every_promise_holds_for_planners_that_sleep_through_a_restart(tmp_path):
+    workload = tmp_path / "resting.toml"
+    workload.write_text(RESTING)
+    out = tmp_path / "out"
+
+    run = lab("run", workload, "--scale", "six", "--scenario", "site-restart", "--out", out)
+
+    assert run.returncode == 0, run.stderr + run.stdout
+    result = json.loads(run.stdout.splitlines()[-1])
+    assert result["violations"] == 0 and result["restores"] > 0 and result["asleep_max"] > 0
+    shutil.rmtree(out)
 
 
 @pytest.mark.skipif("SOLVERS" not in os.environ,

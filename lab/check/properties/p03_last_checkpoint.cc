@@ -20,6 +20,14 @@ bool ran_free_of_faults(const History& history, const Life& life, Time until) {
          !history.faults.slowed(until - 2 * limit, until - 1);
 }
 
+/// The age of the claimed checkpoint, less the rest that it was taken in.
+Time unsaved_for(const Life& life, const CheckpointSample& sample, Time age) {
+  const std::vector<Message>& messages = life.traced->messages;
+  const auto next = std::ranges::upper_bound(messages, sample.answered - age, {}, &Message::time);
+  if (next == messages.begin() || !std::prev(next)->step->has(trace::Step::resting)) return age;
+  return next == messages.end() ? 0 : sample.asked - next->time;
+}
+
 void check_against_claim(const History& history, const Process& process,
                          const CheckpointSample& sample, Findings& findings) {
   const double age_s = process.index < sample.ages_s.size() ? sample.ages_s[process.index] : -1;
@@ -27,7 +35,7 @@ void check_against_claim(const History& history, const Process& process,
                                               [](const Life& life) { return life.traced->opened; });
   if (age_s < 0 || later == process.lives.begin()) return;
   const Life& life = *std::prev(later);
-  if (from_seconds(age_s) > age_max(history.run) &&
+  if (unsaved_for(life, sample, from_seconds(age_s)) > age_max(history.run) &&
       ran_free_of_faults(history, life, sample.answered)) {
     findings.add(p3, process, "had no checkpoint for {:.1f} s of fault-free running", age_s);
   }

@@ -65,6 +65,7 @@ bool Planner::act() {
   traffic_.run_timers();
   advance_phase();
   if (phase_ == Phase::offering) run_timers();
+  if (phase_ == Phase::resting) step_.flags |= Step::resting;
   context_.line.finish_step(step_, state_);
   if (phase_ == Phase::parted) hand_over();
   return phase_ != Phase::drained;
