@@ -13,8 +13,13 @@ namespace {
 constexpr Duration review_every = 1s;
 /// The node itself keeps one part in so many.
 constexpr std::uint64_t own_divisor = 20;
-/// For this long a new process is counted as the largest of its fleet.
+/// A new process is counted as the largest of its fleet until it has loaded, and for this long.
 constexpr Duration youth = 10s;
+/// It has loaded once it has not grown by one part in so many for this long, which spans a
+/// weighing.
+constexpr std::uint64_t growth_divisor = 32;
+constexpr Duration steady_for = 3s;
+constexpr Duration loading_max = 1min;
 /// A process of an unknown fleet starts if this much is free.
 constexpr std::uint64_t unknown_bytes = 64 << 20;
 /// But it is counted as so large that only this many load at once on an empty node.
@@ -77,7 +82,7 @@ bool MemoryRoom::Claim::try_resume(std::uint64_t bytes) {
 }
 
 bool MemoryRoom::Claim::decide(bool fits) {
-  granted_at_ = room_.loop_.now();
+  granted_at_ = grew_at_ = room_.loop_.now();
   is_granted_ = fits;
   refused_since_ = fits ? std::nullopt : std::optional(refused_since_.value_or(granted_at_));
   recount();
@@ -121,20 +126,29 @@ void MemoryRoom::Claim::on_weighed(std::uint64_t bytes, std::uint64_t absent_byt
   if (bytes_ == bytes && absent_bytes_ == absent_bytes) return;
   bytes_ = bytes;
   absent_bytes_ = absent_bytes;
-  Fleet& fleet = room_.fleets_.at(holder_.fleet);
-  fleet.largest_bytes = std::max(fleet.largest_bytes, bytes);
+  if (bytes > grew_to_ + grew_to_ / growth_divisor) {
+    grew_at_ = room_.loop_.now();
+    grew_to_ = bytes;
+  }
+  tell_fleet();
   recount();
 }
 
 void MemoryRoom::Claim::on_loaded() {
-  if (std::exchange(room_.fleets_.at(holder_.fleet).is_known, true)) return;
+  if (!std::exchange(is_loaded_, true)) tell_fleet();
+}
+
+void MemoryRoom::Claim::tell_fleet() {
+  Fleet& fleet = room_.fleets_.at(holder_.fleet);
+  fleet.largest_bytes = std::max(fleet.largest_bytes, bytes_);
+  if (!is_loaded_ || bytes_ == 0 || std::exchange(fleet.is_known, true)) return;
   for (Claim* claim : room_.claims_) {
     if (claim->holder_.fleet == holder_.fleet) claim->recount();
   }
 }
 
 std::uint64_t MemoryRoom::Claim::expected_bytes() const {
-  if (!is_new_ || room_.loop_.now() - granted_at_ >= youth) return held_bytes();
+  if (!is_new_ || (is_loaded_ && room_.loop_.now() - granted_at_ >= youth)) return held_bytes();
   const Fleet& fleet = room_.fleets_.at(holder_.fleet);
   const std::uint64_t guess =
       fleet.is_known ? 0 : std::max(unknown_bytes, room_.for_starts() / unknown_at_once);
@@ -216,7 +230,12 @@ std::uint64_t MemoryRoom::room_for_files(std::uint64_t resident) const {
 
 void MemoryRoom::review() {
   timer_ = loop_.after(review_every, [this] { review(); });
-  for (Claim* claim : claims_) claim->recount();
+  for (Claim* claim : claims_) {
+    const Instant loaded_by =
+        std::min(claim->grew_at_ + steady_for, claim->granted_at_ + loading_max);
+    if (claim->is_granted_ && claim->grew_to_ > 0 && loop_.now() >= loaded_by) claim->on_loaded();
+    claim->recount();
+  }
   const std::uint64_t all = size_.bytes > 0 ? size_.bytes : held_ - coming_ + size_.free_on_host();
   capacity_ = all - all / own_divisor;
   if (held_ <= capacity_) fitted_at_ = loop_.now();

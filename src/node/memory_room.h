@@ -64,7 +64,8 @@ class MemoryRoom {
     void on_asleep(bool only_naps = false);
     /// If it is refused, `on_admitted` follows in its turn.
     [[nodiscard]] bool try_wake();
-    /// It has had its first checkpoint, so its fleet's size is roughly known.
+    /// It waits for work, so its weight is roughly that of its fleet. One that never does counts as
+    /// loaded once it has stopped growing.
     void on_loaded();
 
     /// What it holds, or needs.
@@ -84,6 +85,7 @@ class MemoryRoom {
       return bytes_ - (is_asleep_ ? absent_bytes_ : 0);
     }
     bool decide(bool fits);
+    void tell_fleet();
     [[nodiscard]] bool can_wake() const;
     void wake();
     void recount();
@@ -92,12 +94,16 @@ class MemoryRoom {
     Holder holder_;
     bool is_granted_ = false;
     bool is_new_ = false;
+    bool is_loaded_ = false;
     bool is_evicted_ = false;
     bool is_asleep_ = false;
     bool only_naps_ = false;
     /// It waits, and younger ones are making room for it.
     bool is_next_ = false;
     Instant granted_at_;
+    /// When it was last found to have grown by much, and to what.
+    Instant grew_at_;
+    std::uint64_t grew_to_ = 0;
     std::optional<Instant> refused_since_;
     std::uint64_t bytes_ = 0;
     std::uint64_t absent_bytes_ = 0;

@@ -115,6 +115,7 @@ void Process::restart() {
 void Process::apply_to_start() {
   const auto hurry = [this](bool is_overdue) {
     if (!live() || (life_->may_be_loading() && !is_overdue)) return false;
+    follow_weight();
     life_->checkpoint_early();
     return true;
   };
@@ -160,7 +161,9 @@ bool Process::evict() {
 }
 
 void Process::follow_weight() {
-  if (!live() || life_->weight().whole_bytes() == 0) return;
+  if (!live()) return;
+  if (!life_->may_be_loading()) memory_->on_loaded();
+  if (life_->weight().whole_bytes() == 0) return;
   memory_->on_weighed(life_->weight().whole_bytes(), life_->weight().absent_bytes());
   if (life_->is_asleep()) memory_->on_asleep(!life_->is_fast_asleep());
 }
@@ -367,7 +370,6 @@ void Process::on_checkpoint_appended(process::LogIndex index, std::size_t bytes,
   if (place_ && !has_ended()) {
     admission_.on_first_checkpoint(bytes);
     follow_weight();
-    memory_->on_loaded();
   }
   place_ = {};
   const process::Checkpoint& checkpoint = history_->checkpoint();

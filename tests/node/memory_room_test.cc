@@ -78,6 +78,29 @@ TEST_F(Memory, AHighLimitTakesNoRoomOnceTheFleetIsKnown) {
   EXPECT_EQ(at_once, 380);
 }
 
+TEST_F(Memory, AFleetThatLoadsSlowlyIsJudgedByItsFullSize) {
+  std::vector<Claim*> loading;
+  const auto admit = [&] {
+    while (node.add("slow-").try_start()) loading.push_back(&node.claims.back());
+  };
+  for (std::uint64_t bytes = 5 * mib; bytes <= 90 * mib; bytes += 5 * mib) {
+    admit();
+    for (Claim* claim : loading) claim->on_weighed(bytes);
+    world.clock.run_for(2s);
+  }
+  world.clock.run_for(1min);
+  admit();
+
+  EXPECT_EQ(loading.size(), 8);
+}
+
+TEST_F(Memory, AFleetThatNeverWaitsIsKnownOnceItHasStoppedGrowing) {
+  while (node.add("busy-").try_start()) node.claims.back().on_weighed(2 * mib);
+  EXPECT_FALSE(node.claims.back().try_start());
+  world.clock.run_for(4s);
+  EXPECT_TRUE(node.claims.back().try_start());
+}
+
 TEST_F(Memory, ASmallProcessPassesAFleetThatDoesNotFit) {
   EXPECT_EQ(node.fill("large-", 300 * mib), 2);
   EXPECT_TRUE(node.add("report").try_start());
