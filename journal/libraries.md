@@ -18,7 +18,27 @@ A file that the node has stored is now also offered without being read. If a rep
 | The first on another node, which copies the files into its memory | 189 to 207 | 1.1 to 1.4 | 1.9 to 2.5 |
 | Repeated on a node | 1 | 0.8 to 1.0 | 1.4 to 1.6 |
 
-What is left is mostly trips between the program, the loop and the threads that look paths up. The host's answers are not remembered. One `stat` of a file does not show a change to a parent's rights, or that a folder has become a site's.
+## Remembering the host's answers
+
+That start still asked about 1,200 questions of the host. The threads that looked the paths up took 30% of its CPU time, and each question cost two more switches between threads.
+
+| How to know that an answer still holds | Verdict |
+|---|---|
+| Trust it for a few seconds | A program that is started just after `pip install` would miss the new module |
+| One `stat` of the file | It does not show a change to a parent's rights, a new file where there was none, or that a folder has become a site's |
+| A `stat` of each folder on the way | That is most of the look-up again, and it may wait for a disk on the node's loop |
+| inotify on each folder and file | It misses a store through a mapping, and a planner would take some 700 of the user's watches |
+| **inotify on each folder, and one `stat` of the file that cannot block** | Events are queued before the change's own call returns, so one `poll` before each use is exact |
+
+Each watch ends at its first event, so a busy folder costs its writers nothing, and spoils only the answers that pass through it.
+A file's pages are written back when it is remembered, which makes the next store through any mapping set its times. That does not work through an overlay, so a container's own files are not remembered.
+
+| Five repeated starts of each, in turn, at a load of 110 on 32 cores | CPU time of the nodes and the program, ms | Their context switches |
+|---|--:|--:|
+| Before | 741 to 783 | 13,400 to 13,600 |
+| Remembered | 428 to 643 | 8,700 to 9,500 |
+
+Three more starts then took 0.71 to 0.76 s, and two before the change had taken 1.04 and 1.14. Over half of what is left is the program's own time, and the rest is mostly its 4,500 trips to the node.
 
 ## Restores
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Each release of a file lock answered every waiter, and all of them then asked for the lock, which is a write. So a turn among 200 processes cost 200 commits' worth of calls.
+Each release of a file lock answered every waiter, and all of them then asked for the lock, which is a write. So a turn cost more with each waiter.
 The releaser's next request also overtook them, so some processes never got the lock.
 
 ## Options
@@ -24,5 +24,7 @@ Processes on four nodes took turns at one `flock` for 20 s, on a host with a loa
 
 | | Turns a second | CPU for a turn, ms | Turns of one process |
 |---|--:|--:|--:|
-| 4 processes | 212 | 5.2 | 1,060 to 1,064 |
-| 200 processes | 175 | 4.9 | 17 to 18 |
+| 4 processes, before | 182 | 6.6 | 247 to 1,186 |
+| 4 processes, with turns | 212 | 5.2 | 1,060 to 1,064 |
+| 200 processes, before | 56 | 22.7 | 0 to 23 |
+| 200 processes, with turns | 175 | 4.9 | 17 to 18 |

@@ -87,7 +87,7 @@ class Lookup {
   Result<> go_to(std::string_view path) {
     if (path.starts_with('/')) {
       here_ = Found{.fd = Fd(::open("/", O_PATH | O_CLOEXEC))};
-      if (!here_.fd || ::fstat(here_.fd.get(), &here_.status) != 0) return fail(errno);
+      TRY(examine(here_));
     }
     std::vector<std::string_view> names = split(path, '/');
     std::erase(names, ".");
@@ -114,7 +114,10 @@ class Lookup {
       return fail(EACCES);
     Found child;
     child.fd = Fd(::openat(here_.fd.get(), name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
-    if (!child.fd || ::fstat(child.fd.get(), &child.status) != 0) return fail(errno);
+    if (!child.fd) return fail(errno);
+    child.path = name == ".." ? here_.path.substr(0, here_.path.rfind('/'))
+                              : fmt::format("{}/{}", here_.path, name);
+    TRY(examine(child));
 
     const mode_t mode = child.status.st_mode;
     if (!S_ISREG(mode) && !S_ISDIR(mode) && !S_ISLNK(mode)) return fail(ENOENT);
@@ -125,9 +128,16 @@ class Lookup {
     child.is_site_data =
         !bounds_.hides(child) &&
         (is_site_data(here_.fd.get(), name) || (S_ISDIR(mode) && holds_site_data(child.fd.get())));
-    child.path = name == ".." ? here_.path.substr(0, here_.path.rfind('/'))
-                              : fmt::format("{}/{}", here_.path, name);
     return child;
+  }
+
+  Result<> examine(Found& found) const {
+    if (!found.fd || ::fstat(found.fd.get(), &found.status) != 0) return fail(errno);
+    if (!bounds_.on_step) return {};
+    bounds_.on_step(found);
+    if (S_ISDIR(found.status.st_mode) && ::fstat(found.fd.get(), &found.status) != 0)
+      return fail(errno);
+    return {};
   }
 
   const Bounds& bounds_;

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -34,6 +35,8 @@ struct Bounds {
   std::vector<FileId> hidden;
   /// The thread has more rights than the process, which may do only what every user may.
   bool is_stranger = false;
+  /// If set, it is shown each folder before anything of that is read, and then what is found in it.
+  std::function<void(const Found&)> on_step;
 
   [[nodiscard]] bool hides(const Found& found) const;
   /// `how` as for access(2).

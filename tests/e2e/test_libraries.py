@@ -39,6 +39,44 @@ def test_a_repeated_start_uploads_nothing_and_notices_a_change(lone, host_folder
     assert "Permission denied" in read("fourth").stderr
 
 
+# For each line of its input, it reads that file twice, and prints what it found the second time.
+ASK_TWICE = """
+import sys
+def read(path):
+    try: return open(path).read()
+    except OSError as error: return error.strerror
+for path in map(str.strip, sys.stdin):
+    read(path)
+    print(read(path), flush=True)
+"""
+
+
+def test_a_remembered_answer_ends_with_a_change_of_a_file_a_name_or_a_right(lone, host_folder):
+    library = host_folder / "venv/lib"
+    library.mkdir(parents=True)
+    for name in ("rewritten", "shut-in"):
+        (library / name).write_text("old")
+    time.sleep(3.1)  # A file that has just changed is never remembered.
+
+    with lone.start("run", "--", "python3", "-Sc", ASK_TWICE, stdin=subprocess.PIPE) as run:
+        def read(name):
+            print(library / name, file=run.stdin, flush=True)
+            return run.stdout.readline().strip()
+
+        assert read("rewritten") == "old"
+        (library / "rewritten").write_text("new")
+        assert read("rewritten") == "new"
+
+        assert read("added") == "No such file or directory"
+        (library / "added").write_text("new")
+        assert read("added") == "new"
+
+        assert read("shut-in") == "old"
+        library.parent.chmod(0)
+        assert read("shut-in") == "Permission denied"
+        library.parent.chmod(0o755)
+
+
 # Its 12 MiB of constants hold 7 and then zeros. It prints the first once at each resume.
 LIBRARY = """
 const char table[12 << 20] = {7};

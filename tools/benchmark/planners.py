@@ -245,9 +245,17 @@ class Fleet:
         return statistics.mean(number_in(f"/proc/{planner['pid']}/smaps_rollup", "Pss") * 1024 / 1e6
                                for planner in self.planners())
 
+    def cpu_s(self) -> float:
+        """Of the planners and their node, since those were launched."""
+        planners = self.planners()
+        nodes = [part for part in self.site.parts() if part["name"] == planners[0]["node"]]
+        # As clock_getcpuclockid gives it.
+        return sum(time.clock_gettime(~one["pid"] << 3 | 2) for one in planners + nodes)
+
     def check_payments(self) -> None:
         entries = json.loads(self.site.perdure("ledger", "entries", "--json"))["entries"]
-        paid = collections.Counter(entry["memo"] for entry in entries if entry.get("memo"))
+        paid = collections.Counter(entry["memo"] for entry in entries)
+        del paid["opening balance"]
         owed = collections.Counter(f"{job} {at}" for job in self.jobs for at in range(self.count))
         if paid != owed:
             sys.exit(f"not paid: {sorted(owed - paid)}; paid too often: {sorted(paid - owed)}")
@@ -269,7 +277,7 @@ def fleet(options: argparse.Namespace) -> None:
         planners.await_sleep()
         row("Memory of an idle planner, MB", [planners.mean_mb()], 1)
 
-        wakes, restarts, restored_mb, losses, jobs = [], [], [], [], []
+        wakes, restarts, restart_cpu, restored_mb, losses, jobs = [], [], [], [], [], []
         for _ in runs:
             wakes.append(planners.took("ping", 1, "first_at") * 1000)
             planners.await_sleep()
@@ -277,10 +285,12 @@ def fleet(options: argparse.Namespace) -> None:
         for _ in runs:
             began = site.restart()
             restarts.append(planners.answered(planners.send("ping"))["heard_at"] - began)
+            restart_cpu.append(planners.cpu_s())
             restored_mb.append(planners.mean_mb())
             jobs.append(planners.took("job"))
             planners.await_sleep()
         row("From a restart until each has answered one message, s", restarts)
+        row("The CPU time of them and their node until then, s", restart_cpu)
         row("Memory of each just then, MB", restored_mb, 1)
         row("Until each has then planned and paid for a job, s", jobs)
         for _ in runs:

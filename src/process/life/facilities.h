@@ -17,6 +17,7 @@
 #include "process/checkpoint/restore_queue.h"
 #include "process/life/meters.h"
 #include "process/life/replay_barrier.h"
+#include "process/pins/host_answers.h"
 #include "process/pins/host_file_check.h"
 #include "process/pins/pins.h"
 
@@ -65,6 +66,7 @@ struct Facilities {
   RestoreQueue restores{restorer};
   ReplayBarrier replays{loop};
   StallWatch stalls{loop};
+  HostAnswers host_answers{loop, reader, pins};
   HostFileCheck host_files{loop, reader, hidden};
   Meters meters;
   /// Adds to the node's events, whose kinds docs/watching.md lists.

@@ -1,7 +1,6 @@
 #include "process/targets/host_target.h"
 
 #include <sys/resource.h>
-#include <sys/stat.h>
 
 #include <atomic>
 
@@ -12,26 +11,6 @@ namespace {
 
 /// A program that keeps mapping and unmapping files takes a checkpoint only so often.
 constexpr Duration checkpoint_delay = 1s;
-
-struct HostAnswer {
-  calls::Outcome outcome;
-  /// Set if there is a file to pin.
-  std::optional<std::uint64_t> size;
-  /// Null if that was too large.
-  std::shared_ptr<const Pin> pin;
-};
-
-HostAnswer look_at_host(const calls::Operation& query, const host::Viewer& viewer, Pins& pins,
-                        std::uint64_t bytes_max) {
-  host::Reply reply = host::answer(query, viewer);
-  if (!reply.to_pin) return {std::move(reply.outcome)};
-  auto pin = pins.pin(reply.to_pin.get(), bytes_max);
-  if (!pin) return {outcome_of(pin.error())};
-  if (*pin) return {std::move(reply.outcome), (*pin)->size, *pin};
-  struct stat status{};
-  if (::fstat(reply.to_pin.get(), &status) != 0) return {outcome_of(Error{errno})};
-  return {{}, status.st_size};
-}
 
 /// Of all the node's programs.
 std::atomic<std::size_t> host_locks = 0;
@@ -124,30 +103,35 @@ void HostTarget::change_reservation(CallId id, const calls::Operation& query) {
 
 void HostTarget::look(CallId id, const std::shared_ptr<const calls::Request>& request,
                       bool has_shed) {
-  context_.facilities.reader.compute(
-      [request, &pins = context_.facilities.pins, bytes_max = quota_.bytes_left(),
-       viewer = viewer()] { return look_at_host(request->operation(), viewer, pins, bytes_max); },
-      lifetime_.guard([this, id, request, has_shed](HostAnswer found) {
-        // The node's own shortage says nothing of the file, and the program would keep that answer.
-        if (found.outcome.error() == EMFILE || found.outcome.error() == ENFILE) {
-          retries_[id] =
-              context_.facilities.loop.after(read_again_after, [this, id, request, has_shed] {
-                look(id, request, has_shed);
-                retries_.erase(id);
-              });
-          return;
-        }
-        if (!found.size || (found.pin && files_.contains(found.pin->id))) {
-          return context_.inbox.answer(id, found.outcome, found.pin);
-        }
-        if ((found.pin && quota_.covers(found.pin->id)) || quota_.check(*found.size)) {
-          if (!found.pin) return look(id, request, has_shed);
-          return answer_when_stored(id, std::move(found.outcome), found.pin);
-        }
-        const Result<> fits = has_shed ? quota_.check_beside_checkpoint(*found.size) : Result<>{};
-        if (!fits) return refuse(id, fits.error());
-        checkpoint_(lifetime_.guard([this, id, request] { look(id, request, true); }));
-      }));
+  HostAnswers& answers = context_.facilities.host_answers;
+  if (std::optional<HostAnswers::Answer> known = answers.recall(request->operation(), viewer()))
+    return on_found(id, request, has_shed, std::move(*known));
+  answers.look(request->operation(), viewer(), quota_.bytes_left(),
+               lifetime_.guard([this, id, request, has_shed](HostAnswers::Answer found) {
+                 on_found(id, request, has_shed, std::move(found));
+               }));
+}
+
+void HostTarget::on_found(CallId id, const std::shared_ptr<const calls::Request>& request,
+                          bool has_shed, HostAnswers::Answer found) {
+  // The node's own shortage says nothing of the file, and the program would keep that answer.
+  if (found.outcome.error() == EMFILE || found.outcome.error() == ENFILE) {
+    retries_[id] = context_.facilities.loop.after(read_again_after, [this, id, request, has_shed] {
+      look(id, request, has_shed);
+      retries_.erase(id);
+    });
+    return;
+  }
+  if (!found.size || (found.pin && files_.contains(found.pin->id))) {
+    return context_.inbox.answer(id, found.outcome, found.pin);
+  }
+  if ((found.pin && quota_.covers(found.pin->id)) || quota_.check(*found.size)) {
+    if (!found.pin) return look(id, request, has_shed);
+    return answer_when_stored(id, std::move(found.outcome), found.pin);
+  }
+  const Result<> fits = has_shed ? quota_.check_beside_checkpoint(*found.size) : Result<>{};
+  if (!fits) return refuse(id, fits.error());
+  checkpoint_(lifetime_.guard([this, id, request] { look(id, request, true); }));
 }
 
 void HostTarget::refuse(CallId id, const Error& error) {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "host/query.h"
+#include "process/pins/host_answers.h"
 #include "process/pins/pin_quota.h"
 #include "process/targets/call_target.h"
 
@@ -36,6 +37,8 @@ class HostTarget final : public RepeatableTarget {
 
   [[nodiscard]] host::Viewer viewer() const;
   void look(CallId id, const std::shared_ptr<const calls::Request>& request, bool has_shed);
+  void on_found(CallId id, const std::shared_ptr<const calls::Request>& request, bool has_shed,
+                HostAnswers::Answer found);
   void lock(CallId id, const calls::Operation& query);
   void change_reservation(CallId id, const calls::Operation& query);
   void refuse(CallId id, const Error& error);

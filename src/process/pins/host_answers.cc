@@ -1,0 +1,128 @@
+#include "process/pins/host_answers.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+
+#include "calls/protocol.h"
+#include "host/change_watch.h"
+#include "process/pins/pins.h"
+
+namespace perdure::process {
+namespace {
+
+using Grounds = host::ChangeWatch::Grounds;
+
+constexpr std::size_t remembered_bytes_max = 16 << 20;
+/// A file that the site has just taken for a secret may be shown to programs for this much longer.
+constexpr Duration hidden_trusted_for = 1s;
+
+/// Data changes too often, and is read too seldom, to repay a watch.
+bool is_about_software(const calls::Operation& query) {
+  constexpr std::array codes{host::query_stat, host::query_open, host::query_access,
+                             host::query_read_link};
+  constexpr std::array folders{"/usr/", "/lib/", "/lib64/", "/node_modules/"};
+  // Further numbers start it at an open file, and an answer with its way has the time in it.
+  if (std::ranges::count(codes, query.code()) == 0 || query.numbers_size() != 2 ||
+      query.strings().empty() || (host::can_tell_way(query.code()) && query.numbers(1) == 1)) {
+    return false;
+  }
+  constexpr std::string_view data_folder = "/var/lib";
+  std::string_view path = query.strings(0);
+  if (path.starts_with(data_folder)) path.remove_prefix(data_folder.size());
+  return std::ranges::any_of(folders, [&](const char* folder) { return path.contains(folder); });
+}
+
+std::string key_of(const calls::Operation& query, const host::Viewer& viewer) {
+  return fmt::format("{} {} {}", viewer.uid, viewer.gid, query.SerializeAsString());
+}
+
+HostAnswers::Answer with_pin(host::Reply reply, Pins& pins, std::uint64_t bytes_max) {
+  if (!reply.to_pin) return {std::move(reply.outcome)};
+  const auto failure = [](const Error& error) { return calls::refusal(error.code, error.message); };
+  auto pin = pins.pin(reply.to_pin.get(), bytes_max);
+  if (!pin) return {failure(pin.error())};
+  if (*pin) return {std::move(reply.outcome), (*pin)->size, *pin};
+  struct stat status{};
+  if (::fstat(reply.to_pin.get(), &status) != 0) return {failure(Error{errno})};
+  return {{}, status.st_size};
+}
+
+struct Look {
+  HostAnswers::Answer answer;
+  std::optional<Grounds> grounds;
+  std::optional<std::vector<host::FileId>> hidden;
+};
+
+}  // namespace
+
+struct HostAnswers::Entry {
+  calls::Outcome outcome;
+  /// Set if it has pinned a file.
+  std::optional<std::weak_ptr<const Pin>> pin;
+  Grounds grounds;
+};
+
+HostAnswers::HostAnswers(io::Loop& loop, io::Worker& worker, Pins& pins)
+    : loop_(loop), worker_(worker), pins_(pins) {}
+
+HostAnswers::~HostAnswers() = default;
+
+std::optional<HostAnswers::Answer> HostAnswers::recall(const calls::Operation& query,
+                                                       const host::Viewer& viewer) {
+  if (!watch_ || !is_about_software(query)) return std::nullopt;
+  if (!watch_->catch_up()) forget_all();
+  const auto found = entries_.find(key_of(query, viewer));
+  if (found == entries_.end() || loop_.now() - hidden_at_ >= hidden_trusted_for)
+    return std::nullopt;
+  const Entry& entry = *found->second;
+  if (!watch_->still_hold(entry.grounds)) return std::nullopt;
+  if (!entry.pin) return Answer{entry.outcome};
+  const std::shared_ptr<const Pin> pin = entry.pin->lock();
+  return pin ? std::optional(Answer{entry.outcome, pin->size, pin}) : std::nullopt;
+}
+
+void HostAnswers::look(const calls::Operation& query, const host::Viewer& viewer,
+                       std::uint64_t bytes_max, std::function<void(Answer)> done) {
+  const bool is_software = is_about_software(query);
+  if (is_software && !watch_) watch_ = host::ChangeWatch::create();
+  const Instant now = loop_.now();
+  const auto watch = is_software ? watch_ : nullptr;
+  const bool lists_hidden = now - hidden_at_ >= hidden_trusted_for;
+  const auto look = [=, &pins = pins_]() -> Look {
+    if (!watch) return {with_pin(host::answer(query, viewer), pins, bytes_max)};
+    host::ChangeWatch::WatchedReply reply = watch->answer(query, viewer);
+    const bool has_file = static_cast<bool>(reply.to_pin);
+    Look found{.grounds = std::move(reply.grounds)};
+    found.answer = with_pin(std::move(static_cast<host::Reply&>(reply)), pins, bytes_max);
+    if (has_file && !found.answer.pin) found.grounds.reset();
+    if (lists_hidden) found.hidden = viewer.hidden.files();
+    return found;
+  };
+  auto remember = [this, now, key = watch ? key_of(query, viewer) : "",
+                   weak = std::weak_ptr(watch)](Look& found) {
+    if (found.hidden) {
+      hidden_at_ = now;
+      if (std::exchange(hidden_, *found.hidden) != hidden_ && !entries_.empty()) forget_all();
+    }
+    if (bytes_ > remembered_bytes_max) forget_all();
+    if (!found.grounds || !watch_ || weak.lock() != watch_) return;
+    Entry entry{found.answer.outcome, std::nullopt, std::move(*found.grounds)};
+    if (found.answer.pin) entry.pin = found.answer.pin;
+    bytes_ += key.size() + sizeof entry + entry.outcome.ByteSizeLong() + entry.grounds.path.size();
+    entries_[key] = std::make_unique<Entry>(std::move(entry));
+  };
+  worker_.compute(look, lifetime_.guard([remember, done = std::move(done)](Look found) {
+    remember(found);
+    done(std::move(found.answer));
+  }));
+}
+
+void HostAnswers::forget_all() {
+  entries_.clear();
+  bytes_ = 0;
+  worker_.run([watch = std::exchange(watch_, nullptr)]() mutable { watch.reset(); }, [] {});
+}
+
+}  // namespace perdure::process
