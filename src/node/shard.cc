@@ -60,6 +60,7 @@ Result<std::unique_ptr<Shard>> Shard::open(process::Facilities& facilities, Admi
   shard->log_.begin(ballot, shard->inherited_);
   shard->log_.clock().start(facilities.loop.now(),
                             log.clock().value_or(facilities.loop.wall_time()));
+  shard->notes_.load(log.take_notes());
   auto histories = TRY(log.finish(shard->log_));
   shard->gone_before_.fill(shard->log_.gone_through());
   for (auto& history : histories) shard->inherit(shard->rehearsal_->take(std::move(history)));
@@ -151,6 +152,7 @@ void Shard::on_wake(ProcessId id) {
 }
 
 bool Shard::quiesce() {
+  is_quiesced_ = true;
   bool is_quiet = true;
   for (const auto& [name, process] : named_) {
     upgrades_.review(name);
@@ -166,6 +168,7 @@ bool Shard::quiesce() {
 
 void Shard::carry_on() {
   if (stop_by_) return;
+  is_quiesced_ = false;
   for (const auto& [name, process] : named_) process->carry_on();
 }
 
@@ -244,6 +247,10 @@ void Shard::tick() {
   for (std::size_t i = 0; i < awake_.size(); ++i) {  // NOLINT(modernize-loop-convert)
     Process& process = *awake_[i];
     process.tick(now);
+    if (process.state() != process::Standing::RUNNING ||
+        process.history().checkpoint().count() == 0) {
+      on_unsettled_(process.history().spec().name());
+    }
     if (process.history().is_at(process::Upgrade::WATCHED) || is_restart_due(process.history())) {
       review(process.history().spec().name());
     }
@@ -395,6 +402,7 @@ void Shard::reclaim() {
   for (const Process* process : awake_)
     keep_from = std::min(keep_from, process->history().oldest());
   if (!idle_.by_age().empty()) keep_from = std::min(keep_from, idle_.by_age().begin()->first);
+  keep_from = notes_.make_way(keep_from, std::max(sweep_before, inherited_.next()));
   if (keep_from > kept_from_) log_.trim(kept_from_ = keep_from);
   carried_through_ = log_.appended();
 }

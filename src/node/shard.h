@@ -29,6 +29,7 @@ class Shard {
 
   [[nodiscard]] process::ShardLog& log() { return log_; }
   [[nodiscard]] process::Uploads& uploads() { return uploads_; }
+  [[nodiscard]] process::Notes& notes() { return notes_; }
   [[nodiscard]] Upgrades& upgrades() { return upgrades_; }
   /// By name, the removed ones too.
   [[nodiscard]] const std::map<std::string, Process*>& named() const { return named_; }
@@ -55,6 +56,14 @@ class Shard {
   /// Puts a new process in the place of an ended one. `base` is from History::restarted.
   void restart(ProcessId id, process::Base base);
 
+  /// At each tick, `listener` gets the names of the awake processes that are new or do not run. A
+  /// process stays awake for some seconds after any change.
+  void on_unsettled(std::function<void(const std::string&)> listener) {
+    on_unsettled_ = std::move(listener);
+  }
+
+  /// It is being stopped or handed over, so nothing should be started.
+  [[nodiscard]] bool is_quiesced() const { return is_quiesced_ || stop_by_; }
   /// Stops each process at a fresh checkpoint. Call it again until it says that all are at rest,
   /// and all is committed.
   [[nodiscard]] bool quiesce();
@@ -100,6 +109,7 @@ class Shard {
   Admission& admission_;
   process::ShardLog log_;
   process::Uploads uploads_;
+  process::Notes notes_{log_};
   /// Until it is opened.
   std::optional<Rehearsal> rehearsal_;
   Upgrades upgrades_{*this};
@@ -107,6 +117,8 @@ class Shard {
   std::map<std::string, Process*> named_;
   std::vector<Process*> awake_;
   IdleProcesses idle_;
+  std::function<void(const std::string&)> on_unsettled_ = [](const std::string&) {};
+  bool is_quiesced_ = false;
   /// The IDs and origins of those that have gone: the latest, and as many before them. A command
   /// whose reply was lost must not start one again.
   std::array<std::set<ProcessId>, 2> gone_;

@@ -14,6 +14,7 @@ enum class UpgradePhase : std::uint8_t {
   reached,    ///< It has stopped there, and is dormant.
   on_trial,   ///< The new program runs, and has changed nothing. The old one could take over again.
   committed,  ///< The new program is still watched, but the old one is gone.
+  stopped,    ///< As `reached`, but it was only asked to stop, and no program follows.
 };
 
 enum class UpgradeInput : std::uint8_t {
@@ -31,11 +32,12 @@ enum class UpgradeStep : std::uint8_t {
   none,
   record_request,   ///< To `asked`.
   cancel,           ///< To `none`.
-  record_point,     ///< To `reached`. This decides the upgrade.
+  record_point,     ///< To `reached` or `stopped`. This decides the upgrade.
   start_successor,  ///< To `on_trial`.
   commit,           ///< To `committed`.
   finish,           ///< To `none`, by way of `committed`.
   go_back,          ///< To `none`, with the old program.
+  end,              ///< To `none`, with the old program ended at its point.
   give_up,          ///< To `none`, with the new program as it has ended.
 };
 
@@ -52,6 +54,8 @@ enum class UpgradeStep : std::uint8_t {
                                           : Step::none;
     case UpgradePhase::reached:
       return input >= Input::no_news ? Step::start_successor : Step::none;
+    case UpgradePhase::stopped:
+      return input >= Input::no_news ? Step::end : Step::none;
     case UpgradePhase::on_trial:
       return input == Input::change    ? Step::commit
              : input == Input::success ? Step::finish

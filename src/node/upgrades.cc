@@ -1,5 +1,7 @@
 #include "node/upgrades.h"
 
+#include <sysexits.h>
+
 #include <boost/algorithm/string/replace.hpp>
 #include <set>
 
@@ -7,6 +9,7 @@
 #include "node/restart_policy.h"
 #include "node/shard.h"
 #include "outside/leftovers.h"
+#include "process/history/leftovers.h"
 
 namespace perdure::node {
 namespace {
@@ -59,6 +62,38 @@ void record(History& history, Upgrade::Stage stage, std::string failure = {},
   moved.set_failure(std::move(failure));
   if (stage != Upgrade::ASKED && stage != Upgrade::REACHED) moved.clear_spec();
   history.append(std::move(moved));
+}
+
+process::Checkpoint remains_at_point(const History& history) {
+  process::Checkpoint remains = history.remains();
+  // What nobody has vouched for is judged as at an exit.
+  if (!history.checkpoint().takers_have_ended()) {
+    remains.mutable_parting()->set_manner(calls::Parting::UPGRADED);
+  }
+  return remains;
+}
+
+void end_at_point(Process& process) {
+  History& history = process.history();
+  process::Checkpoint remains = remains_at_point(history);
+  for (process::Stream& stream : *remains.mutable_streams()) {
+    if (stream.name() == process::upgrade_leftovers)
+      stream.set_name(std::string(outside::leftovers));
+  }
+  Standing standing;
+  standing.set_state(Standing::ENDED);
+  standing.set_has_succeeded(true);
+  standing.set_reason("its fleet has stopped it at an upgrade point");
+  if (history.checkpoint().has_dropped_bytes() || history.checkpoint().has_cut_stream()) {
+    standing.set_exit_status(EX_IOERR);
+    *standing.mutable_reason() += "; a peer was reset with bytes unsent";
+  }
+  if (const std::string& names = history.upgrade().leftovers(); !names.empty())
+    *standing.mutable_reason() += "; " + outside::describe_leftovers(names, true);
+  process.note_event("exited",
+                     fmt::format("with status {}: {}", standing.exit_status(), standing.reason()));
+  history.append(std::move(remains), std::move(standing));
+  process.remains().follow_end();
 }
 
 /// When the oldest call began that the program's server or log has yet to deal with.
@@ -161,7 +196,7 @@ UpgradePhase Upgrades::phase_of(const Process& process) const {
     case Upgrade::ASKED:
       return UpgradePhase::asked;
     case Upgrade::REACHED:
-      return UpgradePhase::reached;
+      return process.history().upgrade().is_stop() ? UpgradePhase::stopped : UpgradePhase::reached;
     case Upgrade::WATCHED: {
       const Process* predecessor = predecessor_of(process);
       return predecessor != nullptr && predecessor->is_dormant() ? UpgradePhase::on_trial
@@ -205,7 +240,8 @@ void Upgrades::on_input(Process& process, UpgradeInput input, Upgrade detail) {
       return;
     case UpgradeStep::record_point:
       INVARIANT(process.is_at_rest());
-      process.note_event("upgraded", "to " + history.upgrade().spec().executable_path());
+      if (!history.upgrade().is_stop())
+        process.note_event("upgraded", "to " + history.upgrade().spec().executable_path());
       return record(history, Upgrade::REACHED, {}, detail);
     case UpgradeStep::start_successor:
       return shard_.adopt(History::create(
@@ -220,6 +256,8 @@ void Upgrades::on_input(Process& process, UpgradeInput input, Upgrade detail) {
       return;
     case UpgradeStep::go_back:
       return go_back(process);
+    case UpgradeStep::end:
+      return end_at_point(process);
     case UpgradeStep::give_up:
       detail.set_has_ended_program(process.state() != Standing::PARKED);
       return record(history, Upgrade::FAILED,
@@ -229,12 +267,8 @@ void Upgrades::on_input(Process& process, UpgradeInput input, Upgrade detail) {
 
 void Upgrades::commit(Process& successor) {
   Process& predecessor = *predecessor_of(successor);
-  process::Checkpoint remains = predecessor.history().remains();
+  process::Checkpoint remains = remains_at_point(predecessor.history());
   remains.clear_streams();
-  // What nobody has vouched for is judged as at an exit.
-  if (!predecessor.history().checkpoint().takers_have_ended()) {
-    remains.mutable_parting()->set_manner(calls::Parting::UPGRADED);
-  }
   Standing standing;
   standing.set_state(Standing::PURGED);
   predecessor.history().append(std::move(remains), std::move(standing));

@@ -73,5 +73,12 @@ TEST(UpgradeMachine, OnceThePointIsRecordedEveryReviewGoesOnAndNoCommandUndoesIt
   }
 }
 
+TEST(UpgradeMachine, OneThatHasStoppedAtItsPointIsEndedAndNothingElse) {
+  for (int number = 0; number <= static_cast<int>(Input::failure); ++number) {
+    const auto input = static_cast<Input>(number);
+    EXPECT_EQ(next_step(Phase::stopped, input), input >= Input::no_news ? Step::end : Step::none);
+  }
+}
+
 }  // namespace
 }  // namespace perdure::node

@@ -63,6 +63,12 @@ std::vector<FileRef> files_to_keep(const Base& base, const Standing& ending) {
   return kept;
 }
 
+/// Limits pass from one program to the next, with any changes that commands have made. But each of
+/// a fleet's releases states its own.
+bool have_same_limits(const outside::Spec& one, const outside::Spec& other) {
+  return one.membership().release() == other.membership().release();
+}
+
 void keep_only_name(Base& base) {
   outside::Spec spec;
   spec.set_name(base.spec().name());
@@ -274,10 +280,12 @@ Base History::next_base(const outside::Spec& spec) const {
   next.set_generation(generation() + 1);
   next.set_origin(origin());
   next.set_restarts(restarts());
-  next.mutable_spec()->set_memory_bytes_max(memory_bytes_max());
-  if (has_retention()) *next.mutable_retention() = retention();
-  if (retention().has_disk_bytes_max()) {
-    next.mutable_spec()->set_disk_bytes_max(retention().disk_bytes_max());
+  if (have_same_limits(this->spec(), spec)) {
+    next.mutable_spec()->set_memory_bytes_max(memory_bytes_max());
+    if (has_retention()) *next.mutable_retention() = retention();
+    if (retention().has_disk_bytes_max()) {
+      next.mutable_spec()->set_disk_bytes_max(retention().disk_bytes_max());
+    }
   }
   *next.mutable_checkpoint()->mutable_streams() = checkpoint().streams();
   auto& signals = *next.mutable_earlier_signals() = earlier_signals();
@@ -291,16 +299,18 @@ Base History::next_base(const outside::Spec& spec) const {
   return next;
 }
 
-Base History::restarted() const {
-  INVARIANT(standing().state() == Standing::ENDED && batches_.empty() && has_its_program());
-  Base base = next_base(spec());
+Base History::restarted(const outside::Spec& spec) const {
+  INVARIANT(standing().state() == Standing::ENDED && batches_.empty());
+  INVARIANT(&spec != &this->spec() || has_its_program());
+  Base base = next_base(spec);
   base.set_restarts(restarts() + 1);
   base.set_asked_at(base_.asked_at());
   *base.mutable_launch() = launch();
   pass_on_leftovers(*base.mutable_checkpoint()->mutable_streams(), outside::leftovers,
                     base.spec().disk_bytes_max());
   // A command that still follows the upgrade must learn how that went.
-  if (is_at(Upgrade::DONE) || is_at(Upgrade::FAILED)) *base.mutable_upgrade() = upgrade();
+  if ((is_at(Upgrade::DONE) || is_at(Upgrade::FAILED)) && !upgrade().is_stop())
+    *base.mutable_upgrade() = upgrade();
   return base;
 }
 
@@ -370,8 +380,10 @@ LogIndex History::append(Upgrade upgrade) {
 LogIndex History::take_back(const History& successor, std::string failure) {
   INVARIANT(is_at(Upgrade::REACHED) && batches_.empty());
   base_.set_generation(successor.generation() + 1);
-  base_.set_memory_bytes_max(successor.memory_bytes_max());
-  if (successor.has_retention()) *base_.mutable_retention() = successor.retention();
+  if (have_same_limits(spec(), successor.spec())) {
+    base_.set_memory_bytes_max(successor.memory_bytes_max());
+    if (successor.has_retention()) *base_.mutable_retention() = successor.retention();
+  }
   auto& streams = *base_.mutable_checkpoint()->mutable_streams();
   StreamList own = take_leftovers(streams);
   successor.streams().save(streams);
@@ -415,7 +427,11 @@ LogIndex History::append(Checkpoint checkpoint, Standing standing) {
   }
   *base_.mutable_checkpoint() = std::move(checkpoint);
   *base_.mutable_standing() = std::move(standing);
-  if (upgrade().has_spec() && base_.standing().state() >= Standing::ENDED) base_.clear_upgrade();
+  if (base_.standing().state() >= Standing::ENDED) {
+    if (upgrade().has_spec()) base_.clear_upgrade();
+    if (upgrade().is_stop() && !is_at(Upgrade::FAILED))
+      base_.mutable_upgrade()->set_stage(Upgrade::DONE);
+  }
   if (base_.standing().state() == Standing::PURGED) keep_only_name(base_);
   streams_ = Streams(base_.checkpoint().streams());
   batch_bytes_ = 0;

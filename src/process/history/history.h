@@ -120,7 +120,9 @@ class History {
   /// The first record of the process that takes over from one that has REACHED its upgrade point.
   [[nodiscard]] Base successor() const;
   /// The first record of the process that runs the program of an ended one again.
-  [[nodiscard]] Base restarted() const;
+  [[nodiscard]] Base restarted() const { return restarted(spec()); }
+  /// The same with another program, whose files are on a quorum.
+  [[nodiscard]] Base restarted(const outside::Spec& spec) const;
 
   /// Takes what `later` has, if that has the same base and goes on from the same batches. A replay
   /// that is under way then goes on too. Otherwise it changes neither.

@@ -50,6 +50,12 @@ Result<> HistoryReader::gather(LogIndex index, std::string_view payload) {
   gone_through_ = std::max(gone_through_, LogIndex{record.gone_through()});
   follow(record.tick());
   if (record.has_tick()) return {};
+  if (record.has_note()) {
+    const Note& note = record.note();
+    notes_.erase(note.key());
+    if (note.has_value()) notes_[note.key()] = {note, index};
+    return {};
+  }
   Gathered& process = gathered_[stored_id<ProcessId>(record.process())];
   if (record.has_base()) {
     process.base = std::move(*record.mutable_base());

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "process/history/history.h"
+#include "process/history/notes.h"
 
 namespace perdure::process {
 
@@ -20,6 +21,7 @@ class HistoryReader {
   [[nodiscard]] LogIndex last_index() const { return last_index_; }
   /// The latest reading of the shard's RetentionClock that it has met, if any.
   [[nodiscard]] std::optional<Duration> clock() const;
+  [[nodiscard]] Notes::Saved take_notes() { return std::move(notes_); }
   /// And then this, once. It also gives `log` its clock.
   ///
   /// A replica that is catching up lacks the records that were forgotten meanwhile. So after an
@@ -48,6 +50,7 @@ class HistoryReader {
   LogIndex last_index_;
   std::int64_t clock_s_ = 0;
   LogIndex gone_through_;
+  Notes::Saved notes_;
   /// Of the latest Tick that had them.
   std::uint64_t owner_ = 0;
   Duration owners_clock_{};
