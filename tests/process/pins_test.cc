@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/file.h"
+#include "image/pager.h"
 #include "process/history/file_chunks.h"
 #include "tests/base/scratch_folder.h"
 #include "tests/process/memory_shard.h"
@@ -39,6 +40,25 @@ TEST(Pins, AStoreThroughASharedMappingShowsInTheNextPin) {
     EXPECT_EQ(pins.pin(file.get()).value()->read(0, 1), "b");
     ::munmap(view, 1);
   }
+}
+
+TEST(Pins, ALibraryThatManyRestoresMapIsReadWholeAndTheFirstKeepTheirLazyCopy) {
+  testing::MemoryShard store;
+  FileRef file;
+  file.set_id(FileId::random().bytes());
+  file.set_size(lazy_library_bytes_min);
+  for (const BlobId chunk : chunks_of(file)) store.blobs[chunk].assign(file_chunk_bytes, 'x');
+  const auto pager = image::Pager::create(nullptr).value();
+  image::LazyFile::Pool pool(*pager);
+  Pins pins(store, &pool);
+
+  Pins::Loaded held;
+  for (int i = 0; i < 40; ++i) held.push_back(pins.load({&file, 1}, true).value().at(0));
+
+  EXPECT_TRUE(held.front()->lazy);
+  EXPECT_TRUE(held.back()->sealed);
+  EXPECT_EQ(held[20], held.back());
+  EXPECT_EQ(held.back()->read(file.size() - 1, 9), "x");
 }
 
 TEST(Pins, ThreadsThatLoadTheSameFilesAllFailOnAMissingBlobOrGetOneCopyOfEach) {
