@@ -254,6 +254,14 @@ class NodeTable final : public Subscriber {
     return has_waited_ && !likely_dead_.contains(kept.name());
   }
 
+  /// After a restart of the site, the replicas admit servers long before the control store is back
+  /// to make them complete.
+  [[nodiscard]] bool relies_on_replicas() const {
+    return live_->is_current() ||
+           (has_heard_replica_ && live_->is_in_touch() && unchecked_.empty() &&
+            loop_.now() < started_at_ + doubt_patience);
+  }
+
   void look_later() {
     timer_ = loop_.after(replica_patience + patience_per_server * kept_.rows().size(), [this] {
       look_later();
@@ -262,7 +270,7 @@ class NodeTable final : public Subscriber {
       has_waited_ = true;
       const std::vector<std::string> doubted = take_due_doubts();
       offer_kept_addresses(doubted);
-      if (!live_->is_current()) return follow_others();
+      if (!relies_on_replicas()) return follow_others();
       if (doubted.empty()) return borrowing_.reset();
       // An old table is checked against a whole one.
       Query query;
@@ -274,7 +282,7 @@ class NodeTable final : public Subscriber {
   std::vector<std::string> take_due_doubts() {
     std::vector<std::string> due;
     for (const auto& [name, until] : in_doubt_) {
-      if (until <= loop_.now() || !live_->is_current()) due.push_back(name);
+      if (until <= loop_.now() || !relies_on_replicas()) due.push_back(name);
     }
     for (const std::string& name : due) {
       in_doubt_.erase(name);

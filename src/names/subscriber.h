@@ -40,6 +40,8 @@ class Subscriber {
   [[nodiscard]] virtual bool complete() const = 0;
   /// It is complete, and a replica answers now.
   [[nodiscard]] virtual bool is_current() const { return complete(); }
+  /// A replica answers now, though it may have yet to read the control store.
+  [[nodiscard]] virtual bool is_in_touch() const { return is_current(); }
   /// No replica has spoken lately, or they have only just returned. So a server may have started
   /// that the table lacks.
   [[nodiscard]] virtual bool may_be_behind() const { return false; }

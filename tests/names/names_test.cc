@@ -402,6 +402,21 @@ TEST_P(ManyNames, OneLateServerMakesNobodyFetchAWholeTable) {
   EXPECT_LT(tables_sent(3s), 1);
 }
 
+TEST_P(ManyNames, ALateControlStoreMakesNoNodeDialDeadAddresses) {
+  for (Entry& kept : node_cache) kept.set_is_replicated(true);
+  for (std::vector<Entry>& cache : caches) cache = node_cache;
+  cut_all_power();
+  control.available = false;
+
+  start_replicas();
+  restart_node();
+
+  const auto has_address = [&] { return !entry().address().empty(); };
+  EXPECT_FALSE(world.clock.run_until(has_address, 9s));
+  // It may be running after all, and cut off from the replicas.
+  EXPECT_TRUE(world.clock.run_until(has_address, 3s));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ManyNames, ::testing::Range(0, 2));
 INSTANTIATE_TEST_SUITE_P(Seeds, MissedReplacement, ::testing::Range(0, 10));
 
