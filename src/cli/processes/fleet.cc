@@ -12,7 +12,6 @@ namespace {
 constexpr Duration outage_max = 30s;
 /// Long enough for a site that is being started to begin listening.
 constexpr Duration stopped_max = 2s;
-constexpr std::size_t requests_in_flight_max = 1024;
 
 }  // namespace
 
@@ -97,7 +96,17 @@ Result<remote::Reply> Fleet::ask(remote::Request request) {
 
 std::vector<Result<remote::Reply>> Fleet::ask_all(std::vector<remote::Request> requests) {
   std::vector<Result<remote::Reply>> replies(requests.size());
-  std::size_t sent = 0;
+  ask_in_turn(
+      requests.size(), [&](std::size_t place) { return std::move(requests[place]); },
+      [&](std::size_t place, Result<remote::Reply> reply) { replies[place] = std::move(reply); });
+  return replies;
+}
+
+void Fleet::ask_in_turn(std::size_t count,
+                        const std::function<std::optional<remote::Request>(std::size_t)>& make,
+                        const std::function<void(std::size_t, Result<remote::Reply>)>& take,
+                        std::size_t in_flight_max) {
+  std::size_t made = 0;
   std::size_t answered = 0;
   // By place: whether each request under way may wait for as long as its process runs.
   std::map<std::size_t, std::pair<std::string, bool>> unanswered;
@@ -111,23 +120,26 @@ std::vector<Result<remote::Reply>> Fleet::ask_all(std::vector<remote::Request> r
       notice.emplace(context_, fmt::format("the node of {} to finish with it", name));
     }
   };
-  std::function<void()> send_next = [&] {
-    const std::size_t place = sent++;
-    unanswered[place] = {requests[place].name(), requests[place].follow().wait()};
-    client_.ask(std::move(requests[place]), [&, place](Result<remote::Reply> reply) {
-      replies[place] = std::move(reply);
-      if (++answered == requests.size()) return loop().stop();
-      if (answered % 64 == 0) progress_.show(fmt::format("{} of {}", answered, requests.size()));
-      if (sent < requests.size()) send_next();
-      unanswered.erase(place);
-      watch_oldest();
-    });
+  std::function<void()> send_more = [&] {
+    while (made < count && unanswered.size() < in_flight_max) {
+      const std::size_t place = made++;
+      std::optional<remote::Request> request = make(place);
+      if (!request) continue;
+      unanswered[place] = {request->name(), request->follow().wait()};
+      client_.ask(*std::move(request), [&, place](Result<remote::Reply> reply) {
+        take(place, std::move(reply));
+        unanswered.erase(place);
+        if (++answered % 64 == 0)
+          progress_.show(fmt::format("{} of {}", made - unanswered.size(), count));
+        send_more();
+        if (unanswered.empty()) loop().stop();
+      });
+    }
+    if (!unanswered.empty()) watch_oldest();
   };
-  while (sent < std::min(requests.size(), requests_in_flight_max)) send_next();
-  if (!unanswered.empty()) watch_oldest();
-  while (answered < requests.size()) loop().run();
+  send_more();
+  while (!unanswered.empty()) loop().run();
   progress_.show("");
-  return replies;
 }
 
 remote::Census Fleet::survey(const std::string& pattern, bool with_removed) {

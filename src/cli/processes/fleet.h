@@ -18,6 +18,7 @@ class Fleet {
   [[nodiscard]] net::Loop& loop() const { return *context_.loop; }
   [[nodiscard]] remote::Client& client() { return client_; }
   [[nodiscard]] const site::Site& site() const { return context_.site; }
+  [[nodiscard]] std::uint64_t shard_count() const { return client_.shard_count(); }
   [[nodiscard]] const site::Context& context() const { return context_; }
 
   [[nodiscard]] std::unexpected<Error> not_running() const;
@@ -31,6 +32,11 @@ class Fleet {
   Result<remote::Reply> ask(remote::Request request);
   /// Many at once, with the replies in the requests' order.
   std::vector<Result<remote::Reply>> ask_all(std::vector<remote::Request> requests);
+  /// The same, but each request is made only when its turn has come, and may then be left out.
+  void ask_in_turn(std::size_t count,
+                   const std::function<std::optional<remote::Request>(std::size_t)>& make,
+                   const std::function<void(std::size_t, Result<remote::Reply>)>& take,
+                   std::size_t in_flight_max = 1024);
   /// One round of the nodes, sorted by name. Shards may be missing.
   remote::Census survey(const std::string& pattern, bool with_removed = false);
   remote::Census survey(const remote::Request::Survey& survey);
