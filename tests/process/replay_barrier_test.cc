@@ -39,10 +39,18 @@ TEST_F(TenReplays, OneThatHadACoreToItselfDoesNotWait) { EXPECT_FALSE(places[0].
 TEST_F(TenReplays, NoneWaitsLongForReplaysThatNeverEnd) {
   world.clock.run_for(10s);
   EXPECT_TRUE(places[0].must_wait(10ms));
-  world.clock.run_for(ReplayBarrier::wait_max - 100ms);
-  EXPECT_TRUE(places[1].must_wait(10ms));
-  world.clock.run_for(200ms);
-  EXPECT_EQ(released, 2);
+  world.clock.run_for(ReplayBarrier::lull_max + 1ms);
+  EXPECT_EQ(released, 1);
+}
+
+TEST_F(TenReplays, OnASlowMachineTheyWaitWhileOthersKeepArrivingButNotForEver) {
+  world.clock.run_for(10s);
+  for (int i = 0; i < 6; ++i) {
+    EXPECT_TRUE(places[i].must_wait(10ms));
+    EXPECT_EQ(released, 0);
+    world.clock.run_for(ReplayBarrier::wait_max / 6 + 1ms);
+  }
+  EXPECT_EQ(released, 6);
 }
 
 TEST_F(TenReplays, TheyAlsoWaitForThoseThatAreStillBeingRestored) {

@@ -31,8 +31,9 @@ bool ReplayBarrier::Place::must_wait(Duration cpu_time) {
   if (stage_ != Stage::replaying) return stage_ == Stage::waiting;
   const Instant now = barrier_.loop_.now();
   io::Timer& deadline = barrier_.deadline_;
-  const Instant until = std::max(now + wait_per_delay * (now - restored_at_ - cpu_time),
-                                 deadline.is_set() ? deadline.due() : now);
+  const Instant until =
+      std::max(now + std::min(wait_per_delay * (now - restored_at_ - cpu_time), lull_max),
+               deadline.is_set() ? deadline.due() : now);
   if (until == now || barrier_.behind() <= replays_worth_waiting_for) {
     leave();
     return false;

@@ -13,7 +13,10 @@ namespace perdure::process {
 /// others are there too. Their first calls then also share packets and commits.
 class ReplayBarrier {
  public:
-  static constexpr Duration wait_max = 2s;
+  /// The wait ends once no other has caught up for so long.
+  static constexpr Duration lull_max = 2s;
+  /// However many go on arriving. The leases of those that wait run on meanwhile.
+  static constexpr Duration wait_max = 6s;
 
   /// One life's, from the start of its restore.
   class Place {
