@@ -324,6 +324,7 @@ void Coordinator::tend(const Survey& survey, const Replies& replies, StoredPlan 
       steward_->recall(*notes, survey, loop_.now());
   }
   Steward::Advice advice = steward_->advise(survey, terrain, loop_.now(), exclusions_.quarantined);
+  for (const std::string& shed : advice.sheds) spdlog::info("{}", shed);
   notes_ = entrust(steward_->notes(loop_.now()), survey, terrain);
   for (const NodeId node : survey.answered) {
     for (const std::uint64_t unknown : replies.at(node)->unknown_nodes()) {

@@ -24,11 +24,23 @@ constexpr std::size_t crawl_divisor = 4;
 constexpr Duration build_time_max = 2min;
 /// A repair waits for quiet for at most this many times Patience::repair.
 constexpr int repair_spans_max = 5;
-/// After a restart, balance waits for this many times Patience::calm.
-constexpr int calm_spans_after_restart = 2;
+/// After a restart, repairs and balance wait for these many times Patience::calm.
+constexpr int quiet_spans_after_restart = 2;
+constexpr int balance_spans_after_restart = 6;
+/// A node that is so empty gets its shards back as soon as repairs may begin.
+constexpr double latecomer_pressure = 0.6;
+/// A node that has passed a shard on unasked could not serve it, and is spared it for this many.
+constexpr int given_up_spans = 6;
 /// A shard that uses less is not worth a pause.
 constexpr double shed_cores_min = 0.005;
-constexpr std::size_t sheds_per_round_min = 2;
+constexpr int dire_sheds_per_round = 3;
+/// What a shard costs a follower, over what it costs its owner.
+constexpr double replica_share = 0.25;
+/// The fullest node sets the time that a restart takes. So in choosing a taker, a tenth more
+/// pressure counts as much as this many tenths more load.
+constexpr double pressure_weight = 0.6;
+/// A member that would pass this takes a shard only if no other node can copy it now.
+constexpr double taker_pressure_max = 1.3;
 /// The placement of a new site is sought only if at most one shard in this many would then move
 /// between nodes that both have their share.
 constexpr std::ptrdiff_t shards_per_needless_move = 8;
@@ -66,6 +78,19 @@ NodeId home_of(const ShardView& shard) {
 Nodes replacing(Nodes nodes, NodeId leaver, NodeId newcomer) {
   std::ranges::replace(nodes, leaver, newcomer);
   return nodes;
+}
+
+/// With `home` as the first, if it is among them.
+Nodes led_by(Nodes members, NodeId home) {
+  const auto found = std::ranges::find(members, home);
+  if (found != members.end()) std::iter_swap(members.begin(), found);
+  return members;
+}
+
+/// A shard that has left its home already stays where it is, or it would pause once more.
+Nodes replacing_member(const ShardView& shard, NodeId leaver, NodeId newcomer) {
+  const Nodes next = replacing(members_of(shard.config()), leaver, newcomer);
+  return next.front() == newcomer ? led_by(next, *shard.owner) : next;
 }
 
 /// Null unless a change is under way that has yet to count on it.
@@ -121,11 +146,13 @@ class Steward::Round {
         sound.push_back(&shard);
       }
     }
+    relieve(sound);
+    if (!steward_.is_calm(survey_, now_)) return std::move(advice_);
     const Duration since_restart = steward_.since_restart(now_);
-    if (since_restart >= steward_.patience_.calm && !steward_.is_in_upheaval(now_)) relieve(sound);
-    if (since_restart >= calm_spans_after_restart * steward_.patience_.calm &&
-        steward_.is_calm(survey_, now_)) {
+    if (since_restart >= balance_spans_after_restart * steward_.patience_.calm) {
       balance(std::move(sound));
+    } else if (since_restart >= quiet_spans_after_restart * steward_.patience_.calm) {
+      refill_latecomers(sound);
     }
     return std::move(advice_);
   }
@@ -135,6 +162,13 @@ class Steward::Round {
 
   /// How much a new replica is needed.
   enum class Need : std::uint8_t { balance, repair, urgent };
+
+  void refill_latecomers(const Shards& sound) {
+    for (const ShardView* shard : sound) {
+      const NodeId home = home_of(*shard);
+      if (is_well(home) && homes().pressure(home) < latecomer_pressure) hand_back(*shard);
+    }
+  }
 
   void balance(Shards sound) {
     // Not before the site is calm, as it takes long for a large one.
@@ -191,11 +225,14 @@ class Steward::Round {
     return steward_.copy_failures_.has_failed_lately(shard, node);
   }
 
+  [[nodiscard]] bool is_in_service(NodeId node) const {
+    return survey_.can_take_more(node) && !survey_.drained.contains(node) && !is_sick(node);
+  }
+
   [[nodiscard]] bool is_well(NodeId node) const {
     const auto unwell = steward_.unwell_at_.find(node);
-    return survey_.can_take_more(node) && !survey_.drained.contains(node) && !is_sick(node) &&
-           (unwell == steward_.unwell_at_.end() ||
-            now_ - unwell->second >= steward_.patience_.calm);
+    return is_in_service(node) && (unwell == steward_.unwell_at_.end() ||
+                                   now_ - unwell->second >= steward_.patience_.calm);
   }
 
   void propose(const ShardView& shard, const Nodes& members) {
@@ -227,11 +264,16 @@ class Steward::Round {
     return survey_.can_take_more(node) && disks_.can_hold(node, shard);
   }
 
-  /// Whether a replica that is only for balance may be begun there now. It replaces a sound one.
+  /// Whether a replica that replaces a sound one could be begun there now.
+  [[nodiscard]] bool can_build(NodeId node, const ShardView& shard) {
+    return builds_left_ > 0 && loads_[node].arriving < moves_per_node && is_in_service(node) &&
+           !steward_.sickness_.is_crawling(node) && !has_failed(shard, node) &&
+           disks_.holds_easily(node, shard);
+  }
+
+  /// The same, if it is only for balance.
   [[nodiscard]] bool may_build(NodeId node, const ShardView& shard) {
-    return builds_left_ > 0 && loads_[node].arriving < moves_per_node && is_well(node) &&
-           steward_.headroom_.has_spare(node) && !steward_.sickness_.is_crawling(node) &&
-           !has_failed(shard, node) && disks_.holds_easily(node, shard);
+    return can_build(node, shard) && is_well(node) && steward_.headroom_.has_spare(node);
   }
 
   /// The running node that best joins `others`, if it is not too busy just now. A spare that holds
@@ -381,14 +423,9 @@ class Steward::Round {
   }
 
   bool replace(const ShardView& shard, NodeId leaver) {
-    const Nodes members = members_of(shard.config());
-    const Nodes others = without(members, leaver);
+    const Nodes others = without(members_of(shard.config()), leaver);
     if (const auto newcomer = choose_newcomer(shard, others, need_of(shard))) {
-      Nodes next = replacing(members, leaver, *newcomer);
-      // A shard that has left its home already stays where it is, or it would pause once more.
-      const auto owner = std::ranges::find(next, *shard.owner);
-      if (leaver == members.front() && owner != next.end()) std::iter_swap(next.begin(), owner);
-      propose(shard, next);
+      propose(shard, replacing_member(shard, leaver, *newcomer));
       return true;
     }
     const Nodes candidates = without(terrain_.candidates(others), leaver);
@@ -405,52 +442,81 @@ class Steward::Round {
     return false;
   }
 
-  /// Whether that member could run it.
-  [[nodiscard]] bool may_own(NodeId node, const ShardView& shard) const {
-    return is_well(node) && terrain_.may_hold(node) && !shard.lacks_copies(node) &&
-           !shard.is_failing(node) &&
+  [[nodiscard]] bool has_given_up(NodeId node, const ShardView& shard) const {
+    return steward_.given_up_at_.contains({shard.config().shard(), node});
+  }
+
+  /// Whether that member could run it now. On a full site most nodes have lately been behind in
+  /// some shard, so shedding asks no more.
+  [[nodiscard]] bool can_own(NodeId node, const ShardView& shard) const {
+    return is_in_service(node) && !has_given_up(node, shard) && terrain_.may_hold(node) &&
+           !shard.is_ailing(node) && !shard.lacks_copies(node) && !shard.is_failing(node) &&
            std::ranges::count(shard.status.standing_last(), node.value()) == 0;
   }
 
-  bool hand_back(const ShardView& shard) { return hand_back(shard, pauses_left_); }
-
   /// Says if it is to go home, now or in a later round.
-  bool hand_back(const ShardView& shard, std::size_t& pauses_left) {
-    const NodeId home{shard.config().members(0)};
+  bool hand_back(const ShardView& shard) {
+    const NodeId home = home_of(shard);
     const Headroom& headroom = steward_.headroom_;
-    if (home == shard.owner || !may_own(home, shard) ||
+    if (home == shard.owner || !is_well(home) || !can_own(home, shard) ||
         (headroom.is_short(home) && !headroom.is_short(*shard.owner))) {
       return false;
     }
-    if (pauses_left == 0 || !receivers_.insert(home).second) return true;
-    --pauses_left;
-    store::HandOver& wish = *advice_.requests[*shard.owner].add_hand_over();
-    wish.set_shard(shard.config().shard());
-    wish.set_heir(home.value());
-    steward_.heirs_[wish.shard()] = home;
+    if (pauses_left_ > 0 && !receivers_.contains(home)) {
+      --pauses_left_;
+      hand_over(shard, home);
+    }
     return true;
   }
 
-  /// Takes shards off the nodes that are short of CPU time, the fullest first. Each gets a new home
-  /// in one round, and goes there in the next.
+  /// A node takes one shard in a round.
+  void hand_over(const ShardView& shard, NodeId heir) {
+    if (!receivers_.insert(heir).second) return;
+    store::HandOver& wish = *advice_.requests[*shard.owner].add_hand_over();
+    wish.set_shard(shard.config().shard());
+    wish.set_heir(heir.value());
+    steward_.heirs_[wish.shard()] = heir;
+  }
+
+  /// Takes a few shards or replicas off each node that is short of CPU time, the fullest first.
   void relieve(Shards& sound) {
-    Headroom& headroom = steward_.headroom_;
-    const auto calmer = std::ranges::stable_partition(
-        sound, [&](const ShardView* shard) { return headroom.is_short(*shard->owner); });
-    Shards strained(sound.begin(), calmer.begin());
-    std::ranges::stable_sort(strained, std::greater{}, [&](const ShardView* shard) {
-      return std::pair(headroom.load(*shard->owner), use_of(*shard).cores);
+    const Headroom& headroom = steward_.headroom_;
+    const auto is_short = std::bind_front(&Headroom::is_short, &headroom);
+    Shards strained = sound;
+    std::erase_if(strained, [&](const ShardView* shard) {
+      return std::ranges::none_of(members_of(shard->config()), is_short);
     });
-    std::size_t sheds_left = std::max(sheds_per_round_min, pauses_left_);
-    std::size_t pauses_left = sheds_left;
+    // A slow server holds up the whole site, and so does the pause of one that is not slow.
+    std::ranges::stable_sort(strained, std::greater{}, [&](const ShardView* shard) {
+      const bool has_servers = survey_.is_volume_shard(shard->config().shard());
+      return std::tuple(headroom.load(*shard->owner),
+                        has_servers == headroom.is_slow(*shard->owner), use_of(*shard).cores);
+    });
     for (const ShardView* shard : strained) {
       const NodeId home = home_of(*shard);
-      if (headroom.is_short(home) || !hand_back(*shard, pauses_left)) {
-        if (sheds_left == 0 || !headroom.must_shed(*shard->owner) || !shed(*shard)) continue;
-        --sheds_left;
+      const Nodes members = members_of(shard->config());
+      if (is_short(*shard->owner) && !is_short(home) && can_own(home, *shard) &&
+          headroom.may_relieve(home, *shard->owner, use_of(*shard))) {
+        hand_over(*shard, home);
+      } else if (is_short(home) && !is_short(*shard->owner)) {
+        // So that it stays where it has gone, through a restart too.
+        propose(*shard, led_by(members, *shard->owner));
+      } else if (std::ranges::none_of(members, [&](NodeId node) { return give(*shard, node); })) {
+        continue;
       }
       std::erase(sound, shard);
     }
+  }
+
+  /// Says if that member sheds the shard, or its replica.
+  bool give(const ShardView& shard, NodeId node) {
+    const Headroom& headroom = steward_.headroom_;
+    if (given_[node] >= (headroom.is_dire(node) ? dire_sheds_per_round : 1) ||
+        use_of(shard).cores < shed_cores_min) {
+      return false;
+    }
+    return node == shard.owner ? headroom.must_shed(node) && shed(shard)
+                               : headroom.must_shed_replicas(node) && shed_replica(shard, node);
   }
 
   /// The more of its latest and its usual.
@@ -460,33 +526,86 @@ class Steward::Round {
     return use;
   }
 
-  /// To the emptiest member that has room, or else to a node that must first copy it.
+  /// Those of `nodes` that are clearly better off than `giver`, from the best.
+  Nodes takers_among(Nodes nodes, NodeId giver, Amount use) {
+    const Headroom& headroom = steward_.headroom_;
+    std::erase_if(nodes, [&](NodeId node) {
+      return steward_.is_suspect(node) || !headroom.may_relieve(node, giver, use);
+    });
+    std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
+      return headroom.load(node) + pressure_weight * homes().pressure(node);
+    });
+    return nodes;
+  }
+
+  /// The nodes that could begin to copy it now, to join `others`.
+  Nodes builders_of(const ShardView& shard, const Nodes& others) {
+    if (builds_left_ <= 0) return {};
+    Nodes nodes = terrain_.candidates(others);
+    std::erase_if(nodes, [&](NodeId node) {
+      return store::takes_part(shard.config(), node) || !can_build(node, shard);
+    });
+    return nodes;
+  }
+
+  /// To a member, or else to a node that must first copy it.
   bool shed(const ShardView& shard) {
-    Headroom& headroom = steward_.headroom_;
+    const NodeId giver = *shard.owner;
     const Amount use = use_of(shard);
-    if (use.cores < shed_cores_min) return false;
     const Nodes members = members_of(shard.config());
-    const auto lacks_room = [&](NodeId node) {
-      return !headroom.may_relieve(node, *shard.owner, use);
+    Nodes takers = without(members, giver);
+    std::erase_if(takers,
+                  [&](NodeId node) { return !can_own(node, shard) || receivers_.contains(node); });
+    takers = takers_among(std::move(takers), giver, use);
+    const auto is_crowded = [&](NodeId node) {
+      return homes().pressure_with(node, shard.config().shard()) > taker_pressure_max;
     };
-    Nodes takers = without(members, *shard.owner);
-    std::erase_if(takers, [&](NodeId node) { return !may_own(node, shard) || lacks_room(node); });
-    if (takers.empty() && shard.status.ailing().empty() && builds_left_ > 0) {
-      takers = terrain_.candidates({});
-      std::erase_if(takers, [&](NodeId node) {
-        return store::takes_part(shard.config(), node) || lacks_room(node) ||
-               !may_build(node, shard);
-      });
+    if (std::ranges::all_of(takers, is_crowded) && shard.status.ailing().empty()) {
+      std::ranges::copy(takers_among(builders_of(shard, without(members, giver)), giver, use),
+                        std::back_inserter(takers));
     }
-    std::ranges::stable_sort(takers, {}, [&](NodeId node) { return headroom.load(node); });
-    for (const NodeId taker : takers) {
-      const std::optional<Nodes> next = with_home(members, taker, terrain_, loads_);
-      if (!next) continue;
-      headroom.note_shed(shard, taker, use);
-      propose(shard, *next);
-      return true;
+    std::ranges::stable_partition(takers, std::not_fn(is_crowded));
+    if (takers.empty()) return false;
+    const NodeId taker = takers.front();
+    note_shed("shard", shard, giver, taker, use);
+    homes().move(shard.config().shard(), giver, taker);
+    if (std::ranges::count(members, taker) > 0) {
+      hand_over(shard, taker);
+    } else {
+      propose(shard, led_by(replacing(members, giver, taker), taker));
     }
-    return false;
+    return true;
+  }
+
+  bool shed_replica(const ShardView& shard, NodeId giver) {
+    const Nodes members = members_of(shard.config());
+    const Nodes others = without(members, giver);
+    if (std::ranges::any_of(others, std::bind_front(&ShardView::is_ailing, &shard))) return false;
+    const Amount use{.cores = replica_share * use_of(shard).cores};
+    const Nodes takers = takers_among(builders_of(shard, others), giver, use);
+    if (takers.empty()) return false;
+    note_shed("its replica of shard", shard, giver, takers.front(), use);
+    propose(shard, replacing_member(shard, giver, takers.front()));
+    return true;
+  }
+
+  void note_shed(std::string_view what, const ShardView& shard, NodeId giver, NodeId taker,
+                 Amount use) {
+    Headroom& headroom = steward_.headroom_;
+    advice_.sheds.push_back(fmt::format("node-{} ({}) sheds {} {} to node-{} ({})", giver.value(),
+                                        headroom.describe(giver), what, shard.config().shard(),
+                                        taker.value(), headroom.describe(taker)));
+    headroom.note_shed(shard, giver, taker, use);
+    ++given_[giver];
+  }
+
+  /// Of the nodes that answered, with this round's sheds.
+  Balance& homes() {
+    const auto place_of = [](const ShardView& shard) {
+      return shard.owner && shard.config().next().empty() ? *shard.owner : home_of(shard);
+    };
+    if (!homes_) homes_ = balance_of(survey_.answered, place_of);
+    return *homes_;
   }
 
   [[nodiscard]] bool may_settle(const ShardView& shard, NodeId home) const {
@@ -498,7 +617,8 @@ class Steward::Round {
     const Headroom& headroom = steward_.headroom_;
     if (home_of(shard) != shard.owner || pauses_left_ == 0) return;
     const auto may_be_home = [&](NodeId node) {
-      return may_own(node, shard) && headroom.may_relieve(node, *shard.owner, use_of(shard));
+      return is_well(node) && can_own(node, shard) &&
+             headroom.has_room(node, *shard.owner, use_of(shard));
     };
     const auto choose = [&](const Nodes& others) {
       return choose_newcomer(shard, others, Need::balance,
@@ -559,7 +679,9 @@ class Steward::Round {
 
   [[nodiscard]] Balance balance_of(const std::set<NodeId>& nodes, auto home) const {
     std::vector<NodeId> homes(survey_.shards.size());
-    std::ranges::transform(survey_.shards, homes.begin(), home);
+    std::ranges::transform(survey_.shards, homes.begin(), [&](const ShardView& shard) {
+      return shard.config().members().empty() ? NodeId{UINT64_MAX} : home(shard);
+    });
     return {steward_.census_, nodes, homes};
   }
 
@@ -624,12 +746,12 @@ class Steward::Round {
     return false;
   }
 
-  /// Of the running nodes, as the round began.
+  /// Of the nodes that may take replicas for balance, as the round began.
   int least_load() {
     if (!least_load_) {
       least_load_ = INT32_MAX;
       for (const NodeId node : survey_.answered) {
-        if (terrain_.may_hold(node) && !is_sick(node))
+        if (terrain_.may_hold(node) && is_well(node) && steward_.headroom_.has_spare(node))
           least_load_ = std::min(*least_load_, loads_[node].count);
       }
     }
@@ -674,7 +796,10 @@ class Steward::Round {
   bool is_ideal_in_reach_ = false;
   std::map<NodeId, Replicas> loads_;
   std::optional<int> least_load_;
+  std::optional<Balance> homes_;
   std::set<NodeId> receivers_;
+  /// How many shards or replicas each node sheds.
+  std::map<NodeId, int> given_;
   SpareChoice spare_choice_{survey_, terrain_, [this](NodeId node) {
                               return is_away_for(node, steward_.patience_.repair) ||
                                      is_sick(node) || survey_.full.contains(node);
@@ -689,7 +814,10 @@ Steward::Advice Steward::advise(const Survey& survey, const Terrain& terrain, In
       survey.is_in_upheaval() ? std::optional(upheaval_since_.value_or(now)) : std::nullopt;
   if (!is_cut_off(survey, terrain)) observe(survey, terrain, now);
   census_.observe(survey, now, patience_.calm);
-  headroom_.observe(survey, terrain, census_, is_in_upheaval(now), now);
+  if (4 * survey.rushed.size() > survey.answered.size()) rushed_at_ = now;
+  const bool is_settling = is_in_upheaval(now) || since_restart(now) < patience_.calm ||
+                           (rushed_at_ && now - *rushed_at_ < patience_.calm);
+  headroom_.observe(survey, terrain, census_, is_settling, now);
   ++round_;
   if (terrain.places().empty()) return {};
   const Weather weather = judge_weather(survey, now);
@@ -697,7 +825,7 @@ Steward::Advice Steward::advise(const Survey& survey, const Terrain& terrain, In
   // The lists that most nodes keep may be later than those of a control store that was rolled back.
   const bool hears_most = survey.answered.size() > survey.silent.size();
   // A slow node still carries some of the load.
-  const bool may_add_crawler = weather != Weather::rough && !headroom_.is_site_short();
+  const bool may_add_crawler = !is_settling && !headroom_.is_site_full();
   advice.quarantined =
       hears_most ? sickness_.review(quarantined, terrain, may_add_crawler, now) : quarantined;
   return advice;
@@ -716,7 +844,7 @@ bool Steward::is_calm(const Survey& survey, Instant now) const {
 
 Steward::Weather Steward::judge_weather(const Survey& survey, Instant now) {
   const bool is_quiet = is_calm(survey, now) && !headroom_.is_site_short() &&
-                        since_restart(now) >= calm_spans_after_restart * patience_.calm;
+                        since_restart(now) >= quiet_spans_after_restart * patience_.calm;
   if (is_quiet || !quiet_at_) quiet_at_ = now;
   if (is_quiet) return Weather::quiet;
   return now - *quiet_at_ >= repair_spans_max * patience_.repair ? Weather::overdue
@@ -797,6 +925,9 @@ void Steward::observe(const Survey& survey, const Terrain& terrain, Instant now)
 std::set<NodeId> Steward::observe_owners(const Survey& survey, Instant now) {
   std::set<NodeId> deposed;
   std::size_t interrupted = 0;
+  std::erase_if(given_up_at_, [&](const auto& entry) {
+    return now - entry.second >= given_up_spans * patience_.calm;
+  });
   for (const ShardView& shard : survey.shards) {
     if (!shard.owner && shard.status.head_index() > 0) ++interrupted;
     if (!shard.owner) continue;
@@ -809,6 +940,9 @@ std::set<NodeId> Steward::observe_owners(const Survey& survey, Instant now) {
     const NodeId former{status.former_owner()};
     const bool has_changed = last != 0 && status.has_former_owner();
     if (has_changed && !status.inherited()) deposed.insert(former);
+    if (has_changed && status.inherited() && !survey.drained.contains(former)) {
+      given_up_at_[{shard.config().shard(), former}] = now;
+    }
     if (!has_changed || !is_suspect(former)) disturbed_at_ = now;
   }
   if (2 * interrupted > survey.shards.size()) restarted_at_ = now;

@@ -23,6 +23,8 @@ class Steward {
     std::string obstacle;
     /// The nodes that should be in quarantine from now on.
     store::Quarantine quarantined;
+    /// For the log: what leaves a node for want of CPU time, and the figures behind that.
+    std::vector<std::string> sheds;
   };
 
   explicit Steward(Patience patience) : patience_(patience), sickness_(patience.quarantine) {}
@@ -79,6 +81,8 @@ class Steward {
   /// When every process had last resumed, and few nodes were troubled.
   Instant recovered_at_;
   std::optional<Instant> upheaval_since_;
+  /// When many nodes were last starting or resuming processes.
+  std::optional<Instant> rushed_at_;
   std::optional<Instant> quiet_at_;
   /// By shard: since when it has been building a replica.
   std::map<std::uint64_t, Instant> building_since_;
@@ -87,6 +91,8 @@ class Steward {
   /// By shard: the ballot of its last owner, and who was asked to have it next.
   std::map<std::uint64_t, std::uint64_t> ballots_;
   std::map<std::uint64_t, NodeId> heirs_;
+  /// By shard and node: when that lately handed it over, though it was neither asked nor drained.
+  std::map<std::pair<std::uint64_t, NodeId>, Instant> given_up_at_;
 };
 
 }  // namespace perdure::coordinator

@@ -114,6 +114,8 @@ struct Survey {
   bool recovering = false;
   /// How many nodes have such a process, or are troubled.
   std::size_t unsettled = 0;
+  /// The nodes that are resuming processes, or starting several. That fills any machine's cores.
+  std::set<NodeId> rushed;
 };
 
 }  // namespace perdure::coordinator

@@ -33,6 +33,8 @@ Hold Admission::apply(Applicant applicant) {
   });
 }
 
+bool Admission::is_busy() const { return admitted_.size() >= admitted_min; }
+
 void Admission::on_first_checkpoint(std::size_t bytes) {
   usual_bytes_ = ((usual_bytes_ * 7) + bytes) / 8 + 1;
 }

@@ -49,6 +49,8 @@ class Admission {
   [[nodiscard]] MemoryRoom& memory() { return memory_; }
   [[nodiscard]] const MemoryRoom& memory() const { return memory_; }
   [[nodiscard]] std::size_t waiting() const { return waiting_.size(); }
+  /// Several processes have started, and have yet to take their first checkpoints.
+  [[nodiscard]] bool is_busy() const;
 
  private:
   struct Admitted {

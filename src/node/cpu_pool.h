@@ -14,6 +14,7 @@ struct CpuPool {
   /// In the kernel's ticks. Time that a hypervisor took is not idle.
   std::uint64_t all_ticks = 0;
   std::uint64_t idle_ticks = 0;
+  std::uint64_t stolen_ticks = 0;
   /// Of the cgroup with the lowest limit, if that is below `cores`. Otherwise 0.
   double quota_cores = 0;
   Duration quota_used{};

@@ -20,7 +20,10 @@ std::optional<store::CpuStatus> status_between(const CpuPool& first, const CpuPo
                                                Duration passed) {
   if (first.id != last.id || last.all_ticks <= first.all_ticks) return std::nullopt;
   const double idle = static_cast<double>(last.idle_ticks) - static_cast<double>(first.idle_ticks);
-  double load = 1 - idle / static_cast<double>(last.all_ticks - first.all_ticks);
+  const auto all = static_cast<double>(last.all_ticks - first.all_ticks);
+  const double stolen =
+      static_cast<double>(last.stolen_ticks) - static_cast<double>(first.stolen_ticks);
+  double load = 1 - idle / all;
   double cores = last.cores;
   if (last.quota_cores > 0) {
     cores = last.quota_cores;
@@ -30,6 +33,7 @@ std::optional<store::CpuStatus> status_between(const CpuPool& first, const CpuPo
   status.set_pool(last.id);
   status.set_millicores(std::lround(1000 * cores));
   status.set_taken_millicores(std::lround(1000 * cores * std::clamp(load, 0.0, 1.0)));
+  status.set_stolen_millicores(std::lround(1000 * cores * std::clamp(stolen / all, 0.0, 1.0)));
   return status;
 }
 

@@ -1,9 +1,6 @@
-// The Steward over nodes that do at once whatever it proposes.
-#include <gmock/gmock.h>
-
 #include <random>
 
-#include "coordinator/steward.h"
+#include "tests/coordinator/model_site.h"
 
 namespace perdure::coordinator {
 namespace {
@@ -12,224 +9,6 @@ using ::testing::AllOf;
 using ::testing::Each;
 using ::testing::Ge;
 using ::testing::Le;
-
-constexpr std::uint64_t gib = 1 << 30;
-
-store::Resources resources(double memory_gib, double cores) {
-  store::Resources made;
-  made.set_memory_bytes(static_cast<std::uint64_t>(memory_gib * gib));
-  made.set_millicores(static_cast<std::uint32_t>(1000 * cores));
-  return made;
-}
-
-/// What a node's figures follow from, beside its shards.
-struct Machine {
-  /// Its shards' uses are this many times what they would be elsewhere.
-  double slowness = 1;
-  /// What other tenants, the kernel and its replicas take.
-  double other_cores = 0;
-  Duration loop_delay = 100us;
-  /// 0 if it is not reported. Each replica takes 1 GiB.
-  std::uint64_t disk_gib = 0;
-  bool is_troubled = false;
-};
-
-class Balancing : public ::testing::Test {
- protected:
-  void make_site(std::size_t nodes, std::size_t rack_count, bool has_servers = false) {
-    racks = rack_count;
-    while (places.size() < nodes) add_node();
-    shard_count = shards_per_node * nodes;
-    for (const store::ShardConfig& config :
-         place_shards(places, shard_count, has_servers ? nodes : 0)) {
-      *shards.emplace_back().mutable_config() = config;
-      shards.back().set_ballot(1);
-      owners.emplace_back(config.members(0));
-    }
-  }
-
-  void add_node(const store::Resources& size = resources(8, 2)) {
-    const std::size_t node = places.size();
-    places.push_back(
-        {NodeId{node}, std::to_string(node), std::to_string(node % racks), std::to_string(node)});
-    sizes.push_back(size);
-    machines.emplace_back();
-  }
-
-  void use(std::size_t shard, double memory_gib, double cores) {
-    *shards.at(shard).mutable_use() = resources(memory_gib, cores);
-  }
-
-  /// One survey a second. Returns how many changes and hand-overs were asked for.
-  int run(int seconds) {
-    int requests = 0;
-    for (; seconds > 0; --seconds) {
-      const auto advice = steward.advise(survey(), Terrain(places, {}), now += 1s, quarantined);
-      quarantined = advice.quarantined;
-      for (store::ShardStatus& shard : shards) {
-        if (shard.changing() && !builds_stall) finish_change(shard);
-      }
-      for (const auto& [node, request] : advice.requests) {
-        for (const store::ShardConfig& wanted : request.propose()) change(wanted);
-        for (const auto& wish : request.hand_over()) hand_over(wish.shard(), NodeId{wish.heir()});
-        requests += request.propose_size() + request.hand_over_size();
-      }
-    }
-    return requests;
-  }
-
-  /// Runs until it has asked for nothing for longer than it ever waits.
-  void settle() {
-    for (int minutes = 0; run(65) > 0; ++minutes) ASSERT_LT(minutes, 30) << "it never rests";
-  }
-
-  void lose(NodeId node) {
-    away.insert(node);
-    for (std::size_t shard = 0; shard < shards.size(); ++shard) {
-      if (owners[shard] == node) hand_over(shard, NodeId{shards[shard].config().members(1)});
-    }
-  }
-
-  /// As in a restart of the site, after which each of these has gone to its successor.
-  void restart(const std::set<std::size_t>& displaced) {
-    steward = Steward({});
-    for (std::size_t shard = 0; shard < shards.size(); ++shard) {
-      shards[shard].set_former_owner(owners[shard].value());
-      shards[shard].set_ballot(shards[shard].ballot() + 1);
-      if (displaced.contains(shard)) owners[shard] = NodeId{shards[shard].config().members(1)};
-    }
-  }
-
-  void change_coordinator() {
-    const Notes notes = steward.notes(now);
-    steward = Steward({});
-    // Another machine's clock.
-    steward.recall(notes, survey(), now += 1000h);
-  }
-
-  void use_everywhere(double memory_gib, double cores) {
-    for (std::size_t shard = 0; shard < shards.size(); ++shard) use(shard, memory_gib, cores);
-  }
-
-  [[nodiscard]] int replicas_on(std::size_t node) const {
-    return static_cast<int>(std::ranges::count_if(shards, [&](const store::ShardStatus& shard) {
-      return store::takes_part(shard.config(), NodeId{node});
-    }));
-  }
-
-  [[nodiscard]] int builds_under_way() const {
-    return static_cast<int>(std::ranges::count_if(shards, &store::ShardStatus::changing));
-  }
-
-  /// The part of each node's cores that is wanted.
-  [[nodiscard]] std::vector<double> loads() const {
-    std::vector<double> loads = cores_used();
-    for (std::size_t node = 0; node < loads.size(); ++node) {
-      const Machine& machine = machines[node];
-      loads[node] = (machine.slowness * loads[node] + machine.other_cores) * 1000 /
-                    std::max(1U, sizes[node].millicores());
-    }
-    return loads;
-  }
-
-  /// By node, over the shards that it owns.
-  std::vector<double> total(auto of_shard) const {
-    std::vector<double> sums(places.size());
-    for (std::size_t shard = 0; shard < shards.size(); ++shard) {
-      sums[owners[shard].value()] += of_shard(shards[shard].use());
-    }
-    return sums;
-  }
-  std::vector<double> owned() const {
-    return total([](const store::Resources&) { return 1; });
-  }
-  std::vector<double> gib_used() const {
-    return total([](const store::Resources& use) { return 1.0 * use.memory_bytes() / gib; });
-  }
-  std::vector<double> cores_used() const {
-    return total([](const store::Resources& use) { return use.millicores() / 1000.0; });
-  }
-
-  std::size_t racks = 0;
-  std::vector<NodePlace> places;
-  std::vector<store::Resources> sizes;
-  std::vector<Machine> machines;
-  std::size_t shard_count = 0;
-  std::set<NodeId> away;
-  store::Quarantine quarantined;
-  /// Changes with a newcomer stay unfinished.
-  bool builds_stall = false;
-  std::vector<store::ShardStatus> shards;
-  std::vector<NodeId> owners;
-  int pauses = 0;
-  Steward steward{{}};
-  Instant now = Instant{} + 1h;
-
- private:
-  Survey survey() const {
-    NodeAdmin::Replies replies;
-    const std::vector<double> taken = loads();
-    for (const NodePlace& place : places) {
-      const std::size_t node = place.id.value();
-      const Machine& machine = machines[node];
-      store::AdminReply& reply = *replies[place.id];
-      *reply.mutable_size() = sizes[node];
-      reply.mutable_cpu()->set_pool(node);
-      reply.mutable_cpu()->set_millicores(sizes[node].millicores());
-      reply.mutable_cpu()->set_taken_millicores(
-          static_cast<std::uint32_t>(std::min(taken[node], 1.0) * sizes[node].millicores()));
-      reply.mutable_delays()->set_loop_us(machine.loop_delay / 1us);
-      reply.set_is_troubled(machine.is_troubled);
-      if (machine.disk_gib == 0) continue;
-      const std::uint64_t held_gib = replicas_on(node);
-      EXPECT_LT(held_gib, machine.disk_gib) << "the disk of node " << node << " is full";
-      reply.mutable_disk()->set_size_bytes(machine.disk_gib * gib);
-      reply.mutable_disk()->set_held_bytes(held_gib * gib);
-      reply.mutable_disk()->set_room_bytes((machine.disk_gib - held_gib) * gib);
-      if (10 * held_gib > 9 * machine.disk_gib)
-        reply.mutable_disk()->set_state(store::DiskStatus::LOW);
-    }
-    for (std::size_t shard = 0; shard < shards.size(); ++shard) {
-      store::ShardStatus& status = *replies[owners[shard]]->add_shards() = shards[shard];
-      status.set_owned(true);
-      if (status.has_use()) {
-        const double slowness = machines[owners[shard].value()].slowness;
-        status.mutable_use()->set_millicores(
-            static_cast<std::uint32_t>(slowness * status.use().millicores()));
-      }
-      for (const NodeId node : members_of(status.config())) {
-        if (away.contains(node)) status.add_ailing(node.value());
-      }
-    }
-    for (const NodeId node : away) replies[node] = fail(ETIMEDOUT, "no answer");
-    return {replies, shard_count};
-  }
-
-  void change(const store::ShardConfig& wanted) {
-    store::ShardStatus& shard = shards[wanted.shard()];
-    *shard.mutable_config() = store::begin_change(shard.config(), wanted).value();
-    shard.set_changing(std::ssize(store::participants(shard.config())) >
-                       shard.config().members_size());
-    if (!builds_stall || !shard.changing()) finish_change(shard);
-  }
-
-  void finish_change(store::ShardStatus& shard) {
-    store::ShardConfig& config = *shard.mutable_config();
-    while (!config.next().empty()) config = store::advance_change(config);
-    shard.set_changing(false);
-    std::set<std::size_t> used;
-    for (const std::uint64_t node : config.members()) EXPECT_TRUE(used.insert(node % racks).second);
-    if (!store::is_voter(config, owners[config.shard()])) {
-      hand_over(config.shard(), NodeId{config.members(0)});
-    }
-  }
-
-  void hand_over(std::size_t shard, NodeId heir) {
-    owners[shard] = heir;
-    shards[shard].set_ballot(shards[shard].ballot() + 1);
-    ++pauses;
-  }
-};
 
 TEST_F(Balancing, AMemberWhoseCopyKeepsFailingIsReplacedAndTriedAgainMuchLater) {
   make_site(10, 5);
@@ -452,7 +231,7 @@ TEST_F(Balancing, NothingMovesJustAfterARestart) {
   make_site(10, 5);
   restart({0, 11});
 
-  EXPECT_EQ(run(38), 0);
+  EXPECT_EQ(run(118), 0);
   EXPECT_EQ(run(10), 2);
 }
 
@@ -532,7 +311,7 @@ TEST_F(Balancing, AMachineShedsNoMoreWhileItsShardsAreBeingCopied) {
   make_site(10, 5);
   use_everywhere(0.1, 0.05);
   for (Machine& machine : machines) machine.other_cores = 1.15;
-  use(3, 0.1, 0.3);
+  use(3, 0.1, 0.45);
   for (int count = 0; count < 8; ++count) add_node();
   builds_stall = true;
 
@@ -545,7 +324,7 @@ TEST_F(Balancing, AMachineShedsNoMoreWhileItsShardsAreBeingCopied) {
 TEST_F(Balancing, ASiteThatIsFullEverywhereMovesNothingAndQuarantinesNone) {
   make_site(10, 5);
   use_everywhere(0.1, 0.1);
-  for (Machine& machine : machines) machine.other_cores = 1;
+  for (Machine& machine : machines) machine.other_cores = 1.2;
   machines[3] = {.slowness = 2, .other_cores = 1, .loop_delay = 40ms};
 
   EXPECT_EQ(run(600), 0);
@@ -553,6 +332,18 @@ TEST_F(Balancing, ASiteThatIsFullEverywhereMovesNothingAndQuarantinesNone) {
 
   for (Machine& machine : machines) machine.other_cores = 0;
   run(60);
+  EXPECT_TRUE(quarantined.contains(NodeId{3}));
+}
+
+TEST_F(Balancing, ASlowMachineIsQuarantinedThoughTheOthersAreBusy) {
+  make_site(10, 5);
+  use_everywhere(0.1, 0.05);
+  for (Machine& machine : machines) machine.other_cores = 1.3;
+  machines[3].loop_delay = 40ms;
+
+  run(65);
+
+  EXPECT_EQ(owned()[3], 0);
   EXPECT_TRUE(quarantined.contains(NodeId{3}));
 }
 

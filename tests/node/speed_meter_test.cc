@@ -54,11 +54,13 @@ TEST_F(Speed, TheSameRecordsWeighMoreOnASlowMachineAndMoreWithServers) {
 TEST_F(Speed, AllTheHostsTimeThatIsNotIdleIsTaken) {
   EXPECT_FALSE(after_10_s(1s, 0s, 0).has_cpu());
 
+  totals.pool.stolen_ticks += 500;
   const store::CpuStatus cpu = after_10_s(1s, 0s, 1000).cpu();
 
   EXPECT_EQ(cpu.pool(), 7);
   EXPECT_EQ(cpu.millicores(), 4000);
   EXPECT_EQ(cpu.taken_millicores(), 3000);
+  EXPECT_EQ(cpu.stolen_millicores(), 500);
 }
 
 TEST_F(Speed, AQuotaThatIsUsedUpFillsANodeOnAnIdleHost) {

@@ -1,0 +1,151 @@
+// Shedding on a site that is nearly full, and whose hosts lose time to other tenants.
+#include <random>
+
+#include "tests/coordinator/model_site.h"
+
+namespace perdure::coordinator {
+namespace {
+
+using ::testing::Each;
+using ::testing::Le;
+
+class Shedding : public Balancing {
+ protected:
+  /// Two nodes share a host of four cores. Replicas take two fifths of what is used.
+  void make_full_site(std::size_t nodes, double load) {
+    nodes_per_host = 2;
+    replica_share = 0.25;
+    keeps_backlogs = true;
+    make_site(nodes, nodes < 60 ? 5 : 10, true);
+    use_everywhere(0.1, load * 2 / 9 / (1 + 3 * replica_share));
+  }
+
+  void rob(std::size_t host, double stolen) {
+    machines[2 * host].stolen = machines[2 * host + 1].stolen = stolen;
+  }
+
+  /// Each second every host's work varies by a few percent. Returns the requests.
+  int run_noisily(int seconds) {
+    std::normal_distribution noise(0.0, 0.06);
+    int requests = 0;
+    for (; seconds > 0; --seconds) {
+      for (Machine& machine : machines) machine.slowness = 1 + noise(random);
+      requests += run(1);
+      for (const Machine& machine : machines) worst_s = std::max(worst_s, machine.backlog_s);
+    }
+    return requests;
+  }
+
+  std::minstd_rand random{4};
+  /// The longest backlog that a host has had.
+  double worst_s = 0;
+};
+
+TEST_F(Shedding, AHostThatLosesOverHalfItsTimeIsRelievedThoughAllOthersAreBusy) {
+  make_full_site(30, 0.82);
+  ASSERT_EQ(run_noisily(60), 0);
+
+  rob(3, 0.55);
+  run_noisily(60);
+
+  EXPECT_LT(worst_s, 7);
+  EXPECT_EQ(machines[6].backlog_s, 0);
+  EXPECT_THAT(owned(), Each(Le(11)));
+}
+
+TEST_F(Shedding, AHostThatIsTooSlowEvenToFollowGivesUpReplicas) {
+  make_full_site(60, 0.8);
+  run_noisily(30);
+
+  rob(3, 0.75);
+  run_noisily(120);
+
+  EXPECT_EQ(machines[6].backlog_s, 0);
+  EXPECT_LT(replicas_on(6) + replicas_on(7), 40);
+  EXPECT_EQ(run_noisily(200), 0);
+}
+
+TEST_F(Shedding, ARobbedHostsServersLeaveFirst) {
+  make_full_site(30, 0.8);
+  run(30);
+
+  rob(3, 0.55);
+  while (pauses == 0 && machines[6].backlog_s < 10) run(1);
+
+  for (std::size_t shard = shard_count; shard < shards.size(); ++shard) {
+    EXPECT_NE(owners[shard].value() / 2, 3);
+  }
+}
+
+TEST_F(Shedding, ManyHostsWhoseStolenTimeComesAndGoesAreRelievedSideBySide) {
+  make_full_site(300, 0.76);
+  // The median host loses 6%, a tenth over 12%, and one in forty about half.
+  std::lognormal_distribution usual(std::log(0.06), 0.5);
+  std::uniform_real_distribution severe(0.4, 0.6);
+  const auto draw = [&](std::size_t host) {
+    rob(host, random() % 40 == 0 ? severe(random) : usual(random));
+  };
+  for (std::size_t host = 0; host < 150; ++host) draw(host);
+  for (int second = 0; second < 150; ++second) {
+    draw(random() % 150);
+    run_noisily(1);
+  }
+
+  EXPECT_LT(worst_s, 9);
+  EXPECT_LE(pauses, 220);
+  EXPECT_THAT(owned(), Each(Le(11)));
+}
+
+TEST_F(Shedding, HostsThatAreBusyButKeepUpMoveNothing) {
+  make_full_site(60, 0.78);
+  for (std::size_t host = 0; host < 30; ++host) rob(host, 0.004 * static_cast<double>(host));
+
+  EXPECT_EQ(run_noisily(300), 0);
+}
+
+TEST_F(Shedding, AFleetsStartMovesNothingThoughSomeHostsFinishLongBeforeOthers) {
+  make_full_site(30, 0.6);
+  keeps_backlogs = false;
+  for (Machine& machine : machines) machine = {.other_cores = 1, .is_starting = true};
+
+  for (std::size_t node = 0; node < machines.size(); ++node) {
+    machines[node] = {};
+    EXPECT_EQ(run(2), 0);
+  }
+  EXPECT_EQ(run(60), 0);
+}
+
+TEST_F(Shedding, AShardDoesNotGoStraightBackToANodeThatGaveItUp) {
+  make_full_site(30, 0.6);
+  run(30);
+  const NodeId home = owners[0];
+  const NodeId heir{shards[0].config().members(1)};
+
+  owners[0] = heir;
+  shards[0].set_former_owner(home.value());
+  shards[0].set_inherited(true);
+  shards[0].set_ballot(2);
+  run(5);
+  rob(heir.value() / 2, 0.55);
+
+  for (int second = 0; second < 110; ++second) {
+    run(1);
+    ASSERT_NE(owners[0], home);
+  }
+}
+
+TEST_F(Shedding, AfterARestartOnlyARobbedHostSheds) {
+  make_full_site(30, 0.7);
+  run(30);
+
+  restart({});
+  machines[0].backlog_s = machines[1].backlog_s = 5;
+  rob(3, 0.55);
+  run(15);
+
+  EXPECT_EQ(owned()[0] + owned()[1], 18);
+  EXPECT_LE(owned()[6] + owned()[7], 8);
+}
+
+}  // namespace
+}  // namespace perdure::coordinator
