@@ -180,6 +180,19 @@ TEST_F(Return, AShortMoveStopsNoClockAndHasFiguresOfItsOwn) {
             R"("back_max_ms":103.0,"last_s":15.108})");
 }
 
+TEST_F(Return, AMoveMayEndAStepInTheVeryInstantOfItsResume) {
+  now += 100 * millisecond;
+  evidence.lives[0].back().closed = now;
+  actor = restore(actor, 0);
+  step(actor);
+  learn_of_resume(actor);
+  std::vector<Message>& messages = evidence.lives[0].back().messages;
+  messages.front().time = messages.back().time;
+  step(actor, {.flags = trace::Step::ready});
+
+  EXPECT_EQ(figures()["moves"]["count"], 1);
+}
+
 TEST_F(Return, TheProbesOfADrainAreNoPartOfAMoveJustBeforeIt) {
   work(20 * second);
   come_back(actor, 0, 10 * millisecond);

@@ -33,7 +33,10 @@ std::optional<Move> move_into(const History& history, const Process& process, co
     return std::nullopt;
   }
 
-  const auto resumed = std::ranges::find(life.traced->messages, life.caught_up, &Message::time);
+  // The step before it may bear the same stamp.
+  const auto resumed = std::ranges::find_if(life.traced->messages, [&](const Message& message) {
+    return message.time == life.caught_up && message.step->has(trace::Step::resumed);
+  });
   const Time lost = clock_lost(process, *last.step, *resumed->step);
   if (lost > move_max) return std::nullopt;
   std::vector<Probe> probes;
