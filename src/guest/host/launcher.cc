@@ -1,18 +1,15 @@
 #include "guest/host/launcher.h"
 
 #include <fcntl.h>
-#include <spawn.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 
 #include <array>
 #include <csignal>
-#include <span>
-#include <vector>
 
 #include "base/file.h"
-#include "base/lifetime.h"
 #include "base/threads.h"
+#include "guest/host/spawn.h"
 #include "stub/abi.h"
 #include "stub/executable.h"
 
@@ -40,49 +37,10 @@ Result<Fd> make_stub_file() {
   return file;
 }
 
-/// Runs the stub in a process group of its own, with every signal blocked and `sources` as its
-/// descriptors from 0 up. posix_spawn shares the node's memory until the exec, so it takes no
-/// longer in a big node.
-Result<pid_t> spawn_with(std::span<const int> sources) {
-  posix_spawn_file_actions_t actions;
-  ::posix_spawn_file_actions_init(&actions);
-  const Hold free_actions([&] { ::posix_spawn_file_actions_destroy(&actions); });
-  const int count = static_cast<int>(sources.size());
-  std::vector<Fd> raised;
-  int error = 0;
-  for (int target = 0; target < count && error == 0; ++target) {
-    int source = sources[target];
-    // A low one might be overwritten before its turn.
-    if (source < count) source = raised.emplace_back(::fcntl(source, F_DUPFD_CLOEXEC, count)).get();
-    error = ::posix_spawn_file_actions_adddup2(&actions, source, target);
-  }
-  if (error == 0) error = ::posix_spawn_file_actions_addclosefrom_np(&actions, count);
-
-  posix_spawnattr_t attributes;
-  ::posix_spawnattr_init(&attributes);
-  const Hold free_attributes([&] { ::posix_spawnattr_destroy(&attributes); });
-  sigset_t all_signals;
-  ::sigfillset(&all_signals);
-  ::posix_spawnattr_setsigmask(&attributes, &all_signals);
-  // A session would be a scheduler group, in which one program weighs as much as the whole node.
-  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK);
-
-  std::string name = "perdure-guest";
-  const std::array<char*, 2> arguments{name.data(), nullptr};
-  const std::array<char*, 1> no_environment{};
-  pid_t pid = 0;
-  if (error == 0) {
-    error = ::posix_spawn(&pid, path_of(executable_fd).c_str(), &actions, &attributes,
-                          arguments.data(), no_environment.data());
-  }
-  if (error == 0) return pid;
-  errno = error;
-  return fail_errno("cannot start a host process");
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Launcher>> Launcher::create() {
+  prepare_spawning();
   Fd stub = TRY(make_stub_file());
   std::array<int, 2> ends{};
   if (::pipe2(ends.data(), O_CLOEXEC) != 0) return fail_errno("cannot make a pipe");
@@ -106,7 +64,7 @@ Result<pid_t> Launcher::spawn(int channel, int sender, int trace, int shared_mem
   sources[stub::sender_fd] = sender;
   sources[stub::shared_fd] = shared_memory;
   sources[executable_fd] = stub_.get();
-  return spawn_with(sources);
+  return spawn_with(sources, "perdure-guest");
 }
 
 void Launcher::dispose(pid_t pid) {
