@@ -120,7 +120,6 @@ class Node final : public store::Owner {
   void tick();
   [[nodiscard]] Admission::Load load() const;
   [[nodiscard]] OverloadWatch::Sample sample_load() const;
-  void watch_load();
   void shrink_lazy_files();
   void quiesce();
 

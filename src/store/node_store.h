@@ -68,9 +68,6 @@ class NodeStore final : public Store {
   }
   [[nodiscard]] std::size_t size_of(BlobId id) const override;
   [[nodiscard]] DiskStatus disk() const override;
-  void set_checkpoint_delay(Duration delay) override {
-    blobs_.scheduler().set_checkpoint_delay(delay);
-  }
   [[nodiscard]] bool is_saturated() const override { return blobs_.scheduler().is_saturated(); }
   [[nodiscard]] BlobWaits blob_waits() const override { return blobs_.scheduler().waits(); }
   [[nodiscard]] bool is_crowded_by_bulk() const override {

@@ -47,6 +47,24 @@ TEST_F(StrandTest, TheLoopAndOtherStrandsRunWhileAJobIsBlocked) {
   EXPECT_GE(scheduler.slow_jobs(), 1);
 }
 
+TEST_F(StrandTest, OneThatIsHurriedGoesAheadOfThoseThatWait) {
+  std::string order;
+  Strand first(scheduler, [&] {
+    order += "first";
+    loop.stop();
+  });
+  Strand hurried(scheduler, [&] { order += "hurried "; });
+  Strand idle(scheduler, [&] { order += "idle "; });
+  first.schedule();
+  hurried.schedule();
+
+  idle.hurry();
+  hurried.hurry();
+  loop.run();
+
+  EXPECT_EQ(order, "hurried first");
+}
+
 class SlowJobs : public StrandTest {
  protected:
   bool is_slow_after(const std::function<void()>& work) {

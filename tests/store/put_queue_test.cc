@@ -24,7 +24,8 @@ struct Owner {
       return Hold();
     };
     for (int i = 0; i < 5; ++i)
-      holds.push_back(queue.add(ShardId{}, ProcessId{process}, blob_bytes, start, [] {}));
+      holds.push_back(
+          queue.add(ShardId{}, {.process = ProcessId{process}}, blob_bytes, start, [] {}));
     queue.step();
   }
   void finish_one() {
@@ -75,6 +76,27 @@ TEST_F(BulkPuts, ManyCheckpointsStayWithinWhatCanBePushed) {
   for (std::uint64_t process = 0; process < 8; ++process) owner.add_checkpoint(process);
 
   EXPECT_EQ(owner.under_way.size(), 4);
+}
+
+TEST(SmallPuts, ThatEachTakeSecondsHoweverFewThereAreDoNotQueueUp) {
+  constexpr std::size_t bytes = 200 << 10;
+  sim::World world{1};
+  sim::Latency latency;
+  sim::Loop loop{world.clock, world.chance, latency};
+  PutQueue queue(loop, Urgency::background, [] {});
+  std::vector<Hold> holds;
+  const auto start = [&](Task done) {
+    return loop.after(2s, [done = std::move(done)]() mutable { std::exchange(done, nullptr)(); });
+  };
+
+  for (int tick = 0; tick < 600; ++tick) {
+    holds.push_back(queue.add(ShardId{}, {.due = loop.now()}, bytes, start, [] {}));
+    world.clock.run_for(50ms);
+    queue.tick();
+    queue.step();
+  }
+
+  EXPECT_LT(queue.waiting_bytes(), 2s / 50ms * bytes);
 }
 
 }  // namespace

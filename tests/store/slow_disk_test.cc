@@ -16,11 +16,22 @@ class SlowDisk : public Scenario {
     for (std::size_t node = 0; node < 4; ++node) site.machine(node).set_disk_speed(bytes_per_s);
   }
   /// Puts them all at once. A record then names each, as that of a checkpoint does.
-  void put(std::size_t node, std::uint64_t bytes, Urgency urgency = Urgency::background) {
+  void put(std::size_t node, std::uint64_t bytes, Urgency urgency = Urgency::background,
+           std::optional<Instant> due = {}) {
     for (std::uint64_t i = 0; i < bytes / blob_bytes; ++i) {
       const BlobId id{++blobs_made, blob_bytes};
-      site.node(node).append_blob(ShardId{node}, id, {.urgency = urgency});
+      site.node(node).append_blob(ShardId{node}, id, {.urgency = urgency, .due = due});
     }
+  }
+  Instant now(std::size_t node) { return site.machine(node).loop().now(); }
+  /// Puts 2.5 MiB a second that are each due at once, and gives how far their records are behind.
+  Duration lag_of_checkpoints(std::size_t node, Duration span) {
+    const std::uint64_t before = saved(node);
+    for (Duration passed{}; passed < span; passed += 50ms) {
+      put(node, blob_bytes, Urgency::background, now(node));
+      site.run_for(50ms);
+    }
+    return span - 50ms * static_cast<std::int64_t>((saved(node) - before) / blob_bytes);
   }
   /// The bytes of the node's blobs whose records are committed.
   std::uint64_t saved(std::size_t node) { return site.node(node).commit_times.size() * blob_bytes; }
@@ -92,6 +103,38 @@ TEST_F(SlowDisk, OfOneReplicaPacesTheOwnerSoThatItStaysFitToStandIn) {
   EXPECT_LT(std::ranges::max(time_calls(1, 2s)), 1s);
   ASSERT_TRUE(saves(0, 40 * mib, 30s));
   EXPECT_LT(site.world.fabric.bytes_sent() - sent_before, 3 * 40 * mib);
+}
+
+TEST_F(SlowDisk, OfOneReplicaHoldsUpNoCheckpointThatIsDueAndCatchesUpLater) {
+  site.machine(3).set_disk_speed(1 * mib);
+
+  EXPECT_LT(lag_of_checkpoints(0, 8s), 700ms);
+
+  site.machine(3).set_disk_speed(100 * mib);
+  EXPECT_TRUE(site.run_until([&] { return status(3).head_index() == status(0).head_index(); }));
+}
+
+TEST_F(SlowDisk, TakesItsOwnNodesCheckpointsFirstOnceTheyAreOverdue) {
+  site.machine(3).set_disk_speed(4 * mib);
+  for (std::size_t node = 0; node < 3; ++node) put(node, 12 * mib, Urgency::bulk);
+
+  EXPECT_LT(lag_of_checkpoints(3, 8s), 1500ms);
+}
+
+TEST_F(SlowDisk, OfASecondReplicaIsWaitedForWhileTheFirstIsBehind) {
+  site.machine(3).set_disk_speed(1 * mib);
+  lag_of_checkpoints(0, 2s);
+  site.machine(3).set_disk_speed(100 * mib);
+  site.machine(2).set_job_latency({1s, 1s});
+  const BlobId id{++blobs_made, blob_bytes};
+  bool is_done = false;
+
+  const Hold hold = site.node(0).store().put_blob(
+      shard, id, std::make_shared<const std::string>(content_of(id)),
+      {.urgency = Urgency::background, .due = now(0)}, [&] { is_done = true; });
+
+  ASSERT_TRUE(site.run_until([&] { return is_done; }));
+  EXPECT_TRUE(site.node(2).store().read_blob(id));
 }
 
 TEST_F(SlowDisk, ThatHasAllButStoppedIsLeftBehindAndCatchesUpLater) {
@@ -186,10 +229,9 @@ TEST(SlowDisks, AreSharedEquallyByOwnersThatBeginAtDifferentTimes) {
 }
 
 TEST_F(SlowDisk, IsSharedInFavourOfTheOwnerWhoseCheckpointsAreLater) {
-  site.machine(3).set_disk_speed(8 * mib);
-  site.node(1).store().set_checkpoint_delay(15s);
-  put(0, 30 * mib);
-  put(1, 30 * mib);
+  slow_all_disks(8 * mib);
+  put(0, 30 * mib, Urgency::background, now(0));
+  put(1, 30 * mib, Urgency::background, now(1) - 15s);
 
   site.run_for(5s);
 

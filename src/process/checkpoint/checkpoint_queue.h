@@ -39,6 +39,7 @@ class CheckpointQueue {
     [[nodiscard]] bool has_come() const { return !request_.on_turn; }
     [[nodiscard]] bool is_bulk() const { return is_bulk_; }
     [[nodiscard]] bool is_large() const;
+    [[nodiscard]] Instant deadline() const { return request_.deadline; }
     /// These three are for after it has come.
     void on_copied(std::size_t bytes);
     void on_progress();

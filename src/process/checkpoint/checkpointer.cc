@@ -157,8 +157,7 @@ void Checkpointer::arm() {
 }
 
 bool Checkpointer::is_due() const {
-  return !is_writing() &&
-         ((is_requested_ && !rest_) || (turn_ && turn_->has_come()) || recorder_.needs_cut());
+  return has_turn() || (!is_writing() && ((is_requested_ && !rest_) || recorder_.needs_cut()));
 }
 
 // The loop runs on during each OffLoop, and may abandon the life meanwhile.
@@ -288,8 +287,9 @@ void Checkpointer::add_lost_chunks(CheckpointWriter::Draft& draft) const {
       if (!facilities_.store.lacks(chunks[number])) continue;
       const auto pin = facilities_.pins.find(stored_id<FileId>(file.id()));
       if (!pin || !pin->sealed) break;
-      draft.lost_chunks.emplace_back(
-          [pin, number, id = chunks[number]] { return PackedBlob{id, read_chunk(*pin, number)}; });
+      draft.lost_chunks.emplace_back([pin, number, id = chunks[number]] {
+        return PackedBlob{id, read_chunk(*pin, number)};
+      });
     }
   }
 }
@@ -326,6 +326,7 @@ void Checkpointer::write(CheckpointWriter::Draft draft) {
   for (const auto& [id, blob] : draft.snapshot.added) bytes += blob.size();
   if (turn_) turn_->on_copied(bytes);
   draft.urgency = choose_urgency(draft.standing);
+  if (turn_) draft.due = turn_->deadline();
   const bool was_requested = is_requested_;
   is_requested_ = false;
   wanted_.reset();

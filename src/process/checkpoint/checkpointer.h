@@ -69,6 +69,8 @@ class Checkpointer {
     return timer_ || wanted_ || is_requested_ || is_writing();
   }
   [[nodiscard]] bool is_due() const;
+  /// It is due by the queue, where others wait for it.
+  [[nodiscard]] bool has_turn() const { return !is_writing() && turn_ && turn_->has_come(); }
   [[nodiscard]] bool is_writing() const { return writer_ || is_copying_; }
   /// The program must not execute, since its pages are being copied off the loop.
   [[nodiscard]] bool holds_program() const { return is_copying_ && held_since_; }

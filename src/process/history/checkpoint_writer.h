@@ -28,6 +28,8 @@ class CheckpointWriter {
     /// The snapshot's new ones, once they are packed.
     std::vector<PackedBlob> shortcuts;
     store::Urgency urgency = store::Urgency::urgent;
+    /// As in store::PutHints.
+    std::optional<Instant> due;
   };
 
   /// `on_appended` may destroy this object. `on_progress` follows each step before that.

@@ -79,6 +79,8 @@ class BlobStore {
 
   /// A quorum waits for these retained blobs to be here. They go first, even while others rest.
   void await(std::span<const BlobId> ids);
+  /// The same for one that only a checkpoint waits for, which may not draw on the disk's reserve.
+  void hurry(BlobId id);
   /// Calls `done` once the blobs that are released by now have left no trace.
   void erase(Task done);
   /// They linger no longer.

@@ -9,8 +9,11 @@
 namespace perdure::store {
 namespace {
 
-constexpr Duration weight_doubles_in = 6s;
-constexpr double doublings_max = 3;
+/// A put that is on time has waited about so long for company.
+constexpr Duration lateness_ignored = 250ms;
+/// The window's extra bytes are added so many more times once puts are a second late. That goes
+/// with the root of the lateness.
+constexpr double haste = 3;
 /// A checkpoint may have this much bulk under way for each second that its next put has waited.
 constexpr std::size_t bytes_per_waited_second = 1 << 20;
 
@@ -23,10 +26,12 @@ PutQueue::PutQueue(const io::Loop& loop, Urgency urgency, std::function<void()> 
       wake_(std::move(wake)),
       window_(loop, {.span = 750ms, .extra_bytes = 1 << 20, .bytes_max = pushed_bytes_max}) {}
 
-Hold PutQueue::add(ShardId shard, ProcessId process, std::size_t bytes, Start start, Task done) {
+Hold PutQueue::add(ShardId shard, const PutHints& hints, std::size_t bytes, Start start,
+                   Task done) {
   group_bytes_ += bytes;
   const Place place{progress_ + group_bytes_, ++added_};
-  waiting_[place] = {shard, process, bytes, std::move(start), std::move(done), loop_.now()};
+  waiting_[place] = {shard,           hints.process, hints.due, bytes, std::move(start),
+                     std::move(done), loop_.now()};
   wake_();
   return Hold(lifetime_.guard([this, place] {
     // Destroyed outside the maps, since a callback may own other Holds.
@@ -35,9 +40,13 @@ Hold PutQueue::add(ShardId shard, ProcessId process, std::size_t bytes, Start st
   }));
 }
 
-void PutQueue::set_delay(Duration delay) {
-  window_.set_weight(
-      std::exp2(std::clamp(1.0 * delay / weight_doubles_in - 1, 0.0, doublings_max)));
+Duration PutQueue::lateness() const {
+  const Instant now = loop_.now();
+  Instant earliest = now;
+  for (const auto& [place, put] : waiting_) {
+    if (put.due && !window_.is_stuck(put.shard)) earliest = std::min(earliest, *put.due);
+  }
+  return std::max(now - earliest - lateness_ignored, Duration{});
 }
 
 void PutQueue::abandon(ShardId shard) {
@@ -110,6 +119,7 @@ void PutQueue::begin(Place place, Waiting put) {
 
 void PutQueue::tick() {
   window_.review();
+  if (gathers_) window_.set_weight(1 + haste * std::sqrt(1.0 * lateness() / 1s));
   is_due_ = !waiting_.empty();
 }
 

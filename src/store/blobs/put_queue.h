@@ -13,6 +13,10 @@ namespace perdure::store {
 /// Bounds the bytes of the puts that are under way, so that a big checkpoint neither overruns the
 /// replicas' disks nor holds up small ones. The puts of one turn of the loop are a *group*, and the
 /// groups that wait take equal shares of what is let through.
+///
+/// The later this node's small checkpoints are, the more it has under way. So a slow host or a long
+/// round trip delays each of them without making them queue, and a disk that several owners wait
+/// for serves the latest most.
 class PutQueue {
  public:
   /// Begins a put, which ends by calling or dropping `done`.
@@ -25,10 +29,7 @@ class PutQueue {
   void stop() { lifetime_.renew(); }
 
   /// The Hold keeps the one that `start` gives.
-  Hold add(ShardId shard, ProcessId process, std::size_t bytes, Start start, Task done);
-  /// The later this node's checkpoints are, the more it has under way, and so the greater its share
-  /// of a disk that other owners are waiting for too.
-  void set_delay(Duration delay);
+  Hold add(ShardId shard, const PutHints& hints, std::size_t bytes, Start start, Task done);
   /// Drops the shard's puts that have not begun.
   void abandon(ShardId shard);
 
@@ -45,6 +46,7 @@ class PutQueue {
   struct Waiting {
     ShardId shard;
     ProcessId process;
+    std::optional<Instant> due;
     std::size_t bytes = 0;
     Start start;
     Task done;
@@ -53,6 +55,8 @@ class PutQueue {
 
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] bool may_begin(const Waiting& put) const;
+  /// Of the most overdue put that waits.
+  [[nodiscard]] Duration lateness() const;
   void begin(Place place, Waiting put);
 
   const io::Loop& loop_;

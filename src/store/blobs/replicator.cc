@@ -12,6 +12,14 @@ constexpr Ticks offer_after_ticks = ticks(1s);
 /// An offer has the peer fetch the blob, which is a waste while its push is only slow.
 constexpr Ticks push_lost_ticks = ticks(6s);
 
+/// A put that is due waits this long for the last peer. That covers its wait for a batch.
+constexpr Ticks due_grace_ticks = ticks(300ms);
+/// A put that only this node's disk has held up for so long is written even while others rest.
+constexpr Duration overdue_after = 750ms;
+/// For so long after a peer was left behind, even puts that are not yet due leave it again, and
+/// none leaves another early.
+constexpr Ticks behind_ticks = ticks(3s);
+
 /// How long a put that has its quorum waits for the other peers.
 constexpr Ticks grace_ticks(Urgency urgency) {
   if (urgency == Urgency::urgent) return ticks(200ms);
@@ -20,9 +28,9 @@ constexpr Ticks grace_ticks(Urgency urgency) {
 
 }  // namespace
 
-Replicator::Replicator(Mesh& mesh, BlobStore& blob_store, Pusher& pusher,
+Replicator::Replicator(const io::Loop& loop, Mesh& mesh, BlobStore& blob_store, Pusher& pusher,
                        std::function<void()> wake)
-    : mesh_(mesh), blob_store_(blob_store), pusher_(pusher), wake_(std::move(wake)) {}
+    : loop_(loop), mesh_(mesh), blob_store_(blob_store), pusher_(pusher), wake_(std::move(wake)) {}
 
 Hold Replicator::put(ShardId shard, std::vector<NodeId> peers, std::size_t peers_needed,
                      const Blob& blob, const PutHints& hints, Task done) {
@@ -38,8 +46,8 @@ Hold Replicator::put(ShardId shard, std::vector<NodeId> peers, std::size_t peers
   }
   pushed_.emplace_back(now_, id);
   const std::uint64_t number = ++puts_made_;
-  spread.puts[number] = {shard,         std::move(peers), peers_needed,
-                         hints.urgency, blob.bytes,       std::move(done)};
+  spread.puts[number] = {shard,     std::move(peers), peers_needed,   hints.urgency,
+                         hints.due, blob.bytes,       std::move(done)};
   changed_.push_back(id);
   wake_();
   return Hold(lifetime_.guard([this, id, number] { release(id, number); }));
@@ -162,17 +170,60 @@ void Replicator::on_session(NodeId peer) {
   }
 }
 
+std::vector<NodeId> Replicator::peers_lacking(BlobId id, const Put& put) const {
+  std::vector<NodeId> peers = put.peers;
+  std::erase_if(peers, [&](NodeId peer) { return spreads_.at(id).targets.at(peer).stored; });
+  return peers;
+}
+
+bool Replicator::has_quorum(const Put& put, std::span<const NodeId> lacking) {
+  return put.peers.size() - lacking.size() >= put.peers_needed;
+}
+
+// Other nodes can do without a slow disk, and its own cannot. So that disk's time is first for
+// those.
+void Replicator::hurry_if_overdue(BlobId id) {
+  for (const auto& [number, put] : spreads_.at(id).puts) {
+    if (put.urgency != Urgency::background || !put.due || put.peers.empty()) continue;
+    if (loop_.now() > *put.due + overdue_after && has_quorum(put, peers_lacking(id, put))) {
+      blob_store_.hurry(id);
+    }
+  }
+}
+
+// If two peers each lacked a different blob, the log would have no quorum until one had caught up.
+bool Replicator::may_leave_behind(const Put& put, std::span<const NodeId> awaited) const {
+  const auto is_another_behind = [&](NodeId peer) { return peer != awaited[0] && is_behind(peer); };
+  return awaited.size() == 1 && std::ranges::none_of(put.peers, is_another_behind);
+}
+
+bool Replicator::is_behind(NodeId peer) const {
+  const auto left = left_at_.find(peer);
+  return left != left_at_.end() && now_ - left->second < behind_ticks;
+}
+
 bool Replicator::is_due(BlobId id, Put& put) {
-  std::vector<NodeId> awaited = put.peers;
-  std::erase_if(awaited, [&](NodeId peer) { return spreads_.at(id).targets.at(peer).stored; });
-  if (put.peers.size() - awaited.size() < put.peers_needed) return false;
-  std::erase_if(awaited, [&](NodeId peer) {
-    return !mesh_.connected(peer) || laggards_.contains({peer, put.urgency});
-  });
-  if (awaited.empty()) return true;
-  if (!put.deadline) put.deadline = deadlines_.emplace(now_ + grace_ticks(put.urgency), id)->first;
-  if (now_ < *put.deadline) return false;
-  for (const NodeId peer : awaited) laggards_.emplace(peer, put.urgency);
+  std::vector<NodeId> lacking = peers_lacking(id, put);
+  if (!has_quorum(put, lacking)) return false;
+  std::erase_if(lacking, [&](NodeId peer) { return !mesh_.connected(peer); });
+  std::vector<NodeId> awaited = lacking;
+  std::erase_if(awaited, [&](NodeId peer) { return laggards_.contains({peer, put.urgency}); });
+  if (!awaited.empty()) {
+    const Ticks since = put.quorum_at.emplace(put.quorum_at.value_or(now_));
+    Ticks deadline = since + grace_ticks(put.urgency);
+    if (put.due && may_leave_behind(put, awaited)) {
+      const Duration slack = is_behind(awaited[0]) ? Duration{} : *put.due - loop_.now();
+      const Ticks due = now_ + ticks(std::max(slack, Duration{}));
+      deadline = std::min(deadline, std::max(due, since + due_grace_ticks));
+    }
+    if (now_ < deadline) {
+      if (std::exchange(put.deadline, deadline) != deadline) deadlines_.emplace(deadline, id);
+      return false;
+    }
+    for (const NodeId peer : awaited) laggards_.emplace(peer, put.urgency);
+  }
+  if (put.urgency == Urgency::urgent) return true;
+  for (const NodeId peer : lacking) left_at_[peer] = now_;
   return true;
 }
 
@@ -227,6 +278,7 @@ void Replicator::tick() {
   offer_old_pushes();
   if (!blob_store_.has_room(Need::urgent)) return;
   for (const BlobId id : unwritten_) {
+    if (blob_store_.is_writing(id)) hurry_if_overdue(id);
     for (const auto& [number, put] : spreads_.at(id).puts) {
       if (put.bytes) blob_store_.store({id, put.bytes}, Need::urgent);
     }

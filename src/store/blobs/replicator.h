@@ -18,11 +18,13 @@ namespace perdure::store {
 class Replicator {
  public:
   /// `wake` asks for a `step` soon.
-  Replicator(Mesh& mesh, BlobStore& blob_store, Pusher& pusher, std::function<void()> wake);
+  Replicator(const io::Loop& loop, Mesh& mesh, BlobStore& blob_store, Pusher& pusher,
+             std::function<void()> wake);
 
   /// Calls `done` once the blob is stored here and on `peers_needed` of `peers`. It waits for the
   /// rest too, since a record that reached one of them before its blob would hold up that log:
-  /// briefly if it is urgent, and otherwise unless one has all but stopped.
+  /// briefly if it is urgent, and otherwise unless one has all but stopped. Once the put is due, it
+  /// also leaves one peer behind, and always the same one while that stays slow.
   Hold put(ShardId shard, std::vector<NodeId> peers, std::size_t peers_needed, const Blob& blob,
            const PutHints& hints, Task done);
   /// Gives the shard's puts other peers.
@@ -50,11 +52,14 @@ class Replicator {
     std::vector<NodeId> peers;
     std::size_t peers_needed = 0;
     Urgency urgency = Urgency::urgent;
+    std::optional<Instant> due;
     /// These two are kept until the put is complete.
     Bytes bytes;
     Task done;
-    /// Set once a quorum has the blob.
-    std::optional<Ticks> deadline;
+    /// When a quorum had the blob.
+    std::optional<Ticks> quorum_at;
+    /// The last tick for which it was put in `deadlines_`.
+    Ticks deadline = 0;
   };
 
   /// A peer that should have the blob.
@@ -77,9 +82,16 @@ class Replicator {
   void offer_old_pushes();
   void withdraw(BlobId id, const std::vector<NodeId>& peers);
   void release(BlobId id, std::uint64_t number);
+  [[nodiscard]] std::vector<NodeId> peers_lacking(BlobId id, const Put& put) const;
+  [[nodiscard]] static bool has_quorum(const Put& put, std::span<const NodeId> lacking);
+  /// Of a blob that is being written here.
+  void hurry_if_overdue(BlobId id);
+  [[nodiscard]] bool may_leave_behind(const Put& put, std::span<const NodeId> awaited) const;
+  [[nodiscard]] bool is_behind(NodeId peer) const;
   bool is_due(BlobId id, Put& put);
   Task take_due_callback(BlobId id);
 
+  const io::Loop& loop_;
   Mesh& mesh_;
   BlobStore& blob_store_;
   Pusher& pusher_;
@@ -94,6 +106,8 @@ class Replicator {
   /// A peer that has missed a deadline is not waited for by such puts, until it is in time for one.
   /// In the background, it is enough that it has stored all that was pushed to it.
   std::set<std::pair<NodeId, Urgency>> laggards_;
+  /// When a put that was not urgent last ended without each peer. Its logs may still lack blobs.
+  std::map<NodeId, Ticks> left_at_;
   std::set<BlobId> unwritten_;
   std::vector<BlobId> changed_;
   Lifetime lifetime_;

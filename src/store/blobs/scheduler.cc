@@ -41,12 +41,8 @@ std::uint64_t Scheduler::take_turn(std::uint64_t bytes, std::uint64_t room_bytes
 
 Hold Scheduler::add_put(ShardId shard, const PutHints& hints, std::size_t bytes,
                         PutQueue::Start start, Task done) {
-  return puts_[std::to_underlying(hints.urgency)].add(shard, hints.process, bytes, std::move(start),
+  return puts_[std::to_underlying(hints.urgency)].add(shard, hints, bytes, std::move(start),
                                                       std::move(done));
-}
-
-void Scheduler::set_checkpoint_delay(Duration delay) {
-  puts_[std::to_underlying(Urgency::background)].set_delay(delay);
 }
 
 void Scheduler::abandon(ShardId shard) {

@@ -34,7 +34,6 @@ class Scheduler {
   /// As PutQueue::add.
   Hold add_put(ShardId shard, const PutHints& hints, std::size_t bytes, PutQueue::Start start,
                Task done);
-  void set_checkpoint_delay(Duration delay);
   /// Drops the shard's puts that have not begun.
   void abandon(ShardId shard);
   /// Every chunk of a blob that leaves this node, pushed or fetched, waits there.

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -44,6 +45,9 @@ struct PutHints {
   bool may_exist = false;
   /// Whose checkpoint it is part of. Those in bulk take equal shares of a slow disk.
   ProcessId process = {};
+  /// When that checkpoint should have been taken at the latest. From then on the put waits only
+  /// briefly for the last replica, and the later it is, the more this node has under way.
+  std::optional<Instant> due = {};
   /// If there are any, Options::build_blob makes it of these parts of the shard's earlier blobs.
   /// Only that function knows what their offsets mean.
   std::vector<BlobPart> origins = {};
