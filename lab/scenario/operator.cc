@@ -149,7 +149,7 @@ Result<> Operator::bring_up(const Parts& parts) {
 }
 
 Result<> Operator::recover_servers(const Parts& parts) {
-  TRY(start(those_of(parts, std::not_fn(is_node))));
+  TRY(start(those_of(those_of(parts, std::not_fn(is_node)), std::not_fn(is_coordinator))));
   Launch vigils;
   for (const int machine : machines_of(layout_, those_of(parts, is_server))) {
     Command vigil{{"sh", "-c", recovery_script, "sh"}};

@@ -30,8 +30,9 @@ class Operator {
   Result<> switch_on(const Victims& machines);
   /// Starts the parts, and waits until they listen.
   Result<> start(const Parts& parts);
-  /// Starts all but the nodes of these machines' parts, and waits until the pinned servers have
-  /// opened their data. Without nodes they cannot register.
+  /// Starts these parts but for nodes and coordinators, and waits until the pinned servers have
+  /// opened their data. Without nodes they cannot register. A coordinator would move servers while
+  /// their data is read, so that two hosts saved one, or none did.
   Result<> recover_servers(const Parts& parts);
   /// Starts the parts, and waits until they serve.
   Result<> bring_up(const Parts& parts);
