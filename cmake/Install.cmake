@@ -8,7 +8,8 @@ set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME main)
 install(TARGETS perdure perdure-planner)
 install(FILES examples/planner/towns.vrp examples/python/courier.py packaging/site.toml
         DESTINATION ${CMAKE_INSTALL_DATADIR}/perdure/examples)
-install(DIRECTORY examples/prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/perdure/examples)
+install(DIRECTORY examples/go examples/java examples/node examples/prometheus
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/perdure/examples)
 install(FILES packaging/seccomp.json DESTINATION ${CMAKE_INSTALL_DATADIR}/perdure)
 install(FILES README.md CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/perdure)
 install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/perdure)
@@ -54,6 +55,7 @@ install(SCRIPT cmake/InstallPython.cmake)
 
 set_target_properties(perdure_client PROPERTIES EXPORT_NAME client)
 install(TARGETS perdure_client EXPORT Perdure INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(TARGETS perdure_shared)
 install(EXPORT Perdure NAMESPACE perdure:: FILE PerdureTargets.cmake DESTINATION ${config_folder})
 write_basic_package_version_file(PerdureConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/PerdureConfig.cmake ${PROJECT_BINARY_DIR}/PerdureConfigVersion.cmake
@@ -61,11 +63,12 @@ install(FILES cmake/PerdureConfig.cmake ${PROJECT_BINARY_DIR}/PerdureConfigVersi
 
 # Its paths are relative to itself, so that --prefix may differ from the configured prefix.
 file(RELATIVE_PATH to_headers ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig ${CMAKE_INSTALL_FULL_INCLUDEDIR})
-file(GENERATE OUTPUT perdure.pc CONTENT "Name: Perdure
+file(GENERATE OUTPUT perdure.pc CONTENT "libdir=\${pcfiledir}/..
+Name: Perdure
 Description: Queues, ledgers, leases and journals for durable programs
 Version: ${PROJECT_VERSION}
 Cflags: -I\${pcfiledir}/${to_headers}
-Libs: -L\${pcfiledir}/.. -lperdure
+Libs: -L\${libdir} -l:libperdure.a
 ")
 install(FILES ${PROJECT_BINARY_DIR}/perdure.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 

@@ -1,4 +1,4 @@
-# build/python/perdure is the whole Python package: the sources and a shared build of the C library.
+# build/python/perdure is the whole Python package: the sources and a copy of the shared C library.
 set(package ${PROJECT_BINARY_DIR}/python/perdure)
 file(GLOB sources CONFIGURE_DEPENDS perdure/*.py perdure/py.typed)
 foreach(source IN LISTS sources)
@@ -6,9 +6,6 @@ foreach(source IN LISTS sources)
   configure_file(${source} ${package}/${name} COPYONLY)
 endforeach()
 
-add_library(perdure_python MODULE ${PROJECT_SOURCE_DIR}/src/client/client.c)
-set_target_properties(perdure_python PROPERTIES OUTPUT_NAME perdure
-                      LIBRARY_OUTPUT_DIRECTORY ${package})
-target_include_directories(perdure_python PRIVATE ${PROJECT_SOURCE_DIR}/include)
-target_compile_options(perdure_python PRIVATE -fno-sanitize=all)
-target_link_options(perdure_python PRIVATE -fno-sanitize=all)
+add_custom_command(OUTPUT ${package}/libperdure.so DEPENDS perdure_shared
+                   COMMAND ${CMAKE_COMMAND} -E copy $<TARGET_FILE:perdure_shared> ${package})
+add_custom_target(perdure_python ALL DEPENDS ${package}/libperdure.so)
