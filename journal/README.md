@@ -98,6 +98,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [A ledger in PostgreSQL, and queues in Redis](external-databases.md)
 - [Jobs whose taker fails](failed-jobs.md)
 - [Sending work in: keys on the queue server, and a stateless gateway](gateway.md)
+- [Java, Go and Node.js](languages.md)
 - [Order after a take that gave up](order-after-a-given-up-take.md)
 - [A very fresh copy of a server's disk](fresh-copies.md)
 - [What a server writes for each commit](kit-commit-cost.md)
