@@ -11,14 +11,20 @@
  *   AWAY     1 if some member is away, with its disk
  *   OLD      1 if a lost disk may come back as it was at first, and not empty
  *   VERDICTS false ones, that a copy is damaged
+ *   PUT_OFF  1 if a whole copy may put records off, in its spool. The default is 0
  */
+
+#ifndef PUT_OFF
+#define PUT_OFF 0
+#endif
 
 #include "checking.pml"
 
 mtype = {
   nothing,
   files_before_index, /* a flush syncs the files before it commits the rows with their index */
-  report_flushed,     /* a member reports only what it has flushed */
+  report_flushed,     /* a member reports only what it has flushed, or has put off in its spool */
+  spool_until_flush,  /* records that were put off stay in the spool until they are flushed */
   trim_on_quorum,     /* a trim waits until a quorum has the records, in copies or spools */
   two_copies,         /* ... of which two are copies */
   spool_stands_in,    /* ... and a spool counts only for a lost disk, or while a member is away */
@@ -116,9 +122,30 @@ inline apply() {
   fi
 }
 
+/* ---- Putting records off */
+
+#define has_put_off (PUT_OFF && me.phase == WHOLE && me.spool_from <= me.index && me.index < me.spool_to)
+#define synced_through (has_put_off -> me.spool_to : me.index)
+#define may_put_off \
+  (PUT_OFF && me.phase == WHOLE && me.applied == me.index && synced_through >= trimmed && \
+   synced_through < committed)
+
+inline put_off() {
+  if
+  :: !has_put_off -> me.spool_from = me.index; me.spool_to = me.index
+  :: else
+  fi;
+  me.spool_to++;
+  printf("%d puts off record %d\n", _pid, me.spool_to)
+}
+
+#define may_drop_spool \
+  (PUT_OFF && me.phase == WHOLE && me.spool_to > 0 && \
+   (keeps(spool_until_flush) -> me.index : me.applied) >= me.spool_to)
+
 /* ---- Trims */
 
-#define to_report (keeps(report_flushed) -> me.index : me.applied)
+#define to_report (keeps(report_flushed) -> synced_through : me.applied)
 #define may_report (me.phase == WHOLE && me.copy_report < to_report)
 
 inline trim_if_safe() {
@@ -140,9 +167,11 @@ inline trim_if_safe() {
 
 inline begin_seeding() {
   me.was_whole = me.phase == WHOLE && !me.lost && !keeps(mark_seeding);
+  if
+  :: has_put_off && !me.lost && me.spool_to >= trimmed
+  :: else -> me.spool_from = trimmed; me.spool_to = trimmed
+  fi;
   me.phase = SPOOLING;
-  me.spool_from = trimmed;
-  me.spool_to = trimmed;
   me.source = 0;
   me.target = 0
 }
@@ -286,6 +315,8 @@ end:
   step(_pid == 0 && trimmed < committed, trim_if_safe())
   step(may_apply, apply())
   step(has_copy && me.index < me.applied, flush())
+  step(may_put_off, put_off())
+  step(may_drop_spool, me.spool_from = 0; me.spool_to = 0)
   step(may_report, me.copy_report = to_report)
   step(must_begin, hang_up(); begin_seeding())
   step(may_spool, spool())

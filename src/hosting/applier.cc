@@ -9,7 +9,7 @@ namespace perdure::hosting {
 
 Result<Applier::Outcome> Applier::run(const Errand& errand) {
   if (const Result<> done = carry_out(errand); !done) {
-    if (done.error().code != ENOSPC) close();
+    if (done.error().code != ENOSPC) copy_.reset();
     return std::unexpected(done.error());
   }
   Outcome outcome{.state = copy_->state(),
@@ -18,11 +18,16 @@ Result<Applier::Outcome> Applier::run(const Errand& errand) {
   outcome.is_closed = errand.closes && outcome.state.phase == Copy::Phase::whole;
   if (outcome.is_closed) {
     copy_->skip_checkpoint_at_close();
-    close();
+    copy_.reset();
   } else {
     outcome.job = copy_->take_job();
   }
   return outcome;
+}
+
+void Applier::close() {
+  if (copy_ && copy_->state().has_put_off_records()) std::ignore = copy_->flush();
+  copy_.reset();
 }
 
 Result<> Applier::carry_out(const Errand& errand) {
@@ -31,6 +36,7 @@ Result<> Applier::carry_out(const Errand& errand) {
   if (!copy_) copy_ = TRY(Copy::open(folder_, volume_));
   if (!errand.condemnation.empty()) TRY(copy_->condemn(errand.condemnation));
   TRY(copy_->require(errand.trimmed));
+  if (TRY(put_off(errand))) return {};
   for (const LoggedVolume::Record& record : errand.records) {
     // Its own last one shows whether it has the log's history.
     if (record.stamp.index >= copy_->state().applied.index) TRY(apply(record));
@@ -56,6 +62,21 @@ Result<> Applier::check_folder() const {
   const bool should_exist = copy_ && copy_->state().phase != Copy::Phase::needs_fetch;
   if (!should_exist || ::access(database.c_str(), F_OK) == 0) return {};
   return fail_errno("{} has been removed", database.string());
+}
+
+Result<bool> Applier::put_off(const Errand& errand) {
+  const Copy::State& state = copy_->state();
+  if (errand.spool_bytes_max == 0 || !(errand.may_begin_spool || state.has_put_off_records())) {
+    return false;
+  }
+  std::vector<std::string_view> records;
+  for (const LoggedVolume::Record& logged : errand.records) {
+    if (logged.stamp.index < state.applied.index) continue;
+    const auto record = volumes::ServerRecordView::of(logged.entry.payload()).value();
+    if (record.blob) return false;
+    records.push_back(record.bytes);
+  }
+  return copy_->put_off(records, errand.spool_bytes_max);
 }
 
 Result<> Applier::apply(const LoggedVolume::Record& logged) {

@@ -23,6 +23,10 @@ class Applier {
     std::string condemnation;
     Stamp trimmed;
     std::vector<LoggedVolume::Record> records;
+    /// The errand ends here if the copy's spool can take the records within this size. Unless it
+    /// `may_begin_spool`, the copy must have one already.
+    std::size_t spool_bytes_max = 0;
+    bool may_begin_spool = false;
     Remedy remedy = Remedy::none;
     std::optional<std::uint64_t> mark;
     bool flushes = false;
@@ -43,12 +47,14 @@ class Applier {
 
   /// After a failure the copy may need any of the log's records again.
   Result<Outcome> run(const Errand& errand);
-  void close() { copy_.reset(); }
+  /// It first tries to apply the records that were put off.
+  void close();
 
  private:
   Result<> carry_out(const Errand& errand);
   void read_ahead(const Errand& errand) const;
   [[nodiscard]] Result<> check_folder() const;
+  Result<bool> put_off(const Errand& errand);
   Result<> apply(const LoggedVolume::Record& logged);
 
   store::Store& store_;

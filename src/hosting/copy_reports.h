@@ -1,10 +1,17 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
+#include <optional>
 
 #include "hosting/committed_log.h"
 
 namespace perdure::hosting {
+
+/// The last record that the member's disk has, in the copy or in its spool.
+[[nodiscard]] inline std::uint64_t synced(const volumes::CopyState& copy) {
+  return std::max(copy.flushed(), copy.spooled());
+}
 
 /// What the members of a shard that are in touch have last said of their copies.
 class CopyReports {
@@ -15,6 +22,9 @@ class CopyReports {
   [[nodiscard]] bool lacks_inodes(NodeId node) const {
     return is_in_touch(node) && members_.at(node).lacks_inodes;
   }
+  /// As in MemberNote.
+  [[nodiscard]] bool is_heir(NodeId node) const;
+  [[nodiscard]] bool has_put_off_records(NodeId node) const;
   /// Its phase is UNKNOWN if the node has said nothing of it.
   [[nodiscard]] const volumes::CopyState& of(NodeId node, VolumeId volume) const;
   /// Whether that node's copy is whole, and meets the log.
@@ -31,6 +41,7 @@ class CopyReports {
   struct Member {
     store::Bytes note;
     bool lacks_inodes = false;
+    std::optional<NodeId> heir;
     std::map<VolumeId, volumes::CopyState> copies;
   };
 

@@ -25,6 +25,10 @@ struct Limits {
   std::size_t untrimmed_bytes_max = 64 << 20;
   /// But not those of a volume that has less of it.
   std::size_t fair_share_bytes = 1 << 20;
+  /// A standby of a busy volume keeps so much in its spool, and then applies it all. A failover to
+  /// it takes about 20 ms longer for each MiB, so the planned successor keeps less.
+  std::size_t spool_bytes = 8 << 20;
+  std::size_t successors_spool_bytes = 1 << 20;
   /// After a restart, so many shards' standbys are too few to be worth putting off.
   int prompt_shards = 4;
 };

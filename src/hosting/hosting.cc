@@ -60,9 +60,10 @@ Hosting::Hosting(io::Loop& loop, io::Network& network, io::Port& port, store::St
       serving_records_(port.serve(std::string(volumes::records_service),
                                   std::bind_front(&Hosting::accept, this))),
       serving_seeds_(kit::copies::serve_seeds(
-          loop, port, std::bind_front(find_copy, facilities_.folder), [this] {
-            // A flush looks for the mark, which an idle copy would not see.
-            for (auto& [shard, member] : members_) member->copies.flush();
+          loop, port, std::bind_front(find_copy, facilities_.folder), [this](VolumeId volume) {
+            for (auto& [shard, member] : members_) {
+              if (member->copies.log().find(volume) != nullptr) member->copies.flush();
+            }
           })) {
   store.set_follower(this);
   for (auto& [shard, member] : members_) member->copies.open_in_turn();

@@ -15,6 +15,8 @@ using volumes::Reply;
 using volumes::Request;
 
 constexpr Duration lag_max = 10s;
+/// A third of what the store gives a hand-over.
+constexpr Duration heirs_time_max = 1s;
 
 Instant inherited_leases_end(const store::FollowedShard& shard, const volumes::VolumeLog& log) {
   return log.rested() == shard.former_ballot() ? Instant{}
@@ -159,6 +161,18 @@ void Ownership::on_committed() {
 }
 
 void Ownership::part(Task done) {
+  on_parted_ = std::move(done);
+  heirs_time_.set_after(heirs_time_max);
+  awaits_heir() ? shared_.on_change() : part_now();
+}
+
+bool Ownership::awaits_heir() const {
+  const std::optional<NodeId> heir = copies_.shard().heir();
+  return heir && heirs_time_.is_set() && copies_.reports().has_put_off_records(*heir);
+}
+
+void Ownership::part_now() {
+  Task done = std::exchange(on_parted_, nullptr);
   is_handing_over_ = true;
   if (supervisors_.empty()) return facilities_.loop.post(std::move(done));
   supervise();
@@ -183,6 +197,7 @@ void Ownership::supervise() {
 }
 
 bool Ownership::tend() {
+  if (on_parted_ && !awaits_heir()) part_now();
   if (!is_handing_over_) finish_conversions();
   const bool seeks_heir =
       !is_handing_over_ && (hand_on() || hand_on_if_stalled() || hand_on_for_inodes());
@@ -258,7 +273,7 @@ bool Ownership::hand_on_if_stalled() {
   for (const auto& [volume, supervisor] : supervisors_) {
     const std::uint64_t flushed = reports.of(facilities_.self, volume).flushed();
     const std::uint64_t due = copies_.log().summarized(volume);
-    const auto is_ahead = [&](NodeId node) { return reports.of(node, volume).flushed() > flushed; };
+    const auto is_ahead = [&](NodeId node) { return synced(reports.of(node, volume)) > flushed; };
     if (!supervisor.is_to_run() || flushed >= due || std::ranges::none_of(voters, is_ahead)) {
       lags_.erase(volume);
       continue;
@@ -267,7 +282,7 @@ bool Ownership::hand_on_if_stalled() {
     if (lag.flushed < flushed) lag = {flushed, now};
     if (now - lag.since < lag_max) continue;
     for (const NodeId heir : voters) {
-      if (reports.of(heir, volume).flushed() >= due && copies_.shard().hand_over(heir)) {
+      if (synced(reports.of(heir, volume)) >= due && copies_.shard().hand_over(heir)) {
         spdlog::warn("shard {}: a copy here has not been flushed for {} s, so node-{} takes over",
                      copies_.shard().id().value(), (now - lag.since) / 1s, heir.value());
         return false;

@@ -25,7 +25,8 @@ class Ownership {
 
   void serve(const volumes::Request& request, volumes::VolumeLog::Respond respond);
   void on_committed();
-  /// Ends the servers for good, and calls `done` once an heir need not wait for their leases.
+  /// Ends the servers for good, and calls `done` once an heir need not wait for their leases. They
+  /// first go on for a moment, if the heir has spools to apply.
   void part(Task done);
   /// Returns whether it needs another call soon, even if nothing happens.
   [[nodiscard]] bool tend();
@@ -33,6 +34,8 @@ class Ownership {
  private:
   void configure(const volumes::Request& request);
   void supervise();
+  [[nodiscard]] bool awaits_heir() const;
+  void part_now();
   [[nodiscard]] volumes::Reply describe(const std::string& volume) const;
   /// Calls `then` once every server that is not to run has ended.
   void after_endings(Task then);
@@ -61,6 +64,9 @@ class Ownership {
   /// The volumes whose copy here owes a flush that another member has made.
   std::map<VolumeId, Lag> lags_;
   std::vector<Task> awaiting_endings_;
+  /// What `part` was given, until the servers are told to end.
+  Task on_parted_;
+  io::Timer heirs_time_{facilities_.loop, [this] { shared_.on_change(); }};
   bool is_handing_over_ = false;
 };
 

@@ -14,6 +14,9 @@ namespace perdure::hosting {
 
 using volumes::CopyState;
 
+/// A node has dozens of copies.
+constexpr std::size_t spool_room_factor = 32;
+
 void ShardCopies::note_crashes() { has_crashed_.set_after(10min); }
 
 const CopyReports& ShardCopies::reports() const {
@@ -67,12 +70,14 @@ void ShardCopies::tend() {
   }
   sweep();
   reports_.update(shard_.notes());
+  const std::size_t spool_bytes = spool_bytes_max();
   for (const auto& [volume, logged] : log_.volumes()) {
     Standby* standby = standby_of(volume);
     if (!logged.arrears.empty()) {
-      log_.forget_arrears(volume, standby == nullptr ? UINT64_MAX : standby->state().flushed());
+      log_.forget_arrears(volume, standby == nullptr ? UINT64_MAX : synced(standby->state()));
     }
     if (standby == nullptr) continue;
+    standby->allow_spool(spool_bytes);
     compare(volume, *standby);
     if (!must_yield()) standby->advance();
   }
@@ -113,6 +118,22 @@ bool ShardCopies::are_awaited() const {
   });
 }
 
+std::size_t ShardCopies::spool_bytes_max() const {
+  const Limits& limits = facilities_.limits;
+  const auto& members = shard_.config().members();
+  const auto place = std::ranges::find(members, facilities_.self.value()) - members.begin();
+  // A shard goes back to its first member as soon as it can.
+  if (place == 0 || shard_.owner() == facilities_.self || reports_.is_heir(facilities_.self)) {
+    return 0;
+  }
+  // The records must be sure to fit later.
+  const store::Room room = facilities_.store.room(shard_.id());
+  if (lacks_inodes_ || room.is_tight || room.log_bytes < spool_room_factor * limits.spool_bytes) {
+    return 0;
+  }
+  return place == 1 ? limits.successors_spool_bytes : limits.spool_bytes;
+}
+
 bool ShardCopies::must_yield() {
   if (opens_in_turn_ && are_awaited()) stop_yielding();
   if (opens_in_turn_ && !turn_) {
@@ -141,6 +162,7 @@ void ShardCopies::compare(VolumeId volume, Standby& standby) const {
 void ShardCopies::publish() {
   volumes::MemberNote note;
   note.set_lacks_inodes(lacks_inodes_);
+  if (const std::optional<NodeId> heir = shard_.heir()) note.set_heir(heir->value());
   bool stands_last = !log_.trouble().empty();
   bool is_failing = has_crashed_.is_set();
   for (const auto& [volume, standby] : standbys_) {

@@ -45,6 +45,8 @@ class ShardCopies {
   void compare(VolumeId volume, Standby& standby) const;
   /// A server, a trim or another member's seeding may soon wait for the standbys.
   [[nodiscard]] bool are_awaited() const;
+  /// As in Standby::allow_spool.
+  [[nodiscard]] std::size_t spool_bytes_max() const;
   [[nodiscard]] bool must_yield();
   void stop_yielding();
   void publish();

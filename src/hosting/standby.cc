@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/back_off.h"
 #include "kit/copies/seeding.h"
 
@@ -28,6 +30,16 @@ std::vector<LoggedVolume::Record> records_after(const LoggedVolume& logged, std:
   return found;
 }
 
+bool has_much_after(const LoggedVolume& logged, std::uint64_t index) {
+  if (logged.size_bytes < waiting_bytes_max) return false;
+  std::size_t bytes = 0;
+  for (const LoggedVolume::Record& record : std::views::reverse(logged.records)) {
+    if (record.stamp.index <= index) return false;
+    if ((bytes += record.size_bytes) >= waiting_bytes_max) break;
+  }
+  return true;
+}
+
 }  // namespace
 
 Standby::Standby(Facilities& facilities, const CommittedLog& log, VolumeId volume, Events events)
@@ -48,6 +60,7 @@ CopyState Standby::state() const {
     state.set_phase(CopyState::WHOLE);
     state.set_flushed(state_->flushed.index);
     state.set_flushed_hash(state_->flushed.hash);
+    if (state_->has_put_off_records()) state.set_spooled(state_->spooled);
     state.set_trouble(state_->trouble);
     state.set_digest_at(state_->digest.index);
     if (state_->digest.index > 0) state.set_digest(fmt::format("{:016x}", state_->digest.hash));
@@ -79,18 +92,23 @@ void Standby::on_summary(const volumes::Record& summary) {
 }
 
 bool Standby::is_behind_summary() const {
-  return is_in(Copy::Phase::whole) && state_->flushed.index < log_.summarized(volume_);
+  return is_in(Copy::Phase::whole) && state_->spooled < log_.summarized(volume_);
+}
+
+bool Standby::must_apply_spool() const {
+  return state_ && state_->has_put_off_records() &&
+         (spool_bytes_max_ == 0 || facilities_.loop.now() >= quiet_at_);
 }
 
 bool Standby::has_work(const LoggedVolume& logged) const {
   if (!state_) return true;
   // A trickle of records waits for the next flush, and shares its trip to the worker.
-  const bool may_wait = is_in(Copy::Phase::whole) && logged.size_bytes < waiting_bytes_max;
+  const bool may_wait = is_in(Copy::Phase::whole) && !has_much_after(logged, state_->applied.index);
   return (state_->applied.index < logged.last().index && !may_wait) ||
          (required_ != logged.trimmed && state_->applied.index <= logged.trimmed.index &&
           state_->applied != logged.trimmed) ||
          is_condemned() || remedy_ != Remedy::none || is_flush_due_ || is_behind_summary() ||
-         is_wanted_;
+         must_apply_spool() || is_wanted_;
 }
 
 void Standby::appeal_if_alone() {
@@ -151,18 +169,35 @@ Applier::Errand Standby::take_errand(const LoggedVolume& logged) {
   required_ = logged.trimmed;
   // It must not count as whole meanwhile.
   if (is_condemned()) state_.reset();
+  const bool must_flush = std::exchange(is_flush_due_, false) || must_apply_spool() ||
+                          (failure_ && failure_->code == ENOSPC);
+  const bool may_spool = !must_flush && !is_wanted_ && !is_failing();
+  // A copy that opens after a restart finds the records of several summaries, if it is busy.
+  const auto& summaries = log_.summaries();
+  const bool is_steady =
+      state_ ? is_behind_summary() && facilities_.loop.now() < quiet_at_
+             : summaries.size() > 1 && summaries.front().last.contains(volume_) &&
+                   summaries.front().last.at(volume_) < log_.summarized(volume_);
+  if (is_behind_summary()) expect_summary();
   return {.condemnation = std::exchange(condemnation_, {}),
           .trimmed = logged.forgotten(),
           .records = std::move(records),
+          .spool_bytes_max = may_spool ? spool_bytes_max_ : 0,
+          .may_begin_spool = is_steady,
           .remedy = std::exchange(remedy_, Remedy::none),
           .mark = std::exchange(mark_, std::nullopt),
-          .flushes = std::exchange(is_flush_due_, false) || is_behind_summary() ||
-                     (failure_ && failure_->code == ENOSPC),
+          .flushes = must_flush || is_behind_summary(),
           .closes = std::exchange(is_wanted_, false)};
+}
+
+void Standby::expect_summary() {
+  quiet_at_ = facilities_.loop.now() + 2 * facilities_.limits.summary_period;
 }
 
 void Standby::on_outcome(Applier::Outcome outcome) {
   const Copy::Phase phase = outcome.state.phase;
+  if (!state_ && outcome.state.has_put_off_records()) expect_summary();
+  outcome.state.has_put_off_records() ? quiet_.set(quiet_at_) : quiet_.cancel();
   if (!is_in(phase)) {
     awaited_mark_ = phase == Copy::Phase::replaying ? facilities_.loop.random() | 1 : 0;
     mark_.reset();
@@ -287,6 +322,7 @@ Hold Standby::lend(Stamp last) {
 
 void Standby::on_flushed(std::uint64_t index) {
   state_.value().flushed = {.index = index};
+  state_->spooled = index;
   failed_before_.reset();
 }
 

@@ -41,6 +41,9 @@ class Standby {
     is_flush_due_ = true;
     advance();
   }
+  /// At a summary, a copy that was also behind the last one may put its records off, in a spool of
+  /// up to this size. With 0, it is to apply what it has there.
+  void allow_spool(std::size_t bytes_max) { spool_bytes_max_ = bytes_max; }
   void on_summary(const volumes::Record& summary);
   /// It is to be seeded again. A server that has it must be ended first.
   void condemn(std::string why) { condemnation_ = std::move(why); }
@@ -68,11 +71,13 @@ class Standby {
 
   /// A trim may be waiting for its flush.
   [[nodiscard]] bool is_behind_summary() const;
+  [[nodiscard]] bool must_apply_spool() const;
   [[nodiscard]] bool has_work(const LoggedVolume& logged) const;
   [[nodiscard]] Applier::Errand take_errand(const LoggedVolume& logged);
   /// Runs it ahead of the other copies' errands, and of programs.
   void promote(Applier::Errand errand);
   void on_done(Result<Applier::Outcome> outcome);
+  void expect_summary();
   void on_outcome(Applier::Outcome outcome);
   void on_failure(const Error& error);
   void fetch(std::uint64_t index_min);
@@ -107,6 +112,12 @@ class Standby {
   std::optional<std::uint64_t> mark_;
   bool is_flush_due_ = false;
   bool is_wanted_ = false;
+
+  std::size_t spool_bytes_max_ = 0;
+  /// If no summary has brought it records by then, its volume has gone quiet.
+  Instant quiet_at_;
+  /// Set for that time, while it has put off records.
+  io::Timer quiet_{facilities_.loop, [this] { events_.on_change(); }};
 
   /// Or a mending.
   Hold fetch_;

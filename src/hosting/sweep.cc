@@ -50,7 +50,9 @@ bool is_of_conversion(const Path& copy, volumes::Stamp first) {
   const kit::copies::Folder folder(copy);
   const auto database = folder.open_database(kit::sqlite::Database::Mode::read_only);
   const auto progress = database ? kit::copies::Progress::read(**database) : fail(ENODATA);
-  if (progress && progress->stamp.index > first.index) return false;
+  if (folder.has_put_off_records() || (progress && progress->stamp.index > first.index)) {
+    return false;
+  }
   return folder.phase() != Copy::Phase::whole || (progress && progress->stamp == first);
 }
 

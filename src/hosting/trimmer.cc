@@ -141,7 +141,7 @@ bool Trimmer::is_safe_with(const store::DecidingSet& set, VolumeId volume,
     const bool is_whole = copy.phase() == CopyState::WHOLE;
     // One that has yet to look at its disk may well be.
     if (is_whole || (copy.phase() == CopyState::UNKNOWN && reports.is_in_touch(node))) ++whole;
-    if (copy.flushed() >= index) ++(is_whole ? flushed : spooled);
+    if (synced(copy) >= index) ++(is_whole ? flushed : spooled);
   }
   const std::size_t quorum = store::quorum_of(set.members.size());
   // A spool stands in only for a copy that is lost or away, never for one that is slow.
@@ -150,11 +150,11 @@ bool Trimmer::is_safe_with(const store::DecidingSet& set, VolumeId volume,
 
 bool Trimmer::waits_for(NodeId node, VolumeId volume, const Summary& summary) const {
   const CopyState& copy = copies_.reports().of(node, volume);
-  if (copy.flushed() >= summary.last.at(volume)) return false;
+  if (synced(copy) >= summary.last.at(volume)) return false;
   const Limits& limits = facilities_.limits;
   if (can_afford_to_wait()) return true;
   const bool keeps_up = (copy.phase() == CopyState::WHOLE || copy.phase() == CopyState::SEEDING) &&
-                        copy.flushed() >= copies_.log().find(volume)->trimmed.index;
+                        synced(copy) >= copies_.log().find(volume)->trimmed.index;
   return keeps_up && facilities_.loop.now() < summary.read_at + limits.patience;
 }
 

@@ -62,6 +62,7 @@ std::uint64_t FollowedShard::room_bytes_to_come() const {
   return most;
 }
 
+std::optional<NodeId> FollowedShard::heir() const { return replica_->heir(); }
 bool FollowedShard::needs_spares() const { return replica_->spare_watch().needs_spares(); }
 Instant FollowedShard::unopposed_since() const { return replica_->election().unopposed_since(); }
 Ballot FollowedShard::former_ballot() const { return replica_->election().former(); }

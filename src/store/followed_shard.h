@@ -25,6 +25,8 @@ class FollowedShard {
   [[nodiscard]] bool is_removed() const;
   /// This node, or the one that it follows.
   [[nodiscard]] std::optional<NodeId> owner() const;
+  /// The node to which this one is handing the shard over.
+  [[nodiscard]] std::optional<NodeId> heir() const;
   /// Enough members and spares are in touch, though they may have yet to catch up.
   [[nodiscard]] bool hears_quorum() const;
 

@@ -22,6 +22,8 @@ inline constexpr Limits limits{.summary_period = 500ms,
                                .patience = 2s,
                                .untrimmed_bytes_max = 1 << 20,
                                .fair_share_bytes = 64 << 10,
+                               .spool_bytes = 256 << 10,
+                               .successors_spool_bytes = 64 << 10,
                                .prompt_shards = 0};
 
 /// The volumes have shard 1, at first on nodes 1 to 4, with any spares on 0 and 5. The processes'

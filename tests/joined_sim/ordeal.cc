@@ -24,7 +24,11 @@ Shape shape_for(std::uint64_t seed) {
           .routines = std::vector<std::optional<call_sim::Routine>>(process_count),
           .disk_bytes = 32 << 20,
           .log_file_bytes = 64 << 10,
-          .limits = {.summary_period = 700ms, .patient_bytes = 32 << 10, .patience = 1s},
+          .limits = {.summary_period = 700ms,
+                     .patient_bytes = 32 << 10,
+                     .patience = 1s,
+                     .spool_bytes = 128 << 10,
+                     .successors_spool_bytes = 32 << 10},
           .patience = {.repair = 4s, .calm = 2s}};
 }
 

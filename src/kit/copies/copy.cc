@@ -45,8 +45,23 @@ Result<> claim(const Folder& folder, VolumeId volume) {
   return folder.set_volume(volume);
 }
 
+/// The other members wait for a digest, and the shard's room must soon show an allocation.
+Result<bool> may_wait(const Record& record) {
+  if (!record.is_first_part || !record.is_last_part) return false;
+  const auto changes = TRY(sqlite::Changes::decode(record.part));
+  bool allocates = false;
+  TRY(sqlite::for_each_edit(changes.edits, [&](const sqlite::Edit& edit) {
+    allocates |= edit.is_allocation;
+    return Result<>();
+  }));
+  return !allocates && !changes.asks_for_digest;
+}
+
 /// It has an Applier, or else a Spool and needs a fetch. It has both while it replays the spool:
 /// that can take longer than a trim waits, so it goes on spooling.
+///
+/// A whole copy keeps the records that it has put off in the same file. So they are still there if
+/// it is marked, and later goes on with its own data.
 class DiskCopy final : public Copy {
  public:
   DiskCopy(const Folder& folder, Hold lock)
@@ -57,10 +72,13 @@ class DiskCopy final : public Copy {
       state_.phase = folder_.phase();
       state_.digest = folder_.digest();
       if (state_.phase == Phase::needs_fetch) return begin_spooling();
-      ::unlink(anchored(folder_.spool()).c_str());
+      if (state_.phase != Phase::whole) remove_spool();
       applier_ = TRY(Applier::open(folder_));
       losses_ = Losses::of(folder_).summary();
-      return {};
+      if (!folder_.has_put_off_records()) return {};
+      put_off_ = TRY(Spool::open(folder_.spool()));
+      // Otherwise it was being applied, or is left over from another time.
+      return put_off_->start() == applier_->applied() ? Result<>() : catch_up();
     });
   }
 
@@ -70,6 +88,7 @@ class DiskCopy final : public Copy {
     const Record record = TRY(Record::decode(bytes));
     if (!spool_) {
       TRY(step([&]() -> Result<> {
+        TRY(catch_up());
         TRY(check_against(record.stamp.index == applier_->applied().index ? record.stamp
                                                                           : record.previous));
         return applier_ ? take(record) : Result<>();
@@ -79,8 +98,36 @@ class DiskCopy final : public Copy {
     return step([&] { return spool_->append(record, bytes); });
   }
 
+  Result<bool> put_off(std::span<const std::string_view> records, std::size_t bytes_max) override {
+    if (state_.phase != Phase::whole || applier_->applied() != applier_->flushed() ||
+        (put_off_ && put_off_->start() != applier_->applied()) || is_digest_due_ ||
+        applier_->database().has_moved() || folder_.phase() != Phase::whole) {
+      return false;
+    }
+    std::vector<std::string_view> run;
+    Stamp last = state_.applied;
+    std::uint64_t size_bytes = put_off_ ? put_off_->size_bytes() : 0;
+    for (const std::string_view bytes : records) {
+      const Record record = TRY(Record::decode(bytes));
+      if (record.stamp == last) continue;
+      size_bytes += bytes.size();
+      if (record.previous != last || size_bytes > bytes_max || !TRY(may_wait(record))) return false;
+      run.push_back(bytes);
+      last = record.stamp;
+    }
+    if (run.empty()) return put_off_.has_value();
+    TRY(step([&]() -> Result<> {
+      if (!put_off_) put_off_ = TRY(Spool::open(folder_.spool()));
+      TRY(put_off_->append(state_.applied, run, last));
+      return put_off_->sync();
+    }));
+    return true;
+  }
+
   Result<> require(Stamp trimmed) override {
     return step([&]() -> Result<> {
+      if (put_off_ && (trimmed.index < state_.applied.index || trimmed == state_.applied)) return {};
+      TRY(catch_up());
       if (!spool_) TRY(check_against(trimmed));
       if (!spool_ || spool_->last().index >= trimmed.index) return {};
       return spool_->start_after(trimmed);
@@ -98,7 +145,9 @@ class DiskCopy final : public Copy {
       if (spool_) return {};
       // A reader may have found damage.
       if (!is_appealing_ && folder_.phase() == Phase::needs_fetch) return begin_spooling();
+      TRY(catch_up());
       TRY(flush_data());
+      if (put_off_) remove_spool();
       return advance();
     });
   }
@@ -149,10 +198,14 @@ class DiskCopy final : public Copy {
       const bool is_whole = state_.phase == Phase::whole;
       state_.applied = applier_->applied();
       state_.flushed = applier_->flushed();
-      state_.spooled = is_whole ? 0 : state_.flushed.index;
+      state_.spooled = state_.flushed.index;
       state_.trouble = is_whole        ? losses_
                        : is_appealing_ ? "it is being checked"
                                        : "it is catching up after a seeding";
+    }
+    if (put_off_) {
+      if (put_off_->last().index > state_.applied.index) state_.applied = put_off_->last();
+      state_.spooled = std::max(state_.spooled, put_off_->synced());
     }
     if (spool_) {
       state_.applied = spool_->last();
@@ -162,6 +215,30 @@ class DiskCopy final : public Copy {
     if (done || done.error().code != ENOSPC) return done;
     return fail(ENOSPC, "the disk of {} is full, so this copy falls behind until it has room: {}",
                 folder_.path().string(), done.error().message);
+  }
+
+  /// Applies the records that were put off. They are all to share one flush, and their spool must stay
+  /// until then.
+  Result<> catch_up() {
+    if (!put_off_ || put_off_->last().index <= applier_->applied().index) return {};
+    bool follows = true;
+    const auto visit = [&](const Record& record) -> Result<> {
+      if (!follows || record.stamp.index <= applier_->applied().index) return {};
+      follows = record.previous == applier_->applied();
+      if (follows) TRY(applier_->apply(record));
+      return {};
+    };
+    for (put_off_->rewind(); !TRY(put_off_->read_on(visit));) {
+    }
+    // The log then shows whether the data is behind, or of another history.
+    if (!follows) remove_spool();
+    return {};
+  }
+
+  void remove_spool() {
+    spool_.reset();
+    put_off_.reset();
+    ::unlink(anchored(folder_.spool()).c_str());
   }
 
   /// Gives the data up unless it has that record of the log.
@@ -197,6 +274,7 @@ class DiskCopy final : public Copy {
   void close_data() {
     inspector_.cancel();
     applier_.reset();
+    put_off_.reset();
     mark_.reset();
     is_digest_due_ = is_appealing_ = false;
   }
@@ -226,9 +304,7 @@ class DiskCopy final : public Copy {
     }
     state_.phase = Phase::replaying;
     state_.digest = {};
-    if (!*is_done) return {};
-    spool_.reset();
-    ::unlink(anchored(folder_.spool()).c_str());
+    if (*is_done) remove_spool();
     return {};
   }
 
@@ -268,6 +344,8 @@ class DiskCopy final : public Copy {
   State state_;
   std::unique_ptr<Applier> applier_;
   std::optional<Spool> spool_;
+  /// In place of `spool_`, while it is whole.
+  std::optional<Spool> put_off_;
   Inspector inspector_;
   /// The last record has asked for one, and no other may be taken before the flush.
   bool is_digest_due_ = false;

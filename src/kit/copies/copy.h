@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -58,9 +59,9 @@ class Copy {
     Phase phase = Phase::whole;
     /// The last record that it has taken, into its data or its spool. It wants the next.
     Stamp applied;
-    /// What is durable in its data. This counts towards a trim only while it is whole.
+    /// What is durable in its data.
     Stamp flushed;
-    /// Unless it is whole: the last record that is durable in its spool or its data.
+    /// The last record that is durable in its spool or its data.
     std::uint64_t spooled = 0;
     /// Why it is not whole, or else what is lost: losses.h.
     std::string trouble;
@@ -71,6 +72,10 @@ class Copy {
     bool may_mend = false;
     /// It is replaying its spool, a slice at each `flush`, which should come again at once.
     bool wants_flush = false;
+
+    [[nodiscard]] bool has_put_off_records() const {
+      return phase == Phase::whole && spooled > flushed.index;
+    }
   };
 
   /// A missing or empty folder becomes a whole copy of the empty volume, which is merely late.
@@ -83,10 +88,14 @@ class Copy {
 
   /// Takes a committed record, which has its own stamp. One that it has already is ignored.
   virtual Result<> apply(std::string_view record) = 0;
+  /// In place of `apply` and `flush` for these records: makes them durable in the spool, with one
+  /// write and one sync. They reach the data at the next `apply` or `flush`. It gives false, and has
+  /// done nothing, if the spool would pass `bytes_max`, or if they should not wait.
+  virtual Result<bool> put_off(std::span<const std::string_view> records,
+                               std::size_t bytes_max) = 0;
   /// The log has no records up to this one any more. A copy that lacks them needs a seeding.
   virtual Result<> require(Stamp trimmed) = 0;
-  /// Makes all that it has taken durable. Call it every few seconds. `apply` calls it when much
-  /// has gathered.
+  /// Makes all that it has taken durable in its data. `apply` calls it when much has gathered.
   virtual Result<> flush() = 0;
   /// Its destruction is to leave SQLite's log as it is, since a server waits for the folder.
   virtual void skip_checkpoint_at_close() = 0;

@@ -35,6 +35,10 @@ class Folder {
   [[nodiscard]] Path spool() const { return path_ / "copy-spool"; }
 
   [[nodiscard]] bool is_copy() const { return has("copy"); }
+  /// It is whole, and its spool may have records that its data lacks.
+  [[nodiscard]] bool has_put_off_records() const {
+    return has(spool().filename().c_str()) && phase() == Copy::Phase::whole;
+  }
   /// Fails with EBADMSG if that file is damaged.
   [[nodiscard]] Result<VolumeId> volume() const;
   Result<> set_volume(VolumeId volume) const;

@@ -16,25 +16,38 @@ constexpr Duration source_patience = 10s;
 constexpr Duration sink_patience = 30s;
 constexpr Duration pause_min = 50ms;
 constexpr Duration pause_max = 2s;
+/// A copy whose disk is full cannot apply its spool, and is then offered as it is.
+constexpr Duration spool_patience = 5s;
+constexpr Duration spool_pause = 20ms;
 
 template <typename Message>
 bool parse(Message& message, std::string_view bytes) {
   return message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
 }
 
+/// Brings the records that were put off into the data, which is all that is sent. False if that is
+/// up to the Copy that has the folder.
+bool apply_spool(const Folder& folder, VolumeId volume) {
+  if (!folder.has_put_off_records() || folder.volume() != volume) return true;
+  const auto copy = Copy::open(folder.path(), volume);
+  if (copy) std::ignore = (*copy)->flush();
+  return copy || copy.error().code != EBUSY;
+}
+
 class SeedService {
  public:
   SeedService(io::Loop& loop, io::Port& port, std::function<Path(VolumeId)> folder_of,
-              std::function<void()> on_damage)
+              std::function<void(VolumeId)> flush)
       : loop_(loop),
         folder_of_(std::move(folder_of)),
-        on_damage_(std::move(on_damage)),
+        flush_(std::move(flush)),
         serving_(
             port.serve(std::string(service_name), std::bind_front(&SeedService::accept, this))) {}
 
  private:
   struct Caller {
     std::unique_ptr<io::Link> link;
+    VolumeId volume;
     /// The worker's.
     std::shared_ptr<std::unique_ptr<SeedSource>> source =
         std::make_shared<std::unique_ptr<SeedSource>>();
@@ -64,11 +77,21 @@ class SeedService {
   void serve(Place caller, std::string_view bytes) {
     SeedRequest request;
     if (!parse(request, bytes)) return hang_up(caller);
-    const VolumeId volume = VolumeId::parse(request.volume()).value_or(VolumeId{});
+    if (!request.volume().empty()) {
+      caller->volume = VolumeId::parse(request.volume()).value_or(VolumeId{});
+    }
+    work_on(caller, request, loop_.now() + spool_patience);
+  }
+
+  void work_on(Place caller, const SeedRequest& request, Instant patience_end) {
+    // The reply, and whether it tells of damage. Empty if the request must wait for a flush.
+    using Answer = std::optional<std::pair<std::string, bool>>;
     caller->timeout = {};
     worker_->compute(
-        [source = caller->source, request, folder_of = folder_of_, volume] {
+        [source = caller->source, request, folder_of = folder_of_, volume = caller->volume,
+         may_wait = loop_.now() < patience_end]() -> Answer {
           const Path folder = request.volume().empty() ? Path() : folder_of(volume);
+          if (may_wait && !folder.empty() && !apply_spool(Folder(folder), volume)) return {};
           const auto answer = [&]() -> Result<SeedReply> {
             if (!request.blocks().empty()) return serve_blocks(Folder(folder), request);
             if (request.asks_for_offer()) return make_offer(Folder(folder), volume);
@@ -84,17 +107,23 @@ class SeedService {
           refusal.set_refusal(reply.error().message);
           return std::pair(refusal.SerializeAsString(), reply.error().code == EIO);
         },
-        caller->lifetime.guard([this, caller](const std::pair<std::string, bool>& answer) {
-          const auto& [reply, is_damaged] = answer;
+        caller->lifetime.guard([this, caller, request, patience_end](const Answer& answer) {
+          if (!answer) {
+            caller->timeout = loop_.after(spool_pause, [this, caller, request, patience_end] {
+              work_on(caller, request, patience_end);
+            });
+            return flush_(caller->volume);
+          }
+          const auto& [reply, is_damaged] = *answer;
           caller->link->send(reply);
           await(caller);
-          if (is_damaged) on_damage_();
+          if (is_damaged) flush_(caller->volume);
         }));
   }
 
   io::Loop& loop_;
   std::function<Path(VolumeId)> folder_of_;
-  std::function<void()> on_damage_;
+  std::function<void(VolumeId)> flush_;
   std::list<Caller> callers_;
   std::unique_ptr<io::Worker> worker_;
   Hold serving_;
@@ -203,9 +232,9 @@ class Fetcher {
 }  // namespace
 
 Hold serve_seeds(io::Loop& loop, io::Port& port, std::function<Path(VolumeId)> folder_of,
-                 std::function<void()> on_damage) {
+                 std::function<void(VolumeId)> flush) {
   return Hold([service = std::make_unique<SeedService>(loop, port, std::move(folder_of),
-                                                       std::move(on_damage))] {});
+                                                       std::move(flush))] {});
 }
 
 Hold fetch(io::Loop& loop, io::Network& network, Fetch what) {

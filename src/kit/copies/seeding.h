@@ -16,11 +16,11 @@ namespace perdure::kit::copies {
 inline constexpr std::string_view service_name = "copies/2";
 
 /// Offers this node's whole copies, while the Hold lasts. It reads only their folders, so a Copy or
-/// a server may be at work there. It calls `on_damage` when it has found one of them unsound.
-/// `folder_of` runs on a worker's thread.
+/// a server may be at work there. It calls `flush` when it has found one of them unsound, or waits
+/// for records that an open Copy has put off. `folder_of` runs on a worker's thread.
 Hold serve_seeds(
     io::Loop& loop, io::Port& port, std::function<Path(VolumeId)> folder_of,
-    std::function<void()> on_damage = [] {});
+    std::function<void(VolumeId)> flush = [](VolumeId) {});
 
 struct Fetch {
   /// Of a Copy in Phase::needs_fetch, which may go on spooling.

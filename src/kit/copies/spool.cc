@@ -14,12 +14,14 @@ namespace {
 using Size = boost::endian::little_uint32_t;
 
 constexpr std::uint64_t slice_bytes = 32 << 20;
+constexpr std::size_t read_bytes_min = 128 << 10;
 
 }  // namespace
 
 Result<Spool> Spool::open(const Path& path) {
   Spool spool(path, TRY(open_file(path, O_RDWR | O_CREAT)));
   TRY(sync_folder(path.parent_path()));
+  if (::lseek(spool.file_.get(), 0, SEEK_END) == 0) return spool;
   // The cache may hold what a failed sync has lost.
   TRY(spool.sync());
   posix_fadvise(spool.file_.get(), 0, 0, POSIX_FADV_DONTNEED);
@@ -34,12 +36,20 @@ Result<Spool> Spool::open(const Path& path) {
 
 Result<std::uint64_t> Spool::scan(std::uint64_t at, std::uint64_t end, const Visit& visit) const {
   std::optional<volumes::Stamp> last;
+  std::string ahead;
+  std::uint64_t ahead_at = at;
+  // The result is short at the end of the file, and lasts until the next call.
+  const auto read = [&](std::uint64_t offset, std::size_t size) -> Result<std::string_view> {
+    if (offset + size > ahead_at + ahead.size()) {
+      ahead = TRY(read_at(file_.get(), ahead_at = offset, std::max(size, read_bytes_min)));
+    }
+    return std::string_view(ahead).substr(offset - ahead_at, size);
+  };
   while (at < end) {
     Size size = 0;
-    TRY(read_at(file_.get(), at, sizeof size)).copy(reinterpret_cast<char*>(&size), sizeof size);
+    TRY(read(at, sizeof size)).copy(reinterpret_cast<char*>(&size), sizeof size);
     if (size > volumes::record_bytes_max) return at;
-    const std::string bytes = TRY(read_at(file_.get(), at + sizeof size, size));
-    const auto record = sqlite::Record::decode(bytes);
+    const auto record = sqlite::Record::decode(TRY(read(at + sizeof size, size)));
     if (!record || record->previous != last.value_or(record->previous)) return at;
     TRY(visit(*record));
     last = record->stamp;
@@ -71,12 +81,20 @@ Result<> Spool::start_after(volumes::Stamp stamp) {
 }
 
 Result<> Spool::append(const sqlite::Record& record, std::string_view encoded) {
-  if (record.previous != last_) TRY(start_after(record.previous));
-  const Size size = encoded.size();
-  std::string bytes(reinterpret_cast<const char*>(&size), sizeof size);
-  TRY(write_at(file_.get(), end_, bytes += encoded));
+  return append(record.previous, {&encoded, 1}, record.stamp);
+}
+
+Result<> Spool::append(volumes::Stamp previous, std::span<const std::string_view> encoded,
+                       volumes::Stamp last) {
+  if (previous != last_) TRY(start_after(previous));
+  std::string bytes;
+  for (const std::string_view record : encoded) {
+    const Size size = record.size();
+    bytes.append(reinterpret_cast<const char*>(&size), sizeof size).append(record);
+  }
+  TRY(write_at(file_.get(), end_, bytes));
   end_ += bytes.size();
-  last_ = record.stamp;
+  last_ = last;
   return {};
 }
 

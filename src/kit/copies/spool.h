@@ -1,14 +1,16 @@
 #pragma once
 
 #include <functional>
+#include <span>
 
 #include "base/file.h"
 #include "kit/sqlite/record.h"
 
 namespace perdure::kit::copies {
 
-/// The records that come while a copy is being fetched: a run with no gaps. Each is stored after
-/// its size, of 4 little-endian bytes. The file ends at the first that is unsound.
+/// Records that a copy has yet to apply, because it is being fetched or has put them off: a run
+/// with no gaps. Each is stored after its size, of 4 little-endian bytes. The file ends at the first
+/// that is unsound.
 class Spool {
  public:
   using Visit = std::function<Result<>(const sqlite::Record&)>;
@@ -22,6 +24,7 @@ class Spool {
   /// The last record that is durable, or 0.
   [[nodiscard]] std::uint64_t synced() const { return synced_; }
 
+  [[nodiscard]] std::uint64_t size_bytes() const { return end_; }
   /// It is why its disk is nearly full.
   [[nodiscard]] Result<bool> crowds_disk() const;
 
@@ -29,6 +32,9 @@ class Spool {
   Result<> start_after(volumes::Stamp stamp);
   /// It starts afresh unless this follows its last.
   Result<> append(const sqlite::Record& record, std::string_view encoded);
+  /// The same for a run of records, in one write. It follows `previous`, and ends at `last`.
+  Result<> append(volumes::Stamp previous, std::span<const std::string_view> encoded,
+                  volumes::Stamp last);
   Result<> sync();
 
   /// The next `read_on` begins at its first record.

@@ -59,6 +59,9 @@ class Replica {
   /// As in Follower.
   [[nodiscard]] bool is_complete(NodeId node) const;
   [[nodiscard]] bool is_handing_over() const { return lead_ && lead_->hand_over; }
+  [[nodiscard]] std::optional<NodeId> heir() const {
+    return is_handing_over() ? std::optional(lead_->hand_over->heir) : std::nullopt;
+  }
   /// Why an unproven only member does not believe its disk. Empty if it does, or has others.
   [[nodiscard]] std::string doubt_of_only_member() const;
   /// Fails unless it owns the shard, with no hand-over or uncommitted change of members.

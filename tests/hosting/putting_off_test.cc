@@ -1,0 +1,62 @@
+#include <gmock/gmock.h>
+
+#include "tests/hosting/site.h"
+
+namespace perdure::hosting::testing {
+namespace {
+
+struct Standbys : ::testing::Test {
+  void TearDown() override { EXPECT_EQ(site.wrong_replies(), 0); }
+
+  /// As the owner has heard.
+  volumes::CopyState copy_on(std::uint64_t node) { return site.describe(0).copies().at(node); }
+
+  /// Until records of that node's copy are in its spool, and no longer in the log.
+  [[nodiscard]] bool await_long_spool(std::uint64_t node) {
+    std::optional<volumes::CopyState> first;
+    for (int tries = 0; tries < 300; ++tries, site.run_for(50ms)) {
+      const volumes::CopyState copy = copy_on(node);
+      if (!first || first->spooled() == 0 || first->flushed() != copy.flushed()) first = copy;
+      if (copy.spooled() > first->spooled()) return true;
+    }
+    return false;
+  }
+
+  Site site{1};
+};
+
+TEST_F(Standbys, PutRecordsOffWhileTheirVolumeIsBusyAndApplyThemOnceItIsQuiet) {
+  ASSERT_TRUE(await_long_spool(4));
+
+  site.set_writes(0);
+  site.run_for(4 * limits.summary_period);
+
+  EXPECT_EQ(copy_on(4).spooled(), 0);
+  EXPECT_EQ(copy_on(4).flushed(), site.describe(0).volume().replication().last().index());
+}
+
+TEST_F(Standbys, SpoolsAloneOutlastAPowerCutAndTheLossOfTheOtherCopies) {
+  ASSERT_TRUE(await_long_spool(4));
+  for (sim::Machine& node : site.nodes) node.cut_power();
+  for (const std::size_t node : {1, 2, 3}) site.lose_copies(node);
+
+  site.mend();
+
+  EXPECT_TRUE(site.await_replies());
+  EXPECT_TRUE(site.await_copies());
+}
+
+TEST_F(Standbys, AnHeirAppliesItsSpoolWhileTheServersStillRun) {
+  ASSERT_TRUE(await_long_spool(4));
+  const std::uint64_t spooled = copy_on(4).spooled();
+
+  site.hand_over(4);
+  ASSERT_TRUE(site.await([&] { return site.server_on(1, 0) == nullptr; }));
+
+  EXPECT_GE(kit::copies::Copy::inspect(site.folder_of(4, 0))->flushed.index, spooled);
+  EXPECT_TRUE(site.await([&] { return site.server_on(4, 0) != nullptr; }));
+  EXPECT_TRUE(site.await_replies());
+}
+
+}  // namespace
+}  // namespace perdure::hosting::testing
