@@ -83,6 +83,8 @@ class Channel {
   /// The server's machine acknowledges what it is sent, so a new link or path would be no faster.
   [[nodiscard]] bool is_only_slow() const;
   void ping();
+  /// Pings it, unless the last such ping is still unanswered.
+  void ask();
   /// Before it is marked as unreachable or silent.
   void note_trouble();
   void flush();
@@ -129,6 +131,8 @@ class Channel {
   /// When the unsent settles must leave. The timer is left running when they have.
   Instant settles_due_ = Instant::max();
   Instant heard_at_;
+  /// Since when the server has had messages to work through, and has finished none.
+  Instant queueing_since_;
   /// Client::ServerState explains this, and the three like it below.
   Instant served_at_;
   /// When it last got through some of this node's work, or had none left.
@@ -167,7 +171,7 @@ class Channel {
   Instant refused_at_;
   Instant lost_at_;
   Instant down_since_;
-  /// When `has_answered_since` last sent a ping.
+  /// When `ask` last sent a ping.
   Instant asked_at_;
   Instant overdue_since_served_;
   Instant overdue_since_sign_;

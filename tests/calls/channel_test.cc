@@ -27,11 +27,13 @@ class BusyServer : public ::testing::Test, private io::Network {
   struct Link final : io::Link {
     explicit Link(BusyServer& server) : server(server) {}
     void start(Events given) override { events = std::move(given); }
-    void send(std::string_view) override {
+    void send(std::string_view sent) override {
+      server.pings += sent.empty() ? 1 : 0;
       if (server.is_frozen) return;
       reply = server.loop.after(1ms, [this] {
         ToClient message;
         message.set_worked(server.worked);
+        message.set_finished(std::exchange(server.finished, 0));
         if (server.answers_another) message.add_answers()->set_ticket(99);
         events.on_message(message.SerializeAsString());
         if (server.is_full) refusal = server.loop.after(1ms, [this] { refuse(); });
@@ -68,6 +70,9 @@ class BusyServer : public ::testing::Test, private io::Network {
   bool is_frozen = false;
   Duration unacknowledged = Duration::max();
   int refusals = 0;
+  int pings = 0;
+  /// For its next reply.
+  std::uint32_t finished = 0;
   Channel channel{loop, *this, "server"};
   Caller caller;
   testing::NotingSender sender;
@@ -85,6 +90,24 @@ TEST_F(BusyServer, ACallQueuesOnlyWhileItsServerGetsThroughThoseOfOtherNodes) {
   clock.run_for(10s);
 
   EXPECT_GE(clock.now() - channel.served_at(), 9s);
+}
+
+TEST_F(BusyServer, ATickSendsNoPingAboutACallThatHasJustLeft) {
+  finished = 1;
+  clock.run_for(1s - clock.now().time_since_epoch() % 1s + 700ms);
+  Rpc second;
+  testing::set_request(second, PERDURE_OP_ENQUEUE, 2, 1);
+  second.stage = Rpc::Stage::gated;
+  second.route = &route;
+  channel.send(second);
+  pings = 0;
+
+  clock.run_for(400ms);
+  EXPECT_EQ(pings, 0);
+  clock.run_for(1s);
+  EXPECT_EQ(pings, 1);
+
+  channel.withdraw(second);
 }
 
 TEST_F(BusyServer, AFullOneIsDialledSeldomUnlessItAnswersOtherCalls) {
