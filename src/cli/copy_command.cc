@@ -44,7 +44,7 @@ Result<int> serve(const Options& options) {
   const volumes::Appointment appointment{TRY(io::Address::parse(options.owner)), options.ticket};
   site::Site site = TRY(site::parse_site(TRY(read_all(STDIN_FILENO)), options.site_file));
   const site::Context context = TRY(site::Context::open(std::move(site)));
-  TRY(serving::host_servers(context, appointment, open_copy));
+  TRY(serving::host_servers(context, appointment, Fd(site::inherited_socket_fd), open_copy));
   return 0;
 }
 

@@ -266,12 +266,14 @@ namespace {
 class TrunkPort final : public Port {
  public:
   TrunkPort(Loop& loop, std::unique_ptr<Port> port, std::shared_ptr<Services> services)
-      : port_(std::move(port)), services_(std::move(services)) {
-    serving_ = port_->serve(std::string(trunk_service), [this, &loop](std::unique_ptr<Link> link) {
-      const auto place = trunks_.emplace(trunks_.end());
-      *place = std::make_shared<Trunk>(loop, std::move(link), services_,
-                                       lifetime_.guard([this, place] { trunks_.erase(place); }));
-    });
+      : loop_(loop), port_(std::move(port)), services_(std::move(services)) {
+    serving_ = port_->serve(std::string(trunk_service), std::bind_front(&TrunkPort::accept, this));
+  }
+
+  void accept(std::unique_ptr<Link> link) {
+    const auto place = trunks_.emplace(trunks_.end());
+    *place = std::make_shared<Trunk>(loop_, std::move(link), services_,
+                                     lifetime_.guard([this, place] { trunks_.erase(place); }));
   }
 
   [[nodiscard]] Address address() const override { return port_->address(); }
@@ -289,6 +291,7 @@ class TrunkPort final : public Port {
   }
 
  private:
+  Loop& loop_;
   std::unique_ptr<Port> port_;
   std::shared_ptr<Services> services_;
   std::list<std::shared_ptr<Trunk>> trunks_;
@@ -317,6 +320,14 @@ class AcceptingNetwork final : public Network {
 
 std::unique_ptr<Network> accept_trunks(Loop& loop, Network& network) {
   return std::make_unique<AcceptingNetwork>(loop, network);
+}
+
+void accept_trunk(Port& port, std::unique_ptr<Link> link) {
+  dynamic_cast<TrunkPort&>(port).accept(std::move(link));
+}
+
+void Multiplexer::add_trunk(const Address& to, std::unique_ptr<Link> link) {
+  trunks_[to] = added_.emplace_back(std::make_shared<Trunk>(loop_, std::move(link)));
 }
 
 std::unique_ptr<Link> Multiplexer::dial(const Address& to, std::string_view service,

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "io/loop.h"
 #include "io/network.h"
@@ -29,6 +30,9 @@ inline constexpr std::string_view trunk_service = "trunk/1";
 /// The same network, but all its ports also take trunks.
 [[nodiscard]] std::unique_ptr<Network> accept_trunks(Loop& loop, Network& network);
 
+/// Takes a trunk that has come by no dial, for a port of such a network.
+void accept_trunk(Port& port, std::unique_ptr<Link> link);
+
 class Trunk;
 
 /// A network whose dials open streams. A trunk lasts as long as any of its streams.
@@ -36,6 +40,9 @@ class Multiplexer final : public Network {
  public:
   Multiplexer(Loop& loop, Network& network) : loop_(loop), network_(network) {}
 
+  /// Dials to that address take this link, whose other end goes to `accept_trunk`, for as long as
+  /// it lasts.
+  void add_trunk(const Address& to, std::unique_ptr<Link> link);
   /// By a trunk to `trunk_port`, which must belong to the same process as `to`.
   [[nodiscard]] std::unique_ptr<Link> dial(const Address& to, std::string_view service,
                                            std::uint16_t trunk_port);
@@ -50,6 +57,7 @@ class Multiplexer final : public Network {
   Loop& loop_;
   Network& network_;
   std::map<Address, std::weak_ptr<Trunk>> trunks_;
+  std::vector<std::shared_ptr<Trunk>> added_;
   /// The size at which those that have ended are forgotten.
   std::size_t sweep_at_ = 0;
 };

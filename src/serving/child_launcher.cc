@@ -11,7 +11,9 @@
 #include <ranges>
 
 #include "base/anchor.h"
+#include "io/multiplexer.h"
 #include "io/timer.h"
+#include "net/local_link.h"
 #include "serving/server_host.h"
 #include "serving/server_host.pb.h"
 #include "site/config/site_file.h"
@@ -34,16 +36,19 @@ constexpr Duration isolation_time = 10min;
 /// One host's process. Its calls block.
 class Child {
  public:
-  Result<> start(std::vector<std::string> words, std::string_view input, const Path& log) {
+  /// Gives this end of its trunk.
+  Result<Fd> start(std::vector<std::string> words, std::string_view input, const Path& log) {
     TRY(make_folders(log.parent_path()));
     log_ = TRY(site::open_log(log));
     log_start_ = ::lseek(log_.get(), 0, SEEK_END);
     const Fd text(::memfd_create("site.toml", MFD_CLOEXEC));
     if (text.get() < 0) return fail_errno("cannot pass on site.toml");
     TRY(write_at(text.get(), 0, input));
-    pid_ = TRY(site::spawn_self(std::move(words), text, log_, anchor_fd()));
+    auto [ours, theirs] = TRY(net::make_local_sockets());
+    pid_ = TRY(site::spawn_self(std::move(words), text, log_, anchor_fd(), theirs.get()));
     ending_ = Fd(static_cast<int>(::syscall(SYS_pidfd_open, pid_, 0)));
-    return ending_.get() < 0 ? fail_errno("cannot watch it") : Result<>();
+    if (!ending_) return fail_errno("cannot watch it");
+    return std::move(ours);
   }
 
   [[nodiscard]] pid_t pid() const { return pid_; }
@@ -188,7 +193,7 @@ class ChildLauncher final : public hosting::Launcher {
     if (!spawner_) spawner_ = node_.loop->make_worker("spawn", 2);
     spawner_->compute([&child = host.child, words = command_for(host), input = site_text_,
                        log = log_of({})] { return child.start(words, input, log); },
-                      [this, &host](const Result<>& started) { on_spawned(host, started); });
+                      [this, &host](Result<Fd> socket) { on_spawned(host, std::move(socket)); });
     return host;
   }
 
@@ -201,7 +206,11 @@ class ChildLauncher final : public hosting::Launcher {
             fmt::format("--ticket={}", host.ticket)};
   }
 
-  void on_spawned(Host& host, const Result<>& started) {
+  void on_spawned(Host& host, Result<Fd> socket) {
+    const Result<> started = [&]() -> Result<> {
+      io::accept_trunk(*node_.port, TRY(net::make_local_link(*node_.loop, TRY(std::move(socket)))));
+      return {};
+    }();
     if (!started || host.is_killed) host.child.kill();
     if (!started) {
       host.child.reap();

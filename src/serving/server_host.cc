@@ -9,6 +9,7 @@
 #include "io/strand.h"
 #include "kit/freeze_watch.h"
 #include "kit/sqlite/open.h"
+#include "net/local_link.h"
 #include "serving/registration.h"
 #include "serving/server_host.pb.h"
 #include "site/identity/mount_watch.h"
@@ -186,7 +187,7 @@ class ServerHost {
 }  // namespace
 
 Result<> host_servers(const site::Context& context, const volumes::Appointment& appointment,
-                      OpenCopy open) {
+                      Fd socket, OpenCopy open) {
   net::Loop& loop = *context.loop;
   // Its node has said why, if that fails.
   std::ignore = site::take_precedence();
@@ -199,6 +200,7 @@ Result<> host_servers(const site::Context& context, const volumes::Appointment& 
                 .open = std::move(open),
                 .port = std::move(port),
                 .scheduler = io::Scheduler(loop, std::move(lock))};
+  shared.multiplexer.add_trunk(shared.owner, TRY(net::make_local_link(loop, std::move(socket))));
   ServerHost host(shared, appointment.ticket);
   loop.run();
   return {};

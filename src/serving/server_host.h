@@ -15,8 +15,9 @@ using OpenCopy = std::function<Result<kit::Program>(site::Kind, const Path& fold
 /// server_host.proto. They share one loop, and one trunk to each peer. Each has its own port, copy,
 /// position and thread, and starts, fails and stops without the others.
 ///
-/// The process exits when its node hangs up, so this returns only a failure to begin.
+/// The trunk to its node is over `socket`: net/local_link.h. The process exits when its node hangs
+/// up, so this returns only a failure to begin.
 Result<> host_servers(const site::Context& context, const volumes::Appointment& appointment,
-                      OpenCopy open);
+                      Fd socket, OpenCopy open);
 
 }  // namespace perdure::serving

@@ -29,9 +29,10 @@ std::vector<std::string> command_for(const Path& program, const Site& site, cons
   return words;
 }
 
-/// Unless it is `Input::empty`, the child reads `source`. It inherits `folder`, unless that is -1.
+/// Unless it is `Input::empty`, the child reads `source`. It inherits `folder` and `socket`, unless
+/// they are -1.
 Result<pid_t> spawn(const Path& program, std::vector<std::string> words, Input input, int source,
-                    const Fd& output, int folder = -1) {
+                    const Fd& output, int folder = -1, int socket = -1) {
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
   ::posix_spawn_file_actions_adddup2(&actions, output.get(), STDOUT_FILENO);
@@ -42,7 +43,9 @@ Result<pid_t> spawn(const Path& program, std::vector<std::string> words, Input i
     ::posix_spawn_file_actions_adddup2(&actions, source, STDIN_FILENO);
   }
   if (folder >= 0) ::posix_spawn_file_actions_adddup2(&actions, folder, inherited_folder_fd);
-  ::posix_spawn_file_actions_addclosefrom_np(&actions, inherited_folder_fd + (folder >= 0 ? 1 : 0));
+  if (socket >= 0) ::posix_spawn_file_actions_adddup2(&actions, socket, inherited_socket_fd);
+  if (folder < 0) ::posix_spawn_file_actions_addclose(&actions, inherited_folder_fd);
+  ::posix_spawn_file_actions_addclosefrom_np(&actions, inherited_socket_fd + (socket >= 0 ? 1 : 0));
   ::posix_spawn_file_actions_addchdir_np(&actions, "/");
 
   posix_spawnattr_t attributes;
@@ -111,10 +114,10 @@ Result<pid_t> spawn_detached(std::vector<std::string> words, const Fd& output, I
 }
 
 Result<pid_t> spawn_self(std::vector<std::string> arguments, const Fd& input, const Fd& output,
-                         int folder) {
+                         int folder, int socket) {
   arguments.insert(arguments.begin(), TRY(own_path()));
   return spawn("/proc/self/exe", std::move(arguments), Input::inherited, input.get(), output,
-               folder);
+               folder, socket);
 }
 
 Result<Fd> open_log(const Path& log) {

@@ -55,10 +55,11 @@ enum class Input : std::uint8_t {
 Result<pid_t> spawn_detached(std::vector<std::string> words, const Fd& output,
                              Input input = Input::empty);
 /// The same for this very executable, even if an upgrade has replaced its file. If a `folder` is
-/// given, the child has that descriptor as `inherited_folder_fd`.
+/// given, the child has that descriptor as `inherited_folder_fd`. With it may go a `socket`.
 Result<pid_t> spawn_self(std::vector<std::string> arguments, const Fd& input, const Fd& output,
-                         int folder = -1);
+                         int folder = -1, int socket = -1);
 inline constexpr int inherited_folder_fd = 3;
+inline constexpr int inherited_socket_fd = 4;
 
 /// For appending. A long log is first set aside, in place of the one before.
 Result<Fd> open_log(const Path& log);
