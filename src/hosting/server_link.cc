@@ -1,10 +1,24 @@
 #include "hosting/server_link.h"
 
+#include "kit/sqlite/record.h"
+
 namespace perdure::hosting {
 namespace {
 
-/// A larger record would hold up the round that it shares with the node's other shards.
-constexpr std::size_t inline_bytes_max = 128 << 10;
+/// A larger record holds up the round that it shares with the node's other shards.
+constexpr std::size_t small_record_bytes_max = 128 << 10;
+constexpr std::size_t bulk_statement_bytes_min = 16 << 10;
+
+/// Whether the record goes as a blob, because it has large writes. One that is only long, with the
+/// many calls of a backlog, must not: a blob may wait for seconds among checkpoints, the whole
+/// shard waits behind it, and the next backlog is then longer still.
+bool is_bulk(std::string_view bytes) {
+  if (bytes.size() <= small_record_bytes_max) return false;
+  const auto record = kit::sqlite::Record::decode(bytes);
+  if (!record || !record->is_first_part || !record->is_last_part) return true;
+  const auto changes = kit::sqlite::Changes::decode(record->part);
+  return !changes || changes->statements <= bytes.size() / bulk_statement_bytes_min;
+}
 
 }  // namespace
 
@@ -58,7 +72,7 @@ void ServerLink::queue(volumes::ToOwner& message) {
   waiting.record.set_volume(volume_.id());
   *waiting.record.mutable_stamp() = message.stamp();
   std::string& bytes = *message.mutable_record();
-  if (bytes.size() <= inline_bytes_max) {
+  if (!is_bulk(bytes)) {
     waiting.record.set_bytes(std::move(bytes));
     return append_waiting();
   }

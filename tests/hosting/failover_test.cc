@@ -421,6 +421,17 @@ TEST_F(ReplicatedVolumes, AfterAnAcceptedLossNothingServesAndNoCopyIsErased) {
   for (const std::size_t node : {1, 2, 3, 4}) EXPECT_TRUE(exists(site.folder_of(node, 0)));
 }
 
+TEST_F(ReplicatedVolumes, TheLongBatchesOfABacklogDoNotWaitAmongBlobs) {
+  site.are_blobs_stuck = true;
+  site.set_writes(100, 800);
+  site.clients[0].statements = 512;
+  EXPECT_TRUE(site.await_replies(50));
+
+  site.set_writes(100, 1 << 20);
+  site.clients[0].statements = 1;
+  EXPECT_FALSE(site.await_replies(50)) << "large writes are to go as blobs";
+}
+
 TEST_F(ReplicatedVolumes, AfterAnAcceptedLossTheLogWaitsForALastCopyOnAnotherNode) {
   site.set_writes(100);
   const auto flushed = [&] {

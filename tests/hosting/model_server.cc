@@ -73,8 +73,11 @@ void ModelServer::write() {
   clients_.earlier_write[hash] = std::exchange(writes_.hash, hash);
   backend_->begin();
   backend_->begin_operation();
-  database_->run("REPLACE INTO writes VALUES (1, ?, ?, ?)", ++writes_.count, hash,
-                 std::string(loop_.random() % clients_.write_bytes_max, 'x'));
+  ++writes_.count;
+  for (int left = clients_.statements; left > 0; --left) {
+    database_->run("REPLACE INTO writes VALUES (1, ?, ?, ?)", writes_.count, hash,
+                   std::string(loop_.random() % clients_.write_bytes_max, 'x'));
+  }
   backend_->end_operation(true);
   INVARIANT(backend_->commit().has_value());
 }

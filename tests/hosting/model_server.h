@@ -21,6 +21,8 @@ struct Clients {
   std::uint64_t write_percent = 50;
   /// The most that a write stores.
   std::size_t write_bytes_max = 100;
+  /// How often it does so, as if for many calls.
+  int statements = 1;
   Defect defect = Defect::none;
   /// The next server to start writes it as its object 1.
   std::string next_object;

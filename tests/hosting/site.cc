@@ -110,14 +110,38 @@ struct Inquirer {
   volumes::Inquiry inquiry;
 };
 
+/// For Site::are_blobs_stuck.
+struct StoreNetwork final : io::Network {
+  struct StuckLink final : io::Link {
+    void start(Events /*events*/) override {}
+    void send(std::string_view /*message*/) override {}
+    [[nodiscard]] std::size_t backlog_bytes() const override { return 0; }
+  };
+
+  StoreNetwork(io::Network& plain, const Site& site) : plain(plain), site(site) {}
+  std::unique_ptr<io::Link> dial(const io::Address& to, std::string_view service) override {
+    if (site.are_blobs_stuck &&
+        (service.starts_with("store.push") || service.starts_with("store.fetch")))
+      return std::make_unique<StuckLink>();
+    return plain.dial(to, service);
+  }
+  Result<std::unique_ptr<io::Port>> listen(const io::Address& at) override {
+    return plain.listen(at);
+  }
+
+  io::Network& plain;
+  const Site& site;
+};
+
 }  // namespace
 
 class Site::NodeProgram final : public store::Owner {
  public:
   NodeProgram(sim::Machine& machine, Site& site, std::size_t self)
       : port_(machine.network().listen({machine.host(), 1}).value()),
+        store_network_(machine.network(), site),
         store_(store::open(
-                   machine.loop(), machine.network(), *port_, machine.disk(),
+                   machine.loop(), store_network_, *port_, machine.disk(),
                    {.self = NodeId{self}, .nodes = node_addresses(), .log_file_bytes = 256 << 10},
                    *this)
                    .value()),
@@ -163,6 +187,7 @@ class Site::NodeProgram final : public store::Owner {
   }
 
   std::unique_ptr<io::Port> port_;
+  StoreNetwork store_network_;
   std::unique_ptr<store::Store> store_;
   ModelLauncher* launcher_ = nullptr;
   std::optional<names::BeaconWatch> beacons_;

@@ -94,6 +94,8 @@ class Site {
   std::optional<std::size_t> starts_fail_on;
   /// A server that is launched while it is set never greets its node.
   bool starts_hang = false;
+  /// A link for blobs that is dialled while it is set carries nothing, as on a crowded site.
+  bool are_blobs_stuck = false;
   /// As the nodes' tables of names would say.
   bool is_a_server_missed = false;
 
