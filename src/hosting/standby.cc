@@ -174,10 +174,10 @@ Applier::Errand Standby::take_errand(const LoggedVolume& logged) {
   const bool may_spool = !must_flush && !is_wanted_ && !is_failing();
   // A copy that opens after a restart finds the records of several summaries, if it is busy.
   const auto& summaries = log_.summaries();
-  const bool is_steady =
-      state_ ? is_behind_summary() && facilities_.loop.now() < quiet_at_
-             : summaries.size() > 1 && summaries.front().last.contains(volume_) &&
-                   summaries.front().last.at(volume_) < log_.summarized(volume_);
+  const bool is_steady = state_
+                             ? is_behind_summary() && facilities_.loop.now() < quiet_at_
+                             : summaries.size() > 1 && summaries.front().last.contains(volume_) &&
+                                   summaries.front().last.at(volume_) < log_.summarized(volume_);
   if (is_behind_summary()) expect_summary();
   return {.condemnation = std::exchange(condemnation_, {}),
           .trimmed = logged.forgotten(),

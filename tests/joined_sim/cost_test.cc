@@ -37,7 +37,7 @@ struct Costs {
 //                           store      store copy                      local    node  server
 //                    calls  syncs      bytes sync  packets     bytes packets   wakes   wakes   jobs
 constexpr Costs idle {    0,    95,     49152,   9,     932,    58003,     25,   1420,    100,   245};
-constexpr Costs light{ 2152,  6847,  17997312,  41,   14829,  3887081,   2190,  35158,   6638,  7250};
+constexpr Costs light{ 2152,  6847,  17997312,  56,   14819,  3887098,   2190,  35156,   6630,  7250};
 constexpr Costs heavy{20657, 16100, 163482624, 135,   79822, 34132348,  24053, 177063,  46494, 16458};
 // clang-format on
 

@@ -126,7 +126,8 @@ class DiskCopy final : public Copy {
 
   Result<> require(Stamp trimmed) override {
     return step([&]() -> Result<> {
-      if (put_off_ && (trimmed.index < state_.applied.index || trimmed == state_.applied)) return {};
+      if (put_off_ && (trimmed.index < state_.applied.index || trimmed == state_.applied))
+        return {};
       TRY(catch_up());
       if (!spool_) TRY(check_against(trimmed));
       if (!spool_ || spool_->last().index >= trimmed.index) return {};
@@ -217,8 +218,8 @@ class DiskCopy final : public Copy {
                 folder_.path().string(), done.error().message);
   }
 
-  /// Applies the records that were put off. They are all to share one flush, and their spool must stay
-  /// until then.
+  /// Applies the records that were put off. They are all to share one flush, and their spool must
+  /// stay until then.
   Result<> catch_up() {
     if (!put_off_ || put_off_->last().index <= applier_->applied().index) return {};
     bool follows = true;

@@ -89,8 +89,8 @@ class Copy {
   /// Takes a committed record, which has its own stamp. One that it has already is ignored.
   virtual Result<> apply(std::string_view record) = 0;
   /// In place of `apply` and `flush` for these records: makes them durable in the spool, with one
-  /// write and one sync. They reach the data at the next `apply` or `flush`. It gives false, and has
-  /// done nothing, if the spool would pass `bytes_max`, or if they should not wait.
+  /// write and one sync. They reach the data at the next `apply` or `flush`. It gives false, and
+  /// has done nothing, if the spool would pass `bytes_max`, or if they should not wait.
   virtual Result<bool> put_off(std::span<const std::string_view> records,
                                std::size_t bytes_max) = 0;
   /// The log has no records up to this one any more. A copy that lacks them needs a seeding.

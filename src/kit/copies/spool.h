@@ -9,8 +9,8 @@
 namespace perdure::kit::copies {
 
 /// Records that a copy has yet to apply, because it is being fetched or has put them off: a run
-/// with no gaps. Each is stored after its size, of 4 little-endian bytes. The file ends at the first
-/// that is unsound.
+/// with no gaps. Each is stored after its size, of 4 little-endian bytes. The file ends at the
+/// first that is unsound.
 class Spool {
  public:
   using Visit = std::function<Result<>(const sqlite::Record&)>;
