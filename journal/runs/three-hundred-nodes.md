@@ -4,3 +4,39 @@
 
 1. [At 30 nodes](cheaper-nodes.md#thirty) the hosts had no slack. The failure detector, the quieter names and the placement have never run at 300.
    What breaks at that size, and what sets the time until the fleet is back? Handshakes, names, the coordinator's work and the number of slow hosts grow with the site, so fewer hosts cannot tell.
+
+All runs were of `workloads/fenwick.toml` at `site`, on 150 virtual hosts of four cores with two nodes each, and with real power cuts. Traffic went through tunnels, with a round trip of 2 ms and packets of up to 60,000 bytes. The hosts' speeds differed.
+
+## The first run
+
+This was `site-restart` on `7a51fe77`, seed 91500. **It failed the checker, and was back later than 0.3.1 had been on other hosts.** Nothing was lost or repeated in 57 million calls.
+
+| | 0.3.1, seed 60109 | `7a51fe77` |
+|---|--:|--:|
+| Checker | P3 3,723; P9 12,045; P10 10,531 | P3 3,842; P9 92,794; P10 116,267; P13 9,330 |
+| The median host's stolen time; its idle time, % | 7; 12 | 10; 10 |
+| The first start, s | 102 | 195 |
+| p50; p99 before the cut, ms | 143; 7,600 | 331; 12,483 |
+| Half, and nine in ten, were running after, s | 4.6; 12.6 | about 5.5; 14.5 |
+| Back, s | 54 | 71.5 |
+| False silences; seedings | 555; 387 | 260; 457 |
+| The checker took, s | 600 | 78 |
+
+It had 4,479 false timeouts, and 22,139 calls found their leases ended. A call took 991 µs of CPU and 8.2 packets, and a node wrote 39 MB/s in 1,800 requests a second.
+The first violations were "plan-0 restarted at step 513, 12.7 s before its crash", and "plan-0 call 1079 (read on storage-818, handle 49) ended 43.7 s after it could have".
+
+- **A tenth of the hosts lost over 21% of their time, and five lost 37 to 64%.** Two of those still had work at the cut, four minutes after they had become slow.
+- **Processes that were back starved those that were not.** They offered their whole load and took checkpoints, while the last restores waited for a core. The first start had the same tail.
+- **All breaks of P13 were on two ledgers of one shard,** which also had the busiest queue. They committed next to nothing for 35 s, over three incarnations. Their node gave the shard up since "a copy here has not been flushed for 10 s", and was handed it back 3.5 s later.
+  The running time that they never committed lengthened leases by 11 to 14 s.
+- **The lab's first verdict was "inconclusive".** The coordinator moved a shard of stopped servers while the hosts saved their data, so two hosts saved six servers. The counts above are from the same record without the second host's copies, which could not be opened.
+  The lab now starts no coordinator for that stage.
+
+### What a host pays
+
+The median host spent 0.84 cores in nodes, 0.75 in programs, 0.24 in servers, 0.06 in the lab, and 1.27 in its tunnel, its virtual devices and the kernel's workers.
+We fitted those 1.27 cores to each host's counters, over 12,293 samples of 4 s.
+
+**Wrong guess.** We took two thirds of them for the virtual disk, as [earlier notes](cheaper-nodes.md#thirty) do, and a fit to the disk's counters alone gave 86 µs for a write and 6.5 ms for a megabyte.
+But the profile showed that most of the kernel's workers carried the network. With the network's counters in the same fit, **a packet costs about 94 µs, or a whole core at 10,750 a second,** and a disk's request next to nothing.
+Bytes written and sent rise together, so the fit cannot part them. Together they take about 0.27 cores.
