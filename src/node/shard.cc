@@ -1,5 +1,7 @@
 #include "node/shard.h"
 
+#include <spdlog/spdlog.h>
+
 #include "node/restart_policy.h"
 #include "node/watching/process_status.h"
 #include "process/history/leftovers.h"
@@ -182,7 +184,14 @@ bool Shard::part() {
       life->checkpoint(lifetime_.guard([this] { --early_checkpoints_; }));
     }
   }
-  return (early_checkpoints_ == 0 || facilities_.loop.now() >= *stop_by_) && quiesce();
+  const Instant now = facilities_.loop.now();
+  if (early_checkpoints_ > 0 && now < *stop_by_) return false;
+  const Instant stopped_at = *(stopped_at_ = stopped_at_.value_or(now));
+  if (!quiesce()) return false;
+  spdlog::info("shard {}: saved in {} ms while it ran, and in {} ms more once it had stopped",
+               log_.shard().value(), (stopped_at + early_checkpoints_max - *stop_by_) / 1ms,
+               (now - stopped_at) / 1ms);
+  return true;
 }
 
 std::optional<store::Resources> Shard::use() const {

@@ -156,6 +156,7 @@ class Shard {
   /// how long.
   int early_checkpoints_ = 0;
   std::optional<Instant> stop_by_;
+  std::optional<Instant> stopped_at_;
   Lifetime lifetime_;
   std::multiset<process::LogIndex> wanted_;
 };
