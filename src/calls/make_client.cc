@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <unordered_set>
 #include <utility>
 
 #include "calls/channel.h"
@@ -13,6 +14,12 @@ namespace {
 
 /// Nodes that have dialled this machine in vain take this long to pass signals on to it again.
 constexpr Duration deaf_after_start = 4s;
+
+std::optional<io::Address> trunk_of(const names::Entry& entry) {
+  const Result<io::Address> address = io::Address::parse(entry.address());
+  if (!address || entry.trunk_port() == 0) return std::nullopt;
+  return io::Address{address->host, static_cast<std::uint16_t>(entry.trunk_port())};
+}
 
 class ChannelClient final : public Client {
  public:
@@ -38,7 +45,9 @@ class ChannelClient final : public Client {
     return found->second;
   }
 
-  void prepare(const std::string& server) override { channel_to(server).prepare(); }
+  void prepare(const std::string& server) override {
+    if (!connect_early(channel_to(server))) unlisted_.insert(server);
+  }
 
   ServerState state_of(const std::string& server) const override {
     const bool known = !table_->complete() || table_->find(server) != nullptr;
@@ -100,7 +109,27 @@ class ChannelClient final : public Client {
       const auto found = channels_.find(name);
       if (found == channels_.end()) continue;
       if (const names::Entry* entry = table_->find(name)) found->second.announce(*entry);
+      if (unlisted_.contains(name) && connect_early(found->second)) unlisted_.erase(name);
     }
+  }
+
+  /// Opens the server's trunk, or else its own link. False if it has no address yet.
+  ///
+  /// One channel is enough for a trunk. The others' hellos ride with their first calls, where they
+  /// cost no time, and no packets of their own.
+  bool connect_early(Channel& channel) {
+    if (channel.entry().address().empty()) return false;
+    if (openers_.size() > channels_.size()) openers_.clear();
+    const std::optional<io::Address> trunk = trunk_of(channel.entry());
+    Channel* opener = &channel;
+    if (trunk) {
+      Channel*& known = openers_[*trunk];
+      if (known == nullptr || !known->entry().running() || trunk_of(known->entry()) != trunk)
+        known = &channel;
+      opener = known;
+    }
+    opener->prepare();
+    return true;
   }
 
   io::Loop& loop_;
@@ -111,6 +140,10 @@ class ChannelClient final : public Client {
   Instant deaf_until_ = loop_.now() + deaf_after_start;
   /// Never erased, since a channel's connection numbers must go on rising.
   std::map<std::string, Channel> channels_;
+  /// The servers that are to be prepared once they have an address.
+  std::unordered_set<std::string> unlisted_;
+  /// By trunk: the channel that has opened it.
+  std::map<io::Address, Channel*> openers_;
   std::unique_ptr<names::Subscriber> table_;
 };
 
