@@ -26,9 +26,11 @@ class Uplinks {
     std::function<void(std::size_t slot)> on_lost;
   };
 
-  /// A live replica speaks at once, and then at least every `heartbeat`.
+  /// A live replica speaks at once, and then at least every `heartbeat`. Clients with the same
+  /// `choice` begin with the same replicas, and those with none pick theirs at random.
   Uplinks(io::Loop& loop, io::Network& network, std::vector<io::Address> replicas,
-          std::string_view service, Duration heartbeat, Events events);
+          std::string_view service, Duration heartbeat, Events events,
+          std::optional<std::uint64_t> choice = {});
   Uplinks(const Uplinks&) = delete;
   Uplinks& operator=(const Uplinks&) = delete;
 
@@ -64,6 +66,7 @@ class Uplinks {
   std::string service_;
   Duration heartbeat_;
   Events events_;
+  std::optional<std::uint64_t> choice_;
   std::vector<Slot> slots_;
   Hold impatience_;
   bool warned_ = false;
