@@ -53,6 +53,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Working set first, or all at once](restore-on-demand.md)
 - [A restart with less to do](restart-work.md)
 - [A restart that waits for less, and floods nothing](quiet-restart.md)
+- [Where a restart's time goes](restart-account.md)
 - [Why some restarts do not settle](bad-windows.md)
 - [A budget for what a node must redo](redo-budget.md)
 - [Replaying during the silence](rehearsals.md)
