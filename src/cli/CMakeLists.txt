@@ -8,6 +8,8 @@ perdure_library(cli EXCLUDE "/main\\.cc$" DEPENDS
   perdure::servers
   perdure::serving
 )
+# As in site/CMakeLists.txt.
+set_source_files_properties(fleets/fleet_file.cc PROPERTIES COMPILE_DEFINITIONS TOML_EXCEPTIONS=0)
 
 add_executable(perdure main.cc)
 target_link_libraries(perdure PRIVATE perdure::cli)

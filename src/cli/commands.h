@@ -30,6 +30,9 @@ void add_steering_commands(CLI::App& app);
 
 void add_upgrade_command(CLI::App& app, std::span<char*> typed);
 
+void add_apply_command(CLI::App& app);
+void add_fleet_commands(CLI::App& app);
+
 void add_retain_command(CLI::App& app);
 
 void add_site_commands(CLI::App& app, std::span<char*> typed);

@@ -34,6 +34,8 @@ void add_commands(CLI::App& app, std::span<char*> typed) {
   add_leftovers_command(app);
   add_steering_commands(app);
   add_upgrade_command(app, typed);
+  add_apply_command(app);
+  add_fleet_commands(app);
   add_retain_command(app);
   add_site_commands(app, typed);
   add_drain_commands(app);

@@ -1,1 +1,1 @@
-perdure_library(node DEPENDS perdure::hosting perdure::process perdure::remote)
+perdure_library(node DEPENDS perdure::fleet perdure::hosting perdure::process perdure::remote)

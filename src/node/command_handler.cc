@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "node/fleets/fleets.h"
 #include "node/restart_policy.h"
 #include "node/spec_check.h"
 #include "node/watching/diagnosis.h"
@@ -134,11 +135,23 @@ bool concerns_journals(const Request& request) {
 
 }  // namespace
 
+CommandHandler::CommandHandler(process::Facilities& facilities, Shard& shard)
+    : facilities_(facilities),
+      shard_(shard),
+      fleets_(std::make_unique<Fleets>(facilities, shard)) {}
+
+CommandHandler::~CommandHandler() = default;
+
 void CommandHandler::serve(Request request, Responder responder) {
   auto job =
       std::make_unique<Job>(std::move(request), std::move(responder), facilities_.loop.now());
   if (job->request.has_spawn()) return spawn(std::move(job));
   if (job->request.has_taker()) return end_if_lost(std::move(job));
+  if (job->request.has_fleet()) {
+    const Request::Fleet& fleet = job->request.fleet();
+    return fleet.has_program() ? gather_files(std::move(job), fleet.program())
+                               : serve_fleet(std::move(job));
+  }
   act(std::move(job));
 }
 
@@ -163,6 +176,16 @@ void CommandHandler::end_if_lost(JobPtr job) {
   shard_.adopt(process::History::create(shard_.log(), *id, std::move(base)));
   Reply reply = reply_about(*shard_.with_id(*id));
   confirm_when_settled(std::move(job), std::move(reply), "was lost");
+}
+
+void CommandHandler::serve_fleet(JobPtr job) {
+  const Request::Fleet request = job->request.fleet();
+  fleets_->serve(request, [this, job = std::move(job)](const Result<fleet::Reply>& answer) mutable {
+    if (!answer) return confirm(std::move(job), std::unexpected(answer.error()));
+    Reply reply;
+    reply.set_bytes(answer->SerializeAsString());
+    confirm(std::move(job), std::move(reply));
+  });
 }
 
 void CommandHandler::spawn(JobPtr job) {
@@ -198,6 +221,7 @@ void CommandHandler::store_files(JobPtr job) {
   waiting.room_check = {};
   if (waiting.responder.is_answered()) return;
   if (waiting.to_store.empty()) {
+    if (waiting.request.has_fleet()) return serve_fleet(std::move(job));
     return waiting.request.has_spawn() ? create(std::move(job)) : act(std::move(job));
   }
   auto pin = std::move(waiting.to_store.back());
@@ -254,6 +278,8 @@ void CommandHandler::create(JobPtr job) {
                         "is not started again; `perdure events` shows whether it did",
                         name));
   }
+  if (const Result<> free = fleets_->check_is_free(name); !free)
+    return confirm(std::move(job), std::unexpected(free.error()));
   process::Base base = first_base_for(spawn, earlier == nullptr ? nullptr : &earlier->history());
   // One from before an accepted loss may be beyond the log.
   base.set_asked_at(std::min(spawn.asked_at(), shard_.log().appended().next().value()));

@@ -11,12 +11,14 @@
 
 namespace perdure::node {
 
+class Fleets;
+
 /// Carries out commands on one owned shard's processes. A reply leaves only once a quorum has
 /// confirmed what it shows, but for an inspection, which must answer without one.
 class CommandHandler {
  public:
-  CommandHandler(process::Facilities& facilities, Shard& shard)
-      : facilities_(facilities), shard_(shard) {}
+  CommandHandler(process::Facilities& facilities, Shard& shard);
+  ~CommandHandler();
 
   void serve(remote::Request request, Responder responder);
   [[nodiscard]] remote::View view() const;
@@ -49,6 +51,7 @@ class CommandHandler {
   void watch_room(Job& job, std::shared_ptr<const process::Pin> pin, Instant fitted_at);
   void create(JobPtr job);
   void end_if_lost(JobPtr job);
+  void serve_fleet(JobPtr job);
   void act(JobPtr job);
   /// Its process has been removed or replaced. `other` has the name, if any has.
   void answer_for_absent(JobPtr job, const Process* other);
@@ -90,6 +93,7 @@ class CommandHandler {
   ChangeOrder order_{shard_.log().ballot()};
   FailingReads failing_reads_;
   ImageLoans loans_{facilities_, shard_};
+  std::unique_ptr<Fleets> fleets_;
   Lifetime lifetime_;
 };
 

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "node/command_handler.h"
+#include "node/fleets/fleets.h"
 #include "node/restart_policy.h"
 #include "node/spec_check.h"
 #include "node/watching/process_status.h"
@@ -67,6 +68,8 @@ Result<> check(const remote::Request& request, const outside::Spec& spec,
 void CommandHandler::upgrade(JobPtr job, Process& process) {
   const remote::Request::Upgrade& asked = job->request.upgrade();
   const process::History& history = process.history();
+  if (const Result<> free = fleets_->check_is_free(history.spec().name()); !free)
+    return confirm(std::move(job), std::unexpected(free.error()));
   const outside::Spec spec = with_program(history.spec(), asked.program());
   if (auto checked = check(job->request, spec, facilities_); !checked) {
     // ENOENT would say that the process has gone.

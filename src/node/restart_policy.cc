@@ -93,9 +93,10 @@ process::Base base_after_failure(const History& failed, std::uint64_t chance) {
   Standing& standing = *base.mutable_standing();
   standing.set_state(Standing::PAUSED);
   standing.set_resume_after_ns(with_jitter(delay, chance).count());
-  standing.set_reason(fmt::format("for {} s after status {}, before restart {} of {}", delay / 1s,
+  const std::uint32_t most = failed.spec().restarts_max();
+  standing.set_reason(fmt::format("for {} s after status {}, before restart {}{}", delay / 1s,
                                   failed.standing().exit_status(), earlier + 1,
-                                  failed.spec().restarts_max()));
+                                  most == UINT32_MAX ? "" : fmt::format(" of {}", most)));
   return base;
 }
 

@@ -22,6 +22,10 @@ Result<> check_server(const std::string& server, const process::Facilities& faci
   return fail(ENOENT, "no server is named {}; `perdure status` lists them", server);
 }
 
+std::unexpected<Error> malformed(const std::string& name) {
+  return fail(EINVAL, "the request to start {} is malformed", name);
+}
+
 /// In any order.
 std::uint64_t hash_of_given(const remote::Request::Spawn& spawn) {
   std::uint64_t hash = 0;
@@ -71,10 +75,13 @@ bool is_same_run(const process::History& earlier, const remote::Request::Spawn& 
 Result<> check_spawn(const remote::Request& request, const process::Facilities& facilities) {
   const outside::Spec& spec = request.spawn().spec();
   TRY(remote::check_process_name(request.name()));
-  if (spec.name() != request.name() || !ProcessId::parse(request.spawn().process()) ||
-      !FileId::parse(spec.executable()) || spec.uid() == 0) {
-    return fail(EINVAL, "the request to start {} is malformed", request.name());
-  }
+  if (spec.name() != request.name() || !ProcessId::parse(request.spawn().process()))
+    return malformed(request.name());
+  return check_spec(spec, facilities);
+}
+
+Result<> check_spec(const outside::Spec& spec, const process::Facilities& facilities) {
+  if (!FileId::parse(spec.executable()) || spec.uid() == 0) return malformed(spec.name());
   if (spec.has_bundles() && spec.bundles().version() != outside::bundles_version) {
     return fail(ENOTSUP, "the bundles are in format {}, but this node reads format {}",
                 spec.bundles().version(), outside::bundles_version);

@@ -8,7 +8,9 @@
 
 namespace perdure::node {
 
-/// Refuses a spawn that is malformed, past a limit, or names a server that the site lacks.
+/// Refuses one that is malformed, past a limit, or names a server that the site lacks.
+Result<> check_spec(const outside::Spec& spec, const process::Facilities& facilities);
+/// The same for its Spec, and its name and ID too.
 Result<> check_spawn(const remote::Request& request, const process::Facilities& facilities);
 
 /// Whether the spawn only repeats the command that started `earlier`. Of the environment only the

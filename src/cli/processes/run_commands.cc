@@ -3,26 +3,19 @@
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
 #include <cctype>
-#include <charconv>
 #include <set>
-#include <thread>
 
 #include "cli/command.h"
 #include "cli/commands.h"
-#include "cli/option_checks.h"
-#include "cli/processes/folder_checks.h"
 #include "cli/processes/follower.h"
 #include "cli/processes/pipeline_watch.h"
 #include "cli/processes/repeated_input.h"
-#include "cli/processes/retention.h"
-#include "cli/processes/run_spec.h"
+#include "cli/processes/run_options.h"
 #include "cli/processes/scripts.h"
 #include "cli/processes/selection.h"
 #include "cli/processes/standard_input.h"
 #include "cli/processes/uploads.h"
-#include "cli/secrets.h"
-#include "outside/cores.h"
-#include "outside/variables.h"
+#include "fleet/names.h"
 #include "remote/names.h"
 
 namespace perdure::cli {
@@ -40,8 +33,6 @@ struct RunOptions {
   bool detach = false;
   bool replace = false;
   bool has_disk_limit = false;
-  std::string restart = "no";
-  std::uint32_t restarts_max = 10;
 };
 
 struct ResumeOptions {
@@ -70,17 +61,16 @@ std::vector<Request> spawn_requests(const RunOptions& options, const outside::Sp
   std::ignore = add_variables(given, options.spec);
   std::vector<Request> requests;
   for (std::uint32_t index = 0; index < options.count.value_or(1); ++index) {
-    Request& request = requests.emplace_back(
-        request_for(options.count ? fmt::format("{}-{}", stem, index) : stem));
+    Request& request =
+        requests.emplace_back(request_for(options.count ? fleet::member_name(stem, index) : stem));
     Request::Spawn& spawn = *request.mutable_spawn();
     spawn.set_process(ProcessId::random().bytes());
     spawn.set_replace(options.replace);
     spawn.set_telling(options.detach ? Request::Spawn::ACKNOWLEDGES : Request::Spawn::FOLLOWS);
     spawn.set_keeps_disk_limit(options.replace && !options.has_disk_limit);
-    outside::Spec& own = *spawn.mutable_spec() = spec;
-    own.set_name(request.name());
+    *spawn.mutable_spec() = options.count ? fleet::spec_of_member(spec, stem, index) : spec;
+    spawn.mutable_spec()->set_name(request.name());
     *spawn.mutable_given_variables() = given.environment();
-    if (options.count) set_variable(own, fmt::format("PERDURE_INDEX={}", index));
   }
   return requests;
 }
@@ -125,11 +115,11 @@ void say_which_were_not_replaced(const std::vector<Request>& requests,
 void say_which_are_beyond_the_count(Fleet& fleet, const std::string& stem, std::uint32_t count) {
   std::set<std::uint32_t> beyond;
   for (const ProcessInfo& process : fleet.survey(stem + "-[0-9]*").processes) {
-    std::uint32_t index = 0;
-    const std::string_view number = std::string_view(process.name()).substr(stem.size() + 1);
-    std::from_chars(number.begin(), number.end(), index);
-    if (number == std::to_string(index) && index >= count && process.state() < ProcessInfo::exited)
-      beyond.insert(index);
+    const std::optional<fleet::MemberName> name = fleet::parse_member_name(process.name());
+    if (name && name->fleet == stem && name->index >= count &&
+        process.state() < ProcessInfo::exited) {
+      beyond.insert(name->index);
+    }
   }
   if (beyond.empty()) return;
   fmt::print(
@@ -158,19 +148,12 @@ void acknowledge(Fleet& fleet, const std::vector<Result<remote::Reply>>& replies
 Result<int> run(const RunOptions& options) {
   if (!options.name.empty()) TRY(remote::check_process_name(options.name));
   Program program = TRY(prepare_program(options.spec));
-  if (options.count > 1U && program.spec.publication().host_port() != 0) {
-    return fail(EINVAL,
-                "many processes cannot share a port; with --publish 0:{} each gets a free one",
-                program.spec.publication().port());
-  }
+  TRY(fleet::check_count(program.spec, options.count.value_or(1)));
   Fleet fleet(TRY(site::Context::open(TRY(site::ensure_site(options.location)))));
-  TRY(add_surroundings(program.spec, options.spec, fleet.site().personal));
-  TRY(add_bundles(program, options.spec, fleet.site()));
-  TRY(check_folders(fleet.context(), program.spec, options.spec));
+  TRY(fit_to_site(program, options.spec, fleet.context()));
   // Only a replacement is told from its repeat by that, and a plain start should cost no call.
   if (options.replace) Scripts(fleet.context()).add_digest(program.spec, program.spec);
   TRY(add_input(program, options.detach));
-  if (options.restart != "no") program.spec.set_restarts_max(options.restarts_max);
   const std::vector<Request> requests = spawn_requests(options, program.spec);
   TRY(remote::check_process_name(requests.back().name()));
   const auto replies = ask_with_program(fleet, program, requests);
@@ -292,12 +275,6 @@ void add_verbatim_words(CLI::App& command, const char* name, std::vector<std::st
   command.positionals_at_end();
 }
 
-CLI::Option* add_memory_option(CLI::App& command, std::uint64_t& bytes, const char* description) {
-  return command.add_option("--memory", bytes, description)
-      ->transform(CLI::AsSizeValue(false))
-      ->check(at_least(1 << 20, "1MiB"));
-}
-
 }  // namespace
 
 void add_run_commands(CLI::App& app, std::span<char*> typed) {
@@ -320,76 +297,11 @@ void add_run_commands(CLI::App& app, std::span<char*> typed) {
   command
       .add_option("--count", options->count,
                   "Start NAME-0, NAME-1 and so on, with PERDURE_INDEX set")
-      ->check(CLI::Range(1, 1'000'000))
+      ->check(CLI::Range(1U, fleet::count_max))
       ->needs(detach);
   command.add_flag("--replace", options->replace,
                    "End any process of that name, and take over its journals");
-  auto* restart = command
-                      .add_option("--restart", options->restart,
-                                  "Whether to start it again, with its journals, after it fails")
-                      ->check(CLI::IsMember({"no", "on-failure"}))
-                      ->capture_default_str();
-  command
-      .add_option("--restart-limit", options->restarts_max,
-                  "The most restarts in a row. A run of a minute begins the count again")
-      ->check(CLI::Range(1, 1'000'000))
-      ->needs(restart)
-      ->capture_default_str();
-  const auto add_list = [&](const char* name, std::vector<std::string>& list, const char* form,
-                            const char* text) {
-    command.add_option(name, list, text)->type_name(form)->allow_extra_args(false);
-  };
-  add_list("--mount", spec.mounts, "/PATH=SERVER[:FOLDER][:ro]",
-           "Show a storage server's files at PATH. With :ro they cannot be changed there");
-  add_list("--bundle", spec.bundles, "DIR",
-           "Upload this tree and show it read-only at its own path, so that no node needs it");
-  add_list(
-      "--grant", spec.grants, "SERVER[:RIGHT=NAME]",
-      "Let it call this server, or those that match a pattern. A RIGHT limits that to the "
-      "accounts or queues that match NAME: account (read, pay from and into), payee (pay into), "
-      "open (open an account) or queue");
-  add_list("--connect", spec.connections, "PORT=SERVER",
-           "Lead its connections to localhost:PORT to a PostgreSQL proxy, so that they survive");
-  command
-      .add_option("--publish", spec.publication,
-                  "Let callers reach its listener on PORT, at its node's address. A NODE_PORT of 0 "
-                  "picks a free one")
-      ->type_name("[NODE_PORT:]PORT");
-  add_env_option(command, spec.environment, "Set a variable, or pass one on", typed);
-  command.add_option("--workdir", spec.working_folder, "Its working folder");
-  add_memory_option(command, spec.memory_bytes, "The most that its memory and /tmp may hold")
-      ->default_str("8GiB");
-  command.add_option("--disk", spec.disk_bytes, "The most that its output and journals may hold")
-      ->transform(CLI::AsSizeValue(false))
-      ->check(at_least(1, "1 byte"))
-      ->default_str("8GiB");
-  add_retention_options(command, spec.retention);
-  command
-      .add_option("--checkpoint-every", spec.checkpoint_every_s,
-                  "Seconds between checkpoints. Without it 5, or fewer while the program computes")
-      ->check(CLI::Range(0.01, 86400.0));
-  command
-      .add_option("--lock-term", spec.lock_term_s,
-                  "Let others take its file locks once it has been down or paused for this many "
-                  "seconds, which ends it. Without it they wait")
-      ->check(CLI::Range(1.0, 86400.0));
-  command
-      .add_option(
-          "--clock", spec.clock,
-          "What counts an outage: the time of day, no clock (paused), or its timers too (wall)")
-      ->check(CLI::IsMember({"suspend", "paused", "wall"}))
-      ->capture_default_str();
-  const unsigned cores = std::clamp(std::thread::hardware_concurrency(), 1U, outside::cores_max);
-  // With it, four threads of `xz` took 1.5 times their native time, and not 6.05. It is off because
-  // each output waits for a checkpoint: on the reference load a call's p50 rose from 3.7 to 32 ms,
-  // and its CPU from 671 to 1,715 µs. Turn it on for threads that compute much and output little.
-  // See journal/parallel-runs.md.
-  command
-      .add_flag(fmt::format("--parallel{{{}}}", cores), spec.cores,
-                "Run its threads on many cores, of which --parallel=N shows it N. Each output then "
-                "waits for a checkpoint")
-      ->multi_option_policy(CLI::MultiOptionPolicy::TakeLast)
-      ->check(CLI::Range(1U, outside::cores_max));
+  add_process_options(command, spec, typed);
   add_verbatim_words(command, "program", spec.command, "The program and its arguments", typed);
 
   const auto resuming = std::make_shared<ResumeOptions>();

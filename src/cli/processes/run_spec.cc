@@ -56,7 +56,7 @@ void note_inherited_descriptors(outside::Circumstances& circumstances) {
 Result<Program> open_program(const std::string& name) {
   const Path path = TRY(find_program(name));
   Program program{.file = TRY(open_file(path, O_RDONLY | O_NONBLOCK))};
-  struct stat status{};
+  struct stat status {};
   if (::fstat(program.file.get(), &status) != 0 || !S_ISREG(status.st_mode)) {
     return fail(EACCES, "{} is not a program, as it is not a regular file", name);
   }
@@ -178,7 +178,7 @@ Result<> add_mounts(outside::Spec& spec, const RunSpecOptions& options, bool is_
 }
 
 Result<> add_environment(outside::Spec& spec, const RunSpecOptions& options, bool is_personal) {
-  if (is_personal) {
+  if (is_personal && options.inherits_environment) {
     for (char** variable = environ; *variable != nullptr; ++variable) {
       // It has a host name of its own, which a shell would not look up if it had this.
       if (!std::string_view(*variable).starts_with("HOSTNAME=")) spec.add_environment(*variable);
@@ -316,6 +316,7 @@ Result<Program> prepare_program(const RunSpecOptions& options) {
   spec.set_checkpoint_interval_ns(
       to_ns(options.checkpoint_every_s.value_or(RunSpecOptions::default_checkpoint_every_s)));
   spec.set_keeps_checkpoint_interval(options.checkpoint_every_s.has_value());
+  if (options.restart != "no") spec.set_restarts_max(options.restarts_max);
   if (options.cores > 0) spec.set_parallel_cores(options.cores);
   if (options.clock == "paused") spec.set_clock(outside::Spec::PAUSED);
   if (options.clock == "wall") spec.set_clock(outside::Spec::WALL);

@@ -22,6 +22,8 @@ struct RunSpecOptions {
   std::vector<std::string> connections;
   std::optional<std::string> publication;
   std::vector<std::string> environment;
+  /// On a personal site, it also gets this command's own variables.
+  bool inherits_environment = true;
   std::string working_folder;
   std::uint64_t memory_bytes = std::uint64_t{8} << 30;
   /// 0 for none.
@@ -33,6 +35,8 @@ struct RunSpecOptions {
   /// Zero unless it is parallel.
   std::uint32_t cores = 0;
   std::string clock = "suspend";
+  std::string restart = "no";
+  std::uint32_t restarts_max = 10;
 };
 
 struct Program {

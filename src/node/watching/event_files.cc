@@ -34,7 +34,7 @@ constexpr EventKind kinds[] = {
     {"shard-unreadable", notable}, {"no-quorum", notable},      {"quorum-back", notable},
     {"node-started", notable},     {"node-stopping", notable},  {"disk-fails", notable},
     {"disk-works", notable},       {"disk-low", notable},       {"overloaded", notable},
-    {"overload-over", notable},
+    {"overload-over", notable},    {"fleet", notable},
 };
 
 std::string_view file_for(const Event& event) {

@@ -1,0 +1,275 @@
+#include "cli/fleets/fleet_file.h"
+
+#include <fmt/ranges.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <boost/algorithm/string.hpp>
+#include <charconv>
+#include <regex>
+
+#include "base/seconds.h"
+#include "base/text.h"
+#include "cli/option_checks.h"
+#include "cli/processes/run_options.h"
+#include "fleet/names.h"
+
+namespace perdure::cli {
+namespace {
+
+constexpr std::size_t file_bytes_max = 1 << 20;
+
+std::unexpected<Error> wrong(const Path& file, std::uint32_t line, std::string message) {
+  return mistake_at(file, line, {EINVAL, std::move(message)});
+}
+
+std::string as_key(std::string option) {
+  std::ranges::replace(option, '-', '_');
+  return option;
+}
+
+/// Turns the file's tables into entries, and knows nothing of what they mean.
+class Flattener {
+ public:
+  explicit Flattener(const Path& file) : file_(file) {}
+
+  Result<std::vector<FileEntry>> flatten(const toml::table& top) && {
+    for (const auto& [key, node] : top) TRY(add(option_of(key.str()), node));
+    std::ranges::stable_sort(entries_, {}, [](const FileEntry& entry) {
+      return std::tuple(entry.key != "name", entry.key != "command", entry.line);
+    });
+    return std::move(entries_);
+  }
+
+ private:
+  static std::string option_of(std::string_view key) {
+    std::string option = boost::to_lower_copy(std::string(key));
+    std::ranges::replace(option, '_', '-');
+    return option;
+  }
+
+  static std::uint32_t line_of(const toml::node& node) { return node.source().begin.line; }
+
+  Result<std::string> word_of(const std::string& key, const toml::node& node) const {
+    if (const auto* text = node.as_string()) {
+      if (!text->get().contains('\0')) return text->get();
+      return wrong(file_, line_of(node), fmt::format("{} holds a zero byte", as_key(key)));
+    }
+    if (const auto* number = node.as_integer()) return std::to_string(number->get());
+    if (const auto* number = node.as_floating_point()) return fmt::format("{}", number->get());
+    if (const auto* flag = node.as_boolean()) return flag->get() ? "true" : "false";
+    return wrong(file_, line_of(node),
+                 fmt::format("{} takes text in quotes or a number here", as_key(key)));
+  }
+
+  Result<> add_table(const std::string& key, const toml::table& table) {
+    if (key != "env" && key != "rollout") {
+      return wrong(file_, line_of(table),
+                   fmt::format("[{}] is unknown; the only tables are [env] and [rollout]", key));
+    }
+    for (const auto& [inner, node] : table) {
+      const std::string word = TRY(word_of(std::string(inner.str()), node));
+      if (key == "rollout") {
+        entries_.push_back({"rollout." + option_of(inner.str()), {word}, line_of(node)});
+      } else if (inner.str().contains('=') || inner.str().contains('\0') || inner.empty()) {
+        return wrong(file_, line_of(node), "that cannot be the name of a variable");
+      } else {
+        entries_.push_back({key, {fmt::format("{}={}", inner.str(), word)}, line_of(node)});
+      }
+    }
+    return {};
+  }
+
+  Result<> add(const std::string& key, const toml::node& node) {
+    if (const toml::table* table = node.as_table()) return add_table(key, *table);
+    const toml::array* list = node.as_array();
+    if (key == "command") {
+      if (list == nullptr || list->empty()) {
+        return wrong(file_, line_of(node),
+                     R"(command is a list of words, as in ["./worker", "--fast"])");
+      }
+      FileEntry& entry = entries_.emplace_back(FileEntry{key, {}, line_of(node)});
+      for (const toml::node& word : *list) entry.words.push_back(TRY(word_of(key, word)));
+    } else if (list != nullptr) {
+      if (list->empty()) entries_.push_back({key, {}, line_of(node)});
+      for (const toml::node& one : *list)
+        entries_.push_back({key, {TRY(word_of(key, one))}, line_of(one)});
+    } else {
+      entries_.push_back({key, {TRY(word_of(key, node))}, line_of(node)});
+    }
+    return {};
+  }
+
+  const Path& file_;
+  std::vector<FileEntry> entries_;
+};
+
+void add_share(CLI::App& parser, const char* name, fleet::Share& share, std::uint32_t least) {
+  parser.add_option_function<std::string>(name, [&share, name, least](const std::string& text) {
+    std::uint32_t number = 0;
+    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+    const std::string_view unit = end;
+    if (error != std::errc{} || number < least || (!unit.empty() && unit != "%") ||
+        number > (unit.empty() ? fleet::count_max : 100)) {
+      throw CLI::ValidationError(
+          name, fmt::format("'{}' is not a number of processes from {}, or a share such as \"10%\"",
+                            text, least));
+    }
+    share.set_number(number);
+    share.set_is_percent(!unit.empty());
+  });
+}
+
+void add_rollout_options(CLI::App& parser, fleet::Policy& policy) {
+  policy.set_first(1);
+  policy.mutable_batch()->set_number(25);
+  policy.mutable_batch()->set_is_percent(true);
+  policy.set_watch_ns(Duration(2s).count());
+  parser
+      .add_option_function<std::uint32_t>("--rollout.first",
+                                          [&](std::uint32_t count) { policy.set_first(count); })
+      ->check(CLI::Range(1U, fleet::count_max));
+  parser.add_option_function<std::uint64_t>("--rollout.jobs",
+                                            [&](std::uint64_t jobs) { policy.set_jobs(jobs); });
+  add_share(parser, "--rollout.batch", *policy.mutable_batch(), 1);
+  parser
+      .add_option_function<double>("--rollout.watch",
+                                   [&](double s) { policy.set_watch_ns(from_seconds(s).count()); })
+      ->check(CLI::Range(0.0, 3600.0));
+  add_share(parser, "--rollout.failures", *policy.mutable_failures(), 0);
+  parser
+      .add_option_function<double>(
+          "--rollout.kill-after",
+          [&](double s) { policy.set_kill_after_ns(from_seconds(s).count()); })
+      ->check(CLI::Range(0.001, 1e8));
+  parser.add_option_function<bool>("--rollout.auto-undo",
+                                   [&](bool undoes) { policy.set_auto_undo(undoes); });
+}
+
+std::string complaint_about_key(const CLI::App& parser, const std::string& key) {
+  const bool is_rollout = key.starts_with("rollout.");
+  const std::string inner = is_rollout ? key.substr(key.find('.') + 1) : key;
+  if (is_rollout && (inner == "command" || parser.get_option_no_throw("--" + inner) != nullptr))
+    return fmt::format("{} belongs above [rollout]", as_key(inner));
+  if (parser.get_option_no_throw("--rollout." + key) != nullptr)
+    return fmt::format("{} belongs under [rollout]", as_key(key));
+  std::vector<std::string> keys;
+  if (!is_rollout) keys.emplace_back("command");
+  for (const CLI::Option* option : parser.get_options()) {
+    const std::string name = option->get_lnames().front();
+    if (name.starts_with("rollout.") == is_rollout)
+      keys.push_back(as_key(name.substr(name.find('.') + 1)));
+  }
+  return fmt::format("{} is unknown; the keys{} are {}", as_key(inner),
+                     is_rollout ? " under [rollout]" : "", fmt::join(keys, ", "));
+}
+
+/// The command line that says the same. Empty if it says what holds anyway.
+std::vector<std::string> words_for(const CLI::Option& option, const FileEntry& entry) {
+  if (entry.words.empty()) return {};
+  const std::string& value = entry.words.front();
+  const std::string name = "--" + entry.key;
+  if (entry.key == "restart" && value == "always") return {};
+  if (option.get_expected_max() > 0) return {name, value};
+  if (value == "false") return {};
+  return {value == "true" ? name : name + "=" + value};
+}
+
+/// Nothing but its complaint, if the parser has any.
+std::optional<std::string> parse_words(CLI::App& parser, std::vector<std::string> words) {
+  std::vector<char*> typed{const_cast<char*>("")};  // NOLINT(cppcoreguidelines-pro-type-const-cast)
+  for (std::string& word : words) typed.push_back(word.data());
+  try {
+    parser.parse(words_to_parse(typed));
+  } catch (const CLI::Error& error) {
+    return error.what();
+  }
+  return std::nullopt;
+}
+
+void add_file_options(CLI::App& parser, FleetOptions& options) {
+  parser.set_help_flag();
+  parser.add_option("--name", options.name);
+  parser.add_option("--count", options.count)->check(CLI::Range(0U, fleet::count_max));
+  add_process_options(parser, options.spec, {});
+  add_rollout_options(parser, options.policy);
+  add_option_checks(parser, {});
+}
+
+}  // namespace
+
+std::unexpected<Error> mistake_at(const Path& file, std::uint32_t line, const Error& error) {
+  static const std::regex option("(^| )--([a-z][-.a-z]*)");
+  std::string message;
+  std::string rest = error.message;
+  for (std::smatch found; std::regex_search(rest, found, option); rest = found.suffix())
+    message += found.prefix().str() + found.str(1) + as_key(found.str(2));
+  return fail(error.code, "{}:{}: {}{}", file.string(), line, message, rest);
+}
+
+Result<std::vector<FileEntry>> read_fleet_file(const Path& file) {
+  const std::string text = TRY(read_settings(file));
+  if (text.size() > file_bytes_max)
+    return fail(EMSGSIZE, "{} is over {} MiB", file.string(), file_bytes_max >> 20);
+  if (text.contains('\0'))
+    return fail(EINVAL, "{} is UTF-16 or not text; save it as UTF-8", file.string());
+  const toml::parse_result parsed = toml::parse(text);
+  if (!parsed)
+    return wrong(file, parsed.error().source().begin.line,
+                 std::string(parsed.error().description()));
+  return Flattener(file).flatten(parsed.table());
+}
+
+Result<FleetOptions> parse_entries(const Path& file, std::span<const FileEntry> entries) {
+  FleetOptions options;
+  CLI::App parser;
+  add_file_options(parser, options);
+  // Each entry is first parsed alone, so that a complaint has a line.
+  FleetOptions unused;
+  CLI::App checker;
+  add_file_options(checker, unused);
+  checker.get_option("--restart-limit")->remove_needs(checker.get_option("--restart"));
+
+  std::vector<std::string> line;
+  std::set<std::string> given;
+  for (const FileEntry& entry : entries) {
+    const CLI::Option* option = parser.get_option_no_throw("--" + entry.key);
+    const bool is_list = option != nullptr && option->get_expected_max() > 1;
+    if (!given.insert(entry.key).second && !is_list)
+      return wrong(file, entry.line, fmt::format("{} takes one value", as_key(entry.key)));
+    if (entry.key == "command") {
+      options.spec.command = entry.words;
+      continue;
+    }
+    if (option == nullptr) return wrong(file, entry.line, complaint_about_key(parser, entry.key));
+    const std::vector<std::string> words = words_for(*option, entry);
+    if (const auto complaint = parse_words(checker, words)) {
+      return wrong(
+          file, entry.line,
+          entry.key == "restart" ? R"(restart is "always", "on-failure" or "no")" : *complaint);
+    }
+    if (entry.key == "restart" && !words.empty()) options.restarts_always = false;
+    line.insert(line.end(), words.begin(), words.end());
+  }
+  const auto limit = std::ranges::find(entries, "restart-limit", &FileEntry::key);
+  if (limit != entries.end() && options.restarts_always)
+    return wrong(file, limit->line, R"(restart_limit needs restart = "on-failure")");
+  if (const auto complaint = parse_words(parser, std::move(line)))
+    return fail(EINVAL, "{}: {}", file.string(), *complaint);
+
+  if (!given.contains("name"))
+    return wrong(file, 1, R"(the fleet has no name; begin with a line such as name = "worker")");
+  if (const Result<> named = fleet::check_fleet_name(options.name); !named)
+    return mistake_at(file, entries.front().line, named.error());
+  if (!given.contains("command")) {
+    return wrong(file, entries.front().line,
+                 R"(the fleet has no program; add a line such as command = ["./worker"])");
+  }
+  if (options.restarts_always) {
+    options.spec.restart = "on-failure";
+    options.spec.restarts_max = UINT32_MAX;
+  }
+  return options;
+}
+
+}  // namespace perdure::cli

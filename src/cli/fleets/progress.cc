@@ -1,0 +1,113 @@
+#include "cli/fleets/progress.h"
+
+#include <fmt/ranges.h>
+
+#include <thread>
+
+#include "base/seconds.h"
+#include "fleet/names.h"
+#include "fleet/rollout.h"
+#include "remote/words.h"
+
+namespace perdure::cli {
+namespace {
+
+constexpr Duration look_every = 100ms;
+
+bool is_at_rest(const fleet::Reply& shown) {
+  const fleet::Report& report = shown.report();
+  return shown.fleet().phase() == fleet::Fleet::DONE && !shown.fleet().is_removed() &&
+         report.silent() + report.starting() + report.stopping() == 0;
+}
+
+/// True once there is no more to wait for.
+Result<bool> judge(const fleet::Reply& shown, const std::string& name, std::uint64_t revision) {
+  if (!shown.has_fleet()) return revision == 0 ? Result<bool>(true) : fleet::no_such_fleet(name);
+  const fleet::Fleet& fleet = shown.fleet();
+  if (revision == 0) {
+    if (fleet.is_removed()) return false;
+    return fail(ESTALE, "{} has been applied again meanwhile", name);
+  }
+  const std::uint64_t latest = fleet::present(fleet).number();
+  const auto own = std::ranges::find(fleet.revisions(), revision, &fleet::Revision::number);
+  if (own != fleet.revisions().end() && own->outcome() == fleet::Revision::FAILED)
+    return fail(ECANCELED, "{}: {}", name, fmt::join(remarks_on(shown), "\n"));
+  if (latest != revision)
+    return fail(ESTALE, "{}: revision {} has taken the place of {}", name, latest, revision);
+  return is_at_rest(shown);
+}
+
+}  // namespace
+
+std::string state_of(const fleet::Reply& shown) {
+  const fleet::Fleet& fleet = shown.fleet();
+  const fleet::Report& report = shown.report();
+  if (fleet.is_removed()) return "removing";
+  if (fleet.phase() == fleet::Fleet::FAILED) return "failed";
+  if (fleet::is_rolling(fleet)) return "rolling out";
+  if (report.silent() > 0) return "unknown";
+  if (report.stopping() > 0) return "scaling";
+  if (report.restarting() + report.parked() + report.outdated() > 0) return "degraded";
+  return report.starting() > 0 ? "starting" : "converged";
+}
+
+std::vector<std::string> remarks_on(const fleet::Reply& shown) {
+  const fleet::Fleet& fleet = shown.fleet();
+  const fleet::Report& report = shown.report();
+  const fleet::Revision& revision = fleet::present(fleet);
+  std::vector<std::string> remarks;
+  if (fleet.phase() == fleet::Fleet::FAILED) {
+    remarks.push_back(
+        fmt::format("revision {} has failed: {}", revision.number(), fleet.failure()));
+    remarks.push_back(
+        fleet::last_good_revision(fleet) == nullptr
+            ? "`perdure apply` tries again"
+            : fmt::format("`perdure fleet undo {}` goes back, and `perdure apply` tries again",
+                          fleet.name()));
+  } else if (!fleet.failure().empty()) {
+    remarks.push_back(fleet.failure());
+    remarks.push_back(fmt::format("auto_undo has gone back to revision {}", revision.copy_of()));
+  }
+  if (report.silent() > 0)
+    remarks.push_back(
+        fmt::format("{} shards have not reported: {}", report.silent(), report.trouble()));
+  if (fleet.phase() == fleet::Fleet::FIRST && report.pending() == 0 && report.silent() == 0 &&
+      report.jobs() < revision.policy().jobs()) {
+    remarks.push_back(fmt::format("its first processes have finished {} of {} jobs", report.jobs(),
+                                  revision.policy().jobs()));
+  }
+  if (!report.wait().empty()) remarks.push_back(report.wait());
+  for (std::string& remark : remarks) remark = remote::as_one_line(remark);
+  return remarks;
+}
+
+void add_wait_options(CLI::App& command, WaitOptions& options) {
+  auto* wait = command.add_flag("-w,--wait", options.waits,
+                                "Wait until the site has done it. Exits with 1 if a rollout fails");
+  command.add_option("--timeout", options.timeout_s, "Give up that wait. The site carries on")
+      ->type_name("SECONDS")
+      ->needs(wait);
+}
+
+Result<> await_fleet(HomeShard& home, const std::string& name, std::uint64_t revision,
+                     const WaitOptions& options) {
+  if (!options.waits) return {};
+  std::ignore = std::fflush(stdout);
+  if (!options.timeout_s) home.site().be_patient();
+  Progress progress;
+  const io::Loop& loop = home.site().loop();
+  for (const Instant start = loop.now();; std::this_thread::sleep_for(look_every)) {
+    const fleet::Reply shown = TRY(home.show(name, true));
+    if (TRY(judge(shown, name, revision))) return {};
+    std::vector<std::string> parts = remarks_on(shown);
+    parts.insert(parts.begin(),
+                 fmt::format("{} is {}, with {} of {} up to date", name, state_of(shown),
+                             shown.report().current(), shown.fleet().plan().count()));
+    const std::string text = fmt::format("{}", fmt::join(parts, "; "));
+    if (options.timeout_s && loop.now() - start >= from_seconds(*options.timeout_s))
+      return fail(ETIMEDOUT, "after {:g} s, {}", *options.timeout_s, text);
+    progress.show(text);
+  }
+}
+
+}  // namespace perdure::cli

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <optional>
+#include <string>
+
+#include "cli/fleets/home_shard.h"
+
+/// How far a fleet has come. Each `shown` is a reply with a fleet and its report.
+namespace perdure::cli {
+
+/// "converged", "starting", "degraded", "scaling", "rolling out", "failed", "removing" or
+/// "unknown".
+[[nodiscard]] std::string state_of(const fleet::Reply& shown);
+/// What it waits for, or why it has failed, in a sentence each.
+[[nodiscard]] std::vector<std::string> remarks_on(const fleet::Reply& shown);
+
+struct WaitOptions {
+  bool waits = false;
+  std::optional<double> timeout_s;
+};
+void add_wait_options(CLI::App& command, WaitOptions& options);
+
+/// If it is asked to, waits until the fleet has converged on that revision, or with 0 is gone. It
+/// fails if the rollout does.
+Result<> await_fleet(HomeShard& home, const std::string& name, std::uint64_t revision,
+                     const WaitOptions& options);
+
+}  // namespace perdure::cli

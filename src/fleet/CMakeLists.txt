@@ -1,0 +1,1 @@
+perdure_library(fleet DEPENDS perdure::process perdure::remote)

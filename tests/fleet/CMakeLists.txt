@@ -1,0 +1,1 @@
+perdure_tests(fleet DEPENDS perdure::fleet)

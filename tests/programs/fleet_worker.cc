@@ -1,0 +1,34 @@
+// fleet_worker: one process of a fleet. For each job it pays a cent, with the job and $RELEASE as
+// the memo. It has no key for that, so a job that it is given twice is paid twice.
+//
+// $MANNER makes it another kind of release:
+//   fails-on-a-job   exits with 3 when it has taken one
+//   fails-at-once    exits with 4
+//   holds            pays, and then waits for the account "go" before it acknowledges
+//   idles            takes no job
+//   no-point         has no upgrade point
+
+#include <iostream>
+#include <perdure/perdure.hpp>
+#include <thread>
+
+int main() {
+  using namespace std::chrono_literals;
+  const std::string release = std::getenv("RELEASE");
+  const std::string_view manner = std::getenv("MANNER") != nullptr ? std::getenv("MANNER") : "";
+  std::cout << release << " starts as " << std::getenv("PERDURE_INDEX") << "\n" << std::flush;
+  if (manner == "fails-at-once") return 4;
+  for (; manner == "idles"; std::this_thread::sleep_for(10ms)) perdure::upgrade_point();
+  const auto jobs = perdure::Queue::open("queue-0", "jobs").value();
+  const auto ledger = perdure::Ledger::open("ledger-0").value();
+  for (;;) {
+    if (manner != "no-point") perdure::upgrade_point();
+    const auto job = jobs.take().value();
+    if (manner == "fails-on-a-job") return 3;
+    ledger.transfer("customer", "carrier", 1, std::string(job.body()) + " " + release).value();
+    do {
+      std::this_thread::sleep_for(10ms);
+    } while (manner == "holds" && !ledger.balance("go"));
+    job.ack().value();
+  }
+}
