@@ -98,6 +98,7 @@ One file for each key design decision: the problem, the options with their numbe
 
 - [A ledger in PostgreSQL, and queues in Redis](external-databases.md)
 - [Jobs whose taker fails](failed-jobs.md)
+- [Fleets: revisions in a shard's log, and shards that converge by themselves](fleets.md)
 - [Sending work in: keys on the queue server, and a stateless gateway](gateway.md)
 - [Java, Go and Node.js](languages.md)
 - [Order after a take that gave up](order-after-a-given-up-take.md)
