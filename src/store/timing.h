@@ -9,8 +9,11 @@ using liveness::tick_length;
 using liveness::ticks;
 using liveness::Ticks;
 
-/// Whatever nobody waits for leaves with a heartbeat.
+/// Records that nobody waits for leave with a heartbeat.
 using liveness::heartbeat_ticks;
+/// A member that nobody waits for gets the log this often. Each time costs three packets, and a
+/// node has a different such member for nearly every shard. It must still keep up, by `lag_ticks`.
+inline constexpr Ticks feed_ticks = 2 * heartbeat_ticks;
 
 /// How long a candidate waits for a preferred one that it has not heard from since it started.
 inline constexpr Ticks latecomer_ticks = ticks(1s);

@@ -7,9 +7,9 @@ namespace {
 
 TEST(CallerPatience, OutlastsTwoShortPausesButNotALoop) {
   CallerPatience patience;
-  EXPECT_EQ(patience.after_pause(200ms), 20ms);
-  EXPECT_EQ(patience.after_pause(1ms), 20ms);
-  EXPECT_EQ(patience.after_pause(1ms), 20ms);
+  EXPECT_EQ(patience.after_pause(30ms), 15ms);
+  EXPECT_EQ(patience.after_pause(1ms), 15ms);
+  EXPECT_EQ(patience.after_pause(1ms), 15ms);
   EXPECT_EQ(patience.after_pause(1ms), 100us);
 }
 

@@ -116,12 +116,13 @@ TEST(ShardSignals, NorDoTwoWhosePlacesTheSparesHaveTaken) {
 }
 
 TEST(ShardSignals, CallsTimeOutWhileTheShardHasNoQuorum) {
-  for (const std::size_t lost : {2, 3}) {
-    SCOPED_TRACE(lost);
-    Site site(1);
+  for (const auto& [lost, seed] : {std::pair(2UL, 1), {2, 2}, {3, 1}, {3, 2}, {3, 3}}) {
+    SCOPED_TRACE(fmt::format("{} are lost, with seed {}", lost, seed));
+    Site site(seed);
     for (std::size_t node = 1; node <= lost; ++node) site.shard.nodes[node].cut_power();
 
-    site.call_for(4500ms);
+    // A lone survivor gives its peers up after 2.55 s. The next call comes at 2.6 s, and has 2 s.
+    site.call_for(lost == 2 ? 4500ms : 4600ms);
     EXPECT_THAT(site.caller->timed_out, Not(IsEmpty()));
     site.call_for(40s);
     EXPECT_GT(site.caller->waits_since(), site.shard.world.clock.now() - allowance - 1s);

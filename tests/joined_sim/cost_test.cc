@@ -36,8 +36,8 @@ struct Costs {
 // clang-format off
 //                           store      store copy                      local    node  server
 //                    calls  syncs      bytes sync  packets     bytes packets   wakes   wakes   jobs
-constexpr Costs idle {    0,    95,     49152,   9,     932,    58003,     25,   1420,    100,   245};
-constexpr Costs light{ 2152,  6847,  17997312,  56,   14819,  3887098,   2190,  35156,   6630,  7250};
+constexpr Costs idle {    0,    94,     48640,   9,     936,    58012,     25,   1519,    100,   246};
+constexpr Costs light{ 2152,  6847,  17671680,  56,   14583,  3857054,   2190,  35732,   6630,  7226};
 constexpr Costs heavy{20657, 16100, 163482624, 135,   79822, 34132348,  24053, 177063,  46494, 16458};
 // clang-format on
 

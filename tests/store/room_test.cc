@@ -69,6 +69,9 @@ class SmallLoneDisk : public SmallDisks {
 
 TEST_F(SmallDisks, ThatBlobsHaveFilledKeepTheirOwnerAndCanBeFreed) {
   fill_with_blobs();
+  // Unless no byte is left, a disk counts as full only for a second after it has refused a blob.
+  owner().append_blob(shard, {site.world.chance.next(), blob_bytes});
+  site.run_for(100ms);
   EXPECT_EQ(state(0), DiskStatus::FULL);
   EXPECT_THAT(status(0).trouble(), HasSubstr("No space left"));
   EXPECT_LT(owner().store().room(shard).bytes, 2 * blob_bytes);

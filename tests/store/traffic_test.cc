@@ -54,11 +54,15 @@ class Traffic : public ::testing::Test {
 
   [[nodiscard]] std::size_t nodes() const { return site.shape().nodes; }
 
+  /// From an exponential distribution.
+  Duration draw(Duration mean) {
+    const double uniform = static_cast<double>(1 + site.world.chance.below(1'000'000)) / 1e6;
+    return std::chrono::duration_cast<Duration>(-std::log(uniform) * mean);
+  }
+
   void offer_load(std::size_t node) {
     sim::Chance& chance = site.world.chance;
-    const double draw = -std::log(static_cast<double>(1 + chance.below(1'000'000)) / 1e6);
-    site.world.clock.after(std::chrono::duration_cast<Duration>(draw * gap),
-                           [this, node] { offer_load(node); });
+    site.world.clock.after(draw(gap), [this, node] { offer_load(node); });
     const ShardId shard{node + nodes() * chance.below(coordinator::shards_per_node)};
     if (node != unloaded && site.machine(node).running() && site.node(node).owns(shard)) {
       site.node(node).append(shard, 200, {}, patience);
@@ -137,7 +141,7 @@ TEST_F(Traffic, RoundsAreFewerWhileCommitsAreSlow) {
   EXPECT_LT(slow.p99, 15ms);
 
   site.world.fabric.set_latency({500us, 1ms});
-  site.run_for(500ms);
+  site.run_for(2s);
   EXPECT_LT(measure(1s).p99, 7ms);
 }
 
@@ -246,6 +250,21 @@ TEST_F(Traffic, ASiteThatIsSlowAllOverKeepsToItsPartners) {
   site.world.fabric.set_latency({6ms, 8ms});
   site.run_for(1s);
   EXPECT_LT(measure(1s).messages, 1.1 * usual);
+}
+
+TEST_F(Traffic, ASiteWhoseHostsAllStallNowAndThenMostlyKeepsToItsPartners) {
+  patience = 100ms;
+  site.world.fabric.set_latency({1ms, 1500us});
+  // Each stands still for a tenth of the time.
+  std::function<void(std::size_t)> stall = [&](std::size_t node) {
+    site.machine(node).loop().pause(draw(4ms));
+    site.world.clock.after(draw(40ms), [&stall, node] { stall(node); });
+  };
+  for (std::size_t node = 0; node < nodes(); ++node) stall(node);
+  site.run_for(2s);
+  const Costs costs = measure(2s);
+  EXPECT_LT(costs.messages, 1.25);
+  EXPECT_LT(costs.p99, 30ms);
 }
 
 TEST_F(Traffic, ASlowDiskIsLeftOutUntilItRecovers) {

@@ -57,10 +57,10 @@ class Contacts {
   void list_awake(const Roster& roster, Nodes& nodes) const;
 
   /// Sends each peer what is news to it.
-  void send_reports(const Roster& roster, bool is_beat);
+  void send_reports(const Roster& roster);
   /// The part of that which a follower needs while only its log grows: it tells the owner that the
-  /// last `send_reports` found. Returns whether the news was left for a beat.
-  bool acknowledge(Position head, bool is_beat);
+  /// last `send_reports` found.
+  void acknowledge(Position head);
 
  private:
   /// Our dealings with one peer in the present session.
@@ -85,8 +85,8 @@ class Contacts {
   [[nodiscard]] bool reminds(NodeId node) const;
   [[nodiscard]] bool is_rival(const ShardConfig& config) const;
   [[nodiscard]] std::uint64_t config_news() const { return log_.config_changes() + settlings_; }
-  void send_report(NodeId peer, Contact& contact, const Roster& roster, bool is_beat);
-  bool send_advance(NodeId owner, Report& told, Position head, bool is_beat);
+  void send_report(NodeId peer, Contact& contact, const Roster& roster);
+  void send_advance(NodeId owner, Report& told, Position head);
   void drop(NodeId peer);
 
   const Log& log_;

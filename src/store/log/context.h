@@ -15,9 +15,11 @@ namespace perdure::store {
 /// What the replicas of one node share.
 struct ReplicaContext {
   NodeId self;
-  /// These two are of the present turn. At a beat, what nobody waits for is sent too.
+  /// These three are of the present turn. At a beat, the records that nobody waits for leave too.
+  /// At some beats, so does all that is for members which nobody waits for.
   Instant now;
   bool is_beat = false;
+  bool feeds_all = false;
   CommitTime commit_time;
 
   Mesh& mesh;

@@ -19,9 +19,9 @@ class Feeds {
   void stop(NodeId peer);
   void clear() { feeds_.clear(); }
 
-  /// Sends the slices that are due. Only an owner has `partners`, and it leaves for a beat what
-  /// they do not wait for.
-  void send(const Partners* partners, std::uint64_t committed, bool is_beat);
+  /// Sends the slices that are due. Only an owner has `partners`, and unless it `feeds_all`, it
+  /// keeps back what they do not wait for.
+  void send(const Partners* partners, std::uint64_t committed, bool feeds_all);
   /// Whether some member has yet to be sent an entry or a trim.
   [[nodiscard]] bool is_behind() const;
 
@@ -30,7 +30,7 @@ class Feeds {
     NodeId peer;
     /// The receiver's log is this far, or will be.
     Position sent;
-    /// The entries after this one wait for a beat, or to be awaited.
+    /// The entries after this one wait until all are fed, or until they are awaited.
     std::uint64_t released = 0;
     /// What the receiver was last told of the entries that it is awaited for, of the commit,
     /// and of our base.
@@ -50,7 +50,7 @@ class Feeds {
     std::uint64_t committed = 0;
     /// We wait for the receiver to sync the entries through this one.
     std::uint64_t awaited = 0;
-    bool is_beat = false;
+    bool feeds_all = false;
   };
 
   /// Returns whether one was due.

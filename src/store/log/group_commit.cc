@@ -11,6 +11,8 @@ constexpr Duration gap_min = 100us;
 /// So that a node is busy after a few dozen records, however long it was quiet.
 constexpr Duration gap_max = 50ms;
 constexpr Duration busy_gap_max = 8ms;
+/// A period that followed each burst would seldom be that of the peers.
+constexpr int rounds_averaged = 64;
 
 }  // namespace
 
@@ -44,8 +46,9 @@ Duration GroupCommit::on_left(Duration now, Duration usual_commit) {
   next_ = Duration::max();
   // Where commits are slow, cores or disks are probably short, and a shorter wait would gain
   // little. Each period's slots are among those of the shorter ones.
-  if (period_ < period_max && 3 * usual_commit >= 4 * period_) period_ *= 2;
-  if (period_ > period_min && 2 * usual_commit < period_) period_ /= 2;
+  commit_ += (std::min(usual_commit, 2 * period_max) - commit_) / rounds_averaged;
+  if (period_ < period_max && 8 * commit_ >= 9 * period_) period_ *= 2;
+  if (period_ > period_min && 5 * commit_ < 2 * period_) period_ /= 2;
   return std::exchange(slot_, Duration::max()) <= now ? period_ : Duration{};
 }
 

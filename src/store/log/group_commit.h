@@ -9,7 +9,8 @@ namespace perdure::store {
 ///
 /// A busy node's rounds leave in *slots*, at the multiples of a period. Its peers' slots are the
 /// same, so one sync there can take the rounds of several nodes (gathering.h). A record that cannot
-/// wait for the slot leaves sooner. On a quiet node nothing waits, since no company would come.
+/// wait for the slot leaves sooner. On a quiet node nothing waits, since no
+/// company would come.
 class GroupCommit {
  public:
   static constexpr Duration period_min = 2ms;
@@ -28,6 +29,8 @@ class GroupCommit {
   void ask_for_slot(Duration now);
 
   Duration period_ = period_min;
+  /// How long commits have taken in the last several dozen rounds.
+  Duration commit_{};
   Duration next_ = Duration::max();
   /// The one that is asked for, which is not before `next_`.
   Duration slot_ = Duration::max();

@@ -148,7 +148,6 @@ class Log {
   [[nodiscard]] bool claim_change() { return changed_ && !std::exchange(is_claimed_, true); }
   /// Whether somebody waits for a change to be synced.
   [[nodiscard]] bool is_pressing() const;
-  [[nodiscard]] std::uint64_t awaited() const { return awaited_; }
   /// Somebody waits for the entries through `index`, which may have yet to come.
   void await(std::uint64_t index) { awaited_ = std::max(awaited_, index); }
   [[nodiscard]] std::size_t bytes() const { return bytes_; }

@@ -28,7 +28,7 @@ class CommitTime {
 /// Decides which followers an owner waits for. It has no part in safety.
 ///
 /// While the owner and its *partners*, who are just enough for a quorum, are prompt, the others get
-/// the log with heartbeats, which costs no packet and no sync. When one is late in any of the
+/// the log only every `feed_ticks`, with no sync of its own. When one is late in any of the
 /// node's shards, all are waited for. One that stays slow gives its place to another member.
 class Partners {
  public:

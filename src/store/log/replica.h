@@ -169,8 +169,6 @@ class Replica {
   ReplicaContext& context_;
   /// As of the last step, unless an event has cast doubt on it since.
   bool is_steady_ = false;
-  /// Its owner has yet to be told of a sync that it does not wait for.
-  bool owes_advance_ = false;
   /// An operator has made it the only member, in this boot.
   bool is_vouched_for_ = false;
   std::uint64_t committed_ = 0;
