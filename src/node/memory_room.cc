@@ -69,7 +69,8 @@ bool MemoryRoom::Claim::try_start() {
   const std::uint64_t spare = room_.size_.reserve > 0 ? bytes_ : 0;
   const bool fits = others + bytes_ <= room && others + bytes_ + spare <= room_.capacity_;
   if (!decide(others == 0 || fits)) return false;
-  on_weighed(0);
+  bytes_ = 0;
+  recount();
   return true;
 }
 
@@ -123,7 +124,7 @@ void MemoryRoom::Claim::wake() {
 }
 
 void MemoryRoom::Claim::on_weighed(std::uint64_t bytes, std::uint64_t absent_bytes) {
-  if (bytes_ == bytes && absent_bytes_ == absent_bytes) return;
+  if (std::exchange(is_weighed_, true) && bytes_ == bytes && absent_bytes_ == absent_bytes) return;
   bytes_ = bytes;
   absent_bytes_ = absent_bytes;
   if (bytes > grew_to_ + grew_to_ / growth_divisor) {
@@ -141,7 +142,7 @@ void MemoryRoom::Claim::on_loaded() {
 void MemoryRoom::Claim::tell_fleet() {
   Fleet& fleet = room_.fleets_.at(holder_.fleet);
   fleet.largest_bytes = std::max(fleet.largest_bytes, bytes_);
-  if (!is_loaded_ || bytes_ == 0 || std::exchange(fleet.is_known, true)) return;
+  if (!is_loaded_ || !is_weighed_ || std::exchange(fleet.is_known, true)) return;
   for (Claim* claim : room_.claims_) {
     if (claim->holder_.fleet == holder_.fleet) claim->recount();
   }
@@ -233,7 +234,7 @@ void MemoryRoom::review() {
   for (Claim* claim : claims_) {
     const Instant loaded_by =
         std::min(claim->grew_at_ + steady_for, claim->granted_at_ + loading_max);
-    if (claim->is_granted_ && claim->grew_to_ > 0 && loop_.now() >= loaded_by) claim->on_loaded();
+    if (claim->is_granted_ && claim->is_weighed_ && loop_.now() >= loaded_by) claim->on_loaded();
     claim->recount();
   }
   const std::uint64_t all = size_.bytes > 0 ? size_.bytes : held_ - coming_ + size_.free_on_host();

@@ -94,6 +94,7 @@ class MemoryRoom {
     Holder holder_;
     bool is_granted_ = false;
     bool is_new_ = false;
+    bool is_weighed_ = false;
     bool is_loaded_ = false;
     bool is_evicted_ = false;
     bool is_asleep_ = false;

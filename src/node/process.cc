@@ -163,7 +163,9 @@ bool Process::evict() {
 void Process::follow_weight() {
   if (!live()) return;
   if (!life_->may_be_loading()) memory_->on_loaded();
-  if (life_->weight().whole_bytes() == 0) return;
+  // Its first checkpoint weighs it, if nothing has before.
+  if (life_->weight().whole_bytes() == 0 && (!place_ || history_->checkpoint().count() == 0))
+    return;
   memory_->on_weighed(life_->weight().whole_bytes(), life_->weight().absent_bytes());
   if (life_->is_asleep()) memory_->on_asleep(!life_->is_fast_asleep());
 }

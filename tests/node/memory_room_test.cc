@@ -101,6 +101,12 @@ TEST_F(Memory, AFleetThatNeverWaitsIsKnownOnceItHasStoppedGrowing) {
   EXPECT_TRUE(node.claims.back().try_start());
 }
 
+TEST_F(Memory, AFleetThatWeighsNothingIsKnownToo) {
+  while (node.add("light-").try_start()) node.claims.back().on_loaded();
+  node.claims.front().on_weighed(0);
+  EXPECT_TRUE(node.claims.back().try_start());
+}
+
 TEST_F(Memory, ASmallProcessPassesAFleetThatDoesNotFit) {
   EXPECT_EQ(node.fill("large-", 300 * mib), 2);
   EXPECT_TRUE(node.add("report").try_start());
