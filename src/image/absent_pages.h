@@ -91,19 +91,19 @@ class AbsentPages {
   Result<bool> stop_guarding(std::span<const Range> anonymous);
 
  private:
-  struct Blob {
-    BlobId id;
-    std::string pages;
-    bool is_hot = false;
-    /// While on demand. It needs the lock.
-    std::uint32_t fault_count = 0;
-  };
-
   /// Neighbouring places in one blob.
   struct Piece {
     std::uint32_t blob = 0;
     std::uint32_t first = 0;
     std::uint32_t count = 0;
+  };
+
+  struct Blob {
+    BlobId id;
+    std::string pages;
+    bool is_hot = false;
+    /// While on demand. It needs the lock.
+    Piece last_demanded;
   };
 
   [[nodiscard]] static Piece piece_around(Slot slot, std::uint32_t count);

@@ -35,10 +35,14 @@ class FakeMemory : public PageAccess {
     return {};
   }
 
-  [[nodiscard]] bool starts_as_zeros(Address) const override { return anonymous; }
+  [[nodiscard]] bool starts_as_zeros(Address page) const override {
+    return anonymous && page >= files_end;
+  }
 
   std::map<Address, std::uint64_t> values;
   bool anonymous = true;
+  /// The pages below it are over files.
+  Address files_end = 0;
 };
 
 class PageStoreTest : public ::testing::Test {
@@ -135,6 +139,20 @@ class PageStoreTest : public ::testing::Test {
   SavedPages saved;
   testing::FakeBlobs blob_store;
 };
+
+TEST_F(PageStoreTest, ManyPagesOverFilesShareNoBlobWithHotAnonymousOnes) {
+  memory.files_end = 100 * page_bytes;
+  fill(600);
+  save();
+  fill(600);
+  save();
+
+  std::uint64_t beside_files = 0;
+  for (const SavedBlob& blob : saved.blobs()) {
+    if (blob.covers_files()) beside_files += count_pages(decode(blob.pages()));
+  }
+  EXPECT_EQ(beside_files, 100);
+}
 
 TEST_F(PageStoreTest, ThePagesOfALostBlobAreStoredAgain) {
   fill(3 * blob_pages_max);

@@ -13,7 +13,10 @@
 namespace perdure::process {
 namespace {
 
-constexpr Duration rest_time = 20ms;
+/// A restart's processes mostly have the same files, so a long job is followed by a longer rest.
+constexpr int rest_per_work = 10;
+constexpr Duration rest_min = 20ms;
+constexpr Duration rest_max = 1s;
 constexpr std::size_t contents_max = 16384;
 constexpr std::size_t paths_named_max = 8;
 
@@ -80,11 +83,12 @@ void HostFileCheck::start_job() {
         for (const Request& request : requests) changed.push_back(survey.changed_of(request));
         return changed;
       },
-      lifetime_.guard([this, waiters = std::exchange(waiters_, {})](auto changed) {
-        has_job_ = false;
-        rest_.set_after(rest_time);
-        for (std::size_t i = 0; i < waiters.size(); ++i) waiters[i](std::move(changed[i]));
-      }));
+      lifetime_.guard(
+          [this, waiters = std::exchange(waiters_, {}), began = loop_.now()](auto changed) {
+            has_job_ = false;
+            rest_.set_after(std::clamp(rest_per_work * (loop_.now() - began), rest_min, rest_max));
+            for (std::size_t i = 0; i < waiters.size(); ++i) waiters[i](std::move(changed[i]));
+          }));
 }
 
 std::string warning_of_changed(std::string_view kind, const std::vector<std::string>& paths) {

@@ -28,7 +28,7 @@ class HostFileCheck {
   using Done = std::function<void(std::vector<std::string> changed)>;
 
   HostFileCheck(io::Loop& loop, io::Worker& worker, const host::HiddenPaths& hidden)
-      : worker_(worker), hidden_(hidden), rest_(loop, [this] { start_job(); }) {}
+      : loop_(loop), worker_(worker), hidden_(hidden), rest_(loop, [this] { start_job(); }) {}
 
   /// It looks at the files after this call, never before.
   void check(Request request, Done done);
@@ -39,6 +39,7 @@ class HostFileCheck {
 
   void start_job();
 
+  io::Loop& loop_;
   io::Worker& worker_;
   const host::HiddenPaths& hidden_;
   /// For the next job.
