@@ -24,6 +24,22 @@ groups:
         annotations:
           summary: "{{ $labels.problem }} at {{ or $labels.part \"the site\" }}. See `perdure status`."
 
+      # How long a job may wait or take depends on the work, so set these two limits to suit it. Each
+      # server names its queues with the oldest jobs, however many it has.
+      - alert: PerdureQueueBacklog
+        expr: perdure_queue_oldest_waiting_seconds > 900
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A job has waited over 15 min in {{ $labels.queue }} at {{ $labels.instance }}."
+
+      - alert: PerdureJobOverdue
+        expr: perdure_queue_oldest_taken_seconds > 3600
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A job of {{ $labels.queue }} at {{ $labels.instance }} has been taken for over an hour."
+
       # These two need the history that only Prometheus has.
       - alert: PerdureCallsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(perdure_call_seconds_bucket[5m]))) > 1

@@ -15,6 +15,8 @@ void add_run_commands(CLI::App& app, std::span<char*> typed);
 
 void add_ps_command(CLI::App& app);
 
+void add_top_command(CLI::App& app);
+
 void add_inspect_command(CLI::App& app);
 
 void add_events_command(CLI::App& app);
@@ -22,6 +24,7 @@ void add_events_command(CLI::App& app);
 void add_core_command(CLI::App& app);
 
 void add_watching_commands(CLI::App& app);
+void add_logs_command(CLI::App& app);
 
 void add_journal_command(CLI::App& app);
 void add_leftovers_command(CLI::App& app);
@@ -64,6 +67,7 @@ void add_server_commands(CLI::App& app, std::span<char*> typed);
 void add_ledger_commands(CLI::App& app);
 
 void add_queue_commands(CLI::App& app);
+void add_queue_ls_command(CLI::App& group);
 
 void add_storage_commands(CLI::App& app);
 

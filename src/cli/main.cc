@@ -25,10 +25,12 @@ void add_commands(CLI::App& app, std::span<char*> typed) {
   using namespace perdure::cli;
   add_run_commands(app, typed);
   add_ps_command(app);
+  add_top_command(app);
   add_inspect_command(app);
   add_events_command(app);
   add_core_command(app);
   add_watching_commands(app);
+  add_logs_command(app);
   add_dashboard_command(app);
   add_journal_command(app);
   add_leftovers_command(app);

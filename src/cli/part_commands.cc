@@ -134,13 +134,19 @@ Result<int> run_coordinator(const site::PartContext& context) {
        .patience = site.patience,
        .may_found = std::bind_front(&site::FoundingCheck::check, &founding),
        .import = begin_import});
+  site::Site latest = site;
   const RollWatch watch(context, [&](const site::Site& now) {
+    latest = now;
     coordinator.set_roll({now.node_places(), now.node_addresses()});
   });
   health::Alerting alerting(context);
   const site::Exporter exporter(
       context, *context.port, context.part,
-      {.report = [&](metrics::Page& page) { coordinator.report(page); },
+      {.report =
+           [&](metrics::Page& page) {
+             coordinator.report(page);
+             site::list_other_nodes(latest, page);
+           },
        .complete = std::bind_front(&health::Alerting::report, &alerting)});
   context.run();
   return 0;

@@ -389,6 +389,7 @@ nlohmann::ordered_json to_json(const site::Status& status,
            {{"count", shards.volumes.count},
             {"waiting", shards.volumes.count - shards.volumes.owned},
             {"degraded", shards.volumes.degraded}}},
+          {"jobs", found.backlog.json()},
           {"problems", health::json_of(found.problems)}};
 }
 
@@ -413,8 +414,9 @@ void print_owned(const site::ShardHealth& shards) {
   }
 }
 
-void print_problems(const health::Problems& problems) {
-  fmt::print("{}", problems.empty() ? "The site is healthy.\n" : health::text_of(problems));
+void print_verdict(const health::Examiner::Findings& found) {
+  fmt::print("{}{}", found.backlog.text(),
+             found.problems.empty() ? "The site is healthy.\n" : health::text_of(found.problems));
 }
 
 void print_summary(const health::Examiner::Findings& found) {
@@ -429,7 +431,7 @@ void print_summary(const health::Examiner::Findings& found) {
     fmt::print("Of the nodes, {} are drained and {} retired.\n", found.shards.drained.size(),
                found.shards.retired.size());
   }
-  print_problems(found.problems);
+  print_verdict(found);
   fmt::print("`perdure status --all` lists every part.\n");
 }
 
@@ -466,21 +468,22 @@ void print_status(const site::Status& status, const health::Examiner::Findings& 
         "down`, on every machine, and then start it with `perdure up`.\n",
         version());
   }
-  print_problems(found.problems);
+  print_verdict(found);
 }
 
 Result<int> show_status(const site::Location& location, bool json, bool all) {
   // Unlike other commands, it also takes a site that runs another release.
   site::Site site = TRY(site::find_site(location));
   TRY(site::check_no_twin_runs(site, site::Purpose::command));
-  const site::Context context = TRY(site::Context::open_to_look(std::move(site)));
+  site::Context context = TRY(site::Context::open_to_look(std::move(site)));
+  const health::Examiner::Findings found = health::examine(context);
   if (!json && !all && context.site.parts.size() > parts_listed_max) {
-    print_summary(health::examine(context));
+    print_summary(found);
     return 0;
   }
+  std::ranges::copy(found.unlisted, std::back_inserter(context.site.parts));
   site::Status status = site::read_status(context);
   site::ask_distant_parts(context, status);
-  const health::Examiner::Findings found = health::examine(context);
   json ? print_json(to_json(status, found)) : print_status(status, found);
   return 0;
 }

@@ -45,10 +45,12 @@ class Driver {
   Handle adopt(const Handle& through, const kit::Outcome& outcome);
 
   void pass(Duration time) { clocks_.now += time; }
+  void set_wall_time(Duration time) { clocks_.wall_time = time; }
   /// What the latest reply has shown.
   [[nodiscard]] names::Position position() const { return engine_->lineage().current(); }
   [[nodiscard]] kit::Lineage lineage() const { return engine_->lineage(); }
   [[nodiscard]] kit::Backend& backend() const { return *program_->backend; }
+  [[nodiscard]] const kit::Service& service() const { return *program_->service; }
 
   static constexpr const char* server_name = "subject";
 

@@ -28,6 +28,11 @@ bool is_same_secret(std::string_view one, std::string_view other) {
   return one.size() == other.size() && ::CRYPTO_memcmp(one.data(), other.data(), one.size()) == 0;
 }
 
+site::Site with_parts(site::Site site, const std::vector<site::Part>& parts) {
+  site.parts.insert(site.parts.end(), parts.begin(), parts.end());
+  return site;
+}
+
 web::Response response_for(const Result<Json>& result) {
   const int code = result ? 0 : result.error().code;
   const Json& body = result ? *result : Json{{"error", result.error().message}};
@@ -43,13 +48,16 @@ web::Response response_for(const Result<Json>& result) {
 }  // namespace
 
 struct Dashboard::View {
-  View(const site::Context& context, site::Site described)
-      : site(std::move(described)),
-        overview(context, site),
+  View(const site::Context& context, site::Site described, std::vector<site::Part> unlisted)
+      : listed(std::move(described)),
+        unlisted_nodes(std::move(unlisted)),
+        site(with_parts(listed, unlisted_nodes)),
+        overview(context, listed, site),
         servers(context, site, overview),
         client(*context.loop, *context.network, site.node_addresses(), site.shard_count,
                keep_waiting),
-        processes(*context.loop, client) {}
+        work(context, site),
+        processes(context, site, client, overview, work) {}
 
   void serve(const web::Target& target, const Answer& answer) {
     const std::string& path = target.path;
@@ -65,6 +73,8 @@ struct Dashboard::View {
     }
     if (path == "/api/servers") return answer(servers.list(target));
     if (path == "/api/processes") return processes.list(target, answer);
+    if (path == "/api/queues") return answer(work.queues(target));
+    if (path == "/api/jobs") return answer(work.jobs(target));
     if (path == "/api/events") return list_events(client, target, answer);
     if (path != "/api/process" && path != "/api/output") {
       return answer(fail(ENOENT, "there is no such page"));
@@ -82,9 +92,10 @@ struct Dashboard::View {
     remote::Request request;
     request.set_name(name);
     request.mutable_inspect();
-    client.ask(std::move(request), [this, name, answer](const Result<remote::Reply>& reply) {
+    client.ask(std::move(request), [this, name, answer](Result<remote::Reply> reply) {
       if (!reply && reply.error().code == EAGAIN) return explain(name, reply.error(), answer);
       if (!reply) return answer(std::unexpected(reply.error()));
+      processes.complete(*reply->mutable_process());
       answer(json_of_inspection(*reply));
     });
   }
@@ -100,10 +111,13 @@ struct Dashboard::View {
                           });
   }
 
+  site::Site listed;
+  std::vector<site::Part> unlisted_nodes;
   site::Site site;
   Overview overview;
   Servers servers;
   remote::Client client;
+  WorkList work;
   ProcessList processes;
 };
 
@@ -112,7 +126,8 @@ Dashboard::Dashboard(const site::Context& context, Fd listener, Options options)
       token_(std::move(options.token)),
       site_file_(context.site.file),
       web_(*context.loop, std::move(options.hosts), std::bind_front(&Dashboard::serve, this)),
-      view_(std::make_unique<View>(context, site_file_.look().value_or(context.site))),
+      view_(std::make_unique<View>(context, site_file_.look().value_or(context.site),
+                                   std::vector<site::Part>{})),
       listener_(std::move(listener)),
       listening_(context.loop->watch(listener_.get(), [this] { accept(); })) {
   follow_site_file();
@@ -124,10 +139,21 @@ void Dashboard::follow_site_file() {
   timer_ = context_.loop->after(1s, [this] { follow_site_file(); });
   // So that its links outlast a rotation of the key.
   context_.keys.reread();
-  auto edited = site_file_.look();
-  if (!edited) return;
-  auto next = std::make_unique<View>(context_, std::move(*edited));
-  next->overview.inherit(view_->overview);
+  if (auto edited = site_file_.look()) return rebuild_view(std::move(*edited), {});
+  auto unlisted = view_->overview.unlisted_nodes();
+  constexpr auto address_of = &site::Part::address;
+  if (unlisted &&
+      !std::ranges::equal(*unlisted, view_->unlisted_nodes, {}, address_of, address_of)) {
+    rebuild_view(view_->listed, *std::move(unlisted));
+  }
+}
+
+void Dashboard::rebuild_view(site::Site listed, std::vector<site::Part> unlisted_nodes) {
+  // A shard that had no owner only because its node was not asked has had no outage.
+  const bool was_misled = unlisted_nodes.size() > view_->unlisted_nodes.size();
+  auto next = std::make_unique<View>(context_, std::move(listed), std::move(unlisted_nodes));
+  next->overview.inherit(view_->overview, !was_misled);
+  next->processes.inherit(view_->processes);
   view_ = std::move(next);
 }
 

@@ -29,6 +29,7 @@ class Dashboard {
   struct View;
 
   void follow_site_file();
+  void rebuild_view(site::Site listed, std::vector<site::Part> unlisted_nodes);
   void accept();
   void serve(const web::Request& request, const web::Respond& respond);
 

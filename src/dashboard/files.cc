@@ -16,6 +16,7 @@ EMBED(perdure_page_elements, "elements.js");
 EMBED(perdure_page_lists, "lists.js");
 EMBED(perdure_page_overview, "overview.js");
 EMBED(perdure_page_process, "process.js");
+EMBED(perdure_page_work, "work.js");
 
 namespace perdure::dashboard {
 
@@ -30,7 +31,8 @@ std::optional<web::Response> file_at(std::string_view path) {
       {"/elements.js", perdure_page_elements, script},
       {"/lists.js", perdure_page_lists, script},
       {"/overview.js", perdure_page_overview, script},
-      {"/process.js", perdure_page_process, script}};
+      {"/process.js", perdure_page_process, script},
+      {"/work.js", perdure_page_work, script}};
   for (const auto& [name, text, type] : files) {
     if (name == path) return web::Response{.body = text, .type = type};
   }

@@ -12,20 +12,20 @@ constexpr const char* age_gauge = "perdure_checkpoint_age_max_seconds";
 
 }  // namespace
 
-Overview::Overview(const site::Context& context, const site::Site& site)
+Overview::Overview(const site::Context& context, const site::Site& listed, const site::Site& site)
     : loop_(*context.loop),
       site_(site),
       nodes_(site.parts_of(Kind::node)),
       coordinators_(site.parts_of(Kind::coordinator)),
       shards_(context, site),
-      examiner_(context, site) {
+      examiner_(context, listed) {
   std::ranges::sort(nodes_, {}, &site::Part::number);
   sample();
   examine();
 }
 
-void Overview::inherit(const Overview& earlier) {
-  shards_.inherit(earlier.shards_);
+void Overview::inherit(const Overview& earlier, bool with_shards) {
+  if (with_shards) shards_.inherit(earlier.shards_);
   history_ = earlier.history_;
   moves_ = earlier.moves_;
 }
@@ -54,6 +54,19 @@ void Overview::examine() {
 
 bool Overview::has_problem(std::string_view kind, const std::string& part) const {
   return afflictions_.contains({kind, part});
+}
+
+bool Overview::has_any_stuck() const {
+  return std::ranges::any_of(shards_.map().shards(), [](const ShardMap::Shard& shard) {
+    return shard.tally.stuck() > shard.tally.parked() + shard.tally.crash_looping();
+  });
+}
+
+std::optional<std::vector<site::Part>> Overview::unlisted_nodes() const {
+  if (!findings_) return std::nullopt;
+  std::vector<site::Part> nodes = findings_->unlisted;
+  std::erase_if(nodes, [](const site::Part& part) { return part.kind != Kind::node; });
+  return nodes;
 }
 
 const site::ReplicatedServer* Overview::copies_of(const std::string& server) const {
@@ -184,6 +197,7 @@ Json Overview::json() {
   return {{"site", site_.file.parent_path().string()},
           {"has_looked", findings_ && shards_.has_looked()},
           {"problems", health::json_of(problems())},
+          {"jobs", (findings_ ? findings_->backlog : health::Backlog{}).json()},
           {"nodes", std::move(nodes)},
           {"control", std::move(control)},
           {"shards", shards_json()},

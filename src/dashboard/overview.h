@@ -12,15 +12,23 @@ namespace perdure::dashboard {
 /// of parts and shards, and not that of processes or of viewers.
 class Overview {
  public:
-  Overview(const site::Context& context, const site::Site& site);
+  /// `site` is `listed`, which site.toml gives, with any nodes that only the running site knows.
+  Overview(const site::Context& context, const site::Site& listed, const site::Site& site);
   /// Goes on from what was seen before site.toml changed.
-  void inherit(const Overview& earlier);
+  void inherit(const Overview& earlier, bool with_shards);
 
   [[nodiscard]] Json json();
   [[nodiscard]] bool is_shut_out() const { return shards_.is_shut_out(); }
   [[nodiscard]] const health::Examiner& examiner() const { return examiner_; }
   /// Whether the latest judgement has that problem for that part.
   [[nodiscard]] bool has_problem(std::string_view kind, const std::string& part) const;
+  [[nodiscard]] bool has_any_stuck() const;
+  /// As in Findings.
+  void mark(remote::ProcessInfo& process) const {
+    if (findings_) findings_->mark(process);
+  }
+  /// The nodes that site.toml lacks. Nothing until the first round has ended.
+  [[nodiscard]] std::optional<std::vector<site::Part>> unlisted_nodes() const;
 
   /// Null unless that server is replicated.
   [[nodiscard]] const site::ReplicatedServer* copies_of(const std::string& server) const;

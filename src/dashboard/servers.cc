@@ -1,6 +1,7 @@
 #include "dashboard/servers.h"
 
 #include <cstring>
+#include <ranges>
 
 #include "dashboard/paging.h"
 #include "dashboard/search.h"
@@ -49,12 +50,32 @@ std::string_view Servers::state_of(const std::string& name) const {
   return probe != nullptr && probe->page() != nullptr ? "running" : "unknown";
 }
 
-std::vector<const Servers::Row*> Servers::select(const std::string& match) const {
+std::optional<double> Servers::calls_per_s(const std::string& name) const {
+  const health::Probe* probe = overview_.examiner().probe_of(name);
+  return probe != nullptr ? probe->rate("perdure_server_answers_total") : std::nullopt;
+}
+
+std::optional<double> Servers::batch_p99_s(const std::string& name) const {
+  const health::Probe* probe = overview_.examiner().probe_of(name);
+  return probe != nullptr ? probe->gain("perdure_server_batch_seconds").quantile_s(0.99)
+                          : std::nullopt;
+}
+
+std::vector<const Servers::Row*> Servers::select(const std::string& match,
+                                                 std::string_view sort) const {
   const Search search(match);
-  std::vector<const Row*> rows;
+  std::vector<std::pair<std::optional<double>, const Row*>> ranked;
   for (const Row& row : servers_) {
-    if (search.matches(row.first) || search.matches(row.second.kind)) rows.push_back(&row);
+    if (!search.matches(row.first) && !search.matches(row.second.kind)) continue;
+    ranked.emplace_back(sort == "calls"   ? calls_per_s(row.first)
+                        : sort == "batch" ? batch_p99_s(row.first)
+                                          : std::nullopt,
+                        &row);
   }
+  std::ranges::stable_sort(ranked, std::greater(),
+                           [](const auto& one) { return one.first.value_or(0); });
+  std::vector<const Row*> rows;
+  std::ranges::copy(ranked | std::views::values, std::back_inserter(rows));
   std::ranges::stable_partition(rows, [&](const Row* row) {
     const site::ReplicatedServer* replicated = overview_.copies_of(row->first);
     return replicated != nullptr && replicated->whole_copies() < replicated->copies.size();
@@ -74,11 +95,9 @@ Json Servers::view(const Row& row) const {
                {"incarnation", server.incarnation},
                {"restarted_ago_s",
                 server.restarted_at ? Json(rounded_s(now - *server.restarted_at)) : Json()},
-               {"address", server.address}};
-  if (const health::Probe* probe = overview_.examiner().probe_of(name)) {
-    json["calls_per_s"] = or_null(probe->rate("perdure_server_answers_total"));
-    json["batch_p99_s"] = or_null(probe->gain("perdure_server_batch_seconds").quantile_s(0.99));
-  }
+               {"address", server.address},
+               {"calls_per_s", or_null(calls_per_s(name))},
+               {"batch_p99_s", or_null(batch_p99_s(name))}};
   if (const site::ReplicatedServer* replicated = overview_.copies_of(name)) {
     const bool is_placed = replicated->node && !replicated->is_stopped;
     json["machine"] = nullptr;
@@ -95,7 +114,7 @@ Json Servers::view(const Row& row) const {
 }
 
 Json Servers::summary() {
-  const std::vector<const Row*> rows = select("");
+  const std::vector<const Row*> rows = select("", "calls");
   Json first = Json::array();
   for (std::size_t i = 0; i < std::min(rows.size(), summary_rows); ++i) {
     first.push_back(view(*rows[i]));
@@ -108,7 +127,7 @@ Json Servers::summary() {
 }
 
 Json Servers::list(const web::Target& target) {
-  const std::vector<const Row*> rows = select(target.parameter("match"));
+  const std::vector<const Row*> rows = select(target.parameter("match"), target.parameter("sort"));
   const Paging paging(target, rows.size());
   Json shown = Json::array();
   for (std::size_t i = paging.begin(); i < paging.end(); ++i) shown.push_back(view(*rows[i]));

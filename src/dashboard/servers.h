@@ -15,10 +15,10 @@ class Servers {
  public:
   Servers(const site::Context& context, const site::Site& site, const Overview& overview);
 
-  /// How many there are, how many are down, and the first few.
+  /// How many there are, how many are down, and the first few by `calls`.
   [[nodiscard]] Json summary();
   /// A page of those whose name or kind fits `match`. The ones that are down come first, and then
-  /// those that are short of a copy.
+  /// those that are short of a copy. `sort` is "calls" or "batch", for the largest first.
   [[nodiscard]] Json list(const web::Target& target);
 
  private:
@@ -39,7 +39,10 @@ class Servers {
   void on_change(const std::vector<std::string>& names);
   /// "running", "waiting", "down" or "unknown".
   [[nodiscard]] std::string_view state_of(const std::string& name) const;
-  [[nodiscard]] std::vector<const Row*> select(const std::string& match) const;
+  [[nodiscard]] std::vector<const Row*> select(const std::string& match,
+                                               std::string_view sort) const;
+  [[nodiscard]] std::optional<double> calls_per_s(const std::string& name) const;
+  [[nodiscard]] std::optional<double> batch_p99_s(const std::string& name) const;
   [[nodiscard]] Json view(const Row& row) const;
 
   io::Loop& loop_;

@@ -1,11 +1,15 @@
 #include "health/examiner.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "health/copies.h"
+#include "health/differences.h"
+#include "remote/words.h"
 #include "site/etcd/admission.h"
 #include "site/etcd/member.h"
 #include "site/identity/part_folder.h"
+#include "site/monitoring/drift.h"
 
 namespace perdure::health {
 namespace {
@@ -19,10 +23,23 @@ constexpr Duration hand_over_time = 100ms;
 constexpr int probing_threads = 4;
 constexpr std::size_t parts_for_threads_min = 200;
 
+void note_waiters(const Reading& proxy, std::map<std::string, remote::Stuck>& held_up) {
+  for (const metrics::Waiter& waiter : proxy.page->details().waiters()) {
+    remote::Stuck& stuck = held_up[waiter.process()];
+    stuck.set_cause(remote::Stuck::database);
+    stuck.set_server_name(proxy.part);
+    stuck.set_for_ns(std::max(stuck.for_ns(), Duration(waiter.waited_ms() * 1ms).count()));
+    stuck.set_why(
+        remote::as_one_line(fmt::format("waits for the database behind {}: {}", proxy.part,
+                                        proxy.page->note("perdure_proxy_database_down"))));
+  }
+}
+
 }  // namespace
 
 Examiner::Examiner(const site::Context& context, site::Site site, std::string self)
     : context_(context),
+      listed_(site),
       site_(std::move(site)),
       self_(std::move(self)),
       table_(names::subscribe(*context.loop, *context.network, site_.addresses_of(Kind::names),
@@ -30,11 +47,25 @@ Examiner::Examiner(const site::Context& context, site::Site site, std::string se
                                 registered_.insert(names.begin(), names.end());
                                 advance();
                               })),
-      nodes_(*context.loop, *context.network, {}) {}
+      nodes_(*context.loop, *context.network, {}) {
+  for (const site::Part& node : listed_.parts_of(Kind::node)) {
+    for_coordinators_.add_known_nodes(node.name);
+  }
+}
+
+void Examiner::Findings::mark(remote::ProcessInfo& process) const {
+  const auto found = held_up.find(process.id());
+  if (found != held_up.end() && !process.has_stuck() &&
+      process.state() == remote::ProcessInfo::running) {
+    *process.mutable_stuck() = found->second;
+  }
+}
 
 void Examiner::examine(Done done) {
   waiting_.push_back(std::move(done));
-  if (waiting_.size() == 1) begin_round();
+  if (waiting_.size() > 1) return;
+  has_adopted_ = false;
+  begin_round();
 }
 
 void Examiner::use_threads() { threads_ = context_.loop->make_worker("probe", probing_threads); }
@@ -47,6 +78,7 @@ const Probe* Examiner::probe_of(const std::string& part) const {
 void Examiner::begin_round() {
   readings_.clear();
   stores_.reset();
+  unlisted_servers_.clear();
   has_asked_servers_ = false;
   std::map<NodeId, io::Address> nodes;
   for (const site::Part& part : site_.parts) {
@@ -67,7 +99,9 @@ void Examiner::begin_round() {
     advance();
   });
   etcd_deadline_ = context_.loop->after(Probe::patience, [this] {
-    if (std::erase_if(awaited_, [&](auto at) { return readings_[at].kind == Kind::etcd; }) > 0) {
+    if (std::erase_if(awaited_, [&](auto at) { return readings_[at].kind == Kind::etcd; }) > 0 ||
+        !awaited_keepers_.empty()) {
+      awaited_keepers_.clear();
       members_.clear();
       keepers_.clear();
       reserves_.clear();
@@ -147,7 +181,15 @@ void Examiner::ask_servers() {
     unlisted.erase(part.name);
     ask_server(part.name, part.kind, locate(part));
   }
-  for (const std::string& name : unlisted) ask_server(name, Kind::storage, io::Address{});
+  for (const std::string& name : unlisted) {
+    const names::Entry& entry = *table_->find(name);
+    const std::optional<Kind> kind = site::parse_kind(entry.kind());
+    ask_server(name, kind && is_server(*kind) ? *kind : Kind::storage, io::Address{});
+    std::optional<site::Part> part = site::stand_in_for(name);
+    if (part && part->kind == kind && !entry.volume().empty()) {
+      unlisted_servers_.push_back(std::move(*part));
+    }
+  }
   if (threads_) ask_on_threads();
 }
 
@@ -183,11 +225,13 @@ void Examiner::ask(const std::string& name, Kind kind, Result<io::Address> addre
   awaited_.insert(at);
   if (threads_ && is_server(kind)) return unasked_.push_back({{name, *address}, at});
   probes_.try_emplace(name, *context_.loop, *context_.network, name, *address)
-      .first->second.refresh([this, at](Result<metrics::Page> page) {
-        readings_[at].page = std::move(page);
-        awaited_.erase(at);
-        advance();
-      });
+      .first->second.refresh(
+          [this, at](Result<metrics::Page> page) {
+            readings_[at].page = std::move(page);
+            awaited_.erase(at);
+            advance();
+          },
+          kind == Kind::coordinator ? for_coordinators_ : metrics::Query::default_instance());
 }
 
 void Examiner::ask_etcd(const site::Part& member) {
@@ -201,11 +245,19 @@ void Examiner::ask_etcd(const site::Part& member) {
     advance();
   };
   // etcd refuses a viewer key. Its keeper does not, and ends with it.
-  if (context_.keys.held().is_viewer) {
-    const io::Address door = site::address_of(member.address, site::Door::keeper);
-    return keepers_.try_emplace(member.name, *context_.loop, *context_.network, member.name, door)
-        .first->second.refresh(note);
-  }
+  const bool is_viewer = context_.keys.held().is_viewer;
+  const io::Address door = site::address_of(member.address, site::Door::keeper);
+  awaited_keepers_.insert(at);
+  keepers_.try_emplace(member.name, *context_.loop, *context_.network, member.name, door)
+      .first->second.refresh([this, at, is_viewer, note](Result<metrics::Page> page) {
+        if (page && page->value("perdure_etcd_frozen") != 0) {
+          page = fail(EAGAIN, "it is frozen by a signal");
+        }
+        readings_[at].is_alive = page.has_value();
+        awaited_keepers_.erase(at);
+        is_viewer ? note(page) : advance();
+      });
+  if (is_viewer) return;
   control::Gateway& gateway =
       members_.try_emplace(member.name, *context_.loop, context_.keys, std::vector{member.address})
           .first->second;
@@ -221,6 +273,59 @@ void Examiner::ask_if_in_reserve(const site::Part& member, std::size_t at) {
       });
 }
 
+bool Examiner::adopt_nodes() {
+  std::map<std::string, site::Part> named;
+  bool has_word = false;
+  for (const Reading& one : readings_) {
+    if (one.kind != Kind::coordinator || !one.page) continue;
+    has_word = true;
+    for (const metrics::NodeEntry& node : one.page->details().nodes()) {
+      const site::Part part = site::stand_in_for(node);
+      named.try_emplace(part.name, part);
+    }
+  }
+  const auto adopted = site_.parts | std::views::drop(listed_.parts.size());
+  const auto is_same = [](const site::Part& one, const site::Part& other) {
+    return one.name == other.name && one.address == other.address;
+  };
+  if (!has_word || std::ranges::equal(adopted, named | std::views::values, is_same)) return false;
+  site_.parts = listed_.parts;
+  for (auto& [name, part] : named) site_.parts.push_back(std::move(part));
+  return true;
+}
+
+void Examiner::infer_etcd_quorum() {
+  const std::size_t voters = site_.parts_of(Kind::etcd).size() - site_.etcd_reserve;
+  if (2 * std::size_t(std::ranges::count_if(readings_, &Reading::is_alive)) > voters) return;
+  for (Reading& one : readings_) {
+    if (one.is_alive) one.page = fail(ETIMEDOUT, "it serves no read");
+  }
+}
+
+Examiner::Findings Examiner::conclude() {
+  explain_silences();
+  if (context_.keys.held().is_viewer) infer_etcd_quorum();
+  Findings findings{judge(site_, *stores_, readings_, knew_names_), stores_->drained};
+  findings.replicated = *replicated_;
+  judge_copies(findings.replicated, findings.problems);
+  findings.unlisted.assign(site_.parts.begin() + std::ssize(listed_.parts), site_.parts.end());
+  std::ranges::copy(unlisted_servers_, std::back_inserter(findings.unlisted));
+  judge_differences(listed_, findings.unlisted, readings_, findings.problems);
+  findings.shards = site::judge_shards(*stores_, site_);
+  findings.backlog = Backlog::of(readings_);
+  const bool lacks_quorum =
+      std::ranges::count(findings.problems, "etcd-no-quorum", &Problem::kind) > 0;
+  for (const Reading& one : readings_) {
+    const bool is_up = one.page || (lacks_quorum && one.is_alive);
+    ++findings.attendance[one.kind].asked;
+    if (is_up) ++findings.attendance[one.kind].answered;
+    if (one.kind == Kind::etcd && is_up) findings.etcd_up.insert(one.part);
+    if (one.is_in_reserve()) findings.in_reserve.insert(one.part);
+    if (one.page) note_waiters(one, findings.held_up);
+  }
+  return findings;
+}
+
 void Examiner::advance() {
   if (waiting_.empty()) return;
   if (!has_asked_servers_) {
@@ -229,19 +334,16 @@ void Examiner::advance() {
     if (!table_->complete() && std::ranges::any_of(readings_, may_answer)) return;
     ask_servers();
   }
-  if (!awaited_.empty() || !stores_ || !replicated_) return;
+  if (!awaited_.empty() || !awaited_keepers_.empty() || !stores_ || !replicated_) return;
   etcd_deadline_ = {};
-  explain_silences();
-  Findings findings{judge(site_, *stores_, readings_, knew_names_), stores_->drained};
-  findings.replicated = *replicated_;
-  judge_copies(findings.replicated, findings.problems);
-  findings.shards = site::judge_shards(*stores_, site_);
-  for (const Reading& one : readings_) {
-    ++findings.attendance[one.kind].asked;
-    if (one.page) ++findings.attendance[one.kind].answered;
-    if (one.kind == Kind::etcd && one.page) findings.etcd_up.insert(one.part);
-    if (one.is_in_reserve()) findings.in_reserve.insert(one.part);
+  if (!has_adopted_ && adopt_nodes()) {
+    has_adopted_ = true;
+    // A probe or a survey is still on the stack.
+    stores_.reset();
+    second_look_ = context_.loop->after({}, [this] { begin_round(); });
+    return;
   }
+  const Findings findings = conclude();
   for (Done& done : std::exchange(waiting_, {})) {
     context_.loop->post(lifetime_.guard([done = std::move(done), findings] { done(findings); }));
   }

@@ -7,6 +7,7 @@
 #include "control/etcd/gateway.h"
 #include "health/judge.h"
 #include "health/probe_all.h"
+#include "health/work.h"
 #include "names/subscriber.h"
 #include "site/context.h"
 #include "site/status/replicated_servers.h"
@@ -33,13 +34,22 @@ class Examiner {
     };
     std::map<site::Kind, Attendance> attendance;
     site::ShardHealth shards;
+    Backlog backlog;
+    /// Stand-ins for the nodes and servers that site.toml lacks.
+    std::vector<site::Part> unlisted;
+    /// By ID, the processes that a proxy says are stuck. Their nodes cannot tell.
+    std::map<std::string, remote::Stuck> held_up;
+
+    /// Marks it as stuck if it is one of those, and is not so already.
+    void mark(remote::ProcessInfo& process) const;
   };
   using Done = std::function<void(const Findings&)>;
 
   /// `self` names the part that this process is, if it is one.
   Examiner(const site::Context& context, site::Site site, std::string self = {});
 
-  /// Starts a round, or joins the one under way. It takes 4 s at most.
+  /// Starts a round, or joins the one under way. It takes 4 s at most, or twice that when it
+  /// learns of a node that site.toml lacks.
   void examine(Done done);
 
   /// From now on it keeps no link to a server, and asks them on several threads. A first round is
@@ -62,10 +72,18 @@ class Examiner {
   void ask_if_in_reserve(const site::Part& member, std::size_t at);
   /// Where the part is, as far as this machine's folders tell. Port 0 leaves it open.
   [[nodiscard]] Result<io::Address> locate(const site::Part& part) const;
+  /// Returns whether the coordinators have named other nodes than before.
+  bool adopt_nodes();
+  /// A viewer can see only that members run, so it counts them.
+  void infer_etcd_quorum();
+  [[nodiscard]] Findings conclude();
   void advance();
 
   const site::Context& context_;
+  /// As site.toml has it, and with the nodes that only the coordinators know.
+  const site::Site listed_;
   site::Site site_;
+  metrics::Query for_coordinators_;
   std::string self_;
   std::set<std::string> registered_;
   std::unique_ptr<names::Subscriber> table_;
@@ -88,6 +106,10 @@ class Examiner {
   std::optional<site::ReplicatedServers> replicated_;
   /// The servers that wait for `ask_on_threads`, and their places in `readings_`.
   std::vector<std::pair<ProbeTarget, std::size_t>> unasked_;
+  std::vector<site::Part> unlisted_servers_;
+  /// The places of the members of etcd whose keepers have yet to answer.
+  std::set<std::size_t> awaited_keepers_;
+  bool has_adopted_ = false;
   bool has_asked_servers_ = false;
   /// Whether the table had a word on each of them.
   bool knew_names_ = false;

@@ -1,9 +1,10 @@
 #include "health/judge.h"
 
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "coordinator/symptoms.h"
 #include "site/status/shard_health.h"
@@ -14,11 +15,6 @@ namespace {
 using metrics::Page;
 using site::Kind;
 using Causes = std::vector<Problem::Cause>;
-
-/// "1 node", or "2 nodes".
-std::string counted(double count, std::string_view noun) {
-  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : noun.ends_with('s') ? "es" : "s");
-}
 
 /// A problem that a part sees in itself.
 struct Symptom {
@@ -35,8 +31,11 @@ struct Symptom {
 
 double parked(const Page& page) { return page.value("perdure_processes", "parked"); }
 
+double crash_looping(const Page& page) { return page.value("perdure_processes_crash_looping"); }
+
 constexpr double disk_free_share_min = 0.1;
 constexpr double descriptor_share_max = 0.8;
+constexpr std::size_t racks_named_max = 2;
 
 constexpr std::array symptoms{
     Symptom{"disk-failing", true,
@@ -61,12 +60,20 @@ constexpr std::array symptoms{
             [](const Page& page) { return page.value("perdure_server_unlogged"); }, "server",
             "holding replies back", "perdure_server_unlogged",
             "Calls to it wait. Start its shard's nodes, or mend the network between them."},
+    Symptom{"database-down", true,
+            [](const Page& page) { return page.value("perdure_proxy_database_down"); }, "database",
+            "out of a proxy's reach", "perdure_proxy_database_down",
+            "Queries wait. Start PostgreSQL, or give the proxy its new URL."},
+    Symptom{"crash-loop", true, crash_looping, "process", "in a crash loop", "",
+            "`perdure ps --stuck` names them, and `perdure logs --tail 20 NAME` may say why."},
     Symptom{"parked", true, parked, "process", "parked", "", "`perdure ps --stuck` says why."},
     Symptom{"failovers", true,
             [](const Page& page) { return page.value("perdure_shards_unsteady"); }, "shard",
             "failing over again and again", "", "See `perdure events --kind failover`."},
     Symptom{"stuck", false,
-            [](const Page& page) { return page.value("perdure_processes_stuck") - parked(page); },
+            [](const Page& page) {
+              return page.value("perdure_processes_stuck") - parked(page) - crash_looping(page);
+            },
             "process", "stuck", "", "`perdure ps --stuck` says why."},
     Symptom{"set-aside", false,
             [](const Page& page) { return page.value("perdure_queue_messages_set_aside"); }, "job",
@@ -81,6 +88,10 @@ constexpr std::array symptoms{
         "whose old log ended in a torn or damaged write", "perdure_log_write_dropped",
         "If it was not torn by the crash, and no other node has it, confirmed work may be lost. "
         "Check the latest results. Restarting the node clears this."},
+    Symptom{"restart-needed", false,
+            [](const Page& page) { return page.value("perdure_site_file_unapplied"); }, "part",
+            "not running as site.toml says", "perdure_site_file_unapplied",
+            "Restart each, or undo the edit."},
     Symptom{"overloaded", false, [](const Page& page) { return page.value("perdure_overloaded"); },
             "node", "overloaded", "perdure_overloaded",
             "Calls go first, and checkpoints are taken less often. Add machines or faster disks."},
@@ -211,11 +222,32 @@ class Judge {
         "Other nodes do its work. Mend its machine, and `perdure undrain` ends this at once.");
   }
 
+  /// ", with all of rack-2", if these are all the nodes of a rack that has several.
+  [[nodiscard]] std::string name_lost_racks(const Causes& down) const {
+    std::set<std::string_view> names;
+    for (const Problem::Cause& cause : down) names.insert(cause.part);
+    std::map<std::string_view, std::size_t> lost;
+    std::set<std::string_view> standing;
+    for (const Reading& one : readings_) {
+      if (one.kind != Kind::node || down.empty()) continue;
+      const std::string& rack = site_.find(one.part)->machine->rack;
+      if (one.page) standing.insert(rack);
+      if (names.contains(one.part)) ++lost[rack];
+    }
+    std::erase_if(lost,
+                  [&](const auto& one) { return one.second < 2 || standing.contains(one.first); });
+    if (lost.size() > racks_named_max) return fmt::format(", with all of {} racks", lost.size());
+    return lost.empty()
+               ? ""
+               : fmt::format(", with all of {}", fmt::join(lost | std::views::keys, " and "));
+  }
+
   void judge_silent_parts() {
     const auto add_silent = [&](std::string_view kind, bool is_urgent, std::string_view noun,
                                 std::string_view state, const Test& test) {
       Causes causes = silent(test);
-      const std::string headline = fmt::format("{} {}", counted(causes.size(), noun), state);
+      const std::string headline = fmt::format("{} {}{}", counted(causes.size(), noun), state,
+                                               kind == "node-down" ? name_lost_racks(causes) : "");
       add(kind, is_urgent, headline, std::move(causes),
           "`perdure up` starts what is not running. The part's log may say why.");
     };
@@ -233,7 +265,11 @@ class Judge {
     // With none left, no server that restarts can be found.
     add_silent("names-down", std::ranges::none_of(readings_, answers), "names replica", "down",
                is_kind(Kind::names));
-    add_silent("etcd-down", false, "etcd member", "down", is_kind(Kind::etcd));
+    // Without a quorum, even a sound member serves no read.
+    add_silent("etcd-down", false, "etcd member", "down",
+               [is_excused = !etcd_serves()](const Reading& one) {
+                 return one.kind == Kind::etcd && !(is_excused && one.is_alive);
+               });
     add_silent("coordinator-down", false, "coordinator", "down", is_kind(Kind::coordinator));
     const auto is_open = [](const Reading& one) { return one.kind == Kind::gateway && one.page; };
     add_silent("gateway-down", std::ranges::none_of(readings_, is_open), "gateway", "down",
@@ -271,11 +307,14 @@ class Judge {
   }
 
   /// A read needs a quorum, so one member that serves it is enough.
-  void judge_etcd() {
-    const auto serves = [](const Reading& one) {
+  [[nodiscard]] bool etcd_serves() const {
+    return std::ranges::any_of(readings_, [](const Reading& one) {
       return one.kind == Kind::etcd && one.page && !one.is_in_reserve();
-    };
-    if (silent(is_kind(Kind::etcd)).empty() || std::ranges::any_of(readings_, serves)) return;
+    });
+  }
+
+  void judge_etcd() {
+    if (silent(is_kind(Kind::etcd)).empty() || etcd_serves()) return;
     add("etcd-no-quorum", false, "etcd has no quorum", {{"", "none of its members serves a read"}},
         "Processes run on, but nothing is repaired, and no member is replaced. Start its members "
         "or, if most are lost for good, see \"etcd has no quorum\" in the runbook.");

@@ -13,6 +13,8 @@ struct Reading {
   /// A server of a kind that site.toml does not know counts as `storage`.
   site::Kind kind;
   Result<metrics::Page> page;
+  /// For a member of etcd: its process runs, even if it serves no read.
+  bool is_alive = false;
 
   [[nodiscard]] bool is_in_reserve() const {
     return kind == site::Kind::etcd && page && page->has("perdure_build_info");

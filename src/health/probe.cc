@@ -10,7 +10,7 @@ Error not_running() { return {ECONNREFUSED, "it is not running"}; }
 
 }  // namespace
 
-void Probe::refresh(Done done) {
+void Probe::refresh(Done done, const metrics::Query& query) {
   INVARIANT(!std::exchange(done_, std::move(done)));
   if (!link_) {
     link_ = network_.dial(address_, metrics::service);
@@ -19,7 +19,7 @@ void Probe::refresh(Done done) {
                     hang_up(error.code == ECONNREFUSED ? not_running() : error);
                   }});
   }
-  link_->send({});
+  link_->send(query.SerializeAsString());
   deadline_ = loop_.after(patience, [this] { hang_up({ETIMEDOUT, "it does not answer"}); });
 }
 

@@ -22,7 +22,7 @@ class Probe {
   Probe& operator=(const Probe&) = delete;
 
   /// Asks for a reading. Only one may be on its way.
-  void refresh(Done done);
+  void refresh(Done done, const metrics::Query& query = {});
 
   [[nodiscard]] const io::Address& address() const { return address_; }
   /// Null unless it is answering.

@@ -25,6 +25,10 @@ std::vector<std::string> Problem::details() const {
   return lines;
 }
 
+std::string counted(double count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : noun.ends_with('s') ? "es" : "s");
+}
+
 std::string text_of(const Problems& problems) {
   std::string text;
   std::set<std::string_view> advised;

@@ -35,6 +35,9 @@ struct Problem {
 /// The worst first. A healthy site has none.
 using Problems = std::vector<Problem>;
 
+/// "1 node", or "2 nodes".
+[[nodiscard]] std::string counted(double count, std::string_view noun);
+
 /// For a terminal: a few lines for each.
 [[nodiscard]] std::string text_of(const Problems& problems);
 [[nodiscard]] nlohmann::ordered_json json_of(const Problems& problems);

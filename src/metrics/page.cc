@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <boost/locale/encoding_utf.hpp>
+
 namespace perdure::metrics {
 namespace {
 
@@ -10,6 +12,22 @@ Sample& add_sample(Family& family, std::string label, double value) {
   sample.set_label(std::move(label));
   sample.set_value(value);
   return sample;
+}
+
+/// Users name queues with any bytes, and Prometheus drops a whole page that is not UTF-8. So a name
+/// that is not has its high bytes written as `%XX`, as control characters always are.
+std::string as_label(const std::string& name) {
+  const bool is_text = boost::locale::conv::utf_to_utf<char>(name) == name;
+  std::string label;
+  for (const unsigned char byte : name) {
+    if (byte < ' ' || byte == '%' || (byte >= 0x80 && !is_text)) {
+      label += fmt::format("%{:02X}", byte);
+      continue;
+    }
+    if (byte == '"' || byte == '\\') label += '\\';
+    label += static_cast<char>(byte);
+  }
+  return label;
 }
 
 }  // namespace
@@ -102,7 +120,7 @@ std::string Page::text() const {
       const std::string label =
           family.label().empty()
               ? ""
-              : fmt::format("{{{}=\"{}\"{}}}", family.label(), sample.label(), part);
+              : fmt::format("{{{}=\"{}\"{}}}", family.label(), as_label(sample.label()), part);
       text +=
           fmt::format("{}{}{} {}\n", name, is_histogram ? "_bucket" : "", label, sample.value());
     }

@@ -12,12 +12,17 @@ namespace perdure::metrics {
 inline constexpr std::string_view service = "metrics/2";
 
 /// What a part says of itself at one moment. It is filled in when somebody asks, so a part keeps
-/// only plain counters meanwhile. Names, help and labels are our own words, or parts' names, and
-/// are not escaped.
+/// only plain counters meanwhile. Names and help are our own words, and are not escaped.
 class Page {
  public:
   Page() = default;
   explicit Page(Families families) : families_(std::move(families)) {}
+
+  enum class Reader : std::uint8_t { command, prometheus };
+  /// An empty page, to be filled in for whoever has asked.
+  Page(Reader reader, Query query) : reader_(reader), query_(std::move(query)) {}
+  [[nodiscard]] Reader reader() const { return reader_; }
+  [[nodiscard]] const Query& query() const { return query_; }
 
   struct Mark {
     std::string_view label;
@@ -44,6 +49,9 @@ class Page {
   /// Empty if the page lacks it.
   [[nodiscard]] Histogram histogram(std::string_view name) const;
 
+  [[nodiscard]] Details& add_details() { return *families_.mutable_details(); }
+  [[nodiscard]] const Details& details() const { return families_.details(); }
+
   [[nodiscard]] const Families& families() const { return families_; }
   /// In version 0.0.4 of Prometheus's text format.
   [[nodiscard]] std::string text() const;
@@ -52,6 +60,8 @@ class Page {
   Family& add(Family::Type type, std::string name, std::string help);
   [[nodiscard]] const Family& find(std::string_view name) const;
 
+  Reader reader_ = Reader::command;
+  Query query_;
   Families families_;
 };
 

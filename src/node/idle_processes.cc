@@ -24,10 +24,15 @@ bool is_in_trouble(const calls::Client& client, const std::string& server) {
 
 bool IdleProcesses::try_add(const Process& process) {
   const std::optional<Stuck> stuck = find_stuck(process);
-  if (stuck && !is_lasting(stuck->cause())) return false;
+  const bool is_crash_looping = stuck && stuck->cause() == Stuck::crash_loop;
+  // Only a process that runs can leave a crash loop unwoken.
+  const bool may_pass = is_crash_looping ? process.state() == process::Standing::RUNNING
+                                         : stuck && !is_lasting(stuck->cause());
+  if (may_pass) return false;
   const process::History& history = process.history();
   Note note{.state = shown_state(process),
             .is_stuck = stuck && stuck->cause() != Stuck::parked,
+            .is_crash_looping = is_crash_looping,
             .logged_bytes = history.logged_bytes(),
             .oldest = history.oldest()};
   if (const process::Life* life = process.live()) {
@@ -74,6 +79,7 @@ std::set<ProcessId> IdleProcesses::troubled(const calls::Client& client) const {
 void IdleProcesses::count(const Note& note, int sign) {
   totals_.in_state.at(note.state) += sign;
   if (note.is_stuck) totals_.stuck += sign;
+  if (note.is_crash_looping) totals_.crash_looping += sign;
   totals_.resident_bytes += note.resident_bytes * sign;
   totals_.logged_bytes += note.logged_bytes * sign;
 }

@@ -19,6 +19,8 @@ class IdleProcesses {
     std::array<std::uint32_t, remote::ProcessInfo::State_ARRAYSIZE> in_state{};
     /// Not counting the parked.
     std::uint32_t stuck = 0;
+    /// Those of them that have used up their restarts.
+    std::uint32_t crash_looping = 0;
     std::uint64_t resident_bytes = 0;
     std::uint64_t logged_bytes = 0;
   };
@@ -44,6 +46,7 @@ class IdleProcesses {
   struct Note {
     remote::ProcessInfo::State state{};
     bool is_stuck = false;
+    bool is_crash_looping = false;
     std::uint64_t resident_bytes = 0;
     std::uint64_t logged_bytes = 0;
     process::LogIndex oldest;

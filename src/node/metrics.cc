@@ -21,6 +21,8 @@ void report_states(metrics::Page& page, const std::vector<remote::Tally>& tallie
                 {"exited", sum(&remote::Tally::exited)}}});
   page.gauge("perdure_processes_stuck", "Those that `perdure ps --stuck` would list.",
              sum(&remote::Tally::stuck));
+  page.gauge("perdure_processes_crash_looping", "Those of them that keep failing at their start.",
+             sum(&remote::Tally::crash_looping));
 }
 
 void report_stages(metrics::Page& page, const process::CheckpointStages& stages) {

@@ -225,6 +225,7 @@ remote::Tally Shard::tally() {
     for (const ProcessId id : idle_.troubled(facilities_.client)) processes_.at(id)->wake();
     stuck_counted_at_ = now;
     stuck_ = idle_.totals().stuck;
+    crash_looping_ = idle_.totals().crash_looping;
   }
   auto counts = idle_.totals().in_state;
   for (const Process* process : awake_) {
@@ -232,7 +233,10 @@ remote::Tally Shard::tally() {
     if (process->is_dormant()) continue;
     const ProcessInfo::State state = shown_state(*process);
     ++counts[state];
-    if (recounts && state != ProcessInfo::parked && find_stuck(*process)) ++stuck_;
+    if (!recounts || state == ProcessInfo::parked) continue;
+    const std::optional<remote::Stuck> stuck = find_stuck(*process);
+    if (stuck) ++stuck_;
+    if (stuck && stuck->cause() == remote::Stuck::crash_loop) ++crash_looping_;
   }
   remote::Tally tally;
   tally.set_running(counts[ProcessInfo::running]);
@@ -241,6 +245,7 @@ remote::Tally Shard::tally() {
   tally.set_parked(counts[ProcessInfo::parked]);
   tally.set_exited(counts[ProcessInfo::exited]);
   tally.set_stuck(stuck_ + tally.parked());
+  tally.set_crash_looping(crash_looping_);
   return tally;
 }
 

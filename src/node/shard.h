@@ -136,6 +136,7 @@ class Shard {
   /// resume.
   Instant stuck_counted_at_ = facilities_.loop.now();
   std::uint32_t stuck_ = 0;
+  std::uint32_t crash_looping_ = 0;
 
   Instant reclaimed_at_;
   /// The last record of an earlier owner. Nothing can be trimmed while any of those is needed.

@@ -69,6 +69,8 @@ Json json_of(const ProcessInfo& process) {
       {"checkpoint_age_s",
        unless(!process.has_checkpoint_age_ns(), rounded_seconds(process.checkpoint_age_ns()))},
       {"checkpoint_pause_us", process.checkpoint_pause_ns() / 1000},
+      {"cores", unless(!process.has_cores(), std::round(process.cores() * 1e3) / 1e3)},
+      {"memory_bytes", unless(!process.has_memory_bytes(), process.memory_bytes())},
       {"asleep", process.is_asleep()},
       {"waiting_for", unless(process.waiting_for().empty(), process.waiting_for())},
       {"exit_status", unless(process.state() != ProcessInfo::exited, process.exit_status())},

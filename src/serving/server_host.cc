@@ -101,7 +101,8 @@ class HostedServer {
     if (early_stop_) return stop(*early_stop_);
     exporter_.emplace(
         shared_.context, *port_, part_,
-        site::Exporter::Sources{.report = std::bind_front(&HostedServer::report, this)});
+        site::Exporter::Sources{.report = std::bind_front(&HostedServer::report, this),
+                                .is_hosted = true});
   }
 
   void report(metrics::Page& page) const {

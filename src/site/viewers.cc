@@ -34,6 +34,10 @@ bool only_looks_at_processes(std::string_view message) {
   }
 }
 
+bool is_query(std::string_view message) {
+  return metrics::Query().ParseFromArray(message.data(), static_cast<int>(message.size()));
+}
+
 bool only_lists_volumes(std::string_view message) {
   volumes::Request request;
   return request.ParseFromArray(message.data(), static_cast<int>(message.size())) &&
@@ -46,7 +50,7 @@ bool only_lists_volumes(std::string_view message) {
 net::ViewerRules viewer_rules() {
   const auto is_empty = [](std::string_view message) { return message.empty(); };
   return {{std::string(part_service), is_empty},
-          {std::string(metrics::service), is_empty},
+          {std::string(metrics::service), is_query},
           {std::string(names::table_service), is_empty},
           {"store.admin/2", is_empty},
           {std::string(volumes::service_name), only_lists_volumes},

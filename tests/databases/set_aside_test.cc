@@ -203,7 +203,7 @@ TEST_P(SetAside, ACommandKeepsItsMessageOnlyWhileItRenewsItsTerm) {
 TEST_P(SetAside, AnOperatorTakesAMessageFromItsTakerOnlyByAskingForThat) {
   Handle taker = open_jobs();
   ask(taker, PERDURE_OP_TAKE);
-  EXPECT_THAT(ask(feed, PERDURE_OP_NEXT_MESSAGE, {0, 1}), ElementsAre(1, 1, 0));
+  EXPECT_THAT(ask(feed, PERDURE_OP_NEXT_MESSAGE, {0, 1}), ElementsAre(1, 1, ::testing::Gt(0)));
   EXPECT_EQ(error_of(feed, PERDURE_OP_REQUEUE, 1), ENOENT);
 
   ask(feed, PERDURE_OP_REQUEUE, {1, 1});
@@ -218,9 +218,11 @@ TEST_P(SetAside, DataInFormatOneIsKeptWhole) {
   server.stop();
   if (redis) {
     redis->command({"HSET", "perdure:{queue-0}:versions", "queue", "1"});
-    for (const auto& key : redis->command({"KEYS", "*:sums-*"})) {
-      redis->command({"DEL", key.value()});
-      redis->command({"HDEL", "perdure:{queue-0}:kit", key.value()});
+    for (const char* lacked : {"*:sums-*", "*:times"}) {
+      for (const auto& key : redis->command({"KEYS", lacked})) {
+        redis->command({"DEL", key.value()});
+        redis->command({"HDEL", "perdure:{queue-0}:kit", key.value()});
+      }
     }
     redis->command(
         {"HSET", "perdure:{queue-0}:taken", "1", fmt::format("2 {} 1 2", taker.id.value())});
@@ -236,7 +238,9 @@ TEST_P(SetAside, DataInFormatOneIsKeptWhole) {
       ALTER TABLE queues DROP waiting_count; ALTER TABLE queues DROP aside_count;
       ALTER TABLE queues DROP deliveries_max; ALTER TABLE waiting DROP deliveries;
       ALTER TABLE taken DROP deliveries; ALTER TABLE taken DROP sequence;
-      ALTER TABLE taken DROP has_term; ALTER TABLE taken DROP taker)");
+      ALTER TABLE taken DROP has_term; ALTER TABLE taken DROP taker;
+      ALTER TABLE queues DROP first_added_ms; ALTER TABLE waiting DROP added_ms;
+      ALTER TABLE taken DROP added_ms; ALTER TABLE taken DROP taken_ms)");
     must(database->status());
   }
 

@@ -192,5 +192,6 @@ def test_a_dead_server_is_a_problem_though_it_is_not_in_the_site_file(empty_site
     file = site.dir / "site.toml"
     file.write_text(file.read_text().replace(', "ledger-1"', ""))
 
-    assert "ledger-1" not in site.parts()
-    eventually(lambda: ("server-down", "ledger-1") in pairs(site.json("status")["problems"]))
+    assert "ledger-1" not in file.read_text()
+    eventually(lambda: {("server-down", "ledger-1"), ("unlisted", "ledger-1")}
+               <= pairs(site.json("status")["problems"]))

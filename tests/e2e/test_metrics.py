@@ -53,6 +53,7 @@ def running(*command, **options):
 
 def test_the_rules_and_the_docs_name_what_the_parts_serve(empty_site):
     lone = empty_site.up(nodes=1, gateway=1)
+    lone.run("queue", "enqueue", "jobs", "one")
     pages = [get(metrics_url(lone, name)) for name in lone.parts()]
     for page in pages:
         subprocess.run(["promtool", "check", "metrics"], input=page, text=True, check=True)

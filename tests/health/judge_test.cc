@@ -70,6 +70,17 @@ TEST_F(HealthTest, ASiteThatAwaitsItsImportSaysForWhichNode) {
   EXPECT_THAT(problems().front().details(), ElementsAre(testing::HasSubstr("needs node-2")));
 }
 
+TEST_F(HealthTest, TheLossOfARackNamesTheRack) {
+  for (const int node : {1, 2}) {
+    site.parts[node].machine = std::make_shared<site::Machine>(site::Machine{.rack = "east"});
+  }
+  readings[1].page = fail(ETIMEDOUT, "it does not answer");
+  EXPECT_THAT(headlines(), testing::Contains("1 node down"));
+
+  readings[2].page = readings[1].page;
+  EXPECT_THAT(headlines(), testing::Contains("2 nodes down, with all of east"));
+}
+
 TEST_F(HealthTest, AQuarantineIsListedWithItsReasonAndItsEnd) {
   (*stores[NodeId{0}]->mutable_quarantined())[2] = store::SLOW_DISK;
   stores[NodeId{0}]->set_exclusions_version(1);

@@ -60,3 +60,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: ledger-0}
             exp_annotations: {summary: 'ledger-0 keeps restarting.'}
+  - interval: 1m
+    input_series:
+      - {series: 'perdure_queue_oldest_waiting_seconds{instance="queue-0", queue="jobs"}', values: 0+60x70}
+      - {series: 'perdure_queue_oldest_taken_seconds{instance="queue-0", queue="jobs"}', values: 0+60x70}
+    alert_rule_test:
+      - {alertname: PerdureQueueBacklog, eval_time: 15m}
+      - alertname: PerdureQueueBacklog
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: queue-0, queue: jobs}
+            exp_annotations: {summary: 'A job has waited over 15 min in jobs at queue-0.'}
+      - {alertname: PerdureJobOverdue, eval_time: 60m}
+      - alertname: PerdureJobOverdue
+        eval_time: 63m
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: queue-0, queue: jobs}
+            exp_annotations: {summary: 'A job of jobs at queue-0 has been taken for over an hour.'}

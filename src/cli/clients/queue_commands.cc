@@ -212,13 +212,15 @@ Result<> list(Connection& server, HandleId where, const Options& options) {
                 {"id", one.numbers(0)},
                 {"deliveries", one.numbers(1)},
                 {"taker", one.strings(0)}};
-    if (!options.taken) fields.update({{"time_ns", one.numbers(2)}, {"reason", one.strings(1)}});
+    // An earlier release stored no time for a take.
+    const std::int64_t time_ns = one.numbers(2);
+    fields["time_ns"] = time_ns == 0 ? Json() : Json(time_ns);
+    if (!options.taken) fields["reason"] = one.strings(1);
     if (options.json) messages.push_back(is_damaged ? fields : with_body(fields, body));
     // Quoted, so that no text in them can pass for another row.
     rows.push_back(
         {name, std::to_string(one.numbers(0)), std::to_string(one.numbers(1)), one.strings(0),
-         options.taken ? "-"
-                       : fmt::format("{:%F %T}", fmt::gmtime(one.numbers(2) / std::nano::den)),
+         time_ns == 0 ? "-" : fmt::format("{:%F %T}", fmt::gmtime(time_ns / std::nano::den)),
          options.taken ? "-" : json_text(one.strings(1)), is_damaged ? "-" : start_of(body)});
   }
   if (options.json) {
@@ -309,6 +311,7 @@ void add_queue_commands(CLI::App& app) {
       length)
       .add_flag("--json", options->json, "Print JSON");
 
+  add_queue_ls_command(group);
   CLI::App& lister = add_client_command(
       group, site::Kind::queue,
       {"list", "List the messages that are set aside, and why", "perdure queue list jobs"},
@@ -318,7 +321,8 @@ void add_queue_commands(CLI::App& app) {
                     *options);
       });
   lister.add_option("queue", options->queue, "Default: all of the server's");
-  lister.add_flag("--taken", options->taken, "List those that are taken instead, and by whom");
+  lister.add_flag("--taken", options->taken,
+                  "List those that are taken instead, by whom and since when");
   lister.add_flag("--json", options->json, "Print JSON, with whole bodies");
   add({"show", "Print a message, and leave it where it is", "perdure queue show jobs 17"}, show)
       .add_option("id", options->ids, "Its ID")

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "cli/watching/holdings.h"
+#include "health/holdings.h"
 
 namespace perdure::cli {
 namespace {
@@ -39,7 +39,7 @@ Result<> end_lost(Fleet& fleet, const std::string& pattern, bool only_lock_holde
   }
   Result<> outcome;
   std::map<std::string, Holder> holders;
-  for (const auto& [server, holdings] : ask_holdings(fleet.context(), queries)) {
+  for (const auto& [server, holdings] : health::ask_holdings(fleet.context(), queries)) {
     const bool is_queue = queues.contains(server);
     if (!holdings || holdings->is_partial()) {
       outcome =

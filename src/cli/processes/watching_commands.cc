@@ -1,4 +1,4 @@
-// wait and logs: the commands that follow processes.
+// wait: the command that follows processes to their end.
 #include "cli/commands.h"
 #include "cli/processes/follower.h"
 #include "cli/processes/selection.h"
@@ -8,8 +8,6 @@ namespace {
 
 struct Options {
   Selection selection;
-  std::string name;
-  bool follow = false;
 };
 
 Result<int> wait(const Options& options) {
@@ -40,13 +38,6 @@ Result<int> wait(const Options& options) {
   return first_failure;
 }
 
-Result<int> logs(const Options& options) {
-  Fleet fleet(TRY(open_site_to_look(options.selection.location)));
-  const auto mode = options.follow ? Follower::Mode::to_the_end : Follower::Mode::so_far;
-  TRY(Follower(fleet, options.name, mode).run());
-  return 0;
-}
-
 }  // namespace
 
 void add_watching_commands(CLI::App& app) {
@@ -57,13 +48,6 @@ void add_watching_commands(CLI::App& app) {
                    "perdure wait plan-7"},
                   [options] { return wait(*options); }),
       options->selection);
-
-  CLI::App& reader =
-      add_command(app, {"logs", "Show a process's output and errors", "perdure logs -f plan-7"},
-                  [options] { return logs(*options); });
-  add_site_options(reader, options->selection.location);
-  reader.add_option("name", options->name, "The process")->required();
-  reader.add_flag("-f,--follow", options->follow, "Keep showing it until the process ends");
 }
 
 }  // namespace perdure::cli

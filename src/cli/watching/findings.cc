@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <ranges>
 
+#include "calls/conversation.h"
+#include "calls/operation_names.h"
 #include "cli/watching/event_reader.h"
-#include "cli/watching/holdings.h"
 #include "cli/watching/stuck.h"
+#include "health/examiner.h"
+#include "health/holdings.h"
 #include "remote/names.h"
 
 namespace perdure::cli {
@@ -60,6 +63,12 @@ Result<Findings> look_into(Fleet& fleet, const std::string& name,
   Findings findings{.reply = TRY(ask_about(fleet, name, stuck_after))};
   remote::ProcessInfo& process = *findings.reply.mutable_process();
   name_lock_holders(fleet, {&process, 1});
+  const auto is_query = [](const auto& call) {
+    return call.operation() == calls::operation_name(calls::conversation_turn);
+  };
+  if (!process.has_stuck() && std::ranges::any_of(findings.reply.inspection().calls(), is_query)) {
+    health::examine(fleet.context()).mark(process);
+  }
 
   remote::EventQuery query;
   query.set_count(events_read);
@@ -70,7 +79,7 @@ Result<Findings> look_into(Fleet& fleet, const std::string& name,
     query.add_subjects(server.name());
     queries[server.name()].set_process(process.id());
   }
-  findings.holdings = ask_holdings(fleet.context(), queries);
+  findings.holdings = health::ask_holdings(fleet.context(), queries);
   findings.events = choose_events(TRY(EventReader(fleet, query).next()).events, name);
   return findings;
 }

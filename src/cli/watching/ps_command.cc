@@ -80,6 +80,21 @@ std::vector<std::uint64_t> complete_stuck(Fleet& fleet, remote::Census& census,
   return unknown;
 }
 
+/// Adds those that only a proxy knows to be stuck.
+void add_held_up(Fleet& fleet, const health::Examiner::Findings& found, const std::string& pattern,
+                 Duration after, std::vector<ProcessInfo>& processes) {
+  if (found.held_up.empty()) return;
+  std::set<std::string> listed;
+  for (const ProcessInfo& process : processes) listed.insert(process.name());
+  for (ProcessInfo& process : fleet.survey(pattern).processes) {
+    if (listed.contains(process.name()) || process.has_stuck()) continue;
+    found.mark(process);
+    if (process.has_stuck() && Duration(process.stuck().for_ns()) >= after) {
+      processes.push_back(std::move(process));
+    }
+  }
+}
+
 Result<int> ps(const Options& options) {
   Fleet fleet(TRY(open_site_to_look(options.location)));
   remote::Request::Survey survey;
@@ -90,6 +105,10 @@ Result<int> ps(const Options& options) {
   if (census.is_stopped) return fleet.not_running();
   if (census.has_wrong_key) return fail(EACCES, "{}", census.trouble);
   if (census.is_too_long) return fail(EMSGSIZE, "{}", census.trouble);
+  const auto found =
+      options.stuck ? health::examine(fleet.context()) : health::Examiner::Findings{};
+  const health::Problems& problems = found.problems;
+  add_held_up(fleet, found, survey.pattern(), options.after.value_or(0s), census.processes);
   const std::vector<std::uint64_t> unknown = options.stuck
                                                  ? complete_stuck(fleet, census, survey.pattern())
                                                  : std::vector<std::uint64_t>{};
@@ -100,9 +119,6 @@ Result<int> ps(const Options& options) {
       });
     });
   }
-
-  const health::Problems problems =
-      options.stuck ? health::examine(fleet.context()).problems : health::Problems{};
 
   if (options.json) {
     Json answer{{"processes", Json::array()}, {"shards_missing", census.shards_missing}};

@@ -4,8 +4,9 @@ import { badge, html, route, update } from "./elements.js";
 import { events, processes, servers } from "./lists.js";
 import { overview, problems } from "./overview.js";
 import { process } from "./process.js";
+import { jobs, queues } from "./work.js";
 
-const views = new Map(Object.entries({ "": overview, processes, process, servers, events }));
+const views = new Map(Object.entries({ "": overview, processes, process, queues, jobs, servers, events }));
 const main = document.querySelector("main");
 const patienceMs = 6000;
 
@@ -70,7 +71,8 @@ function navigate(keepsPage = false) {
   }
   for (const name of Object.keys(view.sources(parameters, answers))) {
     const [source] = view.sources(parameters, answers)[name];
-    poll(stop.signal, () => (source === "events" ? 2500 : 1000), async () => {
+    const isLoading = () => !answers[name] || answers[name].loading;
+    poll(stop.signal, () => (source === "events" ? 2500 : isLoading() ? 200 : 1000), async () => {
       const answer = await get(...view.sources(parameters, answers)[name], stop.signal);
       if (stop.signal.aborted) return;
       if (!answer.unchanged) answers[name] = answer;

@@ -76,11 +76,19 @@ export const card = (id, title, aside, ...body) =>
     html("div", { class: "card-head" }, html("h2", {}, title), html("div", { class: "aside" }, aside)),
     body);
 
-/** A column is [heading, row => cell, optional class]. */
-export function table(columns, rows, ifEmpty) {
+export const cpu = (cores) => (cores == null ? none : `${Math.round(cores * 100)}%`);
+
+/** Makes the heading of a column that the list at `path` can be sorted by. "" is its usual order. */
+export const sorter = (path, parameters) => (heading, sort) =>
+  html("a", { href: route(path, { ...parameters, page: "", sort }),
+              class: sort === (parameters.sort ?? "") ? "sort chosen" : "sort" }, heading);
+
+/** A column is [heading, row => cell, optional class, optional order for `sortable`]. */
+export function table(columns, rows, ifEmpty, sortable) {
   if (rows.length === 0) return html("p", { class: "empty" }, ifEmpty);
   return html("div", { class: "scroller" }, html("table", {},
-    html("thead", {}, html("tr", {}, columns.map(([heading, , kind]) => html("th", { class: kind }, heading)))),
+    html("thead", {}, html("tr", {}, columns.map(([heading, , kind, sort]) =>
+      html("th", { class: kind }, sortable && sort != null ? sortable(heading, sort) : heading)))),
     html("tbody", {}, rows.map((row) =>
       html("tr", {}, columns.map(([, cell, kind]) => html("td", { class: kind }, cell(row))))))));
 }

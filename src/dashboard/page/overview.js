@@ -3,6 +3,7 @@
 import { stack, steps, timeline } from "./charts.js";
 import { badge, card, count, counted, duration, html, link, none, quiet, route, size } from "./elements.js";
 import { eventTable, serverTable } from "./lists.js";
+import { backlogCard } from "./work.js";
 
 const states = ["running", "resuming", "paused", "parked", "exited"];
 const shown = ["running", "resuming", "unowned", "paused", "parked", "exited"];
@@ -62,12 +63,19 @@ function chartCards({ history }) {
       timeline("Checkpoint age", history, [["checkpoint_age_s", "first"]], duration, 10))];
 }
 
+const listed = (names, noun) => (names.length > 4 ? counted(names.length, noun) : names.join(", "));
+
+function wholeRacks(site, names) {
+  const racks = [...group(site.nodes, (node) => node.rack)]
+    .filter(([, nodes]) => nodes.every((node) => names.includes(node.name))).map(([rack]) => rack);
+  return racks.length > 0 ? ` (all of ${listed(racks, "rack")})` : "";
+}
+
 function recoveryCard(site) {
   const { recovery, problems } = site;
   if (!recovery || isStopped(site)) return html("div", { hidden: "" });
   const { back, resuming, waiting } = recovery.course.at(-1);
-  const told = (verb, nodes) =>
-    nodes.length > 0 && `${verb} ${nodes.length > 4 ? counted(nodes.length, "node") : nodes.join(", ")}. `;
+  const told = (verb, nodes) => nodes.length > 0 && `${verb} ${listed(nodes, "node")}${wholeRacks(site, nodes)}. `;
   const isPlanned = recovery.lost.length === 0 && recovery.stopped.length > 0;
   const all = counted(back + resuming + waiting, "process", "processes");
   return card("recovery", isPlanned ? "Planned stop" : recovery.over ? "Last recovery" : "Recovery",
@@ -135,9 +143,10 @@ export const overview = {
   render: ({ site, events }) => [
     html("div", { class: "row four" }, processCard(site), chartCards(site)),
     recoveryCard(site),
+    backlogCard(site),
     rackCard(site),
     html("div", { class: "row two" },
-      card("servers", "Servers", link(`${count(site.servers.up)} of ${count(site.servers.total)} running`, "servers"),
-        serverTable(site.servers.rows, true)),
+      card("servers", "Busiest servers", link(`${count(site.servers.up)} of ${count(site.servers.total)} running`, "servers"),
+        serverTable(site.servers.rows)),
       card("events", "Events", link("More", "events"), eventTable(events)))],
 };

@@ -1,16 +1,20 @@
 // The page of one process.
 
-import { badge, card, count, duration, html, link, none, quiet, size, table, visible } from "./elements.js";
+import { badge, card, count, cpu, duration, html, link, none, quiet, size, table, visible } from "./elements.js";
 import { checkpointOf, eventTable, noteOn, pending, stateBadge } from "./lists.js";
+import { jobColumns } from "./work.js";
 
 /** As a shell would need it. */
 const quoted = (word) => (/^[\w@%+=:,./-]+$/.test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`);
 
 function facts(process) {
   const rows = [
-    ["Command", html("code", {}, visible(process.arguments.map(quoted).join(" ")) || none)],
+    ["Command", html("code", { class: "command" }, visible(process.arguments.map(quoted).join(" ")) || none)],
     ["Place", [link(process.node, "processes", { node: process.node }), `, shard ${process.shard}`,
                process.pid && `, pid ${process.pid}`]],
+    ["CPU", cpu(process.cores)],
+    ["Memory", size(process.memory_bytes)],
+    ["Restarts", count(process.restarts)],
     ["Resumes", count(process.resumes)],
     ["Checkpoints", count(process.checkpoints)],
     ["Last checkpoint", [checkpointOf(process),
@@ -52,12 +56,14 @@ export const process = {
   sources: ({ name }, { output }) => ({
     process: ["process", { name }],
     output: ["output", { name, version: output?.version }],
+    jobs: ["jobs", { taker: name }],
     events: ["events", { process: name, count: 20 }] }),
-  render: ({ process, output, events }, { name = "" }) => [
+  render: ({ process, output, jobs, events }, { name = "" }) => [
     html("div", { class: "title" }, html("h1", {}, name), process?.state && [stateBadge(process), html("span", {}, noteOn(process))]),
     html("div", { class: "row two" },
       html("div", { class: "column" },
         card("facts", "Process", null, process?.state ? facts(process) : pending(process)),
+        jobs?.rows?.length > 0 && card("jobs", "Taken jobs", null, table(jobColumns, jobs.rows)),
         Object.entries(lists).map(([key, [title, columns]]) =>
           process?.[key]?.length > 0 && card(key, title, null, table(columns, process[key])))),
       html("div", { class: "column" }, outputCard(output, name), card("history", "Events", null, eventTable(events, false))))],

@@ -12,6 +12,9 @@ using process::Standing;
 using remote::ProcessInfo;
 using remote::Stuck;
 
+constexpr std::uint32_t crash_loop_failures = 3;
+constexpr Duration crash_loop_run_max = 1min;
+
 std::optional<Stuck> find_unfed(const Process& process, Instant now, Duration after) {
   const Life& life = *process.live();
   // A feeder's question is looked at again at least once in `wait_max`.
@@ -39,6 +42,36 @@ std::optional<Stuck> find_slow_resume(const Process& process, Instant now, Durat
                     now - *due_since);
 }
 
+std::optional<Stuck> find_crash_loop(const Process& process, Instant now) {
+  const process::History& history = process.history();
+  if (history.failures_in_a_row() < crash_loop_failures) return std::nullopt;
+  const std::uint32_t failures = count_earlier_failures(history);
+  if (failures < crash_loop_failures) return std::nullopt;
+  const Standing& standing = history.standing();
+  const auto loop = [&](std::uint32_t count, std::string_view rest) {
+    return make_stuck(Stuck::crash_loop,
+                      fmt::format("it has failed {} times in a row, and {}", count, rest));
+  };
+  switch (process.state()) {
+    case Standing::RUNNING:
+      // One that only waits logs no time.
+      if (now - process.restarts().life_began() >= crash_loop_run_max) return std::nullopt;
+      return loop(failures, "has run for under a minute since");
+    case Standing::PAUSED:
+      if (standing.resume_after_ns() == 0) return std::nullopt;
+      return loop(failures, "is paused " + standing.reason());
+    case Standing::ENDED:
+      if (is_restart_due(history)) return loop(failures + 1, "is about to be restarted");
+      if (history.is_killed() || standing.exit_status() == 0 ||
+          failures < history.spec().restarts_max()) {
+        return std::nullopt;
+      }
+      return loop(failures + 1, "has used up its restarts; `perdure restart` or `rm` clears this");
+    default:
+      return std::nullopt;
+  }
+}
+
 }  // namespace
 
 ProcessInfo::State shown_state(const Process& process) {
@@ -63,6 +96,7 @@ std::optional<Stuck> find_stuck(const Process& process, Duration after) {
     return make_stuck(Stuck::parked, "it is parked: " + history.standing().reason());
   }
   const Instant now = process.facilities().loop.now();
+  if (auto loop = find_crash_loop(process, now)) return loop;
   const bool is_running = process.state() == Standing::RUNNING;
   if (is_running && process.restarts().is_looping(now)) {
     return make_stuck(Stuck::resume, "it has been " + process.restarts().describe_losses());
@@ -117,6 +151,8 @@ ProcessInfo describe(const Process& process, Duration stuck_after) {
     const process::Weight& weight = life->weight();
     info.set_is_asleep(life->is_fast_asleep() &&
                        (weight.absent_bytes() > 0 || weight.whole_bytes() == 0));
+    info.set_cores(static_cast<float>(weight.cores(process.facilities().loop.now())));
+    info.set_memory_bytes(weight.whole_bytes() - weight.absent_bytes());
   }
   if (const process::PublishedPort* port = process.published()) {
     if (port->listener()) {

@@ -118,7 +118,7 @@ Result<> CommitRecord::await_end(const Mark::Backend& backend, Mailbox& mailbox)
           "the session is still running in the site {}; give a restored copy a database of its own",
           backend.site());
       if (waited > other_site_patience) return fail(EBUSY, "{}", why);
-      if (!counted) counted = upstream_->note_wait(why);
+      if (!counted) counted = upstream_->note_wait(mailbox, why, waited);
     }
     const Duration pause = back_off(waited, 2ms, 1s);
     TRY(mailbox.sleep(pause));

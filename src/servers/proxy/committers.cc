@@ -100,10 +100,13 @@ void Committers::end_all(ProcessId process, const std::string& name, Upstream& u
       if (mailbox.stop_order() != Mailbox::Stop::none) return;
       const Error& error = ended.error();
       const bool is_encoded = error.code == fatal || error.code == rejected;
-      counted = upstream.note_wait(fmt::format(
-          "the file locks of an ended process wait for the commit in committers/{}: {}",
-          file.filename().string(),
-          is_encoded ? field_of(error.message, Field::message) : std::string_view(error.message)));
+      counted = upstream.note_wait(
+          mailbox,
+          fmt::format("the file locks of an ended process wait for the commit in committers/{}: {}",
+                      file.filename().string(),
+                      is_encoded ? field_of(error.message, Field::message)
+                                 : std::string_view(error.message)),
+          waited);
       const Duration pause = back_off(waited, 20ms, 1s);
       if (!mailbox.sleep(pause)) return;
       waited += pause;

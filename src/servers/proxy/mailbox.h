@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/fd.h"
+#include "base/id.h"
 #include "base/result.h"
 #include "base/time.h"
 #include "calls/conversation.h"
@@ -26,8 +27,10 @@ class Mailbox {
   };
 
   /// `on_news` is called on the session's thread, at each Update and at its end.
-  Mailbox(Fd alert, std::function<void()> on_news)
-      : alert_(std::move(alert)), on_news_(std::move(on_news)) {}
+  Mailbox(Fd alert, std::function<void()> on_news, ProcessId process = {})
+      : alert_(std::move(alert)), on_news_(std::move(on_news)), process_(process) {}
+
+  [[nodiscard]] ProcessId process() const { return process_; }
 
   // The server's side. Prompts and Updates are encoded.
   void put_prompt(std::string prompt);
@@ -62,6 +65,7 @@ class Mailbox {
  private:
   Fd alert_;
   std::function<void()> on_news_;
+  ProcessId process_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::optional<std::string> prompt_;

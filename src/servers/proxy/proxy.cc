@@ -104,8 +104,7 @@ class Proxy final : public kit::Service {
 
   void report(metrics::Page& page) const override {
     page.gauge("perdure_proxy_sessions", "Programs' connections that it is serving.", sessions_);
-    page.gauge("perdure_proxy_waiting_sessions", "Those that wait for PostgreSQL to let them in.",
-               upstream_.waiting);
+    upstream_.outages().report(page, sessions_ == 0);
     page.counter("perdure_proxy_rebuilds_total", "Sessions rebuilt on a new backend.",
                  upstream_.rebuilds);
     page.counter("perdure_proxy_lost_transactions_total",
@@ -159,8 +158,9 @@ class Proxy final : public kit::Service {
   Result<std::shared_ptr<Mailbox>> start_thread(const kit::Call& call,
                                                 std::function<void(Mailbox&)> work) {
     threads_.remove_if([](const Thread& thread) { return thread.mailbox->has_ended(); });
-    auto mailbox = std::make_shared<Mailbox>(
-        TRY(make_eventfd()), std::bind_front(&Proxy::on_news, this, call.object.id));
+    auto mailbox = std::make_shared<Mailbox>(TRY(make_eventfd()),
+                                             std::bind_front(&Proxy::on_news, this, call.object.id),
+                                             call.holder.process);
     threads_.push_back(
         {call.holder.process, mailbox, std::jthread([this, mailbox, work = std::move(work)] {
            block_signals();

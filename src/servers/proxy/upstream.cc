@@ -114,28 +114,40 @@ Result<std::unique_ptr<Backend>> Upstream::connect(const Login& login, Mailbox& 
   const bool is_new = login.session().empty();
   Duration waited{};
   Duration refused{};
+  const Instant began = std::chrono::steady_clock::now();
   Hold counted;
   while (true) {
     Result<std::unique_ptr<Backend>> backend = try_to_connect(login, mailbox);
     if (backend) {
       complain({});
+      outages_.note_connected();
       return backend;
     }
     const Error& error = backend.error();
     const Duration pause = back_off(waited, 20ms, 1s);
     refused = error.code == EAGAIN ? Duration{} : refused + pause;
     if (error.code != EAGAIN && (is_new || refused > refusal_patience)) return backend;
-    counted = note_wait(error.code == fatal ? std::string(field_of(error.message, Field::message))
-                                            : error.message);
+    counted = note_wait(
+        mailbox,
+        error.code == fatal ? std::string(field_of(error.message, Field::message)) : error.message,
+        std::chrono::steady_clock::now() - began);
     TRY(mailbox.sleep(pause));
     waited += pause;
   }
 }
 
-Hold Upstream::note_wait(const std::string& why) {
+Hold Upstream::note_wait(const Mailbox& session, const std::string& why, Duration waited) {
   complain(why);
-  ++waiting;
-  return Hold([this] { --waiting; });
+  return outages_.note_wait(session.process(), why, std::chrono::steady_clock::now() - waited);
+}
+
+bool Upstream::ping() const {
+  const Result<std::string> url = url_();
+  if (!url) return false;
+  // A proxy that is stopping waits for this.
+  const Result<Parameters> parameters =
+      Parameters::read_for_client(pq_, *url, {{"connect_timeout", "2"}});
+  return parameters && parameters->is_up();
 }
 
 void Upstream::complain(const std::string& why) {

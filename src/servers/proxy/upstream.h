@@ -10,6 +10,7 @@
 #include "base/lifetime.h"
 #include "servers/proxy/backend.h"
 #include "servers/proxy/notes.pb.h"
+#include "servers/proxy/outage_watch.h"
 
 namespace perdure::servers::proxy {
 
@@ -28,7 +29,8 @@ class Upstream {
   Result<std::unique_ptr<Backend>> try_to_connect(const Login& login, Mailbox& mailbox);
 
   /// Logs why a session waits, and counts it while the result lasts.
-  [[nodiscard]] Hold note_wait(const std::string& why);
+  [[nodiscard]] Hold note_wait(const Mailbox& session, const std::string& why, Duration waited);
+  [[nodiscard]] OutageWatch& outages() const { return outages_; }
 
   /// While the result lasts, a CancelRequest with this key goes to that session.
   [[nodiscard]] Hold enrol(const std::string& cancel_key, Mailbox& mailbox);
@@ -37,11 +39,11 @@ class Upstream {
   /// The site's ID, as one word. A site that is restored from a backup has another. It is empty
   /// if that is not known, as before a new site's founding.
   const std::function<std::string()> site;
-  std::atomic<std::int64_t> waiting = 0;
   std::atomic<std::uint64_t> rebuilds = 0;
   std::atomic<std::uint64_t> lost_transactions = 0;
 
  private:
+  [[nodiscard]] bool ping() const;
   void complain(const std::string& why);
 
   const kit::postgres::Library& pq_;
@@ -51,6 +53,8 @@ class Upstream {
   std::mutex mutex_;
   std::multimap<std::string, Mailbox*> by_cancel_key_;
   std::string complaint_;
+  /// Last, since its thread uses the rest.
+  mutable OutageWatch outages_{[this] { return ping(); }};
 };
 
 /// The StartupMessage's names and values.

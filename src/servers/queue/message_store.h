@@ -15,7 +15,7 @@
 
 namespace perdure::servers {
 
-inline constexpr std::int64_t redis_format = 5;
+inline constexpr std::int64_t redis_format = 6;
 
 /// Where a queue server keeps its messages, within the kit's transactions. It knows no rules, but
 /// may rely on one: when an operation ends, each message is waiting, taken, dequeued or set aside.
@@ -24,12 +24,16 @@ class MessageStore {
   using Queue = std::uint64_t;
   static constexpr Queue first_queue = 2;
 
+  /// Since 1970, by the server's clock. It is 0 in what an earlier release stored.
+  using Time = std::chrono::milliseconds;
+
   struct Message {
     std::int64_t id = 0;
     /// How often it has been taken.
     std::int64_t deliveries = 0;
     /// Missing if it is damaged.
     std::optional<std::string> body;
+    Time added{};
   };
 
   struct Taken {
@@ -43,6 +47,8 @@ class MessageStore {
     /// It is held only for as long as its process's standing lease.
     bool has_term = false;
     std::string taker;
+    Time added{};
+    Time taken_at{};
   };
 
   /// It has left its queue, and is kept in case the program is never given it.
@@ -64,11 +70,23 @@ class MessageStore {
     std::string reason;
   };
 
+  /// A queue, apart from its taken messages.
+  struct Summary {
+    Queue queue = 0;
+    std::string name;
+    std::int64_t waiting = 0;
+    std::int64_t aside = 0;
+    Time first_added{};
+  };
+
   virtual ~MessageStore() = default;
 
   virtual Result<> open() = 0;
   virtual Queue find_or_add(std::string_view name) = 0;
   virtual std::string name_of(Queue queue) = 0;
+  /// Just after `open`: of the queues below `all_below`, and any other that has a message waiting
+  /// or set aside.
+  virtual std::vector<Summary> summaries(Queue all_below) = 0;
   /// 0 if none has been set.
   virtual std::int64_t deliveries_max(Queue queue) = 0;
   virtual void set_deliveries_max(Queue queue, std::int64_t deliveries) = 0;
@@ -79,10 +97,12 @@ class MessageStore {
   virtual Result<std::string> body_of(Queue queue, std::int64_t id) = 0;
   virtual void erase(Queue queue, std::int64_t id) = 0;
 
-  virtual void add_waiting(Queue queue, std::int64_t id, std::int64_t deliveries) = 0;
+  virtual void add_waiting(Queue queue, std::int64_t id, std::int64_t deliveries, Time added) = 0;
   /// The one with the lowest ID, which then waits no more.
   virtual std::optional<Message> pop_waiting(Queue queue) = 0;
   virtual std::int64_t count_waiting(Queue queue) = 0;
+  /// When the next to be popped was added. It reads no message, and means nothing if none waits.
+  virtual Time first_added(Queue queue) = 0;
 
   // Below, no queue or no process stands for any. `next_` gives the lowest ID above `after`.
 

@@ -3,15 +3,14 @@
 #include <fnmatch.h>
 
 #include <algorithm>
-#include <atomic>
 #include <set>
 
 #include "calls/jobs.h"
 #include "kit/external/open.h"
 #include "kit/sqlite/open.h"
-#include "metrics/page.h"
 #include "servers/queue/keys.h"
 #include "servers/queue/message_store.h"
+#include "servers/queue/statistics.h"
 
 namespace perdure::servers {
 namespace {
@@ -24,6 +23,7 @@ using kit::success;
 using Number = std::int64_t;
 using Dequeued = MessageStore::Dequeued;
 using Taken = MessageStore::Taken;
+using Time = MessageStore::Time;
 
 // Any other object is a queue's ID.
 constexpr kit::Object root{.id = MessageStore::first_queue - 1};
@@ -42,6 +42,8 @@ std::uint64_t arrivals_in(MessageStore::Queue queue) { return queue | std::uint6
 std::uint64_t outcome_of(Number id) {
   return static_cast<std::uint64_t>(id) | std::uint64_t{1} << 63;
 }
+
+Time time_of(const Context& context) { return std::chrono::floor<Time>(context.wall_time()); }
 
 Parting::Takes takes_on(const Parting& parting, HandleId handle) {
   const auto found = std::ranges::find(parting.takes(), handle.value(), &Parting::Takes::handle);
@@ -64,11 +66,11 @@ class Queues final : public kit::Service {
   Queues(std::unique_ptr<MessageStore> messages, std::unique_ptr<KeyStore> keys)
       : messages_(std::move(messages)), keys_(std::move(keys)) {}
 
-  Result<> start(Context&) override {
+  Result<> start(Context& context) override {
     TRY(messages_->open());
     TRY(keys_.open());
     may_have_terms_ = std::ranges::any_of(messages_->taken_by({}), &Taken::has_term);
-    aside_count_ = messages_->count_aside({});
+    statistics_.load(context.wall_time());
     return {};
   }
 
@@ -172,7 +174,7 @@ class Queues final : public kit::Service {
                 "its server was rebound, and its dequeuer may have been given it already");
     }
     for (const Taken& taken : messages_->taken_by({})) {
-      messages_->erase_taken(taken.holder.process, taken.queue, taken.id);
+      erase_taken(taken.holder.process, taken.queue, taken.id);
       set_aside(context, taken, "its server was rebound, and its taker may have changed something");
     }
   }
@@ -205,7 +207,7 @@ class Queues final : public kit::Service {
   Result<> do_chores(Context& context) override {
     for (const MessageStore::Queue queue : std::set(damaged_)) {
       if (const auto sound = pop_sound(context, queue)) {
-        offer(context, queue, sound->id, sound->deliveries);
+        offer(context, queue, sound->id, sound->deliveries, sound->added);
       }
     }
     damaged_.clear();
@@ -222,25 +224,23 @@ class Queues final : public kit::Service {
   }
 
   Result<> before_commit() override {
-    if (std::exchange(has_moved_aside_, false)) next_aside_count_ = messages_->count_aside({});
+    statistics_.before_commit();
     return {};
   }
 
-  void after_rollback() override { next_aside_count_.reset(); }
+  void after_rollback() override { statistics_.after_rollback(); }
 
   Result<> after_commit() override {
     changed_.clear();
     batched_ = 0;
     messages_->on_committed();
     keys_.on_committed();
-    if (next_aside_count_) aside_count_ = *std::exchange(next_aside_count_, std::nullopt);
+    statistics_.after_commit();
     return {};
   }
 
   void report(metrics::Page& page) const override {
-    page.gauge("perdure_queue_messages_set_aside",
-               "Messages, in all of this server's queues, that wait for an operator.",
-               aside_count_);
+    statistics_.report(page, std::chrono::system_clock::now().time_since_epoch());
   }
 
  private:
@@ -249,23 +249,39 @@ class Queues final : public kit::Service {
     if (name.empty() || name.size() > name_bytes_max) {
       return fail(EINVAL, "a queue's name holds 1 to {} bytes", name_bytes_max);
     }
+    const MessageStore::Queue queue = messages_->find_or_add(name);
+    statistics_.note_opened(queue, name);
     Outcome outcome;
-    *outcome.mutable_opened() = call.context.grant({.id = messages_->find_or_add(name)});
+    *outcome.mutable_opened() = call.context.grant({.id = queue});
     return outcome;
   }
 
   Outcome enqueue(const Call& call) {
     const Number id = messages_->add(call.object.id, call.string(0));
-    offer(call.context, call.object.id, id, 0);
+    offer(call.context, call.object.id, id, 0, time_of(call.context));
     return success({id});
   }
 
-  void offer(Context& context, MessageStore::Queue queue, Number id, Number deliveries) {
-    messages_->add_waiting(queue, id, deliveries);
+  void offer(Context& context, MessageStore::Queue queue, Number id, Number deliveries,
+             Time added) {
+    messages_->add_waiting(queue, id, deliveries, added);
+    statistics_.note_changed(queue);
     context.wake(queue);
     if (!has_had_awaiters_) return;
     context.wake_one(arrivals_in(queue));
     announced_.try_emplace(queue, context.wall_time());
+  }
+
+  /// For a message that returns with no time of its own. It goes to the front, where a later time
+  /// would hide how long the others have waited.
+  Time time_for_return(const Context& context, MessageStore::Queue queue) {
+    return messages_->count_waiting(queue) > 0 ? messages_->first_added(queue) : time_of(context);
+  }
+
+  std::optional<Taken> erase_taken(ProcessId process, MessageStore::Queue queue, Number id) {
+    auto taken = messages_->erase_taken(process, queue, id);
+    if (taken) statistics_.note_job(queue, id);
+    return taken;
   }
 
   Result<Outcome> await_message(const Call& call) {
@@ -294,7 +310,7 @@ class Queues final : public kit::Service {
     for (const std::string_view body : bodies) {
       const Number id = messages_->add(queue, body);
       if (key.first == 0) key.first = id;
-      offer(call.context, queue, id, 0);
+      offer(call.context, queue, id, 0, time_of(call.context));
     }
     keys_.add(key, call.context.wall_time());
     batched_ += bodies.size();
@@ -346,6 +362,7 @@ class Queues final : public kit::Service {
   std::optional<MessageStore::Message> pop_sound(Context& context, MessageStore::Queue queue) {
     for (;;) {
       auto oldest = messages_->pop_waiting(queue);
+      if (oldest) statistics_.note_changed(queue);
       if (!announced_.empty() && messages_->count_waiting(queue) == 0) announced_.erase(queue);
       if (!oldest || oldest->body) return oldest;
       damaged_.insert(queue);
@@ -390,7 +407,7 @@ class Queues final : public kit::Service {
           std::cmp_not_equal(taken.sequence, call.number(4))) {
         continue;
       }
-      messages_->erase_taken(taken.holder.process, taken.queue, taken.id);
+      erase_taken(taken.holder.process, taken.queue, taken.id);
       --taken.deliveries;
       put_back(call.context, taken);
     }
@@ -412,6 +429,7 @@ class Queues final : public kit::Service {
     changed_.push_back(one.queue);
     messages_->erase_dequeued(one);
     Taken taken{call.holder, one.queue, one.id, one.deliveries};
+    taken.added = time_for_return(call.context, one.queue);
     if (!is_acted_on) return put_back(call.context, taken);
     taken.taker = call.process_name;
     set_aside(call.context, taken, "its dequeuer peeked at it, and may have changed something");
@@ -428,7 +446,9 @@ class Queues final : public kit::Service {
     if (!oldest) return fail(EAGAIN);
     const Number deliveries = oldest->deliveries + 1;
     messages_->add_taken({call.holder, call.object.id, oldest->id, deliveries, call.sequence,
-                          has_term, std::string(call.process_name)});
+                          has_term, std::string(call.process_name), oldest->added,
+                          time_of(call.context)});
+    statistics_.note_job(call.object.id, oldest->id);
     return success({oldest->id, deliveries}, {*oldest->body});
   }
 
@@ -455,7 +475,7 @@ class Queues final : public kit::Service {
         return fail(ENOENT, "message {} has been taken again", id);
       }
     }
-    auto taken = messages_->erase_taken(call.holder.process, call.object.id, id);
+    auto taken = erase_taken(call.holder.process, call.object.id, id);
     if (!taken) return fail(ENOENT, "this process has not taken message {} from this queue", id);
     if (call.code() == PERDURE_OP_ACK) {
       // `perdure queue dequeue` borrows a message while it prints it, and does no work on it.
@@ -480,7 +500,7 @@ class Queues final : public kit::Service {
   /// Decides for a taker that has gone without a verdict.
   void recall(Context& context, Taken taken, const Parting& parting) {
     changed_.push_back(taken.queue);
-    messages_->erase_taken(taken.holder.process, taken.queue, taken.id);
+    erase_taken(taken.holder.process, taken.queue, taken.id);
     const Parting::Takes takes = takes_on(parting, taken.holder.handle);
     const bool is_tracked = parting.manner() == Parting::TRACKED;
     if (parting.manner() == Parting::UNKNOWN) {
@@ -508,7 +528,7 @@ class Queues final : public kit::Service {
   }
 
   void put_back(Context& context, const Taken& taken) {
-    offer(context, taken.queue, taken.id, taken.deliveries);
+    offer(context, taken.queue, taken.id, taken.deliveries, taken.added);
     context.note("requeue", taken.holder, taken.queue, success({taken.id}));
   }
 
@@ -517,13 +537,13 @@ class Queues final : public kit::Service {
     messages_->add_aside({taken.queue, taken.id, taken.deliveries, context.wall_time(), taken.taker,
                           std::move(reason)});
     context.wake(outcome_of(taken.id));
-    has_moved_aside_ = true;
+    statistics_.note_changed(taken.queue);
   }
 
   Result<MessageStore::Aside> pick_up(MessageStore::Queue queue, Number id) {
     auto aside = messages_->erase_aside(queue, id);
     if (!aside) return fail(ENOENT, "this queue has set no message {} aside", id);
-    has_moved_aside_ = true;
+    statistics_.note_changed(queue);
     return *std::move(aside);
   }
 
@@ -532,12 +552,13 @@ class Queues final : public kit::Service {
     if (call.number(1) != 0 && id > 0) {
       if (const auto taken = messages_->next_taken(call.object.id, id - 1);
           taken && taken->id == id) {
-        messages_->erase_taken(taken->holder.process, taken->queue, id);
+        erase_taken(taken->holder.process, taken->queue, id);
         put_back(call.context, *taken);
         return success();
       }
     }
-    offer(call.context, call.object.id, id, TRY(pick_up(call.object.id, id)).deliveries);
+    offer(call.context, call.object.id, id, TRY(pick_up(call.object.id, id)).deliveries,
+          time_for_return(call.context, call.object.id));
     return success();
   }
 
@@ -549,7 +570,7 @@ class Queues final : public kit::Service {
                        {one->taker, one->reason, messages_->name_of(one->queue)});
       }
     } else if (const auto one = messages_->next_taken(queue, call.number(0))) {
-      return success({one->id, one->deliveries, 0},
+      return success({one->id, one->deliveries, Duration(one->taken_at).count()},
                      {one->taker, "", messages_->name_of(one->queue)});
     }
     return fail(ENOENT, "no more messages follow");
@@ -557,6 +578,7 @@ class Queues final : public kit::Service {
 
   std::unique_ptr<MessageStore> messages_;
   Keys keys_;
+  QueueStatistics statistics_{*messages_};
   /// The queues that this batch may have changed.
   std::vector<MessageStore::Queue> changed_;
   /// Those that may begin with a damaged message, since a call that finds no sound one is undone.
@@ -567,10 +589,6 @@ class Queues final : public kit::Service {
   bool has_had_awaiters_ = false;
   std::size_t batched_ = 0;
   bool may_have_terms_ = false;
-  bool has_moved_aside_ = false;
-  std::optional<Number> next_aside_count_;
-  /// As committed, for the thread that reports it.
-  std::atomic<Number> aside_count_ = 0;
 };
 
 constexpr const char* kind = "queue";

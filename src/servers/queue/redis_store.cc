@@ -14,12 +14,14 @@ using Number = std::int64_t;
 
 // The hashes: `queues` from name to ID, `limits` from that ID to the most deliveries, and
 // `counters`. From a message's ID: `messages:QUEUE` to its body, `taken`, `dequeued` and `aside` to
-// what `text_of` gives, and `deliveries` to the count of one that has come back. A message that is
-// in none of those three is waiting. An older format is the same without what it lacked.
+// what `text_of` gives, `deliveries` to the count of one that has come back, and `times` to its
+// queue and when it was added and last taken. A message that is not taken, dequeued or set aside is
+// waiting. An older format is the same without what it lacked.
 constexpr std::int64_t oldest_readable = 1;
 constexpr const char* limits_hash = "limits";
 constexpr const char* aside_hash = "aside";
 constexpr const char* deliveries_hash = "deliveries";
+constexpr const char* times_hash = "times";
 constexpr const char* queues_hash = "queues";
 constexpr const char* taken_hash = "taken";
 constexpr const char* dequeued_hash = "dequeued";
@@ -101,6 +103,7 @@ class RedisStore final : public MessageStore {
     });
     hashes_.scan(queues_hash, [this](std::string_view name, std::string_view id) {
       queues_.emplace(name, number_in(id));
+      names_.emplace(number_in(id), name);
     });
     hashes_.scan(limits_hash, [this](std::string_view queue, std::string_view deliveries) {
       lines_[number_in(queue)].deliveries_max = number_in(deliveries);
@@ -122,8 +125,9 @@ class RedisStore final : public MessageStore {
       const Aside& aside = aside_[number_in(id)] = parse_aside(number_in(id), text);
       lines_[aside.queue].aside.insert(aside.id);
     });
+    hashes_.scan(times_hash, std::bind_front(&RedisStore::load_times, this));
     for (const char* hash : {counters_hash, queues_hash, limits_hash, deliveries_hash, taken_hash,
-                             dequeued_hash, aside_hash}) {
+                             dequeued_hash, aside_hash, times_hash}) {
       adopt(hash);
     }
     for (const auto& [name, queue] : queues_) adopt(messages_hash(queue));
@@ -135,12 +139,26 @@ class RedisStore final : public MessageStore {
     if (const auto found = queues_.find(key); found != queues_.end()) return found->second;
     const Queue queue = first_queue + queues_.size();
     transaction_.put(queues_, key, queue);
+    transaction_.put(names_, queue, key);
     hashes_.put(queues_hash, key, std::to_string(queue));
     return queue;
   }
   std::string name_of(Queue queue) override {
-    const auto found = std::ranges::find(queues_, queue, &decltype(queues_)::value_type::second);
-    return found == queues_.end() ? "" : found->first;
+    const auto found = names_.find(queue);
+    return found == names_.end() ? "" : found->second;
+  }
+  std::vector<Summary> summaries(Queue all_below) override {
+    std::vector<Summary> found;
+    for (const auto& [queue, name] : names_) {
+      const Line& line = lines_[queue];
+      const Number waiting = db_.count_fields(messages_hash(queue)) - std::ssize(line.taken) -
+                             std::ssize(line.dequeued) - std::ssize(line.aside);
+      if (queue >= all_below && waiting <= 0 && line.aside.empty()) continue;
+      // A message with no time is older than any that has one.
+      const Time first = line.timed_at_open < waiting ? Time{} : line.first_at_open;
+      found.push_back({queue, name, std::max<Number>(waiting, 0), std::ssize(line.aside), first});
+    }
+    return found;
   }
   Number deliveries_max(Queue queue) override { return lines_[queue].deliveries_max; }
   void set_deliveries_max(Queue queue, Number deliveries) override {
@@ -169,10 +187,14 @@ class RedisStore final : public MessageStore {
   void erase(Queue queue, Number id) override {
     hashes_.put(messages_hash(queue), std::to_string(id), std::nullopt);
     transaction_.erase(bodies_, id);
+    if (!added_.contains(id)) return;
+    hashes_.put(times_hash, std::to_string(id), std::nullopt);
+    transaction_.erase(added_, id);
   }
 
-  void add_waiting(Queue queue, Number id, Number deliveries) override {
+  void add_waiting(Queue queue, Number id, Number deliveries, Time added) override {
     transaction_.put(line_of(queue).waiting, id);
+    if (added != added_at(id)) save_times(queue, id, added, {});
     if (deliveries == 0) return;
     transaction_.put(deliveries_, id, deliveries);
     hashes_.put(deliveries_hash, std::to_string(id), std::to_string(deliveries));
@@ -183,7 +205,7 @@ class RedisStore final : public MessageStore {
     const Number id = *waiting.begin();
     if (!bodies_.contains(id)) read_bodies(queue, waiting);
     transaction_.erase(waiting, id);
-    Message message{.id = id, .body = bodies_.at(id)};
+    Message message{.id = id, .body = bodies_.at(id), .added = added_at(id)};
     if (const auto found = deliveries_.find(id); found != deliveries_.end()) {
       message.deliveries = found->second;
       transaction_.erase(deliveries_, id);
@@ -192,12 +214,17 @@ class RedisStore final : public MessageStore {
     return message;
   }
   Number count_waiting(Queue queue) override { return std::ssize(line_of(queue).waiting); }
+  Time first_added(Queue queue) override {
+    const std::set<Number>& waiting = line_of(queue).waiting;
+    return waiting.empty() ? Time{} : added_at(*waiting.begin());
+  }
 
   void add_taken(const Taken& taken) override {
     transaction_.put(taken_, taken.id, taken);
     transaction_.put(takers_, {taken.holder.process, taken.id});
     transaction_.put(line_of(taken.queue).taken, taken.id);
     hashes_.put(taken_hash, std::to_string(taken.id), text_of(taken));
+    save_times(taken.queue, taken.id, taken.added, taken.taken_at);
   }
   std::optional<Taken> erase_taken(ProcessId process, Queue queue, Number id) override {
     if (!takers_.contains({process, id}) || taken_.at(id).queue != queue) return std::nullopt;
@@ -271,7 +298,38 @@ class RedisStore final : public MessageStore {
     std::set<Number> aside;
     Number deliveries_max = 0;
     bool is_read = false;
+    /// Of the waiting messages that had a time at `open`: how many, and the earliest time.
+    Number timed_at_open = 0;
+    Time first_at_open = Time::max();
   };
+
+  void load_times(std::string_view field, std::string_view text) {
+    const Number id = number_in(field);
+    Queue queue = 0;
+    Number added = 0;
+    Number taken_at = 0;
+    std::istringstream(std::string(text)) >> queue >> added >> taken_at;
+    if (!added_.emplace(id, added).second) return;
+    Line& line = lines_[queue];
+    if (const auto found = taken_.find(id); found != taken_.end()) {
+      found->second.added = Time(added);
+      found->second.taken_at = Time(taken_at);
+    } else if (!line.dequeued.contains(id) && !line.aside.contains(id)) {
+      ++line.timed_at_open;
+      line.first_at_open = std::min(line.first_at_open, Time(added));
+    }
+  }
+
+  [[nodiscard]] Time added_at(Number id) const {
+    const auto found = added_.find(id);
+    return found == added_.end() ? Time{} : found->second;
+  }
+
+  void save_times(Queue queue, Number id, Time added, Time taken_at) {
+    transaction_.put(added_, id, added);
+    hashes_.put(times_hash, std::to_string(id),
+                fmt::format("{} {} {}", queue, added.count(), taken_at.count()));
+  }
 
   void adopt(const std::string& hash) {
     db_.check_at_commit(hash);
@@ -313,7 +371,9 @@ class RedisStore final : public MessageStore {
   kit::external::Transaction& transaction_;
   Number last_id_ = 0;
   std::map<std::string, Queue> queues_;
+  std::map<Queue, std::string> names_;
   std::map<Queue, Line> lines_;
+  std::unordered_map<Number, Time> added_;
   std::map<Number, Taken> taken_;
   std::set<std::pair<ProcessId, Number>> takers_;
   DequeuedMap dequeued_;

@@ -10,7 +10,7 @@
 namespace perdure::servers {
 namespace {
 
-constexpr std::int64_t sqlite_format = 5;
+constexpr std::int64_t sqlite_format = 6;
 
 using kit::sqlite::checksum_of;
 using kit::sqlite::Ticket;
@@ -70,6 +70,14 @@ constexpr const char* to_format_5 = R"(
   CREATE TABLE key_terms (queue INTEGER PRIMARY KEY, keep_ns INT, bytes_max INT);
 )";
 
+// A queue's row has its first message's time, so that a start need not look for that.
+constexpr const char* to_format_6 = R"(
+  ALTER TABLE waiting ADD added_ms INT DEFAULT 0;
+  ALTER TABLE taken ADD added_ms INT DEFAULT 0;
+  ALTER TABLE taken ADD taken_ms INT DEFAULT 0;
+  ALTER TABLE queues ADD first_added_ms INT DEFAULT 0;
+)";
+
 bool is_sound(Number checksum, Number id, MessageStore::Queue queue, std::string_view body) {
   return checksum == 0 || checksum == checksum_of(id, queue, body);
 }
@@ -84,7 +92,7 @@ class SqliteStore final : public MessageStore {
   Result<> open() override {
     db_.check_pages();
     return db_.declare("queue", sqlite_format, schema,
-                       {to_format_2, to_format_3, to_format_4, to_format_5});
+                       {to_format_2, to_format_3, to_format_4, to_format_5, to_format_6});
   }
 
   Queue find_or_add(std::string_view name) override {
@@ -100,7 +108,22 @@ class SqliteStore final : public MessageStore {
     return entry->second = known.last_queue;
   }
   std::string name_of(Queue queue) override {
-    return db_.value<std::string>("SELECT name FROM queues WHERE id = ?", queue).value_or("");
+    const auto select = [&] {
+      return db_.value<std::string>("SELECT name FROM queues WHERE id = ?", queue);
+    };
+    // A name never changes, so only a new queue needs the deferred statements.
+    Hold as_it_stands = db_.ignore_deferred();
+    if (auto name = select()) return *std::move(name);
+    as_it_stands = {};
+    return select().value_or("");
+  }
+  std::vector<Summary> summaries(Queue all_below) override {
+    std::vector<Summary> found;
+    db_.each<Queue, std::string, Number, Number, Time>(
+        "SELECT id, name, waiting_count, aside_count, first_added_ms FROM queues "
+        "WHERE id < ? OR waiting_count > 0 OR aside_count > 0",
+        [&](auto... fields) { found.push_back({std::move(fields)...}); }, all_below);
+    return found;
   }
   Number deliveries_max(Queue queue) override { return line_of(queue).deliveries_max; }
   void set_deliveries_max(Queue queue, Number deliveries) override {
@@ -143,12 +166,14 @@ class SqliteStore final : public MessageStore {
     known.bodies.erase(found);
   }
 
-  void add_waiting(Queue queue, Number id, Number deliveries) override {
+  void add_waiting(Queue queue, Number id, Number deliveries, Time added) override {
     Line& line = line_of(queue);
-    const Ticket row = db_.defer("INSERT INTO waiting VALUES (?, ?, ?)", queue, id, deliveries);
+    const Ticket row =
+        db_.defer("INSERT INTO waiting VALUES (?, ?, ?, ?)", queue, id, deliveries, added.count());
+    line.first_added = line.waiting == 0 ? added : std::min(line.first_added, added);
     const auto place = std::ranges::upper_bound(line.head, id, {}, &Waiting::id);
     if (place != line.head.end() || line.takes_more())
-      line.head.insert(place, {id, deliveries, row});
+      line.head.insert(place, {id, deliveries, added, row});
     if (line.head.size() > head_size_max) line.head.pop_back();
     ++line.waiting;
     save(queue, line);
@@ -158,23 +183,26 @@ class SqliteStore final : public MessageStore {
     if (line.head.empty() && line.waiting > 0) read_head(queue, line);
     if (line.head.empty()) return std::nullopt;
     const Waiting first = line.head.front();
-    Message message{first.id, first.deliveries};
+    Message message{.id = first.id, .deliveries = first.deliveries, .added = first.added};
     if (auto body = body_of(queue, first.id)) message.body = *std::move(body);
     db_.defer("DELETE FROM waiting WHERE queue = ? AND id = ?", queue, first.id);
     db_.supersede(first.row);
     line.head.pop_front();
     --line.waiting;
+    if (line.head.empty() && line.waiting > 0) read_head(queue, line);
+    line.first_added = line.head.empty() ? Time{} : line.head.front().added;
     save(queue, line);
     return message;
   }
   Number count_waiting(Queue queue) override { return line_of(queue).waiting; }
+  Time first_added(Queue queue) override { return line_of(queue).first_added; }
 
   void add_taken(const Taken& taken) override {
     Memory& known = memory();
-    known.add(taken,
-              db_.defer("INSERT INTO taken VALUES (?, ?, ?, ?, ?, ?, ?, ?)", taken.holder.process,
-                        taken.id, taken.holder.handle, taken.queue, taken.deliveries,
-                        taken.sequence, Number{taken.has_term ? 1 : 0}, taken.taker));
+    known.add(taken, db_.defer("INSERT INTO taken VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+                               taken.holder.process, taken.id, taken.holder.handle, taken.queue,
+                               taken.deliveries, taken.sequence, Number{taken.has_term ? 1 : 0},
+                               taken.taker, taken.added.count(), taken.taken_at.count()));
   }
   std::optional<Taken> erase_taken(ProcessId process, Queue queue, Number id) override {
     Memory& known = memory();
@@ -262,6 +290,7 @@ class SqliteStore final : public MessageStore {
   struct Waiting {
     Number id = 0;
     Number deliveries = 0;
+    Time added{};
     Ticket row;
   };
 
@@ -269,6 +298,7 @@ class SqliteStore final : public MessageStore {
     Number waiting = 0;
     Number aside = 0;
     Number deliveries_max = 0;
+    Time first_added{};
     Ticket row;
     /// The first few of those that wait, with none left out.
     boost::container::devector<Waiting> head;
@@ -325,11 +355,11 @@ class SqliteStore final : public MessageStore {
     known.last_message = db_.value<Number>("SELECT seq FROM sqlite_sequence").value_or(0);
     known.aside =
         db_.value<Number>("SELECT sum(aside_count) FROM queues WHERE aside_count > 0").value_or(0);
-    db_.each<ProcessId, Number, HandleId, Queue, Number, std::uint64_t, bool, std::string>(
-        "SELECT * FROM taken",
-        [&](ProcessId process, Number id, HandleId handle, Queue queue, auto... rest) {
-          known.add(Taken{{process, handle}, queue, id, std::move(rest)...}, {});
-        });
+    db_.each<ProcessId, Number, HandleId, Queue, Number, std::uint64_t, bool, std::string, Time,
+             Time>("SELECT * FROM taken",
+                   [&](ProcessId process, Number id, HandleId handle, Queue queue, auto... rest) {
+                     known.add(Taken{{process, handle}, queue, id, std::move(rest)...}, {});
+                   });
     db_.each<ProcessId, std::uint64_t, Queue, Number, Number>(
         "SELECT * FROM dequeued", [&](auto... fields) { known.add(Dequeued{fields...}, {}); });
     return known;
@@ -341,17 +371,20 @@ class SqliteStore final : public MessageStore {
     if (!is_new) return line;
     memory_->bytes += item_bytes;
     const Hold as_it_stands = db_.ignore_deferred();
-    std::tie(line.waiting, line.aside, line.deliveries_max) =
-        db_.row<Number, Number, Number>(
-               "SELECT waiting_count, aside_count, deliveries_max FROM queues WHERE id = ?", queue)
-            .value_or(std::tuple<Number, Number, Number>());
+    std::tie(line.waiting, line.aside, line.deliveries_max, line.first_added) =
+        db_.row<Number, Number, Number, Time>(
+               "SELECT waiting_count, aside_count, deliveries_max, first_added_ms FROM queues "
+               "WHERE id = ?",
+               queue)
+            .value_or(std::tuple<Number, Number, Number, Time>());
     return line;
   }
 
   void save(Queue queue, Line& line) {
     db_.replace(line.row, db_.defer("UPDATE queues SET waiting_count = ?, aside_count = ?, "
-                                    "deliveries_max = ? WHERE id = ?",
-                                    line.waiting, line.aside, line.deliveries_max, queue));
+                                    "deliveries_max = ?, first_added_ms = ? WHERE id = ?",
+                                    line.waiting, line.aside, line.deliveries_max,
+                                    line.first_added.count(), queue));
   }
 
   void count_aside_of(Queue queue, Number change) {
@@ -362,12 +395,14 @@ class SqliteStore final : public MessageStore {
   }
 
   void read_head(Queue queue, Line& line) {
-    db_.each<Number, Number, bool, std::string_view, Number>(
-        "SELECT waiting.id, deliveries, length(body) <= ?1, iif(length(body) <= ?1, body, ''), "
-        "iif(length(body) <= ?1, checksum, 0) FROM waiting LEFT JOIN messages USING (id) "
+    db_.each<Number, Number, Time, bool, std::string_view, Number>(
+        "SELECT waiting.id, deliveries, added_ms, length(body) <= ?1, "
+        "iif(length(body) <= ?1, body, ''), iif(length(body) <= ?1, checksum, 0) "
+        "FROM waiting LEFT JOIN messages USING (id) "
         "WHERE waiting.queue = ?2 ORDER BY waiting.id LIMIT ?3",
-        [&](Number id, Number deliveries, bool is_small, std::string_view body, Number checksum) {
-          line.head.push_back({id, deliveries});
+        [&](Number id, Number deliveries, Time added, bool is_small, std::string_view body,
+            Number checksum) {
+          line.head.push_back({id, deliveries, added});
           if (is_small && is_sound(checksum, id, queue, body)) remember(id, queue, body);
         },
         read_ahead_bytes_max, queue, head_read_max);

@@ -167,13 +167,17 @@ class Keeper {
     if (!port) return;
     port_ = std::move(*port);
     exporter_.emplace(context_, *port_, member_,
-                      Exporter::Sources{.report = [](metrics::Page&) {}});
+                      Exporter::Sources{.report = std::bind_front(&Keeper::report, this)});
     service_.emplace(*context_.loop, *port_,
                      PartService::Options{.name = member_.name,
                                           .key_file = context_.site.key_file,
                                           .keys = context_.keys,
                                           .fixed_keys = keys_.ids(),
                                           .on_keys_taken = [this] { restart(); }});
+  }
+
+  void report(metrics::Page& page) const {
+    page.gauge("perdure_etcd_frozen", "1 if a signal has frozen etcd.", is_frozen(etcd_) ? 1 : 0);
   }
 
   void restart() {

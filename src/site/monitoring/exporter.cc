@@ -14,6 +14,7 @@ Exporter::Exporter(const Context& context, io::Port& port, const Part& part, Sou
       folder_(part.dir()),
       sources_(std::move(sources)),
       started_at_(context.loop->wall_time()),
+      drift_(context.site, part.name),
       site_file_(context.site.file),
       readers_(context.site.metrics_from),
       web_(*context.loop, {part.machine->host},
@@ -24,13 +25,14 @@ Exporter::Exporter(const Context& context, io::Port& port, const Part& part, Sou
           port.serve(std::string(metrics::service), std::bind_front(&Exporter::on_link, this))),
       diverting_(port.divert("GET /metrics", std::bind_front(&Exporter::on_plain_caller, this))) {}
 
-metrics::Page Exporter::page() {
-  metrics::Page page;
+metrics::Page Exporter::page(metrics::Page::Reader reader, metrics::Query query) {
+  metrics::Page page(reader, std::move(query));
   page.gauges("perdure_build_info", "The version of Perdure.", "version",
               {{{std::string(version()), 1}}});
   page.gauge("process_start_time_seconds", "When this part started, since 1970.",
              in_seconds(started_at_));
   metrics::report_host(page, folder_);
+  if (!sources_.is_hosted) drift_.report(page);
   sources_.report(page);
   return page;
 }
@@ -38,8 +40,11 @@ metrics::Page Exporter::page() {
 void Exporter::on_link(std::unique_ptr<io::Link> link) {
   const auto place = links_.insert(links_.end(), std::move(link));
   (*place)->start({.on_message =
-                       [this, place](std::string_view) {
-                         metrics::Families families = page().families();
+                       [this, place](std::string_view bytes) {
+                         metrics::Query query;
+                         if (!query.ParseFromString(std::string(bytes))) query.Clear();
+                         metrics::Families families =
+                             page(metrics::Page::Reader::command, std::move(query)).families();
                          families.set_part(name_);
                          (*place)->send(families.SerializeAsString());
                        },
@@ -72,7 +77,12 @@ void Exporter::answer(const web::Target& target, const web::Respond& respond) {
     const auto send = [respond](const metrics::Page& page) {
       respond({.body = page.text(), .type = "text/plain; version=0.0.4; charset=utf-8"});
     };
-    return sources_.complete ? sources_.complete(page(), send) : send(page());
+    metrics::Query query;
+    if (std::string pattern = target.parameter("queues"); !pattern.empty()) {
+      query.set_queues(std::move(pattern));
+    }
+    metrics::Page own = page(metrics::Page::Reader::prometheus, std::move(query));
+    return sources_.complete ? sources_.complete(std::move(own), send) : send(own);
   }
   if (target.path == "/metrics/targets" && sources_.targets) {
     return sources_.targets([respond](std::string json) {

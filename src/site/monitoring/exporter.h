@@ -6,6 +6,7 @@
 #include "metrics/page.h"
 #include "site/config/site_watch.h"
 #include "site/context.h"
+#include "site/monitoring/drift.h"
 #include "web/server.h"
 
 namespace perdure::site {
@@ -21,12 +22,14 @@ class Exporter {
     std::function<void(std::function<void(std::string)>)> targets;
     /// Optional: adds to the page for /metrics what takes time to find, and passes it on.
     std::function<void(metrics::Page, std::function<void(const metrics::Page&)>)> complete;
+    /// It is a replicated server, whose node reports on site.toml.
+    bool is_hosted = false;
   };
 
   Exporter(const Context& context, io::Port& port, const Part& part, Sources sources);
 
  private:
-  [[nodiscard]] metrics::Page page();
+  [[nodiscard]] metrics::Page page(metrics::Page::Reader reader, metrics::Query query);
   void on_link(std::unique_ptr<io::Link> link);
   void on_plain_caller(Fd socket);
   [[nodiscard]] bool may_read(const std::string& peer);
@@ -36,6 +39,7 @@ class Exporter {
   Path folder_;
   Sources sources_;
   Duration started_at_;
+  DriftWatch drift_;
   SiteWatch site_file_;
   std::vector<web::Subnet> readers_;
   bool has_warned_ = false;
