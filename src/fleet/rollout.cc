@@ -28,14 +28,14 @@ void set_count(Fleet& fleet, std::uint32_t count) {
 
 void begin_rollout(Fleet& fleet, std::uint64_t chance) {
   const Revision& revision = present(fleet);
-  const bool is_undo = revision.copy_of() != 0;
-  if (is_undo) fleet.set_proven(revision.release());
-  fleet.set_phase(is_undo ? Fleet::SPREADING : Fleet::FIRST);
+  if (revision.copy_of() != 0) fleet.set_proven(revision.release());
+  const bool is_proven = fleet.proven() == revision.release();
+  fleet.set_phase(is_proven ? Fleet::SPREADING : Fleet::FIRST);
   fleet.clear_failure();
   Plan& plan = *fleet.mutable_plan();
   plan.set_target(revision.release());
   plan.set_fallback(fleet.proven() != 0 ? fleet.proven() : revision.release());
-  plan.set_is_proven(fleet.proven() == revision.release());
+  plan.set_is_proven(is_proven);
   plan.set_frontier(0);
   plan.set_rollout(chance | 1U);
 }
@@ -72,7 +72,7 @@ void finish(Fleet& fleet) {
 bool have_first_passed(const Fleet& fleet, const Report& report) {
   const Plan& plan = fleet.plan();
   // There is nothing that works to protect from it.
-  if (plan.count() == 0 || (plan.fallback() == plan.target() && report.outdated() == 0))
+  if (fleet.is_removed() || (plan.fallback() == plan.target() && report.outdated() == 0))
     return true;
   return report.pending() == 0 && report.jobs() >= present(fleet).policy().jobs();
 }

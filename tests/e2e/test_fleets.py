@@ -301,6 +301,22 @@ def test_kill_after_ends_a_process_that_has_no_upgrade_point(lone):
     assert running(lone) == ["w-0"]
 
 
+def test_a_process_that_is_stopped_keeps_its_journals_and_temporary_files(lone):
+    (lone.work / "f.toml").write_text(
+        'name = "w"\nbundle = ["app"]\nworkdir = "app"\nenv = ["RELEASE=v1", "MANNER=idles"]\n'
+        'command = ["sh", "-c", "echo kept | tee /tmp/draft >> /perdure/journal/j; '
+        'exec ./fleet_worker"]\n')
+    (lone.work / "app").mkdir()
+    shutil.copy(WORKER, lone.work / "app")
+    lone.run("apply", "f.toml", "--wait")
+    await_releases(lone, ["v1"])
+
+    lone.run("fleet", "rm", "w", "--yes", "--wait")
+
+    assert lone.run("journal", "w-0", "j").stdout == "kept\n"
+    assert "draft" in lone.run("leftovers", "w-0").stdout
+
+
 def test_applies_at_once_get_a_revision_each_and_the_site_ends_at_the_last(lone):
     start(lone, 2)
     files = [write(lone, f"r{number}", 2) for number in range(12)]

@@ -196,6 +196,23 @@ TEST_P(BadRelease, ReachesOnlyTheFirstProcessesAndTheyGoBack) {
   }
 }
 
+TEST(FleetRules, AReleaseIsNotProvenByScalingToNothing) {
+  Model model(1);
+  const std::uint64_t proven = model.apply(good, 10);
+  model.run(100);
+  model.has_jobs = false;
+  const std::uint64_t untried = model.apply(fails_on_a_job, 10);
+  scale(model.fleet, 0);
+  model.run(100);
+
+  scale(model.fleet, 10);
+  model.run(100);
+
+  EXPECT_EQ(model.fleet.phase(), Fleet::FIRST);
+  EXPECT_EQ(model.members[1].release, untried);
+  EXPECT_EQ(model.members[2].release, proven);
+}
+
 TEST(FleetRules, NoMoreThanABatchIsUpgradedAtOnce) {
   for (int seed = 0; seed < 50 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);

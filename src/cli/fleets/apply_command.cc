@@ -116,7 +116,7 @@ Result<int> apply(const Options& options) {
   if (reply.has_fleet()) print_changes(reply);
   fmt::print("{}: {} revision {}\n", parsed.name, is_same ? "no change from" : "stored",
              reply.revision());
-  TRY(await_fleet(home, parsed.name, reply.revision(), options.wait));
+  TRY(await_fleet(home, parsed.name, {.revision = reply.revision()}, options.wait));
   return 0;
 }
 

@@ -61,7 +61,8 @@ Result<int> status(const Options& options) {
   const std::string& name = options.name;
   if (options.wait.waits) {
     const fleet::Fleet now = TRY(home.show_existing(name, false)).fleet();
-    TRY(await_fleet(home, name, now.is_removed() ? 0 : fleet::present(now).number(), options.wait));
+    const Goal goal{now.is_removed() ? Goal::removal : Goal::rollout, fleet::present(now).number()};
+    TRY(await_fleet(home, name, goal, options.wait));
     if (now.is_removed()) return 0;
   }
   std::vector<fleet::Reply> fleets;
@@ -122,9 +123,9 @@ Result<int> scale(const Options& options) {
   HomeShard home(TRY(open_site(options.location)));
   fleet::Request request = request_about(options);
   request.set_scale(options.count);
-  const fleet::Reply reply = TRY(home.change(request));
+  TRY(home.change(request));
   fmt::print("{}: scaling to {}\n", options.name, options.count);
-  TRY(await_fleet(home, options.name, reply.revision(), options.wait));
+  TRY(await_fleet(home, options.name, {Goal::count}, options.wait));
   return 0;
 }
 
@@ -137,7 +138,7 @@ Result<int> undo(const Options& options) {
   const auto made = std::ranges::find(now.revisions(), reply.revision(), &fleet::Revision::number);
   fmt::print("{}: stored revision {}{}\n", options.name, reply.revision(),
              made == now.revisions().end() ? "" : fmt::format(", a copy of {}", made->copy_of()));
-  TRY(await_fleet(home, options.name, reply.revision(), options.wait));
+  TRY(await_fleet(home, options.name, {.revision = reply.revision()}, options.wait));
   return 0;
 }
 
@@ -152,7 +153,7 @@ Result<int> remove(const Options& options) {
   request.set_remove(true);
   TRY(home.change(request));
   fmt::print("{}: removing\n", options.name);
-  TRY(await_fleet(home, options.name, 0, options.wait));
+  TRY(await_fleet(home, options.name, {Goal::removal}, options.wait));
   return 0;
 }
 

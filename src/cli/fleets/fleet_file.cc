@@ -199,7 +199,7 @@ void add_file_options(CLI::App& parser, FleetOptions& options) {
 }  // namespace
 
 std::unexpected<Error> mistake_at(const Path& file, std::uint32_t line, const Error& error) {
-  static const std::regex option("(^| )--([a-z][-.a-z]*)");
+  static const std::regex option("(^| )--([a-z][-.a-z]{0,30})");
   std::string message;
   std::string rest = error.message;
   for (std::smatch found; std::regex_search(rest, found, option); rest = found.suffix())

@@ -5,7 +5,6 @@
 #include <thread>
 
 #include "base/seconds.h"
-#include "fleet/names.h"
 #include "fleet/rollout.h"
 #include "remote/words.h"
 
@@ -14,27 +13,26 @@ namespace {
 
 constexpr Duration look_every = 100ms;
 
-bool is_at_rest(const fleet::Reply& shown) {
-  const fleet::Report& report = shown.report();
-  return shown.fleet().phase() == fleet::Fleet::DONE && !shown.fleet().is_removed() &&
-         report.silent() + report.starting() + report.stopping() == 0;
-}
-
 /// True once there is no more to wait for.
-Result<bool> judge(const fleet::Reply& shown, const std::string& name, std::uint64_t revision) {
-  if (!shown.has_fleet()) return revision == 0 ? Result<bool>(true) : fleet::no_such_fleet(name);
+Result<bool> judge(const fleet::Reply& shown, const std::string& name, Goal goal) {
   const fleet::Fleet& fleet = shown.fleet();
-  if (revision == 0) {
-    if (fleet.is_removed()) return false;
-    return fail(ESTALE, "{} has been applied again meanwhile", name);
+  const bool is_live = shown.has_fleet() && !fleet.is_removed();
+  if (goal.kind == Goal::removal) {
+    if (is_live) return fail(ESTALE, "{} has been applied again meanwhile", name);
+    return !shown.has_fleet();
   }
+  if (!is_live) return fail(ESTALE, "{} has been removed meanwhile", name);
+  const fleet::Report& report = shown.report();
+  const bool is_at_rest = report.silent() + report.starting() + report.stopping() == 0;
+  if (goal.kind == Goal::count) return is_at_rest;
+  const std::uint64_t revision = goal.revision;
   const std::uint64_t latest = fleet::present(fleet).number();
   const auto own = std::ranges::find(fleet.revisions(), revision, &fleet::Revision::number);
   if (own != fleet.revisions().end() && own->outcome() == fleet::Revision::FAILED)
     return fail(ECANCELED, "{}: {}", name, fmt::join(remarks_on(shown), "\n"));
   if (latest != revision)
     return fail(ESTALE, "{}: revision {} has taken the place of {}", name, latest, revision);
-  return is_at_rest(shown);
+  return is_at_rest && fleet.phase() == fleet::Fleet::DONE;
 }
 
 }  // namespace
@@ -89,7 +87,7 @@ void add_wait_options(CLI::App& command, WaitOptions& options) {
       ->needs(wait);
 }
 
-Result<> await_fleet(HomeShard& home, const std::string& name, std::uint64_t revision,
+Result<> await_fleet(HomeShard& home, const std::string& name, Goal goal,
                      const WaitOptions& options) {
   if (!options.waits) return {};
   std::ignore = std::fflush(stdout);
@@ -98,7 +96,7 @@ Result<> await_fleet(HomeShard& home, const std::string& name, std::uint64_t rev
   const io::Loop& loop = home.site().loop();
   for (const Instant start = loop.now();; std::this_thread::sleep_for(look_every)) {
     const fleet::Reply shown = TRY(home.show(name, true));
-    if (TRY(judge(shown, name, revision))) return {};
+    if (TRY(judge(shown, name, goal))) return {};
     std::vector<std::string> parts = remarks_on(shown);
     parts.insert(parts.begin(),
                  fmt::format("{} is {}, with {} of {} up to date", name, state_of(shown),

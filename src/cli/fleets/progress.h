@@ -21,9 +21,18 @@ struct WaitOptions {
 };
 void add_wait_options(CLI::App& command, WaitOptions& options);
 
-/// If it is asked to, waits until the fleet has converged on that revision, or with 0 is gone. It
-/// fails if the rollout does.
-Result<> await_fleet(HomeShard& home, const std::string& name, std::uint64_t revision,
+/// What a command has asked of a fleet.
+struct Goal {
+  enum Kind : std::uint8_t { rollout, count, removal };
+
+  Kind kind = rollout;
+  /// Whose rollout it is.
+  std::uint64_t revision = 0;
+};
+
+/// If it is asked to, waits until that is done and no process is starting or stopping. It fails if
+/// the rollout does.
+Result<> await_fleet(HomeShard& home, const std::string& name, Goal goal,
                      const WaitOptions& options);
 
 }  // namespace perdure::cli

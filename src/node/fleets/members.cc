@@ -217,7 +217,8 @@ void Members::take(Step step, std::uint32_t index) {
     if (is_asked) asked_at_.try_emplace(index, facilities_.loop.now());
     return;
   }
-  asked_at_.erase(index);
+  // One whose stop has met an obstacle is asked again, and its time runs on.
+  if (step != Step::ask_to_stop) asked_at_.erase(index);
   if (process != nullptr) process->wake();
   switch (step) {
     case Step::restart:
