@@ -30,6 +30,7 @@ A rollout is a single number, the frontier. A list of who has been upgraded woul
 - A process in its pause before a restart counts as being at an upgrade point. The first plan was to end it and start another, but that is two records, and a crash between them left either no process or two. It would also have had no watch.
 - After a failed rollout, members that are down go back to the proven release even without `auto_undo`. Otherwise the first processes would go on taking jobs and dropping them until somebody looked.
 - `jobs` defaults to 0, since a rollout of a program that uses no queue would otherwise never end.
+- A fleet that is scaled to 0 stays at its first step. At first it passed, so an autoscaler could have proven a release that had never run.
 - Stopped members stay as `exited`. To remove them would drop their output.
 - `undo` skips the first step, or it would wait for ever on an idle fleet.
 
@@ -48,7 +49,8 @@ Four nodes and 600 shards on one host of 32 cores, which had a load of about 100
 | A rollout to them, with the defaults | 27 s |
 | Scaling them to 0 | 1.0 s |
 | `fleet status` | 0.3 s |
-| A node's CPU with its 1,000 of them idle, and the fleet settled | 14 ms a second |
 | 40,000 of `/bin/true`: until all had been started; `fleet status` | 149 s; 0.5 s |
+
+A settled fleet was compared with `run --count`, on two sites of four nodes side by side, each with 1,000 idle workers. In 30 s the nodes used 801 and 798 ms of CPU, were scheduled 9,842 and 9,840 times, and wrote 2.7 and 2.5 kB.
 
 40,000 live workers did not fit, and nothing was run on separate hosts.

@@ -95,6 +95,14 @@ void Home::serve(const Request& request, const outside::Spec& program, Done done
   done(std::move(reply));
 }
 
+std::vector<std::string> Home::failed() const {
+  std::vector<std::string> names;
+  for (const auto& [name, kept] : fleets_) {
+    if (kept->fleet.phase() == Fleet::FAILED && !kept->fleet.is_removed()) names.push_back(name);
+  }
+  return names;
+}
+
 Result<Reply> Home::change(const Request& request, const outside::Spec& program) {
   if (request.apply().has_dry_run()) return apply(request, program);
   Reply reply;

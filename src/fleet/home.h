@@ -22,6 +22,9 @@ class Home {
   /// `program` is the spec of an apply. Unless that is a dry run, its files are on a quorum.
   void serve(const Request& request, const outside::Spec& program, Done done);
 
+  /// The fleets whose latest rollout has failed.
+  [[nodiscard]] std::vector<std::string> failed() const;
+
  private:
   struct Kept;
 

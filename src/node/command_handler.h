@@ -22,6 +22,7 @@ class CommandHandler {
 
   void serve(remote::Request request, Responder responder);
   [[nodiscard]] remote::View view() const;
+  [[nodiscard]] const Fleets& fleets() const { return *fleets_; }
 
  private:
   struct Job {

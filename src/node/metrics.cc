@@ -2,6 +2,7 @@
 
 #include "base/seconds.h"
 #include "metrics/page.h"
+#include "node/fleets/fleets.h"
 #include "node/node.h"
 
 namespace perdure::node {
@@ -116,6 +117,11 @@ void Node::report(metrics::Page& page) const {
   tallies.reserve(shards_.size());
   for (const auto& [id, owned] : shards_) tallies.push_back(owned.shard->tally());
   report_states(page, tallies);
+  std::vector<std::string> failed;
+  for (const auto& [id, owned] : shards_)
+    std::ranges::move(owned.commands->fleets().home().failed(), std::back_inserter(failed));
+  page.gauge("perdure_rollouts_failed", "Fleets whose latest rollout has failed.",
+             static_cast<double>(failed.size()), failed.empty() ? "" : "fleet " + failed.front());
   const OverloadWatch::Sample load = sample_load();
   page.gauge("perdure_checkpoint_age_max_seconds",
              "The longest that any process has gone with work that no checkpoint holds.",

@@ -176,7 +176,9 @@ def test_a_release_that_fails_at_once_is_given_to_one_process_and_that_carries_o
 
     assert "revision 2 has failed: w-0: the new program exited with status 4" in refusal
     await_status(lone, state="failed", running=3, up_to_date=0)
+    eventually(lambda: "rollout-failed" in lone.run("status", "--json").stdout)
     lone.run("fleet", "undo", "w", "--wait")
+    assert "rollout-failed" not in lone.run("status", "--json").stdout
     assert [starts(lone, f"w-{index}") for index in range(3)] == [["v1", "v2"], ["v1"], ["v1"]]
     assert rollouts(lone) == [(1, "done"), (2, "failed"), (3, "done")]
 
@@ -235,8 +237,8 @@ def test_a_process_that_is_ended_is_replaced_and_takes_no_other_program(lone):
 
     for name in ("w-0", "w-1"):
         eventually(lambda: starts(lone, name) == ["v1", "v1"])
-    assert "belongs to the fleet w" in lone.refusal("upgrade", "w-0", "--", "true")
-    assert "belongs to the fleet w" in lone.refusal("run", "--replace", "--name", "w-1", "--", "true")
+    for command in (["upgrade", "w-0"], ["run", "--replace", "--name", "w-1"]):
+        assert "belongs to the fleet w" in lone.refusal(*command, "--", "true")
 
 
 def test_with_restart_no_a_process_that_has_exited_stays_so_until_it_is_removed(lone):
@@ -256,7 +258,8 @@ def test_a_revision_can_take_away_a_mount_and_a_limit(lone):
     file = write(lone, "v2", 1, more='memory = "1GiB"')
 
     assert lone.run("apply", file, "--diff").stdout.splitlines() == [
-        "~ env RELEASE", "~ memory: 2GiB -> 1GiB", "- keep_output: 1MiB", "- mount /data: storage-0"]
+        "~ env RELEASE", "~ memory: 2GiB -> 1GiB", "- keep_output: 1MiB",
+        "- mount /data: storage-0"]
     assert rollouts(lone) == [(1, "done")]
     lone.run("apply", file, "--wait")
 

@@ -18,6 +18,8 @@ class Fleets {
   /// committed yet.
   void serve(const remote::Request::Fleet& request, fleet::Home::Done done);
 
+  [[nodiscard]] const fleet::Home& home() const { return home_; }
+
   /// Refuses another program for a name that a fleet keeps running.
   [[nodiscard]] Result<> check_is_free(const std::string& name) const;
 
