@@ -145,6 +145,17 @@ TEST_F(Traffic, RoundsAreFewerWhileCommitsAreSlow) {
   EXPECT_LT(measure(1s).p99, 7ms);
 }
 
+TEST_F(Traffic, RoundsAreFewestOnlyWhileCommitsAreVerySlow) {
+  patience = 100ms;
+  site.world.fabric.set_latency({6ms, 8ms});
+  site.run_for(2s);
+  EXPECT_LT(measure(1s).messages, 0.75);
+
+  site.world.fabric.set_latency({3ms, 4ms});
+  site.run_for(4s);
+  EXPECT_LT(measure(1s).p99, 18ms);
+}
+
 TEST_F(Traffic, AnImpatientRecordWaitsForNoOther) {
   patience = {};
   EXPECT_LT(measure(500ms).median, 3ms);

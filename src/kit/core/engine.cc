@@ -18,7 +18,7 @@ constexpr std::size_t batch_bytes_max = 1 << 20;
 /// What a slice of a long read counts for.
 constexpr std::size_t slice_bytes = batch_bytes_max / 4;
 /// That of a batch which answers nobody.
-constexpr Duration patience_max = 10ms;
+constexpr Duration patience_max = 20ms;
 
 /// While any lease is held, a crash takes back at most this much running time.
 constexpr Duration lease_tick = 250ms;

@@ -2,18 +2,16 @@
 
 #include <algorithm>
 
-#include "store/log/group_commit.h"
-
 namespace perdure::store {
 namespace {
 
-/// A peer that beats with its rounds sends one this seldom, and so is never expected.
+/// A peer that only feeds this node now and then is forgotten in between, and so is never expected.
 constexpr Duration memory = 50ms;
+constexpr Duration allowance_max = 6ms;
 
 }  // namespace
 
 void Gathering::on_round(NodeId peer, Duration sent, Duration period, Duration now) {
-  if (period < GroupCommit::period_min || period > GroupCommit::period_max) return;
   const auto is_gone = [&](const auto& entry) { return entry.second.next_slot + memory < now; };
   sources_.erase(std::remove_if(sources_.begin(), sources_.end(), is_gone), sources_.end());
   const Duration slot = sent - sent % period;
@@ -24,8 +22,9 @@ void Gathering::on_round(NodeId peer, Duration sent, Duration period, Duration n
   source.deviation += (abs(delay - source.mean_delay) - source.deviation) / 8;
   source.mean_delay += (delay - source.mean_delay) / 8;
   const Duration usual_max = source.mean_delay + 3 * source.deviation + 100us;
-  const bool is_awaited = !is_new && source.mean_delay <= period / 2;
-  source.allowance = is_awaited ? std::min(usual_max, period * 3 / 4) : Duration{};
+  const Duration most = std::min(period * 3 / 4, allowance_max);
+  const bool is_awaited = !is_new && source.mean_delay <= most * 2 / 3;
+  source.allowance = is_awaited ? std::min(usual_max, most) : Duration{};
 }
 
 Duration Gathering::release(Duration due_since) const {

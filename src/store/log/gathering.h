@@ -11,7 +11,7 @@ namespace perdure::store {
 /// that they share it. It has no part in safety. Its times are readings of the SiteClock.
 ///
 /// A peer is expected if it sent a round in its last slot, and is waited for only as long as its
-/// rounds usually take. One that takes over half a period is not waited for at all.
+/// rounds usually take. One that takes over half a period, or 4 ms, is not waited for at all.
 class Gathering {
  public:
   /// A round that had a slot has come.

@@ -1,6 +1,7 @@
 #include "store/log/group_commit.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 namespace perdure::store {
@@ -14,14 +15,31 @@ constexpr Duration busy_gap_max = 8ms;
 /// A period that followed each burst would seldom be that of the peers.
 constexpr int rounds_averaged = 64;
 
+struct Pace {
+  Duration period;
+  /// It is kept while commits take between these times.
+  Duration commit_min;
+  Duration commit_max;
+};
+
+/// Where commits are slow, cores or disks are probably short, and a shorter wait would gain little.
+/// Each period's slots are among those of the shorter ones. The last is only for a node whose calls
+/// are slow anyway.
+constexpr std::array<Pace, 4> paces{{{2ms, Duration::min(), 2250us},
+                                     {4ms, 1600us, 4500us},
+                                     {8ms, 3200us, 12ms},
+                                     {16ms, 9ms, Duration::max()}}};
+
 }  // namespace
+
+Duration GroupCommit::period() const { return paces.at(pace_).period; }
 
 bool GroupCommit::is_busy(Duration now) const {
   return mean_gap_ < busy_gap_max && now - last_hurry_ < gap_max;
 }
 
 void GroupCommit::ask_for_slot(Duration now) {
-  slot_ = std::min(slot_, now - now % period_ + period_);
+  slot_ = std::min(slot_, now - now % period() + period());
   next_ = std::min(next_, slot_);
 }
 
@@ -31,7 +49,7 @@ void GroupCommit::hurry(Duration now, Duration patience) {
         std::min(mean_gap_ + (std::min(now - last_hurry_, gap_max) - mean_gap_) / 16, gap_max);
     last_hurry_ = now;
   }
-  patience = std::min(patience, period_max);
+  patience = std::min(patience, paces.back().period);
   const bool expects_company = is_busy(now) && mean_gap_ < 4 * patience;
   if (expects_company) ask_for_slot(now);
   next_ = std::min(next_, expects_company ? now + patience : now);
@@ -44,12 +62,10 @@ void GroupCommit::join(Duration now) {
 
 Duration GroupCommit::on_left(Duration now, Duration usual_commit) {
   next_ = Duration::max();
-  // Where commits are slow, cores or disks are probably short, and a shorter wait would gain
-  // little. Each period's slots are among those of the shorter ones.
-  commit_ += (std::min(usual_commit, 2 * period_max) - commit_) / rounds_averaged;
-  if (period_ < period_max && 8 * commit_ >= 9 * period_) period_ *= 2;
-  if (period_ > period_min && 5 * commit_ < 2 * period_) period_ /= 2;
-  return std::exchange(slot_, Duration::max()) <= now ? period_ : Duration{};
+  commit_ += (std::min(usual_commit, paces.back().period) - commit_) / rounds_averaged;
+  if (commit_ > paces.at(pace_).commit_max) ++pace_;
+  if (commit_ < paces.at(pace_).commit_min) --pace_;
+  return std::exchange(slot_, Duration::max()) <= now ? period() : Duration{};
 }
 
 }  // namespace perdure::store

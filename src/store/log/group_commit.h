@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstddef>
+
 #include "base/time.h"
 
 namespace perdure::store {
@@ -13,9 +15,6 @@ namespace perdure::store {
 /// company would come.
 class GroupCommit {
  public:
-  static constexpr Duration period_min = 2ms;
-  static constexpr Duration period_max = 8ms;
-
   void hurry(Duration now, Duration patience);
   /// Asks for a round for what nobody waits for.
   void join(Duration now);
@@ -26,9 +25,11 @@ class GroupCommit {
 
  private:
   [[nodiscard]] bool is_busy(Duration now) const;
+  [[nodiscard]] Duration period() const;
   void ask_for_slot(Duration now);
 
-  Duration period_ = period_min;
+  /// Which of the periods is in use. The first is the shortest.
+  std::size_t pace_ = 0;
   /// How long commits have taken in the last several dozen rounds.
   Duration commit_{};
   Duration next_ = Duration::max();
