@@ -36,9 +36,9 @@ struct Costs {
 // clang-format off
 //                           store      store copy                      local    node  server
 //                    calls  syncs      bytes sync  packets     bytes packets   wakes   wakes   jobs
-constexpr Costs idle {    0,    94,     48640,   9,     936,    58012,     25,   1519,    100,   246};
-constexpr Costs light{ 2152,  6847,  17671680,  56,   14583,  3857054,   2190,  35732,   6630,  7226};
-constexpr Costs heavy{20657, 16100, 163482624, 135,   79822, 34132348,  24053, 177063,  46494, 16458};
+constexpr Costs idle {    0,    91,     47104,   9,     934,    57948,     26,   1516,    125,   240};
+constexpr Costs light{ 2152,  6856,  17695232,  55,   14583,  3857634,   2188,  35743,   6664,  7233};
+constexpr Costs heavy{20655, 16283, 158296576,  99,   79508, 34053929,  23974, 177205,  46241, 16467};
 // clang-format on
 
 using Row = std::array<std::uint64_t, sizeof(Costs) / sizeof(std::uint64_t)>;
