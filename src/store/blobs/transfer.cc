@@ -5,10 +5,11 @@
 namespace perdure::store {
 namespace {
 
-/// A link sends so much in one system call.
-constexpr std::size_t chunk_bytes = 120 << 10;
+/// A link sends so much in one system call. With its headers it fits two segments of 60,000 bytes,
+/// which is about the most that an interface takes at once.
+constexpr std::size_t chunk_bytes = 116 << 10;
 /// A longer message would not share its packets with the ones before it.
-constexpr std::size_t message_bytes = 60 << 10;
+constexpr std::size_t message_bytes = chunk_bytes / 2;
 
 }  // namespace
 
