@@ -53,7 +53,7 @@ TEST(CheckpointSchedule, EarlyCheckpointsStayWithinTheShareOfBytes) {
   Schedule schedule(5s, start, three_seconds);
   const auto store = [&](std::size_t bytes) {
     schedule.on_checkpoint(start, {}, {});
-    schedule.on_stored(bytes);
+    schedule.on_stored(bytes, 200ms);
   };
   store(100 << 10);
   EXPECT_TRUE(schedule.has_too_much_to_redo(500ms));
@@ -71,6 +71,15 @@ TEST(CheckpointSchedule, EarlyCheckpointsStayWithinTheShareOfBytes) {
   store(6 * Schedule::share_bytes_per_s);
   EXPECT_TRUE(schedule.exceeds_share());
   EXPECT_EQ(schedule.due(), start + 3s);
+}
+
+TEST(CheckpointSchedule, BytesThatAreStoredQuicklyPutNoCheckpointOff) {
+  Schedule schedule(5s, start, three_seconds);
+  schedule.on_checkpoint(start, {}, {});
+
+  schedule.on_stored(2 << 20, 30ms);
+
+  EXPECT_TRUE(schedule.has_too_much_to_redo(500ms));
 }
 
 }  // namespace

@@ -12,7 +12,7 @@ namespace {
 /// Each address space bounds its own, but a program may keep making new ones.
 constexpr int copy_rounds_max = 7;
 constexpr Duration write_fault_time = 1us;
-/// A put in the background may wait for a tenth of this.
+/// A put in the background may wait for a third of this.
 constexpr Duration unhurried_interval_min = 1s;
 /// Between requested checkpoints, while bulk crowds the disk.
 constexpr int rest_per_flight = 3;
@@ -22,8 +22,8 @@ constexpr std::size_t express_bytes_max = 2 << 20;
 /// No larger one is taken early for the sake of the RedoBudget.
 constexpr std::size_t cheap_bytes_max = 2 << 20;
 /// One of those that takes longer to store shows that some disk or link has nothing to spare. It
-/// waits up to 200 ms for company.
-constexpr Duration cheap_flight_max = 500ms;
+/// waits up to 350 ms for company.
+constexpr Duration cheap_flight_max = 650ms;
 /// After the one that drops its shortcuts. The first may move only what fits in a pause.
 constexpr int tidyings_after_shortcuts = 2;
 
@@ -130,6 +130,7 @@ void Checkpointer::tick(const kernel::Kernel& kernel) {
       std::exchange(has_run_since_tick_, kernel.state() == kernel::Kernel::State::executing);
   if (!is_busy || history_.spec().keeps_checkpoint_interval()) return;
   const Duration cpu_time = kernel.host_cpu_time();
+  bursts_.look(facilities_.loop.now(), cpu_time);
   if (schedule_->has_too_much_to_redo(cpu_time)) want(store::Urgency::urgent);
   if (redo_.wants_checkpoint(facilities_.loop.now(), cpu_time) && last_bytes_ <= cheap_bytes_max &&
       !facilities_.checkpoints.is_congested()) {
@@ -203,6 +204,8 @@ void Checkpointer::take(kernel::Kernel& kernel) {
   }
   pause_ = std::max(pause_, facilities_.loop.now() - start);
   const Duration faults = write_fault_time * static_cast<std::int64_t>(draft.snapshot.write_faults);
+  const std::optional<Instant> burst = bursts_.on_checkpoint(start, cpu_time);
+  if (burst && start >= schedule_->due()) schedule_->count_from(*burst);
   if (std::exchange(is_over_budget_, false)) schedule_->count_from(start);
   redo_.on_checkpoint(start, cpu_time);
   schedule_->on_checkpoint(start, pause_, cpu_time, faults);
@@ -389,13 +392,12 @@ void Checkpointer::on_appended(LogIndex index, std::size_t bytes, Instant taken_
   place_.move_to(std::nullopt);
   if (turn_) turn_->on_stored();
   turn_.reset();
-  if (bytes <= cheap_bytes_max && facilities_.loop.now() - taken_at > cheap_flight_max) {
-    facilities_.redo.on_slow_checkpoint();
-  }
+  const Duration flight = facilities_.loop.now() - taken_at;
+  if (bytes <= cheap_bytes_max && flight > cheap_flight_max) facilities_.redo.on_slow_checkpoint();
   // A first checkpoint holds the whole heap, so it says little of the next.
   if (history_.checkpoint().count() > 1 && schedule_) {
     last_bytes_ = bytes;
-    schedule_->on_stored(packed_bytes);
+    schedule_->on_stored(packed_bytes, flight);
     if (schedule_->exceeds_share()) tell_of_excess(packed_bytes);
   }
   events_.on_appended(index, bytes, taken_at);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "kernel/kernel.h"
+#include "process/checkpoint/burst_watch.h"
 #include "process/checkpoint/schedule.h"
 #include "process/life/logged_outside.h"
 
@@ -115,7 +116,8 @@ class Checkpointer {
   CheckpointStages::Place place_{facilities_.meters.checkpoint_stages, facilities_.loop};
   std::optional<Schedule> schedule_;
   RedoBudget::Share redo_{facilities_.redo, interval(), facilities_.loop.random()};
-  /// The next one is for that, and stands in for the periodic one.
+  BurstWatch bursts_{interval()};
+  /// The next one is for the budget, and stands in for the periodic one.
   bool is_over_budget_ = false;
   std::unique_ptr<CheckpointWriter> writer_;
   std::vector<Task> awaiting_;

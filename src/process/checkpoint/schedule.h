@@ -49,14 +49,15 @@ class Schedule {
                               std::min((pause + faults) * costs_in_redo, redo_for_costs_max)});
     cpu_at_last_ = host_cpu;
   }
-  /// The last checkpoint came to so many compressed bytes. It was not the first, which says little
-  /// of the next.
-  void on_stored(std::size_t bytes) {
+  /// The last checkpoint came to so many compressed bytes, and took `flight` from its pause until
+  /// it was stored. It was not the first, which says little of the next.
+  void on_stored(std::size_t bytes, Duration flight) {
     // The period that makes the sum of the bytes and the redo least goes with the root of the size.
     const Duration best =
         std::chrono::duration_cast<Duration>(redo_max * std::sqrt(1.0 * bytes / cheap_bytes));
-    redo_allowed_ =
-        std::max({redo_allowed_, std::min(best, redo_for_bytes_max), time_to_earn(bytes)});
+    // Bytes that disks and links take so quickly are not worth a longer redo.
+    const Duration for_bytes = std::min({best, redo_for_bytes_max, flight * flights_in_redo});
+    redo_allowed_ = std::max({redo_allowed_, for_bytes, time_to_earn(bytes)});
     excesses_ = time_to_earn(bytes) > interval_ ? excesses_ + 1 : 0;
   }
   /// Whether it keeps storing more than its share, even if it is saved only at its interval.
@@ -77,6 +78,7 @@ class Schedule {
   static constexpr Duration redo_for_bytes_max = 900ms;
   static constexpr Duration redo_for_costs_max = 1150ms;
   static constexpr int costs_in_redo = 60;
+  static constexpr int flights_in_redo = 8;
   static constexpr std::size_t log_bytes_max = 4 << 20;
 
   Duration interval_;
