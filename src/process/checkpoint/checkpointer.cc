@@ -12,7 +12,7 @@ namespace {
 /// Each address space bounds its own, but a program may keep making new ones.
 constexpr int copy_rounds_max = 7;
 constexpr Duration write_fault_time = 1us;
-/// A put in the background may wait for a third of this.
+/// A put in the background may wait for a tenth of this.
 constexpr Duration unhurried_interval_min = 1s;
 /// Between requested checkpoints, while bulk crowds the disk.
 constexpr int rest_per_flight = 3;
@@ -22,8 +22,8 @@ constexpr std::size_t express_bytes_max = 2 << 20;
 /// No larger one is taken early for the sake of the RedoBudget.
 constexpr std::size_t cheap_bytes_max = 2 << 20;
 /// One of those that takes longer to store shows that some disk or link has nothing to spare. It
-/// waits up to 350 ms for company.
-constexpr Duration cheap_flight_max = 650ms;
+/// waits up to 200 ms for company.
+constexpr Duration cheap_flight_max = 500ms;
 /// After the one that drops its shortcuts. The first may move only what fits in a pause.
 constexpr int tidyings_after_shortcuts = 2;
 

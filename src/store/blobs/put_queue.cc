@@ -9,8 +9,6 @@
 namespace perdure::store {
 namespace {
 
-/// Puts that nobody waits for begin this often.
-constexpr Ticks gather_ticks = ticks(150ms);
 /// A put that is on time has waited about so long for company.
 constexpr Duration lateness_ignored = 250ms;
 /// The window's extra bytes are added so many more times once puts are a second late. That goes
@@ -122,7 +120,7 @@ void PutQueue::begin(Place place, Waiting put) {
 void PutQueue::tick() {
   window_.review();
   if (gathers_) window_.set_weight(1 + haste * std::sqrt(1.0 * lateness() / 1s));
-  if (++ticks_ % gather_ticks == 0) is_due_ = !waiting_.empty();
+  is_due_ = !waiting_.empty();
 }
 
 }  // namespace perdure::store

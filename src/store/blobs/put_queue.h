@@ -7,7 +7,6 @@
 #include "base/lifetime.h"
 #include "store/blobs/types.h"
 #include "store/blobs/window.h"
-#include "store/timing.h"
 
 namespace perdure::store {
 
@@ -62,11 +61,9 @@ class PutQueue {
 
   const io::Loop& loop_;
   bool is_bulk_;
-  /// Puts that nobody waits for begin together every few ticks, and so share their packets and
-  /// syncs.
+  /// Puts that nobody waits for begin together at a tick, and so share their packets and syncs.
   bool gathers_;
   bool is_due_ = false;
-  Ticks ticks_ = 0;
   std::function<void()> wake_;
   Window window_;
   std::uint64_t added_ = 0;

@@ -13,7 +13,7 @@ constexpr Ticks offer_after_ticks = ticks(1s);
 constexpr Ticks push_lost_ticks = ticks(6s);
 
 /// A put that is due waits this long for the last peer. That covers its wait for a batch.
-constexpr Ticks due_grace_ticks = ticks(400ms);
+constexpr Ticks due_grace_ticks = ticks(300ms);
 /// A put that only this node's disk has held up for so long is written even while others rest.
 constexpr Duration overdue_after = 750ms;
 /// For so long after a peer was left behind, even puts that are not yet due leave it again, and

@@ -11,8 +11,8 @@ constexpr std::uint64_t room_divisor = 16;
 constexpr std::uint64_t period_bytes_min = 1 << 20;
 
 /// Blobs that nobody waits for share a batch with all that come in this time, or up to this size.
-constexpr Ticks gather_ticks = ticks(200ms);
-constexpr std::size_t gather_bytes = 6 << 20;
+constexpr Ticks gather_ticks = ticks(100ms);
+constexpr std::size_t gather_bytes = 3 << 20;
 constexpr std::size_t unwritten_bytes_max = 64 << 20;
 /// More can be asked for at any time.
 constexpr std::size_t fetched_bytes_max = 16 << 20;

@@ -8,7 +8,7 @@
 namespace perdure::store {
 
 /// One write of this size at most is all that a write of the log can find ahead of it.
-inline constexpr std::size_t write_bytes_max = 512 << 10;
+inline constexpr std::size_t write_bytes_max = 256 << 10;
 
 /// Decides where in the data file each blob goes. Nothing is ever moved. Space that the file
 /// already has is used first, since writing there needs no commit of the file system's journal.
