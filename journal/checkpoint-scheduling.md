@@ -48,3 +48,39 @@ A queue with no classes ignores the mark. Pacing by delay, as LEDBAT does, would
 
 `store::Scheduler` now makes every choice of when a blob gets room, is sent or is written, and reports what waits. Those were spread over the blob store, its service, the node's store and two small classes.
 **Its rules are the old ones:** each was tuned on a slow disk, and we had no quiet machine on which to show that one rule could replace them. `CheckpointQueue` and `Admission` stay apart, since they act before there is any blob.
+
+## One slow host
+
+**Problem.** With one host at half speed, 30 nodes broke P3 about 2,000 times, also on sound nodes. We reproduced it with 532 processes on four nodes, one of them slowed for 45 s.
+The coordinators were stopped, as a full site has nowhere to shed to. With them running, the slow node was empty in 15 s and nothing was late.
+The nodes' own metrics said what each checkpoint waited for. There were three causes, and the number of gates was none of them.
+
+1. **A put waited up to 3 s for a slow fourth replica,** and forgave it as soon as it had stored one push. The window holds what was finished in 750 ms, plus 1 MiB. So puts that each take 2 s get 0.8 MiB/s, of the 4 that a node needs, in all its shards.
+2. **On a node short of CPU time, a checkpoint waited 1 to 1.6 s for its process's strand,** behind all the calls.
+3. **A slow disk gave its own node's checkpoints a quarter of its time for blobs.** The rest went to other nodes' blobs, though those could do without it.
+
+| Option | Verdict |
+|---|---|
+| One weighted queue in place of the six gates | Not built. It would order what waits within a node, and two of the causes lie between nodes |
+| End every put at its quorum | Not built. [On disks that are all slow](overload.md), two replicas then lack different blobs, and calls wait for both |
+| **A put that is due leaves one replica behind, and always the same one** | Chosen. A put with time to spare still waits for all |
+| **Widen the window of puts by the root of their lateness** | Chosen. It replaces a weight that began to rise only at 6 s, and that the node had to report to its store |
+| Widen the window of turns in the same way | Built and dropped. On a slow disk it let 52 checkpoints be copied where 9 are allowed |
+| **Run a checkpoint's strand first; write an overdue own blob first** | Chosen |
+
+Each cell has the oldest checkpoint on the slow node, and then on the three others, in one run that was sampled every 5 s.
+
+| One machine has | Before, s | After, s |
+|---|--:|--:|
+| A quarter of its CPU time | 9.3; 5.2 | 5.3; 5.2 |
+| A link of 100 Mbit/s, which is less than it must send | 31.8; 17.5 | 29.1; 5.4 |
+| A disk of 20 MiB/s | 35.0; 5.5 with only the first cause mended | 6.9; 5.4 |
+
+**Costs.** A replica that is left behind fetches its blobs, and its log lags. If a second member is lost then, calls wait until it has caught up. No committed data is on fewer than three disks, as before.
+Two slow replicas of one shard still make its checkpoints late.
+
+## Longer gathering
+
+Small puts began every 150 ms and not 50, replicas wrote every 200 ms and not 100, and a write could have 512 KiB. That is the commit "Gather small checkpoints for longer", which the next but one undid.
+In a pair of runs with 60 processes a node, the blobs' writes fell from 93 a second to 67, and their thread's CPU time by a quarter. But that was 0.6% of the node's, and packets fell by 0.7%.
+Each checkpoint was committed 0.15 s later, which by arithmetic adds 6% to what a restart redoes. Pushes already fill their packets: with an MTU of 60,000, 4 MB took 71 segments, and 30 came back.

@@ -79,9 +79,30 @@ Scaled from the 160 processes above, about 6 of the 10 MB/s are the budget's, an
   At first only those that ran did so. On disks of 128 MiB, ten programs that had written 4 MB of hot pages and gone idle then held up two more for good, where all twelve had fitted without shortcuts. Now an idle one takes three checkpoints for it.
 - A checkpoint names about ten more blobs. The memory added to each process was 1,036 KiB against 1,021, which is within the noise.
 
+## Young processes
+
+**Problem.** At an age of 30 s a node of `box` wrote 42 MB/s and read 22, against 36 and 1.5 later. Each process gathered its working set out of its cold blobs by recipe, on all four disks, and then wrote most of those pages again within a minute.
+
+| Option | Verdict |
+|---|---|
+| **List the cold blob again as a hot one, with all but the wanted pages dead, and let a shortcut bypass that** | Chosen. A restore needed no change, since an image could already list a blob twice |
+| Leave the working set to page faults where the shortcut is missing | Not built. The faults would come after a failover, where the whole read is hidden by the rehearsal |
+| Read only the wanted 64 KiB blocks there | Not built. By arithmetic the reference load's scattered runs touch half of all blocks |
+
+Two labs of 240 processes on four nodes ran `site-restart` side by side, measured from the age of 10 s to 30 s. Both passed the checker.
+
+| For a node | Before | With borrowed blobs |
+|---|--:|--:|
+| Written; read; sent, MB/s | 21.0; 11.4; 7.35 | 17.4; 1.1; 7.25 |
+| CPU for a call, µs | 1,187 | 1,169 |
+| Back, s | 1.39 | 1.10 |
+
+**Costs.** For its first minute or two, a process that fails over reads its whole heap, up to 32 MiB. That was not timed. A working set that is only read is written once more on the owner's disk.
+
 ## What is left
 
-- A new process gathers its working set once, on all four disks. That was 40 pages in each checkpoint of its first 30 s. A shortcut could do it for the first minute, by when a written working set has moved by itself.
-  A cold blob could be listed twice, once as hot with all but the wanted pages dead. A failover in that minute would then read whole heaps.
-- Padding is 5% of the bytes. The kernel's state, the patches and the fleeting pages could share a blob.
-- Pushes are still encrypted on the loop, and a checkpoint still passes [six gates](checkpoint-scheduling.md). Those are a matter of code size: in a profile of the loop, no function of theirs had over 0.1%.
+Blobs are now about 19 MB/s of a young full node, by scaling from 60 processes a node, against a floor of 15.
+
+- Padding is 5% of the bytes. The kernel's state, the patches and the fleeting pages could share a blob, which would save about half of that. Packing blobs closer than 4 KiB would leave an erased blob's bytes in its neighbour's block.
+- The thread that copies and compresses takes 4.4% of a node's CPU: a quarter to read the pages, a fifth for LZ4, and a seventh to scan and protect them. A sixth of it all is faults in fresh buffers.
+  On the loop, all functions for checkpoints and blobs come to 2.9%, and none has over 0.2%. So pushes stay on the loop.

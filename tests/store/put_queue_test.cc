@@ -86,7 +86,8 @@ TEST(SmallPuts, ThatEachTakeSecondsHoweverFewThereAreDoNotQueueUp) {
   PutQueue queue(loop, Urgency::background, [] {});
   std::vector<Hold> holds;
   const auto start = [&](Task done) {
-    return loop.after(2s, [done = std::move(done)]() mutable { std::exchange(done, nullptr)(); });
+    return loop.after(1s + loop.random() % 2000 * 1ms,
+                      [done = std::move(done)]() mutable { std::exchange(done, nullptr)(); });
   };
 
   for (int tick = 0; tick < 600; ++tick) {
