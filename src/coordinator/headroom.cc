@@ -142,8 +142,8 @@ void Headroom::follow_load(Gauge& gauge, double mark, bool is_excused, Duration 
   gauge.pool_load = std::lerp(gauge.pool_load, wanted, std::clamp(doubt, 0.0, 1.0));
 
   const Duration growth = is_excused ? passed / excused_delay : passed;
-  const bool is_full = load_of(gauge, 0, 0) >= mark;
-  gauge.strain += !is_full ? -passed : gauge.pool_load >= dire_load ? dire_haste * growth : growth;
+  const double load = load_of(gauge, 0, 0);
+  gauge.strain += load < mark ? -passed : load >= dire_load ? dire_haste * growth : growth;
   gauge.strain = std::clamp(gauge.strain, Duration{}, strain_max);
 }
 
@@ -193,7 +193,7 @@ double Headroom::full_load() const { return full_mark.at(site_load_); }
 double Headroom::relieved_load() const { return relieved_mark.at(site_load_); }
 
 double Headroom::load_of(const Gauge& gauge, double own_cores, double pool_cores) {
-  double load = gauge.is_late ? late_load : 0;
+  double load = !gauge.is_late ? 0 : gauge.is_behind ? dire_load : late_load;
   if (gauge.size.cores > 0) load = std::max(load, (gauge.use.cores + own_cores) / gauge.size.cores);
   if (gauge.pool_cores > 0) {
     load = std::max(load, gauge.pool_load + pool_cores / (gauge.pool_cores * gauge.speed));

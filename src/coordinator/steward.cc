@@ -601,7 +601,9 @@ class Steward::Round {
 
   /// Of the nodes that answered, with this round's sheds.
   Balance& homes() {
-    const auto place_of = [](const ShardView& shard) {
+    const auto place_of = [&](const ShardView& shard) {
+      const auto heir = steward_.heirs_.find(shard.config().shard());
+      if (shard.status.changing() && heir != steward_.heirs_.end()) return heir->second;
       return shard.owner && shard.config().next().empty() ? *shard.owner : home_of(shard);
     };
     if (!homes_) homes_ = balance_of(survey_.answered, place_of);
@@ -816,7 +818,7 @@ Steward::Advice Steward::advise(const Survey& survey, const Terrain& terrain, In
   census_.observe(survey, now, patience_.calm);
   if (4 * survey.rushed.size() > survey.answered.size()) rushed_at_ = now;
   const bool is_settling = is_in_upheaval(now) || since_restart(now) < patience_.calm ||
-                           (rushed_at_ && now - *rushed_at_ < patience_.calm);
+                           (rushed_at_ && now - *rushed_at_ < patience_.calm / 4);
   headroom_.observe(survey, terrain, census_, is_settling, now);
   ++round_;
   if (terrain.places().empty()) return {};

@@ -34,6 +34,8 @@ constexpr std::size_t reclaims_before_weighing = 10;
 /// Half of the time that the store allows for a hand-over.
 constexpr Duration early_checkpoints_max = 1500ms;
 
+bool is_parallel(const Process* process) { return process->history().spec().has_parallel_cores(); }
+
 }  // namespace
 
 Shard::Shard(process::Facilities& facilities, Admission& admission, ShardId id)
@@ -186,6 +188,12 @@ bool Shard::part() {
   }
   const Instant now = facilities_.loop.now();
   if (early_checkpoints_ > 0 && now < *stop_by_) return false;
+  if (!stopped_at_ && early_checkpoints_ > 0 && facilities_.checkpoints.is_congested() &&
+      std::ranges::none_of(awake_, is_parallel)) {
+    spdlog::info("shard {}: checkpoints are too slow here, so its next owner will replay its log",
+                 log_.shard().value());
+    return true;
+  }
   const Instant stopped_at = *(stopped_at_ = stopped_at_.value_or(now));
   if (!quiesce()) return false;
   spdlog::info("shard {}: saved in {} ms while it ran, and in {} ms more once it had stopped",
