@@ -27,7 +27,7 @@ constexpr double gain_min = 0.1;
 /// that lacks half of its cores is still idle for a twentieth of the time.
 constexpr double plain_load = 0.75;
 constexpr double saturated_load = 0.9;
-/// No taker goes past this, unless the giver is slow.
+/// No taker goes past this, unless the giver is slow or lacks much.
 constexpr double taker_load_max = 0.86;
 constexpr double spare_load = 0.8;
 /// A move that is in no hurry may bring a node this far, or as far as the giver is.
@@ -262,7 +262,9 @@ bool Headroom::has_spare(NodeId node) const {
 bool Headroom::is_site_full() const { return site_load_ > saturated_load; }
 
 bool Headroom::may_relieve(NodeId taker, NodeId giver, Amount use) const {
-  const double most = std::max(taker_load_max, is_slow(giver) ? relieved_load() : 0);
+  const double most = is_dire(giver)   ? full_load()
+                      : is_slow(giver) ? std::max(taker_load_max, relieved_load())
+                                       : taker_load_max;
   return stays_under(std::min(most, load(giver) - gain_min), taker, giver, use);
 }
 

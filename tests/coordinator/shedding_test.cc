@@ -77,6 +77,20 @@ TEST_F(Shedding, ARobbedHostsServersLeaveFirst) {
   }
 }
 
+TEST_F(Shedding, ABusyServerLeavesARobbedHostThoughNoNodeHasMuchRoom) {
+  make_full_site(30, 0.8);
+  const std::size_t busy = shard_count;
+  const std::size_t host = owners[busy].value() / 2;
+  use(busy, 0, 0.4);
+  builds_stall = true;
+  run(15);
+
+  rob(host, 0.55);
+  run(10);
+
+  EXPECT_NE(owners[busy].value() / 2, host);
+}
+
 TEST_F(Shedding, ManyHostsWhoseStolenTimeComesAndGoesAreRelievedSideBySide) {
   make_full_site(300, 0.76);
   // The median host loses 6%, a tenth over 12%, and one in forty about half.
