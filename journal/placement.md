@@ -1,5 +1,7 @@
 # Placement by load, speed and room
 
+Its rule for shedding has since been [replaced](shedding.md).
+
 ## Problem
 
 In release 0.3.1's run of 40,000 processes on 300 nodes, the power cut was the only fault. Yet the site changed members 330 times, seeded 387 copies and quarantined 6 nodes, on hosts

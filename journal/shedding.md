@@ -1,0 +1,61 @@
+# Shedding on a site that is nearly full
+
+## Problem
+
+[The first rule](placement.md) shed from a load of 0.85 to nodes that would stay under 0.75. With 40,000 processes on 150 hosts, the median host was at 0.89, so there was no taker.
+Two hosts lost 60% of their time throughout, and still had work at the power cut. The checker found P3 broken 3,842 times, and 22,139 calls found a lease ended.
+At 30 nodes [the same rule](runs/cheaper-nodes.md) also moved shards during the fleet's start, for no gain.
+
+The hosts' counters from that run showed a second cause. These are means over a minute:
+
+| Stolen | 3% | 6% | 9% | 12% | 20% | 30% | 60% |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Idle | 19% | 15% | 10% | 10% | 8% | 6% | 5% |
+
+**A host that lacks half of its cores is still idle for a twentieth of the time.** So idle time cannot tell a busy host from one that is drowning. Stolen time also moved between hosts within a minute.
+
+Four smaller causes were found by reading. A taker had to be behind in no shard for 20 s, and its load was a peak that took a minute to fade. Shedding stopped whenever a quarter of the nodes were troubled, and it took two surveys to begin a move.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Relative marks on idle time alone, shedding from 0.97 | Built first, and passed a model whose full hosts had no idle time. The real counters showed that it would never have acted |
+| The length of the run queue | Not built. No run has recorded it, so there was nothing to set a mark by |
+| Estimate what a full host wants from its stolen time and the median host's load, and take late checkpoints as proof of a lack | Chosen |
+| Shed from 0.85 on a light site, as before | Hosts that kept up shed too: 730 pauses against 447 from 0.95, with the same worst backlog |
+| A node that has shed takes nothing for 5 minutes | Kept only for balance. A host whose stolen time has ended is the best taker |
+
+[The rules](../docs/design/repair.md#shedding-load) are now relative to the median. A shard is handed over first and gets its new home afterwards, and a host that is too slow even to follow gives up replicas.
+
+## What it gains
+
+These are from the model in `tests/coordinator/model_site.h`, and are no measurement of a site. It has 300 nodes on 150 hosts, and was fed each host's real stolen time for 210 s. A host's backlog is the work that it has had no cores for.
+The first column is what a host would want with nothing stolen. The real run was like the last row, and it too moved next to nothing off its worst hosts.
+
+| Load | Worst backlog, s | Host-seconds with shards and over 5 s of backlog | Pauses | Most shards on a node, from 9 |
+|---|--:|--:|--:|--:|
+| 0.62 | 17 → 11 | 23 → 25 | 825 → 493 | 20 → 11 |
+| 0.72 | 77 → 13 | 535 → 36 | 177 → 1,006 | 16 → 12 |
+| 0.80 | 279 → 13 | 3,285 → 55 | 1 → 1,232 | 10 → 11 |
+
+The last change to the takers' limit came after these figures. **The cost is about five moves a second on such a site,** for as long as stolen time keeps moving. Each pauses 17 processes.
+
+## The pause on a starved node
+
+In the lab, one of five machines with 80 processes each ran for 12% of the time. The disks were in memory, and the host was busy with other work, so these are single runs and no benchmarks.
+A shard's early checkpoints never ended within their 1.5 s. Its processes then stood still for 1.1 to 2.8 s more, and the hand-over often went ahead without their last checkpoints.
+
+| Option | Outcome |
+|---|---|
+| Put the strands of stopped processes first | No gain: they stood still for 1.3 to 2.8 s. Removed |
+| Resign at once if the early checkpoints are late, and let the heir replay. Shed three shards in a survey | Chosen. The node was empty 4 s after its first shed, against 11 and 14 s. In the simulator the longest gap between answers fell from 1,480 ms to 20 |
+| Let the heir restore and replay while the owner runs on | Not built. It is the way to a pause under 100 ms, but it repeats steps in every move, and the checker counts a move that repeats a step as time down |
+
+A move that skips its last checkpoints repeats steps too, so it counts as time down. It did before, by its length. The checker passed all four runs that it judged at that speed, but two had calls that found a lease ended: 243 before this change, and 13 after.
+
+## What remains
+
+- A slow node is noticed after 2 to 4 s, and its last shard leaves about 4 s later. A sudden loss of half a host can still make a checkpoint older than 10 s.
+- "Back" runs until the last time down in the whole run. So one slow move, or one slow probe after a move, sets it.
+- Servers move only with their shard. At full size the busiest ledger and the busiest queue shared one.
