@@ -49,10 +49,11 @@ A shard's early checkpoints never ended within their 1.5 s. Its processes then s
 | Option | Outcome |
 |---|---|
 | Put the strands of stopped processes first | No gain: they stood still for 1.3 to 2.8 s. Removed |
-| Resign at once if the early checkpoints are late, and let the heir replay. Shed three shards in a survey | Chosen. The node was empty 4 s after its first shed, against 11 and 14 s. In the simulator the longest gap between answers fell from 1,480 ms to 20 |
+| Resign at once if the early checkpoints are late, and let the heir replay. Shed three shards in a survey | Chosen. The node was empty 4 s after its first shed, against 8, 11 and 14 s. In the simulator the longest gap between answers fell from 1,480 ms to 20 |
 | Let the heir restore and replay while the owner runs on | Not built. It is the way to a pause under 100 ms, but it repeats steps in every move, and the checker counts a move that repeats a step as time down |
 
-A move that skips its last checkpoints repeats steps too, so it counts as time down. It did before, by its length. The checker passed all four runs that it judged at that speed, but two had calls that found a lease ended: 243 before this change, and 13 after.
+A move that skips its last checkpoints repeats steps too, so it counts as time down. It did before, by its length. The checker passed all three runs that it judged at that speed. Calls found a lease ended 0 times under the first rule, 243 times with the strands put first, and 13 times with this change.
+In the last two the brake came just after the fleet's start, whose excuse delayed the first shed by several seconds. That excuse now ends 5 s after the start, and no longer 20.
 
 ## What remains
 
