@@ -68,6 +68,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Why latency did not settle after a rack's loss](settling.md)
 - [The path of a commit](commit-path.md)
 - [Cheaper rounds of the log](cheaper-rounds.md)
+- [Rounds in common slots](slots.md)
 - [Disk space and erasure](disk-space.md)
 - [What a commit costs](log-commit-cost.md)
 - [The log's copies beyond a quorum: at once, or lazily](log-copies.md)
