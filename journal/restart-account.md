@@ -52,6 +52,7 @@ Back needs both the processes and the servers, so it fell from at least 3.5 s to
 | A node relies on a names replica that answers, though etcd is not back | See below | In its first 10 s, a node with no etcd borrows only single names |
 | One hello for each trunk before the first calls, and not one for each server | By arithmetic, up to 2,300 packets fewer for each of 300 nodes | A first call carries the hello |
 | The servers of one process use the same two names replicas, and report at the same instants | By arithmetic, 2 trunks for 7, and a seventh of the packets at each replica | |
+| `up --machine` asks a sample of 16 nodes first, and the rest only if most of those own shards | While a site is down it dials about 20 nodes, and not all. The lab restarts with `--no-wait`, which asks none | One more round on a running site of over 32 nodes |
 | The barrier holds for up to 6 s while replays keep ending, and not for 2 | Not measured. At full size the median node needed over 4 s, so live work took most of its cores from about the third | A process on a slow node may wait that much longer, while its leases run |
 
 ## Dials
@@ -85,4 +86,3 @@ The rest is bound by CPU and by the bytes of first checkpoints. The tail is node
 - **Kept starts in a replay** would save about a quarter of its stops. The log does not say whether the live run kept a start, and the clock's readings are logged differently in the two cases.
 - **Reading only a blob's live pieces.** On the virtual hosts a request costs as much as 7 KB, so by arithmetic the 50 further requests eat the gain.
 - **Filling pages in address order from one buffer.** It saves system calls worth about 15 core-ms, and costs a copy of about 10.
-- **`up --machine` without `--no-wait`** still asks every node for its shards. When 300 machines do that together, each node answers 300 more dials.

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -95,6 +96,27 @@ def test_each_machine_starts_and_stops_only_its_own_parts(machines):
     assert "Stopped 1 of the 6" in machines[1].run("down").stdout
     machines[1].run("up")
     machines[0].run("checkpoint", "p-*")
+
+
+@needs_root
+def test_a_machine_of_a_large_site_that_is_down_asks_few_of_its_nodes(machines):
+    site = machines[0]
+    machines.describe("node-0", "node-1 names-0 etcd-0 coordinator-0")
+    with open(site.dir / "site.toml", "a") as file:
+        for number in range(2, 100):
+            file.write(f'[[machine]]\nname = "m{number}"\nrack = "r{number % 4}"\n'
+                       f'host = "{machines.hosts.addresses[1]}"\nport = {12000 + 10 * number}\n'
+                       f'parts = ["node-{number}"]\n')
+    trace = site.work / "connects"
+    plain = site.command
+    site.command = [*plain[:-1], "strace", "-o", trace, "-E", "LSAN_OPTIONS=detect_leaks=0",
+                    "--trace=connect", PERDURE]
+    try:
+        site.run("up", "--machine", "m0")
+    finally:
+        site.command = plain
+
+    assert 10 < len(set(re.findall(r"htons\((\d+)\)", trace.read_text()))) < 30
 
 
 @needs_root

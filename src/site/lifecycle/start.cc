@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <random>
 #include <set>
 #include <thread>
 
@@ -34,6 +35,7 @@ constexpr Duration explain_after = 1s;
 constexpr Duration new_etcd_patience = 10s;
 /// For the keeper of a dead member of etcd to say that it will start another.
 constexpr Duration keeper_patience = 2s;
+constexpr std::size_t sampled_nodes = 16;
 
 /// Keeps a set of parts launched.
 class Starter {
@@ -98,9 +100,11 @@ class Starter {
   }
 
   /// Whether the part runs, or is about to.
-  [[nodiscard]] bool expects(const Part& part) const {
+  [[nodiscard]] bool expects(const Part& part) const { return starts(part) || holder_of(part); }
+
+  [[nodiscard]] bool starts(const Part& part) const {
     const auto is_it = [&](const Member& member) { return member.part.name == part.name; };
-    return std::ranges::any_of(members_, is_it) || holder_of(part);
+    return std::ranges::any_of(members_, is_it);
   }
 
  private:
@@ -157,11 +161,7 @@ class Vigil {
 
   Result<> wait() {
     TRY(await([this] { return first_starting(); }));
-    if (!nodes_) {
-      coordinator::NodeAdmin nodes(*context_.loop, *context_.network,
-                                   context_.site.node_addresses());
-      TRY(survey_shards(nodes));
-    }
+    if (!nodes_) TRY(survey_once());
     watch_names();
     const auto first_awaited = [this]() -> Result<std::string> {
       if (nodes_) TRY(survey_shards(*nodes_));
@@ -257,11 +257,33 @@ class Vigil {
     while (!names_->complete() && context_.loop->now() < deadline) context_.run_for(5ms);
   }
 
+  /// After a power cut every machine does this at once. So a large site is asked as a whole only if
+  /// most of a sample of its nodes own shards.
+  Result<> survey_once() {
+    std::vector<Part> all = context_.site.parts_of(Kind::node);
+    if (all.size() > 2 * sampled_nodes) {
+      std::ranges::shuffle(all, std::mt19937_64(context_.loop->random()));
+      std::map<NodeId, io::Address> sample;
+      for (std::size_t i = 0; i < all.size(); ++i) {
+        if (i < sampled_nodes || starter_.starts(all[i]))
+          sample[NodeId{all[i].number}] = all[i].address;
+      }
+      coordinator::NodeAdmin nodes(*context_.loop, *context_.network, sample);
+      TRY(survey_shards(nodes));
+      if (2 * owners_.size() < sample.size()) return {};
+    }
+    coordinator::NodeAdmin nodes(*context_.loop, *context_.network, context_.site.node_addresses());
+    return survey_shards(nodes);
+  }
+
   Result<> survey_shards(coordinator::NodeAdmin& nodes) {
     std::optional<NodeId> twin;
     nodes.ask_all({}, node_patience(), [&](const auto& replies) {
       const coordinator::Survey survey(replies, context_.site.shard_count);
       shards_ = judge_shards(survey, context_.site);
+      for (const coordinator::ShardView& shard : survey.shards) {
+        if (shard.owner) owners_.insert(*shard.owner);
+      }
       for (const NodeId node : survey.strangers) {
         // Any other stranger is refused by its own node, once site.toml has the ID.
         if (replies.at(node)->site().id() == survey.site.id() &&
@@ -372,6 +394,7 @@ class Vigil {
   std::optional<coordinator::NodeAdmin> nodes_;
   std::unique_ptr<names::Subscriber> names_;
   ShardHealth shards_;
+  std::set<NodeId> owners_;
   ReplicatedServers replicated_;
   std::set<std::string> answered_;
   Instant began_ = context_.loop->now();
