@@ -9,11 +9,15 @@
 namespace perdure::store {
 namespace {
 
+/// The shorter a window's span, the sooner owners come to share a slow disk equally. That of small
+/// checkpoints can be short, since lateness widens it.
+constexpr Duration usual_span = 750ms;
+constexpr Duration small_span = 500ms;
 /// A put that is on time has waited about so long for company.
 constexpr Duration lateness_ignored = 250ms;
 /// The window's extra bytes are added so many more times once puts are a second late. That goes
 /// with the root of the lateness.
-constexpr double haste = 3;
+constexpr double haste = 5;
 /// A checkpoint may have this much bulk under way for each second that its next put has waited.
 constexpr std::size_t bytes_per_waited_second = 1 << 20;
 
@@ -24,7 +28,9 @@ PutQueue::PutQueue(const io::Loop& loop, Urgency urgency, std::function<void()> 
       is_bulk_(urgency == Urgency::bulk),
       gathers_(urgency == Urgency::background),
       wake_(std::move(wake)),
-      window_(loop, {.span = 750ms, .extra_bytes = 1 << 20, .bytes_max = pushed_bytes_max}) {}
+      window_(loop, {.span = gathers_ ? small_span : usual_span,
+                     .extra_bytes = 1 << 20,
+                     .bytes_max = pushed_bytes_max}) {}
 
 Hold PutQueue::add(ShardId shard, const PutHints& hints, std::size_t bytes, Start start,
                    Task done) {
