@@ -151,6 +151,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [A site on one large machine](one-machine.md)
 - [Balance by memory and load, and what a move costs](balance.md)
 - [Placement by load, speed and room](placement.md)
+- [Shedding on a site that is nearly full](shedding.md)
 - [Replacing lost members of etcd](etcd-reserve.md)
 - [One judgement of health](health.md)
 - [Packages, manuals and tested docs](installing.md)
