@@ -14,14 +14,14 @@ namespace {
 
 constexpr std::size_t depth = 32;
 /// A batch ends with the read that reaches this.
-constexpr std::size_t batch_bytes = 512 << 10;
+constexpr std::size_t batch_bytes = 1 << 20;
 
 /// Limits the bytes that a process's batches have at the device. A disk is no faster with more, but
 /// every other read and sync waits behind them: in a restart, those of elections and of servers.
 class Window {
  public:
-  /// Enough for 1 GB/s from a disk that answers in 1 ms.
-  static constexpr std::size_t bytes_max = 1 << 20;
+  /// Enough for 400 MB/s even if each reader waits 5 ms for the disk and for a core.
+  static constexpr std::size_t bytes_max = 2 << 20;
 
   /// In the order of their coming.
   Hold enter(std::size_t bytes) {
