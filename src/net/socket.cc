@@ -61,11 +61,6 @@ Result<Fd> open_socket(const Endpoint& endpoint) {
   return socket;
 }
 
-/// A new connection otherwise acknowledges each of its first packets with a packet of its own.
-void let_acknowledgements_ride(const Fd& socket) {
-  set_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0);
-}
-
 void set_drops_at_close(int socket, bool drops) {
   const linger choice{.l_onoff = drops ? 1 : 0, .l_linger = 0};
   ::setsockopt(socket, SOL_SOCKET, SO_LINGER, &choice, sizeof choice);
@@ -101,6 +96,10 @@ Result<Fd> start_connecting(Endpoint host, std::uint16_t port) {
     return fail_errno("cannot connect");
   }
   return socket;
+}
+
+void let_acknowledgements_ride(const Fd& socket) {
+  set_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0);
 }
 
 bool review_silence_limit(int socket) {

@@ -54,4 +54,10 @@ io::Address bound_address(int socket);
 /// The numeric address of its other end, unless that has gone.
 Result<io::Address> peer_address(int socket);
 
+/// Linux holds an acknowledgement back for this long, so that it may ride with data.
+inline constexpr Duration acknowledgement_delay = 40ms;
+/// It does so only while it takes the connection for a dialogue. On a new or quiet one it answers
+/// each packet at once with one of its own. This holds until a delay next runs out.
+void let_acknowledgements_ride(const Fd& socket);
+
 }  // namespace perdure::net
