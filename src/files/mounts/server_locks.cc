@@ -46,6 +46,7 @@ LockOwner ServerLocks::add_owner(HandleId handle, bool whole_file) {
 void ServerLocks::drop_owner(LockOwner owner) {
   Owner& leaver = owners_.at(owner);
   leaver.has_left = true;
+  survey_.reset();
   work().on_closed({device_, owner.value()});
   if (services_.write_behind != nullptr) leaver.last_write = services_.write_behind->newest();
 }
@@ -72,13 +73,24 @@ bool ServerLocks::holds_any_of_sqlites() const {
   return std::ranges::any_of(owners_, [](const auto& one) { return are_sqlites(one.second.held); });
 }
 
-std::uint64_t ServerLocks::token() const {
-  std::uint64_t oldest = 0;
+const ServerLocks::Survey& ServerLocks::survey() const {
+  if (survey_) return *survey_;
+  Survey found;
+  std::uint64_t holders_token = 0;
   for (const auto& [id, owner] : owners_) {
-    if (!owner.held.empty() && (oldest == 0 || owner.token < oldest)) oldest = owner.token;
+    found.has_leaver |= owner.has_left;
+    if (owner.held.empty()) continue;
+    if (found.oldest_token == 0 || owner.token < found.oldest_token)
+      found.oldest_token = owner.token;
+    if (owner.has_left || (found.first_holder && owner.token >= holders_token)) continue;
+    found.first_holder = found.first_holder.value_or(id);
+    found.oldest_holder = id;
+    holders_token = owner.token;
   }
-  return oldest;
+  return survey_.emplace(found);
 }
+
+std::uint64_t ServerLocks::token() const { return survey().oldest_token; }
 
 bool ServerLocks::survives_losses() const { return services_.has(quirk::survived_lock_losses); }
 
@@ -168,6 +180,7 @@ Result<> ServerLocks::try_to_set(Memo& memo, LockOwner id, std::uint64_t domain,
     on_released(id, owner, answer->outcome, held.empty());
   }
   owner.held = std::move(held);
+  survey_.reset();
   return {};
 }
 
@@ -184,7 +197,7 @@ Result<std::optional<RecordLock>> ServerLocks::find_conflict(Memo& memo, HandleI
                     static_cast<int>(found[3])};
 }
 
-bool ServerLocks::is_releasing() const { return std::ranges::any_of(owners_, has_left); }
+bool ServerLocks::is_releasing() const { return survey().has_leaver; }
 
 Result<> ServerLocks::wait_for_releases(Memo& memo) {
   if (!is_releasing()) return {};
@@ -288,13 +301,9 @@ Result<> ServerLocks::confirm(Memo& memo, HandleId handle) {
 }
 
 const ServerLocks::Owner* ServerLocks::any_holder() const {
-  const Owner* oldest = nullptr;
-  for (const auto& [id, owner] : owners_) {
-    if (owner.has_left || owner.held.empty()) continue;
-    if (services_.has(quirk::forgotten_lock_losses)) return &owner;
-    if (oldest == nullptr || owner.token < oldest->token) oldest = &owner;
-  }
-  return oldest;
+  const std::optional<LockOwner> holder =
+      services_.has(quirk::forgotten_lock_losses) ? survey().first_holder : survey().oldest_holder;
+  return holder ? &owners_.at(*holder) : nullptr;
 }
 
 bool ServerLocks::needs_confirming() const {
@@ -403,9 +412,12 @@ Result<ServerLocks::Confirmation> ServerLocks::confirm_others(Memo& memo, std::u
 }
 
 void ServerLocks::tidy() {
+  if (!is_releasing()) return;
   for (auto next = owners_.begin(); next != owners_.end();) {
     auto& [id, owner] = *next;
-    next = owner.has_left && release(id, owner) ? owners_.erase(next) : std::next(next);
+    const bool has_gone = owner.has_left && release(id, owner);
+    next = has_gone ? owners_.erase(next) : std::next(next);
+    if (has_gone) survey_.reset();
   }
 }
 
@@ -480,6 +492,7 @@ void ServerLocks::restore(const SavedLocks& saved) {
     owner.last_stray = CallId{one.last_stray()};
     owner.awaited_until = Duration{one.awaited_until_ns()};
   }
+  survey_.reset();
   last_owner_ = LockOwner{saved.last_owner()};
   span_ = saved.span();
   checked_gap_ns_ = saved.checked_gap_ns();

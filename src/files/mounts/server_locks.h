@@ -139,6 +139,16 @@ class ServerLocks {
     CallId last_stray;
   };
 
+  /// What each system call asks about the owners, who may be thousands.
+  struct Survey {
+    std::uint64_t oldest_token = 0;
+    bool has_leaver = false;
+    /// Of those that hold something and have not left.
+    std::optional<LockOwner> first_holder;
+    std::optional<LockOwner> oldest_holder;
+  };
+
+  [[nodiscard]] const Survey& survey() const;
   /// Of those that hold something and have not left, the one with the oldest token, or null.
   [[nodiscard]] const Owner* any_holder() const;
   [[nodiscard]] bool has_any_elsewhere() const;
@@ -178,6 +188,8 @@ class ServerLocks {
   std::map<std::string, ServerLocks>& all_;
   std::uint64_t device_;
   std::map<LockOwner, Owner> owners_;
+  /// Emptied when an owner leaves or goes, or changes what it holds.
+  mutable std::optional<Survey> survey_;
   LockOwner last_owner_;
   /// The count of resumes at which the server last vouched for the token.
   std::optional<std::uint64_t> confirmed_in_;
