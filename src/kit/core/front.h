@@ -46,7 +46,8 @@ class Front {
   void send(Haste haste = Haste::usual);
   /// Tells those clients, and any with unfinished messages, that replies wait for the volume's
   /// shard. False if there is none. Every message says so until `end_hold`, which needs a `send`.
-  bool announce_hold(std::string cause, const std::set<ConnectionId>& awaiting);
+  /// If it `is_quiet`, no message is sent only for that.
+  bool announce_hold(std::string cause, const std::set<ConnectionId>& awaiting, bool is_quiet);
   void end_hold();
   /// Makes every client send its unanswered calls again, after a pause.
   void refuse_all(const std::string& reason);

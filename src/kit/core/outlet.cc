@@ -10,6 +10,9 @@ namespace {
 constexpr std::size_t held_bytes_max = 16 << 20;
 /// Far longer than a usual commit, and shorter than a usual timeout.
 constexpr Duration look_period = 50ms;
+/// A replicated server's callers ask it before they time a call out, so it need not tell them of a
+/// short wait. On a crowded site that would be two more packets for most writes.
+constexpr Duration quiet_time = 500ms;
 constexpr int looks_before_stall = 4;
 /// A shorter wait is only a slow commit or an election.
 constexpr int looks_before_outage = 40;
@@ -97,8 +100,10 @@ void Outlet::look_at_held() {
   for (const Held& held : held_) {
     for (const Replies::Item& item : held.replies.items()) awaiting.insert(item.connection);
   }
+  const Instant since = held_.empty() ? *paused_at_ : held_.front().since;
+  const bool is_quiet = records_ != nullptr && loop_.now() - since < quiet_time;
   // A slow shard that moves must not keep a dead holder's locks alive for ever.
-  if (!front_.announce_hold(trouble(), awaiting) || held_.empty()) return;
+  if (!front_.announce_hold(trouble(), awaiting, is_quiet) || held_.empty()) return;
   const bool is_slow = is_shard_only_slow();
   looks_at_slow_shard_ = is_slow ? looks_at_slow_shard_ + 1 : 0;
   if (looks_at_slow_shard_ >= looks_before_outage) {
