@@ -22,10 +22,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Replicas, members, spares)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlacementRecord, span, replicas)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MaintenanceRecord, kind, span, machines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Run, scenario, scale, seed, processes, checkpoint_interval_s,
-                                   timeout_s, lease_term_s, cpu_burst_ms, deadline_s, caveats,
-                                   machines, faults, launches, usage, checkpoints, load, steady,
-                                   clock_error, trace_shifts, clock_shift, hosts, footprints,
-                                   arrivals, stalls, upgrades, replicated)
+                                   timeout_s, lease_term_s, rest_s, cpu_burst_ms, deadline_s,
+                                   caveats, machines, faults, launches, usage, checkpoints, load,
+                                   steady, clock_error, trace_shifts, clock_shift, hosts,
+                                   footprints, arrivals, stalls, upgrades, replicated)
 
 namespace {
 

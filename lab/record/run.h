@@ -182,6 +182,8 @@ struct Run {
   double checkpoint_interval_s = 5;
   double timeout_s = 2;
   double lease_term_s = 12;
+  /// From a step that is `resting` until the planner is due to work again.
+  double rest_s = 0;
   double cpu_burst_ms = 2;
   /// How long P9 and P10 allow after the last fault's end. Fixed before the run.
   double deadline_s = 30;

@@ -48,6 +48,7 @@ Run blank_record(const Plan& plan, const Layout& layout) {
           .checkpoint_interval_s = plan.process.checkpoint_interval_s,
           .timeout_s = plan.calls.timeout_s,
           .lease_term_s = plan.leases.term_s,
+          .rest_s = plan.process.rest_s,
           .cpu_burst_ms = plan.process.cpu_burst_ms,
           .deadline_s = deadline_s};
   for (const MachineLayout& machine : layout) {

@@ -85,6 +85,16 @@ std::string lateness_of_attach(const Call& attach, Time from) {
                      name_of(attach.issue->server), to_seconds(attach.answered() - from));
 }
 
+/// A planner that rests through the last fault owes its next step only when that rest is over.
+Time step_due(const History& history, const Process& process, std::size_t index) {
+  const Time last_end = history.faults.last_end();
+  if (index == 0) return last_end;
+  const Node& before = *process.chain[index - 1];
+  if (!before.step->has(trace::Step::resting) || before.life != process.chain[index]->life)
+    return last_end;
+  return std::max(last_end, before.seen + from_seconds(history.run.rest_s));
+}
+
 }  // namespace
 
 void check_no_silent_drop(const History& history, const Process& process, Findings& findings) {
@@ -95,7 +105,9 @@ void check_no_silent_drop(const History& history, const Process& process, Findin
   if (process.drained() == never) {
     findings.add(p9, process, "never drained: it took {} steps in {} lives", process.chain.size(),
                  process.lives.size());
-  } else if (next_step != process.chain.end() && (*next_step)->seen - last_end > deadline) {
+  } else if (next_step != process.chain.end() &&
+             (*next_step)->seen - step_due(history, process, next_step - process.chain.begin()) >
+                 deadline) {
     findings.add(p9, process, "ran again only {:.1f} s after the last fault",
                  to_seconds((*next_step)->seen - last_end));
   }
