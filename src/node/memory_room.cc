@@ -253,8 +253,16 @@ void MemoryRoom::review() {
   }
 }
 
+bool MemoryRoom::needs_pages() const {
+  const std::uint64_t next = wakers_.empty() ? 0 : wakers_.front()->absent_bytes_;
+  return refused_ > wakers_.size() || held_ - coming_ + next > for_starts();
+}
+
 bool MemoryRoom::awaits_sleepers() const {
-  return held_ > capacity_ && loop_.now() - fitted_at_ < sleepers_wait_max &&
+  if (held_ <= capacity_) return false;
+  // Most wakes touch little of what they claim, and soon give the rest back.
+  if (held_ - coming_ <= capacity_) return true;
+  return loop_.now() - fitted_at_ < sleepers_wait_max &&
          std::ranges::any_of(
              claims_,
              [this](const Claim* claim) {

@@ -128,6 +128,8 @@ class MemoryRoom {
   [[nodiscard]] std::size_t waiting() const;
   /// Some wait, or the reserve is used.
   [[nodiscard]] bool is_short() const { return refused_ > 0 || held_ > for_starts(); }
+  /// It would be short even if every idle process gave back its claim on absent pages.
+  [[nodiscard]] bool needs_pages() const;
   [[nodiscard]] std::size_t asleep() const;
   /// What the processes hold leaves too little for those of a lost rack.
   [[nodiscard]] bool is_reserve_used() const { return size_.reserve > 0 && held_ > for_starts(); }

@@ -25,8 +25,8 @@ constexpr Duration heir_wait_max = 30s;
 constexpr Duration heir_check_every = 100ms;
 constexpr std::size_t reports_max = 32;
 constexpr Duration memory_check_every = 500ms;
-/// While memory is short, a process naps once it has been idle for so long, and sleeps so many
-/// times sooner.
+/// While memory is short, a process naps once it has been idle for so long. If naps cannot help,
+/// it sleeps so many times sooner.
 constexpr Duration nap_after = 100ms;
 constexpr int hurry_in_shortage = 10;
 /// By then, every wait that it is in has lasted long enough to show whether it is stuck.
@@ -183,10 +183,11 @@ bool Process::follow_sleep(Instant now) {
   const Duration idle = now - life_->ran_at();
   if (is_short && idle >= nap_after) life_->nap();
   const Duration patience = bedtime_.patience(life_->weight().absent_bytes());
-  if (idle < patience / (is_short ? hurry_in_shortage : 1)) return true;
+  const bool hurries = admission_.memory().needs_pages();
+  if (idle < patience / (hurries ? hurry_in_shortage : 1)) return true;
   if (is_saved) {
     life_->sleep();
-  } else if (is_short && life_->has_unsaved_work()) {
+  } else if (hurries && life_->has_unsaved_work()) {
     life_->checkpoint_early();
   }
   return true;

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <list>
+#include <span>
 
 #include "node/bedtime.h"
 #include "sim/machine.h"
@@ -178,6 +179,22 @@ class Sleepers : public Memory {
 
   std::vector<int> admitted;
 };
+
+TEST_F(Sleepers, NoneIsStoppedOrHurriedForPagesThatAreOnlyClaimed) {
+  std::vector<Claim*> fleet;
+  for (int count = 0; count < 12; ++count) fleet.push_back(&add_sleeper(100 * mib));
+  for (Claim* claim : fleet) std::ignore = claim->try_wake();
+  // As after a restart, each turns out to hold a little more than it did.
+  for (Claim* claim : fleet) claim->on_weighed(105 * mib, 90 * mib);
+  ASSERT_GT(node.room.held(), node.room.capacity());
+
+  world.clock.run_for(1min);
+  EXPECT_TRUE(node.room.is_short());
+  EXPECT_FALSE(node.room.needs_pages());
+
+  for (Claim* claim : std::span(fleet).first(8)) claim->on_weighed(105 * mib, 0);
+  EXPECT_TRUE(node.room.needs_pages());
+}
 
 TEST_F(Sleepers, WakesWaitInLineAndNeverOverrunTheNode) {
   for (int count = 0; count < 20; ++count) add_sleeper(200 * mib);

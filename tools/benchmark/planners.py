@@ -2,8 +2,8 @@
 
 Usage: /usr/bin/python3 tools/benchmark/planners.py --solvers FOLDER [options] [PART...]
 
-FOLDER comes from `micromamba create -p FOLDER -c conda-forge ortools-python`. Each part makes a site
-of four machines in TMPDIR, on loopback, and prints rows of a table with the figure of each run.
+FOLDER comes from `micromamba create -p FOLDER -c conda-forge ortools-python`. Each part makes a
+site of four machines in TMPDIR, on loopback, and prints rows of a table with each run's figure.
 PERDURE_BUILD names another build's folder. It fails if a job is not paid exactly once.
 
   busy    three solvers, through kills of the site and of a node
@@ -14,7 +14,7 @@ PERDURE_BUILD names another build's folder. It fails if a job is not paid exactl
   read    a large file on a mount, and a read-only open there
 
 Each machine is held to --cores of the CPUs that this script may use, and the commands to the rest,
-so it wants ten. The fleet takes up to 8 GiB of memory on each of two machines, and 10 GB of disk.
+so it wants ten. The fleet takes up to 8 GiB of memory on each of two machines, and 15 GB of disk.
 """
 
 import argparse
@@ -93,7 +93,8 @@ class Racks(Site):
         self.perdure("up", "--nodes", MACHINES, "--only", "names-0", "--no-wait")
         described = self.folder / "site.toml"
         text = re.sub(r"(?m)^shards = .*\n", "", described.read_text())
-        size = f"[[machine]]\ncores = {self.options.cores}\nmemory_mib = {self.options.memory_mib}\n"
+        size = (f"[[machine]]\ncores = {self.options.cores}\n"
+                f"memory_mib = {self.options.memory_mib}\n")
         described.write_text(f"shards = {shards}\n" + text.replace("[[machine]]\n", size))
         self.crash()
         self.power_on(range(MACHINES))
@@ -225,7 +226,8 @@ class Fleet:
         key = f"{kind}-{self.rounds}"
         if kind == "job":
             self.jobs.append(key)
-        self.site.perdure("queue", "enqueue", "--key", key, "rounds", f"{key} {count or self.count}")
+        body = f"{key} {count or self.count}"
+        self.site.perdure("queue", "enqueue", "--key", key, "rounds", body)
         return key
 
     def answered(self, key: str) -> dict[str, float]:
@@ -311,6 +313,8 @@ def fleet(options: argparse.Namespace) -> None:
             row("From a rack's loss amid jobs until all are done, s",
                 [planners.answered(key)["heard_at"] - began])
         row("Until each has read and checked all its table, s", [planners.took("check")], 1)
+        evictions = site.perdure("events", "--kind", "evicted", "--count", 0).count(" evicted ")
+        row("Times that one was stopped for memory", [evictions], 0)
         planners.check_payments()
 
 
