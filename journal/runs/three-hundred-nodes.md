@@ -4,6 +4,8 @@
 
 1. [At 30 nodes](cheaper-nodes.md#thirty) the hosts had no slack. The failure detector, the quieter names and the placement have never run at 300.
    What breaks at that size, and what sets the time until the fleet is back? Handshakes, names, the coordinator's work and the number of slow hosts grow with the site, so fewer hosts cannot tell.
+2. The first run showed a tail of starved restores, slow hosts that kept their work, a shard that stopped, and the price of a packet. Do the mends for those bring the site within its promises?
+   Each depends on the worst of many hosts, or on servers that only the whole fleet makes busy.
 
 All runs were of `workloads/fenwick.toml` at `site`, on 150 virtual hosts of four cores with two nodes each, and with real power cuts. Traffic went through tunnels, with a round trip of 2 ms and packets of up to 60,000 bytes. The hosts' speeds differed.
 
