@@ -119,6 +119,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [One process for a node's servers, and one link to it](server-host.md)
 - [Copies that flush together, and servers that start last](copies-in-step.md)
 - [Making a replicated server's side of a call cheaper](cheaper-servers.md)
+- [Fewer disk requests and packets for a call](cheaper-calls.md)
 
 ## Files, mounts and locks
 

@@ -63,7 +63,7 @@ The file system's journal takes 1.5 MB/s for the whole node, blobs included.
 | Two standbys only spool records, and apply them every 30 s | Estimated: the spools' 1.2 MB/s cancel most of the 1.7 that is saved | Not built |
 | Standbys keep their page caches | Estimated: 5 µs a call, for 45 KiB a process | Not built. Most of their reads were of frames' headers, and most of the rest are the checkpoint's |
 
-Four databases that are flushed every 3 s seem to need 6 MB/s or more. To write less, followers must store bytes and not run SQL.
+Four databases that are flushed every 3 s seem to need 6 MB/s or more. To write less, followers must store bytes and not run SQL. [They now do so for a time](cheaper-calls.md).
 
 ## The hop was not cut
 

@@ -354,6 +354,22 @@ TEST_F(LedgerFailover, ALeaseThatIsGrantedDuringASlowCommitHasItsWholeTerm) {
   EXPECT_EQ(reader.call(readers_root, acquire).error(), EAGAIN);
 }
 
+TEST_F(LedgerFailover, ACallerIsToldOfAWaitForTheShardOnlyIfThatIsLong) {
+  const auto is_excused = [&] {
+    return node.client->state_of("server-0").rebuilt_at == world.loop().now();
+  };
+  shard.commits = false;
+  const CallId call = life.start(root, transfer(1));
+
+  world.run_for(400ms);
+  EXPECT_FALSE(is_excused());
+  world.run_for(200ms);
+  EXPECT_TRUE(is_excused());
+
+  shard.commits = true;
+  EXPECT_THAT(life.wait(call), Succeeds());
+}
+
 TEST_F(LedgerFailover, ASlowFlushHoldsTimeoutsBackButNotOneThatHangs) {
   const auto counted = [&] {
     return world.loop().now() - node.client->state_of("server-0").rebuilt_at;
