@@ -38,8 +38,16 @@ The lab's `slow_disk`, at 60 MiB/s and 1 ms, shows it on one machine with 75 pro
 | All processes ready | 2.7 | 2.9 |
 | MB read to open the servers' copies | 7 | 12 |
 
-Two changes did that, and were not timed apart. Batched reads keep about 1 MiB at the device (`io/read_ring.cc`). A copy asks for its small files and for the blocks that its records edit all at once (`kit/sqlite/read_ahead.h`).
+Two changes did that, and were not timed apart. Batched reads kept about 1 MiB at the device (`io/read_ring.cc`). A copy asks for its small files and for the blocks that its records edit all at once (`kit/sqlite/read_ahead.h`).
 Back needs both the processes and the servers, so it fell from at least 3.5 s to about 2.9. The cost is the extra bytes, which standbys pay too. The last servers are storage servers, probably in the sync of their objects.
+
+With 1 MiB, only two restores can read at once, and on full cores each also waits to be woken. By arithmetic that could hold a node to 150 MB/s, so the limit is now 2 MiB, in batches of 1 MiB.
+Two pairs of runs in turn, at a load of up to 300, gave these. The later build (`fb8e2a87`) has that day's other changes too.
+
+| Seconds after the launch | `7a51fe77` | `fb8e2a87` |
+|---|--:|--:|
+| Servers run: median; last | 2.37; 3.18 and 2.33; 3.50 | 1.80; 2.70 and 2.27; 2.79 |
+| All processes ready | 3.2 and 3.4 | 2.9 and 2.8 |
 
 **Wrong guess.** Opening a node's own copies before the election gains nothing, since a restarted replica knows of no committed record until it has an owner.
 
@@ -59,6 +67,9 @@ Back needs both the processes and the servers, so it fell from at least 3.5 s to
 
 With 40 nodes on six cores and `--carriers`, a node dialled 95 trunks where it needs 41, borrowed nine whole tables, and tried relays. A replica is complete only once it has read etcd, which takes over a second after a restart.
 Until then nodes took it for no replica at all, and so dialled every server's old address. The full site made 640 dials a node and kept about 330, which fits that.
+
+With that and the other changes, `tools/benchmark/restart.py` on 40 nodes and eight shared cores passed twice. A node made 93 and 81 dials, where the mark is 110 and the logged runs had made about 150.
+It was back in 3.2 and 2.7 s, with 4 and 2 silences where the mark is 0.
 
 Both ends of a pair of nodes still dial, since that is how each checks the other's address. That is about 25 of a node's 350 handshakes at full size.
 
