@@ -24,6 +24,8 @@ struct Census {
   /// A use is an average over about `span`, or longer for the cores, so that a burst moves nothing.
   void observe(const Survey& survey, Instant now, Duration span);
   [[nodiscard]] Amount use_of(const ShardView& shard) const;
+  /// With its latest use of the cores, if that is more.
+  [[nodiscard]] Amount peak_use_of(const ShardView& shard) const;
 
   struct Use {
     Amount mean;

@@ -83,6 +83,27 @@ bool Rehoming::may_take(const Candidate& candidate, NodeId node) const {
          nodes_.contains(node);
 }
 
+NodeId home_of(const ShardView& shard) {
+  const store::ShardConfig& config = shard.config();
+  return NodeId{config.next().empty() ? config.members(0) : config.next(0)};
+}
+
+Nodes replacing(Nodes nodes, NodeId leaver, NodeId newcomer) {
+  std::ranges::replace(nodes, leaver, newcomer);
+  return nodes;
+}
+
+Nodes led_by(Nodes members, NodeId home) {
+  const auto found = std::ranges::find(members, home);
+  if (found != members.end()) std::iter_swap(members.begin(), found);
+  return members;
+}
+
+Nodes replacing_member(const ShardView& shard, NodeId leaver, NodeId newcomer) {
+  const Nodes next = replacing(members_of(shard.config()), leaver, newcomer);
+  return next.front() == newcomer ? led_by(next, *shard.owner) : next;
+}
+
 std::optional<Nodes> with_home(Nodes members, NodeId home, const Terrain& terrain,
                                std::map<NodeId, Replicas>& replicas) {
   if (std::ranges::count(members, home) == 0) {

@@ -17,6 +17,13 @@ struct Replicas {
   int arriving = 0;
 };
 
+/// Where the shard is to be, once any change that is under way is done.
+[[nodiscard]] NodeId home_of(const ShardView& shard);
+[[nodiscard]] Nodes replacing(Nodes nodes, NodeId leaver, NodeId newcomer);
+/// With `home` as the first, if it is among them.
+[[nodiscard]] Nodes led_by(Nodes members, NodeId home);
+/// A shard that has left its home already stays where it is, or it would pause once more.
+[[nodiscard]] Nodes replacing_member(const ShardView& shard, NodeId leaver, NodeId newcomer);
 /// `members` with another home. A newcomer displaces the fullest of those that would make room.
 [[nodiscard]] std::optional<Nodes> with_home(Nodes members, NodeId home, const Terrain& terrain,
                                              std::map<NodeId, Replicas>& replicas);

@@ -7,6 +7,7 @@
 #include "coordinator/busy_servers.h"
 #include "coordinator/disk_forecast.h"
 #include "coordinator/rehoming.h"
+#include "coordinator/relief.h"
 #include "coordinator/spare_choice.h"
 
 namespace perdure::coordinator {
@@ -31,16 +32,6 @@ constexpr int balance_spans_after_restart = 6;
 constexpr double latecomer_pressure = 0.6;
 /// A node that has passed a shard on unasked could not serve it, and is spared it for this many.
 constexpr int given_up_spans = 6;
-/// A shard that uses less is not worth a pause.
-constexpr double shed_cores_min = 0.005;
-constexpr int dire_sheds_per_round = 3;
-/// What a shard costs a follower, over what it costs its owner.
-constexpr double replica_share = 0.25;
-/// The fullest node sets the time that a restart takes. So in choosing a taker, a tenth more
-/// pressure counts as much as this many tenths more load.
-constexpr double pressure_weight = 0.6;
-/// A member that would pass this takes a shard only if no other node can copy it now.
-constexpr double taker_pressure_max = 1.3;
 /// The placement of a new site is sought only if at most one shard in this many would then move
 /// between nodes that both have their share.
 constexpr std::ptrdiff_t shards_per_needless_move = 8;
@@ -69,30 +60,6 @@ bool is_cut_off(const Survey& survey, const Terrain& terrain) {
          !std::ranges::all_of(survey.shards, [](const auto& s) { return s.owner.has_value(); });
 }
 
-/// Where the shard is to be, once any change that is under way is done.
-NodeId home_of(const ShardView& shard) {
-  const store::ShardConfig& config = shard.config();
-  return NodeId{config.next().empty() ? config.members(0) : config.next(0)};
-}
-
-Nodes replacing(Nodes nodes, NodeId leaver, NodeId newcomer) {
-  std::ranges::replace(nodes, leaver, newcomer);
-  return nodes;
-}
-
-/// With `home` as the first, if it is among them.
-Nodes led_by(Nodes members, NodeId home) {
-  const auto found = std::ranges::find(members, home);
-  if (found != members.end()) std::iter_swap(members.begin(), found);
-  return members;
-}
-
-/// A shard that has left its home already stays where it is, or it would pause once more.
-Nodes replacing_member(const ShardView& shard, NodeId leaver, NodeId newcomer) {
-  const Nodes next = replacing(members_of(shard.config()), leaver, newcomer);
-  return next.front() == newcomer ? led_by(next, *shard.owner) : next;
-}
-
 /// Null unless a change is under way that has yet to count on it.
 std::optional<NodeId> newcomer_of(const ShardView& shard) {
   if (shard.config().next().empty()) return std::nullopt;
@@ -111,7 +78,7 @@ std::uint64_t digest_of(const std::set<NodeId>& answered,
 }  // namespace
 
 /// The decisions of one survey. The loads include what is under way, and what it has decided.
-class Steward::Round {
+class Steward::Round final : Relief::Means {
  public:
   Round(Steward& steward, const Survey& survey, const Terrain& terrain, Weather weather,
         Instant now)
@@ -146,7 +113,7 @@ class Steward::Round {
         sound.push_back(&shard);
       }
     }
-    relieve(sound);
+    advice_.sheds = Relief(survey_, steward_.census_, steward_.headroom_, *this).relieve(sound);
     if (!steward_.is_calm(survey_, now_)) return std::move(advice_);
     const Duration since_restart = steward_.since_restart(now_);
     if (since_restart >= balance_spans_after_restart * steward_.patience_.calm) {
@@ -158,7 +125,7 @@ class Steward::Round {
   }
 
  private:
-  using Shards = std::vector<const ShardView*>;
+  using Shards = Relief::Shards;
 
   /// How much a new replica is needed.
   enum class Need : std::uint8_t { balance, repair, urgent };
@@ -235,7 +202,7 @@ class Steward::Round {
                                    now_ - unwell->second >= steward_.patience_.calm);
   }
 
-  void propose(const ShardView& shard, const Nodes& members) {
+  void propose(const ShardView& shard, const Nodes& members) override {
     propose(shard, members, spare_choice_.choose(shard, members));
   }
 
@@ -470,137 +437,30 @@ class Steward::Round {
   }
 
   /// A node takes one shard in a round.
-  void hand_over(const ShardView& shard, NodeId heir) {
-    if (!receivers_.insert(heir).second) return;
+  [[nodiscard]] bool can_take(NodeId member, const ShardView& shard) const override {
+    return can_own(member, shard) && !steward_.is_suspect(member) && !receivers_.contains(member);
+  }
+
+  [[nodiscard]] Nodes builders_of(const ShardView& shard, const Nodes& others) override {
+    if (builds_left_ <= 0) return {};
+    Nodes nodes = terrain_.candidates(others);
+    std::erase_if(nodes, [&](NodeId node) {
+      return store::takes_part(shard.config(), node) || !can_build(node, shard) ||
+             steward_.is_suspect(node);
+    });
+    return nodes;
+  }
+
+  void hand_over(const ShardView& shard, NodeId heir) override {
+    receivers_.insert(heir);
     store::HandOver& wish = *advice_.requests[*shard.owner].add_hand_over();
     wish.set_shard(shard.config().shard());
     wish.set_heir(heir.value());
     steward_.heirs_[wish.shard()] = heir;
   }
 
-  /// Takes a few shards or replicas off each node that is short of CPU time, the fullest first.
-  void relieve(Shards& sound) {
-    const Headroom& headroom = steward_.headroom_;
-    const auto is_short = std::bind_front(&Headroom::is_short, &headroom);
-    Shards strained = sound;
-    std::erase_if(strained, [&](const ShardView* shard) {
-      return std::ranges::none_of(members_of(shard->config()), is_short);
-    });
-    // A slow server holds up the whole site, and so does the pause of one that is not slow.
-    std::ranges::stable_sort(strained, std::greater{}, [&](const ShardView* shard) {
-      const bool has_servers = survey_.is_volume_shard(shard->config().shard());
-      return std::tuple(headroom.load(*shard->owner),
-                        has_servers == headroom.is_slow(*shard->owner), use_of(*shard).cores);
-    });
-    for (const ShardView* shard : strained) {
-      const NodeId home = home_of(*shard);
-      const Nodes members = members_of(shard->config());
-      if (is_short(*shard->owner) && !is_short(home) && can_own(home, *shard) &&
-          headroom.may_relieve(home, *shard->owner, use_of(*shard))) {
-        hand_over(*shard, home);
-      } else if (is_short(home) && !is_short(*shard->owner)) {
-        // So that it stays where it has gone, through a restart too.
-        propose(*shard, led_by(members, *shard->owner));
-      } else if (std::ranges::none_of(members, [&](NodeId node) { return give(*shard, node); })) {
-        continue;
-      }
-      std::erase(sound, shard);
-    }
-  }
-
-  /// Says if that member sheds the shard, or its replica.
-  bool give(const ShardView& shard, NodeId node) {
-    const Headroom& headroom = steward_.headroom_;
-    if (given_[node] >= (headroom.is_dire(node) ? dire_sheds_per_round : 1) ||
-        use_of(shard).cores < shed_cores_min) {
-      return false;
-    }
-    return node == shard.owner ? headroom.must_shed(node) && shed(shard)
-                               : headroom.must_shed_replicas(node) && shed_replica(shard, node);
-  }
-
-  /// The more of its latest and its usual.
-  [[nodiscard]] Amount use_of(const ShardView& shard) const {
-    Amount use = steward_.census_.use_of(shard);
-    use.cores = std::max(use.cores, amount_of(shard.status.use()).cores);
-    return use;
-  }
-
-  /// Those of `nodes` that are clearly better off than `giver`, from the best.
-  Nodes takers_among(Nodes nodes, NodeId giver, Amount use) {
-    const Headroom& headroom = steward_.headroom_;
-    std::erase_if(nodes, [&](NodeId node) {
-      return steward_.is_suspect(node) || !headroom.may_relieve(node, giver, use);
-    });
-    std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
-      return headroom.load(node) + pressure_weight * homes().pressure(node);
-    });
-    return nodes;
-  }
-
-  /// The nodes that could begin to copy it now, to join `others`.
-  Nodes builders_of(const ShardView& shard, const Nodes& others) {
-    if (builds_left_ <= 0) return {};
-    Nodes nodes = terrain_.candidates(others);
-    std::erase_if(nodes, [&](NodeId node) {
-      return store::takes_part(shard.config(), node) || !can_build(node, shard);
-    });
-    return nodes;
-  }
-
-  /// To a member, or else to a node that must first copy it.
-  bool shed(const ShardView& shard) {
-    const NodeId giver = *shard.owner;
-    const Amount use = use_of(shard);
-    const Nodes members = members_of(shard.config());
-    Nodes takers = without(members, giver);
-    std::erase_if(takers,
-                  [&](NodeId node) { return !can_own(node, shard) || receivers_.contains(node); });
-    takers = takers_among(std::move(takers), giver, use);
-    const auto is_crowded = [&](NodeId node) {
-      return homes().pressure_with(node, shard.config().shard()) > taker_pressure_max;
-    };
-    if (std::ranges::all_of(takers, is_crowded) && shard.status.ailing().empty()) {
-      std::ranges::copy(takers_among(builders_of(shard, without(members, giver)), giver, use),
-                        std::back_inserter(takers));
-    }
-    std::ranges::stable_partition(takers, std::not_fn(is_crowded));
-    if (takers.empty()) return false;
-    const NodeId taker = takers.front();
-    note_shed("shard", shard, giver, taker, use);
-    homes().move(shard.config().shard(), giver, taker);
-    if (std::ranges::count(members, taker) > 0) {
-      hand_over(shard, taker);
-    } else {
-      propose(shard, led_by(replacing(members, giver, taker), taker));
-    }
-    return true;
-  }
-
-  bool shed_replica(const ShardView& shard, NodeId giver) {
-    const Nodes members = members_of(shard.config());
-    const Nodes others = without(members, giver);
-    if (std::ranges::any_of(others, std::bind_front(&ShardView::is_ailing, &shard))) return false;
-    const Amount use{.cores = replica_share * use_of(shard).cores};
-    const Nodes takers = takers_among(builders_of(shard, others), giver, use);
-    if (takers.empty()) return false;
-    note_shed("its replica of shard", shard, giver, takers.front(), use);
-    propose(shard, replacing_member(shard, giver, takers.front()));
-    return true;
-  }
-
-  void note_shed(std::string_view what, const ShardView& shard, NodeId giver, NodeId taker,
-                 Amount use) {
-    Headroom& headroom = steward_.headroom_;
-    advice_.sheds.push_back(fmt::format("node-{} ({}) sheds {} {} to node-{} ({})", giver.value(),
-                                        headroom.describe(giver), what, shard.config().shard(),
-                                        taker.value(), headroom.describe(taker)));
-    headroom.note_shed(shard, giver, taker, use);
-    ++given_[giver];
-  }
-
-  /// Of the nodes that answered, with this round's sheds.
-  Balance& homes() {
+  /// Of the nodes that answered.
+  Balance& homes() override {
     const auto place_of = [&](const ShardView& shard) {
       const auto heir = steward_.heirs_.find(shard.config().shard());
       if (shard.status.changing() && heir != steward_.heirs_.end()) return heir->second;
@@ -612,7 +472,7 @@ class Steward::Round {
 
   [[nodiscard]] bool may_settle(const ShardView& shard, NodeId home) const {
     return home == home_of(shard) ||
-           steward_.headroom_.may_settle(home, *shard.owner, use_of(shard));
+           steward_.headroom_.may_settle(home, *shard.owner, steward_.census_.peak_use_of(shard));
   }
 
   void keep_apart(const ShardView& shard) {
@@ -620,7 +480,7 @@ class Steward::Round {
     if (home_of(shard) != shard.owner || pauses_left_ == 0) return;
     const auto may_be_home = [&](NodeId node) {
       return is_well(node) && can_own(node, shard) &&
-             headroom.has_room(node, *shard.owner, use_of(shard));
+             headroom.has_room(node, *shard.owner, steward_.census_.peak_use_of(shard));
     };
     const auto choose = [&](const Nodes& others) {
       return choose_newcomer(shard, others, Need::balance,
@@ -800,8 +660,6 @@ class Steward::Round {
   std::optional<int> least_load_;
   std::optional<Balance> homes_;
   std::set<NodeId> receivers_;
-  /// How many shards or replicas each node sheds.
-  std::map<NodeId, int> given_;
   SpareChoice spare_choice_{survey_, terrain_, [this](NodeId node) {
                               return is_away_for(node, steward_.patience_.repair) ||
                                      is_sick(node) || survey_.full.contains(node);

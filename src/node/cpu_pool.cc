@@ -45,7 +45,7 @@ void apply_quota(const Path& group, CpuPool& pool) {
   double period = 0;
   if (!(text_of(group / "cpu.max") >> quota >> period)) return;
   if (quota / period >= (pool.quota_cores > 0 ? pool.quota_cores : pool.cores)) return;
-  struct stat status {};
+  struct stat status{};
   std::string label;
   std::int64_t used_us = 0;
   if (::stat(group.c_str(), &status) != 0 || !(text_of(group / "cpu.stat") >> label >> used_us)) {
