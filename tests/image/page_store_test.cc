@@ -436,6 +436,24 @@ TEST_F(NewWorkingSet, ThatIsOnlyReadSoonMovesOnEveryDisk) {
   crash_and_restore();
 }
 
+TEST_F(PageStoreTest, ANodeThatLacksTheShortcutReadsOnlyTheWantedPiecesOfABorrowedBlob) {
+  allows_shortcuts = true;
+  fill(blob_pages_max);
+  save();
+  const auto pages = [](Address from, Address to) {
+    return Range{from * page_bytes, to * page_bytes};
+  };
+  store.note_use(Ranges{pages(5, 20), pages(40, 41), pages(500, 520), pages(1023, 1024)});
+  save();
+  blob_store.shortcuts.clear();
+  blob_store.start_pager(1h);
+
+  crash_and_restore();
+
+  EXPECT_EQ(blob_store.part_reads, 3);
+  EXPECT_EQ(blob_store.reads, 1) << "that is of its cold pages";
+}
+
 TEST_F(NewWorkingSet, MovesOnceShortcutsAreNoLongerAllowed) {
   save();
   allows_shortcuts = false;

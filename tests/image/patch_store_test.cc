@@ -182,6 +182,7 @@ TEST_F(Patches, RandomHistoriesWithBorrowedBlobsRestoreExactlyWithShortcutsOrWit
   const auto is_borrowed = [](const SavedBlob& blob) { return blob.is_borrowed(); };
   int with_both = 0;
   for (int round = 0; round < 600; ++round) {
+    if (round == 200) blobs_.start_pager(1h);
     allows_shortcuts_ = random_() % 100 != 0;
     if (round % 15 == 0) {
       store_.forget({0, pages * page_bytes});
