@@ -55,7 +55,7 @@ A queue with no classes ignores the mark. Pacing by delay, as LEDBAT does, would
 The coordinators were stopped, as a full site has nowhere to shed to. With them running, the slow node was empty in 15 s and nothing was late.
 The nodes' own metrics said what each checkpoint waited for. There were three causes, and the number of gates was none of them.
 
-1. **A put waited up to 3 s for a slow fourth replica,** and forgave it as soon as it had stored one push. The window holds what was finished in 750 ms, plus 1 MiB. So puts that each take 2 s get 0.8 MiB/s, of the 4 that a node needs, in all its shards.
+1. **A put waited up to 3 s for a slow fourth replica,** and forgave it as soon as it had stored one push. The window held what was finished in 750 ms, plus 1 MiB. So puts that take about 2 s each got 0.8 MiB/s, of the 4 that a node needs, in all its shards.
 2. **On a node short of CPU time, a checkpoint waited 1 to 1.6 s for its process's strand,** behind all the calls.
 3. **A slow disk gave its own node's checkpoints a quarter of its time for blobs.** The rest went to other nodes' blobs, though those could do without it.
 
@@ -64,11 +64,11 @@ The nodes' own metrics said what each checkpoint waited for. There were three ca
 | One weighted queue in place of the six gates | Not built. It would order what waits within a node, and two of the causes lie between nodes |
 | End every put at its quorum | Not built. [On disks that are all slow](overload.md), two replicas then lack different blobs, and calls wait for both |
 | **A put that is due leaves one replica behind, and always the same one** | Chosen. A put with time to spare still waits for all |
-| **Widen the window of puts by the root of their lateness** | Chosen. It replaces a weight that began to rise only at 6 s, and that the node had to report to its store |
+| **Widen the window of puts by the root of their lateness** | Chosen. It replaces a weight that began to rise only at 6 s, and that the node had to report to its store. That let its span fall to 500 ms, so that a later owner soon gets 0.89 of an earlier one's share of a slow disk, and not 0.68 |
 | Widen the window of turns in the same way | Built and dropped. On a slow disk it let 52 checkpoints be copied where 9 are allowed |
 | **Run a checkpoint's strand first; write an overdue own blob first** | Chosen |
 
-Each cell has the oldest checkpoint on the slow node, and then on the three others, in one run that was sampled every 5 s.
+Each cell has the oldest checkpoint on the slow node, and then on the three others, in one run that was sampled every 5 s. The runs came before the shorter span.
 
 | One machine has | Before, s | After, s |
 |---|--:|--:|

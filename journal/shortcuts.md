@@ -85,9 +85,9 @@ Scaled from the 160 processes above, about 6 of the 10 MB/s are the budget's, an
 
 | Option | Verdict |
 |---|---|
-| **List the cold blob again as a hot one, with all but the wanted pages dead, and let a shortcut bypass that** | Chosen. A restore needed no change, since an image could already list a blob twice |
-| Leave the working set to page faults where the shortcut is missing | Not built. The faults would come after a failover, where the whole read is hidden by the rehearsal |
-| Read only the wanted 64 KiB blocks there | Not built. By arithmetic the reference load's scattered runs touch half of all blocks |
+| **List the cold blob again as a hot one, with all but the wanted pages dead, and let a shortcut bypass that** | Chosen. An image could already list a blob twice |
+| Leave the working set to page faults where the shortcut is missing | Not built. The faults would come after a failover, and a read before it is partly hidden by the rehearsal |
+| Read only the wanted 64 KiB blocks there | Chosen too, after the whole read was measured |
 
 Two labs of 240 processes on four nodes ran `site-restart` side by side, measured from the age of 10 s to 30 s. Both passed the checker.
 
@@ -97,12 +97,14 @@ Two labs of 240 processes on four nodes ran `site-restart` side by side, measure
 | CPU for a call, µs | 1,187 | 1,169 |
 | Back, s | 1.39 | 1.10 |
 
-**Costs.** For its first minute or two, a process that fails over reads its whole heap, up to 32 MiB. That was not timed. A working set that is only read is written once more on the owner's disk.
+**Costs.** For its first minute or two, a process that fails over reads more. When a rack of 40 processes was lost at the age of 30 s, their restores read 40 MB before, 131 MB with borrowed blobs read whole, and 77 MB with only the wanted pieces.
+They took 218, 275 and 195 ms of CPU time. With disks in memory, the first two were back in 0.69 and 0.68 s. A working set that is only read is written once more on the owner's disk.
 
 ## What is left
 
 Blobs are now about 19 MB/s of a young full node, by scaling from 60 processes a node, against a floor of 15.
 
 - Padding is 5% of the bytes. The kernel's state, the patches and the fleeting pages could share a blob, which would save about half of that. Packing blobs closer than 4 KiB would leave an erased blob's bytes in its neighbour's block.
+- More patches gain 1% of what is sent. That was tried with a page followed whenever a neighbour's patch had paid, and then also with patches of up to three quarters of a page.
 - The thread that copies and compresses takes 4.4% of a node's CPU: a quarter to read the pages, a fifth for LZ4, and a seventh to scan and protect them. A sixth of it all is faults in fresh buffers.
   On the loop, all functions for checkpoints and blobs come to 2.9%, and none has over 0.2%. So pushes stay on the loop.
