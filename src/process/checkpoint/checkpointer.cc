@@ -290,9 +290,8 @@ void Checkpointer::add_lost_chunks(CheckpointWriter::Draft& draft) const {
       if (!facilities_.store.lacks(chunks[number])) continue;
       const auto pin = facilities_.pins.find(stored_id<FileId>(file.id()));
       if (!pin || !pin->sealed) break;
-      draft.lost_chunks.emplace_back([pin, number, id = chunks[number]] {
-        return PackedBlob{id, read_chunk(*pin, number)};
-      });
+      draft.lost_chunks.emplace_back(
+          [pin, number, id = chunks[number]] { return PackedBlob{id, read_chunk(*pin, number)}; });
     }
   }
 }
