@@ -39,6 +39,8 @@ A rollout is a single number, the frontier. A list of who has been upgraded woul
 `tests/fleet/rules_test.cc` failed at seed 235. A member beyond the frontier was in a crash loop, and its upgrade to the fallback, itself a bad release, failed. That was counted against the new, good release, whose rollout stopped.
 Upgrades were marked with the rollout alone. They are now marked with the rollout and the release.
 
+Three seeded runs on five real nodes then mixed 62 to 84 applies, scalings, undos and kills of a node or the site in 100 s, under about 2,200 jobs each. Each converged, and paid every job once.
+
 ## Figures
 
 Four nodes and 600 shards on one host of 32 cores, which had a load of about 100 from other work. Each is one run, so they show only the order of magnitude.

@@ -173,10 +173,9 @@ void Courier::send_piece(const UploadPtr& upload, std::size_t chunk) {
 }
 
 void Courier::end_upload(const UploadPtr& upload, const Result<>& outcome) {
-  const UploadPtr ended = upload;
-  std::erase(uploads_, ended);
-  for (const Slot slice : ended->waiting) {
-    outcome ? stock(slice, ended->release)
+  std::erase(uploads_, upload);
+  for (const Slot slice : upload->waiting) {
+    outcome ? stock(slice, upload->release)
             : rest(slice, "the program's files cannot be sent: " + outcome.error().message);
   }
   begin_uploads();
