@@ -68,15 +68,17 @@ The nodes' own metrics said what each checkpoint waited for. There were three ca
 | Widen the window of turns in the same way | Built and dropped. On a slow disk it let 52 checkpoints be copied where 9 are allowed |
 | **Run a checkpoint's strand first; write an overdue own blob first** | Chosen |
 
-Each cell has the oldest checkpoint on the slow node, and then on the three others, in one run that was sampled every 5 s. The runs came before the shorter span.
+Each cell has the oldest checkpoint on the slow node, and then on the three others, in one run that was sampled every 5 s. Only the last came after the shorter span.
 
 | One machine has | Before, s | After, s |
 |---|--:|--:|
 | A quarter of its CPU time | 9.3; 5.2 | 5.3; 5.2 |
 | A link of 100 Mbit/s, which is less than it must send | 31.8; 17.5 | 29.1; 5.4 |
 | A disk of 20 MiB/s | 35.0; 5.5 with only the first cause mended | 6.9; 5.4 |
+| A fifth of its CPU time and a disk of 25 MiB/s, for 35 s | not run | 12.4; 5.1 |
 
 **Costs.** A replica that is left behind fetches its blobs, and its log lags. If a second member is lost then, calls wait until it has caught up. No committed data is on fewer than three disks, as before.
+While a node's own overdue blobs fill its disk, it does not catch up at all. A node that is slow enough still breaks P3 for its own processes, until it sheds them.
 Two slow replicas of one shard still make its checkpoints late.
 
 ## Longer gathering
