@@ -85,6 +85,15 @@ def test_it_sleeps_in_place_and_stays_asleep_through_a_restart(site):
     finish(site, [left], 0)
 
 
+def test_one_that_is_resumed_before_it_slept_falls_asleep_without_running(site):
+    (name,) = start(site)
+    site.run("pause", name)
+    site.run("resume", "--detach", name)
+
+    assert held_mib(await_sleep(site, name)) < HEAP_MIB / 8
+    finish(site, [name], 0)
+
+
 def test_more_than_fit_a_node_all_start_and_wake_in_turn(empty_site):
     site = small_node(empty_site, 160)
     names = start(site, 5)

@@ -181,8 +181,8 @@ class Sleepers : public Memory {
 };
 
 TEST_F(Sleepers, NoneIsStoppedOrHurriedForPagesThatAreOnlyClaimed) {
-  std::vector<Claim*> fleet;
-  for (int count = 0; count < 12; ++count) fleet.push_back(&add_sleeper(100 * mib));
+  std::vector<Claim*> fleet(12);
+  for (Claim*& claim : fleet) claim = &add_sleeper(100 * mib);
   for (Claim* claim : fleet) std::ignore = claim->try_wake();
   // As after a restart, each turns out to hold a little more than it did.
   for (Claim* claim : fleet) claim->on_weighed(105 * mib, 90 * mib);

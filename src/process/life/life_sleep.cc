@@ -69,6 +69,9 @@ void Life::refill_if_long_awake() {
 void Life::follow_sleep() {
   // It has been restored asleep.
   if (sleep_ != Sleep::awake && is_unweighed_) weigh();
+  // One that was restored awake may never run, and must be weighed to fall asleep.
+  is_unweighed_ |= weight_.whole_bytes() == 0 &&
+                   history_.bytes_to_resume() >= guest::PageKeeper::sleeping_bytes_min;
   if (wish_ != Wish::none && wish_ != Wish::awaits_checkpoint && !has_stopped_) {
     const Wish wish = std::exchange(wish_, Wish::none);
     if (kernel_->state() != State::blocked) return;
