@@ -163,6 +163,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Renewing a lease while its server stalls](renewals-in-a-stall.md)
 - [Rights](rights.md)
 - [Metrics and the dashboard](monitoring.md)
+- [Monitoring that sees the work](seeing-the-work.md)
 - [No code for running parts of an older release](no-mixed-releases.md)
 - [Nodes that flap or crawl](quarantine.md)
 - [One ID for a site](site-id.md)

@@ -69,7 +69,7 @@ def test_the_overview_follows_a_site_through_an_outage(site, browser):
         # Two of four racks leave no quorum, so the recovery lasts until they return.
         site.kill("node-0", "node-1", "ledger-0")
         browser.wait_for("#health", "no quorum", "1 server down", "2 nodes down")
-        browser.wait_for("#recovery", "no quorum", "Lost node-0, node-1")
+        browser.wait_for("#recovery", "no quorum", "Lost node-0, node-1 (all of rack-0, rack-1)")
         eventually(lambda: browser.texts(".node.down b") == ["node-0", "node-1"])
         assert browser.texts("[data-state=unowned] b") != ["0"]
         assert browser.texts("#processes .figure b") == ["33"]
@@ -148,6 +148,29 @@ def test_a_process_is_found_in_the_list_and_its_page_shows_text_as_text(lone, br
         browser.wait_for("#facts", "cannot name a process")
         assert browser.texts("h1") == [MARKUP]
         assert browser.texts("main img, main b") == []
+
+
+def test_it_names_a_locks_holder_keeps_a_commands_lines_and_puts_the_busiest_server_first(
+        empty_site, browser):
+    site = empty_site.up(nodes=1, ledger=8)
+    site.run("run", "--detach", "--name", "holder", "--mount", "/m=storage-0", "--", "flock",
+             "/m/lock", "sh", "-c", "echo held\nexec sleep inf")
+    site.wait_for_lines("holder", 1)
+    site.run("run", "--detach", "--name", "waiter", "--mount", "/m=storage-0", "--", "flock",
+             "/m/lock", "true")
+    site.run("run", "--detach", "--name", "writer", "--mount", "/m=storage-0", "--", "sh", "-c",
+             "while echo >> /m/file; do sleep 0.01; done")
+
+    with dashboard(site) as url:
+        base = url.partition("#")[0]
+        browser.get(url)
+        eventually(lambda: browser.texts("#servers td")[:1] == ["storage-0"])
+        browser.get(f"{base}#/process?name=waiter")
+        browser.wait_for(".title", "held by holder")
+        browser.get(f"{base}#/process?name=holder")
+        browser.wait_for("#facts", "echo held")
+        assert "echo held\nexec" in browser.execute_script(
+            "return document.querySelector('.command').innerText")
 
 
 def test_only_the_end_of_a_long_output_is_sent_and_only_when_it_changes(lone):

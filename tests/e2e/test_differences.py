@@ -8,7 +8,7 @@ from pathlib import Path
 from browsing import dashboard
 from conftest import eventually
 from test_dashboard import api
-from test_work import problems
+from test_work import await_output, problems
 
 
 def edit(file: Path, old: str, new: str) -> None:
@@ -28,7 +28,7 @@ def test_a_replicated_server_that_the_file_has_lost_is_still_listed(site):
     edit(site.dir / "site.toml", r', "ledger-0"', "")
 
     eventually(lambda: problems(site) == {("unlisted", "ledger-0")})
-    assert site.parts()["ledger-0"]["state"] == "running"
+    await_output(site, "ledger-0 +running", "status")
     (site.dir / "site.toml").write_text(original)
     eventually(lambda: not problems(site))
 
@@ -37,7 +37,7 @@ def test_an_edit_that_needs_a_restart_is_a_problem_until_then(lone):
     edit(lone.dir / "site.toml", r"\nparts = ", "\nmemory_mib = 4096\nparts = ")
 
     eventually(lambda: problems(lone) == {("restart-needed", "node-0")})
-    assert "another memory_mib" in lone.run("status").stdout
+    await_output(lone, "another memory_mib", "status")
 
     lone.run("down", "--only", "node-0")
     lone.run("up")
@@ -51,12 +51,12 @@ def test_a_node_that_a_viewers_file_lacks_is_a_difference_and_no_outage(site):
     edit(site.work / "viewer" / "site.toml", r'"node-3"(, )?', "")
 
     eventually(lambda: kinds(site, "--dir", "viewer") == {"unlisted", "site-files-differ"})
-    assert ("unlisted", "node-3") in problems(site, "--dir", "viewer")
-    eventually(lambda: "32 of 32 shards are owned" in site.run("status", "--dir", "viewer").stdout)
+    await_output(site, "(?s)node-3 +running.*32 of 32 shards are owned", "status", "--dir",
+                 "viewer")
     with dashboard(site, "--dir", "viewer") as url:
-        page = eventually(lambda: (one := api(url, "site"))["has_looked"] and len(one["nodes"]) == 4
-                          and all(shard["owned"] for shard in one["shards"]) and one)
-    assert all(node["up"] for node in page["nodes"])
+        eventually(lambda: (page := api(url, "site"))["has_looked"]
+                   and [node["up"] for node in page["nodes"]] == [True] * 4
+                   and all(shard["owned"] for shard in page["shards"]))
 
 
 def test_only_the_members_of_etcd_that_are_out_are_called_down_with_either_key(site):

@@ -1,4 +1,4 @@
-"""What the site shows of its work: queues, taken jobs, crash loops and programs' use of the host."""
+"""What the site shows of its work: queues, taken jobs, crash loops, CPU and memory."""
 
 import re
 import shutil
@@ -36,13 +36,22 @@ def queues(site, *options) -> dict[str, dict]:
     return {one["queue"]: one for one in eventually(look, "every queue server")["queues"]}
 
 
+def await_output(site, pattern: str, *command) -> subprocess.CompletedProcess:
+    """A command leaves out a part that is slow to answer, so this waits for one that did not."""
+    def look():
+        result = site.run(*command, check=False)
+        return re.search(pattern, result.stdout) and result
+    return eventually(look, f"{command} to show {pattern}")
+
+
 def problems(site, *options) -> set[tuple[str, str]]:
     """The machine's own disk is not the test's business."""
     found = pairs(site.json("status", *options)["problems"])
     return {one for one in found if one[0] != "disk-filling"}
 
 
-@pytest.mark.parametrize("sizes", [{"nodes": 1}, {"nodes": 3, "racks": 3}], ids=["pinned", "replicated"])
+@pytest.mark.parametrize("sizes", [{"nodes": 1}, {"nodes": 3, "racks": 3}],
+                         ids=["pinned", "replicated"])
 def test_lengths_and_ages_outlast_a_crash_and_a_viewer_sees_them_without_bodies(empty_site, sizes):
     site = empty_site.up(**sizes)
     site.run("queue", "enqueue", "jobs", "--lines", "-", input="secret-1\nsecret-2\nsecret-3\n")
@@ -62,12 +71,10 @@ def test_lengths_and_ages_outlast_a_crash_and_a_viewer_sees_them_without_bodies(
     assert (after["empty"]["waiting"], after["empty"]["oldest_waiting_s"]) == (0, None)
     assert site.json("queue", "list", "jobs", "--taken")["messages"] == [taken]
     assert re.search(r"\d\d:\d\d:\d\d", site.run("queue", "list", "jobs", "--taken").stdout)
-    eventually(lambda: site.json("top", "--dir", "viewer")["processes"])
-    shown = "".join(site.run(*command, "--dir", "viewer").stdout
-                    for command in (["status"], ["top"], ["top", "--json"], ["queue", "ls"]))
-    assert "2 jobs are waiting" in shown and "1 job is taken" in shown
-    assert "1 of jobs at queue-0" in shown
-    assert "secret" not in shown
+    for command, wanted in ((["status"], r"2 jobs are waiting.*\n1 job is taken"),
+                            (["top"], "1 of jobs at queue-0"), (["top", "--json"], '"taker":"w"'),
+                            (["queue", "ls"], "queue-0 +jobs +2 ")):
+        assert "secret" not in await_output(site, wanted, *command, "--dir", "viewer").stdout
 
 
 def test_a_queues_age_is_its_first_jobs_and_a_job_that_returns_keeps_its_own(lone):
@@ -112,14 +119,15 @@ def test_a_queue_server_that_is_down_is_named_and_not_taken_for_empty(empty_site
     site.run("queue", "enqueue", "jobs", "x", "--server", "queue-1")
     site.kill("queue-0")
 
-    listing = site.run("queue", "ls")
+    listing = await_output(site, "queue-1 +jobs +1 ", "queue", "ls")
 
-    assert re.search(r"^queue-1 +jobs +1 ", listing.stdout, re.M)
+    assert listing.returncode == 0
     assert "queue-0" in listing.stderr
     assert "queue-0" in site.refusal("queue", "ls", "--server", "queue-0")
 
 
-def test_top_and_the_dashboard_sort_processes_by_cpu_memory_and_job_age(lone, browser):  # noqa: F811
+def test_top_and_the_dashboard_sort_processes_by_cpu_memory_and_job_age(
+        lone, browser):  # noqa: F811
     def first(sort: str) -> list[str]:
         return [one["name"] for one in lone.json("top", "--sort", sort, "-n", 1)["processes"]]
 
@@ -154,19 +162,21 @@ def test_a_crash_loop_is_a_problem_until_it_is_dealt_with_even_with_no_restarts_
     lone.wait_for("spent", lambda one: one["state"] == "exited")
     lone.wait_for("endless", lambda one: one["restarts"] >= 3)
 
-    stuck = {one["name"]: one["stuck"] for one in lone.json("ps", "--stuck")["processes"]}
+    listed = eventually(lambda: lone.json("ps", "--stuck")["processes"])
+    stuck = {one["name"]: one["stuck"] for one in listed}
     assert {name: one["cause"] for name, one in stuck.items()} == dict.fromkeys(
         ("endless", "spent"), "crash_loop")
     assert "used up its restarts" in stuck["spent"]["why"]
     eventually(lambda: "Urgent: 2 processes in a crash loop" in lone.run("status").stdout)
-    assert problems(lone) == {("crash-loop", "node-0")}
+    eventually(lambda: problems(lone) == {("crash-loop", "node-0")})
 
     lone.run("kill", "endless")
     lone.run("rm", "spent")
     eventually(lambda: not problems(lone))
 
 
-def test_a_proxy_without_its_database_is_a_problem_and_names_who_waits(empty_site, postgres):  # noqa: F811
+def test_a_proxy_without_its_database_is_a_problem_and_names_who_waits(
+        empty_site, postgres):  # noqa: F811
     site, proxied = empty_site, Proxied(empty_site, postgres)
     eventually(lambda: not problems(site))
     postgres.order("kill")
@@ -177,7 +187,7 @@ def test_a_proxy_without_its_database_is_a_problem_and_names_who_waits(empty_sit
     [stuck] = eventually(lambda: [one["stuck"] for one in site.json("ps", "--stuck")["processes"]
                                   if one["stuck"]["cause"] == "database"])
     assert stuck["server"] == "proxy-0"
-    assert "behind proxy-0" in site.run("inspect", "client").stdout
+    await_output(site, "behind proxy-0", "inspect", "client")
     with dashboard(site) as url:
         eventually(lambda: api(url, "processes?state=stuck")["total"] == 1)
 

@@ -67,10 +67,10 @@ void Fleet::look_at(const std::string& name, const std::shared_ptr<Hold>& timer)
       const std::shared_ptr<Hold> timer = weak.lock();
       if (!timer || !reply) return;
       const remote::ProcessInfo& process = reply->process();
-      // The program may mean a deadlock, and a parked one ends the wait.
+      // The program may mean a deadlock, a parked one ends the wait, and a crash loop is no wait.
       const remote::Stuck::Cause cause = process.stuck().cause();
       if (process.has_stuck() && cause != remote::Stuck::deadlock &&
-          cause != remote::Stuck::parked) {
+          cause != remote::Stuck::parked && cause != remote::Stuck::crash_loop) {
         say(fmt::format("{}: {}", name, process.stuck().why()));
       } else if (process.state() == remote::ProcessInfo::paused) {
         say(process.reason().empty()

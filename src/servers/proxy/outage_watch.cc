@@ -11,7 +11,9 @@ namespace {
 
 /// As for a process that is stuck, or a server that is hung.
 constexpr Duration down_after = 5s;
-constexpr Duration ping_gap_min = 1s;
+/// PostgreSQL may log each ping as a failed login, and a dashboard asks every second.
+constexpr Duration ping_gap_while_up = 5s;
+constexpr Duration ping_gap_while_down = 1s;
 constexpr Duration ping_wait_max = 200ms;
 /// An older answer says nothing of the present. Scrapes are often a minute apart.
 constexpr Duration answer_life = 90s;
@@ -54,7 +56,8 @@ void OutageWatch::start_ping() {
 
 void OutageWatch::report(metrics::Page& page, bool is_idle) {
   std::unique_lock lock(mutex_);
-  if (!is_pinging_ && waits_.empty() && now() - known_at_ >= ping_gap_min) {
+  const Duration gap = is_up_ ? ping_gap_while_up : ping_gap_while_down;
+  if (!is_pinging_ && waits_.empty() && now() - known_at_ >= gap) {
     start_ping();
     if (is_idle || !is_up_) answered_.wait_for(lock, ping_wait_max, [&] { return !is_pinging_; });
   }

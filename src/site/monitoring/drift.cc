@@ -70,7 +70,7 @@ std::string find_unapplied(const Site& at_start, const std::string& name, const 
 }
 
 void DriftWatch::look() {
-  struct stat status {};
+  struct stat status{};
   const bool exists = ::stat(at_start_.file.c_str(), &status) == 0;
   const Duration changed_at =
       exists ? std::chrono::seconds(status.st_ctim.tv_sec) + Duration(status.st_ctim.tv_nsec)
