@@ -181,8 +181,8 @@ enum {
   /* () -> (messages waiting, taken and set aside, and the limit of deliveries) */
   PERDURE_OP_QUEUE_STATUS = 0x20a | PERDURE_OP_READ_BIT,
   /* (message ID to start after, 1 for taken messages or 0 for those set aside) -> (message ID,
-   * deliveries, when it was set aside in ns since 1970; its last taker, the reason, its queue).
-   * ENOENT if no more follow. On the root, it looks in every queue. */
+   * deliveries, when it was taken or set aside in ns since 1970, or 0; its last taker, the reason,
+   * its queue). ENOENT if no more follow. On the root, it looks in every queue. */
   PERDURE_OP_NEXT_MESSAGE = 0x20b | PERDURE_OP_READ_BIT,
   /* (message ID) -> (; body). ENOENT unless the queue has it. */
   PERDURE_OP_PEEK = 0x20c | PERDURE_OP_READ_BIT,
