@@ -37,7 +37,8 @@ Spools now hold 8 MiB, and one flush applies them. With that, and with the log's
 
 What it costs:
 
-- A failover applies the spool, at about 20 ms for each MiB by the standbys' CPU time. The planned successor keeps 1 MiB at most, and begins when the owner goes quiet. Any other member may have 8 MiB. No failover was timed.
+- A failover applies the spool, at about 20 ms for each MiB by the standbys' CPU time. The planned successor keeps 1 MiB at most, and begins when the owner goes quiet. Any other member may have 8 MiB.
+  In one rack's loss, at a load of 300, seven servers ran 50 to 390 ms after the election. Spools that a server may need have since been applied ahead of programs. No calm failover was timed.
 - A hand-over waits up to 1 s for the heir's spool, while the servers go on.
 - Beginning a spool syncs its folder. The budget of a light load's first 6 s rose from 41 syncs of copies to 56 for that, since a ledger's flush had only one.
 - Under load, copies' data is at different records. So if every copy's database is damaged, fewer of them can be combined. On a quiet volume they agree again within 6 s.

@@ -62,7 +62,7 @@ Hosting::Hosting(io::Loop& loop, io::Network& network, io::Port& port, store::St
       serving_seeds_(kit::copies::serve_seeds(
           loop, port, std::bind_front(find_copy, facilities_.folder), [this](VolumeId volume) {
             for (auto& [shard, member] : members_) {
-              if (member->copies.log().find(volume) != nullptr) member->copies.flush();
+              if (member->copies.log().find(volume) != nullptr) member->copies.flush(false);
             }
           })) {
   store.set_follower(this);
@@ -128,7 +128,7 @@ void Hosting::on_hand_over(ShardId shard, Task done) {
 void Hosting::prepare(ShardId shard) {
   ShardCopies& copies = members_.at(shard)->copies;
   if (!copies.log().volumes().empty()) facilities_.launcher->prepare();
-  copies.flush();
+  copies.flush(true);
 }
 
 void Hosting::serve(ShardId shard, const volumes::Request& request,

@@ -245,10 +245,10 @@ void ShardCopies::sweep() {
                                });
 }
 
-void ShardCopies::flush() {
+void ShardCopies::flush(bool is_expected) {
   stop_yielding();
   for (auto& [volume, standby] : standbys_) {
-    if (is_needed(volume)) standby.flush();
+    if (is_needed(volume)) standby.flush(is_expected);
   }
 }
 

@@ -34,7 +34,7 @@ class ShardCopies {
   /// A server keeps crashing on this node, which then counts as failing for a while.
   void note_crashes();
   /// These two are as in Standby.
-  void flush();
+  void flush(bool is_expected);
   void finish();
 
  private:

@@ -35,7 +35,8 @@ bool has_much_after(const LoggedVolume& logged, std::uint64_t index) {
   std::size_t bytes = 0;
   for (const LoggedVolume::Record& record : std::views::reverse(logged.records)) {
     if (record.stamp.index <= index) return false;
-    if ((bytes += record.size_bytes) >= waiting_bytes_max) break;
+    bytes += record.size_bytes;
+    if (bytes >= waiting_bytes_max) break;
   }
   return true;
 }
@@ -132,7 +133,11 @@ void Standby::advance() {
   if (is_busy_ || is_lent_ || retry_.is_set() || logged == nullptr || !has_work(*logged)) return;
   is_busy_ = true;
   is_closed_ = false;
-  if (is_wanted_) return promote(take_errand(*logged));
+  // A server may soon wait for a spool, and an errand that has begun cannot be promoted.
+  const bool is_expected = std::exchange(is_expected_, false) || spool_bytes_max_ == 0;
+  if (is_wanted_ || (is_expected && state_ && state_->has_put_off_records())) {
+    return promote(take_errand(*logged));
+  }
   auto queued = std::make_shared<Queued>();
   queued->errand = take_errand(*logged);
   queued_ = queued;

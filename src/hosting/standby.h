@@ -36,8 +36,10 @@ class Standby {
 
   /// Begins whatever work is due, unless some is under way.
   void advance();
-  /// The same, and then the copy is flushed.
-  void flush() {
+  /// The same, and then the copy is flushed. If a server `is_expected`, its spool is applied ahead
+  /// of programs.
+  void flush(bool is_expected) {
+    is_expected_ |= is_expected;
     is_flush_due_ = true;
     advance();
   }
@@ -111,6 +113,7 @@ class Standby {
   Applier::Remedy remedy_ = Applier::Remedy::none;
   std::optional<std::uint64_t> mark_;
   bool is_flush_due_ = false;
+  bool is_expected_ = false;
   bool is_wanted_ = false;
 
   std::size_t spool_bytes_max_ = 0;
