@@ -23,7 +23,8 @@ A standby flushed at each summary. It now appends the records to a spool, and ap
 | MB written | 5.6 | 4.3 |
 | The file system's journal and write-back, for the whole node: requests; MB | 519; 2.9 | 361; 2.0 |
 
-Spools now hold 8 MiB, and one flush applies them. With that, and with the log's slots, a later pair wrote 20.4 MB/s in 670 requests, against 25.0 in 1,289. The two changes were not told apart.
+Spools now hold 8 MiB, and one flush applies them. In a later run of 90 s, standbys made 80 requests and 16 syncs a second, wrote 3.5 MB/s, and took 35 µs a call, not 61.
+With that and the log's slots, a whole node of another pair wrote 20.4 MB/s in 670 requests, against 25.0 in 1,289. The two changes were not told apart.
 
 **The aim of 3 to 4 MB/s for all copies is missed.** Each byte is written to the spool, to SQLite's log and to its main file. The primaries' 1.7 MB/s and 120 requests are unchanged.
 
@@ -61,7 +62,8 @@ A transport over datagrams with a long acknowledgement delay, such as QUIC, woul
 ## The hop to the server host
 
 The trunk between a node and its server host is now a pair of Unix sockets, with no TLS (`cbf2d526`). The estimate was 11 to 15 µs a call, and a handshake at each start.
-**In a pair of labs the host's CPU did not change:** it was 186 µs a call in both. Rings in shared memory were not built, since their further gain is no larger.
+In one profile, its sends took 14 µs a call at both ends together, where as many over TCP take about 28. **But in a pair of labs, which differed in other changes too, the host's CPU was 186 µs a call in both.**
+Rings in shared memory were not built, since their further gain is no larger.
 
 ## Locks
 
