@@ -15,7 +15,7 @@ FIGURES = {"resume_s", "full_service_s", "calls_per_s", "call_p50_ms", "call_p99
 NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 TINY_NODES = 8
 # At the devices of all machines together. Lower them with each gain: journal/true-counters.md.
-BYTES_FOR_A_CALL = {"sent_mb_per_s": 28_000, "written_mb_per_s": 80_000}
+BYTES_FOR_A_CALL = {"sent_mb_per_s": 28_000, "written_mb_per_s": 74_000}
 
 # The reference scenarios with shorter waits. Keys that are left out keep the reference's values.
 BRISK = """
