@@ -7,7 +7,7 @@ A restart at `box` was back in 2.0 s, no sooner than under 0.3.1. On 150 hosts, 
 ## Method
 
 `perf` sampled the whole machine while the lab restarted four machines, each with 100 processes and 6.7 servers, on disks in memory. The host's load was 30 to 120, so trust CPU time and counts, not wall times.
-Profiling only the lab's descendants (`perf record -- COMMAND`) adds its own cost to every spawn. Each figure is one run, and the same row differs by about a tenth between runs. **Nothing here was run at `box` or on separate hosts.**
+Profiling only the lab's descendants (`perf record -- COMMAND`) adds its own cost to every spawn. Each figure is one run, and the same row differs by about a tenth between runs. **Nothing here was run at `box`,** and only the last table is from separate hosts.
 
 ## The account
 
@@ -66,7 +66,7 @@ Two pairs of runs in turn, at a load of up to 300, gave these. The later build (
 ## Dials
 
 With 40 nodes on six cores and `--carriers`, a node dialled 95 trunks where it needs 41, borrowed nine whole tables, and tried relays. A replica is complete only once it has read etcd, which takes over a second after a restart.
-Until then nodes took it for no replica at all, and so dialled every server's old address. The full site made 640 dials a node and kept about 330, which fits that.
+Until then nodes took it for no replica at all, and so dialled every server's old address.
 
 With that and the other changes, `tools/benchmark/restart.py` on 40 nodes and eight shared cores passed twice. A node made 93 and 81 dials, where the mark is 110 and the logged runs had made about 150.
 It was back in 3.2 and 2.7 s, with 4 and 2 silences where the mark is 0.
@@ -89,8 +89,22 @@ So no setting helps. GnuTLS saves about 30%, or 130 core-ms a node at 300 nodes 
 ## The first start
 
 No process of 40,000 started for the first 12 s of `run`. It asked for each, which took 3 s, and got the answer that the node lacked the program. It then made 300 copies of the program in memory, in 3 s, and sent them in 3 more.
-It now stops asking a shard once that has given this answer, and keeps 128 MiB of an upload in flight. That should save about 5 s, and was not measured at that size.
+It now stops asking a shard once that has given this answer, and keeps 128 MiB of an upload in flight. That should save about 5 s, and was not timed alone.
 The rest is bound by CPU and by the bytes of first checkpoints. The tail is nodes that cannot carry their share, where [admission](starting-a-fleet.md) rightly holds starts back.
+
+## At full size
+
+These are one run each on 150 hosts. The later build has many other changes too, and its hosts lost more time to other tenants. Times are from the nodes' launch.
+
+| | `7a51fe77` | `d9a4f700` |
+|---|--:|--:|
+| Elections: median; p90, s | 1.45; 2.7 | 1.1; 1.9 |
+| Servers run: median; p90, s | 2.25; 4.0 | 1.5; 2.3 |
+| Processes running at 4.5; 6.5; 8.5 s, % | 37; 62; 76 | 50; 81; 92 |
+| The median host's dials in the restart | 1,240 | 1,200 |
+| The first start, s | 195 | 62 |
+
+**The dials did not fall,** so dead addresses were not their cause there. Over half come in the first second, before any server runs. They are probably the mesh's refused dials to nodes that do not listen yet, which was not checked.
 
 ## Not built
 
