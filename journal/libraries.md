@@ -49,3 +49,11 @@ Two things had depended on a file being whole. Its code is scanned when it is ma
 
 With that, and with its hot pages left out, a sleeping planner's restore took 175 ms where it had taken 592, in one run each on a busy host.
 The gain in time has not been measured by itself, or on a quiet machine. Nor has that of passing on `MADV_HUGEPAGE`, which cut numpy's faults to a tenth in a prototype.
+
+## Not built
+
+- **A read-only `open` with no commit.** The open's commit records the hold that keeps a removed file readable. Were it only in the server's memory, a power cut and then another process's `unlink` would fail a reader that has been told of success.
+  It needs a rule by which a server erases nothing that an unrecorded open may hold, and a model of that.
+- **Quicker large reads.** One profile showed no single cause: the bytes are copied at over a dozen places on their way from the server to four logs. Runs at a load of about 100 read 46 to 106 MB/s.
+- **A forked child that pages in from its parent's blobs.** A pool is usually forked just after its heap is built, when few of those pages are saved yet.
+- **A cache of mapped snapshots on the node's disk.** It needs checksums, a share of the disk, and a way for a purge to empty it.
