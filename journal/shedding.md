@@ -41,6 +41,23 @@ The first column is what a host would want with nothing stolen. The real run was
 
 The last change to the takers' limit came after these figures. **The cost is about five moves a second on such a site,** for as long as stolen time keeps moving. Each pauses 17 processes.
 
+## The second run at full size
+
+The hosts were worse: 20 lost over 30% of their time, in spells that moved from host to host. P3 broke 504 times and not 3,842, though much else had changed too. **But shedding never rested:** 1,651 shards moved, about 11 a second.
+Of all sheds, 37% left hosts that lost under 30%. "Late checkpoints" meant a wait of 250 ms, which held for 1,526 givers and for 678 takers too. Three quarters of the shards left a host that had been a taker.
+
+The model, fed that run's stolen time for 120 s at a load of 0.74, also made 12 moves a second. It charges nothing for a move, and so flatters moving.
+
+| Variant | Pauses | Host-seconds with shards and over 5 s of backlog |
+|---|--:|--:|
+| About as it ran | 1,450 | 458 |
+| A node that has shed takes nothing for 120 s, not 20 | 1,088 | 1,125 |
+| Shed from 0.3 above the median, and only to hosts that lose little | 1,175 | 570 |
+| Shed from 0.25 above after 12 s, with takers under 0.88 | 729 | 1,501 |
+| Chosen: from 0.25 above after 8 s, with takers that are under 0.86 before the move | 798 | 1,231 |
+
+No variant is both quiet and timely, since such a site lacks the cores. Checkpoints now count as late from 2 s, which the model cannot judge. None of this has run on separate hosts. A limit on the site's rate of moves was not built.
+
 ## The pause on a starved node
 
 In the lab, one of five machines with 80 processes each ran for 12% of the time. The disks were in memory, and the host was busy with other work, so these are single runs and no benchmarks.
@@ -60,6 +77,6 @@ The site was back 1.7 s after the restart, nothing moved after that, and the che
 
 ## What remains
 
-- A slow node is noticed after 2 to 4 s, and its last shard leaves about 4 s later. A sudden loss of half a host can still make a checkpoint older than 10 s.
+- A slow node is noticed after 2 to 8 s, and its last shard leaves about 4 s later. A sudden loss of half a host can still make a checkpoint older than 10 s.
 - "Back" runs until the last time down in the whole run. So one slow move, or one slow probe after a move, sets it.
 - Servers move only with their shard. At full size the busiest ledger and the busiest queue shared one.

@@ -17,18 +17,20 @@ struct Mark {
 };
 
 /// A node sheds from the first load, and down to the second.
-constexpr Mark full_mark{.above_median = 0.15, .least = 0.95};
-constexpr Mark relieved_mark{.above_median = 0.07, .least = 0.8};
+constexpr Mark full_mark{.above_median = 0.25, .least = 0.95};
+constexpr Mark relieved_mark{.above_median = 0.12, .least = 0.8};
 /// What a full host is taken to want if its checkpoints fall behind.
-constexpr Mark behind_mark{.above_median = 0.2, .least = 1.05};
+constexpr Mark behind_mark{.above_median = 0.3, .least = 1.05};
 /// A taker stays this far below the giver.
 constexpr double gain_min = 0.1;
 /// Idle time shows what a host wants up to the first load, and from the second on not at all. One
 /// that lacks half of its cores is still idle for a twentieth of the time.
 constexpr double plain_load = 0.75;
 constexpr double saturated_load = 0.9;
-/// No taker goes past this, unless the giver is slow or lacks much.
+/// No taker goes past this, but by one shard from a giver that lacks much or is kept waiting.
 constexpr double taker_load_max = 0.86;
+/// Stolen time comes in spells, so a taker has at least this part of the median's speed.
+constexpr double taker_speed_min = 0.85;
 constexpr double spare_load = 0.8;
 /// A move that is in no hurry may bring a node this far, or as far as the giver is.
 constexpr double settled_load = 0.6;
@@ -52,6 +54,8 @@ constexpr Duration strain_max = 4s;
 constexpr double dire_load = 1.4;
 constexpr int dire_haste = 2;
 constexpr int excused_delay = 8;
+/// A host that lacks only a little rides out a short spell.
+constexpr int mild_delay = 2;
 constexpr Duration speed_span = 2s;
 constexpr Duration rise_span = 4s;
 constexpr Duration fall_span = 60s;
@@ -143,7 +147,10 @@ void Headroom::follow_load(Gauge& gauge, double mark, bool is_excused, Duration 
 
   const Duration growth = is_excused ? passed / excused_delay : passed;
   const double load = load_of(gauge, 0, 0);
-  gauge.strain += load < mark ? -passed : load >= dire_load ? dire_haste * growth : growth;
+  gauge.strain += load < mark         ? -passed
+                  : load >= dire_load ? dire_haste * growth
+                  : gauge.is_late     ? growth
+                                      : growth / mild_delay;
   gauge.strain = std::clamp(gauge.strain, Duration{}, strain_max);
 }
 
@@ -262,9 +269,8 @@ bool Headroom::has_spare(NodeId node) const {
 bool Headroom::is_site_full() const { return site_load_ > saturated_load; }
 
 bool Headroom::may_relieve(NodeId taker, NodeId giver, Amount use) const {
-  const double most = is_dire(giver)   ? full_load()
-                      : is_slow(giver) ? std::max(taker_load_max, relieved_load())
-                                       : taker_load_max;
+  const bool is_urgent = is_dire(giver) || (gauges_.contains(giver) && gauges_.at(giver).is_late);
+  const double most = taker_load_max + (is_urgent ? load_with(taker, use.cores) - load(taker) : 0);
   return stays_under(std::min(most, load(giver) - gain_min), taker, giver, use);
 }
 
@@ -280,6 +286,7 @@ bool Headroom::stays_under(double limit, NodeId taker, NodeId giver, Amount use)
   }
   const Gauge& to = gauges_.at(taker);
   const Gauge& from = gauges_.at(giver);
+  if (to.is_behind || to.speed < taker_speed_min * site_speed_) return false;
   // One quiet second proves little.
   const double excess = std::max(0.0, to.recent_load - load_of(to, 0, 0));
   return excess + load_with(taker, use.cores) <= limit &&

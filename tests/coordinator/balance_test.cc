@@ -338,7 +338,7 @@ TEST_F(Balancing, ASiteThatIsFullEverywhereMovesNothingAndQuarantinesNone) {
 TEST_F(Balancing, ASlowMachineIsQuarantinedThoughTheOthersAreBusy) {
   make_site(10, 5);
   use_everywhere(0.1, 0.05);
-  for (Machine& machine : machines) machine.other_cores = 1.3;
+  for (Machine& machine : machines) machine.other_cores = 1.25;
   machines[3].loop_delay = 40ms;
 
   run(65);

@@ -213,7 +213,7 @@ class Balancing : public ::testing::Test {
       cpu.set_millicores(nodes_per_host * sizes[node].millicores());
       cpu.set_taken_millicores(static_cast<std::uint32_t>(
           shown_load(taken[node] + machine.backlog_s) * cpu.millicores()));
-      cpu.set_is_behind(machine.backlog_s > 1);
+      cpu.set_is_behind(machine.backlog_s > 2.5);
       cpu.set_stolen_millicores(
           static_cast<std::uint32_t>(machine.stolen * cpu.taken_millicores()));
       cpu.set_is_starting(machine.is_starting);

@@ -110,6 +110,16 @@ TEST_F(Shedding, ManyHostsWhoseStolenTimeComesAndGoesAreRelievedSideBySide) {
   EXPECT_THAT(owned(), Each(Le(11)));
 }
 
+TEST_F(Shedding, AShortSpellOfMildlyStolenTimeIsRiddenOut) {
+  make_full_site(30, 0.8);
+  run(30);
+
+  rob(3, 0.33);
+  EXPECT_EQ(run(7), 0);
+  rob(3, 0);
+  EXPECT_EQ(run(60), 0);
+}
+
 TEST_F(Shedding, HostsThatAreBusyButKeepUpMoveNothing) {
   make_full_site(60, 0.78);
   for (std::size_t host = 0; host < 30; ++host) rob(host, 0.004 * static_cast<double>(host));
