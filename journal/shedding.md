@@ -72,6 +72,8 @@ A shard's early checkpoints never ended within their 1.5 s. Its processes then s
 A move that skips its last checkpoints repeats steps too, so it counts as time down. It did before, by its length. The checker passed all three runs that it judged at that speed. Calls found a lease ended 0 times under the first rule, 243 times with the strands put first, and 13 times with this change.
 In the last two the brake came just after the fleet's start, whose excuse delayed the first shed by several seconds. That excuse now ends 5 s after the start, and no longer 20.
 
+Under the final rule the node was empty 11 s after the brake. The checker passed that run, and 26 calls found a lease ended.
+
 One more run had the four machines of `crowded.toml`, with one at 45% speed, and then a power cut. All 133 of its processes moved, with a median pause of 148 ms and a longest of 452.
 The site was back 1.7 s after the restart, nothing moved after that, and the checker passed it.
 
