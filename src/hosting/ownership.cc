@@ -15,6 +15,9 @@ using volumes::Reply;
 using volumes::Request;
 
 constexpr Duration lag_max = 10s;
+/// A server flushes only once its records are committed. So while one has waited this long, a lag
+/// says nothing of its disk, and an heir would wait just as long.
+constexpr Duration slow_commit = 1s;
 /// A third of what the store gives a hand-over.
 constexpr Duration heirs_time_max = 1s;
 
@@ -278,8 +281,10 @@ bool Ownership::hand_on_if_stalled() {
       lags_.erase(volume);
       continue;
     }
-    Lag& lag = lags_.try_emplace(volume, Lag{flushed, now}).first->second;
-    if (lag.flushed < flushed) lag = {flushed, now};
+    Lag& lag = lags_.try_emplace(volume, Lag{flushed, now, now}).first->second;
+    if (lag.flushed < flushed) lag = {flushed, now, now};
+    const Duration passed = now - std::exchange(lag.seen_at, now);
+    if (supervisor.commit_wait() >= slow_commit) lag.since += passed;
     if (now - lag.since < lag_max) continue;
     for (const NodeId heir : voters) {
       if (synced(reports.of(heir, volume)) >= due && copies_.shard().hand_over(heir)) {

@@ -59,7 +59,9 @@ class Ownership {
   std::map<VolumeId, Supervisor> supervisors_;
   struct Lag {
     std::uint64_t flushed = 0;
+    /// It is put later by the time for which the server waits for its shard.
     Instant since;
+    Instant seen_at;
   };
   /// The volumes whose copy here owes a flush that another member has made.
   std::map<VolumeId, Lag> lags_;

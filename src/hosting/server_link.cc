@@ -69,6 +69,7 @@ void ServerLink::queue(volumes::ToOwner& message) {
   Waiting& waiting = waiting_.emplace_back();
   waiting.question = message.question();
   waiting.patience = message.patience_us() * 1us;
+  waiting.came_at = facilities_.loop.turn_time();
   waiting.record.set_volume(volume_.id());
   *waiting.record.mutable_stamp() = message.stamp();
   std::string& bytes = *message.mutable_record();
@@ -89,7 +90,7 @@ void ServerLink::queue(volumes::ToOwner& message) {
 // A start is never held back, since the volume may need removals.
 void ServerLink::append_waiting() {
   for (; !waiting_.empty() && (!has_served() || trimmer_.has_room_for(id_)); waiting_.pop_front()) {
-    auto& [record, question, patience, unsaved, blob] = waiting_.front();
+    auto& [record, question, patience, came_at, unsaved, blob] = waiting_.front();
     if (unsaved) {
       if (!trimmer_.room().is_full) return;
       // A blob would wait for room, and the removals behind it too. The log may use the reserves.
@@ -98,7 +99,7 @@ void ServerLink::append_waiting() {
     }
     const std::uint64_t number = record.stamp().index();
     const std::size_t size_bytes = record.bytes().size() + record.blob_bytes();
-    appended_.push_back({log_.append(std::move(record)), number, question});
+    appended_.push_back({log_.append(std::move(record)), number, question, came_at});
     facilities_.store.hurry(patience);
     trimmer_.on_appended(size_bytes);
   }
@@ -112,6 +113,12 @@ void ServerLink::advance() {
   }
   tell();
   append_waiting();
+}
+
+Duration ServerLink::commit_wait() const {
+  if (appended_.empty() && waiting_.empty()) return {};
+  const Instant came_at = appended_.empty() ? waiting_.front().came_at : appended_.front().came_at;
+  return facilities_.loop.now() - came_at;
 }
 
 void ServerLink::ask_for_digests() {

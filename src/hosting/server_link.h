@@ -28,6 +28,8 @@ class ServerLink {
   void ask_for_digests();
   /// Whether the server has said anything since the last call.
   [[nodiscard]] bool take_sign_of_life() { return std::exchange(has_spoken_, false); }
+  /// How long its oldest record has waited to be committed.
+  [[nodiscard]] Duration commit_wait() const;
   /// Whether it has had a lease.
   [[nodiscard]] bool has_served() const { return told_.confirmed() > 0; }
 
@@ -37,6 +39,7 @@ class ServerLink {
     volumes::ServerRecord record;
     std::uint64_t question = 0;
     Duration patience{};
+    Instant came_at;
     /// Its blob's, until a quorum has them.
     store::Bytes unsaved;
     Hold blob;
@@ -45,6 +48,7 @@ class ServerLink {
     store::LogIndex index;
     std::uint64_t record = 0;
     std::uint64_t question = 0;
+    Instant came_at;
   };
 
   void on_message(std::string_view bytes);

@@ -34,6 +34,8 @@ class Supervisor {
   [[nodiscard]] bool is_to_run() const;
   /// A server has been launched, and has not been seen to end.
   [[nodiscard]] bool has_process() const { return has_process_; }
+  /// As in ServerLink.
+  [[nodiscard]] Duration commit_wait() const { return link_ ? link_->commit_wait() : Duration{}; }
   /// It has ended soon after each of about ten starts in a row, and has yet to be started again.
   [[nodiscard]] bool keeps_crashing() const;
   /// Nothing while it serves, or while its copy here is unfit and another member may take over.

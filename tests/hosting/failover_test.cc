@@ -118,6 +118,20 @@ TEST_F(ReplicatedVolumes, OneThatCannotFlushMovesToAMemberThatCan) {
   EXPECT_EQ(site.status().ballot(), ballot);
 }
 
+TEST_F(ReplicatedVolumes, OneWhoseFlushWaitsForACommitStaysWhereItIs) {
+  const std::uint64_t ballot = site.status().ballot();
+  site.are_blobs_stuck = true;
+  site.set_writes(100);
+  ASSERT_TRUE(site.await_replies());
+
+  site.set_writes(100, 1 << 20);
+  site.run_for(30s);
+
+  const volumes::VolumeStatus status = site.describe(0);
+  EXPECT_EQ(site.status().ballot(), ballot);
+  EXPECT_LT(status.copies().at(1).flushed(), status.copies().at(2).flushed());
+}
+
 TEST_F(ReplicatedVolumes, AMemberIsFailingForAsLongAsItsCopyCannotBeOpened) {
   site.block_copy(3, 0);
   site.mend();
