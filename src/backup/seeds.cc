@@ -58,7 +58,9 @@ Result<Seed> fetch_seed(const site::Context& context, Archive& archive,
     if (part == nullptr) continue;
     kit::copies::SeedRequest request;
     request.set_volume(status.volume().id());
-    request.set_index_min(status.copies().at(node).flushed());
+    // The log may begin at the end of its spool, which a busy node may be slow to apply.
+    const volumes::CopyState& copy = status.copies().at(node);
+    request.set_index_min(std::max(copy.flushed(), copy.spooled()));
     Connection source(context, *part, kit::copies::service_name);
     seed = fetch_from(source, archive, std::move(request), between);
     if (seed || seed.error().code != EAGAIN) return seed;

@@ -156,6 +156,32 @@ TEST_F(PuttingOff, RotInTheSpoolLeavesTheCopyBehindTheLog) {
   EXPECT_EQ(copy->state().phase, needs_fetch);
 }
 
+TEST_F(PuttingOff, ABadSectorInTheSpoolLeavesTheCopyToASeeding) {
+  write_and_put_off();
+  const Hold spoiled = spoil_sector(Folder(standby).spool(), 0);
+  EXPECT_FALSE(copy->flush());
+  copy.reset();
+
+  auto reopened = Copy::open(standby, volume);
+
+  ASSERT_THAT(reopened, IsOk());
+  ASSERT_THAT((*reopened)->require(log.back().stamp), IsOk());
+  EXPECT_EQ((*reopened)->state().phase, needs_fetch);
+  write(1);
+  EXPECT_THAT((*reopened)->apply(log.back().bytes), IsOk());
+}
+
+TEST_F(PuttingOff, ASpoolThatHasBeenRemovedTakesNoMoreAndIsApplied) {
+  write_and_put_off();
+  remove(Folder(standby).spool());
+  write(10);
+
+  EXPECT_FALSE(put_off());
+
+  apply_all();
+  expect_current();
+}
+
 TEST_F(PuttingOff, ACopyThatWasMarkedInErrorGoesOnWithItsSpool) {
   write_and_put_off();
   ASSERT_THAT(Folder(standby).mark_damaged("a read has failed once"), IsOk());

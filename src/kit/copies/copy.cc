@@ -104,6 +104,8 @@ class DiskCopy final : public Copy {
         applier_->database().has_moved() || folder_.phase() != Phase::whole) {
       return false;
     }
+    // A spool with no name would count towards trims, and be gone after a restart.
+    if (put_off_ && !folder_.has_put_off_records()) return false;
     std::vector<std::string_view> run;
     Stamp last = state_.applied;
     std::uint64_t size_bytes = put_off_ ? put_off_->size_bytes() : 0;

@@ -38,10 +38,15 @@ Result<std::uint64_t> Spool::scan(std::uint64_t at, std::uint64_t end, const Vis
   std::optional<volumes::Stamp> last;
   std::string ahead;
   std::uint64_t ahead_at = at;
-  // The result is short at the end of the file, and lasts until the next call.
+  // The result lasts until the next call. It is short at the end of the file, and empty at a bad
+  // sector, which must not keep the copy from being opened and seeded.
   const auto read = [&](std::uint64_t offset, std::size_t size) -> Result<std::string_view> {
     if (offset + size > ahead_at + ahead.size()) {
-      ahead = TRY(read_at(file_.get(), ahead_at = offset, std::max(size, read_bytes_min)));
+      Result<std::string> bytes = read_at(file_.get(), offset, std::max(size, read_bytes_min));
+      if (!bytes) bytes = read_at(file_.get(), offset, size);
+      if (!bytes && bytes.error().code != EIO) return std::unexpected(bytes.error());
+      ahead = std::move(bytes).value_or("");
+      ahead_at = offset;
     }
     return std::string_view(ahead).substr(offset - ahead_at, size);
   };

@@ -10,7 +10,7 @@ namespace perdure::kit::copies {
 
 /// Records that a copy has yet to apply, because it is being fetched or has put them off: a run
 /// with no gaps. Each is stored after its size, of 4 little-endian bytes. The file ends at the
-/// first that is unsound.
+/// first that is unsound or cannot be read.
 class Spool {
  public:
   using Visit = std::function<Result<>(const sqlite::Record&)>;
