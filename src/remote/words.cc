@@ -2,6 +2,8 @@
 
 #include <fmt/chrono.h>
 
+#include <boost/locale/utf.hpp>
+
 #include "base/seconds.h"
 
 namespace perdure::remote {
@@ -15,18 +17,20 @@ std::string in_words(Duration duration) {
 }
 
 std::string as_one_line(std::string_view text) {
+  namespace utf = boost::locale::utf;
   std::string line;
   line.reserve(text.size());
-  for (const char letter : text) {
-    const auto code = static_cast<unsigned char>(letter);
-    if (code >= 0x80 && code < 0xa0 && line.ends_with('\xc2')) {
+  for (const auto* next = text.begin(); next != text.end();) {
+    const auto* const first = next;
+    const utf::code_point code = utf::utf_traits<char>::decode(next, text.end());
+    if (code == utf::illegal || code == utf::incomplete || code < ' ' || code == 0x7f) {
+      next = first + 1;
+      line += code == '\n' ? "\\n" : fmt::format("\\x{:02x}", static_cast<unsigned char>(*first));
+    } else if (code >= 0x80 && code < 0xa0) {
       // Terminals obey the controls from U+0080 to U+009F too.
-      line.pop_back();
       line += fmt::format("\\u{:04x}", code);
-    } else if (code >= ' ' && code != 0x7f) {
-      line += letter;
     } else {
-      line += letter == '\n' ? "\\n" : fmt::format("\\x{:02x}", code);
+      line.append(first, next);
     }
   }
   return line;

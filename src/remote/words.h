@@ -10,8 +10,8 @@ namespace perdure::remote {
 
 /// "0.3 s", "12 s", "5 min", "3 h" or "2 d".
 [[nodiscard]] std::string in_words(Duration duration);
-/// Control characters become escapes such as \n, so that a program's text cannot forge a line or
-/// steer a terminal.
+/// Control characters, and bytes that are not UTF-8, become escapes such as \n. So a program's text
+/// cannot forge a line, steer a terminal, or break a script that decodes the output.
 [[nodiscard]] std::string as_one_line(std::string_view text);
 
 /// The node of a process whose shard has no owner.

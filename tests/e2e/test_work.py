@@ -105,6 +105,7 @@ def test_a_server_with_many_queues_has_few_series_unless_a_scrape_names_them(lon
         lone.run("queue", "enqueue", name, "x")
     subprocess.run(["promtool", "check", "metrics"], input=get(url), text=True, check=True)
     assert named(get(url)) == {r'say \"hi\"\\%0A', "K%F6ln", "Köln"}
+    await_output(lone, r"(?s)Köln.*K\\xf6ln", "queue", "ls")
 
     for number in range(30):
         lone.run("queue", "length", f"idle-{number}")
@@ -173,6 +174,24 @@ def test_a_crash_loop_is_a_problem_until_it_is_dealt_with_even_with_no_restarts_
     lone.run("kill", "endless")
     lone.run("rm", "spent")
     eventually(lambda: not problems(lone))
+
+
+def test_a_worker_that_has_left_a_crash_loop_and_only_waits_stays_out_of_it_after_a_crash(lone):
+    def is_looping() -> bool:
+        return (lone.processes()["w"]["stuck"] or {}).get("cause") == "crash_loop"
+
+    lone.run("run", "--detach", "--name", "w", "--restart", "on-failure", "--mount", "/m=storage-0",
+             "--", "sh", "-c", "echo >> /m/tries; [ $(wc -l < /m/tries) = 4 ] || exit 1; echo up; "
+             "exec python3 -c 'import signal; signal.pause()'")
+    lone.wait_for_lines("w", 1)
+    eventually(lambda: not is_looping(), "a minute of running")
+    # This commits what the node has logged so far, and does not wake the program.
+    lone.run("retain", "w", "--keep-output", "10MiB")
+
+    lone.kill()
+    lone.run("up")
+
+    assert not is_looping()
 
 
 def test_a_proxy_without_its_database_is_a_problem_and_names_who_waits(

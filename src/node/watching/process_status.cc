@@ -13,7 +13,8 @@ using remote::ProcessInfo;
 using remote::Stuck;
 
 constexpr std::uint32_t crash_loop_failures = 3;
-constexpr Duration crash_loop_run_max = 1min;
+/// A minute in the log ends a crash loop. This does if work that is not saved holds that back.
+constexpr Duration crash_loop_run_max = 2min;
 
 std::optional<Stuck> find_unfed(const Process& process, Instant now, Duration after) {
   const Life& life = *process.live();
@@ -54,7 +55,6 @@ std::optional<Stuck> find_crash_loop(const Process& process, Instant now) {
   };
   switch (process.state()) {
     case Standing::RUNNING:
-      // One that only waits logs no time.
       if (now - process.restarts().life_began() >= crash_loop_run_max) return std::nullopt;
       return loop(failures, "has run for under a minute since");
     case Standing::PAUSED:

@@ -206,10 +206,11 @@ class Life {
   void wind_up();
   /// What is due a few times a second while the program runs.
   void check_on_program();
-  /// A timer must not start over after a crash, and the log is all that shows until when a lock on
-  /// a host's file was held.
+  /// A timer must not start over after a crash, and nor must the time since a restart. The log is
+  /// all that shows until when a lock on a host's file was held.
   [[nodiscard]] bool logs_sleep() const {
-    return outside_.clocks().alarm() || holds_host_locks_ || outside_.calls().has_long_wait();
+    return outside_.clocks().alarm() || holds_host_locks_ || outside_.calls().has_long_wait() ||
+           history_.failures_in_a_row() > 0;
   }
   /// Parks a program that holds more of the host's memory than it may.
   void weigh();
