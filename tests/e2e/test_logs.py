@@ -1,8 +1,9 @@
 """`logs` with a pattern, --tail and --follow."""
 
 import signal
+import threading
 
-from conftest import PATIENCE_S, kill_and_wait
+from conftest import PATIENCE_S, eventually, kill_and_wait
 
 WAIT = "import signal; signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])\n"
 
@@ -56,3 +57,48 @@ def test_following_gives_each_line_once_across_a_crash_and_takes_up_newcomers(lo
             assert logs.wait(PATIENCE_S) == 0
         finally:
             logs.kill()
+
+
+def test_following_a_pattern_takes_up_a_name_again_after_a_restart_or_a_new_run(lone):
+    lone.run("run", "--detach", "--name", "w-0", "--", "sleep", "inf")
+    finish(lone, "w-1", "echo run")
+
+    with lone.start("logs", "--follow", "w-*") as logs:
+        # So that a line which never comes ends the test.
+        watchdog = threading.Timer(PATIENCE_S, logs.kill)
+        watchdog.start()
+        try:
+            assert logs.stdout.readline() == "w-1: run\n"
+            lone.run("restart", "w-1")
+            assert logs.stdout.readline() == "w-1: run\n"
+            lone.run("wait", "w-1")
+            lone.run("run", "--detach", "--replace", "--name", "w-1", "--", "echo", "another")
+            assert logs.stdout.readline() == "w-1: another\n"
+            lone.run("kill", "w-0")
+            assert logs.stdout.read() == ""
+        finally:
+            watchdog.cancel()
+            logs.kill()
+
+
+def test_a_gap_is_told_and_the_line_that_it_cuts_off_is_left_out(lone):
+    lone.run("run", "--detach", "--name", "w", "--keep-output", "1MiB", "--", "python3", "-uc",
+             WAIT + "print('first'); signal.sigwait([signal.SIGUSR1])\n"
+             "import os\nfor _ in range(2000): os.write(1, b'end\\n' + b'x' * 4000)\nprint('end')")
+    lone.wait_for_lines("w", 1)
+
+    with lone.start("logs", "--follow", "w*") as logs:
+        try:
+            assert logs.stdout.readline() == "w: first\n"
+            logs.send_signal(signal.SIGSTOP)
+            lone.run("kill", "--signal", int(signal.SIGUSR1), "w")
+            lone.run("wait", "w")
+            eventually(lambda: "is gone" in lone.run("logs", "w").stderr)
+            logs.send_signal(signal.SIGCONT)
+            assert all(line.endswith("end\n") for line in logs.stdout)
+            assert "is gone" in logs.stderr.read()
+        finally:
+            logs.kill()
+
+    assert "is gone" in lone.run("logs", "--tail", 2000, "w").stderr
+    assert lone.run("logs", "--tail", 2, "w").stderr == ""

@@ -1,7 +1,7 @@
 #include <unistd.h>
 
 #include <list>
-#include <set>
+#include <map>
 
 #include "cli/commands.h"
 #include "cli/processes/follower.h"
@@ -62,10 +62,17 @@ class Printer {
   }
 
  private:
+  /// Where a name's last reader ended.
+  struct Place {
+    ProcessInfo process;
+    std::uint64_t offset = 0;
+    bool has_failed = false;
+  };
+
   void open(const std::string& name, OutputReader::Options reading) {
-    opened_.insert(name);
+    places_[name].reset();
     has_looked_in_vain_ = false;
-    readers_.emplace_back(fleet_.client(), name, reading, [this] { wake(); });
+    readers_.emplace_back(fleet_.client(), name, std::move(reading), [this] { wake(); });
   }
 
   void wake() {
@@ -73,7 +80,19 @@ class Printer {
     fleet_.loop().stop();
   }
 
-  /// Follows, from their first lines, the processes that have come to match a pattern.
+  /// Where to read from, if no reader has this process and it may have output that none has read.
+  [[nodiscard]] std::optional<std::uint64_t> unread_from(const ProcessInfo& process) const {
+    const auto found = places_.find(process.name());
+    if (found == places_.end()) return 0;
+    const std::optional<Place>& place = found->second;
+    if (!place) return std::nullopt;
+    if (process.origin() != place->process.origin()) return 0;
+    const bool is_as_it_was =
+        process.id() == place->process.id() && process.state() == place->process.state();
+    return place->has_failed || is_as_it_was ? std::nullopt : std::optional(place->offset);
+  }
+
+  /// Follows the processes that have come to match a pattern, or that run again.
   void look_later() {
     timer_ = fleet_.loop().after(survey_period, [this] {
       const std::vector<std::string>& patterns = options_.selection.patterns;
@@ -90,8 +109,14 @@ class Printer {
   void on_census(const remote::Census& census) {
     if (census.shards_missing > 0) has_looked_in_vain_ = false;
     for (const ProcessInfo& process : census.processes) {
-      if (opened_.contains(process.name()) || readers_.size() >= followed_max) continue;
-      open(process.name(), {.follows = true});
+      const std::optional<std::uint64_t> offset = unread_from(process);
+      if (!offset) continue;
+      if (readers_.size() < followed_max) {
+        open(process.name(), {.follows = true, .origin = process.origin(), .offset = *offset});
+      } else if (!std::exchange(has_told_limit_, true)) {
+        complain(fmt::format("at most {} can be followed, so {} and any others wait for their turn",
+                             followed_max, process.name()));
+      }
     }
     if (--surveys_left_ > 0) return;
     look_later();
@@ -111,6 +136,7 @@ class Printer {
         complain(ending.error().message);
         has_failed_ = true;
       }
+      places_[reader->name()] = {reader->process(), reader->offset(), !*reader->ending()};
       reader = readers_.erase(reader);
     }
     return {};
@@ -138,7 +164,9 @@ class Printer {
   Fleet& fleet_;
   const Options& options_;
   std::list<OutputReader> readers_;
-  std::set<std::string> opened_;
+  /// A name that is being read has none.
+  std::map<std::string, std::optional<Place>> places_;
+  bool has_told_limit_ = false;
   bool has_news_ = false;
   bool has_failed_ = false;
   /// All had ended before the latest surveys began, and those have found no other.

@@ -25,7 +25,11 @@ bool has_stopped(const ProcessInfo& process) {
 
 OutputReader::OutputReader(remote::Client& client, std::string name, Options options,
                            std::function<void()> on_news)
-    : client_(client), name_(std::move(name)), options_(options), on_news_(std::move(on_news)) {
+    : client_(client),
+      name_(std::move(name)),
+      options_(std::move(options)),
+      on_news_(std::move(on_news)) {
+  process_.set_origin(options_.origin);
   // A read past the end gives only the extent.
   options_.tail ? read(UINT64_MAX, false, &OutputReader::on_extent) : read_on();
 }
@@ -37,12 +41,12 @@ std::deque<OutputReader::Line> OutputReader::take() {
 }
 
 void OutputReader::ask(remote::Request request, void (OutputReader::*then)(const Reply&)) {
-  request.set_origin(origin_);
+  request.set_origin(process_.origin());
   is_asking_ = true;
   client_.ask(std::move(request), lifetime_.guard([this, then](const Result<Reply>& reply) {
     is_asking_ = false;
     if (!reply) return finish(std::unexpected(reply.error()));
-    origin_ = reply->process().origin();
+    process_ = reply->process();
     (this->*then)(*reply);
   }));
 }
@@ -91,13 +95,14 @@ void OutputReader::on_tail(const Reply& reply) {
     return seek();
   }
   is_seeking_ = false;
+  has_gap_ = !has_surplus_ && reply.extent().start() > 0;
   options_.follows ? on_news_() : finish({});
 }
 
 void OutputReader::read_on() {
   remote::Request request = request_for(name_);
   remote::Request::Follow& follow = *request.mutable_follow();
-  follow.set_wait(options_.follows && !origin_.empty());
+  follow.set_wait(options_.follows && first_end_);
   follow.set_output_offset(offset_);
   follow.set_known_reports(UINT64_MAX);
   ask(std::move(request), &OutputReader::on_output);
@@ -118,7 +123,7 @@ void OutputReader::split(const Reply& reply) {
     has_gap_ = true;
     offset_ = reply.offset();
     partial_frame_.clear();
-    end_lines();
+    partial_lines_ = {};
   }
   offset_ += reply.bytes().size();
   partial_frame_ += reply.bytes();

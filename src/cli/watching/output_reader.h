@@ -20,6 +20,10 @@ class OutputReader {
     std::optional<std::size_t> tail;
     /// Go on until the process exits or is parked.
     bool follows = false;
+    /// If set, another process of that name gives ESTALE.
+    std::string origin;
+    /// Without a tail: where to begin, as an earlier reader's `offset` gave it.
+    std::uint64_t offset = 0;
   };
   struct Line {
     bool is_error = false;
@@ -32,6 +36,9 @@ class OutputReader {
                std::function<void()> on_news);
 
   [[nodiscard]] const std::string& name() const { return name_; }
+  /// As last seen. Before the first answer it has at most its origin.
+  [[nodiscard]] const remote::ProcessInfo& process() const { return process_; }
+  [[nodiscard]] std::uint64_t offset() const { return offset_; }
   std::deque<Line> take();
   /// Whether retention has dropped output that was wanted, since the last call.
   bool take_gap() { return std::exchange(has_gap_, false); }
@@ -56,10 +63,10 @@ class OutputReader {
   std::string name_;
   Options options_;
   std::function<void()> on_news_;
-  std::string origin_;
+  remote::ProcessInfo process_;
   /// Where the output ended at the first look.
   std::optional<std::uint64_t> first_end_;
-  std::uint64_t offset_ = 0;
+  std::uint64_t offset_ = options_.offset;
   /// The start of a frame, and of a line of standard output and of standard error.
   std::string partial_frame_;
   std::array<std::string, 2> partial_lines_;
