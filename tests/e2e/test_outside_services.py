@@ -23,7 +23,7 @@ def test_a_booking_whose_answer_is_lost_in_a_crash_is_made_and_paid_once(site):
                 has_booked.set()
                 has_crashed.wait()
                 return
-            self.send_response(200)
+            self.send_response(409 if len(keys) == 2 else 200)
             self.end_headers()
             self.wfile.write(b"booking 1")
 
@@ -45,5 +45,5 @@ def test_a_booking_whose_answer_is_lost_in_a_crash_is_made_and_paid_once(site):
             carrier.shutdown()
 
     assert result.stdout.strip() == "booking 1"
-    assert len(keys) > 1 and set(keys) == {"order-17"}
+    assert len(keys) > 2 and set(keys) == {"order-17"}
     assert site.run("ledger", "balance", "carrier").stdout == "900\n"
