@@ -104,7 +104,7 @@ These are one run each on 150 hosts. The later build has many other changes too,
 | The median host's dials in the restart | 1,240 | 1,200 |
 | The first start, s | 195 | 62 |
 
-**The dials did not fall,** so dead addresses were not their cause there. Over half come in the first second, before any server runs. They are probably the mesh's refused dials to nodes that do not listen yet, which was not checked.
+**The dials did not fall,** so dead addresses were not their cause there. Over half come in the first second, before any server runs. They were answered, so they are not the mesh's refused dials, which was the first guess. [The lab had dropped the site's ID](bugs/the-lab-dropped-the-sites-id-at-a-real-cut.md), so each node asked every other for it.
 
 ## Not built
 
