@@ -113,10 +113,14 @@ void Ordeal::use(TestNode& node, ShardId shard) {
                                                            : std::nullopt;
     return node.append(shard, chance_.below(chance_.percent(5) ? 5000 : 100), {}, patience);
   }
+  // Some are overdue, and some come due while they wait.
+  std::optional<Instant> due;
+  if (choice >= 75) due = site_.world.clock.now() + 1s * (77 - static_cast<int>(choice));
   const PutHints hints{.urgency = choice % 2 == 0   ? Urgency::urgent
                                   : choice % 4 == 1 ? Urgency::background
                                                     : Urgency::bulk,
-                       .may_exist = choice % 3 == 0};
+                       .may_exist = choice % 3 == 0,
+                       .due = due};
   if (choice < 78) return node.append_blob(shard, {chance_.next(), chance_.below(3000)}, hints);
   if (choice < 82) return node.append_blob(shard, {chance_.below(5), 700}, hints);
   if (choice < 86) return node.trim(shard, chance_.below(30));
