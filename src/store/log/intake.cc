@@ -1,6 +1,7 @@
 #include "store/log/intake.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/invariant.h"
 
@@ -12,6 +13,8 @@ constexpr std::size_t window_bytes = 2 << 20;
 /// Even urgent blobs are sought a few at a time. A node that has just started takes them for urgent
 /// until it has heard a quorum.
 constexpr std::ptrdiff_t sought_max = 16;
+/// Other urgent blobs may have to wait behind so many.
+constexpr std::size_t hurried_bytes_max = 2 << 20;
 constexpr Ticks blob_wait_ticks = ticks(1s);
 
 }  // namespace
@@ -28,6 +31,7 @@ void Intake::stop() {
   trims_.clear();
   unsought_.clear();
   sought_.clear();
+  lacked_.clear();
   feed_ended_ = false;
   waited_ = 0;
   source_.reset();
@@ -145,6 +149,7 @@ void Intake::queue(NodeId from, Arrival arrival) {
   for (const BlobId id : arrival.entry.blobs()) {
     // One that is here, or on its way to the disk, may yet turn out to need a source.
     blob_store_.retain(id, {});
+    if (!blob_store_.has(id)) lacked_.push_back(id);
     if (blob_store_.misses(id)) {
       unsought_.push_back(id);
     } else {
@@ -187,6 +192,17 @@ void Intake::seek_blobs(bool urgent) {
       sought_.push_back(id);
     }
     if (blob_store_.retains(id)) blob_store_.add_sources(id, sources);
+  }
+}
+
+// With one entry's blobs alone in each batch, most of the disk's time would go to others.
+void Intake::hurry_next_blobs() {
+  std::size_t bytes = 0;
+  for (const BlobId id : lacked_ | std::views::take(sought_max)) {
+    if (!blob_store_.is_writing(id)) continue;
+    bytes += blob_store_.size_of(id);
+    if (bytes > hurried_bytes_max) return;
+    blob_store_.hurry(id);
   }
 }
 
@@ -264,9 +280,14 @@ bool Intake::step(bool urgent) {
   }
   if (outcome == Outcome::refused || (queue_.empty() && feed_ended_)) stop();
   seek_blobs(urgent);
+  while (!lacked_.empty() && (queue_.empty() || blob_store_.has(lacked_.front()) ||
+                              !blob_store_.retains(lacked_.front()))) {
+    lacked_.pop_front();
+  }
   if (urgent && outcome == Outcome::waiting && !is_paused_ && staged_ < queue_.size()) {
     pace_.give_way();
     blob_store_.await(queue_[staged_].entry.blobs());
+    hurry_next_blobs();
   }
   // A slow disk holds the credit back, so memory stays bounded here too.
   if (taken_bytes_ >= window_bytes / 4 && log_.unwritten_bytes() < window_bytes) {

@@ -85,6 +85,7 @@ class Intake {
   [[nodiscard]] Nodes holders() const;
   void queue(NodeId from, Arrival arrival);
   void seek_blobs(bool urgent);
+  void hurry_next_blobs();
   [[nodiscard]] bool can_do_without(BlobId id, std::uint64_t index) const;
   [[nodiscard]] bool has_blobs_of(const Arrival& arrival) const;
   Outcome stage_next();
@@ -122,6 +123,8 @@ class Intake {
   /// The queue's blobs that were not here: those that have not been asked for, and those that have.
   std::deque<BlobId> unsought_;
   std::vector<BlobId> sought_;
+  /// The queue's blobs that were not on the disk when their entries came, in that order.
+  std::deque<BlobId> lacked_;
   /// The source that has been asked since the last tick or new session.
   std::optional<NodeId> just_asked_;
   /// For how long the queue has waited, with nobody to say that it need not.
