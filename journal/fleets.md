@@ -30,9 +30,9 @@ A rollout is a single number, the frontier. A list of who has been upgraded woul
 - A process in its pause before a restart counts as being at an upgrade point. The first plan was to end it and start another, but that is two records, and a crash between them left either no process or two. It would also have had no watch.
 - After a failed rollout, members that are down go back to the proven release even without `auto_undo`. Otherwise the first processes would go on taking jobs and dropping them until somebody looked.
 - `jobs` defaults to 0, since a rollout of a program that uses no queue would otherwise never end.
-- A fleet that is scaled to 0 stays at its first step. At first it passed, so an autoscaler could have proven a release that had never run.
+- A fleet that is scaled to 0 stays at its first step, if its file sets `jobs`. At first it passed, so an autoscaler could have proven a release that had never run.
 - Stopped members stay as `exited`. To remove them would drop their output.
-- `undo` skips the first step, or it would wait for ever on an idle fleet.
+- `undo` skips the first step, or it would wait for ever on an idle fleet. That holds only for a release that was once rolled out in full.
 
 ## What the model found
 

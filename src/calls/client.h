@@ -61,6 +61,7 @@ class Client {
   struct ServerState {
     /// False if the name service has answered and has never heard of this name.
     bool known = true;
+    bool is_retired = false;
     /// When it last announced a new incarnation or its connection became ready, or now while it
     /// is known to run and is yet to be reached, or its replies wait for its shard. Time before
     /// that was the runtime's own delay, and no timeout counts it.

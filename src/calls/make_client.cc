@@ -50,9 +50,13 @@ class ChannelClient final : public Client {
   }
 
   ServerState state_of(const std::string& server) const override {
-    const bool known = !table_->complete() || table_->find(server) != nullptr;
+    const auto* entry = table_->find(server);
+    const bool known = !table_->complete() || entry != nullptr;
+    const bool is_retired =
+        entry != nullptr && entry->volume().empty() && !entry->former_volumes().empty();
     const auto found = channels_.find(server);
-    if (found == channels_.end()) return {.known = known, .trouble = "not called yet"};
+    if (found == channels_.end())
+      return {.known = known, .is_retired = is_retired, .trouble = "not called yet"};
     const Channel& channel = found->second;
     const Instant now = loop_.now();
     const Instant starting_until = std::min(now, awaited_start_until(server, channel));
@@ -62,6 +66,7 @@ class ChannelClient final : public Client {
       trouble = "starting, or waiting for the name service or its shard";
     }
     return {.known = known,
+            .is_retired = is_retired,
             .rebuilt_at = std::max(starting_until, channel.rebuilt_at()),
             .served_at = channel.served_at(),
             .refused_at = channel.refused_at(),

@@ -53,8 +53,9 @@ struct Home::Kept {
   Lifetime lifetime;
 };
 
-Home::Home(process::Facilities& facilities, process::ShardLog& log, process::Notes& notes)
-    : facilities_(facilities), log_(log), notes_(notes) {
+Home::Home(process::Facilities& facilities, process::ShardLog& log, process::Notes& notes,
+           CheckServers check_servers)
+    : facilities_(facilities), log_(log), notes_(notes), check_servers_(std::move(check_servers)) {
   for (const std::string& key : notes_.keys(fleet_prefix)) {
     Kept& kept = keep(key.substr(fleet_prefix.size()));
     kept.fleet = read_note<Fleet>(notes_, key);
@@ -201,7 +202,9 @@ Result<> Home::undo(Kept& kept, std::uint64_t number, const std::string& author)
         number == 0 ? "earlier revision that did not fail" : fmt::format("revision {}", number));
   }
   Revision copy = copy_of(fleet, *earlier);
-  TRY(check_count(kept.shelf.find(copy.release())->spec(), copy.count()));
+  const outside::Spec& spec = kept.shelf.find(copy.release())->spec();
+  TRY(check_count(spec, copy.count()));
+  TRY(check_servers_(spec));
   add(kept, std::move(copy), author);
   return {};
 }

@@ -14,9 +14,12 @@ class Home {
  public:
   /// What it is given may not be committed yet.
   using Done = std::move_only_function<void(Result<Reply>)>;
+  /// Refuses a kept release whose servers have gone since.
+  using CheckServers = std::function<Result<>(const outside::Spec&)>;
 
   /// Carries on with each fleet that is not settled, once the site has had time to resume.
-  Home(process::Facilities& facilities, process::ShardLog& log, process::Notes& notes);
+  Home(process::Facilities& facilities, process::ShardLog& log, process::Notes& notes,
+       CheckServers check_servers);
   ~Home();
 
   /// `program` is the spec of an apply. Unless that is a dry run, its files are on a quorum.
@@ -47,6 +50,7 @@ class Home {
   process::Facilities& facilities_;
   process::ShardLog& log_;
   process::Notes& notes_;
+  CheckServers check_servers_;
   std::map<std::string, std::unique_ptr<Kept>> fleets_;
 };
 

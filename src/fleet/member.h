@@ -39,7 +39,7 @@ struct Member {
   std::string failure;
   std::uint64_t jobs = 0;
 
-  /// Its latest. One that was withdrawn is `none`.
+  /// Its latest. One that was withdrawn or abandoned is `none`.
   Upgrade upgrade = Upgrade::none;
   /// Its `mark_of`, or 0 if no fleet has asked for it, or it is only to stop.
   std::uint64_t upgrade_mark = 0;

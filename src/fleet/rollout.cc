@@ -28,7 +28,11 @@ void set_count(Fleet& fleet, std::uint32_t count) {
 
 void begin_rollout(Fleet& fleet, std::uint64_t chance) {
   const Revision& revision = present(fleet);
-  if (revision.copy_of() != 0) fleet.set_proven(revision.release());
+  const auto proves = [&](const Revision& other) {
+    return other.release() == revision.release() && other.outcome() == Revision::DONE;
+  };
+  if (revision.copy_of() != 0 && std::ranges::any_of(fleet.revisions(), proves))
+    fleet.set_proven(revision.release());
   const bool is_proven = fleet.proven() == revision.release();
   fleet.set_phase(is_proven ? Fleet::SPREADING : Fleet::FIRST);
   fleet.clear_failure();

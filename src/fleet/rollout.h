@@ -16,7 +16,8 @@ namespace perdure::fleet {
 }
 
 /// Numbers it, makes it the present one, and drops the oldest. A rollout of its release begins,
-/// unless one is under way or done. A copy, like the proven release, needs no first processes.
+/// unless one is under way or done. The proven release needs no first processes, and a copy of one
+/// that was rolled out in full becomes that.
 void add_revision(Fleet& fleet, Revision revision, std::uint64_t chance);
 
 /// Has the shards look at every member again, and try again those whose upgrades have failed.

@@ -17,6 +17,17 @@ constexpr std::size_t spec_bytes_max = 2 << 20;
 constexpr Duration interval_min = 10ms;
 constexpr Duration interval_max = 24h;
 
+/// Not those that only a pattern matches.
+Result<std::vector<std::string>> servers_named_in(const outside::Spec& spec) {
+  std::vector<std::string> named;
+  for (const outside::Mount& mount : spec.mounts()) named.push_back(mount.server());
+  for (const std::string& grant : spec.grants()) {
+    std::string servers = TRY(outside::Grant::parse(grant)).servers;
+    if (servers.find_first_of("*?[") == std::string::npos) named.push_back(std::move(servers));
+  }
+  return named;
+}
+
 Result<> check_server(const std::string& server, const process::Facilities& facilities) {
   if (facilities.may_exist(server)) return {};
   return fail(ENOENT, "no server is named {}; `perdure status` lists them", server);
@@ -93,12 +104,18 @@ Result<> check_spec(const outside::Spec& spec, const process::Facilities& facili
       interval < interval_min || interval > interval_max) {
     return fail(EINVAL, "--checkpoint-every must be between 0.01 and 86400 seconds");
   }
-  for (const outside::Mount& mount : spec.mounts()) TRY(check_server(mount.server(), facilities));
-  for (const std::string& grant : spec.grants()) {
-    const std::string servers = TRY(outside::Grant::parse(grant)).servers;
-    if (servers.find_first_of("*?[") == std::string::npos) TRY(check_server(servers, facilities));
-  }
+  for (const std::string& server : TRY(servers_named_in(spec)))
+    TRY(check_server(server, facilities));
   return process::PublishedPort::check(facilities, spec);
+}
+
+Result<> check_servers_serve(const outside::Spec& spec, const process::Facilities& facilities) {
+  for (const std::string& server : TRY(servers_named_in(spec))) {
+    TRY(check_server(server, facilities));
+    if (facilities.client.state_of(server).is_retired)
+      return fail(ENOENT, "{} has been retired, so every call to it would fail", server);
+  }
+  return {};
 }
 
 process::Base first_base_for(const remote::Request::Spawn& spawn, const process::History* earlier) {

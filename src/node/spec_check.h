@@ -12,6 +12,8 @@ namespace perdure::node {
 Result<> check_spec(const outside::Spec& spec, const process::Facilities& facilities);
 /// The same for its Spec, and its name and ID too.
 Result<> check_spawn(const remote::Request& request, const process::Facilities& facilities);
+/// Refuses one that names a server which the site lacks or has retired.
+Result<> check_servers_serve(const outside::Spec& spec, const process::Facilities& facilities);
 
 /// Whether the spawn only repeats the command that started `earlier`. Of the environment only the
 /// variables that were given count, as the rest differs from one terminal to the next.

@@ -26,6 +26,7 @@ constexpr Duration review_gap_max = 500ms;
 constexpr Duration loading_max = 1min;
 
 constexpr std::string_view early_end = "its first process had ended with status ";
+constexpr const char* abandoned = "another upgrade has taken its place";
 
 int early_status_of(const Process& process) {
   return process.live() != nullptr ? process.live()->early_status() : 0;
@@ -186,9 +187,12 @@ void Upgrades::on_none_held(const Process& predecessor) {
 
 void Upgrades::abandon_watch(Process& process) {
   watches_.erase(process.history().id());
-  constexpr const char* reason = "another upgrade has taken its place";
-  if (phase_of(process) == UpgradePhase::on_trial) return process.end_without_life(reason);
-  record(process.history(), Upgrade::FAILED, reason);
+  if (phase_of(process) == UpgradePhase::on_trial) return process.end_without_life(abandoned);
+  record(process.history(), Upgrade::FAILED, abandoned);
+}
+
+bool Upgrades::was_abandoned(const Upgrade& upgrade) {
+  return upgrade.failure().contains(abandoned);
 }
 
 UpgradePhase Upgrades::phase_of(const Process& process) const {

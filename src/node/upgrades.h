@@ -24,6 +24,8 @@ class Upgrades {
   /// Ends the watch of a new program without a verdict. If it has changed nothing, it is ended,
   /// and the old one has the name again.
   void abandon_watch(Process& process);
+  /// It is recorded as failed, but only for that.
+  [[nodiscard]] static bool was_abandoned(const process::Upgrade& upgrade);
   /// Its servers have said, too late for its point, that the old program holds no message.
   void on_none_held(const Process& predecessor);
   /// It has failed on trial, and is being ended.

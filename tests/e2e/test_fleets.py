@@ -183,6 +183,73 @@ def test_a_release_that_fails_at_once_is_given_to_one_process_and_that_carries_o
     assert rollouts(lone) == [(1, "done"), (2, "failed"), (3, "done")]
 
 
+def test_an_undo_to_a_release_that_has_failed_does_not_make_it_the_one_to_fall_back_on(lone):
+    await_releases(start(lone), ["v1"] * 3)
+    lone.refusal("apply", write(lone, "v2", 3, "fails-at-once", watch=PATIENCE_S, batch=3), "-w")
+
+    assert "revision 3 has failed" in lone.refusal("fleet", "undo", "w", "--to", 2, "--wait")
+
+    lone.run("fleet", "scale", "w", 4, "--wait")
+    lone.wait_for_lines("w-3", 1)
+    assert [starts(lone, f"w-{index}") for index in range(1, 4)] == [["v1"]] * 3
+
+
+@pytest.mark.pinned
+def test_a_revision_that_needs_a_retired_server_is_refused(empty_site):
+    site = start(empty_site.up(nodes=1, storage=2), 1, more='mount = ["/data=storage-1"]')
+    site.run("apply", write(site, "v2", 1), "--wait")
+    site.kill("storage-1")
+    site.run("server", "retire", "storage-1", "--yes")
+
+    eventually(lambda: "v1.toml:4: storage-1 has been retired"
+               in site.run("apply", "v1.toml", "--diff", check=False).stderr, "the node to know")
+    assert "storage-1 has been retired" in site.refusal("fleet", "undo", "w")
+
+    assert rollouts(site) == [(1, "done"), (2, "done")]
+
+
+@pytest.mark.parametrize("jobs", [0, 1])
+def test_a_watch_that_scaling_cuts_short_is_no_failure(lone, jobs):
+    """With a job done, it is too late for the old program to carry on."""
+    await_releases(start(lone, 1), ["v1"])
+    lone.run("apply", write(lone, "v2", 1, watch=3600, jobs=2))
+    await_releases(lone, ["v2"])
+    enqueue(lone, range(jobs))
+    eventually(lambda: len(paid(lone)) == jobs)
+
+    # A shard abandons the watch at once, and asks for the stop at its next review.
+    for _ in range(3):
+        lone.run("fleet", "scale", "w", 0)
+        await_status(lone, count=0, shards_missing=0)
+        lone.run("fleet", "scale", "w", 1)
+        now = await_status(lone, count=1, shards_missing=0, running=1)
+        assert now["state"] == "rolling out"
+        await_status(lone, up_to_date=1)
+
+    assert rollouts(lone) == [(1, "done"), (2, "rolling")]
+
+
+def test_a_rollout_bears_as_many_failures_as_its_file_allows_and_status_names_one(lone):
+    def apply(release: str, least_that_fails: int) -> str:
+        script = f"[ $PERDURE_INDEX -lt {least_that_fails} ] || exit 4; exec app/fleet_worker"
+        (lone.work / "f.toml").write_text(
+            f'name = "w"\ncount = 4\ncommand = ["sh", "-c", "cd {lone.work}; {script}"]\n'
+            f'bundle = ["app"]\nenv = ["RELEASE={release}", "MANNER=idles"]\n'
+            "[rollout]\nfailures = 1\nbatch = 4\n")
+        return lone.run("apply", "f.toml", "--wait", check=False).stderr
+
+    (lone.work / "app").mkdir()
+    shutil.copy(WORKER, lone.work / "app")
+    apply("v1", 4)
+    apply("v2", 3)
+
+    now = await_status(lone, state="degraded", running=4, outdated=1)
+    assert now["remarks"] == [
+        "w-3: the new program exited with status 4, so the old one carries on"]
+    assert "revision 3 has failed" in apply("v3", 2)
+    assert rollouts(lone) == [(1, "done"), (2, "done"), (3, "failed")]
+
+
 def test_auto_undo_goes_back_from_a_release_that_fails_on_its_first_job(lone):
     start(lone, 1)
     lone.run("apply", write(lone, "v2", 1, "fails-on-a-job", jobs=1, auto_undo=True))
@@ -359,6 +426,7 @@ MISTAKES = {
     "restart_limit = 3": '3: restart_limit needs restart = "on-failure"',
     "[rollout]\nbatch = '0%'": "4: rollout.batch: '0%' is not a number of processes",
     "[rollout]\ncount = 3": "4: count belongs above [rollout]",
+    "[env]\nVERSION = 1.10": "4: VERSION would be read as 1.1; put it in quotes",
     "count = 3\ncount = 4": "4: ",
     'count = "3': "3: ",
 }
@@ -370,6 +438,8 @@ def test_a_mistake_in_the_file_is_named_with_its_line_and_changes_nothing(lone):
         assert f"perdure: f.toml:{complaint}" in lone.refusal("apply", "f.toml"), text
     (lone.work / "f.toml").write_text('name = "w"\n\ncommand = ["./absent"]\ncount = 2\n')
     assert "f.toml:3: " in lone.refusal("apply", "f.toml")
+    (lone.work / "f.toml").write_text('name = "w"\ncommand = ["echo", 0.5,\n2.0]\n')
+    assert "f.toml:3: command would be read as 2;" in lone.refusal("apply", "f.toml")
 
     assert lone.json("fleet", "status") == {"fleets": []}
     assert lone.processes() == {}

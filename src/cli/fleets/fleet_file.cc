@@ -62,13 +62,24 @@ class Flattener {
                  fmt::format("{} takes text in quotes or a number here", as_key(key)));
   }
 
+  /// For what the program gets as text, to which 1.10 is not 1.1.
+  Result<std::string> exact_word_of(const std::string& key, const toml::node& node) const {
+    std::string word = TRY(word_of(key, node));
+    const toml::source_region& written = node.source();
+    if (!node.is_floating_point() || word.size() == written.end.column - written.begin.column)
+      return word;
+    return wrong(file_, line_of(node),
+                 fmt::format("{} would be read as {}; put it in quotes", key, word));
+  }
+
   Result<> add_table(const std::string& key, const toml::table& table) {
     if (key != "env" && key != "rollout") {
       return wrong(file_, line_of(table),
                    fmt::format("[{}] is unknown; the only tables are [env] and [rollout]", key));
     }
     for (const auto& [inner, node] : table) {
-      const std::string word = TRY(word_of(std::string(inner.str()), node));
+      const std::string name(inner.str());
+      const std::string word = TRY(key == "env" ? exact_word_of(name, node) : word_of(name, node));
       if (key == "rollout") {
         entries_.push_back({"rollout." + option_of(inner.str()), {word}, line_of(node)});
       } else if (inner.str().contains('=') || inner.str().contains('\0') || inner.empty()) {
@@ -89,7 +100,7 @@ class Flattener {
                      R"(command is a list of words, as in ["./worker", "--fast"])");
       }
       FileEntry& entry = entries_.emplace_back(FileEntry{key, {}, line_of(node)});
-      for (const toml::node& word : *list) entry.words.push_back(TRY(word_of(key, word)));
+      for (const toml::node& word : *list) entry.words.push_back(TRY(exact_word_of(key, word)));
     } else if (list != nullptr) {
       if (list->empty()) entries_.push_back({key, {}, line_of(node)});
       for (const toml::node& one : *list)

@@ -66,6 +66,8 @@ std::vector<std::string> remarks_on(const fleet::Reply& shown) {
     remarks.push_back(fleet.failure());
     remarks.push_back(fmt::format("auto_undo has gone back to revision {}", revision.copy_of()));
   }
+  if (state_of(shown) == "degraded" && !report.failure().empty())
+    remarks.push_back(report.failure());
   if (report.silent() > 0)
     remarks.push_back(
         fmt::format("{} shards have not reported: {}", report.silent(), report.trouble()));

@@ -6,7 +6,11 @@
 namespace perdure::node {
 
 Fleets::Fleets(process::Facilities& facilities, Shard& shard)
-    : facilities_(facilities), shard_(shard), home_(facilities, shard.log(), shard.notes()) {
+    : facilities_(facilities),
+      shard_(shard),
+      home_(facilities, shard.log(), shard.notes(), [&facilities](const outside::Spec& spec) {
+        return check_servers_serve(spec, facilities);
+      }) {
   for (const std::string& fleet : Members::fleets_in(shard.notes())) members_of(fleet);
   shard_.on_unsettled([this](const std::string& name) {
     const auto member = slices_.empty() ? std::nullopt : fleet::parse_member_name(name);
@@ -53,7 +57,8 @@ Result<> Fleets::check_apply(const std::string& fleet, const outside::Spec& spec
   outside::Spec member = fleet::spec_of_member(spec, fleet, 0);
   // Its port need not be free on this node.
   member.clear_publication();
-  return check_spec(member, facilities_);
+  TRY(check_spec(member, facilities_));
+  return check_servers_serve(member, facilities_);
 }
 
 Result<> Fleets::check_is_free(const std::string& name) const {

@@ -54,7 +54,9 @@ Member::Upgrade stage_of(const Upgrade& upgrade) {
     case Upgrade::DONE:
       return Member::Upgrade::done;
     case Upgrade::FAILED:
-      return upgrade.failure().empty() ? Member::Upgrade::none : Member::Upgrade::failed;
+      return upgrade.failure().empty() || Upgrades::was_abandoned(upgrade)
+                 ? Member::Upgrade::none
+                 : Member::Upgrade::failed;
     default:
       return Member::Upgrade::none;
   }
