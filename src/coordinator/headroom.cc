@@ -56,6 +56,12 @@ constexpr int dire_haste = 2;
 constexpr int excused_delay = 8;
 /// A host that lacks only a little rides out a short spell.
 constexpr int mild_delay = 2;
+/// Work that is this late endangers leases, and is on its way to a call's 30 s.
+constexpr Duration lag_max = 10s;
+/// A site sheds at most this part of its shards at once, and as many again in each span.
+constexpr double shed_burst_share = 0.05;
+constexpr double shed_burst_min = 32;
+constexpr Duration shed_burst_span = 30s;
 constexpr Duration speed_span = 2s;
 constexpr Duration rise_span = 4s;
 constexpr Duration fall_span = 60s;
@@ -73,7 +79,7 @@ constexpr Duration survey_gap_max = 2s;
 }  // namespace
 
 void Headroom::observe(const Survey& survey, const Terrain& terrain, const Census& census,
-                       bool is_settling, Instant now) {
+                       Season season, Instant now) {
   const Duration passed = std::min(now - std::exchange(now_, now), survey_gap_max);
   std::erase_if(gauges_, [&](const auto& one) { return !terrain.may_hold(one.first); });
   if (survey.knows_sizes()) {
@@ -82,6 +88,9 @@ void Headroom::observe(const Survey& survey, const Terrain& terrain, const Censu
     gauges_.clear();
   }
   follow_sheds(survey);
+  sheds_max_ =
+      std::max(shed_burst_min, shed_burst_share * static_cast<double>(survey.shards.size()));
+  recent_sheds_ = std::max(0.0, recent_sheds_ - sheds_max_ * (1.0 * passed / shed_burst_span));
 
   site_speed_ = median_of(&Gauge::speed);
   std::set<std::uint64_t> rushed_pools;
@@ -90,13 +99,15 @@ void Headroom::observe(const Survey& survey, const Terrain& terrain, const Censu
   }
   for (auto& [node, gauge] : gauges_) {
     if (!survey.answered.contains(node)) continue;
+    gauge.is_rushed = survey.rushed.contains(node);
     const bool is_rushed =
-        survey.rushed.contains(node) || (gauge.pool_cores > 0 && rushed_pools.contains(gauge.pool));
+        gauge.is_rushed || (gauge.pool_cores > 0 && rushed_pools.contains(gauge.pool));
     const double mark = has_just_shed(node) ? relieved_load() : full_load();
-    follow_load(gauge, mark, (is_settling || is_rushed) && !is_robbed(gauge), passed);
+    follow_load(gauge, mark, (season.is_settling || is_rushed) && !is_robbed(gauge), passed);
   }
   site_load_ = median_of(&Gauge::recent_load);
   is_site_short_ = median_of(&Gauge::usual_load) > spare_load;
+  is_sparing_ = season.is_just_back || mean_load() > plain_load;
 }
 
 void Headroom::read_gauges(const Survey& survey, const Terrain& terrain, const Census& census,
@@ -136,6 +147,8 @@ void Headroom::read_gauges(const Survey& survey, const Terrain& terrain, const C
 
 void Headroom::follow_load(Gauge& gauge, double mark, bool is_excused, Duration passed) const {
   const double shown = std::min(load_of(gauge, 0, 0), 1.0);
+  // A new coordinator must not take a busy site for an idle one.
+  if (std::exchange(gauge.is_new, false)) gauge.recent_load = shown;
   gauge.recent_load = std::lerp(gauge.recent_load, shown, 1.0 * passed / rise_span);
   const Duration span = shown > gauge.usual_load ? rise_span : fall_span;
   if (!is_excused) gauge.usual_load = std::lerp(gauge.usual_load, shown, 1.0 * passed / span);
@@ -152,6 +165,9 @@ void Headroom::follow_load(Gauge& gauge, double mark, bool is_excused, Duration 
                   : gauge.is_late     ? growth
                                       : growth / mild_delay;
   gauge.strain = std::clamp(gauge.strain, Duration{}, strain_max);
+  gauge.lag +=
+      load < mark ? -passed : std::chrono::duration_cast<Duration>(growth * (1 - 1 / load));
+  gauge.lag = std::clamp(gauge.lag, Duration{}, lag_max);
 }
 
 void Headroom::follow_sheds(const Survey& survey) {
@@ -185,7 +201,7 @@ void Headroom::count(const Shed& shed) {
   coming_cores_[to.pool] += shed.use.cores;
 }
 
-double Headroom::median_of(double Gauge::* figure) const {
+double Headroom::median_of(double Gauge::*figure) const {
   std::vector<double> figures;
   figures.reserve(gauges_.size());
   for (const auto& [node, gauge] : gauges_) figures.push_back(gauge.*figure);
@@ -193,6 +209,12 @@ double Headroom::median_of(double Gauge::* figure) const {
   const auto median = figures.begin() + (std::ssize(figures) - 1) / 2;
   std::ranges::nth_element(figures, median);
   return *median;
+}
+
+double Headroom::mean_load() const {
+  double sum = 0;
+  for (const auto& [node, gauge] : gauges_) sum += gauge.recent_load;
+  return sum / std::max(1.0, static_cast<double>(gauges_.size()));
 }
 
 double Headroom::full_load() const { return full_mark.at(site_load_); }
@@ -242,6 +264,13 @@ bool Headroom::is_resting(NodeId node) const {
 bool Headroom::must_shed(NodeId node) const {
   return gauges_.contains(node) && gauges_.at(node).strain == strain_max &&
          load(node) > relieved_load();
+}
+
+bool Headroom::can_ride_out(NodeId node) const {
+  if (!is_sparing_ || !gauges_.contains(node)) return false;
+  const Gauge& gauge = gauges_.at(node);
+  const bool is_swamped = gauge.is_rushed && load_of(gauge, 0, 0) >= dire_load;
+  return !gauge.is_behind && gauge.lag < lag_max && !is_swamped;
 }
 
 bool Headroom::must_shed_replicas(NodeId node) const {
@@ -310,12 +339,14 @@ void Headroom::note_shed(const ShardView& shard, NodeId giver, NodeId taker, Amo
     return shed.shard == shard.config().shard() && shed.giver == giver;
   });
   count(sheds_.emplace_back(now_, now_, shard.config().shard(), giver, taker, use));
+  ++recent_sheds_;
   Rest& rest = rests_.try_emplace(giver, now_, rest_min).first->second;
   if (!is_resting(giver)) rest.length = std::min(2 * rest.length, rest_max);
   rest.since = now_;
 }
 
 void Headroom::save(Notes& notes, Ages ages) const {
+  notes.set_recent_sheds(recent_sheds_);
   for (const auto& [node, rest] : rests_) {
     Notes::Node& noted = (*notes.mutable_nodes())[node.value()];
     noted.set_shed_ms(ages.of(rest.since));
@@ -324,6 +355,7 @@ void Headroom::save(Notes& notes, Ages ages) const {
 }
 
 void Headroom::recall(const Notes& notes, Ages ages) {
+  recent_sheds_ = notes.recent_sheds();
   for (const auto& [node, noted] : notes.nodes()) {
     if (!noted.has_shed_ms()) continue;
     rests_[NodeId{node}] = {ages.instant(noted.shed_ms()), 1ms * noted.rests_for_ms()};

@@ -17,14 +17,25 @@ namespace perdure::coordinator {
 /// one. The marks that loads are held against rise with the median's.
 class Headroom {
  public:
-  /// A site that `is_settling`, as after a restart, has every core full for a while. Only the hosts
-  /// that a hypervisor robs are then taken at their word.
-  void observe(const Survey& survey, const Terrain& terrain, const Census& census, bool is_settling,
+  struct Season {
+    /// Every core is full for a while, as after a restart. Only the hosts that a hypervisor robs
+    /// are then taken at their word.
+    bool is_settling = false;
+    /// It restarted lately, and its processes should not be stopped again.
+    bool is_just_back = false;
+  };
+
+  void observe(const Survey& survey, const Terrain& terrain, const Census& census, Season season,
                Instant now);
 
   /// It is short, and what it has shed will not mend that.
   [[nodiscard]] bool must_shed(NodeId node) const;
-  /// The same, though it runs next to nothing: only giving up replicas can help it.
+  /// A move stops processes and costs CPU time. So on a site that is busy or just back, a short
+  /// node rides it out unless it is about to break a promise, or cannot bring its processes up.
+  [[nodiscard]] bool can_ride_out(NodeId node) const;
+  /// Whether the site's limit on the rate of sheds allows another.
+  [[nodiscard]] bool may_shed_more() const { return recent_sheds_ + 1 <= sheds_max_; }
+  /// It must shed, though it runs next to nothing: only giving up replicas can help it.
   [[nodiscard]] bool must_shed_replicas(NodeId node) const;
   /// It has been all but full for some seconds, or has just shed.
   [[nodiscard]] bool is_short(NodeId node) const;
@@ -78,6 +89,10 @@ class Headroom {
     double usual_load = 0;
     /// Grows while it is all but full, and shrinks while it is not.
     Duration strain{};
+    /// How far its work has fallen behind, going by its load.
+    Duration lag{};
+    bool is_rushed = false;
+    bool is_new = true;
   };
 
   struct Shed {
@@ -103,7 +118,8 @@ class Headroom {
   void follow_load(Gauge& gauge, double mark, bool is_excused, Duration passed) const;
   void follow_sheds(const Survey& survey);
   void count(const Shed& shed);
-  [[nodiscard]] double median_of(double Gauge::* figure) const;
+  [[nodiscard]] double median_of(double Gauge::*figure) const;
+  [[nodiscard]] double mean_load() const;
   [[nodiscard]] double full_load() const;
   [[nodiscard]] double relieved_load() const;
   [[nodiscard]] static double load_of(const Gauge& gauge, double own_cores, double pool_cores);
@@ -123,6 +139,10 @@ class Headroom {
   double site_load_ = 0;
   double site_speed_ = 1;
   bool is_site_short_ = false;
+  bool is_sparing_ = false;
+  /// A leaky bucket, and its size.
+  double recent_sheds_ = 0;
+  double sheds_max_ = 0;
   Instant now_;
 };
 

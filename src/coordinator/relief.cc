@@ -38,10 +38,7 @@ std::vector<std::string> Relief::relieve(Shards& sound) && {
     const NodeId owner = *shard->owner;
     const NodeId home = home_of(*shard);
     const Nodes members = members_of(shard->config());
-    if (is_short(owner) && !is_short(home) && means_.can_take(home, *shard) &&
-        headroom_.may_relieve(home, owner, census_.peak_use_of(*shard))) {
-      means_.hand_over(*shard, home);
-    } else if (is_short(home) && !is_short(owner)) {
+    if (is_short(home) && !is_short(owner)) {
       // So that it stays where it has gone, through a restart too.
       means_.propose(*shard, led_by(members, owner));
     } else if (std::ranges::none_of(members, [&](NodeId node) { return give(*shard, node); })) {
@@ -52,13 +49,23 @@ std::vector<std::string> Relief::relieve(Shards& sound) && {
   return std::move(lines_);
 }
 
+/// A server that falls behind holds up the whole site, and its node's checkpoints do not show it.
+bool Relief::must_leave(const ShardView& shard) const {
+  const NodeId owner = *shard.owner;
+  const bool has_servers = survey_.is_volume_shard(shard.config().shard());
+  const bool holds_up_callers =
+      has_servers && headroom_.is_slow(owner) && (headroom_.is_dire(owner) || busy_.is_warm(shard));
+  return headroom_.must_shed(owner) && (holds_up_callers || !headroom_.can_ride_out(owner));
+}
+
 bool Relief::give(const ShardView& shard, NodeId member) {
-  if (given_[member] >= (headroom_.is_dire(member) ? dire_sheds_per_round : 1) ||
+  if (!headroom_.may_shed_more() ||
+      given_[member] >= (headroom_.is_dire(member) ? dire_sheds_per_round : 1) ||
       census_.peak_use_of(shard).cores < shed_cores_min) {
     return false;
   }
   return member == shard.owner
-             ? headroom_.must_shed(member) && shed(shard)
+             ? must_leave(shard) && shed(shard)
              : headroom_.must_shed_replicas(member) && shed_replica(shard, member);
 }
 
@@ -70,6 +77,7 @@ bool Relief::shed(const ShardView& shard) {
   Nodes takers = without(members, giver);
   std::erase_if(takers, [&](NodeId node) { return !means_.can_take(node, shard); });
   takers = takers_among(std::move(takers), giver, use);
+  std::ranges::stable_partition(takers, [&](NodeId node) { return node == home_of(shard); });
   const auto is_crowded = [&](NodeId node) {
     return means_.homes().pressure_with(node, shard.config().shard()) > taker_pressure_max;
   };

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/busy_servers.h"
 #include "coordinator/headroom.h"
 
 namespace perdure::coordinator {
@@ -28,14 +29,16 @@ class Relief {
     virtual void propose(const ShardView& shard, const Nodes& members) = 0;
   };
 
-  Relief(const Survey& survey, const Census& census, Headroom& headroom, Means& means)
-      : survey_(survey), census_(census), headroom_(headroom), means_(means) {}
+  Relief(const Survey& survey, const Census& census, const BusyServers& busy, Headroom& headroom,
+         Means& means)
+      : survey_(survey), census_(census), busy_(busy), headroom_(headroom), means_(means) {}
 
   /// Takes a few shards or replicas off each short node, the fullest first, and takes those out of
   /// `sound`. Gives a line for the log about each.
   [[nodiscard]] std::vector<std::string> relieve(Shards& sound) &&;
 
  private:
+  [[nodiscard]] bool must_leave(const ShardView& shard) const;
   /// These three say if something was shed.
   bool give(const ShardView& shard, NodeId member);
   bool shed(const ShardView& shard);
@@ -48,6 +51,7 @@ class Relief {
 
   const Survey& survey_;
   const Census& census_;
+  const BusyServers& busy_;
   Headroom& headroom_;
   Means& means_;
   /// How many shards or replicas each node sheds.

@@ -113,7 +113,8 @@ class Steward::Round final : Relief::Means {
         sound.push_back(&shard);
       }
     }
-    advice_.sheds = Relief(survey_, steward_.census_, steward_.headroom_, *this).relieve(sound);
+    advice_.sheds =
+        Relief(survey_, steward_.census_, busy_, steward_.headroom_, *this).relieve(sound);
     if (!steward_.is_calm(survey_, now_)) return std::move(advice_);
     const Duration since_restart = steward_.since_restart(now_);
     if (since_restart >= balance_spans_after_restart * steward_.patience_.calm) {
@@ -426,7 +427,8 @@ class Steward::Round final : Relief::Means {
     const NodeId home = home_of(shard);
     const Headroom& headroom = steward_.headroom_;
     if (home == shard.owner || !is_well(home) || !can_own(home, shard) ||
-        (headroom.is_short(home) && !headroom.is_short(*shard.owner))) {
+        (headroom.is_short(home) && !headroom.is_short(*shard.owner)) ||
+        (headroom.is_slow(home) && !headroom.is_slow(*shard.owner))) {
       return false;
     }
     if (pauses_left_ > 0 && !receivers_.contains(home)) {
@@ -677,7 +679,8 @@ Steward::Advice Steward::advise(const Survey& survey, const Terrain& terrain, In
   if (4 * survey.rushed.size() > survey.answered.size()) rushed_at_ = now;
   const bool is_settling = is_in_upheaval(now) || since_restart(now) < patience_.calm ||
                            (rushed_at_ && now - *rushed_at_ < patience_.calm / 4);
-  headroom_.observe(survey, terrain, census_, is_settling, now);
+  const bool is_just_back = since_restart(now) < balance_spans_after_restart * patience_.calm;
+  headroom_.observe(survey, terrain, census_, {is_settling, is_just_back}, now);
   ++round_;
   if (terrain.places().empty()) return {};
   const Weather weather = judge_weather(survey, now);

@@ -312,7 +312,7 @@ TEST_F(Balancing, AMachineShedsNoMoreWhileItsShardsAreBeingCopied) {
   use_everywhere(0.1, 0.05);
   for (Machine& machine : machines) machine.other_cores = 1.15;
   use(3, 0.1, 0.45);
-  for (int count = 0; count < 8; ++count) add_node();
+  for (int count = 0; count < 10; ++count) add_node();
   builds_stall = true;
 
   // Balance has yet to begin.

@@ -10,6 +10,8 @@
 namespace perdure::coordinator {
 
 inline constexpr std::uint64_t gib = 1 << 30;
+/// What restoring and replaying a shard adds to the backlog of the host that takes it.
+inline constexpr double move_s = 0.25;
 
 inline store::Resources resources(double memory_gib, double cores) {
   store::Resources made;
@@ -33,6 +35,9 @@ struct Machine {
   bool is_starting = false;
   /// The work that it has had no cores for, in seconds of its own time.
   double backlog_s = 0;
+  /// With more, its checkpoints are late.
+  double backlog_borne_s = 2.5;
+  bool is_recovering = false;
 };
 
 class Balancing : public ::testing::Test {
@@ -213,11 +218,12 @@ class Balancing : public ::testing::Test {
       cpu.set_millicores(nodes_per_host * sizes[node].millicores());
       cpu.set_taken_millicores(static_cast<std::uint32_t>(
           shown_load(taken[node] + machine.backlog_s) * cpu.millicores()));
-      cpu.set_is_behind(machine.backlog_s > 2.5);
+      cpu.set_is_behind(machine.backlog_s > machine.backlog_borne_s);
       cpu.set_stolen_millicores(
           static_cast<std::uint32_t>(machine.stolen * cpu.taken_millicores()));
       cpu.set_is_starting(machine.is_starting);
       reply.mutable_delays()->set_loop_us(machine.loop_delay / 1us);
+      reply.set_recovering(machine.is_recovering);
       reply.set_is_troubled(machine.is_troubled);
       if (machine.disk_gib == 0) continue;
       const std::uint64_t held_gib = replicas_on(node);
@@ -266,6 +272,10 @@ class Balancing : public ::testing::Test {
 
   void hand_over(std::size_t shard, NodeId heir) {
     owners[shard] = heir;
+    for (std::size_t node = 0; node < machines.size() && keeps_backlogs; ++node) {
+      if (node / nodes_per_host == heir.value() / nodes_per_host)
+        machines[node].backlog_s += move_s;
+    }
     shards[shard].set_ballot(shards[shard].ballot() + 1);
     ++pauses;
   }

@@ -171,5 +171,91 @@ TEST_F(Shedding, AfterARestartOnlyARobbedHostSheds) {
   EXPECT_LE(owned()[6] + owned()[7], 8);
 }
 
+TEST_F(Shedding, OnABusySiteAHostThatKeepsItsPromisesRidesOutALongSpell) {
+  make_full_site(30, 0.8);
+  run(30);
+  machines[6].backlog_borne_s = machines[7].backlog_borne_s = 100;
+
+  rob(3, 0.4);
+  EXPECT_EQ(run(25), 0);
+  rob(3, 0);
+  EXPECT_EQ(run(60), 0);
+}
+
+TEST_F(Shedding, AHostWhoseCheckpointsAreOnTimeShedsBeforeItsCallsTake30Seconds) {
+  make_full_site(30, 0.8);
+  run(30);
+  machines[6].backlog_borne_s = machines[7].backlog_borne_s = 100;
+
+  rob(3, 0.55);
+  run_noisily(200);
+
+  EXPECT_LT(worst_s, 25);
+  EXPECT_EQ(machines[6].backlog_s, 0);
+}
+
+TEST_F(Shedding, AfterARestartARobbedHostKeepsItsProcessesUnlessItCannotBringThemBack) {
+  make_full_site(30, 0.6);
+  run(30);
+  restart({});
+  for (Machine& machine : machines) machine.backlog_borne_s = 100;
+  machines[6].is_recovering = machines[7].is_recovering = true;
+
+  rob(3, 0.65);
+  rob(5, 0.65);
+  run(10);
+
+  const auto process_shards_on = [&](std::size_t host) {
+    return std::ranges::count(std::span(owners).first(shard_count), host,
+                              [](NodeId node) { return node.value() / 2; });
+  };
+  EXPECT_LE(process_shards_on(3), 8);
+  EXPECT_EQ(process_shards_on(5), 16);
+}
+
+TEST_F(Shedding, TheSitesLimitHoldsForManyRobbedHostsAndUnderNewCoordinators) {
+  make_full_site(60, 0.6);
+  run(30);
+
+  for (std::size_t host = 0; host < 30; host += 3) rob(host, 0.7);
+  for (int span = 0; span < 3; ++span) {
+    run(5);
+    change_coordinator();
+  }
+
+  // A burst of 32, and about one a second.
+  EXPECT_GE(pauses, 32);
+  EXPECT_LE(pauses, 32 + 17);
+}
+
+TEST_F(Shedding, NewCoordinatorsInMidShedMoveNoShardTwice) {
+  make_full_site(30, 0.8);
+  run(30);
+
+  rob(3, 0.55);
+  for (int span = 0; span < 20; ++span) {
+    run(6);
+    change_coordinator();
+  }
+
+  EXPECT_EQ(machines[6].backlog_s, 0);
+  for (const store::ShardStatus& shard : shards) EXPECT_LE(shard.ballot(), 2);
+}
+
+TEST_F(Shedding, AShardIsNotHandedBackToARobbedHome) {
+  make_full_site(30, 0.5);
+  run(30);
+  std::set<std::size_t> displaced;
+  for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+    if (owners[shard].value() / 2 == 3) displaced.insert(shard);
+  }
+
+  rob(3, 0.6);
+  restart(displaced);
+  run(110);
+
+  EXPECT_EQ(pauses, 0);
+}
+
 }  // namespace
 }  // namespace perdure::coordinator

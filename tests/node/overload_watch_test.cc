@@ -32,6 +32,17 @@ TEST_F(Overload, IsNotABurstOnTheDiskNorACheckpointWithinTwoIntervals) {
   EXPECT_THAT(watch.reason(), IsEmpty());
 }
 
+TEST_F(Overload, IsNearOnceOverAQuarterOfTheProcessesAreHalfWayToLate) {
+  OverloadWatch::Sample sample;
+  EXPECT_FALSE(sample.is_near_its_limit());
+  for (int count = 0; count < 3; ++count) sample.add(7s, 5s);
+  sample.add(60s, 5s);
+  EXPECT_FALSE(sample.is_near_its_limit());
+
+  sample.add(8s, 5s);
+  EXPECT_TRUE(sample.is_near_its_limit());
+}
+
 TEST_F(Overload, OfADiskIsToldEvenIfItsOwnCheckpointsAreInTime) {
   look_for(11s, 5s, true);
 

@@ -11,6 +11,8 @@ namespace perdure::node {
 namespace {
 
 constexpr Duration lateness_min = 5s;
+/// Fewer may be late because they are large, or because one shard's other members are slow.
+constexpr int processes_per_late_one = 4;
 /// A burst of starts or a large checkpoint may use all of a sound disk for a while.
 constexpr Duration saturation_allowed = 10s;
 /// So that a node at its limit gives one event, and not one for each round of checkpoints.
@@ -30,7 +32,15 @@ std::string describe(const OverloadWatch::Sample& sample) {
 
 void OverloadWatch::Sample::add(Duration age, Duration interval, Duration with_room) {
   age_max = std::max(age_max, age);
-  if (std::min(age, with_room) - interval > std::max(interval, lateness_min)) ++late;
+  const Duration overdue = std::min(age, with_room) - interval;
+  const Duration allowed = std::max(interval, lateness_min);
+  ++count;
+  if (overdue > allowed / 2) ++nearly_late;
+  if (overdue > allowed) ++late;
+}
+
+bool OverloadWatch::Sample::is_near_its_limit() const {
+  return nearly_late * processes_per_late_one > count;
 }
 
 void OverloadWatch::look(Instant now, const Sample& sample) {

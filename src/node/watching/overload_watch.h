@@ -17,8 +17,14 @@ class OverloadWatch {
     /// A wait for disk space is no overload, so only the last `with_room` of that can make it late.
     void add(Duration age, Duration interval, Duration with_room = Duration::max());
 
+    /// Whether so many are near two intervals that the node as a whole is falling behind.
+    [[nodiscard]] bool is_near_its_limit() const;
+
     Duration age_max{};
-    /// Those for which that is over two intervals, and over one by at least 5 s.
+    int count = 0;
+    /// Those that are half of the way from one interval to being late.
+    int nearly_late = 0;
+    /// Those whose age is over two intervals, and over one by at least 5 s.
     int late = 0;
     bool disk_is_saturated = false;
   };
