@@ -16,7 +16,7 @@ using PinPtr = std::shared_ptr<const process::Pin>;
 
 Result<PinPtr> write_piece(Fd& file, const remote::Request::Upload& piece, process::Pins& pins) {
   const std::uint64_t end = piece.offset() + piece.bytes().size();
-  if (std::max(end, piece.offset()) > process::uploaded_bytes_max)
+  if (end > process::uploaded_bytes_max)
     return fail(EFBIG, "an uploaded file is over {} GiB", process::uploaded_bytes_max >> 30);
   const bool is_large = end >= process::lazy_bytes_min;
   if (is_large && piece.offset() < process::lazy_bytes_min) {
@@ -90,17 +90,23 @@ void Reception::on_request(const ConnectionPtr& connection, remote::Request requ
   serve_(std::move(request), std::move(responder));
 }
 
-// An upload that loses pieces in a failover gets another hash, and is simply asked for again.
+// After a failover, a piece may be the middle of a file that began elsewhere, or one that has come
+// already. It is passed over, and a file that the node then lacks is simply asked for again.
 void Reception::upload(const ConnectionPtr& connection, remote::Request request,
                        Responder responder) {
-  if (request.upload().offset() == 0 || !connection->upload) {
+  const remote::Request::Upload& piece = request.upload();
+  if (piece.offset() == 0) {
     // One that is cut off may be large.
     connection->upload = std::shared_ptr<Upload>(
         new Upload, [](Upload* upload) { destroy_in_background(std::unique_ptr<Upload>(upload)); });
     connection->upload->file = Fd(::memfd_create("upload", MFD_CLOEXEC));
+  } else if (!connection->upload || piece.offset() != connection->upload->next_offset) {
+    return responder.reply({});
   }
+  connection->upload->next_offset += piece.bytes().size();
+  auto upload = piece.last() ? std::exchange(connection->upload, nullptr) : connection->upload;
   facilities_.reader.compute(
-      [upload = connection->upload, request = std::move(request), &pins = facilities_.pins] {
+      [upload = std::move(upload), request = std::move(request), &pins = facilities_.pins] {
         const std::scoped_lock lock(upload->mutex);
         return add_piece(upload->file, request.upload(), pins);
       },
@@ -110,7 +116,6 @@ void Reception::upload(const ConnectionPtr& connection, remote::Request request,
         if (const ConnectionPtr still = weak.lock(); still && *pin) {
           std::shift_right(still->pins.begin(), still->pins.end(), 1);
           still->pins.front() = std::move(*pin);
-          still->upload = nullptr;
         }
         responder.reply({});
       });

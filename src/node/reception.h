@@ -24,6 +24,8 @@ class Reception {
 
  private:
   struct Upload {
+    /// Only the loop uses this.
+    std::uint64_t next_offset = 0;
     std::mutex mutex;
     Fd file;
   };
