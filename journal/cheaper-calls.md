@@ -39,7 +39,9 @@ With that and the log's slots, a whole node of another pair wrote 20.4 MB/s in 6
 What it costs:
 
 - A failover applies the spool, at about 20 ms for each MiB by the standbys' CPU time. The planned successor keeps 1 MiB at most, and begins when the owner goes quiet. Any other member may have 8 MiB.
-  In one rack's loss, at a load of 300, seven servers ran 50 to 390 ms after the election. Spools that a server may need have since been applied ahead of programs. No calm failover was timed.
+  In one rack's loss, at a load of 300, seven servers ran 50 to 390 ms after the election. Spools that a server may need have since been applied ahead of programs.
+  Three later pairs of `rack-loss` ran side by side, on 8 machines with 200 processes, 24 servers and disks in memory. Servers ran 11 to 41 ms after the election with spools, and 13 to 44 ms without.
+  All processes were back after 0.50 to 0.67 s with spools, and 0.52 to 0.59 s without.
 - A hand-over waits up to 1 s for the heir's spool, while the servers go on.
 - Beginning a spool syncs its folder. The budget of a light load's first 6 s rose from 41 syncs of copies to 56 for that, since a ledger's flush had only one.
 - Under load, copies' data is at different records. So if every copy's database is damaged, fewer of them can be combined. On a quiet volume they agree again within 6 s.
