@@ -335,11 +335,11 @@ bool Headroom::may_settle(NodeId taker, NodeId giver, Amount use) const {
 
 void Headroom::note_shed(const ShardView& shard, NodeId giver, NodeId taker, Amount use) {
   // An earlier try was refused.
-  std::erase_if(sheds_, [&](const Shed& shed) {
+  const std::size_t earlier = std::erase_if(sheds_, [&](const Shed& shed) {
     return shed.shard == shard.config().shard() && shed.giver == giver;
   });
   count(sheds_.emplace_back(now_, now_, shard.config().shard(), giver, taker, use));
-  ++recent_sheds_;
+  if (earlier == 0) ++recent_sheds_;
   Rest& rest = rests_.try_emplace(giver, now_, rest_min).first->second;
   if (!is_resting(giver)) rest.length = std::min(2 * rest.length, rest_max);
   rest.since = now_;

@@ -38,6 +38,7 @@ struct Machine {
   /// With more, its checkpoints are late.
   double backlog_borne_s = 2.5;
   bool is_recovering = false;
+  bool refuses_requests = false;
 };
 
 class Balancing : public ::testing::Test {
@@ -77,6 +78,7 @@ class Balancing : public ::testing::Test {
         if (shard.changing() && !builds_stall) finish_change(shard);
       }
       for (const auto& [node, request] : advice.requests) {
+        if (machines[node.value()].refuses_requests) continue;
         for (const store::ShardConfig& wanted : request.propose()) change(wanted);
         for (const auto& wish : request.hand_over()) hand_over(wish.shard(), NodeId{wish.heir()});
         requests += request.propose_size() + request.hand_over_size();

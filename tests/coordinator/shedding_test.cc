@@ -228,6 +228,19 @@ TEST_F(Shedding, TheSitesLimitHoldsForManyRobbedHostsAndUnderNewCoordinators) {
   EXPECT_LE(pauses, 32 + 17);
 }
 
+TEST_F(Shedding, ShedsThatAreRefusedDoNotUseUpTheSitesLimit) {
+  make_full_site(30, 0.8);
+  run(30);
+  machines[6].refuses_requests = machines[7].refuses_requests = true;
+  rob(3, 0.8);
+  run(60);
+
+  rob(5, 0.55);
+  run(20);
+
+  EXPECT_LE(owned()[10] + owned()[11], 4);
+}
+
 TEST_F(Shedding, NewCoordinatorsInMidShedMoveNoShardTwice) {
   make_full_site(30, 0.8);
   run(30);
