@@ -31,6 +31,7 @@ That start still asked about 1,200 questions of the host. The threads that looke
 | **inotify on each folder, and one `stat` of the file that cannot block** | Events are queued before the change's own call returns, so one `poll` before each use is exact |
 
 Each watch ends at its first event, so a busy folder costs its writers nothing, and spoils only the answers that pass through it.
+The folders on the way to the site's secrets have watches too, and an answer holds only for the list of secrets that it was found with.
 A file's pages are written back when it is remembered, which makes the next store through any mapping set its times. That does not work through an overlay, so a container's own files are not remembered.
 
 | Five repeated starts of each, in turn, at a load of 110 on 32 cores | CPU time of the nodes and the program, ms | Their context switches |

@@ -13,16 +13,20 @@
 #include <array>
 #include <cstring>
 #include <ctime>
+#include <deque>
 
 #include "base/file_times.h"
+#include "base/hash.h"
+#include "host/paths.h"
 
 namespace perdure::host {
 namespace {
 
 /// With those that have ended. A user's programs may share as few as 8,192.
 constexpr int watches_max = 2048;
-constexpr std::uint32_t any_change = IN_ATTRIB | IN_MODIFY | IN_CREATE | IN_DELETE | IN_MOVE |
-                                     IN_DELETE_SELF | IN_MOVE_SELF | IN_ONESHOT;
+constexpr std::uint32_t name_change =
+    IN_ATTRIB | IN_CREATE | IN_DELETE | IN_MOVE | IN_DELETE_SELF | IN_MOVE_SELF;
+constexpr std::uint32_t any_change = name_change | IN_MODIFY;
 /// Times are coarse, so a file that has changed since may change again and look the same.
 constexpr std::time_t settled_after_s = 2;
 
@@ -31,6 +35,18 @@ bool shows_every_change(int fd) {
   struct statfs system{};
   return times_show_every_change(fd) && ::fstatfs(fd, &system) == 0 &&
          system.f_type != OVERLAYFS_SUPER_MAGIC;
+}
+
+bool shows_name_changes(int fd) {
+  struct statfs system{};
+  return times_show_every_change(fd) ||
+         (::fstatfs(fd, &system) == 0 && system.f_type == TMPFS_MAGIC);
+}
+
+std::uint64_t hash_of(const std::vector<FileId>& files) {
+  std::uint64_t hash = 0;
+  for (const FileId& id : files) hash = hash64(id.device, hash64(id.inode, hash64(id.born, hash)));
+  return hash;
 }
 
 /// After this, a store through any mapping of it sets its times.
@@ -55,16 +71,60 @@ std::shared_ptr<ChangeWatch> ChangeWatch::create() {
 }
 
 ChangeWatch::WatchedReply ChangeWatch::answer(const calls::Operation& query, const Viewer& viewer) {
-  std::optional<Grounds> grounds = Grounds{};
-  Reply reply = host::answer(query, viewer, [&](const Found& found) {
+  Bounds bounds{.hidden = viewer.hidden.files()};
+  std::optional<Grounds> grounds = Grounds{.hidden = hash_of(bounds.hidden)};
+  bounds.on_step = [&](const Found& found) {
     if (grounds && !add_step(*grounds, found)) grounds.reset();
-  });
+  };
+  Reply reply = host::answer(query, viewer, std::move(bounds));
   const int error = reply.outcome.error();
   if ((error != 0 && error != ENOENT && error != ENOTDIR && error != EINVAL) ||
       (grounds && reply.to_pin && !write_back(reply.to_pin.get()))) {
     grounds.reset();
   }
   return {std::move(reply), std::move(grounds)};
+}
+
+std::optional<ChangeWatch::Grounds> ChangeWatch::watch_hidden(const HiddenPaths& hidden) {
+  Grounds grounds;
+  const auto paths = hidden.current();
+  for (const Path& path : *paths) {
+    const bool holds_links = path.filename() == private_links_in({});
+    if (!add_way(grounds, holds_links ? path / "." : path)) return std::nullopt;
+  }
+  // A link may have come before its folder had a watch.
+  if (*hidden.current() != *paths) return std::nullopt;
+  std::ranges::sort(grounds.watches);
+  grounds.watches.erase(std::ranges::unique(grounds.watches).begin(), grounds.watches.end());
+  grounds.hidden = hash_of(hidden.files());
+  return grounds;
+}
+
+bool ChangeWatch::add_way(Grounds& grounds, const Path& path) {
+  Fd here(::open(".", O_PATH | O_CLOEXEC));
+  std::deque<Path> names(path.begin(), path.end());
+  for (int links = 0; !names.empty() && links <= links_max;) {
+    const Path name = std::move(names.front());
+    names.pop_front();
+    if (name.empty()) continue;
+    if (!name.is_absolute() &&
+        !(shows_name_changes(here.get()) && add_watch(grounds, here.get(), name_change))) {
+      return false;
+    }
+    Found next{.fd = Fd(::openat(here.get(), name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC))};
+    if (!next.fd) return errno == ENOENT;
+    if (::fstat(next.fd.get(), &next.status) != 0) return false;
+    if (S_ISDIR(next.status.st_mode)) {
+      here = std::move(next.fd);
+      continue;
+    }
+    const Result<std::string> text = link_target(next);
+    if (!text) return !S_ISLNK(next.status.st_mode);
+    const Path target(*text);
+    names.insert(names.begin(), target.begin(), target.end());
+    ++links;
+  }
+  return names.empty();
 }
 
 bool ChangeWatch::add_step(Grounds& grounds, const Found& found) {
@@ -78,9 +138,15 @@ bool ChangeWatch::add_step(Grounds& grounds, const Found& found) {
     return S_ISREG(found.status.st_mode) && (found.status.st_mode & S_IROTH) != 0 &&
            std::time(nullptr) > found.status.st_ctim.tv_sec + settled_after_s;
   }
+  return add_watch(grounds, found.fd.get(), any_change);
+}
+
+bool ChangeWatch::add_watch(Grounds& grounds, int folder, std::uint32_t changes) {
   if (last_watch_ >= watches_max) return false;
-  const std::string folder = fmt::format("/proc/thread-self/fd/{}", found.fd.get());
-  const int watch = ::inotify_add_watch(events_.get(), folder.c_str(), any_change);
+  const std::string path = fmt::format("/proc/thread-self/fd/{}", folder);
+  // Without IN_MASK_ADD, Linux clears an old watch's mask for a moment, and may drop an event.
+  const int watch =
+      ::inotify_add_watch(events_.get(), path.c_str(), changes | IN_MASK_ADD | IN_ONESHOT);
   if (watch > last_watch_) last_watch_ = watch;
   grounds.watches.push_back(watch);
   return watch >= 0;

@@ -19,9 +19,11 @@ namespace perdure::host {
 /// compared by its status, since a change may come through another name or through a mapping.
 class ChangeWatch {
  public:
-  /// All that one answer depends on, but for the viewer.
+  /// All that one answer depends on, but for the viewer's user and group.
   struct Grounds {
     std::vector<int> watches;
+    /// A hash of the files that were hidden.
+    std::uint64_t hidden = 0;
     /// Of the regular file that was found, if any.
     std::string path;
     struct stat status{};
@@ -37,6 +39,8 @@ class ChangeWatch {
 
   /// As host::answer, and for any thread.
   [[nodiscard]] WatchedReply answer(const calls::Operation& query, const Viewer& viewer);
+  /// The grounds on which these paths lead to the files that they do now. For any thread.
+  [[nodiscard]] std::optional<Grounds> watch_hidden(const HiddenPaths& hidden);
 
   // These two are for one thread.
 
@@ -46,6 +50,9 @@ class ChangeWatch {
 
  private:
   [[nodiscard]] bool add_step(Grounds& grounds, const Found& found);
+  [[nodiscard]] bool add_watch(Grounds& grounds, int folder, std::uint32_t changes);
+  /// Watches the names in each folder on the way, as far as that exists.
+  [[nodiscard]] bool add_way(Grounds& grounds, const Path& path);
 
   Fd events_;
   Fd mounts_;

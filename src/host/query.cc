@@ -146,16 +146,12 @@ int rights_needed(const calls::Operation& query) {
   return query.code() == query_stat || query.code() == query_read_link ? F_OK : R_OK;
 }
 
-Result<Reply> try_to_answer(const calls::Operation& query, const Viewer& viewer,
-                            std::function<void(const Found&)> on_step) {
+Result<Reply> try_to_answer(const calls::Operation& query, const Viewer& viewer, Bounds bounds) {
   if (query.strings_size() < 2 || query.numbers_size() < 2) {
     return fail(EINVAL, "a host query needs two strings and two numbers");
   }
-  const Bounds bounds{
-      .covered = split(query.strings(1), '\0'),
-      .hidden = viewer.hidden.files(),
-      .is_stranger = viewer.uid == nobody && ::geteuid() != 0 && ::geteuid() != nobody,
-      .on_step = std::move(on_step)};
+  bounds.covered = split(query.strings(1), '\0');
+  bounds.is_stranger = viewer.uid == nobody && ::geteuid() != 0 && ::geteuid() != nobody;
 
   // Not every user may ask this for the first time.
   std::ignore = own_machine();
@@ -188,9 +184,12 @@ Result<Reply> try_to_answer(const calls::Operation& query, const Viewer& viewer,
 
 }  // namespace
 
-Reply answer(const calls::Operation& query, const Viewer& viewer,
-             std::function<void(const Found&)> on_step) {
-  Result<Reply> reply = try_to_answer(query, viewer, std::move(on_step));
+Reply answer(const calls::Operation& query, const Viewer& viewer) {
+  return answer(query, viewer, {.hidden = viewer.hidden.files()});
+}
+
+Reply answer(const calls::Operation& query, const Viewer& viewer, Bounds bounds) {
+  Result<Reply> reply = try_to_answer(query, viewer, std::move(bounds));
   if (reply) return std::move(*reply);
   Reply refusal;
   refusal.outcome.set_error(reply.error().code);

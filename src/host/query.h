@@ -80,8 +80,9 @@ struct Reply {
 };
 
 /// Blocks, changes no file of the host, and may run on many threads at once. It opens only regular
-/// files and folders, and never enters the host's /proc, /sys or /dev. `on_step` is as in Bounds.
-[[nodiscard]] Reply answer(const calls::Operation& query, const Viewer& viewer,
-                           std::function<void(const Found&)> on_step = nullptr);
+/// files and folders, and never enters the host's /proc, /sys or /dev.
+[[nodiscard]] Reply answer(const calls::Operation& query, const Viewer& viewer);
+/// The same for a caller that has set `hidden` to the viewer's, and perhaps `on_step`.
+[[nodiscard]] Reply answer(const calls::Operation& query, const Viewer& viewer, Bounds bounds);
 
 }  // namespace perdure::host

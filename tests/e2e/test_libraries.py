@@ -77,6 +77,30 @@ def test_a_remembered_answer_ends_with_a_change_of_a_file_a_name_or_a_right(lone
         library.parent.chmod(0o755)
 
 
+def test_a_remembered_file_is_hidden_as_soon_as_it_becomes_a_secret(lone, host_folder):
+    library, keys = host_folder / "venv/lib", host_folder / "etc/keys"
+    for folder in (library, keys):
+        folder.mkdir(parents=True)
+    for name in ("named", "linked"):
+        (library / name).write_text("open")
+    links = next(lone.dir.glob("**/.private"))
+    (links / "later").symlink_to(keys / "key")
+    time.sleep(3.1)  # A file that has just changed is never remembered.
+
+    with lone.start("run", "--", "python3", "-Sc", ASK_TWICE, stdin=subprocess.PIPE) as run:
+        def read(name):
+            print(library / name, file=run.stdin, flush=True)
+            return run.stdout.readline().strip()
+
+        assert read("named") == "open"
+        (links / "new").symlink_to(library / "named")
+        assert read("named") == "Permission denied"
+
+        assert read("linked") == "open"
+        (keys / "key").symlink_to(library / "linked")
+        assert read("linked") == "Permission denied"
+
+
 # Its 12 MiB of constants hold 7 and then zeros. It prints the first once at each resume.
 LIBRARY = """
 const char table[12 << 20] = {7};

@@ -92,6 +92,40 @@ TEST(ChangeWatch, EveryKindOfChangeEndsTheGroundsOfAnAnswer) {
   EXPECT_FALSE(holds(grounds));
 }
 
+TEST(ChangeWatch, ASecondWatchOfAFolderTakesNothingFromTheFirst) {
+  const testing::ScratchFolder scratch;
+  std::ofstream database(scratch.path() / "server.db");
+  const auto watch = ChangeWatch::create();
+  ASSERT_NE(watch, nullptr);
+  const calls::Operation query = query_for(query_stat, scratch.path() / "absent");
+  const auto grounds = watch->answer(query, {::getuid(), ::getgid()}).grounds;
+  std::ignore = watch->watch_hidden(std::vector{scratch.path() / "key"});
+
+  database << "CREATE TABLE kit_lineage" << std::flush;
+
+  EXPECT_FALSE(watch->catch_up() && grounds && watch->still_hold(*grounds));
+}
+
+TEST(ChangeWatch, WhateverMayHideAnotherFileEndsTheGroundsOfTheHidden) {
+  const testing::ScratchFolder scratch;
+  const Path& top = scratch.path();
+  for (const char* folder : {"site/.private", "etc/keys", "far/away"})
+    fs::create_directories(top / folder);
+  std::ofstream(top / "file") << "secret";
+  const HiddenPaths hidden({top / "site/.private", top / "etc/keys/key"});
+  const auto watch = ChangeWatch::create();
+  ASSERT_NE(watch, nullptr);
+  const auto link = [&](const Path& target, const char* name) {
+    const auto grounds = watch->watch_hidden(hidden);
+    fs::create_symlink(target, top / name);
+    EXPECT_FALSE(watch->catch_up() && grounds && watch->still_hold(*grounds)) << name;
+  };
+
+  link(top / "file", "site/.private/new");
+  link("../../far/away/key", "etc/keys/key");
+  link(top / "file", "far/away/key");
+}
+
 TEST(ChangeWatch, AnAnswerAboutWhatStaysTheSameHolds) {
   const calls::Operation query = query_for(query_open, "/usr/lib/os-release");
   // A mount or a new file in "/" is another program's doing, and then nothing can be said.

@@ -66,7 +66,7 @@ struct Facilities {
   RestoreQueue restores{restorer};
   ReplayBarrier replays{loop};
   StallWatch stalls{loop};
-  HostAnswers host_answers{loop, reader, pins};
+  HostAnswers host_answers{reader, pins};
   HostFileCheck host_files{loop, reader, hidden};
   Meters meters;
   /// Adds to the node's events, whose kinds docs/watching.md lists.

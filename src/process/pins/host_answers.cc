@@ -6,7 +6,6 @@
 #include <array>
 
 #include "calls/protocol.h"
-#include "host/change_watch.h"
 #include "process/pins/pins.h"
 
 namespace perdure::process {
@@ -15,8 +14,6 @@ namespace {
 using Grounds = host::ChangeWatch::Grounds;
 
 constexpr std::size_t remembered_bytes_max = 16 << 20;
-/// A file that the site has just taken for a secret may be shown to programs for this much longer.
-constexpr Duration hidden_trusted_for = 1s;
 
 /// Data changes too often, and is read too seldom, to repay a watch.
 bool is_about_software(const calls::Operation& query) {
@@ -52,7 +49,7 @@ HostAnswers::Answer with_pin(host::Reply reply, Pins& pins, std::uint64_t bytes_
 struct Look {
   HostAnswers::Answer answer;
   std::optional<Grounds> grounds;
-  std::optional<std::vector<host::FileId>> hidden;
+  std::optional<Grounds> hidden;
 };
 
 }  // namespace
@@ -64,8 +61,7 @@ struct HostAnswers::Entry {
   Grounds grounds;
 };
 
-HostAnswers::HostAnswers(io::Loop& loop, io::Worker& worker, Pins& pins)
-    : loop_(loop), worker_(worker), pins_(pins) {}
+HostAnswers::HostAnswers(io::Worker& worker, Pins& pins) : worker_(worker), pins_(pins) {}
 
 HostAnswers::~HostAnswers() = default;
 
@@ -74,10 +70,10 @@ std::optional<HostAnswers::Answer> HostAnswers::recall(const calls::Operation& q
   if (!watch_ || !is_about_software(query)) return std::nullopt;
   if (!watch_->catch_up()) forget_all();
   const auto found = entries_.find(key_of(query, viewer));
-  if (found == entries_.end() || loop_.now() - hidden_at_ >= hidden_trusted_for)
-    return std::nullopt;
+  if (found == entries_.end() || !knows_hidden()) return std::nullopt;
   const Entry& entry = *found->second;
-  if (!watch_->still_hold(entry.grounds)) return std::nullopt;
+  if (entry.grounds.hidden != hidden_->hidden || !watch_->still_hold(entry.grounds))
+    return std::nullopt;
   if (!entry.pin) return Answer{entry.outcome};
   const std::shared_ptr<const Pin> pin = entry.pin->lock();
   return pin ? std::optional(Answer{entry.outcome, pin->size, pin}) : std::nullopt;
@@ -87,9 +83,8 @@ void HostAnswers::look(const calls::Operation& query, const host::Viewer& viewer
                        std::uint64_t bytes_max, std::function<void(Answer)> done) {
   const bool is_software = is_about_software(query);
   if (is_software && !watch_) watch_ = host::ChangeWatch::create();
-  const Instant now = loop_.now();
   const auto watch = is_software ? watch_ : nullptr;
-  const bool lists_hidden = now - hidden_at_ >= hidden_trusted_for;
+  const bool lists_hidden = watch && !knows_hidden();
   const auto look = [=, &pins = pins_]() -> Look {
     if (!watch) return {with_pin(host::answer(query, viewer), pins, bytes_max)};
     host::ChangeWatch::WatchedReply reply = watch->answer(query, viewer);
@@ -97,17 +92,15 @@ void HostAnswers::look(const calls::Operation& query, const host::Viewer& viewer
     Look found{.grounds = std::move(reply.grounds)};
     found.answer = with_pin(std::move(static_cast<host::Reply&>(reply)), pins, bytes_max);
     if (has_file && !found.answer.pin) found.grounds.reset();
-    if (lists_hidden) found.hidden = viewer.hidden.files();
+    if (lists_hidden) found.hidden = watch->watch_hidden(viewer.hidden);
     return found;
   };
-  auto remember = [this, now, key = watch ? key_of(query, viewer) : "",
+  auto remember = [this, key = watch ? key_of(query, viewer) : "",
                    weak = std::weak_ptr(watch)](Look& found) {
-    if (found.hidden) {
-      hidden_at_ = now;
-      if (std::exchange(hidden_, *found.hidden) != hidden_ && !entries_.empty()) forget_all();
-    }
     if (bytes_ > remembered_bytes_max) forget_all();
-    if (!found.grounds || !watch_ || weak.lock() != watch_) return;
+    if (!watch_ || weak.lock() != watch_) return;
+    if (found.hidden) hidden_ = std::move(found.hidden);
+    if (!found.grounds) return;
     Entry entry{found.answer.outcome, std::nullopt, std::move(*found.grounds)};
     if (found.answer.pin) entry.pin = found.answer.pin;
     bytes_ += key.size() + sizeof entry + entry.outcome.ByteSizeLong() + entry.grounds.path.size();
@@ -119,7 +112,10 @@ void HostAnswers::look(const calls::Operation& query, const host::Viewer& viewer
   }));
 }
 
+bool HostAnswers::knows_hidden() const { return hidden_ && watch_->still_hold(*hidden_); }
+
 void HostAnswers::forget_all() {
+  hidden_.reset();
   entries_.clear();
   bytes_ = 0;
   worker_.run([watch = std::exchange(watch_, nullptr)]() mutable { watch.reset(); }, [] {});

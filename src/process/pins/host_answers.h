@@ -5,14 +5,10 @@
 #include <optional>
 #include <string>
 #include <unordered_map>
-#include <vector>
 
+#include "host/change_watch.h"
 #include "host/query.h"
 #include "io/loop.h"
-
-namespace perdure::host {
-class ChangeWatch;
-}
 
 namespace perdure::process {
 
@@ -33,7 +29,7 @@ class HostAnswers {
     std::shared_ptr<const Pin> pin;
   };
 
-  HostAnswers(io::Loop& loop, io::Worker& worker, Pins& pins);
+  HostAnswers(io::Worker& worker, Pins& pins);
   ~HostAnswers();
 
   /// A remembered one, which is still right.
@@ -46,18 +42,17 @@ class HostAnswers {
  private:
   struct Entry;
 
+  [[nodiscard]] bool knows_hidden() const;
   void forget_all();
 
-  io::Loop& loop_;
   io::Worker& worker_;
   Pins& pins_;
   std::shared_ptr<host::ChangeWatch> watch_;
   /// By viewer and query.
   std::unordered_map<std::string, std::unique_ptr<Entry>> entries_;
   std::size_t bytes_ = 0;
-  /// The files that every viewer is kept from, and when they were last listed.
-  std::vector<host::FileId> hidden_;
-  Instant hidden_at_;
+  /// Tells which files every viewer is kept from. Empty if that is not known.
+  std::optional<host::ChangeWatch::Grounds> hidden_;
   Lifetime lifetime_;
 };
 
