@@ -92,7 +92,11 @@ Time step_due(const History& history, const Process& process, std::size_t index)
   const Node& before = *process.chain[index - 1];
   if (!before.step->has(trace::Step::resting) || before.life != process.chain[index]->life)
     return last_end;
-  return std::max(last_end, before.seen + from_seconds(history.run.rest_s));
+  std::size_t first = index - 1;
+  while (first > 0 && process.chain[first - 1]->step->has(trace::Step::resting)) --first;
+  const Time rested =
+      before.step->inputs.running_ns - process.chain[first]->step->inputs.running_ns;
+  return std::max(last_end, before.seen + from_seconds(history.run.rest_s) - rested);
 }
 
 }  // namespace
