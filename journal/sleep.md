@@ -71,6 +71,7 @@ The next steps would be to share the libraries' relocated data between a fleet's
 ## Left
 
 - On a node that gave each loading planner a twentieth of a core, six were still stopped during the fleet's first start. They had probably counted as loaded because they grew so slowly.
-- In the last run, planners were stopped for memory 107 times, and it was not found out in which step. The likely one is a fault amid jobs: a process that had woken is restored with all its pages, so the fleet no longer fits.
+- In the last run, planners were stopped for memory 107 times. One smaller run (40 planners, tables of 20 MiB, on 800 MiB) counted by step: none before the faults amid jobs, 12 in that restart, 17 in that rack's loss, and 3 in the check after it.
+  The likely cause is that a process that had woken is restored with all its pages, so the fleet no longer fits.
   Restoring one that had only lately woken as a sleeper would avoid that.
 - A wake claims all that its process held, so a fleet that does not fit wakes in waves.
