@@ -81,6 +81,24 @@ Each cell has the oldest checkpoint on the slow node, and then on the three othe
 While a node's own overdue blobs fill its disk, it does not catch up at all. A node that is slow enough still breaks P3 for its own processes, until it sheds them.
 Two slow replicas of one shard still make its checkpoints late.
 
+## Rests on a crowded host
+
+**Problem.** At full size, nodes of busy hosts had late checkpoints. We guessed that `WritePace` took waits for a CPU for a contended disk, and rested.
+We ran `crowded.toml` on three to five cores, on a host with a load of 25 to 320 from other work, and read each node's metrics every 8 s.
+
+| Disks | Share of the time that blobs rested | Oldest checkpoint, s | What late checkpoints waited for |
+|---|--:|--:|---|
+| In memory | up to 3% | 7.4 | their programs' strands |
+| 1 ms a request, two runs | up to 12% | 12.1 and 8.2 | the replicas, with little unwritten. In the second, sockets held up to 14 MB behind the starved carriers |
+| 8 ms a request, two runs | up to 1%, and 16 to 92% | 13.1 and 35.4 | the replicas, with little unwritten; the disk |
+
+So the guess holds only where the disk is slow too. At full size the median host's writes took 1.4 ms, and 95% took 3.2 ms or less, so it explains few of the late nodes.
+
+**Change.** A write of the log may take twice the latest recent tick longer before blobs are blamed. We ran two pairs side by side, with 350 processes and disks of 8 ms.
+In the first, rests fell from 25% of the time to 12%, and the oldest checkpoint from 21 s to 16 s. In the second the loops were on time, and nothing changed.
+
+**What is left.** In that second pair, checkpoints were 10 to 15 s old with hardly any rests. By reading, `Pack::write` is the limit: it makes one request at a time, of at most 256 KiB or one hole, and then one for each page of the index.
+
 ## Longer gathering
 
 Small puts began every 150 ms and not 50, replicas wrote every 200 ms and not 100, and a write could have 512 KiB. That is the commit "Gather small checkpoints for longer", which the next but one undid.

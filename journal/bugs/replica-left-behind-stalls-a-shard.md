@@ -8,7 +8,7 @@ Nothing was committed for 17 s with a disk of 2 MiB/s, and for 38 s with one of 
 **Fix.** While a quorum waits, the next 2 MiB that the log lacks are urgent too. The stalls are 10 s and 23 s.
 
 **What is left.** The replica must still write all that the log names. Before due puts left a replica behind, it paced the owner and so stayed fit to stand in, at the price of late checkpoints.
-In one pair of runs of the lab, four nodes had one link of 20 Mbit/s and then lost another machine. The survivors' p99 was 7 s before that rule, and 18 s with it, before this fix.
+In the lab, four nodes had one link of 20 Mbit/s and then lost another machine, and the link was mended 10 s later. The survivors' p99 was 7 s and 10 s in two runs before that rule, 18 s with it, and 15 s with this fix.
 
 **What failed.** Dropping fetched blobs from the queue of writes once nothing named them. A replica that lags keeps released blobs for a minute, since the next checkpoint names most of them again, so that seldom applied.
 

@@ -2,12 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include "store/timing.h"
+
 namespace perdure::store {
 namespace {
 
 /// The rest after a batch of 200 ms, on a disk where the log's writes usually take `alone`.
 Duration rest_after_batch(Duration alone, Duration beside_batch, int quick_every = 1000,
-                          std::size_t bulk_bytes = 0) {
+                          std::size_t bulk_bytes = 0, Duration tick_is_late_by = {}) {
   WritePace pace;
   Instant now;
   const auto write_log = [&](Duration time) {
@@ -15,6 +17,8 @@ Duration rest_after_batch(Duration alone, Duration beside_batch, int quick_every
     pace.on_log_written(now += time);
   };
   for (int i = 1; i <= 100; ++i) write_log(i % quick_every == 0 ? 1ms : alone);
+  pace.on_tick(now);
+  pace.on_tick(now += tick_length + tick_is_late_by);
   const Instant end = now + 200ms;
   pace.on_batch_begun(now);
   write_log(beside_batch);
@@ -31,6 +35,12 @@ TEST(WritePace, TakesNoRestOnADiskThatIsOnlyFarAway) {
 
 TEST(WritePace, DoesNotTakeWaitsForACpuForASlowDisk) {
   EXPECT_EQ(rest_after_batch(50ms, 90ms, 3), 0ms);
+}
+
+TEST(WritePace, BlamesBlobsOnlyForDelaysThatALateLoopDoesNotExplain) {
+  EXPECT_EQ(rest_after_batch(15ms, 70ms), 600ms);
+  EXPECT_EQ(rest_after_batch(15ms, 70ms, 1000, 0, 30ms), 0ms);
+  EXPECT_EQ(rest_after_batch(15ms, 190ms, 1000, 0, 30ms), 600ms);
 }
 
 TEST(WritePace, RestsOnAQuickDiskOnlyForAsLongAsItHeldUpTheLog) {

@@ -117,6 +117,7 @@ void Scheduler::stop() {
 
 void Scheduler::tick() {
   ++now_;
+  pace_.on_tick(loop_.now());
   served_ = std::min(taken_, served_ + period_bytes_ / period_ticks);
   const bool is_busy = is_writing_ || rest_;
   busy_share_ += ((is_busy ? 1 : 0) - busy_share_) / busy_average_ticks;

@@ -3,11 +3,17 @@
 #include <algorithm>
 #include <utility>
 
+#include "store/timing.h"
+
 namespace perdure::store {
 namespace {
 
 /// A write of the log that takes this much over three times the usual has been held up.
 constexpr Duration delay_allowed = 25ms;
+/// On a crowded host, a write waits for a CPU about so often. Blobs are not to blame for that.
+constexpr int cpu_waits_per_write = 2;
+constexpr Duration cpu_wait_max = 100ms;
+constexpr int cpu_wait_fades_in = ticks(2s);
 /// Other blobs wait for a batch, however urgent they are. This is over twice the least.
 constexpr Duration batch_time_allowed = 200ms;
 /// A disk that stalled once is no reason to leave it idle afterwards.
@@ -34,6 +40,11 @@ void WritePace::on_log_written(Instant now) {
   slow_streak_ = now - began >= slow_log_write ? slow_streak_ + 1 : 0;
 }
 
+void WritePace::on_tick(Instant now) {
+  const Duration late = now - std::exchange(ticked_at_, now).value_or(now) - tick_length;
+  cpu_wait_ = std::max(std::min(late, cpu_wait_max), cpu_wait_ - cpu_wait_ / cpu_wait_fades_in);
+}
+
 void WritePace::on_batch_begun(Instant now) {
   batch_began_ = now;
   batch_ended_.reset();
@@ -45,8 +56,9 @@ Duration WritePace::on_batch_written(Instant now, std::size_t bytes, std::size_t
   const Duration took = now - batch_began_;
   // The batch is to blame for no more than its own length.
   const Duration held_up = std::min(std::max(held_up_, now - log_began_.value_or(now)), took);
-  const bool is_contended = slow_streak_ >= slow_streak_min && held_up >= usual_ + delay_allowed;
-  const bool is_to_blame = is_contended || held_up >= 3 * usual_ + delay_allowed;
+  const Duration allowed = delay_allowed + cpu_waits_per_write * cpu_wait_;
+  const bool is_contended = slow_streak_ >= slow_streak_min && held_up >= usual_ + allowed;
+  const bool is_to_blame = is_contended || held_up >= 3 * usual_ + allowed;
   if (std::min(bytes, batch_bytes_) <= batch_bytes_min) least_batch_time_ = took;
   if (is_to_blame || took >= 2 * least_batch_time_ + batch_time_allowed) {
     batch_bytes_ = std::max(std::min(batch_bytes_, bytes) / 2, batch_bytes_min);

@@ -19,6 +19,9 @@ class WritePace {
   void on_log_writing(Instant now) { log_began_ = log_began_.value_or(now); }
   void on_log_written(Instant now);
 
+  /// Is due `tick_length` after the last. How late it comes shows what waits for a CPU add.
+  void on_tick(Instant now);
+
   void on_batch_begun(Instant now);
   /// Returns how long to rest. `bulk_bytes` still wait.
   [[nodiscard]] Duration on_batch_written(Instant now, std::size_t bytes,
@@ -35,6 +38,10 @@ class WritePace {
   Duration usual_{};
   /// How many of the log's latest writes were slow, with or without a batch.
   std::size_t slow_streak_ = 0;
+
+  std::optional<Instant> ticked_at_;
+  /// The latest that a tick has been, which fades.
+  Duration cpu_wait_{};
 
   Instant batch_began_;
   /// Empty while a batch is being written.
