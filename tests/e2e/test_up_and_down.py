@@ -116,7 +116,9 @@ def test_a_machine_of_a_large_site_that_is_down_asks_few_of_its_nodes(machines):
     finally:
         site.command = plain
 
-    assert 10 < len(set(re.findall(r"htons\((\d+)\)", trace.read_text()))) < 30
+    # Six are its own node and those that it asks about the key. If `up` is slow, its patience ends
+    # before it has dialled more than eight of the sample.
+    assert 6 < len(set(re.findall(r"htons\((\d+)\)", trace.read_text()))) < 30
 
 
 @needs_root
