@@ -5,7 +5,7 @@ import select
 import shutil
 
 import pytest
-from conftest import PATIENCE_S, kill_and_wait
+from conftest import PATIENCE_S, eventually, kill_and_wait
 
 WRITES = {"ledger-0": ("ledger", "open", "late"), "queue-0": ("queue", "enqueue", "jobs", "late"),
           "storage-0": ("storage", "mkdir", "late")}
@@ -36,8 +36,13 @@ def watch(lone):
 
 
 def remove(folder):
-    folder.rename(folder.with_name("aside"))
-    shutil.rmtree(folder.with_name("aside"))
+    aside = folder.rename(folder.with_name("aside"))
+
+    # Until it notices, the part may make a file there.
+    def is_gone():
+        shutil.rmtree(aside, ignore_errors=True)
+        return not aside.exists()
+    eventually(is_gone, "the folder to go")
 
 
 def replace_database(folder):
