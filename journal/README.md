@@ -102,6 +102,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Fleets: revisions in a shard's log, and shards that converge by themselves](fleets.md)
 - [Sending work in: keys on the queue server, and a stateless gateway](gateway.md)
 - [Java, Go and Node.js](languages.md)
+- [Priorities on full hosts](priorities-on-full-hosts.md)
 - [Order after a take that gave up](order-after-a-given-up-take.md)
 - [A very fresh copy of a server's disk](fresh-copies.md)
 - [What a server writes for each commit](kit-commit-cost.md)

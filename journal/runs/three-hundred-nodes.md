@@ -6,6 +6,7 @@
    What breaks at that size, and what sets the time until the fleet is back? Handshakes, names, the coordinator's work and the number of slow hosts grow with the site, so fewer hosts cannot tell.
 2. The first run showed a tail of starved restores, slow hosts that kept their work, a shard that stopped, and the price of a packet. Do the mends for those bring the site within its promises?
    Each depends on the worst of many hosts, or on servers that only the whole fleet makes busy.
+3. Shedding now has a limit for the site, and rides out what breaks no promise. Does the site pass with that, and what do `rack-gone` and `storm` show, which have never run at this size?
 
 All runs were of `workloads/fenwick.toml` at `site`, on 150 virtual hosts of four cores with two nodes each, and with real power cuts. Traffic went through tunnels, with a round trip of 2 ms and packets of up to 60,000 bytes. The hosts' speeds differed.
 
@@ -42,3 +43,26 @@ We fitted those 1.27 cores to each host's counters, over 12,293 samples of 4 s.
 **Wrong guess.** We took two thirds of them for the virtual disk, as [earlier notes](cheaper-nodes.md#thirty) do, and a fit to the disk's counters alone gave 86 µs for a write and 6.5 ms for a megabyte.
 But the profile showed that most of the kernel's workers carried the network. With the network's counters in the same fit, **a packet costs about 94 µs, or a whole core at 10,750 a second,** and a disk's request next to nothing.
 Bytes written and sent rise together, so the fit cannot part them. Together they take about 0.27 cores.
+
+## The second run
+
+This was `site-restart` on `d9a4f700`, seed 91501, with [slots](../slots.md), [spools](../cheaper-calls.md), [relative shedding](../shedding.md) and [a shorter restart](../restart-account.md).
+Its hosts were worse: the median lost 8% of its time, a tenth over 34%, and four about 65%. **It failed the checker, but broke a twenty-fourth as many promises.** Nothing was lost or repeated in 33 million calls.
+
+| | First run | Second run |
+|---|--:|--:|
+| Checker | 222,233 breaks | P3 504; P9 6,918; P10 1,959; P12 1 |
+| False timeouts; calls that found a lease ended | 4,479; 22,139 | 10; 9,311 |
+| The first start, s | 195 | 62 |
+| p50; p99 before the cut, ms | 331; 12,483 | 144; 3,673 |
+| CPU for a call, µs; its packets | 991; 8.2 | 804; 6.0 |
+| A node writes, MB/s; its requests a second | 39; 1,800 | 33; 830 |
+| Running after 4.5; 8.5; 12.5 s, % | 37; 76; 88 | 50; 92; 98 |
+| Back, s | 71.5 | 64.2 |
+| Hand-overs | 225 | 1,650 |
+
+The first violations were "plan-13 restarted at step 631, 21.8 s before its crash", "plan-123 call 479 (read on storage-4, handle 20) ended 30.2 s after it could have",
+and "plan-22768 call 443 (blocking dequeue on queue-407, handle 22) timed out when its process had been up for 1.905 s of it".
+
+- **Shedding never stopped.** It moved 11 shards a second throughout, and so kept about 250 processes down at any time. Stolen time came in bursts and moved between hosts: one lost 64%, and 1% forty seconds later.
+- **The lab made each node dial all the others.** After a real cut it wrote `site.toml` again without the site's ID, so every node asked for that. All earlier runs with real cuts under this lab paid for it too. It was mended in `921029b1`.
