@@ -325,6 +325,63 @@ TEST_F(Properties, ALifeThatWasStampedLateMayHaveRunFromItsConnectionOn) {
   EXPECT_THAT(broken(), ElementsAre("P12")) << "the connection's time still bounds it";
 }
 
+TEST_F(Properties, ALifeRunsFromItsReleaseEvenIfItsProgramThenWaitsForACore) {
+  const Sent sent = issue(actor, probe);
+  const Actor checkpoint = actor;
+  step(actor);
+  restart_site(second);
+  other = restore(other);
+  learn_of_resume(other);
+  actor = restore(checkpoint);
+  evidence.lives[0][1].released = now;
+  // The log ends just before this step is traced.
+  const Time delay = 100 * millisecond;
+  now += delay;
+  step(actor);
+  actor.inputs.running_ns += delay;
+  learn_of_resume(actor);
+  sleep(actor, from_seconds(evidence.run.timeout_s) - delay);
+  deliver(actor, {.call = sent.issue.call, .flags = trace::Outcome::timed_out});
+  deliver(actor, serve(sent, {{1, 2}}));
+  EXPECT_THAT(verdict(), IsEmpty());
+}
+
+TEST_F(Properties, TheTimeForWhichALifeIsHeldBackIsNoPartOfAnAllowance) {
+  const Sent sent = issue(actor, probe);
+  restart_site(second);
+  other = restore(other);
+  learn_of_resume(other);
+  actor = restore(actor);
+  sleep(actor, second);
+  evidence.lives[0][1].released = now;
+  learn_of_resume(actor);
+  sleep(actor, from_seconds(evidence.run.timeout_s) - second);
+  deliver(actor, {.call = sent.issue.call, .flags = trace::Outcome::timed_out});
+  deliver(actor, serve(sent, {{1, 2}}));
+  EXPECT_THAT(verdict(), ElementsAre("P12"));
+}
+
+TEST_F(Properties, NorIsAReplayWhateverTheNodeSaysOfItsRelease) {
+  const Sent sent = issue(actor, probe);
+  const Actor checkpoint = actor;
+  step(actor);
+  step(actor);
+  restart_site(second);
+  other = restore(other);
+  learn_of_resume(other);
+  actor = restore(checkpoint);
+  evidence.lives[0][1].released = now;
+  now += second;
+  step(actor);
+  step(actor);
+  actor.inputs.running_ns += second;
+  learn_of_resume(actor);
+  sleep(actor, from_seconds(evidence.run.timeout_s) - second);
+  deliver(actor, {.call = sent.issue.call, .flags = trace::Outcome::timed_out});
+  deliver(actor, serve(sent, {{1, 2}}));
+  EXPECT_THAT(verdict(), ElementsAre("P12"));
+}
+
 TEST(FirstLives, LateStampsDoNotMakeATimeoutEarly) {
   Stage stage(1);
   const Time connected = stage.now;

@@ -32,6 +32,8 @@ struct TracedLife {
   Time connected_after = 0;
   /// It began before its node owned the shard, and that node never went on with it.
   bool is_rehearsal = false;
+  /// Its node says that it did not let it go live before this.
+  std::optional<Time> released = std::nullopt;
 };
 
 /// An audit table's row for a write, be it a success or a refusal.

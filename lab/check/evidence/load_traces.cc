@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <ranges>
 #include <set>
+#include <utility>
 
 #include "lab/check/evidence/load.h"
 #include "lab/check/parallel.h"
@@ -36,6 +37,7 @@ Result<> read_frames(std::string_view bytes, const Run& run, Time shift,
                      std::vector<TracedLife>& lives) {
   if (!bytes.starts_with(trace_magic)) return fail(EINVAL, "is not a trace of this version");
   bytes.remove_prefix(trace_magic.size());
+  bool is_next_late = false;
   while (bytes.size() >= sizeof(Frame)) {
     const auto& frame = *reinterpret_cast<const Frame*>(bytes.data());
     bytes.remove_prefix(sizeof frame);
@@ -47,19 +49,20 @@ Result<> read_frames(std::string_view bytes, const Run& run, Time shift,
     }
     TracedLife& life = lives[frame.life];
     if (frame.kind == Frame::closed) life.closed = frame.time + shift;
-    if (frame.kind == Frame::late_stamp) {
-      life.late_stamps = life.messages.size() + 1;
-      life.connected_after = frame.time + shift;
-    }
+    const bool is_late = std::exchange(is_next_late, frame.kind == Frame::late_stamp);
+    if (frame.kind == Frame::late_stamp) life.connected_after = frame.time + shift;
     const std::string_view message = bytes.substr(0, frame.size);
     if (message == marks::rehearsed || message == marks::adopted) {
       life.is_rehearsal = message == marks::rehearsed;
+    } else if (message == marks::released) {
+      life.released = is_late ? life.connected_after : frame.time + shift;
     } else if (frame.kind == Frame::message) {
       const trace::Step* step = trace::parse_step(message);
       if (step == nullptr || step->process >= run.processes) {
         return fail(EINVAL, "holds a message that is no planner's");
       }
       life.messages.push_back({step, frame.time + shift});
+      if (is_late) life.late_stamps = life.messages.size();
     }
     bytes.remove_prefix(padded(frame.size));
   }

@@ -87,6 +87,18 @@ class TreeBuilder {
   std::optional<std::string> gap_;
 };
 
+/// The earliest that a resumed life can have gone live. Its program may see that only much later.
+Time went_live(const TracedLife& traced, Time released) {
+  const std::vector<Message>& messages = traced.messages;
+  Time from = released;
+  // The inputs of the step before a resume are from the log, and follow the trace before that. A
+  // late stamp is no lower bound.
+  for (std::size_t i = traced.late_stamps + 2; i < messages.size(); ++i) {
+    if (messages[i].step->has(Step::resumed)) from = std::max(from, messages[i - 2].time);
+  }
+  return from;
+}
+
 void time_life(Process& process, std::uint32_t number, const Faults& faults) {
   Life& life = process.lives[number];
   const TracedLife& traced = *life.traced;
@@ -98,12 +110,15 @@ void time_life(Process& process, std::uint32_t number, const Faults& faults) {
   if (number == 0 && traced.late_stamps > 0) {
     life.running.from = std::min(traced.opened, traced.connected_after);
   }
+  if (number > 0 && traced.released) life.running.from = went_live(traced, *traced.released);
   // Earlier resumes are replayed like any other step, so only the last one can be this life's own.
   // A life that took no new step did not get that far.
   if (number == 0 || process.nodes[life.nodes.back()].life != number) return;
   for (std::size_t i = 0; i < messages.size(); ++i) {
     if (!messages[i].step->has(Step::resumed)) continue;
     life.caught_up = messages[i].time;
+    if (traced.released) continue;
+    // A node of an older release sends no such mark.
     life.running.from = i == 0 ? traced.opened : messages[i - 1].time;
     // A late stamp is no lower bound.
     if (traced.late_stamps > 0 && i <= traced.late_stamps) {

@@ -142,10 +142,8 @@ Result<Restorer::Restored> Restorer::restore(Facilities& facilities,
   }
 
   Fd trace = TRY(connect_trace(facilities.trace_socket));
-  if (trace && is_rehearsal_) {
-    mark_trace(trace, trace_marks::rehearsed);
-    restored.trace = Fd(::fcntl(trace.get(), F_DUPFD_CLOEXEC, 0));
-  }
+  if (is_rehearsal_) mark_trace(trace, trace_marks::rehearsed);
+  if (trace) restored.trace = Fd(::fcntl(trace.get(), F_DUPFD_CLOEXEC, 0));
   if (image_.empty()) {
     restored.kernel = TRY(facilities.kernels.create(outside, *spec_, std::move(trace), origin_));
   } else {

@@ -18,7 +18,7 @@ class Restorer {
     PinnedFiles files;
     /// Null if the program had already ended.
     std::unique_ptr<kernel::Kernel> kernel;
-    /// A rehearsal's connection to the trace socket, if the node has one.
+    /// The life's connection to the trace socket, if the node has one.
     Fd trace;
   };
 

@@ -263,7 +263,7 @@ class Life {
   ReplayBarrier::Place barrier_{facilities_.replays, [this] { run(); }};
   /// The step of the log's last entry, until it may take that.
   std::optional<std::uint64_t> last_logged_step_;
-  /// As in Restorer::Restored, until `begin`.
+  /// As in Restorer::Restored, until it is live.
   Fd trace_;
   /// The first step since it last rested.
   std::optional<Instant> restless_since_;

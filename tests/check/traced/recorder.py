@@ -72,7 +72,7 @@ class Recorder:
             if not text:
                 self.ended += 1
                 return self.drop(connection)
-            if text in (b"rehearsed", b"adopted"):  # The node's own marks.
+            if text in (b"rehearsed", b"adopted", b"released"):  # The node's own marks.
                 return None
             seconds, nanoseconds = struct.unpack("qq", extras[0][2])
             at = seconds + nanoseconds / 1e9
