@@ -10,6 +10,8 @@ namespace {
 constexpr Duration tick_period = 1s;
 /// Overloaded members lose touch with each other for moments.
 constexpr int doubt_ticks_min = 1;
+/// A member gives a peer up only after half a second of silence, which counts toward that.
+constexpr Duration first_doubt_tick = tick_period / 2;
 /// After a restart of the site, the others may only be slow to start.
 constexpr int first_doubt_ticks_min = 30;
 /// Callers wait much longer unasked, and a restart of the site should not fill it with signals.
@@ -73,7 +75,9 @@ void ServerStatus::update(const Ownership* ownership) {
   for (const auto& [name, outlook] : outlooks) absences_.try_emplace(name, outlook);
   if (absences_.empty() || tick_.is_set()) return;
 
-  tick_.set_after(tick_period);
+  const Absence& first = absences_.begin()->second;
+  const bool is_new_lack = first.outlook == Outlook::lacks_quorum && first.ticks == 0;
+  tick_.set_after(is_new_lack ? first_doubt_tick : tick_period);
   for (auto& [name, absence] : absences_) {
     auto& [outlook, ticks, next_start_tick, is_given_up] = absence;
     const auto word = word_for(absence);

@@ -121,8 +121,7 @@ TEST(ShardSignals, CallsTimeOutWhileTheShardHasNoQuorum) {
     Site site(seed);
     for (std::size_t node = 1; node <= lost; ++node) site.shard.nodes[node].cut_power();
 
-    // A lone survivor gives its peers up after 2.55 s. The next call comes at 2.6 s, and has 2 s.
-    site.call_for(lost == 2 ? 4500ms : 4600ms);
+    site.call_for(4500ms);
     EXPECT_THAT(site.caller->timed_out, Not(IsEmpty()));
     site.call_for(40s);
     EXPECT_GT(site.caller->waits_since(), site.shard.world.clock.now() - allowance - 1s);
