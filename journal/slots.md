@@ -70,8 +70,13 @@ Patience now goes by the longest of three pauses. At a tenth of that, 8% of the 
 Each feed cost four packets: the slice, the answer at the next heartbeat, and a bare acknowledgement of each. It now comes every 200 ms, and is answered after its sync, which on a busy node is before TCP's own answer is due (`18d77668`).
 That saved 0.15 packets for a record. With the bare ones it is 360 a second against 135, by arithmetic. A committed record is on three disks for 200 ms, where it was for 100.
 
-Two tests had passed by their seeds. One gave a lone survivor 4.5 s to time a call out, where the detector's 2.55 s and the call's 2 s need 4.6: the code before missed that on 19 of 24 seeds.
-The other looked for a full disk just as that state lapses, a second after a refusal.
+Two tests had passed by their seeds. One gave a lone survivor 4.5 s to time a call out, which the code before missed on 19 of 24 seeds. Its limit was raised, and then [restored](bugs/late-doubt-of-a-lone-survivor.md).
+The other expected the owner's disk to refuse a blob first. Two followers' disks now do, so it offers the owner one more.
+
+## Leaving the long slots
+
+A commit's time counts from its round, so it leaves out the wait for the slot. In the simulator, six sites were overloaded for 3.5 s until their median was about 40 ms. Within 4 s, five were back at their earlier median.
+The sixth has commits of about 4 ms, between two steps. It kept slots of 8 ms, with a median of 7.7 ms where it had had 6.8.
 
 ## Tried, or left
 

@@ -31,6 +31,14 @@ TEST(Gathering, ItWaitsNeitherBeforeTheSlotNorOnceTheRoundHasCome) {
   EXPECT_EQ(gathering.release(next_slot), next_slot);
 }
 
+TEST(Gathering, OneSyncDoesNotWaitAfterARoundThatCouldNot) {
+  Gathering gathering = after_rounds([](int) { return 1ms; });
+  gathering.on_urgent_round();
+  EXPECT_EQ(gathering.release(next_slot), next_slot);
+  gathering.on_sync();
+  EXPECT_GT(gathering.release(next_slot), next_slot + 1ms);
+}
+
 TEST(Gathering, APeerThatHasStoppedDelaysOneSync) {
   const Gathering gathering = after_rounds([](int) { return 1ms; });
   EXPECT_EQ(gathering.release(next_slot + period), next_slot + period);

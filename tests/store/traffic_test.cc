@@ -64,7 +64,8 @@ class Traffic : public ::testing::Test {
     sim::Chance& chance = site.world.chance;
     site.world.clock.after(draw(gap), [this, node] { offer_load(node); });
     const ShardId shard{node + nodes() * chance.below(coordinator::shards_per_node)};
-    if (node != unloaded && site.machine(node).running() && site.node(node).owns(shard)) {
+    if (node != unloaded && shard != serial && site.machine(node).running() &&
+        site.node(node).owns(shard)) {
       site.node(node).append(shard, 200, {}, patience);
     }
   }
@@ -108,6 +109,23 @@ class Traffic : public ::testing::Test {
     return site.machine(node).disk().syncs() - before;
   }
 
+  /// The mean, for a caller that has no patience, and waits for each commit.
+  Duration time_serial_commits() {
+    constexpr int count = 200;
+    serial = ShardId{0};
+    site.run_for(1s);
+    Duration total{};
+    for (int i = 0; i < count; ++i) {
+      const Instant began = site.world.clock.now();
+      site.node(0).append(*serial, 200, {}, Duration{});
+      EXPECT_TRUE(site.run_until([&] { return site.node(0).all_committed(*serial); }, 1s, 20us));
+      total += site.world.clock.now() - began;
+      site.run_for(draw(500us));
+    }
+    fmt::print("a serial commit takes {} us\n", total / count / 1us);
+    return total / count;
+  }
+
   Duration time_until_all_are_owned() {
     const Instant began = site.world.clock.now();
     for (std::size_t shard = 0; shard < site.shape().shards; ++shard) {
@@ -120,6 +138,7 @@ class Traffic : public ::testing::Test {
 
   Duration gap = 2ms;
   std::optional<std::size_t> unloaded;
+  std::optional<ShardId> serial;
   Duration patience = setting("PERDURE_SIM_PATIENCE_US", 2000) * 1us;
   SimulatedSite site{1, shape()};
 };
@@ -159,6 +178,12 @@ TEST_F(Traffic, RoundsAreFewestOnlyWhileCommitsAreVerySlow) {
 TEST_F(Traffic, AnImpatientRecordWaitsForNoOther) {
   patience = {};
   EXPECT_LT(measure(500ms).median, 3ms);
+}
+
+TEST_F(Traffic, NorDoesItsSyncWaitForTheRoundsOfPatientOnes) {
+  patience = 100ms;
+  site.world.fabric.set_latency({2ms, 3ms});
+  EXPECT_LT(time_serial_commits(), 6500us);
 }
 
 TEST_F(Traffic, OnAQuietNodeNoRecordWaits) {
@@ -226,6 +251,7 @@ TEST_F(Traffic, TheRoundsOfThreeNodesShareOneSync) {
   // A slot of 4 ms holds two records. Rounds that did not share would make 1.3 syncs for each.
   EXPECT_LT(costs.syncs, 0.6);
   EXPECT_LT(costs.messages, 2.13);
+  EXPECT_LT(costs.median, 4700us);
   EXPECT_LT(costs.p99, 7ms);
 }
 

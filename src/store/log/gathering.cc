@@ -28,6 +28,7 @@ void Gathering::on_round(NodeId peer, Duration sent, Duration period, Duration n
 }
 
 Duration Gathering::release(Duration due_since) const {
+  if (is_urgent_) return due_since;
   Duration release = due_since;
   for (const auto& [peer, source] : sources_) {
     if (source.next_slot <= due_since) {

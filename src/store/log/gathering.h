@@ -16,6 +16,9 @@ class Gathering {
  public:
   /// A round that had a slot has come.
   void on_round(NodeId peer, Duration sent, Duration period, Duration now);
+  /// A round that could not wait for its slot has come or left. Nor does the next sync wait.
+  void on_urgent_round() { is_urgent_ = true; }
+  void on_sync() { is_urgent_ = false; }
   /// When a sync may begin that has been due since that time.
   [[nodiscard]] Duration release(Duration due_since) const;
 
@@ -31,6 +34,7 @@ class Gathering {
 
   /// Only those that have lately sent one.
   boost::container::flat_map<NodeId, Source> sources_;
+  bool is_urgent_ = false;
 };
 
 }  // namespace perdure::store

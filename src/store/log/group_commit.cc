@@ -60,12 +60,13 @@ void GroupCommit::join(Duration now) {
   next_ = std::min(next_, now);
 }
 
-Duration GroupCommit::on_left(Duration now, Duration usual_commit) {
+std::optional<Duration> GroupCommit::on_left(Duration now, Duration usual_commit) {
   next_ = Duration::max();
   commit_ += (std::min(usual_commit, paces.back().period) - commit_) / rounds_averaged;
   if (commit_ > paces.at(pace_).commit_max) ++pace_;
   if (commit_ < paces.at(pace_).commit_min) --pace_;
-  return std::exchange(slot_, Duration::max()) <= now ? period() : Duration{};
+  if (std::exchange(slot_, Duration::max()) <= now) return period();
+  return is_busy(now) ? std::optional(Duration{}) : std::nullopt;
 }
 
 }  // namespace perdure::store

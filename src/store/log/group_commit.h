@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 
 #include "base/time.h"
 
@@ -11,8 +12,7 @@ namespace perdure::store {
 ///
 /// A busy node's rounds leave in *slots*, at the multiples of a period. Its peers' slots are the
 /// same, so one sync there can take the rounds of several nodes (gathering.h). A record that cannot
-/// wait for the slot leaves sooner. On a quiet node nothing waits, since no
-/// company would come.
+/// wait for the slot leaves sooner. On a quiet node nothing waits, since no company would come.
 class GroupCommit {
  public:
   void hurry(Duration now, Duration patience);
@@ -20,8 +20,9 @@ class GroupCommit {
   void join(Duration now);
   /// Duration::max if no round is asked for.
   [[nodiscard]] Duration next() const { return next_; }
-  /// Returns the period if that round had a slot, or else zero.
-  Duration on_left(Duration now, Duration usual_commit);
+  /// Returns the period if that round had a slot, zero if it could not wait for one, and nothing on
+  /// a quiet node.
+  std::optional<Duration> on_left(Duration now, Duration usual_commit);
 
  private:
   [[nodiscard]] bool is_busy(Duration now) const;

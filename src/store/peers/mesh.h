@@ -50,7 +50,8 @@ class Mesh {
     /// new boot.
     std::function<void(NodeId node)> on_old_disk;
     std::function<void(NodeId peer, std::uint64_t bytes)> on_room;
-    /// After the messages of a packet that left with a slot's round, at that time by the `clock`.
+    /// After the messages of a packet that left with a busy node's round, at that time by the
+    /// `clock`. The period is zero if the round had no slot.
     std::function<void(NodeId peer, Duration sent, Duration period)> on_round;
     /// For each message in a wire::Packet, with its field's number. A failure ends the session.
     std::function<Result<>(NodeId peer, int field, std::string_view message)> on_message;
@@ -101,8 +102,8 @@ class Mesh {
   /// Only these, and any that are met later, are to notice this node's silence soon.
   void keep_close(std::span<const NodeId> nodes);
 
-  /// If a round is leaving in its slot, `period` is that of the slots.
-  void flush(Duration period);
+  /// If a round is leaving, `period` is what GroupCommit::on_left gave.
+  void flush(std::optional<Duration> period);
   /// Follow it with a `flush`.
   void tick();
 
@@ -182,7 +183,7 @@ class Mesh {
   Result<> on_packet(Peer& peer, std::string_view packet);
   void on_close(Moment opened, const Error& error);
   void hang_up(Peer& peer);
-  void transmit(Peer& peer, Duration period = {});
+  void transmit(Peer& peer, std::optional<Duration> period = {});
   Result<> on_rumour(std::string_view message);
   void ask(Peer& peer);
   void act_on(const liveness::Detector::Finding& finding);
