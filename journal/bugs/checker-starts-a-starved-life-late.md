@@ -6,7 +6,7 @@
 
 **Cause.** The product cannot have been early. A call with an allowance of 2 s gets all of it again when a life goes live, which is after any rehearsal and any wait for other replays.
 The checker began a resumed life at the trace of the step before its resume. But a log usually ends with that step's inputs, so the life is live, and its timeouts run, before the program has traced the step.
-On a full host the program then waits for a core. In a `storm` at `tiny`, that trace came after the release in 32 of 115 lives, by up to 24 ms.
+On a full host the program then waits for a core. In a `storm` at `tiny`, that trace came after the release in 32 of 115 lives, by up to 24 ms. In a `site-restart` on one core, 28 of 116 were later than the checker's slack of 50 ms, by up to 400 ms.
 The same rule was too lenient where the trace came first: it counted a rehearsal's wait, or up to 6 s at the replay barrier, as running.
 
 **Fix.** The node marks the trace when it releases a life, and the life counts from then. The trace two steps before the resume still bounds that, whatever the node says. The allowance and the slack are unchanged.
