@@ -56,7 +56,36 @@ The model, fed that run's stolen time for 120 s at a load of 0.74, also made 12 
 | Shed from 0.25 above after 12 s, with takers under 0.88 | 729 | 1,501 |
 | Chosen: from 0.25 above after 8 s, with takers that are under 0.86 before the move | 798 | 1,231 |
 
-No variant is both quiet and timely, since such a site lacks the cores. Checkpoints now count as late from 2 s, which the model cannot judge. None of this has run on separate hosts. A limit on the site's rate of moves was not built.
+No variant is both quiet and timely, since such a site lacks the cores. Checkpoints now count as late from 2 s, which the model cannot judge. None of this has run on separate hosts.
+
+## A limit, and proof of harm
+
+Every slow move counts as time down, and costs CPU time. So a node on a busy site, or on one that has just restarted, now keeps its shards until a promise is in danger. The site also has a limit on its rate of sheds.
+The model now charges a taker a quarter of a second for each move. It was fed 150 s of the second run's stolen time, with a restart in the middle, at a load of 0.68.
+
+| Variant | Pauses | Host-seconds with shards and over 5 s of backlog |
+|---|--:|--:|
+| Before | 1,001 | 108 |
+| Proof of harm, with no limit | 880 | 57 |
+| And at most 6 sheds a second, after a burst of 180 | 767 | 138 |
+| Chosen: 5 a second, after 150 | 697 | 249 |
+| 4 a second, after 120 | 597 | 585 |
+| 6 a second, with three tenths of the burst kept for nodes at 1.4 | 648 | 387 |
+| The chosen rule, if checkpoints are never late, so that only the estimated lag of 10 s counts | 460 | 1,234 |
+
+Three more changes made no clear difference: preferring takers that were not robbed in the last minute, letting any node with late checkpoints overfill a taker, and letting a node at 1.4 go on once it has begun.
+
+**Most of the moves that are left are needed.** In that run 9 to 18 hosts at a time lost over 45% of their time, many of them for 30 s or more, and such a host must give up nearly all that it runs.
+The model's checkpoints are late from 2.5 s of backlog. A real node runs ahead of its programs, so it may bear more. Only a run on separate hosts can show that.
+
+In the lab, one of five machines was braked 11 s after a restart. These are single runs with disks in memory, and the checker passed each.
+
+| Speed | Processes on it | Outcome |
+|---|--:|---|
+| 12%, for 60 s | 40 | Nothing moved, and no call failed |
+| 12%, for 35 s | 80 | The same |
+| 2.5% | 60 | It began to shed after about 15 s, as the restart still excused it, and was empty 5 s later. 122 calls found a lease ended |
+| 12%, with no restart | 40 | It began to shed after about 4 s, with a median pause of 89 ms |
 
 ## The pause on a starved node
 
@@ -79,6 +108,7 @@ The site was back 1.7 s after the restart, nothing moved after that, and the che
 
 ## What remains
 
-- A slow node is noticed after 2 to 8 s, and its last shard leaves about 4 s later. A sudden loss of half a host can still make a checkpoint older than 10 s.
+- On a busy site, or just after a restart, a slow node whose checkpoints are on time keeps its processes for 20 to 50 s or more, and leases may end meanwhile.
+- Otherwise a slow node is noticed after 2 to 8 s, and its last shard leaves about 4 s later. A sudden loss of half a host can still make a checkpoint older than 10 s.
 - "Back" runs until the last time down in the whole run. So one slow move, or one slow probe after a move, sets it.
 - Servers move only with their shard. At full size the busiest ledger and the busiest queue shared one.

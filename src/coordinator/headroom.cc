@@ -201,7 +201,7 @@ void Headroom::count(const Shed& shed) {
   coming_cores_[to.pool] += shed.use.cores;
 }
 
-double Headroom::median_of(double Gauge::*figure) const {
+double Headroom::median_of(double Gauge::* figure) const {
   std::vector<double> figures;
   figures.reserve(gauges_.size());
   for (const auto& [node, gauge] : gauges_) figures.push_back(gauge.*figure);

@@ -118,7 +118,7 @@ class Headroom {
   void follow_load(Gauge& gauge, double mark, bool is_excused, Duration passed) const;
   void follow_sheds(const Survey& survey);
   void count(const Shed& shed);
-  [[nodiscard]] double median_of(double Gauge::*figure) const;
+  [[nodiscard]] double median_of(double Gauge::* figure) const;
   [[nodiscard]] double mean_load() const;
   [[nodiscard]] double full_load() const;
   [[nodiscard]] double relieved_load() const;

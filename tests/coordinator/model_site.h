@@ -72,13 +72,15 @@ class Balancing : public ::testing::Test {
     int requests = 0;
     for (; seconds > 0; --seconds) {
       pass_a_second();
-      const auto advice = steward.advise(survey(), Terrain(places, {}), now += 1s, quarantined);
+      const auto advice =
+          steward.advise(survey(), Terrain(places, retired), now += 1s, quarantined);
       quarantined = advice.quarantined;
       for (store::ShardStatus& shard : shards) {
         if (shard.changing() && !builds_stall) finish_change(shard);
       }
       for (const auto& [node, request] : advice.requests) {
         if (machines[node.value()].refuses_requests) continue;
+        on_request(request);
         for (const store::ShardConfig& wanted : request.propose()) change(wanted);
         for (const auto& wish : request.hand_over()) hand_over(wish.shard(), NodeId{wish.heir()});
         requests += request.propose_size() + request.hand_over_size();
@@ -179,6 +181,10 @@ class Balancing : public ::testing::Test {
   std::vector<Machine> machines;
   std::size_t shard_count = 0;
   std::set<NodeId> away;
+  std::set<NodeId> drained;
+  std::set<NodeId> retired;
+  /// Sees each request before it is carried out.
+  std::function<void(const store::AdminRequest&)> on_request = [](const auto&) {};
   store::Quarantine quarantined;
   /// Changes with a newcomer stay unfinished.
   bool builds_stall = false;
@@ -225,6 +231,7 @@ class Balancing : public ::testing::Test {
           static_cast<std::uint32_t>(machine.stolen * cpu.taken_millicores()));
       cpu.set_is_starting(machine.is_starting);
       reply.mutable_delays()->set_loop_us(machine.loop_delay / 1us);
+      if (drained.contains(place.id)) reply.add_drained(node);
       reply.set_recovering(machine.is_recovering);
       reply.set_is_troubled(machine.is_troubled);
       if (machine.disk_gib == 0) continue;
@@ -254,6 +261,8 @@ class Balancing : public ::testing::Test {
 
   void change(const store::ShardConfig& wanted) {
     store::ShardStatus& shard = shards[wanted.shard()];
+    // A change has ended since the survey.
+    if (wanted.version() < shard.config().version()) return;
     *shard.mutable_config() = store::begin_change(shard.config(), wanted).value();
     shard.set_changing(std::ssize(store::participants(shard.config())) >
                        shard.config().members_size());

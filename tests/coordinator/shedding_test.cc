@@ -270,5 +270,100 @@ TEST_F(Shedding, AShardIsNotHandedBackToARobbedHome) {
   EXPECT_EQ(pauses, 0);
 }
 
+/// The model itself checks the rack rule, and that no disk is filled.
+class SheddingAmidFaults : public Shedding, public ::testing::WithParamInterface<int> {
+ protected:
+  [[nodiscard]] bool may_run(NodeId node) const {
+    return !away.contains(node) && !drained.contains(node) && !retired.contains(node) &&
+           !quarantined_before.contains(node);
+  }
+
+  void check(const store::ShardConfig& wanted) const {
+    const Nodes present = members_of(shards[wanted.shard()].config());
+    const Nodes members = members_of(wanted);
+    if (std::ranges::is_permutation(present, members)) return;
+    ASSERT_EQ(members.size(), present.size());
+    const auto is_out = [&](NodeId node) { return away.contains(node); };
+    for (const NodeId leaver : present) {
+      if (std::ranges::count(members, leaver) > 0 || !may_run(leaver)) continue;
+      SCOPED_TRACE(fmt::format("node-{} leaves shard {}", leaver.value(), wanted.shard()));
+      EXPECT_TRUE(std::ranges::none_of(members, is_out));
+      for (const NodeId node : members) {
+        EXPECT_TRUE(std::ranges::count(present, node) > 0 || may_run(node)) << node.value();
+      }
+    }
+  }
+
+  /// As the node itself would.
+  void vacate(NodeId node) {
+    for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+      if (owners[shard] != node) continue;
+      const Nodes members = members_of(shards[shard].config());
+      owners[shard] = *std::ranges::find_if(members, [&](NodeId one) { return may_run(one); });
+      shards[shard].set_ballot(shards[shard].ballot() + 1);
+    }
+  }
+
+  void strike() {
+    const NodeId node{random() % places.size()};
+    const auto put_out = [&](std::set<NodeId>& nodes) {
+      nodes = {node};
+      vacate(node);
+    };
+    switch (random() % 12) {
+      case 0:
+        return put_out(away);
+      case 1:
+        return put_out(drained);
+      case 2:
+        return retired.empty() ? put_out(retired) : change_coordinator();
+      case 3:
+        builds_stall = !builds_stall;
+        return;
+      case 4:
+        machines[node.value()].disk_gib = replicas_on(node.value()) + 3;
+        return;
+      case 5:
+        machines[node.value()].loop_delay = quarantined.empty() ? 40ms : 100us;
+        return;
+      case 6:
+      case 7:
+        return rob(node.value() / 2, 0.6);
+      default:
+        return rob(node.value() / 2, 0);
+    }
+  }
+
+  store::Quarantine quarantined_before;
+};
+
+TEST_P(SheddingAmidFaults, GivesNothingToANodeThatIsOutOfServiceAndComesToRest) {
+  random.seed(GetParam());
+  make_full_site(30, GetParam() % 2 == 0 ? 0.5 : 0.7);
+  for (Machine& machine : machines) machine.disk_gib = 200;
+  int requests = 0;
+  on_request = [&](const store::AdminRequest& request) {
+    ++requests;
+    for (const store::ShardConfig& wanted : request.propose()) check(wanted);
+    for (const auto& wish : request.hand_over()) EXPECT_TRUE(may_run(NodeId{wish.heir()}));
+  };
+
+  for (int second = 0; second < 300 && !HasFailure(); ++second) {
+    if (second % 5 == 0) strike();
+    quarantined_before = quarantined;
+    run_noisily(1);
+  }
+  EXPECT_GT(requests, 0);
+
+  on_request = [](const auto&) {};
+  away = drained = {};
+  builds_stall = false;
+  std::ranges::fill(machines, Machine{});
+  settle();
+  for (const NodeId node : retired) EXPECT_EQ(replicas_on(node.value()), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SheddingAmidFaults, ::testing::Range(1, 9));
+
 }  // namespace
 }  // namespace perdure::coordinator
