@@ -7,11 +7,11 @@
 **Cause.** Its rounds left at once, but each node still held the sync until the slot's other rounds had come.
 
 **Fix.** A busy node's packet says when its round could not wait for a slot. The next sync of each node that has that round does not wait either.
-Three runs side by side, on a crowded machine, gave these transfers a second:
+Four runs side by side, on a crowded machine, gave these transfers a second:
 
 | Before the slots | With them | With the fix |
 |--:|--:|--:|
-| 223; 280; 146 | 161; 257; 184 | 198; 317; 194 |
+| 223; 280; 146; 254 | 161; 257; 184; 194 | 198; 317; 194; 199 |
 
 **Test.** `Traffic.NorDoesItsSyncWaitForTheRoundsOfPatientOnes`. With a round trip of 5 ms, a commit takes 7.4 ms without the fix, and 6.0 with it.
 
