@@ -180,6 +180,15 @@ TEST_F(Return, AShortMoveStopsNoClockAndHasFiguresOfItsOwn) {
             R"("back_max_ms":103.0,"last_s":15.108})");
 }
 
+TEST_F(Return, AProcessThatCameBackAndMovedBeforeTheLastStepIsBack) {
+  come_back(actor, 0, 100 * millisecond);
+  work(second);
+  evidence.run.resume_from = now;
+  evidence.run.return_from.reset();
+
+  EXPECT_EQ(figures()["back_s"], 0.0);
+}
+
 TEST_F(Return, AMoveMayEndAStepInTheVeryInstantOfItsResume) {
   now += 100 * millisecond;
   evidence.lives[0].back().closed = now;

@@ -34,7 +34,8 @@ class Window {
 };
 
 /// The life that ends a process's time down, if it went down within `span`. A move is no time down.
-const Life* recovered_life(const History& history, const Process& process, Span span) {
+const Life* recovered_life(const History& history, const Process& process, Span span,
+                           Time clock_start) {
   const auto within = [&](Time time) { return span.from <= time && time < span.until; };
   const auto was_moved = [&](auto life) {
     return life != process.lives.end() && move_into(history, process, *life).has_value();
@@ -51,6 +52,7 @@ const Life* recovered_life(const History& history, const Process& process, Span 
   }
   if (life == process.lives.end()) return nullptr;
   while (ready_time(*life) == never && std::next(life) != process.lives.end()) ++life;
+  while (life->running.until < clock_start && was_moved(std::next(life))) ++life;
   return &*life;
 }
 
@@ -75,7 +77,7 @@ Recovery time_recovery(const History& history, std::span<const Timing> timings, 
   std::vector<Comeback> comebacks(history.processes.size());
   in_parallel(comebacks.size(), [&](std::size_t i) {
     Comeback& one = comebacks[i];
-    one.life = recovered_life(history, history.processes[i], span);
+    one.life = recovered_life(history, history.processes[i], span, from);
     if (one.life == nullptr) return;
     one.ready = ready_time(*one.life);
     add_probes(history.processes[i], *one.life, history.run.load.until, one.probes);
