@@ -56,7 +56,7 @@ void note_inherited_descriptors(outside::Circumstances& circumstances) {
 Result<Program> open_program(const std::string& name) {
   const Path path = TRY(find_program(name));
   Program program{.file = TRY(open_file(path, O_RDONLY | O_NONBLOCK))};
-  struct stat status {};
+  struct stat status{};
   if (::fstat(program.file.get(), &status) != 0 || !S_ISREG(status.st_mode)) {
     return fail(EACCES, "{} is not a program, as it is not a regular file", name);
   }
