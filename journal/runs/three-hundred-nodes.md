@@ -7,6 +7,7 @@
 2. The first run showed a tail of starved restores, slow hosts that kept their work, a shard that stopped, and the price of a packet. Do the mends for those bring the site within its promises?
    Each depends on the worst of many hosts, or on servers that only the whole fleet makes busy.
 3. Shedding now has a limit for the site, and rides out what breaks no promise. Does the site pass with that, and what do `rack-gone` and `storm` show, which have never run at this size?
+4. In the third run one node that could not resume its processes was excused for 27 s. Does the site pass once it is not? `storm` is a restart too, so it answers this and the rest of the third question.
 
 All runs were of `workloads/fenwick.toml` at `site`, on 150 virtual hosts of four cores with two nodes each, and with real power cuts. Traffic went through tunnels, with a round trip of 2 ms and packets of up to 60,000 bytes. The hosts' speeds differed.
 

@@ -54,6 +54,8 @@ constexpr Duration strain_max = 4s;
 constexpr double dire_load = 1.4;
 constexpr int dire_haste = 2;
 constexpr int excused_delay = 8;
+/// After so long, starts and resumes no longer excuse a loop that is far later than others'.
+constexpr Duration rush_time_usual = 4s;
 /// A host that lacks only a little rides out a short spell.
 constexpr int mild_delay = 2;
 /// Work that is this late endangers leases, and is on its way to a call's 30 s.
@@ -100,10 +102,13 @@ void Headroom::observe(const Survey& survey, const Terrain& terrain, const Censu
   for (auto& [node, gauge] : gauges_) {
     if (!survey.answered.contains(node)) continue;
     gauge.is_rushed = survey.rushed.contains(node);
+    gauge.rushed_for = gauge.is_rushed ? gauge.rushed_for + passed : Duration{};
+    const bool straggles = gauge.is_late && gauge.rushed_for > rush_time_usual;
     const bool is_rushed =
         gauge.is_rushed || (gauge.pool_cores > 0 && rushed_pools.contains(gauge.pool));
     const double mark = has_just_shed(node) ? relieved_load() : full_load();
-    follow_load(gauge, mark, (season.is_settling || is_rushed) && !is_robbed(gauge), passed);
+    const bool is_excused = (season.is_settling || is_rushed) && !is_robbed(gauge) && !straggles;
+    follow_load(gauge, mark, is_excused, passed);
   }
   site_load_ = median_of(&Gauge::recent_load);
   is_site_short_ = median_of(&Gauge::usual_load) > spare_load;

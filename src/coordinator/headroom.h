@@ -91,6 +91,7 @@ class Headroom {
     Duration strain{};
     /// How far its work has fallen behind, going by its load.
     Duration lag{};
+    Duration rushed_for{};
     bool is_rushed = false;
     bool is_new = true;
   };

@@ -213,6 +213,20 @@ TEST_F(Shedding, AfterARestartARobbedHostKeepsItsProcessesUnlessItCannotBringThe
   EXPECT_EQ(process_shards_on(5), 16);
 }
 
+TEST_F(Shedding, AHostWhoseLoopsStayLateAsItResumesShedsThoughNoTimeIsStolen) {
+  make_full_site(30, 0.6);
+  run(30);
+  restart({});
+  for (const std::size_t node : {6, 7}) {
+    machines[node] = {.loop_delay = 40ms, .backlog_s = 20, .is_recovering = true};
+  }
+
+  EXPECT_EQ(run(4), 0);
+  run(5);
+
+  EXPECT_LT(owned()[6] + owned()[7], 18);
+}
+
 TEST_F(Shedding, TheSitesLimitHoldsForManyRobbedHostsAndUnderNewCoordinators) {
   make_full_site(60, 0.6);
   run(30);
