@@ -67,3 +67,67 @@ and "plan-22768 call 443 (blocking dequeue on queue-407, handle 22) timed out wh
 
 - **Shedding never stopped.** It moved 11 shards a second throughout, and so kept about 250 processes down at any time. Stolen time came in bursts and moved between hosts: one lost 64%, and 1% forty seconds later.
 - **The lab made each node dial all the others.** After a real cut it wrote `site.toml` again without the site's ID, so every node asked for that. All earlier runs with real cuts under this lab paid for it too. It was mended in `921029b1`.
+
+## The third and fourth runs
+
+These shared one set of hosts, and ran `8a907fe6`. The median host lost 6 to 7% of its time, and was 12 to 13% idle. Some of their CPUs lacked AVX-512, so their CPU times do not compare with the earlier runs'.
+**Both failed the checker, on promises about time alone.** Nothing was lost or repeated, and no call timed out.
+
+| | `site-restart`, seed 91505 | `rack-gone`, seed 91506 |
+|---|--:|--:|
+| Checker | P3 53; P9 1,383; P10 1,301 | P3 16; P9 652; P10 23,679 |
+| Calls that found a lease ended, of all calls | 4,091 of 30 million | 37,231 of 45 million |
+| The first start, s | 67 | 56 |
+| p50; p99 before the cut, ms | 130; 6,453 | 140; 7,196 |
+| CPU for a call, µs; its packets | 994; 5.5 | 1,014; 5.5 |
+| A node writes; sends, MB/s | 33; 17.7 | 32; 17.4 |
+| Running after 4.5; 8.5; 12.5 s, % | 79; 97; 99.2 | |
+| Restored; back, s | 48.2; 55.0 | 37.2; 54.5 |
+| p99 after, ms | not reached | 36,369 |
+| Hand-overs | 154 | 225 |
+
+The first violations of the restart were "plan-49 restarted at step 411, 16.0 s before its crash" and "plan-1549 call 536 (probe on storage-498, handle 16) ended 32.1 s after it could have".
+Those of the other run were "plan-4247 had no checkpoint for 11.1 s of fault-free running" and "plan-70 call 605 (enqueue on queue-50, handle 31) ended 35.3 s after it could have, with its server running".
+
+- **One node set the restart's time.** Of the 60 violations that were kept, 51 were of processes whose numbers put them in the shards of one node. We took that for the only node whose late shedding fits. Its host ran busy servers, and lost 12 to 33% of its time, which was too little to count as robbed.
+  Resuming excused it, so it began to shed only 27 s after the power's return, and each shard then took 4 s or more to copy. Since `6588657f` a late loop is excused for only 4 s of resuming.
+- **The lost rack's shards were spread well, but had no room.** Within 4 s, 267 shards had new owners, on 256 nodes. That is an eighth more work for a node whose host was 12% idle.
+- **The fit overstated what fewer packets give.** From the first run to the third, packets fell by a third and bytes sent not at all. The tunnel, the virtual devices and the kernel's workers fell only from 1.27 cores to 1.23, and to 1.14 in the second run.
+  Fits to each of the three runs still give about 90 to 100 µs a packet, so something else must have grown, or the hosts' speeds hide the gain. We do not know which.
+
+## The fifth run
+
+This was `storm` on `6588657f`, seed 91507. Its hosts were the worst so far: the median lost 9% of its time, a tenth over 37%, and twenty over 32%.
+**It failed the checker with P3 1,343, P9 29,193 and P10 25,926, and had 3,393 false timeouts.** Nothing was lost or repeated in 46 million calls, and 38,124 found a lease ended.
+The first violations were "plan-36 had no checkpoint for 10.2 s of fault-free running" and "plan-0 call 958 (transfer on ledger-209, handle 34) ended 39.2 s after it could have".
+
+Before the cut, p50 was 275 ms and p99 9.8 s. The first start took 69 s. After the power's return, 95% of the processes ran within 12.5 s and about all within 39 s, but it was back only after 116 s.
+There were 670 hand-overs, and one machine ended with 267 processes. The false timeouts were not traced.
+
+So the fourth question has no answer: these hosts were too unlike the third run's.
+
+## What is left
+
+**The site has no room at two cores a node.** In every run the median host was 10 to 14% idle, so whichever host was slowest fell behind, and its shards had nowhere to go.
+Of a host's four cores, programs take 0.85, nodes 0.8, servers 0.25, the lab 0.06, other tenants 0.3, and the virtual network and disk 1.2.
+A run with three cores a node would tell what else is left, and has not been made. [A call's latency](../priorities-on-full-hosts.md#what-is-not-explained) is also several times what its round trips explain.
+
+## `box`
+
+`site-restart` ran on 32 cores with disks in memory. Release 0.3.1 and `0fc94966` took turns, both under the later lab. The checker passed all six runs, with no false timeout.
+In the second round the machine's cores waited for their host for 63 and 43 s, against 10 to 23 s in the others.
+
+| Seeds 91410; 91411; 91412 | 0.3.1 | `0fc94966` | Target |
+|---|--:|--:|--:|
+| Back, s | 1.84; 1.98; 1.88 | 1.81; 1.84; 1.90 | |
+| Time to resume, s | never; never; 30.0 | 1.98; 30.4; 2.62 | 1.3 |
+| p99 after, ms | 35; 66; 33 | 26; 34; 27 | |
+| p50, ms | 13.9; 13.4; 10.8 | 6.8; 6.3; 8.7 | 4 |
+| p99, ms | 46; 43; 36 | 20; 19; 24 | 15 |
+| CPU for a call, µs | 1,418; 1,370; 1,308 | 1,125; 1,093; 1,124 | 0.7 of 0.3.1's |
+| A node writes, MB/s | 46.5; 48.3; 49.3 | 32.2; 32.2; 31.7 | 30 |
+| A node's disk writes a second | 1,225; 1,174; 1,247 | 778; 854; 666 | |
+| A node sends, MB/s | 20.0; 20.2; 20.2 | 16.5; 16.5; 16.5 | 16 |
+| Added memory for a process, KiB | 780; 793; 785 | 728; 730; 728 | 700 |
+
+A call takes 0.79 to 0.86 of the CPU, and a node writes two thirds as much. **Every target is still missed, and the site is back no sooner.** The last restore ended after 1.59 to 1.69 s, against 1.48 to 1.61.

@@ -127,6 +127,7 @@ Result<PartContext> PartContext::open(Site site, Part part) {
     address = context.port->address().text();
   }
   TRY(publish(self, address));
+  context.orderly_ending = Hold([] { record_ending(Ending::stopped); });
   return context;
 }
 

@@ -55,6 +55,8 @@ struct Context {
 struct PartContext : Context {
   Part part;
   Fd lock;
+  /// The lock goes before the process does, which must not pass for a kill meanwhile.
+  Hold orderly_ending;
   /// Null for etcd.
   std::unique_ptr<Watchdog> watchdog;
   /// Already listening, and named in part.json. Null for etcd.
