@@ -8,6 +8,8 @@
    Each depends on the worst of many hosts, or on servers that only the whole fleet makes busy.
 3. Shedding now has a limit for the site, and rides out what breaks no promise. Does the site pass with that, and what do `rack-gone` and `storm` show, which have never run at this size?
 4. In the third run one node that could not resume its processes was excused for 27 s. Does the site pass once it is not? `storm` is a restart too, so it answers this and the rest of the third question.
+5. Hosts of four cores were full in all five runs. With three cores for each node, does the site keep its promises, and what sets its latency and its restart then?
+   Fewer hosts cannot tell, since both depend on the slowest of 150 hosts and on the busiest servers of the whole fleet.
 
 All runs were of `workloads/fenwick.toml` at `site`, on 150 virtual hosts of four cores with two nodes each, and with real power cuts. Traffic went through tunnels, with a round trip of 2 ms and packets of up to 60,000 bytes. The hosts' speeds differed.
 
