@@ -1,7 +1,7 @@
 # Backing up a running site
 
 **The problem.** There was no backup but copying folders. A copy of a running site is of many instants, and
-[one paid jobs twice](bugs/server-ahead-of-the-logs.md). [The design](../docs/design/backup.md) has what was built.
+[one paid jobs twice](bugs/server-ahead-of-the-logs.md). [The design](../docs/design/restart.md#backups) has what was built.
 
 ## The cut
 

@@ -13,7 +13,7 @@ compare figures only within a table.
 
 ## What was built
 
-Plain epoll, with timers and hooks that are members of their owners ([design](../docs/design/network.md)). From one
+Plain epoll, with timers and hooks that are members of their owners ([design](../docs/design/calls.md#the-network)). From one
 profile each, with nothing else changed:
 
 | In a node's loop | Asio | epoll |

@@ -19,7 +19,7 @@ The figures for prototypes are from 40 nodes on five cores, with packets carried
 | Ordinary weight for the parts' sessions, alone | Back in 12.5 s, in place of the collapse |
 | An accrual detector over the mean and variance of gaps | Not built. Gaps are nearly all 100 ms with rare long stalls, so the variance says little, and the worst recent gap is easier to reason about |
 
-[The detector](../docs/design/liveness.md) takes the third and the fifth, and differs from the prototypes in these ways:
+[The detector](../docs/design/placement.md#the-failure-detector) takes the third and the fifth, and differs from the prototypes in these ways:
 
 - **A frozen node gets 2.5 s, not 8.** The longer wait comes back only when three racks are late.
 - **Lateness has two kinds.** With one, a few slow nodes would delay the notice of a real power loss by seconds. Gaps in which the kernel answered now lengthen only the wait for a node whose kernel answers.

@@ -20,7 +20,7 @@ Only the last was built. The others fell to the cases beside them, on paper.
 | **Counts and delays that are compared between nodes, and two grades** | Chosen |
 
 An *unsteady* node no longer disturbs the calm, and its absences add up. That has no cap, since it takes away nothing that works.
-*Quarantine* also takes a node's processes, so it is capped and stored. [Repair](../docs/design/repair.md#quarantine) has the rules.
+*Quarantine* also takes a node's processes, so it is capped and stored. [Repair](../docs/design/placement.md#quarantine) has the rules.
 
 The store already knew how to keep shards off a drained node, so a quarantined one is drained as far as the store can tell. Its replicas leave by
 ordinary changes of members, which end only once the newcomer has caught up. So no rule of the log changed, and no model.

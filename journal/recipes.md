@@ -31,7 +31,7 @@ At `fd159184`, by each thread's counters, a heap profile and the log's files. Th
 | **Groups.** Small checkpoints begin their puts together, at the store's 50 ms tick | Chosen, for next to nothing |
 | Waves: they are also copied together, every 200 ms | Built, and no better. `P_WAVE` in the parent of `073149d0` |
 | One blob for a group | Not built, since waves gained nothing. Its pages would die at different times, and a purge must leave no trace |
-| A later fourth copy, or halves on the partners | Not built. [Spares](../docs/design/spares.md) need any two members to hold every committed blob, and an accepted loss needs one alone |
+| A later fourth copy, or halves on the partners | Not built. [Spares](../docs/design/replication.md#spares) need any two members to hold every committed blob, and an accepted loss needs one alone |
 | Leaving the working set in its cold blobs | Not built. It would save those 10 MB/s, and we estimate 22 more reads and a sixth more bytes for each restore |
 
 ## What each gave

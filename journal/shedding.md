@@ -26,7 +26,7 @@ Four smaller causes were found by reading. A taker had to be behind in no shard 
 | Shed from 0.85 on a light site, as before | Hosts that kept up shed too: 730 pauses against 447 from 0.95, with the same worst backlog |
 | A node that has shed takes nothing for 5 minutes | Kept only for balance. A host whose stolen time has ended is the best taker |
 
-[The rules](../docs/design/repair.md#shedding-load) are now relative to the median. A shard is handed over first and gets its new home afterwards, and a host that is too slow even to follow gives up replicas.
+[The rules](../docs/design/placement.md#shedding-load) are now relative to the median. A shard is handed over first and gets its new home afterwards, and a host that is too slow even to follow gives up replicas.
 
 ## What it gains
 

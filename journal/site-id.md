@@ -8,7 +8,7 @@ under, by a hash of its path, and by whether it shared a volume with the control
 - With the nodes and the control store lost, the coordinator made new shards under bound names. The servers fenced their low ballots, and `status` said healthy.
 
 **Design.** The store's ID is now the site's. It is copied to `site.toml`, to a manifest in each folder, and to each table and each batch of one.
-One check compares the manifest with the file. [The design page](../docs/design/identity.md) has the rules. The hard part was what the file's ID may overrule,
+One check compares the manifest with the file. [The design page](../docs/design/restart.md#disk-identity) has the rules. The hard part was what the file's ID may overrule,
 since the file is often read-only, has a copy on each machine, is regenerated by scripts, and is copied to make a second site.
 
 | Option | Why not |

@@ -1,6 +1,6 @@
 # Letting idle processes sleep in place
 
-An OR-Tools planner holds 130 to 170 MB, and most of a fleet is idle between jobs. So 133 of them did not fit a node of 8 GiB. [The design page](../docs/design/sleep.md) says what was built.
+An OR-Tools planner holds 130 to 170 MB, and most of a fleet is idle between jobs. So 133 of them did not fit a node of 8 GiB. [The design page](../docs/design/checkpoints.md#sleep) says what was built.
 
 All figures are from one planner of 127 MB on four nodes, on a host with a load of over 100 on 32 cores. The sizes are exact, and the times are rough.
 

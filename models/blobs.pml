@@ -1,6 +1,6 @@
 /*
  * Node 0 owns a shard of four members, and replaces one checkpoint after another
- * (docs/design/blobs.md). Entry N names blob N, and makes the entries before it needless.
+ * (docs/design/replication.md). Entry N names blob N, and makes the entries before it needless.
  *
  * A put may end at any time once a quorum has the blob, so any one replica may be left behind, and
  * another one for the next. No timer is relied on. A blob that nothing names may be freed at any

@@ -1,6 +1,6 @@
 /*
  * One process's calls on one handle, as src/process/life, src/calls and src/kit/core carry them.
- * docs/design/models.md says what is left out, and why each shortcut here allows all that the code
+ * docs/design/verification.md says what is left out, and why each shortcut here allows all that the code
  * can do.
  *
  * The program is any program: each call that it has not yet logged is chosen afresh, as if from a

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runs the Spin searches in checks.toml. docs/design/models.md describes them."""
+"""Runs the Spin searches in checks.toml. docs/design/verification.md describes them."""
 
 import argparse
 import concurrent.futures

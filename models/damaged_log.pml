@@ -1,5 +1,5 @@
 /*
- * Node 0 has a damaged log, and wants the space of a blob that it holds (docs/design/disk-space.md).
+ * Node 0 has a damaged log, and wants the space of a blob that it holds (docs/design/overload.md).
  *
  * A quorum of nodes 0 to 3 confirmed the entry that names the blob. The others answer node 0's
  * inventory at any times. Until one has answered it may lose its log, or find that its copy of the

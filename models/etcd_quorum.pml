@@ -1,6 +1,6 @@
 /*
  * The members of etcd lose their disks, go back to old ones, are damaged and are stopped. Their
- * keepers set data aside, and empty members join a cluster or found one (docs/design/models.md).
+ * keepers set data aside, and empty members join a cluster or found one (docs/design/verification.md).
  */
 
 #include "checking.pml"

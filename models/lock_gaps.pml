@@ -1,7 +1,7 @@
 /*
  * A holder of a lock on server 0 reads a count on either of two servers, and writes the next on
  * either. While server 0 is down and its custodian has ended, a program of the host
- * may take the lock and add to the count too (docs/design/models.md).
+ * may take the lock and add to the count too (docs/design/verification.md).
  */
 
 #include "checking.pml"

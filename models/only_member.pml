@@ -1,6 +1,6 @@
 /*
  * Node 0 is a shard's only member. The shard may grow and move, and node 0 then starts on a copy of
- * its disk from that time (docs/design/models.md).
+ * its disk from that time (docs/design/verification.md).
  */
 
 #include "checking.pml"

@@ -1,6 +1,6 @@
 /*
  * A program runs transactions in PostgreSQL through a proxy, while any of the three may crash
- * (docs/design/models.md).
+ * (docs/design/verification.md).
  */
 
 #include "checking.pml"

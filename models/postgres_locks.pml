@@ -1,6 +1,6 @@
 /*
  * A program uses a lock in PostgreSQL to guard work outside it, and a file lock to guard a commit.
- * Its backend or its proxy may be lost, and it may be killed (docs/design/models.md).
+ * Its backend or its proxy may be lost, and it may be killed (docs/design/verification.md).
  */
 
 #include "checking.pml"

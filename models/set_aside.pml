@@ -1,5 +1,5 @@
 /*
- * One message, and workers who take it, act on it and fail (docs/design/models.md).
+ * One message, and workers who take it, act on it and fail (docs/design/verification.md).
  *
  * A worker's step is logged and replayed, so a crash of its node changes nothing here, except that
  * an operator may then end it without a replay.

@@ -1,5 +1,5 @@
 /*
- * One shard's log, as src/store/log keeps it. docs/design/models.md says what is left out, and why
+ * One shard's log, as src/store/log keeps it. docs/design/verification.md says what is left out, and why
  * each shortcut here allows all that the code can do.
  *
  * Bounds, given with -D:

@@ -1,7 +1,7 @@
 /*
  * Two processes each pay an invoice under one file lock, if it is unpaid. The first one's node, its
  * messages and the ledger may each stand still for any time. Its lock has a term or none
- * (docs/design/models.md).
+ * (docs/design/verification.md).
  */
 
 #include "checking.pml"

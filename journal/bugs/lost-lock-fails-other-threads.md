@@ -5,7 +5,7 @@
 **How it showed.** During `node_disks_fail_in_sync`, a worker's locking thread got `EIO`. Within 25 ms of that, so did other threads: for a lease, an open file and a rename.
 The workers expect no error there, so two of them went on with a wrong idea of a file or a folder. That probably explains the 136 later reports of `refusals` and `handles`, which were all about those two.
 
-**Cause.** While a process holds a lock, [all its calls carry the fencing token](../../docs/design/locks.md). That the lock was lost is inferred from the locking thread's error.
+**Cause.** While a process holds a lock, [all its calls carry the fencing token](../../docs/design/files.md#file-locks). That the lock was lost is inferred from the locking thread's error.
 
 The check's lock was on another server than the failed calls. Those failed too, since each thread's write was guarded by that lock.
 

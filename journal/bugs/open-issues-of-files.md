@@ -31,7 +31,7 @@ Each of these made its script pass. Each figure is from one run, on a busy host.
 So only the change of format in the table would do.
 
 **Fenced output**, for `holder-that-lost-its-lock-still-prints`. Each write to standard output first confirmed the process's locks, and had no fast path. Standard error was left open, for the report.
-Two of the six tests in `test_lost_locks.py` failed. Their programs do as [the manual](../../docs/design/locks.md#after-a-loss) says: they catch `EIO`, and print what has happened. That was refused too, and Python ended with status 120.
+Two of the six tests in `test_lost_locks.py` failed. Their programs do as [the manual](../../docs/design/files.md#after-a-loss) says: they catch `EIO`, and print what has happened. That was refused too, and Python ended with status 120.
 Nothing tells such a report from a result. Each line would also wait for the lock's server.
 
 **A size that counts for good**, for `appends-numbered-by-one-fstat-repeat-a-number`. An append no longer cleared `has_told_size`.

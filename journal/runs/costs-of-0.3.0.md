@@ -65,5 +65,5 @@ Writes a second, in rounds 1, 2 and 3.
 We kept only these figures, and no logs.
 
 - **`slow-disk` takes longer to resume,** in all three rounds, and three to four times as many lives begin on a new machine. That count includes planned moves.
-  The new [quarantine](../../docs/design/repair.md#quarantine) empties a node whose disk is slow, which would explain it. We have not shown that, nor why the leases were lost.
+  The new [quarantine](../../docs/design/placement.md#quarantine) empties a node whose disk is slow, which would explain it. We have not shown that, nor why the leases were lost.
 - **Latency settled late or never in rounds 2 and 3,** on both commits, and worse on the later one. It also had more cores taken, so these runs cannot tell the two causes apart.

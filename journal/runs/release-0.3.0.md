@@ -14,7 +14,7 @@ progress at site-r1: after cut_then_power@primary, mapped_file@primary: `perdure
 ```
 
 The likely cause is that `mapped_file` is out of date. It insists that a durable `dd` overwrite a file that `surveyor` has mapped with `MAP_SHARED`.
-Since `78b3995e` such a write [waits 2 s and fails with `ETXTBSY`](../../docs/design/large-files.md#shared-mappings).
+Since `78b3995e` such a write [waits 2 s and fails with `ETXTBSY`](../../docs/design/files.md#shared-mappings).
 Both `dd`s exited with status 1, after 3.1 and 2.6 s. But a search of the record did not find that error, and the failure was not reproduced, so the cause is unconfirmed.
 
 A replacement as strict would demand `ETXTBSY` and an unchanged file under a shared mapping, and overwrite a second file that is only mapped privately.

@@ -47,7 +47,7 @@ The added writes are [those seen before](third-fixes-after-0.3.0.md). Two runs s
 Each had 41,800 to 70,476 reports of P13, "accepted under a lease after its term". Only the last lines of the verdicts were kept, so other promises may have been reported too.
 The last run's median latency was 41 s, though its CPU per call was as usual.
 
-The probable cause is that the virtual machine was paused. A lease's term [stands still while its server is frozen](../../docs/design/server-kit.md), but the lab excuses only freezes of its own making, and then reports each later use of the lease.
+The probable cause is that the virtual machine was paused. A lease's term [stands still while its server is frozen](../../docs/design/servers.md#the-server-kit), but the lab excuses only freezes of its own making, and then reports each later use of the lease.
 The same seed passed at `box` on another machine. A run at `tiny`, whose processes were all stopped for 30 s from outside, gave 2,961 of the same reports. No pause was observed, so this is inferred.
 
 ## The outside check

@@ -8,7 +8,7 @@
 #include "base/file.h"
 #include "base/id.h"
 
-/// Backups of a whole site. docs/design/backup.md has the rules.
+/// Backups of a whole site. docs/design/restart.md has the rules.
 namespace perdure::backup {
 
 /// A blob's own ID, or else the hash of the piece's bytes.

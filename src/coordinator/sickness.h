@@ -11,7 +11,7 @@ namespace perdure::coordinator {
 
 /// Remembers each node's recent symptoms, and says which nodes belong in quarantine. A node is only
 /// ever sick by comparison, so trouble that the whole site shares counts against none.
-/// docs/design/repair.md gives the rules. None of safety depends on them.
+/// docs/design/placement.md gives the rules. None of safety depends on them.
 class Sickness {
  public:
   /// `patience` is Patience::quarantine.

@@ -8,7 +8,7 @@
 #include "store/followed_shard.h"
 #include "volumes/replicated/host.h"
 
-/// A node's part in replicated volumes: docs/design/volume-shards.md.
+/// A node's part in replicated volumes: docs/design/volumes.md.
 namespace perdure::hosting {
 
 struct Options {

@@ -22,7 +22,7 @@ struct Place {
 };
 
 /// A node's one failure detector. It does no I/O: its owner reports what the links carry, and acts
-/// on the findings of each tick. docs/design/liveness.md has the rules.
+/// on the findings of each tick. docs/design/placement.md has the rules.
 ///
 /// It has no part in safety. A wrong finding costs only time.
 class Detector {

@@ -48,7 +48,7 @@ std::vector<Absence> absences_in(const Run& run, const FaultRecord& fault) {
 }
 
 /// Whether the shard surely has a quorum up to `until` without the `absent` nodes, by the rules of
-/// docs/design/spares.md.
+/// docs/design/replication.md.
 bool has_quorum(const Faults& faults, const Replicas& replicas, std::span<const Absence> absent,
                 Time until) {
   Replicas left = replicas;

@@ -1,7 +1,7 @@
 #pragma once
 
-// The promises, one function for each, in a file named after its number. docs/design/checker.md
-// says what each one covers.
+// The promises, one function for each, in a file named after its number.
+// docs/design/verification.md says what each one covers.
 
 #include <array>
 #include <cstdint>

@@ -117,7 +117,7 @@ std::string reference_page(const Outline& outline) {
       "# Reference\n\n"
       "<!-- Made by `build/bin/perdure manual --markdown > docs/reference.md`. -->\n\n"
       "Every command and option, as `--help` and `man perdure` give them. "
-      "[Sites](design/site.md#sitetoml) has the keys of `site.toml`.\n\n";
+      "[Sites](design/restart.md#sitetoml) has the keys of `site.toml`.\n\n";
   std::vector<std::string> links;
   for (const CommandOutline& command : commands) {
     const std::string word = command.name.substr(command.name.find(' ') + 1);

@@ -1,4 +1,4 @@
-// The part of Life that lets an idle program give up its pages. See docs/design/sleep.md.
+// The part of Life that lets an idle program give up its pages. See docs/design/checkpoints.md.
 
 #include <algorithm>
 

@@ -7,7 +7,7 @@
 
 #include "base/result.h"
 
-/// A server before a PostgreSQL, whose sessions survive crashes: docs/design/postgres-proxy.md.
+/// A server before a PostgreSQL, whose sessions survive crashes: docs/design/databases.md.
 namespace perdure::servers::proxy {
 
 /// The codes of the Errors here. ECANCELED means that the session has been told to stop, and any

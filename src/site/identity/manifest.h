@@ -3,7 +3,7 @@
 #include "base/site_id.h"
 #include "site/site.h"
 
-// The file `manifest` says whose a folder is: docs/design/identity.md.
+// The file `manifest` says whose a folder is: docs/design/restart.md.
 
 namespace perdure::site {
 

@@ -2,7 +2,7 @@
 
 #include "servers/storage/operations/request.h"
 
-/// A volume whose files no other program shares: docs/design/owned-storage.md.
+/// A volume whose files no other program shares: docs/design/servers.md.
 namespace perdure::servers::storage::owned {
 
 class Volume;
