@@ -1,13 +1,17 @@
 """A running `perdure dashboard`, and headless Chromium on it."""
 
 import contextlib
+import json
 import os
 import shutil
+import tempfile
+import urllib.error
+import urllib.request
 
+import pytest
+from conftest import PATIENCE_S, eventually
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
-
-from conftest import eventually
 
 FLAGS = ("--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",
          "--disable-background-networking", "--disable-component-update", "--no-proxy-server",
@@ -57,3 +61,29 @@ class Browser(webdriver.Chrome):
     def complaints(self):
         """Errors of scripts, and whatever the page's policy blocked."""
         return [entry for entry in self.get_log("browser") if entry["source"] != "network"]
+
+
+@pytest.fixture
+def browser():
+    with tempfile.TemporaryDirectory() as home, Browser(home) as opened:
+        yield opened
+        assert opened.complaints() == []
+
+
+def fetch(url, path, method="GET", **headers):
+    """The status and the body. The token in `url` is sent, if it has one."""
+    base, _, token = url.partition("#token=")
+    request = urllib.request.Request(base + path, method=method,
+                                     headers={"Authorization": f"Bearer {token}", **headers})
+    try:
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(request, timeout=PATIENCE_S) as response:
+            return response.status, response.read().decode()
+    except urllib.error.HTTPError as refusal:
+        return refusal.code, refusal.read().decode()
+
+
+def api(url, path):
+    status, body = fetch(url, f"api/{path}")
+    assert status == 200, body
+    return json.loads(body)

@@ -1,7 +1,9 @@
 """Programs that move money, and the check that each payment was made once."""
 
 import contextlib
+import random
 
+import pytest
 from conftest import PROGRAMS
 
 PAYER = PROGRAMS / "payer"
@@ -53,3 +55,35 @@ def neighbours(site):
         yield
     assert site.processes()["pay-0"]["resumes"] == 0
     assert pids() == before
+
+
+def balance(site):
+    return int(site.run("ledger", "balance", "carrier").stdout.split()[0])
+
+
+def pay(site, cents):
+    site.run("ledger", "transfer", "customer", "carrier", cents)
+
+
+@pytest.fixture
+def site_with_accounts(empty_site):
+    return open_accounts(empty_site.up(nodes=4, replicated=True))
+
+
+@contextlib.contextmanager
+def in_use(site):
+    """A payer runs through the block, and what each server had before it is there afterwards."""
+    text = random.Random(1).randbytes(1 << 20).hex()
+    site.run("storage", "put", "-", "large", input=text)
+    site.run("queue", "enqueue", "jobs", "köln")
+    site.run("run", "--detach", "--name", "pay", "--grant", "ledger-0",
+             "--", PROGRAMS / "payer", 200)
+    site.wait_for_lines("pay", 1)
+    yield
+    site.run("wait", "pay")
+    paid = [line.split() for line in site.run("logs", "pay").stdout.splitlines()]
+    assert [int(number) for number, _ in paid] == list(range(200))
+    balance = site.run("ledger", "balance", "carrier").stdout.split()[0]
+    assert int(balance) == sum(int(cents) for _, cents in paid)
+    assert site.run("queue", "dequeue", "jobs").stdout.strip() == "köln"
+    assert site.run("storage", "cat", "large").stdout == text

@@ -8,10 +8,11 @@ import subprocess
 
 import pytest
 from conftest import eventually
+from disks import MIB
 from injection import Kills, run_with_fault
+from large_files import Readers, put
 from payments import PAYER, assert_paid_once, open_accounts
-from test_large_files import MIB, Readers, put
-from test_replicated_servers import edit
+from site_files import edit
 
 
 def pieces_of(backup):

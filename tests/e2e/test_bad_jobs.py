@@ -14,7 +14,6 @@ import urllib.request
 
 import pytest
 from conftest import BUILD, PROGRAMS, eventually
-from test_databases import make_database, postgres  # noqa: F401
 
 TAKE = """
 import os, perdure, sys, time
@@ -218,7 +217,7 @@ def test_a_job_returns_when_the_child_that_closed_its_queue_ends(site):
 @pytest.mark.parametrize("statement, expected", [
     ("INSERT INTO paid VALUES (17)", (0, 0, 1)), ("SELECT 17", (1, 0, 0))])
 def test_a_statement_that_is_committed_after_its_senders_end_counts(
-        empty_site, postgres, statement, expected):  # noqa: F811
+        empty_site, postgres, statement, expected):
     site = empty_site.up(nodes=1, proxy=re.sub(r"//.*@", "//", postgres.url))
     shutil.copytree(BUILD / "python" / "perdure", site.work / "app" / "perdure")
     postgres.sql("CREATE TABLE paid (n int)")

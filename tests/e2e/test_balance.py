@@ -3,8 +3,9 @@
 import collections
 import socket
 
+from bank import assert_nothing_lost, start_bank
 from conftest import eventually
-from test_repair import assert_nothing_lost, is_in_order, start_bank
+from site_state import is_in_order
 
 # Leaves the cores out of it, since the payers use whatever they can get.
 MANY_CORES = "cores = 10000\n"

@@ -5,7 +5,7 @@ import json
 import os
 import subprocess
 
-from test_disks import SHUT_DOWN, WITHOUT_FLUSH, new_loop_device
+from disks import SHUT_DOWN, WITHOUT_FLUSH, new_loop_device
 
 FORGED = "x\n2   2031-01-01  forged\x1b[8m\u009b8m"
 

@@ -5,8 +5,7 @@ import subprocess
 
 import pytest
 from conftest import eventually
-from test_databases import make_database, postgres  # noqa: F401
-from test_proxy import Proxied
+from proxies import Proxied
 
 MOUNT = ["--mount", "/data=storage-0"]
 INVOICER = """
@@ -38,7 +37,7 @@ SCHEMAS = {
 
 
 @pytest.fixture(params=SCHEMAS)
-def proxied(empty_site, postgres, request):  # noqa: F811
+def proxied(empty_site, postgres, request):
     postgres.sql("CREATE TABLE customers (id int PRIMARY KEY); INSERT INTO customers VALUES (1); "
                  + SCHEMAS[request.param])
     return Proxied(empty_site, postgres, nodes=1, storage=1)

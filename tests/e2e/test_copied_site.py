@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 from conftest import eventually
-from test_etcd import await_one_cluster, place_members
+from etcd_members import await_one_cluster, place_members
 
 
 @pytest.fixture

@@ -1,46 +1,18 @@
 """`perdure dashboard`, in headless Chromium and over plain HTTP."""
 
-import json
 import re
 import subprocess
-import tempfile
-import urllib.error
 import urllib.parse
-import urllib.request
 
+import browsing
 import pytest
-
-from browsing import Browser, dashboard
-from conftest import PATIENCE_S, eventually
+from browsing import api, dashboard, fetch
+from conftest import eventually
 from payments import PAYER, open_accounts
 
+browser = browsing.browser
+
 MARKUP = '<img src=x onerror="document.title=1"><b>bold</b>'
-
-
-@pytest.fixture
-def browser():
-    with tempfile.TemporaryDirectory() as home, Browser(home) as opened:
-        yield opened
-        assert opened.complaints() == []
-
-
-def fetch(url, path, method="GET", **headers):
-    """The status and the body. The token in `url` is sent, if it has one."""
-    base, _, token = url.partition("#token=")
-    request = urllib.request.Request(base + path, method=method,
-                                     headers={"Authorization": f"Bearer {token}", **headers})
-    try:
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(request, timeout=PATIENCE_S) as response:
-            return response.status, response.read().decode()
-    except urllib.error.HTTPError as refusal:
-        return refusal.code, refusal.read().decode()
-
-
-def api(url, path):
-    status, body = fetch(url, f"api/{path}")
-    assert status == 200, body
-    return json.loads(body)
 
 
 def sleepers(site, name, count):

@@ -1,8 +1,8 @@
 """A process that ends while it waits for a message, or before it has collected one."""
 
 import pytest
-from conftest import eventually
-from test_python_signals import frozen, last_words, start, waiting
+from conftest import eventually, frozen
+from signalled_programs import last_words, start, waiting
 
 SUPERVISOR = """
 import os

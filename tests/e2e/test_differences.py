@@ -5,10 +5,10 @@ import re
 import signal
 from pathlib import Path
 
-from browsing import dashboard
+from browsing import api, dashboard
 from conftest import eventually
-from test_dashboard import api
-from test_work import await_output, problems
+from health import problems
+from site_state import await_output
 
 
 def edit(file: Path, old: str, new: str) -> None:

@@ -3,74 +3,20 @@
 import contextlib
 import fcntl
 import os
-import struct
 import subprocess
 import time
 from pathlib import Path
 
 import pytest
-from conftest import eventually, kill_and_wait
+from conftest import eventually
+from disks import SHUT_DOWN, WITHOUT_FLUSH, fill, kill_users, mounted, new_loop_device
 from payments import paid_by, paying
-
-# The ioctl that stops a file system, and its flag for writing nothing more.
-SHUT_DOWN, WITHOUT_FLUSH = 0x8004587D, struct.pack("I", 2)
-
-
-def pids_using(folder):
-    """The site's commands and parts, each of which has the folder in its environment."""
-    pids = []
-    for process in Path("/proc").glob("[0-9]*"):
-        with contextlib.suppress(OSError):
-            if f"PERDURE_DIR={folder}/".encode() in (process / "environ").read_bytes():
-                pids.append(int(process.name))
-    return pids
-
-
-def kill_users(folder):
-    while pids := pids_using(folder):
-        kill_and_wait(pids)
-
-
-@contextlib.contextmanager
-def new_loop_device(image):
-    """`mount -o loop` would reuse one. Another test's copy of the mount namespace may still hold
-    that, with the file system that a cut has stopped."""
-    made = subprocess.run(["/sbin/losetup", "--find", "--show", image],
-                          capture_output=True, text=True)
-    if made.returncode != 0:
-        pytest.skip("cannot make a loop device")
-    try:
-        yield made.stdout.strip()
-    finally:
-        subprocess.run(["/sbin/losetup", "--detach", made.stdout.strip()], check=True)
 
 
 @contextlib.contextmanager
 def powered(site, image):
     with new_loop_device(image[-1]) as device, mounted(site, device) as disk:
         yield disk
-
-
-@contextlib.contextmanager
-def mounted(site, *source):
-    """Puts the site's folder on that file system, and kills all that uses it at the end."""
-    disk = site.work / "disk"
-    disk.mkdir(exist_ok=True)
-    if subprocess.run(["mount", *source, disk], capture_output=True).returncode != 0:
-        pytest.skip("cannot mount a file system")
-    site.dir = disk / "site"
-    site.env["PERDURE_DIR"] = str(site.dir)
-    try:
-        yield disk
-    finally:
-        kill_users(disk)
-        eventually(lambda: subprocess.run(["umount", disk]).returncode == 0, "the unmount")
-
-
-def fill(disk):
-    with contextlib.suppress(OSError), open(disk / "ballast", "ab", buffering=0) as ballast:
-        while True:
-            ballast.write(bytes(1 << 20))
 
 
 # A replicated server leaves more of its disk free than a pinned one does.
@@ -108,14 +54,6 @@ def cut_power(disk):
     folder = os.open(disk, os.O_RDONLY)
     fcntl.ioctl(folder, SHUT_DOWN, WITHOUT_FLUSH)
     os.close(folder)
-
-
-@pytest.fixture
-def image(empty_site):
-    path = empty_site.work / "disk.img"
-    subprocess.run(["truncate", "--size=1G", path], check=True)
-    subprocess.run(["/sbin/mkfs.ext4", "-q", path], check=True)
-    return "-o", "loop", path
 
 
 @pytest.mark.parametrize("nodes, milestone", [

@@ -2,9 +2,10 @@
 
 import re
 
+from bank import assert_nothing_lost, start_bank
 from conftest import eventually
-from test_etcd import NO_SERVERS, await_one_cluster, place_members
-from test_repair import assert_nothing_lost, is_in_order, start_bank
+from etcd_members import NO_SERVERS, await_one_cluster, place_members
+from site_state import is_in_order
 
 
 def drained(site):

@@ -1,38 +1,16 @@
 """Members of etcd are added and replaced."""
 
-import json
 import re
 import shutil
 import socket
-import ssl
-import urllib.request
 
 import pytest
-from conftest import PATIENCE_S, eventually
-
-NO_SERVERS = ("--storage", 0, "--queue", 0, "--ledger", 0)
+from conftest import eventually
+from etcd_members import NO_SERVERS, await_one_cluster, peer_ports, place_members
 
 
 def voters(site, through):
     return set(peer_ports(site, through))
-
-
-def peer_ports(site, through):
-    """By name, for those that have run and vote, as one member lists them. Empty if it cannot."""
-    folder = site.dir / through
-    host, port = site.parts()[through]["address"].rsplit(":", 1)
-    try:
-        tls = ssl.create_default_context(cafile=folder / "trusted-ca.pem")
-        tls.load_cert_chain(folder / "cert.pem", folder / "key.pem")
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
-                                             urllib.request.HTTPSHandler(context=tls))
-        with opener.open(f"https://{host}:{int(port) + 1}/members", timeout=PATIENCE_S) as reply:
-            # It answers null until it has replayed some of its log.
-            members = json.load(reply) or []
-    except OSError:
-        return {}
-    return {one["name"]: int(one["peerURLs"][0].rsplit(":", 1)[1]) for one in members
-            if "clientURLs" in one and not one.get("isLearner")}
 
 
 def in_reserve(site):
@@ -102,22 +80,6 @@ def test_three_members_grow_to_five_and_then_outlive_the_loss_of_two(empty_site)
     site.run("drain", "node-0")
     site.kill("etcd-2")
     assert "etcd-no-quorum" in problems(site)
-
-
-def place_members(site, nodes, settings=""):
-    """Rewrites site.toml so that etcd-N is beside the node whose number is nodes[N]."""
-    text = re.sub(r', "etcd-\d+"', "", (site.dir / "site.toml").read_text())
-    for member, node in enumerate(nodes):
-        text = text.replace(f'"node-{node}"', f'"node-{node}", "etcd-{member}"')
-    (site.dir / "edited").write_text(settings + text)
-    (site.dir / "edited").rename(site.dir / "site.toml")
-
-
-def await_one_cluster(site):
-    """Until each member in site.toml lists just those, at their addresses there."""
-    listed = {name: int(part["address"].rsplit(":", 1)[1]) + 1
-              for name, part in site.parts().items() if part["kind"] == "etcd"}
-    eventually(lambda: all(peer_ports(site, name) == listed for name in listed), "one cluster")
 
 
 def test_new_members_that_start_before_the_only_old_one_end_in_one_cluster_with_it(empty_site):

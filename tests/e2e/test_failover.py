@@ -1,28 +1,15 @@
 """A replicated server fails over with its shard. tests/hosting has most of the faults."""
 
-import contextlib
 import os
-import random
 import shutil
 import signal
 from pathlib import Path
 
 import pytest
-from conftest import PROGRAMS, eventually, kill_and_wait
-from payments import open_accounts
-from test_full_nodes import small_disks
-
-SERVERS = ("storage-0", "queue-0", "ledger-0")
-
-
-def serving(site, name="ledger-0"):
-    return eventually(lambda: (part := site.parts()[name])["state"] == "running" and part)
-
-
-def are_copies_whole(site):
-    parts = site.parts()
-    return all([copy["state"] for copy in parts[name]["replicated"]["copies"]] == ["whole"] * 4
-               for name in SERVERS)
+from conftest import eventually, kill_and_wait
+from disks import small_disks
+from payments import in_use, open_accounts
+from site_state import SERVERS, are_copies_whole, serving
 
 
 def start_site(site, nodes):
@@ -34,25 +21,6 @@ def start_site(site, nodes):
 @pytest.fixture
 def site(empty_site):
     return start_site(empty_site, 4)
-
-
-@contextlib.contextmanager
-def in_use(site):
-    """A payer runs through the block, and what each server had before it is there afterwards."""
-    text = random.Random(1).randbytes(1 << 20).hex()
-    site.run("storage", "put", "-", "large", input=text)
-    site.run("queue", "enqueue", "jobs", "köln")
-    site.run("run", "--detach", "--name", "pay", "--grant", "ledger-0",
-             "--", PROGRAMS / "payer", 200)
-    site.wait_for_lines("pay", 1)
-    yield
-    site.run("wait", "pay")
-    paid = [line.split() for line in site.run("logs", "pay").stdout.splitlines()]
-    assert [int(number) for number, _ in paid] == list(range(200))
-    balance = site.run("ledger", "balance", "carrier").stdout.split()[0]
-    assert int(balance) == sum(int(cents) for _, cents in paid)
-    assert site.run("queue", "dequeue", "jobs").stdout.strip() == "köln"
-    assert site.run("storage", "cat", "large").stdout == text
 
 
 def test_servers_outlive_a_silent_node_and_its_disk_without_etcd(site):

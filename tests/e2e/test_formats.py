@@ -10,8 +10,7 @@ import subprocess
 
 import pytest
 from conftest import ROOT, eventually
-from payments import assert_paid_once, open_accounts, PAYER
-from test_databases import make_database, postgres, redis  # noqa: F401
+from payments import PAYER, assert_paid_once, open_accounts
 
 
 def contents(folder):
@@ -92,8 +91,7 @@ def test_newer_tables_of_each_owner_are_refused(lone):
     assert_paid_once(lone, "pay", 5)
 
 
-def test_a_newer_database_is_refused_and_its_server_not_fenced(
-        empty_site, postgres, redis):  # noqa: F811
+def test_a_newer_database_is_refused_and_its_server_not_fenced(empty_site, postgres, redis):
     site = open_accounts(empty_site.up(postgres=postgres.url, redis=redis.url))
 
     def ask_redis(*words):

@@ -1,6 +1,5 @@
 """No process can fill the nodes' disks, and commands free disks that are full. They need root."""
 
-import contextlib
 import os
 import re
 import shutil
@@ -8,10 +7,9 @@ import subprocess
 
 import pytest
 from conftest import PATIENCE_S, eventually
+from disks import MIB, fill, small_disks
 from payments import paying
-from test_disks import fill, kill_users
 
-MIB = 1 << 20
 PYTHON = "/usr/bin/python3"
 
 HOGS = {
@@ -22,26 +20,6 @@ HOGS = {
                            "heap = [random.randbytes(1 << 20) for _ in range(300)]\n"
                            "time.sleep(1000)"],
 }
-
-
-@contextlib.contextmanager
-def small_disks(site, nodes, **options):
-    """Starts the site with a disk of 128 MiB for each node, and gives their folders."""
-    site.dir = site.work / "disks" / "site"
-    site.env["PERDURE_DIR"] = str(site.dir)
-    with contextlib.ExitStack() as mounts:
-        folders = [site.dir / f"node-{number}" for number in range(nodes)]
-        for folder in folders:
-            folder.mkdir(parents=True)
-            mount = ["mount", "-t", "tmpfs", "-o", "size=128m,mode=700", "tmpfs", folder]
-            if subprocess.run(mount, capture_output=True).returncode != 0:
-                pytest.skip("cannot mount a file system")
-            mounts.callback(subprocess.run, ["umount", "--lazy", folder], check=True)
-            # The log goes with the mount, and a failure's report needs it.
-            mounts.callback(subprocess.run, ["tail", "--verbose", "--lines=100", folder / "log"])
-        mounts.callback(kill_users, site.dir.parent)
-        site.up(nodes=nodes, **options)
-        yield folders
 
 
 def least_free(folders):

@@ -3,12 +3,11 @@
 import subprocess
 
 from conftest import eventually
-from test_databases import make_database, redis  # noqa: F401
 
 BODY = "x" * 100_000
 
 
-def test_a_full_redis_holds_enqueues_and_is_freed_by_dequeues(empty_site, redis):  # noqa: F811
+def test_a_full_redis_holds_enqueues_and_is_freed_by_dequeues(empty_site, redis):
     def ask_redis(*words):
         return subprocess.run(["redis-cli", "-h", "127.0.0.1", "-p", redis.address.split(":")[1],
                                "-a", redis.password, *words],

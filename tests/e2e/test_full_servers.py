@@ -7,8 +7,8 @@ import struct
 
 import pytest
 from conftest import eventually
+from disks import fill, mounted
 from payments import open_accounts
-from test_disks import fill, mounted
 
 MIB = 1 << 20
 

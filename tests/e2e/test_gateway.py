@@ -17,9 +17,9 @@ from pathlib import Path
 import pytest
 from conftest import eventually
 from gateways import API, JOBS, Client, client_of, urls_of
+from health import pairs
 from payments import open_accounts
-from test_health import pairs
-from test_wrappers import start_python
+from python_programs import start_python
 
 TRANSFERS = "/v1/ledgers/ledger-0/transfers"
 ON_JOBS = ["--grant", "queue-0:queue=jobs"]

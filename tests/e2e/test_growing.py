@@ -8,7 +8,8 @@ from pathlib import Path
 
 import pytest
 from conftest import Site, eventually
-from test_repair import shards, wipe
+from site_files import wipe
+from site_state import shards
 
 # As a CPU that keeps its AVX registers elsewhere.
 OTHER_CPU = r"""

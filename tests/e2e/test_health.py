@@ -6,37 +6,8 @@ import signal
 import subprocess
 
 import pytest
-from browsing import dashboard
 from conftest import PROGRAMS, eventually
-from test_dashboard import api
-from test_disks import image  # noqa: F401
-from test_metrics import get, metrics_url
-
-
-def pairs(problems):
-    return {(one["problem"], part) for one in problems for part in one["parts"] or [""]}
-
-
-@pytest.fixture
-def expect(site):
-    """Waits until all four have exactly these problems, as (problem, part)."""
-    metrics = metrics_url(site, "coordinator-0")
-    with dashboard(site) as url:
-        def expect(*wanted):
-            views = [lambda: pairs(site.json("status")["problems"]),
-                     lambda: pairs(site.json("ps", "--stuck")["problems"]),
-                     lambda: pairs((page := api(url, "site"))["problems"]) | (
-                         set() if page["has_looked"] else {"it has yet to look"}),
-                     lambda: set(re.findall(r'_problem{problem="(.*?)"(?:,part="(.*?)")?}',
-                                            get(metrics)))]
-            for number, view in enumerate(views):
-                # The machine's own disk is not the test's business.
-                eventually(lambda view=view: {
-                    one for one in view() if one[0] != "disk-filling"} == set(wanted),
-                    f"view {number} to have {wanted}")
-
-        expect()
-        yield expect
+from health import pairs
 
 
 @pytest.mark.pinned
@@ -100,7 +71,7 @@ def test_a_job_that_is_set_aside_is_a_problem_until_it_is_dealt_with(site, expec
     expect()
 
 
-def test_a_server_that_answers_while_its_disk_hangs_is_a_problem(empty_site, image):  # noqa: F811
+def test_a_server_that_answers_while_its_disk_hangs_is_a_problem(empty_site, image):
     lone = empty_site
     folder = lone.dir / "storage-0/files"
     folder.mkdir(parents=True)

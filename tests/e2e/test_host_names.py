@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 from conftest import BUILD, PATIENCE_S, PERDURE, eventually
-from test_databases import Database
+from databases import Database
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 

@@ -9,8 +9,8 @@ import tomllib
 
 import pytest
 from conftest import ROOT, eventually
-from payments import assert_paid_once, open_accounts, PAYER
-from test_stored_fleets import SiteApart, STORED_JOBS
+from payments import PAYER, assert_paid_once, open_accounts
+from stored_fleets import STORED_JOBS, SiteApart
 
 
 def id_of(site):

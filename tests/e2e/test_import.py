@@ -10,8 +10,7 @@ import subprocess
 
 import pytest
 from conftest import ROOT, Site, eventually
-from test_stored_fleets import ARCHIVES, SiteApart
-from test_stored_sites import unpack  # noqa: F401
+from stored_fleets import ARCHIVES, SiteApart
 
 COPIES = ROOT / "tests/stored_sites/copies/0.2.0.tar.xz"
 # Later releases have volume shards, and so nothing to import.
@@ -29,7 +28,7 @@ def start_without_servers(site):
 
 
 @as_this_user
-def test_old_copies_are_refused_across_the_upgrade_and_the_originals_serve(unpack):  # noqa: F811
+def test_old_copies_are_refused_across_the_upgrade_and_the_originals_serve(unpack):
     site = unpack(COPIES)
     start_without_servers(site)
 
@@ -47,7 +46,7 @@ def test_old_copies_are_refused_across_the_upgrade_and_the_originals_serve(unpac
 
 
 @as_this_user
-def test_a_position_outlasts_trims_and_a_crash_before_the_import(unpack):  # noqa: F811
+def test_a_position_outlasts_trims_and_a_crash_before_the_import(unpack):
     site = unpack(COPIES)
     put_copy_in(site, "ledger-0")
     site.run("up", "--only", "node-0", "--no-wait")

@@ -7,11 +7,11 @@ import signal
 import subprocess
 
 import pytest
+from bank import assert_nothing_lost, expect_payments, start_bank
 from conftest import BUILD, PERDURE, PROGRAMS, eventually
+from etcd_members import read_etcd
 from hosts import Hosts
 from payments import open_accounts
-from test_repair import assert_nothing_lost, expect_payments, start_bank
-from test_site import read_etcd
 
 
 def rotate(site, *options):

@@ -5,7 +5,8 @@ import os
 import pytest
 from conftest import Site
 from injection import Kills
-from test_replicated_servers import edit, replicated
+from site_files import edit
+from site_state import replicated
 
 # The syncs take several minutes more: PERDURE_KILL_AT=fsync,fdatasync,syncfs.
 CALLS = os.environ.get("PERDURE_KILL_AT", "rename").split(",")

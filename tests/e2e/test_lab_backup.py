@@ -2,7 +2,7 @@
 
 import shutil
 
-from test_lab import passing_run
+from labs import passing_run
 
 DISASTER = """
 [scenario.disaster]

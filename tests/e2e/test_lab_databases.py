@@ -3,7 +3,7 @@
 import json
 import shutil
 
-from test_lab import lab
+from labs import lab
 
 WORKLOAD = """
 [scale.tiny]

@@ -2,8 +2,8 @@
 
 import shutil
 
-from test_lab import passing_run
-from test_new_release import NEXT
+from conftest import NEXT
+from labs import passing_run
 
 NIGHT = """
 [process]

@@ -4,9 +4,8 @@ import json
 import shutil
 
 import pytest
-
 from conftest import ROOT
-from test_lab import BRISK, lab
+from labs import BRISK, lab
 
 
 @pytest.mark.parametrize("scenario, extra",

@@ -5,9 +5,8 @@ import os
 import shutil
 
 import pytest
-
 from conftest import ROOT
-from test_lab import BRISK, lab
+from labs import BRISK, lab
 
 PLANNERS = ROOT / "workloads" / "planners.toml"
 

@@ -4,7 +4,7 @@ import json
 import shutil
 from pathlib import Path
 
-from test_lab import NEEDS_ROOT, passing_run
+from labs import NEEDS_ROOT, passing_run
 
 WORKLOAD = """
 [scenario.row]

@@ -6,9 +6,8 @@ import shutil
 import tomllib
 
 import pytest
-
 from conftest import ROOT
-from test_lab import lab, passing_run
+from labs import lab, passing_run
 
 SCENARIOS = tomllib.loads((ROOT / "workloads" / "faults.toml").read_text())["scenario"]
 

@@ -3,7 +3,7 @@
 import json
 import shutil
 
-from test_lab import passing_run
+from labs import passing_run
 
 # A step starts once the upgrade before it has ended. So one is undisturbed, and one is cut.
 TWICE = """

@@ -12,10 +12,9 @@ from pathlib import Path
 
 import pytest
 from conftest import BUILD, PATIENCE_S, kill_and_wait
-from test_full_nodes import small_disks
-from test_restart import COUNT
-from test_temporary_folders import prefix  # noqa: F401
-from test_upgrade_watch import IDLE, printed, python, start, upgrading
+from disks import small_disks
+from journal_writers import COUNT
+from upgrades import IDLE, printed, python, start, upgrading
 
 REPORT = "with open('/tmp/report', 'w') as file: file.write('17 routes' * 9999)\nprint('written')\n"
 KEPT = [("tmp/report", b"17 routes" * 9999)]
@@ -305,7 +304,7 @@ def test_those_that_are_mostly_holes_are_packed_without_them(lone, tmp_path, cod
     check_sparse(tmp_path / "python/tmp")
 
 
-def test_on_a_personal_site_an_upgrade_puts_them_on_the_host(empty_site, prefix):  # noqa: F811
+def test_on_a_personal_site_an_upgrade_puts_them_on_the_host(empty_site, prefix):
     empty_site.run("run", "--detach", "--name", "p", "--bundle", BUILD / "python", "--env",
                    f"PYTHONPATH={BUILD / 'python'}", *python("v1", f"""
 import tempfile
@@ -330,7 +329,7 @@ def start_personally(site, code):
     printed(site, "ready")
 
 
-def test_an_upgrade_puts_them_on_the_host_with_their_holes(empty_site, prefix):  # noqa: F811
+def test_an_upgrade_puts_them_on_the_host_with_their_holes(empty_site, prefix):
     start_personally(empty_site, f"import tempfile\nos.chdir(tempfile.mkdtemp(prefix='{prefix}.'))"
                                  f"{SPARSE}{MAPPED}")
 
@@ -340,7 +339,7 @@ def test_an_upgrade_puts_them_on_the_host_with_their_holes(empty_site, prefix): 
     check_sparse(folder)
 
 
-def test_the_repeat_of_an_interrupted_upgrade_copies_them_once(empty_site, prefix):  # noqa: F811
+def test_the_repeat_of_an_interrupted_upgrade_copies_them_once(empty_site, prefix):
     start_personally(empty_site, f"import tempfile; tempfile.mkstemp(prefix='{prefix}.')")
     with upgrading(empty_site, "v2", IDLE, watch=3):
         printed(empty_site, "v2")
@@ -353,8 +352,7 @@ def test_the_repeat_of_an_interrupted_upgrade_copies_them_once(empty_site, prefi
     assert not report.exists()
 
 
-def test_a_new_programs_own_do_not_keep_its_upgrade_from_being_undone(
-        empty_site, prefix):  # noqa: F811
+def test_a_new_programs_own_do_not_keep_its_upgrade_from_being_undone(empty_site, prefix):
     start_personally(empty_site, "")
     failing = f"import tempfile; tempfile.mkstemp(prefix='{prefix}.'); sys.exit(3)"
 

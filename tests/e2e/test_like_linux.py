@@ -4,8 +4,8 @@ import signal
 import struct
 
 import pytest
+from clocks import DAY_S, up_later
 from conftest import BUILD
-from test_time import DAY_S, up_later
 
 DEADLINES = BUILD / "tests/kernel_programs/deadlines"
 ON_THE_WALL = {"sleep until wall", "sleep until tai", "futex until wall", "file until wall",

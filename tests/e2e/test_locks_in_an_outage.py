@@ -11,8 +11,8 @@ from pathlib import Path
 
 import pytest
 from conftest import PATIENCE_S, children_of, eventually, kill_and_wait
+from lock_holders import LOCK, go_on, last_words, start
 from lost_locks import output_of_loser, resume, wake
-from test_writes_under_locks import LOCK, go_on, last_words, start
 
 HOLDER = LOCK + """
 hold()

@@ -5,10 +5,9 @@ import shutil
 import socket
 
 import pytest
-from conftest import BUILD, Site, eventually
+from conftest import BUILD, Site, eventually, frozen
 from lost_locks import output_of_loser, resume, wake
 from payments import open_accounts
-from test_python_signals import frozen
 
 MOUNTS = ["--mount", "/locks=storage-0", "--mount", "/data=storage-1"]
 HOLDER = """

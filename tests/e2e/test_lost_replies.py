@@ -8,7 +8,7 @@ import socketserver
 import threading
 
 from conftest import eventually
-from test_network import serving
+from loopback_servers import serving
 
 COUNTER = """
 import signal, time

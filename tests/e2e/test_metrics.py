@@ -12,34 +12,19 @@ import urllib.parse
 import urllib.request
 
 import pytest
-
-from conftest import BUILD, PATIENCE_S, PERDURE, ROOT, eventually
+from conftest import BUILD, PERDURE, ROOT, eventually
 from hosts import Hosts
 from payments import paying
+from scraping import get, metrics_url, scrape
 
 EXAMPLE = ROOT / "examples" / "prometheus"
 METRIC = re.compile(r"\b(?:perdure|process)_[a-z_]+")
-
-
-def get(url, *handlers, **headers):
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), *handlers)
-    with opener.open(urllib.request.Request(url, headers=headers), timeout=PATIENCE_S) as response:
-        return response.read().decode()
 
 
 def status_of(url, **headers):
     with pytest.raises(urllib.error.HTTPError) as refusal:
         get(url, **headers)
     return refusal.value.code
-
-
-def metrics_url(site, name):
-    return f"http://{site.parts()[name]['address']}/metrics"
-
-
-def scrape(site, name):
-    samples = (line.rsplit(" ", 1) for line in get(metrics_url(site, name)).splitlines())
-    return {key: float(value) for key, value in samples if not key.startswith("#")}
 
 
 @contextlib.contextmanager

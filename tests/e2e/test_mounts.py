@@ -1,78 +1,24 @@
 """Mounted files as other programs share them: failed writes, locks, mappings and SQLite."""
 
-import contextlib
 import os
 import random
 import resource
-import sqlite3
 import subprocess
 import time
 
+import puppets
 import pytest
 from conftest import BUILD, ROOT, eventually
-from lost_locks import output_of_loser, resume
-from crashes import (MOUNT, TEN_CRASHES, await_life, crash, crash_until_done, give, stored,
+from crashes import (TEN_CRASHES, await_life, crash, crash_until_done, give, stored,
                      survive_ten_crashes)
+from lost_locks import output_of_loser, resume
 from payments import open_accounts
+from puppets import ON_MOUNT
+from sqlite_rows import SCHEMA, check_database, inserts, read_database
 
-ON_MOUNT = ("--mount", f"{MOUNT}=storage-0", "--workdir", MOUNT)
+site = puppets.site_of_each_kind
+
 each_seed = pytest.mark.parametrize("seed", range(int(os.environ.get("PERDURE_SEEDS", 1))))
-
-# Runs each line of its input as Python, and prints the value or the name of the error.
-PUPPET = """
-import errno, mmap, os, signal, struct, sys
-from fcntl import *
-def test(fd, start, size):
-    asked = struct.pack("hhqqi", F_WRLCK, 0, start, size, 0)
-    kind, _, start, size, _ = struct.unpack("hhqqi", fcntl(fd, F_GETLK, asked))
-    return "free" if kind == F_UNLCK else f"{'rw'[kind]} {start} {size}"
-fd = os.open("file", os.O_RDWR | os.O_CREAT)
-for line in sys.stdin:
-    try:
-        print(eval(line), flush=True)
-    except OSError as error:
-        print(errno.errorcode[error.errno], flush=True)
-"""
-
-
-class Puppet:
-    """A durable process that has `file` open as `fd`, and does as it is told."""
-
-    def __init__(self, site, name, *options):
-        self.front = site.start("run", "--name", name, *ON_MOUNT, *options, "--", "python3", "-Sc",
-                                PUPPET, stdin=subprocess.PIPE)
-
-    def begin(self, line):
-        print(line, file=self.front.stdin, flush=True)
-
-    def answer(self):
-        return self.front.stdout.readline().strip()
-
-    def __call__(self, line):
-        self.begin(line)
-        return self.answer()
-
-
-@pytest.fixture(params=["pinned", "replicated"])
-def site(empty_site, request):
-    """storage-0 serves a shared folder, or an owned volume."""
-    empty_site.run("up", "--nodes=4", f"--{request.param}")
-    return empty_site
-
-
-@pytest.fixture
-def puppet(site):
-    made = []
-
-    def make(name, *options):
-        made.append(Puppet(site, name, *options))
-        return made[-1]
-
-    yield make
-    for one in made:
-        one.front.kill()
-        one.front.communicate()
-
 
 # Three threads and a child write records through one descriptor, until the file may grow no more.
 RECORDERS = """
@@ -342,30 +288,6 @@ def test_a_mapping_of_a_mounted_file_survives_crashes(site):
     site.run("wait", "job")
 
     assert site.run("logs", "job", text=False).stdout == b"mapped\n" + content
-
-
-def inserts(writer, count):
-    """Each is a transaction of its own, and reads what the one before it wrote."""
-    return "".join(
-        f"INSERT INTO rows SELECT '{writer}', {number}, count(*), randomblob(900) FROM rows;\n"
-        for number in range(count))
-
-
-SCHEMA = "CREATE TABLE rows (writer, number, seen, filler); CREATE INDEX late ON rows (number);"
-
-
-def read_database(site):
-    """The writer and number of each row, once the database has proved whole."""
-    (site.work / "db").write_bytes(stored(site, "db"))
-    with contextlib.closing(sqlite3.connect(site.work / "db")) as database:
-        assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
-        rows = database.execute("SELECT writer, number, seen FROM rows ORDER BY rowid").fetchall()
-    assert [seen for _, _, seen in rows] == list(range(len(rows)))
-    return [(writer, number) for writer, number, _ in rows]
-
-
-def check_database(site, writers, count):
-    assert sorted(read_database(site)) == [(who, n) for who in writers for n in range(count)]
 
 
 def wait_while_database_grows(site, writers):

@@ -4,7 +4,7 @@ import socket
 
 import pytest
 from conftest import PATIENCE_S, eventually
-from test_repair import is_in_order
+from site_state import is_in_order
 
 CLIENT = """
 import socket, sys, time

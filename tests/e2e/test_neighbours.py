@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 from conftest import eventually
-from test_metrics import scrape
+from scraping import scrape
 
 # Prints when each fork began and ended.
 FORKER = """

@@ -4,10 +4,9 @@ import json
 import shutil
 from pathlib import Path
 
-from conftest import BUILD, PERDURE
-from test_repair import assert_nothing_lost, expect_payments, start_bank
+from bank import assert_nothing_lost, expect_payments, start_bank
+from conftest import NEXT, PERDURE
 
-NEXT = BUILD / "tests" / "perdure-next"
 # It is nearly always inside the stub or the vDSO, and what it prints depends on all that it did.
 CLOCK_WATCHER = """
 import itertools, threading, time

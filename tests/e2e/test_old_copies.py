@@ -8,7 +8,7 @@ import time
 import pytest
 from caller import Caller
 from conftest import eventually
-from test_databases import copy, make_database  # noqa: F401
+from databases import copy
 
 LEASE_S = 0.25
 
@@ -151,7 +151,7 @@ def test_a_command_changes_nothing_while_no_shard_could_record_it_and_says_why(l
 @pytest.mark.parametrize("kind, server, write", [
     ("postgres", "ledger-0", ("ledger", "open", "account")),
     ("redis", "queue-0", ("queue", "enqueue", "jobs", "job"))])
-def test_a_database_that_lacks_the_last_write_is_refused(empty_site, make_database,  # noqa: F811
+def test_a_database_that_lacks_the_last_write_is_refused(empty_site, make_database,
                                                          kind, server, write):
     database = make_database(kind).start()
     site = empty_site.up(nodes=1, **{kind: f"file:{database.folder}/url"})

@@ -6,7 +6,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from conftest import eventually
-from test_databases import make_database, postgres, redis  # noqa: F401
+from databases import admit_by
 
 CONNECT = """
 import errno, socket, sys
@@ -21,13 +21,7 @@ def connect(site, database, *options, hosts=("127.0.0.1",)):
                     urlsplit(database.url).port, *hosts).stdout.split()
 
 
-def admit_by(database, method, *options):
-    database.order("stop")
-    (database.data / "pg_hba.conf").write_text(f"local all all trust\nhost all all all {method}\n")
-    return database.start(*options)
-
-
-def test_a_trusting_postgres_needs_the_ledgers_grant(empty_site, postgres):  # noqa: F811
+def test_a_trusting_postgres_needs_the_ledgers_grant(empty_site, postgres):
     site = empty_site.up(nodes=1, postgres=admit_by(postgres, "trust").url)
 
     assert connect(site, postgres, hosts=("127.0.0.1", "0.0.0.0")) == ["EACCES"] * 2
@@ -45,8 +39,7 @@ def test_a_trusting_postgres_needs_the_ledgers_grant(empty_site, postgres):  # n
 
 
 @pytest.mark.parametrize("method, result", [("trust", "EACCES"), ("scram-sha-256", "connected")])
-def test_a_ledger_on_a_socket_tries_loopback(
-        empty_site, postgres, monkeypatch, method, result):  # noqa: F811
+def test_a_ledger_on_a_socket_tries_loopback(empty_site, postgres, monkeypatch, method, result):
     monkeypatch.setenv("PGPASSWORD", postgres.password)
     with tempfile.TemporaryDirectory(dir="/tmp") as sockets:  # A socket's path must be short.
         os.chmod(sockets, 0o777)
@@ -60,7 +53,7 @@ def test_a_ledger_on_a_socket_tries_loopback(
         assert ("password authentication failed" in log) == (method != "trust")
 
 
-def test_a_redis_with_no_password_needs_the_queue_servers_grant(empty_site, redis):  # noqa: F811
+def test_a_redis_with_no_password_needs_the_queue_servers_grant(empty_site, redis):
     redis.order("stop")
     (redis.folder / "password").write_text('""')
     site = empty_site.up(nodes=1, redis=f"redis://{redis.start().address}")
@@ -69,7 +62,7 @@ def test_a_redis_with_no_password_needs_the_queue_servers_grant(empty_site, redi
     assert connect(site, redis, "--grant", "queue-0") == ["connected"]
 
 
-def test_databases_that_ask_for_a_password_stay_in_reach(empty_site, postgres, redis):  # noqa: F811
+def test_databases_that_ask_for_a_password_stay_in_reach(empty_site, postgres, redis):
     site = empty_site.up(nodes=1, postgres=postgres.url, redis=redis.url)
 
     assert connect(site, postgres) == connect(site, redis) == ["connected"]

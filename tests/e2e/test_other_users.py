@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pytest
 from conftest import PATIENCE_S, eventually
-from test_databases import make_database  # noqa: F401
 
 STRANGER = 61235
 
@@ -54,8 +53,7 @@ def test_root_starts_no_new_part_in_the_site_of_another_user(empty_site):
 
 
 @pytest.mark.parametrize("holder", ["site.toml", "url"])
-def test_a_file_is_closed_before_its_password_is_used(empty_site, make_database,  # noqa: F811
-                                                      holder):
+def test_a_file_is_closed_before_its_password_is_used(empty_site, make_database, holder):
     redis = make_database("redis").start()
     url = empty_site.work / "url"
     url.write_text(redis.url)

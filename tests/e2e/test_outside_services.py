@@ -7,7 +7,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from conftest import PATIENCE_S, ROOT
 from payments import open_accounts
-from test_wrappers import start_python
+from python_programs import start_python
 
 PAGE = (ROOT / "docs" / "outside-services.md").read_text()
 

@@ -6,7 +6,6 @@ from urllib.parse import urlsplit
 
 import pytest
 from conftest import PATIENCE_S, eventually
-from test_databases import make_database, postgres  # noqa: F401
 
 LEFT_BEHIND = """
     SELECT name FROM pg_settings WHERE source = 'session' AND name <> 'application_name'
@@ -19,7 +18,7 @@ def psql(url, statement):
 
 
 @pytest.fixture
-def make_pooler(postgres, host_folder):  # noqa: F811
+def make_pooler(postgres, host_folder):
     """Gives a URL. The pool has `size` sessions, and hands them out in turn."""
     started = []
 
@@ -88,7 +87,7 @@ def test_another_clients_temporary_table_does_not_take_the_ledgers_rows(empty_si
 
 
 def test_a_start_ends_only_the_pooled_transaction_that_is_stuck_on_its_fence(
-        empty_site, make_pooler, postgres):  # noqa: F811
+        empty_site, make_pooler, postgres):
     url = make_pooler("transaction", 4)
     site = empty_site.up(postgres=url)
     site.kill("ledger-0")

@@ -3,54 +3,18 @@
 import contextlib
 import os
 import pwd
-import re
 import signal
 import subprocess
 import tempfile
 
 import pytest
 from conftest import PATIENCE_S, eventually, kill_and_wait
-from test_databases import make_database, postgres  # noqa: F401
-from test_open_databases import admit_by
-
-CLIENT = """
-import os, psycopg2, signal
-signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
-connection = psycopg2.connect(os.environ["URL"])
-cursor = connection.cursor()
-def pause():
-    print("paused", flush=True)
-    signal.sigwait([signal.SIGUSR1])
-"""
-
-
-class Proxied:
-    """A site whose proxy-0 follows this PostgreSQL from port to port."""
-
-    def __init__(self, site, database, **sizes):
-        self.site, self.database = site, database
-        self.follow()
-        site.up(proxy=f"file:{site.work / 'url'}", queue=0, ledger=0, **{"storage": 0, **sizes})
-        self.url = f"postgresql://perdure:{database.password}@localhost/postgres"
-        self.options = ["--connect", "5432=proxy-0", "--env", f"URL={self.url}"]
-
-    def follow(self):
-        (self.site.work / "new").write_text(re.sub(r"//.*@", "//", self.database.url))
-        (self.site.work / "new").rename(self.site.work / "url")
-
-    def start(self, code):
-        self.site.run("run", "--detach", "--name", "client", *self.options, "--", "python3", "-c",
-                      CLIENT + code)
-
-    def finish(self):
-        process = self.site.wait_for_state("client", "exited", "parked")
-        logs = self.site.run("logs", "client")
-        assert process["exit_status"] == 0, logs.stderr
-        return logs.stdout.replace("paused\n", "")
+from databases import admit_by
+from proxies import Proxied
 
 
 def test_an_open_transaction_outlives_the_program_the_proxy_postgres_and_the_site(
-        empty_site, postgres):  # noqa: F811
+        empty_site, postgres):
     site, proxied = empty_site, Proxied(empty_site, postgres)
     postgres.sql("CREATE TABLE legs (n int, tenant text)")
     proxied.start("""
@@ -82,8 +46,7 @@ for n in range(5):
     eventually(lambda: not postgres.sql("TABLE perdure_perdure.commits"), "its record to go")
 
 
-def test_a_drain_keeps_the_backend_so_even_a_sequences_value_stands(empty_site,
-                                                                    postgres):  # noqa: F811
+def test_a_drain_keeps_the_backend_so_even_a_sequences_value_stands(empty_site, postgres):
     site, proxied = empty_site, Proxied(empty_site, postgres, nodes=4, pinned=True)
     proxied.start("""
 cursor.execute("CREATE TABLE legs (n serial); INSERT INTO legs DEFAULT VALUES RETURNING n, now()")
@@ -99,7 +62,7 @@ connection.commit()
     assert postgres.sql("TABLE legs") == ["1"]
 
 
-def test_the_proxy_of_a_new_site_ends_its_old_backend(empty_site, postgres):  # noqa: F811
+def test_the_proxy_of_a_new_site_ends_its_old_backend(empty_site, postgres):
     site, proxied = empty_site, Proxied(empty_site, postgres)
     proxied.start("""
 cursor.execute("SET client_connection_check_interval = 0")
@@ -154,8 +117,7 @@ def await_lock_on_legs(database, condition):
     eventually(lambda: database.sql(query), "a lock on the table")
 
 
-def test_a_request_left_at_a_close_finishes_however_long_it_waits(
-        empty_site, postgres):  # noqa: F811
+def test_a_request_left_at_a_close_finishes_however_long_it_waits(empty_site, postgres):
     proxied = Proxied(empty_site, postgres, nodes=1)
     with legs_locked(postgres):
         proxied.start(r"""
@@ -168,8 +130,7 @@ connection.close()
     assert postgres.sql("TABLE legs") == ["1"]
 
 
-def test_a_paused_holder_keeps_its_file_lock_and_commits_under_it(
-        empty_site, postgres):  # noqa: F811
+def test_a_paused_holder_keeps_its_file_lock_and_commits_under_it(empty_site, postgres):
     site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1, storage=1)
     mount = ["--mount", "/data=storage-0"]
     proxied.options += mount
@@ -196,8 +157,7 @@ def is_lock_free(site):
 
 
 @pytest.mark.parametrize("victim", ["child", "all"])
-def test_a_killed_holders_file_lock_waits_for_its_commit(empty_site, postgres,  # noqa: F811
-                                                         victim):
+def test_a_killed_holders_file_lock_waits_for_its_commit(empty_site, postgres, victim):
     site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1, storage=1)
     proxied.options += ["--mount", "/data=storage-0"]
     postgres.sql("""
@@ -232,7 +192,7 @@ pause()
 
 @pytest.mark.parametrize("way_out", ["postgres returns", "operator gives up"])
 def test_a_restarted_proxy_keeps_a_killed_committers_lock_until_it_has_asked_postgres(
-        empty_site, postgres, way_out):  # noqa: F811
+        empty_site, postgres, way_out):
     site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1, storage=1)
     proxied.options += ["--mount", "/data=storage-0"]
     folder = site.dir / "proxy-0"
@@ -270,8 +230,7 @@ pause()
     assert not file.exists()
 
 
-def test_a_lock_is_not_taken_again_after_the_use_of_another_connection(
-        empty_site, postgres):  # noqa: F811
+def test_a_lock_is_not_taken_again_after_the_use_of_another_connection(empty_site, postgres):
     site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1)
     postgres.sql("CREATE TABLE mutex AS SELECT 0 AS n")
     proxied.start("""
@@ -295,7 +254,7 @@ for is_used in (False, True):
     assert proxied.finish() == "committed\n40001\n"
 
 
-def test_a_frozen_node_times_no_transaction_out(empty_site, postgres):  # noqa: F811
+def test_a_frozen_node_times_no_transaction_out(empty_site, postgres):
     site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1)
     node = site.parts()["node-0"]["pid"]
     proxied.start("""
@@ -321,7 +280,7 @@ def psql_with_no_password(statement, role="perdure", options=()):
             f"postgresql://{role}@localhost/postgres"]
 
 
-def test_the_password_of_the_sites_own_service_is_not_lent(empty_site, postgres):  # noqa: F811
+def test_the_password_of_the_sites_own_service_is_not_lent(empty_site, postgres):
     services = empty_site.work / "services"
     services.write_text(f"[books]\npassword={postgres.password}\n")
     empty_site.env.update(PGSERVICEFILE=str(services), PGSERVICE="books")
@@ -331,7 +290,7 @@ def test_the_password_of_the_sites_own_service_is_not_lent(empty_site, postgres)
     assert "no password supplied" in empty_site.refusal(*psql_with_no_password("SELECT"))
 
 
-def test_the_proxys_user_id_is_lent_only_to_the_role_of_its_url(empty_site, postgres):  # noqa: F811
+def test_the_proxys_user_id_is_lent_only_to_the_role_of_its_url(empty_site, postgres):
     role = pwd.getpwuid(os.geteuid()).pw_name
     postgres.sql(f'CREATE ROLE "{role}" LOGIN')
     client = psql_with_no_password("SELECT 1", role)
@@ -348,7 +307,7 @@ def test_the_proxys_user_id_is_lent_only_to_the_role_of_its_url(empty_site, post
 
 
 def test_a_client_with_no_password_reads_a_ledger_only_by_a_grant_and_never_changes_it(
-        empty_site, postgres):  # noqa: F811
+        empty_site, postgres):
     admit_by(postgres, "trust")
     site = empty_site.up(nodes=1, postgres=postgres.url, proxy=f"postgresql://{postgres.address}")
     site.run("ledger", "open", "carrier", 100)

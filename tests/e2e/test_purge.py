@@ -1,9 +1,9 @@
 """After `rm --purge`, no file of the site holds anything of the process."""
 
-import contextlib
 import secrets
 
 from conftest import eventually
+from site_files import files_with
 
 # Long enough for the output and the journal to move into blobs, and too random to be compressed.
 SCRIPT = """echo "$1" > /tmp/file; held=$1
@@ -11,16 +11,6 @@ for to in /dev/stdout /perdure/journal/notes; do
   { head -c 20K /dev/urandom; echo "$TOKEN"; head -c 20K /dev/urandom; } >> $to
 done
 sleep 1000"""
-
-
-def files_with(site, *texts):
-    found = set()
-    for path in site.dir.rglob("*"):
-        with contextlib.suppress(OSError):
-            held = path.read_bytes()
-            if any(text.encode() in held for text in texts):
-                found.add(str(path.relative_to(site.dir)))
-    return found
 
 
 def start_secret(site):

@@ -1,61 +1,16 @@
 """A signal's handler that raises during a call of the Python library."""
 
-import contextlib
-import os
-import signal
-
 import pytest
-from conftest import eventually
+from conftest import eventually, frozen
 from lost_locks import output_of_loser, resume
 from payments import open_accounts
-from test_wrappers import start_python
-
-# SIGUSR1 lets it go on, and SIGUSR2 raises.
-HEAD = """
-import perdure, signal
-class Rang(Exception): pass
-def ring(*_): raise Rang
-signal.signal(signal.SIGUSR2, ring)
-signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
-def hold():
-    print("ready", flush=True)
-    signal.sigwait([signal.SIGUSR1])
-jobs = perdure.Queue.open("queue-0", "jobs")
-ledger = perdure.Ledger.open("ledger-0")
-jobs.limit_deliveries(5)  # Once this is answered, no earlier call waits for the queue.
-"""
-
-
-def start(site, text, *options):
-    script = site.work / "program.py"
-    script.write_text(HEAD + text)
-    start_python(site, "program", script, *options)
-    site.wait_for_lines("program", 1)
+from signalled_programs import last_words, start, waiting
 
 
 def interrupt_its_call_to(site, server):
     site.run("kill", "--signal", "USR1", "program")
     site.wait_for("program", lambda process: server in (process.get("waiting_for") or ""))
     site.run("kill", "--signal", "USR2", "program")
-
-
-@contextlib.contextmanager
-def frozen(site, server):
-    pid = site.parts()[server]["pid"]
-    os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        os.kill(pid, signal.SIGCONT)
-
-
-def waiting(site):
-    return site.json("queue", "length", "jobs")["waiting"]
-
-
-def last_words(site):
-    site.run("wait", "program")
-    return site.run("logs", "program").stdout.splitlines()[-1]
 
 
 @pytest.mark.parametrize("wait", ["jobs.take(3600)", "jobs.start_dequeue().wait(3600)"])

@@ -4,10 +4,10 @@ import contextlib
 import os
 import shutil
 import signal
-import subprocess
 
 import pytest
 from conftest import PATIENCE_S, eventually
+from site_state import assert_waits
 
 SPARE_MACHINE = """
 [[machine]]
@@ -30,13 +30,6 @@ def frozen(site, kind):
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
-
-
-def assert_waits(command, seconds):
-    """A command that waits passes however slow the machine is."""
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        command.wait(seconds)
-    assert command.returncode is None, command.communicate()
 
 
 def test_a_rebind_from_another_folder_does_not_displace_a_running_server(lone):

@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 from conftest import Site, children_of, eventually, kill_and_wait
-from payments import open_accounts
-from test_replicated_servers import balance, copies, pay
+from payments import balance, open_accounts, pay
+from site_state import copies
 
 
 def test_a_new_folder_in_a_site_with_too_few_racks_hides_no_replicated_data(

@@ -7,30 +7,10 @@ import socket
 import time
 
 import pytest
+from bank import PAYERS, assert_nothing_lost, expect_payments, start_bank
 from conftest import PATIENCE_S, PROGRAMS, eventually
-from test_exactly_once import paid_by
-
-PAYERS = [f"pay-{index}" for index in range(6)]
-ETCD = [f"etcd-{index}" for index in range(3)]
-NAMES = [f"names-{index}" for index in range(3)]
-
-
-def start_bank(site, nodes, of_each="", **sizes):
-    """A site that repairs without delay, with programs that pay until they are stopped. `of_each`
-    is added to what site.toml says of each machine."""
-    site.run("up", "--nodes", nodes, "--only", "names-0", *["--pinned"] * site.is_pinned,
-             *(f"--{option}={size}" for option, size in sizes.items()))
-    described = site.dir / "site.toml"
-    text = described.read_text().replace("[[machine]]\n", "[[machine]]\n" + of_each)
-    described.write_text("repair_after_s = 2\nbalance_after_s = 1\n" +
-                         re.sub(r"shards = \d+", f"shards = {2 * nodes}", text))
-    site.up()
-    site.run("ledger", "open", "customer", 10**15)
-    site.run("ledger", "open", "carrier")
-    site.run("run", "--detach", "--name", "pay", "--count", len(PAYERS), "--grant", "ledger-0",
-             "--checkpoint-every", 1, "--", PROGRAMS / "payer", 10**6)
-    expect_payments(site)
-    return site
+from site_files import wipe
+from site_state import ETCD, NAMES, is_in_order, shards
 
 
 @pytest.fixture
@@ -38,42 +18,8 @@ def bank(empty_site):
     return start_bank(empty_site, 4)
 
 
-def expect_payments(site):
-    for name in PAYERS:
-        lines = site.run("logs", name, check=False).stdout.count("\n")
-        site.wait_for_lines(name, lines + 5)
-
-
-def assert_nothing_lost(site):
-    expect_payments(site)
-    site.run("pause", "pay-*")
-    for name in PAYERS:
-        site.wait_for_state(name, "paused")
-        paid = paid_by(site, name)
-        journalled = site.run("journal", name, "paid").stdout.splitlines()
-        assert [line.split()[0] for line in paid] == [str(i) for i in range(len(paid))]
-        assert journalled == paid[:len(journalled)] and len(paid) - len(journalled) <= 1
-
-
-def shards(site):
-    return site.json("shard", "list")["shards"]
-
-
 def replicas(site):
     return collections.Counter(node for shard in shards(site) for node in shard["members"])
-
-
-def is_in_order(site, members=4, gone=None):
-    """Shards that the node `gone` has left may still wait to hear from it."""
-    sound = ("ok", f"former member not heard from: {gone};")
-    return all(shard["state"].startswith(sound) and len(shard["members"]) == members
-               and shard["owner"] == shard["members"][0] for shard in shards(site))
-
-
-def wipe(site, *names):
-    site.kill(*names)
-    for name in names:
-        shutil.rmtree(site.dir / name)
 
 
 def test_a_returned_node_gets_its_processes_back_and_nobody_sees_an_error(bank):

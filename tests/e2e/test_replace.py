@@ -6,8 +6,8 @@ import signal
 
 import pytest
 from conftest import PATIENCE_S, eventually
-from test_late_commands import faulty_link
-from test_upgrade_watch import printed, start
+from loopback_servers import faulty_link
+from upgrades import printed, start
 
 NOTE = ["sh", "-c", "echo paid >> /perdure/journal/notes; echo noted; exec sleep 1000"]
 

@@ -4,8 +4,8 @@ import re
 import tomllib
 
 from conftest import eventually
-from test_databases import SPARE_MACHINE
-from test_python_signals import last_words, start
+from databases import SPARE_MACHINE
+from signalled_programs import last_words, start
 
 
 def test_nodes_and_servers_turn_to_the_new_replica(lone) -> None:

@@ -3,10 +3,12 @@
 import shutil
 from collections.abc import Callable
 
+from bank import assert_nothing_lost, start_bank
 from conftest import Site, eventually
-from test_health import expect  # noqa: F401
-from test_large_files import MAP, MIB
-from test_repair import ETCD, NAMES, assert_nothing_lost, start_bank, wipe
+from disks import MIB
+from large_files import MAP
+from site_files import wipe
+from site_state import ETCD, NAMES
 
 SERVERS = ("ledger-0", "queue-0", "storage-0")
 TOUCH_ON_A_SIGNAL = MAP + """
@@ -15,7 +17,7 @@ print("mapped"); signal.sigwait([signal.SIGUSR1]); print(view[-1:])"""
 
 
 def test_every_view_tells_of_a_lost_quorum_and_of_its_return(
-        site: Site, expect: Callable[..., None]) -> None:  # noqa: F811
+        site: Site, expect: Callable[..., None]) -> None:
     site.run("drain", "node-3")
     expect()
     site.run("down", "--only", "node-3")

@@ -4,30 +4,17 @@ import json
 import shutil
 import signal
 
+import payments
 import pytest
 from conftest import PATIENCE_S, eventually
-from payments import open_accounts, paying
-from test_metrics import get, metrics_url, scrape
-from test_rebind import assert_waits
-from test_repair import ETCD, NAMES
+from payments import balance, open_accounts, pay, paying
+from scraping import get, metrics_url, scrape
+from site_files import edit
+from site_state import ETCD, NAMES, assert_waits, copies, replicated
+
+site = payments.site_with_accounts
 
 SERVERS = {"storage-0", "queue-0", "ledger-0"}
-
-
-def replicated(site):
-    return {name for name, part in site.parts().items() if part["replicated"]}
-
-
-def copies(site, server="ledger-0"):
-    return {copy["node"]: copy["state"] for copy in site.parts()[server]["replicated"]["copies"]}
-
-
-def balance(site):
-    return int(site.run("ledger", "balance", "carrier").stdout.split()[0])
-
-
-def pay(site, cents):
-    site.run("ledger", "transfer", "customer", "carrier", cents)
 
 
 def stop_with_whole_copies(site):
@@ -38,17 +25,6 @@ def stop_with_whole_copies(site):
         return [copy["records"] for copy in ledger["copies"]] == [ledger["records"]] * 4
     eventually(has_every_copy_all)
     site.run("down")
-
-
-def edit(site, old, new):
-    file = site.dir / "site.toml"
-    assert old in file.read_text()
-    file.write_text(file.read_text().replace(old, new))
-
-
-@pytest.fixture
-def site(empty_site):
-    return open_accounts(empty_site.up(nodes=4, replicated=True))
 
 
 @pytest.fixture

@@ -3,11 +3,10 @@
 import os
 
 import pytest
+from clocks import DAY_S, up_later
 from conftest import BUILD, PATIENCE_S, eventually
-from test_time import DAY_S, up_later
+from journal_writers import COUNT
 
-# Each run adds a line to its journal, and prints how many that has.
-COUNT = "j=/perdure/journal/runs; echo >>$j; sync $j; n=$(wc -l <$j); echo run $n; "
 ON_FAILURE = ("--restart", "on-failure")
 
 

@@ -2,19 +2,8 @@
 
 import pytest
 from conftest import PATIENCE_S, eventually
-
-LINE_BYTES = 100
-
-
-def writer(lines, then="exit"):
-    """Writes numbered lines to its output and to a journal, and stops at the first refusal."""
-    return ["/usr/bin/python3", "-c", f"""
-import os, time
-journal = os.open("/perdure/journal/notes", os.O_WRONLY | os.O_CREAT)
-for number in range({lines}):
-    for file in (1, journal):
-        os.write(file, b"%099d\\n" % number)
-{"time.sleep(1e6)" if then == "sleep" else ""}"""]
+from journal_writers import LINE_BYTES, writer
+from site_state import limits
 
 
 def assert_is_the_end(text, lines, kept):
@@ -22,10 +11,6 @@ def assert_is_the_end(text, lines, kept):
     assert len(text) == len(numbers) * LINE_BYTES
     assert numbers == list(range(lines - len(numbers), lines))
     assert kept <= len(text) * 1.04 and len(text) < lines * LINE_BYTES
-
-
-def limits(site, name="w"):
-    return site.json("retain", name)["processes"][0]
 
 
 def test_by_default_all_is_kept_and_readers_are_told_nothing(lone):

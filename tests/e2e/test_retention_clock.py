@@ -1,9 +1,10 @@
 """What retention drops does not depend on the wall clock, nor on how a write was passed on."""
 
 import pytest
+from clocks import DAY_S, up_later
 from conftest import eventually
-from test_retention import LINE_BYTES, limits, writer
-from test_time import DAY_S, up_later
+from journal_writers import LINE_BYTES, writer
+from site_state import limits
 
 
 @pytest.mark.parametrize("then", ["exit", "sleep"])

@@ -7,6 +7,7 @@ import struct
 
 import pytest
 from conftest import eventually
+from site_files import flip_a_bit_of_every_blob
 
 # Each pause lets a checkpoint take the latest pages, so the image ends up in many blobs.
 GROWER = """
@@ -34,18 +35,6 @@ def grow_and_crash(site):
     home = site.processes()["grower"]["node"]
     site.kill()
     return site.dir / home
-
-
-def flip_a_bit_of_every_blob(index):
-    entries = struct.iter_unpack("<16sQQQ24x", index.read_bytes())
-    offsets = {offset for _, serial, offset, _ in entries if serial}
-    with index.with_suffix(".data").open("r+b") as file:
-        for offset in offsets:
-            file.seek(offset)
-            first = file.read(1)[0]
-            file.seek(offset)
-            file.write(bytes([first ^ 1]))
-    return len(offsets)
 
 
 def test_a_process_resumes_though_every_blob_on_its_node_has_rotted(site):

@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 from conftest import eventually, kill_and_wait
-from payments import open_accounts
-from test_failover import SERVERS, are_copies_whole, in_use, serving
+from payments import in_use, open_accounts
+from site_state import SERVERS, are_copies_whole, serving
 
 
 @pytest.fixture

@@ -4,8 +4,8 @@ import secrets
 import shutil
 
 from conftest import eventually
-from test_full_nodes import MIB, small_disks
-from test_purge import files_with
+from disks import MIB, small_disks
+from site_files import files_with
 
 # At each signal it checks all its pages, and writes a fifth of them anew.
 PROGRAM = """

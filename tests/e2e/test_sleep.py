@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 from conftest import eventually
-from test_rot import flip_a_bit_of_every_blob
+from site_files import flip_a_bit_of_every_blob
 
 HEAP_MIB = 48
 

@@ -5,11 +5,15 @@ import fcntl
 import sqlite3
 import subprocess
 
+import puppets
 import pytest
 from conftest import eventually
-from lost_locks import output_of_loser, resume, wake
 from crashes import give, survive_ten_crashes
-from test_mounts import ON_MOUNT, SCHEMA, check_database, inserts, puppet, site  # noqa: F401
+from lost_locks import output_of_loser, resume, wake
+from puppets import ON_MOUNT
+from sqlite_rows import SCHEMA, check_database, inserts
+
+site = puppets.site_of_each_kind
 
 OPEN = ("(db := __import__('sqlite3').connect('db', isolation_level=None)).executescript("
         "'PRAGMA journal_mode = WAL; CREATE TABLE t AS SELECT 1') and db.execute("
@@ -18,12 +22,12 @@ OPEN = ("(db := __import__('sqlite3').connect('db', isolation_level=None)).execu
 INSERT = "until sqlite3 db 'INSERT INTO t VALUES (2)' 2> /dev/null; do :; done"
 
 
-def start_kept_out(site, name):  # noqa: F811
+def start_kept_out(site, name):
     site.run("run", "--detach", "--name", name, *ON_MOUNT, "--", "sh", "-c", INSERT)
     eventually(lambda: "only one at a time" in site.run("events", name).stdout, "its report")
 
 
-def test_it_goes_through_ten_crashes(site):  # noqa: F811
+def test_it_goes_through_ten_crashes(site):
     count = 300
     give(site, "script", f"PRAGMA journal_mode = WAL; DROP TABLE IF EXISTS rows; {SCHEMA}\n"
                          f"{inserts('only', count)}PRAGMA integrity_check;".encode())
@@ -35,7 +39,7 @@ def test_it_goes_through_ten_crashes(site):  # noqa: F811
     survive_ten_crashes(site, ["sqlite3", "-bail", "db", ".read script"], check, native_s=0.5)
 
 
-def test_a_second_process_gets_in_once_the_first_has_closed(site, puppet):  # noqa: F811
+def test_a_second_process_gets_in_once_the_first_has_closed(site, puppet):
     first = puppet("first")
     assert first(OPEN) == "[(1,)]"
 
@@ -47,7 +51,7 @@ def test_a_second_process_gets_in_once_the_first_has_closed(site, puppet):  # no
     assert rows == "1\n3\n2\n"
 
 
-def test_one_that_has_lost_its_locks_reads_nothing_stale(site, puppet):  # noqa: F811
+def test_one_that_has_lost_its_locks_reads_nothing_stale(site, puppet):
     old = puppet("old", "--lock-term", 1)
     assert old(OPEN) == "[(1,)]"
     site.run("pause", "old")
@@ -75,7 +79,7 @@ def test_it_and_a_program_of_the_host_keep_each_other_out(empty_site):
             fcntl.lockf(index, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, 128)
 
 
-def test_a_forked_child_does_not_keep_others_out(site):  # noqa: F811
+def test_a_forked_child_does_not_keep_others_out(site):
     site.run("run", "--detach", "--name", "job", *ON_MOUNT, "--", "python3", "-uc", f"""
 import os, time
 {OPEN}
@@ -87,7 +91,7 @@ os.close(alive), os.read(ended, 1), print("orphaned"), time.sleep(1000)""")
     assert site.run("run", *ON_MOUNT, "--", "sqlite3", "db", "SELECT * FROM t").stdout == "1\n"
 
 
-def test_no_thread_is_told_that_a_sound_database_is_malformed(site):  # noqa: F811
+def test_no_thread_is_told_that_a_sound_database_is_malformed(site):
     site.run("run", *ON_MOUNT, "--", "sqlite3", "db", "CREATE TABLE t AS SELECT zeroblob(30000)")
     site.run("run", "--detach", "--name", "old", *ON_MOUNT, "--lock-term", 1, "--",
              "python3", "-uc", """

@@ -6,11 +6,8 @@ tests/stored_sites/make_unfinished.py makes the site.
 import os
 
 import pytest
-from conftest import ROOT
-from test_stored_sites import resumed, unpack  # noqa: F401
-
-ARCHIVE = ROOT / "tests/stored_sites/unfinished/0.2.0.tar.xz"
-BEFORE = {"table": "0123456789", "notes": "one\n", "draft": "an old draft"}
+from stored_changes import ARCHIVE, BEFORE
+from stored_sites import resumed
 
 
 def lose_the_edits(files):
@@ -29,7 +26,7 @@ def make_the_rename(files):
 
 
 @pytest.mark.parametrize("crash", [lose_the_edits, make_the_rename])
-def test_answered_edits_and_an_unfinished_rename_are_made_once(unpack, crash):  # noqa: F811
+def test_answered_edits_and_an_unfinished_rename_are_made_once(unpack, crash):
     site = unpack(ARCHIVE)
     files = site.dir / "storage-0/files"
     crash(files)

@@ -1,7 +1,6 @@
 """A ledger in PostgreSQL, a queue in Redis and proxied sessions, as an earlier release left them at
 a crash. tests/stored_sites/make_databases.py says what is in them."""
 
-import re
 import shutil
 import subprocess
 from collections.abc import Callable
@@ -9,24 +8,17 @@ from pathlib import Path
 
 import pytest
 from conftest import ROOT, Site
-from test_databases import Database, make_database, postgres, redis  # noqa: F401
-from test_stored_sites import resumed, unpack  # noqa: F401
+from databases import Database
+from stored_databases import ADD_CLERK, write_urls
+from stored_sites import resumed
 
 ARCHIVES = sorted((ROOT / "tests/stored_sites/databases").glob("*.tar.xz"))
-ADD_CLERK = "CREATE ROLE clerk SUPERUSER LOGIN PASSWORD 'stored'"
-
-
-def write_urls(site: Site, postgres: Database, redis: Database) -> None:  # noqa: F811
-    for name, url in [("postgres", postgres.url), ("redis", redis.url),
-                      ("proxy", re.sub("//.*@", "//", postgres.url))]:
-        (site.work / name).touch(0o600)
-        (site.work / name).write_text(url)
 
 
 @pytest.mark.parametrize("unpack", [Site], indirect=True)
 @pytest.mark.parametrize("archive", ARCHIVES, ids=lambda archive: archive.name)
-def test_all_three_carry_on(unpack: Callable[[Path], Site], archive: Path,  # noqa: F811
-                            postgres: Database, redis: Database) -> None:  # noqa: F811
+def test_all_three_carry_on(unpack: Callable[[Path], Site], archive: Path,
+                            postgres: Database, redis: Database) -> None:
     site = unpack(archive)
     stored = site.dir.parent
     postgres.sql(ADD_CLERK)

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from conftest import ROOT, Site
 from lost_locks import wake
-from test_stored_sites import resumed, unpack  # noqa: F401
+from stored_sites import resumed
 
 ARCHIVE = ROOT / "tests/stored_sites/locks/0.2.0.tar.xz"
 COUNTS = {"beside": "storage-0/files/beside/count", "within": "storage-0/files/within/count",
@@ -18,7 +18,7 @@ pytestmark = pytest.mark.parametrize("unpack", [Site], indirect=True)
 
 
 @pytest.fixture
-def stored(unpack: Callable[[Path], Site]) -> Site:  # noqa: F811
+def stored(unpack: Callable[[Path], Site]) -> Site:
     return unpack(ARCHIVE)
 
 

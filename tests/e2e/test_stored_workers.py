@@ -1,21 +1,16 @@
 """Processes that an earlier release left at a crash with file locks, jobs, a shared mapping, a
 large journal write or draws of rdrand. tests/stored_sites/make_workers.py has stored them."""
 
-import itertools
 import os
 import subprocess
 from pathlib import Path
 
 import pytest
 from conftest import ROOT
-from test_stored_fleets import SiteApart
+from stored_fleets import SiteApart
+from stored_workers import DATA, NAMES, NODES
 
 ARCHIVES = sorted((ROOT / "tests/stored_sites/workers").glob("*.tar.xz"))
-NODES = {"pinned": 1, "replicated": 3}
-# The ways of worker.c. At the crash its work was only in the log, or in a checkpoint.
-NAMES = ["-".join(parts) for parts in itertools.product(
-    ["locks", "job", "reopened", "mapping", "journal", "rdrand"], ["logged", "saved"])]
-DATA = "a" * 4096 + "z" * 4096
 LARGE_BYTES = (3 << 20) + 1
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")

@@ -4,26 +4,15 @@ writes must carry on once those have landed. One whose write failed untold is en
 tests/stored_sites/make_writers.py has stored them.
 """
 
-import itertools
 import os
 import signal
 import subprocess
 
 import pytest
-from conftest import ROOT
-from test_stored_fleets import SiteApart
+from stored_fleets import SiteApart
+from stored_writers import ARCHIVE, NAMES, STORED, UPGRADABLE
 
-ARCHIVE = ROOT / "tests/stored_sites/writers/0.2.0.tar.xz"
-LETTERS = "abcdefghijklmnopqrstuvwxyz"
-# For each way of writer.c whose writes succeed: what the program then has in its two files.
-STORED = {"unanswered": (LETTERS + "!", "one two"), "child": (LETTERS + "!", "one two"),
-          "copy": ("copied!", "two")}
-# Each runs with a grant and with none. At the crash its writes were in the log, or in a checkpoint.
-NAMES = ["-".join(parts) for parts in itertools.product(
-    [*STORED, "failed", "doomed", "unchecked"], ["grant", "plain"], ["logged", "saved"])]
 FAILING = [name for name in NAMES if not name.startswith(tuple(STORED))]
-# It has not been told of a failed write, and passes upgrade points once it gets SIGUSR1.
-UPGRADABLE = "upgradable"
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 

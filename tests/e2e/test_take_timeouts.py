@@ -3,9 +3,9 @@
 import time
 
 import pytest
-from conftest import BUILD
-from test_python_signals import HEAD, frozen, last_words, start
-from test_wrappers import GRANTS
+from conftest import BUILD, frozen
+from python_programs import GRANTS
+from signalled_programs import HEAD, last_words, start
 
 
 @pytest.mark.parametrize("crashes", [False, True])

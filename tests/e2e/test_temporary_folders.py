@@ -3,27 +3,15 @@
 import hashlib
 import os
 import secrets
-import shutil
 import stat
 import string
 import subprocess
-import tempfile
 from pathlib import Path
 
 import pytest
 from conftest import BUILD, eventually
 
 LIBRARY = ("--bundle", BUILD / "python", "--env", f"PYTHONPATH={BUILD / 'python'}")
-
-
-@pytest.fixture(params=["/tmp", "/var/tmp"])
-def prefix(request):
-    """Starts the names of the test's own files, right in that folder."""
-    folder = Path(tempfile.mkdtemp(dir=request.param, prefix="perdure-test-"))
-    folder.chmod(0o777)
-    yield folder
-    for path in folder.parent.glob(folder.name + "*"):
-        shutil.rmtree(path) if path.is_dir() else path.unlink()
 
 
 def files_from(folder, start):

@@ -1,7 +1,7 @@
 """A site of six racks loses two at once."""
 
+from bank import assert_nothing_lost, expect_payments, start_bank
 from conftest import eventually
-from test_repair import assert_nothing_lost, expect_payments, start_bank
 
 
 def all_shards(site):

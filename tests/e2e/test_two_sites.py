@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 from caller import Caller
 from conftest import eventually
-from test_databases import make_database  # noqa: F401
 
 KINDS = [("postgres", "ledger-0"), ("redis", "queue-0")]
 
@@ -26,8 +25,7 @@ def read(site, server, name):
 
 
 @pytest.mark.parametrize("kind, server", KINDS)
-def test_a_second_site_does_not_take_over_a_database(make_site, make_database,  # noqa: F811
-                                                     kind, server):
+def test_a_second_site_does_not_take_over_a_database(make_site, make_database, kind, server):
     database = f"--{kind}=file:{make_database(kind).start().folder}/url"
     first, second = make_site(), make_site()
     first.run("up", "--nodes=1", database)
@@ -47,7 +45,7 @@ def test_a_second_site_does_not_take_over_a_database(make_site, make_database,  
 
 
 @pytest.mark.parametrize("kind, server", KINDS)
-def test_a_drill_leaves_the_running_originals_database_alone(make_site, make_database,  # noqa: F811
+def test_a_drill_leaves_the_running_originals_database_alone(make_site, make_database,
                                                              kind, server):
     original, drill = make_site(), make_site()
     url = f"file:{make_database(kind).start().folder}/url"
@@ -91,8 +89,7 @@ def copy_site(original, copy):
 
 
 @pytest.mark.parametrize("kind, server", KINDS)
-def test_a_site_and_its_copy_never_share_a_database(make_site, make_database,  # noqa: F811
-                                                    kind, server):
+def test_a_site_and_its_copy_never_share_a_database(make_site, make_database, kind, server):
     original, copy = make_site(), make_site()
     original.run("up", "--nodes=1", f"--{kind}=file:{make_database(kind).start().folder}/url")
     write(original, server, "one")
@@ -136,7 +133,7 @@ def running_from(site, disk):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
 def test_an_image_of_a_sites_disk_gets_the_database_only_on_the_operators_word(
-        empty_site, make_database):  # noqa: F811
+        empty_site, make_database):
     site, disk, image = empty_site, empty_site.work / "disk", empty_site.work / "image"
     subprocess.run(["mkfs.ext4", "-q", disk, "2G"], check=True)
     with running_from(site, disk):
@@ -176,7 +173,7 @@ def old_site(site, database, server):
 @pytest.mark.parametrize("kind, server", KINDS)
 @pytest.mark.parametrize("since", ["stopped", "run-since", "upgraded"])
 def test_a_copy_of_a_site_of_the_first_release_leaves_its_database_alone(
-        make_site, make_database, kind, server, since):  # noqa: F811
+        make_site, make_database, kind, server, since):
     database = make_database(kind).start()
     original, copy = old_site(make_site(), database, server), make_site()
     copy_site(original, copy)
@@ -194,8 +191,7 @@ def test_a_copy_of_a_site_of_the_first_release_leaves_its_database_alone(
     assert read(original, server, "one") == "1"
 
 
-def test_such_a_site_moves_to_another_disk_on_its_operators_word(make_site,
-                                                                 make_database):  # noqa: F811
+def test_such_a_site_moves_to_another_disk_on_its_operators_word(make_site, make_database):
     original, moved = old_site(make_site(), make_database("redis").start(), "queue-0"), make_site()
     copy_site(original, moved)
 
@@ -205,7 +201,7 @@ def test_such_a_site_moves_to_another_disk_on_its_operators_word(make_site,
     assert read(moved, "queue-0", "one") == "1"
 
 
-def test_a_site_keeps_its_database_through_a_new_key(empty_site, make_database):  # noqa: F811
+def test_a_site_keeps_its_database_through_a_new_key(empty_site, make_database):
     site = empty_site.up(nodes=1, redis=f"file:{make_database('redis').start().folder}/url")
     write(site, "queue-0", "one")
     for step in ("add", "use", "retire"):

@@ -4,9 +4,13 @@ import shutil
 import signal
 import subprocess
 
+import payments
 import pytest
 from conftest import eventually
-from test_replicated_servers import balance, edit, pay, site  # noqa: F401
+from payments import balance, pay
+from site_files import edit
+
+site = payments.site_with_accounts
 
 RETIRED = "node-?/copies/retired/*/server.db"
 # Preloaded into a rebind. Once that has its data, this kills it at STAGE.
@@ -29,7 +33,7 @@ int accept4(int fd, void* address, void* size, int flags) {
 """
 
 
-def interrupt_rebind(site, stage):  # noqa: F811
+def interrupt_rebind(site, stage):
     """Gives the place to which it then moves the server's folder, as if its machine were lost."""
     killer = site.work / "killer.so"
     subprocess.run(["cc", "-shared", "-fPIC", f'-DSTAGE="{stage}"', "-x", "c", "-", "-o", killer],
@@ -41,17 +45,17 @@ def interrupt_rebind(site, stage):  # noqa: F811
     return (site.dir / "ledger-0").rename(site.work / "away")
 
 
-def put_back(site, folder):  # noqa: F811
+def put_back(site, folder):
     shutil.rmtree(site.dir / "ledger-0")
     folder.rename(site.dir / "ledger-0")
 
 
-def stop(site):  # noqa: F811
+def stop(site):
     site.run("down", "--only", "ledger-0")
 
 
 @pytest.mark.parametrize("stages", ["bound", "sending", "sending sending"])
-def test_another_machine_goes_on_from_the_copies_that_it_retired(site, stages):  # noqa: F811
+def test_another_machine_goes_on_from_the_copies_that_it_retired(site, stages):
     stop(site)
     site.run("server", "rebind", "ledger-0")
     pay(site.up(), 5)
@@ -66,7 +70,7 @@ def test_another_machine_goes_on_from_the_copies_that_it_retired(site, stages): 
     assert balance(site.up()) == 5
 
 
-def test_a_start_there_leaves_no_empty_data_for_the_repeat(site):  # noqa: F811
+def test_a_start_there_leaves_no_empty_data_for_the_repeat(site):
     pay(site, 5)
     stop(site)
     interrupt_rebind(site, "bound")
@@ -77,7 +81,7 @@ def test_a_start_there_leaves_no_empty_data_for_the_repeat(site):  # noqa: F811
     assert balance(site.up()) == 5
 
 
-def test_a_server_that_has_served_since_does_not_go_back_to_retired_copies(site):  # noqa: F811
+def test_a_server_that_has_served_since_does_not_go_back_to_retired_copies(site):
     edit(site, "pinned = false", 'pinned = ["ledger-0"]')
     stop(site)
     site.run("server", "rebind", "ledger-0")
@@ -90,7 +94,7 @@ def test_a_server_that_has_served_since_does_not_go_back_to_retired_copies(site)
 
 @pytest.mark.parametrize("stage, is_rebound", [
     ("fetched", False), ("fetched", True), ("bound", True), ("sending", True)])
-def test_its_data_does_not_replace_what_was_confirmed_since(site, stage, is_rebound):  # noqa: F811
+def test_its_data_does_not_replace_what_was_confirmed_since(site, stage, is_rebound):
     stop(site)
     folder = interrupt_rebind(site, stage)
     if is_rebound:
@@ -107,7 +111,7 @@ def test_its_data_does_not_replace_what_was_confirmed_since(site, stage, is_rebo
 
 
 @pytest.mark.parametrize("stage", ["fetched", "bound", "sending"])
-def test_a_repeat_goes_on_from_the_backup_that_was_put_there(site, stage):  # noqa: F811
+def test_a_repeat_goes_on_from_the_backup_that_was_put_there(site, stage):
     stop(site)
     site.run("server", "back-up", "ledger-0", "backup")
     pay(site.up(), 5)

@@ -1,8 +1,7 @@
 """An upgrade waits for what is on its way between a program's threads and processes."""
 
 import pytest
-from test_upgrade_points import AWAIT_GO, is_refused
-from test_upgrade_watch import IDLE, printed, python, raise_flag, start
+from upgrades import AWAIT_GO, IDLE, is_refused, printed, python, raise_flag, start
 
 AWAIT_UPGRADE = "while not perdure.upgrade_wanted(): time.sleep(0.02)"
 BOTH_MODES = pytest.mark.parametrize("options", [(), ("--parallel=2",)])

@@ -4,16 +4,8 @@ import socket
 
 import pytest
 from conftest import BUILD, PATIENCE_S, PROGRAMS, eventually
-from test_databases import make_database, postgres  # noqa: F401
-from test_proxy import Proxied
-from test_upgrade_watch import IDLE, PAY, printed, python, raise_flag, start, upgrading
-
-AWAIT_GO = "while not os.path.exists('/d/go'): time.sleep(0.02)"
-
-
-def is_refused(site):
-    return "reached no upgrade point" in site.refusal("upgrade", "p", "--timeout", 1,
-                                                      *python("v2", IDLE))
+from proxies import Proxied
+from upgrades import AWAIT_GO, IDLE, PAY, is_refused, printed, python, raise_flag, start, upgrading
 
 
 def test_a_parallel_program_that_has_left_its_point_is_not_upgraded(lone):
@@ -314,8 +306,7 @@ def test_a_peer_gets_what_was_sent_before_the_point(lone):
             assert command.wait(PATIENCE_S) == 0
 
 
-def test_a_statement_that_was_sent_before_the_point_is_committed(empty_site,
-                                                                 postgres):  # noqa: F811
+def test_a_statement_that_was_sent_before_the_point_is_committed(empty_site, postgres):
     site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1)
     postgres.sql("CREATE TABLE paid (n int)")
     site.run("run", "--detach", "--name", "p", "--bundle", BUILD / "python", "--env",
@@ -331,7 +322,7 @@ perdure.upgrade_point()"""))
     assert postgres.sql("TABLE paid") == ["17"]
 
 
-def test_children_that_keep_the_proxy_busy_hold_up_no_upgrade(empty_site, postgres):  # noqa: F811
+def test_children_that_keep_the_proxy_busy_hold_up_no_upgrade(empty_site, postgres):
     site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1)
     site.run("run", "--detach", "--name", "p", "--bundle", BUILD / "python", "--env",
              f"PYTHONPATH={BUILD / 'python'}", *proxied.options, *python("v1", f"""

@@ -7,41 +7,9 @@ import subprocess
 import time
 
 import pytest
-from conftest import BUILD, PATIENCE_S, PROGRAMS, eventually
-from test_disks import image  # noqa: F401
-from test_python_signals import frozen
-from test_time import DAY_S, up_later
-
-IDLE = "while True: perdure.upgrade_point(); time.sleep(0.01)"
-
-
-def python(release, code):
-    return ["--", "/usr/bin/python3", "-uc",
-            f"import os, perdure, signal, sys, time\nprint('{release}')\n{code}"]
-
-
-def start(site, code, *options):
-    site.run("run", "--detach", "--name", "p", "--bundle", BUILD / "python", "--env",
-             f"PYTHONPATH={BUILD / 'python'}", "--mount", "/d=storage-0", "--grant", "*-0",
-             *options, *python("v1", code))
-    printed(site, "v1")
-
-
-def printed(site, line):
-    eventually(lambda: line in site.run("logs", "p").stdout.splitlines(), line)
-
-
-def raise_flag(site, name):
-    (site.dir / "storage-0/files" / name).touch()
-
-
-@contextlib.contextmanager
-def upgrading(site, release, code, watch=3600):
-    with site.start("upgrade", "p", "--watch", watch, *python(release, code)) as command:
-        try:
-            yield command
-        finally:
-            command.kill()
+from clocks import DAY_S, up_later
+from conftest import BUILD, PATIENCE_S, PROGRAMS, frozen
+from upgrades import IDLE, PAY, printed, python, raise_flag, start, upgrading
 
 
 @pytest.mark.parametrize("options", [(), ("--parallel=2",)])
@@ -246,7 +214,6 @@ IN_CHILD = "os.wait() if os.fork() else (work(), os._exit(1))"
 # Python's `join` returns a little before its thread has ended.
 IN_THREAD = """thread = threading.Thread(target=work); thread.start(); thread.join()
 while len(os.listdir("/proc/self/task")) > 1: time.sleep(0.01)"""
-PAY = "perdure.journal('paid').append('x')"
 
 
 @pytest.mark.parametrize("taker, change, options, left", [
@@ -519,7 +486,7 @@ def test_an_outage_that_ends_within_the_watch_does_not_count_for_it(lone):
 
 
 @pytest.fixture
-def freezable(empty_site, image):  # noqa: F811
+def freezable(empty_site, image):
     """A site whose one node has a file system to itself, and that node's folder."""
     folder = empty_site.dir / "node-0"
     folder.mkdir(parents=True)

@@ -4,14 +4,16 @@ import re
 import shutil
 import subprocess
 
+import browsing
 import pytest
-from browsing import dashboard
+from browsing import api, dashboard
 from conftest import BUILD, eventually
-from test_dashboard import api, browser  # noqa: F401
-from test_databases import make_database, postgres  # noqa: F401
-from test_health import pairs
-from test_metrics import get, metrics_url, scrape
-from test_proxy import Proxied
+from health import problems
+from proxies import Proxied
+from scraping import get, metrics_url, scrape
+from site_state import await_output
+
+browser = browsing.browser
 
 HOLDER = """
 import perdure, time
@@ -34,20 +36,6 @@ def queues(site, *options) -> dict[str, dict]:
         listing = site.json("queue", "ls", *options)
         return not listing["gaps"] and listing
     return {one["queue"]: one for one in eventually(look, "every queue server")["queues"]}
-
-
-def await_output(site, pattern: str, *command) -> subprocess.CompletedProcess:
-    """A command leaves out a part that is slow to answer, so this waits for one that did not."""
-    def look():
-        result = site.run(*command, check=False)
-        return re.search(pattern, result.stdout) and result
-    return eventually(look, f"{command} to show {pattern}")
-
-
-def problems(site, *options) -> set[tuple[str, str]]:
-    """The machine's own disk is not the test's business."""
-    found = pairs(site.json("status", *options)["problems"])
-    return {one for one in found if one[0] != "disk-filling"}
 
 
 @pytest.mark.parametrize("sizes", [{"nodes": 1}, {"nodes": 3, "racks": 3}],
@@ -127,8 +115,7 @@ def test_a_queue_server_that_is_down_is_named_and_not_taken_for_empty(empty_site
     assert "queue-0" in site.refusal("queue", "ls", "--server", "queue-0")
 
 
-def test_top_and_the_dashboard_sort_processes_by_cpu_memory_and_job_age(
-        lone, browser):  # noqa: F811
+def test_top_and_the_dashboard_sort_processes_by_cpu_memory_and_job_age(lone, browser):
     def first(sort: str) -> list[str]:
         return [one["name"] for one in lone.json("top", "--sort", sort, "-n", 1)["processes"]]
 
@@ -194,8 +181,7 @@ def test_a_worker_that_has_left_a_crash_loop_and_only_waits_stays_out_of_it_afte
     assert not is_looping()
 
 
-def test_a_proxy_without_its_database_is_a_problem_and_names_who_waits(
-        empty_site, postgres):  # noqa: F811
+def test_a_proxy_without_its_database_is_a_problem_and_names_who_waits(empty_site, postgres):
     site, proxied = empty_site, Proxied(empty_site, postgres)
     eventually(lambda: not problems(site))
     postgres.order("kill")

@@ -5,35 +5,16 @@ import socket
 import time
 
 import pytest
-from conftest import BUILD, PATIENCE_S, eventually
+from clocks import DAY_S, up_later
+from conftest import PATIENCE_S, eventually, frozen
+from lock_holders import LOCK, MOUNT, go_on, last_words, start
 from lost_locks import output_of_loser, resume, wake
 from payments import open_accounts
-from test_python_signals import frozen
-from test_time import DAY_S, up_later
 
-HEAD = """
-import errno, fcntl, os, signal, sys, perdure
-signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
-ledger = perdure.Ledger.open("ledger-0")
-def hold():
-    print("ready")
-    signal.sigwait([signal.SIGUSR1])
-def attempt(change):
-    try:
-        change()
-    except OSError as error:
-        return errno.errorcode[error.errno]
-    return "done"
-"""
-LOCK = """
-lock = os.open("/m/lock", os.O_WRONLY | os.O_CREAT)
-fcntl.flock(lock, fcntl.LOCK_EX)
-"""
 PAYER = LOCK + """
 hold()
 print(attempt(lambda: ledger.transfer("customer", "carrier", 1)))
 """
-MOUNT = ("--mount", "/m=storage-0")
 
 
 @pytest.fixture
@@ -41,25 +22,8 @@ def site(empty_site):
     return open_accounts(empty_site.up(nodes=1))
 
 
-def start(site, source, *options):
-    site.run("run", "--detach", "--name", "first", "--grant", "*-0", *MOUNT, *options,
-             "--bundle", BUILD / "python", "--env", f"PYTHONPATH={BUILD / 'python'}",
-             "--", "/usr/bin/python3", "-uc", HEAD + source)
-    site.wait_for_lines("first", 1)
-
-
-def go_on(site):
-    site.wait_for_state("first", "running")
-    site.run("kill", "--signal", "USR1", "first")
-
-
 def await_transfer(site):
     site.wait_for("first", lambda process: "ledger-0" in (process.get("waiting_for") or ""))
-
-
-def last_words(site):
-    site.run("wait", "first")
-    return site.run("logs", "first").stdout.splitlines()[-1].split()
 
 
 def is_locked(site):

@@ -13,7 +13,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 sys.path.insert(0, str(HERE.parent / "e2e"))
 from conftest import ROOT, Site, eventually  # noqa: E402
-from test_stored_sites import BUNDLED, LONG_JOURNAL, STORED_JOBS  # noqa: E402
+from stored_sites import BUNDLED, LONG_JOURNAL, STORED_JOBS  # noqa: E402
 
 # They are made again at each start. A key in a repository would be anybody's.
 LEFT_OUT = {"key", "lock", "log", "part.json", "server.db-shm"}

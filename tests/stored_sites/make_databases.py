@@ -12,8 +12,8 @@ import tempfile
 from pathlib import Path
 
 from make import HERE, Site, anonymous
-from test_databases import Database
-from test_stored_databases import ADD_CLERK, write_urls
+from databases import Database
+from stored_databases import ADD_CLERK, write_urls
 
 SET_UP = ["SET app.tenant = 'north'",
           "PREPARE add AS INSERT INTO legs VALUES ($1, current_setting('app.tenant'))"]

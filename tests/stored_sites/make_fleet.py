@@ -13,7 +13,7 @@ from pathlib import Path
 from make import HERE, LEFT_OUT
 
 sys.path.insert(0, str(HERE.parent / "e2e"))
-from test_stored_fleets import NAMES, STORED_JOBS, SiteApart  # noqa: E402
+from stored_fleets import NAMES, STORED_JOBS, SiteApart  # noqa: E402
 
 FLEET = HERE / "fleet"
 COMMANDS = {"threads": ["./threads"],

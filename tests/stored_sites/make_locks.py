@@ -14,7 +14,7 @@ from datetime import datetime
 from pathlib import Path
 
 from make import HERE, Site, anonymous
-from test_time import LAB_PRELOAD
+from clocks import LAB_PRELOAD
 
 # Each has a lock, reads a count, and will write the next.
 HOLDERS = {"beside": ["/a/beside/mutex", "/a/beside/count", "/a/beside/count"],

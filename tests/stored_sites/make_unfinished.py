@@ -11,7 +11,7 @@ import tempfile
 from pathlib import Path
 
 from make import HERE, Site, anonymous, eventually
-from test_stored_changes import ARCHIVE, BEFORE
+from stored_changes import ARCHIVE, BEFORE
 
 
 def fill(site):

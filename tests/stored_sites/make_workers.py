@@ -11,7 +11,8 @@ import tempfile
 from pathlib import Path
 
 from make import HERE, LEFT_OUT, ROOT
-from test_stored_workers import DATA, NAMES, NODES, SiteApart
+from stored_fleets import SiteApart
+from stored_workers import DATA, NAMES, NODES
 
 # The dictionary is large enough to see that the nodes' blobs are alike.
 TAR = ["tar", "--sparse", "--numeric-owner", "-I", "xz --lzma2=preset=6,dict=256MiB",

@@ -12,7 +12,8 @@ from pathlib import Path
 from make import HERE, LEFT_OUT
 
 sys.path.insert(0, str(HERE.parent / "e2e"))
-from test_stored_writers import ARCHIVE, NAMES, UPGRADABLE, SiteApart  # noqa: E402
+from stored_fleets import SiteApart  # noqa: E402
+from stored_writers import ARCHIVE, NAMES, UPGRADABLE  # noqa: E402
 
 
 def fill(site):
