@@ -64,6 +64,8 @@ On Linux too, a request that has been sent outlives its sender's `flock` when th
 The argument about half-done work holds for a reboot. Only a change on disk outlasts one, such as taking the lock file's permissions away. That gives the host's programs an error in place of a wait, does not stop root, and alters the user's files.
 It does not show that `down` has no fix. A custodian that outlives `down` for holders that have changed something would pass the script, at the costs in the table. So that half is a trade-off, and the row stays a known issue.
 
+That trade-off was [built later](bugs/host-reads-half-done-work.md#after-a-down), so only a reboot is left.
+
 Testing found four faults in the change: [a sound holder was ended](bugs/repeated-unlock-ends-a-holder.md), [a gap went unchecked](bugs/missing-disk-hides-a-gap.md), [a refused holder printed](bugs/refused-holder-prints.md),
 and [a killed holder's lock waited without limit](bugs/killed-holders-lock-waits.md). The changed scripts and fault tests ask at least as much as before, with one exception: the outside check no longer has the host take the locks of its traced workers, only those of the workers that may be ended.
 

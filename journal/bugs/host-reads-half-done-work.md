@@ -15,8 +15,6 @@ A tester found that two sites with one root gave their custodians one address, s
 **Cost.** One more process for a server that has had a lock, and a message to it at each file's first lock and last unlock; not timed. After a crash, the host waits up to 26 s by default, and so does `umount`.
 The systemd unit has `KillMode=process`, which was not run under systemd.
 
-Still open: nothing outlasts a reboot, `perdure down` or the term. The script is `host-reads-half-done-work-after-a-down`.
-
 **Failed attempts.** This fix was twice rejected on paper, since the host would wait for a whole outage. The term bounds that wait, and a supervised server is back in a second. Judged by reading:
 
 | Option | Verdict |
@@ -25,3 +23,23 @@ Still open: nothing outlasts a reboot, `perdure down` or the term. The script is
 | A child that shares the server's table of descriptors | It costs nothing for each lock, but one that hangs keeps the server's port and folder too |
 | Keep the locks through `perdure down` | Operators unmount and move disks right after it |
 | Undo the holder's work | Those writes have been confirmed |
+
+## After a `down`
+
+`perdure down` ended the custodian, so the host could still count 40 of 100: `host-reads-half-done-work-after-a-down`. The custodian now outlives a `down` for the holders that have changed something, which is the best of
+[the options that were weighed](../locks-have-no-term.md#the-host-can-still-read-half-done-work-in-a-gap). The server marks a holder's locks at its first write, or at its first confirmation for a change elsewhere, before it carries that out.
+The mark is a new kind of the custodian's note. A custodian of 0.3.1 hands it back unread, and lets go of everything at a `down`, as it always did.
+
+To keep every lock through a `down` would have been simpler. But a holder that has only read leaves nothing half done, and it would have kept its disk busy for no gain.
+
+**Test.** That script, and `test_a_down_keeps_the_host_from_half_done_work_unless_it_is_told_otherwise`. Both fail without the fix.
+The tests that use a `down` to make a gap now give `--free-locks`, and ask for the same as before.
+
+**Cost.** One more message to the custodian for each locked file of a holder that changes something; not timed. After a `down`, such a holder's disk cannot be unmounted, and the host's programs wait for its lock,
+until the next start or `down --free-locks`. That includes a daemon that has written its pid to a locked file. The marks are not stored, so a holder that has come through a gap counts as one that has changed something.
+
+A custodian's address depends on its root, so no command could have found one whose root had since been moved. A start that finds no custodian now removes the file from which the address is made, and that ends the old one
+(`test_a_start_with_another_root_ends_the_custodian_of_the_last`).
+
+**What has no fix.** Linux keeps no lock through a reboot, and the host's programs may start before any part of Perdure. Only a change on disk could stop them then, such as taking the file's permissions away, and that does not stop root.
+`host-reads-half-done-work-after-a-reboot` shows it.

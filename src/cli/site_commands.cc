@@ -311,7 +311,7 @@ Result<int> up(const UpOptions& options) {
   return 0;
 }
 
-Result<int> down(const Selection& selection) {
+Result<int> down(const Selection& selection, bool frees_locks) {
   // It stops only what runs from these folders, so a copy of a running site may be named.
   const site::Context context = TRY(site::Context::open(TRY(site::find_site(selection.location))));
   const std::vector<site::Part> parts = TRY(select_parts(context.site, selection));
@@ -321,9 +321,11 @@ Result<int> down(const Selection& selection) {
   const bool was_running = std::ranges::any_of(parts, is_running_node);
   std::size_t stopped =
       TRY(site::stop_parts(context, parts, scope, std::bind_front(&Progress::show, &progress)));
+  std::vector<std::string> still_locked;
   for (const site::Part& part : parts) {
-    if (part.kind == site::Kind::storage)
-      servers::storage::dismiss_custodian(part.dir(), part.root);
+    if (part.kind == site::Kind::storage &&
+        servers::storage::dismiss_custodian(part.dir(), part.root, frees_locks))
+      still_locked.push_back(part.name);
   }
   // Replicated servers end with the last node, and move away from a machine that is stopped.
   if (stops_site && was_running) {
@@ -337,6 +339,12 @@ Result<int> down(const Selection& selection) {
   progress.show("");
   fmt::print("Stopped {} of the {} parts in {}.\n", stopped, context.site.parts.size(),
              context.site.file.string());
+  for (const std::string& name : still_locked) {
+    fmt::print(stderr,
+               "perdure: files of {} stay locked, since their holders' work may be half done. To "
+               "unmount their disk or let other programs in, repeat this with --free-locks\n",
+               name);
+  }
   return 0;
 }
 
@@ -545,12 +553,18 @@ void add_up(CLI::App& app, std::span<char*> typed) {
 }
 
 void add_down(CLI::App& app) {
-  const auto selection = std::make_shared<Selection>();
+  struct Options {
+    Selection selection;
+    bool frees_locks = false;
+  };
+  const auto options = std::make_shared<Options>();
   CLI::App& command = add_command(
       app,
       {"down", "Checkpoint the running processes, and stop the site", "perdure down --dir demo"},
-      [selection] { return down(*selection); });
-  add_selection_options(command, *selection);
+      [options] { return down(options->selection, options->frees_locks); });
+  add_selection_options(command, options->selection);
+  command.add_flag("--free-locks", options->frees_locks,
+                   "Let the host's programs take file locks under which work may be half done");
 }
 
 void add_status(CLI::App& app) {

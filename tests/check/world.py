@@ -282,7 +282,7 @@ class Machine:
         if number:
             self.running[part].send_signal(number)
         else:
-            self.world.command("down", "--only", part, on=self)
+            self.world.command("down", "--only", part, "--free-locks", on=self)
         try:
             self.running[part].wait(30)
         except subprocess.TimeoutExpired:

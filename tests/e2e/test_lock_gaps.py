@@ -62,7 +62,7 @@ def holders_of_the_lock(site: Site) -> list[int]:
 def gap(site: Site, *parts: str) -> Iterator[None]:
     """Those parts are killed, or all. The host has the lock until they start again."""
     site.kill(*parts)
-    site.run("down", "--only", "storage-0")  # This ends the locks that outlast the server.
+    site.run("down", "--only", "storage-0", "--free-locks")
     with open(files(site, 0) / "lock") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         yield

@@ -69,6 +69,55 @@ def test_it_keeps_the_host_out_through_each_crash_until_a_down(site, term):
     eventually(lambda: host_can_lock(site))
 
 
+@pytest.mark.parametrize("change", [
+    'os.write(lock, b"half")', 'os.mkdir("/m/half")',
+    'os.write(os.open("/perdure/journal/j", os.O_WRONLY | os.O_CREAT), b"half")'
+], ids=["write", "name", "elsewhere"])
+def test_a_down_keeps_the_host_from_half_done_work_unless_it_is_told_otherwise(site, change):
+    start(site, HOLDER.replace("hold()", f"{change}\nhold()"))
+    for only in ["--only", "storage-0"], []:
+        assert "--free-locks" in site.run("down", *only).stderr
+        assert not host_can_lock(site)
+        site.run("up")
+        site.run("storage", "ls")
+
+    assert "--free-locks" not in site.run("down", "--free-locks").stderr
+    assert host_can_lock(site)
+
+    site.run("up")
+    site.run("storage", "ls")
+    site.run("down", "--only", "storage-0")
+    assert not host_can_lock(site)
+    site.run("up")
+    go_on(site)
+    assert last_words(site) == ["done"]
+
+
+def test_a_down_frees_a_lock_that_was_taken_after_the_last_change(site):
+    start(site, LOCK + """
+os.write(lock, b"whole")
+fcntl.flock(lock, fcntl.LOCK_UN)
+fcntl.flock(lock, fcntl.LOCK_EX)
+hold()
+""")
+
+    site.run("down", "--only", "storage-0")
+
+    assert host_can_lock(site)
+
+
+def test_a_start_with_another_root_ends_the_custodian_of_the_last(site):
+    start(site, HOLDER.replace("hold()", 'os.write(lock, b"half")\nhold()'))
+    site.run("down", "--only", "storage-0")
+    (files := site.dir / "storage-0/files").rename(old := site.work / "old")
+    subprocess.run(["cp", "-a", old, files], check=True)
+
+    site.run("up")
+
+    with open(old / "lock") as lock:
+        subprocess.run(["flock", "0"], stdin=lock, check=True, timeout=PATIENCE_S)
+
+
 @pytest.mark.parametrize("call", ["flock", "lockf"])
 def test_a_waiter_of_the_host_takes_an_expired_lock(site, call):
     start(site, HOLDER.replace("flock", call), "--lock-term", 1)

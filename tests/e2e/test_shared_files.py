@@ -88,7 +88,7 @@ def test_a_transaction_excludes_the_host_and_outlives_a_crash_and_a_move(lone, f
 def test_a_transaction_fails_if_the_host_committed_while_the_server_was_down(lone, files):
     begin_transaction(lone)
     lone.kill("storage-0")
-    lone.run("down", "--only", "storage-0")  # This ends the locks that outlast the server.
+    lone.run("down", "--only", "storage-0", "--free-locks")
     on_host(files, "insert into t values('host')")
     (files / "go").touch()
     lone.run("up")

@@ -92,8 +92,15 @@ class Custodian {
     CustodyNote wish;
     if (!receive_parcel(caller, wish)) return;
     if (wish.kind == Kind::dismiss) {
-      listener_ = {};
-      return kept_.clear();
+      std::erase_if(kept_, [&](const auto& one) {
+        return wish.object == 0 || one.second.note.kind != Kind::keep_for_changes;
+      });
+      if (kept_.empty()) {
+        listener_ = {};
+      } else {
+        std::ignore = send_parcel(caller, wish);
+      }
+      return;
     }
     for (const auto& [key, kept] : kept_) {
       if (!send_parcel(caller, kept.note, std::array{kept.file.get()})) return;

@@ -6,10 +6,12 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <array>
 #include <csignal>
 
+#include "base/anchor.h"
 #include "base/hash.h"
 #include "base/random.h"
 #include "servers/storage/pinned/holders/local_socket.h"
@@ -34,11 +36,11 @@ Fd open_process(pid_t pid) { return Fd(static_cast<int>(::syscall(SYS_pidfd_open
 
 }  // namespace
 
-void dismiss_custodian(const Path& folder, const Path& root) {
+bool dismiss_custodian(const Path& folder, const Path& root, bool frees_all) {
   const Result<Fd> socket = connect_to(address_of(folder, root), custody_patience);
-  CustodyNote note{Kind::dismiss};
-  // It hangs up once it has let go.
-  if (socket && send_parcel(*socket, note)) std::ignore = receive_parcel(*socket, note);
+  CustodyNote note{Kind::dismiss, frees_all ? 0U : 1U};
+  // It hangs up once it has let go of all.
+  return socket && send_parcel(*socket, note) && receive_parcel(*socket, note);
 }
 
 Custody::Custody(Path folder, Path root, LaunchCustodian launch)
@@ -51,6 +53,9 @@ Custody::~Custody() {
 std::vector<std::pair<CustodyNote, Fd>> Custody::inherit() {
   std::vector<std::pair<CustodyNote, Fd>> locks;
   Result<Fd> socket = connect_to(address_of(folder_, root_), custody_patience);
+  // This ends any custodian of a former root, which no command could find any more.
+  if (!socket && socket.error().code == ECONNREFUSED)
+    ::unlink(anchored(folder_ / name_file).c_str());
   if (!socket || !leads_to_own_user(*socket)) return locks;
   socket_ = std::move(*socket);
   process_ = open_process(peer_of(socket_).value_or(ucred{}).pid);
@@ -71,16 +76,24 @@ std::vector<std::pair<CustodyNote, Fd>> Custody::inherit() {
   return locks;
 }
 
-void Custody::keep(CustodyNote::Key key, const std::weak_ptr<const Fd>& file, Duration stay) {
+void Custody::keep(CustodyNote::Key key, const std::weak_ptr<const Fd>& file, Duration stay,
+                   bool guards_changes) {
   if (file.expired()) {
     if (kept_.erase(key) > 0) tell(key, {});
     return;
   }
   Kept& kept = kept_[key];
-  if (kept.file.lock() == file.lock() && kept.stay == stay) return;
-  kept = {file, stay};
+  if (kept.file.lock() == file.lock() && kept.stay == stay && kept.guards_changes == guards_changes)
+    return;
+  kept = {file, stay, guards_changes};
   tell(key, kept);
   if (!socket_ && !has_failed_) do_chores();
+}
+
+void Custody::note_change_under(CustodyNote::Key key) {
+  const auto kept = kept_.find(key);
+  if (kept != kept_.end() && !kept->second.file.expired())
+    keep(key, kept->second.file, kept->second.stay, true);
 }
 
 void Custody::do_chores() {
@@ -118,7 +131,8 @@ void Custody::tell(CustodyNote::Key key, const Kept& kept) {
   if (!socket_) return;
   std::vector<int> files;
   if (const auto file = kept.file.lock()) files.push_back(file->get());
-  const CustodyNote note{files.empty() ? Kind::drop : Kind::keep, key.first, key.second, kept.stay};
+  const Kind keep = kept.guards_changes ? Kind::keep_for_changes : Kind::keep;
+  const CustodyNote note{files.empty() ? Kind::drop : keep, key.first, key.second, kept.stay};
   if (!send_parcel(socket_, note, files)) end_custodian();
 }
 

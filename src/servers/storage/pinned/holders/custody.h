@@ -18,8 +18,10 @@ using LaunchCustodian = std::function<Result<pid_t>(const Fd& socket)>;
 
 /// Returns once it has no server, and either it has no lock or the server's folder is deleted.
 Result<> run_custodian(Fd server);
-/// Ends the custodian of a server that is down, if it has one. The paths are as for `open_storage`.
-void dismiss_custodian(const Path& folder, const Path& root);
+/// Has the custodian of a server that is down let go of its locks, if it has one. Unless
+/// `frees_all`, it keeps those that guard changes, and then this gives true. The paths are as for
+/// `open_storage`.
+bool dismiss_custodian(const Path& folder, const Path& root, bool frees_all);
 
 /// A message between the two. A custodian may be of an earlier release than its server.
 struct CustodyNote {
@@ -32,7 +34,10 @@ struct CustodyNote {
     drop,
     /// From a later server. The answer is a `keep` for each file, and then this again.
     hand_over,
-    dismiss
+    /// If `object` is not 0, it keeps the locks that guard changes, and answers if it has any.
+    dismiss,
+    /// As `keep`, for locks under which a holder may have changed something.
+    keep_for_changes
   };
   Kind kind{};
   std::uint64_t object = 0;
@@ -64,13 +69,17 @@ class Custody {
   /// What that found under CustodyNote::pouch, if anything.
   Fd take_pouch() { return std::exchange(pouch_, {}); }
   /// If `file` has expired, the custodian closes its copy too.
-  void keep(CustodyNote::Key key, const std::weak_ptr<const Fd>& file, Duration stay);
+  void keep(CustodyNote::Key key, const std::weak_ptr<const Fd>& file, Duration stay,
+            bool guards_changes = false);
+  /// Call it before a holder of these locks changes anything.
+  void note_change_under(CustodyNote::Key key);
   void do_chores();
 
  private:
   struct Kept {
     std::weak_ptr<const Fd> file;
     Duration stay{};
+    bool guards_changes = false;
   };
 
   Result<> start_custodian();

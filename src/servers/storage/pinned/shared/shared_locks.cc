@@ -1,5 +1,6 @@
 #include "servers/storage/pinned/shared/shared_locks.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include "calls/no_term.h"
@@ -11,6 +12,22 @@ namespace {
 
 /// A lease is renewed eight times in a term, so this much is always left of the latest one.
 Duration stay_for(Duration term) { return term - term / 8; }
+
+/// A holder confirms its locks before it changes anything elsewhere.
+bool heralds_change(const kit::Call& call) {
+  switch (call.code()) {
+    case PERDURE_OP_CONFIRM_LOCKS:
+      return true;
+    case PERDURE_OP_OPEN:
+      return (call.number(0) & (O_CREAT | O_TRUNC)) != 0;
+    case PERDURE_OP_LOCK:
+    case PERDURE_OP_SNAPSHOT:
+    case PERDURE_OP_GUARD:
+      return false;
+    default:
+      return (call.code() & PERDURE_OP_READ_BIT) == 0;
+  }
+}
 
 bool has_only_kept_link(Objects& objects, ObjectId id) {
   const Result<Inode> file = objects.is_kept(id) ? objects.open_kept(id) : fail(ENOENT);
@@ -25,8 +42,10 @@ Result<std::set<ObjectId>> SharedLocks::start(kit::Context& context) {
   objects_.keep_paths_of([this](ObjectId id) {
     return database_.value<int>("SELECT 1 FROM locks WHERE object = ? LIMIT 1", id).has_value();
   });
+  std::set<Key> without_changes;
   for (auto& [note, file] : custody_.inherit()) {
     const Key key{ObjectId{note.object}, note.is_whole_file != 0};
+    if (note.kind == CustodyNote::Kind::keep) without_changes.insert(key);
     host_.inherit(key, std::move(file));
     stays_[key] = note.stay;
     touched_.insert(key);
@@ -39,6 +58,8 @@ Result<std::set<ObjectId>> SharedLocks::start(kit::Context& context) {
     const Key key{id, whole_file != 0};
     if (!has_kept_host_out(key)) unchecked_.insert(key);
     has_gap[process] |= unchecked_.contains(key);
+    // Only the custodian remembers that a holder has changed nothing.
+    if (!without_changes.contains(key)) changers_.insert(process);
   }
   for (const auto& [process, has_one] : has_gap) {
     if (!has_one) read_set_.spare(process);
@@ -126,12 +147,18 @@ void SharedLocks::after_batch() {
     touched_.insert(key);
     return true;
   });
+  for (const ProcessId process : std::exchange(finished_, {})) {
+    if (!database_.value<int>("SELECT 1 FROM locks WHERE process = ? LIMIT 1", process))
+      changers_.erase(process);
+  }
   for (const auto& [id, whole_file] : std::exchange(touched_, {})) {
     std::vector<LockRange> ranges;
-    database_.each<int, std::uint64_t, std::uint64_t>(
-        "SELECT type, start, finish FROM locks WHERE object = ? AND whole_file = ?",
-        [&](int type, std::uint64_t start, std::uint64_t end) {
+    bool guards_changes = false;
+    database_.each<ProcessId, int, std::uint64_t, std::uint64_t>(
+        "SELECT process, type, start, finish FROM locks WHERE object = ? AND whole_file = ?",
+        [&](ProcessId process, int type, std::uint64_t start, std::uint64_t end) {
           ranges.push_back({type, start, end});
+          guards_changes |= changers_.contains(process);
         },
         id, whole_file);
     for (const Lent& lent : lent_) {
@@ -152,7 +179,7 @@ void SharedLocks::after_batch() {
     const std::weak_ptr<const Fd> file = host_.descriptor(key);
     // The table has no terms, so a lock that the custodian has not passed on is taken to have none.
     const auto stay = stays_.try_emplace(key, stay_for(calls::no_term)).first;
-    custody_.keep({id.value(), whole_file}, file, stay->second);
+    custody_.keep({id.value(), whole_file}, file, stay->second, guards_changes);
     if (file.expired()) stays_.erase(stay);
   }
 }
@@ -237,7 +264,19 @@ void SharedLocks::on_locked(ProcessId process, ObjectId id) {
   read_set_.note_locked(process, id);
 }
 
+Result<> SharedLocks::note_call(const kit::Call& call) {
+  const ProcessId process = call.holder.process;
+  if (call.operation.lease_token() != 0 && heralds_change(call) &&
+      changers_.insert(process).second) {
+    for (const auto& [id, whole_file] : database_.rows<ObjectId, int>(
+             "SELECT DISTINCT object, whole_file FROM locks WHERE process = ?", process))
+      custody_.note_change_under({id.value(), whole_file});
+  }
+  return read_set_.note_call(call);
+}
+
 void SharedLocks::forget(ProcessId process) {
+  if (changers_.contains(process)) finished_.insert(process);
   read_set_.forget(process);
   gaps_.forget(process);
 }

@@ -68,7 +68,7 @@ class SharedLocks final : public Locks {
     read_set_.note_unlocked(process, id);
   }
   void forget(ProcessId process) override;
-  Result<> note_call(const kit::Call& call) override { return read_set_.note_call(call); }
+  Result<> note_call(const kit::Call& call) override;
   std::optional<Period> gap_after(ProcessId process, std::int64_t ended_ns) override {
     return gaps_.gap_after(process, ended_ns);
   }
@@ -93,6 +93,11 @@ class SharedLocks final : public Locks {
   /// The locked files whose disks are not mounted yet.
   std::set<ObjectId> postponed_;
   std::set<ProcessId> losers_;
+  /// The holders that may have changed something under their locks, here or elsewhere. Their work
+  /// may be half done, so `perdure down` leaves their locks with the custodian.
+  std::set<ProcessId> changers_;
+  /// Those of them that this batch has left with no lock, unless it is undone.
+  std::set<ProcessId> finished_;
   /// The locks that had a gap. The custodian gets them only once all read sets have been checked,
   /// so a lock that it hands to a start has no unchecked gap behind it.
   std::set<Key> unchecked_;
