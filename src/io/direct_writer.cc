@@ -7,6 +7,7 @@
 
 #include <utility>
 
+#include "io/aio.h"
 #include "io/thread_usage.h"
 
 namespace perdure::io {
@@ -25,10 +26,7 @@ DirectWriter::DirectWriter(Loop& loop, std::shared_ptr<LoopLock> lock, Done done
       done_(std::move(done)),
       bell_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       scheduler_(loop, std::move(lock)) {
-  // A write whose result a seccomp filter withheld would never end, so that call is tried first.
-  timespec no_wait{};
-  if (!bell_ || ::syscall(SYS_io_setup, 1, &context_) != 0 ||
-      ::syscall(SYS_io_getevents, context_, 0, 0, nullptr, &no_wait) != 0) {
+  if (!bell_ || !set_up_aio(context_, 1)) {
     spdlog::info("a thread will write the log, which takes more CPU: {}",
                  fail_errno("cannot set up AIO").error().message);
     declines_until_ = Instant::max();

@@ -6,10 +6,12 @@
 #include <set>
 
 #include "io/disk.h"
+#include "io/parallel_writer.h"
 #include "store/blobs/index.h"
 #include "store/blobs/right_of_way.h"
 #include "store/blobs/space.h"
 #include "store/blobs/types.h"
+#include "store/blobs/write_depth.h"
 
 namespace perdure::store {
 
@@ -86,6 +88,8 @@ class Pack {
   bool can_discard_ = true;
   Space space_;
   std::string buffer_;
+  WriteDepth depth_;
+  io::ParallelWriter writer_;
   RightOfWay right_of_way_;
   /// Held to change `index_` or `unread_pages_`, and to read them on other threads.
   mutable std::mutex mutex_;

@@ -7,7 +7,7 @@
 
 namespace perdure::store {
 
-/// One write of this size at most is all that a write of the log can find ahead of it.
+/// Of one write. The log finds only one ahead of its own, unless more take no longer (WriteDepth).
 inline constexpr std::size_t write_bytes_max = 256 << 10;
 
 /// Decides where in the data file each blob goes. Nothing is ever moved. Space that the file
