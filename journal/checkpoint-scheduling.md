@@ -97,7 +97,25 @@ So the guess holds only where the disk is slow too. At full size the median host
 **Change.** A write of the log may take twice the latest recent tick longer before blobs are blamed. We ran two pairs side by side, with 350 processes and disks of 8 ms.
 In the first, rests fell from 25% of the time to 12%, and the oldest checkpoint from 21 s to 16 s. In the second the loops were on time, and nothing changed.
 
-**What is left.** In that second pair, checkpoints were 10 to 15 s old with hardly any rests. By reading, `Pack::write` is the limit: it makes one request at a time, of at most 256 KiB or one hole, and then one for each page of the index.
+## Several writes at once
+
+**Problem.** In that second pair, checkpoints were 10 to 15 s old with hardly any rests. `Pack::write` made one request at a time, of at most 256 KiB or one hole.
+
+| Option | Verdict |
+|---|---|
+| Longer writes | They [fragment the file](blob-lane.md#where-a-blob-goes), and the log waits behind them on every disk |
+| Always several at once | On a disk that is short of bandwidth or of requests, the log would wait behind them all |
+| io_uring, as for reads | A killed node's write could land after its successor had read the file |
+| **Up to eight through AIO, while a round takes about twice the time of an index page or less** | Chosen. A disk whose pages take under 0.5 ms is written as before |
+
+Two pairs of labs ran side by side on an overloaded machine, and the checker passed all four runs. Every disk was slowed for 35 s.
+
+| Disks | Figure | Before | After |
+|---|---|--:|--:|
+| 8 ms and 300 MiB/s, with 100 processes a node | One node's oldest checkpoint, sampled every 5 s | 7.1 to 21.9 s, rising | 5.2 to 5.9 s |
+| 2 ms and 30 MiB/s, with 66 | The p99 of checkpoints' ages before the slowdown; calls' p99 after it | 5.4; 8.2 s | 5.1; 4.4 s |
+
+The second pair shows only that nothing got worse, since the machine's other work set those times. The cost is a buffer of up to 2 MiB on a distant disk.
 
 ## Longer gathering
 
