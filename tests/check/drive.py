@@ -22,14 +22,19 @@ from failover import Failovers
 from faults import off, on, together
 from features import Features
 from load import KEPT_BYTES, NAMES, Load
+from orders.load import OrdersLoad
+from orders.operations import Shopkeeping
+from orders.sites import ShopWorld
 from traced.load import TracedLoad
 from traced.operations import Operations
 from traced.sites import TracedWorld
 from world import PATIENCE, Stuck, World
 
 OUT, END, SEED, KINDS = Path(sys.argv[1]), float(sys.argv[2]), sys.argv[3], sys.argv[4].split(",")
-IS_CONVERTED, IS_TRACED = "@" in KINDS[0], "+" in KINDS[0]
-FAULTS = Operations if IS_TRACED else Failovers if IS_CONVERTED else Features
+IS_CONVERTED, SUFFIX = "@" in KINDS[0], KINDS[0].partition("+")[2]
+HAS_ORDERS = SUFFIX.endswith("orders")
+FAULTS = (Shopkeeping if HAS_ORDERS else Operations if SUFFIX else Failovers if IS_CONVERTED
+          else Features)
 FIRST_ROUND = 300  # How long the turns may go on past END, until each kind has had one.
 OVERTIME = 240  # For the last fault and the last reading.
 ENDINGS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGALRM
@@ -71,7 +76,8 @@ def cause_faults():
         # Or else the next one hits the recovery.
         load.settle() if rng.random() < 0.6 else faults.wait(0, 1)
     load.settle()
-    lapsers.await_work(world)
+    if not HAS_ORDERS:
+        lapsers.await_work(world)
 
 
 def report(stuck):
@@ -175,7 +181,7 @@ def run():
     return status
 
 
-def run_traced():
+def run_with_own_record():
     try:
         load.begin()
         cause_faults()
@@ -188,7 +194,7 @@ def run_traced():
     finally:
         world.save_logs()
         load.close()
-        note("traced", record=load.record)
+        note("orders" if HAS_ORDERS else "traced", record=load.record)
 
 
 def give_up(number, _):
@@ -200,16 +206,19 @@ def give_up(number, _):
 for number in ENDINGS:
     signal.signal(number, give_up)
 signal.alarm(int(END - time.time()) + FIRST_ROUND + OVERTIME)
-note("run", seed=SEED, names=[] if IS_TRACED else NAMES, kept_bytes=KEPT_BYTES)
+note("run", seed=SEED, names=[] if SUFFIX else NAMES, kept_bytes=KEPT_BYTES)
 world, status = None, 2
 try:
-    if IS_TRACED:
-        world = TracedWorld(OUT, note, is_replicated=KINDS[0].endswith("+replicated"))
+    if HAS_ORDERS:
+        world = ShopWorld(OUT, note, is_replicated=SUFFIX == "orders")
+        load = OrdersLoad(world, SEED + OUT.name)
+    elif SUFFIX:
+        world = TracedWorld(OUT, note, is_replicated=SUFFIX == "replicated")
         load = TracedLoad(world)
     else:
         world = World(OUT, note)
         load = Load(world, SEED, random.Random(SEED + OUT.name))
-    status = run_traced() if IS_TRACED else run()
+    status = run_with_own_record() if SUFFIX else run()
     note("end")
 except Exception:
     traceback.print_exc()

@@ -47,9 +47,12 @@ class Faults:
 
     def __init__(self, world, load, rng):
         self.world, self.load, self.rng, self.nodes = world, load, rng, world.nodes
-        self.settle, self.start = load.settle, load.start
+        self.settle = load.settle
         self.all = list(world.machines.values())
         self.stores = [m for m in self.all if m.name in ("files", "locks", "books", "pg", "redis")]
+
+    def start(self, *arguments, **options):
+        return self.load.start(*arguments, **options)
 
     def strike(self, kind):
         getattr(self, kind)()

@@ -17,7 +17,8 @@ from types import SimpleNamespace
 
 import lapsers
 from judge_features import FeatureSteps
-from spoil import SPOILERS, TRACED_SPOILERS
+from orders.judge import OrdersJudge
+from spoil import ORDERS_SPOILERS, SPOILERS, TRACED_SPOILERS
 from traced.judge_operations import OperationsJudge
 
 PROMISES = dict(
@@ -177,6 +178,8 @@ class Judge(FeatureSteps):
     def applicable_steps(self):
         if self.r.notes["traced"]:
             return ["recoveries"] + ["traces"] * bool(self.r.notes["collected"])
+        if self.r.notes["orders"]:
+            return ["recoveries"] + ["orders"] * bool(self.r.notes["collected"])
         return self.STEPS + [
             step for step, roles in self.STEPS_ON_DATA.items() if self.r.explains(*roles.split())]
 
@@ -249,6 +252,13 @@ class Judge(FeatureSteps):
         for promise, what in judge.violations():
             self.need(promise, False, what, counts=False)
 
+    def orders(self):
+        judge = OrdersJudge(self.r.notes["orders"][0]["record"]).run()
+        for promise, count in judge.checks.items():
+            self.need(promise, True, counts=count)
+        for promise, what in judge.broken:
+            self.need(promise, False, what, counts=False)
+
     def chains(self):
         seen = defaultdict(dict)
         for frame in self.r.notes["frame"]:
@@ -310,7 +320,7 @@ class Judge(FeatureSteps):
             kinds = [fault["name"] for fault in self.r.notes["fault"] if fault["t"] < note["t"]]
             self.need(note["promise"], False, "after", ", ".join(kinds[-2:]) + ":", note["what"])
         for note in self.r.notes["on"]:  # Only a part's supervisor learns how it ended.
-            self.need("no-crash", True, counts=not self.r.notes["traced"])
+            self.need("no-crash", True, counts=bool(self.r.names))
         for note in self.r.notes["part-exit"]:  # SIGILL, SIGABRT, SIGFPE and SIGSEGV
             self.need("no-crash", -note["status"] not in (4, 6, 8, 11)
                       or note["part"] in ("postgres", "redis"), note["part"], "died of signal",
@@ -981,7 +991,8 @@ def judge_site(folder):
     for promise in NEED_A_RESUME * (not resumes and not notes["traced"]):
         judge.checks[promise] = 0
     results, children = {}, {}
-    spoilers = TRACED_SPOILERS if notes["traced"] else SPOILERS
+    spoilers = (TRACED_SPOILERS if notes["traced"] else ORDERS_SPOILERS if notes["orders"]
+                else SPOILERS)
     for name in [name for name, (promise, _) in spoilers.items() if judge.checks[promise]
                  ] + [None] * 4:
         if children and (len(children) == 4 or not name):
@@ -1000,10 +1011,12 @@ def judge_site(folder):
              if record.unfinished else "; ".join(judge.failures))
     traced_calls = {event["stamp"] for note in notes["traced"] for life in note["record"]["lives"]
                     for event in life if "op" in event}
+    requests = sum(len(note["record"]["exchanges"]) for note in notes["orders"])
     return SimpleNamespace(
-        is_traced=bool(notes["traced"]),
+        is_traced=bool(notes["traced"] or notes["orders"]),
         name=folder.name, checks=judge.checks, broken=dict(judge.broken), spoiled=results,
-        doubt=doubt, counts=Counter(calls=len(record.calls) + len(traced_calls), resumes=resumes,
+        doubt=doubt, counts=Counter(calls=len(record.calls) + len(traced_calls) + requests,
+                                    resumes=resumes,
                                     cuts=len(notes["boot"]), lost=sum(note["lost"]
                                                                       for note in notes["boot"]),
                                     hiccups=len(notes["hiccup"])),
@@ -1043,7 +1056,8 @@ def main(out):
         needs_proof = promise in ONLY_TRACED or any(
             site.checks[promise] for site in sites if not site.is_traced)
         if verdict == "held" and needs_proof and not any(
-                (SPOILERS | TRACED_SPOILERS)[name][0] == promise for name in caught):
+                (SPOILERS | TRACED_SPOILERS | ORDERS_SPOILERS)[name][0] == promise
+                for name in caught):
             doubts.append(f"no spoiled record tested the check of {promise}")
     (out /
      "violations").write_text("".join(f"{promise} at {site.name}: {report}\n" for site in sites

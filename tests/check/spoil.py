@@ -4,6 +4,7 @@ a new violation."""
 import copy
 from types import SimpleNamespace
 
+import orders.spoil
 import traced.spoil
 import traced.spoil_operations
 
@@ -332,3 +333,7 @@ TRACED_SPOILERS = {
     (promise, lambda r, spoil=spoil: spoil(r.notes["traced"][0]["record"]))
     for promise, (spoil, *_) in (traced.spoil_operations.SPOILERS | traced.spoil.SPOILERS).items()
     if promise not in dict(SPOILERS.values())}
+ORDERS_SPOILERS = {
+    f"orders: {spoil.__name__}":
+    (promise, lambda r, spoil=spoil: spoil(r.notes["orders"][0]["record"]))
+    for promise, spoilers in orders.spoil.SPOILERS.items() for spoil in spoilers}

@@ -33,7 +33,36 @@ def until(condition, what):
     return value
 
 
-class TracedLoad:
+class SiteLoad:
+    """What the faults of crashes.py ask of a load, which has a `world` and a `record`."""
+
+    retiring = None
+
+    def look_at_health(self, dead):
+        """A node that was asked to retire, and is listed as retired, is no problem when dead. A
+        replicated server does not stay dead."""
+        dead = [part for part in dead if not (self.world.is_replicated and part in SERVERS)]
+        status = self.world.json("status")
+        retired = [part["name"] for part in status["parts"]
+                   if part["retired"] and part["name"] == self.retiring]
+        self.record["health"].append({"dead": dead, "named": retired + [
+            part for problem in status["problems"] for part in problem["parts"]]})
+
+    def processes(self):
+        output = self.world.attempt("ps", "--json").output
+        listed = json.loads(output)["processes"] if output else []
+        for process in listed:
+            if process["state"] == "parked":
+                raise Stuck("progress", f"{process['name']} is parked: {process['reason']}")
+        return {process["name"]: process for process in listed}
+
+    def await_whole_shards(self):
+        def shards():
+            return self.world.json("shard", "list", *["--all"] * self.world.is_replicated)["shards"]
+        until(lambda: all(shard["state"] == "ok" for shard in shards()), "every shard to be whole")
+
+
+class TracedLoad(SiteLoad):
     until = staticmethod(until)
 
     def __init__(self, world):
@@ -41,7 +70,6 @@ class TracedLoad:
         self.recorder = Recorder(self.folder / "trace", world.hub)
         # The name of each process, and of its present run.
         self.runs = {}
-        self.retiring = None
         self.record = {"faults": [], "commands": [], "samples": [], "final": {}, "exits": {},
                        "signals": [], "outside": [], "troubles": [], "money": MONEY,
                        "operations": [], "relays": [], "limits": [], "kept": [], "vacancies": [],
@@ -105,30 +133,12 @@ class TracedLoad:
             "--", *command, **streams)
         return run
 
-    def look_at_health(self, dead):
-        """A node that was asked to retire, and is listed as retired, is no problem when dead. A
-        replicated server does not stay dead."""
-        dead = [part for part in dead if not (self.world.is_replicated and part in SERVERS)]
-        status = self.world.json("status")
-        retired = [part["name"] for part in status["parts"]
-                   if part["retired"] and part["name"] == self.retiring]
-        self.record["health"].append({"dead": dead, "named": retired + [
-            part for problem in status["problems"] for part in problem["parts"]]})
-
     def files_with(self, texts):
         """Those of the nodes' files that hold any of them."""
         patterns = [f"--regexp={text}" for text in texts]
         return patterns and subprocess.run(
             ["grep", "-rlsF", *patterns, *map(self.world.folder_of, NODES)],
             stdout=subprocess.PIPE, text=True, check=False).stdout.splitlines()
-
-    def processes(self):
-        output = self.world.attempt("ps", "--json").output
-        listed = json.loads(output)["processes"] if output else []
-        for process in listed:
-            if process["state"] == "parked":
-                raise Stuck("progress", f"{process['name']} is parked: {process['reason']}")
-        return {process["name"]: process for process in listed}
 
     def settle(self):
         """Until every worker has had an answer to a new request for its journal."""
@@ -145,11 +155,6 @@ class TracedLoad:
 
     def lives_of(self, lapser):
         return self.world.attempt("journal", lapser, "lives").output
-
-    def await_whole_shards(self):
-        def shards():
-            return self.world.json("shard", "list", *["--all"] * self.world.is_replicated)["shards"]
-        until(lambda: all(shard["state"] == "ok" for shard in shards()), "every shard to be whole")
 
     def read_streams(self, name):
         """Whichever of a process's output and journals can be read now."""

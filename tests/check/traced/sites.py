@@ -17,6 +17,9 @@ CALLS = BUILD / "tests/check/libcheck_calls.so"
 NEXT_RELEASE = BUILD / "tests/perdure-next"
 NODES = [f"node-{number}" for number in range(5)]
 SERVERS = ["storage-0", "storage-1", "queue-0", "ledger-0"]
+LAYOUT = {f"n{i}": [node, f"etcd-{i}"] + [f"names-{i}", f"coordinator-{i}"] * (i < 3)
+          for i, node in enumerate(NODES)} | dict(
+    files=["storage-0"], locks=["storage-1"], books=["ledger-0", "queue-0"])
 # Repairs and hand-backs begin at once, so that the next fault can catch them.
 SETTINGS = "shards = 10\nrepair_after_s = 2\nbalance_after_s = 1"
 
@@ -119,27 +122,17 @@ class UnsupervisedMachine(Machine):
             self.world.attempt("up", "--machine", self.name, "--no-wait", on=self)
 
 
-class TracedWorld(TracedSite, World):
-    """Eight machines, each with a network namespace and a disk."""
+class MachinesSite(TracedSite, World):
+    """Each machine has a network namespace and a disk."""
 
     hub, package = HUB, PREFIX / "lib/python3/dist-packages/perdure"
 
-    def __init__(self, out, note, is_replicated):
+    def __init__(self, out, note, is_replicated, layout):
         self._prepare(out, note)
-        self.is_replicated, self.program = is_replicated, self.memory / "perdure"
-        self.releases = [PERDURE, shutil.copy(NEXT_RELEASE, self.memory)]
-        self.install_next_release()
-        layout = {f"n{i}": [node, f"etcd-{i}"] + [f"names-{i}", f"coordinator-{i}"] * (i < 3)
-                  for i, node in enumerate(NODES)}
-        layout |= dict(files=["storage-0"], locks=["storage-1"], books=["ledger-0", "queue-0"])
+        self.is_replicated = is_replicated
         self.machines = {name: UnsupervisedMachine(self, number, name, parts)
                          for number, (name, parts) in enumerate(layout.items())}
         self.nodes = list(self.machines.values())[:len(NODES)]
-
-    def install_next_release(self):
-        """As a package does it: the running parts keep a file that no longer has a name."""
-        Path(shutil.copy(self.releases[0], self.memory / "draft")).rename(self.program)
-        self.releases.reverse()
 
     def found(self):
         self.new_key()
@@ -152,10 +145,8 @@ class TracedWorld(TracedSite, World):
                      "queue length jobs", "ledger entries"):
             self.insist(*read.split())
 
-    def describe(self):
-        self.write_site_file(
-            SETTINGS + "\npinned = true" * (not self.is_replicated), self.machines.values(),
-            lambda machine: f'trace_socket = "{self.out / "trace"}"\n')
+    def settings(self):
+        return SETTINGS + "\npinned = true" * (not self.is_replicated)
 
     def up(self, *options):
         together(lambda one: self.perdure("up", "--machine", one.name, *options, on=one),
@@ -171,3 +162,22 @@ class TracedWorld(TracedSite, World):
         for log in [*self.site.glob("*/*/log"), *self.site.glob("*/*/servers.log")]:
             with contextlib.suppress(OSError):
                 shutil.copy(log, self.out / "logs" / f"{log.parent.name}.{log.name}")
+
+
+class TracedWorld(MachinesSite):
+    """Its nodes pass on their programs' traces, and its command can be replaced."""
+
+    def __init__(self, out, note, is_replicated):
+        super().__init__(out, note, is_replicated, LAYOUT)
+        self.program = self.memory / "perdure"
+        self.releases = [PERDURE, shutil.copy(NEXT_RELEASE, self.memory)]
+        self.install_next_release()
+
+    def install_next_release(self):
+        """As a package does it: the running parts keep a file that no longer has a name."""
+        Path(shutil.copy(self.releases[0], self.memory / "draft")).rename(self.program)
+        self.releases.reverse()
+
+    def describe(self):
+        self.write_site_file(self.settings(), self.machines.values(),
+                             lambda machine: f'trace_socket = "{self.out / "trace"}"\n')
