@@ -382,6 +382,29 @@ TEST_F(Properties, NorIsAReplayWhateverTheNodeSaysOfItsRelease) {
   EXPECT_THAT(verdict(), ElementsAre("P12"));
 }
 
+TEST_F(Properties, NorIsAReplayThatACrashCutsShort) {
+  const Sent sent = issue(actor, probe);
+  const Actor checkpoint = actor;
+  step(actor);
+  step(actor);
+  restart_site(second);
+  other = restore(other);
+  learn_of_resume(other);
+  actor = restore(checkpoint);
+  evidence.lives[0][1].released = now;
+  now += second;
+  step(actor);
+  step(actor);
+  evidence.lives[0][1].closed = now;
+  actor = restore(actor);
+  actor.inputs.running_ns += second;
+  learn_of_resume(actor);
+  sleep(actor, from_seconds(evidence.run.timeout_s) - second);
+  deliver(actor, {.call = sent.issue.call, .flags = trace::Outcome::timed_out});
+  deliver(actor, serve(sent, {{1, 2}}));
+  EXPECT_THAT(verdict(), ElementsAre("P12"));
+}
+
 TEST(FirstLives, LateStampsDoNotMakeATimeoutEarly) {
   Stage stage(1);
   const Time connected = stage.now;

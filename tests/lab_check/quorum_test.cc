@@ -30,6 +30,17 @@ class LostQuorums : public ::testing::Test, public Stage {
         {"pause", now + from_s * second, now + until_s * second, {machine}});
   }
 
+  void fill(const std::string& machine, int from_s, int until_s) {
+    evidence.run.faults.push_back(
+        {"fill_disk", now + from_s * second, now + until_s * second, {machine}});
+  }
+
+  bool excuses_no_space() {
+    sleep(actor, 2 * second);
+    call(actor, {.op = Op::open_account, .server = ledger, .handle = 3}, {.error = ENOSPC});
+    return !broken().contains("P5");
+  }
+
   bool excuses_a_timeout() {
     const Sent sent = issue(actor, {.op = Op::probe, .server = ledger, .handle = 3});
     sleep(actor, 2 * second);
@@ -145,6 +156,26 @@ class KnownReplicas : public LostQuorums {
     return broken();
   }
 };
+
+TEST_F(KnownReplicas, TwoFullMembersExcuseNoSpaceWhereverTheServerRuns) {
+  placement().replicas.spares.clear();
+  fill("machine-4", 0, 30);
+  EXPECT_FALSE(excuses_no_space());
+  fill("machine-8", -2, 30);
+  EXPECT_FALSE(excuses_no_space()) << "that is no member";
+  fill("machine-5", -4, 30);
+  EXPECT_TRUE(excuses_no_space());
+}
+
+TEST_F(KnownReplicas, ALostQuorumExcusesNoSpaceOnlyIfAMemberIsFull) {
+  placement().replicas.spares.clear();
+  stop("node-4", 0, 30);
+  stop("node-5", 0, 30);
+  fill("machine-8", 0, 30);
+  EXPECT_FALSE(excuses_no_space());
+  fill("machine-1", -2, 30);
+  EXPECT_TRUE(excuses_no_space());
+}
 
 TEST_F(KnownReplicas, TwoRacksThatHoldOneMemberExcuseNothing) {
   stop("node-1", 0, 30);

@@ -204,9 +204,24 @@ bool Faults::was_down(trace::ServerId server, Time from, Time until) const {
 }
 
 bool Faults::was_full(trace::ServerId server, Time from, Time until) const {
-  return std::ranges::any_of(outages(server), [&](const Outage& outage) {
+  const auto is_full = [&](const Outage& outage) {
     return outage.full && touches(outage.span, from, until);
-  });
+  };
+  if (std::ranges::any_of(outages(server), is_full)) return true;
+  if (!is_replicated(server)) return false;
+
+  const Replicas* replicas = replicas_of(server, from, until);
+  const auto is_member = [&](const Absence& absence) {
+    return replicas == nullptr || replicas->members.contains(absence.node);
+  };
+  for (std::size_t i = 0; i < absences_.size(); ++i) {
+    const FaultRecord& fault = run_.faults[i];
+    if (fault.kind == "fill_disk" && touches({fault.start, fault.end}, from, until) &&
+        std::ranges::any_of(absences_[i], is_member)) {
+      return may_lack_quorum(server, from, until);
+    }
+  }
+  return false;
 }
 
 Time Faults::admissible_from(Time launch) const {

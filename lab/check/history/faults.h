@@ -46,6 +46,8 @@ class Faults {
   [[nodiscard]] std::span<const Outage> outages(trace::ServerId server) const;
   /// Whether any outage touches the time from `from` to `until`, both included.
   [[nodiscard]] bool was_down(trace::ServerId server, Time from, Time until) const;
+  /// Its own disk was full. Or it is replicated, a member of its shard had a full disk, and the
+  /// others may have been no quorum.
   [[nodiscard]] bool was_full(trace::ServerId server, Time from, Time until) const;
   /// When a server that was launched then could first be admitted: at once, unless every names
   /// replica had been stopped.

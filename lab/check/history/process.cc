@@ -88,13 +88,16 @@ class TreeBuilder {
 };
 
 /// The earliest that a resumed life can have gone live. Its program may see that only much later.
-Time went_live(const TracedLife& traced, Time released) {
+/// Unless it `took_a_new_step`, its resume was still to come when it ended.
+Time went_live(const TracedLife& traced, Time released, bool took_a_new_step) {
   const std::vector<Message>& messages = traced.messages;
   Time from = released;
   // The inputs of the step before a resume are from the log, and follow the trace before that. A
   // late stamp is no lower bound.
-  for (std::size_t i = traced.late_stamps + 2; i < messages.size(); ++i) {
-    if (messages[i].step->has(Step::resumed)) from = std::max(from, messages[i - 2].time);
+  for (std::size_t i = traced.late_stamps + 2; i <= messages.size(); ++i) {
+    if (i < messages.size() ? messages[i].step->has(Step::resumed) : !took_a_new_step) {
+      from = std::max(from, messages[i - 2].time);
+    }
   }
   return from;
 }
@@ -110,10 +113,12 @@ void time_life(Process& process, std::uint32_t number, const Faults& faults) {
   if (number == 0 && traced.late_stamps > 0) {
     life.running.from = std::min(traced.opened, traced.connected_after);
   }
-  if (number > 0 && traced.released) life.running.from = went_live(traced, *traced.released);
+  if (number == 0) return;
+  const bool took_a_new_step = process.nodes[life.nodes.back()].life == number;
+  if (traced.released) life.running.from = went_live(traced, *traced.released, took_a_new_step);
   // Earlier resumes are replayed like any other step, so only the last one can be this life's own.
   // A life that took no new step did not get that far.
-  if (number == 0 || process.nodes[life.nodes.back()].life != number) return;
+  if (!took_a_new_step) return;
   for (std::size_t i = 0; i < messages.size(); ++i) {
     if (!messages[i].step->has(Step::resumed)) continue;
     life.caught_up = messages[i].time;
