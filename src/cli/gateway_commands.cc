@@ -9,10 +9,12 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/processes/fleet.h"
 #include "cli/watching/duration_option.h"
 #include "gateway/gateway.h"
 #include "gateway/tokens.h"
 #include "net/socket.h"
+#include "site/config/site_watch.h"
 #include "site/identity/manifest.h"
 #include "site/monitoring/exporter.h"
 
@@ -38,12 +40,16 @@ Result<int> run_gateway(const site::PartContext& context) {
   const site::Entrance& entrance = *context.part.entrance;
   site::stamp_folder(context.part, context.site.id);
   Fd listener = TRY(net::open_listener(entrance.address));
-  const auto control = context.control_store();
+  site::SiteWatch file(context.site.file);
+  auto nodes = [&file, known = context.site.node_addresses()]() mutable {
+    if (const std::optional<site::Site> site = file.look()) known = site->node_addresses();
+    return known;
+  };
   const auto client = calls::make_client(*context.loop, *context.network,
                                          context.site.addresses_of(site::Kind::names));
-  const auto gateway =
-      TRY(gateway::Gateway::open(*context.loop, *client, *control, std::move(listener),
-                                 {context.part.name, entrance.certificate, entrance.private_key}));
+  const auto gateway = TRY(gateway::Gateway::open(
+      *context.loop, *client, {*context.network, context.site.shard_count, std::move(nodes)},
+      std::move(listener), {context.part.name, entrance.certificate, entrance.private_key}));
   const site::Exporter exporter(context, *context.port, context.part,
                                 {.report = [&](metrics::Page& page) { gateway->report(page); }});
   spdlog::info("serving {}", entrance.url());
@@ -51,32 +57,25 @@ Result<int> run_gateway(const site::PartContext& context) {
   return 0;
 }
 
-Result<std::optional<control::Item>> read_item(const site::Context& context,
-                                               control::Store& store) {
-  return ask_control_store<std::optional<control::Item>>(
-      context, [&](auto done) { store.get(gateway::tokens_key, std::move(done)); });
-}
-
-/// `edit` may be called again, if another command has got in between.
-Result<> change_tokens(const site::Context& context, const std::function<Result<>(Tokens&)>& edit) {
-  const auto store = context.control_store();
-  for (bool is_done = false; !is_done;) {
-    const std::optional<control::Item> item = TRY(read_item(context, *store));
-    Tokens tokens = TRY(gateway::decode_tokens(item));
+/// `edit` may be called again, if another command has got in between. It may then find its own
+/// change made already.
+Result<> change_tokens(Fleet& site, const std::function<Result<>(Tokens&)>& edit) {
+  for (remote::Reply kept = TRY(site.ask(gateway::request_for_tokens(0)));;) {
+    Tokens tokens = TRY(gateway::decode_tokens(kept.bytes()));
     TRY(edit(tokens));
-    const std::string value = TRY(gateway::encode_tokens(std::move(tokens)));
-    is_done = TRY(ask_control_store<bool>(context, [&](auto done) {
-      store->compare_and_put(gateway::tokens_key, item.value_or(control::Item{}).revision, value,
-                             std::move(done));
-    }));
+    remote::Request request = gateway::request_for_tokens(kept.value_version());
+    const std::uint64_t version = site.loop().random() | 1U;
+    request.mutable_value()->set_new_version(version);
+    request.mutable_value()->set_bytes(TRY(gateway::encode_tokens(std::move(tokens))));
+    kept = TRY(site.ask(std::move(request)));
+    if (kept.value_version() == version) return {};
   }
-  return {};
 }
 
 Result<int> create(const Options& options) {
-  const site::Context context = TRY(open_site(options.location));
+  Fleet site(TRY(open_site(options.location)));
   const std::string secret = gateway::draw_secret();
-  const Duration now = context.loop->wall_time();
+  const Duration now = site.loop().wall_time();
   Token token;
   token.set_name(options.name);
   token.set_hash(gateway::hash_of(secret));
@@ -87,7 +86,7 @@ Result<int> create(const Options& options) {
   if (options.lifetime) token.set_expires_ns((now + *options.lifetime).count());
   token.set_rate(options.rate);
   TRY(gateway::check_token(token));
-  TRY(change_tokens(context, [&](Tokens& tokens) -> Result<> {
+  TRY(change_tokens(site, [&](Tokens& tokens) -> Result<> {
     const auto same = std::ranges::find(tokens.tokens(), options.name, &Token::name);
     if (same == tokens.tokens().end()) {
       *tokens.add_tokens() = token;
@@ -104,31 +103,31 @@ Result<int> create(const Options& options) {
 }
 
 Result<int> revoke(const Options& options) {
-  const site::Context context = TRY(open_site(options.location));
-  bool was_there = false;
-  TRY(change_tokens(context, [&](Tokens& tokens) -> Result<> {
+  Fleet site(TRY(open_site(options.location)));
+  std::optional<std::string> hash;
+  TRY(change_tokens(site, [&](Tokens& tokens) -> Result<> {
     const auto found = std::ranges::find(tokens.tokens(), options.name, &Token::name);
-    if (found != tokens.tokens().end()) {
+    if (found != tokens.tokens().end() && found->hash() == hash.value_or(found->hash())) {
+      hash = found->hash();
       tokens.mutable_tokens()->erase(found);
-      was_there = true;
     }
-    if (was_there) return {};
+    if (hash) return {};
     return fail(ENOENT, "no token is named '{}'; `perdure token list` shows them", options.name);
   }));
   return 0;
 }
 
 Result<int> list(const Options& options) {
-  const site::Context context = TRY(open_site(options.location));
+  Fleet site(TRY(open_site(options.location)));
   const Tokens tokens =
-      TRY(gateway::decode_tokens(TRY(read_item(context, *context.control_store()))));
+      TRY(gateway::decode_tokens(TRY(site.ask(gateway::request_for_tokens(0))).bytes()));
   const auto time = [](std::int64_t ns) {
     return fmt::format("{:%F %T}", fmt::gmtime(ns / std::nano::den));
   };
   Json all = Json::array();
   std::vector<Row> rows{{"NAME", "CLIENT", "CREATED (UTC)", "EXPIRES", "RATE", "GRANTS", "READS"}};
   for (const Token& token : tokens.tokens()) {
-    const bool has_expired = gateway::has_expired(token, context.loop->wall_time());
+    const bool has_expired = gateway::has_expired(token, site.loop().wall_time());
     const std::vector<std::string> grants(token.grants().begin(), token.grants().end());
     const std::vector<std::string> folders(token.folders().begin(), token.folders().end());
     all.push_back({{"name", token.name()},

@@ -1,1 +1,1 @@
-perdure_library(gateway DEPENDS perdure::control perdure::metrics perdure::outside perdure::web)
+perdure_library(gateway DEPENDS perdure::metrics perdure::remote perdure::web)

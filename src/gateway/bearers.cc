@@ -8,8 +8,10 @@ namespace {
 constexpr Duration read_period = 500ms;
 /// Unknown tokens cause no more reads than this allows.
 constexpr Duration read_gap_min = 20ms;
-/// A gateway that is cut off from the control store would not hear of a revocation.
+/// A gateway that is cut off from the tokens' shard would not hear of a revocation.
 constexpr Duration age_max = 60s;
+/// A read waits so long for that shard to have an owner.
+constexpr Duration outage_max = 5s;
 constexpr std::size_t questions_max = 16'000;
 
 outside::Spec spec_of(const Token& token) {
@@ -20,6 +22,11 @@ outside::Spec spec_of(const Token& token) {
 
 std::unexpected<Error> cannot_tell() {
   return fail(EAGAIN, "this gateway cannot read the site's tokens just now");
+}
+
+Result<> keep_waiting(const remote::Census& census, Duration waited) {
+  if (waited < outage_max) return {};
+  return fail(ETIMEDOUT, "their shard has no owner ({})", census.trouble);
 }
 
 }  // namespace
@@ -33,8 +40,11 @@ bool Bearer::take_turn(Instant now) {
   return true;
 }
 
-Bearers::Bearers(io::Loop& loop, control::Store& store)
-    : loop_(loop), store_(store), read_at_(loop.now()), timer_(loop, [this] { read(); }) {
+Bearers::Bearers(io::Loop& loop, Shards shards)
+    : loop_(loop),
+      shards_(std::move(shards)),
+      read_at_(loop.now()),
+      timer_(loop, [this] { read(); }) {
   read();
 }
 
@@ -62,31 +72,37 @@ Result<std::shared_ptr<Bearer>> Bearers::look_up(const std::string& hash) const 
 
 void Bearers::read() {
   is_reading_ = true;
-  auto on_item = [this, began = loop_.now(), questions = std::exchange(questions_, {})](
-                     const Result<std::optional<control::Item>>& item) mutable {
-    const Result<> adopted = adopt(item);
+  asked_ = std::exchange(questions_, {});
+  if (auto nodes = shards_.nodes(); !client_ || nodes != nodes_) {
+    nodes_ = std::move(nodes);
+    client_.emplace(loop_, shards_.network, nodes_, shards_.count, keep_waiting);
+  }
+  auto on_reply = [this, began = loop_.now()](const Result<remote::Reply>& reply) {
+    const Result<> adopted = adopt(reply);
     if (adopted) read_at_ = began;
     if (!std::exchange(has_warned_, !adopted) && !adopted) {
       spdlog::warn("cannot read the site's tokens: {}", adopted.error().message);
     }
     is_reading_ = false;
     timer_.set_after(questions_.empty() ? read_period : read_gap_min);
-    for (auto& [hash, found] : questions) found(adopted ? look_up(hash) : cannot_tell());
+    for (auto& [hash, found] : std::exchange(asked_, {})) {
+      found(adopted ? look_up(hash) : cannot_tell());
+    }
   };
-  store_.get(tokens_key, lifetime_.guard(std::move(on_item)));
+  client_->ask(request_for_tokens(version_), on_reply);
 }
 
-Result<> Bearers::adopt(const Result<std::optional<control::Item>>& item) {
-  const std::string value = TRY(item).value_or(control::Item{}).value;
-  if (value == value_) return {};
-  const Tokens tokens = TRY(decode_tokens(*item));
+Result<> Bearers::adopt(const Result<remote::Reply>& reply) {
+  if (!reply) return std::unexpected(reply.error());
+  if (reply->value_version() == version_) return {};
+  const Tokens tokens = TRY(decode_tokens(reply->bytes()));
   auto earlier = std::exchange(by_hash_, {});
   for (const Token& token : tokens.tokens()) {
     auto known = earlier.extract(token.hash());
     by_hash_[token.hash()] = known ? known.mapped() : std::make_shared<Bearer>(token);
   }
   for (const auto& [hash, bearer] : earlier) bearer->is_revoked = true;
-  value_ = value;
+  version_ = reply->value_version();
   return {};
 }
 

@@ -1,13 +1,16 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
+#include <optional>
 #include <unordered_map>
 #include <vector>
 
 #include "gateway/tokens.h"
 #include "io/timer.h"
 #include "outside/grants.h"
+#include "remote/client.h"
 
 namespace perdure::gateway {
 
@@ -29,13 +32,21 @@ struct Bearer {
   Instant paid_until_;
 };
 
+/// How to reach the shard that keeps the tokens.
+struct Shards {
+  io::Network& network;
+  std::uint64_t count = 0;
+  /// As site.toml lists them now, since the shard may move to a node that is added later.
+  std::function<std::map<NodeId, io::Address>()> nodes;
+};
+
 /// Keeps the site's tokens in memory, and reads them again twice a second.
 class Bearers {
  public:
   /// EACCES for a secret that is no good, and EAGAIN if the gateway cannot tell.
   using Found = std::move_only_function<void(Result<std::shared_ptr<Bearer>>)>;
 
-  Bearers(io::Loop& loop, control::Store& store);
+  Bearers(io::Loop& loop, Shards shards);
 
   /// It answers at once for a token that it knows. Any other waits for a fresh read, so that a new
   /// token works as soon as it is made.
@@ -51,21 +62,24 @@ class Bearers {
   };
 
   void read();
-  Result<> adopt(const Result<std::optional<control::Item>>& item);
+  Result<> adopt(const Result<remote::Reply>& reply);
   [[nodiscard]] Result<std::shared_ptr<Bearer>> look_up(const std::string& hash) const;
 
   io::Loop& loop_;
-  control::Store& store_;
+  Shards shards_;
+  /// Those that `client_` knows.
+  std::map<NodeId, io::Address> nodes_;
+  std::optional<remote::Client> client_;
   std::unordered_map<std::string, std::shared_ptr<Bearer>> by_hash_;
   /// When the last read that succeeded began.
   Instant read_at_;
-  std::string value_;
+  std::uint64_t version_ = 0;
   bool is_reading_ = false;
   bool has_warned_ = false;
-  /// For the next read.
+  /// For the read that is under way, and for the next.
+  std::vector<Question> asked_;
   std::vector<Question> questions_;
   io::Timer timer_;
-  Lifetime lifetime_;
 };
 
 }  // namespace perdure::gateway

@@ -5,14 +5,14 @@
 #include "base/fd.h"
 #include "base/file.h"
 #include "calls/client.h"
-#include "control/store.h"
+#include "gateway/bearers.h"
 #include "metrics/page.h"
 #include "net/loop.h"
 
 namespace perdure::gateway {
 
 /// Serves HTTP to holders of tokens, and turns each request into calls. It stores nothing: servers
-/// keep the keys and results, and the control store the tokens. So any number can run at once.
+/// keep the keys and results, and a shard the tokens. So any number can run at once.
 class Gateway {
  public:
   struct Options {
@@ -23,9 +23,9 @@ class Gateway {
     Path private_key;
   };
 
-  /// The first three must outlive it.
+  /// The loop, the client and the shards' network must outlive it.
   static Result<std::unique_ptr<Gateway>> open(net::Loop& loop, calls::Client& client,
-                                               control::Store& store, Fd listener, Options options);
+                                               Shards shards, Fd listener, Options options);
   virtual ~Gateway() = default;
 
   virtual void report(metrics::Page& page) const = 0;

@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "base/formats.h"
+#include "base/id.h"
 #include "base/invariant.h"
 #include "base/random.h"
 #include "outside/grants.h"
@@ -40,10 +41,17 @@ Result<> check_folder(const std::string& text) {
 
 }  // namespace
 
-Result<Tokens> decode_tokens(const std::optional<control::Item>& item) {
+remote::Request request_for_tokens(std::uint64_t known_version) {
+  remote::Request request;
+  request.set_name("tokens");
+  request.mutable_value()->set_known_version(known_version);
+  return request;
+}
+
+Result<Tokens> decode_tokens(const std::string& value) {
   Tokens tokens;
-  if (!item) return tokens;
-  if (!tokens.ParseFromString(item->value)) return fail(EPROTO, "the site's tokens are damaged");
+  if (value.empty()) return tokens;
+  if (!tokens.ParseFromString(value)) return fail(EPROTO, "the site's tokens are damaged");
   TRY(check_format("the list of tokens", tokens.version(), tokens_version));
   return tokens;
 }

@@ -1,19 +1,20 @@
 #pragma once
 
-#include <optional>
 #include <string>
 #include <string_view>
 
-#include "control/store.h"
+#include "base/result.h"
+#include "base/time.h"
 #include "gateway/tokens.pb.h"
+#include "remote/remote.pb.h"
 
 namespace perdure::gateway {
 
-inline constexpr const char* tokens_key = "gateway/tokens";
 inline constexpr std::uint32_t usual_rate = 20'000;
 
-/// From the control store's item, if it has one.
-Result<Tokens> decode_tokens(const std::optional<control::Item>& item);
+/// To the shard that keeps them. etcd would not do, since a site may empty that by itself.
+[[nodiscard]] remote::Request request_for_tokens(std::uint64_t known_version);
+Result<Tokens> decode_tokens(const std::string& value);
 /// It refuses more than the site can keep.
 Result<std::string> encode_tokens(Tokens tokens);
 

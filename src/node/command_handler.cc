@@ -147,6 +147,7 @@ void CommandHandler::serve(Request request, Responder responder) {
       std::make_unique<Job>(std::move(request), std::move(responder), facilities_.loop.now());
   if (job->request.has_spawn()) return spawn(std::move(job));
   if (job->request.has_taker()) return end_if_lost(std::move(job));
+  if (job->request.has_value()) return serve_value(std::move(job));
   if (job->request.has_fleet()) {
     const Request::Fleet& fleet = job->request.fleet();
     return fleet.has_program() ? gather_files(std::move(job), fleet.program())
@@ -186,6 +187,23 @@ void CommandHandler::serve_fleet(JobPtr job) {
     reply.set_bytes(answer->SerializeAsString());
     confirm(std::move(job), std::move(reply));
   });
+}
+
+// The note is the request that wrote the value.
+void CommandHandler::serve_value(JobPtr job) {
+  const Request::Value& asked = job->request.value();
+  const std::string key = "value/" + job->request.name();
+  Request::Value kept;
+  const std::string* note = shard_.notes().find(key);
+  INVARIANT(note == nullptr || kept.ParseFromString(*note));
+  if (asked.new_version() != 0 && asked.known_version() == kept.new_version()) {
+    kept = asked;
+    shard_.notes().put(key, kept.SerializeAsString());
+  }
+  Reply reply;
+  reply.set_value_version(kept.new_version());
+  if (kept.new_version() != asked.known_version()) reply.set_bytes(kept.bytes());
+  confirm(std::move(job), std::move(reply));
 }
 
 void CommandHandler::spawn(JobPtr job) {

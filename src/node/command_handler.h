@@ -53,6 +53,7 @@ class CommandHandler {
   void create(JobPtr job);
   void end_if_lost(JobPtr job);
   void serve_fleet(JobPtr job);
+  void serve_value(JobPtr job);
   void act(JobPtr job);
   /// Its process has been removed or replaced. `other` has the name, if any has.
   void answer_for_absent(JobPtr job, const Process* other);

@@ -6,6 +6,7 @@ import itertools
 import json
 import os
 import re
+import shutil
 import socket
 import ssl
 import subprocess
@@ -20,6 +21,8 @@ from gateways import API, JOBS, Client, client_of, urls_of
 from health import pairs
 from payments import open_accounts
 from python_programs import start_python
+from site_files import edit, files_with
+from site_state import shards
 
 TRANSFERS = "/v1/ledgers/ledger-0/transfers"
 ON_JOBS = ["--grant", "queue-0:queue=jobs"]
@@ -108,8 +111,7 @@ def test_nothing_is_served_without_a_good_token(site):
     assert [(one["name"], one["expired"]) for one in listed] == [("shop", False), ("old", True)]
     assert "already" in site.refusal("token", "create", "shop", *ON_JOBS)
     assert "SERVER:RIGHT=NAME" in site.refusal("token", "create", "new", "--grant", "a:b")
-    for file in (site.dir / "control").rglob("*.item"):
-        assert shop.token[-32:].encode() not in file.read_bytes()
+    assert not files_with(site, shop.token[-32:])
 
     shop.post(f"{JOBS}/jobs", "k", b"north")
     waiting = shop.send("GET", f"{JOBS}/jobs/k?wait=60")
@@ -119,6 +121,64 @@ def test_nothing_is_served_without_a_good_token(site):
     site.run("queue", "dequeue", "jobs")
     assert shop.receive(waiting).status == 401
     assert "no token is named" in site.refusal("token", "revoke", "shop")
+
+
+def status_for(client):
+    """Once the gateway has read the tokens, and reached the server."""
+    return eventually(lambda: (status := client.get(JOBS).status) != 503 and status)
+
+
+@pytest.mark.parametrize("is_emptied", [True, False], ids=["emptied", "rolled back"])
+def test_tokens_stay_as_they_were_whatever_becomes_of_etcd(empty_site, is_emptied):
+    site = empty_site.up(nodes=4, gateway=1)
+    members = [name for name in site.parts() if name.startswith("etcd")]
+    old = client_of(site, "old", *ON_JOBS)
+    site.run("down", "--only", *members)
+    for name in members:
+        shutil.copytree(site.dir / name, site.work / name)
+    site.run("up")
+    shop = client_of(site, "shop", *ON_JOBS)
+    site.run("token", "revoke", "old")
+
+    site.kill()
+    for name in members:
+        shutil.rmtree(site.dir / name)
+        if not is_emptied:
+            (site.work / name).rename(site.dir / name)
+    site.run("up")
+
+    assert (status_for(shop), status_for(old)) == (200, 401)
+
+
+def test_commands_at_once_each_get_their_token_and_a_backup_has_them(empty_site, make_site):
+    site = empty_site.up(nodes=3, gateway=1)
+    names = [f"shop-{number}" for number in range(8)]
+    with ThreadPoolExecutor(len(names)) as pool:
+        clients = list(pool.map(lambda name: client_of(site, name, *ON_JOBS), names))
+    assert [status_for(client) for client in clients] == [200] * len(names)
+
+    site.run("backup", site.work / "backup")
+    restored = make_site()
+    restored.run("restore", site.work / "backup")
+
+    assert sorted(one["name"] for one in restored.up().json("token", "list")["tokens"]) == names
+
+
+def test_a_running_gateway_follows_the_tokens_to_a_node_that_was_added(empty_site):
+    site = empty_site
+    site.run("up", "--nodes", 2, "--gateway", 1, "--only", "names-0")
+    site.run("down")
+    edit(site, '["node-1", ', "[ ")
+    gateway = site.up().parts()["gateway-0"]["pid"]
+    edit(site, "= [ ", '= ["node-1", ')
+    site.run("up")
+    eventually(lambda: all(len(shard["members"]) == 2 and shard["state"] == "ok"
+                           for shard in shards(site)))
+
+    site.run("node", "retire", "node-0", "--yes")
+
+    assert status_for(client_of(site, "shop", *ON_JOBS)) == 200
+    assert site.parts()["gateway-0"]["pid"] == gateway
 
 
 def test_a_token_has_only_its_grants_and_its_own_keys(site):
@@ -294,7 +354,7 @@ def test_a_host_folder_does_not_give_away_the_sites_key(site):
 
     assert reader.get(f"/v1/files/storage-1/{site.work.name}/plan").body == b"open to all"
     assert reader.get(f"/v1/files/storage-1/{site.work.name}/pipe").refusal == (404, "not_found")
-    for path in ("key", "control/gateway/tokens.item", "queue-0/server.db"):
+    for path in ("key", "node-0/store", "queue-0/server.db"):
         assert (site.dir / path).exists()
         assert reader.get(f"/v1/files/storage-1/site/{path}").status in (403, 404)
 
