@@ -42,7 +42,7 @@ So a batch that waiters have filled gets half as much room again, for calls that
 - It is a part, and not a durable process. Its callers' connections would not survive a resume, and each request would cost a commit of the process's log besides the server's.
 - It calls as a command does. All of its writes to one server share a handle, so none can be skipped. After 10 s with no answer it therefore gives up the whole session, which also bounds its memory in an outage.
 - Tokens are one value in the control store, which each gateway reads twice a second. An unknown token waits for a fresh read. With no limit on the age of that copy, a gateway that was cut off would accept a revoked token for ever.
-  The limit of 60 s means that a longer loss of etcd's quorum closes the gateways, though programs go on.
+  The limit of 60 s means that a longer loss of etcd's quorum closes the gateways, though programs go on. The tokens have since [moved to a shard](bugs/emptied-etcd-loses-every-token.md).
 - A gateway that is killed leaves its last few completion records on each server, and any file that it was reading stays open there, as with a killed command.
 
 ## Measurements

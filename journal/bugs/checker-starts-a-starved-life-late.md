@@ -14,3 +14,6 @@ The same rule was too lenient where the trace came first: it counted a rehearsal
 **Test.** `ALifeRunsFromItsReleaseEvenIfItsProgramThenWaitsForACore` and `TheTimeForWhichALifeIsHeldBackIsNoPartOfAnAllowance`, which both fail without the fix.
 
 **Cost.** In the lab, a node holds one more descriptor for each life that is replaying.
+
+**A second reading** found one place where the new rule was weaker. A life that crashed before it had traced its resume had no bound but the node's word, so an early mark could have made its whole replay count as running.
+Such a life now counts from its last trace but one at the earliest. `NorIsAReplayThatACrashCutsShort` fails without that.

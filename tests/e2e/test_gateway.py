@@ -354,7 +354,7 @@ def test_a_host_folder_does_not_give_away_the_sites_key(site):
 
     assert reader.get(f"/v1/files/storage-1/{site.work.name}/plan").body == b"open to all"
     assert reader.get(f"/v1/files/storage-1/{site.work.name}/pipe").refusal == (404, "not_found")
-    for path in ("key", "node-0/store", "queue-0/server.db"):
+    for path in ("key", "control/shards.item", "node-0/store/log-0-0", "queue-0/server.db"):
         assert (site.dir / path).exists()
         assert reader.get(f"/v1/files/storage-1/site/{path}").status in (403, 404)
 
