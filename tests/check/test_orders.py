@@ -1,4 +1,4 @@
-"""A short run of the customers' load, which needs no root, and the proof that its judge can fail."""
+"""A short run of the customers' load, which needs no root, and proof that its judge can fail."""
 
 import json
 import random

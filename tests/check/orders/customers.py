@@ -102,10 +102,10 @@ class Customer:
             status=response.status)
         return exchange
 
-    def insist(self, request: Json, door: int | None = None) -> Json:
-        """Through each gateway in turn, or only that one, until it has an answer."""
+    def insist(self, request: Json) -> Json:
+        """Through each gateway in turn, until it has an answer."""
         for turn in itertools.count(self.rng.randrange(len(self.lines))):
-            exchange = self.end(self.begin(turn % len(self.lines) if door is None else door, request))
+            exchange = self.end(self.begin(turn % len(self.lines), request))
             if exchange["status"] not in REPEATABLE:
                 break
             if self.doors.closed.wait(0.1):

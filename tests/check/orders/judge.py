@@ -128,7 +128,7 @@ class OrdersJudge:
         money, balances = self.record["money"], self.record["balances"]
         for payer, payee in (("bank", "carrier"), ("till", "tips")):
             cents = sum(entry["cents"] for entry in self.record["entries"] if entry["to"] == payee)
-            self.need("once-transfers", (balances[payer], balances[payee]) == (money - cents, cents),
+            self.need("once-transfers", money - balances[payer] == balances[payee] == cents,
                       "the entries do not give", balances, counts=False)
 
     def results(self) -> None:
@@ -194,7 +194,8 @@ class OrdersJudge:
         for change, later in zip(changes, [*changes[1:], {"start": math.inf}]):
             what, status = change["what"], change["status"]
             promise = "scaling" if what == "scale" else "rollouts"
-            self.need(promise, status["state"] == ("failed" if what == "bad release" else "converged")
+            end = "failed" if what == "bad release" else "converged"
+            self.need(promise, status["state"] == end
                       and status["revision"] == change["before"] + REVISIONS[what],
                       "a wrong end:", change)
             if what == "bad release":
@@ -249,7 +250,8 @@ class OrdersJudge:
                           and job["sent"] < look["end"] and look["start"] < job["done"]]
             youngest = look["start"] - self.jobs[look["bodies"][0]]["confirmed"]
             oldest = look["end"] - min(job["sent"] for job in unfinished)
+            age = row["oldest_waiting_s"] or 0
             self.need("work-seen", not row["taken"]
                       and len(look["bodies"]) <= row["waiting"] <= len(unfinished)
-                      and youngest - CLOCK_ERROR_S <= row["oldest_waiting_s"] <= oldest + CLOCK_ERROR_S,
+                      and youngest - CLOCK_ERROR_S <= age <= oldest + CLOCK_ERROR_S,
                       "with", len(unfinished), "unfinished jobs, `queue ls` said", look)

@@ -29,8 +29,9 @@ GRANTS = ["--grant", "queue-0:queue=jobs", "--grant", "queue-0:queue=night-*", "
 class OrdersLoad(SiteLoad):
     def __init__(self, world: TracedSite, seed: str) -> None:
         self.world, self.folder, self.rng = world, world.out, random.Random(seed)
-        self.record: Json = {"exchanges": [], "faults": [], "changes": [], "wakes": [], "health": [],
-                             "backlogs": [], "flaws": {}, "first": FIRST, "money": MONEY}
+        self.record: Json = {"exchanges": [], "faults": [], "changes": [], "wakes": [],
+                             "health": [], "backlogs": [], "flaws": {}, "first": FIRST,
+                             "money": MONEY}
         self.doors: Doors | None = None
         self.regulars: list[Regular] = []
         self.threads = ThreadPoolExecutor(len(CLIENTS) * REGULARS_FOR_A_CLIENT + SLEEPERS)

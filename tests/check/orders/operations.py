@@ -16,11 +16,11 @@ OPERATIONS = """scale_up scale_down scale_to_nothing good_release fails_at_start
 fails_after_paying undoes_itself replace_token wake_in_a_crash kill_gateway kill_gateways
 freeze_gateway kill_workers""".split()
 # Those of traced/crashes.py.
-OF_PARTS = """kill_some_parts kill_site kill_during_recovery freeze_parts wipe_node_folder wipe_names
-wipe_etcd down hand_over lose_node""".split()
+OF_PARTS = """kill_some_parts kill_site kill_during_recovery freeze_parts wipe_node_folder
+wipe_names wipe_etcd down hand_over lose_node""".split()
 # Those of faults.py.
-OF_MACHINES = """power_gateways power_node power_all power_in_recovery isolate split cut_servers lossy
-freeze stall_then_power old_node full""".split()
+OF_MACHINES = """power_gateways power_node power_all power_in_recovery isolate split cut_servers
+lossy freeze stall_then_power old_node full""".split()
 COMMON = OPERATIONS + OF_PARTS + OF_MACHINES
 REPLICATED_KINDS = [f"{kind}+orders" for kind in COMMON]
 PINNED_KINDS = [f"{kind}+pinned_orders" for kind in COMMON]

@@ -37,6 +37,7 @@ class ShopWorld(MachinesSite):
         self.tls = ssl.create_default_context(cafile=self.site / "tls.crt")
 
     def describe(self) -> None:
-        self.write_site_file(self.settings(), self.machines.values(), tables="[gateways]\n" + "".join(
+        table = "[gateways]\n" + "".join(
             f'{name} = {{ port = 8443, certificate = "tls.crt", private_key = "tls.key" }}\n'
-            for name in GATEWAYS))
+            for name in GATEWAYS)
+        self.write_site_file(self.settings(), self.machines.values(), tables=table)
