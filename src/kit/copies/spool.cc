@@ -15,6 +15,8 @@ using Size = boost::endian::little_uint32_t;
 
 constexpr std::uint64_t slice_bytes = 32 << 20;
 constexpr std::size_t read_bytes_min = 128 << 10;
+/// Records are copied together up to this, which stays in the CPU's cache.
+constexpr std::size_t gathered_bytes = 128 << 10;
 
 }  // namespace
 
@@ -92,13 +94,17 @@ Result<> Spool::append(const sqlite::Record& record, std::string_view encoded) {
 Result<> Spool::append(volumes::Stamp previous, std::span<const std::string_view> encoded,
                        volumes::Stamp last) {
   if (previous != last_) TRY(start_after(previous));
+  std::uint64_t end = end_;
   std::string bytes;
-  for (const std::string_view record : encoded) {
-    const Size size = record.size();
-    bytes.append(reinterpret_cast<const char*>(&size), sizeof size).append(record);
+  for (std::size_t i = 0; i < encoded.size(); ++i) {
+    const Size size = encoded[i].size();
+    bytes.append(reinterpret_cast<const char*>(&size), sizeof size).append(encoded[i]);
+    if (bytes.size() < gathered_bytes && i + 1 < encoded.size()) continue;
+    TRY(write_at(file_.get(), end, bytes));
+    end += bytes.size();
+    bytes.clear();
   }
-  TRY(write_at(file_.get(), end_, bytes));
-  end_ += bytes.size();
+  end_ = end;
   last_ = last;
   return {};
 }

@@ -32,7 +32,7 @@ class Spool {
   Result<> start_after(volumes::Stamp stamp);
   /// It starts afresh unless this follows its last.
   Result<> append(const sqlite::Record& record, std::string_view encoded);
-  /// The same for a run of records, in one write. It follows `previous`, and ends at `last`.
+  /// The same for a run of records, in few writes. It follows `previous`, and ends at `last`.
   Result<> append(volumes::Stamp previous, std::span<const std::string_view> encoded,
                   volumes::Stamp last);
   Result<> sync();

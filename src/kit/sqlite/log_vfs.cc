@@ -23,6 +23,8 @@ constexpr Offset growth_bytes = 64 << 10;
 constexpr std::size_t frame_header_bytes = 24;
 /// SQLite's own VFS takes less than 128 KiB in one write.
 constexpr std::size_t write_bytes_max = 96 << 10;
+/// Of the buffer, between commits. A node has dozens of copies, which seldom commit.
+constexpr std::size_t kept_bytes_max = 16 << 10;
 
 Offset round_up(Offset offset, Offset step) { return (offset + step - 1) / step * step; }
 
@@ -60,6 +62,7 @@ class Log : public sqlite3_file {
     const Offset page_end = round_up(end(), page_bytes);
     if (is_at_tail) gathered_.resize(page_end - start_);
     if (const int code = flush(); code != SQLITE_OK) return code;
+    if (gathered_.capacity() > kept_bytes_max) gathered_.shrink_to_fit();
     if (is_at_tail && page_end > size_) grow(page_end);
     return flags == only_write ? SQLITE_OK : inner()->pMethods->xSync(inner(), flags);
   }

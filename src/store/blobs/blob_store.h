@@ -1,6 +1,7 @@
 #pragma once
 
-#include <boost/container/small_vector.hpp>
+#include <boost/flyweight.hpp>
+#include <boost/flyweight/set_factory.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <functional>
@@ -124,8 +125,9 @@ class BlobStore {
   void tick();
 
  private:
-  enum class State { absent, writing, stored };
+  enum class State : std::uint8_t { absent, writing, stored };
 
+  /// A node has about 130 for each of its processes, so it is kept small.
   struct Item {
     State state = State::absent;
     bool is_awaited = false;
@@ -140,13 +142,12 @@ class BlobStore {
     bool is_unchecked = false;
     /// How often in a row it has been found damaged, up to a limit.
     std::uint8_t damages = 0;
-    std::size_t retainers = 0;
-    std::size_t size = 0;
+    std::uint32_t retainers = 0;
+    std::uint32_t size = 0;
     Ticks written = 0;
     Ticks released = 0;
-    boost::container::small_vector<NodeId, 4> sources;
-    /// Spares a read while someone still has the bytes.
-    std::weak_ptr<const std::string> bytes;
+    /// A shard's blobs share one list.
+    boost::flyweight<std::vector<NodeId>, boost::flyweights::set_factory<>> sources;
   };
 
   struct Release {
@@ -186,6 +187,8 @@ class BlobStore {
   Ticks keep_until_ = 0;
   bool loading_ = true;
   ById<Item> items_;
+  /// Of items that were stored lately. It spares a read while someone still has the bytes.
+  ById<std::weak_ptr<const std::string>> in_memory_;
   /// Those that the index lists and no saved log names, with their sizes.
   ById<std::size_t> strays_;
   /// The local blobs that were found at the start, until they are kept again or their time is up.
