@@ -101,6 +101,7 @@ bool PatchStore::patch(Address address, const char* bytes) {
 
 void PatchStore::replace_patch(Address address, Page& page, LineMask mask, const char* bytes) {
   const std::size_t old_lines = std::popcount(std::exchange(page.mask, mask));
+  INVARIANT(live_lines_ >= old_lines);
   live_lines_ = live_lines_ + std::popcount(mask) - old_lines;
   page.digest = 0;
   if (old_lines > 0 && fresh_.erase(address) == 0) {
@@ -220,8 +221,11 @@ Result<std::vector<Patch>> PatchStore::restore(const SavedPages& saved, Source& 
     add_blob(*id, patches);
     blobs_.at(last_blob_).dead = entry.dead();
     blobs_.at(last_blob_).stored = bytes.size() / line_bytes;
+    live_lines_ += blobs_.at(last_blob_).live;
     for (Patch& patch : patches) {
-      if (patch.mask != 0) live.push_back(std::move(patch));
+      if (patch.mask == 0) continue;
+      pages_.at(patch.page).has_paid = true;
+      live.push_back(std::move(patch));
     }
   }
   std::ranges::sort(live, {}, &Patch::page);

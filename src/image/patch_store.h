@@ -27,7 +27,7 @@ class PatchStore {
   /// The page has been stored whole with these bytes, and has no patch.
   void follow(Address address, const char* bytes, Reason reason);
   [[nodiscard]] bool follows(Address page) const;
-  /// Whether following it has spared a whole copy since its last.
+  /// Whether following it has spared a whole copy since its last, in any life.
   [[nodiscard]] bool has_paid(Address page) const;
   [[nodiscard]] Ranges followed_in(std::span<const Range> pages) const;
 

@@ -81,6 +81,16 @@ TEST_F(Patches, ACounterInEachPageCostsALine) {
   EXPECT_TRUE(restores_exactly());
 }
 
+TEST_F(Patches, GoOnAfterARestore) {
+  load(500);
+  change_each_page(8);
+  ASSERT_TRUE(restores_exactly(true));
+  // The first checkpoint stores each page whole, and learns its lines.
+  EXPECT_LT(change_each_page(8, 2), 500 * (line_bytes + 16));
+  EXPECT_LT(change_each_page(8), 500 * (line_bytes + 16));
+  EXPECT_TRUE(restores_exactly());
+}
+
 TEST_F(Patches, APageThatIsWrittenAndUnchangedCostsNothing) {
   load(500);
   change_each_page(8);
