@@ -6,6 +6,6 @@
 
 **Fix.** It records an orderly ending just before it frees the lock. Its exit still overwrites that with a failure.
 
-**Test.** The one above, which meets the gap only by chance. By hand, with `strace` delaying each `close` by 0.2 s, `status` reported the kill before the fix and not after.
+**Test.** `test_a_part_records_an_orderly_ending_before_it_frees_its_lock` has `strace` kill a stopping part at the very `close` that frees its lock. Without the fix it fails for each of its four kinds of part.
 
 **Not chosen.** Asking whether the recorded process still lives would hide a real kill for as long as its threads take to end.

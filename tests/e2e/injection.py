@@ -1,5 +1,6 @@
 """Runs a command under strace, which makes some of its system calls fail or kill it."""
 
+import contextlib
 import itertools
 import signal
 import subprocess
@@ -9,18 +10,25 @@ from pathlib import Path
 from conftest import Site
 
 
-def run_with_fault(site: Site, calls: str, fault: str, *args: object,
-                   paths: tuple[Path, ...] = ()) -> subprocess.CompletedProcess[str]:
-    """`fault` is in strace's words. With `paths`, it strikes only the calls on those files."""
+@contextlib.contextmanager
+def with_fault(site: Site, calls: str, fault: str, paths: tuple[Path, ...] = ()) -> Iterator[None]:
+    """For commands that start in the block. `fault` is in strace's words. With `paths`, it strikes
+    only the calls on those files."""
     plain = site.command
     # LeakSanitizer cannot work under a tracer.
     site.command = ["strace", "-o", "/dev/null", "-E", "LSAN_OPTIONS=detect_leaks=0",
                     *(f"--trace-path={path}" for path in paths),
                     f"--trace={calls}", f"--inject={calls}:{fault}", *plain]
     try:
-        return site.run(*args, check=False)
+        yield
     finally:
         site.command = plain
+
+
+def run_with_fault(site: Site, calls: str, fault: str, *args: object,
+                   paths: tuple[Path, ...] = ()) -> subprocess.CompletedProcess[str]:
+    with with_fault(site, calls, fault, paths):
+        return site.run(*args, check=False)
 
 
 class Kills:

@@ -4,7 +4,8 @@ import os
 import signal
 
 import pytest
-from conftest import eventually
+from conftest import PATIENCE_S, eventually
+from injection import with_fault
 
 PARTS = ["node-0", "names-0", "coordinator-0", "storage-0", "queue-0", "ledger-0"]
 
@@ -48,6 +49,23 @@ def test_status_and_the_next_start_tell_of_a_kill_but_not_of_a_stop(lone):
     lone.up()
     assert log_of(lone, "storage-0").count("the last run of") == 1
     assert "has stopped, as it was told to" in log_of(lone, "storage-0")
+
+
+@pytest.mark.parametrize("command", ["node", "names", "coordinator", "serve ledger"])
+def test_a_part_records_an_orderly_ending_before_it_frees_its_lock(lone, command):
+    """A kill at the very call that frees the lock keeps what `status` could see at that moment."""
+    name = f"{command.split()[-1]}-0"
+    lone.kill(name)
+    with with_fault(lone, "close", "signal=KILL", (lone.dir / name / "lock",)):
+        tracer = lone.start(*command.split(), "--name", name)
+    eventually(lambda: lone.parts()[name]["state"] == "running", f"{name} to run")
+
+    os.kill(lone.parts()[name]["pid"], signal.SIGTERM)
+
+    tracer.communicate(timeout=PATIENCE_S)
+    assert tracer.returncode == -signal.SIGKILL
+    part = lone.parts()[name]
+    assert (part["state"], part["ending"]) == ("stopped", None)
 
 
 def test_every_part_logs_its_stacks_when_asked_and_works_on(lone):
