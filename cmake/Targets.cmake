@@ -47,5 +47,8 @@ function(perdure_tests name)
                                                 ${PROJECT_BINARY_DIR}/tests)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name}_test PRIVATE ${arg_DEPENDS} GTest::gmock GTest::gtest_main)
+  # CTest puts this before the program. TEST_LAUNCHER would need CMake 3.29.
+  set_target_properties(${name}_test PROPERTIES CROSSCOMPILING_EMULATOR
+                                                ${PROJECT_SOURCE_DIR}/tests/own_network.py)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600)
 endfunction()

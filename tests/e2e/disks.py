@@ -11,8 +11,6 @@ from conftest import eventually, kill_and_wait
 MIB = 1 << 20
 # The ioctl that stops a file system, and its flag for writing nothing more.
 SHUT_DOWN, WITHOUT_FLUSH = 0x8004587D, struct.pack("I", 2)
-# The ioctl that stops a file system, and its flag for writing nothing more.
-SHUT_DOWN, WITHOUT_FLUSH = 0x8004587D, struct.pack("I", 2)
 
 
 def pids_using(folder):

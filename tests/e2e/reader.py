@@ -38,7 +38,8 @@ def shows(shown, output):
 def keep_ports_apart():
     """Each user's sites take ports in turn. Where two turns meet, one takes a stopped site's ports.
 
-    So this keeps the reader's turn about half a lap from that of root's tests."""
+    That matters only where workers cannot have their own networks. This keeps the reader's turn
+    about half a lap from that of root's tests."""
     roots, readers = (Path(f"/tmp/perdure-{user}.next-port") for user in (0, NOBODY))
     root_at, reader_at = (int(file.exists() and file.read_text() or 0) for file in (roots, readers))
     if not root_at or reader_at and 0.3 < (reader_at - root_at) / len(PORTS) % 1 < 0.6:

@@ -16,8 +16,8 @@ CENTS_FOR_A_LEG = 250
 
 
 @pytest.fixture(scope="module")
-def prefix(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("prefix")
+def prefix(workers_disk):
+    folder = workers_disk / "prefix"
     subprocess.run(["cmake", "--install", BUILD, "--prefix", folder, "--strip",
                     "--component", "main"], check=True)
     yield folder

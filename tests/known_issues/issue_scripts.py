@@ -27,7 +27,7 @@ def for_each_script_in(folder):
 
 
 @pytest.fixture(scope="module")
-def installed():
+def installed(workers_disk):
     """The build, installed where the unprivileged users of some scripts can run it."""
     # A script with a personal site covers /tmp with a folder of its own.
     with tempfile.TemporaryDirectory(prefix="perdure-known-issues-", dir="/var/tmp") as prefix:
@@ -39,7 +39,7 @@ def installed():
 def status_of(script, prefix, state_folder):
     env = {**os.environ, "PERDURE_PREFIX": prefix, "PERDURE": f"{prefix}/bin/perdure",
            "XDG_STATE_HOME": str(state_folder), "PYTHONPATH": str(HERE / "lib"),
-           "PYTHONDONTWRITEBYTECODE": "1"}
+           "PYTHONDONTWRITEBYTECODE": "1", "WORK": "/var/tmp"}
     env.pop("PERDURE_DIR", None)
     return subprocess.run([*APART, script, LIMITS_S[script.parent.name]], env=env,
                           stdin=subprocess.DEVNULL).returncode

@@ -70,4 +70,5 @@ def main():
         subprocess.run([*TAR, "-cf", archive, "crashed", "stopped"], cwd=folder, check=True)
 
 
-main()
+if __name__ == "__main__":
+    main()

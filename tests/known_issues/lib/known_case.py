@@ -29,6 +29,7 @@ if not os.environ.get("KNOWN_DIR"):
                     **os.environ,
                     "KNOWN_DIR": scratch,
                     "TMPDIR": scratch,
+                    "WORK": scratch,
                     "XDG_STATE_HOME": scratch + "/state",
                 },
             )
