@@ -189,6 +189,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Counting at the devices, and a budget that the tests hold](true-counters.md)
 - [Five cheap changes to a node's cost](cheap-changes.md)
 - [A quicker run of the tests](quicker-tests.md)
+- [Tests that cannot collide](tests-apart.md)
 - [Running the lab on many hosts](separate-hosts.md)
 - [Slow machines in the lab](slow-machines.md)
 
