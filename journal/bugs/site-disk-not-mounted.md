@@ -29,4 +29,10 @@ The test is `SiteDisk.NoSiteIsMadeBelowAListedDiskThatIsNotMounted`. A disk that
 - The bare mount point is not a public folder such as `/tmp`, over which a service may have a private mount.
 
 The test is `test_a_shared_note_of_a_disk_holds_only_for_its_own_place_and_from_a_user_with_a_say`.
-Still not caught: root's `up` for another user's site below root's folders, since that note equals a forged one, and a service with a private `/var/tmp`.
+That missed root's `up` for another user's site below root's folders, since such a note equals a forged one.
+
+**A fourth fix.** Any user's note now counts while the mount point is empty, as a bare one nearly always is. The refusal says to put a file there, which a forger cannot undo. So a forged note costs one message, and never stops a site for good.
+The test is `test_any_users_note_of_a_disk_holds_while_its_mount_point_is_empty`, which failed before. The cost is one listing of `/var/tmp` for each command that finds no `site.toml`.
+
+**What is left.** With no note in sight, as in a service with a private `/var/tmp`, all that the command can see equals a first `up`, which must work. That has no fix.
+A stranger's note for a mount point that holds files is a choice: it equals a forged note for any ordinary folder, and to heed it would let any user refuse every other user's first `run`.

@@ -138,6 +138,30 @@ def test_a_shared_note_of_a_disk_holds_only_for_its_own_place_and_from_a_user_wi
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_any_users_note_of_a_disk_holds_while_its_mount_point_is_empty(empty_site):
+    site, disk, point = empty_site, empty_site.work / "disk", empty_site.work / "point"
+    disk.mkdir()
+    point.mkdir()
+    theirs, mine = ({**site.env, "XDG_STATE_HOME": str(site.work / name)} for name in "ab")
+    up = ("up", "--dir", point / "site", "--only", "names-0")
+    with mounted(disk, point):
+        site.run(*up, env=theirs)
+        site.run("down", "--dir", point / "site")
+    roots = re.search(r"remove the link (\S+)", site.run(*up, check=False, env=mine).stderr)[1]
+    note = Path(roots).rename(roots.replace("perdure-disk-0-", "perdure-disk-65534-"))
+    os.lchown(note, 65534, 65534)
+    try:
+        refused = site.run(*up, check=False, env=mine)
+        assert refused.returncode == 1 and "put any file into that empty folder" in refused.stderr
+
+        (point / "any").touch()
+        site.run(*up, env=mine)
+    finally:
+        site.run("down", "--dir", point / "site", check=False)
+        note.unlink()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
 def test_a_lone_node_on_its_own_disk_passes_a_crash_and_needs_a_word_for_a_snapshot(empty_site):
     site, disk, old = empty_site, empty_site.work / "disk", empty_site.work / "old"
     folder = site.dir / "node-0"

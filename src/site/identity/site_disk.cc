@@ -70,8 +70,10 @@ Result<> write_note(const Path& note, const Path& disk) {
 /// A link in a folder that all users share. Only its owner or root can replace it there.
 struct SharedNote {
   static Path path_of(const Path& folder, uid_t user, const Path& site_file) {
-    return folder /
-           fmt::format("{}{:016x}", prefix_of(user), hash64(real_path(site_file).native()));
+    return folder / (prefix_of(user) + ending_of(site_file));
+  }
+  static std::string ending_of(const Path& site_file) {
+    return fmt::format("{:016x}", hash64(real_path(site_file).native()));
   }
   static std::string prefix_of(uid_t user) { return fmt::format("perdure-disk-{}-", user); }
 
@@ -162,13 +164,37 @@ std::unexpected<Error> not_mounted(const Path& site_file, const Path& disk, cons
               site_file.parent_path().string(), disk.string(), note.string());
 }
 
+/// Those who have a note of this site there, and those with a say, since it may not be listable.
+std::set<uid_t> users_to_ask(const Path& shared, const Path& site_file, std::set<uid_t> users) {
+  const std::string ending = SharedNote::ending_of(site_file);
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(shared, error), end; !error && entry != end;
+       entry.increment(error)) {
+    struct stat status{};
+    if (entry->path().native().ends_with(ending) && ::lstat(entry->path().c_str(), &status) == 0)
+      users.insert(status.st_uid);
+  }
+  return users;
+}
+
 Result<> check_shared_notes(const Path& shared, const Path& site_file) {
-  for (const uid_t user : users_with_a_say(site_file)) {
+  const std::set<uid_t> trusted = users_with_a_say(site_file);
+  for (const uid_t user : users_to_ask(shared, site_file, trusted)) {
     const Path link = SharedNote::path_of(shared, user, site_file);
     const std::optional<SharedNote> note = SharedNote::read(link, user);
-    if (note && note->still_holds() && is_on(note->disk, real_path(site_file)) &&
-        !is_mount_point(note->disk) && !is_public(note->disk)) {
-      return not_mounted(site_file, note->disk, link);
+    if (!note || !note->still_holds() || !is_on(note->disk, real_path(site_file)) ||
+        is_mount_point(note->disk) || is_public(note->disk)) {
+      continue;
+    }
+    if (trusted.contains(user)) return not_mounted(site_file, note->disk, link);
+    // Anybody can forge such a note, so the caller needs a way past it that they cannot undo.
+    std::error_code error;
+    if (std::filesystem::is_empty(note->disk, error)) {
+      return fail(ENOMEDIUM,
+                  "by the note {} of user {}, the site in {} is on a disk that is not mounted at "
+                  "{}. Mount it. If there is no such site, put any file into that empty folder to "
+                  "make a new one",
+                  link.string(), user, site_file.parent_path().string(), note->disk.string());
     }
   }
   return {};
