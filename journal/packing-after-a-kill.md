@@ -44,7 +44,19 @@ The record that names the archive may be drafted before the servers answer, so t
 ## Earlier programs' archives
 
 The limit of 16 was there because every base names each archive, and held small ones inline. They now go into blobs, and past the latest 16 each is charged 1 MiB of the room.
-A charge for all of them was rejected: a process with `--disk 1MiB` would then keep fewer than before. Past the room the oldest still go, since restarts are promised and disks are finite.
+A charge for all of them was rejected: a process with `--disk 1MiB` would then keep fewer than before. 
+### Past the room
+
+Any command used to drop the oldest archives in silence. A program may fail for ever and leave a file each time, and disks are finite. So no design keeps every archive, restarts for ever and leaves the disks to others. One of the three must give way.
+
+| Option | Verdict |
+|---|---|
+| Keep all | One worker in a crash loop fills the disks, and so stops every process of its shard's nodes |
+| Stop restarting | Under `--restart` or in a fleet, a program that leaves one small file at each run would stop for good after 1,024 runs. That breaks **progress** to save the oldest scratch files of runs that have all been made again |
+| **A command refuses, and an unattended restart drops and reports** | Chosen, and the only one built. Nothing goes unless the user has given `--drop-leftovers`, `--restart` or a fleet's file |
+
+A program that still runs has not left its files yet, so the check supposes that it will. `run --replace` and `upgrade` thus refuse before they touch it, at the price of refusing one command early if it leaves none.
+`test_a_program_whose_successor_would_drop_the_oldest_runs_on` and its two neighbours failed without the change. The unattended case stays a known issue, by the argument above.
 
 ## Second reader
 

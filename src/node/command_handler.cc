@@ -317,6 +317,11 @@ void CommandHandler::create(JobPtr job) {
                    ? "has already run and exited"
                    : "is already running with another program, arguments, options or input"));
     }
+    if (!job->request.may_drop_leftovers() && !has_finished(earlier->history())) {
+      const Result<> room =
+          check_room_for_leftovers(earlier->history(), base.spec().disk_bytes_max());
+      if (!room) return confirm(std::move(job), std::unexpected(room.error()));
+    }
     if (!earlier->has_ended()) {
       earlier->kill();
       job->must_finish = true;
@@ -508,9 +513,10 @@ void CommandHandler::restart(JobPtr job, Process& process) {
   if (!shard_.has_had(id)) {
     if (process.history().is_unpacked() || process.remains().is_sealing())
       return await_packing(std::move(job), process, &CommandHandler::act);
-    if (const Result<> allowed = check_can_restart(process.history()); !allowed) {
-      return confirm(std::move(job), std::unexpected(allowed.error()));
-    }
+    Result<> allowed = check_can_restart(process.history());
+    if (allowed && !job->request.may_drop_leftovers())
+      allowed = check_room_for_leftovers(process.history());
+    if (!allowed) return confirm(std::move(job), std::unexpected(allowed.error()));
     shard_.restart(id, process.history().restarted());
   }
   confirm(std::move(job), reply_about(*shard_.find(name)));

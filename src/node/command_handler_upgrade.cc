@@ -112,6 +112,10 @@ void CommandHandler::upgrade(JobPtr job, Process& process) {
                           "waits for that, and another --env takes its place",
                           history.spec().name()));
     }
+    if (!job->request.may_drop_leftovers()) {
+      if (const Result<> room = check_room_for_leftovers(history); !room)
+        return confirm(std::move(job), std::unexpected(room.error()));
+    }
     if (job->stored.empty()) return gather_files(std::move(job), asked.program());
     if (history.is_at(Upgrade::WATCHED) && !process.remains().is_ending()) {
       shard_.upgrades().abandon_watch(process);

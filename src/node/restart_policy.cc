@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "kernel/kernel.h"
+#include "process/history/leftovers.h"
 
 namespace perdure::node {
 namespace {
@@ -61,6 +62,28 @@ Result<> check_can_restart(const History& history) {
   if (history.has_its_program()) return {};
   return fail(ENOENT, "the site no longer has the program of {}; use `perdure run --replace`",
               name);
+}
+
+bool has_finished(const History& history) {
+  return history.standing().state() >= Standing::ENDED && !history.is_killed() &&
+         history.standing().exit_status() == 0;
+}
+
+Result<> check_room_for_leftovers(const History& history,
+                                  std::optional<std::uint64_t> disk_bytes_max) {
+  const std::uint64_t own = history.retention().has_disk_bytes_max()
+                                ? history.retention().disk_bytes_max()
+                                : history.spec().disk_bytes_max();
+  const bool may_leave_more =
+      history.standing().state() != Standing::ENDED || history.is_unpacked();
+  if (!process::would_drop_leftovers(history.checkpoint().streams(), may_leave_more,
+                                     disk_bytes_max.value_or(own))) {
+    return {};
+  }
+  return fail(EBUSY,
+              "the temporary files that earlier programs of {0} left have filled their room; save "
+              "them with `perdure leftovers {0}`, and give --drop-leftovers to let the oldest go",
+              history.spec().name());
 }
 
 bool may_be_fed_again(const outside::Spec& spec) {

@@ -13,6 +13,14 @@ namespace perdure::node {
 /// Why a command cannot restart it.
 Result<> check_can_restart(const process::History& history);
 
+/// It has exited with 0 by itself. Its leftovers must not pass for those of a job that replaces it.
+[[nodiscard]] bool has_finished(const process::History& history);
+
+/// Fails if the next program in its place could push out the oldest leftovers. `disk_bytes_max` is
+/// that program's limit, if it does not inherit this one's.
+Result<> check_room_for_leftovers(const process::History& history,
+                                  std::optional<std::uint64_t> disk_bytes_max = {});
+
 /// A command that feeds its standard input may have to give all of that again, after a restart.
 [[nodiscard]] bool may_be_fed_again(const outside::Spec& spec);
 

@@ -116,16 +116,29 @@ void Shard::create(ProcessId id, process::Base base) {
     const History& history = earlier->second->history();
     base.set_generation(history.generation() + 1);
     process::StreamList& streams = *base.mutable_checkpoint()->mutable_streams();
-    // A finished job's files must not pass for the next one's.
-    const bool has_finished = !history.is_killed() && history.standing().exit_status() == 0;
     for (const process::Stream& stream : history.checkpoint().streams()) {
       if (outside::is_journal(stream.name()) ||
-          (!has_finished && process::holds_leftovers(stream.name())))
+          (!has_finished(history) && process::holds_leftovers(stream.name())))
         *streams.Add() = stream;
     }
     process::pass_on_leftovers(streams, outside::leftovers, base.spec().disk_bytes_max());
   }
   adopt(History::create(log_, id, std::move(base)));
+}
+
+void Shard::adopt(std::unique_ptr<History> history) {
+  const std::string& name = history->spec().name();
+  const int kept = process::count_leftovers(history->checkpoint().streams());
+  if (const auto earlier = named_.find(name); earlier != named_.end() && kept > 0) {
+    const int had = process::count_leftovers(earlier->second->history().checkpoint().streams());
+    if (kept < had) {
+      facilities_.note_event("report", name,
+                             fmt::format("the leftovers of {} of its earlier programs are dropped "
+                                         "for lack of room",
+                                         had - kept));
+    }
+  }
+  inherit({std::move(history)});
 }
 
 void Shard::inherit(Inheritance inheritance) {

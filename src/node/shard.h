@@ -47,7 +47,7 @@ class Shard {
   [[nodiscard]] bool may_have_forgotten(process::LogIndex asked_at) const;
 
   /// Looks after a process that is in the log. Of two with one name, the later generation has it.
-  void adopt(std::unique_ptr<process::History> history) { inherit({std::move(history)}); }
+  void adopt(std::unique_ptr<process::History> history);
   void give_name_to(Process& process) { named_.at(process.history().spec().name()) = &process; }
   /// Starts a process whose executable the shard holds. Any earlier one of that name has ended,
   /// and passes on its journals.

@@ -195,14 +195,66 @@ def test_a_failed_replacement_hands_them_on(lone):
     assert leftovers(lone) == [*KEPT, ("tmp/third", b"3")]
 
 
-def test_each_restart_adds_to_them_and_the_oldest_make_room(lone):
-    lone.run("run", "--name", "p", "--disk", "1MiB", "--", "sh", "-c",
-             COUNT + "head -c 100K /dev/zero > /tmp/$n")
-    for _ in range(4):
+LEAVER = COUNT + "head -c 100K /dev/zero > /tmp/$n"
+
+
+def left_by(*runs: int) -> list[tuple[str, bytes]]:
+    return [(f"tmp/{run}", bytes(100 << 10)) for run in runs]
+
+
+def test_each_restart_adds_to_them_and_the_oldest_make_room_only_with_consent(lone):
+    lone.run("run", "--name", "p", "--disk", "1MiB", "--", "sh", "-c", LEAVER)
+    for _ in range(3):
         lone.run("restart", "p")
         lone.run("wait", "p")
 
-    assert leftovers(lone) == [(f"tmp/{run}", bytes(100 << 10)) for run in (2, 3, 4, 5)]
+    assert "--drop-leftovers" in lone.refusal("restart", "p")
+    assert leftovers(lone) == left_by(1, 2, 3, 4)
+
+    lone.run("restart", "--drop-leftovers", "p")
+    lone.run("wait", "p")
+    assert leftovers(lone) == left_by(2, 3, 4, 5)
+
+    lone.run("retain", "p", "--disk", "2MiB")
+    lone.run("restart", "p")
+    lone.run("wait", "p")
+    assert leftovers(lone) == left_by(2, 3, 4, 5, 6)
+
+
+@pytest.mark.parametrize("command", [
+    ("upgrade", "p", "--watch", 0),
+    ("run", "--detach", "--replace", "--name", "p", "--bundle", BUILD / "python", "--env",
+     f"PYTHONPATH={BUILD / 'python'}")
+], ids=["upgrade", "replace"])
+def test_a_program_whose_successor_would_drop_the_oldest_runs_on(lone, command):
+    def code(run: int) -> str:
+        return f"""
+with open("/tmp/{run}", "wb") as file: file.write(bytes(100 << 10))
+print("written {run}")
+""" + IDLE
+
+    start(lone, code(1), "--disk", "1MiB")
+    printed(lone, "written 1")
+    for run in 2, 3, 4:
+        lone.run(*command, *python(f"v{run}", code(run)))
+        printed(lone, f"written {run}")
+    last = python("v5", code(5))
+
+    assert "--drop-leftovers" in lone.refusal(*command, *last)
+    assert lone.processes()["p"]["state"] == "running"
+    assert leftovers(lone) == left_by(1, 2, 3)
+
+    lone.run(*command, "--drop-leftovers", *last)
+    assert leftovers(lone) == left_by(2, 3, 4)
+
+
+def test_a_restart_after_a_failure_drops_the_oldest_and_reports_it(lone):
+    lone.run("run", "--detach", "--name", "p", "--disk", "1MiB", "--restart", "on-failure", "--",
+             "sh", "-c", COUNT + "head -c 300K /dev/zero > /tmp/$n; test $n = 3")
+    lone.run("wait", "p")
+
+    assert [name for name, _ in leftovers(lone)] == ["tmp/2", "tmp/3"]
+    assert "leftovers of 1 of its earlier programs are dropped" in lone.run("events").stdout
 
 
 @pytest.mark.parametrize("options", [(), ("--parallel=2",)])

@@ -55,6 +55,7 @@ Request Rollout::request_to_upgrade(const std::string& name) const {
   Request::Upgrade& upgrade = *request.mutable_upgrade();
   upgrade.set_process(ProcessId::random().bytes());
   upgrade.set_even_if_same(pace_.even_if_same);
+  request.set_may_drop_leftovers(pace_.drops_leftovers);
   upgrade.set_watch_ns(pace_.watch.count());
   *upgrade.mutable_program() = program_.spec;
   if (const auto own = circumstances_.find(name); own != circumstances_.end()) {

@@ -26,6 +26,7 @@ class Rollout {
     std::optional<Duration> timeout;
     /// It skips no process for having this program already.
     bool even_if_same = false;
+    bool drops_leftovers = false;
   };
 
   struct Tally {

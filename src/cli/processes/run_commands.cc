@@ -32,6 +32,7 @@ struct RunOptions {
   std::optional<std::uint32_t> count;
   bool detach = false;
   bool replace = false;
+  bool drops_leftovers = false;
   bool has_disk_limit = false;
 };
 
@@ -66,6 +67,7 @@ std::vector<Request> spawn_requests(const RunOptions& options, const outside::Sp
     Request::Spawn& spawn = *request.mutable_spawn();
     spawn.set_process(ProcessId::random().bytes());
     spawn.set_replace(options.replace);
+    request.set_may_drop_leftovers(options.drops_leftovers);
     spawn.set_telling(options.detach ? Request::Spawn::ACKNOWLEDGES : Request::Spawn::FOLLOWS);
     spawn.set_keeps_disk_limit(options.replace && !options.has_disk_limit);
     *spawn.mutable_spec() = options.count ? fleet::spec_of_member(spec, stem, index) : spec;
@@ -301,6 +303,7 @@ void add_run_commands(CLI::App& app, std::span<char*> typed) {
       ->needs(detach);
   command.add_flag("--replace", options->replace,
                    "End any process of that name, and take over its journals");
+  add_drop_leftovers_flag(command, options->drops_leftovers).needs("--replace");
   add_process_options(command, spec, typed);
   add_verbatim_words(command, "program", spec.command, "The program and its arguments", typed);
 

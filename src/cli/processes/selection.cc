@@ -10,6 +10,11 @@ CLI::Option* add_selection(CLI::App& command, Selection& selection) {
       ->required();
 }
 
+CLI::Option& add_drop_leftovers_flag(CLI::App& command, bool& is_given) {
+  return *command.add_flag("--drop-leftovers", is_given,
+                           "Go ahead even if the oldest of a process's leftovers must make room");
+}
+
 Result<> check_consent(bool yes, std::string_view deed, const std::vector<std::string>& names) {
   if (names.size() == 1 || yes) return {};
   return fail(ECANCELED, "this would {} {} processes: {}\nAdd --yes to go ahead.", deed,

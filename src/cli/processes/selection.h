@@ -18,6 +18,9 @@ struct Selection {
 /// Adds the site options and the names, and returns the latter.
 CLI::Option* add_selection(CLI::App& command, Selection& selection);
 
+/// For a command that puts a new program in the place of a process's present one.
+CLI::Option& add_drop_leftovers_flag(CLI::App& command, bool& is_given);
+
 /// Refuses to do a destructive `deed` to more than one process, unless --yes was given.
 Result<> check_consent(bool yes, std::string_view deed, const std::vector<std::string>& names);
 

@@ -17,6 +17,7 @@ struct Options {
   bool yes = false;
   bool purge = false;
   bool only_failed = false;
+  bool drops_leftovers = false;
   std::string signal = "KILL";
 };
 
@@ -80,7 +81,11 @@ Result<int> restart(const Options& options) {
   if (!names.empty()) TRY(check_consent(options.yes, "restart", names));
   std::size_t count = 0;
   status |= ask_each(
-      fleet, names, [](Request& each) { each.set_restart(ProcessId::random().bytes()); },
+      fleet, names,
+      [&](Request& each) {
+        each.set_restart(ProcessId::random().bytes());
+        each.set_may_drop_leftovers(options.drops_leftovers);
+      },
       [&](const remote::ProcessInfo&) { ++count; });
   fmt::print("Restarted {} process{}.\n", count, count == 1 ? "" : "es");
   return status;
@@ -125,6 +130,7 @@ void add_steering_commands(CLI::App& app) {
        "perdure restart plan-7\nperdure restart --failed --yes 'plan-*'"},
       [options] { return restart(*options); });
   restarter.add_flag("--failed", options->only_failed, "Only those whose status was not 0");
+  add_drop_leftovers_flag(restarter, options->drops_leftovers);
   for (CLI::App* command : {&killer, &remover, &restarter}) {
     add_selection(*command, options->selection);
     command->add_flag("-y,--yes", options->yes, "Go ahead with more than one process");

@@ -25,6 +25,7 @@ struct Options {
   std::optional<double> timeout_s;
   bool keep_bundles = false;
   bool skip_same = false;
+  bool drops_leftovers = false;
   bool cancel = false;
 };
 
@@ -192,6 +193,7 @@ Result<int> upgrade(const Options& options) {
 
   Rollout::Pace pace{.batch = options.batch, .watch = from_seconds(options.watch_s)};
   pace.even_if_same = !options.skip_same;
+  pace.drops_leftovers = options.drops_leftovers;
   if (options.timeout_s) pace.timeout = from_seconds(*options.timeout_s);
   const Rollout::Tally tally = TRY(
       Rollout(fleet, program, circumstances_for(fleet, program.spec, specs), pace, names).run());
@@ -247,11 +249,12 @@ void add_upgrade_command(CLI::App& app, std::span<char*> typed) {
   command.add_flag("--skip-same", options->skip_same,
                    "Skip those whose executable, arguments, variables, grants and bundles would "
                    "stay the same, as when repeating an interrupted upgrade");
+  add_drop_leftovers_flag(command, options->drops_leftovers);
   command
       .add_flag("--cancel", options->cancel,
                 "Withdraw the upgrades that an interrupted command left waiting")
       ->excludes("--batch", "--watch", "--timeout", "--env", "--grant", "--bundle",
-                 "--keep-bundles", "--skip-same");
+                 "--keep-bundles", "--skip-same", "--drop-leftovers");
 }
 
 }  // namespace perdure::cli

@@ -52,6 +52,24 @@ bool pass_on_leftovers(StreamList& streams, std::string_view latest, std::uint64
   return keeps_latest;
 }
 
+bool would_drop_leftovers(const StreamList& streams, bool may_leave_more,
+                          std::uint64_t disk_bytes_max) {
+  StreamList archives;
+  for (const Stream& stream : streams) {
+    if (holds_leftovers(stream.name()) && stream.name() != upgrade_leftovers)
+      *archives.Add() = stream;
+  }
+  // The latest is kept whatever its size.
+  if (may_leave_more) put_leftovers(archives, outside::leftovers, {});
+  const int count = archives.size();
+  pass_on_leftovers(archives, outside::leftovers, disk_bytes_max);
+  return archives.size() < count;
+}
+
+int count_leftovers(const StreamList& streams) {
+  return static_cast<int>(std::ranges::count_if(streams, holds_leftovers, &Stream::name));
+}
+
 StreamList take_leftovers(StreamList& streams) {
   StreamList archives;
   for (Stream& stream : std::exchange(streams, {})) {

@@ -22,6 +22,10 @@ void put_leftovers(StreamList& streams, std::string_view name, std::string archi
 /// For the next program. `latest` becomes the first of the earlier ones, and the oldest make room.
 /// False if there is no such stream. `disk_bytes_max` is 0 for no limit.
 bool pass_on_leftovers(StreamList& streams, std::string_view latest, std::uint64_t disk_bytes_max);
+/// Whether that would drop one. With `may_leave_more`, the present program has yet to add its own.
+[[nodiscard]] bool would_drop_leftovers(const StreamList& streams, bool may_leave_more,
+                                        std::uint64_t disk_bytes_max);
+[[nodiscard]] int count_leftovers(const StreamList& streams);
 /// Removes all archives.
 StreamList take_leftovers(StreamList& streams);
 
