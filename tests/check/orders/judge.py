@@ -87,6 +87,11 @@ class OrdersJudge:
     def bad_takers(self, body: str) -> list[str]:
         return [release for release in self.takers[body] if self.record["flaws"].get(release)]
 
+    def was_paid_in_vain(self, body: str) -> bool:
+        """By a bad release, which never acknowledges a job."""
+        return any(self.record["flaws"].get(entry["memo"].split("|")[1])
+                   for entry in self.entries[body])
+
     def statuses(self) -> None:
         """A fault may cost a request its answer, or give 503. No rate here earns a 429."""
         for one in self.record["exchanges"]:
@@ -148,10 +153,8 @@ class OrdersJudge:
                           and [json.loads(result or "{}").get("entry")] == entries,
                           body, "has the results", results, "and the entries", entries)
             last = [read["answer"]["state"] for read in job["reads"] if read.get("is_final")]
-            was_paid_in_vain = any(self.record["flaws"].get(entry["memo"].split("|")[1])
-                                   for entry in self.entries[body])
-            self.need("job-results", last == ["discarded" if was_paid_in_vain else "done"], body,
-                      "ended as", last, counts=False)
+            end = "discarded" if self.was_paid_in_vain(body) else "done"
+            self.need("job-results", last == [end], body, "ended as", last, counts=False)
 
     def transfers(self) -> None:
         for posts in grouped(self.asked["transfer"], key_of).values():
@@ -178,11 +181,10 @@ class OrdersJudge:
 
     def set_aside(self) -> None:
         """Only a bad release sets a job aside: at once if it has paid, or else at the limit."""
-        aside, flaws = self.record["set_aside"], self.record["flaws"]
+        aside = self.record["set_aside"]
         for body, job in self.jobs.items():
             bad = self.bad_takers(body)
-            is_due = (len(bad) >= DELIVERIES_MAX
-                      or any(flaws[release] == "after-paying" for release in bad))
+            is_due = len(bad) >= DELIVERIES_MAX or self.was_paid_in_vain(body)
             was_seen = any(read["answer"]["state"] == "set_aside" for read in job["reads"])
             self.need("failed-orders", (body in aside) == is_due and (is_due or not was_seen)
                       and len(bad) <= DELIVERIES_MAX, body, "was taken by", self.takers[body],
