@@ -32,6 +32,9 @@ inline constexpr Ticks election_hold_ticks = ticks(10s);
 
 /// A replica turns to the spares once it has been short of members for this long.
 inline constexpr Ticks shortage_ticks = ticks(200ms);
+/// With a member missing, an owner turns to them once a commit has waited this long for another
+/// that is far behind. Most catch up sooner, and have less to copy than the spares.
+inline constexpr Ticks laggard_ticks = ticks(3s);
 /// A new owner first leaves the links and the disks to its processes, and then checks its spares.
 inline constexpr Ticks spare_check_ticks = ticks(2s);
 /// While a member is still away, spares keep up for this much longer, as one may soon replace it.

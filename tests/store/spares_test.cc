@@ -175,6 +175,44 @@ TEST_F(Spares, AnOwnerWaitsForSparesThatCopySlowly) {
   EXPECT_EQ(site.node(0).losses, 0);
 }
 
+/// Member 3 lacks over half a minute's work for its disk. The parameter is the member that is then lost.
+class SparesAndLaggard : public Spares, public ::testing::WithParamInterface<std::size_t> {
+ protected:
+  void leave_behind(std::initializer_list<std::size_t> slow) {
+    for (const std::size_t node : slow) site.machine(node).set_disk_speed(1 << 20);
+    for (std::uint64_t blob = 0; blob < 500; ++blob) owner().append_blob(shard, {blob, 100'000});
+  }
+};
+
+TEST_P(SparesAndLaggard, StandInUntilItHasCaughtUp) {
+  leave_behind({3});
+  ASSERT_TRUE(all_commits(10s));
+
+  cut_power({GetParam()});
+  site.run_for(500ms);
+  if (site.owner_of(shard)) owner().append(shard, 20);
+
+  ASSERT_TRUE(goes_on_within(6s));
+  for (int second = 0; second < 20; ++second) {
+    site.run_for(1s);
+    const std::size_t before = committed();
+    owner().append(shard, 20);
+    ASSERT_TRUE(site.run_until([&] { return committed() > before; }, 1s));
+  }
+  site.machine(3).set_disk_speed(100 << 20);
+  EXPECT_TRUE(site.run_until([&] { return holds_nothing(4) && holds_nothing(5); }, 40s));
+  EXPECT_TRUE(commits());
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, SparesAndLaggard, ::testing::Values(0, 1));
+
+// A site that is overloaded throughout must not add copies to its work.
+TEST_F(SparesAndLaggard, AreNotCalledWhileNoMemberIsMissing) {
+  leave_behind({2, 3});
+
+  EXPECT_FALSE(site.run_until([&] { return status(0).needs_spares(); }, 20s));
+}
+
 TEST_F(Spares, WhatTheyHelpedToCommitOutlivesTheDisksOfBothMembers) {
   cut_power({2, 3});
   ASSERT_TRUE(goes_on_within(1s));

@@ -37,14 +37,16 @@ bool SpareWatch::is_ready(NodeId spare, const Tenure& tenure) const {
          report->floor >= std::max(floor_due_, {log_.promise(), log_.config_index()});
 }
 
-bool SpareWatch::tick(const Proof& proof, const Tenure* tenure, const IsComplete& is_complete) {
+bool SpareWatch::tick(const Proof& proof, const Tenure* lead, const IsComplete& is_complete) {
   const ShardConfig& config = log_.config();
+  const Tenure* tenure = lead != nullptr && lead->owned() ? lead : nullptr;
   if (log_.removed() || !takes_part(config, context_.self) || spares(config).empty()) {
     return needs_spares_ = false;
   }
   const auto tally = proof.is_proven() ? std::nullopt : proof.shortfall(config);
   const bool is_short = tally ? tally->answers >= members_max / 2
-                              : proof.is_proven() && (is_short_of_members() || is_short_of_room());
+                              : proof.is_proven() && (is_held_up(lead) || is_short_of_members() ||
+                                                      is_short_of_room());
   unanswered_ticks_ = tally ? unanswered_ticks_ + 1 : 0;
   short_ticks_ = is_short ? short_ticks_ + 1 : 0;
   owned_ticks_ = tenure != nullptr ? owned_ticks_ + 1 : 0;
@@ -66,7 +68,8 @@ bool SpareWatch::tick(const Proof& proof, const Tenure* tenure, const IsComplete
 
   floor_due_ =
       std::max(floor_due_, {log_.promise(), needs ? log_.head().index : log_.config_index()});
-  return is_short || needs || release(*tenure, is_complete) || owned_ticks_ <= spare_check_ticks;
+  return is_short || needs || release(*tenure, is_complete) || owned_ticks_ <= spare_check_ticks ||
+         tenure->is_late();
 }
 
 bool SpareWatch::is_short_of_members() const {
@@ -79,6 +82,28 @@ bool SpareWatch::is_short_of_members() const {
   };
   return context_.elections_held == 0 && !roster_.most_members(is_able) &&
          std::cmp_greater_equal(std::ranges::count_if(roster_.reports(), is_able), members_max / 2);
+}
+
+// With every member there, the cause may be an overload, which copying would only add to.
+bool SpareWatch::is_held_up(const Tenure* lead) {
+  const auto is_here = [&](NodeId node) {
+    const Report* report = roster_.find(node);
+    return report != nullptr && report->proven && report->fit;
+  };
+  if (lead == nullptr || std::ranges::all_of(roster_.voters(), is_here)) {
+    held_up_ticks_ = 0;
+    return false;
+  }
+  const auto has_it = [&](const Report& report) { return lead->has_awaited(report); };
+  const auto would_commit = [&](const DecidingSet& set) {
+    return set.has_quorum([&](NodeId node) {
+      return is_spare(log_.config(), node) || (is_here(node) && has_it(*roster_.find(node)));
+    });
+  };
+  const bool waits = lead->wait_ticks() >= laggard_ticks && !roster_.most_members(has_it) &&
+                     std::ranges::all_of(deciding_sets(log_.config()), would_commit);
+  held_up_ticks_ = waits ? spare_linger_ticks : std::max<Ticks>(held_up_ticks_, 1) - 1;
+  return held_up_ticks_ > 0;
 }
 
 bool SpareWatch::is_short_of_room() {

@@ -7,9 +7,9 @@
 
 // A shard's two spares make a quorum with any two of its four members. A spare is nearly always
 // *dormant*: it has an empty log, dials nobody, and is sent nothing. Members that are short of a
-// quorum, or of one with room on its disks, say that they *need* the spares, which then copy the
-// log and follow it as members do. They never own it. Once members alone commit again, the owner
-// *releases* them.
+// quorum, or of one that keeps up and has room on its disks, say that they *need* the spares, which
+// then copy the log and follow it as members do. They never own it. Once members alone commit
+// again, the owner *releases* them.
 //
 // A released spare keeps a *floor*, and votes as if its log went that far. Otherwise two members
 // that had been cut off could use it to revive their old log. That is the one rule of safety here.
@@ -33,11 +33,13 @@ class SpareWatch {
   /// To an owner: whether that spare holds what it should.
   [[nodiscard]] bool is_ready(NodeId spare, const Tenure& tenure) const;
 
-  /// `tenure` is null unless the shard is owned here. Returns whether it needs another tick.
-  [[nodiscard]] bool tick(const Proof& proof, const Tenure* tenure, const IsComplete& is_complete);
+  /// `lead` is null unless this replica has won an election. Returns whether it needs another tick.
+  [[nodiscard]] bool tick(const Proof& proof, const Tenure* lead, const IsComplete& is_complete);
 
  private:
   [[nodiscard]] bool is_short_of_members() const;
+  /// A member is missing, and commits have lately waited long for another.
+  [[nodiscard]] bool is_held_up(const Tenure* lead);
   /// Only with the spares is there a quorum that has room.
   [[nodiscard]] bool is_short_of_room();
   [[nodiscard]] bool can_do_without(const Tenure* tenure, const IsComplete& is_complete);
@@ -53,6 +55,9 @@ class SpareWatch {
   Ticks unanswered_ticks_ = 0;
   Ticks short_ticks_ = 0;
   Ticks owned_ticks_ = 0;
+  /// For how much longer it counts as held up, so that a laggard's fits of progress do not dismiss
+  /// spares that are still copying.
+  Ticks held_up_ticks_ = 0;
   /// For how long spares that keep up have been of no use.
   Ticks idle_ticks_ = 0;
   /// What the spares had when they were last called for their room, if that has yet to prove

@@ -29,6 +29,11 @@ class Tenure {
   [[nodiscard]] bool is_congested() const { return uncommitted_bytes_ > uncommitted_bytes_max; }
   /// As of the last beat, an entry has waited long for its commit.
   [[nodiscard]] bool is_late() const { return timed_ticks_ >= 2 * lag_ticks; }
+  /// For how long the entry that is being timed has waited, and whether that replica has it.
+  [[nodiscard]] Ticks wait_ticks() const { return timed_ticks_; }
+  [[nodiscard]] bool has_awaited(const Report& report) const {
+    return report.head >= Position{ballot_, timed_};
+  }
 
   LogIndex append(std::string_view payload, std::span<const BlobId> blobs);
   void trim(LogIndex keep_from);
