@@ -123,6 +123,7 @@ void Coordinator::report(metrics::Page& page) const {
 }
 
 void Coordinator::begin_round() {
+  round_began_ = loop_.now();
   if (next_roll_) {
     options_.roll = *std::exchange(next_roll_, std::nullopt);
     nodes_.set_nodes(options_.roll.addresses);
@@ -160,7 +161,10 @@ void Coordinator::end_round(const Result<>& outcome) {
   const bool is_idle =
       (all_created_ && (has_volume_shards_ || !options_.import)) || (outcome && !is_elected_);
   const Duration pause = back_off(loop_.now() - started_at_, pause_min, options_.survey_every);
-  timer_ = loop_.after(is_idle ? options_.survey_every : pause, [this] { begin_round(); });
+  // Slow nodes lengthen a round, just when the next is needed soonest.
+  const Duration rest =
+      std::max(round_began_ + options_.survey_every - loop_.now(), options_.survey_every / 4);
+  timer_ = loop_.after(is_idle ? rest : pause, [this] { begin_round(); });
 }
 
 void Coordinator::on_replies(const Replies& replies) {

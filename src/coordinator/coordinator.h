@@ -84,6 +84,7 @@ class Coordinator {
   bool control_answers_ = false;
   std::string last_trouble_;
   Instant started_at_;
+  Instant round_began_;
   Hold timer_;
   Lifetime lifetime_;
 };

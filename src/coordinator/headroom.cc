@@ -112,7 +112,8 @@ void Headroom::observe(const Survey& survey, const Terrain& terrain, const Censu
   }
   site_load_ = median_of(&Gauge::recent_load);
   is_site_short_ = median_of(&Gauge::usual_load) > spare_load;
-  is_sparing_ = season.is_just_back || mean_load() > plain_load;
+  is_busy_ = mean_load() > plain_load;
+  is_just_back_ = season.is_just_back;
 }
 
 void Headroom::read_gauges(const Survey& survey, const Terrain& terrain, const Census& census,
@@ -160,7 +161,10 @@ void Headroom::follow_load(Gauge& gauge, double mark, bool is_excused, Duration 
 
   const double wanted = std::max({gauge.pool_load, site_load_ * site_speed_ / gauge.speed,
                                   gauge.is_behind ? behind_mark.at(site_load_) : 0});
-  const double doubt = (gauge.pool_load - plain_load) / (saturated_load - plain_load);
+  // Threads that wait for a stolen core leave the others idle.
+  const double doubt = gauge.is_late && is_robbed(gauge)
+                           ? 1
+                           : (gauge.pool_load - plain_load) / (saturated_load - plain_load);
   gauge.pool_load = std::lerp(gauge.pool_load, wanted, std::clamp(doubt, 0.0, 1.0));
 
   const Duration growth = is_excused ? passed / excused_delay : passed;
@@ -272,10 +276,10 @@ bool Headroom::must_shed(NodeId node) const {
 }
 
 bool Headroom::can_ride_out(NodeId node) const {
-  if (!is_sparing_ || !gauges_.contains(node)) return false;
+  if (!(is_busy_ || is_just_back_) || !gauges_.contains(node)) return false;
   const Gauge& gauge = gauges_.at(node);
   const bool is_swamped = gauge.is_rushed && load_of(gauge, 0, 0) >= dire_load;
-  return !gauge.is_behind && gauge.lag < lag_max && !is_swamped;
+  return !gauge.is_behind && gauge.lag < lag_max && !is_swamped && !is_drowning(node);
 }
 
 bool Headroom::must_shed_replicas(NodeId node) const {
@@ -290,6 +294,11 @@ bool Headroom::is_short(NodeId node) const {
 }
 
 bool Headroom::is_dire(NodeId node) const { return load(node) >= dire_load; }
+
+bool Headroom::is_drowning(NodeId node) const {
+  return !is_busy_ && gauges_.contains(node) && gauges_.at(node).is_late &&
+         load_of(gauges_.at(node), 0, 0) >= dire_load;
+}
 
 bool Headroom::is_slow(NodeId node) const {
   return gauges_.contains(node) && (gauges_.at(node).is_late || is_robbed(gauges_.at(node)));

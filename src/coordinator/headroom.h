@@ -41,6 +41,9 @@ class Headroom {
   [[nodiscard]] bool is_short(NodeId node) const;
   /// It lacks much.
   [[nodiscard]] bool is_dire(NodeId node) const;
+  /// It lacks much and its loop is late, while the site has room. Its checkpoints are about to be
+  /// too old, so it gives away all its shards at once.
+  [[nodiscard]] bool is_drowning(NodeId node) const;
   /// Whatever runs there is held up, however little that is.
   [[nodiscard]] bool is_slow(NodeId node) const;
   /// For building a replica that is in no hurry. These two go by the last minute or so.
@@ -140,7 +143,8 @@ class Headroom {
   double site_load_ = 0;
   double site_speed_ = 1;
   bool is_site_short_ = false;
-  bool is_sparing_ = false;
+  bool is_busy_ = false;
+  bool is_just_back_ = false;
   /// A leaky bucket, and its size.
   double recent_sheds_ = 0;
   double sheds_max_ = 0;

@@ -30,8 +30,8 @@ std::vector<std::string> Relief::relieve(Shards& sound) && {
   // A slow server holds up the whole site, and so does the pause of one that is not slow.
   std::ranges::stable_sort(strained, std::greater{}, [&](const ShardView* shard) {
     const bool has_servers = survey_.is_volume_shard(shard->config().shard());
-    return std::tuple(headroom_.load(*shard->owner),
-                      has_servers == headroom_.is_slow(*shard->owner),
+    return std::tuple(is_short(*shard->owner) ? headroom_.load(*shard->owner) : 0,
+                      is_held_up(*shard), has_servers == headroom_.is_slow(*shard->owner),
                       census_.peak_use_of(*shard).cores);
   });
   for (const ShardView* shard : strained) {
@@ -49,6 +49,12 @@ std::vector<std::string> Relief::relieve(Shards& sound) && {
   return std::move(lines_);
 }
 
+/// One slow member is left behind, but a quorum needs one of any two.
+bool Relief::is_held_up(const ShardView& shard) const {
+  return std::ranges::count_if(members_of(shard.config()),
+                               [&](NodeId node) { return headroom_.is_slow(node); }) >= 2;
+}
+
 /// A server that falls behind holds up the whole site, and its node's checkpoints do not show it.
 bool Relief::must_leave(const ShardView& shard) const {
   const NodeId owner = *shard.owner;
@@ -59,8 +65,9 @@ bool Relief::must_leave(const ShardView& shard) const {
 }
 
 bool Relief::give(const ShardView& shard, NodeId member) {
-  if (!headroom_.may_shed_more() ||
-      given_[member] >= (headroom_.is_dire(member) ? dire_sheds_per_round : 1) ||
+  const bool has_turn = (member == shard.owner && headroom_.is_drowning(member)) ||
+                        given_[member] < (headroom_.is_dire(member) ? dire_sheds_per_round : 1);
+  if (!headroom_.may_shed_more() || !has_turn ||
       census_.peak_use_of(shard).cores < shed_cores_min) {
     return false;
   }
@@ -81,7 +88,8 @@ bool Relief::shed(const ShardView& shard) {
   const auto is_crowded = [&](NodeId node) {
     return means_.homes().pressure_with(node, shard.config().shard()) > taker_pressure_max;
   };
-  if (std::ranges::all_of(takers, is_crowded) && shard.status.ailing().empty()) {
+  const bool can_wait = takers.empty() || !headroom_.is_drowning(giver);
+  if (can_wait && std::ranges::all_of(takers, is_crowded) && shard.status.ailing().empty()) {
     std::ranges::copy(outside_takers(shard, giver, use), std::back_inserter(takers));
   }
   std::ranges::stable_partition(takers, std::not_fn(is_crowded));

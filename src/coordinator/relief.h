@@ -38,6 +38,7 @@ class Relief {
   [[nodiscard]] std::vector<std::string> relieve(Shards& sound) &&;
 
  private:
+  [[nodiscard]] bool is_held_up(const ShardView& shard) const;
   [[nodiscard]] bool must_leave(const ShardView& shard) const;
   /// These three say if something was shed.
   bool give(const ShardView& shard, NodeId member);

@@ -39,6 +39,8 @@ struct Machine {
   double backlog_borne_s = 2.5;
   bool is_recovering = false;
   bool refuses_requests = false;
+  /// Threads that wait for a stolen core leave the others idle, for this part of the time.
+  double idle_min = 0;
 };
 
 class Balancing : public ::testing::Test {
@@ -225,7 +227,8 @@ class Balancing : public ::testing::Test {
       cpu.set_pool(node / nodes_per_host);
       cpu.set_millicores(nodes_per_host * sizes[node].millicores());
       cpu.set_taken_millicores(static_cast<std::uint32_t>(
-          shown_load(taken[node] + machine.backlog_s) * cpu.millicores()));
+          std::min(shown_load(taken[node] + machine.backlog_s), 1 - machine.idle_min) *
+          cpu.millicores()));
       cpu.set_is_behind(machine.backlog_s > machine.backlog_borne_s);
       cpu.set_stolen_millicores(
           static_cast<std::uint32_t>(machine.stolen * cpu.taken_millicores()));

@@ -65,6 +65,29 @@ TEST_F(Shedding, AHostThatIsTooSlowEvenToFollowGivesUpReplicas) {
   EXPECT_EQ(run_noisily(200), 0);
 }
 
+// One slow member can be left behind, but two hold up the shard's commits and checkpoints.
+TEST_F(Shedding, ItFirstGivesUpThoseOfShardsThatHaveAnotherSlowMember) {
+  make_full_site(60, 0.55);
+  run(30);
+  const Nodes members = members_of(shards[20].config());
+  const std::size_t worst = members[1].value() / 2;
+  const std::size_t other = members[2].value() / 2;
+  const auto shards_on_both = [&] {
+    return std::ranges::count_if(shards, [&](const store::ShardStatus& shard) {
+      return std::ranges::count_if(shard.config().members(), [&](std::uint64_t node) {
+               return node / 2 == worst || node / 2 == other;
+             }) == 2;
+    });
+  };
+  ASSERT_GE(shards_on_both(), 8);
+
+  rob(other, 0.3);
+  rob(worst, 0.8);
+  run(25);
+
+  EXPECT_EQ(shards_on_both(), 0);
+}
+
 TEST_F(Shedding, ARobbedHostsServersLeaveFirst) {
   make_full_site(30, 0.8);
   run(30);
@@ -226,6 +249,25 @@ TEST_F(Shedding, AHostWhoseLoopsStayLateAsItResumesShedsThoughNoTimeIsStolen) {
 
   EXPECT_LT(owned()[6] + owned()[7], 18);
 }
+
+/// The parameter says whether the site has just restarted.
+class SuddenRobbery : public Shedding, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(SuddenRobbery, AHostWhoseLoopsAreLateIsRelievedBeforeItsCheckpointsAre) {
+  make_full_site(60, 0.55);
+  run(30);
+  if (GetParam()) restart({});
+  run(15);
+
+  for (const std::size_t node : {6, 7}) {
+    machines[node] = {.loop_delay = 20ms, .stolen = 0.72, .backlog_borne_s = 100, .idle_min = 0.22};
+  }
+  run(5);
+
+  EXPECT_LT(loads()[6], 1.1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, SuddenRobbery, ::testing::Bool());
 
 TEST_F(Shedding, TheSitesLimitHoldsForManyRobbedHostsAndUnderNewCoordinators) {
   make_full_site(60, 0.6);
