@@ -106,6 +106,20 @@ Under the final rule the node was empty 11 s after the brake. The checker passed
 One more run had the four machines of `crowded.toml`, with one at 45% speed, and then a power cut. All 133 of its processes moved, with a median pause of 148 ms and a longest of 452.
 The site was back 1.7 s after the restart, nothing moved after that, and the checker passed it.
 
+## A host that drowns while the site has room
+
+With [three cores a node](runs/three-hundred-nodes.md#three-cores-a-node) the median host was 40% idle, and a restart still broke P3 140 times. Single hosts went from losing 3% of their time to losing 60% within 8 s.
+One such node began to shed 6 s after that began, and was empty after 17 s. We read four causes in the coordinator's log.
+
+| Cause | Change | What it gains by itself |
+|---|---|---|
+| A host that lost 60% was still idle for 18%, since threads waited for a stolen core. So its load showed as 1.25, and it shed one shard in a survey | A late loop on a robbed host is proof that idle time misleads | With the next change, the model's host is under a load of 1.1 after 5 s, and not 1.8 to 1.9 |
+| Even at 1.4 a node shed three shards in a survey, and after a restart it waited for late checkpoints | On a site with room it sheds all at once, to members if any qualifies | Not measured apart from the first |
+| Slow nodes held a round for up to 2 s, and the pause of 1 s came on top | The pause counts from the round's start | Rounds were 1.2 to 2.5 s apart. The model has no such delay |
+| Shards with two slow members had no checkpoint for up to 24 s, while their slow hosts gave up other replicas | Those shards go first | After 25 s the model has none left, and not 4 |
+
+A site with no room keeps the earlier rules, since there a move takes CPU time from a node that needs it.
+
 ## What remains
 
 - On a busy site, or just after a restart, a slow node whose checkpoints are on time keeps its processes for 20 to 50 s or more, and leases may end meanwhile.

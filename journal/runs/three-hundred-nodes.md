@@ -10,8 +10,10 @@
 4. In the third run one node that could not resume its processes was excused for 27 s. Does the site pass once it is not? `storm` is a restart too, so it answers this and the rest of the third question.
 5. Hosts of four cores were full in all five runs. With three cores for each node, does the site keep its promises, and what sets its latency and its restart then?
    Fewer hosts cannot tell, since both depend on the slowest of 150 hosts and on the busiest servers of the whole fleet.
+6. With three cores, the site broke promises only where a host suddenly lost most of its time. Do quicker shedding and the spares mend that, and what does `storm` show there?
+   One machine can brake a node, but not in the way that a hypervisor does, nor twenty at a time.
 
-All runs were of `workloads/fenwick.toml` at `site`, on 150 virtual hosts of four cores with two nodes each, and with real power cuts. Traffic went through tunnels, with a round trip of 2 ms and packets of up to 60,000 bytes. The hosts' speeds differed.
+All runs were of `workloads/fenwick.toml` at `site`, on 150 virtual hosts with two nodes each, and four cores unless six are stated, and with real power cuts. Traffic went through tunnels, with a round trip of 2 ms and packets of up to 60,000 bytes. The hosts' speeds differed.
 
 ## The first run
 
@@ -107,6 +109,30 @@ Before the cut, p50 was 275 ms and p99 9.8 s. The first start took 69 s. After t
 There were 670 hand-overs, and one machine ended with 267 processes. The false timeouts were not traced.
 
 So the fourth question has no answer: these hosts were too unlike the third run's.
+
+## Three cores a node
+
+These two runs shared 150 hosts of six cores, and ran `2c116d80` with seed 101500. The median host was 40% idle and lost 5 to 9% of its time, a tenth lost over 30%, and three to five over 60%.
+**Both failed the checker, on promises about time alone.** Nothing was lost or repeated, and no call timed out.
+
+| | `site-restart` | `rack-gone` |
+|---|--:|--:|
+| Checker | P3 140 | P10 7,967 |
+| Calls that found a lease ended, of all calls | 134 of 31 million | 4,351 of 37 million |
+| The first start, s | 34 | 25 |
+| p50; p99 before the cut, ms | 31; 1,590 | 27; 299 |
+| A write's mean wait at its own node; at the server, ms | 27; 37 | 18; 27 |
+| CPU for a call, µs | 946 | 924 |
+| Running after 2.5; 4.5; 6.5; 8.4 s | 36,403; 39,670; 39,999; all | |
+| Back, s | 50.6 | never |
+
+The first violations were "plan-810 had no checkpoint for 20.9 s of fault-free running" and "plan-228 call 247 (remove on storage-38, handle 13) ended 47.1 s after it could have, with its server running".
+
+- **Room mends most of it.** The restart broke 140 promises and not 2,737, and every process ran again within 8.4 s, not 48.
+- **Later moves set "back".** The coordinator shed three to five shards a second from hosts that were being robbed. A move that takes over 1 s or repeats a step counts as time down, and the last of those ended after 50 s. The lab now also reports when every process had first been ready.
+- **All late checkpoints that we traced were on robbed hosts, or in shards with two members there.** [Shedding](../shedding.md#a-host-that-drowns-while-the-site-has-room) has the causes and the changes.
+- **The lost rack's shards had new owners within 1.5 s, but for a few.** Eight others [stood still for 47 s](../bugs/laggard-stalled-a-shard-that-lost-a-member.md).
+- **Room does not mend latency.** The median call still took 27 ms, and the slow ones went to or came from robbed hosts and the few busiest servers.
 
 ## What is left
 

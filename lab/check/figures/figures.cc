@@ -28,6 +28,7 @@ Json details_of(const std::optional<Recovery>& recovery) {
                   {"restored_s", seconds_since(recovery->from, recovery->restored)},
                   {"caught_up_s", seconds_since(recovery->from, recovery->caught_up)},
                   {"ready_s", seconds_since(recovery->from, recovery->ready)},
+                  {"first_ready_s", seconds_since(recovery->from, recovery->first_ready)},
                   {"probed_s", seconds_since(recovery->from, recovery->probed)},
                   {"settled_s", seconds_since(recovery->from, recovery->settled)}};
   if (recovery->answered)

@@ -56,6 +56,17 @@ const Life* recovered_life(const History& history, const Process& process, Span 
   return &*life;
 }
 
+/// `clock_start` itself unless the process was down then.
+Time first_ready_time(const Process& process, Time clock_start) {
+  const auto outlasts = [&](const Life& life) {
+    return life.running.until > clock_start + window_min;
+  };
+  auto life = std::ranges::find_if(process.lives, outlasts);
+  if (life != process.lives.end() && life->traced->opened < clock_start) return clock_start;
+  while (life != process.lives.end() && ready_time(*life) == never) ++life;
+  return life == process.lives.end() ? never : ready_time(*life);
+}
+
 /// A server that is being started is not yet running, but the clock must not stop without it.
 Time last_launch(const Run& run, Span span) {
   Time last = 0;
@@ -68,7 +79,8 @@ Time last_launch(const Run& run, Span span) {
 /// Counts the processes that went down in `span`. `probes` may already hold some.
 Recovery time_recovery(const History& history, std::span<const Timing> timings, Time from,
                        Span span, std::vector<Probe> probes, Counted counted) {
-  Recovery recovery{.from = from, .restored = from, .caught_up = from, .ready = from};
+  Recovery recovery{
+      .from = from, .restored = from, .caught_up = from, .ready = from, .first_ready = from};
   struct Comeback {
     const Life* life = nullptr;
     Time ready = never;
@@ -90,6 +102,7 @@ Recovery time_recovery(const History& history, std::span<const Timing> timings, 
     recovery.restored = std::max(recovery.restored, came_back ? life->traced->opened : never);
     recovery.caught_up = std::max(recovery.caught_up, came_back ? life->caught_up : never);
     recovery.ready = std::max(recovery.ready, came_back ? ready : never);
+    recovery.first_ready = std::max(recovery.first_ready, first_ready_time(process, from));
     probes.insert(probes.end(), own_probes.begin(), own_probes.end());
   }
   recovery.probed = all_answered(history, probes,

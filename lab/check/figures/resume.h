@@ -21,6 +21,9 @@ struct Recovery {
   Time caught_up = 0;
   /// 1: they had all read their working sets and had a journal write acknowledged.
   Time ready = 0;
+  /// Those that were down as the clock started had each been ready once. It stops no clock, but
+  /// tells the recovery itself from later failovers and slow moves.
+  Time first_ready = 0;
   /// 2: their handles to running servers had all answered. For a rack's return, so had every call
   /// that waited for it.
   Time probed = 0;
