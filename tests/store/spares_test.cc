@@ -175,7 +175,7 @@ TEST_F(Spares, AnOwnerWaitsForSparesThatCopySlowly) {
   EXPECT_EQ(site.node(0).losses, 0);
 }
 
-/// Member 3 lacks over half a minute's work for its disk. The parameter is the member that is then lost.
+/// Member 3 lacks 40 s of work for its disk. The parameter is the member that is then lost.
 class SparesAndLaggard : public Spares, public ::testing::WithParamInterface<std::size_t> {
  protected:
   void leave_behind(std::initializer_list<std::size_t> slow) {
