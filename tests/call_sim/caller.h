@@ -91,13 +91,11 @@ class Caller final : private calls::Sender {
   calls::Gate gate_{
       loop_, *client_, {.process = ProcessId{1, 1}, .shard = calls::no_shard}, *this, false};
   process::StallWatch stalls_{loop_};
-  process::Timeouts timeouts_{loop_,
-                              stalls_,
-                              *client_,
-                              table_,
-                              gate_,
-                              [this](CallId id) {
-                                timed_out.emplace_back(table_.find(id)->released_at, loop_.now()); }};
+  process::Timeouts timeouts_{loop_, stalls_, *client_, table_, gate_, [this](CallId id) {
+                                process::Call& call = *table_.find(id);
+                                if (timeouts_.confirm(call))
+                                  timed_out.emplace_back(call.released_at, loop_.now());
+                              }};
 };
 
 }  // namespace perdure::call_sim

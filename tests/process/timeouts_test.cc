@@ -49,6 +49,18 @@ class CallTimeouts : public ::testing::Test {
     client.state.is_down = false;
   }
 
+  void tell(CallId id) {
+    if (timeouts.confirm(*table.find(id))) expired.push_back(id);
+  }
+
+  void give_the_process_its_turn() {
+    is_busy = false;
+    for (const CallId id : std::exchange(untold, {})) tell(id);
+  }
+
+  /// The process can be told nothing.
+  bool is_busy = false;
+  std::vector<CallId> untold;
   Duration allowance = 2s;
   sim::Chance chance{1};
   sim::Clock clock;
@@ -61,8 +73,9 @@ class CallTimeouts : public ::testing::Test {
   calls::Gate gate{loop, client, {}, sender, true};
   std::vector<CallId> expired;
   StallWatch stalls{loop};
-  Timeouts timeouts{loop,  stalls, client,
-                    table, gate,   [this](CallId id) { expired.push_back(id); }};
+  Timeouts timeouts{loop,   stalls,
+                    client, table,
+                    gate,   [this](CallId id) { is_busy ? untold.push_back(id) : tell(id); }};
 };
 
 TEST_F(CallTimeouts, AReadBehindAnUncommittedWriteGetsItsWholeAllowanceAfterTheCommit) {
@@ -143,6 +156,62 @@ TEST_F(CallTimeouts, AWaitForACommitIsNotChargedOnceTheServerHasGoneDown) {
   clock.run_for(200ms);
 
   EXPECT_THAT(expired, ElementsAre(write));
+}
+
+class LateNews : public CallTimeouts {
+ protected:
+  LateNews() {
+    gate.on_committed(Mark{1});
+    is_busy = client.state.is_down = true;
+    client.state.down_since = clock.now();
+  }
+};
+
+TEST_F(LateNews, ATimeoutIsWithdrawnIfItsServerReturnsFirstAndComesIfThatGoesAgain) {
+  const CallId read = start(PERDURE_OP_READ);
+  clock.run_for(2100ms);
+  ASSERT_THAT(untold, ElementsAre(read));
+  client.state.is_down = false;
+  signal_a_start_for(1s);
+
+  give_the_process_its_turn();
+  serve_others_for(5s);
+  EXPECT_THAT(expired, IsEmpty());
+
+  keep_server_down_for(2100ms);
+  EXPECT_THAT(expired, ElementsAre(read));
+}
+
+TEST_F(LateNews, ItStandsWhileTheServerStaysDown) {
+  const CallId read = start(PERDURE_OP_READ);
+  const CallId write = start(PERDURE_OP_APPEND);
+  clock.run_for(5s);
+
+  give_the_process_its_turn();
+  clock.run_for(5s);
+
+  EXPECT_THAT(expired, ElementsAre(read, write));
+}
+
+TEST_F(LateNews, AnAnswerThatHasComeMeanwhileTakesItsPlace) {
+  const CallId read = start(PERDURE_OP_READ);
+  clock.run_for(2100ms);
+  gate.cancel(*table.find(read), Mark{1});
+
+  give_the_process_its_turn();
+
+  EXPECT_THAT(expired, IsEmpty());
+}
+
+TEST_F(LateNews, AWaitThatHasTimedOutStaysSo) {
+  const CallId dequeue = start(PERDURE_OP_DEQUEUE_WAIT);
+  clock.run_for(2100ms);
+  client.state.is_down = false;
+  signal_a_start_for(1s);
+
+  give_the_process_its_turn();
+
+  EXPECT_THAT(expired, ElementsAre(dequeue));
 }
 
 TEST_F(CallTimeouts, TheOutagesOfAServerThatKeepsStartingAddUp) {

@@ -56,6 +56,10 @@ struct CallProgress {
     Mark causes;
     /// The StallWatch's total that `since` allows for.
     Duration stalled;
+    /// When it timed out, while its process has yet to be told.
+    std::optional<Instant> over_at;
+    /// Its server was away then.
+    bool was_away = false;
   };
 
   Instant started_at;

@@ -8,7 +8,8 @@ Dispatcher::Dispatcher(Facilities& facilities, Uploads& uploads, View view, Reco
                        Events events)
     : output_commit_(recorder),
       inbox_(facilities, view.history.spec(), view.table,
-             {std::move(events.on_event), std::move(events.on_divergence)}),
+             {std::move(events.on_event), std::move(events.on_divergence),
+              [this](Call& call) { return timeouts_.confirm(call); }}),
       context_{facilities,
                view.history,
                view.table,

@@ -56,8 +56,7 @@ void Inbox::deliver() {
     } else if (kind == Arrival::Kind::reply) {
       INVARIANT(call != nullptr && !call->is_answered);
       deliver_reply(*call);
-    } else if (call != nullptr && !call->is_answered && !call->timed_out && !call->count) {
-      // Otherwise it has been answered meanwhile, or its timeout has been set afresh.
+    } else if (call != nullptr && events_.confirm_timeout(*call)) {
       deliver_timeout(*call);
     }
   }

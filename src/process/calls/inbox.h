@@ -20,6 +20,8 @@ class Inbox {
     /// Only inside `resume` and `deliver`, or from the loop.
     std::function<void(Entry&&)> on_event;
     std::function<void(std::string_view how)> on_divergence;
+    /// Asked just before a timeout is delivered.
+    std::function<bool(Call&)> confirm_timeout;
   };
 
   Inbox(Facilities& facilities, const outside::Spec& spec, const CallTable& table, Events events)

@@ -1,6 +1,7 @@
 #include "process/calls/timeouts.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "calls/channel.h"
 
@@ -29,6 +30,11 @@ bool seeks_message(const Call& call) {
          (call.code | PERDURE_OP_WAIT_BIT) == PERDURE_OP_AWAIT_MESSAGE;
 }
 
+/// A replicated server that does not answer is usually failing over.
+bool is_away(const Call& call, const calls::Client::ServerState& server) {
+  return call.route->channel.entry().is_replicated() ? server.is_said_down : server.is_down;
+}
+
 }  // namespace
 
 void Timeouts::start(Call& call, Mark causes) {
@@ -36,6 +42,19 @@ void Timeouts::start(Call& call, Mark causes) {
   call.count = {.started = now, .since = now, .causes = causes, .stalled = stalls_.total()};
   timer_.set_by(now + std::min(call.allowance, charge_every));
   stalls_.watch_until(now + call.allowance);
+}
+
+bool Timeouts::confirm(Call& call) {
+  // Otherwise it has been answered meanwhile, or its timeout has been set afresh.
+  if (!call.count || !call.count->over_at || call.stage == Call::Stage::answered) return false;
+  const Call::Count count = *std::exchange(call.count, std::nullopt);
+  // The timeout of a wait says only that nothing came in time, which stays true.
+  if (!count.was_away || call.may_wait() ||
+      client_.state_of(call.server->name).rebuilt_at <= *count.over_at) {
+    return true;
+  }
+  start(call, count.causes);
+  return false;
 }
 
 void Timeouts::check() {
@@ -46,12 +65,14 @@ void Timeouts::check() {
   Duration rest{};
   for (Call& call : table_.unanswered()) {
     rest += rest_for_each_call;
-    if (!call.count || call.stage == Call::Stage::answered) continue;
+    if (!call.count || call.count->over_at || call.stage == Call::Stage::answered) continue;
     if (const std::optional<Instant> again = review(call, survey)) {
       next = std::min(next, *again);
       stalls_.watch_until(*again);
     } else {
-      call.count.reset();
+      call.count->over_at = survey.now;
+      call.count->was_away =
+          call.is_to_server() && call.route != nullptr && is_away(call, state_of(call, survey));
       on_timeout_(call.id);
     }
   }
@@ -79,7 +100,7 @@ std::optional<Instant> Timeouts::review(Call& call, Survey& survey) const {
 }
 
 Instant Timeouts::charge(Call& call, Survey& survey) const {
-  auto& [started, since, charged_until, spent, causes, stalled] = *call.count;
+  auto& [started, since, charged_until, spent, causes, stalled, over_at, was_away] = *call.count;
   const Instant now = survey.now;
   const bool is_uncommitted = causes > gate_.committed();
   Instant delayed = is_uncommitted ? now : since;
@@ -91,11 +112,8 @@ Instant Timeouts::charge(Call& call, Survey& survey) const {
     if (!is_uncommitted) {
       delayed = waits ? lane_of(call, survey)->sent_at(call) : last_delayed(call, survey);
     }
-    // A replicated server that does not answer is usually failing over.
-    const bool is_away =
-        call.route->channel.entry().is_replicated() ? server.is_said_down : server.is_down;
-    if (is_away && server.is_down) delayed = std::min(delayed, server.down_since);
-    is_charged = waits || is_away;
+    if (is_away(call, server) && server.is_down) delayed = std::min(delayed, server.down_since);
+    is_charged = waits || is_away(call, server);
   }
   if (delayed > since) {
     spent += std::clamp(charged_until, since, delayed) - since;

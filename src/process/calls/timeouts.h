@@ -17,7 +17,7 @@ namespace perdure::process {
 /// timeout is put off only while the server may yet answer.
 class Timeouts {
  public:
-  /// `on_timeout` must not call back, nor change the table.
+  /// `on_timeout` must not change the table, nor call back but to `confirm`.
   Timeouts(io::Loop& loop, StallWatch& stalls, const calls::Client& client, const CallTable& table,
            const calls::Gate& gate, std::function<void(CallId)> on_timeout)
       : loop_(loop),
@@ -29,6 +29,9 @@ class Timeouts {
 
   /// The count is kept in the call, and waits for `causes` to be committed.
   void start(Call& call, Mark causes);
+  /// Whether to tell the process now of a timeout that was reported. On a crowded node its turn may
+  /// come seconds later. If the server has returned meanwhile, the count starts again instead.
+  [[nodiscard]] bool confirm(Call& call);
 
  private:
   using ServerState = calls::Client::ServerState;
