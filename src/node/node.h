@@ -106,6 +106,8 @@ class Node final : public store::Owner {
     std::unique_ptr<CommandHandler> commands;
     Hold hand_over;
     std::optional<AnswerWait> answers;
+    /// When its hand-over began to save its processes.
+    std::optional<Instant> parting_since;
   };
 
   class Adoption;
@@ -128,6 +130,8 @@ class Node final : public store::Owner {
   EventLog events_{loop_, options_.self, options_.folder};
   ServerWatch server_watch_{loop_, events_};
   mutable SpeedMeter speed_meter_;
+  /// Its processes have lately waited so long for each of their jobs to begin.
+  Duration strand_wait_{};
   OverloadWatch overload_watch_{[this](std::string_view kind, std::string_view text) {
     events_.note(kind, fmt::format("node-{}", options_.self.value()), text);
   }};

@@ -29,6 +29,32 @@ class HandingOver : public ::testing::Test {
     return coordinator::Survey(ask(requests), 1).shards[0];
   }
 
+  /// Between two answers, when each of the owner's workers takes `job_time` over a job.
+  Duration longest_gap_in_a_move(Duration job_time) {
+    EXPECT_TRUE(site.found());
+    const coordinator::ShardView before = view();
+    const NodeId owner = before.owner.value();
+    const NodeId heir{before.config().members(1)};
+    site.hosts[owner.value()].set_job_latency({job_time, job_time});
+    site.run_for(15s);
+
+    NodeAdmin::Requests requests;
+    requests[owner].add_hand_over()->set_heir(heir.value());
+    EXPECT_THAT(ask(requests).at(owner)->refusals(), ::testing::IsEmpty());
+
+    Duration gap{};
+    Duration longest_gap{};
+    for (int step = 0; step < 400; ++step) {
+      const std::uint64_t answers = site.record.answers;
+      site.run_for(20ms);
+      gap = site.record.answers > answers ? 0ms : gap + 20ms;
+      longest_gap = std::max(longest_gap, gap);
+    }
+    EXPECT_EQ(view().owner, heir);
+    EXPECT_EQ(site.record.violations, std::vector<std::string>());
+    return longest_gap;
+  }
+
   Site site{1,
             {.shards = 1,
              .servers = {"ledger-0"},
@@ -51,28 +77,11 @@ class HandingOver : public ::testing::Test {
 };
 
 TEST_F(HandingOver, AnOwnerWhoseCheckpointsAreLateStopsNoProcessForAnother) {
-  ASSERT_TRUE(site.found());
-  const coordinator::ShardView before = view();
-  const NodeId owner = before.owner.value();
-  const NodeId heir{before.config().members(1)};
-  site.hosts[owner.value()].set_job_latency({800ms, 800ms});
-  site.run_for(15s);
+  EXPECT_LT(longest_gap_in_a_move(800ms) / 1ms, 500);
+}
 
-  NodeAdmin::Requests requests;
-  requests[owner].add_hand_over()->set_heir(heir.value());
-  ASSERT_THAT(ask(requests).at(owner)->refusals(), ::testing::IsEmpty());
-
-  Duration gap{};
-  Duration longest_gap{};
-  for (int step = 0; step < 400; ++step) {
-    const std::uint64_t answers = site.record.answers;
-    site.run_for(20ms);
-    gap = site.record.answers > answers ? 0ms : gap + 20ms;
-    longest_gap = std::max(longest_gap, gap);
-  }
-  EXPECT_LT(longest_gap / 1ms, 500);
-  EXPECT_EQ(view().owner, heir);
-  EXPECT_EQ(site.record.violations, std::vector<std::string>());
+TEST_F(HandingOver, NorDoesOneWhoseCheckpointsAreOnlySlow) {
+  EXPECT_LT(longest_gap_in_a_move(100ms) / 1ms, 100);
 }
 
 }  // namespace

@@ -180,6 +180,21 @@ TEST_F(Return, AShortMoveStopsNoClockAndHasFiguresOfItsOwn) {
             R"("back_max_ms":103.0,"last_s":15.108})");
 }
 
+TEST_F(Return, AMoveMayReplayTheLastStepsWithinItsPause) {
+  const Actor checkpoint = actor;
+  step(actor);
+  evidence.lives[0].back().closed = now;
+  now += 100 * millisecond;
+  actor = restore(checkpoint, 0);
+  step(actor);
+  learn_of_resume(actor);
+  step(actor, {.flags = trace::Step::ready});
+
+  const auto figures = this->figures();
+  EXPECT_EQ(figures["moves"]["count"], 1);
+  EXPECT_EQ(figures["moves"]["pause_max_ms"], 102.0);
+}
+
 TEST_F(Return, AProcessThatCameBackAndMovedBeforeTheLastStepIsBack) {
   come_back(actor, 0, 100 * millisecond);
   work(second);

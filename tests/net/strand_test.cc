@@ -65,6 +65,37 @@ TEST_F(StrandTest, OneThatIsHurriedGoesAheadOfThoseThatWait) {
   EXPECT_EQ(order, "hurried first");
 }
 
+TEST_F(StrandTest, OneCanBeHurriedForSeveralJobs) {
+  std::string order;
+  Strand other(scheduler, [&] { order += "other "; });
+  Strand hurried(scheduler, [&] {
+    order += "hurried ";
+    std::ranges::count(order, 'u') < 3 ? hurried.schedule() : loop.stop();
+  });
+  other.schedule();
+
+  hurried.hurry_next(2);
+  hurried.schedule();
+  loop.run();
+
+  EXPECT_EQ(order, "hurried hurried other hurried ");
+}
+
+TEST_F(StrandTest, TheSchedulerSaysHowLongStrandsWait) {
+  Strand strand(scheduler, [&] { loop.stop(); });
+  Duration wait{};
+  loop.post([&] {
+    strand.schedule();
+    std::this_thread::sleep_for(5ms);
+    wait = scheduler.wait();
+  });
+
+  loop.run();
+
+  EXPECT_GE(wait, 5ms);
+  EXPECT_EQ(scheduler.wait(), 0ms);
+}
+
 class SlowJobs : public StrandTest {
  protected:
   bool is_slow_after(const std::function<void()>& work) {

@@ -1,0 +1,50 @@
+# Processes that wait for their turn, and the pause of their move
+
+## Problem
+
+In [`storm` at full size](runs/three-hundred-nodes.md#the-fifth-run), one node kept its twelve shards for 116 s after the restart, while a process there took a step only every 4 s. Its host lost a tenth of its time, as most did.
+The coordinator saw nothing, since the node's timers were on time, and so were its checkpoints, which go ahead of other jobs.
+
+Four machines on three cores showed the same signs. A turn of the loop took 5 ms, but each of a process's jobs waited 110 to 290 ms to begin. A call takes many jobs, so the median call took 1.7 s, of which the nodes' own histograms saw 0.2.
+
+## Options
+
+Each pair ran side by side on the same three cores, with 300 processes, on a machine with a load of 200 to 430. They are single runs.
+
+| Option | Median call, s | Verdict |
+|---|--:|---|
+| Give jobs up to 16 ms of a turn when they are late, not 1 | 4.7 against 4.2 | Removed. The wait only moved to the slow jobs and the cores |
+| Let a job take 32 inputs before it yields, not 2 | 4.2 against 3.7 | Removed |
+| Tell the coordinator that the node is behind once jobs wait 200 ms, averaged over 2 s | | Chosen. Such a node lacks cores, and only shedding helps. It has not run on separate hosts |
+
+## Leases
+
+In five such runs, 626 renewals found their lease ended. In 404 the starved program made the renewal over a term after it had made its last good one, so it had not renewed in time.
+In the other 222 the program made it within that time, but it took over 2 s, and was answered only after the term. A renewal waits behind its handle's earlier calls and their commits, and so behind the same queue of jobs.
+None was refused promptly within its term. Whether each of the 222 reached its server late was not recorded.
+
+## The pause of a move
+
+With three cores a node at full size, 125 shards were handed over at fresh checkpoints, and 140 more without them. These are the stages of the first kind, from the nodes' logs:
+
+| Stage | Median, ms | p90, ms |
+|---|--:|--:|
+| The first checkpoints, while the processes run | 527 | 1,190 |
+| The last checkpoints, while they stand still | 653 | 1,566 |
+| The election | 83 | 634 |
+
+The last checkpoints are small, yet take as long as the first. Each passes through the loop, a worker and the replicas several times, and a node that sheds is slow at each.
+
+**So if the first checkpoints take over 100 ms, a process only stops and flushes its log,** and the heir replays that. It still takes a checkpoint if the replay would need over 50 ms of CPU time or 256 KiB of log, or could not reach the present.
+A drain keeps its checkpoints, since it may precede a change of release or of CPU.
+
+In the joined simulation, with workers that take 100 ms over each job, the longest gap between answers fell from 1,000 ms to under 100.
+
+**The cost** is that a program which diverges in a replay can now be parked by a move for balance or load, and not only by a crash or by the move off a starved node.
+
+**The lab's definition changed with it.** A move used to count as time down if it repeated any step. It now does so if it undid one. The replay is part of the pause, which must still end within a second.
+
+## Not built
+
+- The heir could [rehearse](rehearsals.md) once the first checkpoints are stored, which would take its restores out of the pause. The owner's report would have to name the heir early.
+- A node whose first checkpoints take over 1.5 s still resigns without stopping its processes. That undoes their last steps, so the lab counts it as time down.
