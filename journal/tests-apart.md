@@ -27,6 +27,8 @@ That costs about 30 ms of CPU time for each unit test. For an ordinary user, 196
 | ext4 in a file on the machine's disk | Not built. Its syncs would still share a device, and its free space would be a fiction |
 | Ignoring `disk-filling` in each test | Three places do. It does nothing for syncs, and the tests of the docs compare whole outputs |
 
+With six workers, at a load of 200 to 490 on 32 cores, all 1,836 tests that ran passed. The labs and the scripts of issues ran separately.
+
 The cost is that end-to-end tests no longer meet a real device's slow syncs by chance. The unit tests and the labs marked `on_disk` still use the machine's disk.
 
 **What failed first.** A site that is not on the root disk leaves a note of its disk in `/var/tmp`, and drops its user's notes of disks that it cannot see.
