@@ -40,6 +40,11 @@ Result<volumes::Listing> VolumeRequests::find() const {
   return TRY(ask(Request::FIND, {})).listing();
 }
 
+Result<std::optional<Reply::LastCommit>> VolumeRequests::last_commit() const {
+  const Reply reply = TRY(ask(Request::PROBE, {}));
+  return reply.has_last_commit() ? std::optional(reply.last_commit()) : std::nullopt;
+}
+
 Result<> VolumeRequests::advance(const names::Position& position) const {
   Request request;
   *request.mutable_position() = position;

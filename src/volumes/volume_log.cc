@@ -91,9 +91,23 @@ void VolumeLog::serve(const Request& request, Respond respond) {
     case Request::RETIRE:
       return retire(state_of(request.volume()), std::move(respond));
     default:
-      return store_.confirm(
-          shard_, lifetime_.guard([respond = std::move(respond)]() mutable { respond(done()); }));
+      return store_.confirm(shard_, lifetime_.guard([this, volume = request.volume(),
+                                                     respond = std::move(respond)]() mutable {
+        respond(answer_probe(volume));
+      }));
   }
+}
+
+Reply VolumeLog::answer_probe(const std::string& volume) const {
+  Reply reply = done();
+  const auto found = states_.find(volume);
+  if (found == states_.end()) return reply;
+  const State& state = found->second;
+  if (state.advanced_at && !state.volume.has_replication()) {
+    reply.mutable_last_commit()->set_number(state.volume.position().commit());
+    reply.mutable_last_commit()->set_age_ns((loop_.now() - *state.advanced_at).count());
+  }
+  return reply;
 }
 
 void VolumeLog::log_position(const Request& request, Respond respond) {
@@ -117,6 +131,7 @@ void VolumeLog::log_position(const Request& request, Respond respond) {
   if (!is_current || request.position().commit() > logged.commit()) {
     *state.volume.mutable_position() = request.position();
     state.volume.set_era(era_);
+    state.advanced_at = loop_.now();
     append(state);
     return respond_after(state.index, at, done(), std::move(respond));
   }

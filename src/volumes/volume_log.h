@@ -80,11 +80,14 @@ class VolumeLog {
     /// When the leases of its present incarnation end, and those of all earlier ones.
     Instant leased_until;
     Instant earlier_leased_until;
+    /// When a pinned server last logged a commit, if that was under this owner.
+    std::optional<Instant> advanced_at;
   };
 
   [[nodiscard]] State& state_of(const std::string& volume);
   void log_position(const Request& request, Respond respond);
   void retire(State& state, Respond respond);
+  [[nodiscard]] Reply answer_probe(const std::string& volume) const;
   void append(State& state);
   store::LogIndex append(const Record& record);
   /// Why the volume takes no position, or cannot be converted.

@@ -170,6 +170,25 @@ def test_a_holder_with_no_term_prints_nothing_after_a_loss_in_a_gap(site, only):
     assert output_of_loser(site, "first") == ["rain ready"]
 
 
+def test_a_resumed_holder_prints_nothing_while_the_server_that_took_its_lock_is_down_again(site):
+    (weather := site.dir / "storage-0/files/weather").write_text("rain")
+    start(site, READER)
+    site.run("pause", "first")
+    site.run("down", "--only", "storage-0")
+    weather.write_text("sun")
+    site.run("up")
+    site.run("storage", "ls")
+    site.run("down", "--only", "storage-0")
+
+    resume(site, "first")
+    go_on(site)
+    site.wait_for("first", lambda process: "storage-0" in (process.get("waiting_for") or "")
+                  or "mine" in site.run("logs", "first").stdout)
+    site.run("up")
+
+    assert output_of_loser(site, "first") == ["rain ready"]
+
+
 def test_a_custodian_ends_once_its_servers_folder_is_deleted(site):
     start(site, HOLDER)
     custodian_of(site)
