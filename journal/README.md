@@ -186,6 +186,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [The planner's search](planner-search.md)
 - [Do the fault tests notice anything?](proving-the-tests.md)
 - [Seven limits that became assumptions](stated-limits.md)
+- [The losses and wrong answers that remain](remaining-losses.md)
 - [One simulation of the whole commit path](joined-simulation.md)
 - [Counting at the devices, and a budget that the tests hold](true-counters.md)
 - [Five cheap changes to a node's cost](cheap-changes.md)
