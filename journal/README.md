@@ -69,6 +69,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [The path of a commit](commit-path.md)
 - [Cheaper rounds of the log](cheaper-rounds.md)
 - [Rounds in common slots](slots.md)
+- [Tuning a node's steady cost](steady-cost.md)
 - [Disk space and erasure](disk-space.md)
 - [What a commit costs](log-commit-cost.md)
 - [The log's copies beyond a quorum: at once, or lazily](log-copies.md)
