@@ -218,5 +218,6 @@ One file for each key design decision: the problem, the options with their numbe
 - [Runs of single parts](runs/single-parts.md)
 - [Benchmarks from before release 0.3.0](runs/early-benchmarks.md)
 - [At full size](runs/full-size.md)
+- [Verdicts for crowded and uneven machines](runs/crowded-and-uneven.md)
 - [Costs and the time to resume, by the size of the site](runs/sizing.md)
 - [The checks on replicated servers](runs/checks-on-replicated-servers.md)

@@ -23,6 +23,11 @@ In five such runs, 626 renewals found their lease ended. In 404 the starved prog
 In the other 222 the program made it within that time, but it took over 2 s, and was answered only after the term. A renewal waits behind its handle's earlier calls and their commits, and so behind the same queue of jobs.
 None was refused promptly within its term. Whether each of the 222 reached its server late was not recorded.
 
+## A timeout that seemed early
+
+The second full run's one break of P12, "timed out when its process had been up for 1.905 s of it", was not explained or reproduced, and its trace was not kept. By its own clock the process had waited the whole 2 s.
+That run had 1,650 hand-overs. The checker places a life's clock by its promptest step, and knows a life only by its steps, so a short life on a starved node could be counted short. That is a guess from reading.
+
 ## The pause of a move
 
 With three cores a node at full size, 125 shards were handed over at fresh checkpoints, and 140 more without them. These are the stages of the first kind, from the nodes' logs:
@@ -39,6 +44,15 @@ The last checkpoints are small, yet take as long as the first. Each passes throu
 A drain keeps its checkpoints, since it may precede a change of release or of CPU.
 
 In the joined simulation, with workers that take 100 ms over each job, the longest gap between answers fell from 1,000 ms to under 100.
+
+In the lab, two sites of 200 processes shared three overloaded cores, one with this rule and one without. Each drained a machine, whose eight shards then went home for balance. The checker passed both.
+
+| The processes stood still before the resignation: median, ms | Without | With |
+|---|--:|--:|
+| In the drain, which the rule leaves alone | 352 | 773 |
+| On the way home | 1,287 | 358 |
+
+The first row shows how unevenly the two were served. In both, the lab counted at most 9 of the 80 processes that changed machines as back within a second, since every node was as starved. None of this has run on separate hosts.
 
 **The cost** is that a program which diverges in a replay can now be parked by a move for balance or load, and not only by a crash or by the move off a starved node.
 
