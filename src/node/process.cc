@@ -129,9 +129,9 @@ void Process::apply_to_start() {
 
 MemoryRoom::Claim& Process::claim_memory() {
   if (memory_) return *memory_;
-  const auto born = [this] {
+  const auto born = [this, claimed = facilities_.loop.wall_time()] {
     const process::Checkpoint& last = history_->checkpoint();
-    return last.count() == 0 ? Duration::max() : Duration(last.first_wall_ns());
+    return last.count() == 0 ? claimed : Duration(last.first_wall_ns());
   };
   const auto on_admitted = [this] {
     bedtime_.on_awake(facilities_.loop.now());

@@ -18,7 +18,8 @@ print(held.count(b"x") >> 20)
 
 
 def start(site, name, mib):
-    site.run("run", "--detach", "--name", name, "--", "/usr/bin/python3", "-c", GROWER, mib)
+    site.run("run", "--detach", "--name", name, "--checkpoint-every", 600, "--",
+             "/usr/bin/python3", "-c", GROWER, mib)
 
 
 def test_the_youngest_waits_for_memory_and_then_goes_on_where_it_was(empty_site):
@@ -30,9 +31,10 @@ def test_the_youngest_waits_for_memory_and_then_goes_on_where_it_was(empty_site)
     site.up()
     start(site, "elder", 48)
     site.wait_for_lines("elder", 1)
-    site.wait_for("elder", lambda process: process["checkpoints"] > 0)
     start(site, "younger", 48)
     site.wait_for_lines("younger", 1)
+    # Age goes by the start, whichever is saved first.
+    site.run("checkpoint", "younger")
     site.run("kill", "--yes", "--signal", "USR1", "elder", "younger")
 
     def waiting():

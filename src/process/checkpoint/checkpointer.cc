@@ -350,8 +350,9 @@ void Checkpointer::write(CheckpointWriter::Draft draft) {
   const Instant taken_at = facilities_.loop.now() - pause_;
   draft.checkpoint.set_wall_ns((facilities_.loop.wall_time() - pause_).count());
   const Checkpoint& last = history_.checkpoint();
-  draft.checkpoint.set_first_wall_ns(last.count() == 0 ? draft.checkpoint.wall_ns()
-                                                       : last.first_wall_ns());
+  const Duration started =
+      facilities_.loop.wall_time() - (outside_.tape().running_now() - first_running_time);
+  draft.checkpoint.set_first_wall_ns(last.count() == 0 ? started.count() : last.first_wall_ns());
   draft.checkpoint.set_pause_ns(std::exchange(pause_, {}).count());
   history_.on_tick(outside_.tape().running_now());
 
