@@ -32,4 +32,10 @@ The test is `File.ReplacingAsksItsGuardOnceTheDraftIsMade`.
 rewritten to `/proc/self/fd/N` as they go to the kernel (`base/anchor.h`). SQLite's `open` and `unlink` are replaced to do the same, a node's server host inherits the descriptor, and etcd gets a working folder and a relative path.
 Making `Part::dir()` that alias was rejected, since every message would have shown it, and SQLite resolves it back. A mount namespace needs a privilege that parts lack.
 
-**Still open.** A mount *below* a part's folder, or over `control/`, has only the watch and the guard of `replace_file`. A call that bypasses `base/file.h` must remember `anchored`.
+**A sixth fix.** A mount *below* a part's folder, or over `control/`, had only the watch and the guard of `replace_file`. With the watching threads stopped, nodes made a server's new files on disks that were mounted over `copies/`:
+`part-writes-to-a-disk-mounted-inside`, which failed before. `anchored` now opens the file's folder, asks whether the table of mounts has changed, and makes the call through that descriptor. A later mount cannot divert it, and an earlier one ends the part.
+A node's server host does the same, and is given a digest of the mounts that its node started with. `remove_tree` checks each folder, where `remove_all` would have emptied the new disk.
+This replaces the guard of `replace_file` and its test. It costs an `open`, a `poll` and a `close` for each call by path below the top of the folder. `RESOLVE_NO_XDEV` was rejected: it misses an unmount, and forbids the inner disks that a part was started with.
+
+**Still open.** etcd makes its own files by path, so a mount inside its folder has only its keeper's watch. A mount namespace in which that folder alone is private would close this, but needs root or user namespaces, and was not built.
+A call that bypasses `base/file.h` must remember `anchored`.

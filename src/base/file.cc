@@ -5,29 +5,22 @@
 #include <unistd.h>
 
 #include <array>
-#include <atomic>
 
 #include "base/anchor.h"
 #include "base/id.h"
-#include "base/save_guard.h"
 
 namespace perdure {
 namespace {
 
 Path folder_of(const Path& path) { return path.has_parent_path() ? path.parent_path() : "."; }
 
-/// Never freed, since threads may save while the process exits.
-std::atomic<const std::function<Result<>()>*> save_guard;
-
 }  // namespace
 
-void guard_saves(std::function<Result<>()> guard) {
-  save_guard = new std::function(std::move(guard));
-}
-
 Result<Fd> open_file(const Path& path, int flags, mode_t mode) {
-  Fd fd(::open(anchored(path).c_str(), flags | O_CLOEXEC, mode));
+  const AnchoredPath held = anchored(path);
+  Fd fd(::open(held.c_str(), flags | O_CLOEXEC, mode));
   if (!fd) return fail_errno("cannot open {}", path.string());
+  if ((flags & O_DIRECTORY) != 0) held.check_mounts();
   return fd;
 }
 
@@ -90,10 +83,10 @@ Result<> sync_folder(const Path& folder) {
 
 Result<> make_folders(const Path& folder) {
   std::error_code ignored;
-  if (std::filesystem::is_directory(anchored(folder), ignored)) return {};
+  if (std::filesystem::is_directory(anchored(folder).path(), ignored)) return {};
   TRY(make_folders(folder_of(folder)));
   if (::mkdir(anchored(folder).c_str(), 0700) != 0 &&
-      (errno != EEXIST || !std::filesystem::is_directory(anchored(folder), ignored))) {
+      (errno != EEXIST || !std::filesystem::is_directory(anchored(folder).path(), ignored))) {
     return fail_errno("cannot make the folder {}", folder.string());
   }
   return sync_folder(folder_of(folder));
@@ -102,12 +95,6 @@ Result<> make_folders(const Path& folder) {
 Result<> replace_file(const Path& path, std::string_view bytes, mode_t mode) {
   const Path draft = path.string() + ".new-" + to_hex(random_bytes(4));
   const Fd fd = TRY(open_file(draft, O_WRONLY | O_CREAT | O_EXCL, mode));
-  if (const auto* guard = save_guard.load()) {
-    if (Result<> allowed = (*guard)(); !allowed) {
-      ::unlink(anchored(draft).c_str());
-      return allowed;
-    }
-  }
   if (!write_all(fd.get(), bytes) || ::fsync(fd.get()) != 0 ||
       ::rename(anchored(draft).c_str(), anchored(path).c_str()) != 0) {
     auto error = fail_errno("cannot save {}", path.string());

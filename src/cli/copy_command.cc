@@ -6,7 +6,6 @@
 
 #include <csignal>
 
-#include "base/anchor.h"
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "servers/ledger/ledger.h"
@@ -15,6 +14,7 @@
 #include "serving/server_host.h"
 #include "site/config/site_file.h"
 #include "site/diagnosis/last_words.h"
+#include "site/identity/mount_watch.h"
 #include "site/lifecycle/launch.h"
 
 namespace perdure::cli {
@@ -24,7 +24,8 @@ using site::Kind;
 
 struct Options {
   std::string site_file;
-  std::string node_folder;
+  std::string node;
+  std::uint64_t mounts = 0;
   std::string owner;
   std::uint64_t ticket = 0;
 };
@@ -40,9 +41,11 @@ Result<int> serve(const Options& options) {
   ::prctl(PR_SET_NAME, "perdure");
   spdlog::set_level(spdlog::level::info);
   site::log_how_it_ends();
-  anchor_folder(options.node_folder, Fd(site::inherited_folder_fd));
   const volumes::Appointment appointment{TRY(io::Address::parse(options.owner)), options.ticket};
   site::Site site = TRY(site::parse_site(TRY(read_all(STDIN_FILENO)), options.site_file));
+  const site::Part* node = site.find(options.node);
+  if (node == nullptr) return fail(ENOENT, "the site has no {}", options.node);
+  TRY(site::share_parents_folder(site, *node, Fd(site::inherited_folder_fd), options.mounts));
   const site::Context context = TRY(site::Context::open(std::move(site)));
   TRY(serving::host_servers(context, appointment, Fd(site::inherited_socket_fd), open_copy));
   return 0;
@@ -59,8 +62,8 @@ void add_copy_command(CLI::App& app) {
   command.group("");
   command.add_option("--site-file", options->site_file, "The site.toml whose text is the input")
       ->required();
-  command.add_option("--node-folder", options->node_folder, "The folder that is descriptor 3")
-      ->required();
+  command.add_option("--node", options->node, "The node whose folder is descriptor 3")->required();
+  command.add_option("--mounts", options->mounts, "The node's digest of its mounts")->required();
   command.add_option("--owner", options->owner, "HOST:PORT of the node")->required();
   command.add_option("--ticket", options->ticket, "What the node knows this start by")->required();
 }

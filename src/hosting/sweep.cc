@@ -28,13 +28,6 @@ Result<> move(const Path& from, const Path& to) {
   return sync_folder(from.parent_path());
 }
 
-Result<> remove_tree(const Path& folder) {
-  std::error_code error;
-  std::filesystem::remove_all(anchored(folder), error);
-  if (error) return fail(error.value(), "cannot remove {}: {}", folder.string(), error.message());
-  return {};
-}
-
 /// It loses its name first, lest what a power cut leaves of it pass for a copy.
 Result<> erase(const Path& copy) {
   const Path doomed = Path(copy).replace_extension(erasing_suffix);

@@ -17,6 +17,7 @@
 #include "serving/server_host.h"
 #include "serving/server_host.pb.h"
 #include "site/config/site_file.h"
+#include "site/identity/mount_watch.h"
 #include "site/lifecycle/launch.h"
 #include "site/lifecycle/precedence.h"
 
@@ -201,7 +202,8 @@ class ChildLauncher final : public hosting::Launcher {
     return {"serve",
             "copies",
             "--site-file=" + node_.site.file.string(),
-            "--node-folder=" + node_.part.dir().string(),
+            "--node=" + node_.part.name,
+            fmt::format("--mounts={}", site::digest_of_mounts()),
             "--owner=" + node_.port->address().text(),
             fmt::format("--ticket={}", host.ticket)};
   }

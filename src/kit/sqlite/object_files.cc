@@ -369,8 +369,8 @@ Result<> ObjectFiles::drop_unreadable() {
       std::ignore = ::rename(anchored(aside / path.filename()).c_str(), anchored(path).c_str());
     }
   }
-  std::error_code only_fsck_can;
-  std::filesystem::remove_all(anchored(aside), only_fsck_can);
+  // What cannot be removed is left for fsck.
+  std::ignore = remove_tree(aside);
   return {};
 }
 

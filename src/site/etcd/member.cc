@@ -96,10 +96,7 @@ Result<std::vector<std::string>> command_for(const PartContext& context) {
   Admission admission = as_founder(context.site);
   if (!has_log(self)) {
     // It has never taken part. etcd makes its database before its log, and panics at a torn one.
-    std::error_code error;
-    std::filesystem::remove_all(anchored(self.dir() / "data"), error);
-    if (error)
-      return fail(error.value(), "cannot clear {}: {}", self.dir().string(), error.message());
+    TRY(remove_tree(self.dir() / "data"));
     admission = TRY(await_admission(context.site, self));
     TRY(note_learner(self, admission.learner_id));
   }
@@ -191,8 +188,7 @@ Result<> condemn_data(const Part& member, std::string_view why) {
 
 Result<> set_data_aside(const Part& member, std::string_view why) {
   const Path old = old_data(member);
-  std::error_code problem;
-  std::filesystem::remove_all(anchored(old), problem);
+  std::ignore = remove_tree(old);
   if (::rename(anchored(member.dir() / "data").c_str(), anchored(old).c_str()) != 0) {
     return fail_errno("cannot set aside the old data of {}", member.name);
   }

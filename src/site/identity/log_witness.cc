@@ -5,6 +5,7 @@
 
 #include <cstring>
 
+#include "base/anchor.h"
 #include "base/hash.h"
 
 namespace perdure::site {
@@ -24,7 +25,7 @@ struct Note {
 bool LogWitness::has_lost_batches(std::uint64_t starts, std::uint64_t batch) const {
   if (file_.empty()) return false;
   if (batch <= first_batch) {
-    if (::unlink(file_.c_str()) == 0) std::ignore = sync_folder(file_.parent_path());
+    if (::unlink(anchored(file_).c_str()) == 0) std::ignore = sync_folder(file_.parent_path());
     return false;
   }
   const std::string bytes = read_file(file_).value_or("");

@@ -6,14 +6,16 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <map>
+#include <mutex>
 #include <optional>
 #include <sstream>
 #include <thread>
 #include <tuple>
 
 #include "base/anchor.h"
-#include "base/save_guard.h"
+#include "base/hash.h"
 #include "base/threads.h"
 #include "site/diagnosis/last_words.h"
 #include "site/identity/part_folder.h"
@@ -48,7 +50,7 @@ std::string unescape(std::string text) {
 class InnerMounts {
  public:
   InnerMounts(const Site& site, const Part& part, const Place& place)
-      : folder_(prefix_of(part.dir())) {
+      : folder_(prefix_of(anchored(part.dir()).path())) {
     if (site.addresses_of(Kind::etcd).empty()) control_ = prefix_of(site.control_folder());
     // A storage server expects disks to come and go among the files that it serves.
     if (part.kind == Kind::storage)
@@ -56,6 +58,14 @@ class InnerMounts {
     const auto [major, minor, inode] = place.file;
     device_ = fmt::format("{}:{}", major, minor);
     first_ = list().value_or(Mounts());
+  }
+
+  /// Of the mounts at the start.
+  [[nodiscard]] std::uint64_t digest() const {
+    std::uint64_t sum = 0;
+    for (const auto& [point, source] : first_) sum = hash64(source, hash64(point, sum));
+    // The command line takes only signed numbers.
+    return sum >> 1;
   }
 
   /// A path where something has been mounted or unmounted since the start.
@@ -111,34 +121,77 @@ class InnerMounts {
   ::_exit(1);
 }
 
-Result<> check_folder(const Path& folder, const Place& first) {
-  const std::optional<Place> now = place_of(folder);
-  if (!now || now->mount == first.mount || now->file == first.file) return {};
-  return fail(EXDEV, "a mount has made {} another folder", folder.string());
+std::string has_been_removed(const Path& file) {
+  return fmt::format("{} has been removed or replaced", file.string());
 }
 
-Result<> check_mounts(const Path& folder, const Place& first, const InnerMounts& inner) {
-  TRY(check_folder(folder, first));
-  const std::optional<std::string> point = inner.find_change();
-  if (!point) return {};
-  return fail(EXDEV, "a mount has changed what {} holds", *point);
+/// Ends the process once a mount has changed its anchor. Any thread may use it.
+class MountGuard {
+ public:
+  MountGuard(Fd table, const Site& site, const Part& part, const Place& first,
+             std::function<void()> before_exit)
+      : table_(std::move(table)),
+        folder_(part.dir()),
+        first_(first),
+        inner_(site, part, first),
+        before_exit_(std::move(before_exit)) {}
+
+  /// It costs one `poll` while the table of mounts stays the same.
+  void check() {
+    // A change is reported once, so other threads must wait for the verdict.
+    const std::scoped_lock lock(mutex_);
+    pollfd change{.fd = table_.get(), .events = POLLPRI};
+    if (::poll(&change, 1, 0) == 0) return;
+    check_folder();
+    if (const std::optional<std::string> point = inner_.find_change())
+      end(fmt::format("a mount has changed what {} holds", *point));
+  }
+
+  void check_folder() const {
+    const std::optional<Place> now = place_of(folder_);
+    if (!now || now->mount == first_.mount || now->file == first_.file) return;
+    end(fmt::format("a mount has made {} another folder", folder_.string()));
+  }
+
+  [[noreturn]] void end(const std::string& why) const {
+    before_exit_();
+    exit_saying(why);
+  }
+
+  [[nodiscard]] std::uint64_t digest() const { return inner_.digest(); }
+
+ private:
+  std::mutex mutex_;
+  Fd table_;
+  Path folder_;
+  Place first_;
+  InnerMounts inner_;
+  std::function<void()> before_exit_;
+};
+
+/// Never freed, since threads may save while the process exits.
+std::atomic<MountGuard*> the_guard;
+
+/// The part's folder must be the anchor.
+Result<MountGuard*> start_guard(const Site& site, const Part& part,
+                                std::function<void()> before_exit) {
+  Fd table = TRY(open_file(mount_table, O_RDONLY));
+  const std::optional<Place> first = place_of(anchored(part.dir()).path());
+  if (!first) return fail_errno("cannot examine {}", part.dir().string());
+  auto* guard = new MountGuard(std::move(table), site, part, *first, std::move(before_exit));
+  the_guard = guard;
+  guard_mounts(site.control_folder(), [guard] { guard->check(); });
+  return guard;
 }
 
-void watch(const Fd& mounts, const Path& folder, const Place& first, FileWatch lock,
-           const InnerMounts& inner, const std::function<void()>& before_exit) {
+void watch(const Fd& mounts, MountGuard* guard, FileWatch lock) {
   block_signals();
   pollfd change{.fd = mounts.get(), .events = POLLPRI};
   while (TEMP_FAILURE_RETRY(::poll(&change, 1, look_period_ms)) >= 0 &&
          (change.revents & POLLNVAL) == 0) {
-    const Result<> same =
-        change.revents != 0 ? check_mounts(folder, first, inner) : check_folder(folder, first);
-    if (!same) {
-      before_exit();
-      exit_saying(same.error().message);
-    }
-    if (!lock.has_gone()) continue;
-    before_exit();
-    lock.exit_if_gone();
+    guard->check();
+    guard->check_folder();
+    if (lock.has_gone()) guard->end(has_been_removed(lock.path()));
   }
 }
 
@@ -159,21 +212,27 @@ bool FileWatch::has_gone() {
 }
 
 void FileWatch::exit_if_gone() {
-  if (has_gone()) exit_saying(fmt::format("{} has been removed or replaced", path_.string()));
+  if (has_gone()) exit_saying(has_been_removed(path_));
 }
 
 Result<> exit_if_folder_goes(const Site& site, const Part& part,
                              std::function<void()> before_exit) {
   Fd mounts = TRY(open_file(mount_table, O_RDONLY));
   anchor_folder(part.dir(), TRY(open_file(part.dir(), O_PATH | O_DIRECTORY)));
-  const std::optional<Place> first = place_of(anchored(part.dir()));
-  if (!first) return fail_errno("cannot examine {}", part.dir().string());
-  InnerMounts inner(site, part, *first);
-  guard_saves(std::bind_front(check_mounts, part.dir(), *first, inner));
-  std::thread(watch, std::move(mounts), part.dir(), *first, FileWatch(lock_file(part)),
-              std::move(inner), std::move(before_exit))
-      .detach();
+  MountGuard* guard = TRY(start_guard(site, part, std::move(before_exit)));
+  std::thread(watch, std::move(mounts), guard, FileWatch(lock_file(part))).detach();
   return {};
+}
+
+std::uint64_t digest_of_mounts() {
+  const MountGuard* guard = the_guard.load();
+  return guard == nullptr ? 0 : guard->digest();
+}
+
+Result<> share_parents_folder(const Site& site, const Part& part, Fd folder, std::uint64_t mounts) {
+  anchor_folder(part.dir(), std::move(folder));
+  if (TRY(start_guard(site, part, [] {}))->digest() == mounts) return {};
+  return fail(EXDEV, "a mount has changed what {} holds", part.dir().string());
 }
 
 }  // namespace perdure::site

@@ -31,8 +31,15 @@ class FileWatch {
 /// folder's removal or move. It would otherwise write what it holds of the first folder into the
 /// second, or into files that have no name. Until then, the first folder is its anchor (anchor.h).
 /// The caller holds the folder's lock. A part that
-/// executes another program is no longer watched. `before_exit` is called on another thread.
+/// executes another program is no longer watched. Any thread may call `before_exit`.
 Result<> exit_if_folder_goes(
     const Site& site, const Part& part, std::function<void()> before_exit = [] {});
+
+/// Stands for the mounts that were inside the part's folder when that began to watch.
+[[nodiscard]] std::uint64_t digest_of_mounts();
+
+/// For a child that works in its part's folder, and dies with the part. It takes over the part's
+/// anchor and digest, and ends rather than use a folder that a mount has changed.
+Result<> share_parents_folder(const Site& site, const Part& part, Fd folder, std::uint64_t mounts);
 
 }  // namespace perdure::site

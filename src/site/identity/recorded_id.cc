@@ -10,6 +10,7 @@
 
 #include <boost/algorithm/string.hpp>
 
+#include "base/anchor.h"
 #include "site/config/site_file.h"
 
 namespace perdure::site {
@@ -31,9 +32,9 @@ Result<> replace_site_file(const Site& site, const Path& file, const std::string
   const Fd fd = TRY(open_file(draft, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW));
   if (!write_all(fd.get(), text) || ::fchown(fd.get(), status.st_uid, status.st_gid) != 0 ||
       ::fchmod(fd.get(), status.st_mode & ACCESSPERMS) != 0 || ::fsync(fd.get()) != 0 ||
-      ::rename(draft.c_str(), file.c_str()) != 0) {
+      ::rename(anchored(draft).c_str(), file.c_str()) != 0) {
     auto error = fail_errno("cannot replace {}", file.string());
-    ::unlink(draft.c_str());
+    ::unlink(anchored(draft).c_str());
     return error;
   }
   return sync_folder(file.parent_path());

@@ -123,7 +123,7 @@ Result<pid_t> spawn_self(std::vector<std::string> arguments, const Fd& input, co
 Result<Fd> open_log(const Path& log) {
   std::error_code error;
   if (std::filesystem::file_size(log, error) > log_bytes_max && !error) {
-    std::filesystem::rename(anchored(log), anchored(log.string() + ".old"), error);
+    std::filesystem::rename(anchored(log).path(), anchored(log.string() + ".old").path(), error);
   }
   return open_file(log, O_WRONLY | O_CREAT | O_APPEND);
 }

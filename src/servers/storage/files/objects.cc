@@ -7,7 +7,6 @@
 #include <cstdio>
 #include <cstdlib>
 
-#include "base/anchor.h"
 #include "base/time.h"
 #include "servers/storage/operations/rules.h"
 #include "servers/storage/pinned/shared/search.h"
@@ -250,6 +249,15 @@ bool Objects::has_live_path(ObjectId id) {
   return std::ranges::any_of(paths_of(id), [&](const auto& path) { return leads_to(path, id); });
 }
 
+bool Objects::is_displaced(ObjectId id) {
+  const ObjectState state = state_of(id);
+  if (state.is_kept || is_gone(state) || state.missed_ns != 0) return false;
+  return std::ranges::any_of(paths_of(id), [&](const std::string& path) {
+    const Result<Place> place = tree_.find(path);
+    return place && place->entry && !place->holds(identity_of(id));
+  });
+}
+
 void Objects::correct_paths(ObjectId id) {
   if (is_kept(id) || (is_gone(state_of(id)) && !is_open(id))) return;
   std::vector<std::string> dead = paths_of(id);
@@ -376,7 +384,7 @@ std::optional<KeptCopy> Objects::start_copy(const Inode& inode) {
 
 Result<> Objects::keep(ObjectId id, const Inode& inode, const std::string& last_path,
                        const std::optional<KeptCopy>& copy) {
-  const Path path = kept_path(id);
+  const AnchoredPath path = kept_path(id);
   std::ignore = std::remove(path.c_str());  // From a batch that was undone.
   links_.remove(id);
   const auto link = [&](const Inode& file) {
@@ -386,7 +394,7 @@ Result<> Objects::keep(ObjectId id, const Inode& inode, const std::string& last_
   if (inode.is_folder()) {
     TRY(checked(::mkdir(path.c_str(), 0700)));
     const Status status = TRY(inode.status());
-    const Inode stand_in = TRY(Inode::at(path));
+    const Inode stand_in = TRY(Inode::at(path.path()));
     TRY(stand_in.set_times(to_ns(status.stx_atime), to_ns(status.stx_mtime)));
     // Whoever copies the server's folder must be able to list it.
     TRY(checked(::chmod(path.c_str(), (status.stx_mode & ALLPERMS) | S_IRUSR)));
@@ -404,12 +412,12 @@ Result<> Objects::keep(ObjectId id, const Inode& inode, const std::string& last_
                            to_ns(copy->status.stx_ctime) == to_ns(status.stx_ctime) &&
                            Stamp::of(copy->status) == Stamp::of(status);
     if (!is_copied || !link(copy->draft)) {
-      Inode draft = TRY(Inode::of(TRY(open_file(path, O_WRONLY | O_CREAT | O_EXCL))));
+      Inode draft = TRY(Inode::of(TRY(open_file(path.path(), O_WRONLY | O_CREAT | O_EXCL))));
       TRY(KeptCopy{TRY(inode.reopen(O_RDONLY)), status, std::move(draft)}.fill());
     }
   }
   has_unsynced_kept_ = true;
-  replace(id, TRY(Inode::at(path)), true);
+  replace(id, TRY(Inode::at(path.path())), true);
   return {};
 }
 
@@ -521,11 +529,11 @@ bool Objects::has_any_path(ObjectId id) {
 }
 
 Result<Inode> Objects::open_kept(ObjectId id) const {
-  Result<Inode> kept = Inode::at(kept_path(id));
+  Result<Inode> kept = Inode::at(kept_path(id).path());
   return kept ? kept : links_.open(id);
 }
 
-Path Objects::kept_path(ObjectId id) const {
+AnchoredPath Objects::kept_path(ObjectId id) const {
   return anchored(kept_folder_ / std::to_string(id.value()));
 }
 

@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "base/anchor.h"
 #include "servers/storage/files/inode_numbers.h"
 #include "servers/storage/files/object_table.h"
 #include "servers/storage/files/tree.h"
@@ -105,6 +106,8 @@ class Objects {
   /// The same, and drops the paths that lead to it no more: in a copy, nothing shows that those are
   /// other files'. No change of names may be waiting.
   void correct_paths(ObjectId id);
+  /// Whether another file is at one of its paths, and that has yet to be recorded.
+  [[nodiscard]] bool is_displaced(ObjectId id);
   /// Those objects keep their old paths. Another program may rename one back to any of them.
   void keep_paths_of(std::function<bool(ObjectId)> test) { keeps_paths_ = std::move(test); }
   /// For a start: looks for the other files in the folders near their old ones.
@@ -160,7 +163,7 @@ class Objects {
   [[nodiscard]] bool is_rolled_back(ObjectId id, const Inode& inode);
   Result<> keep(ObjectId id, const Inode& inode, const std::string& last_path,
                 const std::optional<KeptCopy>& copy);
-  [[nodiscard]] Path kept_path(ObjectId id) const;
+  [[nodiscard]] AnchoredPath kept_path(ObjectId id) const;
   Result<> keep_on_its_disk(ObjectId id, const Inode& file, const std::string& last_path);
   /// For a file that can be neither linked into kept/ nor copied there.
   [[nodiscard]] std::optional<std::string> find_other_path(const Inode& file,
