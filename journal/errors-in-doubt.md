@@ -39,7 +39,7 @@ A clock that is behind the last mark makes every verdict by time unknown. **What
 
 The price is `ESTALE` for such a file if the host changed any name above it between the server's end and its start in the copy, or if the copy kept no times.
 
-**What is left.** A swap just before the crash, which the server had no time to see, is older than its last commit. A copy holds no inode numbers, so it equals a copy of the original file with other bytes in the middle. Only the hash of all blocks would tell.
+**What is left.** A swap [during the last batch before the crash](bugs/moved-handle-reached-a-look-alike.md) is no newer than the server's own changes. A copy holds no inode numbers, so it equals a copy of the original file with other bytes in the middle. Only the hash of all blocks would tell.
 
 ## A copy that lacks a file
 

@@ -425,6 +425,49 @@ TEST_P(CrashedAndMovedLargeFile, ThatHasNoHashIsFoundOnlyIfNoOtherCanHaveTakenIt
   EXPECT_EQ(append(tables[2], "!"), ESTALE);
 }
 
+TEST_P(CrashedAndMovedLargeFile, IsNotTakenForALookAlikeThatCameBeforeTheLastCommit) {
+  const std::string pad(8192, '.');
+  // More than one commit can check.
+  for (const int count : {2, 100}) {
+    const Path top = std::to_string(count);
+    std::vector<Handle> tables;
+    for (int number = 0; number < count; ++number) {
+      const Path path = top / std::to_string(number) / "table";
+      put(path, "");
+      append(tables.emplace_back(open(path.string())), pad + "ours" + pad);
+    }
+    const Handle log = open((top / "0/log").string());
+    for (int commits = 0; commits < 10; ++commits) append(log, "early");
+    wait_for_file_clock();
+    put(top / "1/new", pad + "mine" + pad);
+    const Path swapped = files() / top / "1";
+    fs::last_write_time(swapped / "new", fs::last_write_time(swapped / "table"));
+    fs::rename(swapped / "table", swapped / "old");
+    fs::rename(swapped / "new", swapped / "table");
+    wait_for_file_clock();
+    append(log, "late");
+    end();
+    move();
+    restart();
+
+    EXPECT_EQ(append(tables[0], "!"), 0) << count;
+    EXPECT_EQ(append(tables[1], "!"), ESTALE) << count;
+  }
+}
+
+TEST_P(CrashedAndMovedLargeFile, IsFoundThoughTheServerHasJustChangedANameBesideIt) {
+  const Handle table = open("table");
+  append(table, std::string(20'000, '.'));
+  wait_for_file_clock();
+  perform(root_, PERDURE_OP_OPEN, {O_WRONLY | O_CREAT, 0644}, {"journal"});
+  commit();
+  end();
+  move();
+  restart();
+
+  EXPECT_EQ(append(table, "!"), 0);
+}
+
 TEST_P(CrashedAndMovedLargeFile, ThatHasNoHashIsNotFoundInACopyWithoutTimes) {
   const std::string pad(8192, '.');
   const Handle table = open("table");

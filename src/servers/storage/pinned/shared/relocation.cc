@@ -14,11 +14,16 @@ namespace perdure::servers::storage {
 namespace {
 
 constexpr int format_version = 1;
+/// Row 1 is the time of the last commit. If that did not check every path, row 2 is the time until
+/// which all were right.
 constexpr const char* schema =
     "CREATE TABLE last_alive (id INTEGER PRIMARY KEY, time INTEGER NOT NULL)";
 
 /// What `digest_of` reads.
 constexpr std::int64_t digested_bytes = 8192;
+/// A commit looks at so many objects at most, and checks the paths of so many.
+constexpr int looks_per_commit = 1024;
+constexpr int checks_per_commit = 32;
 constexpr std::int64_t second_ns = Duration(1s).count();
 
 std::int64_t modified_ns(const Result<Inode>& inode) {
@@ -118,6 +123,8 @@ Result<> Relocation::start(std::set<std::string> mount_points) {
   } else {
     has_root_moved_ = has_moved_ = convert_version_3() || found_.have_old_times;
   }
+  checked_ns_ = paths_checked_ns();
+  has_lagged_ = database_.value<int>("SELECT id FROM last_alive WHERE id = 2").has_value();
   TRY(tags_.start(has_root_moved_));
   if (has_moved_) TRY(adopt_copies());
   database_.run("INSERT OR REPLACE INTO home VALUES (1, ?, 0)", here);
@@ -127,12 +134,42 @@ Result<> Relocation::start(std::set<std::string> mount_points) {
 // Any start writes to the database's files, and so does a reader. So the time of the last commit is
 // kept as data.
 std::int64_t Relocation::last_commit_ns() const {
-  return database_.value<std::int64_t>("SELECT time FROM last_alive")
+  return database_.value<std::int64_t>("SELECT time FROM last_alive WHERE id = 1")
       .value_or(found_.last_active_ns);
 }
 
 void Relocation::note_alive() {
   database_.defer("REPLACE INTO last_alive VALUES (1, ?)", kernel_time_ns());
+}
+
+std::int64_t Relocation::paths_checked_ns() const {
+  return database_.value<std::int64_t>("SELECT time FROM last_alive WHERE id = 2")
+      .value_or(std::max(found_.last_served_ns, last_commit_ns()));
+}
+
+void Relocation::check_paths(const Test& is_edited, const Test& is_moving) {
+  const bool begins_round = unchecked_.empty();
+  if (begins_round) {
+    unchecked_ = objects_.ids();
+    round_began_ns_ = kernel_time_ns();
+  }
+  int checks = 0;
+  for (int looks = 0; looks < looks_per_commit && checks < checks_per_commit && !unchecked_.empty();
+       ++looks) {
+    const ObjectId id = unchecked_.back();
+    unchecked_.pop_back();
+    const ObjectState state = objects_.state_of(id);
+    const bool is_digested = state.stamp.value_or(Stamp{}).size <= digested_bytes && !is_edited(id);
+    if (state.is_folder || is_digested || is_moving(id)) continue;
+    ++checks;
+    if (objects_.is_displaced(id)) round_began_ns_ = 0;
+  }
+  const bool ends_well = unchecked_.empty() && round_began_ns_ != 0;
+  if (ends_well) checked_ns_ = round_began_ns_;
+  const bool lags = !begins_round || !ends_well;
+  if (lags) database_.defer("REPLACE INTO last_alive VALUES (2, ?)", checked_ns_);
+  if (!lags && has_lagged_) database_.defer("DELETE FROM last_alive WHERE id = 2");
+  has_lagged_ = lags;
 }
 
 void Relocation::note_clean_stop() {
@@ -268,7 +305,9 @@ bool Relocation::is_copy(const Record& record, Edits edits, const Place& place) 
 
 bool Relocation::is_undisturbed(const Place& place) const {
   Result<Inode> folder = tree_.root();
-  const std::int64_t ended_ns = std::max(found_.last_served_ns, last_commit_ns());
+  // A clean stop has corrected every path.
+  const std::int64_t ended_ns =
+      was_stopped_cleanly_ ? std::max(found_.last_served_ns, last_commit_ns()) : paths_checked_ns();
   const auto is_old = [&] {
     // The times that a copier has given show only the order in which it worked.
     return folder && modified_ns(folder) <= ended_ns &&

@@ -46,6 +46,11 @@ class Relocation {
   Result<> start(std::set<std::string> mount_points);
   /// Call it in each transaction that changes anything.
   void note_alive();
+  /// And this before it. It checks the paths of the next few files in turn, and records since when
+  /// another program may have replaced one unnoticed. A file with unanswered edits may have
+  /// any size, and one that the server is moving is not yet at its path.
+  using Test = std::function<bool(ObjectId)>;
+  void check_paths(const Test& is_edited, const Test& is_moving);
   /// When that was last committed. Release 0.1.0 left only the times of its files.
   [[nodiscard]] std::int64_t last_commit_ns() const;
   [[nodiscard]] bool has_root_moved() const { return has_root_moved_; }
@@ -74,6 +79,8 @@ class Relocation {
   /// Whether the times of the folders above this entry show that it is the one that the last server
   /// had at its path.
   [[nodiscard]] bool is_undisturbed(const Place& place) const;
+  /// Until then, the last server had at each path the file that it has recorded there.
+  [[nodiscard]] std::int64_t paths_checked_ns() const;
   [[nodiscard]] bool is_copy_of_folder(const Record& record, const Inode& folder) const;
   [[nodiscard]] bool has_copiers_time(const Inode& file) const;
 
@@ -87,6 +94,14 @@ class Relocation {
   Found found_;
   bool owns_tree_;
   std::set<std::string> mount_points_;
+  /// The rest of this round of `check_paths`, and when it began, or 0 once it has found a
+  /// replacement.
+  std::vector<ObjectId> unchecked_;
+  std::int64_t round_began_ns_ = 0;
+  /// When the last round that found none began.
+  std::int64_t checked_ns_ = 0;
+  /// The table may have that time.
+  bool has_lagged_ = false;
   bool was_stopped_cleanly_ = false;
   bool has_root_moved_ = false;
   bool has_moved_ = false;
