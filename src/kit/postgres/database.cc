@@ -120,6 +120,12 @@ Result<std::unique_ptr<Database>> Database::open(const std::string& url,
   auto connection = TRY(Connection::open(url, "perdure " + server));
   TRY(connection->apply_settings({session_settings, {Value::text(schema)}}));
   TRY(run_safely(*connection, {}));
+  if (!TRY(connection->run({"SELECT WHERE current_setting('data_checksums') = 'off'"})).empty()) {
+    spdlog::warn(
+        "PostgreSQL has data_checksums off, so a corrupt index or row header can hide a row from "
+        "{}. Turn them on with pg_checksums",
+        server);
+  }
   return std::unique_ptr<Database>(new Database(std::move(connection), std::move(schema)));
 }
 
