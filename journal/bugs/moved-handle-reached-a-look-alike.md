@@ -17,9 +17,9 @@
 but it would refuse files that were only opened since. So every commit of a pinned server now records its time, as those under a lock already did, at the cost of one more row in each.
 
 **A swap before the last commit** passed too, since that commit's time vouched for paths that the server checked only in its chores, 64 each second.
-Each commit now checks the paths of up to 32 open files that the digest does not cover. If it finds another file at one, or has more to check, it also records when the last clean round began, and a copy is judged by that time.
+Each commit now checks the paths of up to 32 open files that the digest does not cover. If it finds another file at one, it also records when the last clean round began, and a copy is judged by that time.
 `CrashedAndMovedLargeFile.IsNotTakenForALookAlikeThatCameBeforeTheLastCommit` failed without it, with 2 open files and with 100.
-It costs those lookups in each commit, which was not timed. With over 32 such files, a name that changed in the last few commits before a crash gives `ESTALE` in a copy.
+It costs those lookups in each commit, which was not timed. To go by the last round whenever a commit has more to check would be safer, but [fails the handles in every busy folder](../remaining-losses.md#a-handle-reaches-a-look-alike-after-a-crash-and-a-move).
 
-**Still open.** A swap during the server's very last batch. The server's own changes of names come after the commit's check, and give the folder the same time as a swap would.
+**Still open.** A swap during the server's very last batch, or its last round of checks if over 32 such files are open. The server's own changes of names come after the commit's check, and give the folder the same time as a swap would.
 To refuse those too would fail any large database that had just made its journal (`IsFoundThoughTheServerHasJustChangedANameBesideIt`), and would still leave one tick of the files' clock. Only a hash of all blocks would tell, and that was not built.

@@ -445,7 +445,7 @@ TEST_P(CrashedAndMovedLargeFile, IsNotTakenForALookAlikeThatCameBeforeTheLastCom
     fs::rename(swapped / "table", swapped / "old");
     fs::rename(swapped / "new", swapped / "table");
     wait_for_file_clock();
-    append(log, "late");
+    for (int commits = 0; commits <= count / 20; ++commits) append(log, "late");
     end();
     move();
     restart();
@@ -456,8 +456,9 @@ TEST_P(CrashedAndMovedLargeFile, IsNotTakenForALookAlikeThatCameBeforeTheLastCom
 }
 
 TEST_P(CrashedAndMovedLargeFile, IsFoundThoughTheServerHasJustChangedANameBesideIt) {
-  const Handle table = open("table");
-  append(table, std::string(20'000, '.'));
+  std::vector<Handle> tables;
+  for (int number = 0; number < 40; ++number)
+    append(tables.emplace_back(open(std::to_string(number))), std::string(20'000, '.'));
   wait_for_file_clock();
   perform(root_, PERDURE_OP_OPEN, {O_WRONLY | O_CREAT, 0644}, {"journal"});
   commit();
@@ -465,7 +466,7 @@ TEST_P(CrashedAndMovedLargeFile, IsFoundThoughTheServerHasJustChangedANameBeside
   move();
   restart();
 
-  EXPECT_EQ(append(table, "!"), 0);
+  for (const Handle& table : tables) EXPECT_EQ(append(table, "!"), 0);
 }
 
 TEST_P(CrashedAndMovedLargeFile, ThatHasNoHashIsNotFoundInACopyWithoutTimes) {

@@ -14,8 +14,8 @@ namespace perdure::servers::storage {
 namespace {
 
 constexpr int format_version = 1;
-/// Row 1 is the time of the last commit. If that did not check every path, row 2 is the time until
-/// which all were right.
+/// Row 1 is the time of the last commit. While a file is known to have been replaced, row 2 is the
+/// time until which every path was right.
 constexpr const char* schema =
     "CREATE TABLE last_alive (id INTEGER PRIMARY KEY, time INTEGER NOT NULL)";
 
@@ -148,8 +148,7 @@ std::int64_t Relocation::paths_checked_ns() const {
 }
 
 void Relocation::check_paths(const Test& is_edited, const Test& is_moving) {
-  const bool begins_round = unchecked_.empty();
-  if (begins_round) {
+  if (unchecked_.empty()) {
     unchecked_ = objects_.ids();
     round_began_ns_ = kernel_time_ns();
   }
@@ -166,7 +165,7 @@ void Relocation::check_paths(const Test& is_edited, const Test& is_moving) {
   }
   const bool ends_well = unchecked_.empty() && round_began_ns_ != 0;
   if (ends_well) checked_ns_ = round_began_ns_;
-  const bool lags = !begins_round || !ends_well;
+  const bool lags = round_began_ns_ == 0 || (has_lagged_ && !ends_well);
   if (lags) database_.defer("REPLACE INTO last_alive VALUES (2, ?)", checked_ns_);
   if (!lags && has_lagged_) database_.defer("DELETE FROM last_alive WHERE id = 2");
   has_lagged_ = lags;
