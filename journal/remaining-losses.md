@@ -46,7 +46,7 @@ For growing files and tmpfs, [nothing shows the write](errors-in-doubt.md#stores
 
 ### A handle reaches a look-alike after a crash and a move
 
-A file with no hash is accepted in a copy if no folder above it has changed since the server's last commit. A swap just before that commit passes, since the server had not looked at the path again.
+A file with no hash is accepted in a copy if no folder above it has changed since the server's last commit. Each commit [checks up to 32 paths](bugs/moved-handle-reached-a-look-alike.md), but a swap since a path's last check passes.
 The trial recorded with each commit when the last whole check of the open files' paths had begun, and went by that time. No swap can pass that rule.
 
 A program appended to one log and made a file beside it every 20 ms. Its server was killed, copied with `cp -a` and started. The handle worked in 3 of 3 runs as it is, and gave `ESTALE` in 3 of 3 with the trial.
@@ -65,10 +65,10 @@ Waiting costs only time, so **progress** gives way.
 
 The wait could be rarer. A checkpoint could record the incarnation of the server that last confirmed each lock, and a holder could print if there has been no start since. That was not built, and would not change the promise's words.
 
-## A fix may exist, and none has been tried
+## A fix may exist, and has not been built
 
 | Known issue | What is known |
 |---|---|
-| A disk is mounted inside a running part's folder, or over `control/` | [Five fixes](bugs/disk-mounted-under-running-parts.md) closed the case of a mount over the whole folder. The rest needs each path's parent to be opened and checked before each creation or removal, as `openat2` with `RESOLVE_NO_XDEV` can, in some 50 places, in SQLite and in the store, while mounts that were there at the start stay allowed. That is laborious, and not impossible |
-| A corrupt index or row header in PostgreSQL is served | [Rows have checksums](bugs/flipped-bit-in-an-external-database.md), but a row that PostgreSQL leaves out is never seen. A ledger could refuse a database without `data_checksums`, which is off by default, and so would refuse most existing ones. It could also run `amcheck` at each start. Neither was built |
+| A disk is mounted inside the folder of a running member of etcd | [Six fixes](bugs/disk-mounted-under-running-parts.md) closed this for Perdure's own parts. etcd opens its files by path. A mount namespace would stop that, where the site's user may make one |
+| A corrupt index or row header in PostgreSQL is served | [Four guards were tried in SQL](bugs/flipped-bit-in-an-external-database.md#an-attempt-at-indexes-and-row-headers), and each missed one of the two. A second copy of each key and balance, or refusing a database without `data_checksums`, would work. Neither was built |
 | Two runs of 0.3.0 had unexplained reports | The trace of [the run at 300 nodes](runs/separate-hosts-0.3.0.md) was not kept, so its cause cannot now be shown. [A fault of the checker](bugs/unfinished-replay-taken-for-loss.md) was fixed afterwards, and P1, P4 and P11 held when that seed was run again. [`dark-rack`](runs/replicated-lab.md) passed when it was repeated. No defect is known that could be fixed, and none has been ruled out |
