@@ -3,7 +3,7 @@
 **The problem.** The known issues still list lost data and wrong answers. Each should stay only if no fix is possible, or if a real attempt has failed.
 Every entry was checked against the journal before release 0.4.0. Four had only an argument on paper, and were fixed:
 [the host's lock after a `down`](bugs/host-reads-half-done-work.md#after-a-down), [leftovers that a command dropped](packing-after-a-kill.md#past-the-room),
-[a rebind beside a busy old server](bugs/rebind-gives-up-late-writes.md) and [another user's note of a disk](bugs/site-disk-not-mounted.md). This page sorts the rest.
+[a rebind beside a busy old server](bugs/rebind-gives-up-late-writes.md#an-old-server-that-still-serves) and [another user's note of a disk](bugs/site-disk-not-mounted.md). This page sorts the rest.
 
 ## No fix is possible
 

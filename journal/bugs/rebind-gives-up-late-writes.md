@@ -34,3 +34,16 @@ In `accepted-loss-admits-an-old-copy`, every node loses its disk, the loss is ac
 What is left on the disks equals a history in which the power failed just before the transfer, and in that history the folder must be admitted. So this stays an assumption of the guarantees, and a known issue.
 
 **Second reader.** I could not refute this. Any further witness must be written before each reply, and is one more disk that the same accident can take.
+
+## An old server that still serves
+
+The refusal that had been dropped unbuilt was built after all, with commits in place of leases. A pinned server logs its position with its shard before it confirms a write, and a rebind must reach that shard anyway.
+So the shard's answer to a `PROBE` now gives the last commit and its age. If that is under 2 s, the command waits out the rest and asks again, and refuses if there has been another.
+`server retire` still fences a server that nobody can stop, and a rebind can follow it. A quiet server may wake between that check and the fence, so the command asks once more afterwards, and says so if it did.
+
+**Test.** `rebind-gives-up-a-busy-servers-writes`, which failed without the fix and passed three times with it. The message after the fence has no test of its own.
+
+**Cost.** A rebind within 2 s of the server's last commit waits for the rest of that time.
+
+**What is left.** A rebind still gives up all that its new data lacks, which is its purpose. That includes what an old server wrote behind a partition before it fell quiet, when its operator may have taken it for dead.
+The shard keeps the commit's age only in memory, so a change of its owner during the command can hide a server that has not written since.
