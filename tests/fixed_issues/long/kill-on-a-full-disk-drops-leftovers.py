@@ -6,8 +6,8 @@ import os
 import shutil
 import time
 
-from known_case import (CONTROL, ONLY_STORAGE, SITE, attempt, perdure, python, reach, said, sh,
-                        start, state, verdict)
+from known_case import (CONTROL, ONLY_STORAGE, SITE, attempt, need, perdure, python, reach, said,
+                        sh, start, state, until, verdict)
 
 node = SITE + "/node-0"
 os.makedirs(node)
@@ -20,8 +20,19 @@ time.sleep(999)
 """))
 reach("job")
 perdure("checkpoint", "job")
-if not CONTROL:
-    sh("fallocate", "-l", shutil.disk_usage(node).free - (1 << 20), node + "/filler")
+
+
+def fill():
+    """It fails if the node takes more than that MiB meanwhile."""
+    with open(node + "/filler", "w") as filler:
+        try:
+            os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(node).free - (1 << 20))
+        except OSError:
+            return False
+    return True
+
+
+need(CONTROL or until(fill), "the disk could not be filled")
 time.sleep(4)
 
 killed = attempt("kill", "job", timeout=60)
