@@ -206,7 +206,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Random faults on an overloaded host](runs/random-faults-under-load.md)
 - [What the second set of fixes after 0.3.0 costs](runs/second-fixes-after-0.3.0.md)
 - [The main job at `box`, on the way to 0.3.0](runs/box-0.3.0.md)
-- [Runs of the fault cases before release 0.3.0](runs/cases.md)
+- [Runs of the fault cases](runs/cases.md)
 - [Runs of the outside check](runs/check.md)
 - [What the fixes of 0.3.0 cost](runs/costs-of-0.3.0.md)
 - [Growing the site on separate hosts](runs/growing-the-site.md)

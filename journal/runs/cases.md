@@ -1,4 +1,4 @@
-# Runs of the fault cases before release 0.3.0
+# Runs of the fault cases
 
 The cases are 192 small programs, kept outside the repository, each of which shows one fault of an earlier release on an installed Perdure.
 Eleven failed on 0.2.0, and the rest guard older fixes. They ran six at a time, on 32 cores with a load of about 100 to 150.
@@ -63,3 +63,20 @@ Most of those tests swap or empty a server's own folder, which a replicated serv
 
 It had once broken P10 at `small`, with a load of over 200 on the host. On twelve cores of its own it broke nothing, with seeds 771 and 4417.
 In the second run the restored site gave full service after 1.8 s. So the cause of that one failure is unknown.
+
+## Before release 0.4.0
+
+All 445 cases ran on `2c116d80`, with 39 scripts of `tests/fixed_issues`, four at a time under a load of 30 to 660. Of those 484, 473 passed.
+
+| Case | Why it did not pass | Afterwards |
+|---|---|---|
+| `no-refusal-past-memory` | [A bug](../bugs/full-node-stops-older-processes.md), which a starved host brings out | It passes on `7398e352`, on one shared core too |
+| `holder-acts-on-what-the-host-changed`, `lost-lock-commits-through-the-proxy`, `forked-child-keeps-a-lost-wal-lock`, `sound-database-called-malformed` | They ask for [the former rules of locks](../locks-have-no-term.md) | Copies that ask for the present rules pass |
+| `timeout-behind-other-nodes` | Its background load missed its own 100 s, as before | A copy that waits 240 s passes |
+| `one-call-freezes-node` | The neighbour stalled for 962 ms, of 250 allowed | Side by side it stalled for 54 and 191 ms, a control with a heap of 1 MiB for 82 and 195, and 0.3.1 for 45 and 207. So we put it down to the host's load |
+| `failed-write-back-loses-every-copy` | Its own `sync` saw no error. We infer that a node's sync had seen it first | It saw the error in a second run, and all 40 files were whole |
+| `rot-in-an-old-releases-last-frame-loses-a-line` | It needs release 0.2.0 | It passes with a build of that |
+| `ended-jobs-block-every-backup` | Its 40,000 jobs and their backup took over 225 s, as before on a busy machine | Not judged |
+| `dotnet-starts` | It needs .NET | Not judged |
+
+The 442 quickest of those that had passed ran again on `cab3015f`, and 441 passed. `kill-on-a-full-disk-drops-leftovers` could not fill its disk, since the node wrote while it did so. It now tries until the disk is full, and passes.

@@ -184,3 +184,26 @@ The lab ran `faults.toml` on `df70354d` at the scale `tiny`, with `--pinned`, tw
 - The first load had no spoiled record for these workers, or for a holder that is not ended. It has four now. One was missed in the second run above, since the step for locks had not named `refusals`. It does now.
 
 In a run with `lock_outside`, the pinned traced site excuses every restart of the worker with no term. The other sites excuse none.
+
+## Customers, fleets and sleepers
+
+These are the first runs of the third load, one site at a time, on a machine with a load average of 50 to 600. They are no whole run. The first two were on `2c116d80`, and the next three had `38b2acb4`'s fix.
+
+| Seed | Kinds | Result |
+|--:|---|---|
+| 1001 | `*+orders` | **`progress` broke** after 23 faults: [every token was lost with etcd](../bugs/emptied-etcd-loses-every-token.md), so no job came and a rollout waited. The site's last data was not read |
+| 1002 | `*+pinned_orders`, but for `wipe_*` | Rows 291 to 300 held: 26,005 requests and 33 faults |
+| 1001 | `*+orders` | They held: 41,008 requests and 45 faults |
+| 77031 | Ten kinds that change the fleet or wake sleepers | **`failed-orders` was reported** once, by a mistake of the judge. The same record passes the corrected one: 69,320 requests and 43 faults |
+| 418803 | `*+pinned_orders` | They held: 24,911 requests and 41 faults |
+| 902217 | `*+orders`, with `7398e352`'s fix | They held: 44,903 requests and 37 faults |
+
+Each run that was judged caught all its spoiled records, 29 or 30. A site of this load took 1 to 1.5 cores and about 1 GB.
+
+**The judge's mistake.** It asked that a job be set aside once a release that fails after paying had *taken* it. But an undo ends a watched program that has changed nothing yet, and its job rightly returns.
+That job was paid once, by the good release. The judge now asks that a job is set aside if such a release has *paid* it. Nobody else has read this change.
+
+**What this load leaves out.** Its fleet has at most ten processes, and one command changes it at a time. It judges that a revoked token never comes back, but not that it is refused within a second.
+
+**Second reader of the lab's checker.** `68d0b20c` changes only a figure, and is as strict: the life that it follows must itself be ready, and probe its handles.
+`dc65a87b` is stricter for a life that is held back, and more lenient by one step at most for any other that resumes. [One case had lost its bound](../bugs/checker-starts-a-starved-life-late.md), and has it again.
