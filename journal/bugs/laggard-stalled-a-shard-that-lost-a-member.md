@@ -15,3 +15,6 @@ It still answered and said that it was fit, so nobody called the spares. The coo
 When the spares are needed is no matter of safety, and the model lets them join at any time. They stay needed for 10 s after the last long wait, so that a laggard that makes a little progress does not dismiss them in mid-copy.
 
 In `SparesAndLaggard` a member lacks 40 s of work for its disk. Commits now go on within 6 s of the other member's loss. Without the change that test fails if a follower is lost, and passes if the owner is.
+
+**What is left.** The next `rack-gone`, on worse hosts, broke P10 125 times. The violations that were kept were all of one shard, which stood still for 32 s and called no spares. Its members were not logged.
+We guessed at two laggards, and built a rule that calls the spares after 10 s with no member missing. In the simulator two slow disks never stalled the log, since a put waits for one of them. With no test that needed the rule, we did not keep it.

@@ -12,6 +12,7 @@
    Fewer hosts cannot tell, since both depend on the slowest of 150 hosts and on the busiest servers of the whole fleet.
 6. With three cores, the site broke promises only where a host suddenly lost most of its time. Do quicker shedding and the spares mend that, and what does `storm` show there?
    One machine can brake a node, but not in the way that a hypervisor does, nor twenty at a time.
+7. What does release 0.4.0 do in the three scenarios on hosts of four cores, for which the targets are set?
 
 All runs were of `workloads/fenwick.toml` at `site`, on 150 virtual hosts with two nodes each, and four cores unless six are stated, and with real power cuts. Traffic went through tunnels, with a round trip of 2 ms and packets of up to 60,000 bytes. The hosts' speeds differed.
 
@@ -133,6 +134,29 @@ The first violations were "plan-810 had no checkpoint for 20.9 s of fault-free r
 - **All late checkpoints that we traced were on robbed hosts, or in shards with two members there.** [Shedding](../shedding.md#a-host-that-drowns-while-the-site-has-room) has the causes and the changes.
 - **The lost rack's shards had new owners within 1.5 s, but for a few.** Eight others [stood still for 47 s](../bugs/laggard-stalled-a-shard-that-lost-a-member.md).
 - **Room does not mend latency.** The median call still took 27 ms, and the slow ones went to or came from robbed hosts and the few busiest servers.
+
+## Three cores a node, with quicker shedding
+
+These two runs shared another 150 hosts of six cores, and ran `b631e4a2`. **The hosts were the worst that we have had,** so the runs do not compare with the last two. In the restart the median host lost 12 to 15% of its time and a tenth over 48%.
+In `rack-gone` those figures were 9 and 32%. **Both failed the checker, on promises about time alone.** Nothing was lost or repeated, and no call timed out.
+
+| | `site-restart`, seed 101550 | `rack-gone`, seed 101510 |
+|---|--:|--:|
+| Checker | P3 1,447; P9 2 | P9 2; P10 125 |
+| Calls that found a lease ended, of all calls | 1,577 of 36 million | 1,917 of 42 million |
+| The first start, s | 55 | 50 |
+| p50; p99 before the cut, ms | 57; 1,796 | 43; 1,021 |
+| Every process had first been ready after, s | 13.4 | 14.7 |
+| Back, s | 78.5 | 43.4 |
+| p99 after, ms | not reached | 1,138 |
+
+The first violations were "plan-52 had no checkpoint for 10.9 s of fault-free running" and "plan-36657 never drained: it took 1457 steps in 1 lives".
+
+- **In the restart, the site's limit of five sheds a second held for most of the run.** Twenty hosts at a time lost over 40% of their time, and had more to give away than the limit allows. So this run does not show whether quicker shedding helps.
+- **The spares ended most stalls of the lost rack's shards.** [One shard](../bugs/laggard-stalled-a-shard-that-lost-a-member.md) still stood still for 32 s.
+- **The lab made its last cut too early in `rack-gone`.** It summed each host's drained processes, and reached 40,001 since some had moved after draining. One process had not finished, which accounts for both breaks of P9. The lab now counts each once.
+
+We did not run `storm` on these hosts.
 
 ## What is left
 

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <unordered_set>
 
 #include "lab/rig/command.h"
 
@@ -55,14 +56,16 @@ void Desk::give_up(const Error& trouble) {
 Progress Desk::progress() const {
   const std::scoped_lock lock(mutex_);
   Progress total;
+  std::unordered_set<std::uint32_t> drained;
   for (const Host& host : hosts_) {
     total.started += host.progress.started;
     total.running += host.progress.running;
-    total.drained += host.progress.drained;
+    drained.insert(host.progress.drained_ones.begin(), host.progress.drained_ones.end());
     total.outcomes += host.progress.outcomes;
     total.timed += host.progress.timed;
     total.slow += host.progress.slow;
   }
+  total.drained = static_cast<std::uint32_t>(drained.size());
   return total;
 }
 

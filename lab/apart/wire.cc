@@ -14,7 +14,7 @@
 
 namespace perdure::lab {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, started, running, drained, outcomes, timed, slow)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, started, running, drained_ones, outcomes, timed, slow)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, host, spins_per_ms, progress, reached, heard, trouble,
                                    file, offset)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Receipt, now, begun, reached, trouble)

@@ -63,7 +63,9 @@ void LiveView::on_closed(const Life& life) {
 Progress LiveView::progress() const {
   const std::scoped_lock lock(mutex_);
   Progress progress{.outcomes = outcomes_, .timed = timed_, .slow = slow_};
-  for (const Process& process : processes_) {
+  for (std::uint32_t index = 0; index < processes_.size(); ++index) {
+    const Process& process = processes_[index];
+    if (process.drained) progress.drained_ones.push_back(index);
     progress.started += process.started ? 1 : 0;
     progress.running += process.running ? 1 : 0;
     progress.drained += process.drained ? 1 : 0;

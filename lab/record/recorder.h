@@ -18,6 +18,8 @@ struct Progress {
   std::uint32_t running = 0;
   /// Were told to drain, and have every outcome.
   std::uint32_t drained = 0;
+  /// Their indexes. One that moves afterwards is seen to drain on two hosts, and must count once.
+  std::vector<std::uint32_t> drained_ones;
   /// Traced so far, repeats included.
   std::uint64_t outcomes = 0;
   /// Calls of the mix that were answered, blocking dequeues aside, and those that took over 50 ms.

@@ -41,6 +41,18 @@ TEST_F(Meeting, AMemberThatStartsAgainLearnsWhereItWas) {
   EXPECT_FALSE(join(1).value()->has_reached("cut"));
 }
 
+// Otherwise the last power cut could come before another process had drained.
+TEST_F(Meeting, AProcessThatDrainsOnTwoHostsCountsOnce) {
+  const auto one = join(0).value();
+  const auto other = join(1).value();
+  one->report_progress_of([] { return Progress{.drained = 2, .drained_ones = {1, 5}}; });
+  other->report_progress_of([] { return Progress{.drained = 2, .drained_ones = {5, 7}}; });
+
+  ASSERT_TRUE(one->reach("up") && other->reach("up"));
+
+  EXPECT_EQ(desk->progress().drained, 3);
+}
+
 TEST_F(Meeting, AFileArrivesWholeHoweverItGrew) {
   const auto member = join(0).value();
   std::string bytes(2 * piece_bytes_max + 5, 'a');
