@@ -198,6 +198,7 @@ One file for each key design decision: the problem, the options with their numbe
 
 ## Runs
 
+- [The targets of 0.4.0, and what was measured](runs/targets-of-0.4.0.md)
 - [The full site, with cheaper nodes](runs/three-hundred-nodes.md)
 - [What cheaper nodes and quieter restarts gain](runs/cheaper-nodes.md)
 - [What the fixes after 0.3.1 cost](runs/known-issues-after-0.3.1.md)

@@ -44,7 +44,42 @@ Latency takes over a minute to settle. Each run moved about 300 processes beside
 
 ## The release
 
-[Performance](../../docs/performance.md) has the figures of `5577fd47`.
+These are the figures of `5577fd47`. The host was busy during the first run of each kind. Disk writes are what Linux charged the nodes.
+
+| Site restart | Three runs | Release 0.2.0, run in turn | Target |
+|---|--:|--:|--:|
+| Seed | 16666; 20558; 9991 | 4646; 17790; 7240 | |
+| Restored, s | 1.38; 1.45; 1.41 | 1.43; 1.52; 1.53 | |
+| Back, s | 1.89; 1.88; 1.79 | 2.49; 2.34; 2.53 | |
+| Time to resume, s | never; never; 11.1 | 2.49; 2.34; 2.53 | 1.5, **missed** |
+
+| Lost racks | One, with its disks | One, for 40 s | Two at once | Target |
+|---|--:|--:|--:|--:|
+| Seed | 26257; 5969; 11847 | 31326 | 31909 | |
+| Time to resume, s | 0.65; 0.67; 0.65 | 0.63 | 1.87 | 0.7 for one |
+| Time to full service, s | 0.65; 0.68; 0.65 | 0.64 | 1.87 | 2.5 for one, 10 for two |
+| Survivors' p99 latency, ms | 93; 71; 74 | 45 | 1,083 | 40, **missed** |
+| Longest pause of a planned move, ms | no moves | 270 | 137 | 50, **missed** |
+
+| Steady load, before the restart | Three runs | Release 0.2.0 | Target |
+|---|--:|--:|--:|
+| Median latency, ms | 27; 12; 9.8 | 3.8; 3.3; 3.5 | |
+| p99 latency, ms | 174; 40; 32 | 16; 11; 12 | 15, **missed** |
+| Nodes' CPU per call, µs | 1,019; 1,014; 1,005 | 788; 778; 811 | with the servers', 0.9 of 0.2.0's, **missed** |
+| Servers' CPU per call, µs | 199; 198; 198 | 258; 259; 267 | |
+| Disk writes per node, MB/s | 39; 44; 45 | 35; 37; 37 | 0.8 of 0.2.0's, **missed** |
+| Network traffic sent per node, MB/s | 19; 20; 20 | not measured | |
+| Added memory per process, KiB | 924; 762; 768 | 654; 597; 595 | 600, **missed** |
+
+At `small`, it ran in turn with Restate 1.8.1 on 16 cores.
+
+| | Perdure | Restate | Its median against our worst | Target |
+|---|--:|--:|--:|--:|
+| Time to resume, s | 1.43; 1.04; 1.04 | 10.1; 7.2; 7.4 | 5.2x | 7x, **missed** |
+| CPU per call without servers, µs | 1,191; 1,052; 1,023 | 2,079; 2,064; 2,097 | 1.7x | 3x, **missed** |
+| p99 latency, ms | 17; 12; 12 | 27; 19; 19 | 1.1x | 2x, **missed** |
+| Peak calls a second, one ledger | 23,672; 26,586; 26,953 | 13,020; 14,335; 14,751 | 1.7x | 2x, **missed** |
+| The same with four ledgers | 44,177; 46,211; 48,655 | | 3.1x | 4x, **missed** |
 
 - [The work on settling](../settling.md) brought a lost rack from 68 s to 0.65 s. Its parts were not timed alone.
 - [The later work on a restart](../restart-work.md) gained nothing that shows: back in 1.79 to 1.89 s. Settling was worse than at `85bd63b6`, but the two did not run in turn.
