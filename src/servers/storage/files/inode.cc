@@ -116,6 +116,12 @@ Result<Inode> Inode::child_despite_mode(const std::string& name) const {
   return with_lent_rights(*this, S_IXUSR, [&] { return child(name); });
 }
 
+bool Inode::is_at(const Inode& folder, const std::string& path) const {
+  struct stat status{};
+  return ::fstatat(folder.anchor(), path.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0 &&
+         status.st_dev == device() && status.st_ino == number();
+}
+
 std::string Inode::alias() const { return fmt::format("/proc/self/fd/{}", anchor()); }
 
 Result<std::string> Inode::real_path() const {

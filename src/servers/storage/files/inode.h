@@ -56,6 +56,8 @@ class Inode {
   [[nodiscard]] bool is_folder() const { return S_ISDIR(state_->first.stx_mode); }
   [[nodiscard]] bool is_link() const { return S_ISLNK(state_->first.stx_mode); }
   [[nodiscard]] bool is(const Inode& other) const { return state_->key == other.state_->key; }
+  /// It takes one system call, however deep the path. The kernel follows any links on the way.
+  [[nodiscard]] bool is_at(const Inode& folder, const std::string& path) const;
   [[nodiscard]] bool shares_mount_with(const Inode& other) const {
     return state_->first.stx_mnt_id == other.state_->first.stx_mnt_id;
   }

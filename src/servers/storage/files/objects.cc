@@ -252,7 +252,9 @@ bool Objects::has_live_path(ObjectId id) {
 bool Objects::is_displaced(ObjectId id) {
   const ObjectState state = state_of(id);
   if (state.is_kept || is_gone(state) || state.missed_ns != 0) return false;
+  const auto open = open_.find(id);
   return std::ranges::any_of(paths_of(id), [&](const std::string& path) {
+    if (open != open_.end() && open->second.inode.is_at(tree_.root(), path)) return false;
     const Result<Place> place = tree_.find(path);
     return place && place->entry && !place->holds(identity_of(id));
   });
