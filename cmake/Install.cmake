@@ -35,7 +35,7 @@ ExecStop=perdure down --site /etc/perdure/site.toml --only node-%i
 LimitNICE=-15
 CPUWeight=1000")
   elseif(kind STREQUAL storage)
-    set(kill "# Its one child keeps the file locks until the next start, and ends within their term.
+    set(kill "# Its one child keeps the file locks until the next start, or `perdure down --free-locks`.
 KillMode=process")
   elseif(kind STREQUAL etcd)
     set(stop "# A member that learns that it was replaced exits with 0, and is then to wait in reserve.

@@ -41,5 +41,10 @@ until the next start or `down --free-locks`. That includes a daemon that has wri
 A custodian's address depends on its root, so no command could have found one whose root had since been moved. A start that finds no custodian now removes the file from which the address is made, and that ends the old one
 (`test_a_start_with_another_root_ends_the_custodian_of_the_last`).
 
+The custodian ends when that file is deleted, and it watched the file of the folder that it was started from. So once a server with a root of its own had been started from a copy of its folder, and the original removed,
+the next crash or `down` freed every lock without a word. Each start now gives the custodian its own folder's file. `test_the_custodian_follows_a_folder_that_was_copied_and_then_removed` failed without that.
+
+`server retire` told the operator to take the server out of site.toml, after which no command could find its custodian. It now says how to end that first (`test_a_retirement_says_how_to_end_the_custodian`).
+
 **What has no fix.** Linux keeps no lock through a reboot, and the host's programs may start before any part of Perdure. Only a change on disk could stop them then, such as taking the file's permissions away, and that does not stop root.
 `host-reads-half-done-work-after-a-reboot` shows it.

@@ -340,10 +340,12 @@ Result<int> down(const Selection& selection, bool frees_locks) {
   fmt::print("Stopped {} of the {} parts in {}.\n", stopped, context.site.parts.size(),
              context.site.file.string());
   for (const std::string& name : still_locked) {
-    fmt::print(stderr,
-               "perdure: files of {} stay locked, since their holders' work may be half done. To "
-               "unmount their disk or let other programs in, repeat this with --free-locks\n",
-               name);
+    fmt::print(
+        stderr,
+        "perdure: the process `perdure keep-locks` stays, and keeps files of {} locked, since "
+        "their holders' work may be half done. To unmount their disk or let other programs "
+        "in, repeat this with --free-locks\n",
+        name);
   }
   return 0;
 }

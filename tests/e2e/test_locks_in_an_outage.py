@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -116,6 +117,40 @@ def test_a_start_with_another_root_ends_the_custodian_of_the_last(site):
 
     with open(old / "lock") as lock:
         subprocess.run(["flock", "0"], stdin=lock, check=True, timeout=PATIENCE_S)
+
+
+def test_the_custodian_follows_a_folder_that_was_copied_and_then_removed(site):
+    (root := site.work / "root").mkdir()
+    site.run("down")
+    with open(site.dir / "site.toml", "a") as site_file:
+        site_file.write(f'\n[roots]\nstorage-0 = "{root}"\n')
+    site.run("up")
+    start(site, HOLDER.replace("hold()", 'os.write(lock, b"half")\nhold()'))
+    site.run("down", "--only", "storage-0")
+    (folder := site.dir / "storage-0").rename(old := site.work / "old")
+    subprocess.run(["cp", "-a", old, folder], check=True)
+    site.run("up")
+    site.run("storage", "ls")
+    shutil.rmtree(old)
+
+    assert "--free-locks" in site.run("down", "--only", "storage-0").stderr
+    with open(root / "lock") as lock, pytest.raises(BlockingIOError):
+        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+    site.run("up")
+    go_on(site)
+    assert last_words(site) == ["done"]
+
+
+def test_a_retirement_says_how_to_end_the_custodian(site):
+    start(site, HOLDER)
+    site.kill("storage-0")
+
+    said = site.run("server", "retire", "storage-0", "--yes").stdout
+    assert not host_can_lock(site)
+    site.run(*said.split("`")[1].split()[1:])
+
+    assert host_can_lock(site)
 
 
 @pytest.mark.parametrize("call", ["flock", "lockf"])

@@ -90,7 +90,8 @@ class Custodian {
     if (server_ || !peer || (peer->uid != 0 && peer->uid != ::geteuid())) return;
     limit_waits(caller, custody_patience);
     CustodyNote wish;
-    if (!receive_parcel(caller, wish)) return;
+    Result<std::vector<Fd>> files = receive_parcel(caller, wish);
+    if (!files) return;
     if (wish.kind == Kind::dismiss) {
       std::erase_if(kept_, [&](const auto& one) {
         return wish.object == 0 || one.second.note.kind != Kind::keep_for_changes;
@@ -105,7 +106,9 @@ class Custodian {
     for (const auto& [key, kept] : kept_) {
       if (!send_parcel(caller, kept.note, std::array{kept.file.get()})) return;
     }
-    if (send_parcel(caller, wish)) server_ = std::move(caller);
+    if (!send_parcel(caller, wish)) return;
+    server_ = std::move(caller);
+    if (!files->empty()) name_ = std::move(files->front());
   }
 
   /// Empty while there is none.

@@ -60,7 +60,8 @@ std::vector<std::pair<CustodyNote, Fd>> Custody::inherit() {
   socket_ = std::move(*socket);
   process_ = open_process(peer_of(socket_).value_or(ucred{}).pid);
   CustodyNote note{Kind::hand_over};
-  std::ignore = send_parcel(socket_, note);
+  const Result<Fd> name = open_file(folder_ / name_file, O_PATH);
+  std::ignore = send_parcel(socket_, note, name ? std::vector{name->get()} : std::vector<int>());
   Result<std::vector<Fd>> files;
   while ((files = receive_parcel(socket_, note)) && !files->empty()) {
     kept_[note.key()] = {};

@@ -32,7 +32,8 @@ struct CustodyNote {
     /// With the descriptor that holds a file's locks.
     keep,
     drop,
-    /// From a later server. The answer is a `keep` for each file, and then this again.
+    /// From a later server, with the file that names the custodian, since its folder may be a copy.
+    /// The answer is a `keep` for each file, and then this again.
     hand_over,
     /// If `object` is not 0, it keeps the locks that guard changes, and answers if it has any.
     dismiss,
