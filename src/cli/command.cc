@@ -69,7 +69,9 @@ void add_part_options(CLI::App& command, PartChoice& choice) {
   add_site_options(command, choice.location);
   command.add_option("--name", choice.name, "Which part to run, if the site has several")
       ->type_name("PART");
-  command.add_option("--machine", choice.machine, "Run this machine's part of the kind")
+  command
+      .add_option("--machine", choice.machine,
+                  "Run the part of this kind that site.toml lists for this machine")
       ->type_name("NAME");
 }
 

@@ -73,13 +73,16 @@ void add_dashboard_command(CLI::App& app) {
       .add_option("--port", options->port,
                   fmt::format("Default: {}, or if that is taken, a free one", usual_port))
       ->type_name("PORT");
-  command.add_option("--allow-host", options->names, "Another name by which browsers reach it")
+  command
+      .add_option("--allow-host", options->names,
+                  "An additional host name that browsers may use to reach the dashboard")
       ->type_name("NAME");
   // It lets a proxy pass requests on without the token, and gains nothing that was measured. It is
   // off because any program that reaches the port could read its neighbours' output. Use it only
   // behind a proxy that does the checking. See journal/monitoring.md.
   command.add_flag("--no-token", options->no_token,
-                   "Show the site, and programs' output, to whoever can reach the port");
+                   "Require no token. Anyone who can reach the port then sees the site and its "
+                   "programs' output");
 }
 
 }  // namespace perdure::cli

@@ -72,7 +72,9 @@ CLI::Option& add_database_option(CLI::App& command, site::Kind kind, std::string
   return *command
               .add_option_function<std::string>(
                   fmt::format("--{}", is_proxy ? name_of(kind) : database_of(kind)), take,
-                  purpose + ". file:PATH reads the URL from a file, each time that it connects")
+                  purpose +
+                      ". With file:PATH, the server reads the URL from that file each time that it "
+                      "connects")
               ->type_name("URL");
 }
 

@@ -164,28 +164,37 @@ void add_token_commands(CLI::App& app) {
   CLI::App& maker = add({"create", "Make a token, and print it. The site keeps only its hash",
                          example + " --read storage-0:/plans --expires 90d"},
                         create);
-  maker.add_option("name", options->name, "A name for it")->required();
-  maker.add_option("--grant", options->grants, "As for `perdure run`. It may be repeated")
+  maker.add_option("name", options->name, "The token's name")->required();
+  maker
+      .add_option("--grant", options->grants,
+                  "Let the token use this server, with the same rights as in `perdure run --grant`")
       ->allow_extra_args(false)
       ->type_name("SERVER[:RIGHT=NAME]");
-  maker.add_option("--read", options->folders, "It may read the files under this folder")
+  maker
+      .add_option("--read", options->folders,
+                  "Let the token read the files under this folder of a storage server")
       ->allow_extra_args(false)
       ->type_name("SERVER:/FOLDER");
-  add_duration_option(maker, "--expires", options->lifetime, "After so long. Default: never");
+  add_duration_option(maker, "--expires", options->lifetime,
+                      "How long the token is valid, such as 90d. Default: no limit");
   maker
-      .add_option("--client", options->client, "Whose keys and results it uses. Default: its name")
+      .add_option("--client", options->client,
+                  "The client that the token acts as. A client's tokens share idempotency keys and "
+                  "results. Default: the token's name")
       ->type_name("NAME");
   maker
       .add_option(
           "--rate", options->rate,
-          fmt::format("Requests a second at each gateway. Default: {}", gateway::usual_rate))
+          fmt::format(
+              "The most requests per second that each gateway accepts from this token. Default: {}",
+              gateway::usual_rate))
       ->check(CLI::Range(1, 1'000'000));
   add({"list", "List the tokens", "perdure token list"}, list)
       .add_flag("--json", options->json, "Print JSON");
   add({"revoke", "Remove a token. Gateways refuse it within a second",
        "perdure token revoke orders"},
       revoke)
-      .add_option("name", options->name, "Its name")
+      .add_option("name", options->name, "The token's name")
       ->required();
 }
 

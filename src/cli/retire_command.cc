@@ -214,12 +214,14 @@ void add_retire_command(CLI::App& app) {
       {"retire", "Move a node's processes and replicas to the others, so that it can be removed",
        "perdure node retire node-3"},
       [options] { return retire(*options); });
-  command.add_option("node", options->name, "Its name")->required();
-  command.add_flag(
-      "--yes", options->yes,
-      "Go ahead even if shards are left with fewer replicas, CPUs differ, or memory is short");
+  command.add_option("node", options->name, "The node's name")->required();
+  command.add_flag("--yes", options->yes,
+                   "Go ahead even if shards would be left with fewer replicas, or the other nodes "
+                   "have different CPUs or too little memory");
   command.add_flag("--undo", options->undo, "Let the node hold replicas again");
-  command.add_option("--timeout", options->timeout_s, "Stop waiting after this. Default: 600")
+  command
+      .add_option("--timeout", options->timeout_s,
+                  "Stop waiting after this many seconds. Default: 600")
       ->type_name("SECONDS");
   add_site_options(command, options->location);
 }

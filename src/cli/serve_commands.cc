@@ -198,7 +198,7 @@ void add_serve(CLI::App& group, Kind kind, std::string summary, std::span<char*>
     return 0;
   });
   add_part_options(command, options->choice);
-  command.add_option("--port", options->port, "Listen here, and not on a fresh port");
+  command.add_option("--port", options->port, "The port to listen on. Default: a free port");
   if (!database_of(kind).empty()) add_database_option(command, kind, options->database, typed);
 }
 

@@ -300,8 +300,7 @@ Result<int> accept_loss(const Options& options) {
 void add_shard_commands(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App& group = add_group(
-      app,
-      {"shard", "Look after the shards that hold processes and volumes", "perdure shard list"});
+      app, {"shard", "List shards, and recover those that have no quorum", "perdure shard list"});
 
   CLI::App& lister =
       add_command(group,
@@ -315,23 +314,24 @@ void add_shard_commands(CLI::App& app) {
   CLI::App& voucher = add_command(
       group,
       {"vouch",
-       "Let shards go on whose running members cannot prove that their disks are current. Without "
-       "--yes it only lists them",
+       "Declare that the disks of a shard's running members were not rolled back, so that a shard "
+       "which cannot verify that can continue. Without --yes, only list such shards",
        "perdure shard vouch\nperdure shard vouch 3 17 --yes"},
       [options] { return vouch(*options); });
-  voucher.add_option("shards", options->shards, "Default: all that it would give a quorum");
+  voucher.add_option("shards", options->shards,
+                     "Shard numbers. Default: every shard that would regain a quorum");
   voucher.add_flag("--yes", options->yes, "Go ahead");
   add_site_options(voucher, options->location);
 
-  CLI::App& accepter =
-      add_command(group,
-                  {"accept-loss",
-                   "Give up on the missing replicas of shards that have no quorum, and go on from "
-                   "the best that "
-                   "is left. Without --yes it only lists what that would affect",
-                   "perdure shard accept-loss\nperdure shard accept-loss 3 17 --yes"},
-                  [options] { return accept_loss(*options); });
-  accepter.add_option("shards", options->shards, "Default: all that have no quorum");
+  CLI::App& accepter = add_command(
+      group,
+      {"accept-loss",
+       "Abandon the missing replicas of shards that have no quorum, and continue from the best "
+       "remaining replica. This can lose data. Without --yes, only list what would be affected",
+       "perdure shard accept-loss\nperdure shard accept-loss 3 17 --yes"},
+      [options] { return accept_loss(*options); });
+  accepter.add_option("shards", options->shards,
+                      "Shard numbers. Default: every shard that has no quorum");
   accepter.add_flag("--yes", options->yes, "Go ahead");
   add_site_options(accepter, options->location);
 }

@@ -56,8 +56,10 @@ void add_selection_options(CLI::App& command, Selection& selection) {
   add_site_options(command, selection.location);
   command.add_option("--machine", selection.machine, "Only this machine's parts")
       ->type_name("NAME");
-  command.add_option("--only", selection.only, "Only these parts; globs too")->type_name("PART");
-  command.add_option("--except", selection.except, "Not these parts; globs too")->type_name("PART");
+  command.add_option("--only", selection.only, "Only these parts. Patterns are allowed")
+      ->type_name("PART");
+  command.add_option("--except", selection.except, "Leave out these parts. Patterns are allowed")
+      ->type_name("PART");
 }
 
 Result<std::vector<site::Part>> select_parts(const site::Site& site, const Selection& selection) {
@@ -500,12 +502,12 @@ Result<int> show_status(const site::Location& location, bool json, bool all) {
 
 void add_up(CLI::App& app, std::span<char*> typed) {
   const auto options = std::make_shared<UpOptions>();
-  CLI::App& command =
-      add_command(app,
-                  {"up", "Make a site, or start those of its parts that are not running",
-                   "perdure up --dir demo --nodes 8 --racks 4 --storage 2 --queue 1 --ledger 1\n"
-                   "perdure up --site site.toml --machine machine-3"},
-                  [options] { return up(*options); });
+  CLI::App& command = add_command(
+      app,
+      {"up", "Create a site, or start those of its parts (daemons) that are not running",
+       "perdure up --dir demo --nodes 8 --racks 4 --storage 2 --queue 1 --ledger 1\n"
+       "perdure up --site site.toml --machine machine-3"},
+      [options] { return up(*options); });
   add_selection_options(command, options->selection);
   const auto add_size = [&](const char* name, std::optional<int>& size, const char* meaning,
                             int min, int max) {
@@ -528,7 +530,8 @@ void add_up(CLI::App& app, std::span<char*> typed) {
   add_size("--gateway", options->gateway, "Gateways for HTTP, on loopback. Default: 0", 0,
            gateways_max);
   add_size("--gateway-port", options->gateway_port,
-           "The first gateway's. Each takes two ports. Default: free ones", 1, 65'000);
+           "The first gateway's port. Each gateway takes two ports. Default: free ports", 1,
+           65'000);
   add_database_option(command, Kind::ledger, options->postgres, typed).group("For a new site");
   add_database_option(command, Kind::queue, options->redis, typed).group("For a new site");
   add_database_option(command, Kind::proxy, options->proxy, typed).group("For a new site");
@@ -544,13 +547,17 @@ void add_up(CLI::App& app, std::span<char*> typed) {
   // run can be checked. It is off because nothing trims the table. Turn it on for tests and trials.
   // Its cost was not measured: the figures in journal/kit-commit-cost.md are without it. See
   // journal/checker.md.
-  command.add_flag("--audit", options->audit, "Servers keep a table of every effect")
+  command
+      .add_flag("--audit", options->audit,
+                "Have each server record every completed write in an audit table")
       ->group("For a new site");
   // It saves the wait for the parts, which was not measured. It is off because status 0 then says
   // nothing of whether they run. Use it where something else watches them. See
   // journal/bugs/up-reports-too-soon.md.
   command.add_flag("--no-wait", options->no_wait, "Return as soon as the parts are launched");
-  command.add_option("--timeout", options->timeout_s, "Give up waiting after this. Default: 60")
+  command
+      .add_option("--timeout", options->timeout_s,
+                  "Stop waiting after this many seconds. Default: 60")
       ->type_name("SECONDS");
 }
 
@@ -566,7 +573,8 @@ void add_down(CLI::App& app) {
       [options] { return down(options->selection, options->frees_locks); });
   add_selection_options(command, options->selection);
   command.add_flag("--free-locks", options->frees_locks,
-                   "Let the host's programs take file locks under which work may be half done");
+                   "Let programs outside Perdure take a pinned server's file locks while it is "
+                   "down, even if the holders' work is half done");
 }
 
 void add_status(CLI::App& app) {

@@ -28,6 +28,7 @@ def test_a_values_name_is_whole_though_it_holds_a_colon(empty_site):
     for command in (["run", "--help"], ["manual", "--markdown"]):
         text = empty_site.run(*command).stdout
         assert "--publish [NODE_PORT:]PORT" in text and "--mount /PATH=SERVER[:FOLDER]" in text
+    assert "--read SERVER:/FOLDER" in empty_site.run("token", "create", "--help").stdout
 
 
 @pytest.fixture

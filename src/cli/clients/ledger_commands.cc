@@ -208,8 +208,8 @@ void add_ledger_commands(CLI::App& app) {
 
   CLI::App& open =
       add({"open", "Open an account", "perdure ledger open customer 500000"}, open_account);
-  open.add_option("account", options->account, "Its name")->required();
-  open.add_option("cents", options->cents, "Its opening balance. Default: 0");
+  open.add_option("account", options->account, "The account's name")->required();
+  open.add_option("cents", options->cents, "The opening balance in cents. Default: 0");
 
   CLI::App& move = add({"transfer", "Move money from one account to another",
                         "perdure ledger transfer customer carrier 1250 --memo 'route 7'"},
@@ -218,13 +218,15 @@ void add_ledger_commands(CLI::App& app) {
   move.add_option("to", options->target, "The account that is paid")->required();
   move.add_option("cents", options->cents, "How much")->required();
   move.add_option("--memo", options->memo, "Text to keep with the entry");
-  move.add_option("--key", options->key, "Do nothing if anyone has made a transfer with this key");
+  move.add_option(
+      "--key", options->key,
+      "An idempotency key. No money moves if this ledger already has a transfer with this key");
   move.add_flag("--json", options->json, "Print the entry's ID and both balances as JSON");
 
   CLI::App& show =
       add({"balance", "Print an account's balance in cents", "perdure ledger balance carrier"},
           balance);
-  show.add_option("account", options->account, "Its name")->required();
+  show.add_option("account", options->account, "The account's name")->required();
   show.add_flag("--json", options->json, "Print JSON");
 
   CLI::App& list =
@@ -232,10 +234,10 @@ void add_ledger_commands(CLI::App& app) {
            "List opening balances and transfers, oldest first, with the process that made each",
            "perdure ledger entries --process plan-7"},
           list_entries);
-  list.add_option("--account", options->account, "Only those to or from this account");
-  list.add_option(
-      "--process", options->process,
-      "Only those that this process made, on every ledger unless --server is given; globs too");
+  list.add_option("--account", options->account, "Only entries to or from this account");
+  list.add_option("--process", options->process,
+                  "Only entries that this process made, on every ledger unless --server is given. "
+                  "Patterns are allowed");
   list.add_flag("--json", options->json, "Print JSON");
 }
 

@@ -266,7 +266,10 @@ void add_queue_commands(CLI::App& app) {
           const HandleId queue = TRY(server.open(PERDURE_OP_OPEN_QUEUE, {}, {options->queue}));
           return action(server, queue, *options);
         });
-    command.add_option("queue", options->queue, "Its name. It is made if it is new")->required();
+    command
+        .add_option("queue", options->queue,
+                    "The queue's name. The queue is created if it does not exist")
+        ->required();
     return command;
   };
 
@@ -276,21 +279,26 @@ void add_queue_commands(CLI::App& app) {
                        enqueue);
   send.add_option("body", options->body, "The message, or - for standard input")->required();
   send.add_flag("--lines", options->lines,
-                "Make a message of each line that is not blank, trimmed");
-  CLI::Option* key = send.add_option(
-      "--key", options->key,
-      "A repeat under this key adds nothing. With --lines, it is for a batch of up to 1000");
+                "Add each non-blank line as one message, without the white space around it");
+  CLI::Option* key =
+      send.add_option("--key", options->key,
+                      "An idempotency key: repeating the command with the same key adds nothing. "
+                      "With --lines, the key covers the whole batch, of up to 1000 messages");
   key->type_name("TEXT");
-  CLI::App& asker = add({"result", "Print the result of the job under a key. Fails if it has none",
-                         "perdure queue result jobs order-17 --wait 30s"},
-                        show_job);
-  asker.add_option("key", options->key, "Its key")->required();
-  asker.add_option("--index", options->index, "Its place in a batch. Default: 0")
+  CLI::App& asker = add(
+      {"result",
+       "Print the result of the job that was enqueued with a key. Fails if the job has no result",
+       "perdure queue result jobs order-17 --wait 30s"},
+      show_job);
+  asker.add_option("key", options->key, "The job's idempotency key")->required();
+  asker.add_option("--index", options->index, "The job's position in its batch. Default: 0")
       ->check(CLI::Range(0, PERDURE_BATCH_MAX - 1));
-  add_duration_option(asker, "--wait", options->time, "Wait so long while it is waiting or taken");
-  asker.add_flag("--json", options->json, "Print its state as JSON, with any result");
+  add_duration_option(asker, "--wait", options->time, "Wait up to this long for the job to finish");
+  asker.add_flag("--json", options->json, "Print the job's state and any result as JSON");
   const auto add_client = [&](CLI::App& command) {
-    return command.add_option("--client", options->client, "The key is that gateway client's")
+    return command
+        .add_option("--client", options->client,
+                    "Treat the key as belonging to this gateway client")
         ->type_name("NAME");
   };
   add_client(send)->needs(key);
@@ -298,15 +306,18 @@ void add_queue_commands(CLI::App& app) {
   CLI::App& keeper = add({"keep", "Show or set how long a queue keeps keys and results",
                           "perdure queue keep jobs --for 7d --space-mib 8192"},
                          keep);
-  add_duration_option(keeper, "--for", options->time,
-                      "After a key's last job has finished. A new queue's is 24h");
-  keeper.add_option("--space-mib", options->space_mib, "For each client. A new queue's is 4096")
+  add_duration_option(
+      keeper, "--for", options->time,
+      "How long to keep a key after its last job has finished. A new queue keeps keys for 24h");
+  keeper
+      .add_option("--space-mib", options->space_mib,
+                  "The space for each client's keys and results, in MiB. A new queue allows 4096")
       ->check(CLI::Range(1, 1 << 30));
   add({"dequeue", "Remove the oldest message and print it. Fails if there is none",
        "perdure queue dequeue jobs"},
       dequeue_one)
       .add_flag("--json", options->json, "Print its ID and body as JSON");
-  add({"length", "Count the messages that wait, that are taken, and that are set aside",
+  add({"length", "Count the messages that are waiting, taken and set aside",
        "perdure queue length jobs"},
       length)
       .add_flag("--json", options->json, "Print JSON");
@@ -320,32 +331,35 @@ void add_queue_commands(CLI::App& app) {
         return list(server, TRY(server.open(PERDURE_OP_OPEN_QUEUE, {}, {options->queue})),
                     *options);
       });
-  lister.add_option("queue", options->queue, "Default: all of the server's");
+  lister.add_option("queue", options->queue, "The queue's name. Default: all the server's queues");
   lister.add_flag("--taken", options->taken,
-                  "List those that are taken instead, by whom and since when");
+                  "List the taken messages instead, with who took each and when");
   lister.add_flag("--json", options->json, "Print JSON, with whole bodies");
   add({"show", "Print a message, and leave it where it is", "perdure queue show jobs 17"}, show)
-      .add_option("id", options->ids, "Its ID")
+      .add_option("id", options->ids, "The message's ID")
       ->expected(1)
       ->allow_extra_args(false)
       ->required();
 
-  CLI::App& requeuer = add({"requeue", "Return messages that are set aside to their places",
-                            "perdure queue requeue jobs 17 18\nperdure queue requeue jobs --all"},
-                           for_each_chosen(PERDURE_OP_REQUEUE));
-  CLI::App& discarder = add(
-      {"discard", "Remove messages that are set aside, for good", "perdure queue discard jobs 17"},
-      for_each_chosen(PERDURE_OP_DISCARD));
+  CLI::App& requeuer =
+      add({"requeue", "Return set-aside messages to their original places in the queue",
+           "perdure queue requeue jobs 17 18\nperdure queue requeue jobs --all"},
+          for_each_chosen(PERDURE_OP_REQUEUE));
+  CLI::App& discarder = add({"discard", "Permanently delete messages that are set aside",
+                             "perdure queue discard jobs 17"},
+                            for_each_chosen(PERDURE_OP_DISCARD));
   for (CLI::App* command : {&requeuer, &discarder}) {
-    command->add_option("ids", options->ids, "Their IDs");
-    command->add_flag("--all", options->all, "All that are set aside");
+    command->add_option("ids", options->ids, "The messages' IDs");
+    command->add_flag("--all", options->all, "All messages that are set aside");
   }
-  requeuer.add_flag("--taken", options->taken, "Even if one is taken. Its taker's ack then fails")
+  requeuer
+      .add_flag("--taken", options->taken,
+                "Requeue a message even if a worker has taken it. That worker's ack then fails")
       ->excludes("--all");
-  add({"limit", "Show or set how often a message may be taken before it is set aside",
+  add({"limit", "Show or set how many times a message may be delivered before it is set aside",
        "perdure queue limit jobs 10"},
       limit)
-      .add_option("deliveries", options->limit, "The new limit. A new queue's is 3");
+      .add_option("deliveries", options->limit, "The new limit. A new queue allows 3 deliveries");
 }
 
 }  // namespace perdure::cli

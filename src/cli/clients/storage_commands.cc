@@ -98,7 +98,8 @@ void add_storage_commands(CLI::App& app) {
                               [=](Connection& storage) { return action(storage, *options); });
   };
   const auto add_path = [&](CLI::App& command) {
-    return command.add_option("path", options->path, "On the server, from its root");
+    return command.add_option("path", options->path,
+                              "A path on the server, starting from its root");
   };
 
   const auto add_recursive = [&](CLI::App& command, const char* text) {

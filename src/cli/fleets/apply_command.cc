@@ -137,7 +137,8 @@ void add_apply_command(CLI::App& app) {
   auto* diff = command.add_flag("--diff", options->diff, "Only show what would change");
   command
       .add_option("--if-revision", options->if_revision,
-                  "Change nothing unless the fleet is at this revision, or with 0 is new")
+                  "Change nothing unless the fleet is at this revision. 0 means that the fleet "
+                  "must not exist yet")
       ->excludes(diff);
   add_wait_options(command, options->wait);
   diff->excludes("--wait");

@@ -171,35 +171,41 @@ void add_fleet_commands(CLI::App& app) {
     return command;
   };
 
-  CLI::App& showing = add({"status", "Show how far each fleet is from its revision and count",
-                           "perdure fleet status\nperdure fleet status worker --wait"},
-                          status);
+  CLI::App& showing =
+      add({"status",
+           "Show each fleet's state, and how many of its processes are running and up to date",
+           "perdure fleet status\nperdure fleet status worker --wait"},
+          status);
   showing.get_option("name")->required(false);
   add_wait_options(showing, options->wait);
   showing.get_option("--wait")->needs("name");
   showing.add_flag("--json", options->json, "Print JSON");
 
-  CLI::App& scaling =
-      add({"scale", "Change the count. Surplus processes stop at their upgrade points",
-           "perdure fleet scale worker 200"},
-          scale);
-  scaling.add_option("count", options->count, "How many processes it is to have")
+  CLI::App& scaling = add(
+      {"scale", "Change a fleet's number of processes. Surplus ones stop at their upgrade points",
+       "perdure fleet scale worker 200"},
+      scale);
+  scaling.add_option("count", options->count, "The new number of processes")
       ->check(CLI::Range(0U, fleet::count_max))
       ->required();
   add_wait_options(scaling, options->wait);
 
-  add({"history", "List the revisions that are kept", "perdure fleet history worker"}, history)
+  add({"history", "List a fleet's stored revisions", "perdure fleet history worker"}, history)
       .add_flag("--json", options->json, "Print JSON");
 
-  CLI::App& undoing = add({"undo", "Roll out an earlier revision again, as the site has kept it",
-                           "perdure fleet undo worker\nperdure fleet undo worker --to 3 --wait"},
-                          undo);
-  undoing.add_option("--to", options->to, "Its number. Default: the last that was rolled out")
+  CLI::App& undoing =
+      add({"undo", "Roll a fleet back to an earlier revision that the site has stored",
+           "perdure fleet undo worker\nperdure fleet undo worker --to 3 --wait"},
+          undo);
+  undoing
+      .add_option(
+          "--to", options->to,
+          "The revision's number. Default: the last earlier one that was rolled out completely")
       ->check(CLI::Range(1U, UINT32_MAX));
   add_wait_options(undoing, options->wait);
 
   CLI::App& removing =
-      add({"rm", "Stop its processes at their upgrade points, and drop its revisions",
+      add({"rm", "Stop a fleet's processes at their upgrade points, and delete its revisions",
            "perdure fleet rm worker --yes"},
           remove);
   removing.add_flag("-y,--yes", options->yes, "Go ahead");

@@ -82,9 +82,12 @@ std::vector<std::string> remarks_on(const fleet::Reply& shown) {
 }
 
 void add_wait_options(CLI::App& command, WaitOptions& options) {
-  auto* wait = command.add_flag("-w,--wait", options.waits,
-                                "Wait until the site has done it. Exits with 1 if a rollout fails");
-  command.add_option("--timeout", options.timeout_s, "Give up that wait. The site carries on")
+  auto* wait = command.add_flag(
+      "-w,--wait", options.waits,
+      "Wait until the site has carried out the change. Exit with 1 if a rollout fails");
+  command
+      .add_option("--timeout", options.timeout_s,
+                  "Stop waiting after this many seconds. The site still carries out the change")
       ->type_name("SECONDS")
       ->needs(wait);
 }

@@ -141,27 +141,29 @@ void add_backup_commands(CLI::App& app) {
       return command(*options);
     };
   };
-  CLI::App& backup = add_command(
-      app,
-      {"backup",
-       "Copy a running site's processes, journals and replicated servers, all as of one instant. "
-       "A backup that is in the folder already is replaced at the end, and only what it lacks is "
-       "copied",
-       "perdure backup /backups/site\nperdure backup --verify /backups/site"},
-      with_full_path(
-          [](const Options& given) { return given.verifies ? verify(given) : back_up(given); }));
+  CLI::App& backup =
+      add_command(app,
+                  {"backup",
+                   "Back up a running site's processes, journals and replicated servers, all as of "
+                   "one instant. If the folder holds an earlier backup, only the changes are "
+                   "copied, and that backup is replaced at the end",
+                   "perdure backup /backups/site\nperdure backup --verify /backups/site"},
+                  with_full_path([](const Options& given) {
+                    return given.verifies ? verify(given) : back_up(given);
+                  }));
   backup.add_option("dest", options->folder, "A new or empty folder, or an earlier backup")
       ->type_name("DIR")
       ->required();
-  backup.add_flag("--verify", options->verifies, "Only check the backup there. It needs no site");
+  backup.add_flag("--verify", options->verifies,
+                  "Only verify the backup in DEST. This needs no site");
   backup.add_flag("--json", options->json, "Print JSON");
   add_site_options(backup, options->location);
 
   CLI::App& restoring = add_command(
       app,
       {"restore",
-       "Make a new site from a backup, in an empty folder. Its processes carry on from the "
-       "backup's instant. For a site on several machines, run this on each before any is started",
+       "Create a site from a backup, in an empty folder. Its processes resume from the moment of "
+       "the backup. For a site of several machines, run this on every machine before you start any",
        "perdure restore /backups/site --dir ~/restored && perdure up --dir ~/restored"},
       with_full_path(restore));
   restoring.add_option("source", options->folder, "The backup")->type_name("DIR")->required();

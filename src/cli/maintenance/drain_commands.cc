@@ -253,10 +253,13 @@ void add_drain_commands(CLI::App& app) {
            "Move the processes off a node or rack and keep them off, so that it can be stopped",
            "perdure drain rack-2"},
           options, drain);
-  drainer.add_flag("--yes", options->yes,
-                   "Go ahead even if shards are left with only two replicas, CPUs differ, memory "
-                   "is short, or one rack has most of etcd");
-  drainer.add_option("--timeout", options->timeout_s, "Stop waiting after this. Default: 600")
+  drainer.add_flag(
+      "--yes", options->yes,
+      "Go ahead even if shards would be left with only two replicas, the other nodes have "
+      "different CPUs or too little memory, or one rack has most of etcd's members");
+  drainer
+      .add_option("--timeout", options->timeout_s,
+                  "Stop waiting after this many seconds. Default: 600")
       ->check(CLI::PositiveNumber)
       ->type_name("SECONDS");
   add(app,

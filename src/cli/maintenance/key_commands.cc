@@ -104,8 +104,9 @@ Result<int> make_viewer(const Options& options) {
 
 void add_key_commands(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  CLI::App& group = add_group(app, {"key", "Replace the site's key while it runs",
-                                    "perdure key add && perdure key use && perdure key retire"});
+  CLI::App& group = add_group(
+      app, {"key", "Rotate the site's key without stopping the site, or create a read-only key",
+            "perdure key add && perdure key use && perdure key retire"});
   const auto add = [&](const std::string& name, const std::string& summary, Action action) {
     CLI::App* command =
         &add_command(group, {name, summary, "perdure key " + name}, std::move(action));
@@ -113,7 +114,8 @@ void add_key_commands(CLI::App& app) {
     if (name == "list") return command;
     command
         ->add_option("--without", options->without,
-                     "Go on even if this machine, rack or part would be locked out")
+                     "Go ahead without this machine, rack or part, which may then be locked out "
+                     "until it gets the new key file")
         ->type_name("NAME");
     return command;
   };
@@ -123,16 +125,17 @@ void add_key_commands(CLI::App& app) {
   })->add_flag("--undo", options->undo, "Drop a new key that is not yet in use");
   add("use", "Have every part use the new key",
       [options] { return take_step(*options, &Rotation::use, "Next: `perdure key retire`."); });
-  add("retire", "Have every part refuse the old key, and end the connections that have no other",
+  add("retire", "Have every part refuse the old key, and close the connections that rely on it",
       [options] { return take_step(*options, &Rotation::retire, "They accept no other."); });
-  CLI::App& viewer = add_command(
-      group,
-      {"viewer",
-       "Make a folder with a key that can only look at the site, its processes, their output and "
-       "their journals",
-       "perdure key viewer ~/viewer && perdure ps --dir ~/viewer"},
-      [options] { return make_viewer(*options); });
-  viewer.add_option("folder", options->folder, "A new or empty folder, or an earlier viewer's")
+  CLI::App& viewer = add_command(group,
+                                 {"viewer",
+                                  "Create a folder with a read-only key, which can view the site, "
+                                  "its processes, their output and their journals",
+                                  "perdure key viewer ~/viewer && perdure ps --dir ~/viewer"},
+                                 [options] { return make_viewer(*options); });
+  viewer
+      .add_option("folder", options->folder,
+                  "A new or empty folder, or one that holds an earlier viewer key")
       ->type_name("DIR")
       ->required();
   add_site_options(viewer, options->location);

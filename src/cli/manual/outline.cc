@@ -152,7 +152,7 @@ std::string value_name(const CLI::Option& option) {
   if (parsed == "INT" || parsed == "UINT" || parsed == "FLOAT") return "N";
   if (parsed.empty() || parsed == "TEXT") return "TEXT";
   // A name of our own may hold a colon too.
-  return type.contains('=') || type.starts_with('[') ? type : parsed;
+  return type.contains('=') || type.starts_with('[') || type.contains(":/") ? type : parsed;
 }
 
 std::vector<const CLI::App*> listed_commands(const CLI::App& parent) {

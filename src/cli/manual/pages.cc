@@ -21,7 +21,9 @@ std::vector<Topic> general_topics(const Outline& outline) {
       {"Environment",
        "Variable",
        {{"PERDURE_DIR", "The site's folder, if no option names one"},
-        {"XDG_STATE_HOME", "Your personal site is in its folder perdure. Default: ~/.local/state"},
+        {"XDG_STATE_HOME",
+         "Your personal site is kept in the folder perdure below this one. Default: "
+         "~/.local/state"},
         {"PERDURE_INDEX", "Set for each process of `run --count`, from 0"}}},
       {"Exit status",
        "Status",
@@ -29,9 +31,11 @@ std::vector<Topic> general_topics(const Outline& outline) {
         {"1", "Failure. Standard error names the cause"},
         {"2", "The command line was wrong"},
         {"any", "From `run`, `resume` and `wait`: the program's own status"},
-        {"74", "From those: the program gave 0, but some of its files or sent bytes were lost"},
-        {"125", "From those: the process is parked"},
-        {"128+N", "From those: signal N ended the program"}}},
+        {"74",
+         "From the same commands: the program exited with 0, but some of its files or sent bytes "
+         "were lost"},
+        {"125", "From the same commands: the process is parked"},
+        {"128+N", "From the same commands: signal N ended the program"}}},
   };
 }
 

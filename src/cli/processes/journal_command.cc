@@ -175,19 +175,21 @@ void add_journal_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App& command = add_command(
       app,
-      {"journal", "Show what processes have journalled, even if they can never run again",
+      {"journal", "Print processes' journals, even if the processes can never run again",
        "perdure journal plan-7 plans\nperdure journal 'plan-*' --into saved/"},
       [options] { return journal(*options); });
   add_site_options(command, options->location);
   command.add_option("name", options->pattern, "A process, or a pattern such as 'plan-*'")
       ->required();
   command.add_option("stream", options->stream,
-                     "One journal; all if left out, each under a heading");
-  command.add_flag("--list", options->list, "List the journals and their offsets, not their bytes");
-  command.add_flag("--json", options->json, "The same, as a line of JSON for each");
+                     "The journal's name. Default: all journals, each under a heading");
+  command.add_flag("--list", options->list,
+                   "List the journals and their offsets instead of printing their contents");
+  command.add_flag("--json", options->json, "Like --list, with one line of JSON for each journal");
   command
       .add_option("--into", options->into,
-                  "Save each as FOLDER/PROCESS/JOURNAL. An earlier copy is added to, or renamed")
+                  "Save each journal as FOLDER/PROCESS/JOURNAL. An earlier copy is extended if it "
+                  "matches the journal's start, and is otherwise renamed")
       ->type_name("FOLDER")
       ->excludes("--list");
 }

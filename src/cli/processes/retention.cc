@@ -39,17 +39,17 @@ struct Limit {
 // for a process that lives long and keeps writing. See "Retention" in
 // journal/upgrading-programs.md.
 constexpr std::array limits{
-    Limit{"--keep-output", "keep_output_bytes", "Drop all but this much of the newest output",
-          false, &Retention::has_output_bytes, &Retention::output_bytes,
-          &Retention::set_output_bytes},
-    Limit{"--keep-output-for", "keep_output_s", "Drop output that is older, such as 12h or 7d",
-          true, &Retention::has_output_age_s, &Retention::output_age_s,
-          &Retention::set_output_age_s},
-    Limit{"--keep-journals", "keep_journal_bytes", "Drop all but this much of each journal's end",
-          false, &Retention::has_journal_bytes, &Retention::journal_bytes,
-          &Retention::set_journal_bytes},
-    Limit{"--keep-journals-for", "keep_journal_s", "Drop what was journalled longer ago", true,
-          &Retention::has_journal_age_s, &Retention::journal_age_s, &Retention::set_journal_age_s}};
+    Limit{"--keep-output", "keep_output_bytes", "Keep only this much of the newest output", false,
+          &Retention::has_output_bytes, &Retention::output_bytes, &Retention::set_output_bytes},
+    Limit{"--keep-output-for", "keep_output_s",
+          "Delete output that is older than this, such as 12h or 7d", true,
+          &Retention::has_output_age_s, &Retention::output_age_s, &Retention::set_output_age_s},
+    Limit{"--keep-journals", "keep_journal_bytes",
+          "Keep only this much of the newest data in each journal", false,
+          &Retention::has_journal_bytes, &Retention::journal_bytes, &Retention::set_journal_bytes},
+    Limit{"--keep-journals-for", "keep_journal_s", "Delete journal data that is older than this",
+          true, &Retention::has_journal_age_s, &Retention::journal_age_s,
+          &Retention::set_journal_age_s}};
 
 struct Options {
   Selection selection;
@@ -153,22 +153,23 @@ void add_retention_options(CLI::App& command, Retention& retention) {
 
 void add_retain_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  CLI::App& command =
-      add_command(app,
-                  {"retain", "Show or change how much output and journal processes keep",
-                   "perdure retain 'plan-*'\nperdure retain --yes 'plan-*' --keep-output 100MiB "
-                   "--keep-journals-for 90d"},
-                  [options] { return retain(*options); });
+  CLI::App& command = add_command(
+      app,
+      {"retain", "Show or change how much output and journal data is kept for processes",
+       "perdure retain 'plan-*'\nperdure retain --yes 'plan-*' --keep-output 100MiB "
+       "--keep-journals-for 90d"},
+      [options] { return retain(*options); });
   add_selection(command, options->selection);
   add_retention_options(command, options->change);
   for (const Limit& limit : limits) command.get_option(limit.option)->default_str("");
   command
       .add_option_function<std::uint64_t>(
           "--disk", [options](std::uint64_t bytes) { options->change.set_disk_bytes_max(bytes); },
-          "The most that its output and journals may hold")
+          "The limit on the process's stored output and journals together")
       ->transform(CLI::AsSizeValue(false))
       ->check(at_least(1, "1 byte"));
-  command.add_flag("-y,--yes", options->yes, "Go ahead with more than one process");
+  command.add_flag("-y,--yes", options->yes,
+                   "Confirm that the command may act on more than one process");
   command.add_flag("--json", options->json, "Print JSON");
 }
 

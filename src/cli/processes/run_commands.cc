@@ -293,16 +293,19 @@ void add_run_commands(CLI::App& app, std::span<char*> typed) {
                                   });
   add_site_options(command, options->location);
   RunSpecOptions& spec = options->spec;
-  command.add_option("--name", options->name, "Unique in the site; made up if left out");
-  auto* detach =
-      command.add_flag("-d,--detach", options->detach, "Return once it is safely started");
+  command.add_option(
+      "--name", options->name,
+      "The process's name, which must be unique in the site. Default: a generated name");
+  auto* detach = command.add_flag("-d,--detach", options->detach,
+                                  "Return as soon as the process is durable, and leave it running");
   command
       .add_option("--count", options->count,
                   "Start NAME-0, NAME-1 and so on, with PERDURE_INDEX set")
       ->check(CLI::Range(1U, fleet::count_max))
       ->needs(detach);
-  command.add_flag("--replace", options->replace,
-                   "End any process of that name, and take over its journals");
+  command.add_flag(
+      "--replace", options->replace,
+      "Kill any existing process with this name, and keep its journals for the new one");
   add_drop_leftovers_flag(command, options->drops_leftovers).needs("--replace");
   add_process_options(command, spec, typed);
   add_verbatim_words(command, "program", spec.command, "The program and its arguments", typed);
@@ -310,23 +313,26 @@ void add_run_commands(CLI::App& app, std::span<char*> typed) {
   const auto resuming = std::make_shared<ResumeOptions>();
   CLI::App& again = add_command(
       app,
-      {"resume", "Carry on after a crash, a reboot or a pause; also retries a parked process",
+      {"resume", "Resume processes after a crash, a reboot or a pause, or retry parked ones",
        "perdure resume plan\nperdure resume 'plan-*'"},
       [resuming] { return resume(*resuming); });
   add_selection(again, resuming->selection)->required(false);
   again.add_flag("-d,--detach", resuming->detach,
-                 "Do not show one process's output and wait for it");
-  add_memory_option(again, resuming->memory_bytes, "A new limit on its memory and /tmp");
-  constexpr const char* rest = "Standard input is only what follows all that it has read";
+                 "Return at once. By default, resuming a single process shows its output and waits "
+                 "for it to end");
+  add_memory_option(again, resuming->memory_bytes,
+                    "A new limit on the process's memory and private /tmp");
+  constexpr const char* rest =
+      "Standard input holds only the rest of the input, after what the process has already read";
   again.add_flag("--rest", resuming->rest, rest)->excludes("--detach");
 
   const auto feeding = std::make_shared<FeedOptions>();
-  CLI::App& feeder = add_command(
-      app,
-      {"feed",
-       "Give a process that waits for standard input all of that again, and skip what it had",
-       "zcat orders.gz | perdure feed plan-7"},
-      [feeding] { return feed(*feeding); });
+  CLI::App& feeder = add_command(app,
+                                 {"feed",
+                                  "Supply a waiting process's standard input again, from the "
+                                  "start. What it has already read is skipped",
+                                  "zcat orders.gz | perdure feed plan-7"},
+                                 [feeding] { return feed(*feeding); });
   add_site_options(feeder, feeding->location);
   feeder.add_option("name", feeding->name, "The process")->required();
   feeder.add_flag("--rest", feeding->rest, rest);

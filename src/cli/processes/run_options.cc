@@ -20,12 +20,13 @@ CLI::Option* add_memory_option(CLI::App& command, std::uint64_t& bytes, const ch
 void add_process_options(CLI::App& command, RunSpecOptions& spec, std::span<char*> typed) {
   auto* restart = command
                       .add_option("--restart", spec.restart,
-                                  "Whether to start it again, with its journals, after it fails")
+                                  "no, or on-failure to run the program again from its beginning "
+                                  "if it fails. Its journals are kept")
                       ->check(CLI::IsMember({"no", "on-failure"}))
                       ->capture_default_str();
   command
       .add_option("--restart-limit", spec.restarts_max,
-                  "The most restarts in a row. A run of a minute begins the count again")
+                  "The most restarts in a row. Running for a minute resets the count")
       ->check(CLI::Range(1, 1'000'000))
       ->needs(restart)
       ->capture_default_str();
@@ -34,43 +35,53 @@ void add_process_options(CLI::App& command, RunSpecOptions& spec, std::span<char
     command.add_option(name, list, text)->type_name(form)->allow_extra_args(false);
   };
   add_list("--mount", spec.mounts, "/PATH=SERVER[:FOLDER][:ro]",
-           "Show a storage server's files at PATH. With :ro they cannot be changed there");
-  add_list("--bundle", spec.bundles, "DIR",
-           "Upload this tree and show it read-only at its own path, so that no node needs it");
+           "Mount a storage server's files at PATH. With :ro the mount is read-only");
   add_list(
-      "--grant", spec.grants, "SERVER[:RIGHT=NAME]",
-      "Let it call this server, or those that match a pattern. A RIGHT limits that to the "
-      "accounts or queues that match NAME: account (read, pay from and into), payee (pay into), "
-      "open (open an account) or queue");
+      "--bundle", spec.bundles, "DIR",
+      "Upload this folder with the program, which sees it read-only at the same path on any node");
+  add_list("--grant", spec.grants, "SERVER[:RIGHT=NAME]",
+           "Let the program call this server, or the servers that match a pattern. RIGHT limits "
+           "the grant to the accounts or queues that match NAME, and is account (read, pay from "
+           "and pay into), payee (pay into), open (create the account) or queue (use the queue)");
   add_list("--connect", spec.connections, "PORT=SERVER",
-           "Lead its connections to localhost:PORT to a PostgreSQL proxy, so that they survive");
+           "When the program connects to localhost:PORT, connect it to the PostgreSQL proxy SERVER "
+           "instead. Such connections survive crashes");
   command
       .add_option("--publish", spec.publication,
-                  "Let callers reach its listener on PORT, at its node's address. A NODE_PORT of 0 "
-                  "picks a free one")
+                  "Publish the program's TCP port PORT on its node's address, as NODE_PORT if that "
+                  "is given. A NODE_PORT of 0 picks a free port")
       ->type_name("[NODE_PORT:]PORT");
-  add_env_option(command, spec.environment, "Set a variable, or pass one on", typed);
-  command.add_option("--workdir", spec.working_folder, "Its working folder");
-  add_memory_option(command, spec.memory_bytes, "The most that its memory and /tmp may hold")
+  add_env_option(command, spec.environment,
+                 "Set an environment variable. Without a value, it is copied from your environment",
+                 typed);
+  command.add_option("--workdir", spec.working_folder,
+                     "The program's working folder. Default: the current folder on a personal "
+                     "site, and /tmp on any other");
+  add_memory_option(command, spec.memory_bytes,
+                    "The limit on the process's memory and private /tmp together")
       ->default_str("8GiB");
-  command.add_option("--disk", spec.disk_bytes, "The most that its output and journals may hold")
+  command
+      .add_option("--disk", spec.disk_bytes,
+                  "The limit on the process's stored output and journals together")
       ->transform(CLI::AsSizeValue(false))
       ->check(at_least(1, "1 byte"))
       ->default_str("8GiB");
   add_retention_options(command, spec.retention);
   command
-      .add_option("--checkpoint-every", spec.checkpoint_every_s,
-                  "Seconds between checkpoints. Without it 5, or fewer while the program computes")
+      .add_option(
+          "--checkpoint-every", spec.checkpoint_every_s,
+          "Seconds between checkpoints. The default is 5, or less while the program is computing")
       ->check(CLI::Range(0.01, 86400.0));
   command
-      .add_option("--lock-term", spec.lock_term_s,
-                  "Let others take its file locks once it has been down or paused for this many "
-                  "seconds, which ends it. Without it they wait")
+      .add_option(
+          "--lock-term", spec.lock_term_s,
+          "Let others take the process's file locks once it has been down or paused for this many "
+          "seconds. A process that loses a lock is killed. By default, locks never expire")
       ->check(CLI::Range(1.0, 86400.0));
   command
-      .add_option(
-          "--clock", spec.clock,
-          "What counts an outage: the time of day, no clock (paused), or its timers too (wall)")
+      .add_option("--clock", spec.clock,
+                  "Which of the program's clocks advance during an outage: suspend (the time of "
+                  "day, but not timers), paused (none) or wall (all)")
       ->check(CLI::IsMember({"suspend", "paused", "wall"}))
       ->capture_default_str();
   const unsigned cores = std::clamp(std::thread::hardware_concurrency(), 1U, outside::cores_max);
@@ -80,8 +91,8 @@ void add_process_options(CLI::App& command, RunSpecOptions& spec, std::span<char
   // See journal/parallel-runs.md.
   command
       .add_flag(fmt::format("--parallel{{{}}}", cores), spec.cores,
-                "Run its threads on many cores, of which --parallel=N shows it N. Each output then "
-                "waits for a checkpoint")
+                "Run the program's threads on many cores. With =N, the program sees N cores. Each "
+                "output then waits for a checkpoint")
       ->multi_option_policy(CLI::MultiOptionPolicy::TakeLast)
       ->check(CLI::Range(1U, outside::cores_max));
 }

@@ -12,7 +12,8 @@ CLI::Option* add_selection(CLI::App& command, Selection& selection) {
 
 CLI::Option& add_drop_leftovers_flag(CLI::App& command, bool& is_given) {
   return *command.add_flag("--drop-leftovers", is_given,
-                           "Go ahead even if the oldest of a process's leftovers must make room");
+                           "If there is no room to keep the /tmp files of all earlier runs, delete "
+                           "the oldest instead of refusing");
 }
 
 Result<> check_consent(bool yes, std::string_view deed, const std::vector<std::string>& names) {

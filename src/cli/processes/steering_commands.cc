@@ -112,28 +112,34 @@ void add_steering_commands(CLI::App& app) {
 
   const auto options = std::make_shared<Options>();
   CLI::App& killer = add_command(app,
-                                 {"kill", "End processes for good, or send them a signal",
+                                 {"kill", "End processes permanently, or send them a signal",
                                   "perdure kill plan-7\nperdure kill --signal TERM --yes 'plan-*'"},
                                  [options] { return kill(*options); });
-  killer.add_option("-s,--signal", options->signal, "Any other than KILL is only delivered")
+  killer
+      .add_option("-s,--signal", options->signal,
+                  "The signal to send. Any signal but KILL is delivered to the program, which may "
+                  "handle it")
       ->capture_default_str();
-  CLI::App& remover = add_command(
-      app,
-      {"rm", "Forget processes that have exited, and their output", "perdure rm --yes 'plan-*'"},
-      [options] { return remove(*options); });
+  CLI::App& remover =
+      add_command(app,
+                  {"rm", "Remove processes that have exited, and delete their output",
+                   "perdure rm --yes 'plan-*'"},
+                  [options] { return remove(*options); });
   remover.add_flag("--purge", options->purge, "Delete their journals too");
-  CLI::App& restarter = add_command(
-      app,
-      {"restart",
-       "Run processes that have exited again from their beginning, with the same program, options, "
-       "output and journals. A pattern passes over those that have not",
-       "perdure restart plan-7\nperdure restart --failed --yes 'plan-*'"},
-      [options] { return restart(*options); });
-  restarter.add_flag("--failed", options->only_failed, "Only those whose status was not 0");
+  CLI::App& restarter =
+      add_command(app,
+                  {"restart",
+                   "Run exited processes again from their beginning, keeping their program, "
+                   "options, output and journals. A pattern skips processes that have not exited",
+                   "perdure restart plan-7\nperdure restart --failed --yes 'plan-*'"},
+                  [options] { return restart(*options); });
+  restarter.add_flag("--failed", options->only_failed,
+                     "Only processes whose exit status was not 0");
   add_drop_leftovers_flag(restarter, options->drops_leftovers);
   for (CLI::App* command : {&killer, &remover, &restarter}) {
     add_selection(*command, options->selection);
-    command->add_flag("-y,--yes", options->yes, "Go ahead with more than one process");
+    command->add_flag("-y,--yes", options->yes,
+                      "Confirm that the command may act on more than one process");
   }
 }
 

@@ -207,7 +207,8 @@ void add_upgrade_command(CLI::App& app, std::span<char*> typed) {
   const auto options = std::make_shared<Options>();
   CLI::App& command = add_command(
       app,
-      {"upgrade", "Replace processes' program at their upgrade points; stops at a failure",
+      {"upgrade",
+       "Switch processes to a new program at their upgrade points, and stop at the first failure",
        "perdure upgrade 'plan-*' --batch 100 -- ./planner-v2 --seconds 60\n"
        "perdure upgrade 'plan-*' --cancel"},
       [options, &app, typed] {
@@ -217,7 +218,7 @@ void add_upgrade_command(CLI::App& app, std::span<char*> typed) {
   add_selection(command, options->selection);
   // The names take every word. This one is for the help, and has the parser read on past "--".
   command.add_option("program", "After --, the new program and all its arguments");
-  command.add_option("--batch", options->batch, "The most that are being upgraded at once")
+  command.add_option("--batch", options->batch, "How many processes to upgrade at a time")
       ->check(CLI::Range(1, 1'000'000))
       ->capture_default_str();
   command
@@ -227,32 +228,35 @@ void add_upgrade_command(CLI::App& app, std::span<char*> typed) {
       ->capture_default_str();
   command
       .add_option("--timeout", options->timeout_s,
-                  "Seconds to wait for each one's upgrade point. Default: no limit")
+                  "Seconds to wait for each process to reach an upgrade point. Default: no limit")
       ->check(CLI::Range(0.0, 1e8));
   const auto add_list = [&](const char* name, std::vector<std::string>& list, const char* form,
                             const char* text) {
     command.add_option(name, list, text)->type_name(form)->allow_extra_args(false);
   };
-  add_env_option(command, options->spec.environment, "Add or change a variable", typed);
-  add_list("--grant", options->spec.grants, "SERVER", "Let it call this server too");
+  add_env_option(command, options->spec.environment, "Add or change an environment variable",
+                 typed);
+  add_list("--grant", options->spec.grants, "SERVER", "Let the new program call this server too");
   add_list("--bundle", options->spec.bundles, "DIR",
-           "Upload this tree, in place of all it had. Default: the same folders again");
+           "Upload this folder, replacing all the process's bundles. By default, the same folders "
+           "are uploaded again");
   // It saves packing the folders again, which was not measured. It is off because an edited bundle
   // would be left stale. Use it where the folders are gone, or their changes are not meant for this
   // upgrade. See journal/upgrading-programs.md.
   command
-      .add_flag("--keep-bundles", options->keep_bundles, "Leave its bundles as they were uploaded")
+      .add_flag("--keep-bundles", options->keep_bundles,
+                "Keep the process's bundles, and do not upload them again")
       ->excludes("--bundle");
   // It saves restarting processes that have been upgraded already, which was not measured. It is
   // off because a script on a mount may have changed unseen. Use it to repeat an interrupted
   // upgrade. See journal/upgrading-programs.md.
   command.add_flag("--skip-same", options->skip_same,
-                   "Skip those whose executable, arguments, variables, grants and bundles would "
-                   "stay the same, as when repeating an interrupted upgrade");
+                   "Skip processes whose executable, arguments, variables, grants and bundles "
+                   "would not change. Use it to repeat an interrupted upgrade");
   add_drop_leftovers_flag(command, options->drops_leftovers);
   command
       .add_flag("--cancel", options->cancel,
-                "Withdraw the upgrades that an interrupted command left waiting")
+                "Cancel the upgrades that an interrupted command left pending")
       ->excludes("--batch", "--watch", "--timeout", "--env", "--grant", "--bundle",
                  "--keep-bundles", "--skip-same", "--drop-leftovers");
 }

@@ -121,22 +121,23 @@ Result<int> back_up(const Options& options) {
 void add_replication_commands(CLI::App& app) {
   CLI::App& group = *app.get_subcommand("server");
   const auto options = std::make_shared<Options>();
-  CLI::App& conversion = add_command(
-      group,
-      {"replicate",
-       "Convert a pinned server to a replicated one. Calls to it wait while it is copied, and its "
-       "handles stay good. Its folder is then renamed, and kept. If this is interrupted, repeat it",
-       "perdure server replicate ledger-0"},
-      [options] { return replicate(*options); });
+  CLI::App& conversion =
+      add_command(group,
+                  {"replicate",
+                   "Convert a pinned server to a replicated one. Calls wait while its data is "
+                   "copied, and open handles stay valid. Its old folder is kept under a new name. "
+                   "If the command is interrupted, repeat it",
+                   "perdure server replicate ledger-0"},
+                  [options] { return replicate(*options); });
   CLI::App& backup = add_command(
       group,
       {"back-up",
-       "Copy the data of a stopped replicated server. To restore it, put the copy in the place of "
-       "the server's folder, and rebind",
+       "Copy the data of a stopped replicated server. To restore the copy, put it in place of the "
+       "server's folder, and run `perdure server rebind`",
        "perdure down --only ledger-0 && perdure server back-up ledger-0 backup && perdure up"},
       [options] { return back_up(*options); });
   for (CLI::App* command : {&conversion, &backup}) {
-    command->add_option("server", options->name, "Its name")->required();
+    command->add_option("server", options->name, "The server's name")->required();
     add_site_options(*command, options->location);
   }
   backup.add_option("folder", options->folder, "A new or empty folder")

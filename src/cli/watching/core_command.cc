@@ -116,7 +116,9 @@ void add_core_command(CLI::App& app) {
       .add_option("-o,--output", options->output,
                   "Default: NAME.core. The program and its libraries go into FILE.files")
       ->type_name("FILE");
-  command.add_option("--pid", options->pid, "A child, by the ID that the program knows it by")
+  command
+      .add_option("--pid", options->pid,
+                  "Dump a child process instead. ID is its pid as the program sees it")
       ->check(CLI::Range(1, INT_MAX))
       ->type_name("ID");
 }

@@ -92,24 +92,28 @@ Result<int> events(const Options& options) {
 
 void add_events_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  CLI::App& command =
-      add_command(app,
-                  {"events", "List failovers, restores, parks, server restarts and the like",
-                   "perdure events -f\nperdure events --since 10m 'plan-*' ledger-0\n"
-                   "perdure events --kind failover,parked --kind 'server-*' --json"},
-                  [options] { return events(*options); });
+  CLI::App& command = add_command(
+      app,
+      {"events", "List events such as failovers, restores, parked processes and server restarts",
+       "perdure events -f\nperdure events --since 10m 'plan-*' ledger-0\n"
+       "perdure events --kind failover,parked --kind 'server-*' --json"},
+      [options] { return events(*options); });
   add_site_options(command, options->location);
   command.add_option("subjects", options->subjects,
-                     "Only of these processes, servers, node-N or shard-N; globs too");
-  command.add_option("-k,--kind", options->kinds, "Only these kinds; globs too")
+                     "Only the events of these processes, servers, nodes (node-N) or shards "
+                     "(shard-N). Patterns are allowed");
+  command
+      .add_option("-k,--kind", options->kinds, "Only these kinds of event. Patterns are allowed")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("KIND");
-  add_duration_option(command, "--since", options->since, "Only the last 90s, 10m, 2h or 1d");
-  command.add_option("-n,--count", options->count,
-                     "The latest so many, or 0 for all. Default: 100, or all with --since");
-  command.add_flag("-f,--follow", options->follow, "Then show new ones as they happen");
-  command.add_flag("--json", options->json, "Print JSON; with -f, an object a line");
+  add_duration_option(command, "--since", options->since,
+                      "Only events within this time before now, such as 90s, 10m, 2h or 1d");
+  command.add_option(
+      "-n,--count", options->count,
+      "How many of the latest events to list, or 0 for all. Default: 100, or all with --since");
+  command.add_flag("-f,--follow", options->follow, "Keep showing new events as they happen");
+  command.add_flag("--json", options->json, "Print JSON. With -f, print one object per line");
 }
 
 }  // namespace perdure::cli

@@ -170,7 +170,7 @@ void add_inspect_command(CLI::App& app) {
   add_site_options(command, options->location);
   command.add_option("name", options->name, "The process")->required();
   add_duration_option(command, "--after", options->after,
-                      "A wait is stuck once it has lasted this long. Default: 5s");
+                      "Count a process as stuck once it has waited this long. Default: 5s");
   command.add_flag("--json", options->json, "Print JSON");
 }
 

@@ -194,9 +194,9 @@ void add_logs_command(CLI::App& app) {
                                   [options] { return logs(*options); });
   add_selection(command, options->selection);
   command.add_flag("-f,--follow", options->reading.follows,
-                   "Keep showing it until they have ended");
+                   "Keep showing new output until the processes have ended");
   command
-      .add_option("-n,--tail", options->reading.tail, "Begin with the last so many lines of each")
+      .add_option("-n,--tail", options->reading.tail, "Start from the last N lines of each process")
       ->check(CLI::Range(std::size_t{0}, tail_lines_max));
 }
 

@@ -162,11 +162,11 @@ void add_ps_command(CLI::App& app) {
                                    "perdure ps\nperdure ps --json 'plan-*'\nperdure ps --stuck"},
                                   [options] { return ps(*options); });
   add_site_options(command, options->location);
-  command.add_option("names", options->patterns, "Only these; globs too");
+  command.add_option("names", options->patterns, "List only these processes. Patterns are allowed");
   command.add_flag("--stuck", options->stuck,
-                   "Only those that get no further, each with its cause");
+                   "List only processes that are making no progress, each with the cause");
   add_duration_option(command, "--after", options->after,
-                      "A wait is stuck once it has lasted this long. Default: 5s");
+                      "Count a process as stuck once it has waited this long. Default: 5s");
   command.add_flag("--json", options->json, "Print JSON");
 }
 

@@ -173,7 +173,7 @@ void add_top_command(CLI::App& app) {
   const auto options = std::make_shared<Options>(Options{.count = 20});
   CLI::App& command = add_command(
       app,
-      {"top", "List the processes that use most CPU or memory, or have had a job longest",
+      {"top", "List the processes that use the most CPU or memory, or have held a job the longest",
        "perdure top\nperdure top --sort job-age 'plan-*'"},
       [options] { return top(*options); });
   add_site_options(command, options->location);
@@ -196,7 +196,7 @@ void add_queue_ls_command(CLI::App& group) {
       [options] { return list_queues(*options); });
   add_site_options(command, options->location);
   command.add_option("pattern", options->pattern, "Only those whose names match this glob");
-  command.add_option("--server", options->server, "Only this server's")->type_name("NAME");
+  command.add_option("--server", options->server, "Only this server's queues")->type_name("NAME");
   command.add_option("--sort", options->sort, "name, waiting, age or job-age. Default: name")
       ->check(CLI::IsMember({"name", "waiting", "age", "job-age"}).description(""))
       ->type_name("KEY");
