@@ -4,6 +4,7 @@ import json
 import shutil
 from pathlib import Path
 
+import pytest
 from bank import assert_nothing_lost, expect_payments, start_bank
 from conftest import NEXT, PERDURE
 
@@ -87,15 +88,18 @@ def test_a_site_is_upgraded_rack_by_rack_and_taken_back_after_a_crash(empty_site
     assert_nothing_lost(site)
 
 
-def test_a_running_site_of_an_older_release_is_refused_by_name_and_can_be_stopped(lone):
+@pytest.mark.parametrize("old", [{"perdure": "0.2.0"},
+                                 {"perdure": "0.3.1", "service": "site.part/3"}],
+                         ids=lambda old: old["perdure"])
+def test_a_running_site_of_an_older_release_is_refused_by_name_and_can_be_stopped(lone, old):
     record = lone.dir / "node-0/part.json"
     as_written = json.loads(record.read_text())
     del as_written["service"]
-    record.write_text(json.dumps(as_written | {"perdure": "0.2.0"}))
+    record.write_text(json.dumps(as_written | old))
 
     for command in (["ps"], ["up"], ["run", "--", "true"], ["ledger", "balance", "a"]):
         said = lone.refusal(*command)
-        assert "node-0 runs Perdure 0.2.0" in said and "`perdure down`" in said
+        assert f"node-0 runs Perdure {old['perdure']}" in said and "`perdure down`" in said
     assert lone.parts()["node-0"]["state"] == "other-release"
     assert "`perdure down`" in lone.run("status").stdout
 
