@@ -40,8 +40,8 @@ With three cores a node at full size, 125 shards were handed over at fresh check
 
 The last checkpoints are small, yet take as long as the first. Each passes through the loop, a worker and the replicas several times, and a node that sheds is slow at each.
 
-**So if the first checkpoints take over 100 ms, a process only stops and flushes its log,** and the heir replays that. It still takes a checkpoint if the replay would need over 50 ms of CPU time or 256 KiB of log, or could not reach the present.
-A drain keeps its checkpoints, since it may precede a change of release or of CPU.
+**Commit b631e4a2 tried a rule that was then removed: if the first checkpoints took over 100 ms, a process only stopped and flushed its log,** and the heir replayed that. It still took a checkpoint if the replay would need over 50 ms of CPU time or 256 KiB of log, or could not reach the present.
+A drain kept its checkpoints, since it may precede a change of release or of CPU.
 
 In the joined simulation, with workers that take 100 ms over each job, the longest gap between answers fell from 1,000 ms to under 100.
 
@@ -49,14 +49,15 @@ In the lab, two sites of 200 processes shared three overloaded cores, one with t
 
 | The processes stood still before the resignation: median, ms | Without | With |
 |---|--:|--:|
-| In the drain, which the rule leaves alone | 352 | 773 |
+| In the drain, which the rule left alone | 352 | 773 |
 | On the way home | 1,287 | 358 |
 
 The first row shows how unevenly the two were served. In both, the lab counted at most 9 of the 80 processes that changed machines as back within a second, since every node was as starved. None of this has run on separate hosts.
 
-**The cost** is that a program which diverges in a replay can now be parked by a move for balance or load, and not only by a crash or by the move off a starved node.
+**It was removed because it [parked healthy programs](bugs/move-for-balance-parked-a-program.md)** that diverge in a replay, on an idle site. It could return for a process that is known to have no unpatched code, which nothing records today.
 
-**The lab's definition changed with it.** A move used to count as time down if it repeated any step. It now does so if it undid one. The replay is part of the pause, which must still end within a second.
+**The lab's definition of a move went back with it.** That commit counted a change of machine as a move even if it repeated steps, provided that it undid none. But a failover whose cause the lab does not know looks the same,
+so its processes would have been left out of "back". Runs of builds in between may count more moves, and fewer processes as down.
 
 ## Not built
 

@@ -1,6 +1,6 @@
 # Verdicts for crowded and uneven machines
 
-These are single runs of the build that [hands over without last checkpoints](../starved-processes.md), with each file's own seed and disks in memory.
+These are single runs of a build that [handed over without last checkpoints](../starved-processes.md), with each file's own seed and disks in memory.
 The machine's 32 cores had a load of 150 to 330 from other work. So the verdicts count, and the times are no benchmarks. **The checker passed all three, with no timeout and no failed call.**
 
 | Workload and scenario | Size | Back, s | p50; p99 before the fault, ms | p99 after, ms |

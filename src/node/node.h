@@ -106,8 +106,6 @@ class Node final : public store::Owner {
     std::unique_ptr<CommandHandler> commands;
     Hold hand_over;
     std::optional<AnswerWait> answers;
-    /// When its hand-over began to save its processes.
-    std::optional<Instant> parting_since;
   };
 
   class Adoption;

@@ -488,7 +488,6 @@ void Process::stop_at_checkpoint(Task done) {
   if (!live()) return stop();
   if (life_->is_held()) return;
   life_->hold();
-  if (is_quiesced_ && may_replay_) return life_->save_quickly(lifetime_.guard(std::move(stop)));
   life_->checkpoint(lifetime_.guard(std::move(stop)));
 }
 

@@ -81,8 +81,6 @@ class Process {
   void retain(const outside::Retention& change);
   /// Stops it at a fresh checkpoint, but lets the next owner run it.
   void quiesce();
-  /// From now on `quiesce` takes no checkpoint if the log is quick to replay.
-  void allow_replay() { may_replay_ = true; }
   /// Undoes that, once any checkpoint that it began is done.
   void carry_on();
   /// It has no life, and no checkpoint on its way.
@@ -173,7 +171,6 @@ class Process {
   process::Standing::State saved_state_ = state();
   bool is_awake_ = true;
   bool is_quiesced_ = false;
-  bool may_replay_ = false;
   /// Its life began before this node owned the shard.
   bool was_rehearsed_ = false;
   /// A resume withdraws a pause that is still waiting for its checkpoint.

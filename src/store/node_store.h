@@ -73,9 +73,6 @@ class NodeStore final : public Store {
   [[nodiscard]] bool is_crowded_by_bulk() const override {
     return blobs_.scheduler().is_crowded_by_bulk();
   }
-  [[nodiscard]] bool is_drained() const override {
-    return exclusions_.drained().contains(options_.self);
-  }
   [[nodiscard]] bool is_calm() const override { return mesh_.liveness().is_calm(); }
   [[nodiscard]] Duration extra_patience() const override {
     return tick_length * static_cast<int>(mesh_.liveness().extra_patience());

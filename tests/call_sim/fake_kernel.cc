@@ -60,7 +60,7 @@ class FakeKernels::FakeKernel final : public kernel::Kernel {
       program().perturb(std::stoull(*turn_end_));
     }
     if (!take_signals()) return;
-    if (is_parallel_) program().perturb(loop_->random());
+    if (is_parallel_ || model_.diverges) program().perturb(loop_->random());
     program().step(outside_, model_.record, !std::exchange(has_stepped_, true));
     model_.issued_max = std::max(model_.issued_max, program().history().size());
     state_ = !model_.routine && program().state() % 4 == 0 ? State::ready : State::blocked;

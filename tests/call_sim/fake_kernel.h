@@ -28,6 +28,8 @@ struct ProcessModel {
   std::deque<Snapshot> snapshots = {};
   /// The most calls that a life has made.
   std::size_t issued_max = 0;
+  /// Each step has an input that no log holds, as from an rdrand that was not patched.
+  bool diverges = false;
 };
 
 /// Makes kernels that keep to kernel.h, and run a Program in place of a host process.

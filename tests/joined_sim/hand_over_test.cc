@@ -80,8 +80,16 @@ TEST_F(HandingOver, AnOwnerWhoseCheckpointsAreLateStopsNoProcessForAnother) {
   EXPECT_LT(longest_gap_in_a_move(800ms) / 1ms, 500);
 }
 
-TEST_F(HandingOver, NorDoesOneWhoseCheckpointsAreOnlySlow) {
-  EXPECT_LT(longest_gap_in_a_move(100ms) / 1ms, 100);
+TEST_F(HandingOver, OneWhoseCheckpointsAreOnlySlowLeavesNothingToReplay) {
+  for (call_sim::ProcessModel& process : site.processes) process.diverges = true;
+
+  EXPECT_LT(longest_gap_in_a_move(100ms) / 1ms, 1500);
+
+  for (const call_sim::ProcessModel& process : site.processes) {
+    const std::size_t issued = process.issued_max;
+    site.run_for(1s);
+    EXPECT_GT(process.issued_max, issued) << process.process_name();
+  }
 }
 
 }  // namespace

@@ -85,6 +85,7 @@ TEST_F(Restart, TheClockStopsAtTheLastCondition) {
   const auto figures = figures_after_probe({{2, 1}});
   EXPECT_EQ(figures["resume"]["restored_s"], 1.0);
   EXPECT_EQ(figures["resume"]["ready_s"], 1.5);
+  EXPECT_EQ(figures["resume"]["first_ready_s"], 1.5);
   EXPECT_EQ(figures["resume_s"], 2.0);
   EXPECT_EQ(figures["back_s"], 2.0);
   EXPECT_EQ(figures["p99_after_ms"], 1.0);
@@ -180,7 +181,8 @@ TEST_F(Return, AShortMoveStopsNoClockAndHasFiguresOfItsOwn) {
             R"("back_max_ms":103.0,"last_s":15.108})");
 }
 
-TEST_F(Return, AMoveMayReplayTheLastStepsWithinItsPause) {
+// So does a failover whose cause the lab does not know, and only this tells the two apart.
+TEST_F(Return, OneThatReplaysItsLastStepsWasDown) {
   const Actor checkpoint = actor;
   step(actor);
   evidence.lives[0].back().closed = now;
@@ -191,8 +193,17 @@ TEST_F(Return, AMoveMayReplayTheLastStepsWithinItsPause) {
   step(actor, {.flags = trace::Step::ready});
 
   const auto figures = this->figures();
-  EXPECT_EQ(figures["moves"]["count"], 1);
-  EXPECT_EQ(figures["moves"]["pause_max_ms"], 102.0);
+  EXPECT_TRUE(figures["moves"].is_null());
+  EXPECT_EQ(figures["rack_return"]["processes"], 1);
+}
+
+TEST_F(Return, ALaterTimeDownDelaysBackButNotTheFirstReadiness) {
+  evidence.run.return_from.reset();
+  come_back(actor, 0, 2 * second);
+
+  const auto figures = this->figures();
+  EXPECT_EQ(figures["resume"]["first_ready_s"], 1.004);
+  EXPECT_GT(figures["back_s"], 22.0);
 }
 
 TEST_F(Return, AProcessThatCameBackAndMovedBeforeTheLastStepIsBack) {
@@ -248,6 +259,7 @@ TEST_F(Return, ALongMoveIsATimeDown) {
   EXPECT_EQ(figures["resume"]["probed_s"], 1.004);
   EXPECT_EQ(figures["rack_return"]["answered_s"], 0.0);
   EXPECT_EQ(figures["rack_return"]["probed_s"], 16.008);
+  EXPECT_EQ(figures["rack_return"]["first_ready_s"], 0.0);
   EXPECT_TRUE(figures["moves"].is_null());
 }
 

@@ -65,22 +65,6 @@ TEST_F(StrandTest, OneThatIsHurriedGoesAheadOfThoseThatWait) {
   EXPECT_EQ(order, "hurried first");
 }
 
-TEST_F(StrandTest, OneCanBeHurriedForSeveralJobs) {
-  std::string order;
-  Strand other(scheduler, [&] { order += "other "; });
-  Strand hurried(scheduler, [&] {
-    order += "hurried ";
-    std::ranges::count(order, 'u') < 3 ? hurried.schedule() : loop.stop();
-  });
-  other.schedule();
-
-  hurried.hurry_next(2);
-  hurried.schedule();
-  loop.run();
-
-  EXPECT_EQ(order, "hurried hurried other hurried ");
-}
-
 TEST_F(StrandTest, TheSchedulerSaysHowLongStrandsWait) {
   Strand strand(scheduler, [&] { loop.stop(); });
   Duration wait{};

@@ -20,13 +20,6 @@ Time clock_lost(const Process& process, const trace::Step& before, const trace::
   return earlier == never || later == never ? never : std::max<Time>(0, later - earlier);
 }
 
-/// Whether `life` undid none of the steps that `former` took. It may have replayed some.
-bool goes_on_from(const Process& process, const Life& former, const Life& life) {
-  const std::uint32_t last = former.nodes.back();
-  return process.nodes[life.nodes.front()].parent == last ||
-         std::ranges::count(life.nodes, last) > 0;
-}
-
 }  // namespace
 
 std::optional<Move> move_into(const History& history, const Process& process, const Life& life) {
@@ -35,7 +28,7 @@ std::optional<Move> move_into(const History& history, const Process& process, co
   const Message& last = former.traced->messages.back();
   const bool ran_well = &former == process.lives.data() || ready_time(former) != never;
   if (!ran_well || life.traced->machine == former.traced->machine ||
-      !goes_on_from(process, former, life) ||
+      life.first_step() != last.step->number + 1 ||
       history.faults.was_harmed(former.traced->machine, last.time, life.traced->opened)) {
     return std::nullopt;
   }

@@ -6,9 +6,8 @@
 
 namespace perdure::lab::check {
 
-/// A process that was running well went on from its last step on another machine, with no fault on
-/// the first, and was back within a second. Any replay of earlier steps is part of that second. Any
-/// other change of life is a time down.
+/// A process that was running well went on from the same step on another machine, with no fault on
+/// the first, and was back within a second. Any other change of life is a time down.
 struct Move {
   /// It took no step from `stopped` until `resumed`.
   Time stopped = 0;

@@ -26,8 +26,6 @@ constexpr std::size_t cheap_bytes_max = 2 << 20;
 constexpr Duration cheap_flight_max = 500ms;
 /// After the one that drops its shortcuts. The first may move only what fits in a pause.
 constexpr int tidyings_after_shortcuts = 2;
-constexpr Duration quick_replay_time_max = 50ms;
-constexpr std::size_t quick_replay_bytes_max = 256 << 10;
 
 }  // namespace
 
@@ -127,12 +125,6 @@ void Checkpointer::read_back(Task done) {
       }));
 }
 
-bool Checkpointer::is_quick_to_replay(const kernel::Kernel& kernel) const {
-  return history_.checkpoint().count() > 0 && !recorder_.is_broken() && !recorder_.is_holding() &&
-         history_.batch_bytes() <= quick_replay_bytes_max &&
-         kernel.host_cpu_time() - cpu_time_saved_ <= quick_replay_time_max;
-}
-
 void Checkpointer::tick(const kernel::Kernel& kernel) {
   const bool is_busy =
       std::exchange(has_run_since_tick_, kernel.state() == kernel::Kernel::State::executing);
@@ -216,7 +208,6 @@ void Checkpointer::take(kernel::Kernel& kernel) {
   if (burst && start >= schedule_->due()) schedule_->count_from(*burst);
   if (std::exchange(is_over_budget_, false)) schedule_->count_from(start);
   redo_.on_checkpoint(start, cpu_time);
-  cpu_time_taken_ = cpu_time;
   schedule_->on_checkpoint(start, pause_, cpu_time, faults);
   write(std::move(draft));
 }
@@ -399,7 +390,6 @@ void Checkpointer::give_way_to_bulk(Duration took) {
 void Checkpointer::on_appended(LogIndex index, std::size_t bytes, Instant taken_at) {
   const std::size_t packed_bytes = std::exchange(writer_, nullptr)->packed_bytes();
   place_.move_to(std::nullopt);
-  cpu_time_saved_ = cpu_time_taken_;
   if (turn_) turn_->on_stored();
   turn_.reset();
   const Duration flight = facilities_.loop.now() - taken_at;

@@ -53,8 +53,6 @@ class Checkpointer {
   /// The program is about to execute.
   void on_proceed() { has_run_since_last_ = has_run_since_tick_ = true; }
   [[nodiscard]] bool has_run_since_last() const { return has_run_since_last_; }
-  /// Whether the log leads from the last checkpoint to the present, in little time.
-  [[nodiscard]] bool is_quick_to_replay(const kernel::Kernel& kernel) const;
   /// Called a few times a second.
   void tick(const kernel::Kernel& kernel);
   /// One that waits for disk space must not hold up its neighbours'. Called as often.
@@ -130,9 +128,6 @@ class Checkpointer {
   std::optional<CheckpointQueue::Turn> turn_;
   /// Since when there has been something for the next one to save.
   std::optional<Instant> changed_at_;
-  /// The program's CPU time at the checkpoint that was last taken, and at the last one appended.
-  Duration cpu_time_taken_{};
-  Duration cpu_time_saved_{};
   std::size_t last_bytes_ = 256 << 10;
   bool has_told_of_excess_ = false;
   bool is_abandoned_ = false;

@@ -146,9 +146,6 @@ class Life {
   void signal(int number, std::uint64_t nonce, Task done);
   /// Runs `done` once a checkpoint of this moment or a later one has been appended.
   void checkpoint(Task done);
-  /// For a life that is held. Runs `done` once all that it has done has been appended: as a batch
-  /// if that is quick to replay, and otherwise as a checkpoint.
-  void save_quickly(Task done);
   /// Asks for one that nobody waits for.
   void checkpoint_early() { checkpointer_.want(store::Urgency::background); }
   [[nodiscard]] bool has_unsaved_work() const {
@@ -206,7 +203,6 @@ class Life {
   void rest();
   /// Notes it if the program must wait for its Allowance.
   [[nodiscard]] bool must_wait_for_disk();
-  void finish_saving();
   void wind_up();
   /// What is due a few times a second while the program runs.
   void check_on_program();
@@ -302,8 +298,6 @@ class Life {
   Weight weight_;
   /// Operators' commands that wait for the life to settle.
   std::vector<Task> inputs_;
-  /// That of `save_quickly`, until the program is at rest.
-  Task on_saved_;
   /// How the program ended. The life goes on until its last writes are answered.
   std::optional<Standing> ending_;
   /// These three are as the kernel last gave them.
