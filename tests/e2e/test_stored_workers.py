@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from conftest import ROOT
 from stored_fleets import SiteApart
-from stored_workers import DATA, NAMES, NODES
+from stored_workers import DATA, NAMES, NODES, jobs_set_aside
 
 ARCHIVES = sorted((ROOT / "tests/stored_sites/workers").glob("*.tar.xz"))
 LARGE_BYTES = (3 << 20) + 1
@@ -47,7 +47,10 @@ def test_each_finishes_its_work_once(
                 assert site.run("storage", "cat", f"/{name}/data").stdout == "b" + DATA[1:]
             if name.startswith(("job", "reopened")):
                 assert len(site.json("ledger", "entries", "--process", name)["entries"]) == 1
-                assert not any(site.json("queue", "length", name).values())
+                left = site.json("queue", "length", name)
+                release = archive.name.removesuffix(".tar.xz")
+                assert left.pop("set_aside", 0) == jobs_set_aside(release, name), name
+                assert not any(left.values()), name
             if name.startswith("journal"):
                 written = site.run("journal", name, "large").stdout
                 assert (len(written), written.count("x"), written.index("y")) == (

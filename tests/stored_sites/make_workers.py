@@ -12,11 +12,15 @@ from pathlib import Path
 
 from make import HERE, LEFT_OUT, ROOT
 from stored_fleets import SiteApart
-from stored_workers import DATA, NAMES, NODES
+from stored_workers import DATA, NAMES, NODES, jobs_set_aside
 
 # The dictionary is large enough to see that the nodes' blobs are alike.
 TAR = ["tar", "--sparse", "--numeric-owner", "-I", "xz --lzma2=preset=6,dict=256MiB",
        *(f"--exclude={name}" for name in [*LEFT_OUT, "*.pem", "reserve"])]
+
+
+def release_of(site: SiteApart) -> str:
+    return site.run("--version").stdout.split()[1]
 
 
 def checkpoints(site: SiteApart) -> dict[str, int]:
@@ -39,7 +43,8 @@ def fill(site: SiteApart, servers: str) -> None:
     for name in NAMES:
         site.run("storage", "mkdir", f"/{name}")
         site.run("storage", "put", "data", f"/{name}/data")
-        site.run("queue", "enqueue", name, "invoice")
+        for _ in range(1 + jobs_set_aside(release_of(site), name)):
+            site.run("queue", "enqueue", name, "invoice")
         site.run("run", "--detach", "--name", name, "--mount", f"/data=storage-0:/{name}",
                  "--workdir", "/data", "--grant", "queue-0", "--grant", "ledger-0",
                  "--checkpoint-every", 86400, "--", "./worker", name)
@@ -61,7 +66,7 @@ def main() -> None:
             site = SiteApart(folder / f"making-{servers}")
             site.command = [Path(sys.argv[1]).resolve()]
             with site:
-                archive = HERE / f"workers/{site.run('--version').stdout.split()[1]}.tar.xz"
+                archive = HERE / f"workers/{release_of(site)}.tar.xz"
                 fill(site, servers)
             site.dir.rename(folder / servers)
         subprocess.run([*TAR, "-cf", archive, *NODES], cwd=folder, check=True)
