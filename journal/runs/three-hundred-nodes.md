@@ -13,6 +13,7 @@
 6. With three cores, the site broke promises only where a host suddenly lost most of its time. Do quicker shedding and the spares mend that, and what does `storm` show there?
    One machine can brake a node, but not in the way that a hypervisor does, nor twenty at a time.
 7. What does release 0.4.0 do in the three scenarios on hosts of four cores, for which the targets are set?
+8. A change to planned moves was withdrawn after those runs. Does the restart still pass without it?
 
 All runs were of `workloads/fenwick.toml` at `site`, on 150 virtual hosts with two nodes each, and four cores unless six are stated, and with real power cuts. Traffic went through tunnels, with a round trip of 2 ms and packets of up to 60,000 bytes. The hosts' speeds differed.
 
@@ -158,11 +159,38 @@ The first violations were "plan-52 had no checkpoint for 10.9 s of fault-free ru
 
 We did not run `storm` on these hosts.
 
+## The three scenarios before release 0.4.0
+
+These shared 150 hosts of four cores, and ran `3f7cf836`. The median host lost 4 to 7% of its time and was 16 to 21% idle. A tenth lost over 12 to 21%, and the worst about 62%. Those are better hosts than most earlier runs had.
+**`site-restart` passed the checker, for the first time at this size.** The other two failed it, on calls that took over 30 s. Nothing was lost or repeated.
+
+| | `site-restart`, seed 101551 | `rack-gone`, seed 101527 | `storm`, seed 101552 |
+|---|--:|--:|--:|
+| Checker | passed | P10 98 | P9 6; P10 9 |
+| False timeouts | 0 | 0 | 355 |
+| Calls that found a lease ended, of all calls | 1 of 33 million | 1,592 of 41 million | 312 of 33 million |
+| The first start, s | 41 | 38 | 35 |
+| p50; p99 before the cut, ms | 54; 1,498 | 52; 991 | 59; 1,590 |
+| CPU for a call, µs | 855 | 856 | 866 |
+| A node writes; sends, MB/s | 32.8; 17.6 | 32.5; 17.6 | 32.6; 17.7 |
+| Every process had first been ready after, s | 9.2 | 14.8 | before the last late server's launch |
+| Back, s | 78.5 | 46.7 | 73.7 |
+| p99 after, ms | not reached | 4,979 | not reached |
+
+The first violations were "plan-2835 call 794 (open on storage-161, handle 1) ended 35.5 s after it could have, with its server running" and "plan-9779 call 423 (append on storage-0, handle 6) ended 30.0 s after it could have".
+
+- **"Back" is later than ever, though the restart itself is the quickest that we have seen on four cores.** In the restart 97% of the processes ran after 4.5 s, and all after 9.7 s. The site then went on shedding, with 607 hand-overs in the whole run.
+  Each move that takes over 1 s counts as time down, and the last ended with the load. So "back" now measures how long the run lasted.
+- **In `rack-gone` the survivors had no room.** One node that had taken two shards was 7 to 9% idle for two minutes, and shed nothing until the empty rack had returned. Its calls were among the late ones.
+- **In `storm` the late calls that were printed all went to the busiest storage server.** Its false timeouts were not traced, though [a local `storm`](../bugs/timeouts-went-stale-on-crowded-nodes.md) suggests a cause.
+- **Before the restart's cut,** with no fault, nodes reported 46 silences, seeded 149 copies, began 195 changes of members and handed over 338 shards.
+
 ## What is left
 
-**The site has no room at two cores a node.** In every run the median host was 10 to 14% idle, so whichever host was slowest fell behind, and its shards had nowhere to go.
-Of a host's four cores, programs take 0.85, nodes 0.8, servers 0.25, the lab 0.06, other tenants 0.3, and the virtual network and disk 1.2.
-A run with three cores a node would tell what else is left, and has not been made. [A call's latency](../priorities-on-full-hosts.md#what-is-not-explained) is also several times what its round trips explain.
+- **The site has little room at two cores a node.** Of a host's four cores, programs take 0.8, nodes 0.75, servers 0.25, other tenants 0.2 to 0.3, and the virtual network and disk about 1.2. A lost rack adds a ninth.
+- **A move pauses its processes for about 0.4 s, and many take over 1 s.** Until the next owner restores a shard while the old one still runs it, every host that is robbed costs time down.
+- **Latency is five times its target even with spare cores.** A write waits 18 to 30 ms at its own node and 27 to 47 ms at its server, [which round trips do not explain](../priorities-on-full-hosts.md#what-is-not-explained).
+- We did not try 1,000 nodes.
 
 ## `box`
 
