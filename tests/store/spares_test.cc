@@ -204,6 +204,28 @@ TEST_P(SparesAndLaggard, StandInUntilItHasCaughtUp) {
   EXPECT_TRUE(commits());
 }
 
+TEST_P(SparesAndLaggard, LetTheMissingMemberBeReplacedMeanwhile) {
+  leave_behind({3});
+  ASSERT_TRUE(all_commits(10s));
+  cut_power({GetParam()});
+  site.run_for(500ms);
+  if (site.owner_of(shard)) owner().append(shard, 20);
+  ASSERT_TRUE(goes_on_within(6s));
+
+  const std::size_t node = site.owner_of(shard).value();
+  const std::uint64_t version = status(node).config().version();
+  AdminRequest request;
+  *request.add_propose() = config_of({1 - GetParam(), 2, 3, 6}, {4, 5}, version);
+  site.ask(node, request);
+  site.run_for(5s);
+  EXPECT_TRUE(commits());
+
+  site.machine(3).set_disk_speed(100 << 20);
+  EXPECT_TRUE(site.run_until([&] { return holds_nothing(4) && holds_nothing(5); }, 40s));
+  EXPECT_THAT(status(node).config().members(), ElementsAre(1 - GetParam(), 2, 3, 6));
+  EXPECT_TRUE(commits());
+}
+
 INSTANTIATE_TEST_SUITE_P(Each, SparesAndLaggard, ::testing::Values(0, 1));
 
 // A site that is overloaded throughout must not add copies to its work.
