@@ -1,10 +1,10 @@
 # The targets of 0.4.0, and what was measured
 
-**Few targets are met.** A call costs about four fifths of the CPU that it did in 0.3.1, and latency has about halved at `box`, but recovery is hardly quicker.
+**Few targets are met.** A call costs about four fifths of the CPU that it did in 0.3.1, and latency has about halved at `box`, but recovery is no quicker. At `box` a restart is 0.1 s slower, and at full size one restart has passed the checker.
 A target counts as met only if the worst run meets it. The targets ask for five runs at `box`, and we made three of each scenario.
 
 All but the full site ran on a virtual machine with 32 AMD EPYC cores and 128 GiB that did nothing else. The builds took turns, and the later lab drove both, with disks in memory.
-**The checker passed every one of those runs, with no false timeout.** Three commits were measured, and none is the release's last: `0fc94966`, `07bfa4db` and `820af27f`, in that order.
+**The checker passed every one of those runs, with no false timeout.** Four commits were measured, and none is the release's last: `0fc94966`, `07bfa4db`, `820af27f` and `3f7cf836`, in that order.
 
 ## Every target
 
@@ -12,14 +12,14 @@ All but the full site ran on a virtual machine with 32 AMD EPYC cores and 128 Gi
 
 | Figure | Target | Goal | Measured | Commit | Met |
 |---|--:|--:|--:|---|---|
-| Time to resume, site restart, s | 1.3 | 0.8 | 1.98; 30.4; 2.62 | `0fc94966` | no |
+| Time to resume, site restart, s | 1.3 | 0.8 | 1.95; 1.94; 1.96 | `3f7cf836` | no |
 | Time to full service, rack loss, s | 0.6 | 0.4 | 0.58; 0.66; 0.56 | `820af27f` | no |
 | The same with its disks gone, s | 0.6 | 0.4 | 9.9; 0.59; 0.59 | `820af27f` | no |
 | Failovers after a stall of 300 ms | 0 | | 0; 0; 0 | `820af27f` | yes |
 | p50 of a call, ms | 4 | 2.5 | 4.8 to 7.9 | `820af27f` | no |
 | p99 of a call, ms | 15 | 8 | 13 to 22 | `820af27f` | no, though seven runs of nine did |
 | Survivors' p99 in a rack's loss, ms | 40 | 20 | 56 to 85 | `820af27f` | no |
-| The longest pause of a planned move, ms | 100 | 20 | **not measured** | | |
+| The longest pause of a planned move, ms | 100 | 20 | 173, in one run of `drain-rack` with 532 moves and a median of 64 | `3f7cf836` | no |
 | CPU for a call, over 0.3.1's | 0.7 | 0.45 | 0.79; 0.85 | `820af27f` | no |
 | A node writes, MB/s | 30 | 20 | 32.2 to 32.8 | `820af27f` | no |
 | A node sends, MB/s | 16 | 12 | 16.5 to 16.7 | `820af27f` | no |
@@ -27,16 +27,17 @@ All but the full site ran on a virtual machine with 32 AMD EPYC cores and 128 Gi
 
 ### At `site`
 
-These are from [the runs on 150 hosts of four cores](three-hundred-nodes.md#the-third-and-fourth-runs), at `8a907fe6` unless another commit is named.
+These are from [the last four runs on 150 hosts of four cores](three-hundred-nodes.md#the-three-scenarios-before-release-040). Three ran `3f7cf836` on one set of hosts, and the second restart ran `94509276` on slower ones.
 
 | Figure | Target | Goal | Measured | Met |
 |---|--:|--:|--:|---|
-| The checker, in `site-restart`, `rack-gone` and `storm` | passes all | | failed all, the last at `6588657f` | no |
-| Site restart: back; p99 after | 2.5 s; 50 ms | resumed in 1 s | 55 s; not reached | no |
-| Rack gone: back; p99 after | 1 s; 50 ms | resumed in 0.4 s | 54.5 s; 36 s | no |
-| p50; p99 before the fault, ms | 10; 50 | 5; 20 | 130 to 140; 6,453 to 7,196 | no |
-| False silences, seedings and changes of members with no fault | 20 | 0 | 260 silences and 457 seedings in a whole run of `7a51fe77`, its restart included | not shown |
-| The first start of 40,000 processes, s | 40 | 10 | 67; 56 | no |
+| The checker, in `site-restart`, `rack-gone` and `storm` | passes all | | passed one restart of two; failed the other two scenarios | no |
+| False timeouts | 0 | | 355 in `storm`, and none in the others | no |
+| Site restart: back; p99 after | 2.5 s; 50 ms | resumed in 1 s | 78.5 and 61.4 s; not reached | no |
+| Rack gone: back; p99 after | 1 s; 50 ms | resumed in 0.4 s | 46.7 s; 5.0 s | no |
+| p50; p99 before the fault, ms | 10; 50 | 5; 20 | 52 to 194; 991 to 9,676 | no |
+| Silences, seedings and changes of members with no fault | 20 | 0 | 46, 149 and 195 before the first restart's cut | no |
+| The first start of 40,000 processes, s | 40 | 10 | 41; 38; 35; 75 | no |
 | Time until back with 1,000 nodes, over that with 300 | 1.5 | 1.1 | **not run** | |
 
 ### Real planners
@@ -69,7 +70,38 @@ Each figure is how many times better our worst run is than Restate's median run,
 | Peak calls a second, one ledger | 2x | 4x | 1.7x | 1.7x | no |
 | The same with four ledgers | 4x | 8x | 3.2x | 3.2x | no |
 
-That memory and disk use stay flat over a long run was not measured here.
+## A restart at `box`
+
+| Seeds 101610; 101611; 101612 | 0.3.1 | `3f7cf836` |
+|---|--:|--:|
+| Restored, s | 1.44; 1.37; 1.32 | 1.56; 1.43; 1.52 |
+| Back, s | 1.79; 1.65; 1.67 | 1.76; 1.79; 1.77 |
+| Time to resume, s | 11.2; 1.65; 1.67 | 1.95; 1.94; 1.96 |
+| p99 after, ms | 33; 25; 23 | 15; 16; 17 |
+| p50, ms | 25; 8.5; 8.9 | 5.0; 5.0; 5.7 |
+| p99, ms | 111; 25; 26 | 14.2; 14.3; 16.8 |
+| CPU for a call, µs | 1,389; 1,344; 1,336 | 1,137; 1,134; 1,144 |
+| A node writes, MB/s | 47.1; 50.2; 49.6 | 32.8; 32.9; 32.7 |
+| A node sends, MB/s | 20.3; 20.2; 20.2 | 16.5; 16.6; 16.5 |
+| Added KiB for a process | 953; 759; 776 | 696; 709; 696 |
+| The cores' wait for their host, s | 21; 4; 2 | 3; 2; 6 |
+
+**Against 0.3.1's two quiet runs, the site is back 0.1 s later and resumes 0.3 s later.** We did not find the cause. A busy node now checkpoints every 5 s and not every 3, and [redone bursts are a restart's largest item](../restart-account.md).
+
+## An hour of faults
+
+`random` in `workloads/faults.toml` ran at `small` for an hour, with seed 101002 and disks in memory. It had priority on a host whose load reached over 400. The build had the changes of `20f9119a` and `c41045ac`, but not the later ones to timeouts and checkpoints.
+
+**Every promise held** in 21.5 million calls, through 65 power cuts and the other kinds of fault. **Six of 95,161 timeouts were false,** and were not traced. Calls found a lease ended 3,655 times.
+
+| | First third | Second | Last |
+|---|--:|--:|--:|
+| Memory, MiB | 1,312 | 1,372 | 1,620 |
+| Descriptors | 7,770 | 7,435 | 7,756 |
+| Disk, MiB | 24,934 | 25,561 | 24,743 |
+
+So **memory was not flat** by the lab's rule. Samples swung between 0.8 and 2.5 GB with the faults, and were down to 1.1 to 1.5 GB in the last minutes, so the run neither shows a leak nor rules one out.
+An earlier attempt, with seed 101001, ended with no verdict after 25 minutes, when the 45 GB that we had given its disks were full.
 
 ## Racks and stalls at `box`
 

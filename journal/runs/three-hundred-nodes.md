@@ -185,6 +185,18 @@ The first violations were "plan-2835 call 794 (open on storage-161, handle 1) en
 - **In `storm` the late calls that were printed all went to the busiest storage server.** Its false timeouts were not traced, though [a local `storm`](../bugs/timeouts-went-stale-on-crowded-nodes.md) suggests a cause.
 - **Before the restart's cut,** with no fault, nodes reported 46 silences, seeded 149 copies, began 195 changes of members and handed over 338 shards.
 
+Those three runs had a rule by which a slow node handed over without last checkpoints, and the lab counted such a move as no time down. [Both were withdrawn](../bugs/move-for-balance-parked-a-program.md), so "back" may be optimistic in them and in the two runs of `b631e4a2`.
+
+## The last run
+
+This was `site-restart` on `94509276`, without that rule, on another 150 hosts of four cores, with seed 101553. The median host lost 8 to 10% of its time and was 10 to 12% idle, and a tenth lost over 31 to 38%.
+**It failed the checker, with P3 423, P9 3,720 and P10 4,029.** Nothing was lost or repeated in 32 million calls, none timed out, and 12,635 found a lease ended. The first violation was "plan-76 had no checkpoint for 13.4 s of fault-free running".
+
+The first start took 75 s. Before the cut, p50 was 194 ms and p99 9.7 s, a call took 894 µs of CPU, and a node wrote 33.4 MB/s. After 4.5 s, 70% of the processes ran, and after 12.5 s, 97%. The last was ready after 60.4 s, and the site was back after 61.4 s.
+
+Both the hosts and the build differ from the run that passed, so the eighth question has no answer. These hosts were as full as those of the first five runs, and the outcome is much like theirs.
+**So we cannot show that today's changes, rather than better hosts, made that run pass.**
+
 ## What is left
 
 - **The site has little room at two cores a node.** Of a host's four cores, programs take 0.8, nodes 0.75, servers 0.25, other tenants 0.2 to 0.3, and the virtual network and disk about 1.2. A lost rack adds a ninth.

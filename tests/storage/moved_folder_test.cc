@@ -434,12 +434,12 @@ TEST_P(CrashedAndMovedLargeFile, IsNotTakenForALookAlikeThatCameBeforeTheLastCom
     for (int number = 0; number < count; ++number) {
       const Path path = top / std::to_string(number) / "table";
       put(path, "");
-      append(tables.emplace_back(open(path.string())), pad + "ours" + pad);
+      append(tables.emplace_back(open(path.string())), fmt::format("{0}ours{0}", pad));
     }
     const Handle log = open((top / "0/log").string());
     for (int commits = 0; commits < 10; ++commits) append(log, "early");
     wait_for_file_clock();
-    put(top / "1/new", pad + "mine" + pad);
+    put(top / "1/new", fmt::format("{0}mine{0}", pad));
     const Path swapped = files() / top / "1";
     fs::last_write_time(swapped / "new", fs::last_write_time(swapped / "table"));
     fs::rename(swapped / "table", swapped / "old");
