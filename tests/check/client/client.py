@@ -387,7 +387,9 @@ def banker():
                 db.execute("COMMIT")
                 return n
         except sqlite3.Error as error:
-            raise OSError(errno.EBUSY if "locked" in str(error) else errno.EIO, str(error))
+            number = (errno.EBUSY if "locked" in str(error)
+                      else errno.ENOSPC if "disk is full" in str(error) else errno.EIO)
+            raise OSError(number, str(error))
 
     for _ in T.rounds(0.1):
         T.do("sql", commit)

@@ -30,6 +30,7 @@ BATON = Path(f"/data/baton-{NAME}")
 BATON_BYTES = 17
 # More than the buffer that a blocking call first offers for its reply.
 PARCEL_BYTES = 6000
+side_has_paid = threading.Event()
 
 
 def find_batons():
@@ -69,7 +70,14 @@ def pay_on_the_side():
     ledger = perdure.Ledger.open("ledger-0")
     while not draining.is_set():
         call("transfer", lambda stamp: ledger.transfer("bank", "shop", 1, stamp), cents=1)
+        side_has_paid.set()
         time.sleep(chance.random() * 0.02)
+
+
+def await_a_new_side_payment():
+    for _ in range(2):  # The first may have begun already.
+        side_has_paid.clear()
+        side_has_paid.wait()
 
 
 class Relay:
@@ -126,6 +134,8 @@ class Relay:
         finish(paying, transfer.wait)
         finish(baton, appends[0].wait)
         if FAILS == "late":
+            if MANNER != "first":  # Its own writes began before the take, and so do not count.
+                await_a_new_side_payment()
             note(mark="fail")
             os._exit(5)
         if chance.random() < 0.1:
