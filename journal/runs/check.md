@@ -207,3 +207,37 @@ That job was paid once, by the good release. The judge now asks that a job is se
 
 **Second reader of the lab's checker.** `68d0b20c` changes only a figure, and is as strict: the life that it follows must itself be ready, and probe its handles.
 `dc65a87b` is stricter for a life that is held back, and more lenient by one step at most for any other that resumes. [One case had lost its bound](../bugs/checker-starts-a-starved-life-late.md), and has it again.
+
+## Release 0.4.0
+
+These runs were made by somebody who wrote none of the product or of the check, on 32 cores.
+
+| Commit | Seed | Seconds, kinds | Load | Calls | Faults | Outages of a process | Power cuts | Held, broken, not exercised | Status |
+|---|--:|---|---|--:|--:|--:|--:|---|--:|
+| `7b77b356` | 550101 | 20, `power_node` and `upgrade` | about 160 | 17,814 | 2 | 114 | 28 | 33, 0, 70 | 0 |
+| `7b77b356` | 550102 | 20, `kill_parts@primary` | about 190 | 13,163 | 2 | 127 | 22 | 33, 0, 70 | 0 |
+| `7b77b356` | 550103 | 20, three of `*+replicated` | about 160 | 9,658 | 3 | 0 | 8 | 27, 0, 76 | 0 |
+| `553bc956` | 26751 | 600, all | 92 to 519 | 719,957 | 299 | 4,075 | 832 | 85, **4**, 14 | 1 |
+| `589c33df` | 550104 | 45, `upgrade_fails_late+replicated`, with a wrong [fix of the check](../bugs/check-misreads-two-right-answers.md) | about 300 | 5,901 | 1 | 0 | 8 | `upgrades` was reported | 1 |
+| `589c33df` | 550104 | 70, the same, with the fix that was kept | about 300 | 9,828 | 2 | 0 | 8 | None broken | 0 |
+
+### Seed 26751
+
+The project's whole test suite and the planted defects ran beside it, so the load was over 400 for seven minutes. 70 kinds had no turn, and one site's last data was not read.
+All 129 spoiled records were caught. No report is of lost data or of a repeated effect. The seed was not run again.
+
+| Promise | Evidence | Cause |
+|---|---|---|
+| `neighbours` | In `big_fork`, the program with 800 MiB had not ended after 45 s. Python took 23 s of those to start. Its node was reported as overloaded | Probably a lack of CPU time: the load was about 390 |
+| `restarts` | In `restarts@primary`, `perdure wait` gave no answer in 90 s. The program then had made three of its four runs, about 30 s apart. The fourth came 8 s later, and each found its journal and its lease | Probably the same: the load was 370 to 500, and the first start had taken 36 s with no fault |
+| `refusals` | In `full_all_nodes@primary`, SQLite said "database or disk is full", and the client recorded `EIO` | [The check's own fault](../bugs/check-misreads-two-right-answers.md) |
+| `progress` | In `upgrade_fails_late+replicated`, a failed program's message returned to its queue, and the check waited for it to be set aside | [The check's own fault](../bugs/check-misreads-two-right-answers.md) |
+
+Nine new processes whose starts we timed took 14 to 37 s to reach their first line, while running ones went on. We did not measure whether 0.3.1 starts a program sooner at such a load.
+
+### Second reader
+
+- `cab3015f` corrects a real mistake, and is a little less strict. A job that a bad release had taken, and for which it had written a plan but not paid, may now return unnoticed, although that write should set it aside. Each release writes the same plan, so the record cannot show it. A second payment is still caught.
+- `8e9ec9a4` excuses `ENOSPC` only if a member is full and the shard may lack a quorum, as the docs allow. The two need only touch the same call, and not each other. If the shard's members are unknown, any full node and any two absent racks will do.
+  P12 uses the same test, so a timeout in such a time is now excused too, even if the server answered other calls. Its bound on a life that ends in its replay is stricter.
+- The list of promises lacked seven of the docs' promises, which are now rows 317 to 323. It has all five of the requirements.
