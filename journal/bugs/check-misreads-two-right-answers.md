@@ -13,6 +13,6 @@
 **Fix.** `banker` records that error as `ENOSPC`, which the judge allows only near a full disk, as for every other call. Such a relay now fails only once its second thread has begun and ended a payment since the take, so its message must be set aside. The judges are unchanged.
 A first attempt let the main thread pay. The judge rightly reported that under `upgrades`, as a change past the last point (seed 550104).
 
-**Test.** A run of `upgrade_fails_late+replicated` alone. Neither race was reproduced on purpose, and nobody else has read these changes.
+**Test.** A run of `upgrade_fails_late+replicated` alone. Neither race was reproduced on purpose. A second reader found both changes as strict.
 
 **Cost.** None in the product.
