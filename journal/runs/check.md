@@ -218,6 +218,7 @@ These runs were made by somebody who wrote none of the product or of the check, 
 | `7b77b356` | 550102 | 20, `kill_parts@primary` | about 190 | 13,163 | 2 | 127 | 22 | 33, 0, 70 | 0 |
 | `7b77b356` | 550103 | 20, three of `*+replicated` | about 160 | 9,658 | 3 | 0 | 8 | 27, 0, 76 | 0 |
 | `553bc956` | 26751 | 600, all | 92 to 519 | 719,957 | 299 | 4,075 | 832 | 85, **4**, 14 | 1 |
+| `589c33df` | 895574 | 600, all | 48 to 326 | 1,107,687 | 405 | 4,521 | 1,128 | 98, **5**, 0 | 1 |
 | `589c33df` | 550104 | 45, `upgrade_fails_late+replicated`, with a wrong [fix of the check](../bugs/check-misreads-two-right-answers.md) | about 300 | 5,901 | 1 | 0 | 8 | `upgrades` was reported | 1 |
 | `589c33df` | 550104 | 70, the same, with the fix that was kept | about 300 | 9,828 | 2 | 0 | 8 | None broken | 0 |
 
@@ -234,6 +235,30 @@ All 129 spoiled records were caught. No report is of lost data or of a repeated 
 | `progress` | In `upgrade_fails_late+replicated`, a failed program's message returned to its queue, and the check waited for it to be set aside | [The check's own fault](../bugs/check-misreads-two-right-answers.md) |
 
 Nine new processes whose starts we timed took 14 to 37 s to reach their first line, while running ones went on. We did not measure whether 0.3.1 starts a program sooner at such a load.
+
+### Seed 895574
+
+All 312 kinds had a turn, and all 147 spoiled records were caught. One site's last data was not read. No report is of lost data or of a repeated effect, and `neighbours` and `restarts` held.
+The run began before the check's two fixes of `bb06cf37`. The seed was not run again, so **no whole run of this release has passed**.
+
+| Promise | Evidence | Cause | State |
+|---|---|---|---|
+| `timeouts-true`, 1 of 7,692 | In `flap_link`, a transfer with a timeout of 4 s timed out after 4.7 s, while its pinned ledger ran. It succeeded 2.7 s later. Its node's links were cut for up to 0.9 s at a time, and mended for 0.1 to 0.5 s | **The product's.** We infer that TCP's retransmissions missed each gap, so the node heard nothing from the server and counted that time. The load was about 120 | Open, and in the known issues |
+| `failover`, 1 of 5 | In `quorum_away@primary`, the ledger answered "with no quorum" | The check's. It asks `status` for the primary and then for a standby, and the ledger moved from `node-0` in between. So it chose `n0` twice, and cut only one machine's power | Not mended |
+| `ended`, 1 of 551 | `lapser-1` still ran at the end | The check never sent it a `kill`. We infer that `ps` left it out, since a shard was handed over in the same 30 ms. The check ignores `shards_missing` in that answer, and does not record it | Not mended |
+| `refusals`, 14 of 130,128 | The client recorded SQLite's "database or disk is full" 6 times and "unable to open database file" 8 times as `EIO`. Each call overlapped a kind that fills disks | The check's. Its judge allowed `EIO` here until `401b0a20`. We infer that the second message is `ENOSPC` at the creation of SQLite's journal | Only the first message is mended |
+| `progress`, 1 of 790 | In `upgrade_fails_late+pinned`, the message returned to its queue. The last transfer had begun 17 ms before the take returned | The check's, as with seed 26751 | Mended |
+
+### Planted defects
+
+The lab ran all 13 on `7b77b356`, with replicated and with pinned servers, and its 12 runs with no defect passed. It named a listed property in 23 of the 26 runs. The other three show that two patches are out of date.
+
+| Defect | What happened | With a mended patch |
+|---|---|---|
+| 12, charge the outage to timeouts | Both runs passed. A timeout is now confirmed before it is logged, which withdraws the planted ones | The patch also marks the call as overdue. P12 broke in both runs |
+| 8, redo an exposed read | With pinned servers only P9 and P10 broke. The patch ended a rehearsal's replay early, and every node aborted on an invariant | The patch also turns rehearsals off. P6 broke in both runs |
+
+Of the 41 defects for the unit tests and simulators, there was time for the first 4 of `joined_sim`. Each was caught.
 
 ### Second reader
 
