@@ -44,6 +44,9 @@ import atexit
 import json
 import signal
 from case import (
+    output,
+    native,
+    SH_HEAD,
     C_HEAD,
     FILES,
     LIBRARY,

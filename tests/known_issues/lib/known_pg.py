@@ -6,6 +6,13 @@ import os
 import subprocess
 from collections.abc import Callable
 from known_case import (
+    logs,
+    write,
+    until,
+    read,
+    crash,
+    SITE,
+    need,
     CONTROL,
     MOUNT,
     NOBODY,
@@ -87,15 +94,29 @@ def through_proxy(source):
 
 
 def psql_through_proxy(statement: str) -> str:
-    return str(said(attempt("run", "--connect", "5432=proxy-0", "--", PG_BIN + "/psql", "-XAtc",
-                            statement, "postgresql://books@127.0.0.1/books")))
+    return str(
+        said(
+            attempt(
+                "run",
+                "--connect",
+                "5432=proxy-0",
+                "--",
+                PG_BIN + "/psql",
+                "-XAtc",
+                statement,
+                "postgresql://books@127.0.0.1/books",
+            )
+        )
+    )
 
 
-def across_a_proxys_crash(before: str, meanwhile: Callable[[], object], after: str,
-                          polls: bool = True) -> str:
+def across_a_proxys_crash(
+    before: str, meanwhile: Callable[[], object], after: str, polls: bool = True
+) -> str:
     """The rows or the error that a session gets for its second statement. In between, it polls a
     mount or else waits for a signal."""
-    through_proxy(f"""
+    through_proxy(
+        f"""
 import os, signal, time
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
 cursor = db.cursor()
@@ -110,7 +131,8 @@ try:
     print(cursor.fetchall())
 except psycopg2.Error as error:
     print(error.pgcode, error)
-""")
+"""
+    )
     kill("proxy-0")
     meanwhile()
     perdure("up")
