@@ -22,7 +22,7 @@ namespace perdure::kernel {
 namespace {
 
 /// It names the emulation too, and rises with that.
-constexpr std::uint32_t version = 9;
+constexpr std::uint32_t version = 10;
 constexpr std::uint32_t lead_over_emulation = 3;
 static_assert(version == outside::emulation_version + lead_over_emulation);
 

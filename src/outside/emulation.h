@@ -5,7 +5,7 @@
 namespace perdure::outside {
 
 /// Rises once in each release that would replay an earlier release's log differently.
-inline constexpr std::uint32_t emulation_version = 6;
+inline constexpr std::uint32_t emulation_version = 7;
 /// That of release 0.1.0. Logs of every version since are replayed as they were recorded.
 inline constexpr std::uint32_t oldest_emulation_version = 2;
 

@@ -290,4 +290,14 @@ inline constexpr Quirk no_io_signals{.until = 5};
 /// No path could be longer than PATH_MAX, even if it was reached by relative steps.
 inline constexpr Quirk shallow_folders{.until = 5};
 
+// Version 6 (release 0.4.0): signals.
+
+/// A timer's signal was merged with others, refused by a full queue, and outlived an exec. A full
+/// queue also refused kill(2), and a signalfd gave no edge for a signal that was pending already.
+inline constexpr Quirk lossy_signal_queue{.until = 6};
+/// SIGCONT left a thread's own stop signal pending, and a stop signal left SIGCONT.
+inline constexpr Quirk lingering_stops{.until = 6};
+/// A socket sent SIGIO whenever it got room, and also for what a blocked call was waiting for.
+inline constexpr Quirk eager_io_signals{.until = 6};
+
 }  // namespace perdure::quirk
