@@ -300,4 +300,25 @@ inline constexpr Quirk lingering_stops{.until = 6};
 /// A socket sent SIGIO whenever it got room, and also for what a blocked call was waiting for.
 inline constexpr Quirk eager_io_signals{.until = 6};
 
+// Version 6 (release 0.4.0): descriptors, file locks and temporary folders.
+
+/// A call or an exit that closed a locked file could be over before the lock was free.
+inline constexpr Quirk unawaited_releases{.until = 6};
+/// Only close(2) moved a renamed temporary file to the host, and nothing moved a folder in use.
+inline constexpr Quirk moves_only_at_close{.until = 6};
+/// Most open files still took writes after a failed rename, and their removal.
+inline constexpr Quirk writes_left_behind{.until = 6};
+/// A file in a stand-in could be locked, which excluded no other image.
+inline constexpr Quirk locks_in_stand_ins{.until = 6};
+/// A file lock could pass on while a closed connection had a request that was yet to be confirmed.
+inline constexpr Quirk commits_after_locks{.until = 6};
+/// A wait for a file lock lost its place at each signal.
+inline constexpr Quirk restarted_lock_waits{.until = 6};
+/// A wait for a record lock could succeed after its descriptor had been closed.
+inline constexpr Quirk locks_after_close{.until = 6};
+/// A small private mapping was read once, and a change anywhere in a file spoilt a larger one.
+inline constexpr Quirk unchecked_small_mappings{.until = 6};
+/// A dead child's job stayed taken for as long as a parent that shared its memory lived.
+inline constexpr Quirk jobs_kept_for_parents{.until = 6};
+
 }  // namespace perdure::quirk
