@@ -90,8 +90,8 @@ class Caller final : private calls::Sender {
   process::CallTable table_{ProcessId{1, 1}, servers_, {}};
   calls::Gate gate_{
       loop_, *client_, {.process = ProcessId{1, 1}, .shard = calls::no_shard}, *this, false};
-  process::StallWatch stalls_{loop_};
-  process::Timeouts timeouts_{loop_, stalls_, *client_, table_, gate_, [this](CallId id) {
+  io::RunningClock running_clock_{loop_};
+  process::Timeouts timeouts_{loop_, running_clock_, *client_, table_, gate_, [this](CallId id) {
                                 process::Call& call = *table_.find(id);
                                 if (timeouts_.confirm(call))
                                   timed_out.emplace_back(call.released_at, loop_.now());

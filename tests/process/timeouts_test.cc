@@ -72,8 +72,8 @@ class CallTimeouts : public ::testing::Test {
   CallTable table{ProcessId{}, servers, {}};
   calls::Gate gate{loop, client, {}, sender, true};
   std::vector<CallId> expired;
-  StallWatch stalls{loop};
-  Timeouts timeouts{loop,   stalls,
+  io::RunningClock running_clock{loop};
+  Timeouts timeouts{loop,   running_clock,
                     client, table,
                     gate,   [this](CallId id) { is_busy ? untold.push_back(id) : tell(id); }};
 };

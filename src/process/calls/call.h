@@ -54,7 +54,7 @@ struct CallProgress {
     Duration spent{};
     /// The count waits for this commit.
     Mark causes;
-    /// The StallWatch's total that `since` allows for.
+    /// The total of stalls that `since` allows for.
     Duration stalled;
     /// When it timed out, while its process has yet to be told.
     std::optional<Instant> over_at;

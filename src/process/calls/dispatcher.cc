@@ -21,8 +21,8 @@ Dispatcher::Dispatcher(Facilities& facilities, Uploads& uploads, View view, Reco
       host_(context_, uploads, view.files, std::move(events.checkpoint)),
       input_(context_, view.files),
       streams_(context_, view.streams),
-      timeouts_(facilities.loop, facilities.stalls, facilities.client, view.table, servers_.gate(),
-                [this](CallId id) { inbox_.time_out(id); }) {
+      timeouts_(facilities.loop, facilities.running_clock, facilities.client, view.table,
+                servers_.gate(), [this](CallId id) { inbox_.time_out(id); }) {
   resume_calls();
 }
 

@@ -79,7 +79,7 @@ void Inbox::deliver_reply(Call& call) {
   keep_to_grants(call);
   // For Host::read_time_frozen.
   if (call.is_to_server() && call.code == calls::conversation_turn)
-    facilities_.stalls.watch_until(facilities_.loop.now() + 1h);
+    facilities_.running_clock.watch_for(1h);
   Entry& event = reused_entry(Entry::kAnswered);
   event.set_fingerprint(call.fingerprint);
   Entry::Answered& answered = *event.mutable_answered();

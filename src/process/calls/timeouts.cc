@@ -39,9 +39,9 @@ bool is_away(const Call& call, const calls::Client::ServerState& server) {
 
 void Timeouts::start(Call& call, Mark causes) {
   const Instant now = loop_.now();
-  call.count = {.started = now, .since = now, .causes = causes, .stalled = stalls_.total()};
+  call.count = {.started = now, .since = now, .causes = causes, .stalled = clock_.stalled()};
   timer_.set_by(now + std::min(call.allowance, charge_every));
-  stalls_.watch_until(now + call.allowance);
+  clock_.watch_for(call.allowance);
 }
 
 bool Timeouts::confirm(Call& call) {
@@ -68,7 +68,7 @@ void Timeouts::check() {
     if (!call.count || call.count->over_at || call.stage == Call::Stage::answered) continue;
     if (const std::optional<Instant> again = review(call, survey)) {
       next = std::min(next, *again);
-      stalls_.watch_until(*again);
+      clock_.watch_for(*again - survey.now);
     } else {
       call.count->over_at = survey.now;
       call.count->was_away =
@@ -119,7 +119,7 @@ Instant Timeouts::charge(Call& call, Survey& survey) const {
     spent += std::clamp(charged_until, since, delayed) - since;
     since = delayed;
   }
-  const Duration new_stalls = stalls_.total() - stalled;
+  const Duration new_stalls = clock_.stalled() - stalled;
   stalled += new_stalls;
   started += new_stalls;
   since = std::min(now, since + new_stalls);

@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "calls/gate.h"
+#include "io/running_clock.h"
 #include "process/calls/call_table.h"
-#include "process/calls/stall_watch.h"
 
 namespace perdure::process {
 
@@ -18,10 +18,10 @@ namespace perdure::process {
 class Timeouts {
  public:
   /// `on_timeout` must not change the table, nor call back but to `confirm`.
-  Timeouts(io::Loop& loop, StallWatch& stalls, const calls::Client& client, const CallTable& table,
-           const calls::Gate& gate, std::function<void(CallId)> on_timeout)
+  Timeouts(io::Loop& loop, io::RunningClock& clock, const calls::Client& client,
+           const CallTable& table, const calls::Gate& gate, std::function<void(CallId)> on_timeout)
       : loop_(loop),
-        stalls_(stalls),
+        clock_(clock),
         client_(client),
         table_(table),
         gate_(gate),
@@ -78,7 +78,7 @@ class Timeouts {
   io::Loop& loop_;
   /// One timer serves all calls, and is left running when they are answered.
   io::Timer timer_{loop_, [this] { check(); }};
-  StallWatch& stalls_;
+  io::RunningClock& clock_;
   const calls::Client& client_;
   const CallTable& table_;
   const calls::Gate& gate_;

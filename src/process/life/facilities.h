@@ -10,8 +10,8 @@
 #include "calls/client.h"
 #include "host/private_links.h"
 #include "io/priority.h"
+#include "io/running_clock.h"
 #include "io/strand.h"
-#include "process/calls/stall_watch.h"
 #include "process/checkpoint/checkpoint_queue.h"
 #include "process/checkpoint/redo_budget.h"
 #include "process/checkpoint/restore_queue.h"
@@ -65,7 +65,7 @@ struct Facilities {
   RedoBudget redo;
   RestoreQueue restores{restorer};
   ReplayBarrier replays{loop};
-  StallWatch stalls{loop};
+  io::RunningClock running_clock{loop};
   HostAnswers host_answers{reader, pins};
   HostFileCheck host_files{loop, reader, hidden};
   Meters meters;

@@ -14,7 +14,7 @@ LoggedOutside::LoggedOutside(Facilities& facilities, Uploads& uploads, const His
       upgrade_point_(history.upgrade(), events_.on_first_change),
       host_(facilities.snapshots, history, tape_, lock_keeper_,
             {events_.resident_bytes, events_.on_lost,
-             std::bind_front(&StallWatch::frozen_in_last, &facilities.stalls)}),
+             std::bind_front(&io::RunningClock::frozen_in_last, &facilities.running_clock)}),
       clocks_(tape_, events_.host_cpu_time),
       streams_(history, tape_, recorder, takes_, upgrade_point_, events_.on_report),
       calls_(history, tape_, takes_, upgrade_point_, loaded_files_),
