@@ -151,7 +151,7 @@ void HostedKernel::accept(const guest::Stop& stop, Thread& thread, guest::Proces
       thread.trap_number = stop.trap_number;
       thread.trap_error = stop.trap_error;
     }
-    force_signal(thread, info);
+    force_signal(system_, thread, info);
   }
 }
 

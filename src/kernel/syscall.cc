@@ -23,7 +23,7 @@ files::Caller Syscall::caller() const {
 
 void Syscall::raise(int signal) const {
   // Only a queued signal can be refused.
-  std::ignore = send_signal(thread_, signal_from(system_, process(), signal, SI_USER));
+  std::ignore = send_signal(system_, thread_, signal_from(system_, process(), signal, SI_USER));
 }
 
 std::unexpected<Error> Syscall::unsupported(std::string_view what, int code) const {

@@ -42,7 +42,8 @@ INSTANTIATE_TEST_SUITE_P(Small, Program,
                                            small("sockets"), small("timers"), small("sharing"),
                                            small("stopping"), small("stack"), small("limits"),
                                            small("advice"), small("rules"), small("inheritance"),
-                                           small("faults"), small("wake_ups")),
+                                           small("faults"), small("wake_ups"),
+                                           Case{"signal_queue", {program("signal_queue")}, 17}),
                          ::testing::PrintToStringParamName());
 
 constexpr const char* pipeline = R"sh(

@@ -113,6 +113,10 @@ void enter_program(System& system, Thread& thread, std::shared_ptr<Space> space)
   process.descriptors.on_exec();
   if (files::WriteBehind* old = system.vfs().write_behind()) old->on_exec(process.id);
   std::erase_if(process.timers, [](const auto& entry) { return entry.first >= 0; });
+  if (!system.has(quirk::lossy_signal_queue)) {
+    for (PendingSignals* pending : {&process.pending, &thread.pending})
+      std::erase_if(*pending, [](const siginfo_t& info) { return info.si_code == SI_TIMER; });
+  }
   std::erase_if(process.actions,
                 [](const auto& entry) { return entry.second.handler != SignalAction::ignore; });
   process.has_executed = process.dumpable = true;

@@ -3,8 +3,12 @@
 #include <poll.h>
 #include <sys/signalfd.h>
 
+#include <algorithm>
+#include <bit>
+
 #include "kernel/bytes.h"
 #include "kernel/signals/delivery.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -58,7 +62,17 @@ int SignalFile::poll() {
 }
 
 std::optional<std::uint64_t> SignalFile::edges(int) const {
-  return hash64(pending_signals(*system_.calling_thread) & wanted_, reads_);
+  const Thread& thread = *system_.calling_thread;
+  const auto is_wanted = [&](const siginfo_t& info) {
+    return (signal_bit(info.si_signo) & wanted_) != 0;
+  };
+  const SignalSet pending = pending_signals(thread) & wanted_;
+  const std::uint64_t of_numbers = hash64(pending, reads_);
+  if (system_.has(quirk::lossy_signal_queue)) return of_numbers;
+  const auto count = std::ranges::count_if(thread.pending, is_wanted) +
+                     std::ranges::count_if(thread.process.pending, is_wanted);
+  // Each signal behind the first of its number is an edge too.
+  return of_numbers + count - std::popcount(pending);
 }
 
 std::string SignalFile::save(files::Saver&) const {

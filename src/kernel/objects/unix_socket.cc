@@ -217,7 +217,10 @@ Result<std::size_t> UnixSocket::send_to(UnixEndpoint& target, Message message, b
   if (type() == SOCK_DGRAM) TRY(check_is_heard_by(target));
   if (type() == SOCK_STREAM) {
     if (message.bytes.empty()) return 0;
-    message.bytes.resize(std::min(message.bytes.size(), target.room()));
+    if (message.bytes.size() > target.room()) {
+      system_.io_signals.note_no_room(system_, *this, (flags() & O_NONBLOCK) == 0);
+      message.bytes.resize(target.room());
+    }
   }
   const std::size_t size = message.bytes.size();
   if (size > socket_bytes_max) return fail(EMSGSIZE);
@@ -244,6 +247,7 @@ Result<Socket::Message> UnixSocket::next_message(std::size_t size, bool peek) {
   if (endpoint_.inbox.empty()) {
     if (const int error = take_error(); error != 0) return fail(error);
     if (state().input_shut()) return Message{};
+    system_.io_signals.note_no_input(system_, *this);
     return not_ready();
   }
   if (type() != SOCK_STREAM) size = socket_bytes_max;

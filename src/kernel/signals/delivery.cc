@@ -56,7 +56,7 @@ SignalSet due_signals(System& system, const Thread& thread, Disposition wanted) 
   return due;
 }
 
-void run_handler(const System& system, Thread& thread, const siginfo_t& info) {
+void run_handler(System& system, Thread& thread, const siginfo_t& info) {
   const int signal = info.si_signo;
   const SignalAction action = thread.process.action(signal);
   const SignalSet mask_afterwards = std::exchange(thread.mask_to_restore, {}).value_or(thread.mask);
@@ -64,7 +64,7 @@ void run_handler(const System& system, Thread& thread, const siginfo_t& info) {
     // A handler for the fault would need a frame too.
     if (signal == SIGSEGV) thread.process.actions.erase(SIGSEGV);
     thread.mask = mask_afterwards;
-    force_signal(thread, signal == SIGSEGV ? info : signal_from_kernel(SIGSEGV));
+    force_signal(system, thread, signal == SIGSEGV ? info : signal_from_kernel(SIGSEGV));
     return;
   }
   thread.mask |= action.mask;

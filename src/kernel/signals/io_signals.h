@@ -33,6 +33,10 @@ class IoSignals {
   [[nodiscard]] static bool are_sent_by(const files::File& file);
   [[nodiscard]] Settings settings_of(const files::FileRef& file) const;
   void set(const files::FileRef& file, const Settings& settings);
+  /// A write to this socket has found it full, and either waits or returns.
+  void note_no_room(const System& system, const files::File& file, bool waits);
+  /// The calling thread has found it empty. That counts for as long as its system call lasts.
+  void note_no_input(System& system, const files::File& file);
   /// Tells the owners what has happened since the last call. True if there was anything.
   bool send(System& system);
 
@@ -48,8 +52,12 @@ class IoSignals {
     bool had_room = false;
 
     /// Gives the event since the last look, such as POLL_IN, or 0.
-    int look(files::File& open_file);
+    /// If `needs_refusal`, only `note_no_room` clears `had_room`.
+    int look(files::File& open_file, bool needs_refusal);
   };
+
+  /// Null unless the file is a stream socket that is watched.
+  Watch* reticent_watch(const System& system, const files::File& file);
 
   /// In the order in which they were first set.
   std::vector<Watch> watches_;

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "files/mounts/read_ahead.h"
+#include "outside/quirks.h"
 
 namespace perdure::kernel {
 namespace {
@@ -18,20 +19,44 @@ void discard(PendingSignals& pending, SignalSet signals) {
                 [=](const siginfo_t& info) { return (signal_bit(info.si_signo) & signals) != 0; });
 }
 
-/// An ignored signal is kept only while it is blocked, since its action may yet change, or if it
-/// has a stopped process to continue.
-Result<> enqueue(const Process& process, PendingSignals& pending, const siginfo_t& info,
-                 SignalSet mask) {
+/// A stop and a continuation cancel each other when they are sent, in all of a process's threads.
+void cancel_opposites(System& system, Process& process, PendingSignals& pending, int signal) {
+  if (system.has(quirk::lingering_stops)) {
+    if (signal == SIGCONT) discard(pending, stopping_signals);
+  } else if (signal == SIGCONT) {
+    discard_signals(system, process, stopping_signals);
+  } else if ((signal_bit(signal) & stopping_signals) != 0 && !process.stopped) {
+    discard_signals(system, process, signal_bit(SIGCONT));
+  }
+}
+
+/// A timer has a place of its own in the queue. Other senders share what room there is.
+enum class Place { shared, own };
+
+/// It is for the whole process if `thread` is null. An ignored signal is kept only while it is
+/// blocked, since its action may yet change, or if it has a stopped process to continue.
+Result<> enqueue(System& system, Process& process, Thread* thread, const siginfo_t& info,
+                 Place place) {
   const int signal = info.si_signo;
+  SignalSet mask = thread != nullptr ? thread->mask : 0;
+  if (thread == nullptr) {
+    if (process.wait_status) return {};
+    if (info.si_code == SI_KERNEL || info.si_code == SI_TIMER)
+      system.vfs().read_ahead().note_time_told();
+    for (const Thread* each : system.threads_of(process)) mask |= each->mask;
+  }
   // An operator must still be able to end the image.
   if (process.exiting_with && (signal != SIGKILL || info.si_code != SI_KERNEL)) return {};
-  if (signal == SIGCONT) discard(pending, stopping_signals);
+  PendingSignals& pending = thread != nullptr ? thread->pending : process.pending;
+  cancel_opposites(system, process, pending, signal);
   const bool is_needed = (mask & signal_bit(signal)) != 0 || (signal == SIGCONT && process.stopped);
   if (disposition(process, signal) == Disposition::ignore && !is_needed) return {};
-  if (signal < first_queued_signal) {
+  const bool is_lossy = system.has(quirk::lossy_signal_queue);
+  const bool is_queued = signal >= first_queued_signal;
+  if ((place == Place::shared || is_lossy) &&
+      (!is_queued || pending.size() >= pending_signals_max)) {
+    if (is_queued && (info.si_code != SI_USER || is_lossy)) return fail(EAGAIN);
     if (std::ranges::count(pending, signal, &siginfo_t::si_signo) > 0) return {};
-  } else if (pending.size() >= pending_signals_max) {
-    return fail(EAGAIN);
   }
   pending.push_back(info);
   return {};
@@ -69,27 +94,26 @@ siginfo_t signal_from(const System& system, const Process& sender, int signal, i
   return info;
 }
 
-Result<> send_signal(Thread& thread, const siginfo_t& info) {
-  return enqueue(thread.process, thread.pending, info, thread.mask);
+Result<> send_signal(System& system, Thread& thread, const siginfo_t& info) {
+  return enqueue(system, thread.process, &thread, info, Place::shared);
 }
 
 Result<> send_signal(System& system, Process& process, const siginfo_t& info) {
-  if (process.wait_status) return {};
-  if (info.si_code == SI_KERNEL || info.si_code == SI_TIMER)
-    system.vfs().read_ahead().note_time_told();
-  SignalSet masks = 0;
-  for (const Thread* thread : system.threads_of(process)) masks |= thread->mask;
-  return enqueue(process, process.pending, info, masks);
+  return enqueue(system, process, nullptr, info, Place::shared);
 }
 
-void force_signal(Thread& thread, const siginfo_t& info) {
+void send_timer_signal(System& system, Process& process, Thread* thread, const siginfo_t& info) {
+  std::ignore = enqueue(system, process, thread, info, Place::own);
+}
+
+void force_signal(System& system, Thread& thread, const siginfo_t& info) {
   const int signal = info.si_signo;
   if ((thread.mask & signal_bit(signal)) != 0 ||
       disposition(thread.process, signal) == Disposition::ignore) {
     thread.mask &= ~signal_bit(signal);
     thread.process.actions.erase(signal);
   }
-  std::ignore = send_signal(thread, info);
+  std::ignore = send_signal(system, thread, info);
 }
 
 void discard_signals(System& system, Process& process, SignalSet signals) {

@@ -81,7 +81,8 @@ Reply sys_sigaltstack(Syscall& call, Address stack_at, Address old_at) {
 }
 
 Reply sys_sigreturn(Syscall& call) {
-  if (!leave_handler(call.thread())) force_signal(call.thread(), signal_from_kernel(SIGSEGV));
+  if (!leave_handler(call.thread()))
+    force_signal(call.system(), call.thread(), signal_from_kernel(SIGSEGV));
   return call.thread().registers.rax;
 }
 
@@ -145,7 +146,7 @@ Reply send_to_thread(const Syscall& call, int process, int id, const siginfo_t& 
   Thread* thread = call.system().find_thread(id);
   if (thread == nullptr || (process != 0 && thread->process.id != process)) return fail(ESRCH);
   TRY(check_may_queue(call, thread->process, info));
-  if (info.si_signo != 0) TRY(send_signal(*thread, info));
+  if (info.si_signo != 0) TRY(send_signal(call.system(), *thread, info));
   return 0;
 }
 

@@ -5,6 +5,8 @@
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
 
+#include <set>
+
 #include "kernel/objects/timer_file.h"
 #include "kernel/syscalls/families.h"
 #include "kernel/time/cpu_time.h"
@@ -110,10 +112,26 @@ Result<Timer> new_timer(const Syscall& call, clockid_t clock, const Notice& noti
   return timer;
 }
 
+/// The IDs in the pending signals of timers. A deleted timer keeps its ID until its signal is
+/// taken.
+std::set<int> ids_in_signals(const Syscall& call) {
+  std::set<int> ids;
+  if (call.has(quirk::lossy_signal_queue)) return ids;
+  const auto add = [&](const PendingSignals& pending) {
+    for (const siginfo_t& info : pending) {
+      if (info.si_code == SI_TIMER) ids.insert(info.si_timerid);
+    }
+  };
+  add(call.process().pending);
+  for (const Thread* thread : call.system().threads_of(call.process())) add(thread->pending);
+  return ids;
+}
+
 Reply sys_timer_create(Syscall& call, clockid_t clock, Address notice_at, Address id_at) {
   std::map<int, Timer>& timers = call.process().timers;
+  const std::set<int> signalled = ids_in_signals(call);
   int id = 0;
-  while (timers.contains(id)) ++id;
+  while (timers.contains(id) || signalled.contains(id)) ++id;
   if (id >= timers_max) return fail(EAGAIN);
   Notice notice{static_cast<std::uint64_t>(id), SIGALRM, SIGEV_SIGNAL};
   if (notice_at != 0) notice = TRY(call.read<Notice>(notice_at));

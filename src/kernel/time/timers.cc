@@ -40,7 +40,7 @@ void send_expiry(System& system, Process& process, int id, const Timer& timer,
   info.si_timerid = id;
   info.si_ptr = reinterpret_cast<void*>(timer.value);
   info.si_overrun = capped(count - 1);
-  std::ignore = thread != nullptr ? send_signal(*thread, info) : send_signal(system, process, info);
+  send_timer_signal(system, process, thread, info);
 }
 
 /// CPU time passes no faster than running time on each core. So a timer on it is looked at when it

@@ -10,6 +10,7 @@
 #include "kernel/syscalls/families.h"
 #include "kernel/syscalls/files/buffers.h"
 #include "kernel/syscalls/sockets/arguments.h"
+#include "kernel/system.h"
 #include "outside/quirks.h"
 
 namespace perdure::kernel {
@@ -71,6 +72,7 @@ Reply send(const Syscall& call, Socket& socket, const Buffers& buffers, Socket::
   const Result<> sent = send_pieces(call, socket, buffers, std::move(message));
   if (sent) return memo.progress();
   Error error = limit_wait(call, sent.error(), flags, socket.timeouts.send);
+  if (error.code == EAGAIN) call.system().io_signals.note_no_room(call.system(), socket, false);
   if (error.code == EPIPE && memo.progress() == 0 && (flags & MSG_NOSIGNAL) == 0) {
     call.raise(SIGPIPE);
   }
