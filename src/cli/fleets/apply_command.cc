@@ -87,6 +87,19 @@ void print_diff(const std::string& name, const fleet::Reply& verdict) {
              has_failed ? ", whose failed rollout an apply would try again" : "");
 }
 
+void warn_of_unbundled_code(const Program& program) {
+  if (program.spec.circumstances().scripts_digest() != 0) {
+    complain(
+        "the command names a script that is not in a bundle, so no revision holds it and `fleet "
+        "undo` cannot bring it back; name its folder under `bundle`");
+  } else if (const auto folder = unbundled_code_folder(program.spec, program.found_at.empty())) {
+    complain(
+        fmt::format("the program may load code from {}, which is not in a bundle, so no revision "
+                    "holds it and `fleet undo` cannot bring it back; name it under `bundle`",
+                    folder->string()));
+  }
+}
+
 Result<int> apply(const Options& options) {
   const Path file = options.file;
   const std::vector<FileEntry> entries = TRY(read_fleet_file(file));
@@ -101,11 +114,7 @@ Result<int> apply(const Options& options) {
   }
   const Result<Draft> draft = draft_from(home, parsed);
   if (!draft) return blame(home, file, entries, draft.error());
-  if (draft->program.spec.circumstances().scripts_digest() != 0) {
-    complain(
-        "the command names a script that is not in a bundle, so no revision holds it and `fleet "
-        "undo` cannot bring it back; name its folder under `bundle`");
-  }
+  warn_of_unbundled_code(draft->program);
   if (options.diff) {
     print_diff(parsed.name, draft->verdict);
     return 0;

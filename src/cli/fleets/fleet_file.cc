@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
+#include <boost/locale/encoding_utf.hpp>
 #include <charconv>
 #include <regex>
 
@@ -28,92 +29,11 @@ std::string as_key(std::string option) {
   return option;
 }
 
-/// Turns the file's tables into entries, and knows nothing of what they mean.
-class Flattener {
- public:
-  explicit Flattener(const Path& file) : file_(file) {}
-
-  Result<std::vector<FileEntry>> flatten(const toml::table& top) && {
-    for (const auto& [key, node] : top) TRY(add(option_of(key.str()), node));
-    std::ranges::stable_sort(entries_, {}, [](const FileEntry& entry) {
-      return std::tuple(entry.key != "name", entry.key != "command", entry.line);
-    });
-    return std::move(entries_);
-  }
-
- private:
-  static std::string option_of(std::string_view key) {
-    std::string option = boost::to_lower_copy(std::string(key));
-    std::ranges::replace(option, '_', '-');
-    return option;
-  }
-
-  static std::uint32_t line_of(const toml::node& node) { return node.source().begin.line; }
-
-  Result<std::string> word_of(const std::string& key, const toml::node& node) const {
-    if (const auto* text = node.as_string()) {
-      if (!text->get().contains('\0')) return text->get();
-      return wrong(file_, line_of(node), fmt::format("{} holds a zero byte", as_key(key)));
-    }
-    if (const auto* number = node.as_integer()) return std::to_string(number->get());
-    if (const auto* number = node.as_floating_point()) return fmt::format("{}", number->get());
-    if (const auto* flag = node.as_boolean()) return flag->get() ? "true" : "false";
-    return wrong(file_, line_of(node),
-                 fmt::format("{} takes text in quotes or a number here", as_key(key)));
-  }
-
-  /// For what the program gets as text, to which 1.10 is not 1.1.
-  Result<std::string> exact_word_of(const std::string& key, const toml::node& node) const {
-    std::string word = TRY(word_of(key, node));
-    const toml::source_region& written = node.source();
-    if (!node.is_floating_point() || word.size() == written.end.column - written.begin.column)
-      return word;
-    return wrong(file_, line_of(node),
-                 fmt::format("{} would be read as {}; put it in quotes", key, word));
-  }
-
-  Result<> add_table(const std::string& key, const toml::table& table) {
-    if (key != "env" && key != "rollout") {
-      return wrong(file_, line_of(table),
-                   fmt::format("[{}] is unknown; the only tables are [env] and [rollout]", key));
-    }
-    for (const auto& [inner, node] : table) {
-      const std::string name(inner.str());
-      const std::string word = TRY(key == "env" ? exact_word_of(name, node) : word_of(name, node));
-      if (key == "rollout") {
-        entries_.push_back({"rollout." + option_of(inner.str()), {word}, line_of(node)});
-      } else if (inner.str().contains('=') || inner.str().contains('\0') || inner.empty()) {
-        return wrong(file_, line_of(node), "that cannot be the name of a variable");
-      } else {
-        entries_.push_back({key, {fmt::format("{}={}", inner.str(), word)}, line_of(node)});
-      }
-    }
-    return {};
-  }
-
-  Result<> add(const std::string& key, const toml::node& node) {
-    if (const toml::table* table = node.as_table()) return add_table(key, *table);
-    const toml::array* list = node.as_array();
-    if (key == "command") {
-      if (list == nullptr || list->empty()) {
-        return wrong(file_, line_of(node),
-                     R"(command is a list of words, as in ["./worker", "--fast"])");
-      }
-      FileEntry& entry = entries_.emplace_back(FileEntry{key, {}, line_of(node)});
-      for (const toml::node& word : *list) entry.words.push_back(TRY(exact_word_of(key, word)));
-    } else if (list != nullptr) {
-      if (list->empty()) entries_.push_back({key, {}, line_of(node)});
-      for (const toml::node& one : *list)
-        entries_.push_back({key, {TRY(word_of(key, one))}, line_of(one)});
-    } else {
-      entries_.push_back({key, {TRY(word_of(key, node))}, line_of(node)});
-    }
-    return {};
-  }
-
-  const Path& file_;
-  std::vector<FileEntry> entries_;
-};
+std::string option_of(std::string_view key) {
+  std::string option = boost::to_lower_copy(std::string(key));
+  std::ranges::replace(option, '_', '-');
+  return option;
+}
 
 void add_share(CLI::App& parser, const char* name, fleet::Share& share, std::uint32_t least) {
   parser.add_option_function<std::string>(name, [&share, name, least](const std::string& text) {
@@ -207,6 +127,131 @@ void add_file_options(CLI::App& parser, FleetOptions& options) {
   add_option_checks(parser, {});
 }
 
+/// Where this key of [env] belongs, if it is one of the file's own. One in capitals is a variable.
+std::optional<std::string> place_of_setting(const std::string& key) {
+  if (key == boost::to_upper_copy(key)) return std::nullopt;
+  FleetOptions unused;
+  CLI::App parser;
+  add_file_options(parser, unused);
+  const std::string option = option_of(key);
+  if (option == "command" || parser.get_option_no_throw("--" + option) != nullptr)
+    return "above [env]";
+  if (parser.get_option_no_throw("--rollout." + option) != nullptr) return "under [rollout]";
+  return std::nullopt;
+}
+
+/// Turns the file's tables into entries.
+class Flattener {
+ public:
+  Flattener(const Path& file, const std::string& text) : file_(file) {
+    boost::split(lines_, text, boost::is_any_of("\n"));
+    boost::erase_first(lines_.front(), "\uFEFF");
+  }
+
+  Result<std::vector<FileEntry>> flatten(const toml::table& top) && {
+    for (const auto& [key, node] : by_line(top)) TRY(add(option_of(key), *node));
+    std::ranges::stable_sort(entries_, {}, [](const FileEntry& entry) {
+      return std::tuple(entry.key != "name", entry.key != "command", entry.line);
+    });
+    return std::move(entries_);
+  }
+
+ private:
+  using Item = std::pair<std::string, const toml::node*>;
+
+  static std::uint32_t line_of(const toml::node& node) { return node.source().begin.line; }
+
+  /// So that a complaint is about the first mistake.
+  static std::vector<Item> by_line(const toml::table& table) {
+    std::vector<Item> items;
+    for (const auto& [key, node] : table) items.emplace_back(key.str(), &node);
+    std::ranges::stable_sort(items, {}, [](const Item& item) { return line_of(*item.second); });
+    return items;
+  }
+
+  Result<std::string> word_of(const std::string& key, const toml::node& node) const {
+    if (const auto* text = node.as_string()) {
+      if (!text->get().contains('\0')) return text->get();
+      return wrong(file_, line_of(node), fmt::format("{} holds a zero byte", as_key(key)));
+    }
+    if (const auto* number = node.as_integer()) return std::to_string(number->get());
+    if (const auto* number = node.as_floating_point()) return fmt::format("{}", number->get());
+    if (const auto* flag = node.as_boolean()) return flag->get() ? "true" : "false";
+    return wrong(file_, line_of(node),
+                 fmt::format("{} takes text in quotes or a number here", as_key(key)));
+  }
+
+  /// A number as it stands in the file, which the parser does not keep.
+  std::string typed(const toml::node& number) const {
+    const toml::source_region& place = number.source();
+    // Columns count characters.
+    const std::u32string line =
+        boost::locale::conv::utf_to_utf<char32_t>(lines_.at(place.begin.line - 1));
+    return boost::locale::conv::utf_to_utf<char>(
+        line.substr(place.begin.column - 1, place.end.column - place.begin.column));
+  }
+
+  /// For what is used as text, to which 1.10 is not 1.1, nor 1e2 100.
+  Result<std::string> exact_word_of(const std::string& key, const toml::node& node) const {
+    std::string word = TRY(word_of(key, node));
+    if (!node.is_number() || word == typed(node)) return word;
+    return wrong(file_, line_of(node),
+                 fmt::format("{} would be read as {}; put it in quotes", key, word));
+  }
+
+  Result<std::string> value_of(const std::string& key, const toml::node& node) const {
+    const bool is_text = key == "name" || key == "workdir" || key == "bundle";
+    return is_text ? exact_word_of(key, node) : word_of(key, node);
+  }
+
+  Result<> add_table(const std::string& key, const toml::table& table) {
+    if (key != "env" && key != "rollout") {
+      return wrong(file_, line_of(table),
+                   fmt::format("[{}] is unknown; the only tables are [env] and [rollout]", key));
+    }
+    for (const auto& [name, value] : by_line(table)) {
+      const toml::node& node = *value;
+      const std::string word = TRY(key == "env" ? exact_word_of(name, node) : word_of(name, node));
+      if (key == "rollout") {
+        entries_.push_back({"rollout." + option_of(name), {word}, line_of(node)});
+      } else if (name.contains('=') || name.contains('\0') || name.empty()) {
+        return wrong(file_, line_of(node), "that cannot be the name of a variable");
+      } else if (const auto place = place_of_setting(name)) {
+        return wrong(file_, line_of(node),
+                     fmt::format(R"({0} belongs {1}; for a variable, write env = ["{0}=..."])",
+                                 name, *place));
+      } else {
+        entries_.push_back({key, {fmt::format("{}={}", name, word)}, line_of(node)});
+      }
+    }
+    return {};
+  }
+
+  Result<> add(const std::string& key, const toml::node& node) {
+    if (const toml::table* table = node.as_table()) return add_table(key, *table);
+    const toml::array* list = node.as_array();
+    if (key == "command") {
+      if (list == nullptr || list->empty()) {
+        return wrong(file_, line_of(node),
+                     R"(command is a list of words, as in ["./worker", "--fast"])");
+      }
+      FileEntry& entry = entries_.emplace_back(FileEntry{key, {}, line_of(node)});
+      for (const toml::node& word : *list) entry.words.push_back(TRY(exact_word_of(key, word)));
+    } else if (list != nullptr) {
+      if (list->empty()) entries_.push_back({key, {}, line_of(node)});
+      for (const toml::node& one : *list)
+        entries_.push_back({key, {TRY(value_of(key, one))}, line_of(one)});
+    } else {
+      entries_.push_back({key, {TRY(value_of(key, node))}, line_of(node)});
+    }
+    return {};
+  }
+
+  const Path& file_;
+  std::vector<std::string> lines_;
+  std::vector<FileEntry> entries_;
+};
+
 }  // namespace
 
 std::unexpected<Error> mistake_at(const Path& file, std::uint32_t line, const Error& error) {
@@ -228,7 +273,7 @@ Result<std::vector<FileEntry>> read_fleet_file(const Path& file) {
   if (!parsed)
     return wrong(file, parsed.error().source().begin.line,
                  std::string(parsed.error().description()));
-  return Flattener(file).flatten(parsed.table());
+  return Flattener(file, text).flatten(parsed.table());
 }
 
 Result<FleetOptions> parse_entries(const Path& file, std::span<const FileEntry> entries) {

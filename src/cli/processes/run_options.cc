@@ -100,6 +100,7 @@ void add_process_options(CLI::App& command, RunSpecOptions& spec, std::span<char
 Result<> fit_to_site(Program& program, const RunSpecOptions& options,
                      const site::Context& context) {
   TRY(add_surroundings(program.spec, options, context.site.personal));
+  let_program_find_itself(program, program.spec);
   TRY(add_bundles(program, options, context.site));
   return check_folders(context, program.spec, options);
 }

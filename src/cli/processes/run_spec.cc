@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <boost/algorithm/string.hpp>
 #include <charconv>
 #include <chrono>
 #include <ranges>
@@ -27,19 +28,46 @@ namespace fs = std::filesystem;
 
 constexpr const char* default_path = "/usr/local/bin:/usr/bin:/bin";
 
-Result<Path> find_program(const std::string& name) {
+/// As a shell in this folder and with this PATH would. Empty if there is none.
+Path look_up(const std::string& name, const Path& working_folder, std::string_view search) {
   std::error_code ignored;
-  if (name.contains('/')) return host::without_dots(fs::absolute(name, ignored));
-  const char* search = std::getenv("PATH");
-  for (const auto folder :
-       std::views::split(std::string_view(search ? search : default_path), ':')) {
-    const Path candidate = fs::absolute(Path(folder.begin(), folder.end()) / name, ignored);
+  if (name.contains('/')) return host::without_dots(working_folder / name);
+  for (const auto folder : std::views::split(search, ':')) {
+    const Path candidate = working_folder / Path(folder.begin(), folder.end()) / name;
     if (fs::is_regular_file(candidate, ignored) && ::access(candidate.c_str(), X_OK) == 0) {
       return host::without_dots(candidate);
     }
   }
+  return {};
+}
+
+Result<Path> find_program(const std::string& name) {
+  std::error_code ignored;
+  const char* search = std::getenv("PATH");
+  Path found = look_up(name, fs::current_path(ignored), search ? search : default_path);
+  if (!found.empty()) return found;
   return fail(ENOENT, "no program named '{}' is on PATH{}", name,
               fs::is_regular_file(name, ignored) ? fmt::format("; write ./{}", name) : "");
+}
+
+std::optional<std::string> search_path_of(const outside::Spec& spec) {
+  for (const std::string& variable : spec.environment()) {
+    if (variable.starts_with("PATH=")) return variable.substr(variable.find('=') + 1);
+  }
+  return std::nullopt;
+}
+
+/// It was most likely meant to set the word apart, as in "REGION = north".
+bool has_space_at_an_end(std::string_view word) {
+  return !word.empty() && (std::isspace(static_cast<unsigned char>(word.front())) != 0 ||
+                           std::isspace(static_cast<unsigned char>(word.back())) != 0);
+}
+
+Result<> check_spaces(std::string_view option, const std::string& given) {
+  std::vector<std::string> words;
+  boost::split(words, given, boost::is_any_of("=:"));
+  if (std::ranges::none_of(words, has_space_at_an_end)) return {};
+  return fail(EINVAL, "{} '{}' has a space before or after a name; take it out", option, given);
 }
 
 /// The command's own are close-on-exec.
@@ -69,7 +97,9 @@ Result<Program> open_program(const std::string& name) {
   outside::Circumstances& circumstances = *program.spec.mutable_circumstances();
   circumstances.set_modified_ns((status.st_mtim.tv_sec * 1s + status.st_mtim.tv_nsec * 1ns) / 1ns);
   circumstances.set_mode(status.st_mode);
-  if (fs::is_symlink(path) && TRY(read_at(program.file.get(), 0, 2)) == "#!") {
+  if (TRY(read_at(program.file.get(), 0, 2)) != "#!") {
+    program.found_at = path;
+  } else if (fs::is_symlink(path)) {
     circumstances.set_link((fs::canonical(path.parent_path()) / path.filename()).string());
   }
   note_inherited_descriptors(circumstances);
@@ -85,6 +115,7 @@ std::string normal(const Path& absolute) {
 }
 
 Result<outside::Mount> parse_mount(const std::string& given) {
+  TRY(check_spaces("--mount", given));
   const bool has_mode = given.ends_with(":ro") || given.ends_with(":rw");
   const std::string text = has_mode ? given.substr(0, given.rfind(':')) : given;
   const std::size_t equals = text.find('=');
@@ -239,6 +270,10 @@ Result<> add_publication(outside::Spec& spec, std::string_view given) {
 
 Result<> add_variables(outside::Spec& spec, const RunSpecOptions& options) {
   for (const std::string& variable : options.environment) {
+    if (has_space_at_an_end(variable.substr(0, variable.find('=')))) {
+      return fail(EINVAL, "--env '{}' has a space before or after its name; take it out",
+                  variable.substr(0, variable.find('=')));
+    }
     const char* inherited = variable.contains('=') ? "" : std::getenv(variable.c_str());
     if (variable.starts_with('=') || inherited == nullptr) {
       return fail(EINVAL, "--env {} is not NAME=VALUE, or the name of a variable set here",
@@ -252,6 +287,16 @@ Result<> add_variables(outside::Spec& spec, const RunSpecOptions& options) {
 Result<> add_surroundings(outside::Spec& spec, const RunSpecOptions& options, bool is_personal) {
   TRY(add_mounts(spec, options, is_personal));
   return add_environment(spec, options, is_personal);
+}
+
+void let_program_find_itself(Program& program, const outside::Spec& around) {
+  if (program.found_at.empty()) return;
+  std::string& name = *program.spec.mutable_arguments(0);
+  const std::string search =
+      search_path_of(program.spec).value_or(search_path_of(around).value_or(default_path));
+  const Path folder = look_up(name, around.working_folder(), search).parent_path();
+  std::error_code absent;
+  if (!fs::equivalent(folder, program.found_at.parent_path(), absent)) name = program.found_at;
 }
 
 void place_in_bundles(outside::Spec& spec, const std::vector<Path>& folders) {
@@ -301,6 +346,7 @@ Result<Program> prepare_program(const RunSpecOptions& options) {
   Program program = TRY(open_program(options.command.front()));
   outside::Spec& spec = program.spec;
   spec.mutable_arguments()->Assign(options.command.begin(), options.command.end());
+  for (const std::string& grant : options.grants) TRY(check_spaces("--grant", grant));
   spec.mutable_grants()->Assign(options.grants.begin(), options.grants.end());
   for (const std::string& given : options.connections) TRY(add_connection(spec, given));
   if (options.publication) TRY(add_publication(spec, *options.publication));

@@ -47,6 +47,8 @@ struct Program {
   Fd input;
   /// All but the name.
   outside::Spec spec;
+  /// Where the command found it, with its links kept. Empty for a script, which gets no argv[0].
+  Path found_at;
 };
 
 /// Finds the program as a shell would, and fills in all that does not depend on the site.
@@ -55,6 +57,10 @@ Result<Program> prepare_program(const RunSpecOptions& options);
 /// Fills in the rest. On a personal site the process stands in for a command run here: it gets
 /// this environment, and the current folder mounted at its own path.
 Result<> add_surroundings(outside::Spec& spec, const RunSpecOptions& options, bool is_personal);
+
+/// A program such as Python finds its own files through argv[0]. That becomes a whole path if the
+/// name as it was typed would lead elsewhere from the working folder and PATH of `around`.
+void let_program_find_itself(Program& program, const outside::Spec& around);
 
 /// A program's path has no links, and a bundle's may. If the program lies in one of these bundles,
 /// this gives it its path there, so that it finds what was uploaded beside it.

@@ -10,6 +10,7 @@
 #include "base/hash.h"
 #include "calls/make_client.h"
 #include "calls/protocol.h"
+#include "host/dots.h"
 #include "host/paths.h"
 
 namespace perdure::cli {
@@ -26,10 +27,58 @@ bool is_script(const Path& path, std::string_view text) {
   return text.starts_with("#!") || std::ranges::count(extensions, path.extension().native()) > 0;
 }
 
-bool is_bundled(const outside::Spec& spec, const Path& path) {
+bool lies_in_bundle(const outside::Spec& spec, const Path& path) {
   return std::ranges::any_of(spec.bundles().roots(), [&](const outside::BundleEntry& root) {
     return host::is_within(path.native(), root.name());
   });
+}
+
+/// A bundle holds a link, but not what that leads to outside it.
+bool is_bundled(const outside::Spec& spec, const Path& path) {
+  if (!lies_in_bundle(spec, path)) return false;
+  std::error_code absent;
+  const Path real = std::filesystem::canonical(path, absent);
+  return absent ||
+         std::ranges::any_of(spec.bundles().roots(), [&](const outside::BundleEntry& root) {
+           return host::is_within(real.native(),
+                                  std::filesystem::weakly_canonical(root.name(), absent).native());
+         });
+}
+
+/// The files that `-m NAME` may stand for.
+std::vector<Path> modules_named_in(const outside::Spec& spec) {
+  const auto flag = std::ranges::find(spec.arguments(), "-m");
+  if (std::distance(flag, spec.arguments().end()) < 2) return {};
+  const std::string name = boost::replace_all_copy(*std::next(flag), ".", "/");
+  return {name + ".py", name + "/__main__.py", name + "/__init__.py"};
+}
+
+/// The folders in which interpreters look for code.
+std::vector<Path> code_folders_of(const outside::Spec& spec) {
+  constexpr auto searches =
+      std::to_array<std::string_view>({"NODE_PATH=", "PERL5LIB=", "PYTHONPATH=", "RUBYLIB="});
+  std::vector<Path> folders{spec.working_folder()};
+  for (const std::string& variable : spec.environment()) {
+    const std::size_t value = variable.find('=') + 1;
+    if (std::ranges::count(searches, variable.substr(0, value)) == 0) continue;
+    std::vector<std::string> listed;
+    boost::split(listed, variable.substr(value), boost::is_any_of(":"));
+    for (const std::string& folder : listed)
+      folders.push_back(Path(spec.working_folder()) / folder);
+  }
+  return folders;
+}
+
+/// Whether it has a script or a Python package, other than the program itself.
+bool holds_code(const Path& folder, const Path& program) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator each(folder, error), end; !error && each != end;
+       each.increment(error)) {
+    std::error_code absent;
+    if (each->path() == program) continue;
+    if (is_script(each->path(), {}) || exists(each->path() / "__init__.py", absent)) return true;
+  }
+  return false;
 }
 
 const outside::Mount* mount_of(const outside::Spec& spec, const Path& path) {
@@ -56,6 +105,20 @@ std::vector<Path> words_of(const outside::Spec& spec) {
   return all;
 }
 
+std::optional<Path> unbundled_code_folder(const outside::Spec& spec, bool is_script) {
+  std::vector<Path> folders = code_folders_of(spec);
+  if (is_script) folders.push_back(Path(spec.executable_path()).parent_path());
+  for (const Path& given : folders) {
+    Path folder = host::without_dots(given);
+    // Installed software is the host's own, and a process has its own temporary folders.
+    const bool is_installed = host::is_within(folder.native(), "/usr");
+    if (is_installed || folder == "/tmp" || folder == "/var/tmp") continue;
+    if (mount_of(spec, folder) != nullptr || is_bundled(spec, folder)) continue;
+    if (holds_code(folder, spec.executable_path())) return folder;
+  }
+  return std::nullopt;
+}
+
 void Scripts::add_digest(outside::Spec& program, const outside::Spec& around) {
   // Each may cost a call, and an argument may be a whole program.
   constexpr std::size_t words_max = 32;
@@ -63,7 +126,8 @@ void Scripts::add_digest(outside::Spec& program, const outside::Spec& around) {
     return word.has_extension() || word.has_parent_path();
   };
   std::uint64_t sum = 0;
-  const std::vector<Path> words = words_of(program);
+  std::vector<Path> words = modules_named_in(program);
+  std::ranges::move(words_of(program), std::back_inserter(words));
   for (const Path& word : words | std::views::filter(may_be_path) | std::views::take(words_max)) {
     std::pair<Server, Path> place{{}, (around.working_folder() / word).lexically_normal()};
     if (is_bundled(program.has_bundles() ? program : around, place.second)) continue;

@@ -16,6 +16,10 @@ namespace perdure::cli {
 /// The program's arguments, and the words inside each, as in `sh -c 'python3 worker.py'`.
 [[nodiscard]] std::vector<Path> words_of(const outside::Spec& spec);
 
+/// A host folder with code that the program may load by itself, and that no bundle holds.
+/// `is_script` says that the program is a script, and so may load its neighbours.
+[[nodiscard]] std::optional<Path> unbundled_code_folder(const outside::Spec& spec, bool is_script);
+
 /// Tells an edited script from one that is as it was. It reads each file once.
 class Scripts {
  public:

@@ -184,6 +184,7 @@ Result<int> upgrade(const Options& options) {
   if (const int status = ask_each(fleet, plain, describe); status != 0) return status;
   const std::vector<outside::Spec> specs = specs_of(fleet, names);
   if (fleet.site().personal) TRY(check_relative_names(program.spec, specs));
+  for (const outside::Spec& spec : specs) let_program_find_itself(program, spec);
   if (options.keep_bundles) {
     const Surroundings old = TRY(surroundings_of(fleet, names));
     for (const auto& kept : old.bundles) place_in_bundles(program.spec, {kept.begin(), kept.end()});
