@@ -20,6 +20,6 @@ What `mkdir -m 700` makes is still private, and so is a copied or renamed folder
 
 **Second reader.** A tester of the files renamed temporary folders and open files through 23 crashes of the site, and lost nothing. A working folder, a mapping, modes and times came through a rename.
 But two hard links in a renamed folder became two files, with no error. And two programs that worked before met the cost above: one looked for a folder before it made it for a socket, and one used SQLite's write-ahead log in a renamed folder.
-The first two are mended, and `test_a_folder_that_cannot_be_the_hosts_stays_private_and_whole` failed without that. The log still fails there, as on any mount.
+The first two are mended, and `test_a_folder_with_pipes_or_hard_links_stays_whole` failed without that. The log still fails there, as on any mount.
 Another made sockets, named pipes, mappings and SQLite logs in folders that had been looked for first, and all work again. Modes, times, a working folder and a mapping held through
 `cp -a` or the setting of a folder's time. Once such a folder has gone to the host, a named pipe gives `EPERM` there and SQLite's log fails. Both worked before.

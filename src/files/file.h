@@ -72,6 +72,10 @@ struct Author {
   bool operator==(const Author&) const = default;
 };
 
+/// A **release** is what is left to do outside the image once a file has been closed: to free its
+/// locks, or to move it out of the private files. They are numbered from 1, in order.
+using ReleaseId = Id<struct ReleaseTag>;
+
 /// How a process gives up a descriptor. Only a WriteBehindFile needs all three.
 enum class Closing {
   last,     ///< By close(2), and it has no other of this open file.

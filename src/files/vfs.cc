@@ -65,8 +65,8 @@ void Vfs::Parts::lay_out_tree() {
   for (const auto& mount : mounts) {
     const std::string& path = mount->spec().path();
     if (mount->spec().has_private_temporaries() && std::ranges::count(private_folders, path) > 0) {
-      table.add(path,
-                *shared_tmps.emplace_back(std::make_unique<SharedTmp>(*mount, private_files)));
+      table.add(path, *shared_tmps.emplace_back(
+                          std::make_unique<SharedTmp>(services, *mount, private_files)));
     } else {
       table.add(path, *mount);
     }
@@ -143,6 +143,7 @@ void Vfs::tidy() {
   if (WriteBehind* old = write_behind()) old->reap();
   parts_->changes.reap();
   early_writes().tidy();
+  for (const auto& folder : parts_->shared_tmps) folder->advance_departures();
   WalIndexFile::release_unused(services);
   for (auto& [server, locks] : parts_->locks) locks.tidy();
   parts_->host.locks().tidy();
@@ -198,6 +199,10 @@ void Vfs::guard(calls::Operation& operation) const {
 bool Vfs::has_unconfirmed_locks() const {
   return std::ranges::any_of(parts_->locks,
                              [](const auto& one) { return one.second.needs_confirming(); });
+}
+
+bool Vfs::holds_server_locks() const {
+  return std::ranges::any_of(parts_->locks, [](const auto& one) { return one.second.holds_any(); });
 }
 
 bool Vfs::holds_host_locks() const { return parts_->host.locks().holds_any(); }
@@ -271,9 +276,39 @@ bool Vfs::is_releasing_locks() const {
                              [](const auto& entry) { return entry.second.is_releasing(); });
 }
 
+ReleaseId Vfs::last_release() const { return parts_->services.last_release; }
+
+void Vfs::move_out_closed_files() {
+  if (has(quirk::moves_only_at_close)) return;
+  for (const std::uint64_t number : parts_->private_files.inodes().take_leavers()) {
+    for (const auto& folder : parts_->shared_tmps) folder->depart_if_unused(number);
+  }
+}
+
+bool Vfs::is_moving_files_out() const {
+  return std::ranges::any_of(parts_->shared_tmps,
+                             [&](const auto& one) { return one->has_departure(last_release()); });
+}
+
+bool Vfs::has_released(ReleaseId last) const {
+  if (last == ReleaseId{}) return true;
+  return std::ranges::none_of(parts_->locks,
+                              [&](const auto& one) { return one.second.is_releasing(last); }) &&
+         std::ranges::none_of(parts_->shared_tmps,
+                              [&](const auto& one) { return one->has_departure(last); });
+}
+
+bool Vfs::is_in_stand_in(const File& file) const {
+  const auto* own = dynamic_cast<const PrivateFile*>(&file);
+  return own != nullptr && !own->path().removed() &&
+         std::ranges::any_of(parts_->shared_tmps, [&](const auto& folder) {
+           return folder->is_in_stand_in(own->path().text());
+         });
+}
+
 Result<> Vfs::before_close(Memo& memo, File& file, bool is_last) {
   const auto* own = dynamic_cast<PrivateFile*>(&file);
-  if (own == nullptr || !own->inode().is_to_move_out) return {};
+  if (own == nullptr || own->inode().stay == Stay::for_good || own->is_folder()) return {};
   if (memo.first(Key("is last close"), is_last && own->inode().opens == 1 ? 1 : 0) == 0) return {};
   for (const auto& folder : parts_->shared_tmps) {
     // One that cannot go now goes at the end.
@@ -286,7 +321,8 @@ Result<> Vfs::before_close(Memo& memo, File& file, bool is_last) {
 Result<> Vfs::drain(Memo& memo, bool has_failed) {
   set_author({});
   if (WriteBehind* old = write_behind()) TRY(old->wait_for_all(memo));
-  if (parts_->changes.has_writes() || !early_writes().are_answered()) return blocked();
+  if (parts_->changes.has_writes() || !early_writes().are_answered() || is_moving_files_out())
+    return blocked();
   // So that whoever sees the process exit finds its locks free.
   for (auto& [server, locks] : parts_->locks) TRY(locks.wait_for_releases(memo));
   if (const int error = early_writes().error()) return fail(error);
@@ -336,7 +372,7 @@ SavedFiles Vfs::save(Saver& saver) {
   SavedVfs state;
   for (const auto& mount : parts_->mounts) *state.add_mounts() = mount->save();
   for (const auto& [server, locks] : parts_->locks) *state.add_locks() = locks.save();
-  for (const auto& folder : parts_->shared_tmps) *state.add_misses() = folder->save();
+  for (const auto& folder : parts_->shared_tmps) *state.add_shared_tmps() = folder->save(saver);
   if (const WriteBehind* old = write_behind()) *state.mutable_writes() = old->save();
   parts_->changes.save(state, saver);
   *state.mutable_early_writes() = early_writes().save();
@@ -346,6 +382,7 @@ SavedFiles Vfs::save(Saver& saver) {
   if (locked_work().is_in_use()) *state.mutable_locked_work() = locked_work().save();
   *state.mutable_host_locks() = parts_->host.locks().save();
   const Services& services = parts_->services;
+  state.set_last_release(services.last_release.value());
   for (const HandleId id : services.released_handles) state.add_released_handles(id.value());
   for (const CallId id : services.released_calls) state.add_released_calls(id.value());
   *state.mutable_private_files() = parts_->private_files.save(saver.snapshot());
@@ -369,9 +406,6 @@ Result<> Vfs::restore(Restorer& restorer) {
   }
   for (const auto& mount : parts_->mounts) mount->restore(state.mounts(mount->index()));
   for (int index = 0; auto& [server, locks] : parts_->locks) locks.restore(state.locks(index++));
-  for (int index = 0; const auto& folder : parts_->shared_tmps) {
-    if (index < state.misses_size()) folder->restore(state.misses(index++));
-  }
   if (state.has_writes()) {
     parts_->keep_write_behind();
     write_behind()->restore(state.writes());
@@ -397,6 +431,11 @@ Result<> Vfs::restore(Restorer& restorer) {
   parts_->journals.add_kinds(restorer);
   PendingWrite::add_kind(restorer);
   TRY(parts_->private_files.restore(state.private_files(), restorer));
+  services.last_release = ReleaseId{state.last_release()};
+  for (int index = 0; const auto& folder : parts_->shared_tmps) {
+    if (index < state.shared_tmps_size())
+      TRY(folder->restore(state.shared_tmps(index++), restorer));
+  }
   return parts_->changes.restore(state, restorer);
 }
 

@@ -107,7 +107,17 @@ class Vfs {
   /// A `tidy` after an answer may bring a lock nearer to being free.
   [[nodiscard]] bool is_releasing_locks() const;
 
-  /// For close(2). `is_last` if nothing else holds that open file.
+  /// The newest release so far. Whatever closes a file begins one, if it needs any.
+  [[nodiscard]] ReleaseId last_release() const;
+  /// Begins those of the temporary files that have come out of use, and are due on the host.
+  void move_out_closed_files();
+  [[nodiscard]] bool is_moving_files_out() const;
+  /// Whether all releases up to this one are over. Only `tidy` moves them on.
+  [[nodiscard]] bool has_released(ReleaseId last) const;
+  /// A lock on it would not exclude the process that has the real folder: see SharedTmp.
+  [[nodiscard]] bool is_in_stand_in(const File& file) const;
+
+  /// For close(2) under quirk::moves_only_at_close. `is_last` if nothing else holds that open file.
   Result<> before_close(Memo& memo, File& file, bool is_last);
   /// Call before an image ends. It blocks until the writes on mounts are answered. Temporary files
   /// that belong on a mount go there. It fails if one cannot, or if a write that had returned has
@@ -126,6 +136,8 @@ class Vfs {
   [[nodiscard]] bool has_untold_failure() const;
   /// The servers on which the image holds file locks, which its node must keep renewing.
   [[nodiscard]] std::vector<std::string> servers_with_locks() const;
+  /// Whether there are any. A lock counts until its release is over.
+  [[nodiscard]] bool holds_server_locks() const;
   [[nodiscard]] bool holds_host_locks() const;
   /// Before a call that changes something: EIO if a lock on a mount has been lost. It blocks only
   /// after a resume or a refusal.

@@ -77,6 +77,16 @@ Result<> check_not_busy(const Services& services, Place& place) {
   return {};
 }
 
+/// The program may now copy what is at that path, and remove it.
+std::unexpected<Error> refuse_to_move(Services& services, const Place& source) {
+  if (services.has(quirk::writes_left_behind)) return fail(EXDEV);
+  for (NamedFile* writer : services.writers) {
+    const TrackedPath& path = writer->path();
+    if (!path.removed() && host::is_within(path.text(), source.path)) writer->note_could_not_move();
+  }
+  return fail(EXDEV);
+}
+
 /// O_PATH.
 Result<FileRef> open_object(Services& services, const Walk& walk, Place& place, int flags) {
   if (place.system.holds_objects() && !services.has(quirk::paths_by_name)) {
@@ -274,13 +284,15 @@ Result<> Vfs::rename(const Caller& caller, PathAt from, PathAt to, unsigned flag
     }
     if (&source.system != &target.system) {
       if (auto* tmp = dynamic_cast<SharedTmp*>(&target.system)) tmp->note_cross_rename(target);
-      return fail(EXDEV);
+      return refuse_to_move(services, source);
     }
     if (source_walk.wants_folder()) TRY(checked_stat(source_walk, source));
     if (target_walk.wants_folder()) {
       TRY(checked_stat(target_walk, flags == RENAME_EXCHANGE ? target : source));
     }
-    TRY(source.system.rename(source, target, flags));
+    const Result<> renamed = source.system.rename(source, target, flags);
+    if (!renamed && renamed.error().code == EXDEV) return refuse_to_move(services, source);
+    TRY(renamed);
     if (flags == RENAME_EXCHANGE) {
       services.paths.on_exchange(source.path, target.path);
     } else {

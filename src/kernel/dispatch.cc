@@ -5,6 +5,7 @@
 #include "kernel/bursts.h"
 #include "kernel/exec/exec.h"
 #include "kernel/memory/file_mappings.h"
+#include "kernel/releases.h"
 #include "kernel/signals/delivery.h"
 #include "kernel/syscalls/families.h"
 #include "kernel/upgrade/late_writes.h"
@@ -63,6 +64,11 @@ bool is_in_the_way(const Progress& progress) {
 }  // namespace
 
 bool attempt_system_call(System& system, Thread& thread) {
+  if (holds_result(thread)) {
+    const std::optional<std::uint64_t> result = held_result(system, thread);
+    if (result) leave(thread, *result);
+    return result.has_value();
+  }
   const std::uint64_t moved_before = thread.memo.progress();
   const bool was_in_the_way = is_in_the_way(*thread.progress);
   Syscall call(system, thread);
@@ -76,7 +82,9 @@ bool attempt_system_call(System& system, Thread& thread) {
   note_telling(system, thread);
   const std::uint64_t files_before = system.vfs().private_revision();
   const bool had_no_job = system.requests().held().empty();
+  const files::ReleaseId releases_before = system.vfs().last_release();
   const Reply reply = run_handler(call);
+  note_releases(system, thread, releases_before);
   // Nobody asks about changes while no job is held, and those are no work on a new one.
   if (had_no_job && !system.requests().held().empty() && !system.has(quirk::guessed_late_acks))
     system.outside().messages.take_change();
@@ -91,7 +99,8 @@ bool attempt_system_call(System& system, Thread& thread) {
   write_behind::note_if_heard(call, reply);
 
   if (reply || reply.error().code > 0) {
-    leave(thread, reply ? *reply : -reply.error().code);
+    const std::uint64_t result = reply ? *reply : -reply.error().code;
+    if (!hold_result(system, thread, result)) leave(thread, result);
     return true;
   }
   const int code = reply.error().code;

@@ -9,7 +9,10 @@
 #include "files/systems/journal_system.h"
 #include "files/write_behind/write_behind.h"
 #include "kernel/futexes.h"
+#include "kernel/objects/pipe.h"
+#include "kernel/objects/socket.h"
 #include "kernel/parallel_runs.h"
+#include "kernel/releases.h"
 #include "kernel/signals/sending.h"
 #include "kernel/signals/stopping.h"
 #include "kernel/time/cpu_time.h"
@@ -38,6 +41,20 @@ void end_threads(System& system, Process& process, bool wakes_waiters,
   }
 }
 
+/// Those whose other ends would show that the process has ended. A proxy's connection is not among
+/// them, since a release waits only for one that is closed.
+files::DescriptorTable channels_of(System& system, const Process& process) {
+  files::DescriptorTable channels;
+  channels.set_limit(INT_MAX);
+  for (const auto& [number, entry] : process.descriptors.entries()) {
+    const auto* socket = dynamic_cast<const Socket*>(entry.file.get());
+    if (socket != nullptr ? !system.conversations().has_programs_end(socket->inner_end())
+                          : dynamic_cast<const PipeEnd*>(entry.file.get()) != nullptr)
+      std::ignore = channels.put(number, entry.file, false);
+  }
+  return channels;
+}
+
 void release(System& system, Process& process, int wait_status) {
   if (!system.has(quirk::rough_usage) && system.find_process(process.parent) != nullptr) {
     observe_residence(system, process);
@@ -46,9 +63,16 @@ void release(System& system, Process& process, int wait_status) {
   if (files::WriteBehind* old = system.vfs().write_behind()) old->on_heard(process.id);
   system.requests().abandon(process.id, !system.ending);
   prepare_handles_for_exit(system, process);
-  process.descriptors = {};
+  const files::ReleaseId before = system.vfs().last_release();
+  const bool awaits_releases = !system.ending && !system.has(quirk::unawaited_releases);
+  const auto connected = system.conversations().still_connected();
+  process.descriptors = awaits_releases ? channels_of(system, process) : files::DescriptorTable{};
   process.context.folder = process.context.program = nullptr;
   process.space.reset();
+  note_releases(system, process, before);
+  if (!awaits_releases || system.vfs().has_released(process.last_release)) process.descriptors = {};
+  if (wait_status != 0 && !system.ending)
+    std::ranges::for_each(connected, &Conversation::on_child_failed);
   process.pending.clear();
   process.timers.clear();
   process.stopped = false;
@@ -85,8 +109,19 @@ void tell_parent(System& system, Process& child) {
 
 /// Whoever learns of an exit may take the process's files to be final.
 void announce_exit(System& system, Process& child) {
-  child.awaits_writes = system.vfs().has_writes_in_flight(child.id);
+  // An unanswered write keeps its file open, so its release has yet to get a number.
+  constexpr files::ReleaseId unknown{UINT64_MAX};
+  files::Vfs& vfs = system.vfs();
+  child.awaits_writes = vfs.has_writes_in_flight(child.id);
+  if (child.awaits_writes && !system.has(quirk::unawaited_releases)) child.last_release = unknown;
   if (child.awaits_writes) return;
+  child.last_release = std::min(child.last_release, vfs.last_release());
+  // A child may have been killed just because its commit is stuck. Its locks outlast it then.
+  const bool is_stuck = child.wait_status != 0 && !vfs.is_moving_files_out() &&
+                        system.conversations().has_stray_commit();
+  child.awaits_writes = !vfs.has_released(child.last_release) && !is_stuck;
+  if (child.awaits_writes) return;
+  child.descriptors = {};
   files::WriteBehind* old = system.vfs().write_behind();
   if (old != nullptr && old->lost().on_process_ended(child.id) && child.wait_status == 0) {
     child.wait_status = W_EXITCODE(EX_IOERR, 0);
@@ -107,9 +142,11 @@ bool may_wait_to_exit(System& system, const Process& process) {
 
 /// Gives up any system call that it is in.
 void drop_call(System& system, Thread& thread) {
+  const files::ReleaseId before = system.vfs().last_release();
   thread.progress.reset();
   files::abandon_long_write(thread.memo, system.outside());
   system.vfs().on_thread_ended({thread.process.id, thread.id}, thread.memo);
+  note_releases(system, thread.process, before);
 }
 
 /// A terminal sends these to the whole foreground group, and a shell has its background jobs ignore
@@ -269,6 +306,7 @@ void end_process(System& system, Process& process, int wait_status, std::string 
   system.ending = system.aftermath->ending;
   for (auto& [id, each] : system.processes()) {
     if (!each.wait_status) release(system, each, SIGKILL);
+    each.descriptors = {};
     each.reaped = true;
   }
 }

@@ -109,8 +109,11 @@ struct Process final : files::ProcessView {
   std::optional<int> exiting_with;
   /// Set once it has ended, as wait(2) gives it.
   std::optional<int> wait_status;
-  /// It has ended, but nobody is told so until its writes on mounts are answered.
+  /// It has ended, but nobody is told so until its writes on mounts are answered, and its releases
+  /// are over.
   bool awaits_writes = false;
+  /// The newest that it has begun: see releases.h.
+  files::ReleaseId last_release;
   /// Nobody will ask about it again. System::sweep removes it.
   bool reaped = false;
 

@@ -133,10 +133,24 @@ void abandon_after_failure(System& system) {
     system.conversations().abandon();
 }
 
+/// True if that has changed.
+bool note_stray_commits(System& system) {
+  files::LockedWork& work = system.vfs().locked_work();
+  const bool had_any = work.has_stray_commit();
+  work.set_has_stray_commit(system.conversations().has_stray_commit());
+  return work.has_stray_commit() != had_any;
+}
+
+/// True if the threads must be served again.
+bool advance_conversations(System& system) {
+  const bool has_changed = system.conversations().advance();
+  // An unlock may be waiting for the last stray commit.
+  return (!system.has(quirk::commits_after_locks) && note_stray_commits(system)) || has_changed;
+}
+
 void tidy(System& system) {
   abandon_after_failure(system);
-  system.vfs().locked_work().set_has_stray_commit(
-      std::ranges::any_of(system.conversations().all(), &Conversation::has_stray_commit));
+  note_stray_commits(system);
   tidy_snapshots(system);
   system.vfs().tidy();
   review_kept_messages(system);
@@ -177,7 +191,7 @@ bool may_have_chores(System& system) {
   const auto awaits_writes = [](const auto& entry) { return entry.second.awaits_writes; };
   return !system.has(quirk::missed_wake_ups) && system.requests().outside_has_news() &&
          (system.vfs().is_releasing_locks() || system.vfs().early_writes().has_unsent() ||
-          system.vfs().snapshots().watches_any() ||
+          system.vfs().snapshots().watches_any() || system.vfs().is_moving_files_out() ||
           std::ranges::any_of(system.processes(), awaits_writes));
 }
 
@@ -199,7 +213,7 @@ void settle(System& system) {
   // It has been told that a write succeeded, and must not act on that.
   if (system.vfs().early_writes().error() != 0) signal_all(system, SIGKILL);
   kill_if_locks_are_lost(system);
-  system.conversations().advance();
+  advance_conversations(system);
   announce_exits(system);
   fire_timers(system);
   system.io_signals.send(system);
@@ -210,7 +224,7 @@ void settle(System& system) {
     serve_all(system);
     if (write_behind::conclude(system)) serve_all(system);
     abandon_after_failure(system);
-  } while (!system.lost() && (kill_if_locks_are_lost(system) || system.conversations().advance() ||
+  } while (!system.lost() && (kill_if_locks_are_lost(system) || advance_conversations(system) ||
                               fire_timers(system) || system.io_signals.send(system) ||
                               is_due(system, next_alarm(system, seen).at)));
   if (system.lost()) return;

@@ -242,7 +242,7 @@ class Program {
     mailbox_ = &mailboxes_.emplace_back(Fd(::eventfd(0, EFD_NONBLOCK)),
                                         [this] { ::eventfd_write(news_.get(), 1); });
     threads_.emplace_back(run_session, std::ref(upstream_), std::ref(committers_),
-                          std::ref(*mailbox_), ProcessId{}, "test");
+                          std::ref(*mailbox_), kit::Holder{}, "test");
     prompt.set_input(image_.kept);
     prompt.set_kept_from(image_.kept_from);
     for (const auto& [key, value] : image_.notes) calls::add_note(prompt, key, value);

@@ -190,6 +190,77 @@ pause()
     assert postgres.sql("TABLE loads") == (["1"] if victim == "child" else [])
 
 
+LEAVES_A_REQUEST = r"""
+import fcntl
+def leave_a_request():
+    global lock, link
+    link = psycopg2.connect(os.environ["URL"])
+    lock = os.open("/data/lock", os.O_CREAT | os.O_WRONLY)
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    query = b"INSERT INTO legs VALUES (1)\0"
+    os.write(link.fileno(), b"Q" + (len(query) + 4).to_bytes(4) + query)
+    pause()
+"""
+
+
+@pytest.mark.parametrize("ending", [
+    "leave_a_request(); link.close(); print(flush=True); os.close(lock); pause()",
+    "leave_a_request(); link.close(); print(flush=True); fcntl.flock(lock, fcntl.LOCK_UN); pause()",
+    "leave_a_request(); print(flush=True); os._exit(0)",
+], ids=["close", "unlock", "exit"])
+def test_a_file_lock_waits_for_a_slow_request_that_was_left_under_it(empty_site, postgres, ending):
+    site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1, storage=1)
+    proxied.options += ["--mount", "/data=storage-0"]
+    with legs_locked(postgres):
+        proxied.start(LEAVES_A_REQUEST + ending)
+        await_lock_on_legs(postgres, "NOT granted")
+        site.run("kill", "--signal", "USR1", "client")
+        site.wait_for_lines("client", 2)
+        assert not is_lock_free(site)
+    eventually(lambda: is_lock_free(site), "the lock to go")
+    assert postgres.sql("TABLE legs") == ["1"]
+
+
+def test_a_request_that_a_killed_child_left_under_a_file_lock_never_commits(empty_site, postgres):
+    site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1, storage=1)
+    proxied.options += ["--mount", "/data=storage-0"]
+    with legs_locked(postgres):
+        proxied.start(LEAVES_A_REQUEST + """
+child = os.fork() or leave_a_request()
+pause()
+os.kill(child, signal.SIGKILL)
+os.wait()
+fcntl.flock(os.open("/data/lock", os.O_WRONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+pause()
+""")
+        await_lock_on_legs(postgres, "NOT granted")
+        site.run("kill", "--signal", "USR1", "client")
+        site.wait_for_lines("client", 3)
+    postgres.sql("BEGIN; LOCK legs; COMMIT")
+    assert postgres.sql("TABLE legs") == []
+
+
+def test_a_session_that_is_closed_after_a_crash_leaves_no_password(empty_site, postgres):
+    site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1, storage=1)
+    proxied.options += ["--mount", "/data=storage-0"]
+    proxied.start("""
+import fcntl
+fcntl.flock(os.open("/data/lock", os.O_CREAT | os.O_WRONLY), fcntl.LOCK_EX)
+cursor.execute("CREATE TABLE legs (n int)")
+connection.commit()
+pause()
+os.close(connection.fileno())
+pause()
+""")
+    site.wait_for_lines("client", 1)
+    [file] = site.dir.glob("proxy-0/committers/*")
+    site.kill("proxy-0")
+
+    site.up().run("kill", "--signal", "USR1", "client")
+
+    eventually(lambda: not file.exists(), "the file to go")
+
+
 @pytest.mark.parametrize("way_out", ["postgres returns", "operator gives up"])
 def test_a_restarted_proxy_keeps_a_killed_committers_lock_until_it_has_asked_postgres(
         empty_site, postgres, way_out):

@@ -106,7 +106,7 @@ def test_a_temporary_file_that_is_renamed_while_open_is_the_hosts_once_closed(em
     assert Path(f"{prefix}.saved").read_text() == "early\nlate\n"
 
 
-def test_a_folder_that_cannot_be_the_hosts_stays_private_and_whole(empty_site, prefix):
+def test_a_folder_with_pipes_or_hard_links_stays_whole(empty_site, prefix):
     program = f"""if True:
         import os, socket, tempfile
         if not os.path.exists("{prefix}.run"): os.mkdir("{prefix}.run", 0o700)
@@ -358,6 +358,24 @@ print(try_to_make())""") == "taken\n"
     site.wait_for_lines("waiter", 2)
     assert site.run("logs", "waiter").stdout == "taken\nmade\n"
     assert name.is_symlink()
+
+
+def test_only_sqlite_may_lock_in_a_folder_whose_name_is_anothers(empty_site, prefix):
+    head, _ = hashed_name(prefix)
+    empty_site.run("run", "--detach", "--name", "holder", "--", "python3", "-c",
+                   head + "step(try_to_make())")
+    empty_site.wait_for_lines("holder", 1)
+
+    shown = empty_site.run("run", "--", "python3", "-c", head + """
+import errno, fcntl, sqlite3
+os.makedirs(name, 0o700, exist_ok=True)
+for lock in fcntl.flock, fcntl.lockf:
+    try: lock(open(name + "/lock", "w"), fcntl.LOCK_EX)
+    except OSError as error: print(errno.errorcode[error.errno])
+sqlite3.connect(name + "/db").executescript("PRAGMA journal_mode = WAL; CREATE TABLE t (n)")""")
+
+    assert shown.stdout == "ENOLCK\nENOLCK\n"
+    assert "private to another process" in shown.stderr
 
 
 @pytest.mark.parametrize("fails", [False, True])

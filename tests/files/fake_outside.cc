@@ -1,5 +1,6 @@
 #include "tests/files/fake_outside.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 
 #include "base/hash.h"
@@ -42,7 +43,9 @@ CallId FakeOutside::start(HandleId queue, std::function<outside::Answer()> run) 
 bool FakeOutside::answer_one() {
   std::vector<decltype(queues_)::iterator> open;
   for (auto queue = queues_.begin(); queue != queues_.end(); ++queue) {
-    if (!stalls_writes || !queue->second.front().is_write) open.push_back(queue);
+    const Pending& next = queue->second.front();
+    if (!(stalls_writes && next.is_write) && !(stalls_unlocks && next.is_unlock))
+      open.push_back(queue);
   }
   if (open.empty()) return false;
   const auto queue = open[chance_() % open.size()];
@@ -103,6 +106,8 @@ Result<CallId> FakeOutside::call(HandleId handle, const calls::Operation& operat
   queues_[handle].back().is_write = operation.code() == PERDURE_OP_WRITE ||
                                     operation.code() == PERDURE_OP_APPEND ||
                                     operation.code() == PERDURE_OP_TRUNCATE;
+  queues_[handle].back().is_unlock =
+      operation.code() == PERDURE_OP_LOCK && operation.numbers(2) == F_UNLCK;
   return call;
 }
 

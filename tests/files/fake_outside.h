@@ -58,6 +58,8 @@ class FakeOutside : public outside::Time,
   std::size_t yields = 0;
   /// While it is set, no write or truncation is answered, nor any later call on its handle.
   bool stalls_writes = false;
+  /// The same for unlocks.
+  bool stalls_unlocks = false;
   /// Answers `ask_network`, if it is set.
   std::function<calls::Outcome(const calls::Operation&)> network;
 
@@ -152,6 +154,7 @@ class FakeOutside : public outside::Time,
     CallId call;
     std::function<outside::Answer()> run;
     bool is_write = false;
+    bool is_unlock = false;
   };
 
   std::mt19937_64 chance_;

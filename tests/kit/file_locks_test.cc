@@ -148,15 +148,20 @@ TEST_P(FileLocks, ARangeOfNoBytesIsRefused) {
 
 /// Owners 2, 3 and 4 of `rival` wait for the ten bytes, in that order, and `life` lets go of them.
 struct LockLine : FileLocks {
+  CallId wait_as(int owner, int type) {
+    Handle own_number = rivals_file;
+    own_number.id = HandleId{1000U + owner};
+    own_number.sequence = 0;
+    const CallId call =
+        rival.start(own_number, make_operation(PERDURE_OP_AWAIT_LOCK, {owner, 0, type, 0, 10}));
+    world.run_for(10ms);
+    return call;
+  }
+  void line_up(int type) {
+    for (int owner = 2; owner <= 4; ++owner) waits.push_back(wait_as(owner, type));
+  }
   void line_up_and_release(int type) {
-    for (int owner = 2; owner <= 4; ++owner) {
-      Handle own_number = rivals_file;
-      own_number.id = HandleId{1000U + owner};
-      own_number.sequence = 0;
-      waits.push_back(
-          rival.start(own_number, make_operation(PERDURE_OP_AWAIT_LOCK, {owner, 0, type, 0, 10})));
-      world.run_for(10ms);
-    }
+    line_up(type);
     life.call(file, lock(F_UNLCK));
   }
   static calls::Operation lock_that_would_wait(int owner, int type = F_WRLCK) {
@@ -180,6 +185,38 @@ TEST_P(LockLine, EachReleaseWakesOnlyTheOldestWriter) {
 
   rival.call(rivals_file, lock_that_would_wait(2, F_UNLCK));
   EXPECT_EQ(woken(), (std::vector{true, true, false}));
+}
+
+TEST_P(LockLine, AWaiterKeepsItsPlaceThroughASignal) {
+  line_up(F_WRLCK);
+  rival.session->cancel(waits[0]);
+  ASSERT_THAT(rival.call(rivals_file, lock_that_would_wait(2)), FailsWith(EAGAIN));
+  waits[0] = wait_as(2, F_WRLCK);
+  world.run_for(1s);
+
+  life.call(file, lock(F_UNLCK));
+  EXPECT_EQ(woken(), (std::vector{true, false, false}));
+}
+
+TEST_P(LockLine, AWaiterThatIsBetweenTwoWaitsGetsItsTurn) {
+  line_up(F_WRLCK);
+  rival.session->cancel(waits[0]);
+  ASSERT_THAT(rival.call(rivals_file, lock_that_would_wait(2)), FailsWith(EAGAIN));
+
+  life.call(file, lock(F_UNLCK));
+  world.run_for(100ms);
+  EXPECT_FALSE(rival.answered(waits[1]));
+  EXPECT_THAT(rival.call(rivals_file, lock_that_would_wait(2)), Succeeds());
+}
+
+TEST_P(LockLine, AWaiterThatHasGivenUpHoldsNobodyUp) {
+  line_up(F_WRLCK);
+  rival.session->cancel(waits[0]);
+  world.run_for(100ms);
+
+  life.call(file, lock(F_UNLCK));
+  world.run_for(100ms);
+  EXPECT_TRUE(rival.answered(waits[1]));
 }
 
 TEST_P(LockLine, ReadersAreWokenTogether) {

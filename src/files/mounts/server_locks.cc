@@ -46,6 +46,7 @@ LockOwner ServerLocks::add_owner(HandleId handle, bool whole_file) {
 void ServerLocks::drop_owner(LockOwner owner) {
   Owner& leaver = owners_.at(owner);
   leaver.has_left = true;
+  leaver.release = services_.last_release = services_.last_release.next();
   survey_.reset();
   work().on_closed({device_, owner.value()});
   if (services_.write_behind != nullptr) leaver.last_write = services_.write_behind->newest();
@@ -198,6 +199,12 @@ Result<std::optional<RecordLock>> ServerLocks::find_conflict(Memo& memo, HandleI
 }
 
 bool ServerLocks::is_releasing() const { return survey().has_leaver; }
+
+bool ServerLocks::is_releasing(ReleaseId last) const {
+  return is_releasing() && std::ranges::any_of(owners_, [&](const auto& one) {
+           return one.second.has_left && one.second.release <= last;
+         });
+}
 
 Result<> ServerLocks::wait_for_releases(Memo& memo) {
   if (!is_releasing()) return {};
@@ -470,6 +477,7 @@ SavedLocks ServerLocks::save() const {
     one.set_taker(owner.taker);
     one.set_first_grant(owner.first_grant.value());
     one.set_last_stray(owner.last_stray.value());
+    one.set_release(owner.release.value());
     one.set_awaited_until_ns(owner.awaited_until.count());
   }
   saved.set_last_owner(last_owner_.value());
@@ -490,6 +498,7 @@ void ServerLocks::restore(const SavedLocks& saved) {
     owner.taker = one.taker();
     owner.first_grant = CallId{one.first_grant()};
     owner.last_stray = CallId{one.last_stray()};
+    owner.release = ReleaseId{one.release()};
     owner.awaited_until = Duration{one.awaited_until_ns()};
   }
   survey_.reset();

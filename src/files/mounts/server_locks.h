@@ -110,6 +110,8 @@ class ServerLocks {
 
   /// The locks of an owner that has been dropped are not yet free.
   [[nodiscard]] bool is_releasing() const;
+  /// The same for those up to this release.
+  [[nodiscard]] bool is_releasing(ReleaseId last) const;
   /// Moves the releases on.
   void tidy();
 
@@ -137,6 +139,8 @@ class ServerLocks {
     CallId first_grant;
     /// While it waits to let go: the last write that it waits for.
     CallId last_stray;
+    /// Set as it leaves.
+    ReleaseId release;
   };
 
   /// What each system call asks about the owners, who may be thousands.

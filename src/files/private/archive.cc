@@ -40,7 +40,8 @@ Result<Inode> restore_inode(const SavedInodes::Inode& saved, const Packs& packs)
   for (const SavedInodes::Name& name : saved.names()) inode.names[name.name()] = name.inode();
   inode.linkable = saved.linkable();
   inode.could_not_move = saved.could_not_move();
-  inode.is_to_move_out = saved.is_to_move_out();
+  if (saved.is_to_move_out())
+    inode.stay = saved.is_stranded() ? Stay::stranded : Stay::until_closed;
   inode.is_stand_in = saved.is_stand_in();
   if (saved.has_window()) inode.window = saved.window();
   return inode;
@@ -128,7 +129,8 @@ SavedInodes Archive::describe(Inodes& inodes) const {
     *saved_inode.mutable_status() = save_status(inode.status);
     saved_inode.set_linkable(inode.linkable);
     saved_inode.set_could_not_move(inode.could_not_move);
-    saved_inode.set_is_to_move_out(inode.is_to_move_out);
+    saved_inode.set_is_to_move_out(inode.stay != Stay::for_good);
+    saved_inode.set_is_stranded(inode.stay == Stay::stranded);
     saved_inode.set_is_stand_in(inode.is_stand_in);
     if (inode.window) saved_inode.set_window(*inode.window);
     for (const auto& [name, child] : inode.names) {

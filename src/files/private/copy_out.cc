@@ -20,6 +20,9 @@ Key written_key(const Inode& inode) { return Key("written", inode.status.inode);
 /// Notes the last of a folder's names that has been copied, and has stayed.
 Key passed_key(const Inode& folder) { return Key("passed", folder.status.inode); }
 
+/// Notes the path of a finished copy, for the file's other names.
+Key linked_key(const Inode& file) { return Key("linked", file.status.inode); }
+
 /// The first of its names that has yet to be copied, or null.
 const std::string* next_name(const Memo& memo, const Inode& folder) {
   const std::string* passed = memo.note(passed_key(folder));
@@ -90,18 +93,26 @@ Result<> copy_next_leaf(Memo& memo, Mount& mount, Inodes& inodes, Inode& top, Or
   for (Inode* folder = &top;;) {
     const std::string name = *next_name(memo, *folder);
     Inode& inode = *inodes.child(*folder, name);
-    TRY(begin_copy(memo, mount, inodes, inode, *memo.note(copy_key(*folder)) + "/" + name));
-    if (next_name(memo, inode) == nullptr) {
-      TRY(complete_copy(memo, mount, inodes, inode));
-      if (original == Original::goes) {
-        finish_moving_out(memo, inodes, *folder, name);
-      } else {
-        forget_copy(memo, inode);
-        memo.set_note(passed_key(*folder), name);
+    const std::string path = *memo.note(copy_key(*folder)) + "/" + name;
+    if (const std::string* first = memo.note(linked_key(inode))) {
+      TRY(mount.ask_folder(memo, make_operation(PERDURE_OP_LINK, {}, {*first, path})));
+    } else {
+      TRY(begin_copy(memo, mount, inodes, inode, path));
+      if (next_name(memo, inode) != nullptr) {
+        folder = &inode;
+        continue;
       }
+      TRY(complete_copy(memo, mount, inodes, inode));
+    }
+    if (original == Original::goes) {
+      finish_moving_out(memo, inodes, *folder, name);
       return {};
     }
-    folder = &inode;
+    if (S_ISREG(inode.status.mode) && inode.status.links > 1)
+      memo.set_note(linked_key(inode), path);
+    forget_copy(memo, inode);
+    memo.set_note(passed_key(*folder), name);
+    return {};
   }
 }
 

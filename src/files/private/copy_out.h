@@ -13,7 +13,7 @@ enum class Original : std::uint8_t { goes, stays };
 
 /// Copies a private file, link or folder into the mount's own folder, and returns its name there:
 /// `name`, or that with a number if it is taken. It overwrites nothing, and follows no link.
-/// Named pipes and sockets are passed over.
+/// Named pipes and sockets are passed over. Hard links are kept only if the original stays.
 Result<std::string> copy_out_to_free_name(Memo& memo, Mount& mount, Inodes& inodes, Inode& inode,
                                           std::string_view name,
                                           Original original = Original::goes);

@@ -75,6 +75,7 @@ void Inodes::unlink(Inode& folder, std::string_view name, Duration now) {
   folder.status.links -= links_per_name(inode) - 1;
   stamp(folder, now);
   --name_count_;
+  may_be_unused_ = true;
   ++revision_;
 }
 
@@ -83,8 +84,23 @@ void Inodes::note_could_not_move(Inode& inode) {
   ++revision_;
 }
 
+void Inodes::set_stay(Inode& inode, Stay stay) {
+  if (std::exchange(inode.stay, stay) == stay) return;
+  leavers_.erase(inode.status.inode);
+  if (stay == Stay::until_closed) leavers_.insert(inode.status.inode);
+  may_be_unused_ = true;
+  ++revision_;
+}
+
+std::vector<std::uint64_t> Inodes::take_leavers() {
+  if (!std::exchange(may_be_unused_, false)) return {};
+  return {leavers_.begin(), leavers_.end()};
+}
+
 void Inodes::collect(Inode& inode) {
+  may_be_unused_ = true;
   if (inode.status.links > 0 || inode.opens > 0) return;
+  leavers_.erase(inode.status.inode);
   held_bytes_ -= inode.content.held_bytes();
   if (inode.window) shared_pages_.close_window(*inode.window);
   inodes_.erase(std::uint64_t{inode.status.inode});
@@ -181,6 +197,7 @@ Result<> Inodes::restore(InodeMap inodes, std::uint64_t next_number) {
   name_count_ = held_bytes_ = 0;
   for (const auto& [number, inode] : inodes_) {
     if (inode.window) shared_pages_.claim_window(*inode.window);
+    if (inode.stay == Stay::until_closed) leavers_.insert(number);
     name_count_ += inode.names.size();
     held_bytes_ += inode.content.held_bytes();
   }

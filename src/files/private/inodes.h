@@ -2,8 +2,10 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "files/private/content.h"
 #include "files/tree/services.h"
@@ -18,6 +20,15 @@ static_assert(private_inodes_max <= image::SharedPages::windows_max);
 
 class RecordLocks;
 
+/// How long a file or folder is to remain private: see SharedTmp.
+enum class Stay : std::uint8_t {
+  for_good,
+  /// While it was in use, it was given what should be a name of the host's.
+  until_closed,
+  /// It could not be moved then. It is tried again after its next use, and when the image ends.
+  stranded,
+};
+
 struct Inode {
   Status status;
   /// A regular file's bytes, or a link's target.
@@ -31,8 +42,8 @@ struct Inode {
   /// A rename that Linux would have made gave EXDEV. If it loses its name it has been moved by
   /// copying, and further writes would never reach the copy.
   bool could_not_move = false;
-  /// While it was open, it was renamed to what should be a name of the host's.
-  bool is_to_move_out = false;
+  /// Inodes::set_stay changes it.
+  Stay stay = Stay::for_good;
   /// A folder whose name another process has reserved: see SharedTmp.
   bool is_stand_in = false;
 
@@ -65,6 +76,10 @@ class Inodes {
   /// Takes the name away. Follow it with `link` or `collect`.
   void unlink(Inode& folder, std::string_view name, Duration now);
   void note_could_not_move(Inode& inode);
+  void set_stay(Inode& inode, Stay stay);
+  /// The numbers of those that stay until they are closed, if one of them may have come out of use
+  /// since this was last asked.
+  [[nodiscard]] std::vector<std::uint64_t> take_leavers();
   /// Frees the inode if it has no name and is not open.
   void collect(Inode& inode);
 
@@ -100,6 +115,9 @@ class Inodes {
   std::uint64_t name_count_ = 0;
   std::uint64_t held_bytes_ = 0;
   std::uint64_t revision_ = 0;
+  std::set<std::uint64_t> leavers_;
+  /// It only saves work, so it is not saved.
+  bool may_be_unused_ = true;
 };
 
 }  // namespace perdure::files

@@ -34,6 +34,7 @@ Result<FileRef> PrivateFile::open(Opening opening, Inodes& inodes, Inode& inode)
   TRY(check_owner_access(inode.status, access_needed(opening.flags)));
   if ((opening.flags & O_TRUNC) != 0 && !S_ISFIFO(inode.status.mode))
     TRY(inodes.change(inode, {.size = 0}));
+  if (inode.stay == Stay::stranded) inodes.set_stay(inode, Stay::until_closed);
   return std::make_shared<PrivateFile>(std::move(opening), inodes, inode);
 }
 
@@ -60,6 +61,7 @@ FileRef PrivateFile::twin() const {
 }
 
 Result<std::size_t> PrivateFile::write(Memo&, std::string_view bytes, Offset at) {
+  TRY(check_not_left_behind());
   const bool appends = (flags() & O_APPEND) != 0;
   const std::uint64_t offset = appends ? inode_.status.size : at.value_or(cursor());
   TRY(inodes_.write(inode_, offset, bytes));
@@ -67,10 +69,14 @@ Result<std::size_t> PrivateFile::write(Memo&, std::string_view bytes, Offset at)
   return bytes.size();
 }
 
-Result<> PrivateFile::change(Memo&, const Change& change) { return inodes_.change(inode_, change); }
+Result<> PrivateFile::change(Memo&, const Change& change) {
+  if (change.size) TRY(check_not_left_behind());
+  return inodes_.change(inode_, change);
+}
 
 /// Writes each piece over itself, so that it is counted against the image's memory.
 Result<> PrivateFile::allocate(Memo& memo, std::uint64_t offset, std::uint64_t size) {
+  TRY(check_not_left_behind());
   if (memo.progress() == 0) {
     const std::uint64_t wanted =
         size - std::min(size, inode_.window ? inode_.status.size : inode_.content.held_bytes());
@@ -95,6 +101,7 @@ Result<> PrivateFile::allocate(Memo& memo, std::uint64_t offset, std::uint64_t s
 }
 
 Result<> PrivateFile::punch_hole(Memo&, std::uint64_t offset, std::uint64_t size) {
+  TRY(check_not_left_behind());
   return inodes_.punch_hole(inode_, offset, size);
 }
 

@@ -8,6 +8,7 @@
 #include <cstdio>
 #include <ranges>
 
+#include "files/mounts/early_writes.h"
 #include "files/mounts/mounted_file.h"
 #include "files/private/copy_out.h"
 #include "files/private/private_file.h"
@@ -47,16 +48,26 @@ std::vector<Inode*> tree_of(Inodes& inodes, Inode& folder) {
   return tree;
 }
 
-/// Changes with anything in the folder. 0 if something there is in use, or cannot be copied.
-std::uint64_t fingerprint(Inodes& inodes, Inode& folder) {
-  std::uint64_t hash = 1;
-  for (const Inode* inode : tree_of(inodes, folder)) {
-    const Status& status = inode->status;
-    if (inode->opens > 0 || S_ISFIFO(status.mode) || S_ISSOCK(status.mode)) return 0;
-    if (!S_ISDIR(status.mode) && status.links > 1) return 0;
-    hash = Key("tree", hash, status.inode, status.size, status.changed.count()).value();
+/// It has no named pipe or socket, and no file that has a name elsewhere too.
+bool can_be_copied(const std::vector<Inode*>& tree, const Services& services) {
+  std::map<const Inode*, std::uint64_t> names;
+  for (const Inode* inode : tree) {
+    if (S_ISFIFO(inode->status.mode) || S_ISSOCK(inode->status.mode)) return false;
+    if (!S_ISDIR(inode->status.mode) && inode->status.links > 1) ++names[inode];
   }
-  return hash;
+  if (services.has(quirk::moves_only_at_close)) return names.empty();
+  return std::ranges::all_of(names,
+                             [](const auto& one) { return one.first->status.links == one.second; });
+}
+
+/// Once it has been copied out.
+void empty_folder(Memo& memo, Inodes& inodes, Inode& folder) {
+  std::vector<Inode*> folders = tree_of(inodes, folder);
+  std::erase_if(folders, [](const Inode* inode) { return inode->names.empty(); });
+  for (Inode* next : std::views::reverse(folders)) {
+    while (!next->names.empty())
+      finish_moving_out(memo, inodes, *next, std::string(next->names.begin()->first));
+  }
 }
 
 }  // namespace
@@ -110,6 +121,17 @@ Result<> SharedTmp::wait_for_moves(Place& place, bool or_below) const {
   if (std::ranges::none_of(moves_, is_in_the_way) || place.caller.memo.held(Key(move_kind)))
     return {};
   return blocked();
+}
+
+std::uint64_t SharedTmp::fingerprint(Inode& folder) const {
+  const std::vector<Inode*> tree = tree_of(own_.inodes(), folder);
+  std::uint64_t hash = 1;
+  for (const Inode* inode : tree) {
+    const Status& status = inode->status;
+    if (inode->opens > 0) return 0;
+    hash = Key("tree", hash, status.inode, status.size, status.changed.count()).value();
+  }
+  return can_be_copied(tree, services_) ? hash : 0;
 }
 
 std::string_view SharedTmp::rest_of(const Place& place) const {
@@ -177,13 +199,13 @@ Result<int> SharedTmp::ask_host(Memo& memo, std::uint32_t query, std::string_vie
   if (memo.note(key) != nullptr) return static_cast<int>(memo.first(key, 0));
   const outside::Answer* answer = TRY(memo.ask(key, [&] {
     const std::string on_host = fmt::format("/{}/{}", mount_.spec().folder(), name);
-    return mount_.services().outside.calls.ask_host(make_operation(query, {}, {on_host}));
+    return services_.outside.calls.ask_host(make_operation(query, {}, {on_host}));
   }));
   return static_cast<int>(memo.first(key, answer->outcome.error()));
 }
 
 Result<bool> SharedTmp::claim_at_top(Place& place) const {
-  if (mount_.services().has(quirk::unreserved_temporaries)) return is_free_at_top(place);
+  if (services_.has(quirk::unreserved_temporaries)) return is_free_at_top(place);
   if (rest_of(place).empty() || rest_of(place).contains('/')) return false;
   const int error = TRY(ask_host(place.caller.memo, host::query_reserve, rest_of(place)));
   // A full folder, which takes nobody else's file either, must not stop a private one.
@@ -195,8 +217,15 @@ bool SharedTmp::is_empty_stand_in(std::string_view name) const {
   return folder != nullptr && folder->is_stand_in && folder->names.empty();
 }
 
+bool SharedTmp::is_in_stand_in(std::string_view file) const {
+  if (file.size() <= path().size() || !host::is_within(file, path())) return false;
+  file.remove_prefix(path().size() + 1);
+  const Inode* folder = own_.inodes().child(top(), file.substr(0, file.find('/')));
+  return folder != nullptr && folder->is_stand_in;
+}
+
 Result<> SharedTmp::unreserve(Memo& memo, std::string_view name) const {
-  if (!mount_.services().has(quirk::unreserved_temporaries))
+  if (!services_.has(quirk::unreserved_temporaries))
     TRY(ask_host(memo, host::query_unreserve, name));
   return {};
 }
@@ -204,7 +233,7 @@ Result<> SharedTmp::unreserve(Memo& memo, std::string_view name) const {
 template <typename Step>
 Result<> SharedTmp::then_unreserve(Place& place, Step step) {
   const std::string_view name = rest_of(place);
-  if (mount_.services().has(quirk::unreserved_temporaries) || name.empty() || name.contains('/') ||
+  if (services_.has(quirk::unreserved_temporaries) || name.empty() || name.contains('/') ||
       !is_own(place)) {
     return step();
   }
@@ -229,7 +258,7 @@ Result<FileSystem*> SharedTmp::system_to_make(Place& place) const {
 }
 
 std::uint64_t SharedTmp::miss_of(const Place& place, std::string_view call) const {
-  return Key(call, mount_.services().author.thread, rest_of(place)).value();
+  return Key(call, services_.author.thread, rest_of(place)).value();
 }
 
 void SharedTmp::note_miss(const Place& place, std::string_view call) {
@@ -252,14 +281,25 @@ Result<Status> SharedTmp::stat(Place& place) {
   return status;
 }
 
-SavedVfs::Misses SharedTmp::save() const {
-  SavedVfs::Misses saved;
-  saved.mutable_hashes()->Assign(misses_.begin(), misses_.end());
+SavedVfs::SharedTmp SharedTmp::save(Saver& saver) const {
+  SavedVfs::SharedTmp saved;
+  saved.mutable_misses()->Assign(misses_.begin(), misses_.end());
+  for (const Departure& departure : departures_) {
+    SavedVfs::SharedTmp::Departure& one = *saved.add_departures();
+    one.set_release(departure.release.value());
+    one.set_name(departure.name);
+    *one.mutable_memo() = departure.memo.save(saver);
+  }
   return saved;
 }
 
-void SharedTmp::restore(const SavedVfs::Misses& saved) {
-  misses_.assign(saved.hashes().begin(), saved.hashes().end());
+Result<> SharedTmp::restore(const SavedVfs::SharedTmp& saved, Restorer& restorer) {
+  misses_.assign(saved.misses().begin(), saved.misses().end());
+  for (const auto& one : saved.departures()) {
+    departures_.push_back({ReleaseId{one.release()}, one.name(), Memo(services_.outside)});
+    TRY(departures_.back().memo.restore(one.memo(), restorer));
+  }
+  return {};
 }
 
 Result<FileRef> SharedTmp::open(Place& place, int flags, std::uint32_t mode) {
@@ -269,7 +309,7 @@ Result<FileRef> SharedTmp::open(Place& place, int flags, std::uint32_t mode) {
     return own_.open(place, flags, mode);
   // One that can never get a name is nobody else's, whichever folder it is made in.
   constexpr int nameless = O_TMPFILE | O_EXCL;
-  if ((flags & nameless) == nameless && !mount_.services().has(quirk::temporary_by_mode) &&
+  if ((flags & nameless) == nameless && !services_.has(quirk::temporary_by_mode) &&
       !is_own(place)) {
     if (!S_ISDIR(TRY(mount_.stat(place)).mode)) return fail(ENOTDIR);
     TRY(mount_.access(place, W_OK | X_OK));
@@ -321,7 +361,7 @@ Result<> SharedTmp::change(Place& place, const Change& change) {
   if (memo.note(key) == nullptr) {
     TRY(own_.change(place, change));
     const bool is_copy = S_ISDIR(inode.status.mode) && !inode.names.empty();
-    std::ignore = memo.first(key, is_copy ? fingerprint(own_.inodes(), inode) : 0);
+    std::ignore = memo.first(key, is_copy ? fingerprint(inode) : 0);
   }
   const std::uint64_t found = memo.first(key, 0);
   if (found == 0) return {};
@@ -360,7 +400,7 @@ Result<Status> SharedTmp::make_special(Place& place, std::uint32_t mode) {
   // Each image has its own pipes and sockets, so their names are not reserved.
   FileSystem* system = &mount_;
   if (is_own(place) || TRY(is_free_at_top(place))) system = &own_;
-  if (system == &own_ || mount_.services().has(quirk::temporary_by_mode))
+  if (system == &own_ || services_.has(quirk::temporary_by_mode))
     return system->make_special(place, mode);
   Place nested = TRY(prepare_nested(place));
   return own_.make_special(nested, mode);
@@ -401,9 +441,26 @@ Result<> SharedTmp::rename(Place& from, Place& to, unsigned flags) {
   return then_unreserve(from, [&] { return rename_now(from, to, flags); });
 }
 
+Result<> SharedTmp::rename_own(Place& from, Place& to, unsigned flags) {
+  if (services_.has(quirk::moves_only_at_close)) return own_.rename(from, to, flags);
+  Inodes& inodes = own_.inodes();
+  const auto stay_at = [&](const Place& place) {
+    const Inode* inode = inodes.child(top(), rest_of(place));
+    return inode == nullptr || inode->stay == Stay::for_good ? Stay::for_good : Stay::until_closed;
+  };
+  const std::array stays{std::pair{&from, stay_at(from)}, std::pair{&to, stay_at(to)}};
+  TRY(own_.rename(from, to, flags));
+  // It is the name that is due on the host, whatever has it now.
+  for (const auto& [place, stay] : stays) {
+    if (const Result<Status> status = own_.stat(*place))
+      inodes.set_stay(*inodes.find(status->inode), stay);
+  }
+  return {};
+}
+
 Result<> SharedTmp::rename_now(Place& from, Place& to, unsigned flags) {
   if (is_own(from) == is_own(to))
-    return is_own(from) ? own_.rename(from, to, flags) : rename_on_server(from, to, flags);
+    return is_own(from) ? rename_own(from, to, flags) : rename_on_server(from, to, flags);
   // Links may yet lead either elsewhere.
   const Status source = TRY(stat(from));
   if (const Result<Status> target = stat(to); !target && target.error().code != ENOENT) {
@@ -419,17 +476,18 @@ Result<> SharedTmp::rename_now(Place& from, Place& to, unsigned flags) {
   if (S_ISDIR(source.mode)) {
     Memo& memo = from.caller.memo;
     const Key key("folder moves out");
-    const std::uint64_t found =
-        memo.first(key, memo.note(key) ? 0 : fingerprint(own_.inodes(), inode));
+    const std::uint64_t found = memo.first(key, memo.note(key) ? 0 : fingerprint(inode));
     if (found != 0 && TRY(is_free_at_top(to))) {
       return as_move(memo, from.path,
                      [&] { return move_folder_out(from, inode, found, to, flags); });
     }
   }
   // A copy would not get what is written through its descriptors.
-  if (TRY((flags & RENAME_NOREPLACE) != 0 ? claim_at_top(to) : is_free_at_top(to))) {
+  const bool may_depart = S_ISDIR(source.mode) && !services_.has(quirk::moves_only_at_close);
+  if ((!may_depart || can_be_copied(tree_of(own_.inodes(), inode), services_)) &&
+      TRY((flags & RENAME_NOREPLACE) != 0 ? claim_at_top(to) : is_free_at_top(to))) {
     TRY(own_.rename(from, to, flags));
-    inode.is_to_move_out = S_ISREG(source.mode);
+    if (may_depart || S_ISREG(source.mode)) own_.inodes().set_stay(inode, Stay::until_closed);
     return {};
   }
   own_.inodes().note_could_not_move(inode);
@@ -450,18 +508,13 @@ Result<> SharedTmp::move_folder_out(Place& from, Inode& folder, std::uint64_t fo
   Inodes& inodes = own_.inodes();
   const std::string name =
       TRY(copy_out_to_free_name(memo, mount_, inodes, folder, ".perdure", Original::stays));
-  if (memo.first(Key("is unchanged"), fingerprint(inodes, folder) == found ? 1 : 0) == 0) {
+  if (memo.first(Key("is unchanged"), fingerprint(folder) == found ? 1 : 0) == 0) {
     return fail(EBUSY);
   }
   TRY(rename_draft(from, name, to, flags));
   // What has come there during that last call is not in the copy.
-  if (fingerprint(inodes, folder) != found) return {};
-  std::vector<Inode*> folders = tree_of(inodes, folder);
-  std::erase_if(folders, [](const Inode* inode) { return inode->names.empty(); });
-  for (Inode* next : std::views::reverse(folders)) {
-    while (!next->names.empty())
-      finish_moving_out(memo, inodes, *next, std::string(next->names.begin()->first));
-  }
+  if (fingerprint(folder) != found) return {};
+  empty_folder(memo, inodes, folder);
   return own_.remove(from, true);
 }
 
@@ -475,12 +528,75 @@ Result<> SharedTmp::rename_draft(Place& from, const std::string& name, Place& to
   return renamed;
 }
 
+const std::string* SharedTmp::name_of(std::uint64_t number) const {
+  const auto entry =
+      std::ranges::find(top().names, number, [](const auto& named) { return named.second; });
+  return entry == top().names.end() ? nullptr : &entry->first;
+}
+
+void SharedTmp::depart_if_unused(std::uint64_t number) {
+  Inode* inode = own_.inodes().find(number);
+  const std::string* name = inode == nullptr || inode->opens > 0 ? nullptr : name_of(number);
+  if (name == nullptr || fingerprint(*inode) == 0) return;
+  const std::string from = fmt::format("{}/{}", path(), *name);
+  const auto has_it = [&](const auto& weak) {
+    const std::shared_ptr<const Move> move = weak.lock();
+    return move && host::is_within(move->from(), from);
+  };
+  // That is how it ends up unless it goes, whether by a departure or by a move that has begun.
+  own_.inodes().set_stay(*inode, Stay::stranded);
+  if (std::ranges::any_of(moves_, has_it)) return;
+  services_.last_release = services_.last_release.next();
+  departures_.push_back({services_.last_release, *name, Memo(services_.outside)});
+  departures_.back().memo.hold(Key(move_kind), make_move(from));
+  if (advance(departures_.back())) departures_.pop_back();
+}
+
+void SharedTmp::advance_departures() {
+  std::erase_if(departures_, [this](Departure& departure) { return advance(departure); });
+}
+
+bool SharedTmp::has_departure(ReleaseId last) const {
+  return !departures_.empty() && departures_.front().release <= last;
+}
+
+bool SharedTmp::advance(Departure& departure) {
+  Inode* inode = own_.inodes().child(top(), departure.name);
+  const Author author = std::exchange(services_.author, {});
+  const Result<> moved =
+      inode != nullptr ? depart(departure.memo, *inode, departure.name) : Result<>{};
+  services_.author = author;
+  if (!moved && must_run_again(moved.error())) return false;
+  departure.memo.clear();
+  if (top().names.contains(departure.name)) {
+    services_.outside.control.report(
+        fmt::format("{}/{} stays private for now: {}", path(), departure.name,
+                    moved ? "the host would not take that name"
+                          : std::generic_category().message(moved.error().code)));
+  }
+  return true;
+}
+
+Result<> SharedTmp::depart(Memo& memo, Inode& inode, const std::string& name) {
+  // The host may see it only after the writes that have returned.
+  TRY(services_.early_writes->interrupt());
+  // A folder's copy would be hard to take back.
+  const Key is_free("name is free");
+  if (S_ISDIR(inode.status.mode) && memo.note(is_free) == nullptr) {
+    TRY(unreserve(memo, name));
+    const auto found = mount_.ask_folder(memo, make_operation(PERDURE_OP_STAT, {0}, {name}));
+    if (found) return fail(EEXIST);
+    if (found.error().code != ENOENT) return std::unexpected(found.error());
+    memo.set_note(is_free, {});
+  }
+  return replace_with_copy(memo, inode, name);
+}
+
 Result<> SharedTmp::move_out_closed(Memo& memo, Inode& file) {
-  const auto entry = std::ranges::find(top().names, file.status.inode,
-                                       [](const auto& named) { return named.second; });
+  const std::string* found = name_of(file.status.inode);
   // A mapping may still write to it.
-  if (entry == top().names.end() || file.status.links != 1 || file.window) return {};
-  const std::string name = entry->first;
+  if (found == nullptr || file.status.links != 1 || file.window) return {};
+  const std::string name = *found;
   return as_move(memo, fmt::format("{}/{}", path(), name),
                  [&] { return replace_with_copy(memo, file, name); });
 }
@@ -490,11 +606,13 @@ Result<> SharedTmp::replace_with_copy(Memo& memo, Inode& file, const std::string
   const std::uint64_t state =
       Key("file", name, file.opens, file.status.size, file.status.changed.count()).value();
   const bool is_unchanged = memo.first(Key("state at close"), state) == state;
-  const std::string draft = TRY(copy_out_to_free_name(memo, mount_, inodes, file, ".perdure"));
+  const std::string draft =
+      TRY(copy_out_to_free_name(memo, mount_, inodes, file, ".perdure", Original::stays));
   if (is_unchanged) TRY(unreserve(memo, name));
   const auto rename = make_operation(PERDURE_OP_RENAME, {RENAME_NOREPLACE}, {draft, name});
   const auto renamed = is_unchanged ? mount_.ask_folder(memo, rename) : fail(EBUSY);
   if (renamed) {
+    empty_folder(memo, inodes, file);
     finish_moving_out(memo, inodes, top(), name);
   } else if (must_run_again(renamed.error())) {
     return std::unexpected(renamed.error());
@@ -520,7 +638,13 @@ Result<> SharedTmp::link(Place& from, Place& to) {
 
 Result<> SharedTmp::link_open_file(File& file, Place& to) {
   TRY(wait_for_moves(to));
-  return TRY(system_to_add(to))->link_open_file(file, to);
+  const bool is_for_host = !is_own(to) && !services_.has(quirk::moves_only_at_close);
+  const auto* own = dynamic_cast<PrivateFile*>(&file);
+  // As for a link by its name.
+  if (is_for_host && own != nullptr && own->inode().status.links > 0) return fail(EXDEV);
+  TRY(TRY(system_to_add(to))->link_open_file(file, to));
+  if (is_for_host && own != nullptr) own_.inodes().set_stay(own->inode(), Stay::until_closed);
+  return {};
 }
 
 Result<> SharedTmp::hand_over(Memo& memo, outside::Outside& outside) {

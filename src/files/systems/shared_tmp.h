@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -25,24 +26,33 @@ namespace perdure::files {
 /// other users. It is then kept in a private tree that mirrors the paths of those folders.
 ///
 /// A move to the server takes several calls. Other threads wait for it to end before they use its
-/// name.
+/// name. What is given a name of the server's while it is in use moves once it is no longer, by a
+/// **departure**, which belongs to no system call.
 class SharedTmp final : public FileSystem {
  public:
-  SharedTmp(Mount& mount, PrivateSystem& own) : mount_(mount), own_(own) {}
+  SharedTmp(Services& services, Mount& mount, PrivateSystem& own)
+      : services_(services), mount_(mount), own_(own) {}
 
   static void add_kind(Restorer& restorer, const std::vector<std::unique_ptr<SharedTmp>>& all);
 
   /// For an image that ends: moves to the server the temporary files that are left.
   Result<> hand_over(Memo& memo, outside::Outside& outside);
 
-  /// At the last close of a file that `is_to_move_out`. Nothing happens if it is not right here.
+  /// For an inode that stays until it is closed. Nothing happens if it is not right here.
+  void depart_if_unused(std::uint64_t number);
+  void advance_departures();
+  /// Whether one is unfinished, of those up to this release.
+  [[nodiscard]] bool has_departure(ReleaseId last) const;
+  /// Under quirk::moves_only_at_close, this takes the place of a departure.
   Result<> move_out_closed(Memo& memo, Inode& file);
+
+  [[nodiscard]] bool is_in_stand_in(std::string_view file) const;
 
   /// A rename to this place from another file system has failed, so a copy may follow.
   void note_cross_rename(const Place& to) { note_miss(to, "rename"); }
 
-  [[nodiscard]] SavedVfs::Misses save() const;
-  void restore(const SavedVfs::Misses& saved);
+  [[nodiscard]] SavedVfs::SharedTmp save(Saver& saver) const;
+  Result<> restore(const SavedVfs::SharedTmp& saved, Restorer& restorer);
 
   Result<Status> stat(Place& place) override;
   Result<FileRef> open(Place& place, int flags, std::uint32_t mode) override;
@@ -62,9 +72,16 @@ class SharedTmp final : public FileSystem {
 
  private:
   class Move;
+  struct Departure {
+    ReleaseId release;
+    std::string name;
+    Memo memo;
+  };
 
   [[nodiscard]] const std::string& path() const { return mount_.spec().path(); }
   [[nodiscard]] Inode& top() const { return own_.prepared_folder(path()); }
+  /// Changes with anything in the folder. 0 if something there is in use, or cannot be copied.
+  [[nodiscard]] std::uint64_t fingerprint(Inode& folder) const;
   /// Its path from this folder.
   [[nodiscard]] std::string_view rest_of(const Place& place) const;
   [[nodiscard]] bool is_own(Place& place) const;
@@ -92,6 +109,8 @@ class SharedTmp final : public FileSystem {
   template <typename Step>
   Result<> then_unreserve(Place& place, Step step);
   Result<> rename_now(Place& from, Place& to, unsigned flags);
+  /// Of one private name to another.
+  Result<> rename_own(Place& from, Place& to, unsigned flags);
   /// Where a new name goes that may be private.
   [[nodiscard]] Result<FileSystem*> system_to_add(Place& place) const;
   /// The same for a file or folder, which is private only if it is temporary.
@@ -112,14 +131,22 @@ class SharedTmp final : public FileSystem {
   /// The same for a folder, whose `fingerprint` that was at the start.
   Result<> move_folder_out(Place& from, Inode& folder, std::uint64_t found, Place& to,
                            unsigned flags);
+  /// Its name right in this folder, or null.
+  [[nodiscard]] const std::string* name_of(std::uint64_t number) const;
+  /// True once it is over.
+  bool advance(Departure& departure);
+  Result<> depart(Memo& memo, Inode& inode, const std::string& name);
   Result<> replace_with_copy(Memo& memo, Inode& file, const std::string& name);
   Result<> rename_draft(Place& from, const std::string& name, Place& to, unsigned flags);
 
+  Services& services_;
   Mount& mount_;
   PrivateSystem& own_;
   /// For names right in this folder, the latest calls that failed.
   std::deque<std::uint64_t> misses_;
   std::vector<std::weak_ptr<const Move>> moves_;
+  /// Oldest first.
+  std::list<Departure> departures_;
 };
 
 }  // namespace perdure::files

@@ -44,6 +44,10 @@ bool NamedFile::is_being_written() const {
                              [&](const NamedFile* writer) { return writer->is(status_); });
 }
 
+Result<> NamedFile::check_not_left_behind() const {
+  return could_not_move_ && path_.removed() ? fail(ESTALE) : Result<>{};
+}
+
 bool NamedFile::is_folder() const { return S_ISDIR(status_.mode); }
 
 bool NamedFile::is_uploaded() const {
@@ -148,6 +152,7 @@ std::string NamedFile::save(Saver& saver) const {
   *saved.mutable_path() = path_.save();
   *saved.mutable_status() = save_status(status_);
   saved.set_cursor(cursor_);
+  saved.set_could_not_move(could_not_move_);
   if (listing_) *saved.mutable_listing() = listing_->save();
   if (record_locks_) saved.set_record_locks(saver.add(*record_locks_));
   save_own(saved, saver);
@@ -163,6 +168,7 @@ void NamedFile::add_kind(Restorer& restorer, Services& services, std::string_vie
                    saved.path().removed()},
                   saved));
     file->cursor_ = saved.cursor();
+    file->could_not_move_ = saved.could_not_move();
     if (saved.has_record_locks()) file->record_locks_ = TRY(restorer.file(saved.record_locks()));
     if (saved.has_listing()) {
       file->listing_ = std::make_unique<Listing>();

@@ -51,6 +51,8 @@ class NamedFile : public File {
 
   /// A process runs it from now on, and until it is closed.
   void note_running();
+  /// A rename of it, or of a folder above it, has given EXDEV.
+  void note_could_not_move() { could_not_move_ = true; }
   /// By any of the image's open files.
   [[nodiscard]] bool is_being_written() const;
 
@@ -102,6 +104,10 @@ class NamedFile : public File {
   static Result<std::string> read_in_pieces(std::uint64_t offset, std::size_t size,
                                             const AskPiece& ask);
 
+  /// Before a change of its bytes. ESTALE if it could not move and has since been removed, which is
+  /// how mv(1) moves by copying: the change would never reach the copy.
+  [[nodiscard]] Result<> check_not_left_behind() const;
+
   [[nodiscard]] Services& services() const { return services_; }
   [[nodiscard]] std::uint64_t cursor() const { return cursor_; }
   void set_path(std::string text, bool removed) {
@@ -120,6 +126,7 @@ class NamedFile : public File {
   /// Null until a folder is read or sought in.
   std::unique_ptr<Listing> listing_;
   FileRef record_locks_;
+  bool could_not_move_ = false;
 };
 
 /// What /proc/self/fd shows for the file now.

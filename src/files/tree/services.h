@@ -34,11 +34,13 @@ struct Services {
   MountTable mounts;
   /// The files that are open for writing, and those that could be but are being run. They see to
   /// these themselves. Only ask whether any is of some kind, since their order is the host's.
-  std::set<const NamedFile*> writers;
+  std::set<NamedFile*> writers;
   std::set<const NamedFile*> programs;
   /// Left by destructors, for Vfs::tidy.
   std::vector<HandleId> released_handles;
   std::vector<CallId> released_calls;
+  /// As the Vfs's.
+  ReleaseId last_release;
   /// By the lock domain of their mounted files. They see to this themselves.
   std::map<std::uint64_t, std::weak_ptr<WalIndex>> wal_indexes;
   PrivateSystem* private_files = nullptr;

@@ -217,9 +217,10 @@ Reply sys_munmap(Syscall& call, Address address, std::uint64_t size) {
     const bool was_releasing = call.vfs().is_releasing_locks();
     yield_heap_room(space_of(call), address, size);
     TRY(space_of(call).unmap(address, size));
-    if (was_releasing || call.has(quirk::lockless_mappings)) return 0;
+    if (was_releasing || call.has(quirk::lockless_mappings) || !call.has(quirk::unawaited_releases))
+      return 0;
   }
-  // As after close(2), whoever is told afterwards finds the lock free.
+  // No other call then waited for the release of a lock.
   if (!call.vfs().is_releasing_locks()) return 0;
   memo.set_note(unlocks, {});
   return files::blocked();

@@ -89,7 +89,8 @@ bool has_half_a_write(System& system) {
 
 /// The parts of the Stance that the image must run on to clear. `at_point` may be null.
 Stance unfinished_work(System& system, const Thread* at_point) {
-  return {.has_requests = system.conversations().has_calls() || has_half_a_write(system),
+  return {.has_requests = system.conversations().has_calls() || has_half_a_write(system) ||
+                          system.vfs().is_moving_files_out(),
           .has_busy_heir = busy_heir(system) != BusyHeir::none,
           .pipes = at_point != nullptr ? backlog_of(system, *at_point) : PipeBacklog{}};
 }

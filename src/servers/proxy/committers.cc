@@ -14,6 +14,17 @@ namespace {
 
 constexpr const char* extension = ".login";
 
+// The program keeps these notes, so they are not trusted to make a file's name.
+std::string start_of_name(ProcessId process, const Login& login, const Mark::Backend& backend) {
+  const std::uint64_t hash =
+      hash64(fmt::format("{} {} {}", login.session(), backend.pid(), backend.started()));
+  return fmt::format("{}-{:016x}", process.hex(), hash);
+}
+
+std::string end_of_name(const kit::Holder& holder) {
+  return fmt::format("+{}{}", holder.handle.value(), extension);
+}
+
 Result<> try_to_end(const Path& file, const std::string& process, Upstream& upstream,
                     Mailbox& mailbox) {
   Committer committer;
@@ -48,16 +59,9 @@ Result<> Committers::load() {
   return {};
 }
 
-// The program keeps these notes, so they are not trusted to make a file's name.
-Path Committers::file_of(ProcessId process, const Login& login,
-                         const Mark::Backend& backend) const {
-  const std::uint64_t hash =
-      hash64(fmt::format("{} {} {}", login.session(), backend.pid(), backend.started()));
-  return folder_ / fmt::format("{}-{:016x}{}", process.hex(), hash, extension);
-}
-
-Result<> Committers::add(ProcessId process, const Login& login, const Mark::Backend& backend) {
-  const Path file = file_of(process, login, backend);
+Result<> Committers::add(const kit::Holder& holder, const Login& login,
+                         const Mark::Backend& backend) {
+  const Path file = folder_ / (start_of_name(holder.process, login, backend) + end_of_name(holder));
   if (const std::scoped_lock lock(mutex_); files_.contains(file)) return {};
   Committer committer;
   *committer.mutable_login() = login;
@@ -69,7 +73,7 @@ Result<> Committers::add(ProcessId process, const Login& login, const Mark::Back
 }
 
 void Committers::remove(ProcessId process, const Login& login, const Mark::Backend& backend) {
-  remove(file_of(process, login, backend));
+  for (const Path& file : files_starting(start_of_name(process, login, backend))) remove(file);
 }
 
 void Committers::remove(const Path& file) {
@@ -81,17 +85,25 @@ void Committers::remove(const Path& file) {
   std::ignore = sync_folder(folder_);
 }
 
-std::vector<Path> Committers::files_of(ProcessId process) const {
+std::vector<Path> Committers::files_starting(const std::string& start) const {
   const std::scoped_lock lock(mutex_);
-  return {files_.lower_bound(folder_ / (process.hex() + "-")),
-          files_.lower_bound(folder_ / (process.hex() + "."))};
+  return {files_.lower_bound(folder_ / start), files_.lower_bound(folder_ / (start + "~"))};
 }
 
-bool Committers::has_any(ProcessId process) const { return !files_of(process).empty(); }
+std::vector<Path> Committers::files_of(ProcessId process) const {
+  return files_starting(process.hex() + "-");
+}
 
-void Committers::end_all(ProcessId process, const std::string& name, Upstream& upstream,
-                         Mailbox& mailbox) {
-  for (const Path& file : files_of(process)) {
+std::vector<Path> Committers::files_of(const kit::Holder& holder) const {
+  std::vector<Path> files = files_of(holder.process);
+  std::erase_if(files,
+                [&](const Path& file) { return !file.native().ends_with(end_of_name(holder)); });
+  return files;
+}
+
+void Committers::end_all(const std::vector<Path>& files, const std::string& name,
+                         Upstream& upstream, Mailbox& mailbox) {
+  for (const Path& file : files) {
     Hold counted;
     for (Duration waited{};;) {
       const Result<> ended = try_to_end(file, name, upstream, mailbox);

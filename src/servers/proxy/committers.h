@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "base/id.h"
+#include "kit/service.h"
 #include "servers/proxy/upstream.h"
 
 namespace perdure::servers::proxy {
@@ -22,23 +23,25 @@ class Committers {
   Result<> load();
 
   /// It is durable once this returns.
-  Result<> add(ProcessId process, const Login& login, const Mark::Backend& backend);
+  Result<> add(const kit::Holder& holder, const Login& login, const Mark::Backend& backend);
   /// For one that can commit nothing more. It need not have been added.
   void remove(ProcessId process, const Login& login, const Mark::Backend& backend);
-  [[nodiscard]] bool has_any(ProcessId process) const;
-  /// For a process that has ended, and has no session left. It returns once its committers have
-  /// gone and any synchronous standby has their commits, or when the mailbox says to stop.
-  void end_all(ProcessId process, const std::string& name, Upstream& upstream, Mailbox& mailbox);
+  [[nodiscard]] std::vector<Path> files_of(ProcessId process) const;
+  /// Those of one connection. The files of release 0.4.0 and earlier name none.
+  [[nodiscard]] std::vector<Path> files_of(const kit::Holder& holder) const;
+  /// For connections that have been closed, and have no session left. It returns once their
+  /// committers have gone and any synchronous standby has their commits, or when the mailbox says
+  /// to stop. `name` is their process's.
+  void end_all(const std::vector<Path>& files, const std::string& name, Upstream& upstream,
+               Mailbox& mailbox);
 
  private:
-  [[nodiscard]] Path file_of(ProcessId process, const Login& login,
-                             const Mark::Backend& backend) const;
-  [[nodiscard]] std::vector<Path> files_of(ProcessId process) const;
+  [[nodiscard]] std::vector<Path> files_starting(const std::string& start) const;
   void remove(const Path& file);
 
   Path folder_;
   mutable std::mutex mutex_;
-  /// Their names start with their processes' IDs.
+  /// Each is named by its process's ID, a hash of its backend, and its connection's handle.
   std::set<Path> files_;
 };
 

@@ -72,6 +72,16 @@ class Proxy final : public kit::Service {
 
   bool is_unaffected(const kit::Call& /*read*/) override { return true; }
 
+  /// A session removes its own committers as it ends, but after a crash there may be none. If this
+  /// fails, they go when their process ends.
+  void on_parting(const kit::Call& call) override {
+    if (call.code() != PERDURE_OP_CLOSE) return;
+    const auto found = open_.find(call.holder);
+    if (found != open_.end() && !found->second.mailbox->has_ended()) return;
+    if (std::vector<Path> files = committers_.files_of(call.holder); !files.empty())
+      std::ignore = start_ending_committers(call, std::move(files));
+  }
+
   void close(kit::Context& /*context*/, const kit::Holder& holder,
              const kit::Object& /*object*/) override {
     drop(holder, Stop::for_good);
@@ -89,9 +99,10 @@ class Proxy final : public kit::Service {
       if (thread.mailbox->has_open_commit()) return true;
       has_threads |= !thread.mailbox->has_ended();
     }
-    if (!committers_.has_any(process)) return false;
+    std::vector<Path> files = committers_.files_of(process);
+    if (files.empty()) return false;
     // A session removes its own as it ends. If this fails, a later batch tries again.
-    if (!has_threads) std::ignore = start_ending_committers(call);
+    if (!has_threads) std::ignore = start_ending_committers(call, std::move(files));
     return true;
   }
 
@@ -141,16 +152,17 @@ class Proxy final : public kit::Service {
     if (open_.size() >= proxy_sessions_max) {
       return fail(ENOBUFS, "a proxy serves at most {} connections", proxy_sessions_max);
     }
-    return start_thread(call, [this, process = call.holder.process,
+    return start_thread(call, [this, holder = call.holder,
                                name = std::string(call.process_name)](Mailbox& mailbox) {
-      run_session(upstream_, committers_, mailbox, process, name);
+      run_session(upstream_, committers_, mailbox, holder, name);
     });
   }
 
-  Result<std::shared_ptr<Mailbox>> start_ending_committers(const kit::Call& call) {
-    return start_thread(call, [this, process = call.holder.process,
+  Result<std::shared_ptr<Mailbox>> start_ending_committers(const kit::Call& call,
+                                                           std::vector<Path> files) {
+    return start_thread(call, [this, files = std::move(files),
                                name = std::string(call.process_name)](Mailbox& mailbox) {
-      committers_.end_all(process, name, upstream_, mailbox);
+      committers_.end_all(files, name, upstream_, mailbox);
       mailbox.end();
     });
   }

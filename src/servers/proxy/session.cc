@@ -15,12 +15,12 @@ constexpr const char* login_note = "login";
 
 class Session {
  public:
-  Session(Upstream& upstream, Committers& committers, Mailbox& mailbox, ProcessId process,
+  Session(Upstream& upstream, Committers& committers, Mailbox& mailbox, kit::Holder holder,
           const std::string& name, calls::Prompt first)
       : upstream_(upstream),
         committers_(committers),
         mailbox_(mailbox),
-        process_id_(process),
+        holder_(holder),
         process_(name),
         grants_(first.has_grants() ? std::optional(first.grants()) : std::nullopt),
         client_(mailbox, std::move(first)) {}
@@ -37,7 +37,7 @@ class Session {
     }
     const bool is_erased = mailbox_.stop_order() == Mailbox::Stop::for_good && erase_record();
     if (is_erased || !mailbox_.has_open_commit())
-      committers_.remove(process_id_, login_, client_.mark().backend());
+      committers_.remove(holder_.process, login_, client_.mark().backend());
   }
 
  private:
@@ -65,14 +65,14 @@ class Session {
     TRY(continuity.check_starts(*record_));
     const auto connect = [this] { return upstream_.try_to_connect(login_, mailbox_); };
     const auto enlist = [this] {
-      return committers_.add(process_id_, login_, client_.mark().backend());
+      return committers_.add(holder_, login_, client_.mark().backend());
     };
     Keeper keeper(*backend_, client_, *record_, continuity, connect, enlist,
                   !login_.password().empty());
     if (is_new) TRY(welcome());
     const Mark::Backend old = client_.mark().backend();
     TRY(keeper.rebuild(mailbox_));
-    committers_.remove(process_id_, login_, old);
+    committers_.remove(holder_.process, login_, old);
     if (client_.mark().breaks() >= tries_max) {
       return fail(EIO, "Perdure has given up a statement that lost its backend {} times",
                   tries_max);
@@ -177,7 +177,7 @@ class Session {
   Upstream& upstream_;
   Committers& committers_;
   Mailbox& mailbox_;
-  ProcessId process_id_;
+  kit::Holder holder_;
   const std::string& process_;
   std::optional<calls::Prompt::Grants> grants_;
   Client client_;
@@ -189,10 +189,10 @@ class Session {
 
 }  // namespace
 
-void run_session(Upstream& upstream, Committers& committers, Mailbox& mailbox, ProcessId process,
+void run_session(Upstream& upstream, Committers& committers, Mailbox& mailbox, kit::Holder holder,
                  const std::string& name) {
   if (Result<calls::Prompt> first = mailbox.await_prompt()) {
-    Session(upstream, committers, mailbox, process, name, std::move(*first)).run();
+    Session(upstream, committers, mailbox, holder, name, std::move(*first)).run();
   }
   mailbox.end();
 }

@@ -12,7 +12,7 @@ inline constexpr std::uint32_t tries_max = 12;
 
 /// Serves a conversation on one backend, on the calling thread, from its next Prompt until it must
 /// start over or is told to stop. `process` is a name for the operator.
-void run_session(Upstream& upstream, Committers& committers, Mailbox& mailbox, ProcessId process,
+void run_session(Upstream& upstream, Committers& committers, Mailbox& mailbox, kit::Holder holder,
                  const std::string& name);
 
 }  // namespace perdure::servers::proxy

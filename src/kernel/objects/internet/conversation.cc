@@ -56,6 +56,7 @@ bool Conversation::advance() {
     state_.set_owes_prompt(true);
   }
   Result<> going = take_answer();
+  note_locks();
   bool has_changed = deliver();
   const std::size_t unsent = own_end().inbox_bytes;
   if (going && !has_call()) going = speak();
@@ -75,6 +76,10 @@ bool Conversation::must_finish() const {
   // The server keeps all bytes until the login is over.
   if (state_.is_abandoned() || state_.kept_from() == 0 || vfs_.has(quirk::hasty_conversations))
     return false;
+  return has_unanswered_request();
+}
+
+bool Conversation::has_unanswered_request() const {
   std::string_view unanswered = state_.kept();
   unanswered.remove_prefix(
       std::clamp(state_.answered(), state_.kept_from(), state_.kept_from() + unanswered.size()) -
@@ -83,14 +88,29 @@ bool Conversation::must_finish() const {
          own_end().inbox_bytes > goodbye.size();
 }
 
+// A lock that has been closed counts until it is released, which is after the next `advance`.
+void Conversation::note_locks() {
+  if (vfs_.has(quirk::commits_after_locks)) return;
+  if (!has_unanswered_request()) state_.clear_is_asked_under_lock();
+  if (own_end().inbox_bytes > 0 && vfs_.holds_server_locks()) state_.set_is_asked_under_lock(true);
+}
+
+bool Conversation::is_under_locks() const {
+  return vfs_.has_unconfirmed_locks() ||
+         (state_.is_asked_under_lock() && vfs_.holds_server_locks());
+}
+
 bool Conversation::has_stray_commit() const {
   if (vfs_.has(quirk::unawaited_commits))
     return state_.is_abandoned() && state_.rests_on_locks() && has_call();
-  return state_.rests_on_locks() && (state_.is_abandoned() || programs_end() == nullptr);
+  if (state_.rests_on_locks()) return state_.is_abandoned() || is_closed();
+  // One that has been abandoned will get no confirmation.
+  return state_.is_asked_under_lock() && is_closed() && must_finish();
 }
 
 Result<> Conversation::linger() {
-  if (!vfs_.has(quirk::unawaited_commits) && has_stray_commit()) return {};
+  if (!vfs_.has(quirk::unawaited_commits) && state_.rests_on_locks() && has_stray_commit())
+    return {};
   if (has_call() && !state_.is_timed() && !must_finish()) {
     outside_.calls.set_timeout(CallId{state_.call()}, linger_max);
     state_.set_is_timed(true);
@@ -102,8 +122,14 @@ Result<> Conversation::linger() {
   return {};
 }
 
+void Conversation::on_child_failed() {
+  note_locks();
+  if (is_closed() && state_.is_asked_under_lock()) abandon();
+}
+
 void Conversation::abandon() {
   if (!must_finish()) return;
+  note_locks();
   state_.set_is_abandoned(true);
   // `advance` acts on its failure.
   std::ignore = linger();
@@ -213,6 +239,7 @@ Result<> Conversation::speak() {
 }
 
 bool Conversation::has_outlived_a_lock() const {
+  if (state_.is_abandoned() && state_.is_asked_under_lock()) return true;
   return state_.has_earlier_lock_losses() &&
          (state_.earlier_lock_losses() != vfs_.locked_work().losses() ||
           (state_.is_abandoned() && !vfs_.has_unconfirmed_locks()));
@@ -234,8 +261,8 @@ bool Conversation::make_prompt() {
   state_.mutable_kept()->append(prompt.input());
   prompt.set_is_confirmed(state_.is_confirmed());
   was_used_ |= is_request;
-  const bool rests_on_locks = state_.is_confirmed() && vfs_.has_unconfirmed_locks() &&
-                              !vfs_.has(quirk::unguarded_conversations);
+  const bool rests_on_locks =
+      state_.is_confirmed() && is_under_locks() && !vfs_.has(quirk::unguarded_conversations);
   prompt.set_rests_on_locks(rests_on_locks);
   if (!vfs_.has(quirk::terse_prompts)) {
     prompt.set_outside_uses(outside_.calls.outside_uses() + state_.others_uses());

@@ -26,7 +26,14 @@ class Conversation {
   [[nodiscard]] bool is_busy() const { return has_call() || memo_.has_calls(); }
   /// The program has ended with a failure, so its last requests need not finish.
   void abandon();
-  /// The program has left it amid a commit under file locks, which their next holder must not miss.
+  /// The same for a child process, if its end has closed the socket amid a request under a file
+  /// lock. That request may be stuck for good, and must not keep the lock from passing on.
+  void on_child_failed();
+  /// Null once the program has closed it.
+  [[nodiscard]] UnixEndpoint* programs_end() const { return network_.find(own_end().state.peer()); }
+  [[nodiscard]] bool is_closed() const { return programs_end() == nullptr; }
+  /// The program has left it with a request under file locks that may yet commit, which their next
+  /// holder must not miss.
   [[nodiscard]] bool has_stray_commit() const;
   /// Whether it has carried any of the program's bytes, either way, since this was last asked.
   bool take_use() { return std::exchange(was_used_, false); }
@@ -39,6 +46,10 @@ class Conversation {
  private:
   [[nodiscard]] bool has_call() const { return state_.call() != 0; }
   [[nodiscard]] bool must_finish() const;
+  [[nodiscard]] bool has_unanswered_request() const;
+  void note_locks();
+  /// Whether a commit now would be under file locks.
+  [[nodiscard]] bool is_under_locks() const;
   /// Once the program has closed its end.
   Result<> linger();
   Result<> take_answer();
@@ -57,8 +68,6 @@ class Conversation {
   void end();
 
   [[nodiscard]] UnixEndpoint& own_end() const { return *network_.find(state_.endpoint()); }
-  /// Null once the program has closed it.
-  [[nodiscard]] UnixEndpoint* programs_end() const { return network_.find(own_end().state.peer()); }
 
   outside::Outside& outside_;
   UnixNetwork& network_;

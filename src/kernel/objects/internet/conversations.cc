@@ -19,6 +19,22 @@ bool Conversations::advance() {
 
 void Conversations::abandon() { std::ranges::for_each(all_, &Conversation::abandon); }
 
+std::vector<Conversation*> Conversations::still_connected() {
+  std::vector<Conversation*> found;
+  for (Conversation& conversation : all_) {
+    if (!conversation.is_closed()) found.push_back(&conversation);
+  }
+  return found;
+}
+
+bool Conversations::has_programs_end(const UnixEndpoint* end) const {
+  return end != nullptr && std::ranges::count(all_, end, &Conversation::programs_end) > 0;
+}
+
+bool Conversations::has_stray_commit() const {
+  return std::ranges::any_of(all_, &Conversation::has_stray_commit);
+}
+
 bool Conversations::has_news() const { return std::ranges::any_of(all_, &Conversation::has_news); }
 
 bool Conversations::has_calls() const { return std::ranges::any_of(all_, &Conversation::is_busy); }

@@ -2,6 +2,7 @@
 
 #include <list>
 #include <string>
+#include <vector>
 
 #include "kernel/objects/internet/conversation.h"
 
@@ -19,6 +20,10 @@ class Conversations {
   /// Call after the threads have been served. True if they must be served again.
   bool advance();
   void abandon();
+  /// Those whose sockets the program has not closed. They last until the next `advance`.
+  [[nodiscard]] std::vector<Conversation*> still_connected();
+  [[nodiscard]] bool has_programs_end(const UnixEndpoint* end) const;
+  [[nodiscard]] bool has_stray_commit() const;
   [[nodiscard]] bool has_news() const;
   /// An image does not end while this is true.
   [[nodiscard]] bool has_calls() const;

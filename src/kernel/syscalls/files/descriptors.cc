@@ -45,7 +45,8 @@ Reply sys_close(Syscall& call, int descriptor) {
   }
   const FileRef file = caller.memo.held(key);
   // The memo and this function hold it too.
-  TRY(call.vfs().before_close(caller.memo, *file, file.use_count() == 2));
+  if (call.has(quirk::moves_only_at_close))
+    TRY(call.vfs().before_close(caller.memo, *file, file.use_count() == 2));
   const bool has_copy = file->is_outward() && file.use_count() > 2 &&
                         std::ranges::any_of(caller.descriptors.entries(), [&](const auto& entry) {
                           return entry.second.file == file;

@@ -24,6 +24,19 @@ std::unexpected<Error> refuse_lock(const Syscall& call) {
   return call.refuse("lock on a file that is neither mounted nor private", ENOLCK);
 }
 
+/// The process that has the real folder could hold the same lock.
+Result<> check_not_in_stand_in(const Syscall& call, const File& file) {
+  if (call.has(quirk::locks_in_stand_ins) || !call.vfs().is_in_stand_in(file)) return {};
+  return call.unsupported(
+      "lock in a folder of /tmp that is private to another process; make it with mode 0755",
+      ENOLCK);
+}
+
+/// SQLite's guard only their own database, which is as private as they are.
+bool guards_a_database(const File& file, const LockRange& range) {
+  return is_sqlites(range) || file.name().ends_with("-shm");
+}
+
 Result<LockRange> wanted_lock(Syscall& call, File& file, const struct flock& given) {
   if (given.l_type != F_RDLCK && given.l_type != F_WRLCK && given.l_type != F_UNLCK) {
     return fail(EINVAL);
@@ -108,6 +121,7 @@ Reply sys_flock(Syscall& call, int descriptor, int operation) {
     return call.unsupported("exclusive flock of a read-only file, which would exclude nobody",
                             ENOLCK);
   }
+  if (kind != LOCK_UN) TRY(check_not_in_stand_in(call, *file));
   const Result<> locked = file->lock(call.caller().memo, operation);
   tell_mappings_of_locks(call, file);
   return zero_or_error(locked);
@@ -128,6 +142,8 @@ Reply lock_records(Syscall& call, const FileRef& opened, int command, Address ad
   }
   if (!file.lockable()) return refuse_lock(call);
   const LockRange wanted = TRY(wanted_lock(call, file, given));
+  if (wanted.type != F_UNLCK && !guards_a_database(file, wanted))
+    TRY(check_not_in_stand_in(call, file));
   if (tests) {
     const std::optional<files::RecordLock> held = TRY(file.find_conflict(caller, wanted));
     given.l_type = static_cast<short>(held ? held->type : F_UNLCK);

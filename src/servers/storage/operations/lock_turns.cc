@@ -5,10 +5,6 @@
 namespace perdure::servers::storage {
 namespace {
 
-bool have_one_owner(const LockTurns::Turn& a, const LockTurns::Turn& b) {
-  return a.process == b.process && a.owner == b.owner;
-}
-
 bool are_same(const LockRange& a, const LockRange& b) {
   return a.type == b.type && a.start == b.start && a.end == b.end;
 }
@@ -18,9 +14,16 @@ bool are_same(const LockRange& a, const LockRange& b) {
 bool LockTurns::is_anothers(std::uint64_t object, const Turn& wanted) const {
   const auto line = lines_.find(object);
   return line != lines_.end() && std::ranges::any_of(line->second.turns, [&](const Turn& turn) {
-           return !have_one_owner(turn, wanted) && turn.whole_file == wanted.whole_file &&
-                  turn.range.excludes(wanted.range);
+           return turn.excludes(wanted);
          });
+}
+
+bool LockTurns::must_defer(std::uint64_t object, const Turn& wanted) const {
+  const auto line = lines_.find(object);
+  if (line == lines_.end()) return true;
+  return !line->second.is_open_to_all &&
+         std::ranges::none_of(line->second.turns,
+                              [&](const Turn& turn) { return turn.has_owner_of(wanted); });
 }
 
 void LockTurns::give(std::uint64_t object, const Turn& turn) {
@@ -35,7 +38,7 @@ void LockTurns::end(kit::Context& context, std::uint64_t object, const Turn& ask
   Line& line = found->second;
   const bool has_lock = was_granted && asked.range.type != F_UNLCK;
   std::erase_if(line.turns, [&](const Turn& turn) {
-    if (!have_one_owner(turn, asked)) return false;
+    if (!turn.has_owner_of(asked)) return false;
     // Otherwise the lock now keeps out all that the turn did.
     if (!has_lock || !are_same(turn.range, asked.range)) context.wake_all(object);
     return true;

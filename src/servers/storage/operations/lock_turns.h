@@ -22,10 +22,19 @@ class LockTurns {
     std::int64_t owner = 0;
     bool whole_file = false;
     LockRange range;
+
+    [[nodiscard]] bool has_owner_of(const Turn& other) const {
+      return process == other.process && owner == other.owner;
+    }
+    [[nodiscard]] bool excludes(const Turn& other) const {
+      return !has_owner_of(other) && whole_file == other.whole_file && range.excludes(other.range);
+    }
   };
 
   /// Whether another owner's turn conflicts with what this one wants.
   [[nodiscard]] bool is_anothers(std::uint64_t object, const Turn& wanted) const;
+  /// Whether it is to let older waiters go first. It is not if it has a turn, or if none is given.
+  [[nodiscard]] bool must_defer(std::uint64_t object, const Turn& wanted) const;
   void give(std::uint64_t object, const Turn& turn);
   /// The owner has asked for a lock or an unlock, whatever came of that.
   void end(kit::Context& context, std::uint64_t object, const Turn& asked, bool was_granted);

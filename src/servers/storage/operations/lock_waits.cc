@@ -4,8 +4,8 @@
 
 namespace perdure::servers::storage {
 
-Result<> LockWaits::begin(const kit::Call& call, const Wait& wait,
-                          const FindHolders& find_holders) {
+Result<std::shared_ptr<const void>> LockWaits::begin(const Wait& wait,
+                                                     const FindHolders& find_holders) {
   // Each holder, and whether the way to it has passed another durable process.
   std::set<std::pair<Party, bool>> seen;
   std::vector<std::pair<Party, bool>> holders;
@@ -28,10 +28,9 @@ Result<> LockWaits::begin(const kit::Call& call, const Wait& wait,
     std::erase_if(waits_, [](const auto& entry) { return entry.second.expired(); });
     sweep_at_ = 2 * waits_.size() + 1;
   }
-  const auto held = std::make_shared<const Wait>(wait);
+  auto held = std::make_shared<const Wait>(wait);
   waits_.emplace(wait.party, held);
-  call.context.progress() = held;
-  return {};
+  return held;
 }
 
 }  // namespace perdure::servers::storage

@@ -24,10 +24,9 @@ class LockWaits {
   /// Gives the others whose locks are in its way.
   using FindHolders = std::function<std::vector<Party>(const Wait&)>;
 
-  /// EDEADLK if it would close a circle. It counts until `end`, or until the kit drops the call.
+  /// EDEADLK if it would close a circle. It counts for as long as the result is held.
   /// A circle within one durable process is left to its kernel, which may pick another victim.
-  Result<> begin(const kit::Call& call, const Wait& wait, const FindHolders& find_holders);
-  static void end(const kit::Call& call) { call.context.progress().reset(); }
+  Result<std::shared_ptr<const void>> begin(const Wait& wait, const FindHolders& find_holders);
 
  private:
   std::multimap<Party, std::weak_ptr<const Wait>> waits_;

@@ -68,11 +68,16 @@ Result<kit::Outcome> Locks::lock(const kit::Call& call) {
       call.number(would_wait_index) != 0 && turns_.is_anothers(call.object.id, wish.turn(call));
   Result<kit::Outcome> outcome = gives_way ? is_locked() : grant(call, wish);
   turns_.end(call.context, call.object.id, wish.turn(call), outcome.has_value());
+  if (outcome) {
+    places_.leave(call.object.id, wish.turn(call));
+  } else if (outcome.error().code == EAGAIN && call.number(would_wait_index) != 0) {
+    places_.on_refused(call.object.id, wish.turn(call), call.context.wall_time());
+  }
   return outcome;
 }
 
 Result<kit::Outcome> Locks::grant(const kit::Call& call, const Wish& wish) {
-  const Conflicts conflicts = find_conflicts(call, wish);
+  const Conflicts conflicts = find_conflicts(call, wish.turn(call));
   if (conflicts.standing) return is_locked();
   const LockRanges before = held(call, wish);
   const LockRanges ranges = TRY(with_lock(before, wish.range));
@@ -101,7 +106,7 @@ Result<kit::Outcome> Locks::grant(const kit::Call& call, const Wish& wish) {
 
 Result<kit::Outcome> Locks::test(const kit::Call& call) {
   const Wish wish = TRY(wish_of(call));
-  Conflicts conflicts = find_conflicts(call, wish);
+  Conflicts conflicts = find_conflicts(call, wish.turn(call));
   if (!conflicts.standing) {
     if (const auto range = TRY(find_on_host(wish.key(call), wish.range)))
       conflicts.standing = {{}, *range};
@@ -118,21 +123,43 @@ Result<kit::Outcome> Locks::test(const kit::Call& call) {
 
 Result<kit::Outcome> Locks::await(const kit::Call& call) {
   const Wish wish = TRY(wish_of(call));
-  LockWaits::end(call);
-  if (turns_.is_anothers(call.object.id, wish.turn(call)) || find_conflicts(call, wish).standing) {
+  const LockTurns::Turn turn = wish.turn(call);
+  // These end with the call, or at its next try.
+  auto& held = call.context.progress().emplace<std::vector<std::shared_ptr<const void>>>();
+  held.push_back(places_.on_waiting(call.object.id, turn));
+  if (!is_free_for(call, turn) || defers(call, turn)) {
     // Linux looks for no deadlock among the locks of flock(2).
     const std::int64_t pid = call.number(waiters_pid_index);
     if (wish.whole_file || pid == 0) return is_locked();
-    TRY(waits_.begin(call, {{call.holder.process, pid}, call.object.id, wish.range},
-                     [&](const auto& wait) { return find_holders(call.context, wait); }));
+    held.push_back(
+        TRY(waits_.begin({{call.holder.process, pid}, call.object.id, wish.range},
+                         [&](const auto& wait) { return find_holders(call.context, wait); })));
     return is_locked();
   }
   if (!TRY(find_on_host(wish.key(call), wish.range))) {
-    turns_.give(call.object.id, wish.turn(call));
+    turns_.give(call.object.id, turn);
+    held.clear();
     return kit::success();
   }
   on_awaited(ObjectId{call.object.id});
   return is_locked();
+}
+
+bool Locks::is_free_for(const kit::Call& call, const LockTurns::Turn& wanted) {
+  return !turns_.is_anothers(call.object.id, wanted) && !find_conflicts(call, wanted).standing;
+}
+
+bool Locks::defers(const kit::Call& call, const LockTurns::Turn& wanted) {
+  if (!turns_.must_defer(call.object.id, wanted)) return false;
+  const auto can_lock = [&](const LockTurns::Turn& other) {
+    if (!is_free_for(call, other)) return false;
+    const auto on_host = find_on_host({ObjectId{call.object.id}, other.whole_file}, other.range);
+    return on_host && !*on_host;
+  };
+  const LockTurns::Turn* senior =
+      places_.find_senior(call.object.id, wanted, call.context.wall_time(), can_lock);
+  if (senior != nullptr) turns_.give(call.object.id, *senior);
+  return senior != nullptr;
 }
 
 Result<std::optional<kit::Outcome>> Locks::screen(const kit::Call& call) {
@@ -162,22 +189,21 @@ std::vector<LockWaits::Party> Locks::find_holders(const kit::Context& context,
   return holders;
 }
 
-Locks::Conflicts Locks::find_conflicts(const kit::Call& call, const Wish& wish) {
+Locks::Conflicts Locks::find_conflicts(const kit::Call& call, const LockTurns::Turn& wanted) {
   Conflicts conflicts;
-  const ProcessId caller = call.holder.process;
   database_.each<ProcessId, int, std::uint64_t, std::uint64_t, std::int64_t>(
       "SELECT process, type, start, finish, pid FROM locks "
       "WHERE object = ? AND whole_file = ? AND NOT (process = ? AND owner = ?)",
       [&](ProcessId process, int type, std::uint64_t start, std::uint64_t end, std::int64_t pid) {
         const LockRange range{type, start, end};
-        if (conflicts.standing || !range.excludes(wish.range)) return;
-        if (process == caller || call.context.is_standing(process)) {
+        if (conflicts.standing || !range.excludes(wanted.range)) return;
+        if (process == wanted.process || call.context.is_standing(process)) {
           conflicts.standing = {process, range, pid};
         } else {
           conflicts.lapsed.insert(process);
         }
       },
-      call.object.id, wish.whole_file, caller, wish.owner);
+      call.object.id, wanted.whole_file, wanted.process, wanted.owner);
   return conflicts;
 }
 
@@ -256,6 +282,7 @@ void Locks::list(kit::Context& context, const calls::HoldingsQuery& query,
 
 void Locks::release_process(kit::Context& context, ProcessId process) {
   turns_.end_all_of(context, process);
+  places_.leave_all(process);
   if (Borrowers borrowers = lender_.withdraw(process); borrowers.are_any_left())
     keep_on_host(process, std::move(borrowers));
   const auto released = database_.rows<ObjectId, int>(

@@ -6,6 +6,7 @@
 
 #include "base/lock_ranges.h"
 #include "kit/service.h"
+#include "servers/storage/operations/lock_places.h"
 #include "servers/storage/operations/lock_turns.h"
 #include "servers/storage/operations/lock_waits.h"
 #include "servers/storage/operations/request.h"
@@ -113,7 +114,11 @@ class Locks {
   Result<kit::Outcome> test(const kit::Call& call);
   Result<kit::Outcome> await(const kit::Call& call);
   static Result<Wish> wish_of(const kit::Call& call);
-  [[nodiscard]] Conflicts find_conflicts(const kit::Call& call, const Wish& wish);
+  [[nodiscard]] Conflicts find_conflicts(const kit::Call& call, const LockTurns::Turn& wanted);
+  /// Of durable processes: no lock or turn of another owner is in its way.
+  [[nodiscard]] bool is_free_for(const kit::Call& call, const LockTurns::Turn& wanted);
+  /// Gives a turn to an older waiter, if this one would take the lock from it.
+  bool defers(const kit::Call& call, const LockTurns::Turn& wanted);
   [[nodiscard]] std::vector<LockWaits::Party> find_holders(const kit::Context& context,
                                                            const LockWaits::Wait& wait);
   /// Call it after a release.
@@ -124,6 +129,7 @@ class Locks {
   LockBorrower borrower_;
   LockWaits waits_;
   LockTurns turns_;
+  LockPlaces places_;
 };
 
 }  // namespace perdure::servers::storage
