@@ -48,3 +48,18 @@ Every byte within its reach is then what a power cut at the time of the copies w
 **Second reader.** I found no witness that the table leaves out: whatever the running machines hold went back with them, and to wait for the others is to refuse a restart with a rack away.
 The Spin model needs no new step, since a folder that has missed a start is one of its wiped replicas that has copied some entries.
 One use of 0.3.1 now needs an operator. If all folders of a stopped site are put back without `control/`, after a later start, the site waits. `perdure shard vouch` then starts it with all that the copy holds.
+
+## Witnesses that were late
+
+[Snapshots taken in turn still paid a job twice](bugs/snapshots-in-turn-paid-twice.md), since a witness heard of a write too late, or spoke too late.
+
+| Option | Verdict |
+|---|---|
+| Carry every node's stamp in calls, as a vector clock | Exact, but a call would carry up to 300 stamps. Not built |
+| Tell all peers of every stamp | A busy node would send each far peer 200 packets a second in place of one. Not built |
+| Tell them of the first stamp after a lull, as an ordinary packet | Built. It moved the slow heartbeats' phase, so a follower that froze with its owner was outlived after 3.5 s and not within 3, and a lost rack after 1.2 s and not within 1 |
+| **The same, in a packet that is no heartbeat** | **Chosen.** The simulated idle site sends 953 packets in place of 934, and loaded ones the same as before |
+| An exposed disk always waits 5 s before its repair | Built. A site with one old disk and a dark rack then restarted after 5 s, against a limit of 2 |
+| **It waits 5 s, or 1 s while a member is away** | **Chosen.** With all members in touch, the wait costs availability only if a second disk is old too |
+
+A busy node still tells far peers only once a second, and a witness must share a shard with the old disk. So snapshots remain no backup.

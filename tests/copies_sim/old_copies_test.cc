@@ -346,6 +346,8 @@ TEST_F(ReplacedServer, OfTwoHalvesOnlyOneAdmitsAFolder) {
 
   EXPECT_TRUE(site.world.clock.run_until([&] { return site.twin_fate.failure.has_value(); }, 30s));
   EXPECT_FALSE(site.twin_fate.is_admitted);
+  // The near nodes cannot reach the ledger, and may by chance have won every election.
+  site.nodes[2].cut_power();
   EXPECT_TRUE(site.await_exposed(5));
   const std::set<std::string> exposed = site.load.exposed;
   EXPECT_TRUE(std::ranges::includes(site.read_accounts(), exposed));

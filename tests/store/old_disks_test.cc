@@ -142,5 +142,56 @@ TEST_F(SnapshotsInTurn, LeaveAShardThatIsBehindTheOthersWaitingForAnOperator) {
   site.violations.clear();
 }
 
+TEST_F(SnapshotsInTurn, AreFoundOutThoughTheLaterOnesFollowARecordAtOnce) {
+  constexpr ShardId later_shard{4};
+  site.run_for(3300ms);
+  std::vector<sim::Disk::Image> images;
+  for (std::size_t node = 0; node < 4; ++node) images.push_back(disk(node).image());
+  owner().append(shard);
+  ASSERT_TRUE(all_commits());
+  TestNode& later_owner = site.node(site.owner_of(later_shard).value());
+  later_owner.append(later_shard);
+  ASSERT_TRUE(site.run_until([&] { return later_owner.all_committed(later_shard); }));
+  cut_power({0, 1, 2, 3, 4, 5, 6, 7});
+  for (std::size_t node = 0; node < 4; ++node) disk(node).restore(images[node]);
+
+  site.start_stopped_nodes();
+
+  EXPECT_FALSE(is_owned_within(20s));
+}
+
+/// Nodes 4 and 6 deal only with half of shard 0, and nodes 5 and 7 with the other half.
+class TwoWitnesses : public OldDisks {
+ protected:
+  TwoWitnesses()
+      : OldDisks({.nodes = 8,
+                  .shards = 3,
+                  .placement = {config(0, {0, 1, 2, 3}), config(1, {4, 6, 0, 1}),
+                                config(2, {5, 7, 2, 3})}}) {}
+
+  static ShardConfig config(std::uint32_t number, std::initializer_list<std::uint32_t> members) {
+    ShardConfig made;
+    made.set_shard(number);
+    made.set_shard_count(3);
+    made.set_version(1);
+    for (const std::uint32_t member : members) made.add_members(member);
+    return made;
+  }
+};
+
+TEST_F(TwoWitnesses, ADiskThatIsFoundOutIsNotRefilledFromOnesThatAreAboutToBe) {
+  std::vector<sim::Disk::Image> images;
+  for (std::size_t node = 0; node < 4; ++node) images.push_back(disk(node).image());
+  work();
+  cut_power({0, 1, 2, 3, 4, 5, 6, 7});
+  for (std::size_t node = 0; node < 4; ++node) disk(node).restore(images[node]);
+
+  start({4, 6, 0, 1, 2, 3});
+  site.run_for(2s);
+  start({5, 7});
+
+  EXPECT_FALSE(is_owned_within(20s));
+}
+
 }  // namespace
 }  // namespace perdure::store::testing

@@ -52,8 +52,20 @@ bool Proof::more_on_offer(const Log::Durable& ours, const Roster& roster) const 
   });
 }
 
+bool Proof::awaits_witnesses(const Log& log, const Roster& roster) {
+  if (!doubted_ticks_) return false;
+  // While a member is away the shard has no quorum without this replica, so it waits less.
+  const bool is_needed = std::ranges::any_of(log.config().members(), [&](std::uint32_t member) {
+    return NodeId{member} != self_ && roster.find(NodeId{member}) == nullptr;
+  });
+  if (is_vouched_for_ || *doubted_ticks_ >= (is_needed ? latecomer_ticks : stuck_ticks))
+    doubted_ticks_.reset();
+  return doubted_ticks_.has_value();
+}
+
 void Proof::step(Log& log, const Roster& roster) {
   if (is_proven_ || log.removed() || !holds(log)) return;
+  if (awaits_witnesses(log, roster)) return;
   if (more_on_offer(synced_part(log), roster) && idle_ticks_ < stuck_ticks) return;
   log.make_whole();
   is_proven_ = log.durable()->whole;
@@ -62,8 +74,10 @@ void Proof::step(Log& log, const Roster& roster) {
 
 void Proof::tick(const Log& log) {
   ++idle_ticks_;
+  if (doubted_ticks_) ++*doubted_ticks_;
   const bool has_moved = std::exchange(last_head_, log.head()) != log.head();
-  starved_ticks_ = is_proven_ || has_moved || shortfall(log.config()) ? 0 : starved_ticks_ + 1;
+  starved_ticks_ =
+      is_proven_ || doubted_ticks_ || has_moved || shortfall(log.config()) ? 0 : starved_ticks_ + 1;
 }
 
 }  // namespace perdure::store

@@ -42,6 +42,9 @@ class Proof {
   void on_released(const Log& log) { released_config_ = log.config_changes(); }
   /// An operator says that the disk is not old, so it needs no answers.
   void vouch() { is_vouched_for_ = true; }
+  /// A peer has found this disk to be old. So may the others be, and their own witnesses get some
+  /// time to say so before their answers are believed.
+  void await_witnesses() { doubted_ticks_ = 0; }
   /// Entries or their blobs have come.
   void on_progress() { idle_ticks_ = starved_ticks_ = 0; }
   /// Marks the log as whole once the proof holds, and is proven once that is synced.
@@ -66,6 +69,7 @@ class Proof {
   [[nodiscard]] std::optional<Tally> shortfall(const ShardConfig& config, auto counts) const;
   [[nodiscard]] Log::Durable synced_part(const Log& log) const;
 
+  [[nodiscard]] bool awaits_witnesses(const Log& log, const Roster& roster);
   /// Whether a replica that is in touch has more. The rule does not need it, but taking it saves
   /// the data when more disks are old than the rule allows for.
   [[nodiscard]] bool more_on_offer(const Log::Durable& ours, const Roster& roster) const;
@@ -77,6 +81,8 @@ class Proof {
   NodeId self_;
   std::uint64_t removed_at_;
   std::map<NodeId, Answer> answers_;
+  /// Since `await_witnesses`, and until that wait is over.
+  std::optional<Ticks> doubted_ticks_;
   /// Since the last progress.
   Ticks idle_ticks_ = 0;
   /// For how long there have been enough answers, no progress, and a head at `last_head_`.

@@ -183,6 +183,10 @@ class Mesh {
   Result<> on_packet(Peer& peer, std::string_view packet);
   void on_close(Moment opened, const Error& error);
   void hang_up(Peer& peer);
+  /// The first stamp after a lull goes to all peers at once, so that it is in their next batch
+  /// along with whatever that write led to. Later ones wait for a heartbeat, as all do on a busy
+  /// node.
+  void spread_stamp();
   void transmit(Peer& peer, std::optional<Duration> period = {});
   Result<> on_rumour(std::string_view message);
   void ask(Peer& peer);
@@ -202,6 +206,9 @@ class Mesh {
   SiteClock clock_{loop_.now()};
   std::uint64_t boot_;
   Ticks now_ = 0;
+  /// The last durable stamp, and when it came.
+  std::uint64_t stamp_ = 0;
+  Ticks stamped_at_ = 0;
   /// The latest.
   Moment moment_ = 0;
   /// None is ever removed.
