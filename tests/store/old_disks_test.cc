@@ -145,8 +145,8 @@ TEST_F(SnapshotsInTurn, LeaveAShardThatIsBehindTheOthersWaitingForAnOperator) {
 TEST_F(SnapshotsInTurn, AreFoundOutThoughTheLaterOnesFollowARecordAtOnce) {
   constexpr ShardId later_shard{4};
   site.run_for(3300ms);
-  std::vector<sim::Disk::Image> images;
-  for (std::size_t node = 0; node < 4; ++node) images.push_back(disk(node).image());
+  std::map<std::size_t, sim::Disk::Image> images;
+  for (std::size_t node = 0; node < 4; ++node) images[node] = disk(node).image();
   owner().append(shard);
   ASSERT_TRUE(all_commits());
   TestNode& later_owner = site.node(site.owner_of(later_shard).value());
@@ -180,8 +180,8 @@ class TwoWitnesses : public OldDisks {
 };
 
 TEST_F(TwoWitnesses, ADiskThatIsFoundOutIsNotRefilledFromOnesThatAreAboutToBe) {
-  std::vector<sim::Disk::Image> images;
-  for (std::size_t node = 0; node < 4; ++node) images.push_back(disk(node).image());
+  std::map<std::size_t, sim::Disk::Image> images;
+  for (std::size_t node = 0; node < 4; ++node) images[node] = disk(node).image();
   work();
   cut_power({0, 1, 2, 3, 4, 5, 6, 7});
   for (std::size_t node = 0; node < 4; ++node) disk(node).restore(images[node]);
