@@ -47,6 +47,10 @@ class Context {
 
   /// Since 1970, and the same for a whole batch.
   [[nodiscard]] virtual Duration wall_time() const = 0;
+  /// How long this volume has been served in all, without outages and freezes. It is the same for a
+  /// whole batch. A crash takes it back to the last commit. Measure by it any term that erases
+  /// data.
+  [[nodiscard]] virtual Duration running_time() const = 0;
   /// For Outcome.opened.
   [[nodiscard]] virtual calls::Capability grant(const Object& object) = 0;
   /// Tries again the calls that wait on this object, oldest first, until one has to wait on.

@@ -155,6 +155,94 @@ TEST_F(QueueKeys, AKeyLastsUntilItsLastJobHasFinishedAndThenForItsTerm) {
   EXPECT_THAT(once("k", "other"), HasNumbers(3, 1, 0));
 }
 
+TEST_F(QueueKeys, NoStepOfTheWallClockShortensOrLengthensATerm) {
+  keep(60, 0);
+  for (const Duration step : {48h, -96h}) {
+    once("k", "body");
+    ack(take(), "plan");
+    world.step_wall_time(step);
+    world.run_for(55s);
+    EXPECT_THAT(job("k"), HasString("plan"));
+    world.run_for(10s);
+    EXPECT_THAT(job("k"), FailsWith(ENOENT));
+  }
+}
+
+TEST_F(QueueKeys, AnOutageUsesNoneOfATermAndManyRestartsDoNotKeepItFromEnding) {
+  keep(60, 0);
+  once("k", "body");
+  ack(take(), "plan");
+  for (int outages = 0; outages < 8; ++outages) {
+    if (outages < 6) {
+      EXPECT_THAT(job("k"), HasString("plan"));
+    }
+    world.run_for(10s);
+    queue.stop();
+    world.run_for(1h);
+    queue.restart();
+  }
+  EXPECT_THAT(job("k"), FailsWith(ENOENT));
+}
+
+TEST_F(QueueKeys, ANewTermAppliesToTheFinishedKeysOfItsOwnQueue) {
+  Handle root = life.attach(queue.name);
+  Handle other = life.open(root, make_operation(PERDURE_OP_OPEN_QUEUE, {}, {"other"}));
+  life.call(other, make_operation(PERDURE_OP_KEEP_KEYS, {20, 0}));
+  keep(10, 0);
+  once("k", "body");
+  ack(take(), "plan");
+  life.call(other, make_operation(PERDURE_OP_ENQUEUE_ONCE, {}, {"body", "k"}));
+  life.call(other, make_operation(PERDURE_OP_DEQUEUE));
+  world.run_for(5s);
+
+  keep(3600, 0);
+  world.run_for(10min);
+  EXPECT_THAT(job("k"), HasString("plan"));
+  EXPECT_THAT(life.call(other, make_operation(PERDURE_OP_JOB, {}, {"k"})), FailsWith(ENOENT));
+
+  keep(60, 0);
+  world.run_for(3s);
+  EXPECT_THAT(job("k"), FailsWith(ENOENT));
+}
+
+TEST_F(QueueKeys, ThoseOfFormat6KeepTheirSpacingAndAreNotChargedForTheOutage) {
+  keep(60, 0);
+  for (const char* key : {"early", "late"}) {
+    once(key, "body");
+    ack(take(), "plan");
+  }
+  queue.stop();
+  const Duration expiry = world.loop().wall_time() + 60s;
+  using kit::sqlite::Database;
+  auto database = Database::open(queue.folder / "server.db", Database::Mode::read_write).value();
+  database->script(R"(
+    DROP INDEX finished_keys;
+    ALTER TABLE keys RENAME finished_ns TO expiry_ns;
+    CREATE INDEX keys_by_expiry ON keys (expiry_ns) WHERE unfinished = 0;
+    ALTER TABLE key_terms DROP origin_ns;
+    UPDATE versions SET version = 6 WHERE owner = 'queue')");
+  database->run("UPDATE keys SET expiry_ns = iif(first = 1, ?, ?)", (expiry - 30s).count(),
+                expiry.count());
+  ASSERT_TRUE(database->status());
+  database.reset();
+  world.run_for(1h);
+  queue.restart();
+  once("new", "body");
+
+  world.run_for(25s);
+  EXPECT_THAT(job("early"), HasString("plan"));
+  ack(take(), "plan");
+  queue.restart();
+  world.run_for(30s);
+  EXPECT_THAT(job("early"), FailsWith(ENOENT));
+  EXPECT_THAT(job("late"), HasString("plan"));
+  world.run_for(25s);
+  EXPECT_THAT(job("late"), FailsWith(ENOENT));
+  EXPECT_THAT(job("new"), HasString("plan"));
+  world.run_for(10s);
+  EXPECT_THAT(job("new"), FailsWith(ENOENT));
+}
+
 TEST_F(QueueKeys, AClientThatFillsItsSpaceLosesNoKeyAndHindersNoOther) {
   keep(60, 1000);
   once("first", "body", "ann");

@@ -77,6 +77,7 @@ class Executor final : public Context {
   [[nodiscard]] const std::optional<Error>& halted() const { return halted_; }
 
   [[nodiscard]] Duration wall_time() const override { return volume_.timeline.wall_time(); }
+  [[nodiscard]] Duration running_time() const override { return volume_.timeline.running_time(); }
   [[nodiscard]] calls::Capability grant(const Object& object) override;
   void wake(std::uint64_t object) override { add_wake({object, &Waiters::wake}); }
   void wake_all(std::uint64_t object) override { add_wake({object, &Waiters::wake_all}); }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "servers/queue/message_store.h"
 
@@ -31,8 +32,8 @@ class KeyStore {
     std::int64_t unfinished = 0;
     /// What it takes of its client's space.
     std::int64_t bytes = 0;
-    /// Since 1970, once no job is unfinished.
-    Duration expiry{};
+    /// By its queue's clock, once no job is unfinished.
+    Duration finished_at{};
 
     [[nodiscard]] bool holds(std::int64_t id) const { return id >= first && id - first < count; }
   };
@@ -47,6 +48,8 @@ class KeyStore {
   struct Terms {
     Duration keep{};
     std::int64_t bytes_max = 0;
+    /// The queue's clock is the volume's running time plus this.
+    Duration origin{};
   };
 
   virtual ~KeyStore() = default;
@@ -56,8 +59,9 @@ class KeyStore {
   virtual std::optional<Key> find(const Name& name) = 0;
   /// For a message that has yet to finish.
   virtual std::optional<Key> find_holder(std::int64_t id) = 0;
-  /// A key whose expiry has come, which the caller must erase. It may miss one for a few seconds.
-  virtual std::optional<Key> next_expired(Duration now) = 0;
+  /// Of that queue's finished keys. These may miss one for a few seconds after it has finished.
+  virtual std::optional<Key> first_finished(Queue queue) = 0;
+  virtual std::optional<Key> last_finished(Queue queue) = 0;
   virtual void save(const Key& key) = 0;
   /// With its jobs' endings.
   virtual void erase(const Key& key) = 0;
@@ -69,8 +73,8 @@ class KeyStore {
   /// The sum of `Key::bytes` for that name's queue and client.
   virtual std::int64_t space_used(const Name& name) = 0;
   virtual void set_space_used(const Name& name, std::int64_t bytes) = 0;
-  /// Whether any is used in that queue, or with none, in any.
-  virtual bool has_keys(std::optional<Queue> queue) = 0;
+  virtual bool has_keys(Queue queue) = 0;
+  virtual std::vector<Queue> queues_with_keys() = 0;
 
   virtual std::optional<Terms> terms_of(Queue queue) = 0;
   virtual void set_terms(Queue queue, Terms terms) = 0;
@@ -81,10 +85,18 @@ class KeyStore {
   /// A queue and a client.
   using User = std::pair<Queue, std::string>;
 
-  /// `has_keys`, for a map from each User that has some.
-  static bool has_users(const auto& space, std::optional<Queue> queue) {
-    const auto first = space.lower_bound({queue.value_or(0), ""});
-    return first != space.end() && (!queue || first->first.first == *queue);
+  /// `has_keys` and `queues_with_keys`, for a map from each User that has some.
+  static bool has_users(const auto& space, Queue queue) {
+    const auto first = space.lower_bound({queue, ""});
+    return first != space.end() && first->first.first == queue;
+  }
+  static std::vector<Queue> queues_in(const auto& space) {
+    std::vector<Queue> queues;
+    for (auto next = space.begin(); next != space.end();
+         next = space.lower_bound({queues.back() + 1, ""})) {
+      queues.push_back(next->first.first);
+    }
+    return queues;
   }
 };
 

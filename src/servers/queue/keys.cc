@@ -15,6 +15,8 @@ constexpr Number key_bytes = 96;
 constexpr Number job_bytes = 32;
 /// This bounds how long the chores hold up calls.
 constexpr Number expired_jobs_per_turn = 1000;
+/// A restart lengthens a term by about one such part at most.
+constexpr int parts_of_a_term = 32;
 
 /// It is stored, so changing it is a change of format.
 std::string fingerprint_of(std::uint32_t code, std::string_view payload) {
@@ -25,9 +27,20 @@ std::string fingerprint_of(std::uint32_t code, std::string_view payload) {
 
 }  // namespace
 
-Result<> Keys::open() {
+Result<> Keys::open(Duration now, Duration wall_time) {
   TRY(store_->open());
-  may_have_any_ = store_->has_keys({});
+  swept_at_ = saved_at_ = now;
+  for (const Queue queue : store_->queues_with_keys()) {
+    may_have_any_ = true;
+    // Format 6 stored expiries since 1970. Read as times of finishing they keep their order and
+    // spacing. With this origin the last key starts its term afresh, and none goes before its
+    // expiry.
+    KeyStore::Terms terms = terms_of(queue);
+    const auto last = terms.origin == 0ns ? store_->last_finished(queue) : std::nullopt;
+    if (!last || last->finished_at <= now) continue;
+    terms.origin = std::min(last->finished_at, wall_time + terms.keep) - now;
+    store_->set_terms(queue, terms);
+  }
   return {};
 }
 
@@ -60,7 +73,7 @@ void Keys::add(const Key& key, Duration now) {
   may_have_any_ = true;
   store_->save(key);
   charge(key, key.bytes);
-  if (is_behind_) erase_expired(now, 2 * key.count);
+  if (is_behind_) erase_expired(key.name.queue, now, 2 * key.count);
 }
 
 Result<Keys::Key> Keys::find(const KeyStore::Name& name) {
@@ -79,7 +92,7 @@ bool Keys::finish(Queue queue, Number id, int state, std::string_view result, Du
   if (!key) return false;
   store_->add_ending(id, {state, std::string(result)});
   key->bytes += std::ssize(result);
-  if (--key->unfinished == 0) key->expiry = now + terms_of(queue).keep;
+  if (--key->unfinished == 0) key->finished_at = terms_of(queue).origin + now;
   store_->save(*key);
   if (!result.empty()) charge(*key, std::ssize(result));
   return true;
@@ -91,7 +104,10 @@ Result<KeyStore::Terms> Keys::change_terms(Queue queue, Number seconds, Number b
   }
   if (bytes_max < 0) return fail(EINVAL, "the space for keys cannot be negative");
   KeyStore::Terms terms = terms_of(queue);
-  if (seconds > 0) terms.keep = seconds * 1s;
+  if (seconds > 0) {
+    terms.keep = seconds * 1s;
+    looks_.erase(queue);
+  }
   if (bytes_max > 0) terms.bytes_max = bytes_max;
   if (seconds > 0 || bytes_max > 0) store_->set_terms(queue, terms);
   return terms;
@@ -99,20 +115,33 @@ Result<KeyStore::Terms> Keys::change_terms(Queue queue, Number seconds, Number b
 
 // The flag stays set for one more turn, in case this batch is undone.
 void Keys::expire(Duration now) {
-  may_have_any_ = may_have_any_ && store_->has_keys({});
-  if (may_have_any_) erase_expired(now, expired_jobs_per_turn);
+  if (!may_have_any_) return;
+  const std::vector<Queue> queues = store_->queues_with_keys();
+  may_have_any_ = !queues.empty();
+  if (!may_have_any_) looks_.clear();
+  swept_at_ = now;
+  Number jobs = expired_jobs_per_turn;
+  for (const Queue queue : queues) {
+    if (looks_[queue] <= now && jobs > 0) jobs = erase_expired(queue, now, jobs);
+    if (now - saved_at_ > terms_of(queue).keep / parts_of_a_term) needs_commit_ = true;
+  }
+  is_behind_ = jobs <= 0;
 }
 
-void Keys::erase_expired(Duration now, Number jobs) {
+Number Keys::erase_expired(Queue queue, Duration now, Number jobs) {
+  const KeyStore::Terms terms = terms_of(queue);
   while (jobs > 0) {
-    const std::optional<Key> key = store_->next_expired(now);
-    if (!key) break;
+    const std::optional<Key> key = store_->first_finished(queue);
+    const Duration due = key ? key->finished_at - terms.origin + terms.keep : Duration::max();
+    // The store may not show all that have finished.
+    looks_[queue] = std::min(due, now + terms.keep / parts_of_a_term);
+    if (due > now) break;
     store_->erase(*key);
     has_erased_ = true;
     charge(*key, -key->bytes);
     jobs -= key->count;
   }
-  is_behind_ = jobs <= 0;
+  return jobs;
 }
 
 KeyStore::Terms Keys::terms_of(Queue queue) {

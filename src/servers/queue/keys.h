@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -11,6 +12,9 @@ namespace perdure::servers {
 /// The rules for a queue server's keys. A key is kept until its last job has finished, and then for
 /// its queue's term. None goes sooner: a client whose space is full gets no new ones instead.
 ///
+/// Each `now` is the volume's running time, so no outage or step of the wall clock uses up a term.
+/// A key stores when its term began, so a new term applies to all that are kept.
+///
 /// Nothing changes before a refusal, since an undo empties the stores' memory.
 class Keys {
  public:
@@ -19,7 +23,7 @@ class Keys {
 
   explicit Keys(std::unique_ptr<KeyStore> store) : store_(std::move(store)) {}
 
-  Result<> open();
+  Result<> open(Duration now, Duration wall_time);
 
   /// The key under which the same `code` and `payload` came before. If there is none, it gives a
   /// new one, whose `first` is 0. The caller fills that in, and calls `add`.
@@ -40,6 +44,13 @@ class Keys {
   void expire(Duration now);
   /// Whether this batch has erased any, in whichever queue.
   [[nodiscard]] bool has_erased() const { return has_erased_; }
+  /// A restart would otherwise take back too much of a term, since an idle server saves no time.
+  [[nodiscard]] bool needs_commit() const { return needs_commit_; }
+  void before_commit() {
+    needs_commit_ = false;
+    saved_at_ = swept_at_;
+  }
+  void after_rollback() { looks_.clear(); }
   void on_committed() {
     has_erased_ = false;
     store_->on_committed();
@@ -48,10 +59,16 @@ class Keys {
  private:
   KeyStore::Terms terms_of(Queue queue);
   void charge(const Key& key, std::int64_t bytes);
-  /// Stops once about so many jobs have gone.
-  void erase_expired(Duration now, std::int64_t jobs);
+  /// Stops once about so many jobs have gone, and returns how many of them are left.
+  std::int64_t erase_expired(Queue queue, Duration now, std::int64_t jobs);
 
   std::unique_ptr<KeyStore> store_;
+  /// When each queue's keys are next to be looked at.
+  std::map<Queue, Duration> looks_;
+  /// Of the last `expire`, and of the last before a commit.
+  Duration swept_at_{};
+  Duration saved_at_{};
+  bool needs_commit_ = false;
   bool may_have_any_ = false;
   /// More have expired than `expire` has erased, so each new key erases some.
   bool is_behind_ = false;

@@ -15,7 +15,7 @@
 
 namespace perdure::servers {
 
-inline constexpr std::int64_t redis_format = 6;
+inline constexpr std::int64_t redis_format = 7;
 
 /// Where a queue server keeps its messages, within the kit's transactions. It knows no rules, but
 /// may rely on one: when an operation ends, each message is waiting, taken, dequeued or set aside.

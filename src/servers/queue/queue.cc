@@ -68,7 +68,7 @@ class Queues final : public kit::Service {
 
   Result<> start(Context& context) override {
     TRY(messages_->open());
-    TRY(keys_.open());
+    TRY(keys_.open(context.running_time(), context.wall_time()));
     may_have_terms_ = std::ranges::any_of(messages_->taken_by({}), &Taken::has_term);
     statistics_.load(context.wall_time());
     return {};
@@ -211,7 +211,7 @@ class Queues final : public kit::Service {
       }
     }
     damaged_.clear();
-    keys_.expire(context.wall_time());
+    keys_.expire(context.running_time());
     announce_again(context);
     if (!std::exchange(may_have_terms_, false)) return {};
     for (const Taken& taken : messages_->taken_by({})) {
@@ -223,12 +223,18 @@ class Queues final : public kit::Service {
     return {};
   }
 
+  bool needs_commit() const override { return keys_.needs_commit(); }
+
   Result<> before_commit() override {
+    keys_.before_commit();
     statistics_.before_commit();
     return {};
   }
 
-  void after_rollback() override { statistics_.after_rollback(); }
+  void after_rollback() override {
+    keys_.after_rollback();
+    statistics_.after_rollback();
+  }
 
   Result<> after_commit() override {
     changed_.clear();
@@ -269,7 +275,7 @@ class Queues final : public kit::Service {
     context.wake(queue);
     if (!has_had_awaiters_) return;
     context.wake_one(arrivals_in(queue));
-    announced_.try_emplace(queue, context.wall_time());
+    announced_.try_emplace(queue, context.running_time());
   }
 
   /// For a message that returns with no time of its own. It goes to the front, where a later time
@@ -295,7 +301,7 @@ class Queues final : public kit::Service {
   void announce_again(Context& context) {
     std::erase_if(announced_, [&](const auto& one) {
       const auto& [queue, since] = one;
-      if (std::chrono::abs(context.wall_time() - since) < head_start) return false;
+      if (context.running_time() - since < head_start) return false;
       context.wake(arrivals_in(queue));
       return true;
     });
@@ -312,7 +318,7 @@ class Queues final : public kit::Service {
       if (key.first == 0) key.first = id;
       offer(call.context, queue, id, 0, time_of(call.context));
     }
-    keys_.add(key, call.context.wall_time());
+    keys_.add(key, call.context.running_time());
     batched_ += bodies.size();
     if (batched_ >= batched_per_commit_max) call.context.end_batch();
     return success({key.first, key.count, 0});
@@ -346,7 +352,7 @@ class Queues final : public kit::Service {
   void finish(Context& context, MessageStore::Queue queue, Number id, int state,
               std::string_view result = {}) {
     messages_->erase(queue, id);
-    if (!keys_.finish(queue, id, state, result, context.wall_time())) return;
+    if (!keys_.finish(queue, id, state, result, context.running_time())) return;
     changed_.push_back(queue);
     context.wake(outcome_of(id));
   }

@@ -41,37 +41,39 @@ class SqliteKeys final : public KeyStore {
     return key && key->holds(id) ? key : std::nullopt;
   }
   // A finished key never changes, so its row is right once it is there.
-  std::optional<Key> next_expired(Duration now) override {
+  std::optional<Key> first_finished(Queue queue) override {
     Memory& known = memory();
-    auto& [expiry, first] = known.swept_to;
+    auto& [finished_at, first] = known.erased_to[queue];
     for (;;) {
       auto key = select(
-          "SELECT * FROM keys WHERE unfinished = 0 AND expiry_ns = ? AND first > ? "
+          "SELECT * FROM keys WHERE unfinished = 0 AND queue = ? AND finished_ns = ? AND first > ? "
           "ORDER BY first LIMIT 1",
-          expiry.count(), first);
+          queue, finished_at.count(), first);
       if (!key) {
         key = select(
-            "SELECT * FROM keys WHERE unfinished = 0 AND expiry_ns > ? "
-            "ORDER BY expiry_ns, first LIMIT 1",
-            expiry.count());
+            "SELECT * FROM keys WHERE unfinished = 0 AND queue = ? AND finished_ns > ? "
+            "ORDER BY finished_ns, first LIMIT 1",
+            queue, finished_at.count());
       }
-      if (!key || key->expiry > now) break;
-      known.swept_to = {key->expiry, key->first};
-      if (!known.erased.contains(key->first)) return key;
+      if (!key || !known.erased.contains(key->first)) return key;
+      finished_at = key->finished_at;
+      first = key->first;
     }
-    // A row that is still deferred may land behind this place.
-    known.swept_to = {};
-    return std::nullopt;
+  }
+  std::optional<Key> last_finished(Queue queue) override {
+    return select(
+        "SELECT * FROM keys WHERE unfinished = 0 AND queue = ? ORDER BY finished_ns DESC LIMIT 1",
+        queue);
   }
   void save(const Key& key) override {
     Memory& known = memory();
     const auto [entry, is_new] = known.keys.try_emplace(key.first);
     auto& [kept, row] = entry->second;
     kept = key;
-    db_.replace(row,
-                db_.defer("REPLACE INTO keys VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", key.first,
-                          key.name.queue, Blob{key.name.client}, Blob{key.name.key}, key.count,
-                          Blob{key.fingerprint}, key.unfinished, key.bytes, key.expiry.count()));
+    db_.replace(
+        row, db_.defer("REPLACE INTO keys VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", key.first,
+                       key.name.queue, Blob{key.name.client}, Blob{key.name.key}, key.count,
+                       Blob{key.fingerprint}, key.unfinished, key.bytes, key.finished_at.count()));
     known.changes.push_back({row, Change::key, key.first});
     if (is_new) known.firsts[key.name] = key.first;
   }
@@ -118,7 +120,8 @@ class SqliteKeys final : public KeyStore {
     db_.defer("DELETE FROM key_space WHERE queue = ? AND client = ?", name.queue, client);
     memory_->space.erase(entry);
   }
-  bool has_keys(std::optional<Queue> queue) override { return has_users(memory().space, queue); }
+  bool has_keys(Queue queue) override { return has_users(memory().space, queue); }
+  std::vector<Queue> queues_with_keys() override { return queues_in(memory().space); }
 
   std::optional<Terms> terms_of(Queue queue) override {
     const auto found = memory().terms.find(queue);
@@ -126,8 +129,8 @@ class SqliteKeys final : public KeyStore {
   }
   void set_terms(Queue queue, Terms terms) override {
     memory().terms[queue] = terms;
-    db_.defer("REPLACE INTO key_terms VALUES (?, ?, ?)", queue, terms.keep.count(),
-              terms.bytes_max);
+    db_.defer("REPLACE INTO key_terms VALUES (?, ?, ?, ?)", queue, terms.keep.count(),
+              terms.bytes_max, terms.origin.count());
   }
 
   void on_committed() override {
@@ -157,7 +160,11 @@ class SqliteKeys final : public KeyStore {
   /// Whatever it lacks has nothing deferred.
   struct Memory {
     void forget(const Change& change) {
-      if (change.kind == Change::erasure) erased.erase(change.id);
+      if (change.kind == Change::erasure) {
+        erased.erase(change.id);
+        // A row that was deferred may have landed behind those places.
+        erased_to.clear();
+      }
       if (change.kind == Change::ending) endings.erase(change.id);
       const auto found = keys.find(change.id);
       if (found == keys.end() || found->second.second != change.row) return;
@@ -175,8 +182,8 @@ class SqliteKeys final : public KeyStore {
     /// These two are whole.
     std::map<User, std::pair<Number, Ticket>> space;
     std::map<Queue, Terms> terms;
-    /// The expiry and the first message of the last row that `next_expired` has passed.
-    std::pair<Duration, Number> swept_to;
+    /// The time and first message of the last erased row that `first_finished` has passed.
+    std::map<Queue, std::pair<Duration, Number>> erased_to;
   };
 
   /// Its queries run all that is deferred.
@@ -187,9 +194,9 @@ class SqliteKeys final : public KeyStore {
                                          [&](Queue queue, std::string client, Number bytes) {
                                            known.space[{queue, std::move(client)}].first = bytes;
                                          });
-    db_.each<Queue, Duration, Number>(
+    db_.each<Queue, Duration, Number, Duration>(
         "SELECT * FROM key_terms",
-        [&](Queue queue, Duration keep, Number bytes) { known.terms[queue] = {keep, bytes}; });
+        [&](Queue queue, auto... terms) { known.terms[queue] = {terms...}; });
     return known;
   }
 
@@ -199,14 +206,14 @@ class SqliteKeys final : public KeyStore {
     auto row = db_.row<Number, Queue, std::string, std::string, Number, std::string, Number, Number,
                        Duration>(query, args...);
     if (!row) return std::nullopt;
-    auto& [first, queue, client, key, count, fingerprint, unfinished, bytes, expiry] = *row;
+    auto& [first, queue, client, key, count, fingerprint, unfinished, bytes, finished_at] = *row;
     return Key{{queue, std::move(client), std::move(key)},
                first,
                count,
                std::move(fingerprint),
                unfinished,
                bytes,
-               expiry};
+               finished_at};
   }
 
   kit::sqlite::Database& db_;

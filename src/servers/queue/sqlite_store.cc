@@ -10,7 +10,7 @@
 namespace perdure::servers {
 namespace {
 
-constexpr std::int64_t sqlite_format = 6;
+constexpr std::int64_t sqlite_format = 7;
 
 using kit::sqlite::checksum_of;
 using kit::sqlite::Ticket;
@@ -78,6 +78,14 @@ constexpr const char* to_format_6 = R"(
   ALTER TABLE queues ADD first_added_ms INT DEFAULT 0;
 )";
 
+// Keys may be too many to rewrite. Keys::open sets each queue's clock to suit the old expiries.
+constexpr const char* to_format_7 = R"(
+  DROP INDEX keys_by_expiry;
+  ALTER TABLE keys RENAME expiry_ns TO finished_ns;
+  CREATE INDEX finished_keys ON keys (queue, finished_ns) WHERE unfinished = 0;
+  ALTER TABLE key_terms ADD origin_ns INT DEFAULT 0;
+)";
+
 bool is_sound(Number checksum, Number id, MessageStore::Queue queue, std::string_view body) {
   return checksum == 0 || checksum == checksum_of(id, queue, body);
 }
@@ -91,8 +99,9 @@ class SqliteStore final : public MessageStore {
 
   Result<> open() override {
     db_.check_pages();
-    return db_.declare("queue", sqlite_format, schema,
-                       {to_format_2, to_format_3, to_format_4, to_format_5, to_format_6});
+    return db_.declare(
+        "queue", sqlite_format, schema,
+        {to_format_2, to_format_3, to_format_4, to_format_5, to_format_6, to_format_7});
   }
 
   Queue find_or_add(std::string_view name) override {

@@ -32,6 +32,7 @@ class World {
   io::Network& network() { return network_; }
   void run_for(Duration duration) { clock_.run_for(duration); }
   bool run_until(const std::function<bool()>& done) { return clock_.run_until(done, 1min); }
+  void step_wall_time(Duration step) { loop_.step_wall_time(step); }
   void set_job_latency(sim::Latency latency) { job_latency_ = latency; }
 
   FakeNames names;
