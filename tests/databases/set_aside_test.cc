@@ -136,6 +136,40 @@ TEST_P(SetAside, TheNextDequeueLetsGoOfAClaimedMessageAndAnUndoReturnsOneOnce) {
   EXPECT_THAT(counts(), ElementsAre(1, 0, 0));
 }
 
+TEST_P(SetAside, SoDoesADequeueThatFindsTheQueueEmpty) {
+  Handle consumer = open_jobs();
+  send_with(consumer, PERDURE_OP_DEQUEUE, {}, 7);
+  send_with(consumer, PERDURE_OP_DEQUEUE, {}, 8);
+  calls::Claims claims = claims_up_to(8);
+  claims.add_passed_over(7);
+  EXPECT_EQ(send_with(consumer, PERDURE_OP_DEQUEUE, claims, 9).error(), EAGAIN);
+  pass(3s);
+
+  end_with(consumer, {});
+
+  EXPECT_THAT(counts(), ElementsAre(1, 0, 0));
+  EXPECT_THAT(ask(feed, PERDURE_OP_TAKE), ElementsAre(1, 1));
+}
+
+TEST_P(SetAside, AKeysTermCountsNoOutageAndFollowsTheQueuesOwnAcrossRestarts) {
+  const auto is_kept = [&] {
+    const auto question = make_operation(PERDURE_OP_JOB, {0}, {"key"});
+    return must(server.ask(feed, question)).outcome().error() == 0;
+  };
+  ask(feed, PERDURE_OP_KEEP_KEYS, {5});
+  must(server.call(feed, make_operation(PERDURE_OP_ENQUEUE_ONCE, {}, {"three", "key"})));
+  for (int count = 0; count < 3; ++count) ask(feed, PERDURE_OP_DEQUEUE);
+  ask(feed, PERDURE_OP_KEEP_KEYS, {30});
+  pass(15s);
+  server.pass(48h);
+  must(server.restart());
+
+  pass(12s);
+  EXPECT_TRUE(is_kept());
+  pass(8s);
+  EXPECT_FALSE(is_kept());
+}
+
 TEST_P(SetAside, OnlyAMessageThatWasTakenBeforeTheLastChangeIsSetAside) {
   Handle taker = open_jobs();
   ask(taker, PERDURE_OP_TAKE);

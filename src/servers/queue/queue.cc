@@ -159,7 +159,7 @@ class Queues final : public kit::Service {
     }
     const ProcessId process = call.holder.process;
     const calls::Claims& claims = call.parting.claims();
-    if (call.parting.has_claims()) erase_claimed(call, claims);
+    erase_claimed(call);
     if (call.code() == PERDURE_OP_CLOSE) return;
     for (const Dequeued& one : messages_->dequeued_by(process, every_call)) {
       const bool is_acted_on = std::ranges::binary_search(claims.acted_on(), one.call);
@@ -200,7 +200,8 @@ class Queues final : public kit::Service {
   }
 
   bool has_chores() const override {
-    return may_have_terms_ || !damaged_.empty() || !announced_.empty() || keys_.may_have_any();
+    return may_have_terms_ || !damaged_.empty() || !announced_.empty() || !claimed_.empty() ||
+           keys_.may_have_any();
   }
 
   // The flag stays set for one more turn, in case this batch is undone.
@@ -211,6 +212,7 @@ class Queues final : public kit::Service {
       }
     }
     damaged_.clear();
+    erase_noted_claims(context);
     keys_.expire(context.running_time());
     announce_again(context);
     if (!std::exchange(may_have_terms_, false)) return {};
@@ -381,13 +383,16 @@ class Queues final : public kit::Service {
   Result<Outcome> dequeue(const Call& call) {
     const MessageStore::Queue queue = call.object.id;
     const auto oldest = pop_sound(call.context, queue);
-    if (!oldest) return fail(EAGAIN);
+    if (!oldest) {
+      for (const Dequeued& one : claimed_by(call)) claimed_[one.process].insert(one.call);
+      return fail(EAGAIN);
+    }
     Outcome outcome = success({oldest->id}, {*oldest->body});
     if (!call.parting.has_claims()) {
       finish(call.context, queue, oldest->id, PERDURE_JOB_DEQUEUED);
       return outcome;
     }
-    erase_claimed(call, call.parting.claims());
+    erase_claimed(call);
     messages_->add_dequeued(
         {call.holder.process, call.parting.call(), queue, oldest->id, oldest->deliveries});
     outcome.set_is_kept(true);
@@ -420,9 +425,32 @@ class Queues final : public kit::Service {
     return true;
   }
 
-  void erase_claimed(const Call& call, const calls::Claims& claims) {
-    for (const Dequeued& one : messages_->dequeued_by(call.holder.process, claims.latest())) {
-      if (!std::ranges::binary_search(claims.passed_over(), one.call)) erase(call.context, one);
+  std::vector<Dequeued> claimed_by(const Call& call) {
+    if (!call.parting.has_claims()) return {};
+    const calls::Claims& claims = call.parting.claims();
+    std::vector<Dequeued> found = messages_->dequeued_by(call.holder.process, claims.latest());
+    std::erase_if(found, [&](const Dequeued& one) {
+      return std::ranges::binary_search(claims.passed_over(), one.call);
+    });
+    return found;
+  }
+
+  void erase_claimed(const Call& call) {
+    for (const Dequeued& one : claimed_by(call)) erase(call.context, one);
+  }
+
+  // A note stays for one more turn, in case this batch is undone.
+  void erase_noted_claims(Context& context) {
+    for (auto next = claimed_.begin(); next != claimed_.end();) {
+      const ProcessId process = next->first;
+      const std::set<std::uint64_t> calls = std::exchange(next->second, {});
+      std::vector<Dequeued> left = messages_->dequeued_by(process, *calls.rbegin());
+      std::erase_if(left, [&](const Dequeued& one) { return !calls.contains(one.call); });
+      for (const Dequeued& one : left) {
+        erase(context, one);
+        next->second.insert(one.call);
+      }
+      next = left.empty() ? claimed_.erase(next) : std::next(next);
     }
   }
 
@@ -592,6 +620,8 @@ class Queues final : public kit::Service {
   /// Those with a message that only some callers of PERDURE_OP_AWAIT_MESSAGE were told of, and
   /// when.
   std::map<MessageStore::Queue, Duration> announced_;
+  /// The dequeues that were claimed in a call which found its queue empty, and so changed nothing.
+  std::map<ProcessId, std::set<std::uint64_t>> claimed_;
   bool has_had_awaiters_ = false;
   std::size_t batched_ = 0;
   bool may_have_terms_ = false;
