@@ -8,6 +8,6 @@ Every shard was ok, but calls to the server waited (60 s were seen) until it was
 **Cause.** By reading: `ShardLink::follow_moves` corrects `members_` only once, when the file changes. The last nodes that still run put the old addresses back, in `on_standing`.
 `search` keeps dialling those, so `dial` skips each node's new address, since it has a link.
 
-**Not fixed.** There was no time to try a fix before release 0.3.1. The tester suggests correcting `members_` from `homes_` at every search after 3 s with no owner, or trying both addresses.
+**Fix.** After 3 s with no owner, each member is also dialled at the address that `site.toml` gives, on a link of its own. To overwrite the members' addresses at every search, as the tester suggested, would strand a server whose own file is the old one.
 
-**Test.** `tests/known_issues/long/pinned-server-forgets-the-new-addresses.py`, which is expected to fail.
+**Test.** `Search.AndSoTheyAreIfTheServerLearntThoseBeforeTheNodesMoved`, and the script `pinned-server-forgets-the-new-addresses`.

@@ -67,11 +67,12 @@ void ShardLink::search() {
 
 void ShardLink::follow_moves() {
   Layout::Homes homes = layout_->new_homes ? layout_->new_homes() : Layout::Homes();
-  if (homes.empty() || homes == homes_) return;
-  homes_ = std::move(homes);
-  // A dial of a member's old address would stand in the way of its new one.
+  if (!homes.empty()) homes_ = std::move(homes);
+  // Either address may be out of date.
   for (const auto& [id, address] : homes_) {
-    if (members_.contains(id)) members_[id] = address;
+    const auto member = members_.find(id);
+    if (member != members_.end() && member->second != address)
+      dial({.node = id, .is_listed = true}, address);
   }
 }
 
@@ -135,6 +136,7 @@ void ShardLink::on_standing(Route route, const Standing& standing) {
   const NodeId id = route.node;
   nodes_.at(route).standing = standing;
   if (!route.is_relayed) nodes_.erase({id, true});
+  if (route == Route{id}) nodes_.erase({.node = id, .is_listed = true});
   if (standing.shard() != 0) shard_ = ShardId{standing.shard()};
   choose_owner();
   const bool is_owner = owner_and_ballot_ && owner_and_ballot_->first == route;

@@ -38,6 +38,8 @@ class ShardLink {
   struct Route {
     NodeId node;
     bool is_relayed = false;
+    /// To the address in site.toml, where that is not the one that the members have told.
+    bool is_listed = false;
     friend auto operator<=>(const Route&, const Route&) = default;
   };
   struct Node {

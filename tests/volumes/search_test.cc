@@ -96,6 +96,17 @@ TEST_F(Search, NodesThatAreAllAtNewAddressesAreFound) {
   EXPECT_TRUE(world.clock.run_until([&] { return program.has_owner; }, 6s));
 }
 
+TEST_F(Search, AndSoTheyAreIfTheServerLearntThoseBeforeTheNodesMoved) {
+  start_nodes(true);
+  layout.new_homes = [homes = layout.homes] { return homes; };
+  layout.last_members[NodeId{owner}] = {"gone", 1};
+  world.fabric.isolate("gone");
+
+  const ServerProgram& program = server.start<ServerProgram>(layout);
+
+  EXPECT_TRUE(world.clock.run_until([&] { return program.has_owner; }, 6s));
+}
+
 TEST_F(Search, ASiteThatIsBeingFoundedIsNotDialledAllOver) {
   start_nodes(false);
 
