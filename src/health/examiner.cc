@@ -312,7 +312,7 @@ Examiner::Findings Examiner::conclude() {
   std::ranges::copy(unlisted_servers_, std::back_inserter(findings.unlisted));
   judge_differences(listed_, findings.unlisted, readings_, findings.problems);
   findings.shards = site::judge_shards(*stores_, site_);
-  findings.backlog = Backlog::of(readings_);
+  findings.backlog = Backlog::of(readings_, knew_names_);
   const bool lacks_quorum =
       std::ranges::count(findings.problems, "etcd-no-quorum", &Problem::kind) > 0;
   for (const Reading& one : readings_) {

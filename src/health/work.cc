@@ -23,10 +23,14 @@ bool is_before(const Work::At<metrics::Queue>& one, const Work::At<metrics::Queu
 
 }  // namespace
 
-Backlog Backlog::of(const std::vector<Reading>& readings) {
-  Backlog backlog;
+Backlog Backlog::of(const std::vector<Reading>& readings, bool knew_names) {
+  Backlog backlog{.is_whole = knew_names};
   for (const Reading& one : readings) {
-    if (!one.page || one.kind != site::Kind::queue) continue;
+    if (one.kind != site::Kind::queue) continue;
+    if (!one.page || !one.page->has("perdure_queue_messages_waiting")) {
+      backlog.is_whole = false;
+      continue;
+    }
     const auto add = [&](std::int64_t& total, Oldest& oldest, const char* counter,
                          const char* gauge) {
       const auto count = static_cast<std::int64_t>(one.page->value(counter));
@@ -44,11 +48,12 @@ Backlog Backlog::of(const std::vector<Reading>& readings) {
 }
 
 std::string Backlog::text() const {
-  const auto line = [](std::int64_t count, std::string_view state, const Oldest& oldest) {
+  const auto line = [this](std::int64_t count, std::string_view state, const Oldest& oldest) {
     if (count == 0) return std::string();
-    return fmt::format("{} {} {}, for up to {} ('{}' at {}).\n", counted(count, "job"),
-                       count == 1 ? "is" : "are", state, remote::in_words(oldest.age),
-                       remote::as_one_line(oldest.queue), oldest.server);
+    return fmt::format("{}{} {} {}, for up to {} ('{}' at {}).\n", is_whole ? "" : "At least ",
+                       counted(count, "job"), count == 1 ? "is" : "are", state,
+                       remote::in_words(oldest.age), remote::as_one_line(oldest.queue),
+                       oldest.server);
   };
   return line(waiting, "waiting", oldest_waiting) + line(taken, "taken", oldest_taken);
 }
@@ -59,8 +64,8 @@ Json Backlog::json() const {
     return Json{
         {"age_s", in_seconds(oldest.age)}, {"server", oldest.server}, {"queue", oldest.queue}};
   };
-  return {{"waiting", waiting},
-          {"taken", taken},
+  return {{"waiting", is_whole ? Json(waiting) : Json()},
+          {"taken", is_whole ? Json(taken) : Json()},
           {"oldest_waiting", json_of(oldest_waiting)},
           {"oldest_taken", json_of(oldest_taken)}};
 }

@@ -24,10 +24,14 @@ struct Backlog {
   std::int64_t taken = 0;
   Oldest oldest_waiting;
   Oldest oldest_taken;
+  /// Every queue server has answered. Otherwise the counts are of those that have.
+  bool is_whole = false;
 
-  static Backlog of(const std::vector<Reading>& readings);
+  /// `knew_names` is as for `judge`.
+  static Backlog of(const std::vector<Reading>& readings, bool knew_names);
   /// A line for the jobs that wait, and one for those that are taken, if there are any.
   [[nodiscard]] std::string text() const;
+  /// A count that is not known is null.
   [[nodiscard]] remote::Json json() const;
 };
 

@@ -42,6 +42,7 @@ export const jobs = listView("jobs", "Taken jobs", "Taker, queue or server", [ta
 export function backlogCard({ jobs: { waiting, taken, oldest_waiting: first, oldest_taken: longest } }) {
   const figure = (number, state, oldest, path) =>
     html("div", { class: "figure" }, html("b", {}, count(number)), link(state, path),
+      number === null && quiet("unknown until every queue server answers"),
       oldest && quiet(`for up to ${duration(oldest.age_s)}, in ${visible(oldest.queue)} at ${oldest.server}`));
   return card("backlog", "Jobs", null,
     html("div", { class: "backlog" }, figure(waiting, "waiting", first, "queues"), figure(taken, "taken", longest, "jobs")));
