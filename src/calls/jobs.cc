@@ -1,6 +1,7 @@
 #include "calls/jobs.h"
 
 #include <array>
+#include <boost/locale/encoding_utf.hpp>
 #include <cstdint>
 #include <cstring>
 #include <nlohmann/json.hpp>
@@ -13,8 +14,8 @@ namespace perdure::calls {
 namespace {
 
 bool is_utf8(const std::string& text) {
-  using Json = nlohmann::json;
-  return Json::parse(Json(text).dump(-1, ' ', false, Json::error_handler_t::replace)) == text;
+  // The conversion skips what is malformed.
+  return boost::locale::conv::utf_to_utf<char>(text).size() == text.size();
 }
 
 }  // namespace
@@ -48,13 +49,18 @@ std::string_view name_of_job_state(std::int64_t state) {
   return names.at(state);
 }
 
+void add_bytes(nlohmann::ordered_json& fields, const std::string& name, const std::string& bytes) {
+  fields[name] = bytes;
+  if (!is_utf8(bytes)) fields[name + "_hex"] = to_hex(bytes);
+}
+
 nlohmann::ordered_json describe_job(const Outcome& job) {
   nlohmann::ordered_json fields{{"id", job.numbers(0)},
                                 {"state", name_of_job_state(job.numbers(1))},
                                 {"count", job.numbers(2)},
                                 {"unfinished", job.numbers(3)}};
   const std::string& text = job.strings(0);
-  if (job.numbers(1) == PERDURE_JOB_SET_ASIDE) fields["reason"] = text;
+  if (job.numbers(1) == PERDURE_JOB_SET_ASIDE) add_bytes(fields, "reason", text);
   if (job.numbers(1) != PERDURE_JOB_DONE) return fields;
   if (is_utf8(text)) {
     fields["result"] = text;

@@ -4,16 +4,21 @@
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "calls/make_client.h"
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/processes/fleet.h"
+#include "cli/relays.h"
 #include "cli/watching/duration_option.h"
 #include "gateway/gateway.h"
 #include "gateway/tokens.h"
+#include "host/private_links.h"
+#include "names/node_table.h"
 #include "net/socket.h"
+#include "net/tunnels.h"
 #include "site/config/site_watch.h"
 #include "site/identity/manifest.h"
 #include "site/monitoring/exporter.h"
@@ -36,20 +41,46 @@ struct Options {
   bool json = false;
 };
 
+/// It finds and reaches servers as a node does, but saves no table of their names.
 Result<int> run_gateway(const site::PartContext& context) {
   const site::Entrance& entrance = *context.part.entrance;
+  net::Loop& loop = *context.loop;
   site::stamp_folder(context.part, context.site.id);
+  if (!entrance.private_key.empty()) {
+    // It must start on a full disk, and the nodes hide the key too when they see it in site.toml.
+    const Result<> hidden = host::make_private(context.part.machine->dir, entrance.private_key);
+    if (!hidden) spdlog::warn("{}", hidden.error().message);
+  }
   Fd listener = TRY(net::open_listener(entrance.address));
-  site::SiteWatch file(context.site.file);
-  auto nodes = [&file, known = context.site.node_addresses()]() mutable {
-    if (const std::optional<site::Site> site = file.look()) known = site->node_addresses();
-    return known;
+
+  std::vector<io::Address> nodes = context.site.addresses_of(site::Kind::node);
+  const auto tunnels = net::make_tunnels(loop, context.keys);
+  calls::Paths paths(loop, *context.network, *tunnels);
+  set_relays(paths, context.site, context.part);
+  names::Subscriber* table = nullptr;
+  const auto subscribe = [&](names::Subscriber::OnChange on_change) {
+    auto made = names::subscribe_node(
+        loop, *context.network, *context.port, context.site.addresses_of(site::Kind::names),
+        {.save = [](const auto&) { return Result<>(); }}, std::move(on_change), nodes);
+    table = made.get();
+    return made;
   };
-  const auto client = calls::make_client(*context.loop, *context.network,
-                                         context.site.addresses_of(site::Kind::names));
-  const auto gateway = TRY(gateway::Gateway::open(
-      *context.loop, *client, {*context.network, context.site.shard_count, std::move(nodes)},
-      std::move(listener), {context.part.name, entrance.certificate, entrance.private_key}));
+  const auto client = calls::make_client(loop, *context.network, subscribe, &paths);
+  site::SiteWatch file(context.site.file);
+  io::Timer next_look(loop, [&] {
+    next_look.set_after(1s);
+    const std::optional<site::Site> site = file.look();
+    if (!site) return;
+    nodes = site->addresses_of(site::Kind::node);
+    table->set_nodes(nodes);
+    table->set_replicas(site->addresses_of(site::Kind::names));
+    set_relays(paths, *site, context.part);
+  });
+  next_look.set_after(1s);
+
+  const auto gateway =
+      TRY(gateway::Gateway::open(loop, *client, {*context.network, nodes}, std::move(listener),
+                                 {context.part.name, entrance.certificate, entrance.private_key}));
   const site::Exporter exporter(context, *context.port, context.part,
                                 {.report = [&](metrics::Page& page) { gateway->report(page); }});
   spdlog::info("serving {}", entrance.url());
@@ -114,6 +145,8 @@ Result<int> revoke(const Options& options) {
     if (hash) return {};
     return fail(ENOENT, "no token is named '{}'; `perdure token list` shows them", options.name);
   }));
+  // Every gateway's copy has then run out. The rest is for clocks that run at different rates.
+  std::this_thread::sleep_for(gateway::copy_life + gateway::copy_life / 16);
   return 0;
 }
 
@@ -191,7 +224,7 @@ void add_token_commands(CLI::App& app) {
       ->check(CLI::Range(1, 1'000'000));
   add({"list", "List the tokens", "perdure token list"}, list)
       .add_flag("--json", options->json, "Print JSON");
-  add({"revoke", "Remove a token. Gateways refuse it within a second",
+  add({"revoke", "Remove a token. Once this has succeeded, every gateway refuses it",
        "perdure token revoke orders"},
       revoke)
       .add_option("name", options->name, "The token's name")

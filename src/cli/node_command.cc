@@ -3,12 +3,14 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/private_files.h"
+#include "cli/relays.h"
 #include "guest/host/host_check.h"
 #include "host/private_links.h"
 #include "io/timer.h"
 #include "net/tunnels.h"
 #include "node/allocator.h"
 #include "node/node.h"
+#include "remote/value_relay.h"
 #include "serving/child_launcher.h"
 #include "site/config/node_size.h"
 #include "site/config/site_file.h"
@@ -65,15 +67,6 @@ node::Options options_of(const site::PartContext& context, site::Vintage vintage
           .rack = part.machine->rack};
 }
 
-void set_relays(calls::Paths& paths, const site::Site& site, const site::Part& self) {
-  std::vector<calls::Paths::Node> others;
-  for (const site::Part& node : site.parts_of(site::Kind::node)) {
-    if (node.address.host != self.address.host)
-      others.push_back({node.address, node.machine->rack});
-  }
-  paths.set_nodes(self.machine->rack, others);
-}
-
 /// A node must start on a full disk.
 void warn_unless(const Result<>& done) {
   if (!done) spdlog::warn("{}", done.error().message);
@@ -120,6 +113,8 @@ Result<int> run_node(const site::PartContext& context) {
   auto counter = is_counted ? nullptr : context.loop->make_worker("count", 1);
   const site::Exporter exporter(context, *context.port, context.part,
                                 {.report = [&](metrics::Page& page) { node->report(page); }});
+  remote::ValueRelay values(*context.loop, *context.network, *context.port,
+                            context.site.node_addresses(), context.site.shard_count);
   // A store believes only the machine that it finds at a node's address.
   site::SiteWatch file(context.site.file);
   io::Timer next_look(*context.loop, [&] {
@@ -131,6 +126,7 @@ Result<int> run_node(const site::PartContext& context) {
     if (const std::optional<site::Site> site = file.look()) {
       node->set_addresses(site->node_addresses());
       node->set_names(site->addresses_of(site::Kind::names));
+      values.set_nodes(site->node_addresses());
       set_relays(paths, *site, context.part);
       for (const Path& secret : secret_files(*site))
         warn_unless(host::make_private(context.part.machine->dir, secret));

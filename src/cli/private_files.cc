@@ -61,6 +61,8 @@ std::vector<Path> secret_files(site::Kind kind, const std::string& url) {
 std::vector<Path> secret_files(const site::Site& site) {
   std::set<Path> files;
   for (const site::Part& part : site.parts) {
+    if (part.entrance && !part.entrance->private_key.empty())
+      files.insert(part.entrance->private_key);
     std::string url = part.kind == site::Kind::proxy ? part.upstream : part.database;
     if (url.empty()) continue;
     if (url.starts_with(site::url_file_prefix)) {

@@ -10,8 +10,8 @@ namespace perdure::cli {
 
 /// Where the database's client library may find a password or a key.
 [[nodiscard]] std::vector<Path> secret_files(site::Kind kind, const std::string& url);
-/// Those of all the site's databases, and the files that hold their URLs. Any machine may have
-/// them, since such a server can be moved.
+/// Those of all the site's databases, the files that hold their URLs, and the gateways' private
+/// keys. Any machine may have them, since such a part can be moved.
 [[nodiscard]] std::vector<Path> secret_files(const site::Site& site);
 
 /// Those, and Site::private_paths.

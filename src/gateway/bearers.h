@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -10,7 +11,7 @@
 #include "gateway/tokens.h"
 #include "io/timer.h"
 #include "outside/grants.h"
-#include "remote/client.h"
+#include "remote/peer.h"
 
 namespace perdure::gateway {
 
@@ -23,7 +24,6 @@ struct Bearer {
 
   const Token token;
   const outside::Grants grants;
-  bool is_revoked = false;
   std::size_t requests = 0;
   std::size_t bytes = 0;
 
@@ -32,53 +32,76 @@ struct Bearer {
   Instant paid_until_;
 };
 
-/// How to reach the shard that keeps the tokens.
-struct Shards {
+/// Any of them passes a read on to the shard that keeps the tokens.
+struct Nodes {
   io::Network& network;
-  std::uint64_t count = 0;
-  /// As site.toml lists them now, since the shard may move to a node that is added later.
-  std::function<std::map<NodeId, io::Address>()> nodes;
+  /// As site.toml lists them now.
+  const std::vector<io::Address>& addresses;
 };
 
-/// Keeps the site's tokens in memory, and reads them again twice a second.
+/// Keeps a copy of the site's tokens, and reads them again twice a second.
+///
+/// It accepts a token only by a read that began less than `copy_life` before the question, or after
+/// it. So whatever befalls this gateway, it accepts none whose revocation has been confirmed.
 class Bearers {
  public:
   /// EACCES for a secret that is no good, and EAGAIN if the gateway cannot tell.
   using Found = std::move_only_function<void(Result<std::shared_ptr<Bearer>>)>;
 
-  Bearers(io::Loop& loop, Shards shards);
+  Bearers(io::Loop& loop, Nodes nodes);
 
-  /// It answers at once for a token that it knows. Any other waits for a fresh read, so that a new
-  /// token works as soon as it is made.
-  void find(std::string_view secret, Found found);
-  /// Whether it is still good.
-  [[nodiscard]] Result<> check(const Bearer& bearer) const;
-  [[nodiscard]] Duration age() const { return loop_.now() - read_at_; }
+  /// It answers at once if a fresh copy has the token. Otherwise it waits for the next read, so a
+  /// new token works as soon as it is made.
+  void find(std::string_view secret, Found found) { find_hash(hash_of(secret), std::move(found)); }
+  /// The same, for a request that has been under way for a while.
+  void find_again(const Bearer& bearer, Found found) {
+    find_hash(bearer.token.hash(), std::move(found));
+  }
+  [[nodiscard]] Duration age() const { return loop_.now() - read_.time; }
 
  private:
+  /// When a read began.
+  struct Start {
+    Instant time;
+    Duration wall_time{};
+    /// So many questions had come.
+    std::uint64_t questions = 0;
+  };
   struct Question {
+    std::uint64_t number = 0;
+    Instant asked_at;
     std::string hash;
     Found found;
   };
+  struct Source {
+    Source(io::Loop& loop, io::Network& network, const io::Address& address);
 
+    remote::Peer peer;
+    bool is_reading = false;
+  };
+
+  void find_hash(std::string hash, Found found);
+  [[nodiscard]] bool is_fresh() const;
+  /// Asks the node that answered last, and then one more each time, until one of them answers.
   void read();
+  void ask(const io::Address& node);
+  void on_reply(const io::Address& node, const Start& start, const Result<remote::Reply>& reply);
   Result<> adopt(const Result<remote::Reply>& reply);
   [[nodiscard]] Result<std::shared_ptr<Bearer>> look_up(const std::string& hash) const;
 
   io::Loop& loop_;
-  Shards shards_;
-  /// Those that `client_` knows.
-  std::map<NodeId, io::Address> nodes_;
-  std::optional<remote::Client> client_;
+  Nodes nodes_;
+  std::map<io::Address, Source> sources_;
+  std::optional<io::Address> answered_last_;
+  /// Since the last read that succeeded.
+  int attempts_ = 0;
   std::unordered_map<std::string, std::shared_ptr<Bearer>> by_hash_;
-  /// When the last read that succeeded began.
-  Instant read_at_;
+  /// Of the read that gave the copy.
+  Start read_;
   std::uint64_t version_ = 0;
-  bool is_reading_ = false;
   bool has_warned_ = false;
-  /// For the read that is under way, and for the next.
-  std::vector<Question> asked_;
-  std::vector<Question> questions_;
+  std::uint64_t questions_asked_ = 0;
+  std::deque<Question> questions_;
   io::Timer timer_;
 };
 

@@ -27,9 +27,9 @@ std::size_t room_for_connections() {
 
 class HttpGateway final : public Gateway {
  public:
-  HttpGateway(net::Loop& loop, calls::Client& client, Shards shards, Fd listener, Options options)
+  HttpGateway(net::Loop& loop, calls::Client& client, Nodes nodes, Fd listener, Options options)
       : options_(std::move(options)),
-        facilities_{loop, {loop, std::move(shards)}, {loop, client, "(" + options_.name + ")"}},
+        facilities_{loop, {loop, nodes}, {loop, client, "(" + options_.name + ")"}},
         connections_(loop, {.connections_max = room_for_connections(),
                             .on_request = std::bind_front(serve, std::ref(facilities_)),
                             .refusal = std::bind_front(&HttpGateway::refuse, this)}),
@@ -100,10 +100,10 @@ class HttpGateway final : public Gateway {
 
 }  // namespace
 
-Result<std::unique_ptr<Gateway>> Gateway::open(net::Loop& loop, calls::Client& client,
-                                               Shards shards, Fd listener, Options options) {
-  auto gateway = std::make_unique<HttpGateway>(loop, client, std::move(shards), std::move(listener),
-                                               std::move(options));
+Result<std::unique_ptr<Gateway>> Gateway::open(net::Loop& loop, calls::Client& client, Nodes nodes,
+                                               Fd listener, Options options) {
+  auto gateway =
+      std::make_unique<HttpGateway>(loop, client, nodes, std::move(listener), std::move(options));
   TRY(gateway->read_certificate());
   return gateway;
 }

@@ -23,9 +23,9 @@ class Gateway {
     Path private_key;
   };
 
-  /// The loop, the client and the shards' network must outlive it.
-  static Result<std::unique_ptr<Gateway>> open(net::Loop& loop, calls::Client& client,
-                                               Shards shards, Fd listener, Options options);
+  /// The loop, the client and what `nodes` refers to must outlive it.
+  static Result<std::unique_ptr<Gateway>> open(net::Loop& loop, calls::Client& client, Nodes nodes,
+                                               Fd listener, Options options);
   virtual ~Gateway() = default;
 
   virtual void report(metrics::Page& page) const = 0;

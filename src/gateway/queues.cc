@@ -59,13 +59,11 @@ void await_job(const RequestPtr& request, const Capability& queue, const Operati
   const CallId wait = request->upstream->wait(
       queue, question, [request, queue, question, timer](const Result<Outcome>& job) {
         --request->facilities.waits;
-        // The token may have ended meanwhile.
-        if (const Result<> good = request->facilities.bearers.check(*request->bearer); !good) {
-          return request->respond(refusal_of_token(good.error()));
-        }
-        if (job) return request->answer(calls::describe_job(*job));
-        if (job.error().code != ECANCELED) return request->respond(refusal(job.error()));
-        tell_state(request, queue, question);
+        if_still_allowed(request, [=] {
+          if (job) return request->answer(calls::describe_job(*job));
+          if (job.error().code != ECANCELED) return request->respond(refusal(job.error()));
+          tell_state(request, queue, question);
+        });
       });
   const auto give_up = [upstream = std::weak_ptr(request->upstream), wait] {
     if (const auto alive = upstream.lock()) alive->cancel(wait);

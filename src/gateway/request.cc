@@ -109,7 +109,8 @@ Result<> Request::connect(const calls::Operation& operation) {
 }
 
 Result<> Request::connect_unchecked() {
-  upstream = TRY(facilities.upstreams.find(server()));
+  upstream = TRY(
+      facilities.upstreams.find(server(), exchange->method == "GET" ? Lane::reads : Lane::writes));
   return {};
 }
 
@@ -143,6 +144,8 @@ Result<Json> Request::json(std::initializer_list<std::string_view> fields) const
       tabs_and_line_ends_max) {
     return fail(EMSGSIZE, "JSON holds at most {} tabs and line ends here", tabs_and_line_ends_max);
   }
+  // The parser would stop there.
+  if (body.contains('\0')) return fail(EINVAL, "the body is not JSON, as it has a zero byte");
   std::vector<std::string> seen;
   std::size_t items = 0;
   // Each of these checks also bounds what the parser builds.
@@ -195,6 +198,13 @@ void Request::respond(web::Response response) {
   }
   ++facilities.answers[response.status];
   exchange->respond(std::move(response), share_);
+}
+
+void if_still_allowed(const RequestPtr& request, Task next) {
+  request->facilities.bearers.find_again(
+      *request->bearer, [request, next = std::move(next)](const auto& bearer) mutable {
+        bearer ? next() : request->respond(refusal_of_token(bearer.error()));
+      });
 }
 
 }  // namespace perdure::gateway

@@ -84,6 +84,9 @@ class Request {
 
 using RequestPtr = std::shared_ptr<Request>;
 
+/// Runs `next` if the request's token is still good, and otherwise refuses the request.
+void if_still_allowed(const RequestPtr& request, Task next);
+
 /// A callback that passes a value on to `next`, and answers any failure as a refusal.
 template <typename Next>
 auto or_refuse(RequestPtr request, Next next) {

@@ -51,18 +51,22 @@ Result<> follow(const Route& route, const RequestPtr& request) {
     if (std::ranges::count(route.parameters, name) > 0) continue;
     return fail(EINVAL, "this takes no parameter '{}'", name);
   }
-  TRY(request->reserve(std::min<std::uint64_t>(request->exchange->body_bytes.value_or(UINT64_MAX),
-                                               route.body_bytes_max)));
-  request->exchange->read_body(route.body_bytes_max, [&route, request](std::string body) {
-    // A body may take long to arrive.
-    if (const Result<> good = request->facilities.bearers.check(*request->bearer); !good) {
-      return request->respond(refusal_of_token(good.error()));
-    }
+  const std::optional<std::uint64_t> stated = request->exchange->body_bytes;
+  TRY(request->reserve(std::min<std::uint64_t>(stated.value_or(0), route.body_bytes_max)));
+  const auto on_chunks = [request](std::size_t bytes) {
+    if (const Result<> fits = request->reserve(bytes); !fits)
+      request->respond(refusal(fits.error()));
+  };
+  const auto on_body = [&route, request](std::string body) {
     request->body = std::move(body);
     request->began = request->facilities.loop.now();
-    const Result<> begun = route.handle(request);
-    if (!begun) request->respond(refusal(begun.error()));
-  });
+    // A body may take long to arrive.
+    if_still_allowed(request, [&route, request] {
+      const Result<> begun = route.handle(request);
+      if (!begun) request->respond(refusal(begun.error()));
+    });
+  };
+  request->exchange->read_body(route.body_bytes_max, on_body, on_chunks);
   return {};
 }
 

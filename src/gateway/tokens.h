@@ -11,6 +11,9 @@
 namespace perdure::gateway {
 
 inline constexpr std::uint32_t usual_rate = 20'000;
+/// A gateway trusts its copy of the tokens for so long after it asked for it, and a revocation
+/// waits so long before it is confirmed.
+inline constexpr Duration copy_life = 1s;
 
 /// To the shard that keeps them. etcd would not do, since a site may empty that by itself.
 [[nodiscard]] remote::Request request_for_tokens(std::uint64_t known_version);

@@ -185,16 +185,16 @@ void Upstream::end_process() {
   session_->send(CallId{1}, server_, std::move(request));
 }
 
-Result<std::shared_ptr<Upstream>> Upstreams::find(const std::string& server) {
-  const auto found = current_.find(server);
+Result<std::shared_ptr<Upstream>> Upstreams::find(const std::string& server, Lane lane) {
+  const auto found = current_.find({server, lane});
   if (found != current_.end() && !found->second->is_broken()) return found->second;
   if (!client_.state_of(server).known) return fail(ENOENT, "no server is named {}", server);
-  if (found == current_.end() && current_.size() >= servers_max) {
+  if (found == current_.end() && current_.size() >= 2 * servers_max) {
     return fail(ETIMEDOUT, "a gateway calls at most {} servers", servers_max);
   }
   std::erase_if(ending_, [](const auto& one) { return one->has_ended(); });
   if (found != current_.end()) ending_.push_back(found->second);
-  return current_[server] = std::make_shared<Upstream>(loop_, client_, server, caller_);
+  return current_[{server, lane}] = std::make_shared<Upstream>(loop_, client_, server, caller_);
 }
 
 }  // namespace perdure::gateway

@@ -13,7 +13,7 @@
 
 namespace perdure::gateway {
 
-/// The gateway's calls to one server, as a process with one life and no log.
+/// Calls of the gateway to one server, as a process with one life and no log.
 ///
 /// A write cannot be skipped, since its handle's later ones follow it. So once any call has had no
 /// answer for 10 s, or the server has been rebound, the whole Upstream breaks. Every call then
@@ -79,6 +79,9 @@ class Upstream : public std::enable_shared_from_this<Upstream> {
   io::Timer timer_;
 };
 
+/// Each has its own Upstream, so that a write which a full disk holds up fails no read.
+enum class Lane : std::uint8_t { reads, writes };
+
 class Upstreams {
  public:
   /// Ledgers and audits show `caller` in place of a process's name.
@@ -89,13 +92,13 @@ class Upstreams {
   }
 
   /// One that is not broken.
-  Result<std::shared_ptr<Upstream>> find(const std::string& server);
+  Result<std::shared_ptr<Upstream>> find(const std::string& server, Lane lane);
 
  private:
   io::Loop& loop_;
   calls::Client& client_;
   std::string caller_;
-  std::map<std::string, std::shared_ptr<Upstream>> current_;
+  std::map<std::pair<std::string, Lane>, std::shared_ptr<Upstream>> current_;
   std::vector<std::shared_ptr<Upstream>> ending_;
 };
 

@@ -1,7 +1,5 @@
 #include "remote/peer.h"
 
-#include "remote/names.h"
-
 namespace perdure::remote {
 namespace {
 
@@ -11,7 +9,7 @@ constexpr Duration silence_max = 4s;
 
 void Peer::ask(Request request, Done done) {
   if (!link_) {
-    link_ = network_.dial(address_, service);
+    link_ = network_.dial(address_, service_);
     link_->start({.on_message = [this](std::string_view message) { on_message(message); },
                   .on_close = [this](const Error& error) { fail_all(Error(error)); }});
   }

@@ -6,6 +6,7 @@
 
 #include "io/loop.h"
 #include "io/network.h"
+#include "remote/names.h"
 #include "remote/remote.pb.h"
 
 namespace perdure::remote {
@@ -15,8 +16,8 @@ using Done = std::function<void(Result<Reply>)>;
 /// Requests to one node, on a connection that is made when it is needed.
 class Peer {
  public:
-  Peer(io::Loop& loop, io::Network& network, io::Address address)
-      : loop_(loop), network_(network), address_(std::move(address)) {}
+  Peer(io::Loop& loop, io::Network& network, io::Address address, std::string_view to = service)
+      : loop_(loop), network_(network), address_(std::move(address)), service_(to) {}
 
   /// `done` gets an error if the connection fails or goes quiet. An error from the node itself is
   /// inside the Reply.
@@ -36,6 +37,7 @@ class Peer {
   io::Loop& loop_;
   io::Network& network_;
   io::Address address_;
+  std::string_view service_;
   std::unique_ptr<io::Link> link_;
   std::uint64_t last_id_ = 0;
   std::map<std::uint64_t, Done> waiting_;

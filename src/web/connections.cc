@@ -1,5 +1,7 @@
 #include "web/connections.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -22,8 +24,9 @@ namespace http = boost::beast::http;
 constexpr std::size_t unparsed_bytes_max = 32 << 10;
 /// Longer than Prometheus's usual gap between scrapes, and than most load balancers' idle time.
 constexpr Duration exchange_time_max = 90s;
-/// To close a socket with bytes unread resets it, and the caller may then lose its answer.
-constexpr Duration linger_time = 2s;
+/// To close a socket with bytes unread resets it, and the caller may then lose its answer. So it
+/// is drained until it has been silent for this long, or has had the time of an exchange.
+constexpr Duration linger_time = 10s;
 
 }  // namespace
 
@@ -50,6 +53,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void await_request() {
     enter(Stage::header, owner_.idle_, exchange_time_max);
     parser_.emplace();
+    chunked_header_.reset();
     parser_->body_limit(UINT64_MAX);
     if (!received_.empty() || has_ended_) pipelined_.schedule();
     watch();
@@ -67,23 +71,26 @@ class Session : public std::enable_shared_from_this<Session> {
     self_.reset();
     kept_.reset();
     on_body_ = nullptr;
+    on_chunks_ = nullptr;
     report_hang_up();
   }
 
   [[nodiscard]] std::string header(std::string_view name) const {
+    const http::fields& fields = chunked_header_ ? *chunked_header_ : parser_->get();
     std::string joined;
-    for (auto [next, end] = parser_->get().equal_range(name); next != end; ++next) {
+    for (auto [next, end] = fields.equal_range(name); next != end; ++next) {
       joined.append(joined.empty() ? "" : ", ").append(next->value());
     }
     return joined;
   }
 
-  void read_body(std::size_t bytes_max, Body done) {
+  void read_body(std::size_t bytes_max, Body done, std::function<void(std::size_t)> on_chunks) {
     if (!socket_) return;
     body_bytes_max_ = bytes_max;
     if (parser_->content_length().value_or(0) > bytes_max) return refuse(http::error::body_limit);
     parser_->body_limit(bytes_max);
     on_body_ = std::move(done);
+    if (parser_->chunked()) on_chunks_ = std::move(on_chunks);
     stage_ = Stage::body;
     if (!parser_->is_done() && received_.empty() &&
         boost::iequals(header("Expect"), "100-continue")) {
@@ -116,6 +123,7 @@ class Session : public std::enable_shared_from_this<Session> {
     kept_ = std::move(kept);
     on_hang_up_ = nullptr;
     on_body_ = nullptr;
+    on_chunks_ = nullptr;
     send();
   }
 
@@ -157,7 +165,9 @@ class Session : public std::enable_shared_from_this<Session> {
     const ssize_t got = ::recv(socket_.get(), buffer.data(), room, 0);
     if (got < 0 && errno == EAGAIN) return;
     if (got < 0 || (got == 0 && stage_ == Stage::lingering)) return close();
-    if (stage_ == Stage::lingering) return;
+    if (stage_ == Stage::lingering) {
+      return deadline_.set(std::min(owner_.loop_.now() + linger_time, linger_end_), 100ms);
+    }
     const std::string_view bytes(buffer.data(), got);
     if (!tls_) received_.push(bytes);
     has_ended_ = got == 0 || (tls_ && !tls_->decrypt(bytes, received_, unsent_));
@@ -176,10 +186,15 @@ class Session : public std::enable_shared_from_this<Session> {
       return stage_ == Stage::header ? parser_->is_header_done() : parser_->is_done();
     };
     boost::system::error_code error;
+    const std::size_t had = parser_->get().body().size();
     while (!error && !received_.empty() && !has_enough()) {
       received_.pop(parser_->put(boost::asio::buffer(received_.view()), error));
     }
     if (error && error != http::error::need_more) return refuse(error);
+    if (const auto on_chunks = on_chunks_) {
+      on_chunks(parser_->get().body().size() - had);
+      if (!socket_ || stage_ != Stage::body) return;
+    }
     if (has_enough()) return stage_ == Stage::header ? on_header() : on_body();
     has_ended_ || received_.size() > unparsed_bytes_max ? close() : watch();
   }
@@ -196,13 +211,18 @@ class Session : public std::enable_shared_from_this<Session> {
     exchange->method = parser_->get().method_string();
     exchange->target = parser_->get().target();
     exchange->dialled = dialled_;
-    if (!parser_->chunked()) exchange->body_bytes = parser_->content_length().value_or(0);
+    if (parser_->chunked()) {
+      chunked_header_.emplace(parser_->get());
+    } else {
+      exchange->body_bytes = parser_->content_length().value_or(0);
+    }
     watch();
     if (socket_) owner_.options_.on_request(std::move(exchange));
   }
 
   void on_body() {
     stage_ = Stage::handler;
+    on_chunks_ = nullptr;
     watch();
     if (socket_) std::exchange(on_body_, nullptr)(std::move(parser_->get().body()));
   }
@@ -232,6 +252,7 @@ class Session : public std::enable_shared_from_this<Session> {
     if (has_ended_ || (is_read_ && !tls_)) return close();
     ::shutdown(socket_.get(), SHUT_WR);
     received_.clear();
+    linger_end_ = owner_.loop_.now() + exchange_time_max;
     enter(Stage::lingering, owner_.idle_, linger_time);
     watch();
   }
@@ -251,6 +272,9 @@ class Session : public std::enable_shared_from_this<Session> {
   net::ByteQueue received_;
   net::ByteQueue unsent_;
   std::optional<http::request_parser<http::string_body>> parser_;
+  /// A copy, because the parser adds a trailer's fields to its own.
+  std::optional<http::fields> chunked_header_;
+  Instant linger_end_;
   Stage stage_ = Stage::header;
   bool is_watching_ = false;
   /// The caller will send no more.
@@ -261,6 +285,7 @@ class Session : public std::enable_shared_from_this<Session> {
   bool goes_on_ = false;
   std::size_t body_bytes_max_ = 0;
   Body on_body_;
+  std::function<void(std::size_t)> on_chunks_;
   Task on_hang_up_;
   std::shared_ptr<void> kept_;
 };
@@ -269,8 +294,10 @@ std::string Exchange::header(std::string_view name) const {
   return session_ ? session_->header(name) : "";
 }
 
-void Exchange::read_body(std::size_t bytes_max, std::move_only_function<void(std::string)> done) {
-  if (const auto session = session_) session->read_body(bytes_max, std::move(done));
+void Exchange::read_body(std::size_t bytes_max, std::move_only_function<void(std::string)> done,
+                         std::function<void(std::size_t)> on_chunks) {
+  if (const auto session = session_)
+    session->read_body(bytes_max, std::move(done), std::move(on_chunks));
 }
 
 void Exchange::respond(Response response, std::shared_ptr<void> kept) {
@@ -289,6 +316,9 @@ void Connections::close_oldest() { (idle_.empty() ? busy_ : idle_).front()->clos
 
 void Connections::adopt(Fd socket, const Certificate* certificate) {
   if (size() >= options_.connections_max) close_oldest();
+  // The listener's limit on silence would reset a caller that pauses in reading its answer.
+  const int no_limit = 0;
+  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &no_limit, sizeof no_limit);
   std::make_shared<Session>(*this, std::move(socket), certificate)->await_request();
 }
 

@@ -43,10 +43,12 @@ struct Response {
 /// connection. Once it is answered, or the connection has gone, its functions do nothing.
 class Exchange {
  public:
-  /// Several lines of one name are joined by commas. Empty if there is none.
+  /// Several lines of one name are joined by commas. Empty if there is none, or only a trailer.
   [[nodiscard]] std::string header(std::string_view name) const;
-  /// It does not call `done` if the body is malformed or too large, or never ends.
-  void read_body(std::size_t bytes_max, std::move_only_function<void(std::string)> done);
+  /// It does not call `done` if the body is malformed or too large, or never ends. `on_chunks` is
+  /// told each time by how much a chunked body has grown, and may answer the request.
+  void read_body(std::size_t bytes_max, std::move_only_function<void(std::string)> done,
+                 std::function<void(std::size_t)> on_chunks = nullptr);
   /// The connection ends after it if the body was not read. `kept` lasts until all is sent.
   void respond(Response response, std::shared_ptr<void> kept = nullptr);
   /// Runs `task` if the caller stops sending before the answer. Most such callers have gone.

@@ -15,6 +15,8 @@ std::optional<Target> Target::parse(std::string_view text) {
   boost::split(encoded, std::string_view(url->encoded_path()).substr(1), boost::is_any_of("/"));
   for (const std::string& one : encoded)
     target.segments.push_back(boost::urls::pct_string_view(one).decode());
+  // The library finds one parameter in an empty query.
+  if (url->encoded_query().empty()) return target;
   for (const auto& pair : url->params()) target.query[pair.key] = pair.value;
   return target;
 }

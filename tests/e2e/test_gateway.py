@@ -6,6 +6,7 @@ import itertools
 import json
 import os
 import re
+import select
 import shutil
 import socket
 import ssl
@@ -16,13 +17,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import eventually
+from conftest import PATIENCE_S, eventually
 from gateways import API, JOBS, Client, client_of, urls_of
 from health import pairs
 from payments import open_accounts
 from python_programs import start_python
 from site_files import edit, files_with
-from site_state import shards
+from site_state import serving, shards
 
 TRANSFERS = "/v1/ledgers/ledger-0/transfers"
 ON_JOBS = ["--grant", "queue-0:queue=jobs"]
@@ -37,6 +38,8 @@ while True:
     job = jobs.take()
     if job.body == b"bad":
         job.set_aside("no route")
+    elif job.body == b"M\\xfcller":
+        job.set_aside(job.body)
     elif job.body == b"binary":
         job.ack(b"\\xff\\0")
     else:
@@ -117,7 +120,7 @@ def test_nothing_is_served_without_a_good_token(site):
     waiting = shop.send("GET", f"{JOBS}/jobs/k?wait=60")
     eventually(lambda: waits_at(site) == 1)
     site.run("token", "revoke", "shop")
-    eventually(lambda: shop.get(JOBS).status == 401)
+    assert shop.get(JOBS).status == 401
     site.run("queue", "dequeue", "jobs")
     assert shop.receive(waiting).status == 401
     assert "no token is named" in site.refusal("token", "revoke", "shop")
@@ -262,6 +265,66 @@ def test_a_body_in_an_unknown_coding_is_neither_a_job_nor_the_next_request(site,
 
     assert re.findall(r"HTTP/1.1 (\d+)", received) == ["400"]
     assert shop.get(JOBS).body["waiting"] == 0
+
+
+def chunked_post(shop, target, header, chunks):
+    """Gives the connection, with all of `chunks` sent."""
+    line = socket.create_connection((shop.address.hostname, shop.address.port), PATIENCE_S)
+    line.sendall(f"POST {target} HTTP/1.1\r\nAuthorization: Bearer {shop.token}\r\n{header}"
+                 f"Transfer-Encoding: chunked\r\n\r\n{chunks}".encode())
+    return line
+
+
+def status_on(line):
+    with line:
+        return int(line.makefile().readline().split()[1])
+
+
+def test_a_trailer_is_no_header_and_a_zero_byte_ends_no_json(site):
+    shop = client_of(site, "shop", *ON_JOBS)
+    late = chunked_post(shop, f"{JOBS}/jobs", "", "2\r\nhi\r\n0\r\nIdempotency-Key: k\r\n\r\n")
+
+    assert status_on(late) == 400
+    assert shop.post(f"{JOBS}/batches", "k", b'{"jobs":["a"]}\0{"jobs":["b"]}').status == 400
+    assert shop.get(JOBS + "?").body["waiting"] == 0
+
+
+def test_a_chunked_body_counts_for_what_has_arrived(site):
+    shop = client_of(site, "shop", *ON_JOBS)
+    lines = [chunked_post(shop, f"{JOBS}/batches", f"Idempotency-Key: k{number}\r\n",
+                          'e\r\n{"jobs":["a"]}\r\n') for number in range(50)]
+    assert shop.get(JOBS).status == 200
+    for line in lines:
+        line.sendall(b"0\r\n\r\n")
+    assert [status_on(line) for line in lines] == [201] * 50
+
+    # These never end, and total more than a token's 128 MiB.
+    large = [chunked_post(shop, f"{JOBS}/batches", "Idempotency-Key: k\r\n",
+                          f"400000\r\n{' ' * (4 << 20)}\r\n") for _ in range(33)]
+    assert status_on(select.select(large, [], [], PATIENCE_S)[0][0]) == 429
+    for line in large:
+        line.close()
+
+
+def test_a_reason_that_is_not_text_is_given_in_hex_too(site):
+    shop = client_of(site, "shop", *ON_JOBS)
+    start_workers(site)
+    shop.post(f"{JOBS}/jobs", "k", b"M\xfcller")
+
+    job = eventually(lambda: "reason" in (job := shop.get(f"{JOBS}/jobs/k").body) and job)
+    [listed] = site.json("queue", "list", "jobs")["messages"]
+    assert job["reason_hex"] == listed["reason_hex"] == b"M\xfcller".hex()
+
+
+def test_it_needs_no_name_service_to_find_a_failover(empty_site):
+    site = empty_site.up(nodes=4, gateway=1)
+    shop = client_of(site, "shop", *ON_JOBS)
+    eventually(lambda: shop.post(f"{JOBS}/jobs", "first", b"north").status == 201)
+
+    primary = serving(site, "queue-0")["replicated"]["node"]
+    site.kill(primary, *(name for name in site.parts() if name.startswith("names")))
+
+    eventually(lambda: shop.post(f"{JOBS}/jobs", "second", b"south").status == 201)
 
 
 def test_json_is_refused_before_it_swells_in_memory(site):

@@ -123,6 +123,19 @@ def test_a_password_file_is_hidden_where_its_server_has_never_run(open_site):
     assert read_by_a_program(open_site, passwords) == ""
 
 
+def test_a_gateways_private_key_is_hidden_once_site_toml_names_it(open_site):
+    key = open_site.work / "tls.key"
+    key.write_text("secret")
+    assert read_by_a_program(open_site, key) != ""
+
+    toml = open_site.dir / "site.toml"
+    toml.write_text(toml.read_text().replace('"node-0"', '"node-0", "gateway-0"') + f"""[gateways]
+gateway-0 = {{ port = 8443, certificate = "tls.crt", private_key = "{key}" }}
+""")
+
+    eventually(lambda: read_by_a_program(open_site, key) == "", "the node to hide it")
+
+
 def test_backups_and_copies_of_a_site_are_hidden_wherever_they_are(site, make_site, host_folder):
     site.run("ledger", "open", "a-secret", 1)
     site.run("run", "--detach", "--env", "TOKEN=a-secret", "--", "sleep", 1000)

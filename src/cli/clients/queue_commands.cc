@@ -146,10 +146,8 @@ Result<> keep(Connection& server, HandleId queue, const Options& options) {
   return {};
 }
 
-/// JSON holds only text, so any other body is also given in hex.
 Json with_body(Json fields, const std::string& body) {
-  fields["body"] = body;
-  if (Json::parse(json_text(body)) != body) fields["body_hex"] = to_hex(body);
+  calls::add_bytes(fields, "body", body);
   return fields;
 }
 
@@ -215,7 +213,8 @@ Result<> list(Connection& server, HandleId where, const Options& options) {
     // An earlier release stored no time for a take.
     const std::int64_t time_ns = one.numbers(2);
     fields["time_ns"] = time_ns == 0 ? Json() : Json(time_ns);
-    if (!options.taken) fields["reason"] = one.strings(1);
+    if (!options.taken) calls::add_bytes(fields, "reason", one.strings(1));
+    calls::add_bytes(fields, "queue", name);
     if (options.json) messages.push_back(is_damaged ? fields : with_body(fields, body));
     // Quoted, so that no text in them can pass for another row.
     rows.push_back(

@@ -1,0 +1,1 @@
+perdure_tests(gateway DEPENDS perdure::gateway perdure::sim)
