@@ -94,12 +94,16 @@ class StorageTest : public ::testing::Test, private kit::Context {
   kit::Holder holder_{ProcessId::random(), HandleId{1}};
   /// What the kit gives for the time of day, if it is set.
   std::optional<Duration> stopped_clock_;
+  std::optional<Duration> stopped_running_time_;
   bool may_halt_ = false;
   bool has_halted_ = false;
 
  private:
   [[nodiscard]] Duration wall_time() const override {
     return stopped_clock_.value_or(std::chrono::system_clock::now().time_since_epoch());
+  }
+  [[nodiscard]] Duration running_time() const override {
+    return stopped_running_time_.value_or(std::chrono::steady_clock::now().time_since_epoch());
   }
   calls::Capability grant(const kit::Object& object) override;
   void wake(std::uint64_t /*object*/) override {}
