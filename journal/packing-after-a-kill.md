@@ -56,7 +56,7 @@ Any command used to drop the oldest archives in silence. A program may fail for 
 | **A command refuses, and an unattended restart drops and reports** | Chosen, and the only one built. Nothing goes unless the user has given `--drop-leftovers`, `--restart` or a fleet's file |
 
 A program that still runs has not left its files yet, so the check supposes that it will. `run --replace` and `upgrade` thus refuse before they touch it, at the price of refusing one command early if it leaves none.
-`test_a_program_whose_successor_would_drop_the_oldest_runs_on` and its two neighbours failed without the change. The unattended case stays a known issue, by the argument above.
+`test_a_program_whose_successor_would_drop_the_oldest_runs_on` and its two neighbours failed without the change. An unattended restart [now waits too](bugs/unattended-restarts-dropped-leftovers.md), unless the user has consented.
 
 ## Second reader
 

@@ -33,8 +33,9 @@ Courier::Courier(process::Facilities& facilities, std::string fleet, const Shelf
       shard_count_(shard_count),
       client_(facilities.loop, *facilities.network, nodes_, shard_count, keep_waiting) {}
 
-void Courier::begin_round(Plan plan, std::uint32_t slices, Task done) {
-  plan_ = std::move(plan);
+void Courier::begin_round(Slice orders, std::uint32_t slices, Task done) {
+  orders_ = std::move(orders);
+  round_began_ = facilities_.loop.now();
   slices_ = slices;
   done_ = std::move(done);
   contacts_.resize(std::max<std::size_t>(contacts_.size(), slices));
@@ -52,15 +53,17 @@ void Courier::end_round() {
   std::exchange(done_, nullptr)();
 }
 
-Report Courier::sum() const {
+Report Courier::recent_sum() const { return sum_since(facilities_.loop.now() - report_age_max); }
+
+Report Courier::sum_since(Instant since) const {
   Report sum;
-  const Instant now = facilities_.loop.now();
-  for (const Contact& contact : std::span(contacts_).first(slices_)) {
-    if (contact.report && contact.plan_index == plan_.index() &&
-        now - contact.reported_at < report_age_max) {
+  for (Slot slice = 0; slice < slices_; ++slice) {
+    const Contact& contact = contacts_[slice];
+    if (contact.report && contact.plan_index == plan().index() && contact.reported_at >= since) {
       add_to(sum, *contact.report);
     } else {
       sum.set_silent(sum.silent() + 1);
+      if (slice >= orders_.reach()) sum.set_silent_beyond(sum.silent_beyond() + 1);
     }
   }
   if (sum.silent() == 0) return sum;
@@ -79,12 +82,12 @@ remote::Request Courier::request_to(Slot slice) const {
 void Courier::converge(Slot slice) {
   Request inner;
   inner.set_name(fleet_);
+  *inner.mutable_converge() = orders_;
   inner.mutable_converge()->set_first(slice);
   inner.mutable_converge()->set_stride(shard_count_);
-  *inner.mutable_converge()->mutable_plan() = plan_;
   remote::Request request = request_to(slice);
   request.mutable_fleet()->set_request(inner.SerializeAsString());
-  client_.ask(std::move(request), [this, slice, index = plan_.index()](Result<remote::Reply> got) {
+  client_.ask(std::move(request), [this, slice, index = plan().index()](Result<remote::Reply> got) {
     if (!got) return rest(slice, got.error().message);
     Reply reply;
     if (!reply.ParseFromString(got->bytes())) return rest(slice, "a node's reply is malformed");
@@ -93,7 +96,7 @@ void Courier::converge(Slot slice) {
     contact.report = std::move(*reply.mutable_report());
     contact.plan_index = index;
     contact.reported_at = facilities_.loop.now();
-    if (index != plan_.index()) return converge(slice);
+    if (index != plan().index()) return converge(slice);
     rest(slice);
   });
 }

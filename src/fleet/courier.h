@@ -19,11 +19,13 @@ class Courier {
   Courier(process::Facilities& facilities, std::string fleet, const Shelf& shelf,
           std::uint32_t shard_count);
 
-  /// Sends a committed plan to each of the first `slices` that is not still busy with an earlier
-  /// one. Runs `done` once none is busy, or after two seconds. One round is under way at a time.
-  void begin_round(Plan plan, std::uint32_t slices, Task done);
-  /// Of the recent reports on the latest round's plan.
-  [[nodiscard]] Report sum() const;
+  /// Sends a committed plan and reach to each of the first `slices` that is not still busy with an
+  /// earlier one. Runs `done` once none is busy, or after two seconds. One round is under way at a
+  /// time.
+  void begin_round(Slice orders, std::uint32_t slices, Task done);
+  /// Of the reports on the latest round's plan that have come in that round, or in the last few.
+  [[nodiscard]] Report sum_of_round() const { return sum_since(round_began_); }
+  [[nodiscard]] Report recent_sum() const;
   /// The site's nodes have changed since it was made.
   [[nodiscard]] bool is_stale() const { return nodes_ != facilities_.nodes; }
 
@@ -49,6 +51,8 @@ class Courier {
   };
   using UploadPtr = std::shared_ptr<Upload>;
 
+  [[nodiscard]] const Plan& plan() const { return orders_.plan(); }
+  [[nodiscard]] Report sum_since(Instant since) const;
   [[nodiscard]] remote::Request request_to(Slot slice) const;
   void converge(Slot slice);
   void stock(Slot slice, std::uint64_t release);
@@ -64,7 +68,8 @@ class Courier {
   const Shelf& shelf_;
   std::uint32_t shard_count_;
   std::map<NodeId, io::Address> nodes_ = facilities_.nodes;
-  Plan plan_;
+  Slice orders_;
+  Instant round_began_;
   std::uint32_t slices_ = 0;
   std::vector<Contact> contacts_;
   std::size_t busy_ = 0;

@@ -106,6 +106,8 @@ void take_limits(Spec& spec, Settings& settings) {
          seconds_of(spec.checkpoint_interval_ns()));
   set_if(spec.is_lock_term_chosen(), "lock_term", seconds_of(spec.lock_term_ns()));
   set_if(spec.has_parallel_cores(), "parallel", std::to_string(spec.parallel_cores()));
+  set_if(spec.may_drop_leftovers(), "drop_leftovers", "");
+  spec.clear_may_drop_leftovers();
   spec.clear_memory_bytes_max();
   spec.clear_disk_bytes_max();
   spec.clear_clock();

@@ -27,7 +27,7 @@ constexpr std::size_t line_bytes_max = 200;
 /// From the present revision. A fleet that has none needs no shelf.
 std::vector<std::string> all_differences(const Fleet& fleet, const Shelf* shelf,
                                          const Revision& revision, const Release& release) {
-  const bool is_new = fleet.revisions().empty();
+  const bool is_new = fleet.revisions().empty() || fleet.is_removed();
   const Revision before = is_new ? Revision() : present(fleet);
   std::vector<std::string> lines =
       differences(is_new ? Release() : *shelf->find(before.release()), release);
@@ -59,6 +59,12 @@ Home::Home(process::Facilities& facilities, process::ShardLog& log, process::Not
   for (const std::string& key : notes_.keys(fleet_prefix)) {
     Kept& kept = keep(key.substr(fleet_prefix.size()));
     kept.fleet = read_note<Fleet>(notes_, key);
+    if (!kept.fleet.has_trust()) derive_trust(kept.fleet);
+    // An accepted loss may have taken its latest plans, which other shards still follow.
+    if (kept.fleet.plan().ballot() < log_.store().find_status(log_.shard()).value().era()) {
+      doubt_reach(kept.fleet);
+      save(kept);
+    }
     if (!kept.fleet.is_settled()) set_round(kept, first_round_after);
   }
   // A crash has cut short a fleet's first apply, or its removal.
@@ -125,7 +131,8 @@ Result<Reply> Home::change(const Request& request, const outside::Spec& program)
     reply = TRY(apply(request, program));
     kept = find(request.name());
   } else if (request.has_undo()) {
-    TRY(undo(*kept, request.undo(), request.author()));
+    reply.set_is_repeat(repeats_undo(kept->fleet, request.undo()));
+    if (!reply.is_repeat()) TRY(undo(*kept, request.undo(), request.author()));
   } else if (request.has_scale()) {
     for (const std::uint64_t release : {kept->fleet.plan().target(), kept->fleet.plan().fallback()})
       TRY(check_count(kept->shelf.find(release)->spec(), request.scale()));
@@ -134,8 +141,7 @@ Result<Reply> Home::change(const Request& request, const outside::Spec& program)
     scale(kept->fleet, request.scale());
   } else if (request.has_remove()) {
     note_event(*kept, "removed by " + request.author());
-    scale(kept->fleet, 0);
-    kept->fleet.set_is_removed(true);
+    remove(kept->fleet);
   } else {
     return fail(EINVAL, "the node does not know this request");
   }
@@ -172,7 +178,7 @@ Result<Reply> Home::apply(const Request& request, const outside::Spec& program) 
   const Shelf* shelf = known != nullptr ? &known->shelf : nullptr;
   for (std::string& line : all_differences(fleet, shelf, revision, release))
     reply.add_changes(std::move(line));
-  if (known != nullptr) *reply.mutable_fleet() = fleet;
+  if (is_live) *reply.mutable_fleet() = fleet;
   if (asked.has_dry_run()) return reply;
 
   Kept& kept = keep(request.name());
@@ -182,7 +188,7 @@ Result<Reply> Home::apply(const Request& request, const outside::Spec& program) 
   }
   release.set_id(facilities_.loop.random() | 1U);
   for (const auto& [id, other] : kept.shelf.all()) {
-    if (differences(other, release).empty()) release.set_id(id);
+    if (is_live && differences(other, release).empty()) release.set_id(id);
   }
   kept.shelf.add(release);
   revision.set_release(release.id());
@@ -192,16 +198,13 @@ Result<Reply> Home::apply(const Request& request, const outside::Spec& program) 
 
 Result<> Home::undo(Kept& kept, std::uint64_t number, const std::string& author) {
   const Fleet& fleet = kept.fleet;
-  const auto named = std::ranges::find(fleet.revisions(), number, &Revision::number);
-  const Revision* earlier = number == 0                        ? last_good_revision(fleet)
-                            : named == fleet.revisions().end() ? nullptr
-                                                               : &*named;
+  const Revision* earlier = number == 0 ? last_good_revision(fleet) : find_revision(fleet, number);
   if (earlier == nullptr) {
     return fail(
         ENOENT, "{0} has no {1}; `perdure fleet history {0}` lists what is kept", fleet.name(),
-        number == 0 ? "earlier revision that did not fail" : fmt::format("revision {}", number));
+        number == 0 ? "earlier revision to go back to" : fmt::format("revision {}", number));
   }
-  Revision copy = copy_of(fleet, *earlier);
+  Revision copy = copy_of(fleet, *earlier, number != 0);
   const outside::Spec& spec = kept.shelf.find(copy.release())->spec();
   TRY(check_count(spec, copy.count()));
   TRY(check_servers_(spec));
@@ -212,7 +215,7 @@ Result<> Home::undo(Kept& kept, std::uint64_t number, const std::string& author)
 void Home::add(Kept& kept, Revision revision, const std::string& author) {
   std::vector<std::string> lines =
       all_differences(kept.fleet, &kept.shelf, revision, *kept.shelf.find(revision.release()));
-  if (kept.fleet.revisions().empty()) lines.clear();
+  if (kept.fleet.revisions().empty() || kept.fleet.is_removed()) lines.clear();
   if (lines.size() > changes_max) {
     lines[changes_max - 1] = fmt::format("and {} more", lines.size() - changes_max + 1);
     lines.resize(changes_max);
@@ -259,21 +262,24 @@ void Home::set_round(Kept& kept, Duration delay) {
 void Home::begin_round(Kept& kept) {
   kept.is_in_round = true;
   // A slice must never act on a plan that a crash could take back.
-  log_.when_confirmed(kept.lifetime.guard([this, &kept, plan = kept.fleet.plan(),
-                                           reach = kept.fleet.reach()]() mutable {
+  Slice orders;
+  *orders.mutable_plan() = kept.fleet.plan();
+  orders.set_reach(kept.fleet.reach());
+  log_.when_confirmed(kept.lifetime.guard([this, &kept, orders = std::move(orders),
+                                           asks_all = kept.fleet.is_reach_unknown()]() mutable {
     const auto shards = static_cast<std::uint32_t>(
         log_.store().find_status(log_.shard()).value().config().shard_count());
     if (!kept.courier || kept.courier->is_stale()) {
       kept.courier = std::make_unique<Courier>(facilities_, kept.fleet.name(), kept.shelf, shards);
     }
-    const std::uint32_t slices = std::min(reach, shards);
+    const std::uint32_t slices = asks_all ? shards : std::min(orders.reach(), shards);
     kept.round_allowed_at =
         facilities_.loop.now() + std::max(pause_min, pause_for_a_slice * slices);
-    const std::uint64_t index = plan.index();
+    const std::uint64_t index = orders.plan().index();
     // They are to see what the fleet does under its latest plan.
     std::vector<Done> askers;
     if (index == kept.fleet.plan().index()) askers.swap(kept.askers);
-    kept.courier->begin_round(std::move(plan), slices,
+    kept.courier->begin_round(std::move(orders), slices,
                               [this, &kept, index, askers = std::move(askers)]() mutable {
                                 end_round(kept, index, std::move(askers));
                               });
@@ -289,10 +295,11 @@ void Home::end_round(Kept& kept, std::uint64_t plan_index, std::vector<Done> ask
   }
   Reply reply;
   *reply.mutable_fleet() = fleet;
-  *reply.mutable_report() = kept.courier->sum();
+  *reply.mutable_report() = kept.courier->sum_of_round();
   for (Done& done : askers) done(reply);
 
-  take_step(kept, reply.report());
+  const Report recent = kept.courier->recent_sum();
+  take_step(kept, recent);
   if (fleet.is_removed() && fleet.is_settled()) {
     for (Done& done : kept.askers) done(Reply());
     const std::string name = fleet.name();
@@ -301,7 +308,7 @@ void Home::end_round(Kept& kept, std::uint64_t plan_index, std::vector<Done> ask
     fleets_.erase(name);
     return;
   }
-  const std::string report = reply.report().SerializeAsString();
+  const std::string report = recent.SerializeAsString();
   const bool has_news = std::exchange(kept.report, report) != report;
   if (!kept.askers.empty() || plan_index != fleet.plan().index()) return hurry(kept);
   if (fleet.is_settled()) {

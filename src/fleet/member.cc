@@ -28,18 +28,37 @@ bool has_been_tried(const Plan& plan, std::uint64_t release, const Member& membe
   return member.upgrade == Upgrade::failed && member.upgrade_mark == mark_of(plan, release);
 }
 
+/// A fleet that has been removed has yet to stop it.
+bool is_leaving(const Plan& plan, const Member& member) {
+  return plan.follows_removal() && member.fleet && member.fleet != plan.fleet();
+}
+
 /// For one that has been asked to go. A parked one would never reach its point.
 Step await_point(const Member& member) {
-  if (member.state == State::paused) return Step::wait;
+  if (member.state == State::paused || member.is_at_point) return Step::wait;
   return member.state == State::parked || member.has_yet_to_begin || member.is_overdue ? Step::kill
                                                                                        : Step::wait;
 }
 
 Step step_of_surplus(const Member& member) {
-  if (has_ended(member) || member.release == 0) return Step::none;
-  if (member.upgrade == Upgrade::watched) return Step::abandon_watch;
-  return member.upgrade == Upgrade::asked && member.is_stop ? await_point(member)
-                                                            : Step::ask_to_stop;
+  if (has_ended(member) || !member.fleet) return Step::none;
+  if (member.upgrade == Upgrade::watched) {
+    const bool must_wait =
+        member.state == State::paused || (member.holds_job_on_trial && !member.is_overdue);
+    return must_wait ? Step::wait : Step::supersede;
+  }
+  if (!member.is_stop) return Step::ask_to_stop;
+  if (member.upgrade == Upgrade::asked) return await_point(member);
+  // Its point did not count.
+  const bool is_hopeless = member.upgrade == Upgrade::failed && await_point(member) == Step::kill;
+  return is_hopeless ? Step::kill : Step::ask_to_stop;
+}
+
+Step step_of_ended(const Plan& plan, const Member& member, std::uint64_t wanted, bool is_due) {
+  if (member.state == State::absent || was_stopped(member) || is_due || is_leaving(plan, member))
+    return Step::start;
+  if (!member.restarts_always) return Step::none;
+  return member.is_killed || member.release != wanted ? Step::start : Step::restart;
 }
 
 /// Empty unless it counts against the rollout.
@@ -54,19 +73,42 @@ std::string failure_of(const Plan& plan, const Member& member) {
 bool is_pending(const Plan& plan, const Member& member) {
   if (member.release != plan.target() || member.upgrade == Upgrade::watched) return true;
   if (member.state == State::changing || was_stopped(member)) return true;
-  // One that no upgrade has started gets the same time in which to fail.
-  const bool is_unwatched = member.rollout == plan.rollout() && member.upgrade != Upgrade::done;
-  return is_unwatched && (member.state == State::starting || member.is_young);
+  if (needs_watch(plan, member) && member.is_young) return true;
+  return member.state == State::starting && member.rollout == plan.rollout() &&
+         member.upgrade != Upgrade::done;
 }
 
-const char* wait_of(const Member& member) {
+const char* wait_of(const Member& member, bool is_surplus) {
   if (member.state == State::paused) return "is paused, until `perdure resume`";
+  if (member.is_at_point) return "waits at its upgrade point; `perdure ps` says for what";
   if (member.upgrade == Upgrade::asked) return "has yet to reach an upgrade point";
+  if (member.lacks_room && !is_surplus && member.upgrade != Upgrade::watched) {
+    return "has no more room for the temporary files of its earlier runs; save them with `perdure "
+           "leftovers`, and then use `perdure retain --disk` or drop_leftovers = true";
+  }
   return member.state == State::running ? "is being watched" : "has yet to start";
 }
 
+/// As it will be once the step that is due has been taken.
+State shown_state(const Member& member) {
+  if (member.state != State::exited || is_dead(member)) return member.state;
+  if (was_stopped(member) || member.is_killed) return State::starting;
+  return member.restarts_always ? State::restarting : State::exited;
+}
+
+/// Empty if it is neither dead nor unreachable.
+std::string ailment_of(const Member& member) {
+  if (member.is_unreachable) return "cannot open its published port; `perdure ps` says why";
+  if (!is_dead(member)) return {};
+  if (member.lacks_room) return wait_of(member, false);
+  return fmt::format("has {}, and is not restarted; `perdure restart` runs it again",
+                     member.is_killed ? "been killed" : "failed");
+}
+
 void count_state(Report& report, const Member& member) {
-  switch (was_stopped(member) ? State::absent : member.state) {
+  if (is_dead(member)) report.set_dead(report.dead() + 1);
+  if (member.is_unreachable) report.set_unreachable(report.unreachable() + 1);
+  switch (shown_state(member)) {
     case State::running:
       return report.set_running(report.running() + 1);
     case State::restarting:
@@ -84,36 +126,59 @@ void count_state(Report& report, const Member& member) {
 
 }  // namespace
 
-Step next_step(const Plan& plan, std::uint32_t index, const Member& member, bool restarts_always) {
+std::uint32_t adopted_below(const Slice& before, const Slice& next) {
+  const bool has_grown =
+      next.reach() > before.reach() || next.plan().fleet() != before.plan().fleet();
+  return std::max({before.plan().count(), next.plan().count(), has_grown ? next.reach() : 0});
+}
+
+bool needs_watch(const Plan& plan, const Member& member) {
+  return !plan.is_proven() && member.release == plan.target() && member.rollout == plan.rollout() &&
+         member.upgrade != Upgrade::done && member.upgrade != Upgrade::watched &&
+         !has_ended(member);
+}
+
+bool is_dead(const Member& member) {
+  return member.state == State::exited && !member.has_succeeded && !was_stopped(member) &&
+         (!member.restarts_always || member.lacks_room);
+}
+
+Step next_step(const Plan& plan, std::uint32_t index, const Member& member) {
   if (member.state == State::changing) return Step::wait;
-  if (index >= plan.count()) return step_of_surplus(member);
+  if (index >= plan.count() || (is_leaving(plan, member) && !has_ended(member)))
+    return step_of_surplus(member);
   const std::uint64_t wanted = wanted_release(plan, index);
   const bool is_due = member.release != wanted && (index < plan.frontier() || is_down(member));
   if (has_ended(member)) {
-    if (member.state == State::absent || was_stopped(member) || is_due) return Step::start;
-    if (!restarts_always) return Step::none;
-    return member.is_killed || member.release != wanted ? Step::start : Step::restart;
+    const Step step = step_of_ended(plan, member, wanted, is_due);
+    return step != Step::none && member.lacks_room ? Step::wait : step;
   }
   if (member.upgrade == Upgrade::asked) {
     const bool stands = is_due && member.upgrade_mark == mark_of(plan, wanted);
     return stands ? await_point(member) : Step::withdraw;
   }
-  if (!is_due || has_been_tried(plan, wanted, member)) return Step::none;
-  return member.upgrade == Upgrade::watched ? Step::abandon_watch : Step::ask_to_upgrade;
+  if (!is_due || has_been_tried(plan, wanted, member))
+    return needs_watch(plan, member) && member.is_young ? Step::wait : Step::none;
+  if (member.upgrade == Upgrade::watched)
+    return member.state == State::paused ? Step::wait : Step::supersede;
+  return member.lacks_room ? Step::wait : Step::ask_to_upgrade;
 }
 
 void add_to(Report& report, const Plan& plan, const std::string& fleet, std::uint32_t index,
             const Member& member) {
+  const bool is_surplus = index >= plan.count();
   const auto note_wait = [&] {
     if (report.wait().empty())
-      report.set_wait(fmt::format("{} {}", member_name(fleet, index), wait_of(member)));
+      report.set_wait(fmt::format("{} {}", member_name(fleet, index), wait_of(member, is_surplus)));
   };
-  if (index >= plan.count()) {
-    if (has_ended(member) || member.release == 0) return;
+  if (is_surplus) {
+    if (has_ended(member) || !member.fleet) return;
     report.set_stopping(report.stopping() + 1);
     return note_wait();
   }
   count_state(report, member);
+  if (const std::string text = ailment_of(member); !text.empty() && report.ailment().empty())
+    report.set_ailment(fmt::format("{} {}", member_name(fleet, index), text));
   if (member.release == plan.target()) {
     report.set_current(report.current() + 1);
     report.set_jobs(report.jobs() + member.jobs);
@@ -141,6 +206,8 @@ void add_to(Report& sum, const Report& report) {
   sum.set_paused(sum.paused() + report.paused());
   sum.set_parked(sum.parked() + report.parked());
   sum.set_exited(sum.exited() + report.exited());
+  sum.set_dead(sum.dead() + report.dead());
+  sum.set_unreachable(sum.unreachable() + report.unreachable());
   sum.set_stopping(sum.stopping() + report.stopping());
   sum.set_current(sum.current() + report.current());
   sum.set_outdated(sum.outdated() + report.outdated());
@@ -148,6 +215,7 @@ void add_to(Report& sum, const Report& report) {
   sum.set_failures(sum.failures() + report.failures());
   sum.set_jobs(sum.jobs() + report.jobs());
   if (sum.failure().empty()) sum.set_failure(report.failure());
+  if (sum.ailment().empty()) sum.set_ailment(report.ailment());
   if (sum.wait().empty()) sum.set_wait(report.wait());
   if (report.has_next_outdated() &&
       (!sum.has_next_outdated() || report.next_outdated() < sum.next_outdated())) {

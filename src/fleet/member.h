@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "fleet/fleet.pb.h"
@@ -25,27 +26,38 @@ struct Member {
   enum class Upgrade : std::uint8_t { none, asked, watched, done, failed };
 
   State state = State::absent;
-  /// As in outside::Membership. Both are 0 if no fleet has started it.
+  /// As in outside::Membership. It has a fleet once one has started or adopted it.
+  std::optional<std::uint64_t> fleet;
   std::uint64_t release = 0;
   std::uint64_t rollout = 0;
   /// Its program has taken no step that counts, so it holds no job.
   bool has_yet_to_begin = false;
-  /// It has run for less than the plan's watch.
+  /// It has yet to run for the plan's watch. It matters only if it `needs_watch`.
   bool is_young = false;
-  /// Of one that has exited.
+  /// It is watched, and has taken one but changed nothing. To supersede it would waste that work.
+  bool holds_job_on_trial = false;
+  /// Its node cannot listen on its published port.
+  bool is_unreachable = false;
+  /// Of one that has exited. A program that is always restarted succeeds only by being stopped.
   bool has_succeeded = false;
   bool is_killed = false;
+  /// These two are of the release that it is to have. Another program in its place could push out
+  /// the leftovers of its earlier ones.
+  bool restarts_always = false;
+  bool lacks_room = false;
   /// In words, if its program has failed since this rollout or any other gave it that.
   std::string failure;
   std::uint64_t jobs = 0;
 
-  /// Its latest. One that was withdrawn or abandoned is `none`.
+  /// Its latest. One that was withdrawn or superseded is `none`.
   Upgrade upgrade = Upgrade::none;
   /// Its `mark_of`, or 0 if no fleet has asked for it, or it is only to stop.
   std::uint64_t upgrade_mark = 0;
   bool is_stop = false;
   std::string upgrade_failure;
-  /// It has been asked for longer than the plan's `kill_after_ns`.
+  /// It waits at its upgrade point, for its writes or its children.
+  bool is_at_point = false;
+  /// It has had the plan's `kill_after_ns` in which to reach one.
   bool is_overdue = false;
 };
 
@@ -57,7 +69,7 @@ enum class Step : std::uint8_t {
   ask_to_upgrade,
   ask_to_stop,
   withdraw,
-  abandon_watch,
+  supersede,  ///< Ends its watch with no verdict, and goes back to the old program if it can.
   kill,
 };
 
@@ -70,9 +82,16 @@ enum class Step : std::uint8_t {
   return plan.rollout() ^ release;
 }
 
-/// `restarts_always` is the wanted release's.
-[[nodiscard]] Step next_step(const Plan& plan, std::uint32_t index, const Member& member,
-                             bool restarts_always);
+/// A slice that goes from one plan to the next adopts every process below this index.
+[[nodiscard]] std::uint32_t adopted_below(const Slice& before, const Slice& next);
+
+/// This rollout has started it with no upgrade to watch it, so it gets as long in which to fail.
+[[nodiscard]] bool needs_watch(const Plan& plan, const Member& member);
+
+/// Of one below the count: it has not succeeded, and nothing is going to start it again.
+[[nodiscard]] bool is_dead(const Member& member);
+
+[[nodiscard]] Step next_step(const Plan& plan, std::uint32_t index, const Member& member);
 
 /// Counts it in its slice's report.
 void add_to(Report& report, const Plan& plan, const std::string& fleet, std::uint32_t index,

@@ -353,7 +353,9 @@ void CommandHandler::act(JobPtr job) {
       (process->state() == Standing::REMOVED && !concerns_journals(request))) {
     return answer_for_absent(std::move(job), nullptr);
   }
-  if (!request.origin().empty() && request.origin() != process->history().origin()) {
+  const bool only_reads = request.has_read() || (request.has_follow() && !request.follow().feeds());
+  if (!request.origin().empty() && request.origin() != process->history().origin() &&
+      !(only_reads && request.origin() == process->history().output_origin())) {
     return answer_for_absent(std::move(job), process);
   }
   // The old program is about to have the name again, so the state of this one means nothing.

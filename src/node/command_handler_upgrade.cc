@@ -118,7 +118,7 @@ void CommandHandler::upgrade(JobPtr job, Process& process) {
     }
     if (job->stored.empty()) return gather_files(std::move(job), asked.program());
     if (history.is_at(Upgrade::WATCHED) && !process.remains().is_ending()) {
-      shard_.upgrades().abandon_watch(process);
+      shard_.upgrades().on_input(process, UpgradeInput::superseded);
     }
     if (process.remains().is_ending()) {
       return retry_on_change(std::move(job), process, &CommandHandler::act);

@@ -188,8 +188,9 @@ void ExitCleanup::remove(bool purge, bool keeps_leftovers) {
 }
 
 void ExitCleanup::expire() {
-  const std::vector<process::Entry> due = process::expiries(
-      history_.streams(), history_.retention(), history_.log().clock().at(facilities_.loop.now()));
+  const std::vector<process::Entry> due =
+      process::expiries(history_.streams(), history_.retention_in_force(),
+                        history_.log().clock().at(facilities_.loop.now()));
   if (due.empty()) return;
   // An expiry outdates what is being stored, so it goes first only if that waits for room.
   if (sealer_ && !history_.allowance().is_blocked()) return;

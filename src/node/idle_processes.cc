@@ -13,7 +13,7 @@ using remote::Stuck;
 /// Only a command or an answer ends it.
 bool is_lasting(Stuck::Cause cause) {
   return cause == Stuck::parked || cause == Stuck::deadlock || cause == Stuck::lock ||
-         cause == Stuck::input;
+         cause == Stuck::input || cause == Stuck::leftovers;
 }
 
 bool is_in_trouble(const calls::Client& client, const std::string& server) {

@@ -122,6 +122,13 @@ void Node::report(metrics::Page& page) const {
     std::ranges::move(owned.commands->fleets().home().failed(), std::back_inserter(failed));
   page.gauge("perdure_rollouts_failed", "Fleets whose latest rollout has failed.",
              static_cast<double>(failed.size()), failed.empty() ? "" : "fleet " + failed.front());
+  std::map<std::string, std::uint32_t> dead;
+  for (const auto& [id, owned] : shards_) owned.commands->fleets().count_dead(dead);
+  double all_dead = 0;
+  for (const auto& [fleet, count] : dead) all_dead += count;
+  page.gauge("perdure_fleet_members_dead",
+             "Processes of fleets that have failed or been killed, and are not restarted.",
+             all_dead, dead.empty() ? "" : "fleet " + dead.begin()->first);
   const OverloadWatch::Sample load = sample_load();
   page.gauge("perdure_checkpoint_age_max_seconds",
              "The longest that any process has gone with work that no checkpoint holds.",

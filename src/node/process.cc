@@ -384,12 +384,12 @@ void Process::on_checkpoint_appended(process::LogIndex index, std::size_t bytes,
   history_->log().when_committed(index, lifetime_.guard(note_age), Duration::max());
 }
 
-void Process::kill() {
+void Process::kill(std::string_view why) {
   if (has_ended() || cleanup_.is_ending() || kill_deadline_) return;
   upgrades_.on_input(*this, UpgradeInput::change);
   is_killed_ = true;
   history_->mark_killed();
-  note_event("killed", "by a command");
+  note_event("killed", why);
   if (live()) {
     life_->signal(SIGKILL, 0, [] {});
     return await_end(0);
@@ -450,6 +450,13 @@ void Process::end_without_life(std::string reason) {
   cleanup_.end(std::move(reason), std::move(parting));
 }
 
+void Process::end_unchanged(std::string reason) {
+  calls::Parting parting = live() ? life_->parting() : history_->remains().parting();
+  parting.set_manner(calls::Parting::UPGRADED);
+  drop_life();
+  cleanup_.end(std::move(reason), std::move(parting));
+}
+
 void Process::pause() {
   if (history_->standing().resume_after_ns() > 0) return stand(Standing::PAUSED, {});
   if (state() != Standing::RUNNING) return;
@@ -506,11 +513,7 @@ void Process::limit_memory(std::uint64_t bytes) {
 }
 
 void Process::retain(const outside::Retention& change) {
-  outside::Retention retention = history_->retention();
-  retention.MergeFrom(change);
-  if (retention.SerializeAsString() == history_->retention().SerializeAsString()) return;
-  history_->append(retention);
-  follow_retention();
+  if (history_->retain(change)) follow_retention();
 }
 
 void Process::follow_retention() {

@@ -42,7 +42,7 @@ class Process {
 
   // What watching/process_status.h shows.
 
-  [[nodiscard]] const process::Facilities& facilities() const { return facilities_; }
+  [[nodiscard]] process::Facilities& facilities() const { return facilities_; }
   [[nodiscard]] const process::Life* life() const { return life_.get(); }
   [[nodiscard]] const CheckpointAge& checkpoint_age() const { return checkpoint_age_; }
   [[nodiscard]] const Restarts& restarts() const { return restarts_; }
@@ -64,7 +64,7 @@ class Process {
   void note_feeder() { active_at_ = feeder_seen_at_ = facilities_.loop.now(); }
 
   /// Ends it soon, whatever its state.
-  void kill();
+  void kill(std::string_view why = "by a command");
   [[nodiscard]] bool is_killed() const { return is_killed_; }
   /// Ends it at once, as if by SIGKILL, whatever its state. Its private files are kept.
   void end_with_leftovers(std::string reason = {});
@@ -88,6 +88,8 @@ class Process {
 
   /// Ends it at once, as if by SIGKILL, and drops its private files.
   void end_without_life(std::string reason = {});
+  /// The same for a program that has changed nothing, so its messages go back uncounted.
+  void end_unchanged(std::string reason);
   /// Gives a life to one that has none, once a quorum has confirmed all that is appended.
   void restart();
   /// If it waits to hear what it holds at its upgrade point, the old program runs again instead.

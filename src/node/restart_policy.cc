@@ -20,18 +20,38 @@ constexpr int jitter_divisor = 4;
 /// A failure after so much running time is the first of a new series.
 constexpr Duration healthy_time = 1min;
 
-/// As for systemd, the signals that ask a program to stop make no failure.
-bool is_failure(const Standing& ending) {
-  const int signal = signal_of(ending);
-  return ending.exit_status() != 0 && !ending.has_succeeded() && signal != SIGHUP &&
-         signal != SIGINT && signal != SIGTERM && signal != SIGPIPE;
-}
-
 /// To run it again would repeat whatever made its upgrade fail.
 bool has_failed_its_watch(const History& history) {
   const process::Upgrade& upgrade = history.upgrade();
   return history.is_at(process::Upgrade::WATCHED) ||
          (upgrade.has_ended_program() && upgrade.successor() == history.id().bytes());
+}
+
+/// The limit of the next program in its place.
+std::uint64_t disk_for(const History& history, const outside::Spec& next) {
+  return history.retention().has_disk_bytes_max() ? history.retention().disk_bytes_max()
+                                                  : next.disk_bytes_max();
+}
+
+bool would_drop_leftovers(const History& history, std::uint64_t disk_bytes_max) {
+  const bool may_leave_more = history.standing().state() < Standing::ENDED
+                                  ? !awaits_restart(history)
+                                  : history.is_unpacked();
+  return process::would_drop_leftovers(history.checkpoint().streams(), may_leave_more,
+                                       disk_bytes_max);
+}
+
+/// But for its leftovers.
+bool wants_restart(const History& history) {
+  if (history.standing().state() != Standing::ENDED) return false;
+  const outside::Spec& spec = history.spec();
+  const bool is_file = spec.input_source() == outside::Spec::REGULAR_FILE ||
+                       (spec.input_source() == outside::Spec::OTHER && spec.has_stored_input());
+  const bool has_used_up_input = !is_file && history.checkpoint().input_bytes() > 0;
+  // After an exit with 0 its fleet decides, which may have another program for it.
+  return ending_of(history) == Ending::failed && history.standing().exit_status() != 0 &&
+         count_earlier_failures(history) < spec.restarts_max() && !has_failed_its_watch(history) &&
+         !has_used_up_input && check_can_restart(history);
 }
 
 }  // namespace
@@ -45,6 +65,22 @@ std::uint32_t count_earlier_failures(const History& history) {
 
 int signal_of(const Standing& ending) {
   return ending.has_signal() ? ending.signal() : kernel::signal_named_by(ending.exit_status());
+}
+
+Ending ending_of(const History& history) {
+  const Standing& standing = history.standing();
+  if (standing.state() < Standing::ENDED) return Ending::none;
+  if (history.is_killed()) return Ending::interrupted;
+  if (standing.exit_status() == 0 || standing.has_succeeded()) {
+    const bool was_stopped = history.upgrade().is_stop() && history.is_at(process::Upgrade::DONE);
+    const bool must_run = history.spec().membership().restarts_always() && !was_stopped;
+    return must_run ? Ending::failed : Ending::finished;
+  }
+  // As for systemd, the signals that ask a program to stop make no failure.
+  const int signal = signal_of(standing);
+  return signal == SIGHUP || signal == SIGINT || signal == SIGTERM || signal == SIGPIPE
+             ? Ending::interrupted
+             : Ending::failed;
 }
 
 Result<> check_can_restart(const History& history) {
@@ -71,19 +107,16 @@ bool has_finished(const History& history) {
 
 Result<> check_room_for_leftovers(const History& history,
                                   std::optional<std::uint64_t> disk_bytes_max) {
-  const std::uint64_t own = history.retention().has_disk_bytes_max()
-                                ? history.retention().disk_bytes_max()
-                                : history.spec().disk_bytes_max();
-  const bool may_leave_more =
-      history.standing().state() != Standing::ENDED || history.is_unpacked();
-  if (!process::would_drop_leftovers(history.checkpoint().streams(), may_leave_more,
-                                     disk_bytes_max.value_or(own))) {
+  if (!would_drop_leftovers(history, disk_bytes_max.value_or(disk_for(history, history.spec()))))
     return {};
-  }
   return fail(EBUSY,
               "the temporary files that earlier programs of {0} left have filled their room; save "
               "them with `perdure leftovers {0}`, and give --drop-leftovers to let the oldest go",
               history.spec().name());
+}
+
+bool lacks_room_for_leftovers(const History& history, const outside::Spec& next) {
+  return !next.may_drop_leftovers() && would_drop_leftovers(history, disk_for(history, next));
 }
 
 bool may_be_fed_again(const outside::Spec& spec) {
@@ -92,13 +125,11 @@ bool may_be_fed_again(const outside::Spec& spec) {
 }
 
 bool is_restart_due(const History& history) {
-  const outside::Spec& spec = history.spec();
-  const bool is_file = spec.input_source() == outside::Spec::REGULAR_FILE ||
-                       (spec.input_source() == outside::Spec::OTHER && spec.has_stored_input());
-  const bool has_used_up_input = !is_file && history.checkpoint().input_bytes() > 0;
-  return history.standing().state() == Standing::ENDED && is_failure(history.standing()) &&
-         count_earlier_failures(history) < spec.restarts_max() && !history.is_killed() &&
-         !has_failed_its_watch(history) && !has_used_up_input && check_can_restart(history);
+  return wants_restart(history) && !lacks_room_for_leftovers(history, history.spec());
+}
+
+bool is_restart_held_up(const History& history) {
+  return wants_restart(history) && lacks_room_for_leftovers(history, history.spec());
 }
 
 bool awaits_restart(const History& history) { return history.standing().resume_after_ns() > 0; }

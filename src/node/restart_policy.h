@@ -10,6 +10,15 @@ namespace perdure::node {
 /// As kernel::Ending::signal.
 [[nodiscard]] int signal_of(const process::Standing& ending);
 
+enum class Ending : std::uint8_t {
+  none,
+  finished,     ///< It has exited with 0, and was not meant to run for ever.
+  interrupted,  ///< A command has killed it, or a signal has asked it to stop.
+  failed,
+};
+/// Restarts, upgrades, fleets and `status` all judge a run by this.
+[[nodiscard]] Ending ending_of(const process::History& history);
+
 /// Why a command cannot restart it.
 Result<> check_can_restart(const process::History& history);
 
@@ -21,11 +30,18 @@ Result<> check_can_restart(const process::History& history);
 Result<> check_room_for_leftovers(const process::History& history,
                                   std::optional<std::uint64_t> disk_bytes_max = {});
 
+/// The same for a restart or a rollout that has nobody to ask, and so waits.
+[[nodiscard]] bool lacks_room_for_leftovers(const process::History& history,
+                                            const outside::Spec& next);
+
 /// A command that feeds its standard input may have to give all of that again, after a restart.
 [[nodiscard]] bool may_be_fed_again(const outside::Spec& spec);
 
 /// Whether it has failed, and its `--restart` says to start it again.
 [[nodiscard]] bool is_restart_due(const process::History& history);
+
+/// It would be, but for the room that its leftovers lack.
+[[nodiscard]] bool is_restart_held_up(const process::History& history);
 
 /// It is such a next process, in the pause before its first step. So it has no memory to lose.
 [[nodiscard]] bool awaits_restart(const process::History& history);

@@ -3,7 +3,6 @@
 #include <sysexits.h>
 
 #include <boost/algorithm/string/replace.hpp>
-#include <set>
 
 #include "base/invariant.h"
 #include "node/restart_policy.h"
@@ -18,37 +17,20 @@ using process::History;
 using process::Standing;
 using process::Upgrade;
 
-/// For a program to act on an answer that came after the end of its watch.
-constexpr Duration extension_min = 500ms;
-/// A watched process is reviewed at each tick, so a longer gap is a stall of the node.
-constexpr Duration review_gap_max = 500ms;
-/// A program that waits for the host without a break must pass too.
-constexpr Duration loading_max = 1min;
-
-constexpr std::string_view early_end = "its first process had ended with status ";
-constexpr const char* abandoned = "another upgrade has taken its place";
+constexpr const char* superseded = "another upgrade has taken its place";
 
 int early_status_of(const Process& process) {
-  return process.live() != nullptr ? process.live()->early_status() : 0;
-}
-
-/// Of one that has yet to end.
-std::string reason_for_failure(const Process& process) {
-  const int status = early_status_of(process);
-  return status == 0 ? process.history().standing().reason()
-                     : fmt::format("{}{}", early_end, status);
+  return process.live() != nullptr ? process.live()->early_status()
+                                   : process.history().upgrade().early_status();
 }
 
 std::string failure_of(const Process& process) {
   const Standing& standing = process.history().standing();
   const std::string& reason = standing.reason();
-  if (const int status = early_status_of(process); status != 0) {
+  if (process.history().upgrade().is_superseded()) return superseded;
+  // Its own status may be that of the kill which ended its children.
+  if (const int status = early_status_of(process); status != 0)
     return fmt::format("the new program exited with status {}", status);
-  }
-  // Its own status is that of the kill which ended its children.
-  if (reason.starts_with(early_end)) {
-    return "the new program exited with status " + reason.substr(early_end.size());
-  }
   if (standing.state() == Standing::PARKED) return "the new program was parked: " + reason;
   return fmt::format("the new program exited with status {}{}", standing.exit_status(),
                      reason.empty() ? "" : fmt::format(" ({})", reason));
@@ -97,76 +79,43 @@ void end_at_point(Process& process) {
   process.remains().follow_end();
 }
 
-/// When the oldest call began that the program's server or log has yet to deal with.
-std::optional<Instant> held_up_since(const process::Life& life) {
-  std::optional<Instant> since;
-  std::set<HandleId> with_waiter;
-  for (const process::Call& call : life.dispatcher().table().unanswered()) {
-    if (call.may_wait()) with_waiter.insert(call.handle);
-    const bool is_behind_waiter = call.is_to_server() && with_waiter.contains(call.handle);
-    const bool waits_for_log =
-        !call.is_read() && !is_behind_waiter && life.dispatcher().report_on(call).is_held;
-    if (!waits_for_log && !life.dispatcher().servers().waits_for_server(call)) continue;
-    if (call.may_wait() || call.timed_out) continue;
-    since = std::min(since.value_or(call.started_at), call.started_at);
-  }
-  return since;
+/// One that is parked, or whose children run on.
+void end_failed(Process& process) {
+  Upgrade news;
+  news.set_early_status(early_status_of(process));
+  if (news.early_status() == 0)
+    return process.end_without_life(process.history().standing().reason());
+  record(process.history(), Upgrade::WATCHED, {}, news);
+  process.end_without_life(
+      fmt::format("its first process had ended with status {}", news.early_status()));
+}
+
+/// The log says why first, so that a new owner does not take the end for the program's own.
+void supersede(Process& process, UpgradeStep step) {
+  Upgrade news;
+  news.set_is_superseded(true);
+  if (step == UpgradeStep::cut_watch)
+    return record(process.history(), Upgrade::FAILED, superseded, news);
+  if (process.has_ended() || process.remains().is_ending()) return;
+  record(process.history(), Upgrade::WATCHED, {}, news);
+  process.end_unchanged(superseded);
 }
 
 }  // namespace
 
 UpgradeInput Upgrades::news_of(const Process& process) {
-  if (!process.history().is_at(Upgrade::WATCHED)) return UpgradeInput::no_news;
-  if (process.state() == Standing::PARKED || process.history().standing().exit_status() != 0 ||
-      early_status_of(process) != 0) {
+  const History& history = process.history();
+  if (!history.is_at(Upgrade::WATCHED)) return UpgradeInput::no_news;
+  if (process.has_ended()) {
+    const bool is_sound = ending_of(history) == Ending::finished && has_finished(history);
+    return is_sound ? UpgradeInput::success : UpgradeInput::failure;
+  }
+  if (history.upgrade().is_superseded()) return UpgradeInput::superseded;
+  if (process.state() == Standing::PARKED || early_status_of(process) != 0)
     return UpgradeInput::failure;
-  }
-  return process.has_ended() || has_passed_watch(process) ? UpgradeInput::success
-                                                          : UpgradeInput::no_news;
-}
-
-Instant Upgrades::follow_watch(const Process& process) {
-  const Instant began = process.restarts().life_began();
-  Watch& watch = watches_[process.history().id()];
-  if (watch.life_began != began) watch = {.life_began = began, .looked_at = began};
-  const auto end = [&] {
-    return began + Duration(process.history().upgrade().watch_ns()) + watch.stalled + watch.loading;
-  };
-  const Instant now = process.facilities().loop.now();
-  if (watch.looked_at < end()) {
-    const Duration awake = std::min(now - watch.looked_at, review_gap_max);
-    watch.stalled += now - watch.looked_at - awake;
-    const process::Life& life = *process.live();
-    Duration waited = life.awaits_host() ? awake : 0ns;
-    // Work counts only for the CPU time that it is given, which a busy host stretches. A program
-    // that is past its start must be found at work twice, or it may just be busy with calls.
-    const Duration cpu_time = life.kernel() ? life.kernel()->host_cpu_time() : watch.cpu_time;
-    const Duration used = std::max(cpu_time - std::exchange(watch.cpu_time, cpu_time), 0ns);
-    const bool was_computing = std::exchange(watch.was_computing, life.may_be_loading());
-    if (watch.was_computing && (was_computing || !life.upgrade_point().has_arrived())) {
-      waited = awake - used;
-    }
-    const bool was_held_up =
-        !life.upgrade_point().has_arrived() && held_up_since(life).value_or(now) <= watch.looked_at;
-    if (was_held_up || awake == review_gap_max) waited = awake;
-    watch.loading = std::clamp<Duration>(watch.loading + waited, 0ns, loading_max);
-  }
-  watch.looked_at = now;
-  return end();
-}
-
-/// A program that has exited, or that waits for a server or its log, has not shown that it can run.
-bool Upgrades::has_passed_watch(const Process& process) {
-  const process::Life* life = process.live();
-  if (life == nullptr || !life->has_kernel()) return false;
-  const Instant end = follow_watch(process);
-  Watch& watch = watches_.at(process.history().id());
-  const Instant now = watch.looked_at;
-  if (const std::optional<Instant> since = held_up_since(*life); since && *since < end) {
-    const Duration left = std::max<Duration>(end - *since, now < end ? 0ns : extension_min);
-    watch.extended_to = std::max(watch.extended_to, now + left);
-  }
-  return now >= std::max(end, watch.extended_to);
+  return watches_[history.id()].has_passed(process, Duration(history.upgrade().watch_ns()))
+             ? UpgradeInput::success
+             : UpgradeInput::no_news;
 }
 
 bool Upgrades::is_going_back(Process& process) const {
@@ -185,20 +134,12 @@ void Upgrades::on_none_held(const Process& predecessor) {
   if (successor.live()) successor.live()->on_old_program_holds_none();
 }
 
-void Upgrades::abandon_watch(Process& process) {
-  watches_.erase(process.history().id());
-  if (phase_of(process) == UpgradePhase::on_trial) return process.end_without_life(abandoned);
-  record(process.history(), Upgrade::FAILED, abandoned);
-}
-
-bool Upgrades::was_abandoned(const Upgrade& upgrade) {
-  return upgrade.failure().contains(abandoned);
-}
-
 UpgradePhase Upgrades::phase_of(const Process& process) const {
   switch (process.history().upgrade().stage()) {
     case Upgrade::ASKED:
-      return UpgradePhase::asked;
+      return process.live() != nullptr && process.live()->upgrade_point().is_waiting()
+                 ? UpgradePhase::held
+                 : UpgradePhase::asked;
     case Upgrade::REACHED:
       return process.history().upgrade().is_stop() ? UpgradePhase::stopped : UpgradePhase::reached;
     case Upgrade::WATCHED: {
@@ -225,8 +166,8 @@ void Upgrades::review(const std::string& name) {
 void Upgrades::on_input(Process& process, UpgradeInput input, Upgrade detail) {
   History& history = process.history();
   const UpgradePhase phase = phase_of(process);
-  if (input >= UpgradeInput::success) watches_.erase(history.id());
-  switch (next_step(phase, input)) {
+  if (input > UpgradeInput::no_news) watches_.erase(history.id());
+  switch (const UpgradeStep step = next_step(phase, input)) {
     case UpgradeStep::none:
       return;
     case UpgradeStep::record_request:
@@ -251,6 +192,12 @@ void Upgrades::on_input(Process& process, UpgradeInput input, Upgrade detail) {
       return shard_.adopt(History::create(
           history.log(), process::stored_id<ProcessId>(history.upgrade().successor()),
           history.successor()));
+    case UpgradeStep::kill:
+      process.report("its fleet kills it, since it has reached no upgrade point");
+      return process.kill("by its fleet");
+    case UpgradeStep::end_trial:
+    case UpgradeStep::cut_watch:
+      return supersede(process, step);
     case UpgradeStep::commit:
       return commit(process);
     case UpgradeStep::finish:
@@ -281,10 +228,9 @@ void Upgrades::commit(Process& successor) {
 }
 
 void Upgrades::go_back(Process& successor) {
-  // One that is parked, or whose children run on, is ended first, and the review that follows comes
-  // here again.
+  // It is ended first, and the review that follows comes here again.
   if (!successor.has_ended()) {
-    if (!successor.remains().is_ending()) successor.end_without_life(reason_for_failure(successor));
+    if (!successor.remains().is_ending()) end_failed(successor);
     return;
   }
   std::string failure = failure_of(successor) + ", so the old one carries on";
@@ -302,6 +248,7 @@ void Upgrades::go_back(Process& successor) {
 void describe_upgrade(const History& history, remote::ProcessInfo& info) {
   using remote::UpgradeInfo;
   info.set_origin(history.origin());
+  info.set_output_origin(history.output_origin());
   info.set_program(history.spec().executable_path());
   const Upgrade::Stage stage = history.upgrade().stage();
   if (stage == Upgrade::NONE) return;

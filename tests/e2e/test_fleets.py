@@ -1,75 +1,15 @@
 """`perdure apply` and `perdure fleet`: the site keeps a fleet at its revision and count."""
 
-import json
 import random
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
 
 import pytest
-from conftest import PATIENCE_S, PROGRAMS, Site, eventually
+from conftest import PATIENCE_S, eventually
+from fleets import (WORKER, await_releases, await_status, enqueue, paid, rollouts, running, start,
+                    starts, status, write)
 from payments import open_accounts
-
-WORKER = PROGRAMS / "fleet_worker"
-Json = dict[str, Any]
-
-
-def write(site: Site, release: str, count: int | None = 3, manner: str = "", more: str = "",
-          **rollout: Any) -> str:
-    """Writes the fleet's file, and gives its name."""
-    policy = "".join(f"{key} = {json.dumps(value)}\n"
-                     for key, value in {"watch": 0, **rollout}.items())
-    (site.work / f"{release}.toml").write_text(
-        f'name = "w"\ncommand = ["{WORKER}"]\ngrant = ["queue-0", "ledger-0"]\n{more}\n'
-        + ("" if count is None else f"count = {count}\n")
-        + f'[env]\nRELEASE = "{release}"\nMANNER = "{manner}"\n[rollout]\n{policy}')
-    return f"{release}.toml"
-
-
-def start(site: Site, *args: Any, **options: Any) -> Site:
-    open_accounts(site).run("apply", write(site, "v1", *args, **options), "--wait")
-    return site
-
-
-def status(site: Site) -> Json:
-    return site.json("fleet", "status", "w")["fleets"][0]
-
-
-def await_status(site: Site, **wanted: Any) -> Json:
-    def look() -> Json | None:
-        now = status(site)
-        return now if wanted.items() <= now.items() else None
-    return eventually(look, f"the fleet to have {wanted}")
-
-
-def starts(site: Site, name: str) -> list[str]:
-    """The release of each program that has run under this name."""
-    return [line.split()[0] for line in site.run("logs", name).stdout.splitlines()]
-
-
-def await_releases(site: Site, releases: list[str]) -> None:
-    for index, release in enumerate(releases):
-        eventually(lambda: starts(site, f"w-{index}")[-1:] == [release], f"{release} in w-{index}")
-
-
-def running(site: Site) -> list[str]:
-    return [name for name, process in site.processes().items() if process["state"] != "exited"]
-
-
-def enqueue(site: Site, jobs: range) -> None:
-    site.run("queue", "enqueue", "jobs", "--lines", "-", input="".join(f"{job}\n" for job in jobs))
-
-
-def paid(site: Site) -> list[tuple[int, str]]:
-    memos = site.query("ledger-0", "SELECT CAST(memo AS TEXT) FROM entries "
-                                   "WHERE process_name LIKE 'w-%'")
-    return [(int(memo.split()[0]), memo.split()[1]) for memo, in memos]
-
-
-def rollouts(site: Site) -> list[tuple[int, str]]:
-    return [(one["revision"], one["rollout"])
-            for one in site.json("fleet", "history", "w")["revisions"]]
 
 
 def test_a_fleet_under_load_and_faults_is_scaled_and_rolled_back_and_pays_each_job_once(site):
@@ -217,7 +157,7 @@ def test_a_watch_that_scaling_cuts_short_is_no_failure(lone, jobs):
     enqueue(lone, range(jobs))
     eventually(lambda: len(paid(lone)) == jobs)
 
-    # A shard abandons the watch at once, and asks for the stop at its next review.
+    # A shard cuts the watch short at once, and asks for the stop at its next review.
     for _ in range(3):
         lone.run("fleet", "scale", "w", 0)
         await_status(lone, count=0, shards_missing=0)

@@ -248,9 +248,24 @@ print("written {run}")
     assert leftovers(lone) == left_by(2, 3, 4)
 
 
-def test_a_restart_after_a_failure_drops_the_oldest_and_reports_it(lone):
-    lone.run("run", "--detach", "--name", "p", "--disk", "1MiB", "--restart", "on-failure", "--",
-             "sh", "-c", COUNT + "head -c 300K /dev/zero > /tmp/$n; test $n = 3")
+def start_failing_twice(site, *options) -> None:
+    site.run("run", "--detach", "--name", "p", "--disk", "1MiB", "--restart", "on-failure",
+             *options, "--", "sh", "-c", COUNT + "head -c 300K /dev/zero > /tmp/$n; test $n = 3")
+
+
+def test_a_restart_after_a_failure_waits_for_room_rather_than_drop_the_oldest(lone):
+    start_failing_twice(lone)
+    lone.wait_for("p", lambda one: (one["stuck"] or {}).get("cause") == "leftovers")
+    assert [name for name, _ in leftovers(lone)] == ["tmp/1", "tmp/2"]
+
+    lone.run("retain", "p", "--disk", "2MiB")
+
+    lone.run("wait", "p")
+    assert [name for name, _ in leftovers(lone)] == ["tmp/1", "tmp/2", "tmp/3"]
+
+
+def test_with_consent_a_restart_after_a_failure_drops_the_oldest_and_reports_it(lone):
+    start_failing_twice(lone, "--drop-leftovers")
     lone.run("wait", "p")
 
     assert [name for name, _ in leftovers(lone)] == ["tmp/2", "tmp/3"]

@@ -143,7 +143,7 @@ def test_top_and_the_dashboard_sort_processes_by_cpu_memory_and_job_age(lone, br
 
 
 def test_a_crash_loop_is_a_problem_until_it_is_dealt_with_even_with_no_restarts_left(lone):
-    for name, limit in (("endless", 1000), ("spent", 3)):
+    for name, limit in (("endless", 1000), ("spent", 2)):
         lone.run("run", "--detach", "--name", name, "--restart", "on-failure", "--restart-limit",
                  limit, "--", "sh", "-c", "exit 7")
     lone.run("run", "--detach", "--name", "once", "--", "sh", "-c", "exit 7")

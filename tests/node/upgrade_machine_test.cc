@@ -34,11 +34,14 @@ Site after(Site site, Input input) {
   if (step == Step::commit) site.phase = Phase::committed;
   site.new_runs |= step == Step::start_successor;
   site.old_is_kept &= step != Step::commit && step != Step::finish;
-  if (step == Step::go_back) {
+  if (step == Step::kill) {
+    EXPECT_TRUE(site.old_runs);
+  }
+  if (step == Step::go_back || step == Step::end_trial) {
     EXPECT_TRUE(site.old_is_kept && !site.new_has_changed);
     site = {};
   }
-  site.is_over = step == Step::finish || step == Step::give_up;
+  site.is_over = step == Step::finish || step == Step::give_up || step == Step::cut_watch;
   return site;
 }
 
@@ -71,6 +74,15 @@ TEST(UpgradeMachine, OnceThePointIsRecordedEveryReviewGoesOnAndNoCommandUndoesIt
     EXPECT_EQ(next_step(phase, Input::withdrawal), Step::none);
     EXPECT_EQ(next_step(phase, Input::request), Step::none);
   }
+}
+
+TEST(UpgradeMachine, OneThatWaitsAtItsPointIsNeverOverdue) {
+  for (int number = 0; number <= static_cast<int>(Input::failure); ++number) {
+    const auto input = static_cast<Input>(number);
+    EXPECT_EQ(next_step(Phase::held, input),
+              input == Input::overdue ? Step::none : next_step(Phase::asked, input));
+  }
+  EXPECT_EQ(next_step(Phase::asked, Input::overdue), Step::kill);
 }
 
 TEST(UpgradeMachine, OneThatHasStoppedAtItsPointIsEndedAndNothingElse) {

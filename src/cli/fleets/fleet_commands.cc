@@ -135,9 +135,11 @@ Result<int> undo(const Options& options) {
   request.set_undo(options.to);
   const fleet::Reply reply = TRY(home.change(request));
   const fleet::Fleet now = TRY(home.show(options.name, false)).fleet();
-  const auto made = std::ranges::find(now.revisions(), reply.revision(), &fleet::Revision::number);
-  fmt::print("{}: stored revision {}{}\n", options.name, reply.revision(),
-             made == now.revisions().end() ? "" : fmt::format(", a copy of {}", made->copy_of()));
+  const fleet::Revision* made = fleet::find_revision(now, reply.revision());
+  fmt::print("{}: {} revision {}{}{}\n", options.name,
+             reply.is_repeat() ? "no change from" : "stored", reply.revision(),
+             made == nullptr ? "" : fmt::format(", a copy of {}", made->copy_of()),
+             reply.is_repeat() ? "; that is an undo already, and --to goes to another" : "");
   TRY(await_fleet(home, options.name, {.revision = reply.revision()}, options.wait));
   return 0;
 }
@@ -200,7 +202,8 @@ void add_fleet_commands(CLI::App& app) {
   undoing
       .add_option(
           "--to", options->to,
-          "The revision's number. Default: the last earlier one that was rolled out completely")
+          "The revision's number. Default: the last earlier one that was rolled out completely "
+          "and has not been undone")
       ->check(CLI::Range(1U, UINT32_MAX));
   add_wait_options(undoing, options->wait);
 

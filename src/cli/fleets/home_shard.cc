@@ -62,9 +62,15 @@ Result<fleet::Reply> HomeShard::change(fleet::Request request,
                                        const Program* program) {
   request.set_id(site_.loop().random() | 1U);
   request.set_author(author());
+  std::optional<std::uint64_t> meant;
   while (true) {
     const fleet::Fleet now = TRY(show(request.name(), false)).fleet();
-    const std::uint64_t revision = now.revisions().empty() ? 0 : fleet::present(now).number();
+    if (!meant) meant = now.plan().fleet();
+    // The fleet has been removed meanwhile, perhaps by this very request, and this is a later one.
+    if (!request.has_apply() && now.plan().fleet() != *meant)
+      return request.has_remove() ? Result<fleet::Reply>() : fleet::no_such_fleet(request.name());
+    const bool is_live = !now.revisions().empty() && !now.is_removed();
+    const std::uint64_t revision = is_live ? fleet::present(now).number() : 0;
     if (if_revision && *if_revision != revision) {
       return fail(ESTALE, "{} is at revision {}, not {}, so nothing is changed", request.name(),
                   revision, *if_revision);

@@ -6,6 +6,7 @@
 
 #include "base/seconds.h"
 #include "fleet/rollout.h"
+#include "fleet/state.h"
 #include "remote/words.h"
 
 namespace perdure::cli {
@@ -27,26 +28,18 @@ Result<bool> judge(const fleet::Reply& shown, const std::string& name, Goal goal
   if (goal.kind == Goal::count) return is_at_rest;
   const std::uint64_t revision = goal.revision;
   const std::uint64_t latest = fleet::present(fleet).number();
-  const auto own = std::ranges::find(fleet.revisions(), revision, &fleet::Revision::number);
-  if (own != fleet.revisions().end() && own->outcome() == fleet::Revision::FAILED)
+  const fleet::Revision* own = fleet::find_revision(fleet, revision);
+  if (own != nullptr && own->outcome() == fleet::Revision::FAILED)
     return fail(ECANCELED, "{}: {}", name, fmt::join(remarks_on(shown), "\n"));
   if (latest != revision)
     return fail(ESTALE, "{}: revision {} has taken the place of {}", name, latest, revision);
-  return is_at_rest && fleet.phase() == fleet::Fleet::DONE;
+  return is_at_rest && report.pending() == 0 && fleet.phase() == fleet::Fleet::DONE;
 }
 
 }  // namespace
 
 std::string state_of(const fleet::Reply& shown) {
-  const fleet::Fleet& fleet = shown.fleet();
-  const fleet::Report& report = shown.report();
-  if (fleet.is_removed()) return "removing";
-  if (fleet.phase() == fleet::Fleet::FAILED) return "failed";
-  if (fleet::is_rolling(fleet)) return "rolling out";
-  if (report.silent() > 0) return "unknown";
-  if (report.stopping() > 0) return "scaling";
-  if (report.restarting() + report.parked() + report.outdated() > 0) return "degraded";
-  return report.starting() > 0 ? "starting" : "converged";
+  return fleet::state_of(shown.fleet(), shown.report());
 }
 
 std::vector<std::string> remarks_on(const fleet::Reply& shown) {
@@ -68,11 +61,12 @@ std::vector<std::string> remarks_on(const fleet::Reply& shown) {
   }
   if (state_of(shown) == "degraded" && !report.failure().empty())
     remarks.push_back(report.failure());
+  if (!report.ailment().empty()) remarks.push_back(report.ailment());
   if (report.silent() > 0)
     remarks.push_back(
         fmt::format("{} shards have not reported: {}", report.silent(), report.trouble()));
-  if (fleet.phase() == fleet::Fleet::FIRST && report.pending() == 0 && report.silent() == 0 &&
-      report.jobs() < revision.policy().jobs()) {
+  if (fleet.phase() == fleet::Fleet::FIRST && !fleet.is_removed() && report.pending() == 0 &&
+      report.silent() == 0 && report.jobs() < revision.policy().jobs()) {
     remarks.push_back(fmt::format("its first processes have finished {} of {} jobs", report.jobs(),
                                   revision.policy().jobs()));
   }

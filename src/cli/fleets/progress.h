@@ -9,8 +9,6 @@
 /// How far a fleet has come. Each `shown` is a reply with a fleet and its report.
 namespace perdure::cli {
 
-/// "converged", "starting", "degraded", "scaling", "rolling out", "failed", "removing" or
-/// "unknown".
 [[nodiscard]] std::string state_of(const fleet::Reply& shown);
 /// What it waits for, or why it has failed, in a sentence each.
 [[nodiscard]] std::vector<std::string> remarks_on(const fleet::Reply& shown);

@@ -32,7 +32,6 @@ struct RunOptions {
   std::optional<std::uint32_t> count;
   bool detach = false;
   bool replace = false;
-  bool drops_leftovers = false;
   bool has_disk_limit = false;
 };
 
@@ -67,11 +66,12 @@ std::vector<Request> spawn_requests(const RunOptions& options, const outside::Sp
     Request::Spawn& spawn = *request.mutable_spawn();
     spawn.set_process(ProcessId::random().bytes());
     spawn.set_replace(options.replace);
-    request.set_may_drop_leftovers(options.drops_leftovers);
+    request.set_may_drop_leftovers(options.spec.drops_leftovers);
     spawn.set_telling(options.detach ? Request::Spawn::ACKNOWLEDGES : Request::Spawn::FOLLOWS);
     spawn.set_keeps_disk_limit(options.replace && !options.has_disk_limit);
     *spawn.mutable_spec() = options.count ? fleet::spec_of_member(spec, stem, index) : spec;
     spawn.mutable_spec()->set_name(request.name());
+    if (spec.restarts_max() == 0) spawn.mutable_spec()->clear_may_drop_leftovers();
     *spawn.mutable_given_variables() = given.environment();
   }
   return requests;
@@ -306,7 +306,6 @@ void add_run_commands(CLI::App& app, std::span<char*> typed) {
   command.add_flag(
       "--replace", options->replace,
       "Kill any existing process with this name, and keep its journals for the new one");
-  add_drop_leftovers_flag(command, options->drops_leftovers).needs("--replace");
   add_process_options(command, spec, typed);
   add_verbatim_words(command, "program", spec.command, "The program and its arguments", typed);
 

@@ -30,6 +30,9 @@ void add_process_options(CLI::App& command, RunSpecOptions& spec, std::span<char
       ->check(CLI::Range(1, 1'000'000))
       ->needs(restart)
       ->capture_default_str();
+  command.add_flag("--drop-leftovers", spec.drops_leftovers,
+                   "If there is no room to keep the /tmp files of all earlier runs, delete the "
+                   "oldest, instead of refusing --replace or holding up a restart");
   const auto add_list = [&](const char* name, std::vector<std::string>& list, const char* form,
                             const char* text) {
     command.add_option(name, list, text)->type_name(form)->allow_extra_args(false);
@@ -100,6 +103,7 @@ void add_process_options(CLI::App& command, RunSpecOptions& spec, std::span<char
 Result<> fit_to_site(Program& program, const RunSpecOptions& options,
                      const site::Context& context) {
   TRY(add_surroundings(program.spec, options, context.site.personal));
+  program.spec.set_may_drop_leftovers(options.drops_leftovers);
   let_program_find_itself(program, program.spec);
   TRY(add_bundles(program, options, context.site));
   return check_folders(context, program.spec, options);

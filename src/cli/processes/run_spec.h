@@ -37,6 +37,7 @@ struct RunSpecOptions {
   std::string clock = "suspend";
   std::string restart = "no";
   std::uint32_t restarts_max = 10;
+  bool drops_leftovers = false;
 };
 
 struct Program {

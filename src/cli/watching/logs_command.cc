@@ -86,7 +86,7 @@ class Printer {
     if (found == places_.end()) return 0;
     const std::optional<Place>& place = found->second;
     if (!place) return std::nullopt;
-    if (process.origin() != place->process.origin()) return 0;
+    if (process.output_origin() != place->process.output_origin()) return 0;
     const bool is_as_it_was =
         process.id() == place->process.id() && process.state() == place->process.state();
     return place->has_failed || is_as_it_was ? std::nullopt : std::optional(place->offset);
@@ -112,7 +112,8 @@ class Printer {
       const std::optional<std::uint64_t> offset = unread_from(process);
       if (!offset) continue;
       if (readers_.size() < followed_max) {
-        open(process.name(), {.follows = true, .origin = process.origin(), .offset = *offset});
+        open(process.name(),
+             {.follows = true, .origin = process.output_origin(), .offset = *offset});
       } else if (!std::exchange(has_told_limit_, true)) {
         complain(fmt::format("at most {} can be followed, so {} and any others wait for their turn",
                              followed_max, process.name()));

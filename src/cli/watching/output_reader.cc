@@ -29,7 +29,7 @@ OutputReader::OutputReader(remote::Client& client, std::string name, Options opt
       name_(std::move(name)),
       options_(std::move(options)),
       on_news_(std::move(on_news)) {
-  process_.set_origin(options_.origin);
+  process_.set_output_origin(options_.origin);
   // A read past the end gives only the extent.
   options_.tail ? read(UINT64_MAX, false, &OutputReader::on_extent) : read_on();
 }
@@ -41,7 +41,7 @@ std::deque<OutputReader::Line> OutputReader::take() {
 }
 
 void OutputReader::ask(remote::Request request, void (OutputReader::*then)(const Reply&)) {
-  request.set_origin(process_.origin());
+  request.set_origin(process_.output_origin());
   is_asking_ = true;
   client_.ask(std::move(request), lifetime_.guard([this, then](const Result<Reply>& reply) {
     is_asking_ = false;

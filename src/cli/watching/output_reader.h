@@ -20,7 +20,7 @@ class OutputReader {
     std::optional<std::size_t> tail;
     /// Go on until the process exits or is parked.
     bool follows = false;
-    /// If set, another process of that name gives ESTALE.
+    /// An `output_origin`. If it is set, another output of that name gives ESTALE.
     std::string origin;
     /// Without a tail: where to begin, as an earlier reader's `offset` gave it.
     std::uint64_t offset = 0;
@@ -36,7 +36,7 @@ class OutputReader {
                std::function<void()> on_news);
 
   [[nodiscard]] const std::string& name() const { return name_; }
-  /// As last seen. Before the first answer it has at most its origin.
+  /// As last seen. Before the first answer it has at most its `output_origin`.
   [[nodiscard]] const remote::ProcessInfo& process() const { return process_; }
   [[nodiscard]] std::uint64_t offset() const { return offset_; }
   std::deque<Line> take();

@@ -52,6 +52,12 @@ void Fleets::serve(const remote::Request::Fleet& outer, fleet::Home::Done done) 
   home_.serve(request, program, std::move(done));
 }
 
+void Fleets::count_dead(std::map<std::string, std::uint32_t>& by_fleet) const {
+  for (const auto& [fleet, members] : slices_) {
+    if (const std::uint32_t dead = members->count_dead(); dead > 0) by_fleet[fleet] += dead;
+  }
+}
+
 Result<> Fleets::check_apply(const std::string& fleet, const outside::Spec& spec) const {
   TRY(fleet::check_fleet_name(fleet));
   outside::Spec member = fleet::spec_of_member(spec, fleet, 0);

@@ -19,6 +19,8 @@ class Fleets {
   void serve(const remote::Request::Fleet& request, fleet::Home::Done done);
 
   [[nodiscard]] const fleet::Home& home() const { return home_; }
+  /// Adds this shard's to each fleet's count of members that fleet::is_dead.
+  void count_dead(std::map<std::string, std::uint32_t>& by_fleet) const;
 
   /// Refuses another program for a name that a fleet keeps running.
   [[nodiscard]] Result<> check_is_free(const std::string& name) const;

@@ -54,12 +54,16 @@ Member::Upgrade stage_of(const Upgrade& upgrade) {
     case Upgrade::DONE:
       return Member::Upgrade::done;
     case Upgrade::FAILED:
-      return upgrade.failure().empty() || Upgrades::was_abandoned(upgrade)
-                 ? Member::Upgrade::none
-                 : Member::Upgrade::failed;
+      return upgrade.failure().empty() || upgrade.is_superseded() ? Member::Upgrade::none
+                                                                  : Member::Upgrade::failed;
     default:
       return Member::Upgrade::none;
   }
+}
+
+bool may_hold_job(const Process& process) {
+  if (process.live() != nullptr) return process.live()->takes().held() > 0;
+  return process.history().checkpoint().messages_held() > 0 || !process.history().batches().empty();
 }
 
 std::string failure_of(const History& history, const Member& member) {
@@ -104,10 +108,12 @@ fleet::Reply Members::converge(const fleet::Slice& slice) {
       reply.set_lacks(release);
       return reply;
     }
+    adopt(fleet::adopted_below(slice_, slice), next.fleet());
     slice_ = slice;
     shard_.notes().put(std::string(slice_prefix) + fleet_, slice_.SerializeAsString());
     if (!needed.empty()) needed.insert({next.target(), next.fallback()});
     shelf_.keep_only(needed);
+    if (next.is_proven()) watches_.clear();
     review_all({});
   }
   for (const std::uint32_t index : indexes())
@@ -115,17 +121,39 @@ fleet::Reply Members::converge(const fleet::Slice& slice) {
   return reply;
 }
 
-std::vector<std::uint32_t> Members::indexes() const {
-  std::vector<std::uint32_t> indexes;
-  for (std::uint32_t index = slice_.first(); has(index); index += slice_.stride())
-    indexes.push_back(index);
+void Members::for_each_process(const std::function<void(std::uint32_t, Process&)>& visit) const {
   const std::string prefix = fleet_ + "-";
   const auto& named = shard_.named();
   for (auto at = named.lower_bound(prefix); at != named.end() && at->first.starts_with(prefix);
        ++at) {
     const std::optional<fleet::MemberName> name = fleet::parse_member_name(at->first);
-    if (name && name->fleet == fleet_ && !has(name->index)) indexes.push_back(name->index);
+    if (name && name->fleet == fleet_) visit(name->index, *at->second);
   }
+}
+
+void Members::adopt(std::uint32_t below, std::uint64_t fleet) {
+  for_each_process([&](std::uint32_t index, Process& process) {
+    History& history = process.history();
+    if (index < below && process.state() < Standing::REMOVED && !history.spec().has_membership())
+      history.join_fleet(fleet);
+  });
+}
+
+std::uint32_t Members::count_dead() const {
+  std::uint32_t dead = 0;
+  for_each_process([&](std::uint32_t index, const Process& process) {
+    if (has(index) && process.has_ended() && fleet::is_dead(look_at(index))) ++dead;
+  });
+  return dead;
+}
+
+std::vector<std::uint32_t> Members::indexes() const {
+  std::vector<std::uint32_t> indexes;
+  for (std::uint32_t index = slice_.first(); has(index); index += slice_.stride())
+    indexes.push_back(index);
+  for_each_process([&](std::uint32_t index, const Process&) {
+    if (!has(index)) indexes.push_back(index);
+  });
   return indexes;
 }
 
@@ -140,28 +168,75 @@ Member Members::look_at(std::uint32_t index) const {
   const History& history = process->history();
   const Upgrade& upgrade = history.upgrade();
   const process::Life* life = process->live();
-  const Instant now = facilities_.loop.now();
-  const auto asked = asked_at_.find(index);
+  const outside::Membership& membership = history.spec().membership();
+  const fleet::Release* wanted = has(index) ? &wanted_release(index) : nullptr;
+  const UpgradePhase phase = shard_.upgrades().phase_of(*process);
+  const auto wait = waits_.find(index);
+  const auto watched = watches_.find(index);
+  // A process of release 0.4.0 does not say so itself.
+  const fleet::Release* own = shelf_.find(membership.release());
+  const bool must_run = own != nullptr && own->restarts_always() && !upgrade.is_stop();
   Member member{
       .state = state_of(*process),
-      .release = history.spec().membership().release(),
-      .rollout = history.spec().membership().rollout(),
+      .fleet = history.spec().has_membership() ? std::optional(membership.fleet()) : std::nullopt,
+      .release = membership.release(),
+      .rollout = membership.rollout(),
       .has_yet_to_begin = process->life() == nullptr && history.checkpoint().count() == 0 &&
                           history.batches().empty(),
-      .is_young =
-          life != nullptr && now - process->restarts().life_began() < Duration(plan().watch_ns()),
-      .has_succeeded = history.standing().exit_status() == 0 || history.standing().has_succeeded(),
+      .is_young = watched == watches_.end() || watched->second.passed != history.id(),
+      .holds_job_on_trial = phase == UpgradePhase::on_trial && may_hold_job(*process),
+      .is_unreachable = process->published() != nullptr && !process->published()->listener(),
+      .has_succeeded = ending_of(history) == Ending::finished && !must_run,
       .is_killed = history.is_killed(),
+      .restarts_always = wanted != nullptr && wanted->restarts_always(),
+      .lacks_room = wanted != nullptr && (process->has_ended() || own != wanted) &&
+                    lacks_room_for_leftovers(history, wanted->spec()),
       .jobs = life != nullptr ? life->takes().acknowledged()
                               : history.checkpoint().messages_acknowledged(),
       .upgrade = stage_of(upgrade),
       .upgrade_mark = upgrade.rollout(),
       .is_stop = upgrade.is_stop(),
       .upgrade_failure = upgrade.failure(),
-      .is_overdue = plan().kill_after_ns() > 0 && asked != asked_at_.end() &&
-                    now - asked->second >= Duration(plan().kill_after_ns())};
+      .is_at_point = phase == UpgradePhase::held,
+      .is_overdue = plan().kill_after_ns() > 0 && wait != waits_.end() &&
+                    wait->second.counted(*process) >= Duration(plan().kill_after_ns())};
   member.failure = failure_of(history, member);
   return member;
+}
+
+Duration Members::PointWait::counted(const Process& process) const {
+  // A point that has met an obstacle did not count, but the writes made before it still do.
+  const auto is_write = [](const process::Call& call) {
+    return call.has_effect() && !call.is_take();
+  };
+  const bool was_in_vain = process.history().is_at(Upgrade::FAILED) && process.live() != nullptr &&
+                           !process.live()->dispatcher().table().has_unanswered(is_write);
+  return elsewhere + (was_in_vain ? at_point : Duration{});
+}
+
+void Members::follow_wait(std::uint32_t index, const Member& member) {
+  const bool is_awaited = member.upgrade == Member::Upgrade::asked || member.holds_job_on_trial;
+  if (plan().kill_after_ns() == 0 || member.state != Member::State::running || !is_awaited) {
+    waits_.erase(index);
+    return;
+  }
+  facilities_.running_clock.watch_for(2 * review_every);
+  const io::RunningClock::Time now = facilities_.running_clock.now();
+  PointWait& wait = waits_.try_emplace(index, PointWait{.looked_at = now}).first->second;
+  const Duration passed = now - std::exchange(wait.looked_at, now);
+  if (member.is_at_point) {
+    wait.at_point += passed;
+  } else if (!find(index)->live()->is_kept_waiting()) {
+    wait.elsewhere += passed;
+  }
+}
+
+void Members::follow_watch(std::uint32_t index, const Member& member) {
+  if (!fleet::needs_watch(plan(), member) || !member.is_young) return;
+  const Process& process = *find(index);
+  Watched& watched = watches_[index];
+  if (watched.watch.has_passed(process, Duration(plan().watch_ns())))
+    watched.passed = process.history().id();
 }
 
 void Members::review_all(Duration delay) {
@@ -181,12 +256,19 @@ void Members::review_open() {
   int steps = 0;
   std::erase_if(open_, [&](std::uint32_t index) {
     if (shard_.is_quiesced() || steps == steps_max) return false;
-    const Step step = step_of(index);
-    if (step == Step::none) {
-      asked_at_.erase(index);
-      return true;
+    // One that has been stocked, and has had no plan yet.
+    if (!slice_.has_plan()) return true;
+    const Member member = look_at(index);
+    const Step step = fleet::next_step(plan(), index, member);
+    if (step == Step::wait) {
+      follow_wait(index, member);
+      follow_watch(index, member);
+      return false;
     }
-    if (step != Step::wait) ++steps;
+    // One whose stop has met an obstacle is asked again, and its time runs on.
+    if (step != Step::ask_to_stop) waits_.erase(index);
+    if (step == Step::none) return true;
+    ++steps;
     take(step, index);
     return false;
   });
@@ -203,24 +285,8 @@ void Members::review_open() {
   }
 }
 
-Step Members::step_of(std::uint32_t index) const {
-  // One that has been stocked, and has had no plan yet.
-  if (!slice_.has_plan()) return Step::none;
-  const fleet::Release* wanted = shelf_.find(fleet::wanted_release(plan(), index));
-  return fleet::next_step(plan(), index, look_at(index), has(index) && wanted->restarts_always());
-}
-
 void Members::take(Step step, std::uint32_t index) {
   Process* process = find(index);
-  if (step == Step::wait) {
-    const bool is_asked = process->history().is_at(Upgrade::ASKED) &&
-                          process->state() == Standing::RUNNING && process->live() != nullptr;
-    if (!is_asked) asked_at_.erase(index);
-    if (is_asked) asked_at_.try_emplace(index, facilities_.loop.now());
-    return;
-  }
-  // One whose stop has met an obstacle is asked again, and its time runs on.
-  if (step != Step::ask_to_stop) asked_at_.erase(index);
   if (process != nullptr) process->wake();
   switch (step) {
     case Step::restart:
@@ -234,33 +300,44 @@ void Members::take(Step step, std::uint32_t index) {
       return ask(*process, index, step == Step::ask_to_stop);
     case Step::withdraw:
       return shard_.upgrades().on_input(*process, UpgradeInput::withdrawal);
-    case Step::abandon_watch:
-      return shard_.upgrades().abandon_watch(*process);
+    case Step::supersede:
+      return shard_.upgrades().on_input(*process, UpgradeInput::superseded);
     case Step::kill:
-      process->report("its fleet kills it, since it has reached no upgrade point");
-      return process->kill();
+      return shard_.upgrades().on_input(*process, UpgradeInput::overdue);
     default:
       return;
   }
 }
 
+const fleet::Release& Members::wanted_release(std::uint32_t index) const {
+  const fleet::Release* release = shelf_.find(fleet::wanted_release(plan(), index));
+  INVARIANT(release != nullptr);
+  return *release;
+}
+
 outside::Spec Members::spec_of(std::uint32_t index) const {
-  const fleet::Release& release = *shelf_.find(fleet::wanted_release(plan(), index));
+  const fleet::Release& release = wanted_release(index);
   outside::Spec spec = fleet::spec_of_member(release.spec(), fleet_, index);
-  spec.mutable_membership()->set_release(release.id());
-  spec.mutable_membership()->set_rollout(plan().rollout());
+  outside::Membership& membership = *spec.mutable_membership();
+  membership.set_fleet(plan().fleet());
+  membership.set_release(release.id());
+  membership.set_rollout(plan().rollout());
+  membership.set_restarts_always(release.restarts_always());
   return spec;
 }
 
 void Members::start(std::uint32_t index, Process* earlier) {
   if (shard_.log().room().reported().bytes == 0) return;
-  if (earlier == nullptr || earlier->state() != Standing::ENDED)
+  if (earlier == nullptr || earlier->state() == Standing::PURGED)
     return shard_.create(draw_id(), process::first_base(spec_of(index)));
   const History& history = earlier->history();
+  if (earlier->state() == Standing::REMOVED)
+    return shard_.create(draw_id(), history.first_base_with_limits(spec_of(index)));
   process::Base base = history.restarted(spec_of(index));
   if (history.upgrade().is_stop()) base.set_restarts(history.restarts());
   // A command that was meant for the earlier one, such as its kill, must not reach this one.
   base.clear_origin();
+  base.set_output_origin(history.output_origin());
   base.clear_launch();
   // A failure is still the rollout's to hear of.
   if (!history.is_at(Upgrade::FAILED)) base.clear_upgrade();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -7,6 +8,7 @@
 #include "fleet/member.h"
 #include "fleet/shelf.h"
 #include "node/shard.h"
+#include "node/watch.h"
 
 namespace perdure::node {
 
@@ -26,19 +28,40 @@ class Members {
   [[nodiscard]] fleet::Reply converge(const fleet::Slice& slice);
 
   [[nodiscard]] bool has(std::uint32_t index) const { return index < plan().count(); }
+  /// As in fleet::is_dead.
+  [[nodiscard]] std::uint32_t count_dead() const;
   /// Something has happened to the process with that member's name.
   void review_soon(std::uint32_t index);
 
  private:
+  /// The running time for which this owner has waited for a member to end its job and go.
+  struct PointWait {
+    /// What counts towards the plan's `kill_after_ns`.
+    [[nodiscard]] Duration counted(const Process& process) const;
+
+    io::RunningClock::Time looked_at;
+    Duration at_point{};
+    Duration elsewhere{};
+  };
+  struct Watched {
+    Watch watch;
+    std::optional<ProcessId> passed;
+  };
+
   [[nodiscard]] const fleet::Plan& plan() const { return slice_.plan(); }
+  /// All that have the name of a member, within the count or not.
+  void for_each_process(const std::function<void(std::uint32_t, Process&)>& visit) const;
+  void adopt(std::uint32_t below, std::uint64_t fleet);
   /// Of its members, and of the processes that have been.
   [[nodiscard]] std::vector<std::uint32_t> indexes() const;
   [[nodiscard]] Process* find(std::uint32_t index) const;
   [[nodiscard]] fleet::Member look_at(std::uint32_t index) const;
   void review_all(Duration delay);
   void review_open();
-  [[nodiscard]] fleet::Step step_of(std::uint32_t index) const;
+  void follow_wait(std::uint32_t index, const fleet::Member& member);
+  void follow_watch(std::uint32_t index, const fleet::Member& member);
   void take(fleet::Step step, std::uint32_t index);
+  [[nodiscard]] const fleet::Release& wanted_release(std::uint32_t index) const;
   [[nodiscard]] outside::Spec spec_of(std::uint32_t index) const;
   void start(std::uint32_t index, Process* earlier);
   void ask(Process& process, std::uint32_t index, bool is_stop);
@@ -51,8 +74,9 @@ class Members {
   fleet::Slice slice_;
   /// Those that need another look.
   std::set<std::uint32_t> open_;
-  /// Since when this owner has waited for each one's upgrade point.
-  std::map<std::uint32_t, Instant> asked_at_;
+  std::map<std::uint32_t, PointWait> waits_;
+  /// Of those that fleet::needs_watch.
+  std::map<std::uint32_t, Watched> watches_;
   Hold review_;
   Hold expiry_;
   Task on_empty_;

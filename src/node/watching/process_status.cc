@@ -45,28 +45,25 @@ std::optional<Stuck> find_slow_resume(const Process& process, Instant now, Durat
 
 std::optional<Stuck> find_crash_loop(const Process& process, Instant now) {
   const process::History& history = process.history();
-  if (history.failures_in_a_row() < crash_loop_failures) return std::nullopt;
-  const std::uint32_t failures = count_earlier_failures(history);
+  const bool has_failed = ending_of(history) == Ending::failed;
+  const std::uint32_t failures = count_earlier_failures(history) + (has_failed ? 1 : 0);
   if (failures < crash_loop_failures) return std::nullopt;
   const Standing& standing = history.standing();
-  const auto loop = [&](std::uint32_t count, std::string_view rest) {
+  const auto loop = [&](std::string_view rest) {
     return make_stuck(Stuck::crash_loop,
-                      fmt::format("it has failed {} times in a row, and {}", count, rest));
+                      fmt::format("it has failed {} times in a row, and {}", failures, rest));
   };
   switch (process.state()) {
     case Standing::RUNNING:
       if (now - process.restarts().life_began() >= crash_loop_run_max) return std::nullopt;
-      return loop(failures, "has run for under a minute since");
+      return loop("has run for under a minute since");
     case Standing::PAUSED:
       if (standing.resume_after_ns() == 0) return std::nullopt;
-      return loop(failures, "is paused " + standing.reason());
+      return loop("is paused " + standing.reason());
     case Standing::ENDED:
-      if (is_restart_due(history)) return loop(failures + 1, "is about to be restarted");
-      if (history.is_killed() || standing.exit_status() == 0 ||
-          failures < history.spec().restarts_max()) {
-        return std::nullopt;
-      }
-      return loop(failures + 1, "has used up its restarts; `perdure restart` or `rm` clears this");
+      if (is_restart_due(history)) return loop("is about to be restarted");
+      if (!has_failed || failures <= history.spec().restarts_max()) return std::nullopt;
+      return loop("has used up its restarts; `perdure restart` or `rm` clears this");
     default:
       return std::nullopt;
   }
@@ -96,6 +93,12 @@ std::optional<Stuck> find_stuck(const Process& process, Duration after) {
     return make_stuck(Stuck::parked, "it is parked: " + history.standing().reason());
   }
   const Instant now = process.facilities().loop.now();
+  if (is_restart_held_up(history)) {
+    return make_stuck(Stuck::leftovers,
+                      "it has failed, and a restart would drop the temporary files of its oldest "
+                      "runs; see `perdure leftovers`, and then use `perdure restart "
+                      "--drop-leftovers` or `perdure retain --disk`");
+  }
   if (auto loop = find_crash_loop(process, now)) return loop;
   const bool is_running = process.state() == Standing::RUNNING;
   if (is_running && process.restarts().is_looping(now)) {
@@ -116,6 +119,10 @@ std::optional<Stuck> find_stuck(const Process& process, Duration after) {
     return make_stuck(Stuck::memory, claim->explain(), waited);
   }
   if (life == nullptr) return find_slow_resume(process, now, after);
+  if (const process::PublishedPort* port = process.published(); port && !port->listener()) {
+    const Duration waited = now - port->wanted_at();
+    if (waited >= after) return make_stuck(Stuck::port, port->listener().error().message, waited);
+  }
   if (auto unfed = find_unfed(process, now, after)) return unfed;
   return diagnose(*life, process.facilities(), history.log().shard(), after);
 }

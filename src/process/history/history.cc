@@ -10,6 +10,7 @@
 #include "outside/uploads.h"
 #include "process/history/file_chunks.h"
 #include "process/history/leftovers.h"
+#include "process/history/limits.h"
 #include "process/history/output_frames.h"
 
 namespace perdure::process {
@@ -61,12 +62,6 @@ std::vector<FileRef> files_to_keep(const Base& base, const Standing& ending) {
   const bool is_done = ending.exit_status() == 0 && base.spec().restarts_max() == 0;
   if (is_done && bytes > bytes_after_success_max) return {};
   return kept;
-}
-
-/// Limits pass from one program to the next, with any changes that commands have made. But each of
-/// a fleet's releases states its own.
-bool have_same_limits(const outside::Spec& one, const outside::Spec& other) {
-  return one.membership().release() == other.membership().release();
 }
 
 void keep_only_name(Base& base) {
@@ -269,24 +264,45 @@ std::string History::origin() const {
   return base_.origin().empty() ? std::string(id_.bytes()) : base_.origin();
 }
 
+std::string History::output_origin() const {
+  return base_.output_origin().empty() ? origin() : base_.output_origin();
+}
+
+outside::Retention History::retention_in_force() const {
+  if (!is_at(Upgrade::WATCHED)) return retention();
+  return looser_of(retention(), base_.earlier_retention());
+}
+
 bool History::has_its_program() const {
   return std::ranges::all_of(outside::uploaded_files(spec()), [&](const auto& file) {
     return std::ranges::count(checkpoint().files(), file.id.bytes(), &FileRef::id) > 0;
   });
 }
 
-Base History::next_base(const outside::Spec& spec) const {
+void History::pass_on_limits(Base& other) const {
+  // An upgrade that a command began before a fleet adopted the process does not know of that.
+  if (spec().has_membership() && !other.spec().has_membership())
+    *other.mutable_spec()->mutable_membership() = spec().membership();
+  if (base_.has_memory_bytes_max()) other.set_memory_bytes_max(memory_bytes_max());
+  const outside::Retention commanded = commanded_limits(retention(), spec().retention());
+  if (commanded.ByteSizeLong() > 0) other.mutable_retention()->MergeFrom(commanded);
+}
+
+Base History::first_base_with_limits(const outside::Spec& spec) const {
   Base next = first_base(spec);
+  pass_on_limits(next);
+  if (next.has_memory_bytes_max()) next.mutable_spec()->set_memory_bytes_max(memory_bytes_max());
+  if (retention().has_disk_bytes_max())
+    next.mutable_spec()->set_disk_bytes_max(retention().disk_bytes_max());
+  return next;
+}
+
+Base History::next_base(const outside::Spec& spec) const {
+  Base next = first_base_with_limits(spec);
   next.set_generation(generation() + 1);
   next.set_origin(origin());
+  next.set_output_origin(base_.output_origin());
   next.set_restarts(restarts());
-  if (have_same_limits(this->spec(), spec)) {
-    next.mutable_spec()->set_memory_bytes_max(memory_bytes_max());
-    if (has_retention()) *next.mutable_retention() = retention();
-    if (retention().has_disk_bytes_max()) {
-      next.mutable_spec()->set_disk_bytes_max(retention().disk_bytes_max());
-    }
-  }
   *next.mutable_checkpoint()->mutable_streams() = checkpoint().streams();
   auto& signals = *next.mutable_earlier_signals() = earlier_signals();
   signals.MergeFrom(checkpoint().signals());
@@ -318,6 +334,7 @@ Base History::successor() const {
   INVARIANT(is_at(Upgrade::REACHED) && batches_.empty());
   Base base = next_base(upgrade().spec());
   base.set_running_ns(base_.running_ns());
+  *base.mutable_earlier_retention() = retention();
   const bool keeps_leftovers = pass_on_leftovers(*base.mutable_checkpoint()->mutable_streams(),
                                                  upgrade_leftovers, base.spec().disk_bytes_max());
   if (const std::uint64_t most = base.spec().disk_bytes_max(); most > streams_.charged_bytes()) {
@@ -340,8 +357,21 @@ Duration History::earlier_away(Duration wall) const {
   return Duration(base_.earlier_boot_lead_ns()) + between;
 }
 
-LogIndex History::append(const outside::Retention& retention) {
-  *base_.mutable_retention() = retention;
+bool History::retain(const outside::Retention& change) {
+  const auto merge = [&](outside::Retention& limits) {
+    const std::string before = limits.SerializeAsString();
+    limits.MergeFrom(change);
+    return limits.SerializeAsString() != before;
+  };
+  if (change.ByteSizeLong() == 0) return false;
+  bool has_changed = merge(*base_.mutable_retention());
+  if (base_.has_earlier_retention()) has_changed |= merge(*base_.mutable_earlier_retention());
+  if (has_changed) append(standing());
+  return has_changed;
+}
+
+LogIndex History::join_fleet(std::uint64_t fleet) {
+  base_.mutable_spec()->mutable_membership()->set_fleet(fleet);
   return append(standing());
 }
 
@@ -380,10 +410,9 @@ LogIndex History::append(Upgrade upgrade) {
 LogIndex History::take_back(const History& successor, std::string failure) {
   INVARIANT(is_at(Upgrade::REACHED) && batches_.empty());
   base_.set_generation(successor.generation() + 1);
-  if (have_same_limits(spec(), successor.spec())) {
-    base_.set_memory_bytes_max(successor.memory_bytes_max());
-    if (successor.has_retention()) *base_.mutable_retention() = successor.retention();
-  }
+  successor.pass_on_limits(base_);
+  if (const outside::Retention& own = successor.base_.earlier_retention(); own.ByteSizeLong() > 0)
+    *base_.mutable_retention() = own;
   auto& streams = *base_.mutable_checkpoint()->mutable_streams();
   StreamList own = take_leftovers(streams);
   successor.streams().save(streams);
@@ -394,6 +423,7 @@ LogIndex History::take_back(const History& successor, std::string failure) {
   Upgrade& failed = *base_.mutable_upgrade();
   failed.set_stage(Upgrade::FAILED);
   failed.set_failure(std::move(failure));
+  failed.set_is_superseded(successor.upgrade().is_superseded());
   failed.clear_spec();
   return append(standing());
 }

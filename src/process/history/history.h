@@ -62,6 +62,8 @@ class History {
   [[nodiscard]] const Upgrade& upgrade() const { return base_.upgrade(); }
   [[nodiscard]] bool is_at(Upgrade::Stage stage) const { return upgrade().stage() == stage; }
   [[nodiscard]] const outside::Retention& retention() const { return base_.retention(); }
+  /// While an upgrade watches it, this keeps whatever the old program would too.
+  [[nodiscard]] outside::Retention retention_in_force() const;
   [[nodiscard]] bool has_retention() const { return base_.has_retention(); }
   [[nodiscard]] std::uint64_t memory_bytes_max() const {
     return base_.has_memory_bytes_max() ? base_.memory_bytes_max() : spec().memory_bytes_max();
@@ -77,6 +79,8 @@ class History {
   [[nodiscard]] bool has_its_program() const;
   /// The same across upgrades and restarts.
   [[nodiscard]] std::string origin() const;
+  /// The same for as long as its output goes on.
+  [[nodiscard]] std::string output_origin() const;
   /// Those after the checkpoint, whose numbers follow from its `next_batch`.
   [[nodiscard]] const std::vector<LoggedBatch>& batches() const { return batches_; }
   [[nodiscard]] std::uint64_t next_batch() const {
@@ -117,6 +121,8 @@ class History {
   /// Of one that `is_unpacked`: its replay may read pages that a server drops at the farewell.
   [[nodiscard]] bool may_replay_from_servers() const;
 
+  /// Of a process that takes its name, and the limits that commands have set, but nothing else.
+  [[nodiscard]] Base first_base_with_limits(const outside::Spec& spec) const;
   /// The first record of the process that takes over from one that has REACHED its upgrade point.
   [[nodiscard]] Base successor() const;
   /// The first record of the process that runs the program of an ended one again.
@@ -137,7 +143,10 @@ class History {
   /// The checkpoint's new blobs are on a quorum. Of a purged process only the name is kept.
   LogIndex append(Checkpoint checkpoint, Standing standing);
   LogIndex append(Standing standing) { return append(checkpoint(), std::move(standing)); }
-  LogIndex append(const outside::Retention& retention);
+  /// Sets the limits that `change` has. False if that changes nothing.
+  bool retain(const outside::Retention& change);
+  /// A fleet adopts it.
+  LogIndex join_fleet(std::uint64_t fleet);
   LogIndex append(const Launch& launch);
   LogIndex mark_outdated();
   /// With the memory that it still holds. The next checkpoint undoes it.
@@ -156,6 +165,8 @@ class History {
  private:
   History(ShardLog& log, Saved saved);
 
+  /// Those that commands have set, and the mark of a fleet that has adopted it.
+  void pass_on_limits(Base& other) const;
   /// What an upgrade and a restart both pass on.
   [[nodiscard]] Base next_base(const outside::Spec& spec) const;
   void drop_cut_chunks();

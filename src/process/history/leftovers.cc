@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "outside/output.h"
 
@@ -34,13 +35,14 @@ void put_leftovers(StreamList& streams, std::string_view name, std::string archi
 
 bool pass_on_leftovers(StreamList& streams, std::string_view latest, std::uint64_t disk_bytes_max) {
   StreamList archives = take_leftovers(streams);
+  std::map<std::string, Stream*> by_name;
+  for (Stream& archive : archives) by_name[archive.name()] = &archive;
   std::uint64_t room = disk_bytes_max == 0 ? UINT64_MAX : disk_bytes_max / 4;
   int kept = 0;
   bool keeps_latest = false;
   for (int number = 0; number <= archives.size() && kept < archives_max; ++number) {
-    const std::string name = number == 0 ? std::string(latest) : earlier_leftovers(number);
-    const auto archive = std::ranges::find(archives, name, &Stream::name);
-    if (archive == archives.end()) continue;
+    Stream* archive = by_name[number == 0 ? std::string(latest) : earlier_leftovers(number)];
+    if (archive == nullptr) continue;
     const std::uint64_t least = kept < cheap_archives ? 0 : charge_bytes_min;
     const std::uint64_t charge = kept == 0 ? 0 : std::max(end_of(*archive), least);
     if (charge > room) continue;

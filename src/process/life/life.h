@@ -159,6 +159,10 @@ class Life {
   void on_old_program_holds_none() { point_.on_old_program_holds_none(); }
   /// The program is ready to go on, but has used its share of the disks.
   [[nodiscard]] bool waits_for_room() const { return disk_wait_ == DiskWait::room; }
+  /// It is ready to go on, and waits for that or for its log, a checkpoint or memory.
+  [[nodiscard]] bool is_kept_waiting() const {
+    return is_settled_ && settled_state_ == State::ready;
+  }
   /// Drops what the history's Retention no longer keeps, and takes up its limit.
   void follow_retention();
   /// Has the program take up the history's limit on memory.

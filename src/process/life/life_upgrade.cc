@@ -12,6 +12,7 @@ constexpr Duration peer_wait_max = 60s;
 void Life::on_upgrade_changed() {
   outside_.on_upgrade_changed();
   reader_wait_.reset();
+  if (!history_.is_at(Upgrade::ASKED)) point_.set_waiting(false);
   run();
 }
 
@@ -19,12 +20,9 @@ bool Life::can_stop_for_upgrade() {
   const kernel::Stance stance = kernel_->stance();
   if (stance.waits_at_point || outside_.is_parallel()) point_.set_standing(stance.waits_at_point);
   reader_wait_.follow(stance);
-  const bool is_waiting = point_.is_held() || kernel_->state() == State::blocked;
-  if (stance.is_barred || stance.has_requests ||
-      !point_.is_reached(outside_.calls().table(), is_waiting)) {
-    return false;
-  }
-  return reader_wait_.is_over(stance);
+  const bool is_blocked = point_.is_held() || kernel_->state() == State::blocked;
+  point_.set_waiting(!stance.is_barred && point_.is_reached(outside_.calls().table(), is_blocked));
+  return point_.is_waiting() && !stance.has_requests && reader_wait_.is_over(stance);
 }
 
 void Life::on_peer_stalled() {

@@ -112,7 +112,7 @@ bool LoggedStreams::has_room_for(std::size_t bytes) const {
 }
 
 std::vector<Entry> LoggedStreams::retention_events(Duration now) const {
-  const outside::Retention& retention = history_.retention();
+  const outside::Retention retention = history_.retention_in_force();
   std::vector<Entry> events = expiries(streams_, retention, now);
   const std::uint64_t first = history_.spec().disk_bytes_max();
   const std::uint64_t most = retention.has_disk_bytes_max() ? retention.disk_bytes_max() : first;

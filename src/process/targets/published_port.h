@@ -26,6 +26,7 @@ class PublishedPort {
 
   /// It does not block. An error's message is for the operator.
   [[nodiscard]] const Result<Fd>& listener() const { return listener_; }
+  [[nodiscard]] Instant wanted_at() const { return wanted_at_; }
   /// HOST:PORT. It needs a listener.
   [[nodiscard]] std::string address() const;
 

@@ -58,8 +58,8 @@ bool UpgradePoint::begin_saving(Mark mark) {
   return true;
 }
 
-bool UpgradePoint::is_reached(const CallTable& table, bool is_waiting) const {
-  const bool is_idle = is_waiting && is_idle_since_point_ && table.has_unanswered(is_waiting_take);
+bool UpgradePoint::is_reached(const CallTable& table, bool is_blocked) const {
+  const bool is_idle = is_blocked && is_idle_since_point_ && table.has_unanswered(is_waiting_take);
   return (stands_at_point_ || is_idle) && !has_write_behind_a_wait(table) &&
          !table.has_unanswered(is_waiting_change) &&
          std::ranges::none_of(table.calls(), is_uncollected_dequeue);

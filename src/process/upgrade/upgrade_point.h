@@ -51,16 +51,19 @@ class UpgradePoint {
   /// The program has been given it, so it is nowhere else. The dequeue may be older than the point.
   void on_message_dequeued() { is_idle_since_point_ = stands_at_point_ = false; }
 
-  /// Another program could take its place, once its writes are answered. `is_waiting` counts a wait
+  /// Another program could take its place, once its writes are answered. `is_blocked` counts a wait
   /// for a message to take, if the program has changed nothing since its upgrade point.
-  [[nodiscard]] bool is_reached(const CallTable& table, bool is_waiting) const;
+  [[nodiscard]] bool is_reached(const CallTable& table, bool is_blocked) const;
 
   // A hold is no part of the image, since the program cannot tell.
 
   [[nodiscard]] bool is_held() const { return is_held_; }
   void set_held(bool is_held) { is_held_ = is_held; }
+  /// It is held, or will be once its children and proxies have finished what it gave them.
+  [[nodiscard]] bool is_waiting() const { return is_waiting_; }
+  void set_waiting(bool is_waiting) { is_waiting_ = is_waiting; }
   /// It must first run on to its next point, since its handler may only set a flag.
-  void on_signal() { is_held_ = stands_at_point_ = is_idle_since_point_ = false; }
+  void on_signal() { is_held_ = is_waiting_ = stands_at_point_ = is_idle_since_point_ = false; }
   /// True if the checkpoint to end with should be asked for now. `mark` is the recorder's.
   bool begin_saving(Mark mark);
   /// That checkpoint has been appended. True if the program is still held, with nothing after it.
@@ -77,6 +80,7 @@ class UpgradePoint {
   void end_trial();
 
   bool is_held_ = false;
+  bool is_waiting_ = false;
   bool has_arrived_ = false;
   /// How far it had come when that checkpoint was asked for.
   std::optional<Mark> saving_at_;
