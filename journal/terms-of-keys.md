@@ -9,7 +9,7 @@
 | Rewrite every key when the term changes | A client may have 20 million keys, and `queue keep` is one call |
 | **Store the start, and index by queue** | Chosen. Each queue's oldest key is then the next to go, whatever the terms are |
 
-An idle server saved no running time, so one that was restarted more often than its term would never have erased a key. It now commits once in each 32nd of the shortest term that has a key.
+An idle server saved no running time, so one that was restarted more often than its term would never have erased a key. It now commits once in each 32nd of the shortest term that has a finished key.
 
 ## Keys of format 6
 

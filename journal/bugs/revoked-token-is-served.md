@@ -10,4 +10,4 @@
 
 **Test.** `tests/gateway/bearers_test.cc`, with freezes, cuts and random faults, and `test_nothing_is_served_without_a_good_token`.
 
-**Cost.** `revoke` takes a second. While the tokens' shard has no leader, requests wait, and get 503 after 10 s. They used to be served for 60 s.
+**Cost.** `revoke` takes a second. While the tokens' shard has no leader, requests wait, and get 503 after 10 s. They used to be served for 60 s. On four nodes of a busy host, the slowest request took 1.9 to 4.0 s in four freezes of that leader, and under 0.1 s in two kills.

@@ -160,6 +160,7 @@ TEST_P(SetAside, AKeysTermCountsNoOutageAndFollowsTheQueuesOwnAcrossRestarts) {
   must(server.call(feed, make_operation(PERDURE_OP_ENQUEUE_ONCE, {}, {"three", "key"})));
   for (int count = 0; count < 3; ++count) ask(feed, PERDURE_OP_DEQUEUE);
   ask(feed, PERDURE_OP_KEEP_KEYS, {30});
+  must(server.restart());
   pass(15s);
   server.pass(48h);
   must(server.restart());

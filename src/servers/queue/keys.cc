@@ -15,7 +15,7 @@ constexpr Number key_bytes = 96;
 constexpr Number job_bytes = 32;
 /// This bounds how long the chores hold up calls.
 constexpr Number expired_jobs_per_turn = 1000;
-/// A restart lengthens a term by about one such part at most.
+/// A restart lengthens a term by about two such parts at most.
 constexpr int parts_of_a_term = 32;
 
 /// It is stored, so changing it is a change of format.
@@ -29,7 +29,7 @@ std::string fingerprint_of(std::uint32_t code, std::string_view payload) {
 
 Result<> Keys::open(Duration now, Duration wall_time) {
   TRY(store_->open());
-  swept_at_ = saved_at_ = now;
+  seen_at_ = saved_at_ = now;
   for (const Queue queue : store_->queues_with_keys()) {
     may_have_any_ = true;
     // Format 6 stored expiries since 1970. Read as times of finishing they keep their order and
@@ -71,6 +71,7 @@ Result<Keys::Key> Keys::claim(KeyStore::Name name, std::uint32_t code, std::stri
 
 void Keys::add(const Key& key, Duration now) {
   may_have_any_ = true;
+  seen_at_ = now;
   store_->save(key);
   charge(key, key.bytes);
   if (is_behind_) erase_expired(key.name.queue, now, 2 * key.count);
@@ -90,6 +91,7 @@ bool Keys::finish(Queue queue, Number id, int state, std::string_view result, Du
   if (!may_have_any_ || !store_->has_keys(queue)) return false;
   std::optional<Key> key = store_->find_holder(id);
   if (!key) return false;
+  seen_at_ = now;
   store_->add_ending(id, {state, std::string(result)});
   key->bytes += std::ssize(result);
   if (--key->unfinished == 0) key->finished_at = terms_of(queue).origin + now;
@@ -119,11 +121,10 @@ void Keys::expire(Duration now) {
   const std::vector<Queue> queues = store_->queues_with_keys();
   may_have_any_ = !queues.empty();
   if (!may_have_any_) looks_.clear();
-  swept_at_ = now;
+  seen_at_ = now;
   Number jobs = expired_jobs_per_turn;
   for (const Queue queue : queues) {
     if (looks_[queue] <= now && jobs > 0) jobs = erase_expired(queue, now, jobs);
-    if (now - saved_at_ > terms_of(queue).keep / parts_of_a_term) needs_commit_ = true;
   }
   is_behind_ = jobs <= 0;
 }
@@ -135,7 +136,10 @@ Number Keys::erase_expired(Queue queue, Duration now, Number jobs) {
     const Duration due = key ? key->finished_at - terms.origin + terms.keep : Duration::max();
     // The store may not show all that have finished.
     looks_[queue] = std::min(due, now + terms.keep / parts_of_a_term);
-    if (due > now) break;
+    if (due > now) {
+      if (key && now - saved_at_ >= terms.keep / parts_of_a_term) needs_commit_ = true;
+      break;
+    }
     store_->erase(*key);
     has_erased_ = true;
     charge(*key, -key->bytes);

@@ -48,7 +48,7 @@ class Keys {
   [[nodiscard]] bool needs_commit() const { return needs_commit_; }
   void before_commit() {
     needs_commit_ = false;
-    saved_at_ = swept_at_;
+    saved_at_ = seen_at_;
   }
   void after_rollback() { looks_.clear(); }
   void on_committed() {
@@ -65,8 +65,8 @@ class Keys {
   std::unique_ptr<KeyStore> store_;
   /// When each queue's keys are next to be looked at.
   std::map<Queue, Duration> looks_;
-  /// Of the last `expire`, and of the last before a commit.
-  Duration swept_at_{};
+  /// The latest `now`, and what that was at the last commit.
+  Duration seen_at_{};
   Duration saved_at_{};
   bool needs_commit_ = false;
   bool may_have_any_ = false;
