@@ -43,7 +43,7 @@ TEST_P(AnyVolume, ANewGuardEndsABurstBeforeItRefusesAnyWrite) {
   }
   const Hold unmount([&] { ::umount2(disk.c_str(), MNT_DETACH); });
   serve({}, {}, disk);
-  stopped_clock_ = 1h;
+  stopped_clock_ = stopped_running_time_ = 1h;
   const Handle file = open("file");
   const auto guard_would_wait = [&, mapper = ProcessId::random()] {
     const Hold restore(
@@ -56,6 +56,7 @@ TEST_P(AnyVolume, ANewGuardEndsABurstBeforeItRefusesAnyWrite) {
   ASSERT_THAT(write(0, PERDURE_WRITE_WANTS_PROMISE).numbers(), ElementsAre(1, 4 << 20));
 
   EXPECT_TRUE(guard_would_wait());
+  stopped_clock_ = 48h;
   EXPECT_THAT(write(1, PERDURE_WRITE_IS_PROMISED).numbers(), ElementsAre(2));
   EXPECT_TRUE(guard_would_wait());
   EXPECT_THAT(write(2, PERDURE_WRITE_WANTS_PROMISE).numbers(), ElementsAre(3));

@@ -119,7 +119,7 @@ void Guards::note_outcome(const kit::Call& call, kit::Outcome& outcome) {
   const bool has_promise = call.code() == PERDURE_OP_WRITE && outcome.numbers_size() > 1;
   if (has_promise && !is_ending) {
     promises_[call.holder] = {ObjectId{call.object.id}, call.number(0) + std::ssize(call.string(0)),
-                              call.context.wall_time()};
+                              call.context.running_time()};
     return;
   }
   if (has_promise) outcome.mutable_numbers()->RemoveLast();
@@ -134,7 +134,7 @@ bool Guards::ends_bursts(const kit::Call& guard) {
   for (auto& [holder, promise] : promises_) {
     if (promise.file.value() == guard.object.id && promise.start < guard.number(0) &&
         holder.process != guard.holder.process &&
-        guard.context.wall_time() < promise.given_at + patience) {
+        guard.context.running_time() < promise.given_at + patience) {
       has_any = promise.is_last = true;
     }
   }
@@ -144,9 +144,9 @@ bool Guards::ends_bursts(const kit::Call& guard) {
 bool Guards::must_wait(const kit::Call& call) {
   if (call.code() == PERDURE_OP_GUARD ? ends_bursts(call)
                                       : find_conflict(call).value_or(std::nullopt).has_value()) {
-    const Duration now = call.context.wall_time();
+    const Duration now = call.context.running_time();
     const Duration since = waiters_.try_emplace(call.holder, now).first->second;
-    if (since <= now && now < since + patience) return true;
+    if (now < since + patience) return true;
   }
   waiters_.erase(call.holder);
   return false;
