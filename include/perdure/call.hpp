@@ -58,9 +58,11 @@ class LeaseSubjects {
     return subjects;
   }
 
-  void add(std::uint64_t token, std::string subject) {
+  void add(std::uint64_t token, const std::string& subject) {
     const std::scoped_lock lock(mutex_);
-    subjects_[token] = std::move(subject);
+    // Each server has tokens of its own. One that two have given must displace no other lease.
+    const auto [entry, is_new] = subjects_.emplace(token, subject);
+    if (!is_new && entry->second != subject) entry->second = std::to_string(token);
   }
   /// Its token may still be used, so the latest are not forgotten yet.
   void retire(std::uint64_t token) {
@@ -134,14 +136,7 @@ class Handle {
   /// The same handle, but the server refuses its calls with ENOLCK once this lease has ended.
   /// It stays under its other leases, but for an earlier one of the same name. 0 lifts them all.
   [[nodiscard]] Handle under(std::uint64_t lease_token) const {
-    Handle guarded = *this;
-    guarded.lease_token_ = lease_token;
-    if (lease_token == 0) {
-      guarded.leases_.clear();
-    } else {
-      guarded.leases_[detail::LeaseSubjects::all().of(lease_token)] = lease_token;
-    }
-    return guarded;
+    return under(lease_token, detail::LeaseSubjects::all().of(lease_token));
   }
 
   /// That of the last lease that it was put under, or 0.
@@ -151,6 +146,19 @@ class Handle {
   [[nodiscard]] int descriptor() const { return descriptor_->number(); }
 
  private:
+  friend class Lease;
+
+  [[nodiscard]] Handle under(std::uint64_t lease_token, const std::string& subject) const {
+    Handle guarded = *this;
+    guarded.lease_token_ = lease_token;
+    if (lease_token == 0) {
+      guarded.leases_.clear();
+    } else {
+      guarded.leases_[subject] = lease_token;
+    }
+    return guarded;
+  }
+
   /// Empty if it has too many values.
   [[nodiscard]] std::optional<perdure_request> encode(const Request& request) const {
     const std::size_t tokens = leases_.size() > 1 ? leases_.size() : 0;

@@ -72,15 +72,15 @@ class Lease {
     const Expected<Reply> reply = handle.call({PERDURE_OP_LEASE_ACQUIRE, {term.count()}, {name}});
     if (!reply) return std::unexpected(reply.error());
     const std::string object = reply->strings.empty() ? "" : reply->strings[0];
-    detail::LeaseSubjects::all().add(static_cast<std::uint64_t>(reply->numbers.at(0)),
-                                     object + "/" + std::string(name));
     // It may outlast a lease under which it was acquired.
-    return Lease(handle.under(0), reply->numbers.at(0), term, *sent, *std::move(has_ended));
+    return Lease(handle.under(0), reply->numbers.at(0), object + "/" + std::string(name), term,
+                 *sent, *std::move(has_ended));
   }
 
   Lease(Lease&& other) noexcept
       : handle_(std::move(other.handle_)),
         token_(other.token_),
+        subject_(std::move(other.subject_)),
         term_(other.term_),
         acquirer_(other.acquirer_),
         sender_(other.sender_),
@@ -89,6 +89,7 @@ class Lease {
   Lease& operator=(Lease other) noexcept {
     std::swap(handle_, other.handle_);
     std::swap(token_, other.token_);
+    std::swap(subject_, other.subject_);
     std::swap(term_, other.term_);
     std::swap(acquirer_, other.acquirer_);
     std::swap(sender_, other.sender_);
@@ -137,14 +138,21 @@ class Lease {
   [[nodiscard]] std::uint64_t token() const { return static_cast<std::uint64_t>(token_); }
 
  private:
-  Lease(Handle handle, std::int64_t token, Nanoseconds term, perdure_status sent,
-        detail::SharedFlag has_ended)
+  friend class Ledger;
+  friend class Queue;
+
+  Lease(Handle handle, std::int64_t token, std::string subject, Nanoseconds term,
+        perdure_status sent, detail::SharedFlag has_ended)
       : handle_(std::move(handle)),
         token_(token),
+        subject_(std::move(subject)),
         term_(term),
         sent_(sent),
-        has_ended_(std::move(has_ended)) {}
+        has_ended_(std::move(has_ended)) {
+    detail::LeaseSubjects::all().add(this->token(), subject_);
+  }
 
+  [[nodiscard]] Handle guard(const Handle& handle) const { return handle.under(token(), subject_); }
   [[nodiscard]] bool has_ended() const { return !has_ended_ || *has_ended_; }
   static Expected<> ended() { return detail::failure(ENOLCK, "the lease has ended"); }
   [[nodiscard]] Expected<> ask(std::uint32_t code) const {
@@ -153,6 +161,8 @@ class Lease {
 
   Handle handle_;
   std::int64_t token_;
+  /// The object and the name that it is on.
+  std::string subject_;
   Nanoseconds term_;
   pid_t acquirer_ = ::getpid();
   pid_t sender_ = acquirer_;

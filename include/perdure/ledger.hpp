@@ -65,9 +65,7 @@ class Ledger {
     return handle_.call<std::int64_t>({PERDURE_OP_BALANCE, {}, {account}}, detail::first_number);
   }
 
-  [[nodiscard]] Ledger under(const Lease& lease) const {
-    return Ledger(handle_.under(lease.token()));
-  }
+  [[nodiscard]] Ledger under(const Lease& lease) const { return Ledger(lease.guard(handle_)); }
   [[nodiscard]] const Handle& handle() const { return handle_; }
 
  private:

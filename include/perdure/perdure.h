@@ -115,6 +115,10 @@ int perdure_cancel(int64_t call);
  * behind another such on its handle is cancelled, and ends at once. */
 int perdure_give_back(int64_t call);
 
+/* Ends a dequeue whose message the program has peeked at and then lost. The message returns to its
+ * place, or is set aside if the program has changed something since. -ENOMSG for any other call. */
+int perdure_abandon(int64_t call);
+
 /* Appends to one of this process's journals, whole or not at all. Returns a call whose result,
  * (the journal's new end), arrives once the bytes are durable. */
 int64_t perdure_journal_start(const char* stream, const void* data, size_t size);

@@ -205,9 +205,10 @@ class Queue {
       after = next->numbers.at(0);
       Expected<Reply> body = handle_.call({PERDURE_OP_PEEK, {after}});
       if (!body && body.error().code == ENOENT) continue;
-      if (!body) return std::unexpected(std::move(body).error());
+      if (!body && body.error().code != EBADMSG) return std::unexpected(std::move(body).error());
+      // One that is damaged has an empty body.
       found.push_back({after, next->numbers.at(1), next->strings.at(0), next->strings.at(1),
-                       std::move(body->strings.at(0))});
+                       body ? std::move(body->strings.at(0)) : std::string()});
     }
     return found;
   }
@@ -225,7 +226,7 @@ class Queue {
 
   [[nodiscard]] Queue under(const Lease& lease) const {
     Queue guarded = *this;
-    guarded.handle_ = handle_.under(lease.token());
+    guarded.handle_ = lease.guard(handle_);
     return guarded;
   }
   [[nodiscard]] const Handle& handle() const { return handle_; }

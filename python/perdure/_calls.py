@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Generic, NamedTuple, NoReturn, Self, TypeVar
 
 from . import _library
-from ._interrupts import this_thread
+from ._unclaimed import NOTHING, Unclaimed, move_on, this_thread
 
 T = TypeVar("T")
 # Text is sent as UTF-8.
@@ -20,8 +20,6 @@ Data = bytes | str
 
 _USUAL_REPLY_BYTES = 4096
 _NUMBER_LIMIT = 2**63
-# It does nothing, and runs no Python code.
-_NOTHING: Callable[[], object] = tuple
 
 
 class CallError(OSError):
@@ -149,8 +147,11 @@ class _Receiver:
 
         Python runs signals' handlers after a call of C code, but not after an unpacking.
         """
-        return itertools.starmap(_library.finish,
-                                 [(number, 0, self.result, self._buffer, len(self._buffer))])
+        return itertools.starmap(self.claimer(number), [()])
+
+    def claimer(self, number: ctypes.c_int64) -> Callable[[], int]:
+        return functools.partial(_library.finish, number, 0, self.result, self._buffer,
+                                 len(self._buffer))
 
 
 def _error_of(result: _library.Result) -> CallError:
@@ -185,12 +186,12 @@ class Call(Unique, Generic[T]):
         self._give_back = give_back
         self._receiver = _Receiver()
         self._reply: Reply | None = None
-        # For `this_thread`, once the outcome has been given.
-        self._on_raise: Callable[[], None] | None = None
+        # Passes the claim of the result on to its value, if that can take it.
+        self._lend: Callable[[T, Unclaimed], bool] | None = None
 
     @property
     def in_flight(self) -> bool:
-        return self._number.value > 0 and self._on_drop is not _NOTHING
+        return self._number.value > 0 and self._on_drop is not NOTHING
 
     def wait(self, timeout: float | None = None) -> T:
         """The outcome, which is given once.
@@ -214,7 +215,7 @@ class Call(Unique, Generic[T]):
                 raise _error_of(result)
             except CallError:
                 if not result.flags & _library.TIMED_OUT:
-                    self._on_drop = _NOTHING
+                    self._on_drop = NOTHING
                 raise
         self._reply = self._reply or _reply_of(result)
         try:
@@ -222,12 +223,14 @@ class Call(Unique, Generic[T]):
         except CallError:
             # The runtime may still keep the result.
             (_,) = self._receiver.claim(self._number)
-            self._reply, self._on_drop = None, _NOTHING
+            self._reply, self._on_drop = None, NOTHING
             raise
-        if self._give_back is not None:
+        if (unclaimed := self._leave_unclaimed(value)) is not None:
+            this_thread.latest = weakref.ref(unclaimed)
+            unclaimed.on_drop = unclaimed.claim
+        elif self._give_back is not None:
             (_,) = self._receiver.claim(self._number)
-        self._reply, self._on_drop = None, _NOTHING
-        this_thread.on_raise = self._on_raise
+        self._reply, self._on_drop = None, NOTHING
         return value
 
     def wait_or_cancel(self, timeout: float | None) -> T:
@@ -272,7 +275,7 @@ class Call(Unique, Generic[T]):
             if self._may_wait_for_ever:
                 self.cancel()
             if self._give_back is not None and _library.give_back(self._number) == 0:
-                self._on_drop = _NOTHING
+                self._on_drop = NOTHING
                 return
             self._collect(None, False)
         except CallError:
@@ -302,6 +305,14 @@ class Call(Unique, Generic[T]):
         except BaseException:
             self.close()
             raise
+
+    def _leave_unclaimed(self, value: T) -> Unclaimed | None:
+        if self._lend is None:
+            return None
+        move_on()
+        unclaimed = Unclaimed(self._receiver.claimer(self._number),
+                              functools.partial(_library.abandon, self._number))
+        return unclaimed if self._lend(value, unclaimed) else None
 
     def _collect(self, timeout: float | None, runs_handlers: bool) -> None:
         if self._receiver.has_outcome():
@@ -356,10 +367,18 @@ class Handle:
         `give_back` gets that value if the call is closed before `wait` has given it, unless the
         runtime can give it back.
         """
-        request, _texts = self._request(code, numbers, strings, tag)
-        call = Call(0, decode, self, bool(code & _library.WAIT_BIT), give_back)
-        call._start(request)
+        call = self._prepare(code, decode, give_back)
+        self._start(call, code, numbers, strings, tag)
         return call
+
+    def _prepare(self, code: int, decode: Callable[[Reply], T],
+                 give_back: Callable[[T], object] | None) -> Call[T]:
+        return Call(0, decode, self, bool(code & _library.WAIT_BIT), give_back)
+
+    def _start(self, call: Call[T], code: int, numbers: Sequence[int] = (),
+               strings: Sequence[Data] = (), tag: Data = b"") -> None:
+        request, _texts = self._request(code, numbers, strings, tag)
+        call._start(request)
 
     def call(self, code: int, numbers: Sequence[int] = (), strings: Sequence[Data] = (), *,
              tag: Data = b"") -> Reply:
@@ -374,7 +393,7 @@ class Handle:
     def _request(self, code: int, numbers: Sequence[int], strings: Sequence[Data],
                  tag: Data) -> tuple[_library.Request, object]:
         """The request, and the bytes that it points into."""
-        this_thread.on_raise = None
+        move_on()
         tokens = list(self._leases.values())
         if len(tokens) > 1:
             numbers, tokens = [*numbers, *tokens], [_library.SEVERAL_LEASES + len(tokens)]

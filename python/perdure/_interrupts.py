@@ -6,7 +6,6 @@ Python has no hook for that, so `watch_handlers` puts a wrapper around each hand
 import ctypes
 import functools
 import itertools
-import os
 import signal
 import threading
 from collections.abc import Callable
@@ -15,33 +14,14 @@ from types import FrameType
 # It is many times as quick as `signal.getsignal`, which looks each handler up in an enum.
 from _signal import getsignal  # type: ignore[import]
 
+from ._unclaimed import on_raise
+
 _Handler = Callable[[int, FrameType | None], object]
 
 _SIGNALS = sorted(signal.valid_signals())
 # Room for a struct sigaction.
 _Action = ctypes.c_uint64 * 32
 _sigaction = ctypes.PyDLL(None).sigaction
-
-
-class _Thread(threading.local):
-    # It is called if a handler raises in this thread before its next call to a server.
-    on_raise: Callable[[], None] | None = None
-
-
-this_thread = _Thread()
-
-
-class Forks:
-    """A child may use a value that its parent never looks at."""
-
-    count = 0
-
-    @classmethod
-    def add(cls) -> None:
-        cls.count += 1
-
-
-os.register_at_fork(before=Forks.add)
 
 
 class _Watched:
@@ -55,8 +35,7 @@ class _Watched:
         try:
             return self._handler(number, frame)
         except BaseException:
-            if this_thread.on_raise is not None:
-                this_thread.on_raise()
+            on_raise()
             raise
 
     def __eq__(self, other: object) -> bool:

@@ -2,16 +2,15 @@
 
 import contextlib
 import errno
-import functools
-import weakref
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple, Self
 
-from ._calls import Call, CallError, Data, Handle, Reply, encode, first_number, status
-from ._interrupts import Forks, watch_handlers
+from ._calls import Call, CallError, Data, Handle, Reply, T, encode, first_number, status
+from ._interrupts import watch_handlers
 from ._lease import Lease
 from ._library import WAIT_BIT, Op
+from ._unclaimed import Unclaimed
 
 # A timeout may be too short for any answer, so the queue gets one more look.
 _LAST_LOOK_S = 1
@@ -28,53 +27,25 @@ class _Unread(Message):
     """A dequeued message. It becomes a plain one as soon as the program looks at it."""
 
     def __getattribute__(self, name: str) -> Any:
+        fields = object.__getattribute__(self, "__dict__")
+        if (unclaimed := fields.get("_unclaimed")) is not None:
+            unclaimed.settle()
+        fields.pop("_unclaimed", None)
         object.__setattr__(self, "__class__", Message)
-        vars(self).pop("_give_back", None)
         return getattr(self, name)
 
 
-class _Interrupted(_Unread):
-    """A signal's handler has raised, so the program may never come to look at it."""
-
-    def __del__(self) -> None:
-        object.__getattribute__(self, "_give_back")()
+def _message(reply: Reply) -> Message:
+    return Message(reply.numbers[0], reply.strings[0])
 
 
-class _Delivery:
-    """Follows a dequeue's message until the program has read it."""
-
-    # The server, the queue and the call's number.
-    origin: tuple[str, str, int]
-    _message: "weakref.ref[Message]"
-    _forks: int
-
-    def decode(self, reply: Reply) -> Message:
-        message = Message(reply.numbers[0], reply.strings[0])
-        self._message = weakref.ref(message)
-        self._forks = Forks.count
-        if watch_handlers():
-            object.__setattr__(message, "__class__", _Unread)
-        return message
-
-    def on_raise(self) -> None:
-        if type(message := self._message()) is _Unread:
-            body = object.__getattribute__(message, "body")
-            object.__setattr__(message, "_give_back",
-                               functools.partial(_undo_dequeue, *self.origin, self._forks, body))
-            object.__setattr__(message, "__class__", _Interrupted)
-
-
-def _undo_dequeue(server: str, queue: str, call: int, forks: int, body: bytes) -> None:
-    """The runtime has it set aside instead if the process has changed anything since."""
-    if Forks.count != forks:
-        return
-    # The close of any handle, even this root, lets the server erase the message.
-    root = Handle.attach(server)
-    apart = root.call(Op.OPEN_QUEUE, [], [queue]).opened
-    assert apart is not None
-    is_erased = apart.call(Op.UNDO_DEQUEUE, [call]).numbers == [1]
-    if is_erased:
-        apart.call(Op.ENQUEUE, [1], [body])
+def _claim_when_read(message: Message, unclaimed: Unclaimed) -> bool:
+    """False in a thread where no handler can run, so that nothing can drop the message."""
+    if not watch_handlers():
+        return False
+    object.__setattr__(message, "_unclaimed", unclaimed)
+    object.__setattr__(message, "__class__", _Unread)
+    return True
 
 
 @dataclass(frozen=True)
@@ -231,7 +202,7 @@ class Queue(_Client):
     def dequeue(self, timeout: float | None = None) -> Message:
         """Waits for the oldest message, and removes it. ETIMEDOUT means that none is gone."""
         if timeout is None:
-            return self.start_dequeue().wait_or_cancel(None)
+            return self._remove(self._prepare_dequeue(Op.DEQUEUE_WAIT), Op.DEQUEUE_WAIT, None)
         # The wait is a read, since a removal that is given up can hide a message for a while.
         deadline = status().running_s + timeout
         while True:
@@ -249,18 +220,18 @@ class Queue(_Client):
 
     def try_dequeue(self) -> Message:
         """EAGAIN if the queue is empty."""
-        return self._start_dequeue(Op.DEQUEUE).wait_or_cancel(self._patience_s)
+        return self._remove(self._prepare_dequeue(Op.DEQUEUE), Op.DEQUEUE, self._patience_s)
 
     def start_dequeue(self) -> Call[Message]:
         return self._start_dequeue(Op.DEQUEUE_WAIT)
 
     def take(self, timeout: float | None = None) -> Job:
         """Like `dequeue`, but the message is only lent until it is acknowledged."""
-        return self.start_take().wait_or_cancel(timeout)
+        return self._remove(self._prepare_take(Op.TAKE_WAIT), Op.TAKE_WAIT, timeout)
 
     def try_take(self) -> Job:
         """EAGAIN if the queue is empty."""
-        return self._start_take(Op.TAKE).wait_or_cancel(None)
+        return self._remove(self._prepare_take(Op.TAKE), Op.TAKE, None)
 
     def start_take(self) -> Call[Job]:
         return self._start_take(Op.TAKE_WAIT)
@@ -269,13 +240,16 @@ class Queue(_Client):
         return Length(*self.handle.call(Op.QUEUE_LENGTH).numbers)
 
     def list_set_aside(self, after: int = 0, most: int = 100) -> list[SetAside]:
-        """The messages that are set aside, oldest first: at most `most`, with IDs above `after`."""
+        """The messages that are set aside, oldest first: at most `most`, with IDs above `after`.
+
+        One that is damaged has an empty body.
+        """
         found: list[SetAside] = []
         while len(found) < most and (reply := self._find(Op.NEXT_MESSAGE, after)):
             after, deliveries = reply.numbers[:2]
             taker, reason = (text.decode(errors="replace") for text in reply.strings[:2])
-            if body := self._find(Op.PEEK, after):
-                found.append(SetAside(after, body.strings[0], deliveries, taker, reason))
+            if (body := self._body_of(after)) is not None:
+                found.append(SetAside(after, body, deliveries, taker, reason))
         return found
 
     def requeue(self, message_id: int) -> None:
@@ -298,6 +272,15 @@ class Queue(_Client):
                 raise
         return None
 
+    def _body_of(self, message_id: int) -> bytes | None:
+        try:
+            reply = self._find(Op.PEEK, message_id)
+        except CallError as error:
+            if error.errno != errno.EBADMSG:
+                raise
+            return b""
+        return reply.strings[0] if reply else None
+
     def _await_message(self, timeout: float) -> None:
         try:
             with self.handle.start(Op.AWAIT_MESSAGE, decode=bool) as wait:
@@ -315,16 +298,29 @@ class Queue(_Client):
             raise
 
     def _start_dequeue(self, code: Op) -> Call[Message]:
-        delivery = _Delivery()
-        call = self.handle.start(code, decode=delivery.decode, give_back=self._put_back)
-        if self._server_and_name is not None:
-            # A call of a function here would let a handler raise, with the dequeue left in flight.
-            delivery.origin = (*self._server_and_name, call._number.value)
-            call._on_raise = delivery.on_raise
+        call = self._prepare_dequeue(code)
+        self.handle._start(call, code)
         return call
 
     def _start_take(self, code: Op) -> Call[Job]:
         return self.handle.start(code, decode=self._job, give_back=self._release)
+
+    def _prepare_dequeue(self, code: Op) -> Call[Message]:
+        call = self.handle._prepare(code, _message, self._put_back)
+        call._lend = _claim_when_read
+        return call
+
+    def _prepare_take(self, code: Op) -> Call[Job]:
+        return self.handle._prepare(code, self._job, self._release)
+
+    def _remove(self, call: Call[T], code: Op, timeout: float | None) -> T:
+        """An exception keeps its frames' calls alive, so no finalizer may be left to close this."""
+        try:
+            self.handle._start(call, code)
+            return call.wait_or_cancel(timeout)
+        except BaseException:
+            call.close()
+            raise
 
     def _put_back(self, message: Message) -> None:
         self._call_apart(Op.ENQUEUE, [1], [message.body])

@@ -2,6 +2,7 @@ import contextlib
 import sys
 
 from . import _library
+from ._unclaimed import move_on
 
 
 def upgrade_point() -> None:
@@ -15,6 +16,7 @@ def upgrade_point() -> None:
         with contextlib.suppress(ValueError):
             if flush := getattr(stream, "flush", None):
                 flush()
+    move_on()
     _library.upgrade_point()
 
 

@@ -130,6 +130,14 @@ bool Requests::abandon_if_held_up(CallId call) {
   return true;
 }
 
+Result<> Requests::abandon_dequeue(CallId call) {
+  if (!requests_.at(call).is_dequeue || outside_.calls.answer(call) == nullptr) return fail(ENOMSG);
+  outside_.calls.abandon(call);
+  ready_.erase(call);
+  requests_.erase(call);
+  return {};
+}
+
 void Requests::on_closed(HandleId handle) {
   for (auto& [call, request] : requests_) {
     if (request.is_take && request.handle == handle) request.is_let_go = true;

@@ -79,6 +79,8 @@ class Requests {
   /// Ends a wait for a message that stands behind another on its handle, and so might never be
   /// answered. False if it is no such wait.
   bool abandon_if_held_up(CallId call);
+  /// As outside::Calls::abandon. ENOMSG unless it is a dequeue that has been answered.
+  Result<> abandon_dequeue(CallId call);
   void on_closed(HandleId handle);
   /// Nobody will take these results. The calls themselves still run. `is_survived` says that
   /// some program runs on in the image, which may know what the owner has peeked at.

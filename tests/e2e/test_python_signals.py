@@ -36,7 +36,8 @@ except Rang: print(tuple(jobs.length()), jobs.try_dequeue().body)
 @pytest.mark.parametrize("way", ["dequeue()", "try_dequeue()", "dequeue(60)", "take()"])
 def test_a_handler_may_raise_wherever_python_runs_one(lone, way):
     """The handler trips itself again, so it runs at each such point, and raises at one of them.
-    A message that went back under a new ID had left the queue, and a kill would have lost it."""
+    A message that went back under a new ID had left the queue, and a kill would have lost it.
+    The program keeps the exception, and so the frames of the call."""
     start(lone, f"""
 import _thread, itertools
 trip = map(_thread.interrupt_main, itertools.repeat(signal.SIGUSR2))
@@ -56,7 +57,7 @@ for point in itertools.count(1):
     try:
         for _ in trip: break
         got = jobs.{way}
-    except Rang: pass
+    except Rang as error: kept = error
     unused, left = left, -1
     assert (got is None) == (unused <= 0), f"what was raised at point {{point}} was dropped"
     got = got or jobs.try_dequeue()
@@ -70,7 +71,10 @@ print(point > 30, jobs.length().waiting)
 
 @pytest.mark.parametrize("first, expected", [
     ("pass", "[(1, b'invoice')] 0"),
-    ("jobs.handle.close()", "[(2, b'invoice')] 0"),
+    ("jobs.handle.close()", "[(1, b'invoice')] 0"),
+    ("jobs.handle.close(); perdure.journal('paid').append('x')", "[] 1"),
+    ("jobs.handle.close(); message.body", "[] 0"),
+    ("jobs.length()", "[] 0"),
     ("open('/perdure/journal/paid', 'ab', 0).write(b'x')", "[] 1"),
     ("message.body", "[] 0"),
     ("import os; os.fork() or os._exit(len(message.body)); os.wait()", "[] 0"),
@@ -88,6 +92,43 @@ left = [jobs.dequeue() for _ in range(jobs.length().waiting)]
 print([(one.id, one.body) for one in left], len(jobs.list_set_aside()))
 """)
     assert last_words(lone) == expected
+
+
+DAEMON = "import threading; threading.Thread(target=lambda: signal.pause(), daemon=True).start()"
+
+
+@pytest.mark.parametrize("ending, waits", [
+    ("signal.raise_signal(signal.SIGUSR2)", 1),
+    ("try: signal.raise_signal(signal.SIGUSR2)\nexcept Rang: import os; os._exit(1)", 1),
+    ("try: signal.raise_signal(signal.SIGUSR2)\nexcept Rang: message.body", 0),
+    ("pass", 0)])
+def test_an_interrupted_message_needs_no_finalizer_to_go_back(lone, ending, waits):
+    start(lone, f"""
+{DAEMON}
+jobs.enqueue("invoice")
+message = jobs.dequeue()
+print("ready", flush=True)
+{ending}
+""")
+    lone.wait_for("program", lambda process: process["state"] == "exited")
+
+    assert waiting(lone) == waits
+
+
+def test_a_message_that_goes_back_keeps_its_key(lone):
+    start(lone, """
+jobs.enqueue_once("order-17", "invoice")
+def work():
+    with jobs:
+        message = jobs.dequeue()
+        signal.raise_signal(signal.SIGUSR2)
+try: work()
+except Rang: pass
+jobs = perdure.Queue.open("queue-0", "jobs")
+jobs.take().ack("paid")
+print(tuple(jobs.job("order-17")))
+""")
+    assert last_words(lone) == "(1, 'done', b'paid')"
 
 
 def test_waits_on_an_empty_queue_can_be_closed_last_first(lone):

@@ -203,6 +203,20 @@ TEST(Lease, AHandleStaysUnderEachUntilThatNameIsAcquiredAgain) {
   EXPECT_EQ(error_of(both.under(depot).enqueue("again")), 0);
 }
 
+TEST(Lease, ATokenThatAnotherServerAlsoGaveDisplacesNoGuard) {
+  const Queue queue = open_queue("same token");
+  Lease payroll = Lease::acquire(queue.handle(), "payroll", 1h).value();
+  const Lease audit = Lease::acquire(queue.handle(), "audit", 1h).value();
+  // As another server's "audit" would, with the token of this one's "payroll".
+  auto& subjects = perdure::detail::LeaseSubjects::all();
+  subjects.add(payroll.token(), subjects.of(audit.token()));
+  payroll.release().value();
+
+  EXPECT_EQ(error_of(queue.under(payroll).under(audit).enqueue("x")), ENOLCK);
+  const auto by_tokens = queue.handle().under(payroll.token()).under(audit.token());
+  EXPECT_EQ(error_of(by_tokens.call({PERDURE_OP_ENQUEUE, {}, {"x"}})), ENOLCK);
+}
+
 TEST(Lease, TheTokenOfOneThatIsGoneIsStillReplacedByName) {
   const perdure::Handle queue = open_queue("old token").handle();
   const std::uint64_t old = Lease::acquire(queue, "depot", 1h).value().token();

@@ -223,6 +223,13 @@ Reply sys_give_back(Syscall& call, std::uint64_t number) {
   return 0;
 }
 
+Reply sys_abandon(Syscall& call, std::uint64_t number) {
+  Requests& requests = call.system().requests();
+  if (requests.find(CallId{number}, call.process().id) == nullptr) return fail(ENOENT);
+  TRY(requests.abandon_dequeue(CallId{number}));
+  return 0;
+}
+
 Result<std::string> read_journal_name(const Syscall& call, Address address) {
   std::string name = TRY(call.read_string(address, name_bytes_max));
   if (name.empty() || name == "." || name == ".." || name.contains('/')) return fail(EINVAL);
@@ -299,6 +306,7 @@ void add_perdure_calls(Table& table) {
   table.add(PERDURE_SYS_COLLECT, "perdure_collect", sys_collect);
   table.add(PERDURE_SYS_CANCEL, "perdure_cancel", sys_cancel);
   table.add(PERDURE_SYS_GIVE_BACK, "perdure_give_back", sys_give_back);
+  table.add(PERDURE_SYS_ABANDON, "perdure_abandon", sys_abandon);
   table.add(PERDURE_SYS_JOURNAL_START, "perdure_journal_start", sys_journal_start);
   table.add(PERDURE_SYS_JOURNAL_APPEND, "perdure_journal_append", sys_journal_append);
   table.add(PERDURE_SYS_JOURNAL_TRIM, "perdure_journal_trim", sys_journal_trim);
