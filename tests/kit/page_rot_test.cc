@@ -171,6 +171,38 @@ TEST_F(PageRot, AnySqliteRecoversTheLogOfALargeTransaction) {
   EXPECT_THAT(notes_in(copy).value(), ::testing::EndsWith("the last"));
 }
 
+TEST_F(PageRot, APowerCutThatLosesOnlyASealInTheLogDamagesNothing) {
+  add_notes(3, 100);
+  const std::string main = read_file(file).value();
+  const auto database = ledger.database();
+  database->script("UPDATE notes SET text = replace(text, 'c', 'z')");
+  const std::string log = read_file(Path(file) += "-wal").value();
+  constexpr std::size_t frame_bytes = 24 + page_bytes;
+  const std::size_t end = 32 + ((log.find("zzzzzzzz") - 32) / frame_bytes + 1) * frame_bytes;
+
+  // The sector held nothing, or the end of some other page.
+  for (const std::string& old : {std::string(16, '\0'), main.substr(2 * page_bytes - 16, 16)}) {
+    const ScratchFolder crashed;
+    const Path copy = crashed.path() / "server.db";
+    ASSERT_TRUE(replace_file(copy, main));
+    ASSERT_TRUE(replace_file(Path(copy) += "-wal", std::string(log).replace(end - 16, 16, old)));
+
+    ASSERT_TRUE(Database::open(copy, Database::Mode::read_write));
+    EXPECT_THAT(notes_in(copy).value_or(""), HasSubstr("zzzzzzzz"));
+  }
+}
+
+TEST_F(PageRot, AChangeByHandThatIsStillInTheLogIsNotTakenForThat) {
+  add_notes(3, 100);
+  const auto keeps_the_log = ledger.database();
+
+  for (const char* change : {"replace(text, 'c', 'z')", "replace(text, 'z', 'y')"}) {
+    run_in_plain_sqlite(file, fmt::format("UPDATE notes SET text = {}", change));
+    ASSERT_THAT(read_file(Path(file) += "-wal").value(), HasSubstr("zzzzzzzz"));
+    EXPECT_FALSE(notes_in(file));
+  }
+}
+
 TEST_F(PageRot, AVacuumAcceptsAChangeByHandAndTheNextStartSealsIt) {
   add_notes(3, 100);
   run_in_plain_sqlite(file, "INSERT INTO notes VALUES ('by hand')");

@@ -35,6 +35,9 @@ constexpr int log_header_bytes = 32;
 constexpr int log_salt_at = 16;
 constexpr int frame_header_bytes = 24;
 constexpr int frame_salt_at = 8;
+constexpr int frame_bytes = frame_header_bytes + sealed_page_bytes;
+/// Both kinds of header end with SQLite's two sums.
+constexpr int sums_bytes = 8;
 constexpr int index_region_bytes = 32 << 10;
 constexpr int index_frame_count_word = 4;
 constexpr int write_lock = 0;
@@ -42,6 +45,8 @@ constexpr int write_lock = 0;
 constexpr std::uint32_t lock_byte_page = (1 << 30) / sealed_page_bytes + 1;
 /// The header's counters and versions, which a backup rewrites.
 constexpr std::array<std::pair<int, int>, 4> unsealed_ranges{{{18, 2}, {24, 4}, {40, 4}, {92, 8}}};
+
+using Frame = std::array<char, frame_bytes>;
 
 struct Page {
   std::array<char, sealed_page_bytes - seal_bytes> body;
@@ -268,13 +273,59 @@ class alignas(8) File : public sqlite3_file {
 
   /// Gives its page, and reads its header in the same system call.
   int read_frame(void* page, Offset page_offset) {
-    std::array<char, frame_header_bytes + sealed_page_bytes> frame;
+    Frame frame;
     const int code = get(frame.data(), frame.size(), page_offset - frame_header_bytes);
     if (code != SQLITE_OK && code != SQLITE_IOERR_SHORT_READ) return code;
     std::memcpy(page, &frame[frame_header_bytes], sealed_page_bytes);
     if (code != SQLITE_OK) return code;
-    return is_of_earlier_log(frame.data()) ? SQLITE_IOERR_DATA
-                                           : check(page, number_in(frame.data()));
+    if (is_of_earlier_log(frame.data())) return SQLITE_IOERR_DATA;
+    const std::uint32_t number = number_in(frame.data());
+    const int checked = check(page, number);
+    if (checked != SQLITE_IOERR_DATA || !has_torn_seal(frame, page_offset)) return checked;
+    Page resealed = Page::of(page);
+    resealed.seal(number);
+    std::memcpy(page, &resealed, sizeof resealed);
+    return check(page, number);
+  }
+
+  /// All seals add the same to SQLite's sums. So if a power cut has lost a frame's last sector, and
+  /// only the seal in that was new, SQLite takes the frame for whole, and its page is right.
+  /// Another program's change passes those sums too, but keeps the seal that the page had. If it
+  /// adds a page, which has none, it changes the first page as well.
+  bool has_torn_seal(const Frame& frame, Offset page_offset) {
+    if (!passes_sums(frame, page_offset)) return false;
+    const std::uint32_t number = number_in(frame.data());
+    const Page page = Page::of(&frame[frame_header_bytes]);
+    if (page.checksum == decltype(page.checksum){}) return true;
+    Offset earlier = page_offset - frame_bytes;
+    for (; earlier > 0; earlier -= frame_bytes) {
+      const auto found = number_in_frame(earlier);
+      if (!found) return false;
+      if (found == number) break;
+    }
+    Page before{};
+    const int code = earlier > 0
+                         ? get(&before, sizeof before, earlier)
+                         : main_->get(&before, sizeof before, (number - 1) * Offset{sizeof before});
+    return (code == SQLITE_OK || code == SQLITE_IOERR_SHORT_READ) &&
+           before.checksum != page.checksum;
+  }
+
+  /// They carry on from those in the header before.
+  bool passes_sums(const Frame& frame, Offset page_offset) {
+    const Offset before_end = std::max<Offset>(page_offset - frame_bytes, log_header_bytes);
+    std::array<char, sums_bytes> before{};
+    if (get(before.data(), sums_bytes, before_end - sums_bytes) != SQLITE_OK) return false;
+    const auto sums_at = [](const char* at) { return std::pair(number_in(at), number_in(at + 4)); };
+    auto [first, second] = sums_at(before.data());
+    for (int at = 0; at < frame_bytes; at += 8) {
+      if (at >= frame_salt_at && at < frame_header_bytes) continue;
+      std::array<std::uint32_t, 2> words{};
+      std::memcpy(words.data(), &frame[at], sizeof words);
+      first += words[0] + second;
+      second += words[1] + first;
+    }
+    return std::pair(first, second) == sums_at(&frame[frame_header_bytes - sums_bytes]);
   }
 
   static std::uint32_t number_at(Offset offset) { return offset / sealed_page_bytes + 1; }
