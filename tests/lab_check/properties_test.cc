@@ -491,6 +491,39 @@ TEST_F(Properties, ALeasePassesOnAfterItsTermAndMayNotBeKeptLonger) {
   EXPECT_THAT(verdict(), ElementsAre("P13"));
 }
 
+constexpr trace::Issue renew{.op = Op::lease_renew, .server = ledger, .handle = 3, .token = 1};
+
+TEST_F(Properties, ARenewalThatWasMadeInTimeKeepsItsLeaseWhileItWaits) {
+  call(actor, acquire, {{1}});
+  sleep(actor, 11 * second);
+  const Sent renewal = issue(actor, renew);
+  sleep(actor, 3 * second);
+  call(other, acquire, {.error = EAGAIN});
+  deliver(actor, serve(renewal, {}));
+  EXPECT_THAT(broken(), Not(Contains("P13")));
+}
+
+TEST_F(Properties, OneThatWasMadeTooLateDoesNot) {
+  call(actor, acquire, {{1}});
+  sleep(actor, 13 * second);
+  const Sent renewal = issue(actor, renew);
+  call(other, acquire, {.error = EAGAIN});
+  deliver(actor, serve(renewal, {.error = ENOLCK}));
+  EXPECT_THAT(broken(), Contains("P13"));
+}
+
+TEST_F(Properties, NorDoesOneWhoseHolderThenWasDownForATerm) {
+  call(actor, acquire, {{1}});
+  const Sent renewal = issue(actor, renew);
+  evidence.lives[0].back().closed = now;
+  sleep(other, 14 * second);
+  call(other, acquire, {.error = EAGAIN});
+  actor = restore(actor);
+  learn_of_resume(actor);
+  deliver(actor, serve(renewal, {}));
+  EXPECT_THAT(broken(), Contains("P13"));
+}
+
 /// A lease of 12 s is granted, and renewed after a restart of its server.
 class LateRenewals : public Properties {
  public:

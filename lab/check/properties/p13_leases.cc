@@ -189,10 +189,41 @@ class LeaseBook {
   }
 
   [[nodiscard]] bool surely_over(const Lease& lease, const Effect& now) const {
-    if (lease.ended) return true;
-    if (lease.renewed->latest >= now.earliest) return false;
-    const Time from = lease.renewed->latest;
-    const Time until = now.earliest;
+    return lease.ended || (outlasts_term(lease.renewed->latest, now.earliest) &&
+                           outlasts_term(last_awaited(lease, now), now.earliest));
+  }
+
+  /// A renewal that was made within the term counts for as long as its holder runs and waits for
+  /// it. So it does while a stall keeps it in the server's queue, if it then takes effect.
+  [[nodiscard]] Time last_awaited(const Lease& lease, const Effect& now) const {
+    const Call& renewed = *lease.renewed->call;
+    const Process& holder = history_.processes[renewed.process()];
+    const std::uint64_t token =
+        renewed.issue->op == Op::lease_acquire ? lease.renewed->row->first : renewed.issue->token;
+    Time last = lease.renewed->latest;
+    for (const Call& call : holder.calls) {
+      const bool has_run = call.effect != nullptr && call.effect->volume == now.volume &&
+                           call.effect->row->position < now.row->position;
+      if (call.issue->op != Op::lease_renew || call.issue->token != token ||
+          call.issue->server != renewed.issue->server || has_run) {
+        continue;
+      }
+      const Time made = call.not_before() - history_.run.clock_error;
+      const Time ended = std::min(call.answered(), now.earliest);
+      for (const Life& life : holder.lives) {
+        const Time from = std::max(made, life.running.from);
+        const Time until = std::min(ended, life.running.until);
+        if (from > until || outlasts_term(last, from)) continue;
+        const bool was_queued = call.effect != nullptr && call.effect->applied() &&
+                                history_.faults.was_stalled(call.issue->server, until, until);
+        last = std::max(last, was_queued ? ended : until);
+      }
+    }
+    return last;
+  }
+
+  [[nodiscard]] bool outlasts_term(Time from, Time until) const {
+    if (from >= until) return false;
     const Time excess = until - from - term_ - term_slack;
     if (excess <= 0) return false;
     const auto length_of = [&](std::span<const Span> spans) {
