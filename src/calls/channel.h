@@ -6,8 +6,10 @@
 #include <string>
 #include <tuple>
 
+#include "calls/notices.h"
 #include "calls/outbox.h"
 #include "calls/paths.h"
+#include "calls/scouts.h"
 #include "io/multiplexer.h"
 #include "io/network.h"
 #include "io/timer.h"
@@ -37,6 +39,10 @@ class Channel {
   void settle(const Outbox::Settlement& settlement, bool is_urgent);
   [[nodiscard]] const auto& unconfirmed_settles() const { return outbox_.settles(); }
 
+  /// The server is told that this renewal waits, sent or not, until `end_notice`.
+  void give_notice(const Rpc& renewal);
+  void end_notice(const Rpc& renewal) { notices_.remove(renewal); }
+
   /// What the name service now says of this server.
   void announce(const names::Entry& entry);
   /// If its server is on that host, it moves to the new path as it would after any lost link.
@@ -47,6 +53,13 @@ class Channel {
 
   /// Whether the server has been heard from since then. If not, it is asked, once.
   [[nodiscard]] bool has_answered_since(Instant time);
+  /// Until then, a short silence of the server is looked into at once, since a timeout rests on it.
+  void probe_until(Instant end);
+  /// When the server will have had time to answer a ping, which it is sent unless one is on its
+  /// way. If the caller `is_patient`, that is later while the server's machine answers for it.
+  [[nodiscard]] Instant answer_due(bool is_patient);
+  /// When the server last answered on any link, unless it has refused one since.
+  [[nodiscard]] Instant alive_at() const;
   [[nodiscard]] bool is_parked(const Rpc& rpc) const { return outbox_.is_parked(rpc); }
   /// It is in touch, and has yet to get to some of this node's calls.
   [[nodiscard]] bool is_behind() const {
@@ -58,6 +71,8 @@ class Channel {
   [[nodiscard]] Instant overdue_since_served();
   [[nodiscard]] Instant overdue_since_sign(Instant sign_of_life);
 
+  /// When the name service last announced a new incarnation.
+  [[nodiscard]] Instant restarted_at() const { return restarted_at_; }
   [[nodiscard]] Instant rebuilt_at() const;
   [[nodiscard]] Instant served_at() const { return served_at_; }
   [[nodiscard]] Instant refused_at() const { return refused_at_; }
@@ -76,6 +91,8 @@ class Channel {
  private:
   void send_settles_by(Instant due);
   void on_settle_timer();
+  void repeat_notices();
+  void probe();
   void keep_ticking();
   void tick();
   void test_link();
@@ -98,7 +115,12 @@ class Channel {
   void doubt_path();
   [[nodiscard]] Hello hello() const;
   void send_scout();
+  /// It is too soon for another scout.
+  [[nodiscard]] bool is_freshly_excused() const;
+  void on_scout_answered();
   void add_recalled(ToServer& message);
+  /// Appends the notices and the work that are to be sent.
+  void compose(std::string& out);
   void on_message(std::string_view bytes);
   void end_excuse();
   void deliver(Rpc& rpc, Answer::Kind kind, std::string_view outcome);
@@ -144,6 +166,10 @@ class Channel {
   /// Runs only while a reply is awaited.
   io::Timer tick_{loop_, [this] { tick(); }};
   io::Timer settle_timer_{loop_, [this] { on_settle_timer(); }};
+  Notices notices_;
+  Instant probed_until_;
+  io::Timer probe_{loop_, [this] { probe(); }};
+  io::Timer notice_timer_{loop_, [this] { repeat_notices(); }};
 
   io::Network& network_;
   Paths* paths_;
@@ -151,9 +177,7 @@ class Channel {
   names::Entry entry_;
   /// The highest commit that a resumed process had seen, by volume, incarnation and nonce.
   std::map<std::tuple<std::string, std::uint64_t, std::uint64_t>, std::uint64_t> recalled_;
-  /// A second link, which only says hello, while the first is silent. After an outage of the
-  /// network, TCP may wait for seconds before it tries an old link again.
-  std::unique_ptr<io::Link> scout_;
+  Scouts scouts_{[this] { on_scout_answered(); }};
   /// How many have been dialled.
   std::uint64_t connections_ = 0;
   /// The last dial to the announced incarnation came to nothing.
@@ -167,7 +191,10 @@ class Channel {
   std::string last_failure_;
   std::string held_because_;
   Instant dialled_at_;
+  Instant restarted_at_;
   Instant rebuilt_at_;
+  /// When a scout was last answered.
+  Instant scouted_at_;
   Instant refused_at_;
   Instant lost_at_;
   Instant down_since_;

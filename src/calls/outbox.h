@@ -45,6 +45,9 @@ class Outbox {
 
   /// Starts over for a new connection, to `volume`.
   void rewind(const std::string& volume);
+  /// The same for a server that may be full, and would then refuse the same calls again. Calls that
+  /// need no room go first, and the callers that have just had a turn go last.
+  void rewind_after_refusal();
   /// Whether `compose` would add anything. Settles only ride along with other work, unless
   /// `force_settles`.
   [[nodiscard]] bool has_work(bool force_settles) const;

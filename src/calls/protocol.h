@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <initializer_list>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -28,6 +29,16 @@ inline constexpr ShardId no_shard{UINT64_MAX};
 
 [[nodiscard]] inline bool may_wait(const Operation& operation) {
   return (operation.code() & PERDURE_OP_WAIT_BIT) != 0;
+}
+
+/// The token of the lease that it renews, if any. It is 0 for its process's standing lease.
+[[nodiscard]] inline std::optional<std::uint64_t> renewed_token(const Operation& operation) {
+  if (operation.code() == PERDURE_OP_STAND_BY) return 0;
+  if (operation.code() != PERDURE_OP_LEASE_RENEW || operation.numbers().empty() ||
+      operation.numbers(0) == 0) {
+    return std::nullopt;
+  }
+  return operation.numbers(0);
 }
 
 [[nodiscard]] inline bool is_ping(const ToServer& message) {

@@ -45,6 +45,9 @@ struct Rpc {
   [[nodiscard]] bool is_read() const { return (code & PERDURE_OP_READ_BIT) != 0; }
   /// Its server may keep it for as long as it has nothing to give.
   [[nodiscard]] bool is_waiter() const { return (code & PERDURE_OP_WAIT_BIT) != 0; }
+  [[nodiscard]] bool is_renewal() const {
+    return code == PERDURE_OP_LEASE_RENEW || code == PERDURE_OP_STAND_BY;
+  }
   [[nodiscard]] bool is_in_outbox() const {
     return stage >= Stage::set_aside && stage <= Stage::sent;
   }

@@ -165,6 +165,39 @@ TEST(FlappingLink, NoCallThatIsMadeAfterItsReturnTimesOut) {
   }
 }
 
+TEST(FlappingLink, NoCallTimesOutWhileItWorksOnlyForMoments) {
+  for (int seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(seed);
+    Site site(seed);
+    const std::string& host = seed % 2 == 0 ? site.server.machine.host() : site.node.host();
+    for (int flaps = 0; flaps < 60; ++flaps) {
+      site.world.fabric.isolate(host);
+      site.call_for(site.world.chance.between(600ms, 1500ms));
+      site.world.fabric.heal();
+      site.call_for(site.world.chance.between(120ms, 300ms));
+    }
+    site.expect_all_answered();
+    EXPECT_EQ(site.timeouts_since({}), 0);
+  }
+}
+
+TEST(FlappingLink, CallsTimeOutOnceTheServerBehindItHasDied) {
+  for (int seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Site site(seed);
+    for (int flaps = 0; flaps < seed; ++flaps) {
+      site.world.fabric.isolate(site.server.machine.host());
+      site.call_for(900ms);
+      site.world.fabric.heal();
+      site.call_for(150ms);
+    }
+    site.server.crash(seed % 2 == 0);
+    site.call_for(100ms);
+    site.world.clock.run_for(allowance + 4s);
+    EXPECT_EQ(site.caller->waits_since(), Instant::max());
+  }
+}
+
 TEST(FlappingLink, ANodeFindsTheServerAgainBeforeTheNameServiceDoes) {
   Site site(1);
   const std::string& host = site.server.machine.host();

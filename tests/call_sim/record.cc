@@ -1,6 +1,7 @@
 #include "tests/call_sim/record.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 namespace perdure::call_sim {
@@ -25,6 +26,7 @@ class LeaseBook {
   void add(const kit::AuditRow& row) {
     const Duration now = real_time_of(row.wall_time);
     if (row.kind == kit::audit_kind::start) {
+      count_waiting_renewals(last_row_at_, Duration::max());
       const auto found = record_.admissions.find(row.results.numbers(0));
       admitted_at_ =
           found == record_.admissions.end() ? Duration::max() : real_time_of(found->second);
@@ -35,11 +37,13 @@ class LeaseBook {
       // A reply has left before the next batch, even if its link was closed.
       if (now > renewed_at_) reply_left_at_ = std::min(reply_left_at_, now);
       served_ += now - std::clamp(std::max(admitted_at_, reply_left_at_), last_row_at_, now);
+      count_waiting_renewals(now, reply_left_at(row));
     }
     last_row_at_ = now;
     if (row.kind == kit::audit_kind::lease_expired) ++record_.counts["a lease ran out"];
     if (row.kind == kit::audit_kind::end_process && row.process == holder_.first) token_ = 0;
     if (row.kind != kit::audit_kind::write) return;
+    marks_[{row.process, row.handle}] = row.sequence;
     if (row.code == PERDURE_OP_CLOSE) {
       if (row.process == holder_.first && row.handle == holder_.second) token_ = 0;
     } else if (row.code == PERDURE_OP_LEASE_ACQUIRE) {
@@ -56,23 +60,49 @@ class LeaseBook {
     return token_ != 0 && last_row_at_ - renewed_at_ < lease_term;
   }
   /// The time between an incarnation's last row and the next's admission is the grace.
-  [[nodiscard]] bool must_be_over(const kit::AuditRow& row) {
-    if (token_ == 0) return true;
-    if (served_ < lease_term || record_.leases_may_be_extended) return false;
-    if (!precedes_timely_renewal(row)) return true;
-    ++record_.counts["a renewal waited until after its term"];
-    return false;
+  [[nodiscard]] bool must_be_over() const {
+    return token_ == 0 || (served_ >= lease_term && !record_.leases_may_be_extended);
   }
 
-  /// Whether a renewal arrived within the term, and no sooner than this call.
-  [[nodiscard]] bool precedes_timely_renewal(const kit::AuditRow& row) const {
-    const Duration arrived_at = real_time_of(traffic_->arrivals.at(row.tag));
-    const Duration term_end = last_row_at_ - (served_ - lease_term);
+  [[nodiscard]] std::vector<RenewalWord> words_from_holder() const {
+    std::vector<RenewalWord> words;
+    if (token_ == 0) return words;
     const auto [first, last] = traffic_->renewals.equal_range(token_);
-    return std::any_of(first, last, [&](const auto& renewal) {
-      const Duration at = real_time_of(renewal.second);
-      return at >= arrived_at && at < term_end;
-    });
+    for (const RenewalWord& word : std::ranges::subrange(first, last) | std::views::values) {
+      if (word.process == holder_.first) words.push_back(word);
+    }
+    return words;
+  }
+
+  /// Those that the holder made within the term, and that have not run. The server can have gone
+  /// only by what it had heard before `known_by`.
+  void count_waiting_renewals(Duration now, Duration known_by) {
+    std::vector<RenewalWord> words = words_from_holder();
+    std::ranges::sort(words, {}, [](const RenewalWord& one) { return real_time_of(one.made_at); });
+    for (const RenewalWord& word : words) {
+      const Duration heard_at = real_time_of(word.heard_at);
+      if (heard_at > known_by || word.sequence <= marks_[{word.process, word.handle}] ||
+          served_ - (now - real_time_of(word.made_at)) >= lease_term) {
+        continue;
+      }
+      if (served_ >= lease_term) ++record_.counts["a renewal waited until after its term"];
+      served_ = std::min(served_, word.is_notice ? now - std::min(heard_at, now) : Duration{});
+    }
+  }
+
+  /// It is a renewal, and each copy of it that had arrived came within the term.
+  [[nodiscard]] bool is_timely_renewal(const kit::AuditRow& row) const {
+    if (row.code != PERDURE_OP_LEASE_RENEW) return false;
+    bool is_timely = false;
+    for (const RenewalWord& word : words_from_holder()) {
+      const Duration heard_at = real_time_of(word.heard_at);
+      if (word.is_notice || word.handle != row.handle || word.sequence != row.sequence ||
+          heard_at > last_row_at_) {
+        continue;
+      }
+      is_timely = heard_at - renewed_at_ < lease_term;
+    }
+    return is_timely;
   }
 
   void renew() {
@@ -80,14 +110,13 @@ class LeaseBook {
     reply_left_at_ = served_ = {};
   }
 
-  void begin_term_at_reply(const kit::AuditRow& row) {
+  [[nodiscard]] Duration reply_left_at(const kit::AuditRow& row) const {
     const auto left = traffic_->departures.lower_bound(row.position);
-    reply_left_at_ =
-        left == traffic_->departures.end() ? Duration::max() : real_time_of(left->second);
+    return left == traffic_->departures.end() ? Duration::max() : real_time_of(left->second);
   }
 
   void acquire(const kit::AuditRow& row) {
-    if (row.error == EAGAIN && must_be_over(row))
+    if (row.error == EAGAIN && must_be_over())
       record_.violation("P13: {} met a dead lease", row.tag);
     if (row.error != 0) return;
     const auto token = static_cast<std::uint64_t>(row.results.numbers(0));
@@ -103,14 +132,14 @@ class LeaseBook {
       ++record_.counts["a late holder was refused"];
       if (token != token_) return;
       if (must_hold()) record_.violation("P13: {} lost its lease within its term", row.tag);
+      if (is_timely_renewal(row)) record_.violation("P13: {} came in time, and failed", row.tag);
       token_ = 0;
     }
     if (row.error != 0) return;
-    if (token != token_ || must_be_over(row))
-      record_.violation("P13: {} used a dead lease", row.tag);
+    if (token != token_ || must_be_over()) record_.violation("P13: {} used a dead lease", row.tag);
     if (row.code == PERDURE_OP_LEASE_RENEW) {
       renew();
-      begin_term_at_reply(row);
+      reply_left_at_ = reply_left_at(row);
     }
     if (row.code == PERDURE_OP_LEASE_RELEASE) token_ = 0;
   }
@@ -125,8 +154,10 @@ class LeaseBook {
   const Traffic* traffic_ = nullptr;
   /// That of the last renewal, if this incarnation ran it.
   Duration reply_left_at_{};
-  /// Since the grant, or the reply to the last renewal.
+  /// Since the grant, the reply to the last renewal, or the last word of one that waits.
   Duration served_{};
+  /// The last write of each handle.
+  std::map<std::pair<ProcessId, HandleId>, std::uint64_t> marks_;
 };
 
 void check_volume(const Volume& volume, Effects& effects, Record& record) {

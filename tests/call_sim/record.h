@@ -47,12 +47,20 @@ struct Volume {
   bool is_destroyed = false;
 };
 
+/// A renewal that has reached a server, or a notice of one. The times are wall times.
+struct RenewalWord {
+  ProcessId process;
+  HandleId handle;
+  std::uint64_t sequence = 0;
+  bool is_notice = false;
+  Duration made_at{};
+  Duration heard_at{};
+};
+
 /// What has passed the port of one incarnation of a server, with the wall times.
 struct Traffic {
-  /// By tag, of each call's first.
-  std::map<std::string, Duration> arrivals;
-  /// By token, the arrivals of renewals.
-  std::multimap<std::uint64_t, Duration> renewals;
+  /// By token, in the order of their arrival.
+  std::multimap<std::uint64_t, RenewalWord> renewals;
   /// By position, of the first message that told of it.
   std::map<std::uint64_t, Duration> departures;
 };

@@ -31,11 +31,20 @@ class WatchedLink final : public io::Link {
   void note_arrivals(std::string_view bytes) {
     calls::ToServer message;
     message.ParseFromString(std::string(bytes));
+    const Duration now = loop_.wall_time();
+    for (const calls::Notice& notice : message.notices()) {
+      const Duration age = loop_.now() - Instant(notice.made_at_ns() * 1ns);
+      traffic_.renewals.insert(
+          {notice.token(),
+           {ProcessId::parse(notice.process()).value(), HandleId{notice.handle()},
+            notice.sequence(), true, notice.made_at_ns() == 0 ? now : now - age, now}});
+    }
     for (const calls::Call& call : message.calls()) {
-      const calls::Operation& operation = call.request().operation();
-      traffic_.arrivals.try_emplace(operation.tag(), loop_.wall_time());
-      if (operation.code() == PERDURE_OP_LEASE_RENEW)
-        traffic_.renewals.emplace(operation.numbers(0), loop_.wall_time());
+      const calls::Request& request = call.request();
+      if (request.operation().code() != PERDURE_OP_LEASE_RENEW || call.cancelled()) continue;
+      traffic_.renewals.insert({static_cast<std::uint64_t>(request.operation().numbers(0)),
+                                {ProcessId::parse(request.process()).value(),
+                                 HandleId{request.handle()}, request.sequence(), false, now, now}});
     }
   }
 

@@ -13,6 +13,7 @@ namespace {
 using ::testing::Contains;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
+using ::testing::Not;
 
 class Outboxes : public ::testing::Test {
  protected:
@@ -121,6 +122,29 @@ TEST_F(Outboxes, ASettleReplacesItsHandlesLastAndIsRepeatedUntilItsMessageIsFini
   ASSERT_TRUE(outbox.on_receipt(1, credit_min));
   outbox.rewind("volume");
   EXPECT_THAT(compose(true).settles(), IsEmpty());
+}
+
+TEST_F(Outboxes, AfterARefusalThoseThatHaveHadNoTurnGoFirst) {
+  for (int count = 0; count < 40; ++count) add(add_caller(fmt::format("payer-{}", count)), 1);
+  ASSERT_THAT(next_senders(), Not(Contains("payer-39")));
+
+  outbox.rewind_after_refusal();
+
+  EXPECT_THAT(next_senders(), Contains("payer-39"));
+}
+
+TEST_F(Outboxes, AndBeforeThemTheCallsThatNeedNoRoom) {
+  for (int count = 0; count < 100; ++count) add(add_caller("payer"), 1);
+  Rpc& renewal = calls.emplace_back();
+  testing::set_request(renewal, PERDURE_OP_LEASE_RENEW, 1, 1);
+  renewal.route = &add_caller("holder");
+  renewal.stage = Rpc::Stage::gated;
+  outbox.add(renewal);
+  compose();
+
+  outbox.rewind_after_refusal();
+
+  EXPECT_EQ(next_senders().front(), "holder");
 }
 
 }  // namespace

@@ -73,6 +73,25 @@ TEST_F(FrontTest, ClientThatDoesNotReadItsRepliesDelaysOnlyItself) {
   EXPECT_THAT(front.take(), from(1));
 }
 
+TEST_F(FrontTest, ARenewalBehindUnsentRepliesIsMadeKnown) {
+  FakeLink& slow = connect(call_with_hello(1));
+  slow.backlog = io::message_bytes_max;
+  calls::ToServer message;
+  *message.add_calls()->mutable_request()->mutable_operation() =
+      calls::make_operation(PERDURE_OP_LEASE_RENEW, {7});
+  const Instant arrived_at = loop.now();
+  slow.events.on_message(message.SerializeAsString());
+  clock.run_for(1min);
+
+  EXPECT_TRUE(front.take().empty());
+  const std::vector<Renewal> renewals = front.take_renewals();
+
+  ASSERT_EQ(renewals.size(), 1);
+  EXPECT_EQ(renewals[0].token, 7);
+  EXPECT_EQ(renewals[0].made_at, arrived_at);
+  EXPECT_EQ(renewals[0].heard_at, loop.now());
+}
+
 TEST_F(FrontTest, ManyLargeAnswersTakeSeveralMessages) {
   FakeLink& reader = connect(call_with_hello(1));
   for (int count = 1; count < 64; ++count) reader.events.on_message(call_with_hello(1));

@@ -11,7 +11,8 @@ enum Code : std::uint32_t {
   chore,
   doubtful,
   restless,
-  outdated
+  outdated,
+  parked
 };
 
 /// Writes down what the kit asks of it.
@@ -41,6 +42,11 @@ struct Recorder final : kit::Service {
   }
   void end_process(kit::Context&, ProcessId) override { std::ignore = note("end"); }
   bool must_follow_commit(const kit::Call& call) override { return call.code() == follower; }
+  bool must_wait(const kit::Call& call) override {
+    // A simulated loop would otherwise wait for it in real time.
+    if (call.code() == parked) call.context.waker()();
+    return call.code() == parked;
+  }
   Result<> after_commit() override {
     if (apply_fails) return fail(EIO, "cannot apply");
     return trace.ends_with("| ") ? Result<>() : note("|");
@@ -93,6 +99,18 @@ TEST_F(Hooks, BarrierEndsItsBatchAndAFollowerStartsOne) {
   life.wait(start(follower, "e"));
 
   EXPECT_EQ(trace, "start | a b | c d | e | ");
+}
+
+TEST_F(Hooks, CallsBehindAParkedOneHoldUpNoOtherProcessOfTheirNode) {
+  Life neighbour(node);
+  Handle own = neighbour.attach(server.name);
+  start(parked, "a");
+  for (int count = 0; count < 300; ++count) start(plain, "b");
+
+  for (int count = 0; count < 300; ++count) {
+    ASSERT_THAT(neighbour.call(own, make_operation(plain, {}, {"c"})), Succeeds());
+  }
+  EXPECT_THAT(trace, Not(HasSubstr("b")));
 }
 
 TEST_F(Hooks, AServicesOwnStaleRefusalSparesTheHandle) {

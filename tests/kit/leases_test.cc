@@ -128,6 +128,32 @@ TEST_F(StalledLeases, NoneIsLostBecauseOtherHoldersCallsFillTheBatch) {
   EXPECT_THAT(life.wait(late), FailsWith(ENOLCK));
 }
 
+TEST_F(StalledLeases, ARenewalThatWaitsForCreditCounts) {
+  Life neighbour(node);
+  Handle other = neighbour.attach(ledger.name);
+  std::list<Life> crowd;
+  while (crowd.size() < 64) crowd.emplace_back(node);
+  stall(30s);
+  for (int count = 0; count < 300; ++count) neighbour.start(other, transfer(0));
+  world.run_for(10ms);
+  for (Life& one : crowd) one.start_attach(ledger.name);
+  world.run_for(10ms);
+  const CallId paid = life.start(root, under(token, transfer(1)));
+
+  EXPECT_THAT(life.call(root, renew), Succeeds());
+  EXPECT_THAT(life.wait(paid), Succeeds());
+}
+
+TEST_F(StalledLeases, SoDoesOneThatTheServerReadsOnlyAfterTheTerm) {
+  const CallId renewed = life.start(root, renew);
+  while (node.tap.sent.back().notices().empty()) world.run_for(1us);
+
+  static_cast<sim::Loop&>(world.loop()).pause(30s);
+
+  EXPECT_THAT(life.wait(renewed), Succeeds());
+  EXPECT_THAT(rival_tries(), FailsWith(EAGAIN));
+}
+
 TEST_F(StalledLeases, OneThatArrivedTooLateDoesNot) {
   stall(30s);
   world.run_for(10s);
@@ -140,6 +166,61 @@ TEST_F(StalledLeases, AHolderThatDoesNotRenewGainsNothing) {
   const CallId paid = life.start(root, under(token, transfer(1)));
 
   EXPECT_THAT(life.wait(paid), FailsWith(ENOLCK));
+  EXPECT_THAT(rival_tries(), Succeeds());
+}
+
+/// The holder renews on a handle on which a dequeue waits, so the renewal stays in its node.
+struct HeldRenewal : QueueTest {
+  HeldRenewal() {
+    holder->start(own, make_operation(PERDURE_OP_DEQUEUE_WAIT));
+    world.run_for(5s);
+  }
+  CallId renew() { return holder->start(own, make_operation(PERDURE_OP_LEASE_RENEW, {token})); }
+  Outcome rival_tries() { return life.call(jobs, Leases::acquire()); }
+
+  std::optional<Life> holder{node};
+  Handle own = open_jobs(*holder);
+  std::int64_t token = holder->call(own, Leases::acquire()).numbers(0);
+};
+
+TEST_F(HeldRenewal, KeepsTheLeaseUntilItHasRun) {
+  const CallId renewed = renew();
+  world.run_for(50s);
+  EXPECT_THAT(rival_tries(), FailsWith(EAGAIN));
+
+  producer.call(feed, enqueue("job"));
+
+  EXPECT_THAT(holder->wait(renewed), Succeeds());
+}
+
+TEST_F(HeldRenewal, KeepsItForOneTermAfterItsHolderHasDied) {
+  renew();
+  world.run_for(23s);
+  holder.reset();
+  world.run_for(9800ms);
+  EXPECT_THAT(rival_tries(), FailsWith(EAGAIN));
+
+  world.run_for(200ms);
+
+  EXPECT_THAT(rival_tries(), Succeeds());
+}
+
+TEST_F(HeldRenewal, OfALifeThatHasBeenReplacedKeepsNothing) {
+  Life successor(node, holder->next_life());
+  successor.attach(queue.name);
+  renew();
+
+  world.run_for(5s);
+
+  EXPECT_THAT(rival_tries(), Succeeds());
+}
+
+TEST_F(HeldRenewal, OfAnotherProcessKeepsNothing) {
+  producer.start(feed, make_operation(PERDURE_OP_DEQUEUE_WAIT));
+  producer.start(feed, make_operation(PERDURE_OP_LEASE_RENEW, {token}));
+
+  world.run_for(5s);
+
   EXPECT_THAT(rival_tries(), Succeeds());
 }
 

@@ -345,6 +345,62 @@ TEST_F(ReplicatedTimeouts, AndAPinnedOneThatDoes) {
   EXPECT_THAT(expired, IsEmpty());
 }
 
+class PinnedTimeouts : public ReplicatedTimeouts {
+ protected:
+  PinnedTimeouts() {
+    names::Entry entry = client.channel_to("server").entry();
+    entry.set_is_replicated(false);
+    client.channel_to("server").announce(entry);
+    client.channel_to("server").prepare();
+    clock.run_for(1ms);
+    answer_a_ping(1);
+    clock.run_for(5s);
+    allowance = 100ms;
+  }
+};
+
+TEST_F(PinnedTimeouts, EvenAShortOneWaitsForTheAnswerToAPing) {
+  start(PERDURE_OP_APPEND);
+  clock.run_for(120ms);
+
+  answer_pings_for(10s);
+
+  EXPECT_THAT(expired, IsEmpty());
+}
+
+TEST_F(PinnedTimeouts, ButForNoMoreThanASecond) {
+  const CallId write = start(PERDURE_OP_APPEND);
+  clock.run_for(1s);
+  EXPECT_THAT(expired, ElementsAre(write));
+}
+
+TEST_F(PinnedTimeouts, AReadThatItsServerHasBegunIsWaitedFor) {
+  start(PERDURE_OP_READ);
+  clock.run_for(1ms);
+  answer_a_ping(1, 1);
+
+  answer_pings_for(10s);
+
+  EXPECT_THAT(expired, IsEmpty());
+}
+
+TEST_F(ReplicatedTimeouts, ADequeueHasItsOwnGraceOnceItsServerHasReturned) {
+  const CallId early = start(PERDURE_OP_DEQUEUE);
+  end_server();
+  clock.run_for(20s);
+  const CallId late = start(PERDURE_OP_DEQUEUE);
+  clock.run_for(11s);
+  names::Entry entry = client.channel_to("server").entry();
+  entry.mutable_position()->set_incarnation(2);
+  client.channel_to("server").announce(entry);
+  client.state.rebuilt_at = clock.now();
+
+  clock.run_for(20s);
+  EXPECT_THAT(expired, ElementsAre(early));
+  clock.run_for(1100ms);
+  EXPECT_THAT(expired, ElementsAre(early, late));
+}
+
 TEST_F(ReplicatedTimeouts, CallsEndOnTimeIfTheShardSaysThatTheServerIsDown) {
   const CallId write = start(PERDURE_OP_APPEND);
   const CallId dequeue = start(PERDURE_OP_DEQUEUE_WAIT);

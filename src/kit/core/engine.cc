@@ -1,7 +1,6 @@
 #include "kit/core/engine.h"
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 #include "base/invariant.h"
@@ -17,6 +16,8 @@ constexpr std::size_t batch_calls_max = 512;
 constexpr std::size_t batch_bytes_max = 1 << 20;
 /// What a slice of a long read counts for.
 constexpr std::size_t slice_bytes = batch_bytes_max / 4;
+/// So much may wait behind parked calls with no credit.
+constexpr std::size_t bytes_behind_parked_max = 256 << 20;
 /// That of a batch which answers nobody.
 constexpr Duration patience_max = 20ms;
 
@@ -111,6 +112,10 @@ void Engine::accept(Arrivals arrivals) {
   while (!arrivals.empty()) inbox_.add(arrivals);
 }
 
+void Engine::accept(const std::vector<Renewal>& renewals) {
+  renewals_.insert(renewals_.end(), renewals.begin(), renewals.end());
+}
+
 void Engine::accept_beside_sync(Arrivals arrivals) {
   remove_refused(arrivals);
   while (!arrivals.empty()) {
@@ -190,6 +195,9 @@ Engine::Report Engine::report() {
                 .is_full = executor_.is_full(),
                 .patience = batch_patience_,
                 .has_leases = volume_.leases.has_ordinary()};
+  const std::optional<Duration> expiry = volume_.leases.next_expiry();
+  report.leases_last_until =
+      expiry ? now + (*expiry - volume_.timeline.running_time()) : Instant::max();
   if (report.is_full) bring_forward(report.due, look_at_);
   const std::optional<Duration> within = volume_.backend.flush_within();
   if (!within) {
@@ -225,12 +233,14 @@ Duration Engine::take_time_not_running(const Clocks& clocks) {
 }
 
 void Engine::begin(Clocks clocks) {
+  const Duration last_running = volume_.timeline.running_time();
   volume_.timeline.leave_out(take_time_not_running(clocks));
   const Duration stalled = clocks.stalled - clocks_.stalled;
   const Instant counted_until = clocks_.slow_commit.second;
   clocks_ = clocks;
   if (executor_.is_full()) look_for_room();
-  batch_calls_ = batch_bytes_ = 0;
+  batch_calls_ = batch_bytes_ = bytes_behind_parked_ = 0;
+  parked_.clear();
   batch_patience_ = patience_max;
   has_sequel_ = false;
   inbox_.bring_back();
@@ -252,44 +262,28 @@ void Engine::begin(Clocks clocks) {
   }
   volume_.leases.on_departures(departures_);
   departures_.clear();
-  // If some are left for the next batch, so are the other calls and the leases' ends.
-  if (!awaits_admission() && !run_timely_renewals()) return executor_.end_batch();
-  expire_leases(clocks.now);
-}
-
-void Engine::expire_leases(Instant as_of) {
-  if (volume_.leases.expire(as_of)) volume_.waiters.wake_everyone();
+  await_renewals(last_running);
+  if (volume_.leases.expire()) volume_.waiters.wake_everyone();
   volume_.timeline.flush_notes();
 }
 
-// A renewal that arrived within its term is not late, however long the server kept it waiting. It
-// runs as of its arrival, after its process's earlier calls, and before any that came too late.
-bool Engine::run_timely_renewals() {
-  const Leases& leases = volume_.leases;
-  if (leases.next_expiry().value_or(Duration::max()) > volume_.timeline.running_time()) return true;
-  const auto is_renewal = [](const Arrival& one) {
-    return one.header.kind == Arrival::Kind::call &&
-           one.operation.code() == PERDURE_OP_LEASE_RENEW && one.operation.numbers_size() > 0;
-  };
-  std::vector<std::tuple<Instant, ProcessId, std::uint64_t>> renewals;
-  inbox_.visit([&](const Arrival& one) {
-    if (!is_renewal(one) || one.header.arrived_at > clocks_.now) return;
-    renewals.emplace_back(one.header.arrived_at, one.header.holder.process,
-                          one.operation.numbers(0));
-  });
-  std::ranges::sort(renewals);
-  for (const auto& [arrived_at, process, token] : renewals) {
-    if (leases.is_overdue(token)) expire_leases(arrived_at);
-    while (leases.is_overdue(token)) {
-      if (has_sequel_ || !has_room_for_work()) return false;
-      const Arrival* next = inbox_.first_of(process);
-      if (next == nullptr || next->header.arrived_at > arrived_at) break;
-      const bool takes_nothing = is_renewal(*next) || next->header.kind != Arrival::Kind::call;
-      const auto waiter = takes_nothing ? std::nullopt : volume_.waiters.next_due();
-      waiter ? work_on_waiter(*waiter) : work_on(inbox_.take_first_of(process));
-    }
+void Engine::await_renewals(Duration last_running) {
+  const Instant now = clocks_.now;
+  const Duration running = volume_.timeline.running_time();
+  if (volume_.leases.next_expiry().value_or(Duration::max()) <= running) {
+    inbox_.visit([&](const Arrival& queued) {
+      if (const auto renewal = Renewal::of(queued, now)) renewals_.push_back(*renewal);
+    });
   }
-  return true;
+  std::ranges::stable_sort(renewals_, {}, &Renewal::made_at);
+  for (const Renewal& renewal : renewals_) {
+    if (!volume_.records.may_run(renewal)) continue;
+    // Some of the time since may have been a freeze.
+    const Duration heard = std::clamp(running - (now - renewal.heard_at), last_running, running);
+    volume_.leases.await(renewal, running - (now - renewal.made_at), heard);
+  }
+  // The next batch's clock takes in the rest of their wait.
+  std::erase_if(renewals_, [&](const Renewal& renewal) { return renewal.heard_at <= now; });
 }
 
 bool Engine::has_room_for_work() const {
@@ -380,12 +374,23 @@ void Engine::work_on(Arrivals one) {
     case Fate::parked:
       // It may take long, and must not use up its node's credit. There is one such on each handle.
       if (fate != Fate::put_off) replies_.acknowledge(arrival);
-      [[fallthrough]];
-    case Fate::behind:
+      if (fate == Fate::parked) parked_.insert(arrival.header.holder);
       return inbox_.put_off(std::move(one));
+    case Fate::behind:
+      return put_behind(std::move(one));
     default:
       return answer(std::move(one), fate);
   }
+}
+
+// Credit comes back only in order, so a call that kept it would stop all the calls of its node.
+void Engine::put_behind(Arrivals one) {
+  Arrival& arrival = one.front();
+  if (arrival.header.kind == Arrival::Kind::call && parked_.contains(arrival.header.holder)) {
+    bytes_behind_parked_ += sizeof arrival + calls::string_bytes(arrival.operation);
+    if (bytes_behind_parked_ <= bytes_behind_parked_max) replies_.acknowledge(arrival);
+  }
+  inbox_.put_off(std::move(one));
 }
 
 void Engine::answer(Arrivals one, Fate fate) {

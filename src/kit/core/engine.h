@@ -9,6 +9,7 @@
 #include "kit/core/executor.h"
 #include "kit/core/identity.h"
 #include "kit/core/inbox.h"
+#include "kit/core/renewal.h"
 #include "kit/core/replies.h"
 
 namespace perdure::kit {
@@ -62,6 +63,8 @@ class Engine {
     Duration patience{};
     /// As Leases::has_ordinary. The time at which a renewal arrives then matters.
     bool has_leases = false;
+    /// No batch that begins sooner ends a lease for its time.
+    Instant leases_last_until = Instant::min();
   };
 
   /// Commits a new incarnation. The back end and the service must outlive the engine.
@@ -70,6 +73,7 @@ class Engine {
 
   /// For the next batch.
   void accept(Arrivals arrivals);
+  void accept(const std::vector<Renewal>& renewals);
   /// Of replies, for the next batch.
   [[nodiscard]] std::vector<Departure>& departures() { return departures_; }
   /// The connection has ended.
@@ -121,9 +125,8 @@ class Engine {
   /// Of the time since the last batch began.
   Duration take_time_not_running(const Clocks& clocks);
   void begin(Clocks clocks);
-  void expire_leases(Instant as_of);
-  /// False if this batch cannot take them all.
-  bool run_timely_renewals();
+  /// `last_running` is the running time of the batch before.
+  void await_renewals(Duration last_running);
   [[nodiscard]] bool has_room_for_work() const;
   Result<> finish_start();
   Result<> do_chores();
@@ -131,6 +134,7 @@ class Engine {
   void pass_waiters();
   void work_on_waiter(Waiters::Place place);
   void work_on(Arrivals one);
+  void put_behind(Arrivals one);
   void answer(Arrivals one, Executor::Fate fate);
   Result<> prepare_commit();
   void note_commit();
@@ -153,6 +157,7 @@ class Engine {
   Replies replies_;
   Arrivals spent_;
   std::vector<Departure> departures_;
+  std::vector<Renewal> renewals_;
   std::optional<Instant> chores_due_;
   Backend::Job background_flush_;
   /// No other background upkeep begins before this.
@@ -186,6 +191,9 @@ class Engine {
   Duration batch_patience_{};
   std::size_t batch_calls_ = 0;
   std::size_t batch_bytes_ = 0;
+  /// The handles on which it has parked a call, and the size of the calls behind those.
+  std::set<Holder> parked_;
+  std::size_t bytes_behind_parked_ = 0;
   /// It is kept for its memory.
   std::vector<std::uint64_t> subjects_;
 

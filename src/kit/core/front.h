@@ -3,15 +3,18 @@
 #include <boost/container/devector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "io/loop.h"
 #include "io/network.h"
 #include "kit/core/identity.h"
+#include "kit/core/renewal.h"
 #include "kit/core/replies.h"
 
 namespace perdure::kit {
@@ -34,6 +37,8 @@ class Front {
 
   /// What has arrived, except from clients that are not reading their replies.
   [[nodiscard]] Arrivals take();
+  /// Those that clients have given notice of since the last call, and those that `take` has left.
+  [[nodiscard]] std::vector<Renewal> take_renewals();
   /// The connections that have ended.
   [[nodiscard]] std::vector<ConnectionId> take_closed() { return std::exchange(closed_, {}); }
   [[nodiscard]] bool has_work() const { return !with_work_.empty() || !closed_.empty(); }
@@ -87,6 +92,7 @@ class Front {
   void on_message(Connection& connection, std::string_view bytes);
   Result<Arrivals> read(Connection& connection, std::string_view bytes);
   Result<> read_arrival(Arrival::Kind kind, std::string_view bytes, Arrivals& into);
+  Result<> note(const calls::Notice& notice);
   Result<> check(const calls::Hello& hello);
   Result<> check(const names::Position& known);
   void reply(Connection& connection, Haste haste);
@@ -104,6 +110,8 @@ class Front {
   /// Those that `send` has something for.
   std::vector<Connection*> addressed_;
   std::vector<ConnectionId> closed_;
+  /// By the renewal's ID and ballot, so that repeats take no room.
+  std::map<std::tuple<Holder, std::uint64_t, Ballot>, Renewal> noticed_;
   /// The one that was used last comes first, since it is the likeliest to be in the CPU's cache.
   Arrivals spare_;
   std::uint64_t answers_ = 0;

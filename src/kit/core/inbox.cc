@@ -71,11 +71,6 @@ Arrivals Inbox::take_next_if(const std::function<bool(const Arrival&)>& is_wante
   return {};
 }
 
-const Arrival* Inbox::first_of(ProcessId process) const {
-  const auto found = lanes_.find(process);
-  return found == lanes_.end() ? nullptr : &found->second->arrivals.front();
-}
-
 Arrivals Inbox::take_first_of(ProcessId process) {
   turns_.splice(turns_.begin(), turns_, lanes_.at(process));
   return take_next();
@@ -85,6 +80,7 @@ void Inbox::visit(const std::function<void(const Arrival&)>& visitor) const {
   for (const Lane& lane : turns_) {
     for (const Arrival& arrival : lane.arrivals) visitor(arrival);
   }
+  for (const Arrival& arrival : put_off_) visitor(arrival);
 }
 
 void Inbox::bring_back() {

@@ -25,9 +25,7 @@ class Inbox {
   [[nodiscard]] Arrivals take_next();
   /// The same for the first process whose next arrival is wanted. The list is empty if none is.
   [[nodiscard]] Arrivals take_next_if(const std::function<bool(const Arrival&)>& is_wanted);
-  /// These two are for a process out of its turn. The first gives null if it has none.
-  [[nodiscard]] const Arrival* first_of(ProcessId process) const;
-  [[nodiscard]] Arrivals take_first_of(ProcessId process);
+  /// With what is put off.
   void visit(const std::function<void(const Arrival&)>& visitor) const;
   /// Keeps it until `bring_back`.
   void put_off(Arrivals one) { put_off_.splice(put_off_.end(), one); }
@@ -48,6 +46,7 @@ class Inbox {
   };
   using Lanes = std::list<Lane>;
 
+  [[nodiscard]] Arrivals take_first_of(ProcessId process);
   Lanes::iterator lane_of(ProcessId process);
   void retire(Lanes::iterator lane);
   void count_in(const Arrival& arrival);

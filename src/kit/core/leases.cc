@@ -75,8 +75,10 @@ void Leases::on_departures(std::span<const Departure> departures) {
 
 void Leases::start_term(Token token, Duration grace) {
   if (leases_.at(token).term == calls::no_term) return;
+  const auto spared = spared_until_.extract(token);
   Lease lease = forget(token);
-  lease.expires = std::max(lease.expires, timeline_.running_time() + grace + lease.term);
+  lease.expires = std::max({lease.expires, timeline_.running_time() + grace + lease.term,
+                            spared ? spared.mapped() : Duration{}});
   backend_.save(lease);
   remember(std::move(lease));
 }
@@ -146,16 +148,26 @@ Result<Leases::Token> Leases::own_token(const Call& call) const {
   return found->first;
 }
 
-bool Leases::is_overdue(std::uint64_t token) const {
-  return is_held(token) && leases_.at(token).expires <= timeline_.running_time();
+void Leases::await(const Renewal& renewal, Duration made, Duration heard) {
+  const ProcessId process = renewal.holder.process;
+  const Token token = renewal.token != 0 ? renewal.token : standing_token(process).value_or(0);
+  const auto found = leases_.find(token);
+  if (found == leases_.end()) return;
+  const Lease& lease = found->second;
+  if (lease.holder.process != process || lease.term == calls::no_term) return;
+  Duration& until = spared_until_.try_emplace(token, lease.expires).first->second;
+  if (made < std::max(until, lease.expires)) until = std::max(until, heard + lease.term);
 }
 
-bool Leases::expire(Instant as_of) {
-  const Duration then = timeline_.running_time() - (timeline_.now() - as_of);
+bool Leases::expire() {
+  const Duration now = timeline_.running_time();
   bool has_lapsed = false;
-  while (!by_expiry_.empty() && by_expiry_.begin()->first <= then) {
+  while (!by_expiry_.empty() && by_expiry_.begin()->first <= now) {
     const Token token = by_expiry_.begin()->second;
-    if (leases_.at(token).holder.handle == HandleId{}) {
+    const auto spared = spared_until_.find(token);
+    if (spared != spared_until_.end() && spared->second > now) {
+      start_term(token, spared->second - now - leases_.at(token).term);
+    } else if (leases_.at(token).holder.handle == HandleId{}) {
       by_expiry_.erase(by_expiry_.begin());
       has_lapsed = true;
     } else if (unanswered_.contains(token)) {
@@ -223,6 +235,7 @@ Lease Leases::forget(Token token) {
   names_.erase({lease.object, lease.name});
   by_expiry_.erase({lease.expires, token});
   by_holder_.erase({lease.holder, token});
+  spared_until_.erase(token);
   if (lease.holder.handle != HandleId{}) --ordinary_;
   return lease;
 }

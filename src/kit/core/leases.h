@@ -9,6 +9,7 @@
 #include <string>
 #include <utility>
 
+#include "kit/core/renewal.h"
 #include "kit/core/timeline.h"
 
 namespace perdure::kit {
@@ -52,11 +53,13 @@ class Leases {
   /// They are in order.
   void on_departures(std::span<const Departure> departures);
 
-  /// Ends those whose terms were over by then. Call it at the start of each batch: nothing else
-  /// ends a lease for its time. True if a standing lease has lapsed.
-  bool expire(Instant as_of);
-  /// Its term is over, but `expire` has yet to end it.
-  [[nodiscard]] bool is_overdue(std::uint64_t token) const;
+  /// A renewal that its holder made in time is not late, however long it waits to run. So its lease
+  /// lasts for a term from `heard`, which like `made` is a running time. Give the oldest first.
+  void await(const Renewal& renewal, Duration made, Duration heard);
+
+  /// Ends those whose terms are over. Call it at the start of each batch: nothing else ends a lease
+  /// for its time. True if a standing lease has lapsed.
+  bool expire();
   /// Whether any lease is held that a program renews itself.
   [[nodiscard]] bool has_ordinary() const { return ordinary_ > 0; }
   [[nodiscard]] bool is_held(std::uint64_t token) const { return leases_.contains(token); }
@@ -90,6 +93,9 @@ class Leases {
   bool awaits_departures_ = false;
   /// By lease, if the reply to its last renewal has yet to leave: the position that takes it along.
   std::map<Token, std::uint64_t> unanswered_;
+  /// By lease, if a renewal is awaited: when it ends without that. This is saved only if the term
+  /// runs out first, so the usual renewal costs one write.
+  std::map<Token, Duration> spared_until_;
 };
 
 }  // namespace perdure::kit

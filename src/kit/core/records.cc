@@ -29,6 +29,15 @@ bool Records::is_at_fence(const Arrival::Header& speaker) const {
           found->second == Fence{speaker.ballot, speaker.connection_number});
 }
 
+bool Records::may_run(const Renewal& renewal) {
+  if (renewal.shard != calls::no_shard) {
+    const auto found = fences_.find(renewal.shard);
+    const Fence fence = found != fences_.end() ? found->second : backend_.fence(renewal.shard);
+    if (renewal.ballot < fence.ballot) return false;
+  }
+  return renewal.token == 0 || backend_.mark(renewal.holder).sequence < renewal.sequence;
+}
+
 bool Records::pass_fence(const Arrival::Header& origin) {
   const ShardId shard = origin.shard;
   if (shard == calls::no_shard) return true;

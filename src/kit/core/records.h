@@ -8,6 +8,7 @@
 
 #include "kit/backend.h"
 #include "kit/core/arrival.h"
+#include "kit/core/renewal.h"
 
 namespace perdure::kit {
 
@@ -37,6 +38,8 @@ class Records {
   void hasten_fence(ShardId shard) { is_fence_due_ |= unsaved_fences_.contains(shard); }
   /// Whether it would pass, and raise nothing.
   [[nodiscard]] bool is_at_fence(const Arrival::Header& speaker) const;
+  /// It has yet to run, and its life has not been replaced.
+  [[nodiscard]] bool may_run(const Renewal& renewal);
   [[nodiscard]] Verdict judge(const Call& call);
   /// For a write that was judged to `Run`. `outcome` is encoded.
   void complete(const Call& call, Run run, std::string_view outcome);

@@ -35,6 +35,13 @@ bool is_away(const Call& call, const calls::Client::ServerState& server) {
   return call.route->channel.entry().is_replicated() ? server.is_said_down : server.is_down;
 }
 
+/// A pinned server gets no grace for its silence, so its signs of life are sought from the start.
+void probe_for(const Call& call, Instant next_review) {
+  if (!call.is_to_server() || call.route == nullptr) return;
+  calls::Channel& channel = call.route->channel;
+  if (!channel.entry().is_replicated()) channel.probe_until(next_review + charge_every);
+}
+
 }  // namespace
 
 void Timeouts::start(Call& call, Mark causes) {
@@ -42,6 +49,7 @@ void Timeouts::start(Call& call, Mark causes) {
   call.count = {.started = now, .since = now, .causes = causes, .stalled = clock_.stalled()};
   timer_.set_by(now + std::min(call.allowance, charge_every));
   clock_.watch_for(call.allowance);
+  probe_for(call, now + charge_every);
 }
 
 bool Timeouts::confirm(Call& call) {
@@ -69,6 +77,7 @@ void Timeouts::check() {
     if (const std::optional<Instant> again = review(call, survey)) {
       next = std::min(next, *again);
       clock_.watch_for(*again - survey.now);
+      probe_for(call, *again);
     } else {
       call.count->over_at = survey.now;
       call.count->was_away =
@@ -138,6 +147,8 @@ Instant Timeouts::put_off_until(const Call& call, Instant due, Survey& survey) c
   Instant latest = Instant::max();
   if (seeks_message(call)) {
     first_due = std::min(due, channel.overdue_since_served());
+    // A server that has just returned is owed time to reach each call, but a cancel is owed an end.
+    if (!call.cancelled) first_due = std::clamp(channel.restarted_at(), first_due, due);
     latest = first_due + grace;
     if (now >= latest) return now;
   }
@@ -164,7 +175,21 @@ Instant Timeouts::put_off_until(const Call& call, Instant due, Survey& survey) c
     return std::min(latest, news_due + news_wait_max);
   }
   const bool has_spoken = channel.heard_at() > std::max(sent_at, call.count->started);
-  const bool is_only_slow = channel.is_behind() && (is_replicated || has_spoken);
+  if (!is_replicated) {
+    // Silence shows nothing until the server has been asked, and has had time to answer.
+    const bool is_patient = !seeks_message(call) && !call.may_wait();
+    Instant sure_at = now;
+    if (!channel.is_in_touch()) {
+      if (is_patient) sure_at = channel.alive_at() + call.allowance;
+    } else if (!has_spoken && lane != nullptr) {
+      sure_at = channel.answer_due(is_patient);
+    }
+    if (now < sure_at) return std::min(latest, sure_at);
+  }
+  // A server takes a long read in slices, and counts it as worked through from the first.
+  const bool is_being_read = call.is_read() && !call.may_wait() && channel.is_in_touch() &&
+                             call.stage == Call::Stage::sent;
+  const bool is_only_slow = (channel.is_behind() || is_being_read) && (is_replicated || has_spoken);
   const bool may_fail_over =
       is_replicated && !(channel.has_answered_since(due) && channel.is_in_touch());
   if (!is_only_slow && !may_fail_over) return now;
