@@ -28,24 +28,32 @@ constexpr std::string_view executable = "a program";
 /// Gives each process its own fake kernels.
 class Kernels final : public kernel::Factory {
  public:
-  explicit Kernels(std::deque<call_sim::ProcessModel>& processes) {
-    for (call_sim::ProcessModel& model : processes)
+  explicit Kernels(Site& site) : others_(site.fleet_kernels) {
+    for (call_sim::ProcessModel& model : site.processes)
       by_name.try_emplace(model.process_name(), model);
   }
 
   Result<std::unique_ptr<kernel::Kernel>> create(outside::Outside& outside,
                                                  const outside::Spec& spec, Fd trace,
                                                  const kernel::Origin& origin) override {
-    return by_name.at(spec.name()).create(outside, spec, std::move(trace), origin);
+    return of(spec).create(outside, spec, std::move(trace), origin);
   }
   Result<std::unique_ptr<kernel::Kernel>> restore(outside::Outside& outside,
                                                   const outside::Spec& spec, Fd trace,
                                                   std::string_view saved,
                                                   image::Source& source) override {
-    return by_name.at(spec.name()).restore(outside, spec, std::move(trace), saved, source);
+    return of(spec).restore(outside, spec, std::move(trace), saved, source);
   }
 
   std::map<std::string, call_sim::FakeKernels> by_name;
+
+ private:
+  kernel::Factory& of(const outside::Spec& spec) {
+    const auto found = by_name.find(spec.name());
+    return found != by_name.end() ? found->second : others_;
+  }
+
+  kernel::Factory& others_;
 };
 
 struct CoordinatorProgram {
@@ -92,7 +100,7 @@ class Host::Program {
     auto launcher = std::make_unique<ServerHost>(site.world, machine.loop(), port_->address(),
                                                  nodes, host.job_latency_, site.record);
     servers = launcher.get();
-    auto factory = std::make_unique<Kernels>(site.processes);
+    auto factory = std::make_unique<Kernels>(site);
     kernels = factory.get();
     auto opened = node::Node::open(
         machine.loop(), *network_, *port_,
@@ -233,22 +241,30 @@ bool Site::found() {
                              std::bind_front(&Site::spawn, this));
 }
 
-bool Site::spawn(std::size_t process) {
-  remote::Request upload;
-  upload.mutable_upload()->set_bytes(std::string(executable));
-  upload.mutable_upload()->set_last(true);
-  remote::Request spawn;
-  spawn.mutable_spawn()->set_process(ProcessId{1, process}.bytes());
-  outside::Spec& spec = *spawn.mutable_spawn()->mutable_spec() = processes[process].make_spec();
+void Site::add_executable(outside::Spec& spec) {
   spec.set_executable(executable_id().bytes());
   spec.set_executable_size(executable.size());
   spec.set_uid(1000);
+}
+
+bool Site::spawn(std::size_t process) {
+  remote::Request spawn;
+  spawn.mutable_spawn()->set_process(ProcessId{1, process}.bytes());
+  add_executable(*spawn.mutable_spawn()->mutable_spec() = processes[process].make_spec());
+  return ask_with_program(processes[process].process_name(), spawn).has_value();
+}
+
+std::optional<remote::Reply> Site::ask_with_program(const std::string& name,
+                                                    const remote::Request& request) {
+  remote::Request upload;
+  upload.mutable_upload()->set_bytes(std::string(executable));
+  upload.mutable_upload()->set_last(true);
   for (const Instant end = world.clock.now() + deadline; world.clock.now() < end;) {
-    const std::optional<remote::Reply> reply = ask(process, spawn);
-    if (!reply || !reply->needs_executable()) return reply.has_value();
-    ask(process, upload);
+    std::optional<remote::Reply> reply = ask(name, request);
+    if (!reply || !reply->needs_executable()) return reply;
+    ask(name, upload);
   }
-  return false;
+  return std::nullopt;
 }
 
 std::unique_ptr<remote::Client> Site::make_client(sim::Machine& machine) const {
@@ -256,9 +272,9 @@ std::unique_ptr<remote::Client> Site::make_client(sim::Machine& machine) const {
                                           shape.shards, [](auto&&...) { return Result<>(); });
 }
 
-std::optional<remote::Reply> Site::ask(std::size_t process, remote::Request request) {
+std::optional<remote::Reply> Site::ask(const std::string& name, remote::Request request) {
   std::optional<Result<remote::Reply>> reply;
-  request.set_name(processes[process].process_name());
+  request.set_name(name);
   console_.start<Command>([&] {
     std::shared_ptr client = make_client(console_);
     client->ask(request, [&](Result<remote::Reply> given) { reply = std::move(given); });
@@ -266,6 +282,9 @@ std::optional<remote::Reply> Site::ask(std::size_t process, remote::Request requ
   });
   world.clock.run_until([&] { return reply.has_value(); }, deadline);
   console_.kill();
+  // A command repeats a change of a fleet that has been forgotten meanwhile.
+  if (reply && !*reply && request.has_fleet() && reply->error().code == ESTALE)
+    return remote::Reply();
   if (reply && !*reply) record.violation("P9: {}: {}", request.name(), reply->error().message);
   return reply && *reply ? std::optional(**reply) : std::nullopt;
 }

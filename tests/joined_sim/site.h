@@ -9,6 +9,7 @@
 #include "tests/call_sim/fake_kernel.h"
 #include "tests/call_sim/services.h"
 #include "tests/control/memory_store.h"
+#include "tests/joined_sim/fleet_kernels.h"
 #include "tests/joined_sim/host_files.h"
 #include "tests/joined_sim/server_host.h"
 
@@ -90,11 +91,18 @@ class Site {
 
   // These run the site until it answers, and give nothing after the deadline.
 
-  std::optional<remote::Reply> ask(std::size_t process, remote::Request request);
+  std::optional<remote::Reply> ask(const std::string& name, remote::Request request);
+  std::optional<remote::Reply> ask(std::size_t process, remote::Request request) {
+    return ask(processes[process].process_name(), std::move(request));
+  }
+  /// Also uploads the one executable, if the node lacks it.
+  std::optional<remote::Reply> ask_with_program(const std::string& name,
+                                                const remote::Request& request);
   std::optional<volumes::VolumeStatus> describe(std::size_t server);
   /// That of the life that runs now. It lasts until the site runs again.
   const call_sim::Program* program_of(std::size_t process);
 
+  static void add_executable(outside::Spec& spec);
   [[nodiscard]] std::map<NodeId, io::Address> addresses() const;
   /// It waits for an owner for ever.
   [[nodiscard]] std::unique_ptr<remote::Client> make_client(sim::Machine& machine) const;
@@ -103,6 +111,8 @@ class Site {
   sim::World world;
   Record record;
   std::deque<call_sim::ProcessModel> processes;
+  /// For the processes of any other name.
+  FleetKernels fleet_kernels{record};
   std::deque<Host> hosts;
   std::deque<call_sim::NamesHost> names;
   sim::Machine coordinator{world, "coordinator"};
