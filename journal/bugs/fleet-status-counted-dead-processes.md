@@ -8,7 +8,7 @@
 
 **Fix.** It gets only the reports that came in its own round.
 
-**Test.** `fleet-status-counts-dead-processes`.
+**Test.** `test_status_does_not_count_the_processes_of_a_node_that_has_died`, and `fleet-status-counts-dead-processes`.
 
 **Cost.** A shard that takes over 2 s to answer makes the fleet `unknown`.
 

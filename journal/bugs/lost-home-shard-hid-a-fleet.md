@@ -6,7 +6,7 @@
 
 **Cause.** A plan went only to the shards that could have members by the counts that the home shard knew of.
 
-**Fix.** A new fleet, and any fleet after an accepted loss of the home shard, asks every shard until all have answered that nothing is left to stop. A rollout waits only for the shards within its count.
+**Fix.** A new fleet, and any fleet after an accepted loss of the home shard or an `apply` with no change, asks every shard until all have answered that nothing is left to stop. A rollout waits only for the shards within its count.
 
 **Test.** `AFleetThatFollowsALostOneReachesEveryShard`, and `lost-home-shard-leaves-a-hidden-fleet`.
 

@@ -61,7 +61,8 @@ Home::Home(process::Facilities& facilities, process::ShardLog& log, process::Not
     kept.fleet = read_note<Fleet>(notes_, key);
     if (!kept.fleet.has_trust()) derive_trust(kept.fleet);
     // An accepted loss may have taken its latest plans, which other shards still follow.
-    if (kept.fleet.plan().ballot() < log_.store().find_status(log_.shard()).value().era()) {
+    const auto status = log_.store().find_status(log_.shard());
+    if (status && kept.fleet.plan().ballot() < status->era()) {
       doubt_reach(kept.fleet);
       save(kept);
     }

@@ -65,6 +65,9 @@ Step step_of_ended(const Plan& plan, const Member& member, std::uint64_t wanted,
 std::string failure_of(const Plan& plan, const Member& member) {
   if (has_been_tried(plan, plan.target(), member)) return member.upgrade_failure;
   if (member.release != plan.target()) return {};
+  const bool is_watched = !plan.is_proven() && member.rollout == plan.rollout() &&
+                          member.upgrade != Upgrade::done && member.is_young;
+  if (is_watched && member.is_killed && is_dead(member)) return "it was killed in its watch";
   // What is left of an earlier try with this release counts while it is down.
   const bool counts = member.rollout == plan.rollout() || (!plan.is_proven() && is_down(member));
   return counts ? member.failure : "";

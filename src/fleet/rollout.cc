@@ -183,7 +183,8 @@ void add_revision(Fleet& fleet, Revision revision, std::uint64_t chance) {
 
 void renew(Fleet& fleet, std::uint64_t chance) {
   if (fleet.phase() == Fleet::DONE) fleet.mutable_plan()->set_rollout(chance | 1U);
-  fleet.set_is_settled(false);
+  // An accepted loss may have taken any shard back to an earlier plan.
+  doubt_reach(fleet);
 }
 
 void scale(Fleet& fleet, std::uint32_t count) {

@@ -24,7 +24,7 @@ namespace perdure::fleet {
 /// copy of one that was rolled out in full. If the fleet is being removed, a new one begins.
 void add_revision(Fleet& fleet, Revision revision, std::uint64_t chance);
 
-/// Has the shards look at every member again, and try again those whose upgrades have failed.
+/// Has every shard look at its members again, and try again those whose upgrades have failed.
 void renew(Fleet& fleet, std::uint64_t chance);
 
 void scale(Fleet& fleet, std::uint32_t count);

@@ -98,6 +98,10 @@ void CommandHandler::upgrade(JobPtr job, Process& process) {
     if (awaits_code_check(job, process, code_wait_max, &CommandHandler::act)) return;
     is_skipped = job->code_check && job->code_check->is_same();
   }
+  // The command reports the outcome of an earlier one's upgrade to the same program as its own.
+  const bool joins =
+      history.is_at(Upgrade::ASKED) ? are_same(spec, history.upgrade().spec()) : is_skipped;
+  if (joins) Upgrades::lengthen_watch(process.history(), Duration(asked.watch_ns()));
   if (is_skipped) {
     shard_.upgrades().on_input(process, UpgradeInput::withdrawal);
     reply.set_has_program(true);

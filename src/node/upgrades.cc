@@ -118,6 +118,14 @@ UpgradeInput Upgrades::news_of(const Process& process) {
              : UpgradeInput::no_news;
 }
 
+void Upgrades::lengthen_watch(History& history, Duration watch) {
+  const bool is_under_way = history.is_at(Upgrade::ASKED) || history.is_at(Upgrade::WATCHED);
+  if (!is_under_way || watch <= Duration(history.upgrade().watch_ns())) return;
+  Upgrade longer = history.upgrade();
+  longer.set_watch_ns(watch.count());
+  history.append(std::move(longer));
+}
+
 bool Upgrades::is_going_back(Process& process) const {
   return phase_of(process) == UpgradePhase::on_trial && process.remains().is_ending();
 }

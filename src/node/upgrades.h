@@ -22,6 +22,8 @@ class Upgrades {
   void on_input(Process& process, UpgradeInput input, process::Upgrade detail = {});
   /// Takes the step that is due for the process that has this name, if any is.
   void review(const std::string& name);
+  /// For a second request for the upgrade that is under way, if one is.
+  static void lengthen_watch(process::History& history, Duration watch);
   /// Its servers have said, too late for its point, that the old program holds no message.
   void on_none_held(const Process& predecessor);
   /// It has failed on trial, and is being ended.

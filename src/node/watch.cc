@@ -72,7 +72,7 @@ bool Watch::has_passed(const Process& process, Duration length) {
     looked_at_ = now;
     ran_until_ = ran_until;
   }
-  if (end_ == Instant::max()) {
+  if (served_ < length || end_ == Instant::max()) {
     const Duration passed = ran_until - ran_until_;
     const Duration estimated =
         growth_of(delay_, std::clamp(delay_ + estimate_delay(*life, passed), delay_, delay_max));

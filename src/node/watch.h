@@ -9,7 +9,7 @@ namespace perdure::node {
 /// counts, and each life starts afresh.
 class Watch {
  public:
-  /// Call it a few times a second.
+  /// Call it a few times a second. The length may grow meanwhile.
   [[nodiscard]] bool has_passed(const Process& process, Duration length);
 
  private:

@@ -1,8 +1,10 @@
 """What a fleet's changes leave of its members' work, and what it says of them."""
 
 import os
+import shutil
 import signal
 import socket
+import subprocess
 import time
 
 import pytest
@@ -41,6 +43,22 @@ def test_kill_after_spares_a_worker_that_waits_at_its_point_for_a_server(lone):
 
     assert lone.run("wait", "w-0").returncode == 0
     assert paid(lone) == [(0, "v1"), (1, "v1")]
+
+
+@pytest.mark.pinned
+def test_kill_after_does_not_count_a_wait_for_a_server_that_is_down(lone):
+    await_releases(start(lone, 1, kill_after=2), ["v1"])
+    enqueue(lone, range(1))
+    await_no_jobs(lone)
+    lone.kill("ledger-0")
+    enqueue(lone, range(1, 2))
+    lone.wait_for("w-0", lambda one: (one["stuck"] or {}).get("cause") == "server")
+
+    lone.run("fleet", "scale", "w", 0)
+    await_status(lone, stopping=1)
+    time.sleep(3)
+
+    assert running(lone) == ["w-0"]
 
 
 def test_kill_after_does_not_count_a_freeze_of_the_node(lone):
@@ -253,3 +271,36 @@ def test_a_follower_shows_each_line_once_though_members_are_replaced(lone):
             assert follower.stdout.readline() == "w-1: v2 starts as 1\n"
         finally:
             follower.kill()
+
+
+def test_status_does_not_count_the_processes_of_a_node_that_has_died(empty_site):
+    empty_site.run("up", "--one-machine", "--nodes", 3)
+    site = start(empty_site, 6, "idles")
+    site.run("run", "--name", "fleets", "--", "true")
+    nodes = {name: process["node"] for name, process in site.processes().items()}
+    assert status(site)["state"] == "converged"
+
+    site.kill(next(node for node in nodes.values() if node != nodes["fleets"]))
+
+    assert status(site)["state"] == "unknown"
+
+
+def test_an_apply_that_tries_a_failed_upgrade_again_waits_for_it(lone):
+    def apply(release: str) -> subprocess.CompletedProcess:
+        script = "[ $RELEASE$PERDURE_INDEX != v21 -o -e /m/mended ] || exit 4; exec ./fleet_worker"
+        (lone.work / "f.toml").write_text(
+            f'name = "w"\ncount = 2\ncommand = ["sh", "-c", "{script}"]\nbundle = ["app"]\n'
+            f'workdir = "app"\nmount = ["/m=storage-0"]\nenv = ["RELEASE={release}", '
+            '"MANNER=idles"]\n[rollout]\nfailures = 1\n')
+        return lone.run("apply", "f.toml", "--wait", check=False)
+
+    (lone.work / "app").mkdir()
+    shutil.copy(WORKER, lone.work / "app")
+    apply("v1")
+    apply("v2")
+    await_status(lone, state="degraded")
+    lone.run("storage", "mkdir", "/mended")
+
+    assert apply("v2").returncode == 0
+
+    assert starts(lone, "w-1") == ["v1", "v2"]

@@ -8,8 +8,8 @@ import time
 
 import pytest
 from clocks import DAY_S, up_later
-from conftest import BUILD, PATIENCE_S, PROGRAMS, frozen
-from upgrades import IDLE, PAY, printed, python, raise_flag, start, upgrading
+from conftest import BUILD, PATIENCE_S, PROGRAMS, eventually, frozen
+from upgrades import AWAIT_GO, IDLE, PAY, printed, python, raise_flag, start, upgrading
 
 
 @pytest.mark.parametrize("options", [(), ("--parallel=2",)])
@@ -72,6 +72,33 @@ def test_another_upgrade_takes_the_place_of_one_that_is_watched(lone, change):
         assert lone.run("upgrade", "p", "--watch", 0, *python("v3", IDLE)).stdout == "1 upgraded\n"
         assert command.wait(PATIENCE_S) == 1
     printed(lone, "v3")
+
+
+@pytest.mark.parametrize("options", [(), ("--skip-same",)])
+def test_a_repeat_with_a_longer_watch_gets_that_watch(lone, options):
+    start(lone, f"{AWAIT_GO}\n{IDLE}")
+    failing = "time.sleep(1); sys.exit(3)"
+    with upgrading(lone, "v2", failing, watch=0):
+        lone.wait_for("p", lambda one: one["upgrade"] == "asked")
+
+    with lone.start("upgrade", "p", "--watch", 3600, *options, *python("v2", failing)) as repeat:
+        assert "to reach an upgrade point" in repeat.stderr.readline()
+        raise_flag(lone, "go")
+        assert "so the old one carries on" in repeat.communicate(timeout=PATIENCE_S)[1]
+
+
+def test_a_late_upgrade_says_what_the_program_waited_for_at_its_point(lone):
+    start(lone, """
+import subprocess
+child = subprocess.Popen(["sh", "-c", "while read line; do sleep 1; done"], stdin=subprocess.PIPE)
+child.stdin.write(b"task\\n" * 5000)
+child.stdin.flush()
+print("sent")
+""" + IDLE)
+    printed(lone, "sent")
+
+    eventually(lambda: "was waiting for its children to read"
+               in lone.refusal("upgrade", "p", "--timeout", 1, *python("v2", IDLE)))
 
 
 WORKER = """

@@ -229,6 +229,24 @@ TEST(FleetRules, AMemberThatIsNotRestartedIsDeadUnlessItHasSucceeded) {
             "degraded");
 }
 
+TEST(FleetRules, AMemberThatIsKilledInItsWatchAndStaysDeadHasFailed) {
+  Model model(1);
+  const std::uint64_t release = model.apply(good, 1);
+  const Plan& plan = model.fleet.plan();
+  for (const bool is_young : {true, false}) {
+    Report report;
+
+    add_to(report, plan, "w", 0,
+           {.state = State::exited,
+            .release = release,
+            .rollout = plan.rollout(),
+            .is_young = is_young,
+            .is_killed = true});
+
+    EXPECT_EQ(report.failures(), is_young ? 1 : 0);
+  }
+}
+
 TEST(FleetRules, TheNoteOfAnEarlierReleaseStillSaysWhatWasProvenAndWhatWasUndone) {
   Model model(1);
   model.apply(good, 4);

@@ -169,6 +169,7 @@ bool Rollout::judge(const ProcessInfo& process, Turn& turn) {
       judge_without_turn(process);
     }
   } else if (turn.is_asked) {
+    turn.wait_at_point = process.upgrade().wait_at_point();
     turn.is_withdrawn = is_late(turn) || is_stopped(process);
     return false;
   } else if (is_at(process, UpgradeInfo::failed)) {
@@ -239,8 +240,10 @@ void Rollout::judge_failure(const ProcessInfo& process, const Turn& turn) {
   if (failure.empty() && !turn.is_withdrawn) failure = "another command has withdrawn its upgrade";
   if (failure.empty() && is_stopped(process)) return judge_without_turn(process);
   if (failure.empty() && is_late(turn)) {
-    failure = fmt::format("it reached no upgrade point in {:g} s, so it is left as it is",
+    failure = fmt::format("it reached no upgrade point{} in {:g} s, so it is left as it is",
+                          turn.wait_at_point.empty() ? "" : " at which it could stop",
                           in_seconds(*pace_.timeout));
+    if (!turn.wait_at_point.empty()) failure += "; it was waiting for " + turn.wait_at_point;
   }
   if (!failure.empty()) complain(process, failure);
   ++(failure.empty() ? tally_.left : tally_.failed);
@@ -271,11 +274,14 @@ void Rollout::show_progress() {
   if (asked > 0 && fleet_.loop().now() >= explain_at_) {
     explain_at_ = fleet_.loop().now() + explain_again_after;
     progress_.show("");
+    const auto& [name, turn] = *std::ranges::find_if(turns_, is_asked);
     fmt::print(stderr,
-               "perdure: waiting for {}{} to reach an upgrade point. --timeout limits the wait, "
+               "perdure: waiting for {}{} to reach an upgrade point{}. --timeout limits the wait, "
                "and Ctrl-C loses nothing\n",
-               std::ranges::find_if(turns_, is_asked)->first,
-               asked == 1 ? "" : fmt::format(" and {} more", asked - 1));
+               name, asked == 1 ? "" : fmt::format(" and {} more", asked - 1),
+               turn.wait_at_point.empty()
+                   ? ""
+                   : fmt::format(" and stop there; {} waits for {}", name, turn.wait_at_point));
   }
   if (asked == 0 && fleet_.loop().now() >= explain_at_ + pace_.watch) {
     explain_at_ = fleet_.loop().now() + explain_again_after;

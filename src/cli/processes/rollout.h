@@ -57,6 +57,8 @@ class Rollout {
     bool is_withdrawn = false;
     /// Its new program was running already when this command asked.
     bool is_earlier_watch = false;
+    /// As last seen while it was asked.
+    std::string wait_at_point{};
     /// The process's, when it was asked.
     std::uint64_t restarts = 0;
   };

@@ -4,6 +4,7 @@
 
 #include "fleet/names.h"
 #include "node/restart_policy.h"
+#include "node/watching/diagnosis.h"
 
 namespace perdure::node {
 namespace {
@@ -64,6 +65,23 @@ Member::Upgrade stage_of(const Upgrade& upgrade) {
 bool may_hold_job(const Process& process) {
   if (process.live() != nullptr) return process.live()->takes().held() > 0;
   return process.history().checkpoint().messages_held() > 0 || !process.history().batches().empty();
+}
+
+/// Otherwise a surplus member would run again as soon as its leftovers had room.
+void forbid_restart(History& history) {
+  if (!is_restart_held_up(history)) return;
+  history.mark_killed();
+  history.append(history.standing());
+}
+
+/// Of one that runs: by its node, or by a server that is down.
+bool is_held_up(const Process& process) {
+  const auto is_down = [&](const std::string& server) {
+    const auto state = process.facilities().client.state_of(server);
+    return !state.trouble.empty() && !state.is_retired;
+  };
+  return process.live()->is_kept_waiting() ||
+         std::ranges::any_of(servers_awaited(*process.live()), is_down);
 }
 
 std::string failure_of(const History& history, const Member& member) {
@@ -226,7 +244,7 @@ void Members::follow_wait(std::uint32_t index, const Member& member) {
   const Duration passed = now - std::exchange(wait.looked_at, now);
   if (member.is_at_point) {
     wait.at_point += passed;
-  } else if (!find(index)->live()->is_kept_waiting()) {
+  } else if (!is_held_up(*find(index))) {
     wait.elsewhere += passed;
   }
 }
@@ -267,7 +285,10 @@ void Members::review_open() {
     }
     // One whose stop has met an obstacle is asked again, and its time runs on.
     if (step != Step::ask_to_stop) waits_.erase(index);
-    if (step == Step::none) return true;
+    if (step == Step::none) {
+      if (!has(index) && member.fleet) forbid_restart(find(index)->history());
+      return true;
+    }
     ++steps;
     take(step, index);
     return false;

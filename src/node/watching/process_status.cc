@@ -155,6 +155,14 @@ ProcessInfo describe(const Process& process, Duration stuck_after) {
   if (process.refused_claim() != nullptr) info.set_reason("waits for memory");
   if (process.state() == Standing::RUNNING && life != nullptr) {
     info.set_waiting_for(life->waiting_for());
+    if (const process::UpgradePoint& point = life->upgrade_point(); point.is_waiting()) {
+      if (point.backlog_bytes() > 0) {
+        info.set_waiting_for(
+            fmt::format("its children to read {} bytes of work", point.backlog_bytes()));
+      }
+      info.mutable_upgrade()->set_wait_at_point(
+          info.waiting_for().empty() ? "its children or its checkpoint" : info.waiting_for());
+    }
     const process::Weight& weight = life->weight();
     info.set_is_asleep(life->is_fast_asleep() &&
                        (weight.absent_bytes() > 0 || weight.whole_bytes() == 0));

@@ -21,7 +21,8 @@ bool Life::can_stop_for_upgrade() {
   if (stance.waits_at_point || outside_.is_parallel()) point_.set_standing(stance.waits_at_point);
   reader_wait_.follow(stance);
   const bool is_blocked = point_.is_held() || kernel_->state() == State::blocked;
-  point_.set_waiting(!stance.is_barred && point_.is_reached(outside_.calls().table(), is_blocked));
+  point_.set_waiting(!stance.is_barred && point_.is_reached(outside_.calls().table(), is_blocked),
+                     stance.pipes.owed_bytes);
   return point_.is_waiting() && !stance.has_requests && reader_wait_.is_over(stance);
 }
 

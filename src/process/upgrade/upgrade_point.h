@@ -61,7 +61,12 @@ class UpgradePoint {
   void set_held(bool is_held) { is_held_ = is_held; }
   /// It is held, or will be once its children and proxies have finished what it gave them.
   [[nodiscard]] bool is_waiting() const { return is_waiting_; }
-  void set_waiting(bool is_waiting) { is_waiting_ = is_waiting; }
+  /// Meanwhile: how many bytes it has sent them that they have yet to read.
+  [[nodiscard]] std::uint64_t backlog_bytes() const { return is_waiting_ ? backlog_bytes_ : 0; }
+  void set_waiting(bool is_waiting, std::uint64_t backlog_bytes = 0) {
+    is_waiting_ = is_waiting;
+    backlog_bytes_ = backlog_bytes;
+  }
   /// It must first run on to its next point, since its handler may only set a flag.
   void on_signal() { is_held_ = is_waiting_ = stands_at_point_ = is_idle_since_point_ = false; }
   /// True if the checkpoint to end with should be asked for now. `mark` is the recorder's.
@@ -81,6 +86,7 @@ class UpgradePoint {
 
   bool is_held_ = false;
   bool is_waiting_ = false;
+  std::uint64_t backlog_bytes_ = 0;
   bool has_arrived_ = false;
   /// How far it had come when that checkpoint was asked for.
   std::optional<Mark> saving_at_;
