@@ -66,7 +66,9 @@ enum {
    * unless five more numbers follow: the owner or -1 for the caller, the group, and the errno or 0
    * of reading, of writing and of running or searching it. */
   PERDURE_OP_STAT = 0x101 | PERDURE_OP_READ_BIT,
-  /* (offset, size) -> (size of the file; bytes) */
+  /* (offset, size) -> (size of the file; bytes). The runtime may add 1 for a steady read: bytes
+   * that other programs can change are read until several readings agree, or it fails with EAGAIN.
+   */
   PERDURE_OP_READ = 0x102 | PERDURE_OP_READ_BIT,
   /* (offset; bytes) -> (size of the file). The runtime may add a PERDURE_WRITE_ number. A second
    * number in the outcome then promises that so many of the bytes after these will not be refused.

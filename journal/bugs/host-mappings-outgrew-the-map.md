@@ -18,4 +18,4 @@ page that the map allows is tried again once, after the waiting changes.
 
 **Failed attempts.** None.
 
-**Still open.** By reading: a running `--parallel` process gets no `SIGBUS` beyond a shared file's new, shorter end until its next stop.
+**Since fixed.** A running `--parallel` process got no `SIGBUS` beyond a shared file's new, shorter end until its next stop. A truncation now halts it first, which `parallel-mapping-outlives-a-truncation` shows.

@@ -312,13 +312,9 @@ inline constexpr Quirk writes_left_behind{.until = 6};
 inline constexpr Quirk locks_in_stand_ins{.until = 6};
 /// A file lock could pass on while a closed connection had a request that was yet to be confirmed.
 inline constexpr Quirk commits_after_locks{.until = 6};
-/// A wait for a file lock lost its place at each signal.
-inline constexpr Quirk restarted_lock_waits{.until = 6};
 /// A wait for a record lock could succeed after its descriptor had been closed.
 inline constexpr Quirk locks_after_close{.until = 6};
-/// A small private mapping was read once, and a change anywhere in a file spoilt a larger one.
+/// A small private mapping of a mounted file was one plain read, which could mix two versions.
 inline constexpr Quirk unchecked_small_mappings{.until = 6};
-/// A dead child's job stayed taken for as long as a parent that shared its memory lived.
-inline constexpr Quirk jobs_kept_for_parents{.until = 6};
 
 }  // namespace perdure::quirk

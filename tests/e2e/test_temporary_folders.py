@@ -1,15 +1,18 @@
 """/tmp and /var/tmp: the host's own on a personal site, and private on any other."""
 
+import contextlib
 import hashlib
 import os
 import secrets
+import socket
 import stat
 import string
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
-from conftest import BUILD, eventually
+from conftest import BUILD, eventually, frozen
 
 LIBRARY = ("--bundle", BUILD / "python", "--env", f"PYTHONPATH={BUILD / 'python'}")
 
@@ -306,6 +309,33 @@ signal.sigwait([signal.SIGUSR1])""")
     site.wait_for_state("job", "exited")
     assert suffixes(Path.is_symlink) == []
     assert "kill" in end or suffixes(Path.exists) == [".file", ".folder"]
+
+
+def test_a_name_stays_reserved_until_no_crash_can_undo_its_removal(empty_site, prefix):
+    site = empty_site.up(nodes=4, queue=0, ledger=0, pinned=True)
+    file = site.dir / "site.toml"
+    file.write_text("personal = true\n" + file.read_text())
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        site.run("run", "--detach", "--name", "job", "--", "python3", "-uc", f"""
+import os, socket, tempfile, time
+name = tempfile.mkstemp(prefix="{prefix}.")[1]
+line = socket.create_connection({listener.getsockname()})
+print(name); line.recv(1); os.remove(name); time.sleep(1000)""")
+        line = listener.accept()[0]
+    site.wait_for_lines("job", 1)
+    link = Path(site.run("logs", "job").stdout.strip())
+    own = site.wait_for_state("job", "running")["node"]
+    assert link.is_symlink()
+
+    with line, contextlib.ExitStack() as others:
+        for name, part in site.parts().items():
+            if part["kind"] == "node" and name != own:
+                others.enter_context(frozen(site, name))
+        line.send(b".")
+        time.sleep(0.5)
+        assert link.is_symlink()
+
+    eventually(lambda: not link.is_symlink(), "the name to be free")
 
 
 def test_a_listing_shows_a_private_name_as_what_it_is(empty_site, prefix):

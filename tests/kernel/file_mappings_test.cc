@@ -259,6 +259,20 @@ with open("table") as file:
   std::function<void(int)> write;
 };
 
+TEST(CopiedMapping, ThatIsSmallAsksForASteadyRead) {
+  testing::Run run({"/usr/bin/python3", "-Sc", R"(
+import mmap
+with open("table") as file: print(mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)[:]))"});
+  ASSERT_TRUE(replace_file(run.folder.path() / "table", "rows"));
+  std::vector<bool> are_steady;
+  run.outside.storage.before_call = [&](const calls::Operation& call) {
+    if (call.code() == PERDURE_OP_READ) are_steady.push_back(call.numbers_size() == 3);
+  };
+
+  EXPECT_EQ(run.finish(), (Outcome{0, "b'rows'\n"}));
+  EXPECT_THAT(are_steady, ElementsAre(true));
+}
+
 TEST(CopiedMapping, IsMadeAgainIfItsFileChanges) {
   Copier run;
   run.write = [&](int readings) {

@@ -96,6 +96,19 @@ time.sleep(1); print("goes on"); os.wait(); print("closed"))");
   EXPECT_EQ(job.stream(outside::standard_output), "goes on\n");
 }
 
+TEST(Releases, ALockThatIsGrantedAfterItsDescriptorsCloseIsGivenBack) {
+  Job job(R"(
+import threading
+name = fresh(); fd = make_file(name); r, w = os.pipe()
+if not os.fork():
+    fcntl.lockf(fd, fcntl.LOCK_EX); os.read(r, 1); fcntl.lockf(fd, fcntl.LOCK_UN); time.sleep(1)
+    print(outcome(fcntl.lockf, fd, fcntl.LOCK_EX | fcntl.LOCK_NB)); os._exit(0)
+time.sleep(1)
+threading.Timer(1, lambda: (os.close(fd), os.write(w, b"."))).start()
+print(outcome(fcntl.lockf, fd, fcntl.LOCK_EX)); os.wait())");
+  EXPECT_EQ(job.finish(), (Outcome{0, "EBADF\nNone\n"}));
+}
+
 /// Each leaves "data" in /tmp/out, or in /tmp/out/file.
 struct RenamedTemporary : EachWayToClose {};
 

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <fstream>
+#include <thread>
 
 #include "tests/storage/fixture.h"
 
@@ -368,6 +369,42 @@ TEST_P(AnyVolume, ImpossibleSizesAreRefusedBeforeTheCommit) {
   EXPECT_EQ(call(plan, PERDURE_OP_TRUNCATE, {-1}, {""}).error(), EINVAL);
   EXPECT_EQ(ask(PERDURE_OP_OPEN, {O_CREAT}, {std::string(256, 'n')}), ENAMETOOLONG);
   EXPECT_THAT(tree(), ElementsAre(Key("plan")));
+}
+
+TEST_F(Storage, AFolderDoesNotMoveWhereItsOpenFileWouldBeLost) {
+  const std::string name(250, 'n');
+  std::string deep = name;
+  for (; (files() / deep).native().size() + name.size() < PATH_MAX - 10; deep += "/" + name)
+    ASSERT_EQ(ask(PERDURE_OP_MAKE_FOLDER, {0755}, {deep}), 0);
+  ASSERT_EQ(ask(PERDURE_OP_MAKE_FOLDER, {0755}, {"top"}), 0);
+  ASSERT_EQ(ask(PERDURE_OP_MAKE_FOLDER, {0755}, {"top/" + name}), 0);
+  const Handle log = open("top/" + name + "/" + name);
+
+  EXPECT_EQ(ask(PERDURE_OP_RENAME, {0}, {"top", deep}), ENAMETOOLONG);
+  restart();
+  EXPECT_EQ(append(log, "line"), 0);
+}
+
+TEST_F(Storage, ASteadyReadIsOfOneVersion) {
+  constexpr std::int64_t size = 1 << 20;
+  put("table", std::string(size, '-'));
+  const Handle table = open("table");
+  const std::jthread mover(
+      [fd = open_file(files() / "table", O_WRONLY).value()](const std::stop_token& stop) {
+        for (std::int64_t place = 0; !stop.stop_requested(); place = size - 1 - place) {
+          EXPECT_TRUE(write_at(fd.get(), place, "x"));
+          std::this_thread::sleep_for(1ms);
+          EXPECT_TRUE(write_at(fd.get(), place, "-"));
+        }
+      });
+
+  for (int answers = 0; answers < 300;) {
+    const kit::Outcome read = call(table, PERDURE_OP_READ, {0, size, 1}, {});
+    if (read.error() == EAGAIN) continue;
+    ASSERT_EQ(read.error(), 0);
+    ++answers;
+    ASSERT_FALSE(read.strings(0).starts_with('x') && read.strings(0).ends_with('x'));
+  }
 }
 
 TEST_F(Storage, AFullDiskRefusesAChangeWhole) {

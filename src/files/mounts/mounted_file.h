@@ -62,6 +62,8 @@ class MountedFile : public NamedFile, public std::enable_shared_from_this<Mounte
   [[nodiscard]] bool expects_writes(const Caller& caller);
   /// Makes any later change show in its times, even a store through a mapping on its server's host.
   Result<> settle_times(Memo& memo);
+  /// The rest of this system call's reads are to be steady, as PERDURE_OP_READ has it.
+  static void read_steadily(Memo& memo);
   /// For a mapping that is made in this step. `copied_bytes_max` is as in PERDURE_OP_SNAPSHOT.
   Result<Snapshot> take_snapshot(Memo& memo, std::int64_t copied_bytes_max);
   /// The same for MAP_SHARED of the bytes before `end`, which it guards first.

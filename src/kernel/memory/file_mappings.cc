@@ -16,7 +16,7 @@
 namespace perdure::kernel {
 namespace {
 
-/// One call reads so much, all of one version. A larger private mapping takes a snapshot.
+/// One steady read takes so much. A larger private mapping takes a snapshot.
 constexpr std::uint64_t small_mapping_bytes = 1 << 20;
 /// A server need not copy a file that is so many times as large as a private mapping of it.
 constexpr std::uint64_t window_ratio = 64;
@@ -147,6 +147,18 @@ Reply map_snapshot(const Syscall& call, guest::Mapping mapping, const files::Mou
   return TRY(call.process().space->map(mapping));
 }
 
+std::unexpected<Error> refuse_changing_file(const Syscall& call) {
+  return call.unsupported("MAP_PRIVATE of a mounted file that keeps changing while it is copied",
+                          EAGAIN);
+}
+
+Reply map_small_copy(const Syscall& call, const guest::Mapping& mapping,
+                     const files::FileRef& file) {
+  files::MountedFile::read_steadily(call.thread().memo);
+  Reply reply = map_by_copying(call, mapping, file);
+  return reply || reply.error().code != EAGAIN ? reply : refuse_changing_file(call);
+}
+
 /// For a mounted file that takes several calls to read, between which others may write to it. If
 /// they keep doing so, a snapshot is worth taking however large the file is.
 Reply map_checked_copy(const Syscall& call, const guest::Mapping& mapping,
@@ -167,8 +179,7 @@ Reply map_checked_copy(const Syscall& call, const guest::Mapping& mapping,
     if (snapshot || files::must_run_again(snapshot.error()))
       return map_snapshot(call, mapping, mounted, TRY(snapshot));
   }
-  return call.unsupported("MAP_PRIVATE of a mounted file that keeps changing while it is copied",
-                          EAGAIN);
+  return refuse_changing_file(call);
 }
 
 /// A mapping shows whole pages. What lies past the file's end is left out, so that it can grow.
@@ -279,6 +290,8 @@ Reply map_as_it_is(const Syscall& call, const guest::Mapping& mapping, const fil
   if (is_shared) TRY(check_unchanging(call, *file));
   if (mounted != nullptr && is_large && checks_copies(call))
     return map_checked_copy(call, mapping, file);
+  if (mounted != nullptr && !call.has(quirk::unchecked_small_mappings))
+    return map_small_copy(call, mapping, file);
   return map_by_copying(call, mapping, file);
 }
 

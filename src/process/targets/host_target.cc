@@ -37,8 +37,12 @@ void HostTarget::start(Call& call) {
   calls::Request request = call.decode_request();
   const calls::Operation& query = request.operation();
   if (query.code() == host::query_lock) return lock(id, query);
-  if (query.code() == host::query_reserve || query.code() == host::query_unreserve)
-    return change_reservation(id, query);
+  if (query.code() == host::query_reserve) return change_reservation(id, query);
+  // No crash may take the program back to where it has a name that another has since taken.
+  if (query.code() == host::query_unreserve) {
+    return context_.output_commit.after_commit(
+        lifetime_.guard([this, id, query] { change_reservation(id, query); }));
+  }
   if (query.code() == host::query_unlock) {
     locks_.erase(query.strings(0));
     return context_.inbox.answer(id, {});

@@ -34,7 +34,12 @@ Result<files::FileRef> opened_file(Syscall& call, int descriptor) {
 Result<files::Status> make_special(const Syscall& call, files::PathAt path, std::uint32_t mode) {
   Result<files::Status> made = call.vfs().make_special(call.caller(), path, mode);
   if (made || made.error().code != EPERM) return made;
-  return call.unsupported("named pipe or socket outside the private folders", EPERM);
+  return call.unsupported(
+      call.vfs().has_shared_tmp()
+          ? "named pipe or socket outside the private folders. A folder of /tmp that is the "
+            "host's, as after a rename, can hold one only if its mode is 0700"
+          : "named pipe or socket outside the private folders",
+      EPERM);
 }
 
 std::unexpected<Error> refusal_of_mode(const Syscall& call, Error error, std::uint32_t mode) {

@@ -283,7 +283,7 @@ Reply sys_fcntl(Syscall& call, int descriptor, int command) {
     case F_GETLK:
     case F_SETLK:
     case F_SETLKW:
-      return lock_records(call, TRY(opened_file(call, descriptor)), command, argument);
+      return lock_records(call, descriptor, command, argument);
     default:
       if (!call.has(quirk::unchecked_arguments)) TRY(opened_file(call, descriptor));
       if (const char* what = missing_command(command)) return call.unsupported(what, EINVAL);

@@ -127,7 +127,8 @@ Reply sys_flock(Syscall& call, int descriptor, int operation) {
   return zero_or_error(locked);
 }
 
-Reply lock_records(Syscall& call, const FileRef& opened, int command, Address address) {
+Reply lock_records(Syscall& call, int descriptor, int command, Address address) {
+  const FileRef opened = TRY(opened_file(call, descriptor));
   File& file = *opened;
   auto given = TRY(call.read<struct flock>(address));
   const bool is_old = call.has(quirk::unchecked_arguments);
@@ -161,7 +162,18 @@ Reply lock_records(Syscall& call, const FileRef& opened, int command, Address ad
       (wanted.type == F_WRLCK && !file.writable())) {
     return fail(EBADF);
   }
-  const Result<> locked = file.lock_records(caller, wanted, waits);
+  const files::Key is_late("lock outlasts its descriptor");
+  const Result<> locked =
+      caller.memo.note(is_late) != nullptr ? Result<>{} : file.lock_records(caller, wanted, waits);
+  // Another thread has closed the descriptor, so no later close would end the lock.
+  if (locked && wanted.type != F_UNLCK && !caller.locks_as_open_file &&
+      !call.has(quirk::locks_after_close) &&
+      (caller.memo.note(is_late) != nullptr ||
+       caller.descriptors.get(descriptor).value_or(nullptr) != opened)) {
+    caller.memo.set_note(is_late, {});
+    TRY(file.lock_records(caller, {F_UNLCK, wanted.start, wanted.end}, false));
+    return fail(EBADF);
+  }
   if (caller.locks_as_open_file) tell_mappings_of_locks(call, opened);
   // Linux looks for no deadlock among the locks of open files.
   if (!locked && locked.error().code == files::waiting_code && !is_old &&

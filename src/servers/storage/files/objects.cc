@@ -451,6 +451,16 @@ void Objects::undo_removal(ObjectId id, const std::string& identity, const std::
   doubtful_.push_back(id);
 }
 
+bool Objects::would_lose_track(const std::string& from, const std::string& to) {
+  if (to.size() <= from.size()) return false;
+  return std::ranges::any_of(table().paths_within(from), [&](const auto& named) {
+    const auto& [path, id] = named;
+    if (!tree_.is_only_for_folders(to + path.substr(from.size()))) return false;
+    const Result<Inode> inode = open(id);
+    return inode && !inode->is_folder();
+  });
+}
+
 void Objects::move_paths(const std::string& from, const std::string& to) {
   const auto moved = table().paths_within(from);
   copy_paths(from, to);

@@ -131,6 +131,8 @@ class Objects {
                       const std::optional<KeptCopy>& copy);
   /// The removal did not happen, so the object is not to be the copy that was kept.
   void undo_removal(ObjectId id, const std::string& identity, const std::string& path);
+  /// Whether that move would put an open file where its path cannot be told.
+  [[nodiscard]] bool would_lose_track(const std::string& from, const std::string& to);
   void move_paths(const std::string& from, const std::string& to);
   void copy_paths(const std::string& from, const std::string& to);
   void exchange_paths(const std::string& one, const std::string& other);

@@ -15,6 +15,24 @@ namespace {
 constexpr int links_index = 2;
 constexpr int size_index = 3;
 
+/// And among those of READ.
+constexpr int is_steady_index = 2;
+
+/// A reading that overlaps the host's writes may mix two versions. For several in a row to agree on
+/// that mix, those writes would have to be undone and repeated in step with them.
+Result<std::string> read_steadily(int fd, std::int64_t offset, std::int64_t count) {
+  constexpr int agreements_wanted = 3;
+  constexpr int readings_max = 128;
+  std::string bytes = TRY(read_at(fd, offset, count));
+  for (int readings = 1, agreements = 0; readings < readings_max; ++readings) {
+    std::string next = TRY(read_at(fd, offset, count));
+    agreements = next == bytes ? agreements + 1 : 0;
+    if (agreements == agreements_wanted) return next;
+    bytes = std::move(next);
+  }
+  return fail(EAGAIN, "the file keeps changing");
+}
+
 /// The file is made now, so that its errors and inode are known, but gets its name only after the
 /// commit. Until then it has none or, where the file system insists, a hidden one.
 Result<Inode> make_draft(const Place& place, Intent& intent) {
@@ -119,7 +137,10 @@ Result<Outcome> SharedRequest::read(std::int64_t offset, std::int64_t count_max)
   parts_.read_set.note_bytes(call, own, offset, count);
   parts_.lock_gaps.note_read(call.holder.process, own, offset, count);
   Outcome outcome = kit::success({size});
-  outcome.add_strings(count == 0 ? "" : TRY(read_at(reader, offset, count)));
+  const bool is_steady = call.number(is_steady_index) != 0;
+  outcome.add_strings(count == 0 ? ""
+                                 : TRY(is_steady ? read_steadily(reader, offset, count)
+                                                 : read_at(reader, offset, count)));
   return outcome;
 }
 

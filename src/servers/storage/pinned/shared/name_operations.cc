@@ -5,6 +5,13 @@
 #include "servers/storage/pinned/shared/request.h"
 
 namespace perdure::servers::storage {
+namespace {
+
+std::unexpected<Error> too_deep() {
+  return fail(ENAMETOOLONG, "the path of an open file would be longer than PATH_MAX");
+}
+
+}  // namespace
 
 void SharedRequest::displace(const Inode& inode, Intent& intent) {
   touch(inode, intent);
@@ -58,6 +65,10 @@ Result<> SharedRequest::rename(const Place& from, const Place& to, unsigned flag
   if (parts_.tree.shelters_hidden(intent.source())) {
     return fail(EBUSY, "{} holds the site's own files", from.name);
   }
+  if (from.entry->is_folder() && parts_.objects.would_lose_track(intent.source(), intent.path()))
+    return too_deep();
+  if (flags == RENAME_EXCHANGE && parts_.objects.would_lose_track(intent.path(), intent.source()))
+    return too_deep();
 
   intent.set_identity(from.entry->identity());
   touch(*from.entry, intent);
