@@ -316,5 +316,7 @@ inline constexpr Quirk commits_after_locks{.until = 6};
 inline constexpr Quirk locks_after_close{.until = 6};
 /// A small private mapping of a mounted file was one plain read, which could mix two versions.
 inline constexpr Quirk unchecked_small_mappings{.until = 6};
+/// A child's job returned at its exit, though it had written to standard error or made a folder.
+inline constexpr Quirk unheard_complaints{.until = 6};
 
 }  // namespace perdure::quirk
