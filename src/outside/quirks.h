@@ -319,4 +319,9 @@ inline constexpr Quirk unchecked_small_mappings{.until = 6};
 /// A child's job returned at its exit, though it had written to standard error or made a folder.
 inline constexpr Quirk unheard_complaints{.until = 6};
 
+// Version 6 (release 0.4.0): memory.
+
+/// Only mmap(2) itself let a range of MAP_NORESERVE pass the memory limit.
+inline constexpr Quirk forgotten_noreserve{.until = 6};
+
 }  // namespace perdure::quirk
