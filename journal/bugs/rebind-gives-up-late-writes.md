@@ -47,3 +47,23 @@ So the shard's answer to a `PROBE` now gives the last commit and its age. If tha
 
 **What is left.** A rebind still gives up all that its new data lacks, which is its purpose. That includes what an old server wrote behind a partition before it fell quiet, when its operator may have taken it for dead.
 The shard keeps the commit's age only in memory, so a change of its owner during the command can hide a server that has not written since.
+
+## A change of the shard's owner
+
+A new owner now reports the last commit of its log, with an age that counts from its own start. So a rebind waits until one owner has seen no commit for 2 s, and starts again if the owner changes meanwhile.
+
+**Test.** `VolumeShards.ANewOwnerDoesNotPassAServerOffAsQuiet`.
+
+**Cost.** A rebind within 2 s of a start of the site, or of a failover, waits for the rest of that time.
+
+## A copy after an accepted loss
+
+The second attempt overlooked that the folder itself is evidence. The one that last served has every confirmed write, whatever the shard has lost, and only a copy can lack one.
+So a pinned server now notes the inode number and birth time of its database in the file `served`, once its shard has logged a start. If they differ at a later start, it tells the shard that it is a copy.
+The shard refuses a copy if it has had a loss accepted since it last heard from that server. `server replicate` is refused likewise, and a rebind accepts the copy.
+
+**Test.** `test_an_accepted_loss_admits_only_the_folder_that_last_served`, and the script `accepted-loss-admits-an-old-copy`.
+
+**Cost.** One small file, which is written at a server's first start and after each move. A folder that is moved across an accepted loss needs a rebind even if it is whole, since nothing can show that.
+
+**What is left.** A snapshot of the server's disk, or a copy that overwrites the database in place, keeps both numbers. A folder that has not served under this release has no note, and nor has a server whose data is in PostgreSQL or Redis.

@@ -32,7 +32,7 @@ class VolumeRequests {
   Result<bool> revert() const;
   /// The shard's replicated volumes that have the server's name.
   Result<volumes::Listing> find() const;
-  /// The latest that a pinned volume's server has logged with the shard's present owner, if any.
+  /// The latest that a pinned volume's server has logged, if any.
   Result<std::optional<volumes::Reply::LastCommit>> last_commit() const;
   /// Logs a later position of a pinned volume.
   Result<> advance(const names::Position& position) const;

@@ -1,11 +1,13 @@
 #include "serving/volume_shards.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
 #include <ranges>
 #include <set>
 #include <sstream>
 
+#include "serving/served_folder.h"
 #include "site/config/site_watch.h"
 
 namespace perdure::serving {
@@ -46,6 +48,17 @@ void remember_members_in(const Path& file, volumes::Layout& layout) {
     for (const auto& [node, address] : members) numbers += fmt::format("{}\n", node.value());
     const Result<Fd> opened = open_file(file, O_WRONLY | O_CREAT | O_TRUNC);
     if (opened) std::ignore = write_all(opened->get(), numbers);
+  };
+}
+
+void watch_for_copy(const Path& folder, volumes::Start& start,
+                    volumes::PositionLog::Events& events) {
+  start.is_copy = is_unserved_copy(folder, start.volume).value_or(true);
+  events.on_started = [folder, volume = start.volume, next = std::move(events.on_started)] {
+    // A server must start on a full disk.
+    if (const Result<> noted = note_served(folder, volume); !noted)
+      spdlog::warn("{}", noted.error().message);
+    next();
   };
 }
 
@@ -106,13 +119,14 @@ void use_volume_shards(const site::Context& context, const site::Part& part,
                        kit::ServerOptions& options) {
   const auto layout = std::make_shared<volumes::Layout>(*volume_layout(context.site));
   remember_members_in(part.dir() / "shard-members", *layout);
-  options.open_position_log = [&context, layout](volumes::Start start,
-                                                 volumes::PositionLog::Events events) {
+  options.open_position_log = [&context, &part, layout](volumes::Start start,
+                                                        volumes::PositionLog::Events events) {
     const auto own = std::make_shared<volumes::Layout>(*layout);
     own->new_homes = [file = site::SiteWatch(context.site.file)]() mutable {
       const std::optional<site::Site> site = file.look();
       return site ? volume_layout(*site)->homes : volumes::Layout::Homes();
     };
+    if (part.database.empty()) watch_for_copy(part.dir(), start, events);
     return std::make_unique<volumes::PositionLog>(*context.loop, *context.network, own,
                                                   std::move(start), std::move(events));
   };

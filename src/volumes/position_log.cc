@@ -19,6 +19,14 @@ std::string explain_being_ahead(const std::string& name, std::uint64_t confirmed
       name, confirmed, log_is_at);
 }
 
+std::string explain_being_a_copy(const std::string& name) {
+  return fmt::format(
+      "the folder of {0} is a copy, which may lack confirmed writes: `shard accept-loss` has "
+      "given up the record of its last ones. Put the original back, or go on from the copy with "
+      "`perdure server rebind {0}`",
+      name);
+}
+
 PositionLog::PositionLog(io::Loop& loop, io::Network& network, std::shared_ptr<const Layout> layout,
                          Start start, Events events)
     : loop_(loop),
@@ -60,6 +68,7 @@ void PositionLog::ask() {
   request.mutable_position()->set_commit(asked_.commit);
   *request.mutable_has_passed() = start_.previous;
   request.set_confirmed(confirmed());
+  request.set_is_copy(start_.is_copy && !has_started_);
   link_.send(std::move(request));
 }
 
@@ -78,6 +87,7 @@ void PositionLog::on_reply(const Reply& reply) {
         "old copy. See `perdure status`",
         start_.name));
   }
+  if (reply.cannot_judge_copy()) return refuse(explain_being_a_copy(start_.name));
   if (reply.has_log_is_at()) {
     return refuse(explain_being_ahead(start_.name, confirmed(), reply.log_is_at()));
   }

@@ -20,11 +20,15 @@ struct Start {
   names::Position previous;
   /// The last commit that its data knows the shard to have logged. A mere start does not count.
   std::uint64_t confirmed = 0;
+  /// Its data has been copied since it last served, so only the shard can show that it is current.
+  bool is_copy = false;
 };
 
 /// What to tell the operator of a Reply with `log_is_at`.
 [[nodiscard]] std::string explain_being_ahead(const std::string& name, std::uint64_t confirmed,
                                               std::uint64_t log_is_at);
+/// The same for one with `cannot_judge_copy`.
+[[nodiscard]] std::string explain_being_a_copy(const std::string& name);
 
 /// A server's end of its volume's shard. The server sends no reply until this allows it, so no
 /// client sees a position that a later start may lack, or a state that a successor has changed.

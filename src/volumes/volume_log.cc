@@ -72,7 +72,8 @@ VolumeLog::VolumeLog(io::Loop& loop, store::Store& store, ShardId shard, Instant
     const bool was_converted = volume.has_replication() && volume.replication().source().empty();
     states_[id] = {.volume = std::move(volume),
                    .leased_until = inherited_leases_end_,
-                   .earlier_leased_until = was_converted ? Instant{} : inherited_leases_end_};
+                   .earlier_leased_until = was_converted ? Instant{} : inherited_leases_end_,
+                   .advanced_at = loop.now()};
   }
 }
 
@@ -103,9 +104,9 @@ Reply VolumeLog::answer_probe(const std::string& volume) const {
   const auto found = states_.find(volume);
   if (found == states_.end()) return reply;
   const State& state = found->second;
-  if (state.advanced_at && !state.volume.has_replication()) {
+  if (state.volume.has_position() && !state.volume.has_replication()) {
     reply.mutable_last_commit()->set_number(state.volume.position().commit());
-    reply.mutable_last_commit()->set_age_ns((loop_.now() - *state.advanced_at).count());
+    reply.mutable_last_commit()->set_age_ns((loop_.now() - state.advanced_at).count());
   }
   return reply;
 }
@@ -120,7 +121,7 @@ void VolumeLog::log_position(const Request& request, Respond respond) {
   if (state.volume.is_retired() || state.volume.has_replication() || !(is_current || may_succeed)) {
     return respond_after(state.index, {}, refusal_by(state.volume), std::move(respond));
   }
-  if (std::optional<Reply> refusal = refusal_if_ahead(request, state.volume)) {
+  if (std::optional<Reply> refusal = refusal_by_gap(request, state.volume)) {
     // The log of a deposed owner is behind too.
     return settle([refusal, respond = std::move(respond)]() mutable { respond(*refusal); });
   }
@@ -128,7 +129,10 @@ void VolumeLog::log_position(const Request& request, Respond respond) {
   if (!is_current) state.earlier_leased_until = state.leased_until;
   state.leased_until = loop_.now() + lease;
   const Instant at = request.kind() == Request::START ? state.earlier_leased_until : Instant{};
-  if (!is_current || request.position().commit() > logged.commit()) {
+  // A server that has run through an accepted loss shows that the log lacks nothing.
+  const bool ends_doubt =
+      state.volume.era() != era_ && request.position().commit() == logged.commit();
+  if (!is_current || request.position().commit() > logged.commit() || ends_doubt) {
     *state.volume.mutable_position() = request.position();
     state.volume.set_era(era_);
     state.advanced_at = loop_.now();
@@ -157,11 +161,15 @@ Reply VolumeLog::refusal_by(const Volume& volume) {
   return refusal;
 }
 
-std::optional<Reply> VolumeLog::refusal_if_ahead(const Request& request,
-                                                 const Volume& volume) const {
-  if (request.confirmed() <= volume.position().commit() || volume.era() != era_) return {};
+std::optional<Reply> VolumeLog::refusal_by_gap(const Request& request, const Volume& volume) const {
   Reply refusal;
-  refusal.set_log_is_at(volume.position().commit());
+  if (volume.era() != era_) {
+    if (!request.is_copy()) return {};
+    refusal.set_cannot_judge_copy(true);
+  } else {
+    if (request.confirmed() <= volume.position().commit()) return {};
+    refusal.set_log_is_at(volume.position().commit());
+  }
   return refusal;
 }
 
@@ -191,7 +199,7 @@ std::optional<Reply> VolumeLog::create(const Request& request, std::uint64_t era
     *refusal.mutable_logged() = volume.position();
     return refusal;
   }
-  if (std::optional<Reply> refusal = refusal_if_ahead(request, volume)) return refusal;
+  if (std::optional<Reply> refusal = refusal_by_gap(request, volume)) return refusal;
   state.earlier_leased_until = state.leased_until;
   Replication& replication = *volume.mutable_replication();
   *replication.mutable_settings() = request.settings();

@@ -80,8 +80,8 @@ class VolumeLog {
     /// When the leases of its present incarnation end, and those of all earlier ones.
     Instant leased_until;
     Instant earlier_leased_until;
-    /// When a pinned server last logged a commit, if that was under this owner.
-    std::optional<Instant> advanced_at;
+    /// When a pinned server last logged a commit, or when this owner began if that is later.
+    Instant advanced_at;
   };
 
   [[nodiscard]] State& state_of(const std::string& volume);
@@ -93,9 +93,9 @@ class VolumeLog {
   /// Why the volume takes no position, or cannot be converted.
   [[nodiscard]] static Reply refusal_by(const Volume& volume);
   /// A refusal, if the log lacks a position that it once confirmed, and no operator has accepted
-  /// that.
-  [[nodiscard]] std::optional<Reply> refusal_if_ahead(const Request& request,
-                                                      const Volume& volume) const;
+  /// that. After an accepted loss it is one for a copy, which the log can no longer judge.
+  [[nodiscard]] std::optional<Reply> refusal_by_gap(const Request& request,
+                                                    const Volume& volume) const;
   /// Once that record is committed, and no sooner than `at`.
   void respond_after(store::LogIndex index, Instant at, Reply reply, Respond respond);
 

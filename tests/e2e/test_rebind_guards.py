@@ -144,3 +144,28 @@ def test_a_copy_of_a_stopped_site_serves_its_root_only_at_the_operators_word(
     assert not word.exists()
     copy.run("down")
     copy.up()
+
+
+@pytest.mark.parametrize("folder", ["original", "moved earlier", "copy"])
+def test_an_accepted_loss_admits_only_the_folder_that_last_served(lone: Site, folder: str) -> None:
+    def replace_by_copy() -> None:
+        (lone.dir / "ledger-0").rename(lone.work / "old")
+        subprocess.run(["cp", "-a", lone.work / "old", lone.dir / "ledger-0"], check=True)
+
+    pay(open_accounts(lone), 7)
+    lone.run("down")
+    if folder == "moved earlier":
+        replace_by_copy()
+        lone.up().run("down")
+    if folder == "copy":
+        replace_by_copy()
+    shutil.rmtree(lone.dir / "node-0")
+    lone.run("up", "--no-wait", "--except", "ledger-0")
+    eventually(lambda: lone.run("shard", "accept-loss", "--yes", check=False).returncode == 0)
+
+    if folder == "copy":
+        for _ in range(2):
+            assert "is a copy, which may lack confirmed writes" in lone.refusal("up")
+        lone.run("server", "rebind", "ledger-0")
+
+    assert balance(lone.up()) == 7

@@ -7,6 +7,7 @@
 #include "base/invariant.h"
 #include "names/table.h"
 #include "store/open.h"
+#include "volumes/replicated/inquiry.h"
 #include "volumes/shard_service.h"
 
 namespace perdure::volumes::testing {
@@ -152,6 +153,21 @@ class ServerProgram {
   Hold next_;
 };
 
+Request probe_request() {
+  Request request;
+  request.set_kind(Request::PROBE);
+  return request;
+}
+
+struct Prober {
+  Prober(sim::Machine& machine, const std::shared_ptr<const Layout>& layout,
+         std::optional<Reply>& reply)
+      : inquiry(machine.loop(), machine.network(), layout, volume, probe_request(),
+                [&reply](const Reply& given) { reply = given; }) {}
+
+  Inquiry inquiry;
+};
+
 struct Retirer {
   Retirer(sim::Machine& machine, const std::shared_ptr<const Layout>& layout, Clients& clients)
       : retirement(machine.loop(), machine.network(), layout, {volume}, Retirement::Mode::retire,
@@ -217,6 +233,15 @@ void Site::start_server(Host& host) {
   layout->last_members = host.last_members;
   layout->on_members = [&host](const auto& members) { host.last_members = members; };
   host.machine.start<ServerProgram>(layout, host, clients, defect_);
+}
+
+Reply Site::probe() {
+  std::optional<Reply> reply;
+  console.kill();
+  console.start<Prober>(layout_, reply);
+  INVARIANT(world.clock.run_until([&] { return reply.has_value(); }, 30s));
+  console.kill();
+  return *reply;
 }
 
 void Site::start_retirement() {

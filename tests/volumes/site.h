@@ -64,6 +64,8 @@ class Site {
   void start_node(std::size_t number);
   void start_server(Host& host);
   void start_retirement();
+  /// The owner's answer to a PROBE.
+  [[nodiscard]] Reply probe();
   /// Has the owner replace one member with another, and waits for that.
   [[nodiscard]] bool replace_member(std::uint64_t leaver, std::uint64_t newcomer);
   /// Ends every fault, and starts the nodes that are stopped.

@@ -25,6 +25,22 @@ TEST(VolumeShards, AServerStartsAfterAPowerCutWithOnlyThreeOfItsOwnNodes) {
   EXPECT_EQ(site.clients.wrong_replies, 0);
 }
 
+TEST(VolumeShards, ANewOwnerDoesNotPassAServerOffAsQuiet) {
+  Site site(1);
+  site.clients.write_percent = 100;
+  ASSERT_TRUE(site.await_replies(site.original, 5));
+  stop_writing(site);
+  const Reply before = site.probe();
+  site.original.machine.cut_power();
+
+  site.nodes[site.owner().value()].cut_power();
+
+  const Reply after = site.probe();
+  ASSERT_TRUE(after.has_last_commit());
+  EXPECT_EQ(after.last_commit().number(), before.last_commit().number());
+  EXPECT_LT(Duration(after.last_commit().age_ns()), 1s);
+}
+
 TEST(VolumeShards, WithTwoItWaitsAndNamesItsShard) {
   Site site(1);
   for (const std::size_t node : {1, 2}) site.nodes[node].cut_power();
