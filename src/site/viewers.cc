@@ -69,7 +69,9 @@ Result<> make_viewer_folder(Site site, const net::Key& key, const Path& folder) 
   site.personal = false;
   for (Machine& machine : site.machines) machine.dir = folder;
   for (Part& part : site.parts) {
-    if (!part.database.empty()) part.database = fmt::format("{}withheld", url_file_prefix);
+    for (std::string* url : {&part.database, &part.upstream}) {
+      if (!url->empty()) *url = fmt::format("{}withheld", url_file_prefix);
+    }
   }
   TRY(replace_file(site.key_file, net::KeySet{.keys = {key.viewer()}, .is_viewer = true}.text()));
   return replace_file(site.file, format_site(site));

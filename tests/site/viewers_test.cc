@@ -98,7 +98,10 @@ rack = "r"
 host = "127.0.0.1"
 port = 11000
 dir = "data"
-parts = ["node-0", "names-0", "coordinator-0", "ledger-0"]
+parts = ["node-0", "names-0", "coordinator-0", "ledger-0", "proxy-0"]
+
+[proxies]
+proxy-0 = "host=localhost sslkey=/key sslpassword=sesame"
 
 [postgres]
 ledger-0 = "postgresql://me:sesame@localhost/books"
@@ -108,7 +111,7 @@ ledger-0 = "postgresql://me:sesame@localhost/books"
   ASSERT_TRUE(make_viewer_folder(site.value(), key, scratch.path() / "viewer"));
 
   EXPECT_FALSE(read_file(scratch.path() / "viewer/site.toml").value().contains("sesame"));
-  EXPECT_EQ(read_site(scratch.path() / "viewer/site.toml").value().parts.size(), 4);
+  EXPECT_EQ(read_site(scratch.path() / "viewer/site.toml").value().parts.size(), 5);
 }
 
 }  // namespace

@@ -22,7 +22,10 @@ Result<> guard_password(const Path& file, const std::string& url) {
 }
 
 Result<> guard_passwords(const Site& site) {
-  for (const Part& part : site.parts) TRY(guard_password(site.file, part.database));
+  for (const Part& part : site.parts) {
+    TRY(guard_password(site.file, part.database));
+    TRY(guard_password(site.file, part.upstream));
+  }
   return {};
 }
 
