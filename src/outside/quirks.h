@@ -324,4 +324,15 @@ inline constexpr Quirk unheard_complaints{.until = 6};
 /// Only mmap(2) itself let a range of MAP_NORESERVE pass the memory limit.
 inline constexpr Quirk forgotten_noreserve{.until = 6};
 
+// Version 6 (release 0.4.0): bursts, leftovers and retention.
+
+/// Private files could change while writes that had returned were not yet stored.
+inline constexpr Quirk leftovers_ahead_of_bursts{.until = 6};
+/// Bytes that were read ahead outlasted a write to another file of the same server.
+inline constexpr Quirk reads_ahead_of_writes{.until = 6};
+/// Leftovers counted toward the limit on output, and had zeros for the holes of mapped files.
+inline constexpr Quirk charged_leftovers{.until = 6};
+/// A write that lacked room failed though an expiry or a higher limit was due.
+inline constexpr Quirk retention_by_ticks{.until = 6};
+
 }  // namespace perdure::quirk
