@@ -8,7 +8,7 @@
 
 **Fix.** A new fleet, and any fleet after an accepted loss of the home shard or an `apply` with no change, asks every shard until all have answered that nothing is left to stop. A rollout waits only for the shards within its count.
 
-**Test.** `AFleetThatFollowsALostOneReachesEveryShard`, and `lost-home-shard-leaves-a-hidden-fleet`.
+**Test.** `AFleetThatFollowsALostOneReachesEveryShard`, `lost-home-shard-leaves-a-hidden-fleet` and `home-shard-that-went-back-hides-processes`.
 
 **Cost.** A new fleet's first round goes to every shard, which takes at least 1.2 s for 2,400. It shows `unknown`, and `--wait` waits, until each has answered once.
 

@@ -58,6 +58,7 @@ class FleetKernels::Kernel final : public kernel::Kernel {
   Kernel(FleetKernels& factory, outside::Outside& outside, const outside::Spec& spec, Image image)
       : factory_(factory),
         outside_(outside),
+        release_(spec.executable_path()),
         manner_(spec.arguments(0)),
         image_(std::move(image)),
         state_(image_.is_blocked ? State::blocked : State::ready) {}
@@ -171,6 +172,7 @@ class FleetKernels::Kernel final : public kernel::Kernel {
       case Stage::take:
         return go(Stage::plan, call(jobs, make_operation(PERDURE_OP_TAKE_WAIT)));
       case Stage::plan:
+        factory_.busy.insert(release_);
         image_.due = now + planning_time;
         return go(Stage::pay);
       default:
@@ -228,6 +230,7 @@ class FleetKernels::Kernel final : public kernel::Kernel {
 
   FleetKernels& factory_;
   outside::Outside& outside_;
+  std::string release_;
   std::string manner_;
   Image image_;
   State state_;

@@ -30,6 +30,8 @@ class FleetKernels final : public kernel::Factory {
 
   /// The processes that each release has been started in.
   std::map<std::string, std::set<std::string>> started;
+  /// The releases that have taken a job.
+  std::set<std::string> busy;
   /// How many jobs the client has sent, once it has found them all paid.
   std::optional<std::int64_t> audited;
 

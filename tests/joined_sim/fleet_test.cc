@@ -128,6 +128,8 @@ class FleetOrdeal {
   void episode() {
     const std::uint64_t kind = chance_.below(6);
     ++record_.counts[fmt::format("episode {}", kind)];
+    const bool lacks_ledger = (kind == 0 || kind == 5) && chance_.percent(60);
+    if (lacks_ledger) keep_ledger_down(1s);
     if (kind == 0) {
       good_.push_back(apply("works"));
     } else if (kind == 1) {
@@ -145,9 +147,20 @@ class FleetOrdeal {
     } else {
       scale(2 + chance_.below(count_max - 1));
     }
+    if (lacks_ledger) keep_ledger_down(2 * kill_after);
     strike();
     strike();
     await_convergence();
+  }
+
+  /// So that workers come to their points with payments unanswered, and stay there.
+  void keep_ledger_down(Duration span) {
+    for (const Instant end = site_.world.clock.now() + span; site_.world.clock.now() < end;
+         site_.run_for(1ms)) {
+      for (Host& host : site_.hosts) {
+        if (host.servers().runs("ledger-0")) host.servers().crash();
+      }
+    }
   }
 
   void try_bad_release() {
@@ -162,8 +175,8 @@ class FleetOrdeal {
 
   void cut_a_watch_short() {
     const std::string watched = apply("works", 1h);
-    comes_to("no canary starts", [&] { return site_.fleet_kernels.started.contains(watched); });
-    site_.run_for(chance_.between({}, 400ms));
+    comes_to("no canary takes a job", [&] { return site_.fleet_kernels.busy.contains(watched); });
+    if (chance_.percent(30)) site_.run_for(400ms);
     if (const std::uint32_t count = count_; chance_.percent(50)) {
       scale(0);
       strike();
