@@ -1,7 +1,6 @@
 #include "hosting/applier.h"
 
-#include <unistd.h>
-
+#include "base/presence.h"
 #include "kit/sqlite/open.h"
 #include "kit/sqlite/read_ahead.h"
 
@@ -35,15 +34,20 @@ Result<> Applier::carry_out(const Errand& errand) {
   if (!copy_ || errand.closes) read_ahead(errand);
   if (!copy_) copy_ = TRY(Copy::open(folder_, volume_));
   if (!errand.condemnation.empty()) TRY(copy_->condemn(errand.condemnation));
+  if (errand.reopens_losses) TRY(copy_->reopen_losses());
   TRY(copy_->require(errand.trimmed));
   if (TRY(put_off(errand))) return {};
   for (const LoggedVolume::Record& record : errand.records) {
+    // Damage has cost it the records that it had not flushed, and the next errand has those.
+    if (copy_->state().phase == Copy::Phase::needs_fetch &&
+        record.stamp.index > copy_->state().applied.index + 1)
+      break;
     // Its own last one shows whether it has the log's history.
     if (record.stamp.index >= copy_->state().applied.index) TRY(apply(record));
   }
   if (errand.remedy == Remedy::fetched) TRY(copy_->on_fetched());
   if (errand.remedy == Remedy::mended) TRY(copy_->on_mended());
-  if (errand.remedy == Remedy::appeal) TRY(copy_->appeal());
+  if (errand.remedy == Remedy::appeal) TRY(copy_->appeal(errand.others_records.get()));
   if (errand.mark) copy_->set_mark(*errand.mark);
   return errand.flushes || errand.closes ? copy_->flush() : Result<>();
 }
@@ -60,8 +64,8 @@ void Applier::read_ahead(const Errand& errand) const {
 Result<> Applier::check_folder() const {
   const Path database = kit::sqlite::database_file(folder_);
   const bool should_exist = copy_ && copy_->state().phase != Copy::Phase::needs_fetch;
-  if (!should_exist || ::access(database.c_str(), F_OK) == 0) return {};
-  return fail_errno("{} has been removed", database.string());
+  if (!should_exist || TRY(is_present(database))) return {};
+  return fail(ENOENT, "{} has been removed", database.string());
 }
 
 Result<bool> Applier::put_off(const Errand& errand) {

@@ -21,6 +21,7 @@ class Applier {
   struct Errand {
     /// Unless it is empty: why the copy is to be seeded again.
     std::string condemnation;
+    bool reopens_losses = false;
     Stamp trimmed;
     std::vector<LoggedVolume::Record> records;
     /// The errand ends here if the copy's spool can take the records within this size. Unless it
@@ -28,6 +29,8 @@ class Applier {
     std::size_t spool_bytes_max = 0;
     bool may_begin_spool = false;
     Remedy remedy = Remedy::none;
+    /// For an appeal: what the other members have in their spools, if they have been asked.
+    std::shared_ptr<const kit::copies::SpooledRecords> others_records;
     std::optional<std::uint64_t> mark;
     bool flushes = false;
     /// If the copy is whole, so that a server can open it.

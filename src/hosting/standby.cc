@@ -5,6 +5,8 @@
 #include <ranges>
 
 #include "base/back_off.h"
+#include "kit/copies/gathering.h"
+#include "kit/copies/lost_blocks.h"
 #include "kit/copies/seeding.h"
 
 namespace perdure::hosting {
@@ -15,8 +17,9 @@ using Remedy = Applier::Remedy;
 
 /// The server of the node's last run may take this long to let go of the folder.
 constexpr Duration busy_patience = 2s;
-/// An appeal reads the whole copy.
-constexpr Duration appeal_pause = 1min;
+/// An appeal may read the whole copy, but read errors may soon pass. So the pauses double.
+constexpr Duration appeal_pause_min = 1s;
+constexpr Duration appeal_pause_max = 1min;
 constexpr Duration look_pause_min = 100ms;
 /// A failover applies so much in a few milliseconds.
 constexpr std::size_t waiting_bytes_max = 2 << 20;
@@ -117,14 +120,49 @@ void Standby::appeal_if_alone() {
       facilities_.loop.now() < next_appeal_ || !events_.sources().empty()) {
     return;
   }
-  appeal();
+  state_->gap_after ? gather_and_appeal(*state_->gap_after) : appeal();
+}
+
+void Standby::gather_and_appeal(std::uint64_t after) {
+  is_mending_ = true;
+  fetch_ = kit::copies::gather(facilities_.loop, facilities_.network,
+                               {.volume = volume_,
+                                .after = after,
+                                .peers = events_.peers().addresses,
+                                .on_done = [this](kit::copies::SpooledRecords records) {
+                                  others_records_ =
+                                      std::make_shared<decltype(records)>(std::move(records));
+                                  appeal();
+                                  events_.on_change();
+                                }});
+}
+
+void Standby::search_for_losses() {
+  const auto on_shortened = [this](std::string summary) {
+    const bool is_over = summary.empty();
+    if (is_in(Copy::Phase::whole)) state_->trouble = std::move(summary);
+    events_.on_change();
+    if (is_over) loss_search_ = {};
+  };
+  const auto on_found = [this] {
+    reopens_losses_ = true;
+    events_.on_change();
+    loss_search_ = {};
+  };
+  loss_search_ = kit::copies::search_for_losses(facilities_.loop, facilities_.network,
+                                                {.folder = facilities_.folder_of(volume_),
+                                                 .volume = volume_,
+                                                 .peers = events_.peers,
+                                                 .on_shortened = on_shortened,
+                                                 .on_found = on_found});
 }
 
 void Standby::appeal() {
   fetch_ = {};
   fetch_trouble_.clear();
   remedy_ = Remedy::appeal;
-  next_appeal_ = facilities_.loop.now() + appeal_pause;
+  appeal_pause_ = std::clamp(2 * appeal_pause_, appeal_pause_min, appeal_pause_max);
+  next_appeal_ = facilities_.loop.now() + appeal_pause_;
 }
 
 void Standby::advance() {
@@ -185,11 +223,13 @@ Applier::Errand Standby::take_errand(const LoggedVolume& logged) {
                                    summaries.front().last.at(volume_) < log_.summarized(volume_);
   if (is_behind_summary()) expect_summary();
   return {.condemnation = std::exchange(condemnation_, {}),
+          .reopens_losses = std::exchange(reopens_losses_, false),
           .trimmed = logged.forgotten(),
           .records = std::move(records),
           .spool_bytes_max = may_spool ? spool_bytes_max_ : 0,
           .may_begin_spool = is_steady,
           .remedy = std::exchange(remedy_, Remedy::none),
+          .others_records = std::exchange(others_records_, nullptr),
           .mark = std::exchange(mark_, std::nullopt),
           .flushes = must_flush || is_behind_summary(),
           .closes = std::exchange(is_wanted_, false)};
@@ -216,6 +256,7 @@ void Standby::on_outcome(Applier::Outcome outcome) {
   if (phase == Copy::Phase::whole) {
     fetches_ = 0;
     next_appeal_.reset();
+    appeal_pause_ = {};
     unmended_.clear();
   }
   if (phase == Copy::Phase::whole && outcome.state.flushed.index >= failed_before_) {
@@ -225,6 +266,11 @@ void Standby::on_outcome(Applier::Outcome outcome) {
   is_flush_due_ |= outcome.state.wants_flush;
   state_ = std::move(outcome.state);
   is_closed_ = outcome.is_closed;
+  if (phase != Copy::Phase::whole || state_->trouble.empty()) {
+    loss_search_ = {};
+  } else if (!loss_search_) {
+    search_for_losses();
+  }
   if (phase == Copy::Phase::needs_fetch && !fetch_ && remedy_ == Remedy::none) {
     seek_remedy(outcome);
   }
@@ -249,8 +295,8 @@ void Standby::on_failure(const Error& error) {
 }
 
 void Standby::fetch(std::uint64_t index_min) {
-  const auto on_trouble = [this](const std::string& reason) {
-    fetch_trouble_ = reason;
+  const auto on_trouble = [this](const Error& trouble) {
+    fetch_trouble_ = trouble.message;
     events_.on_change();
   };
   // Only the newcomer finds out that a source is rotten, so each fetch begins with another.
@@ -349,6 +395,7 @@ void Standby::look_for_digest(std::uint64_t index) {
 
 bool Standby::let_go() {
   fetch_ = {};
+  loss_search_ = {};
   if (is_busy_ || is_lent_) return false;
   if (is_closed_) return true;
   is_busy_ = true;
@@ -364,6 +411,7 @@ bool Standby::let_go() {
 
 void Standby::finish() {
   fetch_ = {};
+  loss_search_ = {};
   const LoggedVolume* logged = log_.find(volume_);
   if (logged == nullptr || (is_in(Copy::Phase::whole) && state_->flushed == logged->last())) return;
   const auto outcome = applier_->run(

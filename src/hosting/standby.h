@@ -49,7 +49,7 @@ class Standby {
   void on_summary(const volumes::Record& summary);
   /// It is to be seeded again. A server that has it must be ended first.
   void condemn(std::string why) { condemnation_ = std::move(why); }
-  [[nodiscard]] bool is_condemned() const { return !condemnation_.empty(); }
+  [[nodiscard]] bool is_condemned() const { return !condemnation_.empty() || reopens_losses_; }
 
   /// Gives a server the folder while the Hold lasts, if it is whole, closed and at `last`.
   /// Otherwise it gives an empty one, and works towards that.
@@ -87,6 +87,9 @@ class Standby {
   /// A verdict of damage must not cost the last copy, so one that has no source is checked again.
   void appeal_if_alone();
   void appeal();
+  /// An appeal, once the other members have sent the records of their spools after that one.
+  void gather_and_appeal(std::uint64_t after);
+  void search_for_losses();
   /// A fetch comes last, since it may overwrite the only sound version of a block.
   void seek_remedy(Applier::Outcome& outcome);
   [[nodiscard]] bool is_in(Copy::Phase phase) const { return state_ && state_->phase == phase; }
@@ -110,6 +113,8 @@ class Standby {
 
   /// These are for the next errand.
   std::string condemnation_;
+  bool reopens_losses_ = false;
+  std::shared_ptr<const kit::copies::SpooledRecords> others_records_;
   Applier::Remedy remedy_ = Applier::Remedy::none;
   std::optional<std::uint64_t> mark_;
   bool is_flush_due_ = false;
@@ -122,11 +127,14 @@ class Standby {
   /// Set for that time, while it has put off records.
   io::Timer quiet_{facilities_.loop, [this] { events_.on_change(); }};
 
-  /// Or a mending.
+  /// While it is whole, and lists blocks as lost.
+  Hold loss_search_;
+  /// Or a mending or a gathering, which `is_mending_` stands for too.
   Hold fetch_;
   bool is_mending_ = false;
-  /// Both are empty until the first try since it was last whole.
+  /// These are empty until the first try since it was last whole.
   std::optional<Instant> next_appeal_;
+  Duration appeal_pause_{};
   std::vector<kit::copies::Flaw> unmended_;
   std::string fetch_trouble_;
   /// Since it was last whole.

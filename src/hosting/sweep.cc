@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/anchor.h"
+#include "base/presence.h"
 #include "kit/copies/folder.h"
 
 namespace perdure::hosting {
@@ -38,30 +39,24 @@ Result<> erase(const Path& copy) {
 }
 
 /// A node that has just started may not yet know that a later conversion was committed.
-bool is_of_conversion(const Path& copy, volumes::Stamp first) {
-  using kit::copies::Copy;
+Result<bool> is_of_conversion(const Path& copy, volumes::Stamp first) {
   const kit::copies::Folder folder(copy);
+  if (TRY(folder.has_put_off_records())) return false;
   const auto database = folder.open_database(kit::sqlite::Database::Mode::read_only);
   const auto progress = database ? kit::copies::Progress::read(**database) : fail(ENODATA);
-  if (folder.has_put_off_records() || (progress && progress->stamp.index > first.index)) {
+  if (progress && progress->stamp.index > first.index) return false;
+  const kit::copies::Marks marks = TRY(folder.marks());
+  // One that cannot be read may have gone further.
+  if (!progress && (marks.is_suspect() || marks.verdict == kit::copies::Verdict::unknown))
     return false;
-  }
-  return folder.phase() != Copy::Phase::whole || (progress && progress->stamp == first);
+  return marks.phase() != kit::copies::Copy::Phase::whole || (progress && progress->stamp == first);
 }
 
 }  // namespace
 
 Result<> Sweep::run() const {
-  std::vector<Path> copies;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(folder, error), end; entry != end;
-       entry.increment(error)) {
-    copies.push_back(entry->path());
-  }
-  if (error && error.value() != ENOENT) {
-    return fail(error.value(), "cannot list {}: {}", folder.string(), error.message());
-  }
-  for (const Path& copy : copies) {
+  for (const std::string& name : TRY(list_folder(folder))) {
+    const Path copy = folder / name;
     const std::optional<VolumeId> volume = volume_named(copy.stem());
     if (!volume || (copy.has_extension() && copy.extension() != erasing_suffix)) continue;
     if (retired.contains(*volume) && !copy.has_extension()) {
@@ -69,20 +64,18 @@ Result<> Sweep::run() const {
                folder / retired_name / fmt::format("{}-{}", retired.at(*volume), volume->hex())));
     } else if (is_surplus(*volume) ||
                (reverted.contains(*volume) &&
-                (copy.has_extension() || is_of_conversion(copy, reverted.at(*volume))))) {
+                (copy.has_extension() || TRY(is_of_conversion(copy, reverted.at(*volume)))))) {
       TRY(erase(copy));
     }
   }
   return {};
 }
 
-Path find_copy(const Path& folder, VolumeId volume) {
-  Path usual = folder / volume.hex();
-  std::error_code error;
-  if (exists(usual, error) || error) return usual;
-  for (std::filesystem::directory_iterator entry(folder / retired_name, error), end;
-       !error && entry != end; entry.increment(error)) {
-    if (entry->path().native().ends_with(volume.hex())) return entry->path();
+Result<Path> find_copy(const Path& folder, VolumeId volume) {
+  const Path usual = folder / volume.hex();
+  if (TRY(is_present(usual))) return usual;
+  for (const std::string& name : TRY(list_folder(folder / retired_name))) {
+    if (name.ends_with(volume.hex())) return folder / retired_name / name;
   }
   return usual;
 }

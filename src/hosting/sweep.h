@@ -27,6 +27,6 @@ struct Sweep {
 };
 
 /// Where a node has its copy of that volume, which may have been retired. It blocks.
-[[nodiscard]] Path find_copy(const Path& folder, VolumeId volume);
+Result<Path> find_copy(const Path& folder, VolumeId volume);
 
 }  // namespace perdure::hosting

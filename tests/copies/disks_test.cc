@@ -261,11 +261,24 @@ TEST_F(CopiesDisks, ABadSectorUnderAnAppendIsDamageWhichASeedingReplaces) {
 TEST_F(CopiesDisks, ABadSectorInASourceCostsTheNewCopyOnlyThatBlock) {
   ASSERT_THAT(write(9, 0, std::string(20'000, 'x')), IsOk());
   const Hold spoiled = spoil_sector(primary / "objects/9", 4096);
+  fs::remove(standby / "objects/9");
 
   EXPECT_FALSE(reseed_standby());
 
   EXPECT_THAT(copy->take_flaws(),
               ElementsAre(::testing::Field(&kit::copies::Flaw::block, kit::copies::Block{9, 1})));
+}
+
+TEST_F(CopiesDisks, ASeedingKeepsTheBlocksThatItsSourceCannotReadOrHasLost) {
+  const std::string bytes(20'000, 'x');
+  ASSERT_THAT(write(9, 0, bytes), IsOk());
+  const Hold spoiled = spoil_sector(primary / "objects/9", 4096);
+  rot(primary / "objects/9", 8192);
+  ASSERT_THAT(kit::copies::Losses::parse("9 2 1\n").save(Folder(primary)), IsOk());
+
+  ASSERT_THAT(reseed_standby(), IsOk());
+
+  EXPECT_EQ(read(standby, 9, 0, bytes.size()), bytes);
 }
 
 TEST_F(CopiesDisks, ASeedingOnATightDiskFreesARemovedFileBeforeItFetchesAnOlderOne) {

@@ -2,6 +2,7 @@
 
 #include "kit/copies/folder.h"
 #include "kit/copies/seeding.h"
+#include "kit/copies/spooled_records.h"
 #include "tests/copies/writer.h"
 
 namespace perdure::testing {
@@ -156,6 +157,31 @@ TEST_F(PuttingOff, RotInTheSpoolLeavesTheCopyBehindTheLog) {
   EXPECT_EQ(copy->state().phase, needs_fetch);
 }
 
+TEST_F(PuttingOff, TheRecordsAfterRotStayUntilTheDataHasThem) {
+  const Stamp flushed = copy->state().flushed;
+  write_and_put_off();
+  rot(Folder(standby).spool(), 10);
+  const auto expect_the_rest = [&] {
+    kit::copies::SpooledRecords records;
+    records.read(Folder(standby), 0);
+    EXPECT_EQ(records.reach_from(flushed), flushed);
+    EXPECT_EQ(records.reach_from(log[flushed.index].stamp), log.back().stamp);
+  };
+
+  reopen();
+  ASSERT_THAT(copy->flush(), IsOk());
+  expect_the_rest();
+  ASSERT_THAT(copy->require(log.back().stamp), IsOk());
+  expect_the_rest();
+
+  kit::copies::SpooledRecords others;
+  others.add(log[flushed.index].bytes);
+  ASSERT_THAT(copy->appeal(&others), IsOk());
+  copy->set_mark(log.size());
+  copy->take_job()();
+  expect_current();
+}
+
 TEST_F(PuttingOff, ABadSectorInTheSpoolLeavesTheCopyToASeeding) {
   write_and_put_off();
   const Hold spoiled = spoil_sector(Folder(standby).spool(), 0);
@@ -184,7 +210,9 @@ TEST_F(PuttingOff, ASpoolThatHasBeenRemovedTakesNoMoreAndIsApplied) {
 
 TEST_F(PuttingOff, ACopyThatWasMarkedInErrorGoesOnWithItsSpool) {
   write_and_put_off();
-  ASSERT_THAT(Folder(standby).mark_damaged("a read has failed once"), IsOk());
+  ASSERT_THAT(
+      Folder(standby).mark_unsound(kit::copies::Verdict::unreadable, "a read has failed once"),
+      IsOk());
   ASSERT_THAT(copy->flush(), IsOk());
   ASSERT_EQ(copy->state().phase, needs_fetch);
 

@@ -29,14 +29,15 @@ struct Member {
   void start_fetch(const std::vector<io::Address>& sources) {
     has_fetched = false;
     trouble.clear();
-    fetching = kit::copies::fetch(world.loop(), world.network(),
-                                  {.folder = folder,
-                                   .volume = volume,
-                                   .index_min = copy->fetch_index_min(),
-                                   .checks_source_first = copy->state().may_appeal,
-                                   .sources = [=] { return sources; },
-                                   .on_trouble = [this](const std::string& why) { trouble = why; },
-                                   .on_done = [this] { has_fetched = true; }});
+    fetching =
+        kit::copies::fetch(world.loop(), world.network(),
+                           {.folder = folder,
+                            .volume = volume,
+                            .index_min = copy->fetch_index_min(),
+                            .checks_source_first = copy->state().may_appeal,
+                            .sources = [=] { return sources; },
+                            .on_trouble = [this](const Error& why) { trouble = why.message; },
+                            .on_done = [this] { has_fetched = true; }});
   }
 
   [[nodiscard]] Copy::Phase phase() const { return copy->state().phase; }
@@ -323,11 +324,12 @@ TEST_F(Seeding, ADamagedCopyIsNotGivenUpForASourceWhoseDatabaseIsDamagedToo) {
   }
   rot(standby.folder / "server.db", 9'000'000);
   const kit::copies::Folder folder(newcomer.folder);
-  ASSERT_TRUE(folder.mark_damaged("a test says so") && newcomer.copy->flush());
+  ASSERT_TRUE(folder.mark_unsound(kit::copies::Verdict::damaged_rows, "a test says so") &&
+              newcomer.copy->flush());
 
   EXPECT_FALSE(fetch(newcomer, standby));
 
-  EXPECT_TRUE(folder.may_be_salvaged());
+  EXPECT_TRUE(folder.marks()->may_be_salvaged());
 }
 
 TEST_F(Seeding, ARottenDatabaseIsReseeded) {

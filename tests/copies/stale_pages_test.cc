@@ -152,7 +152,7 @@ TEST_F(CopyPair, ACopyWithAStalePageIsNoSourceOfASeeding) {
 
   overwrite(primary / "server.db", at, versions[0].substr(at, page_bytes));
 
-  EXPECT_THAT(reseed_standby(), IsError(EIO, "is damaged"));
+  EXPECT_THAT(reseed_standby(), IsError(EBADMSG, "is damaged"));
 }
 
 }  // namespace

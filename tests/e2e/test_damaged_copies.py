@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 import sqlite3
+import struct
 from pathlib import Path
 
 import pytest
@@ -148,3 +149,47 @@ def test_a_rebind_combines_databases_that_are_all_damaged(site):
     site.up()
     assert [site.run("storage", "cat", number).stdout for number in range(4)] == texts
     assert site.run("storage", "cat", "a").stdout == "a" * 100_000
+
+
+def records_in(spool: Path) -> dict[int, int]:
+    """The offset of each record's hash, by its index."""
+    data, offsets, at = spool.read_bytes(), {}, 0
+    while at + 20 <= len(data):
+        size, _, index = struct.unpack_from("<IQQ", data, at)
+        offsets[index] = at + 4
+        at += 4 + size
+    return offsets
+
+
+def test_a_rebind_uses_the_sound_records_of_every_spool(site):
+    confirmed = []
+
+    def shared_records():
+        with contextlib.suppress(FileNotFoundError):
+            spools = [set(records_in(path)) for path in site.dir.glob("*/copies/*/copy-spool")]
+            return sorted(set.intersection(*spools)) if len(spools) >= 2 else []
+
+    def has_crashed_with_spools():
+        confirmed.append(f"note-{len(confirmed)}")
+        site.run("storage", "put", "-", confirmed[-1], input="paid")
+        if len(shared_records() or []) < 4:
+            return False
+        site.kill()
+        return len(shared_records()) >= 4 or not site.up()
+
+    eventually(has_crashed_with_spools)
+    rotten = shared_records()
+    for folder in site.dir.glob("*/copies/*"):
+        if not (folder / "copy-spool").exists():
+            shutil.rmtree(folder)
+            continue
+        with (folder / "copy-spool").open("r+b") as file:
+            file.seek(records_in(folder / "copy-spool")[rotten.pop(0)])
+            file.write(b"rotten")
+        # As a full disk leaves it, so that the copies do not mend each other.
+        (folder / "copy-unsound").touch()
+    site.run("up", "--except", "storage-0")
+
+    assert "lacks" not in site.run("server", "rebind", "storage-0").stdout
+
+    assert set(confirmed) <= set(site.up().run("storage", "ls", "/").stdout.split())

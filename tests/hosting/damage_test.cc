@@ -10,6 +10,7 @@ namespace perdure::hosting::testing {
 namespace {
 
 using kit::copies::Folder;
+using kit::copies::Verdict;
 using kit::sqlite::Database;
 
 constexpr std::size_t block_bytes = 4096;
@@ -31,9 +32,9 @@ struct DamagedCopies : ::testing::Test {
     ASSERT_TRUE(write_at(file.get(), block * block_bytes, "rotten"));
   }
 
-  void mark_all(
-      std::string_view why = "server.db is damaged, or another program has written to it") const {
-    for (const int node : members) ASSERT_TRUE(folder(node).mark_unsound(why));
+  void mark_all() const {
+    for (const int node : members)
+      ASSERT_TRUE(folder(node).mark_unsound(Verdict::damaged_rows, "server.db is damaged"));
   }
 
   /// A letter for each block: its bytes, or '-' if it cannot be read.
@@ -65,7 +66,8 @@ TEST_F(DamagedCopies, AFalseVerdictOnAllIsTakenBack) {
 }
 
 TEST_F(DamagedCopies, ThatAreHalfFetchedOrOutvotedNeverServe) {
-  ASSERT_TRUE(folder(1).mark_unsound("it differs from the other copies at record 9"));
+  ASSERT_TRUE(
+      folder(1).mark_unsound(Verdict::condemned, "it differs from the other copies at record 9"));
   mark_all();
   for (const int node : {2, 3, 4}) ASSERT_TRUE(folder(node).mark_partial());
 
@@ -83,7 +85,7 @@ TEST_F(DamagedCopies, MendEachOther) {
 
 TEST_F(DamagedCopies, MakeAWholeNewcomerThoughEachSourceHasUnnoticedRot) {
   for (const int node : members) rot(node, node);
-  ASSERT_TRUE(folder(4).mark_unsound("a test says so"));
+  ASSERT_TRUE(folder(4).mark_unsound(Verdict::condemned, "a test says so"));
 
   site.mend();
 
@@ -102,9 +104,49 @@ TEST_F(DamagedCopies, ServeTheRestIfAllLackOneBlock) {
   EXPECT_THAT(site.describe(0).copies().at(3).trouble(), ::testing::HasSubstr("4 KiB"));
 }
 
+TEST_F(DamagedCopies, GetALostBlockBackOnceAnyOfThemCanReadIt) {
+  for (const int node : members) rot(node, 6);
+  mark_all();
+  expect_recovery("xxxxxx-x");
+
+  const Fd file = open_file(folder(3).path() / "objects/1", O_WRONLY).value();
+  ASSERT_TRUE(write_at(file.get(), 6 * block_bytes, "xxxxxx"));
+  site.run_for(30s);
+
+  expect_recovery("xxxxxxxx");
+  for (const int node : members) EXPECT_EQ(site.describe(0).copies().at(node).trouble(), "");
+}
+
+TEST_F(DamagedCopies, GiveUpNoBlockForReadErrorsThatPass) {
+  // A folder cannot be read as a file.
+  const auto object_of = [&](int node) { return folder(node).path() / "objects/1"; };
+  for (const int node : members) {
+    rename(object_of(node), folder(node).path() / "away");
+    create_directory(object_of(node));
+  }
+  mark_all();
+  site.mend();
+  site.run_for(10s);
+
+  for (const int node : members) {
+    EXPECT_FALSE(exists(folder(node).path() / "copy-losses"));
+    remove(object_of(node));
+    rename(folder(node).path() / "away", object_of(node));
+  }
+
+  expect_recovery("xxxxxxxx");
+}
+
+TEST_F(DamagedCopies, ThatAnEarlierReleaseHasMarkedAreCheckedAgain) {
+  for (const int node : members)
+    ASSERT_TRUE(replace_file(folder(node).path() / "copy-unsound", "server.db is damaged"));
+
+  expect_recovery("xxxxxxxx");
+}
+
 TEST_F(DamagedCopies, DoNotTakeOnTheUnnoticedRotOfTheLastWholeOne) {
   const auto mark = [&](int node) {
-    ASSERT_TRUE(folder(node).mark_damaged((folder(node).path() / "objects/1").native()));
+    ASSERT_TRUE(folder(node).mark_unsound(Verdict::damaged_object, "a test says so"));
   };
   for (const int node : members) rot(node, 6);
   rot(1, 2);

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include "tests/hosting/site.h"
@@ -39,6 +40,27 @@ TEST_F(Standbys, SpoolsAloneOutlastAPowerCutAndTheLossOfTheOtherCopies) {
   ASSERT_TRUE(await_long_spool(4));
   for (sim::Machine& node : site.nodes) node.cut_power();
   for (const std::size_t node : {1, 2, 3}) site.lose_copies(node);
+
+  site.mend();
+
+  EXPECT_TRUE(site.await_replies());
+  EXPECT_TRUE(site.await_copies());
+}
+
+TEST_F(Standbys, WhoseSpoolsHaveRottedInDifferentPlacesMakeThemWholeBetweenThem) {
+  const auto spool_of = [&](int node) { return site.folder_of(node, 0) / "copy-spool"; };
+  // The log must have been trimmed past the rot.
+  const auto are_all_long = [&] {
+    return await_long_spool(4) && copy_on(3).spooled() > 0 &&
+           copy_on(3).flushed() == copy_on(4).flushed();
+  };
+  ASSERT_TRUE(are_all_long() || are_all_long() || are_all_long());
+  for (sim::Machine& node : site.nodes) node.cut_power();
+  for (const std::size_t node : {1, 2}) site.lose_copies(node);
+  for (const auto& [node, offset] : {std::pair(3, 10), std::pair(4, 700)}) {
+    ASSERT_GT(file_size(spool_of(node)), offset);
+    ASSERT_TRUE(write_at(open_file(spool_of(node), O_WRONLY).value().get(), offset, "rotten"));
+  }
 
   site.mend();
 

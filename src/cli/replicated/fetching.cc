@@ -53,6 +53,7 @@ Result<bool> fetch_volume(const site::Context& context, const site::Part& server
   if (TRY(await_copies(context, server, volume)) != last) {
     return fail(EBUSY, "{} ran while it was copied; stop it, and repeat this", server.name);
   }
+  const std::string lost = TRY(Losses::read(kit::copies::Folder(draft.path()))).summary();
   // The files that make it a member's copy stay behind.
   TRY(move_data(draft.path(), folder, [](const std::string& name) {
     return name.starts_with("copy") && name != Losses::file_name;
@@ -62,7 +63,7 @@ Result<bool> fetch_volume(const site::Context& context, const site::Part& server
     fmt::print("The best copy of {} that is left lacks the last {} of its {} records.\n",
                server.name, last - fetched, last);
   }
-  if (const std::string lost = Losses::of(kit::copies::Folder(folder)).summary(); !lost.empty()) {
+  if (!lost.empty()) {
     fmt::print("{}: {}.\n", server.name, lost);
   }
   return true;

@@ -8,6 +8,7 @@
 #include "backup/connection.h"
 #include "cli/replicated/moving.h"
 #include "kit/copies/combining.h"
+#include "kit/copies/gathering.h"
 #include "kit/copies/mending.h"
 #include "kit/copies/seeding.h"
 #include "serving/volume_requests.h"
@@ -16,6 +17,7 @@ namespace perdure::cli {
 namespace {
 
 using kit::copies::Copy;
+using kit::copies::SpooledRecords;
 
 /// From its first failure. One that makes headway takes as long as it needs.
 constexpr Duration fetch_patience = 40s;
@@ -25,8 +27,10 @@ struct Source {
   std::string node;
   io::Address address;
   kit::copies::Offer offer;
+  /// Its last record, once it has been given all that the nodes' spools have.
+  std::uint64_t reach = offer.index();
 
-  [[nodiscard]] auto rank() const { return std::pair(offer.index(), offer.is_whole()); }
+  [[nodiscard]] auto rank() const { return std::tuple(reach, offer.index(), offer.is_whole()); }
 };
 
 /// After an accepted loss, the best copy may be ahead of the log or behind it, of a volume that the
@@ -38,6 +42,7 @@ struct Poll {
   std::optional<Error> silence;
   std::optional<Error> doubt;
   bool may_improve = false;
+  SpooledRecords spooled;
 };
 
 Poll poll_nodes(const site::Context& context, VolumeId volume) {
@@ -66,6 +71,28 @@ Poll poll_nodes(const site::Context& context, VolumeId volume) {
   return poll;
 }
 
+/// No one spool need be whole, if each record is sound in some.
+void add_spools(const site::Context& context, VolumeId volume, Poll& poll) {
+  kit::copies::Gathering what{.volume = volume, .after = UINT64_MAX};
+  for (const Source& source : poll.sources) {
+    what.peers.push_back(source.address);
+    if (source.offer.has_hash()) what.after = std::min(what.after, source.offer.index());
+  }
+  bool is_done = false;
+  what.on_done = [&](SpooledRecords records) {
+    poll.spooled = std::move(records);
+    is_done = true;
+  };
+  const Hold gathering = kit::copies::gather(*context.loop, *context.network, std::move(what));
+  while (!is_done) context.run_for(5ms);
+  poll.may_improve |= poll.spooled.may_lack_some;
+  for (Source& source : poll.sources) {
+    if (!source.offer.has_hash()) continue;
+    source.reach = poll.spooled.reach_from({source.offer.index(), source.offer.hash()}).index;
+  }
+  std::ranges::stable_sort(poll.sources, std::greater(), &Source::rank);
+}
+
 struct Salvage {
   const site::Context& context;
   VolumeId volume;
@@ -74,27 +101,38 @@ struct Salvage {
   Result<std::uint64_t> run(std::uint64_t index_min, std::uint64_t last) const {
     const serving::Waiter waiter = serving::wait_up_to(fetch_patience);
     std::set<std::string> failed;
+    // A read that has failed here may have passed for damage, so each source gets a second try.
+    std::set<std::string> tried;
     std::optional<Error> failure;
     // Those that have failed for damage, and have yet to be combined.
     std::vector<Source> damaged;
     for (std::uint64_t fetched = 0;;) {
-      const Poll poll = poll_nodes(context, volume);
+      Poll poll = poll_nodes(context, volume);
+      add_spools(context, volume, poll);
       const auto best = std::ranges::find_if(
           poll.sources, [&](const Source& one) { return !failed.contains(one.node); });
-      const std::uint64_t offered = best == poll.sources.end() ? 0 : best->offer.index();
+      const std::uint64_t offered = best == poll.sources.end() ? 0 : best->reach;
       const bool is_short = std::max(offered, fetched) < std::max(last, index_min);
+      // A log that has lost records cannot tell what a node that has failed to read may have.
+      const bool is_in_doubt =
+          std::max(offered, fetched) != last && (poll.doubt || poll.spooled.may_lack_some);
       Result<std::uint64_t> done = fetched;
-      if (!damaged.empty() && std::max(offered, fetched) < damaged.front().offer.index()) {
+      if (!damaged.empty() && std::max(offered, fetched) < damaged.front().reach) {
         if (damaged.size() > 1) done = combine(damaged, poll);
         damaged.clear();
-      } else if (is_short && poll.may_improve && waiter("")) {
+      } else if (((is_short && poll.may_improve) || is_in_doubt) && waiter("")) {
         context.run_for(500ms);
       } else if (is_short && poll.silence && std::max(offered, fetched) >= index_min) {
         return std::unexpected(another_may("all of the log in its copy", *poll.silence));
       } else if (offered >= std::max(index_min, fetched + 1)) {
         done = fetch(poll, [&] { return transfer(*best, false); });
+        if (!done && done.error().code != ENOSPC && tried.insert(best->node).second &&
+            done.error().code != ETIMEDOUT) {
+          fetched = 0;
+          continue;
+        }
         if (!done) failed.insert(best->node);
-        if (!done && tells_of_damage(done.error().message)) {
+        if (!done && done.error().code == EBADMSG) {
           damaged.push_back(*best);
         } else if (!done) {
           // Only damage is a reason to make do with an older copy.
@@ -109,8 +147,6 @@ struct Salvage {
       fetched = done ? *done : 0;
     }
   }
-
-  static bool tells_of_damage(std::string_view reason) { return reason.contains("damaged"); }
 
   static Result<> check_has_none(const Poll& poll, const std::optional<Error>& failure) {
     if (failure) return fail(failure->code, "no node's copy can be used: {}", failure->message);
@@ -166,18 +202,26 @@ struct Salvage {
       TRY(check());
     }
     if (copy->state().phase != Copy::Phase::whole) {
-      return fail(EBADMSG, "the fetched copy is not whole: {}", copy->state().trouble);
+      const auto verdict = TRY(kit::copies::Folder(folder).marks()).verdict;
+      return fail(verdict == kit::copies::Verdict::damaged_rows ? EBADMSG : EIO,
+                  "the fetched copy is not whole: {}", copy->state().trouble);
     }
+    while (const std::string* next = poll.spooled.successor_of(copy->state().applied)) {
+      TRY(copy->apply(*next));
+      TRY(kit::copies::Folder(folder).check_whole());
+    }
+    TRY(copy->flush());
+    TRY(kit::copies::Folder(folder).check_whole());
     return copy->state().flushed.index;
   }
 
   Result<> transfer(const Source& source, bool skips_bad_pages) const {
     std::optional<Result<>> outcome;
     serving::Waiter waiter;
-    const auto on_trouble = [&](const std::string& reason) {
+    const auto on_trouble = [&](const Error& trouble) {
       if (!waiter) waiter = serving::wait_up_to(fetch_patience);
-      if (Result<> goes_on = waiter(reason); !goes_on) outcome = std::move(goes_on);
-      if (tells_of_damage(reason)) outcome = fail(EBADMSG, "{}", reason);
+      if (Result<> goes_on = waiter(trouble.message); !goes_on) outcome = std::move(goes_on);
+      if (trouble.code == EBADMSG) outcome = std::unexpected(trouble);
     };
     const Hold fetching =
         kit::copies::fetch(*context.loop, *context.network,

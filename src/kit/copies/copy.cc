@@ -5,10 +5,12 @@
 
 #include "base/anchor.h"
 #include "base/invariant.h"
+#include "base/presence.h"
 #include "kit/copies/applier.h"
 #include "kit/copies/inspection.h"
 #include "kit/copies/losses.h"
 #include "kit/copies/spool.h"
+#include "kit/copies/spooled_records.h"
 
 namespace perdure::kit::copies {
 namespace {
@@ -17,13 +19,13 @@ using sqlite::Record;
 
 /// Such a file can be neither opened nor replaced.
 bool has_damaged_inode(const Folder& folder) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(folder.path(), error), end; !error && entry != end;
-       entry.increment(error)) {
-    if (::access(entry->path().c_str(), F_OK) != 0 && (errno == EBADMSG || errno == EUCLEAN))
-      return true;
-  }
-  return error.value() == EBADMSG || error.value() == EUCLEAN;
+  const auto is_damaged = [](const auto& result) {
+    return !result && (result.error().code == EBADMSG || result.error().code == EUCLEAN);
+  };
+  const auto names = list_folder(folder.path());
+  return !names ? is_damaged(names) : std::ranges::any_of(*names, [&](const std::string& name) {
+    return is_damaged(is_present(folder.path() / name));
+  });
 }
 
 /// Makes the folder this volume's. Other data may be the last of its kind, so it is moved aside.
@@ -33,7 +35,7 @@ Result<> claim(const Folder& folder, VolumeId volume) {
   if (!found && found.error().code != ENOENT && found.error().code != EBADMSG) {
     return std::unexpected(found.error());
   }
-  if (found || found.error().code == EBADMSG || ::access(folder.database().c_str(), F_OK) == 0) {
+  if (found || found.error().code == EBADMSG || TRY(is_present(folder.database()))) {
     const Path aside = Path(folder.path()) += ".foreign-" + to_hex(random_bytes(4));
     if (::rename(anchored(folder.path()).c_str(), anchored(aside).c_str()) != 0) {
       return fail_errno("cannot move {} aside", folder.path().string());
@@ -62,6 +64,9 @@ Result<bool> may_wait(const Record& record) {
 ///
 /// A whole copy keeps the records that it has put off in the same file. So they are still there if
 /// it is marked, and later goes on with its own data.
+///
+/// The log may have been trimmed on the strength of a spool, so it may have the last of a record.
+/// No spool is emptied or removed until the data has gone past it, or a fetch has begun.
 class DiskCopy final : public Copy {
  public:
   DiskCopy(const Folder& folder, Hold lock)
@@ -69,14 +74,17 @@ class DiskCopy final : public Copy {
 
   Result<> start() {
     return step([&]() -> Result<> {
-      state_.phase = folder_.phase();
+      state_.phase = TRY(folder_.marks()).phase();
       state_.digest = folder_.digest();
       if (state_.phase == Phase::needs_fetch) return begin_spooling();
       if (state_.phase != Phase::whole) remove_spool();
       applier_ = TRY(Applier::open(folder_));
       losses_ = Losses::of(folder_).summary();
-      if (!folder_.has_put_off_records()) return {};
+      if (state_.phase != Phase::whole || !TRY(is_present(folder_.spool()))) return {};
       put_off_ = TRY(Spool::open(folder_.spool()));
+      if (const auto failure = put_off_->read_failure())
+        return give_up(Verdict::unreadable, failure->message);
+      before_tail_ = std::max(put_off_->last().index, applier_->flushed().index);
       // Otherwise it was being applied, or is left over from another time.
       return put_off_->start() == applier_->applied() ? Result<>() : catch_up();
     });
@@ -87,25 +95,32 @@ class DiskCopy final : public Copy {
   Result<> apply(std::string_view bytes) override {
     const Record record = TRY(Record::decode(bytes));
     if (!spool_) {
+      bool follows = true;
       TRY(step([&]() -> Result<> {
         TRY(catch_up());
+        follows = record.previous == applier_->applied();
         TRY(check_against(record.stamp.index == applier_->applied().index ? record.stamp
                                                                           : record.previous));
         return applier_ ? take(record) : Result<>();
       }));
+      // What was applied only in memory has gone, and the spool must have that first.
+      if (spool_ && follows && record.previous != spool_->last()) return {};
     }
     if (!spool_ || record.stamp.index <= spool_->last().index) return {};
-    return step([&] { return spool_->append(record, bytes); });
+    return step([&]() -> Result<> {
+      if (record.previous != spool_->last()) TRY(restart_spool(record.previous));
+      return spool_->append(record, bytes);
+    });
   }
 
   Result<bool> put_off(std::span<const std::string_view> records, std::size_t bytes_max) override {
     if (state_.phase != Phase::whole || applier_->applied() != applier_->flushed() ||
         (put_off_ && put_off_->start() != applier_->applied()) || is_digest_due_ ||
-        applier_->database().has_moved() || folder_.phase() != Phase::whole) {
+        applier_->database().has_moved() || TRY(folder_.marks()).phase() != Phase::whole) {
       return false;
     }
     // A spool with no name would count towards trims, and be gone after a restart.
-    if (put_off_ && !folder_.has_put_off_records()) return false;
+    if (put_off_ && !TRY(is_present(folder_.spool()))) return false;
     std::vector<std::string_view> run;
     Stamp last = state_.applied;
     std::uint64_t size_bytes = put_off_ ? put_off_->size_bytes() : 0;
@@ -133,24 +148,27 @@ class DiskCopy final : public Copy {
       TRY(catch_up());
       if (!spool_) TRY(check_against(trimmed));
       if (!spool_ || spool_->last().index >= trimmed.index) return {};
-      return spool_->start_after(trimmed);
+      return restart_spool(trimmed);
     });
   }
 
   Result<> flush() override {
     return step([&]() -> Result<> {
       // A fetch that cannot end must not fill the node's disk. It will have to be repeated.
-      if (!applier_ && !folder_.may_be_salvaged() && TRY(spool_->crowds_disk())) {
+      if (!applier_ && TRY(spool_->crowds_disk()) && is_given_up(TRY(folder_.marks()))) {
         TRY(spool_->start_after(spool_->last()));
+        TRY(folder_.remove_kept_spools());
       }
       if (spool_) TRY(spool_->sync());
       if (spool_ && applier_) TRY(replay());
       if (spool_) return {};
       // A reader may have found damage.
-      if (!is_appealing_ && folder_.phase() == Phase::needs_fetch) return begin_spooling();
+      if (!is_appealing_ && TRY(folder_.marks()).verdict) return begin_spooling();
       TRY(catch_up());
       TRY(flush_data());
-      if (put_off_) remove_spool();
+      if (put_off_ && (!put_off_->has_tail() || applier_->flushed().index > before_tail_))
+        remove_spool();
+      if (!losses_.empty()) losses_ = Losses::of(folder_).summary();
       return advance();
     });
   }
@@ -160,27 +178,35 @@ class DiskCopy final : public Copy {
   }
 
   Result<> condemn(const std::string& why) override {
-    return step([&] { return applier_ ? give_up(why) : Result<>(); });
+    return step([&] { return applier_ ? give_up(Verdict::condemned, why) : Result<>(); });
+  }
+
+  Result<> reopen_losses() override {
+    return step([&]() -> Result<> {
+      if (!applier_) return {};
+      TRY(give_up(Verdict::damaged_object, "another copy has blocks that this one had lost"));
+      return Losses().save(folder_);
+    });
   }
 
   std::uint64_t fetch_index_min() const override { return spool_ ? spool_->start().index : 0; }
 
-  Result<> on_fetched() override {
-    return step([&]() -> Result<> {
-      if (applier_) return {};
-      spool_->rewind();
-      return replay();
-    });
-  }
+  Result<> on_fetched() override { return begin_replay(nullptr); }
 
-  Result<> appeal() override { return folder_.may_appeal() ? on_mended() : Result<>(); }
+  Result<> appeal(const SpooledRecords* others) override {
+    if (applier_) return {};
+    const Marks marks = TRY(folder_.marks());
+    if (!TRY(may_appeal(marks))) return step([&] { return note_marks(); });
+    is_appealing_ = true;
+    return begin_replay(others);
+  }
 
   std::vector<Flaw> take_flaws() override { return inspector_.take_flaws(); }
 
   Result<> on_mended() override {
     if (applier_) return {};
     is_appealing_ = true;
-    return on_fetched();
+    return begin_replay(nullptr);
   }
 
   void set_mark(std::uint64_t committed) override {
@@ -190,10 +216,21 @@ class DiskCopy final : public Copy {
   Job take_job() override { return inspector_.take_job(); }
 
  private:
+  static bool is_given_up(const Marks& marks) {
+    return marks.is_partial || marks.verdict == Verdict::condemned;
+  }
+
+  /// One that is behind may find what it lacks in the spools that it has kept.
+  Result<bool> may_appeal(const Marks& marks) const {
+    return marks.is_suspect() || (marks.may_be_salvaged() && marks.verdict == Verdict::behind &&
+                                  !TRY(folder_.kept_spools()).empty());
+  }
+
   /// Runs `work`, and brings the State up to date. Damage is no failure.
   Result<> step(auto work) {
     Result<> done = work();
-    if (!done && done.error().code != ENOSPC && !spool_ && folder_.phase() == Phase::needs_fetch) {
+    if (!done && done.error().code != ENOSPC && !spool_ &&
+        folder_.marks().value_or(Marks()).verdict) {
       done = begin_spooling();
     }
     state_.wants_flush = applier_ && spool_;
@@ -234,7 +271,9 @@ class DiskCopy final : public Copy {
     for (put_off_->rewind(); !TRY(put_off_->read_on(visit));) {
     }
     // The log then shows whether the data is behind, or of another history.
-    if (!follows) remove_spool();
+    if (follows) return {};
+    TRY(folder_.keep_spool());
+    put_off_.reset();
     return {};
   }
 
@@ -249,16 +288,17 @@ class DiskCopy final : public Copy {
     const Stamp applied = applier_->applied();
     if (logged.index < applied.index || logged == applied) return {};
     if (logged.index == applied.index) {
-      return give_up(fmt::format("its record {} is not the log's", applied.index));
+      return give_up(Verdict::condemned,
+                     fmt::format("its record {} is not the log's", applied.index));
     }
     // It may turn out to be the best that is left, so its rows should agree with its objects.
     std::ignore = applier_->flush();
-    TRY(folder_.mark_behind(applied.index, logged.index));
-    return begin_spooling();
+    return give_up(Verdict::behind, fmt::format("it ends at record {}, and the log begins after {}",
+                                                applied.index, logged.index));
   }
 
-  Result<> give_up(const std::string& why) {
-    TRY(folder_.mark_unsound(why));
+  Result<> give_up(Verdict verdict, const std::string& why) {
+    TRY(folder_.mark_unsound(verdict, why));
     return begin_spooling();
   }
 
@@ -266,11 +306,25 @@ class DiskCopy final : public Copy {
     spool_ = TRY(Spool::open(folder_.spool()));
     close_data();
     state_.phase = Phase::needs_fetch;
-    state_.trouble = folder_.trouble();
-    state_.may_appeal = folder_.may_appeal();
-    state_.may_mend =
-        state_.may_appeal &&
-        state_.trouble.contains(sqlite::ObjectFiles::folder_in(folder_.path().filename()).native());
+    return spool_->read_failure() ? restart_spool({}) : note_marks();
+  }
+
+  Result<> restart_spool(Stamp after) {
+    if (!spool_->is_empty() && !TRY(folder_.marks()).is_partial) {
+      TRY(folder_.keep_spool());
+      spool_ = TRY(Spool::open(folder_.spool()));
+    }
+    TRY(spool_->start_after(after));
+    return note_marks();
+  }
+
+  Result<> note_marks() {
+    const Marks marks = TRY(folder_.marks());
+    state_.trouble = marks.trouble();
+    // An appeal reads the marks again.
+    state_.may_appeal =
+        TRY(may_appeal(marks)) || (!marks.is_partial && marks.verdict == Verdict::unknown);
+    state_.may_mend = marks.is_suspect() && marks.verdict == Verdict::damaged_object;
     return {};
   }
 
@@ -295,15 +349,25 @@ class DiskCopy final : public Copy {
     return {};
   }
 
+  Result<> begin_replay(const SpooledRecords* others) {
+    return step([&]() -> Result<> {
+      if (applier_) return {};
+      spool_->rewind();
+      state_.gap_after.reset();
+      return replay(others);
+    });
+  }
+
   /// One slice. If that fails, it needs a fetch again.
-  Result<> replay() {
-    const Result<bool> is_done = replay_slice();
+  Result<> replay(const SpooledRecords* others = nullptr) {
+    const Result<bool> is_done = replay_slice(others);
     if (!is_done) {
       close_data();
       state_.phase = Phase::needs_fetch;
       if (is_done.error().code == ENOSPC) return std::unexpected(is_done.error());
+      TRY(is_done.error().code == EBADMSG ? restart_spool(spool_->last()) : note_marks());
       state_.trouble = is_done.error().message;
-      return is_done.error().code == EBADMSG ? spool_->start_after(spool_->last()) : Result<>();
+      return {};
     }
     state_.phase = Phase::replaying;
     state_.digest = {};
@@ -311,11 +375,28 @@ class DiskCopy final : public Copy {
     return {};
   }
 
-  Result<bool> replay_slice() {
-    if (!applier_) applier_ = TRY(Applier::open(folder_));
-    if (applier_->applied().index < spool_->start().index) {
-      return fail(ESTALE, "the log was trimmed past what it had fetched");
+  /// Brings the data up to the start of the spool.
+  Result<> bridge_gap(const SpooledRecords* others) {
+    SpooledRecords own;
+    own.read(folder_, applier_->applied().index);
+    while (applier_->applied().index < spool_->start().index) {
+      const std::string* next = own.successor_of(applier_->applied());
+      if (next == nullptr && others != nullptr) next = others->successor_of(applier_->applied());
+      if (next == nullptr) break;
+      TRY(take(TRY(Record::decode(*next))));
     }
+    TRY(flush_data());
+    const std::uint64_t applied = applier_->applied().index;
+    if (applied >= spool_->start().index) return {};
+    if (!is_appealing_) return fail(ESTALE, "the log was trimmed past what it had fetched");
+    state_.gap_after = applied;
+    return fail(ESTALE, "it ends at record {}, and neither the log nor a spool has the next",
+                applied);
+  }
+
+  Result<bool> replay_slice(const SpooledRecords* others) {
+    if (!applier_) applier_ = TRY(Applier::open(folder_));
+    if (applier_->applied().index < spool_->start().index) TRY(bridge_gap(others));
     const bool is_done = TRY(spool_->read_on([&](const Record& record) -> Result<> {
       const Stamp applied = applier_->applied();
       if (record.previous.index < applied.index || record.previous == applied) return take(record);
@@ -338,6 +419,8 @@ class DiskCopy final : public Copy {
     losses_ = Losses::of(folder_).summary();
     if (std::exchange(is_appealing_, false)) TRY(folder_.mark_fetched());
     if (is_replaying) TRY(folder_.mark_whole());
+    // Those that stay only take space.
+    if (is_replaying) std::ignore = folder_.remove_kept_spools();
     state_.phase = Phase::whole;
     return {};
   }
@@ -349,6 +432,9 @@ class DiskCopy final : public Copy {
   std::optional<Spool> spool_;
   /// In place of `spool_`, while it is whole.
   std::optional<Spool> put_off_;
+  /// The last record that it had at its start. Once the log has given it a later one, the log has
+  /// all that the tail of that spool may have.
+  std::uint64_t before_tail_ = 0;
   Inspector inspector_;
   /// The last record has asked for one, and no other may be taken before the flush.
   bool is_digest_due_ = false;
@@ -376,8 +462,10 @@ Result<Copy::State> Copy::inspect(const Path& folder) {
     const auto database = TRY(Database::open(place.database(), Database::Mode::read_only));
     return TRY(Progress::read(*database)).stamp;
   };
-  const Result<Stamp> stamp = place.phase() == Phase::needs_fetch ? Stamp{} : read_stamp();
-  State state{.phase = place.phase(), .trouble = place.trouble(), .digest = place.digest()};
+  const Result<Stamp> stamp = TRY(place.marks()).verdict ? Stamp{} : read_stamp();
+  // That may have marked it.
+  const Marks marks = TRY(place.marks());
+  State state{.phase = marks.phase(), .trouble = marks.trouble(), .digest = place.digest()};
   if (state.phase != Phase::needs_fetch) state.applied = state.flushed = TRY(stamp);
   return state;
 }

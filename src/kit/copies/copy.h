@@ -9,12 +9,15 @@
 #include <vector>
 
 #include "base/file.h"
+#include "kit/copies/verdict.h"
 #include "volumes/record_log.h"
 
 /// The copies of replicated volumes. models/copies.pml has the rules.
 namespace perdure::kit::copies {
 
 using volumes::Stamp;
+
+class SpooledRecords;
 
 /// What a copy had at a record that asked for a comparison.
 struct Digest {
@@ -66,8 +69,11 @@ class Copy {
     /// Why it is not whole, or else what is lost: losses.h.
     std::string trouble;
     Digest digest;
-    /// As in Folder, when it came to need a fetch.
+    /// It needs a fetch, but may yet become whole with its own data.
     bool may_appeal = false;
+    /// An appeal has found that the records after this one are neither in its spools nor in the
+    /// log.
+    std::optional<std::uint64_t> gap_after;
     /// Its verdict was of an object's file, and not of the database.
     bool may_mend = false;
     /// It is replaying its spool, a slice at each `flush`, which should come again at once.
@@ -86,7 +92,8 @@ class Copy {
 
   [[nodiscard]] virtual const State& state() const = 0;
 
-  /// Takes a committed record, which has its own stamp. One that it has already is ignored.
+  /// Takes a committed record, which has its own stamp. One that it has already is ignored. If this
+  /// finds damage, the copy may want earlier records again, which it had applied and not flushed.
   virtual Result<> apply(std::string_view record) = 0;
   /// In place of `apply` and `flush` for these records: makes them durable in the spool, with one
   /// write and one sync. They reach the data at the next `apply` or `flush`. It gives false, and
@@ -102,13 +109,16 @@ class Copy {
 
   /// It needs a seeding whatever it has, as when its digest is the odd one.
   virtual Result<> condemn(const std::string& why) = 0;
+  /// Its Losses count as damage again, so that a mending looks for them.
+  virtual Result<> reopen_losses() = 0;
   /// For a Fetch: the data must have this record, so that it meets the spool.
   [[nodiscard]] virtual std::uint64_t fetch_index_min() const = 0;
   /// A Fetch has succeeded. This begins to replay the spool, or finds that it needs another.
   virtual Result<> on_fetched() = 0;
   /// In place of a Fetch, if there is no source: it goes on in the same way with its own data, if
-  /// Folder::may_appeal. The folder stays marked until that has passed every check.
-  virtual Result<> appeal() = 0;
+  /// State::may_appeal. The folder stays marked until that has passed every check. `others` are the
+  /// other members' records, for a gap.
+  virtual Result<> appeal(const SpooledRecords* others = nullptr) = 0;
   /// If it needs a fetch only because an inspection has found these. They are given once.
   [[nodiscard]] virtual std::vector<Flaw> take_flaws() = 0;
   /// They have been mended, so it appeals: mending.h.

@@ -10,6 +10,8 @@
 #include "base/anchor.h"
 #include "base/formats.h"
 #include "base/hash.h"
+#include "base/invariant.h"
+#include "base/presence.h"
 #include "kit/sqlite/open.h"
 
 namespace perdure::kit::copies {
@@ -18,9 +20,16 @@ namespace {
 constexpr const char* unsound_file = "copy-unsound";
 constexpr const char* partial_file = "copy-partial";
 constexpr const char* digest_file = "copy-digest";
-/// The reason has this word if a check has failed, and not if the copy is behind or was outvoted.
-constexpr std::string_view word_for_damage = "damaged";
-constexpr std::string_view words_for_behind = "the log begins after";
+constexpr std::string_view kept_spool_prefix = "copy-spool-";
+
+/// The text of `copy-unsound` begins with one of these.
+constexpr std::array<std::pair<Verdict, std::string_view>, 5> verdict_tags{{
+    {Verdict::condemned, "[condemned] "},
+    {Verdict::behind, "[behind] "},
+    {Verdict::damaged_rows, "[damaged-rows] "},
+    {Verdict::damaged_object, "[damaged-object] "},
+    {Verdict::unreadable, "[unreadable] "},
+}};
 
 constexpr std::size_t format_1_bytes = 36;
 
@@ -32,13 +41,69 @@ std::string text_for(VolumeId volume) {
   return with_checksum(fmt::format("{} {:016x} {:016x}", Folder::format, volume.high, volume.low));
 }
 
+/// Releases up to 0.4.0 wrote only the reason.
+Verdict verdict_of_old_mark(std::string_view reason) {
+  if (reason.empty()) return Verdict::unexplained;
+  if (reason.contains("damaged"))
+    return reason.contains("/objects") ? Verdict::damaged_object : Verdict::damaged_rows;
+  return reason.contains("the log begins after") ? Verdict::behind : Verdict::condemned;
+}
+
+std::pair<Verdict, std::string> parse_mark(const std::string& text) {
+  for (const auto& [verdict, tag] : verdict_tags) {
+    if (text.starts_with(tag)) return {verdict, text.substr(tag.size())};
+  }
+  return {verdict_of_old_mark(text), text};
+}
+
 }  // namespace
+
+Copy::Phase Marks::phase() const {
+  using enum Copy::Phase;
+  return verdict ? needs_fetch : is_partial ? replaying : whole;
+}
+
+std::string Marks::trouble() const {
+  return phase() == Copy::Phase::whole ? "" : reason.empty() ? "it is being seeded" : reason;
+}
+
+bool Marks::is_suspect() const {
+  using enum Verdict;
+  return !is_partial &&
+         (verdict == damaged_rows || verdict == damaged_object || verdict == unreadable);
+}
+
+bool Marks::may_be_salvaged() const {
+  return !is_partial && verdict != Verdict::condemned && verdict != Verdict::unknown;
+}
 
 Path Folder::database() const { return sqlite::database_file(path_); }
 
-// A mark that cannot be looked for may be there.
-bool Folder::has(const char* name) const {
-  return ::access((path_ / name).c_str(), F_OK) == 0 || errno == EIO || errno == ENOMEM;
+Result<std::vector<Path>> Folder::kept_spools() const {
+  std::vector<Path> kept;
+  for (const std::string& name : TRY(list_folder(path_))) {
+    if (name.starts_with(kept_spool_prefix)) kept.push_back(path_ / name);
+  }
+  return kept;
+}
+
+Result<> Folder::keep_spool() const {
+  const Path kept = path_ / fmt::format("{}{}", kept_spool_prefix, to_hex(random_bytes(4)));
+  if (::rename(anchored(spool()).c_str(), anchored(kept).c_str()) != 0 && errno != ENOENT) {
+    return fail_errno("cannot move {} aside", spool().string());
+  }
+  return sync_folder(path_);
+}
+
+Result<> Folder::remove_kept_spools() const {
+  for (const Path& kept : TRY(kept_spools())) TRY(remove_tree(kept));
+  return {};
+}
+
+bool Folder::is_copy() const { return may_be_present(path_ / "copy"); }
+
+Result<bool> Folder::has_put_off_records() const {
+  return TRY(is_present(spool())) && TRY(marks()).phase() == Copy::Phase::whole;
 }
 
 Result<VolumeId> Folder::volume() const {
@@ -85,27 +150,30 @@ Result<Hold> Folder::lock_to_write() const { return lock("copy-writer", O_CREAT,
 Result<Hold> Folder::lock_to_read() const { return lock("copy", 0, LOCK_SH); }
 Result<Hold> Folder::lock_to_fetch() const { return lock("copy", 0, LOCK_EX); }
 
-Copy::Phase Folder::phase() const {
-  using enum Copy::Phase;
-  return has(unsound_file) ? needs_fetch : has(partial_file) ? replaying : whole;
-}
-
-std::string Folder::trouble() const {
-  if (phase() == Copy::Phase::whole) return "";
-  const std::string why = read_file(path_ / unsound_file).value_or("");
-  return why.empty() ? "it is being seeded" : why;
+// A fetch makes its mark before it removes the other, so they are looked for in this order.
+Result<Marks> Folder::marks() const {
+  Marks marks;
+  if (TRY(is_present(path_ / unsound_file))) {
+    // A bad sector in the text must not keep the copy from being seeded.
+    const auto text = read_if_present(path_ / unsound_file);
+    if (!text) marks = {.verdict = Verdict::unknown, .reason = text.error().message};
+    if (text && *text) std::tie(marks.verdict, marks.reason) = parse_mark(**text);
+  }
+  marks.is_partial = TRY(is_present(path_ / partial_file));
+  return marks;
 }
 
 Result<> Folder::check_whole() const {
-  if (phase() == Copy::Phase::whole) return {};
-  return fail(ESTALE, "the copy in {} is not whole: {}", path_.string(), trouble());
+  const Marks found = TRY(marks());
+  if (found.phase() == Copy::Phase::whole) return {};
+  return fail(ESTALE, "the copy in {} is not whole: {}", path_.string(), found.trouble());
 }
 
 // The name alone counts, since a full disk may have no room for the text.
 Result<> Folder::mark(const char* name, std::string_view text) const {
   const auto file = open_file(path_ / name, O_WRONLY | O_CREAT | O_EXCL);
   if (!file && file.error().code != EEXIST) return std::unexpected(file.error());
-  if (file) std::ignore = write_all(file->get(), text);
+  if (file && !text.empty() && write_all(file->get(), text)) ::fdatasync(file->get());
   return sync_folder(path_);
 }
 
@@ -117,27 +185,10 @@ Result<> Folder::unmark(const char* name) const {
   return sync_folder(path_);
 }
 
-Result<> Folder::mark_unsound(std::string_view why) const { return mark(unsound_file, why); }
-
-Result<> Folder::mark_behind(std::uint64_t applied, std::uint64_t trimmed) const {
-  return mark_unsound(
-      fmt::format("it ends at record {}, and {} {}", applied, words_for_behind, trimmed));
-}
-
-Result<> Folder::mark_damaged(std::string_view why) const {
-  if (why.contains(word_for_damage)) return mark_unsound(why);
-  return mark_unsound(fmt::format("it is {}: {}", word_for_damage, why));
-}
-
-bool Folder::may_appeal() const {
-  return !has(partial_file) && trouble().contains(word_for_damage);
-}
-
-// A full disk leaves a copy behind, and its mark without a reason.
-bool Folder::may_be_salvaged() const {
-  const std::string why = read_file(path_ / unsound_file).value_or("");
-  return !has(partial_file) &&
-         (why.empty() || why.contains(word_for_damage) || why.contains(words_for_behind));
+Result<> Folder::mark_unsound(Verdict verdict, std::string_view reason) const {
+  const auto* tag = std::ranges::find(verdict_tags, verdict, [](auto one) { return one.first; });
+  INVARIANT(tag != verdict_tags.end());
+  return mark(unsound_file, fmt::format("{}{}", tag->second, reason));
 }
 
 Result<> Folder::mark_partial() const {

@@ -92,7 +92,8 @@ Result<Digest> Inspection::conclude(sqlite::Database& database) {
     const Block first = flaws_.front().block;
     database.fail_as_damaged(fmt::format("{}/{} is damaged: the block at byte {} fails its check",
                                          sqlite::ObjectFiles::folder_in(folder_.path()).string(),
-                                         first.object, first.number * Checksums::block_bytes));
+                                         first.object, first.number * Checksums::block_bytes),
+                             Verdict::damaged_object);
   }
   TRY(database.status());
   TRY(still_lost.save(folder_));

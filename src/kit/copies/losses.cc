@@ -2,6 +2,8 @@
 
 #include <sstream>
 
+#include "base/presence.h"
+
 namespace perdure::kit::copies {
 namespace {
 
@@ -9,7 +11,11 @@ Path file_in(const Folder& folder) { return folder.path() / Losses::file_name; }
 
 }  // namespace
 
-Losses Losses::of(const Folder& folder) { return parse(read_file(file_in(folder)).value_or("")); }
+Result<Losses> Losses::read(const Folder& folder) {
+  return parse(TRY(read_if_present(file_in(folder))).value_or(""));
+}
+
+Losses Losses::of(const Folder& folder) { return read(folder).value_or(Losses()); }
 
 Losses Losses::parse(const std::string& text) {
   Losses losses;
@@ -29,12 +35,17 @@ bool Losses::has(Block block) const {
 }
 
 bool Losses::has_all_of(const Losses& other) const {
-  for (const auto& [first, length] : other.runs_) {
+  return std::ranges::all_of(other.blocks(), std::bind_front(&Losses::has, this));
+}
+
+std::vector<Block> Losses::blocks() const {
+  std::vector<Block> blocks;
+  for (const auto& [first, length] : runs_) {
     for (std::uint64_t step = 0; step < length; ++step) {
-      if (!has({first.object, first.number + step})) return false;
+      blocks.push_back({first.object, first.number + step});
     }
   }
-  return true;
+  return blocks;
 }
 
 void Losses::add(Block block) {
@@ -77,7 +88,8 @@ std::string Losses::summary() const {
 }
 
 Result<> Losses::save(const Folder& folder) const {
-  return of(folder).runs_ == runs_ ? Result<>() : replace_file(file_in(folder), text());
+  const Result<Losses> saved = read(folder);
+  return saved && saved->runs_ == runs_ ? Result<>() : replace_file(file_in(folder), text());
 }
 
 }  // namespace perdure::kit::copies

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "io/timer.h"
 #include "kit/copies/losses.h"
 #include "kit/copies/seeding.h"
@@ -15,7 +17,8 @@ using sqlite::ObjectFiles;
 
 constexpr std::uint64_t block_bytes = sqlite::ObjectChecksums::block_bytes;
 constexpr std::size_t request_blocks_max = 1024;
-constexpr Duration peer_patience = 10s;
+/// A disk that fails a read for so long is taken to have lost the block.
+constexpr Duration read_patience = 20s;
 constexpr Duration round_pause = 1s;
 
 class Mender {
@@ -24,6 +27,7 @@ class Mender {
       : loop_(loop),
         network_(network),
         what_(std::move(what)),
+        began_(loop.now()),
         worker_(loop.make_worker("mend", 1)) {
     next_round_.set_after({});
   }
@@ -32,7 +36,31 @@ class Mender {
   void begin_round() {
     peers_ = what_.peers();
     known_losses_.clear();
-    ask_next_peer();
+    unread_.clear();
+    if (what_.only_looks) return ask_next_peer();
+    worker_->compute([this, flaws = what_.flaws] { return read_own(flaws); },
+                     this_peer_.guard([this](Reading reading) {
+                       what_.flaws = std::move(reading.left);
+                       unread_.insert(reading.unread.begin(), reading.unread.end());
+                       ask_next_peer();
+                     }));
+  }
+
+  struct Reading {
+    std::vector<Flaw> left;
+    std::vector<Block> unread;
+  };
+
+  /// The flaws may have been failed reads.
+  [[nodiscard]] Reading read_own(const std::vector<Flaw>& flaws) const {
+    ObjectFiles files(what_.folder, O_RDONLY);
+    Reading reading;
+    for (const Flaw& flaw : flaws) {
+      const Result<bool> is_sound = is_sound_in(files, flaw);
+      if (!is_sound) reading.unread.push_back(flaw.block);
+      if (is_sound != true) reading.left.push_back(flaw);
+    }
+    return reading;
   }
 
   void ask_next_peer() {
@@ -80,6 +108,9 @@ class Mender {
       return pass_over_peer();
     }
     known_losses_.push_back(Losses::parse(reply.losses()));
+    for (int next = 0; const Flaw& flaw : wanted()) {
+      if (reply.reads(next++).data().empty()) unread_.insert(flaw.block);
+    }
     worker_->compute(
         [this, reply = std::move(reply), flaws = std::vector(wanted().begin(), wanted().end())] {
           return write(flaws, reply);
@@ -101,6 +132,7 @@ class Mender {
     for (int next = 0; const Flaw& flaw : flaws) {
       const std::string& data = reply.reads(next++).data();
       if (data.size() == block_bytes && sqlite::ObjectChecksums::sum_of(data) == flaw.sum) {
+        if (what_.only_looks) continue;
         TRY(files.apply({flaw.block.object, flaw.block.number * block_bytes, block_bytes, data}));
       } else {
         left.push_back(flaw);
@@ -116,6 +148,11 @@ class Mender {
   }
 
   void end_round() {
+    if (what_.only_looks) return finish(what_.flaws);
+    const auto is_unread = [&](const Flaw& flaw) { return unread_.contains(flaw.block); };
+    if (loop_.now() < began_ + read_patience && std::ranges::any_of(what_.flaws, is_unread)) {
+      return next_round_.set_after(round_pause);
+    }
     if (!std::ranges::all_of(what_.flaws, std::bind_front(&Mender::is_known_loss, this))) {
       // A whole copy may have a later version of the block.
       if (what_.peers().has_whole) return finish(what_.flaws);
@@ -141,9 +178,12 @@ class Mender {
   io::Loop& loop_;
   io::Network& network_;
   Mending what_;
+  Instant began_;
   /// Those that this round has yet to ask, and whether all before them have answered.
   Peers peers_;
   std::vector<Losses> known_losses_;
+  /// The blocks that some disk has failed to read in this round.
+  std::set<Block> unread_;
   std::unique_ptr<io::Link> link_;
   /// The present peer lacks so many of the first flaws.
   std::size_t asked_ = 0;
@@ -157,6 +197,11 @@ class Mender {
 
 Hold mend(io::Loop& loop, io::Network& network, Mending what) {
   return Hold([mender = std::make_unique<Mender>(loop, network, std::move(what))] {});
+}
+
+Result<bool> is_sound_in(ObjectFiles& files, const Flaw& flaw) {
+  return sqlite::ObjectChecksums::sum_of(TRY(files.read(
+             flaw.block.object, flaw.block.number * block_bytes, block_bytes))) == flaw.sum;
 }
 
 Result<SeedReply> serve_blocks(const Folder& folder, const SeedRequest& request) {

@@ -5,14 +5,13 @@
 
 #include "base/back_off.h"
 #include "io/timer.h"
+#include "kit/copies/gathering.h"
 #include "kit/copies/mending.h"
 #include "kit/copies/transfer.h"
 
 namespace perdure::kit::copies {
 namespace {
 
-/// A machine that loses power closes nothing. A request takes a few MiB of the disk at each end.
-constexpr Duration source_patience = 10s;
 constexpr Duration sink_patience = 30s;
 constexpr Duration pause_min = 50ms;
 constexpr Duration pause_max = 2s;
@@ -25,18 +24,20 @@ bool parse(Message& message, std::string_view bytes) {
   return message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
 }
 
-/// Brings the records that were put off into the data, which is all that is sent. False if that is
-/// up to the Copy that has the folder.
+/// Brings the records that were put off into the data, which is all that a fetch gets. False if
+/// that is up to the Copy that has the folder, or has failed.
 bool apply_spool(const Folder& folder, VolumeId volume) {
-  if (!folder.has_put_off_records() || folder.volume() != volume) return true;
-  const auto copy = Copy::open(folder.path(), volume);
-  if (copy) std::ignore = (*copy)->flush();
-  return copy || copy.error().code != EBUSY;
+  const auto apply = [&]() -> Result<> {
+    if (!TRY(folder.has_put_off_records()) || TRY(folder.volume()) != volume) return {};
+    return TRY(Copy::open(folder.path(), volume))->flush();
+  };
+  const Result<> applied = apply();
+  return applied || applied.error().code == ENOSPC;
 }
 
 class SeedService {
  public:
-  SeedService(io::Loop& loop, io::Port& port, std::function<Path(VolumeId)> folder_of,
+  SeedService(io::Loop& loop, io::Port& port, std::function<Result<Path>(VolumeId)> folder_of,
               std::function<void(VolumeId)> flush)
       : loop_(loop),
         folder_of_(std::move(folder_of)),
@@ -90,9 +91,16 @@ class SeedService {
     worker_->compute(
         [source = caller->source, request, folder_of = folder_of_, volume = caller->volume,
          may_wait = loop_.now() < patience_end]() -> Answer {
-          const Path folder = request.volume().empty() ? Path() : folder_of(volume);
-          if (may_wait && !folder.empty() && !apply_spool(Folder(folder), volume)) return {};
+          const Result<Path> found = request.volume().empty() ? Path() : folder_of(volume);
+          const Path folder = found.value_or(Path());
+          if (may_wait && !folder.empty() && !request.has_spooled_after() &&
+              !apply_spool(Folder(folder), volume)) {
+            return {};
+          }
           const auto answer = [&]() -> Result<SeedReply> {
+            TRY(Result<Path>(found));
+            if (request.has_spooled_after())
+              return serve_spooled(Folder(folder), request.spooled_after());
             if (!request.blocks().empty()) return serve_blocks(Folder(folder), request);
             if (request.asks_for_offer()) return make_offer(Folder(folder), volume);
             if (!*source)
@@ -102,10 +110,12 @@ class SeedService {
           };
           Result<SeedReply> reply = answer();
           if (reply) return std::pair(reply->SerializeAsString(), false);
-          source->reset();
           SeedReply refusal;
+          refusal.set_is_damaged(reply.error().code == EBADMSG);
+          source->reset();
           refusal.set_refusal(reply.error().message);
-          return std::pair(refusal.SerializeAsString(), reply.error().code == EIO);
+          return std::pair(refusal.SerializeAsString(),
+                           reply.error().code == EIO || refusal.is_damaged());
         },
         caller->lifetime.guard([this, caller, request, patience_end](const Answer& answer) {
           if (!answer) {
@@ -122,7 +132,7 @@ class SeedService {
   }
 
   io::Loop& loop_;
-  std::function<Path(VolumeId)> folder_of_;
+  std::function<Result<Path>(VolumeId)> folder_of_;
   std::function<void(VolumeId)> flush_;
   std::list<Caller> callers_;
   std::unique_ptr<io::Worker> worker_;
@@ -148,7 +158,7 @@ class Fetcher {
       const std::vector<io::Address> sources = what_.sources();
       untried_.assign(sources.begin(), sources.end());
     }
-    if (untried_.empty()) return give_up("no other member is known");
+    if (untried_.empty()) return give_up({EAGAIN, "no other member is known"});
     source_ = untried_.front();
     untried_.pop_front();
     is_checking_ = what_.checks_source_first;
@@ -169,7 +179,7 @@ class Fetcher {
   void ask(SeedRequest request) {
     request.set_skips_bad_pages(what_.skips_bad_pages);
     link_->send(request.SerializeAsString());
-    timeout_ = loop_.after(source_patience, [this] { blame_source("it does not answer"); });
+    timeout_ = loop_.after(peer_patience, [this] { blame_source("it does not answer"); });
   }
 
   // The folder is not touched until some source has a snapshot for it.
@@ -177,7 +187,8 @@ class Fetcher {
     timeout_ = {};
     SeedReply reply;
     if (!parse(reply, bytes)) return blame_source("its reply makes no sense");
-    if (reply.has_refusal()) return blame_source(reply.refusal());
+    if (reply.has_refusal())
+      return blame_source(reply.refusal(), reply.is_damaged() ? EBADMSG : EAGAIN);
     if (is_checking_) {
       is_checking_ = !reply.listing().empty() && !reply.listing().rbegin()->has_object();
       return is_checking_ ? ask({}) : dial();
@@ -190,25 +201,25 @@ class Fetcher {
           return next;
         },
         this_try_.guard([this](const Next& next) {
-          if (!next) return give_up(next.error().message);
+          if (!next) return give_up({EAGAIN, next.error().message});
           if (*next) return ask(**next);
           link_.reset();
           std::exchange(what_.on_done, nullptr)();
         }));
   }
 
-  void blame_source(std::string_view reason) {
-    give_up(fmt::format("cannot fetch it from {}: {}", source_.text(), reason));
+  void blame_source(std::string_view reason, int code = EAGAIN) {
+    give_up({code, fmt::format("cannot fetch it from {}: {}", source_.text(), reason)});
   }
 
-  void give_up(const std::string& reason) {
+  void give_up(const Error& trouble) {
     link_.reset();
     timeout_ = {};
     this_try_.renew();
     worker_->run([this] { sink_.reset(); }, [] {});
     next_try_.set_after(untried_.empty() ? back_off(loop_.now() - began_, pause_min, pause_max)
                                          : Duration{});
-    if (what_.on_trouble) what_.on_trouble(reason);
+    if (what_.on_trouble) what_.on_trouble(trouble);
   }
 
   io::Loop& loop_;
@@ -231,7 +242,7 @@ class Fetcher {
 
 }  // namespace
 
-Hold serve_seeds(io::Loop& loop, io::Port& port, std::function<Path(VolumeId)> folder_of,
+Hold serve_seeds(io::Loop& loop, io::Port& port, std::function<Result<Path>(VolumeId)> folder_of,
                  std::function<void(VolumeId)> flush) {
   return Hold([service = std::make_unique<SeedService>(loop, port, std::move(folder_of),
                                                        std::move(flush))] {});

@@ -14,12 +14,14 @@
 namespace perdure::kit::copies {
 
 inline constexpr std::string_view service_name = "copies/2";
+/// A machine that loses power closes nothing. A request takes a few MiB of the disk at each end.
+inline constexpr Duration peer_patience = 10s;
 
 /// Offers this node's whole copies, while the Hold lasts. It reads only their folders, so a Copy or
 /// a server may be at work there. It calls `flush` when it has found one of them unsound, or waits
 /// for records that an open Copy has put off. `folder_of` runs on a worker's thread.
 Hold serve_seeds(
-    io::Loop& loop, io::Port& port, std::function<Path(VolumeId)> folder_of,
+    io::Loop& loop, io::Port& port, std::function<Result<Path>(VolumeId)> folder_of,
     std::function<void(VolumeId)> flush = [](VolumeId) {});
 
 struct Fetch {
@@ -36,8 +38,8 @@ struct Fetch {
   bool checks_source_first = false;
   /// The other members, the standbys first. It is asked again for each round of tries.
   std::function<std::vector<io::Address>()> sources;
-  /// Why a try has failed. It tries on.
-  std::function<void(const std::string& reason)> on_trouble;
+  /// Why a try has failed, with EBADMSG if the source's database is damaged. It tries on.
+  std::function<void(const Error&)> on_trouble;
   /// It may drop the Hold.
   std::function<void()> on_done;
 };

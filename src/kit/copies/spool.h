@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 
 #include "base/file.h"
@@ -9,14 +10,25 @@
 namespace perdure::kit::copies {
 
 /// Records that a copy has yet to apply, because it is being fetched or has put them off: a run
-/// with no gaps. Each is stored after its size, of 4 little-endian bytes. The file ends at the
-/// first that is unsound or cannot be read.
+/// with no gaps. Each is stored after its size, of 4 little-endian bytes. The run ends at the first
+/// record that is unsound or cannot be read.
 class Spool {
  public:
   using Visit = std::function<Result<>(const sqlite::Record&)>;
 
   /// It is made if it is missing.
   static Result<Spool> open(const Path& path);
+
+  /// Visits every sound record of a spool, even those after damage. It goes on past a read that
+  /// fails, and then returns that failure. A missing file has no records.
+  static Result<> comb(const Path& path,
+                       const std::function<void(const sqlite::Record&, std::string_view)>& visit);
+
+  /// Why its opening could not read on, if it could not.
+  [[nodiscard]] const std::optional<Error>& read_failure() const { return read_failure_; }
+  /// The file goes on after its last record, and may have sound ones there.
+  [[nodiscard]] bool has_tail() const { return opened_bytes_ > end_; }
+  [[nodiscard]] bool is_empty() const { return end_ == 0 && !has_tail(); }
 
   /// Of the record before its first, and of its last.
   [[nodiscard]] volumes::Stamp start() const { return start_; }
@@ -48,11 +60,13 @@ class Spool {
 
  private:
   Spool(Path path, Fd file) : path_(std::move(path)), file_(std::move(file)) {}
-  /// Of the records that begin in that range. Returns where they end.
-  Result<std::uint64_t> scan(std::uint64_t at, std::uint64_t end, const Visit& visit) const;
+  /// Of the records from `at` that begin before `end`. It leaves `at` where they end.
+  Result<> scan(std::uint64_t& at, std::uint64_t end, const Visit& visit);
 
   Path path_;
   Fd file_;
+  std::uint64_t opened_bytes_ = 0;
+  std::optional<Error> read_failure_;
   std::uint64_t end_ = 0;
   std::uint64_t read_ = 0;
   std::uint64_t end_at_last_read_ = 0;

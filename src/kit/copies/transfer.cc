@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/anchor.h"
+#include "base/presence.h"
 #include "base/strong_hash.h"
 #include "io/disk.h"
 #include "kit/copies/losses.h"
@@ -14,6 +15,7 @@ namespace {
 
 using sqlite::ObjectFiles;
 
+constexpr std::uint64_t block_bytes = io::block_bytes_max;
 constexpr std::uint64_t chunk_bytes = 1 << 20;
 /// A listing ends at either of these, and so bounds the reply that has its bytes.
 constexpr std::uint64_t listing_bytes_max = 4 << 20;
@@ -51,45 +53,76 @@ Result<SeedReply> make_offer(const Folder& folder, VolumeId volume) {
   if (found ? *found != volume : found.error().code == ENOENT) return reply;
   TRY(found);
   Offer& offer = *reply.mutable_offer();
-  offer.set_is_whole(folder.phase() == Copy::Phase::whole);
-  offer.set_may_recover(folder.phase() == Copy::Phase::replaying || folder.may_appeal());
-  const bool is_empty = ::access(folder.database().c_str(), F_OK) != 0 && errno == ENOENT;
-  if (is_empty || !folder.may_be_salvaged()) return reply;
+  const Marks marks = TRY(folder.marks());
+  if (marks.verdict == Verdict::unknown) return fail(EIO, "{}", marks.reason);
+  offer.set_is_whole(marks.phase() == Copy::Phase::whole);
+  offer.set_may_recover(marks.phase() == Copy::Phase::replaying || marks.is_suspect());
+  if (!marks.may_be_salvaged() || !TRY(is_present(folder.database()))) return reply;
   const Hold lock = TRY(folder.lock_to_read());
   const auto database = TRY(folder.open_database(sqlite::Database::Mode::read_only));
   const Result<Progress> progress = Progress::read(*database);
-  if (progress || progress.error().code != ENODATA) offer.set_index(TRY(progress).stamp.index);
+  if (!progress && progress.error().code == ENODATA) return reply;
+  offer.set_index(TRY(progress).stamp.index);
+  offer.set_hash(progress->stamp.hash);
   return reply;
 }
 
 Result<std::unique_ptr<SeedSource>> SeedSource::open(const Folder& folder, VolumeId volume,
                                                      std::uint64_t index_min, bool salvages) {
-  if (folder.volume() != volume) return fail(ENOENT, "it has no copy of the volume");
+  const Result<VolumeId> found = folder.volume();
+  if (!found && found.error().code != ENOENT) return std::unexpected(found.error());
+  if (found != volume) return fail(ENOENT, "it has no copy of the volume");
   auto source = std::make_unique<SeedSource>(folder);
   source->salvages_ = salvages;
-  TRY(source->check_folder());
-  source->lock_ = TRY(folder.lock_to_read());
-  TRY(source->check_folder());
-  source->database_ =
-      TRY(sqlite::Database::open(folder.database(), sqlite::Database::Mode::read_only));
-  source->database_bytes_ = TRY(source->database_->freeze_main_file());
-  if (const std::uint64_t index = TRY(Progress::read(*source->database_)).stamp.index;
-      index < index_min) {
-    return fail(EAGAIN, "its copy has flushed record {}, and {} is needed", index, index_min);
-  }
-  const auto objects = TRY(ObjectFiles::list(folder.path()));
-  source->objects_.assign(objects.begin(), objects.end());
+  if (Result<> frozen = source->freeze(index_min); !frozen) return source->classify(frozen.error());
   return source;
 }
 
+Result<> SeedSource::freeze(std::uint64_t index_min) {
+  TRY(check_folder());
+  lock_ = TRY(folder_.lock_to_read());
+  TRY(check_folder());
+  database_ = TRY(folder_.open_database(sqlite::Database::Mode::read_only));
+  database_bytes_ = TRY(database_->freeze_main_file());
+  if (const std::uint64_t index = TRY(Progress::read(*database_)).stamp.index; index < index_min) {
+    return fail(EAGAIN, "its copy has flushed record {}, and {} is needed", index, index_min);
+  }
+  const auto objects = TRY(ObjectFiles::list(folder_.path()));
+  objects_.assign(objects.begin(), objects.end());
+  return {};
+}
+
+std::unexpected<Error> SeedSource::classify(Error error) const {
+  if (database_ && database_->has_failed_a_check()) error.code = EBADMSG;
+  return std::unexpected(std::move(error));
+}
+
 Result<> SeedSource::check_folder() const {
-  return salvages_ && folder_.may_be_salvaged() ? Result<>() : folder_.check_whole();
+  return salvages_ && TRY(folder_.marks()).may_be_salvaged() ? Result<>() : folder_.check_whole();
+}
+
+Result<> SeedSource::fill(Chunk& chunk, bool skips_bad_pages, const Losses& losses) {
+  if (!chunk.has_object()) {
+    chunk.set_data(TRY(read(chunk, skips_bad_pages)));
+    return {};
+  }
+  auto [bytes, unread] = TRY(ObjectFiles(folder_.path(), O_RDONLY)
+                                 .salvage(chunk.object(), chunk.offset(), size_of(chunk)));
+  for (std::uint32_t block = 0; block * block_bytes < bytes.size(); ++block) {
+    if (std::ranges::binary_search(unread, block) ||
+        losses.has({chunk.object(), (chunk.offset() / block_bytes) + block})) {
+      chunk.add_lacking(block);
+    }
+  }
+  chunk.set_data(std::move(bytes));
+  return {};
 }
 
 Result<std::string> SeedSource::read(const Chunk& chunk, bool skips_bad_pages) {
   if (chunk.has_object()) {
-    return ObjectFiles(folder_.path(), O_RDONLY)
-        .salvage(chunk.object(), chunk.offset(), size_of(chunk));
+    return TRY(ObjectFiles(folder_.path(), O_RDONLY)
+                   .salvage(chunk.object(), chunk.offset(), size_of(chunk)))
+        .bytes;
   }
   if (!database_ || chunk.offset() % chunk_bytes != 0 || chunk.offset() >= database_bytes_) {
     return fail(EPROTO, "that chunk was not in the last listing");
@@ -139,11 +172,17 @@ Result<std::optional<Chunk>> SeedSource::next_chunk() {
 }
 
 Result<SeedReply> SeedSource::serve(const SeedRequest& request) {
+  Result<SeedReply> reply = answer(request);
+  return reply ? std::move(reply) : classify(reply.error());
+}
+
+Result<SeedReply> SeedSource::answer(const SeedRequest& request) {
+  const Losses losses = TRY(Losses::read(folder_));
   SeedReply reply;
   std::uint64_t bytes = 0;
   for (const Chunk& wanted : request.reads()) {
     Chunk& chunk = *reply.add_reads() = wanted;
-    chunk.set_data(TRY(read(wanted, request.skips_bad_pages())));
+    TRY(fill(chunk, request.skips_bad_pages(), losses));
     bytes += chunk.data().size();
     if (bytes > listing_bytes_max + chunk_bytes) return fail(EPROTO, "that is over one listing");
   }
@@ -159,7 +198,7 @@ Result<SeedReply> SeedSource::serve(const SeedRequest& request) {
     chunk.set_hash_low(low);
     bytes += size_of(chunk);
   }
-  if (reply.listing().empty()) reply.set_losses(Losses::of(folder_).text());
+  if (reply.listing().empty()) reply.set_losses(losses.text());
   TRY(check_folder());
   return reply;
 }
@@ -167,7 +206,7 @@ Result<SeedReply> SeedSource::serve(const SeedRequest& request) {
 Result<std::unique_ptr<SeedSink>> SeedSink::open(const Folder& folder) {
   auto sink = std::make_unique<SeedSink>(folder);
   sink->lock_ = TRY(folder.lock_to_fetch());
-  if (folder.phase() != Copy::Phase::needs_fetch) {
+  if (!TRY(folder.marks()).verdict) {
     return fail(EINVAL, "the copy in {} needs no fetch", folder.path().string());
   }
   // `syncfs` reports the failures since its descriptor was opened.
@@ -184,7 +223,7 @@ Result<std::unique_ptr<SeedSink>> SeedSink::open(const Folder& folder) {
 
 Result<std::optional<SeedRequest>> SeedSink::take(const SeedReply& reply) {
   if (!reply.reads().empty()) TRY(make_room());
-  for (const Chunk& chunk : reply.reads()) TRY(write_chunk(folder_, chunk, chunk.data()));
+  for (const Chunk& chunk : reply.reads()) TRY(write(chunk));
   if (reply.listing().empty()) {
     TRY(Losses::parse(reply.losses()).save(folder_));
     TRY(finish());
@@ -195,6 +234,18 @@ Result<std::optional<SeedRequest>> SeedSink::take(const SeedReply& reply) {
     if (!TRY(compare(chunk))) *request.add_reads() = chunk;
   }
   return request;
+}
+
+Result<> SeedSink::write(const Chunk& chunk) {
+  if (chunk.lacking().empty()) return write_chunk(folder_, chunk, chunk.data());
+  std::string bytes = chunk.data();
+  const std::string own =
+      TRY(ObjectFiles(folder_.path()).salvage(chunk.object(), chunk.offset(), bytes.size())).bytes;
+  for (const std::uint64_t block : chunk.lacking()) {
+    const std::uint64_t at = std::min(block * block_bytes, bytes.size());
+    own.copy(&bytes[at], block_bytes, at);
+  }
+  return write_chunk(folder_, chunk, bytes);
 }
 
 Result<bool> SeedSink::compare(const Chunk& chunk) {
@@ -247,6 +298,7 @@ Result<> SeedSink::make_room() {
   for (;; old_objects_.pop_back()) {
     const io::DiskSpace disk = TRY(io::space_of(folder_.path()));
     if (disk.free_bytes >= volumes::kept_bytes(disk.size_bytes) / 2 + listing_bytes_max) return {};
+    ObjectFiles(folder_.path()).remove_dropped();
     if (old_objects_.empty()) break;
     TRY(ObjectFiles(folder_.path()).apply({old_objects_.back(), 0, sqlite::Objects::size_max}));
   }
@@ -272,6 +324,7 @@ Result<> SeedSink::pass_object(std::optional<std::uint64_t> object) {
 Result<> SeedSink::finish() {
   TRY(skip_to(sqlite::Objects::size_max));
   TRY(pass_object(std::nullopt));
+  ObjectFiles(folder_.path()).remove_dropped();
   if (::syncfs(directory_.get()) != 0) return fail_errno("cannot sync {}", folder_.path().string());
   // Its first opening reads every page, to make the table of seals. The Copy would spool nothing
   // meanwhile. It will meet any failure again.

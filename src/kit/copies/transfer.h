@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "kit/copies/folder.h"
+#include "kit/copies/losses.h"
 #include "kit/copies/seeding.pb.h"
 #include "kit/sqlite/object_files.h"
 
@@ -25,9 +26,15 @@ class SeedSource {
                                                   std::uint64_t index_min, bool salvages = false);
   explicit SeedSource(Folder folder) : folder_(std::move(folder)) {}
 
+  /// This and `open` fail with EBADMSG if the database fails a check.
   Result<SeedReply> serve(const SeedRequest& request);
 
  private:
+  Result<> freeze(std::uint64_t index_min);
+  Result<SeedReply> answer(const SeedRequest& request);
+  [[nodiscard]] std::unexpected<Error> classify(Error error) const;
+  /// Sets its data, and the blocks that this lacks.
+  Result<> fill(Chunk& chunk, bool skips_bad_pages, const Losses& losses);
   Result<> check_folder() const;
   Result<std::string> read(const Chunk& chunk, bool skips_bad_pages);
   /// With zeros for those that fail.
@@ -59,6 +66,8 @@ class SeedSink {
   Result<std::optional<SeedRequest>> take(const SeedReply& reply);
 
  private:
+  /// Where the source lacks a block, this copy's own may be the last sound one.
+  Result<> write(const Chunk& chunk);
   /// Whether the file has it already.
   Result<bool> compare(const Chunk& chunk);
   Result<> begin_file(const Chunk& chunk);

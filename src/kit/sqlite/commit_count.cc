@@ -45,14 +45,15 @@ std::optional<std::uint64_t> incarnation_of(std::string_view bytes) {
 }
 
 /// Of the identity in the page at that offset. Empty if the page has no such row.
-std::optional<std::uint64_t> incarnation_at(sqlite3_file* file, sqlite3_int64 offset) {
+Result<std::optional<std::uint64_t>> incarnation_at(sqlite3_file* file, sqlite3_int64 offset) {
   constexpr std::string_view leaf_with_one_cell("\x0d\0\0\0\x01", 5);
   constexpr int first_cell_at = 8;
   std::string page(old_page_bytes, '\0');
-  if (file->pMethods->xRead(file, page.data(), old_page_bytes, offset) != SQLITE_OK ||
-      !page.starts_with(leaf_with_one_cell)) {
-    return std::nullopt;
+  const int code = file->pMethods->xRead(file, page.data(), old_page_bytes, offset);
+  if (code != SQLITE_OK && code != SQLITE_IOERR_SHORT_READ && code != SQLITE_IOERR_DATA) {
+    return fail(EIO, "cannot read a database: {}", sqlite3_errstr(code));
   }
+  if (code != SQLITE_OK || !page.starts_with(leaf_with_one_cell)) return std::nullopt;
   const auto byte = [&](std::size_t at) -> std::size_t {
     return static_cast<unsigned char>(page[std::min(at, page.size() - 1)]);
   };
@@ -106,9 +107,10 @@ Result<> MainFileWatch::look(const Path& path, sqlite3_file* main) {
 // A log that has no start leaves the main file's incarnation, which the site then refuses as old.
 Result<> check_old_log_fits(const Path& path, sqlite3_file* main, sqlite3_file* log,
                             std::uint32_t page, const std::string& latest) {
-  const auto stored = incarnation_at(main, (page - sqlite3_int64{1}) * old_page_bytes);
+  const auto stored = TRY(incarnation_at(main, (page - sqlite3_int64{1}) * old_page_bytes));
   if (!stored || incarnation_of(latest) <= *stored + 1) return {};
-  const auto first = incarnation_at(log, TRY(find_first(log, page)));
+  const sqlite3_int64 offset = TRY(find_first(log, page));
+  const auto first = TRY(incarnation_at(log, offset));
   return first > *stored + 1 ? is_from_another_time(path) : Result<>();
 }
 

@@ -79,7 +79,7 @@ Result<> CommittedObjects::write_to_file(const Edit& edit) {
       !files_.read(edit.object, edit.end() - 1, 1) ||
       !files_.read(edit.object, std::max<std::uint64_t>(TRY(files_.size_of(edit.object)), 1) - 1,
                    1)) {
-    db_.fail_as_damaged(done.error().message);
+    db_.fail_as_damaged("it is damaged: " + done.error().message, copies::Verdict::damaged_object);
   }
   return done;
 }

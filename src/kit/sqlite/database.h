@@ -18,6 +18,7 @@
 #include "base/lifetime.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "kit/copies/verdict.h"
 #include "kit/sqlite/objects.h"
 #include "kit/sqlite/statement_queue.h"
 #include "kit/sqlite/statement_watch.h"
@@ -178,7 +179,10 @@ class Database {
     if (!failure_ || failure_->code == ENOSPC) failure_ = std::move(error);
   }
   /// If the folder is a copy of a replicated volume, it is also marked as needing a seeding.
-  void fail_as_damaged(std::string message);
+  void fail_as_damaged(std::string message,
+                       copies::Verdict verdict = copies::Verdict::damaged_rows);
+  /// The failure is that its rows are damaged, and not that the disk has failed to read them.
+  [[nodiscard]] bool has_failed_a_check() const { return failure_ && has_failed_a_check_; }
   void roll_back();
   void note_undo();
   /// The log is long enough for one; and so long that calls had better wait for one.
@@ -286,6 +290,7 @@ class Database {
   std::optional<Error> failure_;
   /// It is the statement's own, and would come again on any disk.
   bool is_failure_of_sql_ = false;
+  bool has_failed_a_check_ = false;
   StatementWatch watch_;
   std::shared_ptr<MainFileWatch> main_file_watch_;
   int log_pages_ = 0;

@@ -10,6 +10,7 @@
 
 #include "base/anchor.h"
 #include "base/id.h"
+#include "base/presence.h"
 #include "io/disk.h"
 #include "kit/sqlite/object_room.h"
 
@@ -60,16 +61,10 @@ int sync_files(const std::vector<int>& files) {
 /// The names in that folder which are numbers, in order.
 Result<std::vector<std::uint64_t>> numbers_in(const Path& folder, std::string_view suffix = "") {
   std::set<std::uint64_t> numbers;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;
-       entry.increment(error)) {
-    std::string name = entry->path().filename();
+  for (std::string& name : TRY(list_folder(folder))) {
     if (name.ends_with(suffix)) name.resize(name.size() - suffix.size());
     const std::uint64_t number = std::strtoull(name.c_str(), nullptr, 10);
     if (name == std::to_string(number)) numbers.insert(number);
-  }
-  if (error && error.value() != ENOENT) {
-    return fail(error.value(), "cannot list {}: {}", folder.string(), error.message());
   }
   return std::vector(numbers.begin(), numbers.end());
 }
@@ -79,6 +74,7 @@ bool is_zeros(std::string_view bytes) {
 }
 
 constexpr std::string_view far_suffix = ".far";
+constexpr std::string_view dropped_prefix = "objects.damaged-";
 
 }  // namespace
 
@@ -192,16 +188,20 @@ Result<std::string> ObjectFiles::read(std::uint64_t object, std::uint64_t offset
   return bytes;
 }
 
-Result<std::string> ObjectFiles::salvage(std::uint64_t object, std::uint64_t offset,
-                                         std::size_t size) {
-  if (auto all = read(object, offset, size); all || !is_damage(all.error())) return all;
-  if (size <= io::block_bytes_max) return std::string(size, '\0');
-  std::string bytes;
-  while (bytes.size() < size) {
-    bytes += TRY(salvage(object, offset + bytes.size(),
-                         std::min<std::size_t>(io::block_bytes_max, size - bytes.size())));
+Result<ObjectFiles::Salvaged> ObjectFiles::salvage(std::uint64_t object, std::uint64_t offset,
+                                                   std::size_t size) {
+  if (auto all = read(object, offset, size); all || !is_damage(all.error())) {
+    return Salvaged{.bytes = TRY(std::move(all))};
   }
-  return bytes;
+  Salvaged found;
+  for (std::uint32_t block = 0; found.bytes.size() < size; ++block) {
+    const std::size_t step = std::min<std::size_t>(io::block_bytes_max, size - found.bytes.size());
+    const auto bytes = read(object, offset + found.bytes.size(), step);
+    if (!bytes && !is_damage(bytes.error())) return std::unexpected(bytes.error());
+    if (!bytes) found.unread.push_back(block);
+    found.bytes += bytes ? *bytes : std::string(step, '\0');
+  }
+  return found;
 }
 
 void ObjectFiles::read_ahead(std::uint64_t object, std::uint64_t offset) {
@@ -345,9 +345,8 @@ Result<> ObjectFiles::clear(const Extent& extent, bool is_truncation) {
   return {};
 }
 
-// A file whose inode is damaged cannot be removed or replaced. So the others move to a new folder.
-Result<> ObjectFiles::drop_unreadable() {
-  const auto objects = list(folder_.parent_path());
+Result<std::pair<std::vector<std::uint64_t>, bool>> ObjectFiles::find_readable() {
+  const auto objects = numbers_in(folder_, far_suffix);
   if (!objects && !is_damage(objects.error())) return std::unexpected(objects.error());
   std::vector<std::uint64_t> readable;
   for (const std::uint64_t object : objects.value_or(std::vector<std::uint64_t>())) {
@@ -355,23 +354,37 @@ Result<> ObjectFiles::drop_unreadable() {
     if (!size && !is_damage(size.error())) return std::unexpected(size.error());
     if (size) readable.push_back(object);
   }
-  if (objects == readable) return {};
+  return std::pair(readable, objects == readable);
+}
+
+// A file whose inode is damaged cannot be removed or replaced. So the others move to a new folder.
+// They are examined again for that, since the failure may have passed.
+Result<> ObjectFiles::drop_unreadable() {
+  if (TRY(find_readable()).second) return {};
   open_.clear();
   are_names_synced_ = false;
-  const Path aside = Path(folder_) += ".damaged-" + to_hex(random_bytes(4));
-  if (::rename(anchored(folder_).c_str(), anchored(aside).c_str()) != 0) {
+  ObjectFiles aside(folder_.parent_path(), access_);
+  aside.folder_.replace_filename(fmt::format("{}{}", dropped_prefix, to_hex(random_bytes(4))));
+  if (::rename(anchored(folder_).c_str(), anchored(aside.folder_).c_str()) != 0) {
     return fail_errno("cannot move {} aside", folder_.string());
   }
   TRY(make_folders(folder_));
+  const auto [readable, is_all] = TRY(aside.find_readable());
   for (const std::uint64_t object : readable) {
     // One that stays behind is dropped too.
     for (const Path& path : {path_of({object, 0}), far_folder_of(object)}) {
-      std::ignore = ::rename(anchored(aside / path.filename()).c_str(), anchored(path).c_str());
+      std::ignore =
+          ::rename(anchored(aside.folder_ / path.filename()).c_str(), anchored(path).c_str());
     }
   }
-  // What cannot be removed is left for fsck.
-  std::ignore = remove_tree(aside);
   return {};
+}
+
+void ObjectFiles::remove_dropped() const {
+  const Path parent = folder_.parent_path();
+  for (const std::string& name : list_folder(parent).value_or(std::vector<std::string>())) {
+    if (name.starts_with(dropped_prefix)) std::ignore = remove_tree(parent / name);
+  }
 }
 
 ObjectFiles ObjectFiles::split_off_unsynced() {

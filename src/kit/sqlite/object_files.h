@@ -32,9 +32,13 @@ class ObjectFiles {
 
   /// Exactly `size` bytes, with zeros where there is no file or it has ended.
   Result<std::string> read(std::uint64_t object, std::uint64_t offset, std::size_t size);
-  /// The same from the start of a block, with zeros too for the blocks that the disk cannot read.
-  /// Their checksums then show them.
-  Result<std::string> salvage(std::uint64_t object, std::uint64_t offset, std::size_t size);
+  struct Salvaged {
+    std::string bytes;
+    /// The blocks that the disk has failed to read, counted from the first. They are zeros.
+    std::vector<std::uint32_t> unread;
+  };
+  /// The same from the start of a block.
+  Result<Salvaged> salvage(std::uint64_t object, std::uint64_t offset, std::size_t size);
   /// Where its last file ends.
   Result<std::uint64_t> size_of(std::uint64_t object);
   /// Its first byte from that one on which is in no hole.
@@ -52,8 +56,10 @@ class ObjectFiles {
   Result<> apply(const Edit& edit);
   /// Writes bytes that were copied from another folder. Their blocks of zeros become holes.
   Result<> write_sparsely(std::uint64_t object, std::uint64_t offset, std::string_view bytes);
-  /// Gets rid of the objects whose files cannot be opened.
+  /// Moves the objects whose files cannot be opened out of the folder.
   Result<> drop_unreadable();
+  /// Once they have been replaced. What cannot be removed is left for fsck.
+  void remove_dropped() const;
 
   /// Makes the edits so far durable.
   Result<> sync();
@@ -86,6 +92,8 @@ class ObjectFiles {
   Result<> clear(const Edit& edit);
   Result<> clear(const Extent& extent, bool is_truncation);
   Result<> sync_singly();
+  /// Those that can be listed and opened, and whether that is all.
+  Result<std::pair<std::vector<std::uint64_t>, bool>> find_readable();
 
   Path folder_;
   int access_;

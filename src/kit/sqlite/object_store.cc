@@ -89,7 +89,7 @@ std::unexpected<Error> ObjectStore::damage(std::uint64_t object,
     if (std::ranges::all_of(blocks, [&](auto block) { return losses.has({object, block}); })) {
       message += ", and no other copy has it";
     } else {
-      db_.fail_as_damaged(message);
+      db_.fail_as_damaged(message, copies::Verdict::damaged_object);
     }
   }
   return std::unexpected(Error{EIO, std::move(message)});

@@ -95,6 +95,15 @@ Result<Record> Record::decode(std::string_view bytes) {
                 .part = bytes.substr(sizeof header)};
 }
 
+bool Record::may_begin_with(std::string_view bytes) {
+  static_assert(sizeof(Header) == header_bytes);
+  constexpr std::uint64_t index_max = std::uint64_t{1} << 48;
+  Header header{};
+  if (bytes.size() >= sizeof header) std::memcpy(&header, bytes.data(), sizeof header);
+  return header.index != 0 && header.index < index_max &&
+         header.flags <= (first_part_flag | last_part_flag);
+}
+
 std::string Record::encode() {
   Header header{.hash = 0,
                 .index = previous.index + 1,

@@ -43,6 +43,7 @@ struct Changes {
 /// each, then a byte of flags, and then the part. The hash covers all that follows it.
 struct Record {
   static constexpr std::size_t part_bytes_max = 2 << 20;
+  static constexpr std::size_t header_bytes = 25;
 
   Stamp stamp;
   Stamp previous;
@@ -53,6 +54,8 @@ struct Record {
 
   /// The result views `bytes`. It fails with EBADMSG.
   static Result<Record> decode(std::string_view bytes);
+  /// A quick test of a header, which nearly all other bytes fail.
+  [[nodiscard]] static bool may_begin_with(std::string_view bytes);
   /// Sets `stamp`.
   [[nodiscard]] std::string encode();
 };

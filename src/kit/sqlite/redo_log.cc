@@ -9,6 +9,7 @@
 
 #include "base/hash.h"
 #include "base/invariant.h"
+#include "base/presence.h"
 #include "io/disk.h"
 
 namespace perdure::kit::sqlite {
@@ -64,7 +65,8 @@ Result<> RedoLog::Reader::open() {
   int exists = 0;
   TRY(checked(vfs->xAccess(vfs, path_.c_str(), SQLITE_ACCESS_EXISTS, &exists), "find", path_));
   sqlite3_int64 size = 0;
-  if (exists != 0) {
+  // SQLite takes any failure of its lookup for an absence.
+  if (exists != 0 || TRY(is_present(path_))) {
     file_ = RedoLog::open(path_, SQLITE_OPEN_READONLY);
     if (!file_) return fail(EIO, "cannot open {}", path_.string());
     TRY(checked(file_->pMethods->xFileSize(file_.get(), &size), "read", path_));
