@@ -21,3 +21,7 @@ possible.
 
 **Since.** The loss cannot be avoided, because a torn write leaves the same bytes and must open. But a node that drops such a frame now logs it, and `status` shows `log-write-dropped` until that node restarts.
 It goes by a sound length, a sound payload, or a length that is one bit off. A frame that has been wiped whole leaves no sign. The script `rot-ends-an-old-log-in-silence` tests it.
+
+**On several nodes.** One node that drops such a frame is one rolled-back disk, which a shard tolerates. Two or more could still form a quorum without the record.
+So a log with a dropped frame now counts as a hot copy wherever its shard has other voters: it must catch up, or be vouched for (`Damage.InALargeLastFrameOfAnEarlierFormatKeepsItsNodesFromFormingAQuorum`).
+On a site of one node there is no other copy to wait for, so the warning is all that can be done.

@@ -305,6 +305,24 @@ TEST_F(LoneDamage, IsNotFoundInALargeFrameThatWasTornUnderAnEarlierFormat) {
   EXPECT_TRUE(recover(disk(0), names, site.options_of(0)));
 }
 
+TEST_F(Damage, InALargeLastFrameOfAnEarlierFormatKeepsItsNodesFromFormingAQuorum) {
+  commit_three_records(70'000);
+  cut_power({0, 1, 2, 3});
+  const std::string record = site.history(shard).committed().rbegin()->second;
+  for (const std::size_t node : {0, 1, 2}) {
+    sim::Disk::Image image = in_earlier_format(disk(node).image());
+    for (auto& [name, bytes] : image) {
+      if (const std::size_t at = bytes.find(record); at != std::string::npos) bytes[at] ^= 1;
+    }
+    disk(node).restore(image);
+  }
+
+  start({0, 1, 2});
+
+  EXPECT_FALSE(is_owned_within(10s));
+  EXPECT_TRUE(status(0).is_hot_copy());
+}
+
 TEST(FirstStart, IsNotTakenForDamageWhereverItsPowerIsCut) {
   for (std::uint64_t seed = 0; seed < 200; ++seed) {
     SimulatedSite site(seed, {.nodes = 1});

@@ -58,7 +58,7 @@ std::string why_copies_wait(const ShardView& shard, const Survey& survey) {
   }
   return fmt::format(
       "the folders of {} were copied from nodes that had not been stopped, or that have run on "
-      "since, so they may lack "
+      "since, or their logs of an early release end in doubt, so they may lack "
       "confirmed work. Put the originals back, use `perdure restore`, or see `perdure shard vouch`",
       list_nodes(copies));
 }

@@ -380,7 +380,9 @@ Result<Recovered> recover(io::Disk& disk, std::span<const std::string> files,
               options.rewrite_bytes_max);
     for (SavedLog& log : recovered->logs) {
       // A shard's only member has no other to catch up from, and has its own rule (Replica::prove).
-      const bool is_suspect = options.is_hot_copy || (options.is_old_copy && has_other_voters(log));
+      // A write that an old format leaves in doubt may have been acknowledged.
+      const bool may_be_behind = options.is_old_copy || !recovered->dropped_write.empty();
+      const bool is_suspect = options.is_hot_copy || (may_be_behind && has_other_voters(log));
       if (is_suspect && std::exchange(log.whole, false)) log.is_hot_copy = true;
     }
   }
