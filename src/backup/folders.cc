@@ -6,17 +6,14 @@
 
 #include <memory>
 
+#include "base/presence.h"
+
 namespace perdure::backup {
 
 Result<std::vector<std::string>> names_in(const Path& folder) {
-  std::vector<std::string> names;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;
-       entry.increment(error)) {
-    if (entry->path().filename() != "lost+found") names.push_back(entry->path().filename());
-  }
-  if (!error || error.value() == ENOENT) return names;
-  return fail(error.value(), "cannot list {}: {}", folder.string(), error.message());
+  std::vector<std::string> names = TRY(list_folder(folder));
+  std::erase(names, "lost+found");
+  return names;
 }
 
 Hold use_as_scratch(const Path& folder) {

@@ -1,12 +1,11 @@
 #include "backup/new_site.h"
 
-#include <unistd.h>
-
 #include <set>
 
 #include "backup/folders.h"
 #include "base/hash.h"
 #include "base/ownership.h"
+#include "base/presence.h"
 #include "net/key_file.h"
 #include "net/socket.h"
 #include "site/config/ports.h"
@@ -18,8 +17,6 @@
 
 namespace perdure::backup {
 namespace {
-
-bool is_present(const Path& file) { return ::access(file.c_str(), F_OK) == 0; }
 
 Result<std::vector<site::Part>> choose_parts(const site::Site& site, const std::string& machine) {
   if (!machine.empty()) TRY(site.machine_named(machine));
@@ -92,9 +89,10 @@ std::string secret_of(const Manifest& manifest, const site::Site& site, bool is_
 }
 
 Result<NewSite> make_plan(const Manifest& manifest, const Path& file, const std::string& machine) {
-  if (!is_present(file)) TRY(site::check_disk_is_mounted(file));
+  const bool has_file = TRY(is_present(file));
+  if (!has_file) TRY(site::check_disk_is_mounted(file));
   const std::string text =
-      TRY(is_present(file) ? read_file(file) : site::text_for_sibling(manifest.site_file(), file));
+      TRY(has_file ? read_file(file) : site::text_for_sibling(manifest.site_file(), file));
   site::Site site = TRY(site::parse_site(text, file));
   std::vector<site::Part> parts = TRY(choose_parts(site, machine));
   const site::IntentFile intent_file(site, machine);
@@ -118,7 +116,7 @@ Result<NewSite> make_plan(const Manifest& manifest, const Path& file, const std:
                 "a restored site gets an ID of its own; take `id` and `former_ids` out of {}",
                 file.string());
   }
-  if (is_present(site.key_file) && net::read_keys(site.key_file) != keys) {
+  if (TRY(is_present(site.key_file)) && net::read_keys(site.key_file) != keys) {
     return fail(EEXIST, "a restored site gets a key of its own; move {} away",
                 site.key_file.string());
   }

@@ -5,6 +5,7 @@
 
 #include "backup/folders.h"
 #include "backup/rebuilding.h"
+#include "base/presence.h"
 #include "names/cache.h"
 #include "net/loop.h"
 #include "site/identity/manifest.h"
@@ -108,7 +109,7 @@ Result<> save_site(const NewSite& target) {
   const site::Site& site = target.site;
   TRY(make_folders(site.key_file.parent_path()));
   TRY(replace_file(site.key_file, target.keys.text()));
-  if (::access(site.file.c_str(), F_OK) == 0) {
+  if (TRY(is_present(site.file))) {
     return site::can_record_id(site) ? site::record_id(site, site.id) : Result<>();
   }
   TRY(make_folders(site.file.parent_path()));

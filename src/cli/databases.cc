@@ -140,7 +140,7 @@ Result<kit::Program> open_proxy(const site::Site& site, const std::string& name,
   }
   // A new site gets its ID after its parts have started.
   return servers::open_proxy(folder, url, [known = site.id, folder] {
-    const SiteId stamped = site::read_manifest(folder).site;
+    const SiteId stamped = site::read_manifest(folder).value_or(site::Manifest()).site;
     const SiteId id = stamped == SiteId{} ? known : stamped;
     return id == SiteId{} ? std::string() : hex_of(id);
   });

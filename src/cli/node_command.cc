@@ -17,6 +17,7 @@
 #include "site/config/site_watch.h"
 #include "site/identity/hot_copy.h"
 #include "site/identity/lone_node.h"
+#include "site/identity/manifest.h"
 #include "site/identity/mount_watch.h"
 #include "site/identity/node_identity.h"
 #include "site/identity/part_folder.h"
@@ -86,13 +87,13 @@ Result<int> run_node(const site::PartContext& context) {
     spdlog::info("the node keeps the priority that it was started with: {}", taken.error().message);
   }
   const site::Vintage vintage = TRY(site::check_starts(context.site, context.part));
-  const bool is_hot_copy = site::is_hot_copy(context.part.dir());
+  const bool is_hot_copy = TRY(site::is_hot_copy(context.part.dir()));
   if (is_hot_copy) {
     spdlog::warn("{} was copied from a node that had not been stopped, so it must catch up first",
                  context.part.dir().string());
   }
-  site::NodeIdentity identity(context);
-  site::LogWitness witness = site::log_witness_of(context.site, context.part);
+  site::NodeIdentity identity(context, TRY(site::site_of_folder(context.part)));
+  site::LogWitness witness = TRY(site::log_witness_of(context.site, context.part));
   const auto begin_witnessing = [&] { warn_unless(site::begin_witnessing(context.part, witness)); };
   node::purge_in_background();
   const auto tunnels = net::make_tunnels(*context.loop, context.keys);
@@ -140,7 +141,7 @@ Result<int> run_node(const site::PartContext& context) {
   node->finish();
   if (!is_counted && node->is_refilled()) count_start(context);
   counter.reset();
-  if (!site::is_hot_copy(context.part.dir())) site::mark_stopped(context.part.dir());
+  if (site::is_hot_copy(context.part.dir()) == false) site::mark_stopped(context.part.dir());
   return 0;
 }
 

@@ -156,7 +156,7 @@ Result<int> run_etcd(const site::PartContext& context) {
   // A member with no data may be part of a founding, which changes the ID in site.toml.
   if (!site::has_log(context.part)) {
     site::stamp_folder(context.part, {});
-  } else if (site::site_of_folder(context.part) == SiteId{}) {
+  } else if (TRY(site::site_of_folder(context.part)) == SiteId{}) {
     site::stamp_folder(context.part, context.site.id);
   }
   return std::unexpected(site::become_etcd(context));

@@ -53,11 +53,11 @@ class Renewer : Renewal {
     if (!old_) return is_repeat();
     // After an accepted loss, its shard may know nothing of it.
     const bool is_known = is_repeat() || bound.is_replicated() ||
-                          read_mark(server, Mark::replicated) == old_ ||
-                          read_mark(server, Mark::creating) == old_;
+                          TRY(read_mark(server, Mark::replicated)) == old_ ||
+                          TRY(read_mark(server, Mark::creating)) == old_;
     if (!is_known && !context.site.check_can_replicate(server)) return false;
     if (is_switched_off) {
-      if (!is_known && (bound.position().incarnation() > 0 || holds_volume(server, *old_)))
+      if (!is_known && (bound.position().incarnation() > 0 || TRY(holds_volume(server, *old_))))
         return false;
       return fail(ENOTCONN,
                   "{} {} replicated, with its data on the nodes; start them, and repeat this",
@@ -76,15 +76,15 @@ class Renewer : Renewal {
   }
 
   [[nodiscard]] Result<volumes::Volume> predecessor() const {
-    if (has_own_data(server) || read_mark(server, Mark::creating) == old_) return {};
+    if (TRY(has_own_data(server)) || TRY(read_mark(server, Mark::creating)) == old_) return {};
     return find_predecessor(context, server, bound);
   }
 
   /// Whether another machine has started or rebound the server since the interrupted try, which
   /// left its data here. `now` says what this try would replace.
-  [[nodiscard]] bool is_overtaken(const Intent& now) const {
-    if (!is_repeat() || !old_ || !has_own_data(server)) return false;
-    if (begun_->volume() == old_->bytes() || holds_volume(server, *old_))
+  Result<bool> is_overtaken(const Intent& now) const {
+    if (!is_repeat() || !old_ || !TRY(has_own_data(server))) return false;
+    if (begun_->volume() == old_->bytes() || TRY(holds_volume(server, *old_)))
       return bound.position().incarnation() > 0;
     if (begun_->replaced_volume().empty())
       return std::ranges::count(bound.former_volumes(), begun_->volume()) > 0;
@@ -101,7 +101,7 @@ class Renewer : Renewal {
       const auto status = TRY(old_shard().describe());
       if (status) intent.set_replaced_records(status->volume().replication().last().index());
     }
-    if (!is_overtaken(intent)) {
+    if (!TRY(is_overtaken(intent))) {
       TRY(intent_file_.save(intent));
       return intent;
     }
@@ -114,7 +114,7 @@ class Renewer : Renewal {
   }
 
   Result<VolumeId> renew_other() {
-    if (server.database.empty() && server.root.empty() && !has_own_data(server)) {
+    if (server.database.empty() && server.root.empty() && !TRY(has_own_data(server))) {
       fmt::print("{} holds no data, so {} starts empty.\n", server.dir().string(), server.name);
       if (!old_ && context.site.creates_replicated(server)) return bind_empty_volume();
     }
@@ -123,16 +123,16 @@ class Renewer : Renewal {
 
   Result<VolumeId> renew_replicated() {
     Intent intent = TRY(begin());
-    if (!has_own_data(server)) TRY(fetch());
+    if (!TRY(has_own_data(server))) TRY(fetch());
     if (!context.site.creates_replicated(server)) {
       fmt::print("{} was replicated, and is now pinned to its folder, as {} says.\n", server.name,
                  context.site.file.string());
       return bind_pinned_volume();
     }
-    if (!has_own_data(server)) return bind_empty_volume();
+    if (!TRY(has_own_data(server))) return bind_empty_volume();
 
-    const bool is_bound =
-        is_repeat() && old_ && begun_->volume() == old_->bytes() && holds_volume(server, *old_);
+    const bool is_bound = is_repeat() && old_ && begun_->volume() == old_->bytes() &&
+                          TRY(holds_volume(server, *old_));
     const VolumeId volume = is_bound ? *old_ : TRY(renew_data());
     intent.set_volume(volume.bytes());
     TRY(intent_file_.save(intent));

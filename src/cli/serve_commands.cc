@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "base/presence.h"
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/commands.h"
@@ -97,7 +98,8 @@ Result<kit::Program> open_in_folder(const site::Site& site, const site::Part& pa
     if (part.root.empty()) return servers::open_storage(part.dir(), {}, {}, {}, launch_custodian);
     const host::HiddenPaths hidden(private_paths(site, *part.machine));
     const auto recognise = [](int folder, const std::string& name) {
-      return host::holds_site_data(folder) || host::is_site_data(folder, name);
+      return host::holds_site_data(folder).value_or(true) ||
+             host::is_site_data(folder, name).value_or(true);
     };
     return servers::open_storage(part.dir(), part.root, {},
                                  {[hidden] { return hidden.current(); }, recognise},
@@ -162,7 +164,7 @@ Result<> serve(const Options& options, Kind kind) {
   // Before this start makes a lock, as it does on a spare machine.
   Folders folders;
   if (!part.database.empty()) {
-    folders = {site::oldest_lock(site, part), ::access(site::lock_file(part).c_str(), F_OK) == 0};
+    folders = {site::oldest_lock(site, part), TRY(is_present(site::lock_file(part)))};
   }
   // One that `up` has launched twice must not fence its twin.
   if (!options.database.empty() && site::holder_of(part)) return take_over(site, part, folders);

@@ -332,7 +332,7 @@ Result<int> down(const Selection& selection, bool frees_locks) {
   // Replicated servers end with the last node, and move away from a machine that is stopped.
   if (stops_site && was_running) {
     stopped += std::ranges::count_if(parts, [](const site::Part& part) {
-      return is_marked_replicated(part) && !read_mark(part, site::Mark::stopped);
+      return is_marked_replicated(part) && !may_have_mark(part, site::Mark::stopped);
     });
   } else if (!selection.only.empty() || (selection.machine.empty() && count_nodes(parts) == 0)) {
     progress.show("stopping replicated servers");

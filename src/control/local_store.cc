@@ -9,6 +9,7 @@
 #include "base/formats.h"
 #include "base/hash.h"
 #include "base/ownership.h"
+#include "base/presence.h"
 #include "control/local.pb.h"
 
 namespace perdure::control {
@@ -45,14 +46,9 @@ class Folder {
 
   [[nodiscard]] Result<std::vector<Item>> list(const std::string& folder) const {
     std::vector<Item> items;
-    std::error_code error;
-    for (const auto& entry : std::filesystem::directory_iterator(path_ / folder, error)) {
-      const Path& file = entry.path();
+    for (const Path file : TRY(list_folder(path_ / folder))) {
       if (file.extension() != item_suffix) continue;
       if (auto item = TRY(get(folder + file.stem().string()))) items.push_back(std::move(*item));
-    }
-    if (error && error.value() != ENOENT) {
-      return fail(error.value(), "cannot list {}: {}", (path_ / folder).string(), error.message());
     }
     std::ranges::sort(items, {}, &Item::key);
     return items;

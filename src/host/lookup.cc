@@ -126,8 +126,8 @@ class Lookup {
     }
     // What is hidden anyway is not opened, since closing it could end this process's locks on it.
     child.is_site_data =
-        !bounds_.hides(child) &&
-        (is_site_data(here_.fd.get(), name) || (S_ISDIR(mode) && holds_site_data(child.fd.get())));
+        !bounds_.hides(child) && (TRY(is_site_data(here_.fd.get(), name)) ||
+                                  (S_ISDIR(mode) && TRY(holds_site_data(child.fd.get()))));
     return child;
   }
 

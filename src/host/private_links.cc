@@ -11,6 +11,7 @@
 #include <set>
 
 #include "base/hash.h"
+#include "base/presence.h"
 #include "base/time.h"
 
 namespace perdure::host {
@@ -62,7 +63,7 @@ Result<> make_private(const Path& folder, const Path& target) {
   return {};
 }
 
-std::vector<Path> follow_private_links(std::vector<Path> hidden) {
+Result<std::vector<Path>> follow_private_links(std::vector<Path> hidden) {
   std::set<Path> folders;
   std::set<std::string> known;
   for (const Path& path : hidden) {
@@ -70,9 +71,11 @@ std::vector<Path> follow_private_links(std::vector<Path> hidden) {
     known.insert(link_name(path));
   }
   for (const Path& folder : folders) {
-    std::error_code ignored;
-    for (const auto& link : std::filesystem::directory_iterator(folder, ignored)) {
-      if (!known.contains(link.path().filename())) hidden.push_back(link.path());
+    const auto names = list_folder(folder);
+    // It may be another user's.
+    if (!names && (names.error().code == EACCES || names.error().code == ENOTDIR)) continue;
+    for (const std::string& name : TRY(names)) {
+      if (!known.contains(name)) hidden.push_back(folder / name);
     }
   }
   return hidden;
@@ -82,8 +85,9 @@ struct HiddenPaths::State {
   std::vector<Path> given;
   std::set<Path> folders;
   std::mutex mutex;
-  /// Null if the folders may have changed since without a change to their stamps.
   std::shared_ptr<const std::vector<Path>> listed;
+  /// False if the folders may have changed since without a change to their stamps.
+  bool is_settled = false;
   std::vector<Stamp> stamps;
   /// What each path led to when it last led anywhere.
   std::map<std::string, FileId> last_found;
@@ -92,6 +96,7 @@ struct HiddenPaths::State {
 HiddenPaths::HiddenPaths(std::vector<Path> hidden) : state_(std::make_shared<State>()) {
   std::ranges::copy_if(hidden, std::inserter(state_->folders, state_->folders.end()),
                        is_folder_of_links);
+  state_->listed = std::make_shared<const std::vector<Path>>(hidden);
   state_->given = std::move(hidden);
   std::ignore = files();
 }
@@ -117,16 +122,18 @@ std::shared_ptr<const std::vector<Path>> HiddenPaths::current() const {
   const Duration now = std::chrono::system_clock::now().time_since_epoch();
   std::vector<Stamp> stamps;
   std::ranges::transform(state_->folders, std::back_inserter(stamps), stamp_of);
-  if (const std::scoped_lock lock(state_->mutex); state_->listed && state_->stamps == stamps) {
+  if (const std::scoped_lock lock(state_->mutex); state_->is_settled && state_->stamps == stamps) {
     return state_->listed;
   }
-  auto listed = std::make_shared<const std::vector<Path>>(follow_private_links(state_->given));
+  Result<std::vector<Path>> found = follow_private_links(state_->given);
   const bool has_settled = std::ranges::all_of(
       stamps, [&](const Stamp& stamp) { return stamp.changed_at < now - clock_tick_max; });
   const std::scoped_lock lock(state_->mutex);
-  state_->listed = has_settled ? listed : nullptr;
+  // After a failed listing, what was hidden stays so, and the next call tries again.
+  state_->is_settled = has_settled && found;
+  if (found) state_->listed = std::make_shared<const std::vector<Path>>(*std::move(found));
   state_->stamps = std::move(stamps);
-  return listed;
+  return state_->listed;
 }
 
 }  // namespace perdure::host

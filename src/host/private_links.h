@@ -19,7 +19,7 @@ namespace perdure::host {
 Result<> make_private(const Path& folder, const Path& target);
 
 /// `hidden`, and what the folders of links among them lead to.
-[[nodiscard]] std::vector<Path> follow_private_links(std::vector<Path> hidden);
+Result<std::vector<Path>> follow_private_links(std::vector<Path> hidden);
 
 /// The same for one who asks often: it lists the folders again only when one has changed. Copies
 /// share what they know, and any thread may use them.

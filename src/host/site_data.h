@@ -2,14 +2,17 @@
 
 #include <string>
 
+#include "base/result.h"
+
 /// Recognises a site's data by its contents. No list of paths could name it all: a backup may be
 /// copied anywhere, a site may be moved, and another may stand beside it.
 ///
 /// These look with the calling thread's rights, so they recognise whatever that thread could read.
+/// Any other failure to look is an error, so that it opens nothing.
 namespace perdure::host {
 
 /// Whether the folder is that of any site's part, or holds a server's database.
-[[nodiscard]] bool holds_site_data(int folder);
+Result<bool> holds_site_data(int folder);
 
 /// A core's program and libraries are in a folder that has its name, this ending and this file.
 inline constexpr const char* core_folder_ending = ".files";
@@ -21,6 +24,6 @@ void mark_as_process_data(int file);
 
 /// Whether this entry of the folder is a part of a backup, a core, a saved journal, or a site's
 /// key, `site.toml` or `control`.
-[[nodiscard]] bool is_site_data(int folder, const std::string& name);
+Result<bool> is_site_data(int folder, const std::string& name);
 
 }  // namespace perdure::host

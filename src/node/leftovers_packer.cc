@@ -8,6 +8,7 @@ namespace {
 using process::Life;
 
 constexpr Duration check_every = 20ms;
+constexpr Duration reread_pause = 2s;
 /// So much is packed in one turn of the loop.
 constexpr std::uint64_t step_bytes = 64 << 20;
 
@@ -70,6 +71,11 @@ void LeftoversPacker::on_life_ended(Life::End end, std::string reason) {
     }
   }
   const bool has_files = history_->checkpoint().has_private_files();
+  if (end == Life::End::unread && (has_files || !history_->batches().empty())) {
+    // The disk may yet read what it has failed to, so the image and the log stay.
+    failure_ = std::move(reason);
+    return next_step_.set_after(reread_pause);
+  }
   if (!has_files)
     return finish("it could not be restored, so any files in its private folders are gone");
   if (history_->batches().empty()) {
@@ -84,6 +90,7 @@ void LeftoversPacker::on_life_ended(Life::End end, std::string reason) {
 }
 
 void LeftoversPacker::pack() {
+  failure_.reset();
   const kernel::Kernel* kernel = life_->kernel();
   if (kernel == nullptr) {
     // The log goes past the program's own end, so it has whatever that packed.
@@ -106,6 +113,7 @@ void LeftoversPacker::pack() {
 }
 
 void LeftoversPacker::finish(std::string description) {
+  failure_.reset();
   life_.reset();
   memory_.on_weighed(archive_.size());
   done_({std::move(archive_), std::move(description)});

@@ -29,7 +29,8 @@ class LeftoversPacker {
   LeftoversPacker(process::Facilities& facilities, process::Uploads& uploads, MemoryRoom& memory,
                   const process::History& ended, std::function<void(Leftovers)> done);
 
-  /// Why the checkpoint cannot be restored, once it has given up. `done` is then never called.
+  /// Why the checkpoint cannot be restored, once many tries have failed. It goes on trying only if
+  /// the image cannot be read.
   [[nodiscard]] const std::optional<std::string>& failure() const { return failure_; }
   [[nodiscard]] bool waits_for_memory() const { return memory_.refused_since().has_value(); }
 

@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "base/presence.h"
 #include "names/bindings.h"
 #include "names/subscriber.h"
 #include "serving/volume_requests.h"
@@ -55,11 +56,11 @@ class Creation {
       return Mode::pinned;
     if (entry() == nullptr) TRY(recover_binding());
     if (entry() == nullptr) {
-      if (!is_to_be_replicated()) return Mode::pinned;
+      if (!TRY(is_to_be_replicated())) return Mode::pinned;
       TRY(create());
     }
     const std::optional<VolumeId> bound = VolumeId::parse(entry()->volume());
-    const std::optional<VolumeId> drawn = read_mark(part_, Mark::creating);
+    const std::optional<VolumeId> drawn = TRY(read_mark(part_, Mark::creating));
     if (drawn && drawn != bound) TRY(abandon(*drawn));
     if (!bound) {
       return fail(ESTALE,
@@ -71,7 +72,7 @@ class Creation {
     if (drawn == bound) TRY(shard_of(*bound).create());
     const auto status = TRY(shard_of(*bound).describe());
     // An empty database in its folder would pass for the data that a rebind is to go on from.
-    if (!status && (entry()->is_replicated() || read_mark(part_, Mark::replicated) == bound)) {
+    if (!status && (entry()->is_replicated() || TRY(read_mark(part_, Mark::replicated)) == bound)) {
       return volume_is_lost();
     }
     if (!status && entry()->position().incarnation() == 0 && !entry()->former_volumes().empty()) {
@@ -96,16 +97,15 @@ class Creation {
   [[nodiscard]] const names::Entry* entry() const { return table_->find(part_.name); }
 
   /// Files that were put in a new storage server's folder are the host's.
-  [[nodiscard]] bool is_to_be_replicated() const {
-    std::error_code ignored;
-    return read_mark(part_, Mark::creating) || read_mark(part_, Mark::replicated) ||
-           (context_.site.creates_replicated(part_) && !exists(part_.dir() / "files", ignored));
+  Result<bool> is_to_be_replicated() const {
+    return TRY(read_mark(part_, Mark::creating)) || TRY(read_mark(part_, Mark::replicated)) ||
+           (context_.site.creates_replicated(part_) && !TRY(is_present(part_.dir() / "files")));
   }
 
   /// The control store and every table of names may be lost, while the nodes have the volume.
   Result<> recover_binding() {
     const auto found = TRY(find_volume(context_, part_, std::bind_front(&Creation::note, this)));
-    if (!found || VolumeId::parse(found->id()) == read_mark(part_, Mark::creating)) return {};
+    if (!found || VolumeId::parse(found->id()) == TRY(read_mark(part_, Mark::creating))) return {};
     names::Entry binding;
     binding.set_name(part_.name);
     binding.set_kind(found->replication().settings().kind());
@@ -129,9 +129,9 @@ class Creation {
   /// Returns once the name is bound. The volume's server does that by registering, so the name
   /// service judges it as it does any new server.
   Result<> create() {
-    std::optional<VolumeId> volume = read_mark(part_, Mark::replicated);
+    std::optional<VolumeId> volume = TRY(read_mark(part_, Mark::replicated));
     if (!volume) {
-      volume = read_mark(part_, Mark::creating).value_or(draw_volume(context_.site, part_));
+      volume = TRY(read_mark(part_, Mark::creating)).value_or(draw_volume(context_.site, part_));
       TRY(set_mark(part_, Mark::creating, *volume));
       TRY(shard_of(*volume).create());
     }
@@ -208,7 +208,7 @@ VolumeId draw_volume(const site::Site& site, const site::Part& server) {
 
 Result<Mode> settle_mode(const site::PartContext& context) {
   TRY(site::check_is_settled(context.part));
-  return has_no_data_in_sight(context.part) ? Creation(context).run() : Mode::pinned;
+  return TRY(has_no_data_in_sight(context.part)) ? Creation(context).run() : Mode::pinned;
 }
 
 }  // namespace perdure::serving

@@ -77,21 +77,22 @@ TEST_F(DiskIdentities, OnADiskWithNoNameAnotherMachinesTokenMayBeACopy) {
                                           {R"("here" 1 "three")", true},
                                           {R"("there" 0)", true}}) {
     set("token", std::string("3 5 token site.toml\nborn 0 0 ") + machine);
-    EXPECT_EQ(TokenFile::read(path).has_original_elsewhere(path, here), is_other) << machine;
+    EXPECT_EQ(TokenFile::read(path).value().has_original_elsewhere(path, here), is_other)
+        << machine;
   }
 
   ASSERT_TRUE(TokenFile({.path = path, .site_file = "site.toml"}).write());
-  EXPECT_EQ(TokenFile::read(path).machine.cards, MachineIdentity::read().cards);
-  EXPECT_FALSE(TokenFile::read(path).is_copy(path));
+  EXPECT_EQ(TokenFile::read(path).value().machine.cards, MachineIdentity::read().cards);
+  EXPECT_FALSE(TokenFile::read(path).value().is_copy(path).value());
 }
 
 TEST_F(DiskIdentities, ATokenOfTheThirdReleaseIsTakenForTheOriginal) {
   set("token", "3 5 \"/site/ledger-0/token\" \"/site/site.toml\"\nof/a/longer/site.toml\"");
 
-  const TokenFile file = TokenFile::read(scratch.path() / "token");
+  const TokenFile file = TokenFile::read(scratch.path() / "token").value();
 
   EXPECT_TRUE(file.holds(5));
-  EXPECT_FALSE(file.is_copy(scratch.path() / "token"));
+  EXPECT_FALSE(file.is_copy(scratch.path() / "token").value());
 }
 
 }  // namespace

@@ -25,7 +25,7 @@ class EventFiles : public ::testing::Test {
 
   std::vector<std::string> subjects(const remote::EventQuery& query = {}) {
     std::vector<std::string> found;
-    const remote::EventPage page = read_events(folder_.path(), query);
+    const remote::EventPage page = read_events(folder_.path(), query).value();
     for (const remote::Event& event : page.events()) found.push_back(event.subject());
     return found;
   }
@@ -49,7 +49,7 @@ TEST_F(EventFiles, AFloodOfRestoresStaysWithinItsBoundAndSparesAFailover) {
     bytes += file.file_size();
   }
   EXPECT_LE(bytes, 2 * event_file_bytes_max + 200);
-  const remote::EventPage page = read_events(folder_.path(), {});
+  const remote::EventPage page = read_events(folder_.path(), {}).value();
   ASSERT_GT(page.events_size(), 15'000);
   EXPECT_EQ(page.events(0).kind(), "failover");
   EXPECT_EQ(page.events(1).time_ns(), now_ - page.events_size() + 2) << "the newest, with no gap";
@@ -65,7 +65,7 @@ TEST_F(EventFiles, TheNewestMatchesComeFromAllFilesAndACursorPassesTheRest) {
   query.set_count(2);
   EXPECT_THAT(subjects(query), ElementsAre("plan-2", "plan-3"));
 
-  query.set_after_ns(read_events(folder_.path(), query).through_ns());
+  query.set_after_ns(read_events(folder_.path(), query).value().through_ns());
   EXPECT_EQ(query.after_ns(), 4);
   add("exited", "plan-4");
   EXPECT_THAT(subjects(query), ElementsAre("plan-4"));
@@ -75,7 +75,7 @@ TEST_F(EventFiles, ACursorMissesNothingAfterTheClockStepsBackAcrossARestart) {
   now_ = 1000;
   add("parked", "before");
   remote::EventQuery query;
-  query.set_after_ns(read_events(folder_.path(), query).through_ns());
+  query.set_after_ns(read_events(folder_.path(), query).value().through_ns());
 
   writer_ = EventWriter(folder_.path());
   now_ = 10;
@@ -84,7 +84,7 @@ TEST_F(EventFiles, ACursorMissesNothingAfterTheClockStepsBackAcrossARestart) {
 
   EXPECT_THAT(subjects(), ElementsAre("before", "first", "second"));
   EXPECT_THAT(subjects(query), ElementsAre("first", "second"));
-  const remote::EventPage page = read_events(folder_.path(), query);
+  const remote::EventPage page = read_events(folder_.path(), query).value();
   ASSERT_FALSE(page.events().empty());
   EXPECT_EQ(page.events(0).time_ns(), 11);
   query.set_after_ns(page.through_ns());

@@ -36,29 +36,29 @@ struct HotCopy : ::testing::Test {
 };
 
 TEST_F(HotCopy, AFolderThatCrashedOrWasRenamedIsNone) {
-  EXPECT_FALSE(is_hot_copy(original));
+  EXPECT_FALSE(is_hot_copy(original).value());
   fs::rename(original, copy);
-  EXPECT_FALSE(is_hot_copy(copy));
+  EXPECT_FALSE(is_hot_copy(copy).value());
 }
 
 TEST_F(HotCopy, ACopyOfAStoppedNodesFolderIsNone) {
   mark_stopped(original);
   fs::copy(original, copy);
-  EXPECT_FALSE(is_hot_copy(copy));
+  EXPECT_FALSE(is_hot_copy(copy).value());
 }
 
 TEST_F(HotCopy, ACopyOfARunningNodesFolderIsOneUntilItIsMarkedItself) {
   fs::copy(original, copy);
-  EXPECT_TRUE(is_hot_copy(copy));
+  EXPECT_TRUE(is_hot_copy(copy).value());
   ASSERT_TRUE(mark_running(copy));
-  EXPECT_FALSE(is_hot_copy(copy));
+  EXPECT_FALSE(is_hot_copy(copy).value());
 }
 
 TEST_F(HotCopy, ItShowsWhenItIsUnpackedOverALaterRun) {
   fs::copy(original, copy);
   ASSERT_TRUE(mark_running(original));
   fs::copy(copy, original);
-  EXPECT_TRUE(is_hot_copy(original));
+  EXPECT_TRUE(is_hot_copy(original).value());
 }
 
 }  // namespace

@@ -22,15 +22,15 @@ class LogWitnessTest : public ::testing::Test {
 TEST_F(LogWitnessTest, OnlyALogThatEndsBeforeTheNoteOfItsOwnStartHasLostBatches) {
   const LogWitness later(file_);
 
-  EXPECT_TRUE(later.has_lost_batches(3, 39));
-  EXPECT_FALSE(later.has_lost_batches(3, 40));
-  EXPECT_FALSE(later.has_lost_batches(3, 41));
-  EXPECT_FALSE(later.has_lost_batches(4, 39));
+  EXPECT_TRUE(later.has_lost_batches(3, 39).value());
+  EXPECT_FALSE(later.has_lost_batches(3, 40).value());
+  EXPECT_FALSE(later.has_lost_batches(3, 41).value());
+  EXPECT_FALSE(later.has_lost_batches(4, 39).value());
 }
 
 TEST_F(LogWitnessTest, AnEmptiedStoreIsNotHeldToTheNoteAtLaterStarts) {
-  EXPECT_FALSE(witness_.has_lost_batches(3, 1));
-  EXPECT_FALSE(witness_.has_lost_batches(3, 5));
+  EXPECT_FALSE(witness_.has_lost_batches(3, 1).value());
+  EXPECT_FALSE(witness_.has_lost_batches(3, 5).value());
 }
 
 TEST_F(LogWitnessTest, ADamagedNoteAccusesNobody) {
@@ -38,7 +38,7 @@ TEST_F(LogWitnessTest, ADamagedNoteAccusesNobody) {
   bytes[10] ^= 1;
   ASSERT_TRUE(replace_file(file_, bytes));
 
-  EXPECT_FALSE(witness_.has_lost_batches(3, 40));
+  EXPECT_FALSE(witness_.has_lost_batches(3, 40).value());
 }
 
 }  // namespace

@@ -47,7 +47,7 @@ Result<> list(Connection& storage, const Options& options) {
 }
 
 Result<> make_folder(Connection& storage, const Path& path, bool parents) {
-  if (parents && is_folder(storage, path)) return {};
+  if (parents && TRY(is_folder(storage, path))) return {};
   if (parents && path.has_parent_path()) TRY(make_folder(storage, path.parent_path(), true));
   TRY(on_path(storage, PERDURE_OP_MAKE_FOLDER, ACCESSPERMS & ~own_umask(), path));
   return {};
@@ -76,7 +76,7 @@ Result<> remove_below(Connection& storage, const Path& top) {
 
 Result<> remove_path(Connection& storage, const Options& options) {
   const Path path = from_root(options.path);
-  const bool as_folder = is_folder(storage, path);
+  const bool as_folder = TRY(is_folder(storage, path));
   if (as_folder && options.recursive) {
     if (path.empty()) return fail(EINVAL, "the root cannot be removed; name what is in it");
     TRY(remove_below(storage, path));

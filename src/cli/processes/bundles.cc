@@ -43,11 +43,18 @@ class Packer {
   /// Takes the archive's bytes, in order.
   using Sink = std::function<Result<>(std::string_view)>;
 
-  Packer(Sink sink, const std::vector<Path>& hidden) : sink_(std::move(sink)) {
-    for (const Path& path : host::follow_private_links(hidden)) {
+  explicit Packer(Sink sink) : sink_(std::move(sink)) {}
+
+  Result<> hide(const std::vector<Path>& hidden) {
+    for (const Path& path : TRY(host::follow_private_links(hidden))) {
       struct stat status{};
-      if (::stat(path.c_str(), &status) == 0) hidden_.emplace(status.st_dev, status.st_ino);
+      if (::stat(path.c_str(), &status) == 0) {
+        hidden_.emplace(status.st_dev, status.st_ino);
+      } else if (errno == EIO) {
+        return fail_errno("cannot examine {}", path.string());
+      }
     }
+    return {};
   }
 
   Result<BundleEntry> add_root(const Path& folder, bool may_be_file) {
@@ -59,7 +66,7 @@ class Packer {
          step = step.parent_path()) {
       struct stat found{};
       if (::stat(step.c_str(), &found) != 0) return cannot_bundle(folder, errno);
-      if (!is_wanted(anchor_of(step.parent_path()), step, found))
+      if (!TRY(is_wanted(anchor_of(step.parent_path()), step, found)))
         return fail(EACCES, "{} is one of the site's own folders", folder.string());
     }
     if (error) return cannot_bundle(folder, error.value());
@@ -71,12 +78,11 @@ class Packer {
   [[nodiscard]] std::uint64_t size() const { return end_; }
 
  private:
-  [[nodiscard]] bool is_wanted(const Fd& folder, const Path& path,
-                               const struct stat& status) const {
+  Result<bool> is_wanted(const Fd& folder, const Path& path, const struct stat& status) const {
     if (hidden_.contains({status.st_dev, status.st_ino}) ||
-        host::is_site_data(folder.get(), path.filename()))
+        TRY(host::is_site_data(folder.get(), path.filename())))
       return false;
-    if (S_ISDIR(status.st_mode)) return !host::holds_site_data(anchor_of(path).get());
+    if (S_ISDIR(status.st_mode)) return !TRY(host::holds_site_data(anchor_of(path).get()));
     return S_ISREG(status.st_mode) || S_ISLNK(status.st_mode);
   }
 
@@ -135,7 +141,7 @@ class Packer {
     for (const std::string& name : names) {
       struct stat status{};
       if (::lstat((path / name).c_str(), &status) != 0) return cannot_bundle(path / name, errno);
-      if (is_wanted(anchor, path / name, status))
+      if (TRY(is_wanted(anchor, path / name, status)))
         *folder.add_entries() = TRY(add(path / name, status));
     }
     return folder.SerializeAsString();
@@ -165,7 +171,8 @@ struct Trees {
 
   /// The description lacks the archive's ID.
   [[nodiscard]] Result<outside::Bundles> pack(Packer::Sink sink) const {
-    Packer packer(std::move(sink), hidden);
+    Packer packer(std::move(sink));
+    TRY(packer.hide(hidden));
     outside::Bundles description;
     for (const Path& folder : folders)
       *description.add_roots() = TRY(packer.add_root(folder, false));

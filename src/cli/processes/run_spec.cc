@@ -331,7 +331,7 @@ Result<> add_bundles(Program& program, const RunSpecOptions& options, const site
   }
   std::vector<Path> files;
   if (options.bundles_temporary_files) {
-    std::vector<Path> passed_over = host::follow_private_links(hidden);
+    std::vector<Path> passed_over = TRY(host::follow_private_links(hidden));
     passed_over.insert(passed_over.end(), folders.begin(), folders.end());
     files = temporary_files_named(program.spec, std::move(passed_over));
   }

@@ -54,7 +54,7 @@ Result<> stop_and_convert(const site::Context& context, const Server& server) {
   const std::optional<site::Intent> begun = TRY(site::IntentFile(part).read());
   if (begun && begun->command() != site::Intent::REPLICATE) return site::check_is_settled(part);
   Fd lock;
-  if (begun || has_own_data(part)) {
+  if (begun || TRY(has_own_data(part))) {
     TRY(site::check_user(context.site, part));
     // With an intent, only another such command can hold the folder for long.
     if (!begun)
@@ -62,7 +62,7 @@ Result<> stop_and_convert(const site::Context& context, const Server& server) {
     lock = TRY(site::lock_folder(part));
     TRY(resume_intent(part));
   }
-  if (has_own_data(part)) {
+  if (TRY(has_own_data(part))) {
     const Path old = TRY(convert_server(context, part, server.bound));
     fmt::print("{} is now replicated, and its handles are still good. Its old folder is now {}.\n",
                part.name, old.string());

@@ -99,13 +99,13 @@ class Conversion {
   }
 
  private:
-  [[nodiscard]] bool shares_its_files() const {
-    return server_.kind == site::Kind::storage && !servers::is_owned_storage(server_.dir());
+  Result<bool> shares_its_files() const {
+    return server_.kind == site::Kind::storage && !TRY(servers::is_owned_storage(server_.dir()));
   }
 
   /// The host may have changed the files since an interrupted command sent them.
   Result<bool> drop_unchecked_copies(const volumes::VolumeStatus& status, const Past& past) {
-    if (!shares_its_files() || !TRY(site::IntentFile(server_).read()) ||
+    if (!TRY(shares_its_files()) || !TRY(site::IntentFile(server_).read()) ||
         !past.lineage.contains(status.volume().position())) {
       return false;
     }
@@ -148,7 +148,7 @@ class Conversion {
 
   Result<volumes::Stamp> make_first_copy(const Path& copy) {
     progress_.show("copying " + server_.dir().string());
-    if (!shares_its_files()) return kit::copies::make_first_copy(server_.dir(), copy);
+    if (!TRY(shares_its_files())) return kit::copies::make_first_copy(server_.dir(), copy);
     const Draft owned(copy.parent_path() / "owned");
     check_unchanged_ = TRY(servers::convert_storage(server_.dir(), {}, owned.path()));
     return kit::copies::make_first_copy(owned.path(), copy);
@@ -180,17 +180,19 @@ class Conversion {
       return fail(ESTALE, "{}",
                   volumes::explain_being_ahead(server_.name, past.logged, reply.log_is_at()));
     }
-    return await_copies();
+    return await_copies(kit::copies::Folder(copy));
   }
 
   /// It waits for as long as that takes, and says what for.
-  Result<> await_copies() {
+  Result<> await_copies(const kit::copies::Folder& source) {
     for (Instant next_look = context_.loop->now() + 1s;; context_.run_for(50ms)) {
       const auto status = TRY(shard().describe());
       if (!status) return fail(ESTALE, "{} has been retired or rebound meanwhile", server_.name);
       if (!has_source(*status)) return {};
       if (context_.loop->now() >= next_look) {
         TRY(check_room(room_bytes_min, *status));
+        // A failed read marks it, and no node would ever get it then.
+        TRY(source.check_whole());
         next_look = context_.loop->now() + 1s;
       }
       std::string trouble;
@@ -238,23 +240,25 @@ Result<> finish_conversion(const site::Part& server, VolumeId volume) {
 
 Result<> check_kind_of_data(const site::Part& server) {
   // One that is not in site.toml may be of any kind.
-  if (!is_server(server.kind) || !has_own_data(server) ||
+  if (!is_server(server.kind) || !TRY(has_own_data(server)) ||
       kit::copies::Folder(server.dir()).is_copy())
     return {};
-  // A database that cannot be read is left to the step that needs it.
-  const auto backend = open_backend(server);
-  if (!backend) return {};
-  (*backend)->begin();
-  const std::string kind = (*backend)->identity().value_or(kit::Identity()).kind();
-  (*backend)->roll_back();
+  const auto backend = TRY(open_backend(server));
+  backend->begin();
+  const std::string kind = backend->identity().value_or(kit::Identity()).kind();
+  TRY(backend->status());
+  backend->roll_back();
   if (kind.empty() || kind == name_of(server.kind)) return {};
   return fail(EINVAL,
               "{} holds the data of a {} server, not of a {} server, so this has changed nothing",
               server.dir().string(), kind, name_of(server.kind));
 }
 
-bool holds_volume(const site::Part& server, VolumeId volume) {
-  return has_own_data(server) && read_past(server, volume);
+Result<bool> holds_volume(const site::Part& server, VolumeId volume) {
+  if (!TRY(has_own_data(server))) return false;
+  const Result<Past> past = read_past(server, volume);
+  if (!past && past.error().code != ESTALE) return std::unexpected(past.error());
+  return past.has_value();
 }
 
 }  // namespace perdure::cli

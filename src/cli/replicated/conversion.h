@@ -30,6 +30,6 @@ Result<> finish_conversion(const site::Part& server, VolumeId volume);
 Result<> check_kind_of_data(const site::Part& server);
 
 /// Whether the folder has that volume's database.
-[[nodiscard]] bool holds_volume(const site::Part& server, VolumeId volume);
+Result<bool> holds_volume(const site::Part& server, VolumeId volume);
 
 }  // namespace perdure::cli

@@ -8,6 +8,7 @@
 #include <cstdio>
 #include <ranges>
 
+#include "base/presence.h"
 #include "host/private_links.h"
 #include "kit/copies/losses.h"
 #include "kit/sqlite/object_files.h"
@@ -19,10 +20,9 @@ namespace {
 namespace fs = std::filesystem;
 
 Result<> rename_to_new(const Path& from, const Path& to) {
-  std::error_code ignored;
+  const bool is_taken = TRY(is_present(to));
   errno = EEXIST;
-  if (!exists(fs::symlink_status(to, ignored)) && ::rename(from.c_str(), to.c_str()) == 0)
-    return {};
+  if (!is_taken && ::rename(from.c_str(), to.c_str()) == 0) return {};
   return fail_errno("cannot rename {} to {}", from.string(), to.string());
 }
 

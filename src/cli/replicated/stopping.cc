@@ -26,12 +26,12 @@ class Stopper {
   /// Whether it had to.
   Result<bool> stop(const site::Part& server) {
     // A node that has only just started does not list its volumes yet.
-    if (const auto marked = read_mark(server, Mark::replicated); marked && has_node_here_) {
+    if (const auto marked = TRY(read_mark(server, Mark::replicated)); marked && has_node_here_) {
       if (const auto was_running = TRY(stop(server, *marked))) return *was_running;
     }
     if (!listed_) listed_ = site::survey_servers(context_);
     const auto found = listed_->find(server.name);
-    if (found == listed_->end() || (found->second.is_converting && has_own_data(server)))
+    if (found == listed_->end() || (found->second.is_converting && TRY(has_own_data(server))))
       return false;
     return TRY(stop(server, found->second.volume)).value_or(false);
   }

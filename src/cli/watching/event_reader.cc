@@ -33,8 +33,13 @@ Result<remote::Chronicle> EventReader::next() {
       chronicle.silent.push_back(node);
       continue;
     }
-    remote::EventPage page = reply ? std::move(*reply->mutable_events())
-                                   : node::read_events(part.dir(), query_for(node));
+    auto found = reply ? std::move(*reply->mutable_events())
+                       : node::read_events(part.dir(), query_for(node));
+    if (!found) {
+      chronicle.silent.push_back(node);
+      continue;
+    }
+    remote::EventPage& page = *found;
     // After a clock has stepped back, `after_ns` lets earlier times through.
     if (!through_ns_.contains(node)) {
       auto& events = *page.mutable_events();

@@ -11,6 +11,7 @@
 #include <map>
 
 #include "base/anchor.h"
+#include "base/presence.h"
 
 namespace perdure::node {
 namespace {
@@ -117,11 +118,11 @@ Event event_of(const Line& line) {
 }
 
 /// Reads a pair of files from the newest line back, for as far as the query reaches.
-void search(const Path& file, const remote::EventQuery& query, std::vector<Placed>& found,
-            std::int64_t& last_place) {
+Result<> search(const Path& file, const remote::EventQuery& query, std::vector<Placed>& found,
+                std::int64_t& last_place) {
   std::uint32_t count = 0;
   for (const Path& path : {file, older(file)}) {
-    const std::string bytes = read_file(path).value_or("");
+    const std::string bytes = TRY(read_if_present(path)).value_or("");
     std::string_view rest = std::string_view(bytes).substr(0, bytes.rfind('\n') + 1);
     while (!rest.empty()) {
       rest.remove_suffix(1);
@@ -129,14 +130,15 @@ void search(const Path& file, const remote::EventQuery& query, std::vector<Place
       const std::optional<Line> line = parse(rest.substr(start));
       rest = rest.substr(0, start);
       if (!line) continue;
-      if (line->place <= query.after_ns()) return;
+      if (line->place <= query.after_ns()) return {};
       last_place = std::max(last_place, line->place);
       if (!matches(query.kinds(), line->kind) || !matches(query.subjects(), line->subject))
         continue;
       found.emplace_back(line->place, event_of(*line));
-      if (++count == query.count()) return;
+      if (++count == query.count()) return {};
     }
   }
+  return {};
 }
 
 }  // namespace
@@ -147,7 +149,8 @@ Result<> EventWriter::append(std::span<const Event> events) {
   if (!last_place_) {
     remote::EventQuery newest;
     newest.set_count(1);
-    last_place_ = read_events(node_folder_, newest).through_ns();
+    // A bad sector must not cost all later events. Their times order them then.
+    last_place_ = read_events(node_folder_, newest).value_or(remote::EventPage()).through_ns();
   }
   std::map<std::string_view, std::string> lines;
   for (const Event& event : events) {
@@ -166,7 +169,7 @@ Result<> EventWriter::append(std::span<const Event> events) {
   return {};
 }
 
-remote::EventPage read_events(const Path& node_folder, const remote::EventQuery& query) {
+Result<remote::EventPage> read_events(const Path& node_folder, const remote::EventQuery& query) {
   std::vector<Placed> found;
   std::int64_t last_place = query.after_ns();
   for (const std::string_view name : {processes, servers, notable}) {
@@ -174,7 +177,7 @@ remote::EventPage read_events(const Path& node_folder, const remote::EventQuery&
       return kind.file == name && matches(query.kinds(), kind.name);
     };
     if (!std::ranges::any_of(kinds, is_wanted)) continue;
-    search(node_folder / "events" / name, query, found, last_place);
+    TRY(search(node_folder / "events" / name, query, found, last_place));
   }
   std::ranges::sort(found, {}, &Placed::place);
   const std::size_t kept =

@@ -39,7 +39,6 @@ class EventWriter {
 };
 
 /// Oldest first. What is missing, damaged or in another format is passed over.
-[[nodiscard]] remote::EventPage read_events(const Path& node_folder,
-                                            const remote::EventQuery& query);
+Result<remote::EventPage> read_events(const Path& node_folder, const remote::EventQuery& query);
 
 }  // namespace perdure::node

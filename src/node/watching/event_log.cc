@@ -54,9 +54,10 @@ void EventLog::flush() {
 void EventLog::serve(const remote::EventQuery& query, Responder responder) {
   flush();
   worker_->compute([this, query] { return read_events(folder_, query); },
-                   [responder = std::move(responder)](remote::EventPage page) mutable {
+                   [responder = std::move(responder)](Result<remote::EventPage> page) mutable {
+                     if (!page) return responder.refuse(page.error());
                      remote::Reply reply;
-                     *reply.mutable_events() = std::move(page);
+                     *reply.mutable_events() = *std::move(page);
                      responder.reply(std::move(reply));
                    });
 }

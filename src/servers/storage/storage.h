@@ -27,7 +27,7 @@ Result<kit::Program> open_storage(const Path& folder, const Path& root = {},
 
 /// The same operations on an owned volume, whose files no other program can reach.
 Result<kit::Program> open_owned_storage(const Path& folder);
-[[nodiscard]] bool is_owned_storage(const Path& folder);
+Result<bool> is_owned_storage(const Path& folder);
 
 /// Fails with EBUSY if another program has changed the files since they were copied. While it
 /// exists, their server's database is open, and its callers' locks are held on the host.

@@ -5,6 +5,7 @@
 
 #include <span>
 
+#include "base/presence.h"
 #include "coordinator/placement.h"
 #include "site/config/ports.h"
 #include "site/config/site_file.h"
@@ -82,7 +83,7 @@ Site lay_out(const Shape& shape, const Path& file, std::uint16_t first_port) {
 }
 
 Result<Site> read_or_make_site(const Path& file, const Shape& shape) {
-  if (::access(file.c_str(), F_OK) == 0) return read_whole_site(file);
+  if (TRY(is_present(file))) return read_whole_site(file);
   TRY(check_is_restored(file.parent_path()));
   TRY(check_disk_is_mounted(file));
   TRY(make_folders(file.parent_path()));
@@ -90,7 +91,7 @@ Result<Site> read_or_make_site(const Path& file, const Shape& shape) {
   if (TEMP_FAILURE_RETRY(::flock(folder.get(), LOCK_EX)) != 0) {
     return fail_errno("cannot lock {}", file.parent_path().string());
   }
-  if (::access(file.c_str(), F_OK) != 0) {
+  if (!TRY(is_present(file))) {
     const std::uint16_t first_port = TRY(find_free_ports(
         loopback, shape.nodes * ports_per_slot + shape.gateway * ports_per_gateway));
     const bool may_hold_passwords = !shape.postgres.empty() || !shape.redis.empty();

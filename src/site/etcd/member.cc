@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/anchor.h"
+#include "base/presence.h"
 #include "control/etcd/certificates.h"
 #include "io/disk.h"
 #include "net/socket.h"
@@ -28,6 +29,12 @@ constexpr std::uint64_t log_file_bytes = 64'000'000;
 Path log_folder(const Part& member) { return member.dir() / "data/member/wal"; }
 
 Path address_file(const Part& member) { return member.dir() / "address"; }
+
+/// The address that it had when its data was made, if that is noted.
+Result<std::optional<io::Address>> noted_address(const Part& member) {
+  const auto address = io::Address::parse(TRY(read_if_present(address_file(member))).value_or(""));
+  return address ? std::optional(*address) : std::nullopt;
+}
 
 Path move_mark(const Part& member) { return member.dir() / "moved"; }
 
@@ -51,9 +58,10 @@ Result<std::vector<std::string>> set_up_tls(const PartContext& context) {
   const Part& self = context.part;
   // Its peers dial it by the name that their data has, though site.toml may now spell it otherwise.
   std::set<std::string> hosts{self.address.host};
-  for (const io::Address& peer : recorded_peers(self)) hosts.insert(peer.host);
+  for (const io::Address& peer : recorded_peers(self).value_or(std::vector<io::Address>()))
+    hosts.insert(peer.host);
   // One that was stopped just after it made its log has no list of members yet.
-  const auto first = io::Address::parse(read_file(address_file(self)).value_or(""));
+  const auto first = noted_address(self).value_or(std::nullopt);
   if (first) hosts.insert(first->host);
   const auto made = control::derive_certificates(context.keys.keys(), {hosts.begin(), hosts.end()});
   std::vector<std::string> options{
@@ -94,7 +102,7 @@ Result<std::vector<std::string>> command_for(const PartContext& context) {
       "--log-level=warn",
   };
   Admission admission = as_founder(context.site);
-  if (!has_log(self)) {
+  if (!TRY(is_present(log_folder(self)))) {
     // It has never taken part. etcd makes its database before its log, and panics at a torn one.
     TRY(remove_tree(self.dir() / "data"));
     admission = TRY(await_admission(context.site, self));
@@ -143,8 +151,11 @@ Result<> await_room(const PartContext& context) {
 /// been given other addresses would take part in the original's elections, under a member's ID.
 Result<> check_is_no_copy(const PartContext& context) {
   const Part& self = context.part;
-  const Result<io::Address> first = io::Address::parse(read_file(address_file(self)).value_or(""));
-  if (!first || !has_log(self)) {
+  const auto noted = noted_address(self);
+  // The note stays as it is, and `leave_old_addresses` goes by the data.
+  if (!noted && TRY(is_present(log_folder(self)))) return {};
+  const auto first = noted.value_or(std::nullopt);
+  if (!first || !TRY(is_present(log_folder(self)))) {
     note_address(self);
     return {};
   }
@@ -163,9 +174,13 @@ Result<> check_is_no_copy(const PartContext& context) {
 /// now and starts later. So such a member starts as an empty one.
 Result<> leave_old_addresses(const PartContext& context) {
   const Part& self = context.part;
-  if (!has_log(self)) return {};
-  const Result<io::Address> first = io::Address::parse(read_file(address_file(self)).value_or(""));
-  const std::vector<io::Address> peers = recorded_peers(self);
+  if (!TRY(is_present(log_folder(self)))) return {};
+  const auto first = noted_address(self).value_or(std::nullopt);
+  const auto recorded = recorded_peers(self);
+  // It has not moved, and if the failure lasts, etcd dies of its data and the keeper sets that
+  // aside.
+  if (!recorded && first && is_same_place(*first, self.address)) return {};
+  const std::vector<io::Address> peers = TRY(recorded);
   const auto is_own = std::bind_front(is_same_place, address_of(self.address, Door::peers));
   // A member that is alone dials nobody, and its keeper tells it of the new address.
   if (peers.size() <= 1) return {};
@@ -202,15 +217,16 @@ void note_address(const Part& member) {
   std::ignore = replace_file(address_file(member), member.address.text());
 }
 
-bool has_moved(const Part& member) { return ::access(move_mark(member).c_str(), F_OK) == 0; }
+bool has_moved(const Part& member) { return is_present(move_mark(member)) == true; }
 
 void settle_move(const Part& member) {
-  if (has_moved(member) && has_log(member)) ::unlink(anchored(move_mark(member)).c_str());
+  if (has_moved(member) && is_present(log_folder(member)) == true)
+    ::unlink(anchored(move_mark(member)).c_str());
 }
 
-bool has_log(const Part& member) { return ::access(log_folder(member).c_str(), F_OK) == 0; }
+bool has_log(const Part& member) { return may_be_present(log_folder(member)); }
 
-bool has_had_data(const Part& member) { return ::access(old_data(member).c_str(), F_OK) == 0; }
+bool has_had_data(const Part& member) { return may_be_present(old_data(member)); }
 
 bool has_taken_its_space(const Part& member) { return spare_bytes(member) >= log_file_bytes; }
 
@@ -240,8 +256,11 @@ void check_health(control::Gateway& gateway, control::Done<std::string> done) {
 }
 
 Error become_etcd(const PartContext& context) {
-  if (const Result<std::string> why = read_file(condemnation_file(context.part))) {
-    if (const Result<> moved = set_data_aside(context.part, *why); !moved) return moved.error();
+  const Result<bool> is_condemned = is_present(condemnation_file(context.part));
+  if (!is_condemned) return is_condemned.error();
+  if (*is_condemned) {
+    const std::string why = read_file(condemnation_file(context.part)).value_or("it is unsound");
+    if (const Result<> moved = set_data_aside(context.part, why); !moved) return moved.error();
   }
   if (const Result<> own = check_is_no_copy(context); !own) return own.error();
   if (const Result<> left = leave_old_addresses(context); !left) return left.error();

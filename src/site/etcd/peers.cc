@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/presence.h"
 #include "net/socket.h"
 #include "site/config/ports.h"
 #include "site/etcd/admission.h"
@@ -12,10 +13,12 @@ namespace perdure::site {
 namespace {
 
 /// A log begins with the founders. The database has them only after its first commit.
-std::string start_of_first_log(const Path& data) {
+Result<std::string> start_of_first_log(const Path& data) {
   constexpr std::size_t start_bytes = 64 << 10;
   const auto log = open_file(data / "wal/0000000000000000-0000000000000000.wal", O_RDONLY);
-  return log ? read_at(log->get(), 0, start_bytes).value_or("") : "";
+  if (log) return read_at(log->get(), 0, start_bytes);
+  if (log.error().code == ENOENT) return "";
+  return std::unexpected(log.error());
 }
 
 }  // namespace
@@ -50,11 +53,12 @@ Result<io::Address> address_in(std::string_view url) {
   return io::Address::parse(place);
 }
 
-std::vector<io::Address> recorded_peers(const Part& member) {
+Result<std::vector<io::Address>> recorded_peers(const Part& member) {
   // Both files hold each member as JSON. etcd itself could be asked only once it had dialled them.
   constexpr std::string_view label = R"("peerURLs":[")";
   const Path data = member.dir() / "data/member";
-  const std::string bytes = read_file(data / "snap/db").value_or("") + start_of_first_log(data);
+  std::string bytes = TRY(read_if_present(data / "snap/db")).value_or("");
+  bytes += TRY(start_of_first_log(data));
   std::vector<io::Address> peers;
   for (std::size_t at = bytes.find(label); at != std::string::npos; at = bytes.find(label, at)) {
     at += label.size();

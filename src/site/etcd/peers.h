@@ -20,7 +20,7 @@ Result<io::Address> address_in(std::string_view url);
 
 /// The peers' doors that the member's data names, its own included. Former members' may be among
 /// them.
-std::vector<io::Address> recorded_peers(const Part& member);
+Result<std::vector<io::Address>> recorded_peers(const Part& member);
 
 /// Whether the site has too few of these addresses for that cluster to have a quorum in it, as when
 /// it was copied or moved. It may block on the resolver.

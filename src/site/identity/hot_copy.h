@@ -11,7 +11,7 @@
 namespace perdure::site {
 
 /// False on a file system that keeps no times of birth, and for a snapshot of a whole one.
-[[nodiscard]] bool is_hot_copy(const Path& folder);
+Result<bool> is_hot_copy(const Path& folder);
 
 /// From now on the folder is an original, and any copy of it is hot.
 Result<> mark_running(const Path& folder);

@@ -7,6 +7,7 @@
 
 #include "base/anchor.h"
 #include "base/hash.h"
+#include "base/presence.h"
 
 namespace perdure::site {
 namespace {
@@ -22,13 +23,13 @@ struct Note {
 
 }  // namespace
 
-bool LogWitness::has_lost_batches(std::uint64_t starts, std::uint64_t batch) const {
+Result<bool> LogWitness::has_lost_batches(std::uint64_t starts, std::uint64_t batch) const {
   if (file_.empty()) return false;
   if (batch <= first_batch) {
     if (::unlink(anchored(file_).c_str()) == 0) std::ignore = sync_folder(file_.parent_path());
     return false;
   }
-  const std::string bytes = read_file(file_).value_or("");
+  const std::string bytes = TRY(read_if_present(file_)).value_or("");
   Note note;
   if (bytes.size() != sizeof note) return false;
   std::memcpy(&note, bytes.data(), sizeof note);

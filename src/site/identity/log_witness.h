@@ -17,7 +17,7 @@ class LogWitness {
   /// Whether a folder that has seen so many starts, and whose log ends with that batch, has lost
   /// later ones. An empty log has not: it waits for its disk, or for the loss to be accepted. So
   /// that removes the note.
-  [[nodiscard]] bool has_lost_batches(std::uint64_t starts, std::uint64_t batch) const;
+  Result<bool> has_lost_batches(std::uint64_t starts, std::uint64_t batch) const;
 
   /// Batches are noted from now on. The folder is the node's current one, with so many starts.
   Result<> begin(std::uint64_t starts);

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/anchor.h"
+#include "base/presence.h"
 #include "site/identity/manifest.h"
 
 namespace perdure::site {
@@ -27,17 +28,13 @@ Path mark_of(const Path& folder, std::uint64_t starts, std::string_view prefix =
 /// There are several if a copy was unpacked over the folder.
 Result<std::set<std::uint64_t>> numbers_in(const Path& folder, std::string_view prefix) {
   std::set<std::uint64_t> numbers;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;
-       entry.increment(error)) {
-    const std::string name = entry->path().filename();
+  for (const std::string& name : TRY(list_folder(folder))) {
     if (!name.starts_with(prefix)) continue;
     std::uint64_t number = 0;
     std::from_chars(&name[prefix.size()], name.data() + name.size(), number);
     if (number != 0) numbers.insert(number);
   }
-  if (!error || error.value() == ENOENT) return numbers;
-  return fail(error.value(), "cannot list {}: {}", folder.string(), error.message());
+  return numbers;
 }
 
 Result<std::uint64_t> starts_in(const Path& folder, std::string_view prefix = starts_prefix) {
@@ -45,13 +42,21 @@ Result<std::uint64_t> starts_in(const Path& folder, std::string_view prefix = st
   return counts.empty() ? 0 : *counts.rbegin();
 }
 
-Path witness_of(const Site& site, const Part& node) {
+/// A folder that this user may not enter is no witness of this node's.
+Result<std::uint64_t> starts_in_sight(const Path& folder, std::string_view prefix = starts_prefix) {
+  const Result<std::uint64_t> starts = starts_in(folder, prefix);
+  return !starts && (starts.error().code == EACCES || starts.error().code == ENOTDIR) ? 0 : starts;
+}
+
+Result<Path> witness_of(const Site& site, const Part& node) {
   Path usual = site.control_folder() / node.name;
   Path spare = spare_witness_of(node);
-  if (starts_in(spare).value_or(0) > starts_in(usual).value_or(0)) return spare;
-  if (starts_in(usual).value_or(0) > 0) return usual;
+  const std::uint64_t usual_starts = TRY(starts_in_sight(usual));
+  if (TRY(starts_in_sight(spare)) > usual_starts) return spare;
+  if (usual_starts > 0) return usual;
   for (const Path& folder : {usual, site.control_folder(), site.file.parent_path()}) {
     if (::access(folder.c_str(), W_OK) == 0) break;
+    if (errno == EIO) return fail_errno("cannot examine {}", folder.string());
     if (errno != ENOENT) return spare;
   }
   return usual;
@@ -66,7 +71,7 @@ std::string servers_prefix(SiteId id, const Part& node) {
 Result<std::uint64_t> starts_by_servers(const Site& site, const Part& node) {
   std::uint64_t most = 0;
   if (!is_lone(site)) return most;
-  const std::string prefix = servers_prefix(site_of_folder(node), node);
+  const std::string prefix = servers_prefix(TRY(site_of_folder(node)), node);
   for (const Part& part : site.parts) {
     // A server's failing disk must not stop the node.
     if (is_server(part.kind)) most = std::max(most, starts_in(part.dir(), prefix).value_or(0));
@@ -90,15 +95,15 @@ Result<> set_starts(const Path& folder, std::uint64_t starts,
 }
 
 Result<bool> is_another_sites(const Part& node, const Path& control) {
-  const SiteId known = read_manifest(control).site;
-  if (known != SiteId{}) return are_different_sites(known, site_of_folder(node));
+  const SiteId known = TRY(read_manifest(control)).site;
+  if (known != SiteId{}) return are_different_sites(known, TRY(site_of_folder(node)));
   const std::set<std::uint64_t> homes = TRY(numbers_in(control, home_prefix));
   return !homes.empty() && !std::ranges::includes(homes, TRY(numbers_in(node.dir(), home_prefix)));
 }
 
 /// The witness is about to count for that site. The disks of the one before may yet be mounted.
 Result<> keep_former_count(const Part& node, const Path& control, SiteId id) {
-  const SiteId former = read_manifest(control).site;
+  const SiteId former = TRY(read_manifest(control)).site;
   if (!are_different_sites(former, id)) return {};
   return set_starts(control, TRY(starts_in(control)), servers_prefix(former, node));
 }
@@ -106,9 +111,9 @@ Result<> keep_former_count(const Part& node, const Path& control, SiteId id) {
 /// Whether the only starts that the folder has missed are those of a site that was founded in its
 /// absence.
 Result<bool> is_back_from_a_founding(const Site& site, const Part& node, const Path& control) {
-  const SiteId id = site_of_folder(node);
+  const SiteId id = TRY(site_of_folder(node));
   const bool is_listed = id == site.id || std::ranges::count(site.former_ids, id) > 0;
-  if (!is_listed || !are_different_sites(id, read_manifest(control).site)) return false;
+  if (!is_listed || !are_different_sites(id, TRY(read_manifest(control)).site)) return false;
   const std::uint64_t known = TRY(starts_in(control, servers_prefix(id, node)));
   const std::set<std::uint64_t> counts = TRY(numbers_in(node.dir(), starts_prefix));
   return known > 0 && !counts.empty() && *counts.begin() >= known;
@@ -125,7 +130,7 @@ Result<> refuse_old_copy(const Part& node, const Path& control, std::string_view
 }
 
 Result<> compare_starts(const Part& node, const Path& control, std::uint64_t known) {
-  if (::access((node.dir() / "store").c_str(), F_OK) != 0 && errno == ENOENT) {
+  if (!TRY(is_present(node.dir() / "store"))) {
     return set_starts(node.dir(), known);
   }
   if (TRY(is_another_sites(node, control))) {
@@ -139,10 +144,12 @@ Result<> compare_starts(const Part& node, const Path& control, std::uint64_t kno
                          fmt::format("it has seen {} of the node's {} starts", seen, known));
 }
 
-dev_t device_of(Path path) {
-  struct stat status{};
-  while (::stat(path.c_str(), &status) != 0 && path.has_relative_path()) path = path.parent_path();
-  return status.st_dev;
+Result<std::pair<unsigned, unsigned>> device_of(Path path) {
+  for (;; path = path.parent_path()) {
+    if (const auto status = TRY(status_if_present(path, 0)))
+      return std::pair(status->stx_dev_major, status->stx_dev_minor);
+    if (!path.has_relative_path()) return fail(ENOENT, "cannot find {}", path.string());
+  }
 }
 
 }  // namespace
@@ -150,8 +157,8 @@ dev_t device_of(Path path) {
 Path spare_witness_of(const Part& node) { return node.machine->dir / (node.name + ".starts"); }
 
 Result<Vintage> check_starts(const Site& site, const Part& node) {
-  const Path control = witness_of(site, node);
   const auto judge = [&]() -> Result<Vintage> {
+    const Path control = TRY(witness_of(site, node));
     std::uint64_t known = TRY(starts_in(control));
     // An operator accepts an old folder by removing that count.
     if (known > 0) known = std::max(known, TRY(starts_by_servers(site, node)));
@@ -159,31 +166,34 @@ Result<Vintage> check_starts(const Site& site, const Part& node) {
     return known == 0 ? Vintage::uncounted : Vintage::current;
   };
   if (is_lone(site)) return judge();
-  if (is_back_from_a_founding(site, node, control).value_or(false)) return Vintage::current;
+  const Result<Path> control = witness_of(site, node);
+  if (control && is_back_from_a_founding(site, node, *control) == true) return Vintage::current;
   return judge().value_or(Vintage::old);
 }
 
 Result<> count_start(const Site& site, const Part& node) {
-  const Path control = witness_of(site, node);
+  const Path control = TRY(witness_of(site, node));
   const std::uint64_t own = std::max(TRY(starts_in(node.dir())), TRY(starts_in(control)));
   const std::uint64_t starts = std::max(own, TRY(starts_by_servers(site, node))) + 1;
-  const SiteId id = site_of_folder(node);
+  const SiteId id = TRY(site_of_folder(node));
   TRY(keep_former_count(node, control, id));
   TRY(set_starts(node.dir(), starts));
   TRY(set_starts(control, starts));
   return id == SiteId{} ? Result<>{} : write_manifest(control, {id, node.name});
 }
 
-LogWitness log_witness_of(const Site& site, const Part& node) {
-  const Path control = witness_of(site, node);
-  const bool is_apart = is_lone(site) && device_of(control) != device_of(node.dir() / "store");
+Result<LogWitness> log_witness_of(const Site& site, const Part& node) {
+  if (!is_lone(site)) return LogWitness();
+  const Path control = TRY(witness_of(site, node));
+  const bool is_apart = TRY(device_of(control)) != TRY(device_of(node.dir() / "store"));
   return LogWitness(is_apart ? control / "last-batch" : Path());
 }
 
 Result<> check_last_batch(const Site& site, const Part& node, const LogWitness& witness,
                           std::uint64_t batch) {
-  if (!witness.has_lost_batches(TRY(starts_in(node.dir())), batch)) return {};
-  return refuse_old_copy(node, witness_of(site, node),
+  const std::uint64_t starts = TRY(starts_in(node.dir()));
+  if (!TRY(witness.has_lost_batches(starts, batch))) return {};
+  return refuse_old_copy(node, TRY(witness_of(site, node)),
                          "its log lacks records that the node had confirmed");
 }
 
@@ -192,16 +202,18 @@ Result<> begin_witnessing(const Part& node, LogWitness& witness) {
 }
 
 Result<> witness_starts(const Site& site, const Part& server) {
-  const SiteId id = is_lone(site) ? read_manifest(server.dir()).site : SiteId{};
+  const SiteId id = is_lone(site) ? TRY(read_manifest(server.dir())).site : SiteId{};
   if (id == SiteId{}) return {};
   const Part node = site.parts_of(Kind::node).front();
-  return set_starts(server.dir(), TRY(starts_in(witness_of(site, node))), servers_prefix(id, node));
+  const Path control = TRY(witness_of(site, node));
+  return set_starts(server.dir(), TRY(starts_in(control)), servers_prefix(id, node));
 }
 
 void note_site_of_starts(const Site& site, const Part& node, SiteId id) {
   // The next start that is counted tries again.
-  const Path control = witness_of(site, node);
-  if (keep_former_count(node, control, id)) std::ignore = write_manifest(control, {id, node.name});
+  const Result<Path> control = witness_of(site, node);
+  if (control && keep_former_count(node, *control, id))
+    std::ignore = write_manifest(*control, {id, node.name});
 }
 
 }  // namespace perdure::site

@@ -32,7 +32,7 @@ Result<> count_start(const Site& site, const Part& node);
 
 /// It is idle unless this is a site's only node, and the count is on another file system than the
 /// node's folder. Otherwise a snapshot would have the note too.
-LogWitness log_witness_of(const Site& site, const Part& node);
+Result<LogWitness> log_witness_of(const Site& site, const Part& node);
 /// For a `current` folder, whose log ends with that batch. Fails if it is a snapshot.
 Result<> check_last_batch(const Site& site, const Part& node, const LogWitness& witness,
                           std::uint64_t batch);

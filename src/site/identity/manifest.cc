@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "base/hash.h"
+#include "base/presence.h"
 #include "store/identity.h"
 
 namespace perdure::site {
@@ -22,16 +23,6 @@ std::string with_checksum(const std::string& lines) {
   return fmt::format("{}{}{:016x}\n", lines, checksum_label, hash64(lines));
 }
 
-std::vector<std::string> files_in(const Path& folder) {
-  std::vector<std::string> files;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;
-       entry.increment(error)) {
-    files.push_back(entry->path().filename());
-  }
-  return files;
-}
-
 /// The others only cache what the site can tell them again.
 bool keeps_data(const Part& part, bool is_listed) {
   return !is_listed ||
@@ -40,10 +31,15 @@ bool keeps_data(const Part& part, bool is_listed) {
 
 }  // namespace
 
-Manifest read_manifest(const Path& folder) {
-  const std::string text = read_file(manifest_file(folder)).value_or("");
+Result<Manifest> read_manifest(const Path& folder) {
+  const auto found = read_if_present(manifest_file(folder));
+  if (!found) {
+    return fail(found.error().code, "{}. If that lasts, remove the file, which is made again",
+                found.error().message);
+  }
+  const std::string text = found->value_or("");
   const std::string lines = text.substr(0, text.find(checksum_label));
-  if (!text.starts_with(with_checksum(lines))) return {};
+  if (!text.starts_with(with_checksum(lines))) return Manifest();
   Manifest manifest;
   std::istringstream fields(lines);
   for (std::string key, value; fields >> key >> value;) {
@@ -54,7 +50,7 @@ Manifest read_manifest(const Path& folder) {
 }
 
 Result<> write_manifest(const Path& folder, const Manifest& manifest) {
-  const Manifest before = read_manifest(folder);
+  const Manifest before = TRY(read_manifest(folder));
   if (before == manifest) return {};
   const std::string text =
       with_checksum(fmt::format("site {}\npart {}\n", hex_of(manifest.site), manifest.part));
@@ -73,10 +69,10 @@ void stamp_folder(const Part& part, SiteId site) {
   if (!written) spdlog::warn("{}", written.error().message);
 }
 
-SiteId site_of_folder(const Part& part) {
+Result<SiteId> site_of_folder(const Part& part) {
   const bool has_store = part.kind == Kind::node && part.name.starts_with("node-");
-  return has_store ? store::sealed_id_among(files_in(part.dir() / "store"))
-                   : read_manifest(part.dir()).site;
+  if (has_store) return store::sealed_id_among(TRY(list_folder(part.dir() / "store")));
+  return TRY(read_manifest(part.dir())).site;
 }
 
 Result<> check_folder(const Site& site, const Part& part) {
@@ -87,12 +83,12 @@ Result<> check_folder(const Site& site, const Part& part) {
           ? fmt::format("Put its own back, or give it this data with `perdure server rebind {}`",
                         part.name)
           : "Give it its own folder, or an empty one";
-  const SiteId held = site_of_folder(part);
+  const SiteId held = TRY(site_of_folder(part));
   if (are_different_sites(held, site.id) && std::ranges::count(site.former_ids, held) == 0) {
     return fail(ESTALE, "the folder of {} is another site's: it has the ID {}, and {} has {}. {}",
                 part.name, hex_of(held), site.file.string(), hex_of(site.id), way_out);
   }
-  const std::string owner = read_manifest(part.dir()).part;
+  const std::string owner = TRY(read_manifest(part.dir())).part;
   if (held == SiteId{} || owner.empty() || owner == part.name) return {};
   return fail(EINVAL, "the folder of {} holds the data of {}. {}", part.name, owner, way_out);
 }

@@ -16,8 +16,8 @@ struct Manifest {
 };
 
 /// Blank if the file is missing or damaged. The part then writes it again, so its loss only skips
-/// one check.
-[[nodiscard]] Manifest read_manifest(const Path& folder);
+/// one check. One that cannot be read is an error.
+Result<Manifest> read_manifest(const Path& folder);
 
 /// It writes in place, and syncs only if the folder was another's.
 Result<> write_manifest(const Path& folder, const Manifest& manifest);
@@ -28,7 +28,7 @@ void stamp_folder(const Part& part, SiteId site);
 
 /// The site that the part's folder belongs to. A node's store has the last word, since it takes its
 /// ID before its first replica, and may be emptied on its own.
-[[nodiscard]] SiteId site_of_folder(const Part& part);
+Result<SiteId> site_of_folder(const Part& part);
 
 /// Refuses a folder that has another site's data, or another part's, and leaves it as it is. The
 /// caller holds its lock.

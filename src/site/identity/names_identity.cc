@@ -16,7 +16,7 @@ SiteId await_id(const Context& context) {
 
 Result<names::Cached> open_own_table(const PartContext& context, SiteId recorded) {
   const Path file = context.part.dir() / names::replica_cache_name;
-  const SiteId held = site_of_folder(context.part);
+  const SiteId held = TRY(site_of_folder(context.part));
   context.service->tell_site(held,
                              held == SiteId{} && TRY(names::open_cache(file)).entries.empty());
 

@@ -11,9 +11,9 @@ constexpr Duration look_period = 1s;
 
 }  // namespace
 
-NodeIdentity::NodeIdentity(const PartContext& context)
+NodeIdentity::NodeIdentity(const PartContext& context, SiteId held)
     : context_(context),
-      id_(site_of_folder(context.part)),
+      id_(held),
       is_recorded_(id() != SiteId{} && id() == context.site.id),
       next_look_(*context.loop, [this] { look(); }) {
   stamp_folder(context.part, id());
@@ -59,7 +59,7 @@ void NodeIdentity::look() {
   next_look_.set_after(look_period);
   if (id() == SiteId{}) {
     // A store of release 0.1.0 gets its ID from a coordinator.
-    const SiteId stored = site_of_folder(context_.part);
+    const SiteId stored = site_of_folder(context_.part).value_or(SiteId{});
     if (stored == SiteId{}) return;
     take(stored);
   }

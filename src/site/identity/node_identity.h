@@ -13,7 +13,8 @@ namespace perdure::site {
 /// with the store's ID.
 class NodeIdentity {
  public:
-  explicit NodeIdentity(const PartContext& context);
+  /// `held` is `site_of_folder`.
+  NodeIdentity(const PartContext& context, SiteId held);
 
   /// Any thread may ask.
   [[nodiscard]] SiteId id() const { return id_; }

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/anchor.h"
+#include "base/presence.h"
 
 namespace perdure::site {
 namespace {
@@ -16,12 +17,17 @@ Path file_of(const Part& server, Mark mark) {
 
 }  // namespace
 
-std::optional<VolumeId> read_mark(const Part& server, Mark mark) {
-  return VolumeId::parse(read_file(file_of(server, mark)).value_or(""));
+Result<std::optional<VolumeId>> read_mark(const Part& server, Mark mark) {
+  return VolumeId::parse(TRY(read_if_present(file_of(server, mark))).value_or(""));
+}
+
+bool may_have_mark(const Part& server, Mark mark) {
+  const auto volume = read_mark(server, mark);
+  return !volume || volume->has_value();
 }
 
 Result<> set_mark(const Part& server, Mark mark, VolumeId volume) {
-  if (read_mark(server, mark) == volume) return {};
+  if (read_mark(server, mark).value_or(std::nullopt) == volume) return {};
   TRY(make_folders(server.dir()));
   return replace_file(file_of(server, mark), volume.bytes(), 0644);
 }
@@ -33,21 +39,21 @@ Result<> clear_mark(const Part& server, Mark mark) {
   return fail_errno("cannot remove {}", file.string());
 }
 
-bool has_own_data(const Part& server) {
-  return ::access((server.dir() / "server.db").c_str(), F_OK) == 0 || errno != ENOENT;
-}
+Result<bool> has_own_data(const Part& server) { return is_present(server.dir() / "server.db"); }
 
-bool has_no_data_in_sight(const Part& part) {
+Result<bool> has_no_data_in_sight(const Part& part) {
   return is_server(part.kind) && part.kind != Kind::proxy && part.root.empty() &&
-         part.database.empty() && !has_own_data(part);
+         part.database.empty() && !TRY(has_own_data(part));
 }
 
 bool is_marked_replicated(const Part& part) {
-  return has_no_data_in_sight(part) && read_mark(part, Mark::replicated);
+  return has_no_data_in_sight(part) == true &&
+         read_mark(part, Mark::replicated).value_or(std::nullopt);
 }
 
 bool may_be_replicated(const Site& site, const Part& part) {
-  return is_marked_replicated(part) || (!has_own_data(part) && site.check_can_replicate(part));
+  return (has_no_data_in_sight(part) != false && may_have_mark(part, Mark::replicated)) ||
+         (has_own_data(part) != true && site.check_can_replicate(part));
 }
 
 }  // namespace perdure::site

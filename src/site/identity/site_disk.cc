@@ -14,6 +14,7 @@
 
 #include "base/hash.h"
 #include "base/ownership.h"
+#include "base/presence.h"
 
 namespace perdure::site {
 namespace {
@@ -240,6 +241,8 @@ void note_disk(const Path& site_file, const DiskRecords& records) {
 
 Result<> check_disk_is_mounted(const Path& site_file, const DiskRecords& records) {
   const Path note = note_of(site_file).value_or("");
+  if (const Result<bool> found = is_present(note); !found && found.error().code == EIO)
+    return std::unexpected(found.error());
   const Path disk = noted_in(note);
   if (!disk.empty() && !is_mount_point(disk)) return not_mounted(site_file, disk, note);
   TRY(check_listed_disks(real_path(site_file).parent_path(), records.fstab));

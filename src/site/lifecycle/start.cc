@@ -133,7 +133,7 @@ class Starter {
     // An announcement ends only once the folder is held, so that is looked at again after it.
     if (!holder && !member.launched && !is_announced(member.part) && !holder_of(member.part)) {
       member.is_left_to_nodes = !member.has_old_marks && is_marked_replicated(member.part) &&
-                                !read_mark(member.part, Mark::stopped);
+                                !may_have_mark(member.part, Mark::stopped);
       if (member.is_left_to_nodes) return {};
       member.launched = TRY(Launched::start(site_, member.part));
       launched_.insert(member.part.name);

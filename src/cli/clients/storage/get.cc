@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/lifetime.h"
+#include "base/presence.h"
 #include "cli/clients/interruption.h"
 #include "cli/clients/storage/copy.h"
 #include "cli/clients/storage/pipeline.h"
@@ -20,7 +21,7 @@ constexpr std::size_t open_files_max = 256;
 constexpr std::size_t drafts_max = 16'384;
 
 Result<HandleId> open_to_read(Connection& storage, const Path& path) {
-  if (is_folder(storage, path)) return fail(EISDIR, "/{} is a folder", path.string());
+  if (TRY(is_folder(storage, path))) return fail(EISDIR, "/{} is a folder", path.string());
   return open_path(storage, path, O_RDONLY);
 }
 
@@ -82,7 +83,7 @@ class Draft {
 Result<> fill_local(const Path& local, mode_t original,
                     const std::function<Result<>(int fd)>& fill) {
   struct stat old{};
-  const bool replaces = ::lstat(local.c_str(), &old) == 0;
+  const bool replaces = TRY(is_present(local));
   std::error_code error;
   if (replaces) {
     // This also makes the target of a link that has none.
@@ -204,7 +205,9 @@ class TreeDownload {
   Result<> start_fetch(File& file) {
     const Path name = local_path(file.path);
     struct stat old{};
-    const bool replaces = ::lstat(name.c_str(), &old) == 0 && S_ISREG(old.st_mode);
+    if (::lstat(name.c_str(), &old) != 0 && errno != ENOENT)
+      return fail_errno("cannot examine {}", name.string());
+    const bool replaces = S_ISREG(old.st_mode);
     file.draft = &drafts_.emplace_back(name);
     file.copy =
         TRY(file.draft->make_file(file.status.mode, replaces ? std::optional(old) : std::nullopt));
@@ -267,7 +270,7 @@ Result<> get(Connection& storage, const Options& options) {
   const Path path = from_root(options.path);
   std::error_code ignored;
   const bool into_folder = options.local.empty() || is_directory(options.local, ignored);
-  if (is_folder(storage, path)) {
+  if (TRY(is_folder(storage, path))) {
     if (!options.recursive) return fail(EISDIR, "/{} is a folder; copy it with -r", path.string());
     const Path local = into_folder ? options.local / name_of_copy(options.path) : options.local;
     return TreeDownload(storage, path, local.empty() ? "." : local).run();

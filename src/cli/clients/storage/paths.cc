@@ -64,8 +64,17 @@ Status status_from(const calls::Outcome& status) {
   return Status{static_cast<mode_t>(status.numbers(1)), status.numbers(3), status.numbers(5)};
 }
 
-bool is_folder(Connection& storage, const Path& path) {
-  return S_ISDIR(status_of(storage, path).value_or(Status{}).mode);
+Result<mode_t> mode_at(Connection& storage, const Path& path) {
+  const Result<Status> status = status_of(storage, path);
+  // The call that follows reports these better.
+  constexpr std::array out_of_reach{ENOENT, ENOTDIR, EACCES, ELOOP, ENAMETOOLONG};
+  if (!status && std::ranges::count(out_of_reach, status.error().code) > 0) return 0;
+  return TRY(status).mode;
+}
+
+Result<bool> is_folder(Connection& storage, const Path& path) {
+  const mode_t mode = TRY(mode_at(storage, path));
+  return S_ISDIR(mode);
 }
 
 mode_t own_umask() {

@@ -35,7 +35,9 @@ Result<HandleId> open_path(Connection& storage, const Path& path, int flags, mod
 Result<Status> status_of(Connection& storage, const Path& path);
 /// Of a stat or an open.
 Status status_from(const calls::Outcome& status);
-bool is_folder(Connection& storage, const Path& path);
+/// 0 if there is nothing at that path.
+Result<mode_t> mode_at(Connection& storage, const Path& path);
+Result<bool> is_folder(Connection& storage, const Path& path);
 
 mode_t own_umask();
 /// As cp(1) chooses it, except that who cannot read the original gets no right to the copy.

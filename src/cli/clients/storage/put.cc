@@ -69,7 +69,8 @@ class TreeUpload {
   };
 
   Result<> copy_all(const Path& local, const Path& top) {
-    TRY(add(local / ".", top, status_of(storage_, top).value_or(Status{}).mode));
+    const mode_t old_mode = TRY(mode_at(storage_, top));
+    TRY(add(local / ".", top, old_mode));
     for (; !folders_.empty(); folders_.pop_front()) TRY(add_entries(folders_.front()));
     TRY(send_copies());
     for (const auto& [folder, mode] : std::views::reverse(late_modes_)) {
@@ -204,7 +205,7 @@ class TreeUpload {
 Result<> put(Connection& storage, const Options& options) {
   const bool from_input = options.local == "-";
   Path path = from_root(options.path);
-  if (options.path.ends_with('/') || is_folder(storage, path)) {
+  if (options.path.ends_with('/') || TRY(is_folder(storage, path))) {
     if (from_input) return fail(EISDIR, "give standard input a name, as in `put - notes.txt`");
     path = from_root(path / name_of_copy(options.local));
   }
@@ -217,7 +218,7 @@ Result<> put(Connection& storage, const Options& options) {
   if (::fstat(source.get(), &local) != 0) return fail_errno("cannot read the local file");
   // What comes from a pipe is a new file, as after the shell's `>`.
   const mode_t mode = mode_of_copy(S_ISREG(local.st_mode) ? local.st_mode : DEFFILEMODE,
-                                   status_of(storage, path).value_or(Status{}).mode);
+                                   TRY(mode_at(storage, path)));
 
   const Path draft = draft_for(path);
   defer_interruption();

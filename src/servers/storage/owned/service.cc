@@ -1,5 +1,6 @@
 #include "servers/storage/owned/service.h"
 
+#include "base/presence.h"
 #include "kit/sqlite/open.h"
 #include "servers/storage/operations/dead_disk.h"
 #include "servers/storage/operations/operations.h"
@@ -208,11 +209,14 @@ Result<kit::Program> open_owned_storage(const Path& folder) {
   });
 }
 
-bool is_owned_storage(const Path& folder) {
+Result<bool> is_owned_storage(const Path& folder) {
   using kit::sqlite::Database;
-  const auto database =
-      Database::open(kit::sqlite::database_file(folder), Database::Mode::read_only);
-  return database && storage::owned::is_in(**database);
+  const Path file = kit::sqlite::database_file(folder);
+  if (!TRY(is_present(file))) return false;
+  const auto database = TRY(Database::open(file, Database::Mode::read_only));
+  const bool is_owned = storage::owned::is_in(*database);
+  TRY(database->status());
+  return is_owned;
 }
 
 }  // namespace perdure::servers

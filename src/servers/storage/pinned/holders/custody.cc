@@ -13,6 +13,7 @@
 
 #include "base/anchor.h"
 #include "base/hash.h"
+#include "base/presence.h"
 #include "base/random.h"
 #include "servers/storage/pinned/holders/local_socket.h"
 
@@ -109,7 +110,7 @@ void Custody::do_chores() {
 
 Result<> Custody::start_custodian() {
   // No custodian outlasts a power cut, so it needs no sync.
-  if (read_file(folder_ / name_file).value_or("").empty()) {
+  if (TRY(read_if_present(folder_ / name_file)).value_or("").empty()) {
     const Fd file = TRY(open_file(folder_ / name_file, O_WRONLY | O_CREAT));
     TRY(write_all(file.get(), random_bytes(8)));
   }

@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "base/hash.h"
+#include "base/id.h"
+#include "servers/storage/operations/rules.h"
 #include "servers/storage/pinned/log/apply.h"
 
 namespace perdure::servers::storage {
@@ -40,7 +42,12 @@ std::int64_t FileView::size() const {
 // Some of the edits may have been made already. Making them again gives the same.
 std::string FileView::block(std::int64_t index) const {
   const bool has_bytes = index * block_bytes < Stamp::of(status_).size;
-  std::string bytes = has_bytes ? file_.peek(index * block_bytes, block_bytes).value_or("") : "";
+  const auto peek = [&] { return has_bytes ? file_.peek(index * block_bytes, block_bytes) : ""; };
+  Result<std::string> found = peek();
+  if (!found && is_fault(found.error())) found = peek();
+  // A block that the disk fails to read must equal no other, or it could hide a change.
+  if (!found && is_fault(found.error())) return random_bytes(block_bytes);
+  std::string bytes = std::move(found).value_or("");
   for (const Edit& edit : unfinished_) edit_block(edit.intent, index, bytes);
   return bytes;
 }

@@ -34,8 +34,10 @@ std::string path_of_object(ObjectId id) { return fmt::format("{}{}", object_mark
 Result<Found> Lookout::find(const std::string& path) const {
   if (names_object(path)) {
     const ObjectId id{std::strtoull(path.c_str() + object_mark.size(), nullptr, 10)};
-    if (const Result<Inode> inode = objects_.open(id)) return Found::of(*inode);
+    const Result<Inode> inode = objects_.open(id);
+    if (inode) return Found::of(*inode);
     if (disks_.is_on_missing_disk(id)) return fail(ENOMEDIUM);
+    if (is_fault(inode.error())) return std::unexpected(inode.error());
     return Found{};
   }
   const Result<Place> place = tree_.find(path);
@@ -66,8 +68,12 @@ std::uint64_t Lookout::listing_of(const Inode& folder, const std::string& path) 
       if (changed.parent_path() == path) changing.insert(changed.filename());
     }
   }
+  auto entries = folder.entries();
+  if (!entries && is_fault(entries.error())) entries = folder.entries();
+  // A listing that the disk fails to read must equal no other, or it could hide a change.
+  if (!entries && is_fault(entries.error())) return hash64(random_bytes(sizeof(std::uint64_t)));
   std::uint64_t listing = 0;
-  for (const FolderEntry& entry : folder.entries().value_or(std::vector<FolderEntry>{})) {
+  for (const FolderEntry& entry : std::move(entries).value_or(std::vector<FolderEntry>{})) {
     if (!changing.contains(entry.name)) listing += share_of_name(entry.name);
   }
   return listing;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "base/presence.h"
 #include "base/time.h"
 #include "kit/sqlite/open.h"
 #include "servers/storage/pinned/shared/edit_redo.h"
@@ -92,16 +93,20 @@ bool may_show(Edits edits, const Inode& file) {
 
 }  // namespace
 
-Relocation::Found Relocation::look_at(const Path& folder) {
+Result<Relocation::Found> Relocation::look_at(const Path& folder) {
+  const auto modified_at = [&](const char* name) -> Result<std::int64_t> {
+    const auto status = TRY(status_if_present(folder / name, STATX_MTIME));
+    return status ? to_ns(status->stx_mtime) : 0;
+  };
   Found found{folder};
   for (const char* name : {"attempts", "applied", "server.db", "server.db-wal", "server.db-redo"}) {
-    found.last_active_ns = std::max(found.last_active_ns, modified_ns(Inode::at(folder / name)));
+    found.last_active_ns = std::max(found.last_active_ns, TRY(modified_at(name)));
   }
   // Releases 0.1.0 and 0.2.0 had the last two.
   for (const char* name : {"attempts", "applied", "traces"}) {
-    found.last_served_ns = std::max(found.last_served_ns, modified_ns(Inode::at(folder / name)));
+    found.last_served_ns = std::max(found.last_served_ns, TRY(modified_at(name)));
   }
-  if (const auto marks = read_file(folder / "applied")) {
+  if (const auto marks = TRY(read_if_present(folder / "applied"))) {
     marks->copy(reinterpret_cast<char*>(&found.applied), sizeof found.applied);
   }
   const auto database = Inode::at(kit::sqlite::database_file(folder));

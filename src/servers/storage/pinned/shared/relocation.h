@@ -27,7 +27,7 @@ class Relocation {
     /// They are copies that have kept the originals' times.
     bool have_old_times = false;
   };
-  static Found look_at(const Path& folder);
+  static Result<Found> look_at(const Path& folder);
 
   /// If the tree is not in the server's folder, the two may have been copied at different times.
   Relocation(kit::sqlite::Database& database, const Tree& tree, Objects& objects,
