@@ -72,7 +72,7 @@ Result<> Sweep::run() const {
 }
 
 Result<Path> find_copy(const Path& folder, VolumeId volume) {
-  const Path usual = folder / volume.hex();
+  Path usual = folder / volume.hex();
   if (TRY(is_present(usual))) return usual;
   for (const std::string& name : TRY(list_folder(folder / retired_name))) {
     if (name.ends_with(volume.hex())) return folder / retired_name / name;

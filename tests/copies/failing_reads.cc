@@ -39,8 +39,9 @@ bool fails(const char* call, int fd, const char* name = "") {
       std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd), ignored) / name;
   const std::scoped_lock lock(mutex);
   Plan& now = plan();
-  const bool is_hit = path.native().starts_with(now.folder) && ++now.calls >= now.first &&
-                      now.calls - now.first < now.count;
+  const bool counts = path.native().starts_with(now.folder);
+  if (counts) ++now.calls;
+  const bool is_hit = counts && now.calls >= now.first && now.calls - now.first < now.count;
   if (is_hit && now.struck.empty()) now.struck = fmt::format("{} of {}", call, path.string());
   errno = is_hit ? EIO : saved;
   return is_hit;
