@@ -251,6 +251,10 @@ def test_old_copies_make_no_backup_and_a_rebind_takes_the_newest_and_says_so(emp
     for node in members:
         shutil.rmtree(site.dir / node / "copies")
     site.run("up", "--except", "ledger-0")
+    # If the log still has the last payments, the new copies spool them, and nothing would be lost.
+    eventually(lambda: list(copies(site).values()) == ["seeding"] * 4)
+    for spool in site.dir.glob("*/copies/*/copy-spool"):
+        spool.unlink()
     for node in others:
         shutil.copytree(site.work / node, site.dir / node / "copies" / copy.name)
 
