@@ -33,11 +33,13 @@ using Json = nlohmann::ordered_json;
 struct Options {
   site::Location location;
   std::string name;
+  std::vector<std::string> names;
   std::string client;
   std::vector<std::string> grants;
   std::vector<std::string> folders;
   std::optional<Duration> lifetime;
   std::uint32_t rate = gateway::usual_rate;
+  bool all = false;
   bool json = false;
 };
 
@@ -89,11 +91,11 @@ Result<int> run_gateway(const site::PartContext& context) {
 }
 
 /// `edit` may be called again, if another command has got in between. It may then find its own
-/// change made already.
-Result<> change_tokens(Fleet& site, const std::function<Result<>(Tokens&)>& edit) {
+/// change made already. It is also given the era of the tokens' shard.
+Result<> change_tokens(Fleet& site, const std::function<Result<>(Tokens&, std::uint64_t)>& edit) {
   for (remote::Reply kept = TRY(site.ask(gateway::request_for_tokens(0)));;) {
     Tokens tokens = TRY(gateway::decode_tokens(kept.bytes()));
-    TRY(edit(tokens));
+    TRY(edit(tokens, kept.value_era()));
     remote::Request request = gateway::request_for_tokens(kept.value_version());
     const std::uint64_t version = site.loop().random() | 1U;
     request.mutable_value()->set_new_version(version);
@@ -101,6 +103,10 @@ Result<> change_tokens(Fleet& site, const std::function<Result<>(Tokens&)>& edit
     kept = TRY(site.ask(std::move(request)));
     if (kept.value_version() == version) return {};
   }
+}
+
+std::unexpected<Error> no_such_token(const std::string& name) {
+  return fail(ENOENT, "no token is named '{}'; `perdure token list` shows them", name);
 }
 
 Result<int> create(const Options& options) {
@@ -117,7 +123,8 @@ Result<int> create(const Options& options) {
   if (options.lifetime) token.set_expires_ns((now + *options.lifetime).count());
   token.set_rate(options.rate);
   TRY(gateway::check_token(token));
-  TRY(change_tokens(site, [&](Tokens& tokens) -> Result<> {
+  TRY(change_tokens(site, [&](Tokens& tokens, std::uint64_t era) -> Result<> {
+    token.set_era(era);
     const auto same = std::ranges::find(tokens.tokens(), options.name, &Token::name);
     if (same == tokens.tokens().end()) {
       *tokens.add_tokens() = token;
@@ -136,24 +143,40 @@ Result<int> create(const Options& options) {
 Result<int> revoke(const Options& options) {
   Fleet site(TRY(open_site(options.location)));
   std::optional<std::string> hash;
-  TRY(change_tokens(site, [&](Tokens& tokens) -> Result<> {
+  TRY(change_tokens(site, [&](Tokens& tokens, std::uint64_t) -> Result<> {
     const auto found = std::ranges::find(tokens.tokens(), options.name, &Token::name);
     if (found != tokens.tokens().end() && found->hash() == hash.value_or(found->hash())) {
       hash = found->hash();
       tokens.mutable_tokens()->erase(found);
     }
     if (hash) return {};
-    return fail(ENOENT, "no token is named '{}'; `perdure token list` shows them", options.name);
+    return no_such_token(options.name);
   }));
   // Every gateway's copy has then run out. The rest is for clocks that run at different rates.
   std::this_thread::sleep_for(gateway::copy_life + gateway::copy_life / 16);
   return 0;
 }
 
+Result<int> confirm(const Options& options) {
+  if (options.all != options.names.empty()) return fail(EINVAL, "give either names or --all");
+  Fleet site(TRY(open_site(options.location)));
+  TRY(change_tokens(site, [&](Tokens& tokens, std::uint64_t era) -> Result<> {
+    for (const std::string& name : options.names) {
+      if (std::ranges::count(tokens.tokens(), name, &Token::name) == 0) return no_such_token(name);
+    }
+    for (Token& token : *tokens.mutable_tokens()) {
+      if (options.all || std::ranges::count(options.names, token.name()) > 0) token.set_era(era);
+    }
+    return {};
+  }));
+  return 0;
+}
+
 Result<int> list(const Options& options) {
   Fleet site(TRY(open_site(options.location)));
-  const Tokens tokens =
-      TRY(gateway::decode_tokens(TRY(site.ask(gateway::request_for_tokens(0))).bytes()));
+  const remote::Reply kept = TRY(site.ask(gateway::request_for_tokens(0)));
+  const Tokens tokens = TRY(gateway::decode_tokens(kept.bytes()));
+  std::vector<std::string> doubted;
   const auto time = [](std::int64_t ns) {
     return fmt::format("{:%F %T}", fmt::gmtime(ns / std::nano::den));
   };
@@ -163,11 +186,14 @@ Result<int> list(const Options& options) {
     const bool has_expired = gateway::has_expired(token, site.loop().wall_time());
     const std::vector<std::string> grants(token.grants().begin(), token.grants().end());
     const std::vector<std::string> folders(token.folders().begin(), token.folders().end());
+    const bool is_in_doubt = gateway::is_in_doubt(token, kept.value_era());
+    if (is_in_doubt) doubted.push_back(token.name());
     all.push_back({{"name", token.name()},
                    {"client", token.client()},
                    {"created_ns", token.created_ns()},
                    {"expires_ns", token.expires_ns() == 0 ? Json() : Json(token.expires_ns())},
                    {"expired", has_expired},
+                   {"in_doubt", is_in_doubt},
                    {"rate", token.rate()},
                    {"grants", grants},
                    {"reads", folders}});
@@ -178,6 +204,13 @@ Result<int> list(const Options& options) {
                     fmt::to_string(fmt::join(folders, " "))});
   }
   options.json ? print_json({{"tokens", std::move(all)}}) : print_table(rows);
+  if (!options.json && !doubted.empty()) {
+    fmt::print(
+        "\nThese may have been revoked before a restore or an accepted loss, so gateways answer "
+        "them with 503: {}.\n"
+        "Run `perdure token revoke` or `perdure token confirm` for each.\n",
+        fmt::join(doubted, ", "));
+  }
   return 0;
 }
 
@@ -224,6 +257,13 @@ void add_token_commands(CLI::App& app) {
       ->check(CLI::Range(1, 1'000'000));
   add({"list", "List the tokens", "perdure token list"}, list)
       .add_flag("--json", options->json, "Print JSON");
+  CLI::App& confirmer = add({"confirm",
+                             "Let tokens work again after a restore or an accepted loss. First "
+                             "revoke any that had been revoked",
+                             "perdure token confirm orders reports"},
+                            confirm);
+  confirmer.add_option("names", options->names, "The tokens' names");
+  confirmer.add_flag("--all", options->all, "Confirm every token");
   add({"revoke", "Remove a token. Once this has succeeded, every gateway refuses it",
        "perdure token revoke orders"},
       revoke)

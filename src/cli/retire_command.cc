@@ -12,6 +12,7 @@
 #include "names/bindings.h"
 #include "site/status/replicated_servers.h"
 #include "site/status/shard_health.h"
+#include "store/era.h"
 
 namespace perdure::cli {
 namespace {
@@ -79,7 +80,9 @@ Result<> check_retirement(const Options& options, NodeId leaver, const Survey& s
 /// stopped.
 Result<> check_copies_are_spread(const Options& options, const site::Context& context,
                                  const Survey& survey) {
-  const auto has_had_loss = [](const ShardView& shard) { return shard.status.era() > 0; };
+  const auto has_had_loss = [](const ShardView& shard) {
+    return store::has_accepted_loss(shard.status.era());
+  };
   if (std::ranges::none_of(survey.shards, has_had_loss)) return {};
   const auto control = context.control_store();
   const auto list = [&](auto done) { names::list_bindings(*control, std::move(done)); };

@@ -284,6 +284,10 @@ Result<int> accept_loss(const Options& options) {
         "A replicated server of these shards may lack confirmed writes, so it waits for `perdure "
         "server rebind`. `perdure status` lists them.\n");
   }
+  if (!context.site.parts_of(site::Kind::gateway).empty()) {
+    fmt::print(
+        "See `perdure token list` for tokens that must be confirmed before they work again.\n");
+  }
   std::fflush(stdout);
   Fleet fleet(TRY(open_site(options.location)));
   if (const Result<> freed = end_lost_lock_holders(fleet); !freed) {

@@ -46,7 +46,10 @@ Bearers::Bearers(io::Loop& loop, Nodes nodes)
 }
 
 void Bearers::find_hash(std::string hash, Found found) {
-  if (is_fresh() && by_hash_.contains(hash)) return found(look_up(hash));
+  const auto known = by_hash_.find(hash);
+  if (known != by_hash_.end() && is_fresh() && !is_in_doubt(known->second->token, era_)) {
+    return found(look_up(hash));
+  }
   if (questions_.size() == questions_max) return found(cannot_tell());
   questions_.push_back({++questions_asked_, loop_.now(), std::move(hash), std::move(found)});
   if (attempts_ == 0) timer_.set_by(read_.time + read_gap_min);
@@ -62,6 +65,10 @@ Result<std::shared_ptr<Bearer>> Bearers::look_up(const std::string& hash) const 
   if (found == by_hash_.end()) return fail(EACCES, "this token is unknown, or has been revoked");
   if (has_expired(found->second->token, loop_.wall_time())) {
     return fail(EACCES, "this token has expired");
+  }
+  if (is_in_doubt(found->second->token, era_)) {
+    return fail(EAGAIN,
+                "the site has been restored, so this token waits for `perdure token confirm`");
   }
   return found->second;
 }
@@ -119,11 +126,13 @@ void Bearers::on_reply(const io::Address& node, const Start& start,
 Result<> Bearers::adopt(const Result<remote::Reply>& reply) {
   if (!reply) return std::unexpected(reply.error());
   if (reply->error() != 0) return fail(reply->error(), "{}", reply->message());
+  era_ = reply->value_era();
   if (reply->value_version() == version_) return {};
   const Tokens tokens = TRY(decode_tokens(reply->bytes()));
   auto earlier = std::exchange(by_hash_, {});
   for (const Token& token : tokens.tokens()) {
     auto known = earlier.extract(token.hash());
+    if (known) known.mapped()->token.set_era(token.era());
     by_hash_[token.hash()] = known ? known.mapped() : std::make_shared<Bearer>(token);
   }
   version_ = reply->value_version();

@@ -22,7 +22,7 @@ struct Bearer {
   /// False if that would pass its rate. A second's worth may come at once.
   bool take_turn(Instant now);
 
-  const Token token;
+  Token token;
   const outside::Grants grants;
   std::size_t requests = 0;
   std::size_t bytes = 0;
@@ -99,6 +99,7 @@ class Bearers {
   /// Of the read that gave the copy.
   Start read_;
   std::uint64_t version_ = 0;
+  std::uint64_t era_ = 0;
   bool has_warned_ = false;
   std::uint64_t questions_asked_ = 0;
   std::deque<Question> questions_;

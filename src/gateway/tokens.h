@@ -24,6 +24,11 @@ Result<std::string> encode_tokens(Tokens tokens);
 /// Whether a new token's names, grants and folders are well formed.
 Result<> check_token(const Token& token);
 [[nodiscard]] bool has_expired(const Token& token, Duration wall_time);
+/// The shard, which is now in `era`, has been restored or has accepted a loss since the token was
+/// made or confirmed. So it may have forgotten the token's revocation.
+[[nodiscard]] inline bool is_in_doubt(const Token& token, std::uint64_t era) {
+  return token.era() != era;
+}
 /// `path` is from the server's root, begins with a slash, and has no "." or "..".
 [[nodiscard]] bool has_folder_for(const Token& token, std::string_view server,
                                   std::string_view path);

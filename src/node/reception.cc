@@ -45,6 +45,18 @@ Result<PinPtr> add_piece(Fd& file, const remote::Request::Upload& piece, process
               "`perdure rm --purge` frees space");
 }
 
+/// Of the shard that has that name, or 0 if this node has no replica of it.
+std::uint64_t era_of(const store::Store& store, std::string_view name) {
+  for (const store::ShardStatus& status : store.status()) {
+    const store::ShardConfig& config = status.config();
+    if (config.shard_count() > 0 &&
+        remote::shard_of(name, config.shard_count()) == ShardId{config.shard()}) {
+      return status.era();
+    }
+  }
+  return 0;
+}
+
 }  // namespace
 
 Reception::Reception(process::Facilities& facilities, io::Port& port, NodeId self, Serve serve)
@@ -75,17 +87,21 @@ void Reception::accept(std::unique_ptr<io::Link> link) {
 void Reception::on_request(const ConnectionPtr& connection, remote::Request request) {
   ++connection->outstanding;
   const std::weak_ptr weak(connection);
-  Responder responder({.send =
-                           [weak, id = request.id(), node = self_.value()](remote::Reply reply) {
-                             const ConnectionPtr still = weak.lock();
-                             if (!still) return;
-                             --still->outstanding;
-                             reply.set_id(id);
-                             reply.set_node(node);
-                             if (reply.has_process()) reply.mutable_process()->set_node(node);
-                             remote::send_reply(*still->link, reply);
-                           },
-                       .is_there = [weak] { return !weak.expired(); }});
+  // A new era deposes the owner, so no request is answered in a later one than it arrived in.
+  const std::uint64_t era = request.has_value() ? era_of(facilities_.store, request.name()) : 0;
+  Responder responder(
+      {.send =
+           [weak, id = request.id(), node = self_.value(), era](remote::Reply reply) {
+             const ConnectionPtr still = weak.lock();
+             if (!still) return;
+             --still->outstanding;
+             reply.set_id(id);
+             reply.set_node(node);
+             reply.set_value_era(era);
+             if (reply.has_process()) reply.mutable_process()->set_node(node);
+             remote::send_reply(*still->link, reply);
+           },
+       .is_there = [weak] { return !weak.expired(); }});
   if (request.has_upload()) return upload(connection, std::move(request), std::move(responder));
   serve_(std::move(request), std::move(responder));
 }

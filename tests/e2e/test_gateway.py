@@ -23,7 +23,7 @@ from health import pairs
 from payments import open_accounts
 from python_programs import start_python
 from site_files import edit, files_with
-from site_state import serving, shards
+from site_state import is_in_order, serving, shards
 
 TRANSFERS = "/v1/ledgers/ledger-0/transfers"
 ON_JOBS = ["--grant", "queue-0:queue=jobs"]
@@ -165,6 +165,51 @@ def test_commands_at_once_each_get_their_token_and_a_backup_has_them(empty_site,
     restored.run("restore", site.work / "backup")
 
     assert sorted(one["name"] for one in restored.up().json("token", "list")["tokens"]) == names
+
+
+def answer_once_read(client):
+    """Once the gateway has read the tokens, and reached the server."""
+    def look():
+        answer = client.get(JOBS)
+        return (answer.status != 503 or "token confirm" in answer.body["message"]) and answer.status
+    return eventually(look)
+
+
+def test_after_a_restore_no_token_works_until_it_is_confirmed(empty_site, make_site):
+    site = empty_site.up(nodes=3, gateway=1)
+    tokens = [client_of(site, name, *ON_JOBS).token for name in ("good", "leaked")]
+    site.run("backup", site.work / "backup")
+    site.run("token", "revoke", "leaked")
+    site.run("down")
+    restored = make_site()
+    restored.run("restore", site.work / "backup")
+    restored.up()
+    good, leaked = (Client(urls_of(restored)[0], token) for token in tokens)
+    new = client_of(restored, "new", *ON_JOBS)
+
+    assert [answer_once_read(client) for client in (good, leaked, new)] == [503, 503, 200]
+    assert [one["in_doubt"] for one in restored.json("token", "list")["tokens"]] == [
+        True, True, False]
+    assert "no token is named" in restored.refusal("token", "confirm", "good", "other")
+    restored.run("token", "confirm", "good")
+    restored.kill()
+    restored.run("up")
+    assert [answer_once_read(client) for client in (good, leaked, new)] == [200, 503, 200]
+
+
+def test_nor_after_an_accepted_loss(empty_site):
+    site = empty_site.up(nodes=3, gateway=1)
+    leaked = client_of(site, "leaked", *ON_JOBS)
+    eventually(lambda: is_in_order(site, members=3))
+    site.run("down", "--only", "node-0")
+    site.run("token", "revoke", "leaked")
+    site.kill("node-1", "node-2")
+    site.run("up", "--only", "node-0", "--no-wait")
+
+    eventually(lambda: site.run("shard", "accept-loss", "--yes", check=False).returncode == 0)
+
+    assert [one["in_doubt"] for one in site.json("token", "list")["tokens"]] == [True]
+    eventually(lambda: "token confirm" in leaked.get(JOBS).body["message"])
 
 
 def test_a_running_gateway_follows_the_tokens_to_a_node_that_was_added(empty_site):

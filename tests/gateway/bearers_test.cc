@@ -29,6 +29,7 @@ struct Shard {
   std::optional<std::uint64_t> owner = 0;
   Tokens tokens;
   std::uint64_t version = 0;
+  std::uint64_t era = 0;
 };
 
 class NodeProgram {
@@ -63,6 +64,7 @@ class NodeProgram {
       reply.add_shards();
     } else {
       reply.set_value_version(shard_.version);
+      reply.set_value_era(shard_.era);
       reply.set_bytes(encode_tokens(shard_.tokens).value());
     }
     link.send(reply.SerializeAsString());
@@ -149,6 +151,19 @@ TEST(Bearers, SoDoesOneWhoseMonotonicClockStoodStill) {
   site.gateway.loop().step_wall_time(20s);
 
   EXPECT_EQ(site.answer_to("leaked"), EACCES);
+}
+
+TEST(Bearers, AfterALossEachTokenWaitsUntilItIsConfirmed) {
+  Site site;
+  site.shard.era = 7;
+  site.world.clock.run_for(copy_life);
+  EXPECT_EQ(site.answer_to("good"), EAGAIN);
+
+  site.shard.tokens.mutable_tokens(0)->set_era(7);
+  ++site.shard.version;
+
+  EXPECT_EQ(site.answer_to("good"), 0);
+  EXPECT_EQ(site.answer_to("leaked"), EAGAIN);
 }
 
 TEST(Bearers, OneNodeInReachIsEnough) {

@@ -4,6 +4,7 @@
 #include "outside/uploads.h"
 #include "process/life/emulation.h"
 #include "process/log/tape.h"
+#include "store/log/position.h"
 #include "tests/process/memory_shard.h"
 #include "tests/process/read_histories.h"
 
@@ -178,12 +179,15 @@ TEST_F(LoggedHistory, AMissingBatchIsReportedAndNotSkipped) {
   store.records.erase(store.records.begin() + 1);
 
   EXPECT_THAT(read_histories(log, store.records).error().message, HasSubstr("lacks batch 0"));
+  // As after a restore.
+  store.own_status.emplace().set_era(1);
+  EXPECT_THAT(read_histories(log, store.records).error().message, HasSubstr("lacks batch 0"));
 }
 
 TEST_F(LoggedHistory, AfterAnAcceptedLossItEndsAtAGapAndLaterBatchesNeverReturn) {
   for (const char* bytes : {"a", "b", "c"}) log_bytes(bytes);
   store.records.erase(store.records.begin() + 2);
-  store.own_status.emplace().set_era(1);
+  store.own_status.emplace().set_era(store::unseen_rounds * store::node_id_limit);
 
   const std::unique_ptr<History> survivor = recovered();
   EXPECT_EQ(journal_of(*survivor), "a");

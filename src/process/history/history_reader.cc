@@ -3,6 +3,7 @@
 #include "base/fields.h"
 #include "base/formats.h"
 #include "base/invariant.h"
+#include "store/era.h"
 
 namespace perdure::process {
 namespace {
@@ -132,7 +133,7 @@ Result<std::vector<std::unique_ptr<History>>> HistoryReader::finish(ShardLog& lo
   for (const std::size_t at : gapped_) {
     History& history = *histories[at];
     const auto status = log.store().find_status(log.shard());
-    if (!status || status->era() == 0 || log.ballot() == Ballot{}) {
+    if (!status || !store::has_accepted_loss(status->era()) || log.ballot() == Ballot{}) {
       return fail(EIO, "the log of {} lacks batch {}", history.spec().name(), history.next_batch());
     }
     history.close_gap();

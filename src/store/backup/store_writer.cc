@@ -52,7 +52,8 @@ Result<> StoreWriter::add(const LogSpan& span, const LogSlice& slice) {
   batch.set_oldest_needed(first_batch_);
   disk::Change& change = *batch.add_changes();
   *change.mutable_config() = span.config();
-  change.set_era(span.era());
+  const bool is_volume_shard = span.config().shard() >= span.config().shard_count();
+  change.set_era(span.era() + (is_volume_shard ? 0 : 1));
   change.set_promise(span.ballot());
   change.set_whole(true);
   change.set_is_erased(true);

@@ -27,7 +27,8 @@ class StoreWriter {
   StoreWriter(io::Disk& disk, const Options& options, Recovered nothing, std::unique_ptr<Pack> pack,
               ReadBlob read_blob);
 
-  /// Adds the next entries of a whole replica, whose members are those of `span`.
+  /// Adds the next entries of a whole replica, whose members are those of `span`. A shard of
+  /// processes gets a new era, since it lacks whatever was confirmed after the backup.
   Result<> add(const LogSpan& span, const LogSlice& slice);
 
  private:
