@@ -356,6 +356,13 @@ void Vfs::pack_leftovers(std::string& archive, std::uint64_t size) {
 
 bool Vfs::has_private_files() const { return has_files(parts_->private_files.inodes()); }
 
+bool Vfs::has_private_folders() const {
+  // A prepared one has no time of access.
+  return std::ranges::any_of(parts_->private_files.inodes().all(), [](const auto& entry) {
+    return S_ISDIR(entry.second.status.mode) && entry.second.status.accessed != Duration{};
+  });
+}
+
 std::uint64_t Vfs::private_revision() const { return parts_->private_files.inodes().revision(); }
 
 bool Vfs::has_shared_tmp() const { return !parts_->shared_tmps.empty(); }

@@ -129,6 +129,8 @@ class Vfs {
   [[nodiscard]] std::uint64_t weigh_leftovers();
   void pack_leftovers(std::string& archive, std::uint64_t size);
   [[nodiscard]] bool has_private_files() const;
+  /// Of those that the program has made.
+  [[nodiscard]] bool has_private_folders() const;
   /// Rises with every change to one. It is not saved.
   [[nodiscard]] std::uint64_t private_revision() const;
   [[nodiscard]] bool has_shared_tmp() const;

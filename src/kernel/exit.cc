@@ -62,7 +62,7 @@ void release(System& system, Process& process, int wait_status) {
   end_threads(system, process, shares_memory(process));
   if (files::WriteBehind* old = system.vfs().write_behind()) old->on_heard(process.id);
   system.requests().abandon(process.id, !system.ending);
-  prepare_handles_for_exit(system, process);
+  prepare_handles_for_exit(system, process, wait_status == 0);
   const files::ReleaseId before = system.vfs().last_release();
   const bool awaits_releases = !system.ending && !system.has(quirk::unawaited_releases);
   const auto connected = system.conversations().still_connected();

@@ -112,6 +112,9 @@ struct Process final : files::ProcessView {
   /// It has ended, but nobody is told so until its writes on mounts are answered, and its releases
   /// are over.
   bool awaits_writes = false;
+  /// While a job was held, it or a tool of its own wrote to a standard error that its parent may
+  /// read: see upgrade/late_writes.h.
+  bool has_complained = false;
   /// The newest that it has begun: see releases.h.
   files::ReleaseId last_release;
   /// Nobody will ask about it again. System::sweep removes it.

@@ -208,6 +208,7 @@ void save_process(const Process& process, SavedProcess& saved, files::Saver& sav
   if (process.unreported_change) saved.set_unreported_change(*process.unreported_change);
   saved.set_exit_signal(process.exit_signal);
   saved.set_awaits_writes(process.awaits_writes);
+  saved.set_has_complained(process.has_complained);
   saved.set_last_release(process.last_release.value());
   saved.set_holds_parent(process.holds_parent);
   if (process.exiting_with) saved.set_exiting_with(*process.exiting_with);
@@ -245,6 +246,7 @@ Result<> restore_process(Process& process, const SavedProcess& saved, files::Res
   if (saved.has_unreported_change()) process.unreported_change = saved.unreported_change();
   process.exit_signal = saved.exit_signal();
   process.awaits_writes = saved.awaits_writes();
+  process.has_complained = saved.has_complained();
   process.last_release = files::ReleaseId{saved.last_release()};
   process.holds_parent = saved.holds_parent();
   if (saved.has_exiting_with()) process.exiting_with = saved.exiting_with();

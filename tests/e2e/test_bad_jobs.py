@@ -204,6 +204,28 @@ os.wait()
     assert at_rest(site) == expected
 
 
+@pytest.mark.parametrize("telling, expected", [
+    ("os.write(2, job.body); os._exit(0)", (0, 0, 1)),
+    ("jobs.handle.close(); os.write(2, job.body); os._exit(0)", (0, 0, 1)),
+    ("os.mkdir(b'/tmp/' + job.body); os._exit(1)", (0, 0, 1)),
+    ("os.write(2, b'failed'); os._exit(1)", (1, 0, 0))])
+def test_a_child_may_pass_its_job_on_by_standard_error_or_a_folder(site, telling, expected):
+    site.run("queue", "enqueue", "jobs", "--lines", "-", input="good\nbad")
+    work(site, f"""
+job.ack()
+outlet, inlet = os.pipe()
+if os.fork() == 0:
+    os.dup2(inlet, 2)
+    jobs = perdure.Queue.open("queue-0", "jobs")
+    job = jobs.take()
+    {telling}
+os.wait()
+pay()""")
+    site.run("wait", "w")
+
+    assert at_rest(site) == expected
+
+
 def test_a_job_returns_when_the_child_that_closed_its_queue_ends(site):
     site.run("queue", "enqueue", "jobs", "bad")
     site.run("run", "--detach", "--name", "w", "--bundle", "app", "--grant", "*-0", "--env",

@@ -95,7 +95,7 @@ void serve_waits(System& system, HandleId closed, HeldMessages::Closer& closer) 
     give_up_kept(system, closed);
 }
 
-/// Standard error would get the last words of every taker that fails.
+/// Standard error gets the last words of every taker that fails, so it counts only after a success.
 bool is_complaint(const Thread& thread) { return descriptor_written_by(thread) == STDERR_FILENO; }
 
 /// What the thread writes may reach a process that started this one.
@@ -106,6 +106,21 @@ bool may_lead_above(System& system, const Thread& thread, const Process& process
     if (pipe == nullptr || can_read(*above, *pipe)) return true;
   }
   return false;
+}
+
+/// It may have passed its jobs on to its parent.
+void on_told(System& system, const Process& process) {
+  HeldMessages& held = system.requests().held();
+  held.on_telling_by(process.id);
+  if (system.find_process(process.parent) == nullptr) return;
+  for (const auto& [handle, closer] : held.closers()) {
+    if (closer.process == process.id) system.outside().messages.expect_late_writes(handle);
+  }
+}
+
+bool has_private_names(System& system) {
+  return system.vfs().has_private_files() ||
+         (!system.has(quirk::unheard_complaints) && system.vfs().has_private_folders());
 }
 
 /// Another process that was given a message of this handle, and lives on. 0 if there is none.
@@ -125,23 +140,29 @@ int other_taker(System& system, const Process& process, HandleId handle) {
 // A taker may have a tool of its own write for it, so these two count for the writer's ancestors.
 
 void note_file_change(System& system, const Thread& thread) {
-  if (is_complaint(thread)) return;
-  for (const Process* each = &thread.process; each != nullptr;
-       each = system.find_process(each->parent))
-    system.requests().held().on_file_change_by(each->id);
+  HeldMessages& held = system.requests().held();
+  for (Process* each = &thread.process; each != nullptr; each = system.find_process(each->parent)) {
+    if (!is_complaint(thread)) {
+      held.on_file_change_by(each->id);
+    } else if (!system.has(quirk::unheard_complaints)) {
+      each->has_complained = !held.empty() || !held.closers().empty();
+    }
+  }
 }
 
 void note_telling(System& system, const Thread& thread) {
   HeldMessages& held = system.requests().held();
-  if (held.empty() && held.closers().empty()) return;
-  if (channel_written_by(thread) == Channel::none || is_complaint(thread)) return;
-  for (const Process* each = &thread.process; each != nullptr;
-       each = system.find_process(each->parent)) {
+  if (held.empty() && held.closers().empty()) {
+    thread.process.has_complained = false;
+    return;
+  }
+  if (channel_written_by(thread) == Channel::none) return;
+  for (Process* each = &thread.process; each != nullptr; each = system.find_process(each->parent)) {
     if (each != &thread.process && !may_lead_above(system, thread, *each)) return;
-    held.on_telling_by(each->id);
-    if (system.find_process(each->parent) == nullptr) return;
-    for (const auto& [handle, closer] : held.closers()) {
-      if (closer.process == each->id) system.outside().messages.expect_late_writes(handle);
+    if (!is_complaint(thread)) {
+      on_told(system, *each);
+    } else if (!system.has(quirk::unheard_complaints)) {
+      each->has_complained = true;
     }
   }
 }
@@ -158,11 +179,12 @@ void prepare_to_close(System& system, const Process& process, const files::FileR
   }
 }
 
-void prepare_handles_for_exit(System& system, const Process& process) {
+void prepare_handles_for_exit(System& system, const Process& process, bool has_succeeded) {
+  if (has_succeeded && process.has_complained) on_told(system, process);
   HeldMessages& held = system.requests().held();
   const auto parent_may_work = [&](bool may_be_in_a_file) {
     return !system.ending && system.find_process(process.parent) != nullptr &&
-           (shares_memory(process) || (may_be_in_a_file && system.vfs().has_private_files()));
+           (shares_memory(process) || (may_be_in_a_file && has_private_names(system)));
   };
   for (const HandleId id : closing_handles(process, false)) {
     const bool may_be_in_a_file =

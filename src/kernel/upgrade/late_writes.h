@@ -14,7 +14,7 @@ void note_file_change(System& system, const Thread& thread);
 /// The process has taken the file out of its table, and is about to drop it.
 void prepare_to_close(System& system, const Process& process, const files::FileRef& file);
 /// Before its descriptors close.
-void prepare_handles_for_exit(System& system, const Process& process);
+void prepare_handles_for_exit(System& system, const Process& process, bool has_succeeded);
 void prepare_handles_for_exec(System& system, const Process& process);
 
 /// The thread is about to look for a message, so those that it left in this queue are set aside.
