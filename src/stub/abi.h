@@ -71,7 +71,7 @@ struct Command {
     store,    ///< Of `size` bytes, which fill the next slots.
     thread,   ///< Starts one, whose Shared is at `address`.
     trap,     ///< Has no pages. `argument` is the instructions to trap from now on.
-    enlarge,  ///< MADV_HUGEPAGE, if the host allows it.
+    enlarge,  ///< MADV_HUGEPAGE, if the host allows it; or MADV_NOHUGEPAGE if `argument` is 0.
   };
 
   Kind kind;

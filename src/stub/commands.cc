@@ -92,7 +92,8 @@ void run(const Command& command) {
       system_call(SYS_madvise, command.address, command.size, MADV_DODUMP);
       return;
     case Command::Kind::enlarge:
-      system_call(SYS_madvise, command.address, command.size, MADV_HUGEPAGE);
+      system_call(SYS_madvise, command.address, command.size,
+                  command.argument != 0 ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
       return;
     case Command::Kind::move:
       return move(command.address, command.size, command.argument);

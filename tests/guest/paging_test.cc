@@ -356,7 +356,7 @@ TEST_F(PagingTest, AProgramThatWritesWhileItIsCopiedIsSavedAsItLastStopped) {
 TEST_F(PagingTest, MemoryInHugePagesIsSavedSleepsAndIsRestored) {
   blob_store.start_pager(1h);
   const Address start = map_pages(heap_pages);
-  memory().prefer_huge_pages({start, start + heap_bytes});
+  memory().prefer_huge_pages({start, start + heap_bytes}, true);
   for (std::uint64_t round = 1; round <= 3; ++round) {
     must(memory().write_value(start + round * 600 * page_bytes, round));
     prepared_checkpoint();

@@ -100,6 +100,52 @@ TEST(Limits, MemoryThatIsNotTouchedDoesNotCount) {
   EXPECT_EQ(run.finish(), (Outcome{0, "100 blocks, 100 threads, a fork and a file\n"}));
 }
 
+constexpr const char* mapping_tools = R"(
+import ctypes, mmap, os
+libc = ctypes.CDLL(None, use_errno=True)
+def call(name, *numbers):
+    function = getattr(libc, name)
+    function.restype = ctypes.c_long
+    return function(*map(ctypes.c_long, numbers))
+NORESERVE, HUGE, NOT_HUGE = 0x4000, 14, 15
+def reserve(size, rights=3, flags=NORESERVE):
+    return call("mmap", 0, size, rights, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | flags, -1, 0)
+def is_sparse(*advice):
+    start = reserve(8 << 20)
+    for one in advice: call("madvise", start, 8 << 20, one)
+    ctypes.memset(start + (4 << 20), 1, 1)
+    pages = ctypes.create_string_buffer(2048)
+    call("mincore", start, 8 << 20, ctypes.addressof(pages))
+    return sum(pages.raw) == 1
+)";
+
+Outcome outcome_under_a_limit(const std::string& script) {
+  Process run({"/usr/bin/python3", "-Sc", mapping_tools + script});
+  run.spec.set_memory_bytes_max(256 << 20);
+  return run.finish();
+}
+
+TEST(Limits, AnUnreservedRangeMayBeOpenedAndGrownPastTheMemoryLimit) {
+  EXPECT_EQ(outcome_under_a_limit(R"(
+for flags in NORESERVE, 0:
+    print(call("mprotect", reserve(1 << 30, 0, flags), 1 << 30, 3) == 0,
+          call("mremap", reserve(4096, 3, flags), 4096, 1 << 30, 1) != -1)
+)"),
+            (Outcome{0, "True True\nFalse False\n"}));
+}
+
+TEST(Limits, HugePagesAreNotUsedOnceWithdrawnOrBesideALargeParent) {
+  EXPECT_EQ(outcome_under_a_limit(R"(
+print(is_sparse(HUGE, NOT_HUGE), flush=True)
+reserve(70 << 20)
+if os.fork() == 0:
+    # A host may use huge pages unasked.
+    os._exit(print(is_sparse(HUGE) or not is_sparse(), flush=True) or 0)
+os.wait()
+)"),
+            (Outcome{0, "True\nTrue\n"}));
+}
+
 TEST(Limits, PipesRunOutBeforeTheNodesMemoryDoes) {
   Process run(scenario("pipes"));
   EXPECT_EQ(run.finish(), (Outcome{0, "4096 pipes, then ENFILE\n"}));

@@ -163,12 +163,16 @@ Result<> Memory::discard(Address address, std::uint64_t size) {
 }
 
 // Each hint may split one of the host's mappings in three.
-void Memory::prefer_huge_pages(Range range) {
+void Memory::prefer_huge_pages(Range range, bool prefers) {
   constexpr std::uint64_t huge_page_bytes = 2 << 20;
   if (map_.regions().size() > regions_max / 4) return;
   for (const Region& region : map_.within(range)) {
-    if (!region.file && region.range.size() >= huge_page_bytes)
-      queue_change(host_, stub::Command::Kind::enlarge, region.range);
+    if (!region.file && region.range.size() >= huge_page_bytes) {
+      host_.queue({.kind = stub::Command::Kind::enlarge,
+                   .address = region.range.start,
+                   .size = region.range.size(),
+                   .argument = prefers ? 1U : 0U});
+    }
   }
 }
 

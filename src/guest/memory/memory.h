@@ -88,8 +88,8 @@ class Memory {
                         Address new_address);
   /// MADV_DONTNEED: the pages read as zeros again, or as their file.
   Result<> discard(Address address, std::uint64_t size);
-  /// MADV_HUGEPAGE, of mapped pages. It is only a hint, which a restore forgets.
-  void prefer_huge_pages(Range range);
+  /// MADV_HUGEPAGE or its opposite, of mapped pages. It is only a hint, which a restore forgets.
+  void prefer_huge_pages(Range range, bool prefers);
   /// mincore(2): a byte for each page. The answer is the host's, so a replay would not repeat it.
   [[nodiscard]] std::string find_resident(Range range);
 

@@ -32,6 +32,7 @@ enum class Mark : std::uint8_t {
   not_forked,      ///< MADV_DONTFORK.
   wiped_on_fork,   ///< MADV_WIPEONFORK.
   ends_with_file,  ///< It is shared with a file, and cannot be touched past the end of that.
+  unreserved,      ///< MAP_NORESERVE.
   count,
 };
 

@@ -49,6 +49,10 @@ Result<> check_limit(const Syscall& call, const guest::Mapping& mapping, int fla
   return call.system().check_memory_for(range.size() - freed);
 }
 
+/// Of an unreserved range that is opened or grown. glibc grows its threads' heaps so, in small
+/// steps, and those allocations must still fail at the limit.
+std::uint64_t expected_use(std::uint64_t bytes) { return std::min<std::uint64_t>(bytes, 1 << 20); }
+
 Reply map(const Syscall& call, const guest::Mapping& mapping, int flags) {
   TRY(check_limit(call, mapping, flags));
   return TRY(space_of(call).map(mapping));
@@ -206,6 +210,8 @@ Reply sys_mmap(Syscall& call, Address address, std::uint64_t size, int protectio
   }
   if (is_new && (flags & MAP_GROWSDOWN) != 0)
     space_of(call).notes.marked(Mark::grows_down).add(range);
+  if ((flags & MAP_NORESERVE) != 0 && !call.has(quirk::forgotten_noreserve))
+    space_of(call).notes.marked(Mark::unreserved).add(range);
   call.system().lender.withdraw_usage();
   return start;
 }
@@ -252,16 +258,19 @@ Reply sys_mprotect(Syscall& call, Address address, std::uint64_t size, int prote
 
   const std::vector<guest::Region> regions = memory_of(call).layout().within(range);
   std::uint64_t added = 0;
+  std::uint64_t unreserved = 0;
   std::uint64_t added_data = 0;
   for (const guest::Region& region : regions) {
     const bool has_file = region.file.has_value();
     if (guest::is_charged(protection, has_file) && !region.is_charged()) {
       added += region.range.size();
+      for (const Range part : notes.marked(Mark::unreserved).within(region.range))
+        unreserved += part.size();
     }
     if (is_writable && !region.is_shared() && !region.is_data()) added_data += region.range.size();
   }
   TRY(check_mapping_limits(call, 0, added_data));
-  TRY(call.system().check_memory_for(added));
+  TRY(call.system().check_memory_for(added - unreserved + expected_use(unreserved)));
   TRY(memory_of(call).protect(range.start, range.size(), protection));
   for (const guest::Region& region : regions) {
     if (is_writable && !region.is_shared()) notes.marked(Mark::file_bytes).remove(region.range);
@@ -287,7 +296,9 @@ Reply sys_mremap(Syscall& call, Address address, std::uint64_t old_size, std::ui
     }
     const std::uint64_t more = new_size - old_size;
     TRY(check_mapping_limits(call, more, region->is_data() ? more : 0));
-    if (region->is_charged()) TRY(call.system().check_memory_for(more));
+    const bool is_unreserved = space_of(call).notes.marked(Mark::unreserved).contains(address);
+    if (region->is_charged())
+      TRY(call.system().check_memory_for(is_unreserved ? expected_use(more) : more));
   }
   if ((flags & MREMAP_DONTUNMAP) != 0) return call.unsupported("MREMAP_DONTUNMAP", EINVAL);
   if (old_size == 0 && region != nullptr && region->is_shared()) {

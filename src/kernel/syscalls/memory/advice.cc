@@ -75,8 +75,11 @@ Reply set_mark(const Syscall& call, Address address, std::uint64_t size, Mark ma
 Reply prefer_huge_pages(const Syscall& call, Address address, std::uint64_t size) {
   const Range range = TRY(mapped_pages_of(call, address, size));
   const std::uint64_t limit = call.system().spec().memory_bytes_max();
-  if (limit == 0 || space_of(call).charged_bytes() <= limit / 2)
-    memory_of(call).prefer_huge_pages(range);
+  std::uint64_t mapped = 0;
+  for (const Space* space : call.system().spaces()) mapped += space->charged_bytes();
+  // Pages that are only reserved may be opened later.
+  mapped += range.size() - space_of(call).charged_bytes(range);
+  if (limit == 0 || mapped <= limit / 2) memory_of(call).prefer_huge_pages(range, true);
   return 0;
 }
 
@@ -101,6 +104,9 @@ Reply sys_madvise(Syscall& call, Address address, std::uint64_t size, int advice
       return set_mark(call, address, size, Mark::wiped_on_fork, advice == MADV_WIPEONFORK);
     case MADV_HUGEPAGE:
       return prefer_huge_pages(call, address, size);
+    case MADV_NOHUGEPAGE:
+      memory_of(call).prefer_huge_pages(TRY(mapped_pages_of(call, address, size)), false);
+      return 0;
     case MADV_FREE:
       TRY(check_anonymous(call, address, size));
       [[fallthrough]];
@@ -109,7 +115,6 @@ Reply sys_madvise(Syscall& call, Address address, std::uint64_t size, int advice
     case MADV_RANDOM:
     case MADV_SEQUENTIAL:
     case MADV_WILLNEED:
-    case MADV_NOHUGEPAGE:
     case MADV_COLD:
     case MADV_PAGEOUT:
       TRY(mapped_pages_of(call, address, size));
