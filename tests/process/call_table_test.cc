@@ -45,6 +45,23 @@ TEST_F(Calls, AWriteTakesASequenceNumberAndAReadNamesTheWriteBeforeIt) {
   EXPECT_EQ(table.prepare_close(handle)->decode_request().sequence(), 2);
 }
 
+TEST_F(Calls, AnImageKeepsTheShortestTermOfTheLeasesThatWereGranted) {
+  const HandleId handle = attach();
+  for (const auto& [term, error] : {std::pair(9s, 0), {4s, 0}, {1s, EAGAIN}, {7s, 0}}) {
+    const calls::Operation acquire =
+        calls::make_operation(PERDURE_OP_LEASE_ACQUIRE, {Duration(term).count()}, {"name"});
+    answer(table.add(table.prepare(handle, acquire)), calls::refusal(error));
+  }
+  Image image;
+  Checkpoint checkpoint;
+  servers.save(image, checkpoint);
+
+  KnownServers restored;
+  restored.restore(image, checkpoint);
+
+  EXPECT_EQ(restored.shortest_lease_term(), 4s);
+}
+
 TEST_F(Calls, ARestoredTableKeepsItsRequestsAndIssuesTheSameNextOnes) {
   const HandleId handle = attach();
   const CallId pending = table.add(table.prepare(handle, operation(PERDURE_OP_TRANSFER))).id;

@@ -34,6 +34,21 @@ TEST_F(TenReplays, OnCrowdedCoresTheyWaitUntilOneIsLeft) {
   EXPECT_FALSE(places[0].must_wait(10ms));
 }
 
+TEST_F(TenReplays, TheHolderOfALeaseWaitsForOnlyAnEighthOfItsTerm) {
+  bool has_gone_on = false;
+  ReplayBarrier::Place holder(barrier, [&] { has_gone_on = true; }, [] { return 4s; });
+  holder.on_restored();
+  world.clock.run_for(10s);
+  EXPECT_TRUE(places[0].must_wait(10ms));
+  EXPECT_TRUE(holder.must_wait(10ms));
+
+  world.clock.run_for(501ms);
+
+  EXPECT_TRUE(has_gone_on);
+  EXPECT_FALSE(holder.must_wait(10ms));
+  EXPECT_EQ(released, 0);
+}
+
 TEST_F(TenReplays, OneThatHadACoreToItselfDoesNotWait) { EXPECT_FALSE(places[0].must_wait(100ms)); }
 
 TEST_F(TenReplays, NoneWaitsLongForReplaysThatNeverEnd) {

@@ -310,6 +310,11 @@ void CallTable::answer(Call& call, const Entry::Answered& answered) {
                                      .capability = calls::encode(outcome.opened()),
                                      .is_root = call.code == PERDURE_OP_ATTACH});
   }
+  if (call.is_to_server() && call.code == PERDURE_OP_LEASE_ACQUIRE && outcome.error() == 0) {
+    const calls::Request request = call.decode_request();
+    const auto& numbers = request.operation().numbers();
+    if (!numbers.empty()) call.server->note_lease(Duration(numbers[0]));
+  }
   if (outcome.error() == ESTALE && !outcome.spares_handle()) {
     const auto handle = handles_.find(call.handle);
     if (handle != handles_.end()) handle->second.is_stale = true;

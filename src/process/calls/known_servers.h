@@ -16,6 +16,7 @@ struct KnownServer {
   void abridge(const calls::Sighting& latest, calls::Sighting& abridged) const;
   /// Takes up what `abridge` gave.
   void note(const calls::Sighting& abridged);
+  void note_lease(Duration term);
 
   std::string name;
   /// How far it had got when it last answered. This outlives the node's own memory of it, so that
@@ -25,6 +26,8 @@ struct KnownServer {
   bool is_written_to = false;
   /// Of a standing lease that it has granted for other things than file locks. Zero if none.
   Duration standing_term{};
+  /// The shortest of any lease that it has granted to the program. Zero if none.
+  Duration lease_term{};
 
   /// It is the Dispatcher's, and unset until this life first calls it.
   std::optional<calls::Route> route;
@@ -37,6 +40,8 @@ class KnownServers {
 
   /// It is added if it is new, and stays in place.
   KnownServer& operator[](std::string_view name);
+  /// Zero if the program has never had a lease.
+  [[nodiscard]] Duration shortest_lease_term() const;
   [[nodiscard]] const auto& all() const { return servers_; }
 
  private:

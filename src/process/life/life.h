@@ -264,7 +264,9 @@ class Life {
   bool is_slice_over_ = false;
   DiskWait disk_wait_ = DiskWait::none;
   bool is_rehearsal_;
-  ReplayBarrier::Place barrier_{facilities_.replays, [this] { run(); }};
+  ReplayBarrier::Place barrier_{
+      facilities_.replays, [this] { run(); },
+      [this] { return outside_.calls().servers().shortest_lease_term(); }};
   /// The step of the log's last entry, until it may take that.
   std::optional<std::uint64_t> last_logged_step_;
   /// As in Restorer::Restored, until it is live.

@@ -16,8 +16,9 @@ constexpr Duration rush_time = 1s;
 
 }  // namespace
 
-ReplayBarrier::Place::Place(ReplayBarrier& barrier, Task on_release)
-    : barrier_(barrier), on_release_(std::move(on_release)) {
+ReplayBarrier::Place::Place(ReplayBarrier& barrier, Task on_release,
+                            std::function<Duration()> lease_term)
+    : barrier_(barrier), on_release_(std::move(on_release)), lease_term_(std::move(lease_term)) {
   ++barrier_.resuming_;
 }
 
@@ -40,12 +41,21 @@ bool ReplayBarrier::Place::must_wait(Duration cpu_time) {
   }
   stage_ = Stage::waiting;
   barrier_.waiting_.push_back(this);
+  if (const Duration term = lease_term_(); term > Duration{}) {
+    lease_deadline_.set(now + term / waits_in_a_term);
+  }
   if (!deadline.is_set()) barrier_.first_waited_at_ = now;
   deadline.set(std::min(until, barrier_.first_waited_at_ + wait_max));
   return true;
 }
 
+void ReplayBarrier::Place::release() {
+  leave();
+  on_release_();
+}
+
 void ReplayBarrier::Place::leave() {
+  lease_deadline_.cancel();
   const Stage stage = std::exchange(stage_, Stage::past);
   if (stage == Stage::past) return;
   if (barrier_.resuming_-- >= crowd) barrier_.crowded_until_ = barrier_.loop_.now() + rush_time;
@@ -61,10 +71,7 @@ bool ReplayBarrier::is_crowded() const {
 
 void ReplayBarrier::release_all() {
   deadline_.cancel();
-  for (Place* place : std::exchange(waiting_, {})) {
-    place->leave();
-    place->on_release_();
-  }
+  for (Place* place : std::exchange(waiting_, {})) place->release();
 }
 
 }  // namespace perdure::process

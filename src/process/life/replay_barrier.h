@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "io/timer.h"
@@ -15,14 +16,19 @@ class ReplayBarrier {
  public:
   /// The wait ends once no other has caught up for so long.
   static constexpr Duration lull_max = 2s;
-  /// However many go on arriving. The leases of those that wait run on meanwhile.
+  /// However many go on arriving.
   static constexpr Duration wait_max = 6s;
+  /// A lease runs on while its holder waits, so that waits for only a small part of the term.
+  static constexpr int waits_in_a_term = 8;
 
   /// One life's, from the start of its restore.
   class Place {
    public:
-    /// `on_release` must only schedule work.
-    Place(ReplayBarrier& barrier, Task on_release);
+    /// `on_release` must only schedule work. `lease_term` gives the shortest that the process may
+    /// hold, or zero.
+    Place(
+        ReplayBarrier& barrier, Task on_release,
+        std::function<Duration()> lease_term = [] { return Duration{}; });
     Place(const Place&) = delete;
     Place& operator=(const Place&) = delete;
     ~Place() { leave(); }
@@ -36,8 +42,12 @@ class ReplayBarrier {
     friend class ReplayBarrier;
     enum class Stage : std::uint8_t { restoring, replaying, waiting, past };
 
+    void release();
+
     ReplayBarrier& barrier_;
     Task on_release_;
+    std::function<Duration()> lease_term_;
+    io::Timer lease_deadline_{barrier_.loop_, [this] { release(); }};
     Stage stage_ = Stage::restoring;
     Instant restored_at_;
   };
