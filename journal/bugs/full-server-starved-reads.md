@@ -6,10 +6,10 @@
 
 **Cause.** A full server hangs up, and each new connection has a credit of 32. The node sent the same refused calls first each time.
 
-**Fix.** After a refusal, reads and the kit's own operations go first, and the callers that have just had a turn go last. A waiting renewal's [notice](../notices-of-renewals.md) goes with each hello, and keeps the pause between dials under 500 ms.
+**Fix.** After a refusal, reads and the kit's own operations go first, and the callers that have just had a turn go last. The refusal names the calls that lack room, and their handles go behind their process's others, as they would in the server. A waiting renewal's [notice](../notices-of-renewals.md) goes with each hello, and keeps the pause between dials under 500 ms.
 
-**Test.** `Outboxes.AfterARefusalThoseThatHaveHadNoTurnGoFirst`, `Outboxes.AndBeforeThemTheCallsThatNeedNoRoom`, and the script `full-ledger-starves-reads-and-renewals`.
+**Test.** `Outboxes.AfterARefusalThoseThatHaveHadNoTurnGoFirst`, `Outboxes.AndBeforeThemTheCallsThatNeedNoRoom`, `Hooks.WritesThatWaitForRoomHoldUpNoOtherHandleOfTheirProcess`, and the script `full-ledger-starves-reads-and-renewals`.
 
-**Cost.** None known. A process's calls to one server still leave in order, so 28 refused writes of its own hold up its reads on other handles.
+**Cost.** None known. A call to a full server can still wait up to 2 s for the next dial. On a disk that refuses writes while it shows free space, the whole batch is undone and the refusal names no call, so the reads beside those writes still wait.
 
-**Failed attempts.** None. Refusing one call and keeping the connection would end that too, but needs a new answer and a rule for the calls that follow it.
+**Failed attempts.** None. Refusing one call and keeping the connection would end that wait, but needs a new answer and a rule for the calls that follow it.

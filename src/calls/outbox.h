@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -46,8 +47,9 @@ class Outbox {
   /// Starts over for a new connection, to `volume`.
   void rewind(const std::string& volume);
   /// The same for a server that may be full, and would then refuse the same calls again. Calls that
-  /// need no room go first, and the callers that have just had a turn go last.
-  void rewind_after_refusal();
+  /// need no room go first, and the callers that have just had a turn go last. The handles of the
+  /// calls whose tickets are `lacking_room` go behind their callers' other handles.
+  void rewind_after_refusal(std::span<const std::uint64_t> lacking_room = {});
   /// Whether `compose` would add anything. Settles only ride along with other work, unless
   /// `force_settles`.
   [[nodiscard]] bool has_work(bool force_settles) const;

@@ -12,7 +12,8 @@ enum Code : std::uint32_t {
   doubtful,
   restless,
   outdated,
-  parked
+  parked,
+  bulky
 };
 
 /// Writes down what the kit asks of it.
@@ -23,6 +24,10 @@ struct Recorder final : kit::Service {
   Result<kit::Object> attach(kit::Context&, std::string_view) override { return kit::Object{7}; }
   Result<Outcome> perform(const kit::Call& call) override {
     if (call.code() == outdated) return fail(ESTALE);
+    if (call.code() == bulky && !trace.contains("freed")) {
+      call.context.wait_for_room();
+      return fail(ENOSPC);
+    }
     if (call.code() == barrier) call.context.end_batch();
     if (call.code() == halting) call.context.halt({ENOSPC, "a sync failed"});
     if (call.code() == doubtful) {
@@ -111,6 +116,18 @@ TEST_F(Hooks, CallsBehindAParkedOneHoldUpNoOtherProcessOfTheirNode) {
     ASSERT_THAT(neighbour.call(own, make_operation(plain, {}, {"c"})), Succeeds());
   }
   EXPECT_THAT(trace, Not(HasSubstr("b")));
+}
+
+TEST_F(Hooks, WritesThatWaitForRoomHoldUpNoOtherHandleOfTheirProcess) {
+  Handle other = life.attach(server.name);
+  std::vector<CallId> writes;
+  while (writes.size() < 100) writes.push_back(start(bulky, "a"));
+  world.run_for(10s);
+  EXPECT_FALSE(life.answered(writes.front()));
+
+  ASSERT_THAT(life.call(other, make_operation(plain, {}, {"freed"})), Succeeds());
+
+  for (const CallId write : writes) EXPECT_THAT(life.wait(write), Succeeds());
 }
 
 TEST_F(Hooks, AServicesOwnStaleRefusalSparesTheHandle) {

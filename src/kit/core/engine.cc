@@ -397,7 +397,7 @@ void Engine::answer(Arrivals one, Fate fate) {
   using calls::Answer;
   Arrival& arrival = one.front();
   if (fate == Fate::lacks_room) {
-    replies_.refuse_for_room(arrival.header.connection);
+    replies_.refuse_for_room(arrival);
   } else if (fate == Fate::done) {
     replies_.acknowledge(arrival);
   } else {

@@ -84,7 +84,8 @@ class Front {
 
     // From `gather` until `send`.
     bool is_addressed = false;
-    bool lacks_room = false;
+    /// The tickets of the calls that lack room.
+    std::vector<std::uint64_t> lacking_room;
     std::string answers;
   };
 

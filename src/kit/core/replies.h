@@ -23,14 +23,19 @@ class Replies {
     std::size_t end = 0;
     /// A call needs room on a full disk. All that the connection has had no answer to is forgotten.
     bool lacks_room = false;
+    /// That call's.
+    std::uint64_t ticket = 0;
   };
 
   /// `outcome` is an encoded Outcome.
   void answer(Arrival& call, calls::Answer::Kind kind, std::string_view outcome);
   /// Gives its credit back, unless that has been done.
   void acknowledge(Arrival& arrival);
-  void refuse_for_room(ConnectionId connection) {
-    items_.push_back({.connection = connection, .end = bytes_.size(), .lacks_room = true});
+  void refuse_for_room(const Arrival& call) {
+    items_.push_back({.connection = call.header.connection,
+                      .end = bytes_.size(),
+                      .lacks_room = true,
+                      .ticket = call.header.ticket});
   }
 
   [[nodiscard]] const std::vector<Item>& items() const { return items_; }
