@@ -145,8 +145,9 @@ TEST_F(StalledLeases, ARenewalThatWaitsForCreditCounts) {
 }
 
 TEST_F(StalledLeases, SoDoesOneThatTheServerReadsOnlyAfterTheTerm) {
+  node.tap.sent.clear();
   const CallId renewed = life.start(root, renew);
-  while (node.tap.sent.back().notices().empty()) world.run_for(1us);
+  ASSERT_TRUE(world.run_until([&] { return !node.tap.sent.empty(); }));
 
   static_cast<sim::Loop&>(world.loop()).pause(30s);
 
