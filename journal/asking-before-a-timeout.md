@@ -24,3 +24,9 @@ But the node first pinged after 0.5 to 1.5 s, and first dialled again after 4 s.
 - A relay's acknowledgements were taken for the server's machine's, which made timeouts 1.25 s late after a power cut.
 
 **What stays.** A link that works for under 100 ms at a time can still be missed.
+
+Two kinds of false timeout are not changed by this.
+
+- A server that has been launched, and has not run yet, gives no sign at all. In `starved-start-times-calls-out` it is stopped at once by a launcher that is not Perdure, so nothing tells it from a dead one, whose calls must time out on time.
+  `perdure up` could signal for the servers that it launches, but it is as short of cores as they are, and with `--no-wait` it has gone by then. That was not built.
+- A timeout that has completed a program's system call cannot be taken back, however late the program then gets a core. A logged withdrawal would reach only a program that was not waiting for the call. That was not built either.
