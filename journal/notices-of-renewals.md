@@ -41,3 +41,4 @@ The simulator's rule goes by the server's port. It now also checks that the word
 A server whose disk hangs cannot save its running time, so a crash takes that time back. The shard or the callers could tell the next incarnation how long the last one ran. That was not built, because it breaks the other promise.
 The renewals that waited in the hang are lost with it, so the next incarnation finds the same disk whether the holder had died or had renewed in time. If it charges the hang, it ends both leases before any holder can reconnect.
 If it waits for the holders, that wait is itself a lengthening. Only a witness that also saved the notices would tell the two apart, and in a replicated server the stalled shard is that witness.
+The script `crash-in-a-stall-lengthens-a-lease` shows what stays.
