@@ -89,6 +89,43 @@ TEST_F(ProxyRebuilds, ASettingThatNeedsTheSessionsRoleIsRestored) {
               HasSubstr("D replica\n"));
 }
 
+TEST_F(ProxyRebuilds, ASettingThatNeedsARightIsKeptHoweverItWasMade) {
+  sql("CREATE TABLE logins AS SELECT 'SET session_replication_role = replica' AS code");
+  for (const char* change :
+       {"UPDATE pg_settings SET setting = 'replica' WHERE name = 'session_replication_role'",
+        "DO 'BEGIN EXECUTE (TABLE logins); END'"}) {
+    EXPECT_THAT(run_with_break(1, queries({change, "SHOW session_replication_role"})),
+                EndsWith("D replica\nC SHOW\nZ I\n"))
+        << change;
+  }
+}
+
+TEST_F(ProxyRebuilds, AnExtensionsSettingIsKeptFromAnUpdateOfPgSettings) {
+  database.kill();
+  database.start({"-c", "session_preload_libraries=auto_explain"});
+  EXPECT_THAT(
+      run_with_break(
+          1, queries({"UPDATE pg_settings SET setting = 'on' WHERE name LIKE 'auto%log_verbose'",
+                      "SHOW auto_explain.log_verbose"})),
+      EndsWith("D on\nC SHOW\nZ I\n"));
+}
+
+TEST_F(ProxyRebuilds, ASettingMayBeNamedLocal) {
+  Program program(
+      *this, queries({"SET local.depot = north; INSERT INTO t VALUES (1)", "SHOW local.depot"}));
+  program.run_steps(1);
+  program.crash();
+  EXPECT_THAT(program.finish(), EndsWith("D north\nC SHOW\nZ I\n"));
+}
+
+TEST_F(ProxyRebuilds, ASeedIsRefusedHoweverItIsGiven) {
+  for (const std::string& bytes :
+       {query("SELECT set_config('seed', '0.5', false)"), query(R"(SET "SEED" = 0.5)"),
+        extended("SELECT set_config($1, '0.5', true)", {"Seed"}) + sync_message}) {
+    EXPECT_THAT(run({{bytes}}), HasSubstr("E ERROR 0A000"));
+  }
+}
+
 TEST_F(ProxyRebuilds, ASettingIsKeptThoughItsFunctionWasJustReplaced) {
   const char* define =
       "CREATE OR REPLACE FUNCTION pick(v text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN {}; END "

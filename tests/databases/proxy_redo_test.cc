@@ -1,5 +1,7 @@
 // A redo runs later than the first run did, and perhaps on a database that has lost something.
 
+#include <fstream>
+
 #include "tests/databases/proxy_fixture.h"
 
 namespace perdure::testing {
@@ -54,6 +56,13 @@ struct ProxyRedo : Proxy {
     std::filesystem::remove_all(database.data());
     std::filesystem::rename(backup, database.data());
     database.start();
+  }
+  void restore_backup_on_a_new_timeline() {
+    database.kill();
+    std::filesystem::remove_all(database.data());
+    std::filesystem::rename(backup, database.data());
+    std::ofstream{database.data() / "recovery.signal"}.close();
+    database.start({"-c", "restore_command=false", "-c", "hot_standby=off"});
   }
 
   const Path backup = database.data().string() + ".old";
@@ -350,6 +359,34 @@ TEST_F(ProxyRedo, AReaderThatCouldNoteNoStartEndsAtARestartButAtNoOtherBreak) {
   const Script script = queries({"TABLE t", "TABLE t"});
   EXPECT_THAT(run_with_break(1, script), Not(HasSubstr("08006")));
   EXPECT_THAT(run_with_crash(1, script), HasSubstr("Z I\nE FATAL 08006 PostgreSQL has restarted"));
+}
+
+TEST_F(ProxyRedo, AReaderThatIsNeverIdleOutlivesARestart) {
+  for (const char* end : {"COMMIT AND CHAIN", "COMMIT; BEGIN"}) {
+    EXPECT_THAT(run_with_crash(2, queries({"BEGIN; TABLE t", end, "TABLE t"})),
+                EndsWith("C SELECT 0\nZ T\n"))
+        << end;
+  }
+}
+
+TEST_F(ProxyRedo, ARestoreIsNoticedOfACommitThatOnlyAnOpenTransactionHasRead) {
+  Program program(*this, queries({"BEGIN", "TABLE t", "COMMIT"}));
+  program.run_steps(1);
+  take_live_backup();
+  sql("INSERT INTO t VALUES (1)");
+  program.run_steps(2);
+  restore_backup();
+  EXPECT_THAT(program.finish(), ContainsRegex("D 1\n.*Z T\nE FATAL 08006 [^\n]*may lack"));
+}
+
+TEST_F(ProxyRedo, AFailoverIsNoticedOfACommitThatOnlyAnErrorHasShown) {
+  Program program(*this, queries({"BEGIN", "SELECT 1 / (n - 1) FROM t", "ROLLBACK"}));
+  program.run_steps(1);
+  take_live_backup();
+  sql("INSERT INTO t VALUES (1)");
+  program.run_steps(2);
+  restore_backup_on_a_new_timeline();
+  EXPECT_THAT(program.finish(), ContainsRegex("Z E\nE FATAL 08006 [^\n]*may lack"));
 }
 
 TEST_F(ProxyRedo, AReadersNoteOfAStartIsNoRival) {

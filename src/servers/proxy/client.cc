@@ -78,6 +78,12 @@ Result<> Client::set_baseline(Baseline baseline) {
   return {};
 }
 
+Result<> Client::take_commit(Mark::Commit commit) {
+  mark_.clear_commit();
+  if (!commit.reply().empty()) TRY(tell(commit.reply()));
+  return set_baseline(std::move(*commit.mutable_next()));
+}
+
 const std::string& Client::note(const std::string& key) const {
   static const std::string none;
   const auto found = notes_.find(key);

@@ -39,6 +39,8 @@ class Client {
   /// The caller keeps all but its offset up to date.
   [[nodiscard]] Mark::Place& place() { return place_; }
   Result<> set_baseline(Baseline baseline);
+  /// The open commit has happened. It tells the reply, and sets the baseline that follows.
+  Result<> take_commit(Mark::Commit commit);
   /// A later baseline may lie this far back.
   void pin(std::optional<std::uint64_t> offset) { pinned_ = offset; }
 

@@ -43,17 +43,18 @@ Result<CommitRecord> CommitRecord::open(Backend& backend, std::string session, s
     return end_with(make_error(sqlstate::connection_rejected,
                                "Perdure's proxy must reach PostgreSQL itself, and not a pooler"));
   }
-  if (record.has_table_) return record;
+  return record;
+}
+
+Result<> CommitRecord::make_table() {
+  if (has_table_) return {};
   // The role may lack the right, or another session may be quicker.
-  if (!record.has_schema_) {
-    TRY(unless_rejected(record.run_alone({"CREATE SCHEMA " + record.schema_})));
-  }
-  TRY(unless_rejected(record.run_alone(
+  if (!has_schema_) TRY(unless_rejected(run_alone({"CREATE SCHEMA " + schema_})));
+  TRY(unless_rejected(run_alone(
       {fmt::format("CREATE TABLE {}.commits (session pg_catalog.uuid PRIMARY KEY, count bigint NOT "
                    "NULL, process pg_catalog.text NOT NULL) WITH (fillfactor = 20)",
-                   record.schema_)})));
-  TRY(record.look());
-  return record;
+                   schema_)})));
+  return look();
 }
 
 Result<> CommitRecord::look() {
@@ -107,19 +108,27 @@ std::string CommitRecord::is_own_row() const {
 
 Result<> CommitRecord::await_end(const Mark::Backend& backend, Mailbox& mailbox) {
   const bool is_ours = backend.site().empty() || backend.site() == own_.site();
-  const Command find{fmt::format("SELECT {} FROM pg_stat_get_activity($1) "
-                                 "WHERE extract(epoch FROM backend_start) = $2",
-                                 is_ours ? "pg_terminate_backend(pid)" : ""),
-                     {backend.pid(), backend.started()}};
+  const auto find = [&](const char* action) {
+    return run_alone({fmt::format("SELECT {} FROM pg_stat_get_activity($1) "
+                                  "WHERE extract(epoch FROM backend_start) = $2",
+                                  action),
+                      {backend.pid(), backend.started()}});
+  };
   Hold counted;
-  for (Duration waited{}; !TRY(run_alone(find)).empty();) {
-    if (!is_ours) {
-      const std::string why = fmt::format(
+  for (Duration waited{}; !TRY(find("")).empty();) {
+    std::string why;
+    if (is_ours) {
+      // A host may deny the function. The backend still ends once it finds its connection gone.
+      const Result<Rows> ended = find("pg_terminate_backend(pid)");
+      TRY(unless_rejected(ended));
+      if (!ended) why = field_of(ended.error().message, Field::message);
+    } else {
+      why = fmt::format(
           "the session is still running in the site {}; give a restored copy a database of its own",
           backend.site());
       if (waited > other_site_patience) return fail(EBUSY, "{}", why);
-      if (!counted) counted = upstream_->note_wait(mailbox, why, waited);
     }
+    if (!counted && !why.empty()) counted = upstream_->note_wait(mailbox, why, waited);
     const Duration pause = back_off(waited, 2ms, 1s);
     TRY(mailbox.sleep(pause));
     waited += pause;
@@ -152,6 +161,26 @@ Result<std::uint64_t> CommitRecord::read() {
   return number_in(rows[0][0]);
 }
 
+Result<bool> CommitRecord::has_committed(const Mark& mark, Mailbox& mailbox) {
+  TRY(end_backend(mark.backend(), mailbox));
+  const std::uint64_t count = TRY(read());
+  if (count == mark.commits()) return false;
+  if (count == mark.commits() + 1 && mark.has_commit()) return true;
+  if (count == 0) {
+    return fail(EIO,
+                "the database has no record of this session's {} commits. Either the program was "
+                "restored from a backup and had since closed this connection, or the database has "
+                "lost them. Check the data before you repeat any work",
+                mark.commits());
+  }
+  return end_with(make_error(
+      sqlstate::connection_failure,
+      fmt::format("this session has made {} commits, but the database has {}: {}", mark.commits(),
+                  count,
+                  count < mark.commits() ? "it is an older backup, or a standby that was behind"
+                                         : "the program was restored from an older backup")));
+}
+
 // A commit that was ended while it waited for a standby is visible, though no standby may have it.
 // This one's own wait covers it.
 Result<> CommitRecord::sign(bool drops_older) {
@@ -162,6 +191,19 @@ Result<> CommitRecord::sign(bool drops_older) {
                    schema_, is_own_row(), drops_older),
        {new_key(), fmt::format("{} {} {}", own_.started(), own_.site(), process_)}}));
   return {};
+}
+
+Result<> CommitRecord::sign_patiently(Mailbox& mailbox) {
+  Hold counted;
+  for (Duration waited{};;) {
+    Result<> tried = sign(false);
+    if (tried || tried.error().code != rejected) return tried;
+    const std::string why(field_of(tried.error().message, Field::message));
+    if (!counted) counted = upstream_->note_wait(mailbox, why, waited);
+    const Duration pause = back_off(waited, 20ms, 1s);
+    TRY(mailbox.sleep(pause));
+    waited += pause;
+  }
 }
 
 Result<bool> CommitRecord::note_start(const std::string& time) {

@@ -14,18 +14,24 @@ namespace perdure::servers::proxy {
 /// session's own ID. A row whose count is below 0 names a backend on which the session was rebuilt.
 class CommitRecord {
  public:
-  /// On a new backend. It makes the table if that is missing and the role may.
+  /// On a new backend. It writes nothing.
   static Result<CommitRecord> open(Backend& backend, std::string session, std::string process,
                                    Upstream& upstream);
+  /// If it is missing and the role may.
+  Result<> make_table();
 
   [[nodiscard]] const Mark::Backend& own_backend() const { return own_; }
   [[nodiscard]] bool can_be_written() const { return has_table_; }
   /// Returns once that backend has gone, and so can commit nothing more. Those of another site are
   /// only waited for: this site was restored from that one's backup, which may still be running.
   Result<> end_backend(const Mark::Backend& old, Mailbox& mailbox);
-  Result<std::uint64_t> read();
+  /// Ends the mark's backend, and gives whether the mark's open commit has happened. It fails if
+  /// the count is not the session's. A synchronous standby may lack that commit until `sign`.
+  Result<bool> has_committed(const Mark& mark, Mailbox& mailbox);
   /// Adds a row for this backend. What was read before is then on the synchronous standbys too.
   Result<> sign(bool drops_older);
+  /// The same, for the sake of those standbys. It tries again while PostgreSQL refuses the row.
+  Result<> sign_patiently(Mailbox& mailbox);
   /// Adds this start of PostgreSQL, by its time, to a list in the table's comment, unless it is
   /// there. A backup that was taken while PostgreSQL was down lacks all later ones. False if the
   /// role cannot.
@@ -59,6 +65,7 @@ class CommitRecord {
         process_(std::move(process)) {}
 
   Result<> look();
+  Result<std::uint64_t> read();
   [[nodiscard]] std::string new_key() const;
   /// As a condition in SQL.
   [[nodiscard]] std::string is_own_row() const;

@@ -132,7 +132,8 @@ Result<std::uint64_t> count_commits(Backend& backend, const Mark::Moment& from,
 
 }  // namespace
 
-Result<> Continuity::check() {
+Result<> Continuity::check(bool has_open_commit) {
+  if (has_open_commit) after_recorded_commit();
   Mark::Seen& old = seen();
   const Row now = TRY(backend_.read_catalog({Command{present}}))[0].at(0);
   const std::string cluster = TRY(
@@ -157,12 +158,18 @@ Result<> Continuity::check() {
   };
   const Loss before_start = TRY(loss_since(*old.mutable_start()));
   if (before_start != Loss::none) old.set_has_reused_ids(true);
-  if (before_start == Loss::durable_commits) old.set_has_lost_start(true);
+  const Mark& mark = client_.mark();
+  // Its last results may be later than any probe, and only a synchronous standby has all of those.
+  const bool may_lack_results = mark.told() > 0 && !old.era().empty() && wal.has_new_timeline &&
+                                !old.start().had_synchronous_standby();
+  if (before_start == Loss::durable_commits || may_lack_results ||
+      TRY(loss_since(*old.mutable_within())) == Loss::durable_commits) {
+    old.set_has_lost_start(true);
+  }
   // Any crash may lose asynchronous commits, which their writers allowed. An open transaction has
   // shown nothing that is lost if its redo gives the same results.
-  const Mark& mark = client_.mark();
   if (TRY(loss_since(*old.mutable_read())) == Loss::durable_commits ||
-      (old.has_lost_start() && mark.cannot_redo() && mark.told() > 0)) {
+      (old.has_lost_start() && mark.cannot_redo() && mark.told() > 0 && !has_open_commit)) {
     return gone_back();
   }
   if (has_restarted && old.read().commit_id() != 0) expected_start_ = old.noted_start();
@@ -239,11 +246,21 @@ Command Continuity::probe() {
 void Continuity::before_transaction(const Rows& probed) {
   if (client_.is_redoing()) return;
   if (seen().has_reused_ids()) seen().clear_start();
+  seen().clear_within();
   seen().clear_has_lost_start();
   seen().clear_has_reused_ids();
   advance(*seen().mutable_start(), probed.at(0));
   seen().set_start_time(probed[0].at(time));
-  started_at_ = std::chrono::steady_clock::now();
+  probed_at_ = started_at_ = std::chrono::steady_clock::now();
+}
+
+void Continuity::within_transaction(const Rows& probed) {
+  advance(*seen().mutable_within(), probed.at(0));
+  probed_at_ = std::chrono::steady_clock::now();
+}
+
+bool Continuity::is_probe_due() const {
+  return !client_.is_redoing() && std::chrono::steady_clock::now() - probed_at_ > start_age_max;
 }
 
 bool Continuity::is_start_stale() const {

@@ -16,9 +16,9 @@ class Continuity {
  public:
   Continuity(Backend& backend, Client& client) : backend_(backend), client_(client) {}
 
-  /// Before anything else on a new backend. It ends the session if the database may lack a commit
-  /// that the session has read.
-  Result<> check();
+  /// Before anything is written on a new backend. It ends the session if the database may lack a
+  /// commit that the session has read. One that `has_open_commit` lacks none.
+  Result<> check(bool has_open_commit);
   /// After that. An older backup may have outgrown the loss, but lacks the start that was noted
   /// when the session last read. With no such note, a restart ends the session.
   [[nodiscard]] Result<> check_starts(const CommitRecord& record) const;
@@ -33,10 +33,13 @@ class Continuity {
   /// Judges that by the names in `called`, for statements whose locks a rollback has dropped.
   Result<> look_for_unlogged(Backend& backend, const Traits& called);
 
-  /// For a time between transactions. The next two take what it gives.
+  /// The next three take what it gives.
   [[nodiscard]] static Command probe();
   void before_transaction(const Rows& probed);
+  void within_transaction(const Rows& probed);
   void after_reading(const Rows& probed);
+  /// `within_transaction` is worth its round trip.
+  [[nodiscard]] bool is_probe_due() const;
   /// The session has idled since `before_transaction`, and what others committed meanwhile would
   /// count against the next one.
   [[nodiscard]] bool is_start_stale() const;
@@ -61,6 +64,7 @@ class Continuity {
   std::optional<std::string> expected_start_;
   bool has_tried_to_note_start_ = false;
   std::chrono::steady_clock::time_point started_at_;
+  std::chrono::steady_clock::time_point probed_at_;
   bool has_rival_ = false;
   /// As of `look_for_rivals`.
   Mark::Moment looked_at_;

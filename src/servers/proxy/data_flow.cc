@@ -61,6 +61,8 @@ void read_data_flow(Tokens tokens, Traits& traits) {
       traits.note(Deed::writes);
       traits.note(Deed::truncates, token.is("truncate"));
       const std::size_t name = end_of_name(tokens, at + 1);
+      // An UPDATE of it is a SET.
+      if (tokens[name].value() == "pg_settings") traits.note_change(any_setting, session_scope);
       traits.tables_written.emplace(tokens[name].value(),
                                     tokens[name - 1].is(".") ? tokens[name - 2].value() : "");
     }

@@ -57,7 +57,9 @@ void doubt_late_changes(const Traits& at_commit, Mark::Commit& commit) {
 Result<> Keeper::rebuild(Mailbox& mailbox) {
   Mark& mark = client_.mark();
   const bool is_new = !mark.has_backend();
-  const bool is_committed = !is_new && TRY(has_committed(mailbox));
+  const bool is_committed = !is_new && TRY(record_.has_committed(mark, mailbox));
+  // The older rows tell a redo which commits were only these.
+  if (is_committed || mark.commits() > 0) TRY(record_.sign(!client_.is_redoing()));
   *mark.mutable_backend() = record_.own_backend();
   if (continuity_.has_emptied_tables() && continuity_.has_used_unlogged()) {
     mark.set_last_word(emptied_tables());
@@ -100,30 +102,6 @@ Result<> Keeper::rebuild(Mailbox& mailbox) {
   return is_new ? Result<>{} : client_.flush();
 }
 
-Result<bool> Keeper::has_committed(Mailbox& mailbox) {
-  const Mark& mark = client_.mark();
-  TRY(record_.end_backend(mark.backend(), mailbox));
-  const std::uint64_t count = TRY(record_.read());
-  if (count == mark.commits() || (count == mark.commits() + 1 && mark.has_commit())) {
-    // The older rows tell a redo which commits were only these.
-    if (count > 0) TRY(record_.sign(!client_.is_redoing()));
-    return count > mark.commits();
-  }
-  if (count == 0) {
-    return fail(EIO,
-                "the database has no record of this session's {} commits. Either the program was "
-                "restored from a backup and had since closed this connection, or the database has "
-                "lost them. Check the data before you repeat any work",
-                mark.commits());
-  }
-  return end_with(make_error(
-      sqlstate::connection_failure,
-      fmt::format("this session has made {} commits, but the database has {}: {}", mark.commits(),
-                  count,
-                  count < mark.commits() ? "it is an older backup, or a standby that was behind"
-                                         : "the program was restored from an older backup")));
-}
-
 Result<std::string> Keeper::admit(const Traits& shown) {
   const Traits traits = code_.with_callees(shown);
   if (!traits.refusal.empty()) return make_refusal(traits.refusal);
@@ -157,6 +135,15 @@ Result<> Keeper::confirm() {
 
 Result<> Keeper::before_block() {
   continuity_.before_transaction(TRY(backend_.run(Continuity::probe())));
+  return {};
+}
+
+Result<> Keeper::note_results() {
+  // A look would fix the snapshot, or bar a SET TRANSACTION.
+  if (!shown_.has(Deed::takes_snapshot) || !continuity_.is_probe_due()) return {};
+  const Result<Rows> probed = backend_.run(Continuity::probe());
+  if (!probed && probed.error().code == rejected) return fail(broken, "a check has failed");
+  continuity_.within_transaction(TRY(probed));
   return {};
 }
 
@@ -379,9 +366,9 @@ Result<std::vector<Rows>> Keeper::send_commit(std::vector<Command> commands,
 }
 
 Result<> Keeper::take_commit(Mark::Commit commit) {
-  client_.mark().clear_commit();
-  if (!commit.reply().empty()) TRY(client_.tell(commit.reply()));
-  return set_baseline(std::move(*commit.mutable_next()));
+  TRY(client_.take_commit(std::move(commit)));
+  on_baseline();
+  return {};
 }
 
 Result<std::string> Keeper::find_leftovers() {
@@ -418,11 +405,15 @@ Result<std::string> Keeper::check_leftovers() {
 
 Result<> Keeper::set_baseline(Baseline baseline) {
   TRY(client_.set_baseline(std::move(baseline)));
+  on_baseline();
+  return {};
+}
+
+void Keeper::on_baseline() {
   prepared_.settle();
   if (!continuity_.has_used_unlogged()) continuity_.enter_era();
   has_run_any_ = has_queried_ = may_act_outside_ = has_forbidden_redo_ = false;
   shown_ = {};
-  return {};
 }
 
 Result<> Keeper::check_can_go_on() const {

@@ -65,6 +65,8 @@ class Keeper {
   Result<std::string> check_leftovers();
   /// Between transactions, before the client is told that one has ended.
   Result<> note_start() { return continuity_.note_start(record_); }
+  /// Inside a sound transaction, before the client is told that a request is over.
+  Result<> note_results();
   Result<> set_baseline(Baseline baseline);
 
   [[nodiscard]] Prepared& prepared() { return prepared_; }
@@ -74,7 +76,6 @@ class Keeper {
   [[nodiscard]] Result<> check_can_go_on() const;
 
  private:
-  Result<bool> has_committed(Mailbox& mailbox);
   Result<> confirm();
   /// For a redo that is complete, and that would give other results at another moment.
   Result<> check_moment(bool may_have_waited_unseen);
@@ -83,6 +84,7 @@ class Keeper {
   [[nodiscard]] Result<> check_private_state(const Traits& called) const;
   Result<> note_rolled_back_uses();
   Result<> take_commit(Mark::Commit commit);
+  void on_baseline();
   /// Fails as `rejected` if the transaction must not commit. Else it gives whether that is
   /// recorded.
   Result<bool> approve(Inspector::Findings& found, const Traits& called);

@@ -56,7 +56,7 @@ Traits with_parameters(Traits traits, Fields bind) {
     if (!traits.setting_parameters.contains(index)) continue;
     const std::string name = boost::to_lower_copy(std::string(value));
     if (const int scope = traits.setting_parameters[index]; scope != 0) {
-      traits.settings[name] |= scope;
+      traits.note_change(name, scope);
     } else if (name.contains('.')) {
       traits.settings_read.insert(name);
     }
@@ -353,6 +353,8 @@ Result<bool> Relay::commit(std::string reply, const Baseline& next, bool chains)
   if (!committed && committed.error().code != rejected) return std::unexpected(committed.error());
   if (!committed) TRY(client_.tell_error(committed.error().message));
   TRY(roll_back());
+  // The next transaction may begin before the session is ever idle.
+  if (committed) TRY(keeper_.note_start());
   if (committed && chains) TRY(begin_like(client_.mark().baseline().begin()));
   note_status();
   return committed.has_value();
@@ -466,6 +468,7 @@ Result<> Relay::say_ready() {
   if (status() == Status::in_block && std::exchange(has_new_modes_, false)) {
     client_.place().set_begin(TRY(read_begin(backend_)));
   }
+  if (status() == Status::in_block) TRY(keeper_.note_results());
   must_check_redo_ |= !is_idle && client_.is_redoing();
   // A rebuild may have reached another version of PostgreSQL, so it tells them all again.
   if (!client_.is_redoing() && told_parameters_ != backend_.parameters()) {

@@ -13,6 +13,18 @@ namespace {
 
 constexpr const char* login_note = "login";
 
+/// As an ErrorResponse.
+std::string encode(const Error& cause) {
+  const bool is_encoded = cause.code == fatal || cause.code == rejected;
+  return is_encoded ? cause.message : make_error(sqlstate::connection_failure, cause.message);
+}
+
+std::string with_remark(const Error& cause, std::string_view remark) {
+  const std::string error = encode(cause);
+  return with_field(error, Field::message,
+                    fmt::format("{}. {}", field_of(error, Field::message), remark));
+}
+
 class Session {
  public:
   Session(Upstream& upstream, Committers& committers, Mailbox& mailbox, kit::Holder holder,
@@ -26,12 +38,17 @@ class Session {
         client_(mailbox, std::move(first)) {}
 
   void run() {
-    const Error ending = serve_safely().error();
+    const bool had_open_commit = client_.mark().has_commit();
+    const std::uint64_t commits = client_.mark().commits();
+    Error ending = guarded([this] { return serve(); }).error();
+    if (stage_ != Stage::relaying && ends_connection(ending)) {
+      ending = guarded([&] { return end_unrebuilt(ending, had_open_commit, commits); }).error();
+    }
     if (ending.code == broken) {
       drop_backend();
       // Its program may be paused, and then be killed before it starts over.
       if (mailbox_.has_open_commit()) std::ignore = end_committer();
-      if (is_rebuilt_) std::ignore = client_.note_break();
+      if (stage_ == Stage::relaying) std::ignore = client_.note_break();
     } else if (mailbox_.stop_order() == Mailbox::Stop::none) {
       hang_up(ending);
     }
@@ -41,10 +58,12 @@ class Session {
   }
 
  private:
+  enum class Stage : std::uint8_t { logging_in, rebuilding, relaying };
+
   /// A client's functions can replace the proxy's own statements, whose rows may then be short.
-  Result<> serve_safely() {
+  static Result<> guarded(const std::function<Result<>()>& work) {
     try {
-      return serve();
+      return work();
     } catch (const std::logic_error& error) {
       return fail(EIO, "PostgreSQL gave Perdure an unexpected answer: {}", error.what());
     }
@@ -60,7 +79,7 @@ class Session {
     TRY(keep_defaults());
     if (grants_ && login_.password().empty()) TRY(check_server_data(*backend_, *grants_));
     Continuity continuity(*backend_, client_);
-    TRY(continuity.check());
+    TRY(continuity.check(client_.mark().has_commit() && TRY(look_up_commit())));
     TRY(open_record());
     TRY(continuity.check_starts(*record_));
     const auto connect = [this] { return upstream_.try_to_connect(login_, mailbox_); };
@@ -78,7 +97,7 @@ class Session {
                   tries_max);
     }
     if (client_.mark().cannot_redo()) ++upstream_.lost_transactions;
-    is_rebuilt_ = true;
+    stage_ = Stage::relaying;
     const Hold watch = backend_->on_stalled_redo([&] { return keeper.check_stalled_redo(); });
     Result<> ending = Relay(*backend_, client_, keeper).serve();
     if (ending.error().code == broken) TRY(keeper.check_lost_redo());
@@ -110,6 +129,7 @@ class Session {
       return fail(fatal);
     backend_ = TRY(upstream_.connect(login_, mailbox_));
     ++upstream_.rebuilds;
+    stage_ = Stage::rebuilding;
     return {};
   }
 
@@ -126,14 +146,73 @@ class Session {
 
   Result<> open_record() {
     record_ = TRY(CommitRecord::open(*backend_, login_.session(), process_, upstream_));
+    return record_->make_table();
+  }
+
+  /// Whether the open commit has happened.
+  Result<bool> look_up_commit() {
+    record_ = TRY(CommitRecord::open(*backend_, login_.session(), process_, upstream_));
+    return record_->has_committed(client_.mark(), mailbox_);
+  }
+
+  [[nodiscard]] bool ends_connection(const Error& error) const {
+    return error.code != broken && !error.message.empty() &&
+           mailbox_.stop_order() == Mailbox::Stop::none;
+  }
+
+  /// After a rebuild has failed for good. The client is still owed its commit's outcome. `commits`
+  /// is the session's count before the rebuild.
+  Result<> end_unrebuilt(const Error& cause, bool had_open_commit, std::uint64_t commits) {
+    Mark& mark = client_.mark();
+    // It would take a minute more to be refused again.
+    if (mark.has_commit() && stage_ == Stage::rebuilding && cause.code != EBUSY) {
+      if (Result<> settled = settle_commit(); !settled && !ends_connection(settled.error()))
+        return settled;
+    }
+    if (mark.has_commit()) return std::unexpected(cause);
+    if (mark.commits() > 0 && mark.told() == 0 && !mark.cannot_redo()) TRY(finish_request());
+    if (!had_open_commit) return std::unexpected(cause);
+    return end_with(with_remark(cause, mark.commits() > commits
+                                           ? "The last transaction has committed"
+                                           : "The last transaction has not committed"));
+  }
+
+  /// On a backend that has none of the session's settings.
+  Result<> settle_commit() {
+    drop_backend();
+    backend_ = TRY(upstream_.connect(login_, mailbox_));
+    Mark& mark = client_.mark();
+    if (!TRY(look_up_commit())) {
+      mark.clear_commit();
+      return {};
+    }
+    if (mark.seen().start().had_synchronous_standby()) TRY(record_->sign_patiently(mailbox_));
+    mark.set_commits(mark.commits() + 1);
+    client_.go_to_place();
+    return client_.take_commit(mark.commit());
+  }
+
+  /// Nothing has been told since the baseline. A driver takes its request as failed if an error
+  /// comes before ReadyForQuery.
+  Result<> finish_request() {
+    const Baseline baseline = client_.mark().baseline();
+    if (baseline.parts_done() > 0) return {};
+    if (!baseline.owes_ready()) {
+      client_.go_to_baseline();
+      while (TRY(client_.peek()).type() == request::flush) TRY(client_.read());
+      if (TRY(client_.peek()).type() != request::sync) return {};
+    }
+    const Status status = baseline.begin().empty() ? Status::idle : Status::in_block;
+    client_.tell_aside(frame(reply::ready, std::string(1, std::to_underlying(status))));
     return {};
   }
 
   void hang_up(const Error& cause) {
     if (!cause.message.empty()) {
-      const bool is_encoded = cause.code == fatal || cause.code == rejected;
       const std::string error =
-          is_encoded ? cause.message : make_error(sqlstate::connection_failure, cause.message);
+          client_.mark().has_commit()
+              ? with_remark(cause, "The outcome of the last transaction's commit is unknown")
+              : encode(cause);
       spdlog::warn("a session of {} has ended: {}", process_, field_of(error, Field::message));
       client_.tell_aside(end_with(error).error().message);
       drop_backend();
@@ -184,7 +263,7 @@ class Session {
   Login login_;
   std::unique_ptr<Backend> backend_;
   std::optional<CommitRecord> record_;
-  bool is_rebuilt_ = false;
+  Stage stage_ = Stage::logging_in;
 };
 
 }  // namespace

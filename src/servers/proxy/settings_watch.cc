@@ -140,6 +140,8 @@ Result<> SettingsWatch::check_reads(const std::set<std::string>& names) const {
 Result<> SettingsWatch::watch_reads(const Traits& called) {
   Mark& mark = client_.mark();
   if (called.has(Deed::makes_sql)) mark.set_may_have_unseen_settings(true);
+  // It may have set one that needs a right, which only pg_settings then shows.
+  if (called.has(Deed::runs_data)) probe_sql_.clear();
   if (!mark.may_have_unseen_settings()) return {};
   for (const auto* names : {&called.settings_read, &std::as_const(read_by_code_)}) {
     for (const std::string& name : *names) {

@@ -30,7 +30,8 @@ std::string dotted_name(Tokens tokens, std::size_t& at) {
 
 /// `at` is the word SET or RESET.
 void read_set(Tokens tokens, std::size_t at, Traits& traits) {
-  const int scope = tokens[++at].is("local") ? local_scope : session_scope;
+  ++at;
+  const int scope = tokens[at].is("local") && !tokens[at + 1].is(".") ? local_scope : session_scope;
   while (tokens[at].is_any({"local", "session"}) && !tokens[at + 1].is(".")) ++at;
   if (tokens[at].type != Type::word) return;
   std::string name = dotted_name(tokens, at);
@@ -42,7 +43,6 @@ void read_set(Tokens tokens, std::size_t at, Traits& traits) {
       {"schema", "search_path"},
       {"time", "timezone"},
       {"xml", "xmloption"}};
-  if (name == "seed") traits.refusal = "SET seed";
   traits.note(Deed::sets_modes, name.starts_with("transaction"));
   traits.note(Deed::imports_snapshot, name == "transaction" && tokens[at + 1].is("snapshot"));
   if (name == "transaction" || name == "constraints") return;
@@ -51,8 +51,8 @@ void read_set(Tokens tokens, std::size_t at, Traits& traits) {
     name = any_setting;
   }
   const auto other = other_spellings.find(name);
-  traits.settings[other == other_spellings.end() ? boost::to_lower_copy(name) : other->second] |=
-      scope;
+  traits.note_change(other == other_spellings.end() ? boost::to_lower_copy(name) : other->second,
+                     scope);
 }
 
 /// The arguments of the call whose name is at `at`.
@@ -85,7 +85,7 @@ void read_set_config(Tokens tokens, std::size_t at, bool has_parameters, Traits&
                                                                    : local_scope | session_scope;
   if (name.type == Type::string) {
     const std::string key = boost::to_lower_copy(name.value());
-    traits.settings[key] |= scope;
+    traits.note_change(key, scope);
     traits.note(Deed::sets_modes, key.starts_with("transaction"));
   } else if (int number = 0; has_parameters && name.text.starts_with('$')) {
     std::from_chars(name.text.begin() + 1, name.text.end(), number);
@@ -315,6 +315,12 @@ void Traits::add(const Traits& other) {
   for (const auto& [name, scope] : other.settings) settings[name] |= scope;
   calls.insert(other.calls.begin(), other.calls.end());
   words.insert(other.words.begin(), other.words.end());
+}
+
+void Traits::note_change(const std::string& name, int scope) {
+  settings[name] |= scope;
+  // It cannot be read back.
+  if (name == "seed") refusal = "SET seed";
 }
 
 bool Traits::is_plain() const {

@@ -56,6 +56,8 @@ struct Traits {
   void note(Deed deed, bool holds = true) {
     deeds |= (holds ? 1U : 0U) << std::to_underlying(deed);
   }
+  /// `name` is in lower case.
+  void note_change(const std::string& name, int scope);
   void forget(Deed deed) { deeds &= ~(1U << std::to_underlying(deed)); }
   [[nodiscard]] bool has(Deed deed) const { return (deeds >> std::to_underlying(deed) & 1) != 0; }
   /// It has none but its calls.
