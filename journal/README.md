@@ -28,6 +28,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Keeping a slow process off the node's loop](strands.md)
 - [Splitting `Outside` by job](splitting-outside.md)
 - [How a program is trapped](stub.md)
+- [One release for every way of closing](releases.md)
 - [What /tmp is](temporary-folders.md)
 - [Keeping a killed process's private files](packing-after-a-kill.md)
 - [Upgrading a program, and what to do when the new one fails](upgrading-programs.md)
@@ -61,6 +62,7 @@ One file for each key design decision: the problem, the options with their numbe
 
 ## The store
 
+- [A failed read is neither an end nor an absence](failed-reads.md)
 - [The blob lane](blob-lane.md)
 - [Changing a shard's members](changing-members.md)
 - [One failure detector](failure-detector.md)
@@ -85,6 +87,9 @@ One file for each key design decision: the problem, the options with their numbe
 - [What a timeout, a dropped call and a lease mean in the wrappers](client-library.md)
 - [The event loop and its links](event-loop.md)
 - [False timeouts](false-timeouts.md)
+- [Asking a pinned server before a timeout](asking-before-a-timeout.md)
+- [Notices of renewals](notices-of-renewals.md)
+- [One clock of running time](running-time.md)
 - [Links: TLS on a bare socket, with a key exchange](links.md)
 - [A cheaper handshake](handshakes.md)
 - [Long turns of a node's loop](long-turns.md)
@@ -102,6 +107,9 @@ One file for each key design decision: the problem, the options with their numbe
 - [Jobs whose taker fails](failed-jobs.md)
 - [Fleets: revisions in a shard's log, and shards that converge by themselves](fleets.md)
 - [Sending work in: keys on the queue server, and a stateless gateway](gateway.md)
+- [Which release of a fleet is trusted](trust-in-releases.md)
+- [Which clock ends a key's term](terms-of-keys.md)
+- [How a revocation reaches every gateway](revoking-tokens.md)
 - [Java, Go and Node.js](languages.md)
 - [Priorities on full hosts](priorities-on-full-hosts.md)
 - [Order after a take that gave up](order-after-a-given-up-take.md)
@@ -198,6 +206,7 @@ One file for each key design decision: the problem, the options with their numbe
 
 ## Runs
 
+- [Where the time goes in a restart of 0.4.0](runs/where-the-time-goes-0.4.0.md)
 - [The targets of 0.4.0, and what was measured](runs/targets-of-0.4.0.md)
 - [The full site, with cheaper nodes](runs/three-hundred-nodes.md)
 - [What cheaper nodes and quieter restarts gain](runs/cheaper-nodes.md)
