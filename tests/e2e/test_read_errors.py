@@ -1,7 +1,8 @@
 """A command's lookups, opens, reads and listings fail in turn. Every confirmed write is there
 once the command has succeeded, at that try or the next.
 
-To be quick, it fails only the first few such calls on a file, unless THOROUGH=1."""
+That takes many minutes, so without THOROUGH=1 it fails only the first calls on the files whose
+absence would change what the command does."""
 
 import collections
 import os
@@ -15,6 +16,7 @@ import pytest
 from conftest import Site
 
 CALLS = "openat,access,newfstatat,statx,read,pread64,getdents64"
+DECISIVE = r"/backup/manifest$|^statx .*/(site.toml|storage-0/server.db)$"
 IS_THOROUGH = os.environ.get("THOROUGH") == "1"
 LARGE = "x" * 100_000
 
@@ -36,13 +38,14 @@ def faults_of(site: Site, below: Path, *args: object) -> Iterator[list[str]]:
     assert under_strace(site, [f"--output={trace}", f"--trace={CALLS}"], *args).returncode == 0
     calls = re.findall(rf'^\d+ +(\w+)\((?:AT_FDCWD<[^>]*>, "|\d+<|")({below}[^">]*)',
                        trace.read_text(), re.MULTILINE)
-    kinds = {(call, re.sub(r"[0-9a-f]{2,}\b|\d", "", Path(path).name)): (call, path)
-             for call, path in calls}
+    if not IS_THOROUGH:
+        calls = [(call, path) for call, path in calls if re.search(DECISIVE, f"{call} {path}")]
+    kinds = {(call, re.sub(r"[0-9a-f]{2,}\b|\d", "", path)): (call, path) for call, path in calls}
     counts = collections.Counter(calls)
-    assert len(kinds) > 5
+    assert kinds
     for call, path in kinds.values():
-        most = 1000 if IS_THOROUGH else 3 if call in ("access", "statx") else 1
-        for when in range(1, min(counts[call, path], most) + 1):
+        count = counts[call, path]
+        for when in range(1, (count if IS_THOROUGH else min(count, 2)) + 1):
             print(f"{call} number {when} of {path}")
             yield ["--output=/dev/null", f"--trace={call}", f"--trace-path={path}",
                    f"--inject={call}:error=EIO:when={when}"]
