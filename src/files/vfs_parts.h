@@ -29,7 +29,6 @@ struct Vfs::Parts {
   void keep_write_behind();
 
   Services services;
-  EarlyWrites early_writes{services};
   ReadAhead read_ahead{services};
   LockedWork locked_work{services};
   RecentNames recent_names;
@@ -45,6 +44,7 @@ struct Vfs::Parts {
   MadeUpSystem made_up{services};
   JournalSystem journals{services};
   PrivateSystem private_files;
+  EarlyWrites early_writes{services, private_files.inodes()};
   /// In the order of Spec.mounts.
   std::vector<std::unique_ptr<Mount>> mounts;
   /// Over those of the mounts that have private temporaries.

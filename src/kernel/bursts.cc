@@ -7,6 +7,7 @@
 #include "files/mounts/early_writes.h"
 #include "files/mounts/mounted_file.h"
 #include "files/mounts/read_ahead.h"
+#include "files/private/private_file.h"
 #include "files/systems/streams.h"
 #include "kernel/objects/event_counter.h"
 #include "kernel/objects/pipe.h"
@@ -31,6 +32,12 @@ bool is(const files::File& file) {
   return dynamic_cast<const Kind*>(&file) != nullptr;
 }
 
+/// Its bytes are among the leftovers if the image is killed.
+bool would_be_left_over(const files::File& file) {
+  const auto* own = dynamic_cast<const files::PrivateFile*>(&file);
+  return own != nullptr && own->inode().status.links > 0;
+}
+
 Reach reach_of_transfer(const Syscall& call, bool writes) {
   const auto found = call.caller().file(static_cast<int>(call.argument(0)));
   if (!found) return {};
@@ -38,6 +45,8 @@ Reach reach_of_transfer(const Syscall& call, bool writes) {
   // A mounted file sees to both itself.
   if (is<files::MountedFile>(file) || is<PipeEnd>(file) || is<EventCounter>(file)) return inside;
   if (writes && !files::output_stream_of(file).empty()) return only_tells;
+  if (writes && would_be_left_over(file) && !call.system().has(quirk::leftovers_ahead_of_bursts))
+    return only_tells;
   // Any other such file is the image's own, or was pinned when it was opened.
   if (file.seekable() && !file.is_outward()) return inside;
   return writes ? Reach{} : only_hears;

@@ -96,7 +96,11 @@ INSTANTIATE_TEST_SUITE_P(
                       "fd = os.open('f', os.O_WRONLY | os.O_APPEND); burst(50)",
                       "fd = os.open('f', os.O_WRONLY | os.O_DSYNC); burst(50)",
                       "for _ in range(50): burst(1); time.sleep(0.01)",
-                      "for _ in range(10): burst(5); print()"));
+                      "for _ in range(10): burst(5); print()",
+                      "note = os.open('/tmp/note', os.O_WRONLY | os.O_CREAT)\n"
+                      "for _ in range(50): burst(1); os.write(note, b'x')",
+                      "import mmap; note = os.open('/tmp/note', os.O_RDWR | os.O_CREAT)\n"
+                      "os.ftruncate(note, 1); view = mmap.mmap(note, 1); burst(50)"));
 
 TEST_P(NoEarlyWrites, EachWriteIsACall) {
   Process run(GetParam());
@@ -143,6 +147,39 @@ TEST(EarlyWrites, ABrokenPromiseEndsTheProgramBeforeItCanActOnIt) {
   EXPECT_THAT(run.kernel().ending().reason,
               ::testing::HasSubstr("a write to a mount failed: Stale"));
   EXPECT_EQ(run.content(), lines(8));
+}
+
+TEST(EarlyWrites, LeftoversTellOfNoWriteThatIsNotStored) {
+  Process run(
+      "note = os.open('/tmp/note', os.O_WRONLY | os.O_CREAT); os.write(note, b'begun')\n"
+      "burst(); os.write(note, b' and done')");
+  run.stall_after_promise();
+  run.outside.storage.fail_writes_with(ESTALE);
+
+  EXPECT_EQ(run.finish().status, 128 + SIGKILL);
+  EXPECT_THAT(run.stream(outside::leftovers), ::testing::HasSubstr(std::string("begun\0", 6)));
+}
+
+TEST(EarlyWrites, PrivateFilesThatCannotRunAheadOfABurstDoNotEndIt) {
+  Process run(R"(
+import mmap
+closed = os.open('/tmp/closed', os.O_RDWR | os.O_CREAT); os.ftruncate(closed, 1)
+mmap.mmap(closed, 1).close(); os.close(closed)
+note = os.open('/tmp', os.O_RDWR | os.O_TMPFILE); os.ftruncate(note, 1); view = mmap.mmap(note, 1)
+for _ in range(1000): burst(1); os.write(note, b'x'))");
+  EXPECT_EQ(run.finish().status, 0);
+  EXPECT_LT(run.calls(PERDURE_OP_WRITE), 300);
+}
+
+TEST(EarlyWrites, NoneStartsBesideAMappingWhoseDescriptorIsClosed) {
+  Process run(R"(
+import ctypes
+note = os.open('/tmp/note', os.O_RDWR | os.O_CREAT); os.ftruncate(note, 1)
+assert ctypes.CDLL(None).mmap(None, 1, 3, 1, note, ctypes.c_long(0)) != -1
+os.close(note); burst(50))");
+  run.crash_every = 331;
+  EXPECT_EQ(run.finish().status, 0);
+  EXPECT_EQ(run.calls(PERDURE_OP_WRITE), 50);
 }
 
 TEST(EarlyWrites, TheyAreStoredThoughTheProgramDiesAtOnce) {
@@ -217,6 +254,17 @@ TEST(ReadAhead, SoDoesAWriteThroughAnotherServerOfTheSameFolder) {
   twin.set_path("/twin");
   twin.set_server("storage-1");
   run.put('o');
+  EXPECT_EQ(run.finish(), (Outcome{0, "b'n'\n"}));
+}
+
+// Whoever has changed "f" may since have found that "flag" was not yet written.
+TEST(ReadAhead, SoDoesAWriteToAnotherFile) {
+  Process run(
+      "flag = os.open('flag', os.O_RDWR | os.O_CREAT)\nfor _ in range(5): os.read(fd, 1)\n"
+      "os.write(flag, b'x'); print(os.read(fd, 1))");
+  run.put('o');
+  run.run_through(PERDURE_OP_READ, 4);
+  run.put('n');
   EXPECT_EQ(run.finish(), (Outcome{0, "b'n'\n"}));
 }
 

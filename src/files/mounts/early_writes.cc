@@ -1,7 +1,9 @@
 #include "files/mounts/early_writes.h"
 
 #include "files/memo.h"
+#include "files/private/inodes.h"
 #include "files/tree/named_file.h"
+#include "outside/quirks.h"
 #include "perdure/ops.h"
 
 namespace perdure::files {
@@ -48,7 +50,12 @@ void EarlyWrites::note_own_call(calls::Operation& write) {
   state_.set_end(write.numbers(0) + write.strings(0).size());
   state_.clear_promised_end();
   state_.set_count(std::min(state_.count() + 1, burst_writes));
-  if (state_.count() == burst_writes) write.add_numbers(PERDURE_WRITE_WANTS_PROMISE);
+  if (state_.count() < burst_writes) return;
+  // Nothing could hold back a store through a mapping.
+  if (!services_.has(quirk::leftovers_ahead_of_bursts) && private_files_.shares_named_file()) {
+    return state_.clear_count();
+  }
+  write.add_numbers(PERDURE_WRITE_WANTS_PROMISE);
 }
 
 void EarlyWrites::note_answer(HandleId handle, std::uint64_t end, const calls::Outcome& outcome) {

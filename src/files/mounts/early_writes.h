@@ -5,6 +5,8 @@
 
 namespace perdure::files {
 
+class Inodes;
+
 /// Lets the writes of a **burst** return before they are answered, and gathers them into large
 /// calls. A burst is a run of writes, each of which begins where the last ended and with no pause.
 ///
@@ -13,10 +15,11 @@ namespace perdure::files {
 /// - A write returns early only within bytes that its server has promised not to refuse.
 /// - Until all such writes are answered, nothing else leaves the image: see kernel/bursts.h. So if
 ///   one fails after all, as when its volume is lost, the image is ended and nobody has been
-///   misled.
+///   misled. A kill shows the image's private files, so those do not change meanwhile either.
 class EarlyWrites {
  public:
-  explicit EarlyWrites(Services& services) : services_(services) {}
+  EarlyWrites(Services& services, const Inodes& private_files)
+      : services_(services), private_files_(private_files) {}
 
   /// True if the write may return now. False if it must be a call of its own, which may start.
   Result<bool> take(HandleId handle, std::uint64_t offset, std::string_view bytes);
@@ -49,6 +52,7 @@ class EarlyWrites {
   void send();
 
   Services& services_;
+  const Inodes& private_files_;
   SavedEarlyWrites state_;
 };
 

@@ -33,6 +33,11 @@ void ReadAhead::note_time_told() {
   if (has_reader() && !services_.has(quirk::reads_ahead_of_clock)) drop();
 }
 
+void ReadAhead::note_write(File file) {
+  const bool is_neighbour = file.device == state_.device() && file.object != state_.file();
+  if (!is_neighbour || !services_.has(quirk::reads_ahead_of_writes)) drop();
+}
+
 std::size_t ReadAhead::size_to_fetch(HandleId handle, std::uint64_t offset,
                                      std::size_t size) const {
   // A parallel image reads its clocks unseen.

@@ -11,9 +11,9 @@ namespace perdure::files {
 /// reads. It is then as if the program had made all those reads at once.
 ///
 /// The program must not be able to tell otherwise. So the bytes are dropped once the image has
-/// heard anything from outside (kernel/bursts.h), could know that time has passed, or may have
-/// written to that file, and in any case after 100 ms. No byte is given twice, and the end of a
-/// file is always the server's word.
+/// heard anything from outside (kernel/bursts.h), could know that time has passed, or has written
+/// to a mount, and in any case after 100 ms. No byte is given twice, and the end of a file is
+/// always the server's word.
 class ReadAhead {
  public:
   /// The same for all handles to it on one server.
@@ -39,10 +39,9 @@ class ReadAhead {
   void drop() { state_ = {}; }
   /// The program may have learnt the time, and could compare that with the time of a write.
   void note_time_told();
-  /// Two servers may share a folder of the host, and know one file by different numbers.
-  void note_write(File file) {
-    if (file.device != state_.device() || file.object == state_.file()) drop();
-  }
+  /// Even if it is to another file. Otherwise two processes could each write, then read what the
+  /// other has written, and both miss it.
+  void note_write(File file);
 
   [[nodiscard]] const SavedReadAhead& save() const { return state_; }
   void restore(const SavedReadAhead& saved) { state_ = saved; }

@@ -101,6 +101,7 @@ void Inodes::collect(Inode& inode) {
   may_be_unused_ = true;
   if (inode.status.links > 0 || inode.opens > 0) return;
   leavers_.erase(inode.status.inode);
+  shared_.erase(inode.status.inode);
   held_bytes_ -= inode.content.held_bytes();
   if (inode.window) shared_pages_.close_window(*inode.window);
   inodes_.erase(std::uint64_t{inode.status.inode});
@@ -182,6 +183,7 @@ Result<image::Address> Inodes::share(Inode& inode) {
   if (inode.window) return *inode.window;
   if (inode.status.size > window_bytes) return fail(ENOMEM);
   inode.window = shared_pages_.open_window();
+  shared_.insert(inode.status.inode);
   for (const auto& [index, chunk] : inode.content.chunks()) {
     shared_pages_.store(*inode.window + index * Content::chunk_bytes, chunk.bytes);
   }
@@ -190,13 +192,24 @@ Result<image::Address> Inodes::share(Inode& inode) {
   return *inode.window;
 }
 
+bool Inodes::shares_named_file() const {
+  return std::ranges::any_of(shared_, [&](std::uint64_t number) {
+    const Inode& inode = inodes_.at(number);
+    // A shared mapping keeps its file open.
+    return inode.status.links > 0 && inode.opens > 0;
+  });
+}
+
 Result<> Inodes::restore(InodeMap inodes, std::uint64_t next_number) {
   if (!inodes.contains(root_number)) return fail(EBADMSG, "the checkpoint's /tmp has no root");
   inodes_ = std::move(inodes);
   next_number_ = next_number;
   name_count_ = held_bytes_ = 0;
   for (const auto& [number, inode] : inodes_) {
-    if (inode.window) shared_pages_.claim_window(*inode.window);
+    if (inode.window) {
+      shared_pages_.claim_window(*inode.window);
+      shared_.insert(number);
+    }
     if (inode.stay == Stay::until_closed) leavers_.insert(number);
     name_count_ += inode.names.size();
     held_bytes_ += inode.content.held_bytes();

@@ -91,6 +91,8 @@ class Inodes {
 
   /// As File::share.
   Result<image::Address> share(Inode& inode);
+  /// Whether a file that has a name may change through a mapping.
+  [[nodiscard]] bool shares_named_file() const;
   [[nodiscard]] image::SharedPages& shared_pages() { return shared_pages_; }
 
   /// Leaves out the shared pages, which count as memory.
@@ -116,6 +118,8 @@ class Inodes {
   std::uint64_t held_bytes_ = 0;
   std::uint64_t revision_ = 0;
   std::set<std::uint64_t> leavers_;
+  /// The numbers of those that have a window.
+  std::set<std::uint64_t> shared_;
   /// It only saves work, so it is not saved.
   bool may_be_unused_ = true;
 };

@@ -1,6 +1,7 @@
 """What the cases of sleep, huge pages, shortcuts and memory admission share."""
 import json
 from replay_common import (
+    PERDURE,
     parts,
     LIBRARY,
     kill,

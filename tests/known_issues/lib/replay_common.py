@@ -5,6 +5,7 @@ import sys
 import case
 import signal
 from case import (
+    PERDURE,
     parts,
     LIBRARY,
     kill,
