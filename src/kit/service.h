@@ -40,6 +40,8 @@ struct Holder {
   friend auto operator<=>(const Holder&, const Holder&) = default;
 };
 
+struct Call;
+
 /// The kit's side of the transaction in which a Service is called.
 class Context {
  public:
@@ -86,6 +88,8 @@ class Context {
   /// What it returns has a batch run, if any call is waiting because of `Service::must_wait`. That
   /// may be called on any thread, and after the server has gone.
   [[nodiscard]] virtual std::function<void()> waker() = 0;
+  /// For `Service::must_wait`: this write has run before, and will be answered from its record.
+  [[nodiscard]] virtual bool has_run(const Call& call) = 0;
   /// For a write whose effect `after_commit` may fail to make. Its reply, and its handle's later
   /// calls, wait for the next batch, so that `Service::confirm` can still change the outcome.
   virtual void answer_later() = 0;

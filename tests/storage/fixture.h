@@ -94,6 +94,7 @@ class StorageTest : public ::testing::Test, private kit::Context {
   kit::Holder holder_{ProcessId::random(), HandleId{1}};
   /// What the kit gives for the time of day, if it is set.
   std::optional<Duration> stopped_clock_;
+  bool is_repeat_ = false;
   std::optional<Duration> stopped_running_time_;
   bool may_halt_ = false;
   bool has_halted_ = false;
@@ -121,6 +122,7 @@ class StorageTest : public ::testing::Test, private kit::Context {
   std::function<void()> waker() override {
     return [] {};
   }
+  bool has_run(const kit::Call& /*call*/) override { return is_repeat_; }
   void wait_for_room() override {}
   void answer_later() override { holds_reply_ = true; }
   void overrule(const kit::Holder& /*holder*/, std::uint64_t /*sequence*/,

@@ -150,6 +150,28 @@ TEST_P(Snapshots, AGuardStopsEachChangeOfItsBytesUntilItsLastHolderHasGone) {
   EXPECT_EQ(read(file), "0x234");
 }
 
+TEST_P(Snapshots, AWriteThatHasReturnedWaitsForAsLongAsAGuardLasts) {
+  put("matrix", "0123");
+  stopped_running_time_ = 1h;
+  const Handle file = open("matrix");
+  const Handle guard = handle_of(call(file, PERDURE_OP_GUARD, {4}, {}));
+  const auto waits = [&](int promise, HandleId own) {
+    return would_wait(file, PERDURE_OP_WRITE, {1, promise}, {"x"}, own);
+  };
+  ASSERT_TRUE(waits(0, HandleId{2}));
+  ASSERT_TRUE(waits(PERDURE_WRITE_IS_PROMISED, HandleId{3}));
+
+  stopped_running_time_ = 2h;
+
+  EXPECT_FALSE(waits(0, HandleId{2}));
+  EXPECT_TRUE(waits(PERDURE_WRITE_IS_PROMISED, HandleId{3}));
+  is_repeat_ = true;
+  EXPECT_FALSE(waits(PERDURE_WRITE_IS_PROMISED, HandleId{3}));
+  is_repeat_ = false;
+  close(guard);
+  EXPECT_FALSE(waits(PERDURE_WRITE_IS_PROMISED, HandleId{3}));
+}
+
 using SharedSnapshots = Snapshots;
 INSTANTIATE_TEST_SUITE_P(Owned, SharedSnapshots, ::testing::Values(false));
 

@@ -94,6 +94,9 @@ class Executor final : public Context {
   void continue_later() override { continues_later_ = true; }
   [[nodiscard]] std::any& progress() override { return running_->progress; }
   [[nodiscard]] std::function<void()> waker() override { return waker_; }
+  [[nodiscard]] bool has_run(const Call& call) override {
+    return std::holds_alternative<Records::Repeat>(volume_.records.judge(call));
+  }
   void answer_later() override { answers_later_ = true; }
   void overrule(const Holder& holder, std::uint64_t sequence,
                 const std::optional<Outcome>& outcome) override;

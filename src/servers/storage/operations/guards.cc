@@ -146,7 +146,7 @@ bool Guards::must_wait(const kit::Call& call) {
                                       : find_conflict(call).value_or(std::nullopt).has_value()) {
     const Duration now = call.context.running_time();
     const Duration since = waiters_.try_emplace(call.holder, now).first->second;
-    if (now < since + patience) return true;
+    if (now < since + patience || (is_promised(call) && !call.context.has_run(call))) return true;
   }
   waiters_.erase(call.holder);
   return false;
