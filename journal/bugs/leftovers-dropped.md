@@ -9,7 +9,7 @@ that `--disk` had cut short.
 
 **Fix.** Retention passes over that stream. The command follows the archive's headers, and fails unless it reaches the end.
 
-**Test.** `test_a_limit_on_journals_spares_the_files_that_are_left`, `test_an_archive_that_is_cut_short_is_no_success`.
+**Test.** `test_a_limit_on_journals_spares_the_files_that_are_left`. `test_an_archive_that_is_cut_short_is_no_success` went when [`--disk` stopped cutting archives](full-output-dropped-the-leftovers.md).
 
 **Cost.** Only `rm` frees the archive's space.
 

@@ -116,6 +116,11 @@ constexpr std::array symptoms{
                      disk_free_share_min * page.value("perdure_disk_size_bytes");
             },
             "part", "on a disk that is over 90% full", "", "Make room."},
+    Symptom{"output-filling", false,
+            [](const Page& page) { return page.value("perdure_processes_output_filling"); },
+            "process", "past 90% of the limit on output and journals",
+            "perdure_processes_output_filling",
+            "Writes fail at the limit. `perdure retain` can drop the oldest, or raise it."},
     Symptom{"descriptors-short", false,
             [](const Page& page) -> double {
               return page.value("process_open_fds") >

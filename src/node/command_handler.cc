@@ -317,9 +317,8 @@ void CommandHandler::create(JobPtr job) {
                    ? "has already run and exited"
                    : "is already running with another program, arguments, options or input"));
     }
-    if (!job->request.may_drop_leftovers() && !has_finished(earlier->history())) {
-      const Result<> room =
-          check_room_for_leftovers(earlier->history(), base.spec().disk_bytes_max());
+    if (!job->request.may_drop_leftovers()) {
+      const Result<> room = check_room_for_leftovers(earlier->history(), base.spec());
       if (!room) return confirm(std::move(job), std::unexpected(room.error()));
     }
     if (!earlier->has_ended()) {

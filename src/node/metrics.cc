@@ -129,6 +129,16 @@ void Node::report(metrics::Page& page) const {
   page.gauge("perdure_fleet_members_dead",
              "Processes of fleets that have failed or been killed, and are not restarted.",
              all_dead, dead.empty() ? "" : "fleet " + dead.begin()->first);
+  std::size_t filling = 0;
+  std::string one_filling;
+  for (const auto& [id, owned] : shards_) {
+    const auto& names = owned.shard->near_disk_limit();
+    filling += names.size();
+    if (!names.empty()) one_filling = "process " + names.begin()->second;
+  }
+  page.gauge("perdure_processes_output_filling",
+             "Processes whose output and journals take over 90% of their limit.", filling,
+             one_filling);
   const OverloadWatch::Sample load = sample_load();
   page.gauge("perdure_checkpoint_age_max_seconds",
              "The longest that any process has gone with work that no checkpoint holds.",

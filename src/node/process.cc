@@ -460,7 +460,9 @@ void Process::end_unchanged(std::string reason) {
 void Process::pause() {
   if (history_->standing().resume_after_ns() > 0) return stand(Standing::PAUSED, {});
   if (state() != Standing::RUNNING) return;
-  if (!live() && !history_->batches().empty()) return;
+  // It is paused at a checkpoint once it has replayed its log, unless that could take for ever.
+  const bool waits_for_memory = !life_ && memory_ && memory_->refused_since();
+  if (!live() && !history_->batches().empty() && !waits_for_memory) return;
   is_pause_wanted_ = true;
   stop_at_checkpoint([this] { on_stopped(); });
 }

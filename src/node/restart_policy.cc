@@ -33,12 +33,21 @@ std::uint64_t disk_for(const History& history, const outside::Spec& next) {
                                                   : next.disk_bytes_max();
 }
 
-bool would_drop_leftovers(const History& history, std::uint64_t disk_bytes_max) {
-  const bool may_leave_more = history.standing().state() < Standing::ENDED
-                                  ? !awaits_restart(history)
-                                  : history.is_unpacked();
-  return process::would_drop_leftovers(history.checkpoint().streams(), may_leave_more,
-                                       disk_bytes_max);
+bool may_leave_more(const History& history) {
+  return history.standing().state() < Standing::ENDED ? !awaits_restart(history)
+                                                      : history.is_unpacked();
+}
+
+Result<> refuse_to_drop_leftovers(const History& history) {
+  return fail(EBUSY,
+              "the temporary files that earlier programs of {0} left have filled their room; save "
+              "them with `perdure leftovers {0}`, and give --drop-leftovers to let the oldest go",
+              history.spec().name());
+}
+
+bool would_drop_leftovers(const History& history, const outside::Spec& next) {
+  return process::would_drop_leftovers(history.checkpoint().streams(), may_leave_more(history),
+                                       disk_for(history, next));
 }
 
 /// But for its leftovers.
@@ -105,18 +114,35 @@ bool has_finished(const History& history) {
          history.standing().exit_status() == 0;
 }
 
-Result<> check_room_for_leftovers(const History& history,
-                                  std::optional<std::uint64_t> disk_bytes_max) {
-  if (!would_drop_leftovers(history, disk_bytes_max.value_or(disk_for(history, history.spec()))))
-    return {};
-  return fail(EBUSY,
-              "the temporary files that earlier programs of {0} left have filled their room; save "
-              "them with `perdure leftovers {0}`, and give --drop-leftovers to let the oldest go",
-              history.spec().name());
+process::StreamList streams_for_replacement(const History& history) {
+  process::StreamList streams;
+  for (const process::Stream& stream : history.checkpoint().streams()) {
+    if (has_finished(history) && stream.name() == outside::leftovers) continue;
+    if (outside::is_journal(stream.name()) || process::holds_leftovers(stream.name()))
+      *streams.Add() = stream;
+  }
+  return streams;
+}
+
+Result<> check_room_for_leftovers(const History& history) {
+  return would_drop_leftovers(history, history.spec()) ? refuse_to_drop_leftovers(history)
+                                                       : Result<>();
+}
+
+Result<> check_room_for_leftovers(const History& history, const outside::Spec& next) {
+  const bool would_drop = process::would_drop_leftovers(
+      streams_for_replacement(history), may_leave_more(history), next.disk_bytes_max());
+  return would_drop ? refuse_to_drop_leftovers(history) : Result<>();
 }
 
 bool lacks_room_for_leftovers(const History& history, const outside::Spec& next) {
-  return !next.may_drop_leftovers() && would_drop_leftovers(history, disk_for(history, next));
+  return !next.may_drop_leftovers() && would_drop_leftovers(history, next);
+}
+
+bool is_near_disk_limit(const History& history) {
+  const std::uint64_t most = disk_for(history, history.spec());
+  return history.standing().state() < Standing::ENDED && most > 0 &&
+         history.streams().charged_bytes() > most - most / 10;
 }
 
 bool may_be_fed_again(const outside::Spec& spec) {

@@ -22,13 +22,20 @@ enum class Ending : std::uint8_t {
 /// Why a command cannot restart it.
 Result<> check_can_restart(const process::History& history);
 
-/// It has exited with 0 by itself. Its leftovers must not pass for those of a job that replaces it.
+/// It has exited with 0 by itself.
 [[nodiscard]] bool has_finished(const process::History& history);
 
-/// Fails if the next program in its place could push out the oldest leftovers. `disk_bytes_max` is
-/// that program's limit, if it does not inherit this one's.
-Result<> check_room_for_leftovers(const process::History& history,
-                                  std::optional<std::uint64_t> disk_bytes_max = {});
+/// Its journals and leftovers. If it has finished, its own files are left out, since they must not
+/// pass for those of the job that replaces it.
+[[nodiscard]] process::StreamList streams_for_replacement(const process::History& history);
+
+/// Fails if the next program in its place could push out the oldest leftovers.
+Result<> check_room_for_leftovers(const process::History& history);
+/// The same for a replacement, which has a limit of its own.
+Result<> check_room_for_leftovers(const process::History& history, const outside::Spec& next);
+
+/// It has yet to end, and its output and journals take over 90% of their limit.
+[[nodiscard]] bool is_near_disk_limit(const process::History& history);
 
 /// The same for a restart or a rollout that has nobody to ask, and so waits.
 [[nodiscard]] bool lacks_room_for_leftovers(const process::History& history,

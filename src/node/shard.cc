@@ -116,11 +116,7 @@ void Shard::create(ProcessId id, process::Base base) {
     const History& history = earlier->second->history();
     base.set_generation(history.generation() + 1);
     process::StreamList& streams = *base.mutable_checkpoint()->mutable_streams();
-    for (const process::Stream& stream : history.checkpoint().streams()) {
-      if (outside::is_journal(stream.name()) ||
-          (!has_finished(history) && process::holds_leftovers(stream.name())))
-        *streams.Add() = stream;
-    }
+    streams.MergeFrom(streams_for_replacement(history));
     process::pass_on_leftovers(streams, outside::leftovers, base.spec().disk_bytes_max());
   }
   adopt(History::create(log_, id, std::move(base)));
@@ -130,7 +126,7 @@ void Shard::adopt(std::unique_ptr<History> history) {
   const std::string& name = history->spec().name();
   const int kept = process::count_leftovers(history->checkpoint().streams());
   if (const auto earlier = named_.find(name); earlier != named_.end() && kept > 0) {
-    const int had = process::count_leftovers(earlier->second->history().checkpoint().streams());
+    const int had = process::count_leftovers(streams_for_replacement(earlier->second->history()));
     if (kept < had) {
       facilities_.note_event("report", name,
                              fmt::format("the leftovers of {} of its earlier programs are dropped "
@@ -282,6 +278,11 @@ void Shard::tick() {
   for (std::size_t i = 0; i < awake_.size(); ++i) {  // NOLINT(modernize-loop-convert)
     Process& process = *awake_[i];
     process.tick(now);
+    if (!process.is_dormant() && is_near_disk_limit(process.history())) {
+      near_disk_limit_.try_emplace(process.history().id(), process.history().spec().name());
+    } else {
+      near_disk_limit_.erase(process.history().id());
+    }
     if (process.state() != process::Standing::RUNNING ||
         process.history().checkpoint().count() == 0) {
       on_unsettled_(process.history().spec().name());
@@ -371,6 +372,7 @@ void Shard::forget_gone() {
     log_.note_gone(process->history().asked_at());
     gone_[0].insert({id, process::stored_id<ProcessId>(process->history().origin())});
     erasing_.erase(id);
+    near_disk_limit_.erase(id);
     processes_.erase(id);
     return true;
   });

@@ -76,6 +76,10 @@ class Shard {
   /// What its processes have lately held and spent. Empty while they may still be settling in.
   [[nodiscard]] std::optional<store::Resources> use() const;
   [[nodiscard]] remote::Tally tally();
+  /// The names of the processes whose output and journals have nearly filled their limit.
+  [[nodiscard]] const std::map<ProcessId, std::string>& near_disk_limit() const {
+    return near_disk_limit_;
+  }
   /// Keeps the log from `index` on, and so the blobs that it names, for as long as the Hold lasts.
   Hold keep_from(process::LogIndex index);
 
@@ -137,6 +141,7 @@ class Shard {
   Instant stuck_counted_at_ = facilities_.loop.now();
   std::uint32_t stuck_ = 0;
   std::uint32_t crash_looping_ = 0;
+  std::map<ProcessId, std::string> near_disk_limit_;
 
   Instant reclaimed_at_;
   /// The last record of an earlier owner. Nothing can be trimmed while any of those is needed.

@@ -11,7 +11,7 @@ import tarfile
 from pathlib import Path
 
 import pytest
-from conftest import BUILD, PATIENCE_S, kill_and_wait
+from conftest import BUILD, PATIENCE_S, eventually, kill_and_wait
 from disks import small_disks
 from journal_writers import COUNT
 from upgrades import IDLE, printed, python, start, upgrading
@@ -38,6 +38,19 @@ def test_a_kill_keeps_them(lone, options, is_paused):
 
     assert "`perdure leftovers` has" in lone.run("wait", "p", check=False).stderr
     assert leftovers(lone) == KEPT
+
+
+@pytest.mark.parametrize("ending", ["exit", "kill"])
+def test_they_are_kept_though_the_output_has_filled_its_limit(lone, ending):
+    lone.run("run", "--detach", "--name", "p", "--disk", "1MiB", "--", "sh", "-c",
+             "head -c 3M /dev/zero > /tmp/plan; yes | head -c 2M; "
+             + ("true" if ending == "exit" else "sleep 1000"))
+    eventually(lambda: "reached their limit" in lone.run("events").stdout)
+    if ending == "kill":
+        lone.run("kill", "p")
+
+    assert lone.run("wait", "p", check=False).returncode == (0 if ending == "exit" else 137)
+    assert leftovers(lone) == [("tmp/plan", bytes(3 << 20))]
 
 
 def test_a_kill_keeps_them_while_a_server_holds_up_the_end(lone):
@@ -163,7 +176,7 @@ def test_a_replacement_keeps_those_of_a_process_that_it_ends(lone):
 
     assert leftovers(lone) == [*KEPT, ("tmp/second", b"2")]
     lone.run("run", "--replace", "--name", "p", "--", "sh", "-c", "printf 3 > /tmp/third")
-    assert leftovers(lone) == [("tmp/third", b"3")]
+    assert leftovers(lone) == [*KEPT, ("tmp/third", b"3")]
 
 
 def test_a_replacement_amid_a_replay_keeps_the_earlier_ones_and_a_long_journal(lone):
@@ -200,6 +213,20 @@ LEAVER = COUNT + "head -c 100K /dev/zero > /tmp/$n"
 
 def left_by(*runs: int) -> list[tuple[str, bytes]]:
     return [(f"tmp/{run}", bytes(100 << 10)) for run in runs]
+
+
+def test_a_replacement_of_a_success_drops_only_that_programs_own(lone):
+    lone.run("run", "--name", "p", "--", "sh", "-c", LEAVER + "; test $n = 5", check=False)
+    for _ in range(4):
+        lone.run("restart", "p")
+        lone.run("wait", "p", check=False)
+    replace = "run", "--replace", "--name", "p"
+
+    assert "--drop-leftovers" in lone.refusal(*replace, "--disk", "1MiB", "--", "true")
+    lone.run(*replace, "--", "true")
+
+    assert leftovers(lone) == left_by(1, 2, 3, 4)
+    assert "dropped" not in lone.run("events").stdout
 
 
 def test_each_restart_adds_to_them_and_the_oldest_make_room_only_with_consent(lone):
@@ -354,9 +381,10 @@ def check_sparse(folder):
 
 @pytest.mark.parametrize("code, commands", [
     (SPARSE, [("kill", "p")]),
+    (SPARSE + MAPPED, [("kill", "p")]),
     (SPARSE + MAPPED, [("pause", "p"), ("kill", "p")]),
     (SPARSE + MAPPED, [("upgrade", "p", "--watch", 3600, "--", "true")]),
-], ids=["running", "paused", "upgraded"])
+], ids=["running", "running and mapped", "paused", "upgraded"])
 def test_those_that_are_mostly_holes_are_packed_without_them(lone, tmp_path, code, commands):
     start(lone, f"os.chdir('/tmp')\n{code}print('written')\n{IDLE}", "--disk", "64MiB")
     printed(lone, "written")

@@ -2,6 +2,7 @@
 
 import pytest
 from conftest import PATIENCE_S, eventually
+from health import problems
 from journal_writers import LINE_BYTES, writer
 from site_state import limits
 
@@ -87,6 +88,83 @@ time.sleep(1e6)"""
     lone.run("up")
     assert lone.wait_for("w", lambda one: one["state"] != "resuming")["state"] == "running"
     assert lone.run("logs", "w").stdout.endswith("29\n")
+
+
+@pytest.mark.parametrize("options", [[], ["--parallel=2"]])
+def test_a_fast_writer_drops_old_bytes_before_it_is_refused_and_its_replay_agrees(lone, options):
+    script = """
+import os, time
+journal = os.open("/perdure/journal/notes", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+for number in range(500):
+    for target in 1, journal: os.write(target, b"%09999d\\n" % number)
+print("done", flush=True)
+time.sleep(1e6)"""
+    lone.run("run", "--detach", "--name", "w", "--disk", "1MiB", "--keep-output", "128KiB",
+             "--keep-journals", "128KiB", "--checkpoint-every", 1000, *options, "--",
+             "/usr/bin/python3", "-c", script)
+    eventually(lambda: lone.run("logs", "w").stdout.endswith("499\ndone\n"))
+
+    lone.kill()
+    lone.run("up")
+
+    assert lone.wait_for("w", lambda one: one["state"] != "resuming")["state"] == "running"
+    assert lone.run("journal", "w").stdout.endswith("499\n")
+
+
+def test_a_limit_that_is_raised_in_a_pause_holds_for_the_next_write(lone):
+    script = """
+import os
+resumed = os.open("/perdure/resumed", os.O_RDONLY)
+os.write(1, b"ready\\n" * 170_000)
+os.read(resumed, 64)
+os.write(1, b"again\\n" * 170_000)"""
+    lone.run("run", "--detach", "--name", "w", "--disk", "1MiB", "--",
+             "/usr/bin/python3", "-c", script)
+    lone.wait_for_lines("w", 170_000)
+    lone.run("pause", "w")
+
+    lone.run("retain", "w", "--disk", "1GiB")
+    lone.run("resume", "--detach", "w")
+
+    lone.run("wait", "w")
+    assert lone.run("logs", "w").stdout.count("again") == 170_000
+
+
+def test_limits_apply_in_a_pause_whose_checkpoint_was_written_while_timers_rang(lone):
+    script = """
+import os, threading, time
+def beat(period):
+    while True: time.sleep(period)
+heap = os.urandom(100 << 20)
+for n in range(100): threading.Thread(target=beat, args=[0.02 * (n + 1)]).start()
+for _ in range(100): print("x" * 999, flush=True)"""
+    lone.run("run", "--detach", "--name", "w", "--checkpoint-every", 1000, "--",
+             "/usr/bin/python3", "-c", script)
+    lone.wait_for_lines("w", 100)
+    lone.run("pause", "w")
+
+    lone.run("retain", "w", "--keep-output", "8KiB")
+
+    eventually(lambda: limits(lone)["output_bytes"] <= 16 << 10)
+    lone.run("resume", "--detach", "w")
+    assert lone.wait_for("w", lambda one: one["state"] != "resuming")["state"] == "running"
+
+
+def test_a_process_near_its_limit_is_a_problem_until_it_has_room(lone):
+    def is_filling():
+        return "output-filling" in dict(problems(lone))
+
+    lone.run("run", "--detach", "--name", "w", "--disk", "1MiB", "--", "sh", "-c",
+             "head -c 1000000 /dev/zero; sleep 1000")
+    eventually(is_filling)
+    assert "process w" in lone.run("status", check=False).stdout
+
+    lone.run("retain", "w", "--disk", "2MiB")
+    eventually(lambda: not is_filling())
+    lone.run("retain", "w", "--disk", "1MiB")
+    eventually(is_filling)
+    lone.run("kill", "w")
+    eventually(lambda: not is_filling())
 
 
 def test_a_follower_that_falls_behind_is_told_and_reads_on(lone):

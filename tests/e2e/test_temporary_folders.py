@@ -235,23 +235,6 @@ def test_on_a_site_files_that_are_left_are_kept_until_the_process_is_removed(lon
     lone.refusal("leftovers", "untidy")
 
 
-def test_on_a_site_a_process_fails_if_the_files_that_it_left_do_not_fit(lone):
-    done = lone.run("run", "--disk", "1MiB", "--", "sh", "-c", "seq 1000000 > /tmp/plan",
-                    check=False)
-
-    assert done.returncode == os.EX_IOERR
-    assert "gone: /tmp/plan" in done.stderr
-
-
-def test_an_archive_that_is_cut_short_is_no_success(lone):
-    lone.run("run", "--name", "cut", "--disk", "1MiB", "--",
-             "sh", "-c", "head -c 3M /dev/zero > /tmp/plan", check=False)
-
-    done = lone.run("leftovers", "cut", text=False, check=False)
-
-    assert done.returncode == 1 and b"cut short" in done.stderr
-
-
 def test_a_limit_on_journals_spares_the_files_that_are_left(lone):
     lone.run("run", "--name", "job", "--keep-journals-for", "1s", "--",
              "sh", "-c", "seq 100000 > /tmp/plan")

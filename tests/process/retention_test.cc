@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "process/history/output_frames.h"
+
 namespace perdure::process {
 namespace {
 
@@ -64,6 +66,25 @@ TEST_F(Retention, ASizeKeepsThatMuchAndCutsBetweenAppends) {
     EXPECT_LE(end() - cut, (bytes * 3 / 2) + 4096);
   }
   EXPECT_LT(stream().mark_offsets_size(), 64);
+}
+
+TEST_F(Retention, CutsBetweenWritesThatTheStubHasGathered) {
+  const std::string frame = OutputFrame{.bytes = std::string(96, 'x')}.encode();
+  Entry entry;
+  for (int i = 0; i < 200; ++i) entry.mutable_readings()->mutable_output()->append(frame);
+  streams_.apply(entry);
+  outside::Retention retention;
+  retention.set_output_bytes(8 << 10);
+
+  const std::vector<Entry> due = expiries(streams_, retention, now_);
+
+  ASSERT_EQ(due.size(), 1);
+  const Stream& output = *streams_.find(output_stream);
+  EXPECT_EQ(output.tail(), entry.readings().output());
+  const std::uint64_t kept = end_of(output) - due[0].expired().offset();
+  EXPECT_EQ(kept % frame.size(), 0);
+  EXPECT_GE(kept, 8 << 10);
+  EXPECT_LE(kept, 12 << 10);
 }
 
 TEST_F(Retention, AnAgeKeepsAllThatIsYounger) {

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <climits>
 #include <deque>
+#include <functional>
 #include <map>
 #include <numeric>
 #include <optional>
@@ -30,13 +31,14 @@ enum class Form : std::uint8_t {
   only_bytes,
   /// As the next, for quirk::shallow_folders.
   shallow,
-  /// A replay must make the same archive, so the holes of mapped files are not looked for.
-  logged,
-  in_memory,
+  whole,
 };
 
+/// The pages of a mapped file that need not be zeros, counted from its start.
+using FindPages = std::function<image::Ranges(const Inode&)>;
+
 Form form_of(bool only_bytes, bool is_shallow) {
-  return only_bytes ? Form::only_bytes : is_shallow ? Form::shallow : Form::logged;
+  return only_bytes ? Form::only_bytes : is_shallow ? Form::shallow : Form::whole;
 }
 
 struct Leftover {
@@ -86,8 +88,26 @@ std::uint64_t size_of(const Leftover& one) {
   return S_ISREG(one.inode->status.mode) && one.first_path.empty() ? one.inode->status.size : 0;
 }
 
+image::Ranges all_pages(const Inode& file) {
+  return {{0, io::round_up(file.status.size, image::page_bytes)}};
+}
+
+/// A replay would not find the same.
+FindPages filled_pages(Inodes& inodes) {
+  return [&inodes](const Inode& file) {
+    const image::Address window = *file.window;
+    image::Ranges found;
+    const auto add = [&](image::Range pages) -> Result<> {
+      image::extend(found, {pages.start - window, pages.end - window});
+      return {};
+    };
+    const image::Ranges all = all_pages(file);
+    return inodes.shared_pages().for_each_filled({window, window + all[0].end}, add) ? found : all;
+  };
+}
+
 /// The whole blocks of a file that need not be zeros. The last may be cut short by its end.
-image::Ranges find_extents(Inodes& inodes, Inode& file, Form form) {
+image::Ranges find_extents(Inode& file, const FindPages& find_pages) {
   const std::uint64_t size = file.status.size;
   image::Ranges extents;
   const auto add = [&](std::uint64_t start, std::uint64_t bytes) {
@@ -97,19 +117,13 @@ image::Ranges find_extents(Inodes& inodes, Inode& file, Form form) {
   for (const auto& [index, chunk] : file.content.chunks())
     add(index * Content::chunk_bytes, chunk.bytes.size());
   if (!file.window) return extents;
-  const auto add_pages = [&](image::Range pages) -> Result<> {
-    add(pages.start - *file.window, pages.size());
-    return {};
-  };
-  if (form == Form::in_memory &&
-      inodes.shared_pages().for_each_filled({*file.window, *file.window + size}, add_pages))
-    return extents;
-  return {{0, size}};
+  for (const image::Range& pages : find_pages(file)) add(pages.start, pages.size());
+  return extents;
 }
 
 /// Leaves out holes, and the bytes of further names, if those would make the archive far larger
 /// than what its files hold. Any other archive stays one that every tar can read.
-void compact(std::vector<Leftover>& files, Inodes& inodes, Form form) {
+void compact(std::vector<Leftover>& files, Inodes& inodes, const FindPages& find_pages) {
   constexpr std::uint64_t extra_bytes_max = 256 << 20;
   std::uint64_t total = 0;
   for (const Leftover& file : files)
@@ -124,7 +138,7 @@ void compact(std::vector<Leftover>& files, Inodes& inodes, Form form) {
       file.first_path = first->second->path;
       continue;
     }
-    image::Ranges extents = find_extents(inodes, *file.inode, form);
+    image::Ranges extents = find_extents(*file.inode, find_pages);
     if (extents == image::Ranges{{0, size}}) continue;
     // GNU tar ends the file where its last extent ends.
     if (extents.empty() || extents.back().end < size) extents.push_back({size, size});
@@ -200,13 +214,13 @@ std::string sparse_header_of(const Leftover& file, const image::Ranges& extents)
 }
 
 /// Calls `add` with the size of each part of the archive, and a function that reads from that part.
-Result<> for_each_part(Inodes& inodes, Form form, const auto& add) {
+Result<> for_each_part(Inodes& inodes, Form form, const FindPages& find_pages, const auto& add) {
   const auto add_text = [&](const std::string& text) {
     return add(text.size(),
                [&](std::size_t at, std::size_t size) { return text.substr(at, size); });
   };
   std::vector<Leftover> files = find_leftovers(inodes, form);
-  if (form != Form::only_bytes) compact(files, inodes, form);
+  if (form != Form::only_bytes) compact(files, inodes, find_pages);
   for (const Leftover& file : files) {
     TRY(add_text(file.extents ? sparse_header_of(file, *file.extents)
                               : plain_header_of(file, inodes)));
@@ -231,6 +245,14 @@ Result<> archive_leftovers(Memo& memo, Inodes& inodes, const Services& services)
   };
   const bool only_bytes = began_under(quirk::only_bytes_left_over, Key("only bytes are left over"));
   const bool is_shallow = began_under(quirk::shallow_folders, Key("leftovers are shallow"));
+  const bool fills_holes = began_under(quirk::charged_leftovers, Key("leftovers fill holes"));
+  const auto logged_pages = [&](const Inode& file) {
+    if (fills_holes) return all_pages(file);
+    const Key key("filled pages", file.status.inode);
+    const auto look = [&] { return image::encode(filled_pages(inodes)(file)); };
+    if (memo.note(key) == nullptr) memo.set_note(key, outside.host.observe(look));
+    return image::decode(*memo.note(key));
+  };
   std::uint64_t end = 0;
   const auto add = [&](std::uint64_t size, const auto& read) -> Result<> {
     const std::uint64_t start = std::exchange(end, end + size);
@@ -242,30 +264,31 @@ Result<> archive_leftovers(Memo& memo, Inodes& inodes, const Services& services)
     }
     return {};
   };
-  return for_each_part(inodes, form_of(only_bytes, is_shallow), add);
+  return for_each_part(inodes, form_of(only_bytes, is_shallow), logged_pages, add);
 }
 
 std::uint64_t weigh_leftovers(Inodes& inodes) {
   std::uint64_t total = 0;
-  std::ignore =
-      for_each_part(inodes, Form::in_memory, [&](std::uint64_t size, const auto&) -> Result<> {
-        total += size;
-        return {};
-      });
+  std::ignore = for_each_part(inodes, Form::whole, filled_pages(inodes),
+                              [&](std::uint64_t size, const auto&) -> Result<> {
+                                total += size;
+                                return {};
+                              });
   return total;
 }
 
 void pack_leftovers(Inodes& inodes, std::string& archive, std::uint64_t size) {
   std::uint64_t end = 0;
   std::ignore =
-      for_each_part(inodes, Form::in_memory, [&](std::uint64_t part, const auto& read) -> Result<> {
-        const std::uint64_t start = std::exchange(end, end + part);
-        for (const std::uint64_t last = std::min(end, size); archive.size() < last;) {
-          archive += read(archive.size() - start,
-                          std::min(last - archive.size(), outside::append_bytes_max));
-        }
-        return {};
-      });
+      for_each_part(inodes, Form::whole, filled_pages(inodes),
+                    [&](std::uint64_t part, const auto& read) -> Result<> {
+                      const std::uint64_t start = std::exchange(end, end + part);
+                      for (const std::uint64_t last = std::min(end, size); archive.size() < last;) {
+                        archive += read(archive.size() - start,
+                                        std::min(last - archive.size(), outside::append_bytes_max));
+                      }
+                      return {};
+                    });
 }
 
 bool has_files(Inodes& inodes) {

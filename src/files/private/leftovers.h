@@ -8,8 +8,7 @@
 namespace perdure::files {
 
 /// For an image that ends: appends the private files, links and folders, as a tar archive, to
-/// outside::leftovers. Folders alone make no archive. It fails with EDQUOT past the process's
-/// limit.
+/// outside::leftovers. Folders alone make no archive.
 Result<> archive_leftovers(Memo& memo, Inodes& inodes, const Services& services);
 
 /// The size of such an archive, for one that is made in memory. 0 if there is none.

@@ -57,8 +57,7 @@ void LoggedCalls::restore(const Image& image) {
   for (const SavedClose& close : image.closes()) {
     closed_.push_back({&servers_[close.server()], HandleId{close.handle()}, close.sequence()});
   }
-  emulation_ =
-      image.emulation() != 0 ? outside::Emulation(image.emulation()) : first_emulation(history_);
+  emulation_ = emulation_of(image, history_);
 }
 
 void LoggedCalls::save(Image& image, Checkpoint& checkpoint) {

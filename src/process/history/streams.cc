@@ -64,6 +64,17 @@ void append(Stream& stream, const Entry& entry, std::string_view bytes) {
   mark_end(stream, entry.has_written_s() ? entry.written_s() * 1s : Duration(entry.wall_ns()));
 }
 
+/// The stub gathers many writes into one entry, and retention must be able to cut between them.
+void append_frames(Stream& stream, const Entry& entry, std::string_view frames) {
+  constexpr std::size_t run_bytes = 1 << 10;
+  for (std::string_view rest = frames; OutputFrame::take(rest) && !rest.empty();) {
+    if (frames.size() - rest.size() < run_bytes) continue;
+    append(stream, entry, frames.substr(0, frames.size() - rest.size()));
+    frames = rest;
+  }
+  append(stream, entry, frames);
+}
+
 }  // namespace
 
 void drop_unfinished_write(Stream& stream) {
@@ -137,7 +148,7 @@ void Streams::apply(const Entry& entry) {
   if (entry.has_append()) {
     append(named(entry.append().stream()), entry, entry.append().bytes());
   } else if (!entry.readings().output().empty()) {
-    append(named(std::string(output_stream)), entry, entry.readings().output());
+    append_frames(named(std::string(output_stream)), entry, entry.readings().output());
   } else if (entry.has_trim() || entry.has_expired()) {
     const Entry::Trim& cut = entry.has_trim() ? entry.trim() : entry.expired();
     trim(streams_.at(cut.stream()), cut.offset());

@@ -39,7 +39,8 @@ class Streams {
   [[nodiscard]] const std::map<std::string, Stream, std::less<>>& all() const { return streams_; }
   /// With those of unfinished writes, as is the next.
   [[nodiscard]] std::uint64_t kept_bytes() const;
-  /// Those that count toward the process's limit: all but earlier programs' leftovers.
+  /// Those that count toward the process's limit. Its own leftovers are among them only for the
+  /// sake of quirk::charged_leftovers: nothing is added after those.
   [[nodiscard]] std::uint64_t charged_bytes() const;
   void save(StreamList& saved) const;
 

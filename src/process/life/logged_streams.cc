@@ -4,9 +4,11 @@
 
 #include "base/hash.h"
 #include "io/loop_lock.h"
+#include "outside/quirks.h"
 #include "process/history/leftovers.h"
 #include "process/history/output_frames.h"
 #include "process/history/retention.h"
+#include "process/life/emulation.h"
 
 namespace perdure::process {
 namespace {
@@ -23,13 +25,15 @@ bool is_journal_name(std::string_view name) {
 }  // namespace
 
 void LoggedStreams::restore(const Image& image) {
+  emulation_ = emulation_of(image, history_);
   streams_.erase(upgrade_leftovers);
   output_bytes_ = image.output_bytes();
   error_bytes_ = image.error_bytes();
   if (image.has_disk_bytes_max()) disk_bytes_max_ = image.disk_bytes_max();
 }
 
-void LoggedStreams::save(Image& image, Checkpoint& checkpoint) const {
+void LoggedStreams::save(Image& image, Checkpoint& checkpoint) {
+  emulation_ = {};
   image.set_output_bytes(output_bytes_);
   image.set_error_bytes(error_bytes_);
   image.set_disk_bytes_max(disk_bytes_max_);
@@ -62,7 +66,10 @@ Result<std::uint64_t> LoggedStreams::add(std::string_view stream, std::string_vi
   const std::uint64_t unfinished = found == nullptr ? 0 : stored_end_of(*found) - end_of(*found);
   // To end a long write takes no room, and to drop one frees some.
   const std::uint64_t freed = place.continues ? 0 : unfinished;
-  if (unfinished == 0 || bytes.size() > freed) TRY(check_room_for(bytes.size() - freed));
+  // The limit on memory bounds the leftovers.
+  const bool is_charged = stream != outside::leftovers || emulation_.has(quirk::charged_leftovers);
+  if (is_charged && (unfinished == 0 || bytes.size() > freed))
+    TRY(make_room_for(bytes.size() - freed));
   const bool is_error = stream == outside::standard_error;
   if (is_error || stream == outside::standard_output) {
     write(output_stream, OutputFrame{is_error, bytes}.encode(), place);
@@ -111,19 +118,44 @@ bool LoggedStreams::has_room_for(std::size_t bytes) const {
   return disk_bytes_max_ == 0 || streams_.charged_bytes() + bytes <= disk_bytes_max_;
 }
 
-std::vector<Entry> LoggedStreams::retention_events(Duration now) const {
+std::vector<Entry> LoggedStreams::due_expiries() const {
+  return expiries(streams_, history_.retention_in_force(), tape_.retention_time());
+}
+
+std::uint64_t LoggedStreams::wanted_disk_bytes_max() const {
   const outside::Retention retention = history_.retention_in_force();
-  std::vector<Entry> events = expiries(streams_, retention, now);
   const std::uint64_t first = history_.spec().disk_bytes_max();
   const std::uint64_t most = retention.has_disk_bytes_max() ? retention.disk_bytes_max() : first;
   const bool is_on_trial = history_.is_at(Upgrade::WATCHED) && upgrade_point_.is_on_trial();
-  if (most != disk_bytes_max_ && (most != first || !is_on_trial)) {
+  return most == first && is_on_trial ? disk_bytes_max_ : most;
+}
+
+std::vector<Entry> LoggedStreams::retention_events() const {
+  std::vector<Entry> events = due_expiries();
+  if (const std::uint64_t most = wanted_disk_bytes_max(); most != disk_bytes_max_)
     events.emplace_back().set_disk_bytes_max(most);
-  }
   return events;
 }
 
-Result<> LoggedStreams::check_room_for(std::size_t bytes) const {
+// The limit is logged even if it is the same, to show a replay where the expiries end.
+void LoggedStreams::take_up_retention() {
+  for (;;) {
+    tape_.catch_up();
+    const std::vector<Entry> due = tape_.is_live() ? due_expiries() : std::vector<Entry>();
+    if (due.empty() && !tape_.comes_next(Entry::kExpired)) break;
+    const Entry* expiry = tape_.observe(
+        Entry::kExpired, 0, [&](Entry& fresh) { *fresh.mutable_expired() = due[0].expired(); });
+    if (expiry == nullptr) return;
+    apply(*expiry);
+  }
+  const Entry* limit = tape_.observe(Entry::kDiskBytesMax, 0, [&](Entry& fresh) {
+    fresh.set_disk_bytes_max(wanted_disk_bytes_max());
+  });
+  if (limit != nullptr && limit->disk_bytes_max() != disk_bytes_max_) apply(*limit);
+}
+
+Result<> LoggedStreams::make_room_for(std::size_t bytes) {
+  if (!has_room_for(bytes) && !emulation_.has(quirk::retention_by_ticks)) take_up_retention();
   if (has_room_for(bytes)) return {};
   on_report_(
       fmt::format("its output and journals have reached their limit of {} MiB, so writes to "

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "outside/emulation.h"
 #include "outside/output.h"
 #include "process/claims/takes.h"
 #include "process/log/tape.h"
@@ -28,7 +29,7 @@ class LoggedStreams final : public outside::Output {
                                                            : history.spec().disk_bytes_max()) {}
 
   void restore(const Image& image);
-  void save(Image& image, Checkpoint& checkpoint) const;
+  void save(Image& image, Checkpoint& checkpoint);
   /// Lets go of the bytes that the history's new checkpoint has in blobs.
   void on_checkpoint_appended() { streams_.adopt(history_.checkpoint().streams()); }
 
@@ -51,7 +52,7 @@ class LoggedStreams final : public outside::Output {
   void apply(const Entry& event);
 
   /// The events that would bring the streams into line with the history's Retention.
-  [[nodiscard]] std::vector<Entry> retention_events(Duration now) const;
+  [[nodiscard]] std::vector<Entry> retention_events() const;
   /// For a parallel process, whose every commit is a checkpoint: true once after it has added to a
   /// stream. Nothing else would have that committed before the next periodic one.
   bool take_unhurried_bytes() { return std::exchange(has_unhurried_bytes_, false); }
@@ -64,7 +65,11 @@ class LoggedStreams final : public outside::Output {
   };
 
   Result<std::uint64_t> add(std::string_view stream, std::string_view bytes, Place place);
-  Result<> check_room_for(std::size_t bytes) const;
+  Result<> make_room_for(std::size_t bytes);
+  /// Inside a step: logs and applies what the history's Retention asks for now.
+  void take_up_retention();
+  [[nodiscard]] std::vector<Entry> due_expiries() const;
+  [[nodiscard]] std::uint64_t wanted_disk_bytes_max() const;
   void write(std::string_view stream, std::string_view bytes, Place place);
 
   const History& history_;
@@ -74,6 +79,8 @@ class LoggedStreams final : public outside::Output {
   UpgradePoint& upgrade_point_;
   std::function<void(std::string)> on_report_;
 
+  /// Its log's, up to the checkpoint that follows a conversion.
+  outside::Emulation emulation_;
   Streams streams_;
   /// How much has been written to standard output and to standard error, which share a stream.
   std::uint64_t output_bytes_ = 0;

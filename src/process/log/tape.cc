@@ -113,7 +113,7 @@ const Entry& Tape::record(Entry& event) {
   event.set_running_ns(running_now().count());
   event.set_wall_ns(loop_.wall_time().count());
   if (event.has_append() || !event.readings().output().empty()) {
-    event.set_written_s(ceil<std::chrono::seconds>(history_.log().clock().at(loop_.now())).count());
+    event.set_written_s(ceil<std::chrono::seconds>(retention_time()).count());
   } else {
     event.clear_written_s();
   }

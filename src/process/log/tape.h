@@ -54,6 +54,8 @@ class Tape {
   [[nodiscard]] const std::optional<std::string>& divergence() const { return divergence_; }
   /// While live.
   [[nodiscard]] Duration running_now() const { return loop_.now() - *live_since_; }
+  /// Of the shard's RetentionClock.
+  [[nodiscard]] Duration retention_time() const { return history_.log().clock().at(loop_.now()); }
   /// Running time, less the host's monotonic clock.
   [[nodiscard]] Duration running_offset() const { return -live_since_->time_since_epoch(); }
 
@@ -71,6 +73,10 @@ class Tape {
     entry.set_fingerprint(fingerprint);
     fill(entry);
     return &record(entry);
+  }
+  /// Inside a step, where there is a choice of kinds to `observe`: whether the log has that one.
+  [[nodiscard]] bool comes_next(Entry::KindCase kind) const {
+    return has_entries() && peek().kind_case() == kind;
   }
   /// Between steps: the next logged event, if it came before the next step.
   const Entry* next_event() { return has_entries() ? take_event() : nullptr; }
