@@ -126,6 +126,17 @@ def test_bytes_that_a_resume_has_dropped_fail_a_program_that_was_not_told(lone, 
     assert lone.run("wait", "job", check=False).returncode == status
 
 
+def test_a_success_is_not_run_again_for_what_perdure_could_not_keep(lone, listener):
+    start(lone, listener.getsockname()[1], UPLOADER + "line.shutdown(socket.SHUT_WR); line.close()",
+          "--restart", "on-failure", "--restart-limit", 1)
+    lone.wait_for_lines("job", 1)
+
+    interrupt(lone, "pause")
+
+    assert lone.run("wait", "job", check=False).returncode == 74
+    assert lone.run("logs", "job").stdout == "sent\n"
+
+
 LIBRARY = ("--bundle", BUILD / "python", "--env", f"PYTHONPATH={BUILD / 'python'}")
 AT_POINTS = "import perdure, time\nwhile True: perdure.upgrade_point(); print(); time.sleep(0.05)"
 
