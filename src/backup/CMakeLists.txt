@@ -1,1 +1,1 @@
-perdure_library(backup DEPENDS perdure::kit perdure::serving perdure::site)
+perdure_library(backup DEPENDS perdure::fleet perdure::kit perdure::serving perdure::site)

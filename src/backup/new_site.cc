@@ -3,6 +3,7 @@
 #include <set>
 
 #include "backup/folders.h"
+#include "backup/published_ports.h"
 #include "base/hash.h"
 #include "base/ownership.h"
 #include "base/presence.h"
@@ -88,11 +89,12 @@ std::string secret_of(const Manifest& manifest, const site::Site& site, bool is_
   return net::Key(manifest.secret()).derive(std::to_string(addresses));
 }
 
-Result<NewSite> make_plan(const Manifest& manifest, const Path& file, const std::string& machine) {
+Result<NewSite> make_plan(const Manifest& manifest, const std::set<std::uint16_t>& published,
+                          const Path& file, const std::string& machine) {
   const bool has_file = TRY(is_present(file));
   if (!has_file) TRY(site::check_disk_is_mounted(file));
-  const std::string text =
-      TRY(has_file ? read_file(file) : site::text_for_sibling(manifest.site_file(), file));
+  const std::string text = TRY(
+      has_file ? read_file(file) : site::text_for_sibling(manifest.site_file(), file, published));
   site::Site site = TRY(site::parse_site(text, file));
   std::vector<site::Part> parts = TRY(choose_parts(site, machine));
   const site::IntentFile intent_file(site, machine);
@@ -129,9 +131,11 @@ Result<NewSite> make_plan(const Manifest& manifest, const Path& file, const std:
 
 }  // namespace
 
-Result<NewSite> plan_site(const Manifest& manifest, const Path& file, const std::string& machine) {
+Result<NewSite> plan_site(const Archive& archive, const Manifest& manifest, const Path& file,
+                          const std::string& machine) {
+  const std::set<std::uint16_t> published = TRY(find_published_ports(archive, manifest));
   // What was free before the reservations need not be so any more.
-  const NewSite first = TRY(make_plan(manifest, file, machine));
+  const NewSite first = TRY(make_plan(manifest, published, file, machine));
   std::set<std::string> machines;
   for (const site::Part& part : first.parts) machines.insert(part.machine->name);
   std::vector<Hold> reservations;
@@ -141,7 +145,7 @@ Result<NewSite> plan_site(const Manifest& manifest, const Path& file, const std:
     reservations.push_back(TRY(reserve_for_restore(first.site.key_file.parent_path() /
                                                    fmt::format("restore-{}.lock", name))));
   }
-  NewSite plan = TRY(make_plan(manifest, file, machine));
+  NewSite plan = TRY(make_plan(manifest, published, file, machine));
   plan.reservations = std::move(reservations);
   return plan;
 }

@@ -3,7 +3,7 @@
 #include <array>
 #include <vector>
 
-#include "backup/manifest.pb.h"
+#include "backup/archive.h"
 #include "base/lifetime.h"
 #include "net/keys.h"
 #include "site/lifecycle/intent.h"
@@ -30,7 +30,8 @@ struct NewSite {
 /// Goes by `file` if that exists, and otherwise by the first site's. It takes the parts of
 /// `machine` or, if that is empty, of this host. It makes nothing but empty folders, and fails
 /// unless their places are free, but for what an interrupted restore has left there.
-Result<NewSite> plan_site(const Manifest& manifest, const Path& file, const std::string& machine);
+Result<NewSite> plan_site(const Archive& archive, const Manifest& manifest, const Path& file,
+                          const std::string& machine);
 
 /// In a part's folder, until the restore is done.
 inline constexpr const char* draft_name = "restoring";

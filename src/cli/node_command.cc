@@ -65,7 +65,8 @@ node::Options options_of(const site::PartContext& context, site::Vintage vintage
           .paths = paths,
           .launcher = serving::make_child_launcher(context, site_text),
           .controls = {.run = [&loop] { loop.run(); }, .stop = [&loop] { loop.stop(); }},
-          .rack = part.machine->rack};
+          .rack = part.machine->rack,
+          .withheld_ports = site.withheld_ports};
 }
 
 /// A node must start on a full disk.

@@ -66,6 +66,8 @@ struct Options {
   std::optional<StandIns> stand_ins = {};
   /// As in store::Options.
   std::string rack = {};
+  /// As in process::Facilities.
+  std::set<std::uint16_t> withheld_ports = {};
 };
 
 /// A machine's runtime. It only wires the store, the call client and the processes together: when

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -81,7 +82,8 @@ struct Part {
   /// For a ledger or a queue: empty, or the URL of the database that holds its data, or file:PATH
   /// for a file that holds that. It may hold a password.
   std::string database;
-  /// For a proxy: the same for the PostgreSQL that it stands before, with no password.
+  /// For a proxy: the same for the PostgreSQL that it stands before. The only password that it may
+  /// hold is that of a certificate's key.
   std::string upstream;
   /// For a gateway. Its own `address` has the port after that one.
   std::shared_ptr<const Entrance> entrance;
@@ -110,6 +112,8 @@ struct Site {
   coordinator::Patience patience;
   /// Who may read /metrics, besides each part's own machine.
   std::vector<web::Subnet> metrics_from;
+  /// Ports that the site from which this one was restored publishes on the same host.
+  std::set<std::uint16_t> withheld_ports;
   std::vector<Machine> machines;
   std::vector<Part> parts;
 

@@ -8,6 +8,7 @@ import urllib.request
 import pytest
 from conftest import PATIENCE_S, eventually
 from crashes import await_life, crash
+from site_files import edit
 
 # For each byte it draws a token, and answers with all that it has drawn.
 DRAW = """
@@ -179,3 +180,25 @@ def test_bad_ports_are_refused(lone):
     for text in ("0", "http", "65536", "80:", ":80", "80:0", "1:2:3", "80x"):
         assert "is not PORT or NODE_PORT:PORT" in lone.refusal("run", "--publish", text, "true")
     assert "--publish 0:8080" in lone.refusal(*command(8080, "--count", 2))
+
+
+def test_a_restored_site_leaves_its_originals_port_alone(lone, make_site, port):
+    lone.run(*command(port))
+    seen = ask_until_answered(port)
+    lone.run("backup", "backup")
+    lone.run("pause", "web")
+    drill = make_site()
+    assert "withheld_ports" in drill.run("restore", lone.work / "backup").stdout
+    start = ("up", "--except", "ledger-0", "queue-0", "storage-0")
+
+    drill.run(*start)
+
+    place = eventually(lambda: drill.processes()["web"]["published"])
+    assert not place.endswith(f":{port}")
+    assert ask_until_answered(int(place.rpartition(":")[2]))[:-1] == seen
+    assert "withheld_ports" in drill.refusal(*command(port, name="other"))
+
+    drill.run("down")
+    edit(drill, f"withheld_ports = [ {port} ]", "")
+    drill.run(*start)
+    assert ask_until_answered(port)[:len(seen)] == seen

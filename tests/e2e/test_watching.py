@@ -11,7 +11,7 @@ import signal
 
 from caller import SECOND, Caller
 import pytest
-from conftest import PATIENCE_S, PROGRAMS, eventually, kill_and_wait
+from conftest import PATIENCE_S, PROGRAMS, ROOT, eventually, kill_and_wait
 
 SOON = ("--after", "0.6")
 LOCKER = """
@@ -282,3 +282,12 @@ def test_up_shows_a_resume_on_a_terminal_and_gives_up_on_one_that_stalls(lone):
     assert re.search(r"Resuming \[ +\] 0 of 20 processes", shown)
     assert "0 of 20 processes are running" in shown and "perdure ps --stuck" in shown
     assert re.match("it has yet to resume: .*nowhere", stuck(lone)["nap-7"]["why"])
+
+
+def test_events_takes_every_documented_kind(lone):
+    table = (ROOT / "docs/watching.md").read_text().split("| Subject | Kinds |")[1].split("\n\n")[0]
+    kinds = re.findall(r"`([a-z-]+)`", re.sub(r"\(.*?\)", "", table))
+    assert "node-staying" in kinds
+
+    for kind in kinds:
+        lone.run("events", "--kind", kind)

@@ -110,6 +110,15 @@ TEST(SiteFile, AMistakeInAGatewayIsNamed) {
   }
 }
 
+TEST(SiteFile, ASiblingWithholdsThePortsOfAllItsForebears) {
+  const std::string first =
+      text_for_sibling(format_site(lay_out({}, file, 11000)), file, {8080}).value();
+
+  const std::string second = text_for_sibling(first, file, {443}).value();
+
+  EXPECT_THAT(parse_site(second, file).value().withheld_ports, ::testing::ElementsAre(443, 8080));
+}
+
 TEST(SiteFile, ASiblingsGatewayHasOtherPorts) {
   const std::string text = format_site(lay_out({.gateway = 1, .gateway_port = 8080}, file, 11000));
 

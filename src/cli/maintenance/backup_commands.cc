@@ -95,11 +95,27 @@ Result<int> verify(const Options& options) {
   return 0;
 }
 
+/// A rebind needs the rest of the site.
+void print_how_to_start(const Manifest& manifest, const site::Site& site) {
+  if (manifest.omissions().empty()) return fmt::print("`perdure up` starts the site.\n");
+  std::string excepted;
+  for (const backup::Omission& omission : manifest.omissions()) {
+    if (site.find(omission.server()) != nullptr) excepted += " --except " + omission.server();
+  }
+  fmt::print(
+      "To start the site, put back any data of the servers that the backup does not cover, and "
+      "run:\n  perdure up{}\n",
+      excepted);
+  for (const backup::Omission& omission : manifest.omissions())
+    fmt::print("  perdure server rebind {}\n", omission.server());
+  fmt::print("  perdure up\n");
+}
+
 Result<int> restore(const Options& options) {
   const Archive archive = TRY(Archive::open_to_read(options.folder));
   const Manifest manifest = TRY(archive.read_manifest());
   const backup::NewSite target =
-      TRY(backup::plan_site(manifest, TRY(options.location.site_file()), options.machine));
+      TRY(backup::plan_site(archive, manifest, TRY(options.location.site_file()), options.machine));
   Progress progress;
   TRY(backup::restore(archive, manifest, target, std::bind_front(&Progress::show, &progress)));
   progress.show("");
@@ -107,9 +123,6 @@ Result<int> restore(const Options& options) {
       options, manifest,
       fmt::format("Restored {} of the {} parts in {}, from the backup of {}.", target.parts.size(),
                   target.site.parts.size(), target.site.file.string(), time_of(manifest)));
-  if (!manifest.omissions().empty()) {
-    fmt::print("Put back the data of each of those, and run `perdure server rebind` for it.\n");
-  }
   for (const site::Part& part : target.parts) {
     if (const Result<> named = site::check_is_named(target.site, part); !named) {
       fmt::print("{}.\n", named.error().message);
@@ -124,9 +137,15 @@ Result<int> restore(const Options& options) {
     fmt::print("{} is read-only, so add this line to it, below `version`: id = \"{}\"\n",
                target.site.file.string(), hex_of(target.site.id));
   }
+  if (!target.site.withheld_ports.empty()) {
+    fmt::print(
+        "Its processes get free ports in place of {}, so that they answer none of the original's "
+        "callers. If that site will never run again, take withheld_ports out of {}.\n",
+        fmt::join(target.site.withheld_ports, ", "), target.site.file.string());
+  }
   const bool is_whole = target.parts.size() == target.site.parts.size();
-  fmt::print("{}`perdure up` starts the site.\n",
-             is_whole ? "" : "Restore the other machines from the same backup. ");
+  if (!is_whole) fmt::print("Restore the other machines from the same backup. ");
+  print_how_to_start(manifest, target.site);
   return 0;
 }
 

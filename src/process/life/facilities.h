@@ -52,6 +52,8 @@ struct Facilities {
   /// The node's numeric address, and the ports that its processes publish there.
   std::string own_host;
   std::map<ProcessId, const PublishedPort*> published;
+  /// Another site's. A process that asks for one of these gets a free port.
+  std::set<std::uint16_t> withheld_ports;
   /// How to reach the site's nodes, this one too.
   io::Network* network = nullptr;
   std::map<NodeId, io::Address> nodes;

@@ -23,6 +23,13 @@ Result<> PublishedPort::check(const Facilities& facilities, const outside::Spec&
   for (const auto& [id, other] : facilities.published) {
     if (other->name_ == spec.name() && other->host_port_ == port) return {};
   }
+  if (facilities.withheld_ports.contains(port)) {
+    return fail(EADDRINUSE,
+                "--publish {}: that port is left to the site that this one was restored from. If "
+                "that will never run again, take it out of withheld_ports in site.toml, and "
+                "restart the nodes",
+                port);
+  }
   const Result<Fd> trial = open_port(facilities, port);
   if (trial) return {};
   return fail(trial.error().code, "{}; with --publish 0:{} the node picks a free port",
@@ -45,7 +52,8 @@ PublishedPort::~PublishedPort() { facilities_.published.erase(id_); }
 std::string PublishedPort::address() const { return net::bound_address(listener_->get()).text(); }
 
 void PublishedPort::open() {
-  listener_ = open_port(facilities_, host_port_);
+  listener_ =
+      open_port(facilities_, facilities_.withheld_ports.contains(host_port_) ? 0 : host_port_);
   if (listener_) return;
   if (facilities_.loop.now() - wanted_at_ >= report_after) report_(listener_.error().message);
   retry_ = facilities_.loop.after(retry_every, [this] { open(); });

@@ -21,7 +21,8 @@ int count_ports(const Site& site, const Machine& machine) {
 
 }  // namespace
 
-Result<std::string> text_for_sibling(std::string_view text, const Path& file) {
+Result<std::string> text_for_sibling(std::string_view text, const Path& file,
+                                     std::set<std::uint16_t> published) {
   const Site site = TRY(parse_site(text, file));
   toml::table top = toml::parse(text).table();
   for (const char* key : {"id", "former_ids", "key"}) top.erase(key);
@@ -40,6 +41,10 @@ Result<std::string> text_for_sibling(std::string_view text, const Path& file) {
       top["gateways"][gateway.name].as_table()->insert_or_assign(
           "port", TRY(find_free_ports(gateway.machine->host, ports_per_gateway)));
     }
+    published.insert(site.withheld_ports.begin(), site.withheld_ports.end());
+    toml::array withheld;
+    for (const std::uint16_t port : published) withheld.push_back(port);
+    if (!withheld.empty()) top.insert_or_assign("withheld_ports", std::move(withheld));
   }
   std::ostringstream out;
   out << toml::toml_formatter(top, toml::format_flags::allow_unicode_strings) << '\n';

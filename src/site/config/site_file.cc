@@ -88,6 +88,7 @@ class Reader {
                          "etcd_reserve",
                          "pinned",
                          "metrics_from",
+                         "withheld_ports",
                          "machine",
                          "roots",
                          "postgres",
@@ -99,6 +100,7 @@ class Reader {
     site_.audit = TRY(field<bool>(top, "audit", false));
     site_.personal = TRY(field<bool>(top, "personal", false));
     if (const toml::node* readers = top.get("metrics_from")) TRY(read_metrics_from(*readers));
+    if (const toml::node* ports = top.get("withheld_ports")) TRY(read_withheld_ports(*ports));
 
     if (!top.contains("version")) {
       return wrong(top.source(), fmt::format("begin the file with version = {}", format_version));
@@ -261,6 +263,17 @@ class Reader {
       const auto subnet = web::Subnet::parse(item.value_or(std::string()));
       if (!subnet) return wrong(item.source(), cause);
       site_.metrics_from.push_back(*subnet);
+    }
+    return {};
+  }
+
+  Result<> read_withheld_ports(const toml::node& list) {
+    const char* cause = "'withheld_ports' must list ports, as [8080, 8443]";
+    if (!list.is_array()) return wrong(list.source(), cause);
+    for (const toml::node& item : *list.as_array()) {
+      const std::int64_t port = item.value_exact<std::int64_t>().value_or(0);
+      if (port < 1 || port > port_max) return wrong(item.source(), cause);
+      site_.withheld_ports.insert(port);
     }
     return {};
   }

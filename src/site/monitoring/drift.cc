@@ -58,6 +58,7 @@ std::string find_unapplied(const Site& at_start, const std::string& name, const 
   if (part.kind == Kind::node) {
     compare("memory_mib", part.machine->memory_mib, now->machine->memory_mib);
     compare("cores", part.machine->cores, now->machine->cores);
+    compare("withheld_ports", at_start.withheld_ports, edited.withheld_ports);
   }
   if (part.kind == Kind::node || is_server(part.kind))
     compare("audit", at_start.audit, edited.audit);
