@@ -35,7 +35,7 @@ class Renewer : Renewal {
     if (volume) {
       TRY(intent_file_.clear());
     } else if (was_replicated && !begun_ && !has_begun_to_bind_) {
-      if (has_fetched_) TRY(remove_data(server.dir()));
+      if (may_have_fetched_) TRY(remove_data(server.dir()));
       TRY(intent_file_.clear());
       volume.error().message += fmt::format(".\n{} is stopped, and is not rebound", server.name);
     } else if (was_replicated) {
@@ -84,7 +84,9 @@ class Renewer : Renewal {
   /// left its data here. `now` says what this try would replace.
   Result<bool> is_overtaken(const Intent& now) const {
     if (!is_repeat() || !old_ || !TRY(has_own_data(server))) return false;
-    if (begun_->volume() == old_->bytes() || TRY(holds_volume(server, *old_)))
+    // A backup of the volume that it set out to replace holds that volume too.
+    if (begun_->volume() == old_->bytes() ||
+        (begun_->replaced_volume() != old_->bytes() && TRY(holds_volume(server, *old_))))
       return bound.position().incarnation() > 0;
     if (begun_->replaced_volume().empty())
       return std::ranges::count(bound.former_volumes(), begun_->volume()) > 0;
@@ -122,6 +124,7 @@ class Renewer : Renewal {
   }
 
   Result<VolumeId> renew_replicated() {
+    TRY(check_is_not_blank(server));
     Intent intent = TRY(begin());
     if (!TRY(has_own_data(server))) TRY(fetch());
     if (!context.site.creates_replicated(server)) {
@@ -145,12 +148,9 @@ class Renewer : Renewal {
   Result<> fetch() {
     // An interrupted fetch may have left all but the database.
     if (is_repeat()) TRY(remove_data(server.dir()));
-    has_fetched_ = old_ && TRY(fetch_volume(context, server, *old_, server.dir(), Loss::accepted));
-    if (has_fetched_) return {};
+    if (old_ && TRY(fetch_from(*old_))) return {};
     const std::optional<VolumeId> retired = VolumeId::parse(TRY(predecessor()).id());
-    has_fetched_ =
-        retired && TRY(fetch_volume(context, server, *retired, server.dir(), Loss::accepted));
-    if (has_fetched_) {
+    if (retired && TRY(fetch_from(*retired))) {
       fmt::print(
           "The last rebind of {} never gave the nodes its data, so this goes on from the volume "
           "that it retired.\n",
@@ -159,6 +159,13 @@ class Renewer : Renewal {
       fmt::print("No node has a whole copy of {}, so it starts empty.\n", server.name);
     }
     return {};
+  }
+
+  Result<bool> fetch_from(VolumeId volume) {
+    Result<bool> fetched = fetch_volume(context, server, volume, server.dir(), Loss::accepted);
+    // A failure may leave some of the files. One that was in their way is the operator's.
+    may_have_fetched_ = fetched ? *fetched : fetched.error().code != EEXIST;
+    return fetched;
   }
 
   Result<VolumeId> renew_data() const {
@@ -195,7 +202,7 @@ class Renewer : Renewal {
   const std::optional<VolumeId> old_ = VolumeId::parse(bound.volume());
   const site::IntentFile intent_file_{server};
   std::optional<Intent> begun_;
-  bool has_fetched_ = false;
+  bool may_have_fetched_ = false;
   bool has_begun_to_bind_ = false;
 };
 

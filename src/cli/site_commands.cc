@@ -21,6 +21,7 @@
 #include "site/config/node_size.h"
 #include "site/config/ports.h"
 #include "site/identity/part_folder.h"
+#include "site/identity/recorded_id.h"
 #include "site/identity/server_marks.h"
 #include "site/identity/twin.h"
 #include "site/lifecycle/start.h"
@@ -212,16 +213,30 @@ bool is_running_node(const site::Part& part) {
   return part.kind == Kind::node && site::holder_of(part);
 }
 
-/// The replicated servers that `--except` names, if they would start only because `parts` do.
+/// The servers that `--except` names, if they may be replicated and so start because `parts` do.
 std::vector<site::Part> servers_to_hold_back(const site::Site& site, const Selection& selection,
                                              const std::vector<site::Part>& parts) {
-  if (selection.except.empty() || count_nodes(parts) < count_nodes(site.parts) ||
+  if (selection.except.empty() || count_nodes(parts) == 0 ||
       std::ranges::any_of(parts, is_running_node)) {
     return {};
   }
   std::vector<site::Part> held = select_parts(site, {.only = selection.except}).value();
-  std::erase_if(held, std::not_fn(site::is_marked_replicated));
-  return held;
+  // A restored or emptied folder has no mark, and nor has one whose backup awaits a rebind.
+  const bool is_founded = site::recorded_id(site) != SiteId{};
+  std::erase_if(held, [&](const site::Part& part) {
+    if (!is_server(part.kind)) return true;
+    return !may_have_mark(part, site::Mark::replicated) &&
+           !(is_founded && (may_be_replicated(site, part) || site.creates_replicated(part)));
+  });
+  if (count_nodes(parts) == count_nodes(site.parts)) return held;
+  // The nodes that start now may be too few to record a stop.
+  for (const site::Part& server : held) {
+    fmt::print(stderr,
+               "perdure: if {0} is replicated, the nodes will run it all the same. Only `perdure "
+               "down --only {0}` stops it, once they are up\n",
+               server.name);
+  }
+  return {};
 }
 
 /// Nobody can reach a part whose port has moved. Such parts may hold each other's new ports, so
@@ -291,9 +306,8 @@ Result<int> up(const UpOptions& options) {
                                                                         : site::Await::ready;
   const std::vector<site::Part> held = servers_to_hold_back(site, selection, parts);
   Progress progress;
-  const std::function hold_back = [&](const site::Context& context) -> Result<> {
-    TRY(stop_replicated(context, held));
-    return {};
+  const std::function on_launched = [&](const site::Context& context) {
+    return hold_back(context, held);
   };
   const Instant began = std::chrono::steady_clock::now();
   const std::size_t launched =
@@ -302,7 +316,7 @@ Result<int> up(const UpOptions& options) {
                              .patience = std::chrono::seconds(options.timeout_s),
                              .on_progress = std::bind_front(&Progress::show, &progress),
                              .on_checked = [&] { return stop_outdated(site, parts, progress); },
-                             .on_launched = held.empty() ? nullptr : hold_back,
+                             .on_launched = held.empty() ? nullptr : on_launched,
                              .explain = health::ask_why_waiting}));
   progress.show("");
   const bool is_ready = await == site::Await::ready && parts.size() == site.parts.size();

@@ -51,6 +51,16 @@ def test_each_payment_is_made_once_in_the_first_site_and_in_the_restored(site, m
             assert_paid_once(one, f"pay-{index}", 400)
 
 
+def test_a_restored_server_can_be_held_back(backed_up, make_site, backup):
+    restored = make_site()
+    restored.run("restore", backup)
+
+    restored.run("up", "--except", "ledger-0")
+
+    assert restored.parts()["ledger-0"]["state"] == "stopped"
+    assert balance(restored.up(), "carrier") == 7
+
+
 def test_a_backup_copies_only_what_is_new_and_needs_no_dead_node(site, make_site, backup):
     data = random.Random(1).randbytes(12 * MIB)
     (site.work / "data").write_bytes(data)
@@ -343,7 +353,9 @@ def test_pinned_servers_are_named_and_wait_for_a_rebind(lone, make_site, backup)
     omitted = json.loads(restored.run("backup", "--verify", "--json", backup).stdout)["not_covered"]
     assert sorted(omitted) == ["ledger-0", "queue-0", "storage-0"]
 
-    assert "perdure server rebind" in restored.run("restore", backup).stdout
+    advice = re.findall(r"(?m)^  perdure (.*)", restored.run("restore", backup).stdout)
+    assert [line.replace(" --except", "").split() for line in advice] == [
+        ["up", *omitted], *(["server", "rebind", server] for server in omitted), ["up"]]
     shutil.copytree(lone.dir / "ledger-0", restored.dir / "ledger-0", dirs_exist_ok=True)
 
     restored.run("up", "--except", *omitted)

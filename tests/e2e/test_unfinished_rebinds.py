@@ -7,13 +7,14 @@ import subprocess
 import payments
 import pytest
 from conftest import eventually
+from injection import run_with_fault
 from payments import balance, pay
 from site_files import edit
 
 site = payments.site_with_accounts
 
 RETIRED = "node-?/copies/retired/*/server.db"
-# Preloaded into a rebind. Once that has its data, this kills it at STAGE.
+# Preloaded into a rebind. This kills it at STAGE.
 KILLER = """
 #include <fcntl.h>
 #include <signal.h>
@@ -25,6 +26,11 @@ static void reach(const char* stage) { if (has_data && !strcmp(stage, STAGE)) ra
 int mkdir(const char* path, unsigned mode) {
   has_data |= strstr(path, "/converting") != 0;
   return reach("fetched"), syscall(SYS_mkdirat, AT_FDCWD, path, mode);
+}
+int rename(const char* from, const char* to) {
+  int result = syscall(SYS_renameat, AT_FDCWD, from, AT_FDCWD, to);
+  if (strstr(to, "/unfinished") && !strcmp("begun", STAGE)) raise(SIGKILL);
+  return result;
 }
 int listen(int fd, int backlog) { return reach("bound"), syscall(SYS_listen, fd, backlog); }
 int accept4(int fd, void* address, void* size, int flags) {
@@ -122,3 +128,41 @@ def test_a_repeat_goes_on_from_the_backup_that_was_put_there(site, stage):
     site.run("server", "rebind", "ledger-0")
 
     assert balance(site.up()) == 0
+
+
+def test_a_repeat_goes_on_from_a_backup_that_the_first_try_left_unchanged(site):
+    stop(site)
+    site.run("server", "back-up", "ledger-0", "backup")
+    pay(site.up(), 5)
+    stop(site)
+    put_back(site, site.work / "backup")
+    interrupt_rebind(site, "begun").rename(site.dir / "ledger-0")
+
+    site.run("server", "rebind", "ledger-0")
+
+    assert balance(site.up()) == 0
+
+
+def test_a_repeat_finishes_a_rebind_that_failed_to_move_its_copy(site):
+    pay(site, 5)
+    stop(site)
+    first = run_with_fault(site, "rename", "error=EIO", "server", "rebind", "ledger-0",
+                           paths=(site.dir / "ledger-0/fetching/server.db",))
+    assert "cannot rename" in first.stderr
+
+    site.run("server", "rebind", "ledger-0")
+
+    assert balance(site.up()) == 5
+
+
+def test_an_empty_database_does_not_replace_the_copies(site):
+    pay(site, 5)
+    stop(site)
+    (site.dir / "ledger-0/server.db").touch()
+
+    for _ in range(2):
+        assert "holds no server's data" in site.refusal("server", "rebind", "ledger-0")
+
+    (site.dir / "ledger-0/server.db").unlink()
+    site.run("server", "rebind", "ledger-0")
+    assert balance(site.up()) == 5

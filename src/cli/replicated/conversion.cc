@@ -1,5 +1,6 @@
 #include "cli/replicated/conversion.h"
 
+#include "base/presence.h"
 #include "cli/output.h"
 #include "cli/replicated/moving.h"
 #include "cli/replicated/room.h"
@@ -9,6 +10,7 @@
 #include "kit/sqlite/open.h"
 #include "kit/sqlite/sqlite_backend.h"
 #include "servers/storage/storage.h"
+#include "serving/served_folder.h"
 #include "serving/volume_requests.h"
 #include "site/identity/server_marks.h"
 #include "store/log/config.h"
@@ -33,6 +35,18 @@ Result<std::unique_ptr<kit::Backend>> open_backend(const site::Part& server) {
   using kit::sqlite::Database;
   return kit::sqlite::make_backend(
       TRY(Database::open(kit::sqlite::database_file(server.dir()), Database::Mode::read_write)));
+}
+
+Result<std::optional<kit::Identity>> read_identity(const site::Part& server) {
+  // To open an empty one would put other files beside it.
+  const auto file = TRY(status_if_present(kit::sqlite::database_file(server.dir()), STATX_SIZE));
+  if (!file || file->stx_size == 0) return std::nullopt;
+  const auto backend = TRY(open_backend(server));
+  backend->begin();
+  std::optional<kit::Identity> identity = backend->identity();
+  TRY(backend->status());
+  backend->roll_back();
+  return identity;
 }
 
 /// Fails unless the folder holds that volume.
@@ -167,6 +181,7 @@ class Conversion {
     request.mutable_source_stamp()->set_hash(stamp.hash);
     *request.mutable_has_passed() = lineage.current();
     request.set_confirmed(past.logged);
+    request.set_is_copy(TRY(serving::is_unserved_copy(server_.dir(), volume_)));
     TRY(site::IntentFile(server_).save(intent_));
     is_tentative_ = true;
     volumes::Reply reply = TRY(shard().create(request));
@@ -176,6 +191,8 @@ class Conversion {
       reply = TRY(shard().create(request));
     }
     if (reply.has_logged()) return fail(EBUSY, "{} is running elsewhere; stop it", server_.name);
+    if (reply.cannot_judge_copy())
+      return fail(ESTALE, "{}", volumes::explain_being_a_copy(server_.name));
     if (reply.has_log_is_at()) {
       return fail(ESTALE, "{}",
                   volumes::explain_being_ahead(server_.name, past.logged, reply.log_is_at()));
@@ -238,16 +255,23 @@ Result<> finish_conversion(const site::Part& server, VolumeId volume) {
   return site::IntentFile(server).clear();
 }
 
+Result<> check_is_not_blank(const site::Part& server) {
+  if (!TRY(has_own_data(server)) || kit::copies::Folder(server.dir()).is_copy() ||
+      TRY(read_identity(server))) {
+    return {};
+  }
+  return fail(ENODATA,
+              "{} holds no server's data, and may be what a failed copy has left. Put a whole "
+              "backup there, or empty the folder to go on from the nodes' best copy",
+              kit::sqlite::database_file(server.dir()).string());
+}
+
 Result<> check_kind_of_data(const site::Part& server) {
   // One that is not in site.toml may be of any kind.
   if (!is_server(server.kind) || !TRY(has_own_data(server)) ||
       kit::copies::Folder(server.dir()).is_copy())
     return {};
-  const auto backend = TRY(open_backend(server));
-  backend->begin();
-  const std::string kind = backend->identity().value_or(kit::Identity()).kind();
-  TRY(backend->status());
-  backend->roll_back();
+  const std::string kind = TRY(read_identity(server)).value_or(kit::Identity()).kind();
   if (kind.empty() || kind == name_of(server.kind)) return {};
   return fail(EINVAL,
               "{} holds the data of a {} server, not of a {} server, so this has changed nothing",

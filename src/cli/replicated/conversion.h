@@ -26,6 +26,9 @@ Result<Path> convert_new_volume(const site::Context& context, const site::Part& 
 /// The last step of those two, after the data has been set aside.
 Result<> finish_conversion(const site::Part& server, VolumeId volume);
 
+/// Fails if the folder has a database that no server or rebind has ever used.
+Result<> check_is_not_blank(const site::Part& server);
+
 /// Fails if the folder has the database of another kind of server.
 Result<> check_kind_of_data(const site::Part& server);
 

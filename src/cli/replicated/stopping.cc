@@ -36,6 +36,16 @@ class Stopper {
     return TRY(stop(server, found->second.volume)).value_or(false);
   }
 
+  Result<> hold_back(const site::Part& server) {
+    const std::optional<VolumeId> marked = TRY(read_mark(server, Mark::replicated));
+    if (marked && TRY(stop(server, *marked))) return {};
+    const auto found =
+        TRY(serving::find_volume(context_, server, serving::wait_up_to(shard_patience)));
+    if (!found || (!found->replication().source().empty() && TRY(has_own_data(server)))) return {};
+    TRY(stop(server, VolumeId::parse(found->id()).value()));
+    return {};
+  }
+
  private:
   /// Nothing if that volume is not replicated.
   Result<std::optional<bool>> stop(const site::Part& server, VolumeId volume) {
@@ -73,6 +83,16 @@ Result<std::size_t> stop_replicated(const site::Context& context,
     if (*had_to) ++stopped;
   }
   return stopped;
+}
+
+Result<> hold_back(const site::Context& context, const std::vector<site::Part>& servers) {
+  Stopper stopper(context);
+  for (const site::Part& server : servers) {
+    const Result<> held = stopper.hold_back(server);
+    if (!held)
+      return fail(held.error().code, "cannot hold {} back: {}", server.name, held.error().message);
+  }
+  return {};
 }
 
 }  // namespace perdure::cli

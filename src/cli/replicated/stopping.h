@@ -11,4 +11,8 @@ namespace perdure::cli {
 Result<std::size_t> stop_replicated(const site::Context& context,
                                     const std::vector<site::Part>& parts);
 
+/// The same while all nodes are starting, when none can list its servers yet. It waits for the
+/// volume shards.
+Result<> hold_back(const site::Context& context, const std::vector<site::Part>& servers);
+
 }  // namespace perdure::cli
