@@ -17,5 +17,8 @@ command that looks for an owner waits up to 100 ms for the other nodes, and take
 
 **Failed attempts.** None.
 
-**Still open.** Until a coordinator has surveyed them, the old replicas still answer a command that cannot reach the new owner. They cannot
-know better: they are a whole quorum, and heard nothing.
+**A second fix.** The old replicas still answered a command while the new era had no owner, or its owner was out of reach. Every node now reports the eras of its replicas, and a command ignores an owner of an earlier one.
+The test is `OwnerThatWasGivenUp.GetsNoRequestWhileAnyNodeKnowsOfALaterEra`.
+
+**Still open.** Until a coordinator has surveyed them, they answer a command that hears from no replica of the new era within those 100 ms. They are a whole quorum, and have heard nothing.
+To have the name service or etcd confirm the era before each change would close this. It was not built, since commands would then stop whenever those are down.

@@ -41,6 +41,8 @@ struct Client::Round {
 
   std::function<void(Census)> done;
   std::map<ShardId, Claim> claims;
+  /// The latest that any node has reported, unless that is 0.
+  std::map<ShardId, std::uint64_t> eras;
   std::set<NodeId> members;
   std::size_t heard = 0;
   std::size_t refused = 0;
@@ -65,7 +67,16 @@ struct Client::Round {
     for (const std::uint64_t member : reply->members()) members.emplace(member);
     if (!reply->troubles().empty())
       trouble = fmt::format("node-{}: {}", node.value(), reply->troubles(0));
+    // An owner of an earlier era has been given up, and what it confirms will be erased.
+    for (const auto& [shard, era] : reply->eras()) {
+      if (era <= eras[ShardId{shard}]) continue;
+      eras[ShardId{shard}] = era;
+      claims.erase(ShardId{shard});
+    }
     for (Reply::OwnedShard& shard : *reply->mutable_shards()) {
+      const auto latest = eras.find(ShardId{shard.shard()});
+      if (latest != eras.end() && (*reply->mutable_eras())[shard.shard()] < latest->second)
+        continue;
       Claim& claim = claims[ShardId{shard.shard()}];
       if (shard.ballot() < claim.shard.ballot()) continue;
       claim = {node, std::move(shard)};

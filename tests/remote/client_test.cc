@@ -52,8 +52,9 @@ struct Owner {
 };
 
 struct Command {
-  explicit Command(sim::Machine& machine)
-      : client(machine.loop(), machine.network(), {{NodeId{0}, address}}, 1,
+  explicit Command(sim::Machine& machine,
+                   const std::map<NodeId, io::Address>& nodes = {{NodeId{0}, address}})
+      : client(machine.loop(), machine.network(), nodes, 1,
                [](const auto&...) { return Result<>(); }) {
     Request request;
     request.set_name("job");
@@ -73,6 +74,46 @@ std::vector<std::uint64_t> asked_at_of_copies(bool starts_first) {
   command.start<Command>();
   world.clock.run_for(1s);
   return owner.asked_at;
+}
+
+/// It has a replica of the only shard, in an era after that of an Owner.
+struct LaterReplica {
+  explicit LaterReplica(sim::Machine& machine)
+      : port(machine.network().listen({"later", 1}).value()),
+        serving(port->serve(std::string(service), [this](std::unique_ptr<io::Link> accepted) {
+          link = std::move(accepted);
+          link->start({.on_message = std::bind_front(&LaterReplica::answer, this),
+                       .on_close = [](const Error&) {}});
+        })) {}
+
+  void answer(std::string_view bytes) const {
+    Request request;
+    ASSERT_TRUE(request.ParseFromString(std::string(bytes)));
+    Reply reply;
+    reply.set_id(request.id());
+    (*reply.mutable_eras())[0] = 1;
+    link->send(reply.SerializeAsString());
+  }
+
+  std::unique_ptr<io::Port> port;
+  std::unique_ptr<io::Link> link;
+  Hold serving;
+};
+
+TEST(OwnerThatWasGivenUp, GetsNoRequestWhileAnyNodeKnowsOfALaterEra) {
+  sim::World world(1);
+  sim::Machine node(world, address.host);
+  sim::Machine later(world, "later");
+  sim::Machine command(world, "command");
+  const Owner& owner = node.start<Owner>(false);
+  later.start<LaterReplica>();
+
+  command.start<Command>(
+      std::map<NodeId, io::Address>{{NodeId{0}, address}, {NodeId{1}, {"later", 1}}});
+  world.clock.run_for(1s);
+
+  EXPECT_GT(owner.next_record, 0);
+  EXPECT_THAT(owner.asked_at, ElementsAre());
 }
 
 TEST(SpawnAtAHandOver, IsAskedAfreshIfItHadStartedNothing) {
