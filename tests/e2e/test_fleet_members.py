@@ -1,5 +1,6 @@
 """What a fleet's changes leave of its members' work, and what it says of them."""
 
+import json
 import os
 import shutil
 import signal
@@ -8,10 +9,12 @@ import subprocess
 import time
 
 import pytest
-from conftest import PATIENCE_S, Site, eventually
+from conftest import BUILD, PATIENCE_S, Site, eventually
 from fleets import (WORKER, await_releases, await_status, enqueue, paid, rollouts, running, start,
                     starts, status, write)
 from payments import open_accounts
+from proxies import CLIENT, Proxied
+from upgrades import IDLE
 
 
 def await_no_jobs(site: Site) -> None:
@@ -27,6 +30,59 @@ def journal_bytes(site: Site) -> int:
     return len(site.run("journal", "w-0", "jobs").stdout)
 
 
+def stop_and_outlast_kill_after(site: Site) -> None:
+    site.run("fleet", "scale", "w", 0)
+    eventually(lambda: "waits at its upgrade point" in str(status(site)["remarks"]))
+    time.sleep(3)
+
+
+def start_script(site: Site, code: str, more: str = "", url: str = "") -> None:
+    command = ["/usr/bin/python3", "-uc", f"import perdure, time\n{code}\n{IDLE}"]
+    library = str(BUILD / "python")
+    (site.work / "f.toml").write_text(
+        f'name = "w"\ncommand = {json.dumps(command)}\nbundle = ["{library}"]\n{more}\n'
+        f'env = ["PYTHONPATH={library}", "URL={url}"]\n[rollout]\nwatch = 0\nkill_after = 2\n')
+    site.run("apply", "f.toml")
+    await_status(site, running=1)
+
+
+def test_kill_after_spares_a_worker_that_waits_at_its_point_for_a_peer(lone):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        start_script(lone, f"""
+import socket
+peer = socket.create_connection({listener.getsockname()})
+print(peer.send(bytes(60000)))""")
+        lone.wait_for_lines("w-0", 1)
+
+        stop_and_outlast_kill_after(lone)
+
+        with listener.accept()[0] as peer:
+            sent = int(lone.run("logs", "w-0").stdout)
+            assert len(peer.recv(sent, socket.MSG_WAITALL)) == sent
+            assert lone.run("wait", "w-0").returncode == 0
+
+
+def test_kill_after_spares_a_worker_that_waits_at_its_point_for_a_statement(empty_site, postgres):
+    site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1)
+    postgres.sql("CREATE TABLE go (); CREATE TABLE paid (cents int)")
+    start_script(site, CLIENT + """
+import threading
+connection.autocommit = True
+threading.Thread(target=cursor.execute, args=['''
+DO $$ BEGIN
+  WHILE NOT EXISTS (SELECT FROM go) LOOP PERFORM pg_sleep(0.05); END LOOP;
+  INSERT INTO paid VALUES (1);
+END $$''']).start()""", 'connect = ["5432=proxy-0"]', proxied.url)
+    eventually(lambda: "PgSleep" in postgres.sql("SELECT wait_event FROM pg_stat_activity"))
+
+    stop_and_outlast_kill_after(site)
+    postgres.sql("INSERT INTO go DEFAULT VALUES")
+
+    assert site.run("wait", "w-0").returncode == 0
+    assert postgres.sql("SELECT count(*) FROM paid") == ["1"]
+
+
 @pytest.mark.pinned
 def test_kill_after_spares_a_worker_that_waits_at_its_point_for_a_server(lone):
     start(lone, 1, "pays-later", kill_after=2)
@@ -36,9 +92,7 @@ def test_kill_after_spares_a_worker_that_waits_at_its_point_for_a_server(lone):
     enqueue(lone, range(1, 2))
     await_no_jobs(lone)
 
-    lone.run("fleet", "scale", "w", 0)
-    eventually(lambda: "waits at its upgrade point" in str(status(lone)["remarks"]))
-    time.sleep(3)
+    stop_and_outlast_kill_after(lone)
     lone.up()
 
     assert lone.run("wait", "w-0").returncode == 0
@@ -58,7 +112,7 @@ def test_kill_after_does_not_count_a_wait_for_a_server_that_is_down(lone):
     await_status(lone, stopping=1)
     time.sleep(3)
 
-    assert running(lone) == ["w-0"]
+    assert "its fleet kills it" not in lone.run("events").stdout
 
 
 def test_kill_after_does_not_count_a_freeze_of_the_node(lone):

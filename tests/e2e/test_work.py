@@ -163,6 +163,15 @@ def test_a_crash_loop_is_a_problem_until_it_is_dealt_with_even_with_no_restarts_
     eventually(lambda: not problems(lone))
 
 
+def test_a_crash_loop_that_stops_for_its_temporary_files_is_still_urgent(lone):
+    lone.run("run", "--detach", "--name", "w", "--disk", "1MiB", "--restart", "on-failure", "--",
+             "sh", "-c", "head -c 200K /dev/zero > /tmp/draft; exit 7")
+
+    lone.wait_for("w", lambda one: "--drop-leftovers" in (one["stuck"] or {}).get("why", ""))
+
+    eventually(lambda: problems(lone) == {("crash-loop", "node-0")})
+
+
 def test_a_worker_that_has_left_a_crash_loop_and_only_waits_stays_out_of_it_after_a_crash(lone):
     def is_looping() -> bool:
         return (lone.processes()["w"]["stuck"] or {}).get("cause") == "crash_loop"

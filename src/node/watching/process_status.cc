@@ -94,7 +94,9 @@ std::optional<Stuck> find_stuck(const Process& process, Duration after) {
   }
   const Instant now = process.facilities().loop.now();
   if (is_restart_held_up(history)) {
-    return make_stuck(Stuck::leftovers,
+    // A crash loop is no less urgent for having stopped.
+    const bool has_looped = count_earlier_failures(history) + 1 >= crash_loop_failures;
+    return make_stuck(has_looped ? Stuck::crash_loop : Stuck::leftovers,
                       "it has failed, and a restart would drop the temporary files of its oldest "
                       "runs; see `perdure leftovers`, and then use `perdure restart "
                       "--drop-leftovers` or `perdure retain --disk`");
