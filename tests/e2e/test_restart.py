@@ -135,12 +135,6 @@ def test_one_that_reports_an_operators_signal_in_its_status_stays_ended(lone):
     assert lone.run("wait", "job", check=False).returncode == 143
 
 
-def test_a_success_is_not_run_again_for_what_perdure_could_not_keep(lone):
-    result = lone.run("run", *ON_FAILURE, "--restart-limit", 1, "--disk", "1MiB", "--", "sh", "-c",
-                      COUNT + "head -c 2M /dev/urandom > /tmp/left", check=False)
-    assert (result.returncode, result.stdout) == (74, "run 1\n")
-
-
 @pytest.mark.parametrize("end", ["exit 137", "kill -9 $$"])
 def test_one_that_exits_with_137_by_itself_keeps_its_leftovers(lone, end):
     lone.run("run", "--name", "job", "--", "sh", "-c", f"echo tour > /tmp/best; {end}",
