@@ -10,6 +10,6 @@
 
 **Test.** `Releases/RenamedTemporary`, three more tests of `releases_test.cc`, and `renamed-temporary-stays-private`.
 
-**Cost.** Renaming a temporary folder that holds a named pipe or socket to a name of the host's now gives `EXDEV`. It used to succeed, and hide the folder.
+**Cost.** Renaming a temporary folder that holds a hard link to a file outside it to a name of the host's now gives `EXDEV`. It used to succeed, and hide the folder.
 
 **Failed attempts.** `EXDEV` for every folder with a hard link was built first. An existing test showed that such renames work today, so the links are copied instead.

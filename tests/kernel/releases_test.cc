@@ -153,9 +153,31 @@ print(os.listdir(), os.path.samefile("out/one", "out/deep/other")))");
 
 TEST(Releases, AFolderThatCanNeverMoveIsNotRenamed) {
   Job job(R"(
-name = fresh(); os.mkdir(name, 0o700); os.mkfifo(name + "/pipe")
+name = fresh(); os.mkdir(name, 0o700); other = fresh(); os.mkdir(other, 0o700)
+os.close(make_file(other + "/file")); os.link(other + "/file", name + "/file")
 print(outcome(os.rename, name, "/tmp/out")))");
   EXPECT_EQ(job.finish(), (Outcome{0, "EXDEV\n"}));
+}
+
+TEST(Releases, AFolderKeepsItsPipesAndSocketsWhenItMoves) {
+  Job job(R"(
+import shutil, socket
+for out, is_in_use in ("at_once", False), ("later", True):
+    name = fresh(); os.mkdir(name, 0o700); os.mkdir(name + "/deep"); os.mkfifo(name + "/deep/pipe")
+    listener = socket.socket(socket.AF_UNIX); listener.bind(name + "/socket"); listener.listen()
+    fd = make_file(name + "/file")
+    if not is_in_use: os.close(fd)
+    os.rename(name, "/tmp/" + out)
+    if is_in_use: os.close(fd)
+    socket.socket(socket.AF_UNIX).connect(f"/tmp/{out}/socket")
+    pipe = os.open(f"/tmp/{out}/deep/pipe", os.O_RDWR); os.write(pipe, b"piped")
+    print(sorted(os.listdir(out)), sorted(os.listdir("/tmp/" + out)), os.read(pipe, 5).decode())
+    shutil.rmtree("/tmp/" + out)
+print(os.listdir("/tmp")))");
+  job.crash_every = 11;
+  const std::string line = "['deep', 'file'] ['deep', 'file', 'socket'] piped\n";
+  EXPECT_EQ(job.finish(), (Outcome{0, line + line + "[]\n"}))
+      << job.stream(outside::standard_error);
 }
 
 TEST(Releases, AFileWhoseNameTheHostHasTakenStaysWhole) {

@@ -48,26 +48,21 @@ std::vector<Inode*> tree_of(Inodes& inodes, Inode& folder) {
   return tree;
 }
 
-/// It has no named pipe or socket, and no file that has a name elsewhere too.
+bool is_special(const Inode* inode) {
+  return S_ISFIFO(inode->status.mode) || S_ISSOCK(inode->status.mode);
+}
+
+/// It has no file that has a name elsewhere too.
 bool can_be_copied(const std::vector<Inode*>& tree, const Services& services) {
   std::map<const Inode*, std::uint64_t> names;
   for (const Inode* inode : tree) {
-    if (S_ISFIFO(inode->status.mode) || S_ISSOCK(inode->status.mode)) return false;
-    if (!S_ISDIR(inode->status.mode) && inode->status.links > 1) ++names[inode];
+    if (!S_ISDIR(inode->status.mode) && !is_special(inode) && inode->status.links > 1)
+      ++names[inode];
   }
-  if (services.has(quirk::moves_only_at_close)) return names.empty();
+  if (services.has(quirk::moves_only_at_close))
+    return names.empty() && std::ranges::none_of(tree, is_special);
   return std::ranges::all_of(names,
                              [](const auto& one) { return one.first->status.links == one.second; });
-}
-
-/// Once it has been copied out.
-void empty_folder(Memo& memo, Inodes& inodes, Inode& folder) {
-  std::vector<Inode*> folders = tree_of(inodes, folder);
-  std::erase_if(folders, [](const Inode* inode) { return inode->names.empty(); });
-  for (Inode* next : std::views::reverse(folders)) {
-    while (!next->names.empty())
-      finish_moving_out(memo, inodes, *next, std::string(next->names.begin()->first));
-  }
 }
 
 }  // namespace
@@ -173,6 +168,42 @@ Result<Place> SharedTmp::prepare_nested(Place& place) {
   Place mirror = mirror_of(place);
   own_.prepare_folder(std::string_view(mirror.path).substr(0, mirror.path.rfind('/')), S_IRWXU);
   return mirror;
+}
+
+void SharedTmp::nest(Inode& special, const std::string& place) {
+  Inodes& inodes = own_.inodes();
+  const std::string above = fmt::format("/{}{}", mirror_name, place.substr(0, place.rfind('/')));
+  const std::string name = place.substr(place.rfind('/') + 1);
+  own_.prepare_folder(above, S_IRWXU);
+  Inode* folder = &inodes.root();
+  for (const std::string_view next : host::split(above, '/')) {
+    folder = inodes.child(*folder, next);
+    if (folder == nullptr || !S_ISDIR(folder->status.mode)) return;
+  }
+  // The host may have removed an earlier folder of that name, and so left its mirror behind.
+  if (Inode* stale = inodes.child(*folder, name)) {
+    if (S_ISDIR(stale->status.mode)) return;
+    inodes.unlink(*folder, name, services_.now());
+    inodes.collect(*stale);
+  }
+  inodes.link(*folder, name, special, services_.now());
+}
+
+void SharedTmp::empty_folder(Memo& memo, Inode& folder, const std::string& copy) {
+  Inodes& inodes = own_.inodes();
+  std::vector<std::pair<Inode*, std::string>> folders{{&folder, copy}};
+  for (std::size_t next = 0; next < folders.size(); ++next) {
+    for (const auto& [name, number] : folders[next].first->names) {
+      Inode* inode = inodes.find(number);
+      const std::string place = fmt::format("{}/{}", folders[next].second, name);
+      if (is_special(inode)) nest(*inode, place);
+      if (!inode->names.empty()) folders.emplace_back(inode, place);
+    }
+  }
+  for (Inode* next : folders | std::views::keys | std::views::reverse) {
+    while (!next->names.empty())
+      finish_moving_out(memo, inodes, *next, std::string(next->names.begin()->first));
+  }
 }
 
 void SharedTmp::prune(Place mirror) {
@@ -514,7 +545,7 @@ Result<> SharedTmp::move_folder_out(Place& from, Inode& folder, std::uint64_t fo
   TRY(rename_draft(from, name, to, flags));
   // What has come there during that last call is not in the copy.
   if (fingerprint(folder) != found) return {};
-  empty_folder(memo, inodes, folder);
+  empty_folder(memo, folder, to.path);
   return own_.remove(from, true);
 }
 
@@ -612,7 +643,7 @@ Result<> SharedTmp::replace_with_copy(Memo& memo, Inode& file, const std::string
   const auto rename = make_operation(PERDURE_OP_RENAME, {RENAME_NOREPLACE}, {draft, name});
   const auto renamed = is_unchanged ? mount_.ask_folder(memo, rename) : fail(EBUSY);
   if (renamed) {
-    empty_folder(memo, inodes, file);
+    empty_folder(memo, file, fmt::format("{}/{}", path(), name));
     finish_moving_out(memo, inodes, top(), name);
   } else if (must_run_again(renamed.error())) {
     return std::unexpected(renamed.error());

@@ -23,7 +23,8 @@ namespace perdure::files {
 /// is empty, a later mkdir(2) succeeds once the name is free.
 ///
 /// A named pipe or socket may also be **nested** in a folder of the server's that is closed to
-/// other users. It is then kept in a private tree that mirrors the paths of those folders.
+/// other users. It is then kept in a private tree that mirrors the paths of those folders. So are
+/// those of a private folder that has moved to the server.
 ///
 /// A move to the server takes several calls. Other threads wait for it to end before they use its
 /// name. What is given a name of the server's while it is in use moves once it is no longer, by a
@@ -91,6 +92,10 @@ class SharedTmp final : public FileSystem {
   [[nodiscard]] std::optional<Place> find_nested(const Place& place) const;
   /// The same for one that is to be added. EPERM if none may be.
   [[nodiscard]] Result<Place> prepare_nested(Place& place);
+  /// Gives a named pipe or socket that nested name too.
+  void nest(Inode& special, const std::string& place);
+  /// Once the folder's copy is at that path.
+  void empty_folder(Memo& memo, Inode& folder, const std::string& copy);
   /// Removes that and the mirror's folders above it, as far as they are empty.
   void prune(Place mirror);
   Result<> rename_on_server(Place& from, Place& to, unsigned flags);
