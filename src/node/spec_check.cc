@@ -44,6 +44,15 @@ std::uint64_t hash_of_given(const remote::Request::Spawn& spawn) {
   return hash;
 }
 
+/// Up to release 0.4.0, argv[0] stayed as it was typed. A path through a link is another matter,
+/// since the program may then find other files.
+bool names_program_in_short(const outside::Spec& earlier, const outside::Spec& now) {
+  if (earlier.arguments().empty() || now.arguments().empty()) return false;
+  const Path typed = earlier.arguments(0);
+  return typed.is_relative() && now.arguments(0) == now.executable_path() &&
+         typed.filename() == Path(now.executable_path()).filename();
+}
+
 bool is_same_run(const process::History& earlier, const remote::Request::Spawn& spawn) {
   outside::Spec one = earlier.spec();
   outside::Spec other = spawn.spec();
@@ -53,6 +62,7 @@ bool is_same_run(const process::History& earlier, const remote::Request::Spawn& 
   for (const std::string& variable : spawn.given_variables()) {
     if (std::ranges::count(one.environment(), variable) == 0) return false;
   }
+  if (names_program_in_short(one, other)) other.set_arguments(0, one.arguments(0));
   if (spawn.keeps_disk_limit()) other.set_disk_bytes_max(one.disk_bytes_max());
   // The command checks an input that is fed, since only it can read its own.
   const bool is_fed = one.has_input() && !one.has_stored_input();

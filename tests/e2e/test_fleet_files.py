@@ -1,5 +1,7 @@
 """What is typed in a fleet's file reaches the program as it was typed, or `apply` says why not."""
 
+import os
+import shutil
 import subprocess
 
 import pytest
@@ -47,6 +49,12 @@ def test_plain_numbers_and_variables_arrive_as_they_were_typed(lone):
     assert {"é=-7", "COUNT=2.5", "http_proxy= a = b "} <= set(output_of(lone, "w-0").splitlines())
 
 
+def test_a_name_may_have_a_space_beside_its_own_colon(lone):
+    lone.run("run", "--mount", "/m=storage-0", "--", "mkdir", "/m/2026: plans")
+    lone.run("run", "--mount", "/m=storage-0:2026: plans:ro", "--grant", "queue-0:queue=a = b: c",
+             "--", "true")
+
+
 @pytest.mark.parametrize("program", ["venv/bin/python", "python3"])
 def test_python_stays_in_its_virtual_environment(lone, program):
     venv = lone.work / "venv"
@@ -64,6 +72,18 @@ def test_python_stays_in_its_virtual_environment(lone, program):
 
 def test_a_program_that_the_process_finds_too_keeps_its_name(lone):
     assert lone.run("run", "--", "sh", "-c", "echo $0").stdout == "sh\n"
+
+
+def test_a_repeated_run_adopts_a_process_that_has_the_programs_short_name(lone):
+    """As those of release 0.4.0 have, whatever their surroundings."""
+    program = os.path.realpath(shutil.which("sleep"))
+    (lone.work / "sleep").symlink_to(program)
+    run = ["run", "--detach", "--name", "job", "--"]
+    lone.run(*run, "sleep", 1000)
+
+    lone.run(*run, program, 1000)
+
+    assert "another program" in lone.refusal(*run, "./sleep", 1000)
 
 
 def test_code_that_no_revision_holds_is_warned_of(lone):

@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <boost/algorithm/string.hpp>
 #include <charconv>
 #include <chrono>
 #include <ranges>
@@ -63,9 +62,17 @@ bool has_space_at_an_end(std::string_view word) {
                            std::isspace(static_cast<unsigned char>(word.back())) != 0);
 }
 
-Result<> check_spaces(std::string_view option, const std::string& given) {
-  std::vector<std::string> words;
-  boost::split(words, given, boost::is_any_of("=:"));
+/// Each of the `separators` ends one word, in that order. Any later one is part of a name.
+Result<> check_spaces(std::string_view option, std::string_view given,
+                      std::string_view separators) {
+  std::vector<std::string_view> words{given};
+  for (const char separator : separators) {
+    const std::string_view rest = words.back();
+    const std::size_t end = rest.find(separator);
+    if (end == std::string_view::npos) break;
+    words.back() = rest.substr(0, end);
+    words.push_back(rest.substr(end + 1));
+  }
   if (std::ranges::none_of(words, has_space_at_an_end)) return {};
   return fail(EINVAL, "{} '{}' has a space before or after a name; take it out", option, given);
 }
@@ -115,9 +122,9 @@ std::string normal(const Path& absolute) {
 }
 
 Result<outside::Mount> parse_mount(const std::string& given) {
-  TRY(check_spaces("--mount", given));
   const bool has_mode = given.ends_with(":ro") || given.ends_with(":rw");
   const std::string text = has_mode ? given.substr(0, given.rfind(':')) : given;
+  TRY(check_spaces("--mount", text, "=:"));
   const std::size_t equals = text.find('=');
   if (!text.starts_with('/') || equals == std::string::npos || equals + 1 == text.size() ||
       text.find(':', equals) + 1 == text.size()) {
@@ -346,7 +353,7 @@ Result<Program> prepare_program(const RunSpecOptions& options) {
   Program program = TRY(open_program(options.command.front()));
   outside::Spec& spec = program.spec;
   spec.mutable_arguments()->Assign(options.command.begin(), options.command.end());
-  for (const std::string& grant : options.grants) TRY(check_spaces("--grant", grant));
+  for (const std::string& grant : options.grants) TRY(check_spaces("--grant", grant, ":="));
   spec.mutable_grants()->Assign(options.grants.begin(), options.grants.end());
   for (const std::string& given : options.connections) TRY(add_connection(spec, given));
   if (options.publication) TRY(add_publication(spec, *options.publication));
