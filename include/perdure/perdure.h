@@ -115,6 +115,11 @@ int perdure_cancel(int64_t call);
  * behind another such on its handle is cancelled, and ends at once. */
 int perdure_give_back(int64_t call);
 
+/* The calling thread has received the message of a dequeue that it has peeked at, and any thread
+ * may finish the call later. The result no longer waits, for a poll or for perdure_collect, and
+ * this thread is the one that needs an upgrade point. -ENOMSG for any other call. */
+int perdure_borrow(int64_t call);
+
 /* Ends a dequeue whose message the program has peeked at and then lost. The message returns to its
  * place, or is set aside if the program has changed something since. -ENOMSG for any other call. */
 int perdure_abandon(int64_t call);

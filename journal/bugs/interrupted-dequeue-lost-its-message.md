@@ -18,4 +18,4 @@ A call that takes the claim back was the other option. It leaves a race with oth
 
 **Test.** In `tests/e2e/test_python_signals.py`: `test_a_message_that_a_handler_drops_unread_goes_back`, whose case with a close now demands the old ID, `test_an_interrupted_message_needs_no_finalizer_to_go_back` and `test_a_message_that_goes_back_keeps_its_key`.
 
-**Cost.** No more system calls. A message that is still unread at a kill or at `os._exit` now goes back or is set aside, where it used to count as delivered.
+**Cost.** [One more system call](unread-message-counted-as-a-waiting-result.md). A message that is still unread at a kill or at `os._exit` now goes back or is set aside, where it used to count as delivered.

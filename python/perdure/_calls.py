@@ -227,6 +227,7 @@ class Call(Unique, Generic[T]):
             raise
         if (unclaimed := self._leave_unclaimed(value)) is not None:
             this_thread.latest = weakref.ref(unclaimed)
+            (_,) = itertools.starmap(_library.borrow, [(self._number,)])
             unclaimed.on_drop = unclaimed.claim
         elif self._give_back is not None:
             (_,) = self._receiver.claim(self._number)

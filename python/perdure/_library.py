@@ -93,6 +93,7 @@ finish = _function("finish", c_int, c_int64, c_int64, POINTER(Result), ctypes.c_
 peek = _function("peek", c_int, c_int64, POINTER(Result), ctypes.c_void_p, c_size_t)
 call = _function("call", c_int, POINTER(Request), POINTER(Result), ctypes.c_void_p, c_size_t)
 cancel = _function("cancel", c_int, c_int64)
+borrow = _function("borrow", c_int, c_int64)
 abandon = _function("abandon", c_int, c_int64)
 give_back = _function("give_back", c_int, c_int64)
 journal_start = _function("journal_start", c_int64, c_char_p, c_char_p, c_size_t)

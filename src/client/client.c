@@ -75,6 +75,8 @@ int perdure_peek(int64_t call, struct perdure_result* result, void* buffer, size
 
 int perdure_cancel(int64_t call) { return (int)trap(PERDURE_SYS_CANCEL, call, 0, 0, 0, 0, 0); }
 
+int perdure_borrow(int64_t call) { return (int)trap(PERDURE_SYS_BORROW, call, 0, 0, 0, 0, 0); }
+
 int perdure_abandon(int64_t call) { return (int)trap(PERDURE_SYS_ABANDON, call, 0, 0, 0, 0, 0); }
 
 int perdure_give_back(int64_t call) {

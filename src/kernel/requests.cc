@@ -130,6 +130,14 @@ bool Requests::abandon_if_held_up(CallId call) {
   return true;
 }
 
+Result<> Requests::borrow(CallId call) {
+  Request& request = requests_.at(call);
+  const outside::Answer* answer = outside_.calls.answer(call);
+  if (!request.is_dequeue || answer == nullptr || answer->outcome.error() != 0) return fail(ENOMSG);
+  request.is_borrowed = true;
+  return {};
+}
+
 Result<> Requests::abandon_dequeue(CallId call) {
   if (!requests_.at(call).is_dequeue || outside_.calls.answer(call) == nullptr) return fail(ENOMSG);
   outside_.calls.abandon(call);
@@ -186,8 +194,10 @@ void Requests::refresh() {
 }
 
 bool Requests::has_result(HandleId handle) const {
-  return std::ranges::any_of(ready_,
-                             [&](CallId call) { return requests_.at(call).handle == handle; });
+  return std::ranges::any_of(ready_, [&](CallId call) {
+    const Request& request = requests_.at(call);
+    return request.handle == handle && !request.is_borrowed;
+  });
 }
 
 bool Requests::has_news() const {
@@ -232,6 +242,7 @@ void Requests::save(SavedKernel& saved) const {
     entry.set_is_giving_up(request.is_giving_up);
     entry.set_kept_messages(request.kept_messages);
     entry.set_thread(request.thread);
+    entry.set_is_borrowed(request.is_borrowed);
   }
 }
 
@@ -252,6 +263,7 @@ void Requests::restore(const SavedKernel& saved) {
     request.is_giving_up = entry.is_giving_up();
     request.kept_messages = entry.kept_messages();
     request.thread = entry.thread();
+    request.is_borrowed = entry.is_borrowed();
   }
   indexed_ = false;
 }

@@ -46,6 +46,8 @@ struct Request {
   std::int64_t kept_messages = 0;
   /// The thread that started it, if it is a call on a handle.
   int thread = 0;
+  /// A dequeue whose message the program has, though it has yet to finish the call.
+  bool is_borrowed = false;
 };
 
 /// One image's Requests. It keeps an index of those with a result, so that none is ever scanned.
@@ -79,6 +81,8 @@ class Requests {
   /// Ends a wait for a message that stands behind another on its handle, and so might never be
   /// answered. False if it is no such wait.
   bool abandon_if_held_up(CallId call);
+  /// ENOMSG unless it is a dequeue that has got a message.
+  Result<> borrow(CallId call);
   /// As outside::Calls::abandon. ENOMSG unless it is a dequeue that has been answered.
   Result<> abandon_dequeue(CallId call);
   void on_closed(HandleId handle);

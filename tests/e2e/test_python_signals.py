@@ -131,6 +131,40 @@ print(tuple(jobs.job("order-17")))
     assert last_words(lone) == "(1, 'done', b'paid')"
 
 
+def test_a_message_that_is_given_but_unread_leaves_its_handle_unreadable(lone):
+    start(lone, """
+import select
+jobs.enqueue("invoice")
+call = jobs.start_dequeue()
+select.select([jobs.handle], [], [])
+message = call.wait()
+hold()
+print(select.select([jobs.handle], [], [], 0)[0], message.body)
+""")
+    lone.run("checkpoint", "program")
+    lone.kill()
+    lone.run("up")
+    lone.run("kill", "--signal", "USR1", "program")
+
+    assert last_words(lone) == "[] b'invoice'"
+
+
+def test_a_thread_that_only_reads_a_message_needs_no_upgrade_point(lone):
+    start(lone, """
+import concurrent.futures, time
+jobs.enqueue("invoice")
+message = jobs.dequeue()
+pool = concurrent.futures.ThreadPoolExecutor(1)
+pool.submit(lambda: message.body).result()
+print("ready", flush=True)
+while True: perdure.upgrade_point(); time.sleep(0.05)
+""")
+    lone.run("upgrade", "program", "--watch", 0, "--", "echo", "new")
+
+    assert last_words(lone) == "new"
+    assert waiting(lone) == 0
+
+
 def test_waits_on_an_empty_queue_can_be_closed_last_first(lone):
     start(lone, """
 for call in reversed([jobs.start_dequeue() for _ in range(3)]): call.close()

@@ -112,7 +112,8 @@ Result<> ResultBatch::deliver(Address results) {
     }
     const Request& request = *requests.find(id, call_.process().id);
     if (result.error == 0) requests.on_read(id, call_.thread().id);
-    if (result.error == 0 && request.is_dequeue) call_.thread().has_dequeued = true;
+    if (result.error == 0 && request.is_dequeue && !request.is_borrowed)
+      call_.thread().has_dequeued = true;
     if (result.error == 0 && request.is_take) call_.thread().has_taken = true;
     if (request.lets_go_of) requests.on_let_go(id, *request.lets_go_of, result.error);
     requests.on_reported(id);

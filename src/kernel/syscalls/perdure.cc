@@ -162,7 +162,7 @@ Result<> gather_results(const Syscall& call, ResultBatch& batch, std::size_t cap
   for (const CallId id : requests.ready()) {
     if (batch.size() == capacity) break;
     const Request* request = requests.find(id, call.process().id);
-    if (request == nullptr || request->awaited || batch.add(id)) continue;
+    if (request == nullptr || request->awaited || request->is_borrowed || batch.add(id)) continue;
     if (batch.size() == 0) return batch.refuse(id, results);
     break;
   }
@@ -220,6 +220,14 @@ Reply sys_give_back(Syscall& call, std::uint64_t number) {
     requests.stop_awaiting(id);
   }
   TRY(memo.ask(key, [&] { return requests.give_back(id); }));
+  return 0;
+}
+
+Reply sys_borrow(Syscall& call, std::uint64_t number) {
+  Requests& requests = call.system().requests();
+  if (requests.find(CallId{number}, call.process().id) == nullptr) return fail(ENOENT);
+  TRY(requests.borrow(CallId{number}));
+  call.thread().has_dequeued = true;
   return 0;
 }
 
@@ -306,6 +314,7 @@ void add_perdure_calls(Table& table) {
   table.add(PERDURE_SYS_COLLECT, "perdure_collect", sys_collect);
   table.add(PERDURE_SYS_CANCEL, "perdure_cancel", sys_cancel);
   table.add(PERDURE_SYS_GIVE_BACK, "perdure_give_back", sys_give_back);
+  table.add(PERDURE_SYS_BORROW, "perdure_borrow", sys_borrow);
   table.add(PERDURE_SYS_ABANDON, "perdure_abandon", sys_abandon);
   table.add(PERDURE_SYS_JOURNAL_START, "perdure_journal_start", sys_journal_start);
   table.add(PERDURE_SYS_JOURNAL_APPEND, "perdure_journal_append", sys_journal_append);
