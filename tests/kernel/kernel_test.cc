@@ -134,6 +134,20 @@ for flags in NORESERVE, 0:
             (Outcome{0, "True True\nFalse False\n"}));
 }
 
+TEST(Limits, AThreadsLargeAllocationFailsAtTheMemoryLimit) {
+  EXPECT_EQ(outcome_under_a_limit(R"(
+import threading
+def fill():
+    count = 0
+    while count < 5 and (start := call("malloc", 55 << 20)):
+        ctypes.memset(start, 1, 55 << 20)
+        count += 1
+    print(count)
+threading.Thread(target=fill).start()
+)"),
+            (Outcome{0, "4\n"}));
+}
+
 TEST(Limits, HugePagesAreNotUsedOnceWithdrawnOrBesideALargeParent) {
   EXPECT_EQ(outcome_under_a_limit(R"(
 print(is_sparse(HUGE, NOT_HUGE), flush=True)

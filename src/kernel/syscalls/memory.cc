@@ -49,9 +49,12 @@ Result<> check_limit(const Syscall& call, const guest::Mapping& mapping, int fla
   return call.system().check_memory_for(range.size() - freed);
 }
 
-/// Of an unreserved range that is opened or grown. glibc grows its threads' heaps so, in small
-/// steps, and those allocations must still fail at the limit.
-std::uint64_t expected_use(std::uint64_t bytes) { return std::min<std::uint64_t>(bytes, 1 << 20); }
+/// Of an unreserved range that is opened or grown. glibc grows its threads' heaps so, even for a
+/// block that mmap has refused, and those allocations must still fail at the limit.
+std::uint64_t expected_use(std::uint64_t bytes) {
+  constexpr std::uint64_t heap_bytes_max = 64 << 20;
+  return bytes <= heap_bytes_max ? bytes : 1 << 20;
+}
 
 Reply map(const Syscall& call, const guest::Mapping& mapping, int flags) {
   TRY(check_limit(call, mapping, flags));
