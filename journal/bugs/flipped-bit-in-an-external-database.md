@@ -30,3 +30,13 @@ Five guards were tried in SQL. Times are the range of three runs on a million ro
 
 Only the last finds both. The ledger cannot turn it on, and demanding it would refuse every cluster that PostgreSQL 15's `initdb` makes by default. So a server now warns in its log when they are off, which is no fix.
 A fix is possible but was not built: triggers that keep a second copy of each key and balance in another table, which needs a new format and about doubles the writes.
+
+## Witnesses
+
+**Fix.** [A second table](../unsafe-databases.md) lists each account and key. A batch that has missed one fails if it is listed there, and names it. `status` shows a problem while `data_checksums` are off.
+
+**Test.** `AKeyThatItsIndexHidesMovesNoMoneyAgain`, `NorDoesOneOfAnOlderFormatWhoseRowIsHidden` and `AHiddenAccountIsNotSaidToBeMissing` in `DamagedPostgres`.
+
+**Cost.** The ledger's format is 4, and its first start reads both tables. Each keyed transfer and each new account adds a row, and its batch two statements, in the same round trip. A logical subscriber needs the new table.
+
+**Still open.** Without `data_checksums`, damage can leave an entry out of a listing, or show an old version of an account's row.

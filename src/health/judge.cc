@@ -96,6 +96,15 @@ constexpr std::array symptoms{
         "whose old log ended in a torn or damaged write", "perdure_log_write_dropped",
         "If it was not torn by the crash, and no other node has it, confirmed work may be lost. "
         "Check the latest results. Restarting the node clears this."},
+    Symptom{
+        "database-open", false,
+        [](const Page& page) { return page.value("perdure_server_database_open"); }, "server",
+        "whose database asks for no password", "",
+        "Programs may reach it at another address. Give it a password, and restart the server."},
+    Symptom{"database-unchecked", false,
+            [](const Page& page) { return page.value("perdure_server_database_unchecked"); },
+            "server", "whose PostgreSQL has data_checksums off", "",
+            "Some damage to its files would go unnoticed. Turn them on with `pg_checksums`."},
     Symptom{"restart-needed", false,
             [](const Page& page) { return page.value("perdure_site_file_unapplied"); }, "part",
             "not running as site.toml says", "perdure_site_file_unapplied",

@@ -36,6 +36,8 @@ struct Program {
   /// An eventfd of the service, or -1. Each write has a batch run, whose `confirm` can wake
   /// waiters.
   int bell = -1;
+  /// Its data is in a PostgreSQL that has `data_checksums` off.
+  bool lacks_checksums = false;
 };
 
 using Register =

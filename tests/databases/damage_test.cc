@@ -10,21 +10,84 @@ namespace {
 struct DamagedPostgres : Served {
   DamagedPostgres() : Served(Kind::postgres) {}
 
-  /// In each copy of this number in the table's file.
-  void flip_a_bit(const std::string& table, std::int64_t number) {
+  static calls::Operation pay_once() {
+    return make_operation(PERDURE_OP_TRANSFER_ONCE, {5}, {"a", "b", "memo", "invoice-7"});
+  }
+  void damage(const std::string& relation, const std::function<void(std::string&)>& change) {
     database.sql("CHECKPOINT");
     const Path file =
         database.data() /
-        database.sql(fmt::format("SELECT pg_relation_filepath('subject.{}')", table)).at(0).text(0);
+        database.sql(fmt::format("SELECT pg_relation_filepath('subject.{}')", relation))
+            .at(0)
+            .text(0);
     database.kill();
     std::string bytes = must(read_file(file));
-    const std::string_view stored(reinterpret_cast<const char*>(&number), sizeof number);
-    ASSERT_TRUE(bytes.contains(stored));
-    while (bytes.contains(stored)) bytes[bytes.find(stored)] ^= 1;
+    change(bytes);
     std::ofstream(file) << bytes;
     database.start();
   }
+  /// In each copy of these bytes in the relation's file.
+  void flip_a_bit(const std::string& relation, std::string_view stored) {
+    damage(relation, [&](std::string& bytes) {
+      ASSERT_TRUE(bytes.contains(stored));
+      while (bytes.contains(stored)) bytes[bytes.find(stored)] ^= 1;
+    });
+  }
+  void flip_a_bit(const std::string& table, std::int64_t number) {
+    flip_a_bit(table, {reinterpret_cast<const char*>(&number), sizeof number});
+  }
+  /// It shortens the first page's list of rows to nothing.
+  void hide_rows(const std::string& table) {
+    constexpr std::size_t pd_lower_at = 12;
+    constexpr char header_bytes = 24;
+    damage(table, [](std::string& bytes) { bytes.replace(pd_lower_at, 2, {header_bytes, '\0'}); });
+  }
 };
+
+TEST_F(DamagedPostgres, AKeyThatItsIndexHidesMovesNoMoneyAgain) {
+  must(server.call(handle, pay_once()));
+  flip_a_bit("entries_by_key", "invoice-7");
+  must(server.restart());
+
+  const calls::Call again = handle.call(pay_once());
+  EXPECT_THAT(complaint(server.send({again})), HasSubstr("key invoice-7 was stored"));
+
+  database.sql("REINDEX SCHEMA subject");
+  must(server.restart());
+  must(server.send({again}));
+  EXPECT_EQ(count(), 5);
+}
+
+TEST_F(DamagedPostgres, NorDoesOneOfAnOlderFormatWhoseRowIsHidden) {
+  must(server.call(handle, pay_once()));
+  server.stop();
+  database.sql("DROP FUNCTION subject.drop_witness CASCADE");
+  database.sql("DROP TABLE subject.witnesses");
+  database.sql("UPDATE subject.versions SET version = 3 WHERE owner = 'ledger'");
+  must(server.restart());
+  hide_rows("entries");
+  must(server.restart());
+
+  EXPECT_THAT(complaint(server.call(handle, pay_once())), HasSubstr("key invoice-7 was stored"));
+}
+
+TEST_F(DamagedPostgres, AHiddenAccountIsNotSaidToBeMissing) {
+  hide_rows("accounts");
+  must(server.restart());
+
+  EXPECT_THAT(complaint(server.call(handle, subject.count)), HasSubstr("account b was stored"));
+}
+
+TEST_F(DamagedPostgres, WhatIsDeletedByHandIsNoDamage) {
+  must(server.call(handle, pay_once()));
+  database.sql("DELETE FROM subject.entries");
+  must(server.restart());
+  must(server.call(handle, pay_once()));
+
+  database.sql("DELETE FROM subject.accounts");
+  must(server.restart());
+  EXPECT_EQ(must(server.ask(handle, subject.count)).outcome().error(), ENOENT);
+}
 
 TEST_F(DamagedPostgres, ABalanceIsNotServedUntilItHasBeenPutRight) {
   must(server.call(handle, transfer(777)));

@@ -80,6 +80,8 @@ TEST_P(Books, DataInFormatOneIsKeptWholeAndGainsItsOpenings) {
     ALTER TABLE entries DROP key; ALTER TABLE accounts DROP process_name;
     ALTER TABLE accounts DROP wall_ns; ALTER TABLE accounts DROP after_entry;)";
   if (postgres) {
+    postgres->sql("DROP FUNCTION ledger_0.drop_witness CASCADE");
+    postgres->sql("DROP TABLE ledger_0.witnesses");
     postgres->sql(fmt::format("DO $$ BEGIN SET search_path = ledger_0; {} END $$", to_format_1));
   } else {
     using kit::sqlite::Database;

@@ -7,6 +7,7 @@ from urllib.parse import urlsplit
 import pytest
 from conftest import eventually
 from databases import admit_by
+from health import problems
 
 CONNECT = """
 import errno, socket, sys
@@ -28,6 +29,7 @@ def test_a_trusting_postgres_needs_the_ledgers_grant(empty_site, postgres):
     assert connect(site, postgres, "--grant", "queue-0") == ["EACCES"]
     assert connect(site, postgres, "--grant", "ledger-*") == ["connected"]
     assert "run with --grant ledger-0" in site.run("events").stdout
+    assert {("database-open", "ledger-0"), ("database-unchecked", "ledger-0")} <= problems(site)
 
     site.run("down")
     site.run("up", "--except", "ledger-0")
@@ -66,3 +68,4 @@ def test_databases_that_ask_for_a_password_stay_in_reach(empty_site, postgres, r
     site = empty_site.up(nodes=1, postgres=postgres.url, redis=redis.url)
 
     assert connect(site, postgres) == connect(site, redis) == ["connected"]
+    assert "database-open" not in dict(problems(site))

@@ -119,18 +119,21 @@ TEST_F(HealthTest, EachGaugeBecomesItsProblemOnlyPastItsThreshold) {
     std::string_view kind;
     bool is_urgent;
   };
-  for (const Case& one : {Case{"perdure_disk_failing", 0, 1, "disk-failing", true},
-                          Case{"perdure_blobs_lost", 0, 2, "data-lost", true},
-                          Case{"perdure_log_write_dropped", 0, 1, "log-write-dropped", false},
-                          Case{"perdure_shards_unreadable", 0, 1, "shard-unreadable", true},
-                          Case{"perdure_server_ready", 1, 0, "server-waiting", true},
-                          Case{"perdure_server_unlogged", 0, 1, "server-held", true},
-                          Case{"perdure_server_hung", 0, 1, "server-hung", true},
-                          Case{"perdure_shards_unsteady", 0, 1, "failovers", true},
-                          Case{"perdure_processes_stuck", 0, 1, "stuck", false},
-                          Case{"perdure_checkpoints_overdue", 0, 3, "checkpoints-late", false},
-                          Case{"perdure_disk_free_bytes", 11, 9, "disk-filling", false},
-                          Case{"process_open_fds", 79, 81, "descriptors-short", false}}) {
+  for (const Case& one :
+       {Case{"perdure_disk_failing", 0, 1, "disk-failing", true},
+        Case{"perdure_blobs_lost", 0, 2, "data-lost", true},
+        Case{"perdure_log_write_dropped", 0, 1, "log-write-dropped", false},
+        Case{"perdure_shards_unreadable", 0, 1, "shard-unreadable", true},
+        Case{"perdure_server_ready", 1, 0, "server-waiting", true},
+        Case{"perdure_server_unlogged", 0, 1, "server-held", true},
+        Case{"perdure_server_hung", 0, 1, "server-hung", true},
+        Case{"perdure_server_database_open", 0, 1, "database-open", false},
+        Case{"perdure_server_database_unchecked", 0, 1, "database-unchecked", false},
+        Case{"perdure_shards_unsteady", 0, 1, "failovers", true},
+        Case{"perdure_processes_stuck", 0, 1, "stuck", false},
+        Case{"perdure_checkpoints_overdue", 0, 3, "checkpoints-late", false},
+        Case{"perdure_disk_free_bytes", 11, 9, "disk-filling", false},
+        Case{"process_open_fds", 79, 81, "descriptors-short", false}}) {
     const auto problems_at = [&](double value) {
       metrics::Page& page = *(readings[0].page = metrics::Page());
       page.gauge(one.gauge, "", value);

@@ -120,13 +120,11 @@ Result<std::unique_ptr<Database>> Database::open(const std::string& url,
   auto connection = TRY(Connection::open(url, "perdure " + server));
   TRY(connection->apply_settings({session_settings, {Value::text(schema)}}));
   TRY(run_safely(*connection, {}));
-  if (!TRY(connection->run({"SELECT WHERE current_setting('data_checksums') = 'off'"})).empty()) {
-    spdlog::warn(
-        "PostgreSQL has data_checksums off, so a corrupt index or row header can hide a row from "
-        "{}. Turn them on with pg_checksums",
-        server);
-  }
-  return std::unique_ptr<Database>(new Database(std::move(connection), std::move(schema)));
+  const bool has_checksums =
+      !TRY(connection->run({"SELECT WHERE current_setting('data_checksums') = 'on'"})).empty();
+  std::unique_ptr<Database> database(new Database(std::move(connection), std::move(schema)));
+  database->has_checksums_ = has_checksums;
+  return database;
 }
 
 Result<std::int64_t> Database::check_tables(std::string_view owner, std::int64_t version,
@@ -213,9 +211,7 @@ Result<> Database::take_over(const Owner& from, const Owner& to) {
 
 std::vector<Statement> Database::checks(Statement fence) {
   std::vector<Statement> statements{std::move(fence)};
-  if (auto check = give_check_ ? give_check_() : std::nullopt) {
-    statements.push_back(*std::move(check));
-  }
+  if (give_checks_) std::ranges::move(give_checks_(), std::back_inserter(statements));
   return statements;
 }
 

@@ -22,14 +22,15 @@ class Database final : public external::Database {
   std::vector<Row> query(const Statement& statement);
   /// Adds to the next commit. `SELECT kit_require(condition, 'why')` can make that fail.
   void write(Statement statement) { writes_.push_back(std::move(statement)); }
-  /// `give` is asked at the end of each batch, even one that only reads, for a statement that fails
-  /// unless what the batch has answered from memory is still so.
-  void check_reads_with(std::function<std::optional<Statement>()> give) {
-    give_check_ = std::move(give);
+  /// `give` is asked at the end of each batch, even one that only reads, for statements that fail
+  /// unless what the batch has answered is so. They run before its writes.
+  void check_reads_with(std::function<std::vector<Statement>()> give) {
+    give_checks_ = std::move(give);
   }
 
   [[nodiscard]] std::optional<io::Address> open_at() const { return connection_->open_at(); }
 
+  [[nodiscard]] bool hides_damage() const override { return !has_checksums_; }
   Result<> check_version(const std::string& owner, std::int64_t version) override;
   Result<external::Owner> owner() override;
   Result<bool> has_other_session() override;
@@ -53,7 +54,8 @@ class Database final : public external::Database {
   std::unique_ptr<Connection> connection_;
   std::string schema_;
   std::vector<Statement> writes_;
-  std::function<std::optional<Statement>()> give_check_;
+  std::function<std::vector<Statement>()> give_checks_;
+  bool has_checksums_ = false;
 };
 
 }  // namespace perdure::kit::postgres

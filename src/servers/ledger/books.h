@@ -12,7 +12,7 @@
 
 namespace perdure::servers {
 
-inline constexpr std::int64_t postgres_format = 3;
+inline constexpr std::int64_t postgres_format = 4;
 
 /// Where a ledger keeps its accounts and entries, within the kit's transactions. It knows no rules.
 class Books {

@@ -51,6 +51,25 @@ constexpr const char* entry_checksum = R"(hashtextextended(
   process_name || ' ' || wall_ns::text || ' ' || source || ' ' || target || ' ' || cents::text ||
   ' ' || memo || ' ' || key, 0))";
 
+// A damaged index or row header hides a row, which no checksum of that row can show. So each
+// account and each key has a witness in another table, and a lookup that misses must miss there
+// too. The triggers are for changes by hand.
+constexpr const char* to_format_4 = R"(
+  CREATE TABLE witnesses (name text COLLATE "C");
+  INSERT INTO witnesses SELECT 'account ' || name FROM accounts
+    UNION SELECT 'key ' || key FROM entries WHERE key <> '';
+  ALTER TABLE witnesses ADD PRIMARY KEY (name);
+  CREATE FUNCTION drop_witness() RETURNS trigger LANGUAGE plpgsql SET search_path FROM CURRENT AS
+    $$ BEGIN
+      DELETE FROM witnesses WHERE name = TG_ARGV[0] || (to_jsonb(OLD) ->> TG_ARGV[1]);
+      RETURN NULL;
+    END $$;
+  CREATE TRIGGER drop_witness AFTER DELETE OR UPDATE OF name ON accounts
+    FOR EACH ROW EXECUTE FUNCTION drop_witness('account ', 'name');
+  CREATE TRIGGER drop_witness AFTER DELETE OR UPDATE OF key ON entries
+    FOR EACH ROW EXECUTE FUNCTION drop_witness('key ', 'key');
+)";
+
 constexpr const char* openings = "SELECT * FROM accounts WHERE name > $1 ORDER BY name LIMIT $3";
 constexpr const char* opening_of_account =
     "SELECT * FROM accounts WHERE name > $1 AND name = $2 LIMIT $3";
@@ -87,6 +106,16 @@ constexpr const char* check_balances = R"(
     'another program has changed a balance')
   FROM unnest($1, $2) AS known (name, cents))";
 
+constexpr const char* check_misses = R"(
+  SELECT kit_require(false, concat('the data is damaged: ', name, ' was stored, but cannot be '
+                                   'found; REINDEX the schema, or restore a backup'))
+  FROM witnesses WHERE name = ANY ($1))";
+
+Value witness_of_account(std::string_view name) {
+  return Value::text(fmt::format("account {}", name));
+}
+Value witness_of_key(std::string_view key) { return Value::text(fmt::format("key {}", key)); }
+
 /// Rows that are to be written by one statement.
 template <std::size_t width>
 class Columns {
@@ -112,12 +141,13 @@ class PostgresBooks final : public Books {
  public:
   explicit PostgresBooks(kit::postgres::Database& database)
       : db_(database), transaction_(database.transaction) {
-    db_.check_reads_with([this] { return check_of_reads(); });
+    db_.check_reads_with([this] { return checks_of_reads(); });
   }
 
   Result<> open() override {
     const std::string add_checksums = fmt::format(to_format_3, account_checksum, entry_checksum);
-    TRY(db_.declare("ledger", postgres_format, schema, {to_format_2, add_checksums.c_str()}));
+    TRY(db_.declare("ledger", postgres_format, schema,
+                    {to_format_2, add_checksums.c_str(), to_format_4}));
     for (const Row& row :
          read_entries("id", "SELECT * FROM entries ORDER BY id DESC LIMIT 1", {})) {
       last_id_ = row.number(0);
@@ -138,12 +168,14 @@ class PostgresBooks final : public Books {
     }
     if (knows_all_) {
       recalled_[name] = no_account;
+      missed_.add(witness_of_account(name));
       return std::nullopt;
     }
     const auto rows =
         read_accounts("balance", "SELECT * FROM accounts WHERE name = $1", {Value::text(name)});
-    if (rows.empty()) return std::nullopt;
-    return saved_[name] = rows[0].number(0);
+    if (!rows.empty()) return saved_[name] = rows[0].number(0);
+    missed_.add(witness_of_account(name));
+    return std::nullopt;
   }
   void add_account(const Opening& opening) override {
     transaction_.put(
@@ -200,7 +232,10 @@ class PostgresBooks final : public Books {
     const auto rows =
         read_entries("id, source, target, cents",
                      "SELECT * FROM entries WHERE key = $1 AND key <> ''", {Value::text(key)});
-    if (rows.empty()) return std::nullopt;
+    if (rows.empty()) {
+      missed_.add(witness_of_key(key));
+      return std::nullopt;
+    }
     return Keyed{rows[0].number(0), rows[0].text(1), rows[0].text(2), rows[0].number(3)};
   }
 
@@ -220,9 +255,11 @@ class PostgresBooks final : public Books {
   void flush() override {
     Columns<6> opened;
     Columns<3> updated;
+    Columns<1> witnesses;
     for (const auto& [name, cents] : std::exchange(changed_, {})) {
       if (const auto opening = openings_.extract(name)) {
         const Opened& first = opening.mapped();
+        witnesses.add({witness_of_account(name)});
         opened.add({Value::text(name), Value::number(first.cents), Value::number(cents),
                     Value::text(first.process_name), Value::number(first.wall_time.count()),
                     Value::number(first.after_entry)});
@@ -241,7 +278,8 @@ class PostgresBooks final : public Books {
     appended.write(
         db_,
         "INSERT INTO entries SELECT * FROM unnest($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11)");
-    keys_.clear();
+    for (const auto& [key, keyed] : std::exchange(keys_, {})) witnesses.add({witness_of_key(key)});
+    witnesses.write(db_, "INSERT INTO witnesses SELECT unnest($1)");
     if (saved_.size() <= accounts_in_memory_max) return;
     saved_.clear();
     knows_all_ = false;
@@ -285,15 +323,19 @@ class PostgresBooks final : public Books {
                         "concat('entry ', id)");
   }
 
-  std::optional<kit::postgres::Statement> check_of_reads() {
-    if (recalled_.empty()) return std::nullopt;
+  std::vector<kit::postgres::Statement> checks_of_reads() {
+    std::vector<kit::postgres::Statement> checks;
+    if (!missed_.empty()) checks.push_back({check_misses, {std::exchange(missed_, {}).value()}});
+    if (recalled_.empty()) return checks;
     Array names;
     Array balances;
     for (const auto& [name, cents] : std::exchange(recalled_, {})) {
       names.add(Value::text(name));
       balances.add(Value::number(cents));
     }
-    return {{check_balances, {names.value(), balances.value(), Value::number(no_account)}}};
+    checks.push_back(
+        {check_balances, {names.value(), balances.value(), Value::number(no_account)}});
+    return checks;
   }
 
   kit::postgres::Database& db_;
@@ -307,6 +349,8 @@ class PostgresBooks final : public Books {
   std::map<std::string, Number> changed_;
   /// What it has taken from memory, even for an operation that was then refused.
   std::map<std::string, Number> recalled_;
+  /// The witnesses of the accounts and keys that it has looked for in vain.
+  Array missed_;
   std::map<std::string, Opened> openings_;
   std::map<std::string, Keyed> keys_;
   std::vector<std::array<Value, entry_width>> entries_;
