@@ -18,7 +18,7 @@ A recovery that reaches the noted flush position is enough for a reader.
 **Test.** `Proxy.NorIsPlainTextOrALocalTableWithAForeignOnesName`, and `DynamicSqlLeavesNoDoubtOfARolesDefaultOrANameInAParameter` and
 `AReaderOutlivesTheLossOfAnothersAsynchronousCommit` in `ProxyRebuilds`.
 
-**Cost.** A reader is not told if an asynchronous commit that it did read is lost.
+**Cost.** A reader is not told if an asynchronous commit that it did read is lost. That part was [later undone](reader-went-back-in-time.md#a-second-restart-and-asynchronous-commits), with its test.
 
 **Failed attempts.** None was built. Waiting for the flush would tell it, but would delay each read in such a cluster by up to three times `wal_writer_delay`.
 

@@ -33,3 +33,18 @@ A comment adds no row that a clean-up would delete, and no table that a logical 
 so no start is noted where there is such a standby: `AReaderCommitsNothingThatASynchronousStandbyMayLack`. A cold copy can still be missed there.
 
 **Still open.** A role that can make no table leaves no trace, and so no fix can tell for it: `reader-misses-an-outgrown-backup`. Ending each reader that returns after a restart and a checkpoint would end idle sessions at every plain restart.
+
+## A second restart, and asynchronous commits
+
+**How it showed.** Both were known limits of release 0.4.0. A reader missed a restore from a live backup if the restored database outgrew the loss and was restarted. And it went back in time when a crash lost a commit that it had read, and that was made with `synchronous_commit = off`.
+
+**Cause.** PostgreSQL forgets where a recovery ended at its next start. The second was allowed on purpose, to spare readers of other tables.
+
+**Fix.** A recovery drops the statistics, and the time of that outlasts a clean restart. A reader ends if that time has changed and the present start had no recovery. It also ends if the newest commit that it could see is lost, however that was made.
+
+**Test.** `ProxyRedo.AReaderIsNotFooledByALiveBackupThatHasGoneOnAndRestarted` and `ProxyRebuilds.AReaderEndsIfACrashLosesAnAsynchronousCommitThatItHasRead`, which replaces the test that such a reader goes on.
+
+**Cost.** A reader that idles through a crash and a restart ends, and so does one whose neighbour loses an asynchronous commit.
+
+**Still open.** A restored backup that outgrows the loss and then crashes looks like the original after one crash. An asynchronous commit whose ID is below that of a surviving one is not looked for.
+Ending every reader that cannot prove that it lost nothing would close both, but nothing proves that after any write, so no reader would outlive a restart. That was not built.

@@ -167,16 +167,19 @@ TEST_F(ProxyRebuilds, DynamicSqlLeavesNoDoubtOfARolesDefaultOrANameInAParameter)
   EXPECT_EQ(run_with_break(1, script), run_direct(script));
 }
 
-TEST_F(ProxyRebuilds, AReaderOutlivesTheLossOfAnothersAsynchronousCommit) {
+TEST_F(ProxyRebuilds, AReaderEndsIfACrashLosesAnAsynchronousCommitThatItHasRead) {
   database.kill();
   database.start({"-c", "wal_writer_delay=10s"});
   Program reader(*this, queries({"TABLE t", "TABLE t", "TABLE t"}));
   reader.run_steps(1);
-  sql("CREATE TABLE other (n int)");
-  sql("SET synchronous_commit = off; INSERT INTO other VALUES (1)");
+  sql("SET synchronous_commit = off; INSERT INTO t VALUES (1)");
   reader.run_steps(2);
   restart_after_crash();
-  EXPECT_THAT(reader.finish(), Not(HasSubstr("FATAL")));
+
+  // PostgreSQL is free to have written it.
+  const bool is_kept = count("t") == 1;
+  EXPECT_THAT(reader.finish(), ContainsRegex(is_kept ? "(T\nD 1\nC SELECT 1\nZ I\n){2}$"
+                                                     : "D 1\nC SELECT 1\nZ I\nE FATAL 08006"));
 }
 
 TEST_F(ProxyRebuilds, ATriggersLocalSettingIsNotTakenForTheSessions) {

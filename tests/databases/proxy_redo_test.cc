@@ -352,6 +352,20 @@ TEST_F(ProxyRedo, AReaderTellsThemApartThoughTheBackupHasOutgrownTheLoss) {
   EXPECT_THAT(reader.finish(), ContainsRegex("(T\nD 1\nC SELECT 1\nZ I\n){2}E FATAL 08006"));
 }
 
+TEST_F(ProxyRedo, AReaderIsNotFooledByALiveBackupThatHasGoneOnAndRestarted) {
+  const char* count = "SELECT count(*) FROM t";
+  run(queries({count}));
+  take_live_backup();
+  sql("INSERT INTO t VALUES (1)");
+  Program reader(*this, queries({count, count}));
+  reader.run_steps(1);
+  restore_backup();
+  for (int n = 0; n < 30; ++n) sql("INSERT INTO t SELECT generate_series(1, 10000)");
+  shut_down();
+  database.start();
+  EXPECT_THAT(reader.finish(), HasSubstr("D 1\nC SELECT 1\nZ I\nE FATAL 08006"));
+}
+
 TEST_F(ProxyRedo, AReaderThatCouldNoteNoStartEndsAtARestartButAtNoOtherBreak) {
   sql("GRANT SELECT ON t TO PUBLIC");
   log_in_as_clerk();

@@ -83,11 +83,10 @@ struct Wal {
   bool has_recovered = false;
   bool has_new_timeline = false;
 };
-enum class Loss : std::uint8_t { none, asynchronous_commits, durable_commits };
 
-/// It leaves `moment` as what the database still has.
-Result<Loss> find_loss(Backend& backend, const Wal& wal, Mark::Moment& moment) {
-  if (moment.commit_id() == 0) return Loss::none;
+/// If there is none, it leaves `moment` as what the database still has.
+Result<bool> has_loss(Backend& backend, const Wal& wal, Mark::Moment& moment) {
+  if (moment.commit_id() == 0) return false;
   const Command look{is_committed, {std::to_string(moment.commit_id())}};
   const bool has_commit = !TRY(backend.read_catalog({look}))[0].empty();
   // A plain crash drops a record that was only partly flushed.
@@ -96,13 +95,10 @@ Result<Loss> find_loss(Backend& backend, const Wal& wal, Mark::Moment& moment) {
       wal.kept_to >= moment.flushed_to() && wal.kept_to + slack >= moment.flushed_to_page();
   // A standby takes over on a new timeline.
   const bool may_be_standby = moment.had_synchronous_standby() && wal.has_new_timeline;
-  if (!(has_commit ? has_wal || may_be_standby : has_wal && wal.has_recovered))
-    return Loss::durable_commits;
+  if (!has_commit || !(has_wal || may_be_standby)) return true;
   moment.set_flushed_to(std::min(moment.flushed_to(), wal.kept_to));
   moment.set_flushed_to_page(std::min(moment.flushed_to_page(), wal.kept_to));
-  if (has_commit) return Loss::none;
-  moment.set_commit_id(frozen_id);
-  return Loss::asynchronous_commits;
+  return false;
 }
 
 std::string last_commit_in(const Mark::Moment& from) {
@@ -114,7 +110,8 @@ std::string last_commit_in(const Mark::Moment& from) {
 std::unexpected<Error> gone_back() {
   return fail(EIO,
               "the database may lack commits that this session has read: it is an older backup, "
-              "a standby that was behind, or another database");
+              "a standby that was behind, or another database, or a crash has lost a commit that "
+              "was made with synchronous_commit off");
 }
 
 /// Empty where the host denies the function.
@@ -152,27 +149,33 @@ Result<> Continuity::check(bool has_open_commit) {
         backend_, "SELECT checkpoint_lsn - '0/0' FROM pg_catalog.pg_control_checkpoint()")));
     if (checkpoint != 0) wal.kept_to = std::min(wal.kept_to, checkpoint);
   }
-  const auto loss_since = [&](Mark::Moment& moment) -> Result<Loss> {
-    if (moment.commit_id() != 0 && identity != old.database()) return Loss::durable_commits;
-    return find_loss(backend_, wal, moment);
+  const auto has_loss_since = [&](Mark::Moment& moment) -> Result<bool> {
+    if (moment.commit_id() != 0 && identity != old.database()) return true;
+    return has_loss(backend_, wal, moment);
   };
-  const Loss before_start = TRY(loss_since(*old.mutable_start()));
-  if (before_start != Loss::none) old.set_has_reused_ids(true);
+  const bool has_lost_before_start = TRY(has_loss_since(*old.mutable_start()));
+  if (has_lost_before_start) old.set_has_reused_ids(true);
   const Mark& mark = client_.mark();
   // Its last results may be later than any probe, and only a synchronous standby has all of those.
   const bool may_lack_results = mark.told() > 0 && !old.era().empty() && wal.has_new_timeline &&
                                 !old.start().had_synchronous_standby();
-  if (before_start == Loss::durable_commits || may_lack_results ||
-      TRY(loss_since(*old.mutable_within())) == Loss::durable_commits) {
+  if (has_lost_before_start || may_lack_results || TRY(has_loss_since(*old.mutable_within()))) {
     old.set_has_lost_start(true);
   }
-  // Any crash may lose asynchronous commits, which their writers allowed. An open transaction has
-  // shown nothing that is lost if its redo gives the same results.
-  if (TRY(loss_since(*old.mutable_read())) == Loss::durable_commits ||
+  // An open transaction has shown nothing that is lost if its redo gives the same results.
+  if (TRY(has_loss_since(*old.mutable_read())) ||
       (old.has_lost_start() && mark.cannot_redo() && mark.told() > 0 && !has_open_commit)) {
     return gone_back();
   }
-  if (has_restarted && old.read().commit_id() != 0) expected_start_ = old.noted_start();
+  if (has_restarted && old.read().commit_id() != 0) {
+    // Where that recovery ended is gone, and with it the only sign of a backup of the noted start.
+    if (!has_recovered && now.at(era) != old.era()) {
+      return fail(EIO,
+                  "PostgreSQL has recovered and then restarted again, so Perdure cannot tell "
+                  "whether it still has all that this session has read");
+    }
+    expected_start_ = old.noted_start();
+  }
   old.set_database(identity);
   old.set_recovered_to(recovered);
   old.set_started(now.at(started));
