@@ -22,7 +22,7 @@ The proxy asks again after the rerun has its locks. The count in the rebuild's f
 The first version counted any write as a lock. A plain `INSERT` excludes nobody unless it meets a unique index or a foreign key, so one query of `pg_locks` now exempts it.
 A transaction that began under 0.3.1 has no count. It is rerun only if nobody else has committed.
 
-**What has no fix.** A lock may guard what the program prints, or what another program does for it through its standard input and output. Counting those would fail the rerun of every `psql` script, which prints each result. The guarantees state that assumption.
+**Output.** A lock may guard what the program prints, or what another program does on reading that. Release 0.4.0 left output out, to spare `psql` scripts, which print each result. It [now counts](bugs/rerun-retook-a-lock-that-guarded-output.md).
 
 ## Dynamic SQL
 

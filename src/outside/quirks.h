@@ -335,4 +335,9 @@ inline constexpr Quirk charged_leftovers{.until = 6};
 /// A write that lacked room failed though an expiry or a higher limit was due.
 inline constexpr Quirk retention_by_ticks{.until = 6};
 
+// Version 6 (release 0.4.0): proxies.
+
+/// A proxy was not told that the process had written to its output or its journals.
+inline constexpr Quirk output_unknown_to_proxies{.until = 6};
+
 }  // namespace perdure::quirk

@@ -301,28 +301,34 @@ pause()
     assert not file.exists()
 
 
-def test_a_lock_is_not_taken_again_after_the_use_of_another_connection(empty_site, postgres):
+@pytest.mark.parametrize("use, outcome", [
+    ("pass", "committed"), ("other.execute('SELECT')", "40001"), ("os.write(1, b' ')", "40001"),
+    ("os.write(2, b' ')", "40001"), ("os.write(journal, b' ')", "40001")])
+def test_a_lock_is_not_taken_again_if_it_may_have_guarded_something_outside(
+        empty_site, postgres, use, outcome):
     site, proxied = empty_site, Proxied(empty_site, postgres, nodes=1)
     postgres.sql("CREATE TABLE mutex AS SELECT 0 AS n")
-    proxied.start("""
+    proxied.start(f"""
 other = psycopg2.connect(os.environ["URL"]).cursor()
-for is_used in (False, True):
-    cursor.execute("UPDATE mutex SET n = 0")
-    if is_used:
-        other.execute("SELECT")
-    pause()
-    try:
-        connection.commit()
-        print("committed")
-    except psycopg2.Error as error:
-        print(error.pgcode)
+journal = os.open("/perdure/journal/notes", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+for _ in range(100):
+    os.write(1, b" ")
+cursor.execute("UPDATE mutex SET n = 0")
+{use}
+cursor.execute("SET application_name = holder")
+signal.sigwait([signal.SIGUSR1])
+try:
+    connection.commit()
+    print("committed")
+except psycopg2.Error as error:
+    print(error.pgcode)
 """)
-    for lines in (1, 3):
-        site.wait_for_lines("client", lines)
-        site.kill("proxy-0")
-        site.up().run("kill", "--signal", "USR1", "client")
+    holder = "SELECT 1 FROM pg_stat_activity WHERE application_name = 'holder'"
+    eventually(lambda: postgres.sql(holder), "the lock")
+    site.kill("proxy-0")
+    site.up().run("kill", "--signal", "USR1", "client")
 
-    assert proxied.finish() == "committed\n40001\n"
+    assert proxied.finish().strip() == outcome
 
 
 def test_a_frozen_node_times_no_transaction_out(empty_site, postgres):
@@ -397,6 +403,21 @@ def test_a_client_with_no_password_reads_a_ledger_only_by_a_grant_and_never_chan
     site.run(*psql_with_no_password("SELECT", "clerk"))
     read = site.run(*granted(balance))
     assert read.stdout == "100\n"
+
+
+def test_a_superuser_with_no_password_needs_the_grant_of_a_ledger_in_another_database(
+        empty_site, postgres):
+    postgres.sql("CREATE DATABASE books")
+    postgres.sql("CREATE ROLE clerk LOGIN")
+    admit_by(postgres, "trust")
+    site = empty_site.up(nodes=1, postgres=f"postgresql://perdure@{postgres.address}/books",
+                         proxy=f"postgresql://{postgres.address}")
+
+    assert "--grant ledger-0" in site.refusal(*psql_with_no_password("SELECT"))
+    site.kill("ledger-0")
+    assert "--grant ledger-0" in site.refusal(*psql_with_no_password("SELECT"))
+    site.run(*psql_with_no_password("SELECT", options=["--grant", "ledger-0"]))
+    site.run(*psql_with_no_password("SELECT", "clerk"))
 
 
 def test_a_wrong_set_up_is_named(lone):

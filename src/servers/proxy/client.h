@@ -78,8 +78,8 @@ class Client {
 
   /// It is `unknown` if the transaction began under release 0.3.1 or earlier.
   enum class OutsideUse : std::uint8_t { none, some, unknown };
-  /// Whether, up to now, the program has used a server, a socket or another connection since it
-  /// was first told anything of this transaction. It hands nothing over.
+  /// Whether, up to now, the program has used a server, a socket, another connection or its output
+  /// since it was first told anything of this transaction. It hands nothing over.
   Result<OutsideUse> ask_about_outside_use();
 
  private:

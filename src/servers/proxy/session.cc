@@ -77,7 +77,9 @@ class Session {
     if (!is_new) TRY(log_in_again());
 
     TRY(keep_defaults());
-    if (grants_ && login_.password().empty()) TRY(check_server_data(*backend_, *grants_));
+    if (grants_ && login_.password().empty()) {
+      TRY(check_server_data(*backend_, *grants_, std::bind_front(&Session::connect_to, this)));
+    }
     Continuity continuity(*backend_, client_);
     TRY(continuity.check(client_.mark().has_commit() && TRY(look_up_commit())));
     TRY(open_record());
@@ -142,6 +144,13 @@ class Session {
     drop_backend();
     backend_ = TRY(upstream_.connect(login, mailbox_));
     return {};
+  }
+
+  Result<std::unique_ptr<Backend>> connect_to(const std::string& database) {
+    Login login = login_;
+    login.set_parameters(text("user") + text(parameters_of(login_)["user"]) + text("database") +
+                         text(database) + '\0');
+    return upstream_.try_to_connect(login, mailbox_);
   }
 
   Result<> open_record() {

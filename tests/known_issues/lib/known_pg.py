@@ -114,14 +114,19 @@ def across_a_proxys_crash(
     before: str, meanwhile: Callable[[], object], after: str, polls: bool = True
 ) -> str:
     """The rows or the error that a session gets for its second statement. In between, it polls a
-    mount or else waits for a signal."""
+    mount or else waits for a signal, and prints nothing."""
     through_proxy(
         f"""
 import os, signal, time
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
 cursor = db.cursor()
+if not {polls}:
+    print("ready", flush=True)
 cursor.execute({before!r})
-print("ready", flush=True)
+if {polls}:
+    print("ready", flush=True)
+else:
+    cursor.execute("SET application_name = holder")
 while {polls} and not os.path.exists("go"):
     time.sleep(0.05)
 if not {polls}:
@@ -133,6 +138,8 @@ except psycopg2.Error as error:
     print(error.pgcode, error)
 """
     )
+    holders = "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'holder'"
+    need(polls or until(lambda: sql(holders) == "1"), "the first statement never ended")
     kill("proxy-0")
     meanwhile()
     perdure("up")

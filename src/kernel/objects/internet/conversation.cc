@@ -22,6 +22,15 @@ constexpr Duration long_pause = 500ms;
 /// PostgreSQL's Terminate.
 constexpr std::string_view goodbye{"X\0\0\0\4", 5};
 
+/// Whoever follows these streams may act on them.
+std::uint64_t bytes_shown(const outside::Output& output) {
+  std::uint64_t bytes = output.stream_end(outside::standard_output).value_or(0) +
+                        output.stream_end(outside::standard_error).value_or(0);
+  for (const std::string& journal : output.journals())
+    bytes += output.stream_end(journal).value_or(0);
+  return bytes;
+}
+
 }  // namespace
 
 Conversation::Conversation(outside::Outside& outside, UnixNetwork& network, files::Vfs& vfs,
@@ -265,7 +274,9 @@ bool Conversation::make_prompt() {
       state_.is_confirmed() && is_under_locks() && !vfs_.has(quirk::unguarded_conversations);
   prompt.set_rests_on_locks(rests_on_locks);
   if (!vfs_.has(quirk::terse_prompts)) {
-    prompt.set_outside_uses(outside_.calls.outside_uses() + state_.others_uses());
+    const std::uint64_t shown =
+        vfs_.has(quirk::output_unknown_to_proxies) ? 0 : bytes_shown(outside_.output);
+    prompt.set_outside_uses(outside_.calls.outside_uses() + state_.others_uses() + shown);
     if (is_start) *prompt.mutable_grants()->mutable_all() = vfs_.spec().grants();
   }
   if (state_.has_updated_at_ns() && !is_start && state_.wish() != Update::CONFIRMATION) {
