@@ -11,11 +11,11 @@ In each of these, two histories leave the same evidence and need opposite answer
 
 | Known issue | The argument |
 |---|---|
-| Two replicas are rolled back together, or a replaced machine votes beside members that still name it | [What is in reach equals a sound site with a node away](old-disks.md#when-no-peer-saw-them-later) |
-| A one-node site is rolled back with its only disk | [It equals a power cut](witness-of-a-lone-node.md#what-stays-open). With a second disk, the last 30 s before a power cut are a matter of cost: a sync for each commit |
+| Two replicas are rolled back together | [What is in reach equals a sound site with a node away](old-disks.md#when-no-peer-saw-them-later) |
+| A one-node site is rolled back with its machine's only disk | [It equals a power cut](witness-of-a-lone-node.md#what-stays-open). With a second disk, the last 30 s before a power cut are a matter of cost: a sync for each commit |
 | An incomplete copy lacks a file that was added after a crash | [It equals a whole copy](errors-in-doubt.md#a-copy-that-lacks-a-file) |
 | A snapshot of a disk is touched before the start | [It equals the host's own change to the current disk](errors-in-doubt.md#a-disk-whose-top-takes-no-mark) |
-| A server lacks its last writes after an accepted loss | [Only the lost disks knew of them](bugs/rebind-gives-up-late-writes.md#a-second-attempt) |
+| A server's disk is rolled back across an accepted loss | [Only the lost disks knew of its last writes](bugs/rebind-gives-up-late-writes.md#a-copy-after-an-accepted-loss) |
 | Abandoned replicas answer a command | [They cannot hear that they were given up](bugs/given-up-replicas-run-again.md) |
 | An unattended restart drops the oldest leftovers | [Restarts are unbounded, and disks are not](packing-after-a-kill.md#past-the-room) |
 | Old formats | [Rot equals a tear](bugs/rot-in-an-old-last-frame.md), [a lost write equals an edit](bugs/old-write-is-set-aside-after-a-touch.md), and [a lone table has nothing to be compared with](bugs/foreign-names.md) |
@@ -65,10 +65,25 @@ Waiting costs only time, so **progress** gives way.
 
 The wait could be rarer. A checkpoint could record the incarnation of the server that last confirmed each lock, and a holder could print if there has been no start since. That was not built, and would not change the promise's words.
 
+## Refusals that would stop ordinary use
+
+Where two histories leave the same evidence, refusing both would end the loss. Five such refusals were built after release 0.4.0, behind switches in one build, and each was run once beside its control. None was kept.
+
+| Known issue | The refusal | An ordinary use | As it is | With the refusal |
+|---|---|---|---|---|
+| A copy lacks a file that was added after a crash | No copy of a crashed server's folder starts without the operator's word | A storage server is killed, and its folder is moved with `cp -a` | It serves | `up` fails |
+| A handle reaches a look-alike | `ESTALE` for each file over 8 KiB with no hash, in such a copy | A program appends to a log through the same move | It runs on | It exits on `ESTALE` |
+| Two replicas are rolled back together | A restarted replica waits for all other members | A site of four racks restarts with one away | 32 of 32 shards are owned | None is, after 15 s |
+| A new site on a bare mount point | No site is made while `/var/tmp` is a mount point | The first `up`, with a private `/var/tmp` | It starts | It fails |
+| A copy of a site from 0.3.1 | No proxy or root starts without a recorded origin | A proxy starts in place without that record, as after an upgrade | It serves | `up` fails |
+
+The operator's word in the first and last rows would prove nothing, since those who have a bad copy believe that it is good. A narrower form of the third, which waits only if a reachable member is behind,
+would miss `old-machines-with-no-witness-lose-a-journal`, where all three have the same log.
+
 ## A fix may exist, and has not been built
 
 | Known issue | What is known |
 |---|---|
-| A disk is mounted inside the folder of a running member of etcd | [Six fixes](bugs/disk-mounted-under-running-parts.md) closed this for Perdure's own parts. etcd opens its files by path. A mount namespace would stop that, where the site's user may make one |
+| A replaced machine votes beside members that still name it | Committing each replacement in the shards' logs would let any two other members show it. That changes the replication protocol and its model, and was not built |
 | A corrupt index or row header in PostgreSQL is served | [Four guards were tried in SQL](bugs/flipped-bit-in-an-external-database.md#an-attempt-at-indexes-and-row-headers), and each missed one of the two. A second copy of each key and balance, or refusing a database without `data_checksums`, would work. Neither was built |
 | Two runs of 0.3.0 had unexplained reports | The trace of [the run at 300 nodes](runs/separate-hosts-0.3.0.md) was not kept, so its cause cannot now be shown. [A fault of the checker](bugs/unfinished-replay-taken-for-loss.md) was fixed afterwards, and P1, P4 and P11 held when that seed was run again. [`dark-rack`](runs/replicated-lab.md) passed when it was repeated. No defect is known that could be fixed, and none has been ruled out |

@@ -15,12 +15,22 @@ The snapshot equals the disk after a power cut at that instant, so nothing on th
 The note is `last-batch`, beside the count of starts. It names that count, so a note of an earlier start or of an emptied store accuses nobody.
 It is kept only if that folder is on another file system than the store. On the same one, a snapshot would hold it too, and the write could wait for the journal that the log keeps busy.
 
+## The user's state folder
+
+If `control/` shares the node's disk, the note goes to `perdure-logs` in the user's state folder. That was at first rejected, since a snapshot of a whole site is consistent, and the refusal depends on who runs `up`.
+But such a site had lost confirmed work without a word, and the refusal says how to accept that. A copy that was made while the site was stopped still starts.
+
+The file's name covers the path, inode and birth time of the node's folder, so no other site at that path is held to it. A folder on a network is not used, since the node would stand still whenever its server did.
+The cost is one file of 24 bytes for each such site, which stays after the site is deleted. The tests are `whole-disks-snapshot-loses-a-journal`, and the second case of
+`test_a_lone_node_on_its_own_disk_passes_a_crash_and_needs_a_word_for_a_snapshot`.
+
 ## What stays open
 
-- **The whole site is on the one disk.** The note could go to the user's state folder. That was rejected. Putting a whole site back is how a snapshot is used as a backup, and the result is
-  consistent. The state folder belongs to one user, and is often on the same disk, so the refusal would depend on who ran `up`. `whole-disks-snapshot-loses-a-journal` shows the loss.
+- **The machine has one disk,** or the user's state folder is on the site's disk or on a network. Nothing else that the node can write would outlast the snapshot.
 - **The servers' folders** would serve where `control/` shares the node's disk and they do not. The node would then write to a server's disk on its commit path, and stand still whenever that did.
 - **The power fails too.** The note is then as old as the kernel's last write-back, about 30 s by default. A snapshot from within that time passes.
+  An `fdatasync` after each note was built and not kept. It runs on the node's loop, so every call and command of the site would wait for the slower of two disks.
+  On a crowded machine with a fast disk, 500 journal syncs took 0.30 and 0.87 ms each without it, and 0.77 and 0.60 ms with it, which shows nothing. It was not timed on a slow disk, or moved off the loop.
 
 ## Second reader
 

@@ -37,5 +37,9 @@ Making `Part::dir()` that alias was rejected, since every message would have sho
 A node's server host does the same, and is given a digest of the mounts that its node started with. `remove_tree` checks each folder, where `remove_all` would have emptied the new disk.
 This replaces the guard of `replace_file` and its test. It costs an `open`, a `poll` and a `close` for each call by path below the top of the folder. `RESOLVE_NO_XDEV` was rejected: it misses an unmount, and forbids the inner disks that a part was started with.
 
-**Still open.** etcd makes its own files by path, so a mount inside its folder has only its keeper's watch. A mount namespace in which that folder alone is private would close this, but needs root or user namespaces, and was not built.
+**A seventh fix.** etcd makes its own files by path, so a mount inside its folder had only its keeper's watch. Its working folder is now a detached clone of the mounts there, from `open_tree`, which belongs to no namespace and so gets no later mount.
+A user other than root has a child make the clone in a user namespace, which ends at once. A lasting mount namespace was rejected: where mounts do not propagate, it would keep every disk of the host mounted for as long as etcd runs.
+The test is `test_no_path_of_etcd_leads_to_a_disk_that_is_mounted_inside_its_folder`.
+
+**Still open.** Where the site's user may make no user namespace, etcd still has only its keeper's watch.
 A call that bypasses `base/file.h` must remember `anchored`.

@@ -80,6 +80,21 @@ def test_etcd_ends_too_when_a_disk_is_mounted_over_its_folder(empty_site):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_no_path_of_etcd_leads_to_a_disk_that_is_mounted_inside_its_folder(empty_site):
+    site = empty_site.up(nodes=3, storage=0, queue=0, ledger=0)
+    site.await_etcd()
+    disk = site.work / "disk"
+    disk.mkdir()
+    # The descriptor outlasts the member, which its keeper will end.
+    folder = os.open(f"/proc/{site.parts()['etcd-0']['pid']}/cwd", os.O_PATH)
+    try:
+        with mounted(disk, site.dir / "etcd-0/data"):
+            assert os.listdir(f"/proc/self/fd/{folder}/data") == ["member"]
+    finally:
+        os.close(folder)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
 def test_no_new_site_takes_the_place_of_one_whose_disk_is_not_mounted(empty_site):
     site, disk = empty_site, empty_site.work / "disk"
     disk.mkdir()
@@ -162,9 +177,11 @@ def test_any_users_note_of_a_disk_holds_while_its_mount_point_is_empty(empty_sit
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
-def test_a_lone_node_on_its_own_disk_passes_a_crash_and_needs_a_word_for_a_snapshot(empty_site):
+@pytest.mark.parametrize("on_disk", ["node-0", "."])
+def test_a_lone_node_on_its_own_disk_passes_a_crash_and_needs_a_word_for_a_snapshot(
+        empty_site, on_disk):
     site, disk, old = empty_site, empty_site.work / "disk", empty_site.work / "old"
-    folder = site.dir / "node-0"
+    folder = site.dir / on_disk
     folder.mkdir(parents=True)
     subprocess.run(["mkfs.ext4", "-q", disk, "1G"], check=True)
 

@@ -14,6 +14,7 @@
 #include "site/etcd/admission.h"
 #include "site/etcd/keeper.h"
 #include "site/etcd/membership.h"
+#include "site/etcd/own_mount.h"
 #include "site/etcd/peers.h"
 #include "site/etcd/program.h"
 #include "site/etcd/promotion.h"
@@ -272,6 +273,8 @@ Error become_etcd(const PartContext& context) {
   if (const auto kept = start_keeper(context.site, context.part, context.keys.held()); !kept) {
     return kept.error();
   }
+  // etcd opens its files by path, and would reach a new disk before its keeper could end it.
+  detach_working_folder();
   ::fcntl(context.lock.get(), F_SETFD, 0);
   std::vector<std::string> environment = environment_for_etcd();
   ::execvpe("etcd", as_arguments(*words).data(), as_arguments(environment).data());

@@ -1,16 +1,21 @@
 #include "site/identity/lone_node.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <set>
 
 #include "base/anchor.h"
+#include "base/hash.h"
 #include "base/presence.h"
 #include "site/identity/manifest.h"
+#include "site/identity/site_disk.h"
 
 namespace perdure::site {
 namespace {
@@ -18,6 +23,9 @@ namespace {
 constexpr std::string_view starts_prefix = "starts-";
 /// Release 0.2.0 gave a folder and its witness the same random number, in place of the site's ID.
 constexpr std::string_view home_prefix = "home-";
+constexpr std::array remote_file_systems =
+    std::to_array<std::int64_t>({NFS_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC,
+                                 CEPH_SUPER_MAGIC, AFS_FS_MAGIC, V9FS_MAGIC, FUSE_SUPER_MAGIC});
 
 bool is_lone(const Site& site) { return site.parts_of(Kind::node).size() == 1; }
 
@@ -152,6 +160,24 @@ Result<std::pair<unsigned, unsigned>> device_of(Path path) {
   }
 }
 
+/// Empty or an error if that folder cannot be a witness. The name stays the same in a snapshot of
+/// the node's folder, but not in a copy, or in another site's folder at that path.
+Result<Path> note_in_state_folder(const Part& node, std::pair<unsigned, unsigned> store) {
+  const Path state = TRY(state_folder());
+  struct statfs disk{};
+  struct stat owner{};
+  if (::statfs(state.c_str(), &disk) != 0 || ::stat(state.c_str(), &owner) != 0) return {};
+  // Each commit would wait for another machine.
+  const bool is_local = std::ranges::count(remote_file_systems, disk.f_type) == 0;
+  if (!is_local || owner.st_uid != ::geteuid() || TRY(device_of(state)) == store) return {};
+  const auto folder = TRY(status_if_present(node.dir(), STATX_INO | STATX_BTIME));
+  if (!folder) return {};
+  TRY(make_folders(state / "perdure-logs"));
+  const std::string identity = fmt::format("{} {} {} {}", node.dir().string(), folder->stx_ino,
+                                           folder->stx_btime.tv_sec, folder->stx_btime.tv_nsec);
+  return state / "perdure-logs" / fmt::format("{:016x}", hash64(identity));
+}
+
 }  // namespace
 
 Path spare_witness_of(const Part& node) { return node.machine->dir / (node.name + ".starts"); }
@@ -185,8 +211,9 @@ Result<> count_start(const Site& site, const Part& node) {
 Result<LogWitness> log_witness_of(const Site& site, const Part& node) {
   if (!is_lone(site)) return LogWitness();
   const Path control = TRY(witness_of(site, node));
-  const bool is_apart = TRY(device_of(control)) != TRY(device_of(node.dir() / "store"));
-  return LogWitness(is_apart ? control / "last-batch" : Path());
+  const auto store = TRY(device_of(node.dir() / "store"));
+  if (TRY(device_of(control)) != store) return LogWitness(control / "last-batch");
+  return LogWitness(note_in_state_folder(node, store).value_or(Path()));
 }
 
 Result<> check_last_batch(const Site& site, const Part& node, const LogWitness& witness,

@@ -30,8 +30,8 @@ Result<Vintage> check_starts(const Site& site, const Part& node);
 /// it only once the store is refilled: until then the right disk can still return.
 Result<> count_start(const Site& site, const Part& node);
 
-/// It is idle unless this is a site's only node, and the count is on another file system than the
-/// node's folder. Otherwise a snapshot would have the note too.
+/// It is idle unless this is a site's only node, and the count or the user's state folder is on
+/// another file system than the node's folder. Otherwise a snapshot would have the note too.
 Result<LogWitness> log_witness_of(const Site& site, const Part& node);
 /// For a `current` folder, whose log ends with that batch. Fails if it is a snapshot.
 Result<> check_last_batch(const Site& site, const Part& node, const LogWitness& witness,
