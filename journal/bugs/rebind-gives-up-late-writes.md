@@ -67,3 +67,15 @@ The shard refuses a copy if it has had a loss accepted since it last heard from 
 **Cost.** One small file, which is written at a server's first start and after each move. A folder that is moved across an accepted loss needs a rebind even if it is whole, since nothing can show that.
 
 **What is left.** A snapshot of the server's disk, or a copy that overwrites the database in place, keeps both numbers. A folder that has not served under this release has no note, and nor has a server whose data is in PostgreSQL or Redis.
+
+## An old server that is idle
+
+A server that had written behind a partition and then fallen quiet passed for dead. But it asks its shard's owner for news every second, whether or not it has work. The owner now reports when it last heard from it,
+and a rebind is refused if that time moves on. So the command no longer overlooks a server that could confirm a write at that moment.
+
+**Test.** `VolumeShards.AnIdleServerIsHeardUntilItsMachineDies`, and the script `rebind-gives-up-an-idle-servers-writes`.
+
+**Cost.** To rebind beside an old server that runs and cannot be stopped takes a `server retire` first.
+
+**What is left.** A server that confirmed writes behind a partition and then died, froze or lost its shard too. It equals any dead server whose backup is older than its last write, which is the ordinary case for a rebind.
+To refuse whenever the shard's position is past the new data's was not built for that reason: every such rebind would need one more command, and would then give up the same writes.

@@ -113,6 +113,9 @@ Result<> ShardService::begin_relay(std::list<Caller>::iterator caller, Request r
 }
 
 void ShardService::serve(Caller& caller, const Request& request) {
+  caller.heard_at = loop_.now();
+  if (request.kind() == Request::START || request.kind() == Request::ADVANCE)
+    caller.serves = request.volume();
   if (request.kind() == Request::LIST) {
     Reply reply;
     reply.set_number(request.number());
@@ -131,12 +134,25 @@ void ShardService::serve(Caller& caller, const Request& request) {
   }
   const auto owned = owned_.find(shard);
   if (owned == owned_.end() || !owned->second.log) return;
-  const auto respond = caller.lifetime.guard([&caller, number = request.number()](Reply reply) {
-    reply.set_number(number);
-    caller.link->send(reply.SerializeAsString());
-  });
+  const auto respond = caller.lifetime.guard(
+      [this, &caller, number = request.number(),
+       probed = request.kind() == Request::PROBE ? request.volume() : ""](Reply reply) {
+        if (reply.has_last_commit()) add_signs_of_life(probed, *reply.mutable_last_commit());
+        reply.set_number(number);
+        caller.link->send(reply.SerializeAsString());
+      });
   host_ != nullptr ? host_->serve(shard, request, respond)
                    : (*owned->second.log)->serve(request, respond);
+}
+
+void ShardService::add_signs_of_life(const std::string& volume, Reply::LastCommit& last) const {
+  std::optional<Instant> heard_at;
+  for (const Caller& caller : callers_) {
+    if (caller.serves == volume) heard_at = std::max(heard_at, std::optional(caller.heard_at));
+  }
+  if (!heard_at) return;
+  last.set_heard_at_ns(Duration(heard_at->time_since_epoch()).count());
+  last.set_silence_ns((loop_.now() - *heard_at).count());
 }
 
 std::string ShardService::standing_in(ShardId shard) const {

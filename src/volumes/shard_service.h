@@ -37,6 +37,9 @@ class ShardService {
   struct Caller {
     std::unique_ptr<io::Link> link;
     std::optional<ShardId> watches;
+    /// The volume whose position it has asked to log, if it is a pinned server.
+    std::string serves;
+    Instant heard_at;
     /// To the node that it cannot reach itself.
     std::unique_ptr<io::Link> onward;
     Lifetime lifetime;
@@ -47,6 +50,7 @@ class ShardService {
   void accept(std::unique_ptr<io::Link> link);
   [[nodiscard]] Result<> begin_relay(std::list<Caller>::iterator caller, Request request);
   void serve(Caller& caller, const Request& request);
+  void add_signs_of_life(const std::string& volume, Reply::LastCommit& last) const;
   /// An encoded Reply.
   [[nodiscard]] std::string standing_in(ShardId shard) const;
   void tell_watchers(ShardId shard);

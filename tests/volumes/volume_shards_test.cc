@@ -41,6 +41,22 @@ TEST(VolumeShards, ANewOwnerDoesNotPassAServerOffAsQuiet) {
   EXPECT_LT(Duration(after.last_commit().age_ns()), 1s);
 }
 
+TEST(VolumeShards, AnIdleServerIsHeardUntilItsMachineDies) {
+  Site site(1);
+  stop_writing(site);
+  site.world.clock.run_for(5s);
+  const Reply::LastCommit idle = site.probe().last_commit();
+
+  site.original.machine.cut_power();
+  site.world.clock.run_for(3s);
+
+  EXPECT_GT(Duration(idle.age_ns()), 4s);
+  ASSERT_TRUE(idle.has_silence_ns());
+  EXPECT_LT(Duration(idle.silence_ns()), 2s);
+  const Reply::LastCommit dead = site.probe().last_commit();
+  EXPECT_TRUE(!dead.has_silence_ns() || Duration(dead.silence_ns()) > 2s);
+}
+
 TEST(VolumeShards, WithTwoItWaitsAndNamesItsShard) {
   Site site(1);
   for (const std::size_t node : {1, 2}) site.nodes[node].cut_power();
