@@ -512,6 +512,9 @@ void CommandHandler::restart(JobPtr job, Process& process) {
   const std::string name = job->request.name();
   const auto id = process::stored_id<ProcessId>(job->request.restart());
   if (!shard_.has_had(id)) {
+    const std::string& judged = job->request.judged_run();
+    if (!judged.empty() && judged != process.history().id().bytes())
+      return confirm(std::move(job), {});
     if (process.history().is_unpacked() || process.remains().is_sealing())
       return await_packing(std::move(job), process, &CommandHandler::act);
     Result<> allowed = check_can_restart(process.history());

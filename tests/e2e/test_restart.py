@@ -1,6 +1,8 @@
 """`run --restart on-failure`, and `perdure restart`."""
 
+import fcntl
 import os
+from pathlib import Path
 
 import pytest
 from clocks import DAY_S, up_later
@@ -99,6 +101,24 @@ def test_restart_takes_only_ended_ones_and_needs_none_of_their_files(lone):
     lone.run("restart", "--yes", "job-*")
     assert count_runs() == [2, 3, 1]
     assert "has not exited" in lone.refusal("restart", "job-2")
+
+
+def test_a_restart_skips_a_process_that_has_run_again_since_it_was_judged(lone):
+    lone.run("run", "--name", "job", "--", "sh", "-c", COUNT + "[ $n != 1 ]", check=False)
+    # A full pipe holds the command at its complaint about the other name, after it has judged both.
+    reader, writer = os.pipe()
+    os.write(writer, bytes(fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ)))
+    with lone.start("restart", "--failed", "job", "absent", stderr=writer) as slow, \
+            open(reader, "rb") as complaints:
+        os.close(writer)
+        eventually(lambda: Path(f"/proc/{slow.pid}/syscall").read_text().startswith("1 0x2 "))
+        lone.run("restart", "--failed", "job")
+        lone.run("wait", "job")
+
+        complaints.read()
+
+        assert slow.stdout.read() == "Restarted 0 processes.\n"
+    assert lone.run("logs", "job").stdout == "run 1\nrun 2\n"
 
 
 def test_the_job_that_a_failed_worker_had_begun_is_set_aside(lone):

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <csignal>
 #include <cstring>
+#include <map>
 
 #include "cli/commands.h"
 #include "cli/processes/lost_takers.h"
@@ -69,13 +70,16 @@ Result<int> restart(const Options& options) {
   Fleet fleet(TRY(open_site(options.selection.location)));
   std::vector<std::string> names = TRY(fleet.expand(options.selection.patterns));
   int status = 0;
+  std::map<std::string, std::string> judged_runs;
   // One that is asked for by its name is refused aloud, if it has not ended.
   if (options.only_failed || names != options.selection.patterns) {
     status = ask_each(
         fleet, std::exchange(names, {}), [](Request& each) { each.set_command(Request::DESCRIBE); },
         [&](const remote::ProcessInfo& process) {
           if (process.state() != remote::ProcessInfo::exited) return;
-          if (!options.only_failed || process.exit_status() != 0) names.push_back(process.name());
+          if (options.only_failed && process.exit_status() == 0) return;
+          names.push_back(process.name());
+          judged_runs[process.name()] = process.id();
         });
   }
   if (!names.empty()) TRY(check_consent(options.yes, "restart", names));
@@ -84,9 +88,10 @@ Result<int> restart(const Options& options) {
       fleet, names,
       [&](Request& each) {
         each.set_restart(ProcessId::random().bytes());
+        each.set_judged_run(judged_runs[each.name()]);
         each.set_may_drop_leftovers(options.drops_leftovers);
       },
-      [&](const remote::ProcessInfo&) { ++count; });
+      [&](const remote::ProcessInfo& process) { count += process.name().empty() ? 0 : 1; });
   fmt::print("Restarted {} process{}.\n", count, count == 1 ? "" : "es");
   return status;
 }
