@@ -86,7 +86,8 @@ class LeaseBook {
         continue;
       }
       if (served_ >= lease_term) ++record_.counts["a renewal waited until after its term"];
-      served_ = std::min(served_, word.is_notice ? now - std::min(heard_at, now) : Duration{});
+      const Duration queued_until = *word.link_ended_at ? real_time_of(**word.link_ended_at) : now;
+      served_ = std::min(served_, now - std::min(word.is_notice ? heard_at : queued_until, now));
     }
   }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -55,6 +56,8 @@ struct RenewalWord {
   bool is_notice = false;
   Duration made_at{};
   Duration heard_at{};
+  /// The server forgets a call that it has not run when the call's link ends.
+  std::shared_ptr<const std::optional<Duration>> link_ended_at;
 };
 
 /// What has passed the port of one incarnation of a server, with the wall times.

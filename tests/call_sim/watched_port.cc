@@ -15,6 +15,10 @@ class WatchedLink final : public io::Link {
       note_arrivals(bytes);
       tell(bytes);
     };
+    events.on_close = [this, tell = events.on_close](const Error& error) {
+      *ended_at_ = loop_.wall_time();
+      tell(error);
+    };
     link_->start(std::move(events));
   }
   void send(std::string_view bytes) override {
@@ -37,14 +41,15 @@ class WatchedLink final : public io::Link {
       traffic_.renewals.insert(
           {notice.token(),
            {ProcessId::parse(notice.process()).value(), HandleId{notice.handle()},
-            notice.sequence(), true, notice.made_at_ns() == 0 ? now : now - age, now}});
+            notice.sequence(), true, notice.made_at_ns() == 0 ? now : now - age, now, ended_at_}});
     }
     for (const calls::Call& call : message.calls()) {
       const calls::Request& request = call.request();
       if (request.operation().code() != PERDURE_OP_LEASE_RENEW || call.cancelled()) continue;
-      traffic_.renewals.insert({static_cast<std::uint64_t>(request.operation().numbers(0)),
-                                {ProcessId::parse(request.process()).value(),
-                                 HandleId{request.handle()}, request.sequence(), false, now, now}});
+      traffic_.renewals.insert(
+          {static_cast<std::uint64_t>(request.operation().numbers(0)),
+           {ProcessId::parse(request.process()).value(), HandleId{request.handle()},
+            request.sequence(), false, now, now, ended_at_}});
     }
   }
 
@@ -57,6 +62,7 @@ class WatchedLink final : public io::Link {
   const io::Loop& loop_;
   std::unique_ptr<io::Link> link_;
   Traffic& traffic_;
+  std::shared_ptr<std::optional<Duration>> ended_at_ = std::make_shared<std::optional<Duration>>();
 };
 
 }  // namespace

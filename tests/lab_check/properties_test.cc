@@ -524,6 +524,59 @@ TEST_F(Properties, NorDoesOneWhoseHolderThenWasDownForATerm) {
   EXPECT_THAT(broken(), Contains("P13"));
 }
 
+/// A lease of 12 s is granted, and its holder makes a renewal at once.
+class WaitingRenewals : public Properties {
+ public:
+  WaitingRenewals() {
+    call(actor, acquire, {{1}});
+    renewal = issue(actor, renew);
+  }
+
+  void strike(const char* kind, const char* machine, Time length) {
+    evidence.run.faults.push_back({kind, now, now + length, {machine}});
+  }
+
+  bool is_kept_too_long(Time wait) {
+    sleep(other, wait);
+    call(other, acquire, {.error = EAGAIN});
+    if (evidence.lives[0].back().closed < now) {
+      actor = restore(actor);
+      learn_of_resume(actor);
+    }
+    deliver(actor, serve(renewal, {}));
+    return broken().contains("P13");
+  }
+
+  Sent renewal;
+};
+
+TEST_F(WaitingRenewals, AHolderThatIsPausedForATermLosesItsLease) {
+  strike("pause", "machine-0", 15 * second);
+  EXPECT_TRUE(is_kept_too_long(20 * second));
+}
+
+TEST_F(WaitingRenewals, SoDoesOneThatIsCutOff) {
+  strike("cut_off", "machine-0", 15 * second);
+  EXPECT_TRUE(is_kept_too_long(20 * second));
+}
+
+TEST_F(WaitingRenewals, OneThatIsBackWithinTheTermKeepsIt) {
+  strike("cut_off", "machine-0", 11 * second);
+  EXPECT_FALSE(is_kept_too_long(30 * second));
+}
+
+TEST_F(WaitingRenewals, AStallKeepsADeadHoldersRenewalInTheQueue) {
+  strike("stall_disk", "machine-2", 20 * second);
+  evidence.lives[0].back().closed = now;
+  EXPECT_FALSE(is_kept_too_long(20 * second));
+}
+
+TEST_F(WaitingRenewals, ButOnlyUntilItEnds) {
+  strike("stall_disk", "machine-2", 2 * second);
+  evidence.lives[0].back().closed = now;
+  EXPECT_TRUE(is_kept_too_long(20 * second));
+}
+
 /// A lease of 12 s is granted, and renewed after a restart of its server.
 class LateRenewals : public Properties {
  public:

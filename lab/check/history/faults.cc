@@ -251,6 +251,19 @@ bool Faults::was_harmed(std::uint32_t machine, Time from, Time until) const {
                              [&](const Harm& harm) { return touches(harm.span, from, until); });
 }
 
+std::vector<Span> Faults::isolations(std::uint32_t machine) const {
+  std::vector<Span> spans;
+  for (const FaultRecord& fault : run_.faults) {
+    if (fault.kind != "pause" && fault.kind != "cut_off") continue;
+    if (std::ranges::count(fault.machines, run_.machines[machine].name) > 0 ||
+        std::ranges::count(fault.parts, fmt::format("node-{}", machine)) > 0) {
+      spans.push_back({fault.start, fault.end});
+    }
+  }
+  std::ranges::sort(spans, {}, &Span::from);
+  return spans;
+}
+
 std::size_t Faults::racks_harmed(Time from, Time until) const {
   std::set<std::string_view> racks;
   for (std::uint32_t machine = 0; machine < harms_.size(); ++machine) {
@@ -328,6 +341,13 @@ bool Faults::slowed(Time from, Time until) const {
 bool Faults::was_stalled(trace::ServerId server, Time from, Time until) const {
   return std::ranges::any_of(lookup(stalls_, server),
                              [&](Span stall) { return touches(stall, from, until); });
+}
+
+Time Faults::stalled_until(trace::ServerId server, Time time) const {
+  for (const Span stall : lookup(stalls_, server)) {
+    if (touches(stall, time, time)) time = stall.until;
+  }
+  return time;
 }
 
 Time Faults::first_start() const {

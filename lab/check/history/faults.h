@@ -61,6 +61,8 @@ class Faults {
   /// The first power cut on a machine after `from`.
   [[nodiscard]] Time next_power_cut(std::uint32_t machine, Time from) const;
   [[nodiscard]] bool was_harmed(std::uint32_t machine, Time from, Time until) const;
+  /// When the machine or its node was paused or cut off, in order of start.
+  [[nodiscard]] std::vector<Span> isolations(std::uint32_t machine) const;
   /// How many racks had a machine harmed at any time in this span, besides a server's own.
   [[nodiscard]] std::size_t racks_harmed(Time from, Time until) const;
   /// Those that come of faults between these times.
@@ -81,6 +83,8 @@ class Faults {
   [[nodiscard]] bool slowed(Time from, Time until) const;
   /// Whether the server's disk stood still at any time in this span.
   [[nodiscard]] bool was_stalled(trace::ServerId server, Time from, Time until) const;
+  /// When its disk next moved. That is `time` itself if it was not stalled then.
+  [[nodiscard]] Time stalled_until(trace::ServerId server, Time time) const;
   /// `never` in a run without faults.
   [[nodiscard]] Time first_start() const;
   /// When the last fault ended or the last server was launched, or else when the load began.

@@ -161,6 +161,28 @@ std::vector<Span> not_serving(const History& history, const Volume& volume, bool
   return joined;
 }
 
+/// When a life of the process may have been heard by the server, in order. A server that stood
+/// still itself cannot tell that a node was away meanwhile.
+std::vector<Span> times_in_touch(const Faults& faults, const Process& process,
+                                 trace::ServerId server) {
+  std::vector<Span> spans;
+  for (const Life& life : process.lives) {
+    Time from = life.running.from;
+    for (const Span fault : faults.isolations(life.traced->machine)) {
+      const Span away{fault.from + strike_time, fault.until - strike_time};
+      if (away.from >= away.until || faults.was_stalled(server, away.from, away.until) ||
+          faults.may_be_unavailable(server, away.from, away.until)) {
+        continue;
+      }
+      spans.push_back({from, std::min(away.from, life.running.until)});
+      from = std::max(from, away.until);
+    }
+    spans.push_back({from, life.running.until});
+  }
+  std::ranges::sort(spans, {}, &Span::from);
+  return spans;
+}
+
 class LeaseBook {
  public:
   LeaseBook(const History& history, const Volume& volume, Findings& findings)
@@ -193,13 +215,15 @@ class LeaseBook {
                            outlasts_term(last_awaited(lease, now), now.earliest));
   }
 
-  /// A renewal that was made within the term counts for as long as its holder runs and waits for
-  /// it. So it does while a stall keeps it in the server's queue, if it then takes effect.
+  /// A renewal that was made within the term counts for as long as its holder runs, is in touch and
+  /// waits for it. So it does while a stall keeps it in the server's queue, if it then takes
+  /// effect.
   [[nodiscard]] Time last_awaited(const Lease& lease, const Effect& now) const {
     const Call& renewed = *lease.renewed->call;
     const Process& holder = history_.processes[renewed.process()];
     const std::uint64_t token =
         renewed.issue->op == Op::lease_acquire ? lease.renewed->row->first : renewed.issue->token;
+    const auto in_touch = times_in_touch(history_.faults, holder, renewed.issue->server);
     Time last = lease.renewed->latest;
     for (const Call& call : holder.calls) {
       const bool has_run = call.effect != nullptr && call.effect->volume == now.volume &&
@@ -210,13 +234,13 @@ class LeaseBook {
       }
       const Time made = call.not_before() - history_.run.clock_error;
       const Time ended = std::min(call.answered(), now.earliest);
-      for (const Life& life : holder.lives) {
-        const Time from = std::max(made, life.running.from);
-        const Time until = std::min(ended, life.running.until);
+      for (const Span span : in_touch) {
+        const Time from = std::max(made, span.from);
+        const Time until = std::min(ended, span.until);
         if (from > until || outlasts_term(last, from)) continue;
-        const bool was_queued = call.effect != nullptr && call.effect->applied() &&
-                                history_.faults.was_stalled(call.issue->server, until, until);
-        last = std::max(last, was_queued ? ended : until);
+        const bool may_be_queued = call.effect != nullptr && call.effect->applied();
+        const Time queued_until = history_.faults.stalled_until(call.issue->server, until);
+        last = std::max(last, may_be_queued ? std::min(ended, queued_until) : until);
       }
     }
     return last;
