@@ -14,7 +14,7 @@ in the node for credit, in the server's front behind unsent replies, in the sock
 
 **The rules** (`calls/notices.h`, `Leases::await`, `models/lease_notices.pml`).
 
-- The node gives notice once the renewal's causes are committed, so any later life makes the same renewal. It repeats the notice until the answer.
+- The node gives notice once the renewal's causes are committed, so any later life makes the same renewal. It repeats the notice until the answer, or until the child that made the renewal exits.
 - The notice says when the renewal was made, by the server's clock as the node last read it. If that was within the term, the lease lasts for a term from when the server last heard of the renewal.
 - A renewal that lies in the server's own queues counts as heard of now.
 - A notice counts for nothing if its renewal has run, as when a resumed process repeats it, or if its life is fenced, or if it is not the holder's.
@@ -25,15 +25,16 @@ This replaces `Engine::run_timely_renewals`, which ran renewals out of turn. The
 **Cost.** About 50 bytes with each renewal. While one waits, a message and its answer every 100 ms, or every 500 ms once it has been sent. Nothing was timed.
 The extension is saved only if the old term runs out first, so the usual renewal still costs one write.
 
-**The checkers.** Both took a renewal to count from when it ran, and would now report a lease that outlived its term. The lab's rule is now that a renewal which was made within the term counts for as long as its holder runs and waits for it.
-It goes by the processes' traces, and knows nothing of notices. Its tests show that it still reports a late renewal, and one whose holder was down for a term.
-The simulator's rule goes by the server's port. It now also checks that the word came from the holder and that the renewal had not run, and it demands that a renewal which arrived in time succeeds.
+**The checkers.** Both took a renewal to count from when it ran, and would now report a lease that outlived its term. The lab's rule is now that a renewal which was made within the term counts for as long as its holder runs, is neither paused nor cut off, and waits for it. A stall of the server adds only its own length.
+It goes by the processes' traces, and knows nothing of notices. Its tests show that it still reports a late renewal, and one whose holder was down, paused or cut off for a term.
+The simulator's rule goes by the server's port. It now also checks that the word came from the holder and that the renewal had not run. A renewal that has arrived counts only while its link lasts. The rule demands that a renewal which arrived in time succeeds.
 
 **What stays.**
 
 - A node's first message to a new incarnation cannot give that server's clock. A renewal in it is dated when it is read.
 - A term of under about 100 ms does not outlast a wait in the node, nor one of under 500 ms a full server's refusals.
 - The extra turn reads as much as any turn does. A notice behind megabytes of the same node's calls may still be unread.
+- A program that a signal has stopped keeps its lease while a renewal that it made in time waits. Its node cannot tell that it has ceased to wait.
 - A holder that waits for some other call, and so makes no renewal, loses its lease. Keeping it would renew for a program that may be stuck.
 
 ## A crash in a stall still lengthens a lease

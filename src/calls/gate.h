@@ -41,6 +41,8 @@ class Gate {
   void admit(Rpc& rpc, Route& route, Mark causes);
   /// It overtakes the handle's queue. The answer is ECANCELED, or a write's original outcome.
   void cancel(Rpc& rpc, Mark causes);
+  /// The renewal still leaves in its turn, but no longer keeps its lease until then.
+  void end_notice(Rpc& renewal);
   /// For a call that was answered with LATE. It leaves again, in its first order on its handle.
   void take_back(Rpc& rpc);
   /// The Sender may now vouch for writes that wait.
@@ -97,7 +99,7 @@ class Gate {
     HandleId handle;
     std::uint64_t sequence = 0;
     Route* route = nullptr;
-    /// To cancel, or to give notice of. Null if it has been retired meanwhile.
+    /// To cancel, or to give notice of. Null if that is no longer wanted.
     Rpc* rpc = nullptr;
   };
 

@@ -55,6 +55,8 @@ void ServerTarget::cancel(Call& call) {
 
 void ServerTarget::on_forgotten(Call& call) {
   if (call.is_answered) return;
+  // Whoever made it has died, and it may stand behind a survivor's wait for ever.
+  if (call.is_renewal()) gate_.end_notice(call);
   const bool may_get_message = call.server != nullptr && (call.is_take() || call.is_dequeue());
   if (may_get_message && (call.cancelled || !call.may_wait())) gate_.bar_once_out(call);
 }
