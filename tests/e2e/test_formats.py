@@ -115,7 +115,7 @@ def test_a_newer_database_is_refused_and_its_server_not_fenced(empty_site, postg
         for kind, option, database in [("ledger", "--postgres", postgres),
                                        ("queue", "--redis", redis)]:
             refusal = site.refusal("serve", kind, "--name", f"{kind}-0", option, database.url)
-            newer = {"kit": 2, "ledger": 4, "queue": 8}[owner or kind]
+            newer = {"kit": 2, "ledger": 5, "queue": 8}[owner or kind]
             assert f"format {newer} of the {owner or kind} data" in refusal
         assert owners() == before
         shift(owner, -1)
