@@ -16,6 +16,7 @@ Two bugs showed it: [a closed file stayed locked](bugs/a-closed-file-stayed-lock
 ## The design
 
 A destructor only queues a release. `attempt_system_call` compares the newest number before and after each attempt, and keeps the call's result in its memo until those releases are over. So no handler knows of it.
+It [waits for no earlier ones](bugs/a-close-waited-for-another-server.md), and a file that surely has no lock begins none.
 An exit does the same with its announcement, and keeps the process's pipes and sockets open until then. A move to the host is a departure, with a memo of its own that `Vfs::tidy` runs, since its process may be dead.
 
 `tests/kernel/releases_test.cc` tries seven ways to close with seven kinds of file, each with a crash during the release. `before_close` remains only for the logs of earlier releases.

@@ -76,6 +76,14 @@ struct Author {
 /// locks, or to move it out of the private files. They are numbered from 1, in order.
 using ReleaseId = Id<struct ReleaseTag>;
 
+/// Those that began in some stretch of time.
+struct Releases {
+  ReleaseId after;
+  ReleaseId last;
+
+  [[nodiscard]] bool has(ReleaseId one) const { return after < one && one <= last; }
+};
+
 /// How a process gives up a descriptor. Only a WriteBehindFile needs all three.
 enum class Closing {
   last,     ///< By close(2), and it has no other of this open file.

@@ -286,16 +286,17 @@ void Vfs::move_out_closed_files() {
 }
 
 bool Vfs::is_moving_files_out() const {
+  const Releases all{.last = last_release()};
   return std::ranges::any_of(parts_->shared_tmps,
-                             [&](const auto& one) { return one->has_departure(last_release()); });
+                             [&](const auto& one) { return one->has_departure(all); });
 }
 
-bool Vfs::has_released(ReleaseId last) const {
-  if (last == ReleaseId{}) return true;
+bool Vfs::has_released(Releases releases) const {
+  if (releases.last <= releases.after) return true;
   return std::ranges::none_of(parts_->locks,
-                              [&](const auto& one) { return one.second.is_releasing(last); }) &&
+                              [&](const auto& one) { return one.second.is_releasing(releases); }) &&
          std::ranges::none_of(parts_->shared_tmps,
-                              [&](const auto& one) { return one->has_departure(last); });
+                              [&](const auto& one) { return one->has_departure(releases); });
 }
 
 bool Vfs::is_in_stand_in(const File& file) const {

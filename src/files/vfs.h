@@ -112,8 +112,8 @@ class Vfs {
   /// Begins those of the temporary files that have come out of use, and are due on the host.
   void move_out_closed_files();
   [[nodiscard]] bool is_moving_files_out() const;
-  /// Whether all releases up to this one are over. Only `tidy` moves them on.
-  [[nodiscard]] bool has_released(ReleaseId last) const;
+  /// Whether they are all over. Only `tidy` moves them on.
+  [[nodiscard]] bool has_released(Releases releases) const;
   /// A lock on it would not exclude the process that has the real folder: see SharedTmp.
   [[nodiscard]] bool is_in_stand_in(const File& file) const;
 

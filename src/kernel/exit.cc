@@ -70,7 +70,7 @@ void release(System& system, Process& process, int wait_status) {
   process.context.folder = process.context.program = nullptr;
   process.space.reset();
   note_releases(system, process, before);
-  if (!awaits_releases || system.vfs().has_released(process.last_release)) process.descriptors = {};
+  if (!awaits_releases || system.vfs().has_released(process.releases)) process.descriptors = {};
   if (wait_status != 0 && !system.ending)
     std::ranges::for_each(connected, &Conversation::on_child_failed);
   process.pending.clear();
@@ -113,13 +113,16 @@ void announce_exit(System& system, Process& child) {
   constexpr files::ReleaseId unknown{UINT64_MAX};
   files::Vfs& vfs = system.vfs();
   child.awaits_writes = vfs.has_writes_in_flight(child.id);
-  if (child.awaits_writes && !system.has(quirk::unawaited_releases)) child.last_release = unknown;
+  if (child.awaits_writes && !system.has(quirk::unawaited_releases) &&
+      child.releases.last != unknown) {
+    child.releases = joined(system, child.releases, {vfs.last_release(), unknown});
+  }
   if (child.awaits_writes) return;
-  child.last_release = std::min(child.last_release, vfs.last_release());
+  child.releases.last = std::min(child.releases.last, vfs.last_release());
   // A child may have been killed just because its commit is stuck. Its locks outlast it then.
   const bool is_stuck = child.wait_status != 0 && !vfs.is_moving_files_out() &&
                         system.conversations().has_stray_commit();
-  child.awaits_writes = !vfs.has_released(child.last_release) && !is_stuck;
+  child.awaits_writes = !vfs.has_released(child.releases) && !is_stuck;
   if (child.awaits_writes) return;
   child.descriptors = {};
   files::WriteBehind* old = system.vfs().write_behind();

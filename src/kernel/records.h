@@ -115,8 +115,8 @@ struct Process final : files::ProcessView {
   /// While a job was held, it or a tool of its own wrote to a standard error that its parent may
   /// read: see upgrade/late_writes.h.
   bool has_complained = false;
-  /// The newest that it has begun: see releases.h.
-  files::ReleaseId last_release;
+  /// They include all that it has begun and that may be unfinished: see releases.h.
+  files::Releases releases;
   /// Nobody will ask about it again. System::sweep removes it.
   bool reaped = false;
 

@@ -14,6 +14,11 @@ class System;
 struct Process;
 struct Thread;
 
+/// Those of `earlier` that may be unfinished, and the `later` ones. Nobody waits for older ones of
+/// others, whose server may be down.
+[[nodiscard]] files::Releases joined(System& system, files::Releases earlier,
+                                     files::Releases later);
+
 /// After anything that may have closed the process's files. `before` was Vfs::last_release until
 /// then. True if that has begun a release, for which the process's end will then wait.
 bool note_releases(System& system, Process& process, files::ReleaseId before);

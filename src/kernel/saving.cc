@@ -209,7 +209,8 @@ void save_process(const Process& process, SavedProcess& saved, files::Saver& sav
   saved.set_exit_signal(process.exit_signal);
   saved.set_awaits_writes(process.awaits_writes);
   saved.set_has_complained(process.has_complained);
-  saved.set_last_release(process.last_release.value());
+  saved.set_releases_after(process.releases.after.value());
+  saved.set_last_release(process.releases.last.value());
   saved.set_holds_parent(process.holds_parent);
   if (process.exiting_with) saved.set_exiting_with(*process.exiting_with);
   if (process.wait_status) saved.set_wait_status(*process.wait_status);
@@ -247,7 +248,8 @@ Result<> restore_process(Process& process, const SavedProcess& saved, files::Res
   process.exit_signal = saved.exit_signal();
   process.awaits_writes = saved.awaits_writes();
   process.has_complained = saved.has_complained();
-  process.last_release = files::ReleaseId{saved.last_release()};
+  process.releases = {files::ReleaseId{saved.releases_after()},
+                      files::ReleaseId{saved.last_release()}};
   process.holds_parent = saved.holds_parent();
   if (saved.has_exiting_with()) process.exiting_with = saved.exiting_with();
   if (saved.has_wait_status()) process.wait_status = saved.wait_status();

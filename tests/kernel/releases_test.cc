@@ -96,6 +96,35 @@ time.sleep(1); print("goes on"); os.wait(); print("closed"))");
   EXPECT_EQ(job.stream(outside::standard_output), "goes on\n");
 }
 
+TEST(Releases, HoldUpNoLaterOne) {
+  Job job(R"(
+if not os.fork():
+    fcntl.flock(make_file("/other/f"), fcntl.LOCK_EX); os._exit(0)
+time.sleep(1)
+def use(out): name = fresh(); fd = make_file(name); os.rename(name, out); return fd
+os.close(use("/tmp/closed"))
+os.waitpid(os.fork() or (use("/tmp/left"), os._exit(0)), 0)
+print(sorted(os.listdir())); os.wait(); print("closed"))");
+  outside::Mount& other = *job.spec.add_mounts();
+  other.set_path("/other");
+  other.set_server("storage-1");
+  job.outside.stalls_unlocks = true;
+  EXPECT_EQ(job.advance(), State::blocked);
+  EXPECT_EQ(job.stream(outside::standard_output), "['closed', 'f', 'left']\n");
+}
+
+TEST(Releases, NobodyWaitsForOneThatHasNothingToFree) {
+  Job job(R"(
+fd = make_file("f"); fcntl.flock(fd, fcntl.LOCK_EX); fcntl.flock(fd, fcntl.LOCK_UN)
+print("unlocked"); time.sleep(1); os.close(fd); print("closed"))");
+  job.is_done = [&] { return job.stream(outside::standard_output) == "unlocked\n"; };
+  ASSERT_EQ(job.advance(), State::ready);
+  job.is_done = [] { return false; };
+  job.outside.stalls_unlocks = true;
+  EXPECT_EQ(job.advance(), State::blocked);
+  EXPECT_EQ(job.stream(outside::standard_output), "unlocked\nclosed\n");
+}
+
 TEST(Releases, ALockThatIsGrantedAfterItsDescriptorsCloseIsGivenBack) {
   Job job(R"(
 import threading

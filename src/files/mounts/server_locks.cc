@@ -46,7 +46,8 @@ LockOwner ServerLocks::add_owner(HandleId handle, bool whole_file) {
 void ServerLocks::drop_owner(LockOwner owner) {
   Owner& leaver = owners_.at(owner);
   leaver.has_left = true;
-  leaver.release = services_.last_release = services_.last_release.next();
+  if (!leaver.held.empty() || leaver.unread_requests > 0)
+    leaver.release = services_.last_release = services_.last_release.next();
   survey_.reset();
   work().on_closed({device_, owner.value()});
   if (services_.write_behind != nullptr) leaver.last_write = services_.write_behind->newest();
@@ -148,6 +149,7 @@ Result<> ServerLocks::try_to_set(Memo& memo, LockOwner id, std::uint64_t domain,
   // An answer that is read after a resume may be a grant from before it, which has since lapsed.
   const std::uint64_t asked_in =
       memo.first(Key("lock asked in"), services_.outside.time.resumes().count);
+  const Key is_unread("lock request is unread");
   const outside::Answer* answer =
       TRY(memo.ask(Key("lock", id.value(), lock.type), [&]() -> Result<CallId> {
         if (lock.type != F_WRLCK && has_strays(owner)) return blocked();
@@ -162,9 +164,18 @@ Result<> ServerLocks::try_to_set(Memo& memo, LockOwner id, std::uint64_t domain,
         unlocks ? stamp_release(owner, operation) : stamp(operation);
         const CallId call = TRY(services_.outside.calls.call(owner.handle, operation));
         if (owner.held.empty()) owner.first_grant = call;
+        if (!unlocks) {
+          ++owner.unread_requests;
+          memo.set_note(is_unread, {});
+        }
         return call;
       }));
   if (!unlocks) {
+    const int error = answer->outcome.error();
+    if (memo.note(is_unread) != nullptr && (error == 0 || error == EAGAIN)) {
+      --owner.unread_requests;
+      memo.drop(is_unread);
+    }
     const calls::Outcome& outcome = *TRY(outcome_of(*answer));
     if (outcome.numbers().empty()) return fail(EIO);
     if (!holds_any()) confirmed_in_ = asked_in;
@@ -200,9 +211,9 @@ Result<std::optional<RecordLock>> ServerLocks::find_conflict(Memo& memo, HandleI
 
 bool ServerLocks::is_releasing() const { return survey().has_leaver; }
 
-bool ServerLocks::is_releasing(ReleaseId last) const {
+bool ServerLocks::is_releasing(Releases releases) const {
   return is_releasing() && std::ranges::any_of(owners_, [&](const auto& one) {
-           return one.second.has_left && one.second.release <= last;
+           return one.second.has_left && releases.has(one.second.release);
          });
 }
 
@@ -477,6 +488,7 @@ SavedLocks ServerLocks::save() const {
     one.set_taker(owner.taker);
     one.set_first_grant(owner.first_grant.value());
     one.set_last_stray(owner.last_stray.value());
+    one.set_unread_requests(owner.unread_requests);
     one.set_release(owner.release.value());
     one.set_awaited_until_ns(owner.awaited_until.count());
   }
@@ -498,6 +510,7 @@ void ServerLocks::restore(const SavedLocks& saved) {
     owner.taker = one.taker();
     owner.first_grant = CallId{one.first_grant()};
     owner.last_stray = CallId{one.last_stray()};
+    owner.unread_requests = one.unread_requests();
     owner.release = ReleaseId{one.release()};
     owner.awaited_until = Duration{one.awaited_until_ns()};
   }

@@ -110,8 +110,8 @@ class ServerLocks {
 
   /// The locks of an owner that has been dropped are not yet free.
   [[nodiscard]] bool is_releasing() const;
-  /// The same for those up to this release.
-  [[nodiscard]] bool is_releasing(ReleaseId last) const;
+  /// The same for one of these releases.
+  [[nodiscard]] bool is_releasing(Releases releases) const;
   /// Moves the releases on.
   void tidy();
 
@@ -139,7 +139,9 @@ class ServerLocks {
     CallId first_grant;
     /// While it waits to let go: the last write that it waits for.
     CallId last_stray;
-    /// Set as it leaves.
+    /// Its requests for a lock that may have been granted, though `held` does not show it.
+    std::uint32_t unread_requests = 0;
+    /// Set as it leaves, unless it surely holds nothing.
     ReleaseId release;
   };
 

@@ -587,8 +587,9 @@ void SharedTmp::advance_departures() {
   std::erase_if(departures_, [this](Departure& departure) { return advance(departure); });
 }
 
-bool SharedTmp::has_departure(ReleaseId last) const {
-  return !departures_.empty() && departures_.front().release <= last;
+bool SharedTmp::has_departure(Releases releases) const {
+  return std::ranges::any_of(departures_,
+                             [&](const Departure& one) { return releases.has(one.release); });
 }
 
 bool SharedTmp::advance(Departure& departure) {

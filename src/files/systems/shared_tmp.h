@@ -42,8 +42,8 @@ class SharedTmp final : public FileSystem {
   /// For an inode that stays until it is closed. Nothing happens if it is not right here.
   void depart_if_unused(std::uint64_t number);
   void advance_departures();
-  /// Whether one is unfinished, of those up to this release.
-  [[nodiscard]] bool has_departure(ReleaseId last) const;
+  /// Whether one is unfinished, of these releases.
+  [[nodiscard]] bool has_departure(Releases releases) const;
   /// Under quirk::moves_only_at_close, this takes the place of a departure.
   Result<> move_out_closed(Memo& memo, Inode& file);
 
