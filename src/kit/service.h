@@ -90,6 +90,8 @@ class Context {
   [[nodiscard]] virtual std::function<void()> waker() = 0;
   /// For `Service::must_wait`: this write has run before, and will be answered from its record.
   [[nodiscard]] virtual bool has_run(const Call& call) = 0;
+  /// The process has ended, and the call that says so waits behind its others.
+  [[nodiscard]] virtual bool has_ended(ProcessId process) const = 0;
   /// For a write whose effect `after_commit` may fail to make. Its reply, and its handle's later
   /// calls, wait for the next batch, so that `Service::confirm` can still change the outcome.
   virtual void answer_later() = 0;

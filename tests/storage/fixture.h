@@ -95,6 +95,7 @@ class StorageTest : public ::testing::Test, private kit::Context {
   /// What the kit gives for the time of day, if it is set.
   std::optional<Duration> stopped_clock_;
   bool is_repeat_ = false;
+  bool has_ended_ = false;
   std::optional<Duration> stopped_running_time_;
   bool may_halt_ = false;
   bool has_halted_ = false;
@@ -123,6 +124,7 @@ class StorageTest : public ::testing::Test, private kit::Context {
     return [] {};
   }
   bool has_run(const kit::Call& /*call*/) override { return is_repeat_; }
+  bool has_ended(ProcessId /*process*/) const override { return has_ended_; }
   void wait_for_room() override {}
   void answer_later() override { holds_reply_ = true; }
   void overrule(const kit::Holder& /*holder*/, std::uint64_t /*sequence*/,

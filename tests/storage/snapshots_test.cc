@@ -172,6 +172,21 @@ TEST_P(Snapshots, AWriteThatHasReturnedWaitsForAsLongAsAGuardLasts) {
   EXPECT_FALSE(waits(PERDURE_WRITE_IS_PROMISED, HandleId{3}));
 }
 
+TEST_P(Snapshots, AKilledProcessGivesUpTheWriteThatWaitsForAGuardAndThoseAfterIt) {
+  put("matrix", "0123");
+  stopped_running_time_ = 1h;
+  const Handle file = open("matrix");
+  handle_of(call(file, PERDURE_OP_GUARD, {4}, {}));
+
+  has_ended_ = true;
+
+  EXPECT_FALSE(
+      would_wait(file, PERDURE_OP_WRITE, {1, PERDURE_WRITE_IS_PROMISED}, {"x"}, HandleId{2}));
+  EXPECT_NE(call(file, PERDURE_OP_WRITE, {1, PERDURE_WRITE_IS_PROMISED}, {"x"}).error(), 0);
+  EXPECT_NE(call(file, PERDURE_OP_WRITE, {4, PERDURE_WRITE_IS_PROMISED}, {"x"}).error(), 0);
+  EXPECT_EQ(read(file), "0123");
+}
+
 using SharedSnapshots = Snapshots;
 INSTANTIATE_TEST_SUITE_P(Owned, SharedSnapshots, ::testing::Values(false));
 

@@ -144,7 +144,12 @@ Executor::Fate Executor::execute_call(Arrival& arrival) {
   }
   const bool ends_process = call.operation.code() == PERDURE_OP_END_PROCESS;
   if (is_behind(lacking_room_, call.holder, ends_process)) return Fate::lacks_room;
-  if (is_behind(put_off_, call.holder, ends_process)) return Fate::behind;
+  if (is_behind(put_off_, call.holder, ends_process)) {
+    // A command's writes are never promised.
+    if (ends_process && !call.is_command) ended_.insert(call.holder.process);
+    return Fate::behind;
+  }
+  if (ends_process) ended_.erase(call.holder.process);
   // Its answer promises that no write of an earlier life will run, even after a restart.
   if (ends_process) volume_.records.hasten_fence(header.shard);
   return has_handle(call) ? execute_in_order(call, header) : execute_without_handle(call);

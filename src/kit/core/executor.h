@@ -97,6 +97,9 @@ class Executor final : public Context {
   [[nodiscard]] bool has_run(const Call& call) override {
     return std::holds_alternative<Records::Repeat>(volume_.records.judge(call));
   }
+  [[nodiscard]] bool has_ended(ProcessId process) const override {
+    return ended_.contains(process);
+  }
   void answer_later() override { answers_later_ = true; }
   void overrule(const Holder& holder, std::uint64_t sequence,
                 const std::optional<Outcome>& outcome) override;
@@ -139,6 +142,8 @@ class Executor final : public Context {
   std::set<Holder> put_off_;
   /// And those with one that lacks room.
   std::set<Holder> lacking_room_;
+  /// See Context::has_ended.
+  std::set<ProcessId> ended_;
   /// The process to which the call that runs has given a standing lease, and the term.
   std::optional<std::pair<ProcessId, Duration>> stood_;
   bool is_full_ = false;

@@ -36,6 +36,10 @@ std::optional<std::string_view> changed_path(const kit::Call& call) {
   }
 }
 
+bool is_abandoned(const kit::Call& call) {
+  return is_promised(call) && call.context.has_ended(call.holder.process);
+}
+
 }  // namespace
 
 Result<> Guards::start() {
@@ -107,6 +111,8 @@ Result<std::optional<Guards::Key>> Guards::find_conflict(const kit::Call& call) 
 }
 
 Result<> Guards::check(const kit::Call& call) const {
+  // Even with no guard in its way, since one may have stopped the write before it.
+  if (is_abandoned(call)) return fail(ECANCELED);
   const std::optional<Key> guard = TRY(find_conflict(call));
   if (!guard) return {};
   return fail(ETXTBSY, "process {} maps this file; write a new one, and rename that",
@@ -142,8 +148,10 @@ bool Guards::ends_bursts(const kit::Call& guard) {
 }
 
 bool Guards::must_wait(const kit::Call& call) {
-  if (call.code() == PERDURE_OP_GUARD ? ends_bursts(call)
-                                      : find_conflict(call).value_or(std::nullopt).has_value()) {
+  const bool is_held = call.code() == PERDURE_OP_GUARD
+                           ? ends_bursts(call)
+                           : find_conflict(call).value_or(std::nullopt).has_value();
+  if (is_held && !is_abandoned(call)) {
     const Duration now = call.context.running_time();
     const Duration since = waiters_.try_emplace(call.holder, now).first->second;
     if (now < since + patience || (is_promised(call) && !call.context.has_run(call))) return true;

@@ -36,7 +36,8 @@ class Guards {
   [[nodiscard]] Result<> check(const kit::Call& call) const;
   /// Neither munmap nor an exit waits for its close. So such a call waits a little for that.
   /// A new guard likewise waits for another process's burst, whose writes have already returned.
-  /// Those cannot fail, so one that comes later still waits for as long as the guard lasts.
+  /// Those cannot fail, so one that comes later still waits for as long as the guard lasts,
+  /// unless its process is killed.
   [[nodiscard]] bool must_wait(const kit::Call& call);
   /// For each call that has run. It takes out a promise for a file that a guard waits for.
   void note_outcome(const kit::Call& call, kit::Outcome& outcome);
