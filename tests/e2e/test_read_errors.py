@@ -45,7 +45,7 @@ def faults_of(site: Site, below: Path, *args: object) -> Iterator[list[str]]:
     assert kinds
     for call, path in kinds.values():
         count = counts[call, path]
-        for when in range(1, (count if IS_THOROUGH else min(count, 2)) + 1):
+        for when in range(1, (count if IS_THOROUGH else min(count, 3)) + 1):
             print(f"{call} number {when} of {path}")
             yield ["--output=/dev/null", f"--trace={call}", f"--trace-path={path}",
                    f"--inject={call}:error=EIO:when={when}"]
