@@ -80,3 +80,21 @@ All 445 cases ran on `2c116d80`, with 39 scripts of `tests/fixed_issues`, four a
 | `dotnet-starts` | It needs .NET | Not judged |
 
 The 442 quickest of those that had passed ran again on `cab3015f`, and 441 passed. `kill-on-a-full-disk-drops-leftovers` could not fill its disk, since the node wrote while it did so. It now tries until the disk is full, and passes.
+
+## After the first fixes to release 0.4.0
+
+The 445 older cases ran on `9ee8b650`, twelve at a time, and 436 passed. No failure was traced to a fix.
+
+| Case | Why it did not pass | Afterwards |
+|---|---|---|
+| The four that ask for the former rules of locks | They end the same way on 0.4.0 | Copies that ask for the present rules pass |
+| `timeout-behind-other-nodes` | Its background load missed its own 100 s, on 0.4.0 too | A copy that waits 240 s passes, in 127 s, and in 126 s on 0.4.0 |
+| `timed-out-dequeue-reorders-a-queue` | Its one stall hit a commit that came before the removal, on 0.4.0 too | A copy that first makes one more call passes on both |
+| `big-folder-listing` | A million files took 15.5 s, which is 33 times as long as 100,000. It ran on the shared disk, beside cases that load it, and not on the tmpfs that it asks for. The cause was not shown | Side by side with 0.4.0 it took 2.2 s against 2.1 s on the disk, and 1.65 s for both on a tmpfs |
+| `rot-in-an-old-releases-last-frame-loses-a-line` | It needs release 0.2.0 | It passes with a build of that |
+| `dotnet-starts` | It needs .NET | Not judged |
+
+On `12169374`, `down-of-another-machine-stops-nothing` once found no PID for `storage-0`. It waits for the shards of processes, and not for that server.
+In 63 starts of 0.4.0, `status` twice showed no PID for it at that point, so we infer the same race. A copy that waits for the server passes.
+
+`QueueFailover.AKeyIsNotShownAsGoneBeforeItsExpiryIsCommitted` fails ten times of ten without `1d077eec`, since a commit of the running time alone ends its loop before the key has expired. With it, 50 of 50 passed.
