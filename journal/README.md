@@ -104,6 +104,7 @@ One file for each key design decision: the problem, the options with their numbe
 ## Servers and their names
 
 - [A ledger in PostgreSQL, and queues in Redis](external-databases.md)
+- [A database with no checksums or no password](unsafe-databases.md)
 - [Jobs whose taker fails](failed-jobs.md)
 - [Fleets: revisions in a shard's log, and shards that converge by themselves](fleets.md)
 - [Sending work in: keys on the queue server, and a stateless gateway](gateway.md)
@@ -206,6 +207,7 @@ One file for each key design decision: the problem, the options with their numbe
 
 ## Runs
 
+- [What the fixes after 0.4.0 cost](runs/fixes-after-0.4.0.md)
 - [Where the time goes in a restart of 0.4.0](runs/where-the-time-goes-0.4.0.md)
 - [The targets of 0.4.0, and what was measured](runs/targets-of-0.4.0.md)
 - [The full site, with cheaper nodes](runs/three-hundred-nodes.md)

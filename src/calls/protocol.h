@@ -14,7 +14,7 @@
 /// What both ends of a call agree on, beside the messages.
 namespace perdure::calls {
 
-inline constexpr std::string_view service_name = "calls/3";
+inline constexpr std::string_view service_name = "calls/4";
 
 /// The calls that a client may send before the server's first word, and the least it ever grants.
 inline constexpr std::uint32_t credit_min = 32;

@@ -12,7 +12,7 @@
 
 namespace perdure::node {
 
-/// The connections of the service "node/2". It takes in uploads itself, and passes on the rest.
+/// The connections of the service "node/3". It takes in uploads itself, and passes on the rest.
 class Reception {
  public:
   using Serve = std::function<void(remote::Request, Responder)>;

@@ -8,7 +8,7 @@
 
 namespace perdure::remote {
 
-inline constexpr std::string_view service = "node/2";
+inline constexpr std::string_view service = "node/3";
 
 /// A wait that has lasted this long is stuck, unless a request says otherwise.
 inline constexpr Duration stuck_after = 5s;

@@ -12,7 +12,7 @@
 namespace perdure::site {
 
 /// A release that drops a version of any service raises this one too.
-inline constexpr std::string_view part_service = "site.part/4";
+inline constexpr std::string_view part_service = "site.part/5";
 
 /// A part's side of part.proto: it tells its version and its keys, and takes new ones.
 class PartService {

@@ -11,7 +11,7 @@
 
 namespace perdure::volumes {
 
-inline constexpr std::string_view service_name = "volumes/1";
+inline constexpr std::string_view service_name = "volumes/2";
 
 /// A server answers only for this long after it has asked a question that its shard's quorum then
 /// confirmed. Its successor waits as long. Both need a monotonic clock that runs through a freeze.

@@ -12,7 +12,7 @@
 
 namespace perdure::volumes {
 
-/// A node's end of "volumes/1". It runs the volume shards that the node owns, and tells servers
+/// A node's end of "volumes/2". It runs the volume shards that the node owns, and tells servers
 /// where the others are. The node passes on what its store says of these shards.
 class ShardService {
  public:

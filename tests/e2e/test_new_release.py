@@ -89,7 +89,8 @@ def test_a_site_is_upgraded_rack_by_rack_and_taken_back_after_a_crash(empty_site
 
 
 @pytest.mark.parametrize("old", [{"perdure": "0.2.0"},
-                                 {"perdure": "0.3.1", "service": "site.part/3"}],
+                                 {"perdure": "0.3.1", "service": "site.part/3"},
+                                 {"perdure": "0.4.0", "service": "site.part/4"}],
                          ids=lambda old: old["perdure"])
 def test_a_running_site_of_an_older_release_is_refused_by_name_and_can_be_stopped(lone, old):
     record = lone.dir / "node-0/part.json"

@@ -11,7 +11,7 @@
 #include "volumes/position_log.h"
 #include "volumes/retirement.h"
 
-/// The real store and both ends of "volumes/1", under the simulator. The servers are a model: each
+/// The real store and both ends of "volumes/2", under the simulator. The servers are a model: each
 /// reads and writes at random, and shows what it has as soon as its PositionLog allows.
 namespace perdure::volumes::testing {
 

@@ -143,6 +143,11 @@ Result<int> restore(const Options& options) {
         "callers. If that site will never run again, take withheld_ports out of {}.\n",
         fmt::join(target.site.withheld_ports, ", "), target.site.file.string());
   }
+  if (!target.site.parts_of(site::Kind::gateway).empty()) {
+    fmt::print(
+        "A token may have been revoked since the backup, so each waits for `perdure token "
+        "confirm`.\n");
+  }
   const bool is_whole = target.parts.size() == target.site.parts.size();
   if (!is_whole) fmt::print("Restore the other machines from the same backup. ");
   print_how_to_start(manifest, target.site);

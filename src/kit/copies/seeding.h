@@ -10,10 +10,10 @@
 #include "io/loop.h"
 #include "io/network.h"
 
-/// Both ends of "copies/2", by which a copy fetches another's data. Each has its own worker.
+/// Both ends of "copies/3", by which a copy fetches another's data. Each has its own worker.
 namespace perdure::kit::copies {
 
-inline constexpr std::string_view service_name = "copies/2";
+inline constexpr std::string_view service_name = "copies/3";
 /// A machine that loses power closes nothing. A request takes a few MiB of the disk at each end.
 inline constexpr Duration peer_patience = 10s;
 

@@ -43,9 +43,9 @@ Result<> HistoryReader::gather(LogIndex index, std::string_view payload) {
   if (!record.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
     return fail(ENOTSUP, "its log is in an unknown format; run the release that wrote that");
   }
-  // Releases up to 0.3.1 wrote this one, to which the next only added fields.
+  // Releases up to 0.3.1 wrote this one, and 0.4.0 the next. Each later one only added fields.
   constexpr std::uint32_t old_record_version = 2;
-  if (record.version() != old_record_version)
+  if (record.version() < old_record_version || record.version() > record_version)
     TRY(check_format("its log", record.version(), record_version));
   clock_s_ = std::max(clock_s_, record.clock_s());
   gone_through_ = std::max(gone_through_, LogIndex{record.gone_through()});

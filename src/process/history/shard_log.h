@@ -13,7 +13,7 @@ namespace perdure::process {
 
 using store::LogIndex;
 
-inline constexpr std::uint32_t record_version = 3;
+inline constexpr std::uint32_t record_version = 4;
 
 /// A shard's log as its owner writes it, for the length of one ballot.
 class ShardLog {
