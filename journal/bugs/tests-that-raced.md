@@ -44,3 +44,9 @@ It no longer notices a run that is only slow, which that limit was never meant t
 
 `ReplacedServer.OfTwoHalvesOnlyOneAdmitsAFolder` expected the original folder to be admitted, though its twin could reach the shard's quorum too. The twin is now cut off from it.
 A second reader found the assertions unchanged, but the case in which both reach the quorum lost. `OfTwoFoldersThatBothReachTheQuorumExactlyOneIsAdmitted` now has that case, and lets either win.
+
+`BehavesAsOnLinuxThroughCrashes/rules` failed once, because its run on the host's own kernel differed. Linux lets the parent of a `vfork` go on just before the child's exec bars `setpgid`. On a busy machine that call succeeded 153 times in 6,000.
+Waiting for a close-on-exec pipe still left 2. The test now waits for the new program's first output, which left none in 24,000. It compares the same calls.
+
+`test_a_temporary_file_can_replace_one_of_the_hosts[/tmp]` failed once, beside builds and twelve sites on the same disk. Its result was right, but an `open` took about 15 s, so the command printed a notice. The parts' logs show nothing.
+A slow sync of the host's disk is a guess. **The cause is not shown,** and 40 repeats passed.

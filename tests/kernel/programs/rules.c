@@ -18,8 +18,16 @@
 #include "in_child.h"
 
 static void groups(void) {
+  int ends[2];
+  CHECK(pipe(ends) == 0);
   const pid_t child = vfork();
-  if (child == 0) _exit(execl("/bin/sleep", "sleep", "100", NULL));
+  if (child == 0) {
+    dup2(ends[1], STDOUT_FILENO);
+    _exit(execl("/bin/sh", "sh", "-c", "echo; exec /bin/sleep 100", NULL));
+  }
+  /* Linux lets the parent go on a moment before the exec counts. */
+  char letter;
+  CHECK(read(ends[0], &letter, 1) == 1);
   SHOW(setpgid(child, child));
   SHOW(setpgid(0, child));
   SHOW(setsid() == getpid());
