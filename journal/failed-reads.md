@@ -38,3 +38,8 @@ Marks of earlier releases are still read by their words.
 
 - A server's folder that cannot be listed does not stop the only node, though it holds a second count of that node's starts. A server's failing disk would otherwise stop the whole site. The first count, in `control/`, must be readable.
 - Caches, such as the table of names and the table of seals, are rebuilt if they cannot be read.
+
+## A trap in the change
+
+A `Result<bool>` converts to true whenever the lookup has worked, whatever it found. The lab's checker still tested `is_owned_storage` in that way, and so took every pinned storage server for a replicated one.
+Its three runs with pinned servers then had no verdict. It now unwraps the result. A search for the other functions that changed to that type found no more such tests.

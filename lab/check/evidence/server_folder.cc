@@ -114,8 +114,8 @@ Result<> load_server_folder(const Path& copy, Disk& disk) {
   const std::set<std::int64_t> by_rebinds = TRY(load_audit(copy, disk));
   if (disk.destroyed) return {};
   if (disk.server.kind == trace::ServerKind::storage) {
-    return servers::is_owned_storage(copy) ? load_owned_files(copy, disk.data)
-                                           : load_files(copy / "files", disk.data);
+    return TRY(servers::is_owned_storage(copy)) ? load_owned_files(copy, disk.data)
+                                                : load_files(copy / "files", disk.data);
   }
   const auto database = TRY(Database::open(file, Database::Mode::read_only));
   if (disk.server.kind == trace::ServerKind::queue) {
