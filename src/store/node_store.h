@@ -45,6 +45,14 @@ class NodeStore final : public Store {
   void erase(ShardId shard, LogIndex index) override;
   void confirm(ShardId shard, Task done) override;
   [[nodiscard]] bool pass_on(ShardId shard) override { return replicas_.find(shard)->pass_on(); }
+  void ask_heir(ShardId shard, std::function<void(std::string_view)> on_answer) override;
+  void give_up_hand_over(ShardId shard, std::string reason) override {
+    replica_of(shard).give_up_hand_over(std::move(reason));
+  }
+  [[nodiscard]] bool may_keep(ShardId shard) const override { return replica_of(shard).may_keep(); }
+  void answer_owner(ShardId shard, const HeirQuestion& question, std::string answer) override {
+    replica_of(shard).answer_owner(question, std::move(answer));
+  }
   Hold put_blob(ShardId shard, BlobId id, std::shared_ptr<const std::string> bytes, PutHints hints,
                 Task done) override;
   Result<std::string> read_blob(BlobId id) override;
@@ -78,6 +86,8 @@ class NodeStore final : public Store {
     return tick_length * static_cast<int>(mesh_.liveness().extra_patience());
   }
   void peek(ShardId shard, const std::function<void(std::string_view)>& visit) const override;
+  LogIndex peek_after(ShardId shard, LogIndex index, std::size_t bytes,
+                      const std::function<void(LogIndex, std::string_view)>& visit) const override;
   void set_follower(Follower* follower) override;
   [[nodiscard]] std::map<NodeId, std::string> addresses() const override;
   void set_addresses(const std::map<NodeId, io::Address>& nodes) override;

@@ -99,6 +99,7 @@ void ReplicaTable::advance(Slot& slot) {
     keep_awake(slot);
   }
   replica.tell_follower();
+  replica.tell_heir();
   wal_.note(replica.log());
   slot.deadline = replica.deadline().value_or(Instant::max());
   if (slot.deadline != Instant::max() && !std::exchange(slot.is_committing, true)) {

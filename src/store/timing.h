@@ -40,9 +40,10 @@ inline constexpr Ticks spare_check_ticks = ticks(2s);
 /// While a member is still away, spares keep up for this much longer, as one may soon replace it.
 inline constexpr Ticks spare_linger_ticks = ticks(10s);
 
-/// A hand-over waits this long for the shard's checkpoints, and then goes ahead as a crash would.
+/// A hand-over that can no longer be given up waits this long, and then goes ahead as a crash
+/// would.
 inline constexpr Ticks hand_over_ticks = ticks(3s);
-/// A drained node rests this long after each hand-over, while the heir restores the processes.
+/// A drained node rests this long after each hand-over, while the heir is elected.
 inline constexpr Ticks drain_gap_ticks = ticks(200ms);
 /// A planned stop waits this long for the members beyond a quorum.
 inline constexpr Ticks spreading_ticks = ticks(1s);

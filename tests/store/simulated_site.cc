@@ -155,7 +155,20 @@ void TestNode::on_committed(ShardId shard, LogIndex through) {
 
 void TestNode::on_hand_over(ShardId shard, Task done) {
   append(shard);
-  tenures_.at(shard).part = std::move(done);
+  if (!asks_heirs) {
+    tenures_.at(shard).part = std::move(done);
+    return;
+  }
+  store_->ask_heir(shard, [this, shard, done = std::make_shared<Task>(std::move(done))](
+                              std::string_view answer) {
+    answer == "ready" ? (*done)() : store_->give_up_hand_over(shard, std::string(answer));
+  });
+}
+
+void TestNode::on_asked_to_inherit(ShardId shard, const HeirQuestion& question) {
+  const LogIndex head = store_->peek_after(shard, {}, SIZE_MAX, [](LogIndex, std::string_view) {});
+  if (heirs_answer && head >= question.through && std::exchange(answered_, question) != question)
+    store_->answer_owner(shard, question, *heirs_answer);
 }
 
 void TestNode::on_lost(ShardId shard) {

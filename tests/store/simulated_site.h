@@ -52,6 +52,10 @@ class TestNode final : public WholeLogOwner {
   void on_succession_likely(ShardId, bool is_likely) override { successions.push_back(is_likely); }
   void on_quiesce(Task done) override;
   void on_hand_over(ShardId shard, Task done) override;
+  [[nodiscard]] bool delays_hand_over(ShardId) const override { return asks_heirs; }
+  void on_hand_over_given_up(ShardId) override { ++moves_given_up; }
+  void on_asked_to_inherit(ShardId shard, const HeirQuestion& question) override;
+  void on_inheritance_off(ShardId) override { ++inheritances_off; }
   [[nodiscard]] bool is_recovering() const override { return recovering; }
 
   /// Each `on_succession_likely` so far.
@@ -64,6 +68,12 @@ class TestNode final : public WholeLogOwner {
   std::size_t most_bytes_in_a_turn = 0;
   int confirmations = 0;
   int losses = 0;
+  /// It hands a shard over only to a heir that answers "ready".
+  bool asks_heirs = false;
+  /// What it answers once it has the whole log, if anything.
+  std::optional<std::string> heirs_answer = "ready";
+  int moves_given_up = 0;
+  int inheritances_off = 0;
   bool recovering = false;
   Task finish_quiescing;
 
@@ -89,6 +99,7 @@ class TestNode final : public WholeLogOwner {
   std::unique_ptr<Store> store_;
   std::optional<Error> refusal_;
   std::map<ShardId, Tenure> tenures_;
+  HeirQuestion answered_;
   std::uint64_t puts_made_ = 0;
   std::size_t bytes_in_turn_ = 0;
   io::Deferred turn_end_;

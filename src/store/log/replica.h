@@ -33,6 +33,13 @@ namespace perdure::store {
 /// `step`, and it needs no ticks.
 class Replica {
  public:
+  /// The hand-overs that one ballot has given up: how many, and the last.
+  struct Refusals {
+    std::uint64_t count = 0;
+    NodeId heir;
+    std::string reason;
+  };
+
   Replica(ReplicaContext& context, SavedLog saved);
 
   [[nodiscard]] Log& log() { return log_; }
@@ -62,6 +69,8 @@ class Replica {
   [[nodiscard]] std::optional<NodeId> heir() const {
     return is_handing_over() ? std::optional(lead_->hand_over->heir) : std::nullopt;
   }
+  /// Only while it leads.
+  [[nodiscard]] const Refusals& refusals() const { return lead_->refusals; }
   /// Why an unproven only member does not believe its disk. Empty if it does, or has others.
   [[nodiscard]] std::string doubt_of_only_member() const;
   /// Fails unless it owns the shard, with no hand-over or uncommitted change of members.
@@ -90,8 +99,14 @@ class Replica {
   [[nodiscard]] Result<> hand_over(NodeId heir);
   [[nodiscard]] Result<> accept_loss(Duration wall_time);
   [[nodiscard]] Result<> vouch();
-  /// As Store has it.
+  /// To any member that can take it. After a refusal, the next member has its turn.
+  [[nodiscard]] bool hand_over_to_any();
+  /// These five are as Store has them.
   [[nodiscard]] bool pass_on();
+  void ask_heir(std::function<void(std::string_view)> on_answer);
+  void give_up_hand_over(std::string reason);
+  [[nodiscard]] bool may_keep() const;
+  void answer_owner(const HeirQuestion& question, std::string answer);
 
   /// Lets what has been appended leave, at the next `flow` or `step`.
   void launch();
@@ -102,6 +117,8 @@ class Replica {
   void step();
   /// Call it after either.
   void tell_follower();
+  /// Likewise. It tells the Owner of a question that is put to this node.
+  void tell_heir();
   /// When it needs a `flow` even if nothing happens.
   [[nodiscard]] std::optional<Instant> deadline() const;
   /// Whether it needs a `flow` at the next beat.
@@ -118,11 +135,16 @@ class Replica {
   void choose_partners();
 
  private:
-  /// A hand-over that waits for the Owner to bring the shard to rest.
+  /// A hand-over that waits for the Owner to bring the shard to rest, and its heir to be ready.
   struct HandOver {
     NodeId heir;
     /// Until it goes ahead anyway.
     Ticks ticks_left;
+    std::optional<Report::Question> question = {};
+    /// Null once it has been called.
+    std::function<void(std::string_view)> on_answer = {};
+    /// Set once it is to be given up, at the next step.
+    std::optional<std::string> refusal = {};
     Lifetime lifetime;
   };
 
@@ -134,6 +156,17 @@ class Replica {
     Partners partners;
     Tenure tenure;
     std::optional<HandOver> hand_over;
+    Refusals refusals;
+    std::uint64_t questions = 0;
+  };
+
+  /// What an owner last asked this node. It outlasts that owner, until another leads.
+  struct Inheritance {
+    HeirQuestion question;
+    /// Null until it is answered.
+    Bytes answer;
+    /// That owner still asks.
+    bool is_asked = true;
   };
 
   [[nodiscard]] bool find_is_steady() const;
@@ -157,7 +190,14 @@ class Replica {
   [[nodiscard]] bool tick_spare_watch();
   void raise_promise(Ballot ballot);
   void resign(std::string_view reason);
+  /// The members, from the one after the last heir that was refused.
+  [[nodiscard]] Nodes heirs_in_turn(const ShardConfig& config) const;
   void begin_hand_over(NodeId heir);
+  /// For an owner that is no longer among them.
+  void leave_to_one_of(const ShardConfig& members);
+  [[nodiscard]] bool is_fit_heir(NodeId node) const;
+  void step_hand_over();
+  void follow_question();
   void follow_config();
   void leave_or_return();
   void start_afresh(const ShardConfig& config, std::uint64_t era, bool removed);
@@ -193,6 +233,7 @@ class Replica {
   Roster roster_;
   Feeds feeds_;
   std::optional<Lead> lead_;
+  std::optional<Inheritance> inheritance_;
   Proof proof_;
   MembershipPoll poll_{log_, contacts_, context_.mesh};
   Election election_;

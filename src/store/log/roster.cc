@@ -59,6 +59,12 @@ Report Report::from(NodeId node, const wire::Report& message) {
                 .is_late = message.is_late(),
                 .reads_badly = message.reads_badly()};
   if (message.has_heir()) report.heir.emplace(message.heir());
+  if (message.has_question()) {
+    const wire::Report::Question& asked = message.question();
+    report.question = {NodeId{asked.heir()}, asked.number(), asked.through()};
+  }
+  report.answered = message.answered();
+  if (report.answered != 0) report.answer = std::make_shared<const std::string>(message.answer());
   for (int at = 0; at < std::min(message.boots_size(), message.boot_nodes_size()); ++at) {
     report.boots.set(NodeId{message.boot_nodes(at)}, message.boots(at));
   }
@@ -87,6 +93,13 @@ wire::Report Report::to_wire() const {
   message.set_needs_spares(needs_spares);
   message.set_is_late(is_late);
   message.set_reads_badly(reads_badly);
+  if (question) {
+    message.mutable_question()->set_heir(question->heir.value());
+    message.mutable_question()->set_number(question->number);
+    message.mutable_question()->set_through(question->through);
+  }
+  message.set_answered(answered);
+  if (answer) message.set_answer(*answer);
   return message;
 }
 

@@ -67,6 +67,18 @@ struct Report {
   bool is_late = false;
   /// Its node's ReadHealth is not sound.
   bool reads_badly = false;
+  /// As in HeirQuestion. Only one that leads has it.
+  struct Question {
+    NodeId heir;
+    std::uint64_t number = 0;
+    std::uint64_t through = 0;
+
+    friend bool operator==(const Question&, const Question&) = default;
+  };
+  std::optional<Question> question;
+  /// The number of the question of the holder of `promise` that it has answered, or 0.
+  std::uint64_t answered = 0;
+  Bytes answer;
 
   /// How far a log must go before this counts for it as a vote, or as the answer to a proof.
   [[nodiscard]] Position reach() const { return std::max(head, floor); }

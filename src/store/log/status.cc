@@ -64,6 +64,11 @@ ShardStatus status_of(const Replica& replica, const ReplicaContext& context) {
   if (election.former() != Ballot{}) status.set_former_owner(node_of(election.former()).value());
   status.set_inherited(election.inherits());
   status.set_changing(!replica.check_is_steady_owner() || !log.config().next().empty());
+  if (const auto heir = replica.heir()) status.set_heir(heir->value());
+  const Replica::Refusals& refusals = replica.refusals();
+  status.set_moves_given_up(refusals.count);
+  status.set_refused_heir(refusals.heir.value());
+  status.set_refusal(refusals.reason);
   for (const NodeId node : log.participants()) {
     const Report* report = replica.roster().find(node);
     if (!replica.leading()->keeps_up(report)) status.add_ailing(node.value());
