@@ -339,9 +339,15 @@ Result<int> down(const Selection& selection, bool frees_locks) {
       TRY(site::stop_parts(context, parts, scope, std::bind_front(&Progress::show, &progress)));
   std::vector<std::string> still_locked;
   for (const site::Part& part : parts) {
-    if (part.kind == site::Kind::storage &&
-        servers::storage::dismiss_custodian(part.dir(), part.root, frees_locks))
-      still_locked.push_back(part.name);
+    if (part.kind != site::Kind::storage) continue;
+    // A server's failing disk must not keep the rest of the site from stopping.
+    const Result<bool> keeps_locks =
+        servers::storage::dismiss_custodian(part.dir(), part.root, frees_locks);
+    if (!keeps_locks) {
+      fmt::print(stderr, "perdure: files of {} may still be locked: {}\n", part.name,
+                 keeps_locks.error().message);
+    }
+    if (keeps_locks == true) still_locked.push_back(part.name);
   }
   // Replicated servers end with the last node, and move away from a machine that is stopped.
   if (stops_site && was_running) {

@@ -206,6 +206,41 @@ TEST_F(MarkedDisk, WhoseTopTakesNoMarkHasOneOnAFolderBelow) {
   EXPECT_TRUE(starts_after("mkdir root/live/books"));
 }
 
+TEST_F(MarkedDisk, WhoseTopTakesNoMarkIsToldFromATouchedSnapshotByTheFileThatWasChanged) {
+  ASSERT_TRUE(shell("chattr +i root/live"));
+  take_snapshot("old");
+  confirm_write("live/f");
+
+  EXPECT_FALSE(starts_with("old", "chattr -i root/live && touch root/live/new"));
+  EXPECT_TRUE(starts_with("live", "chattr -i root/live && touch root/live/new"));
+  EXPECT_TRUE(starts_after("rm root/live/f"));
+}
+
+TEST_F(MarkedDisk, OfAWholeHostIsToldFromATouchedSnapshotToo) {
+  serve("/");
+  ASSERT_TRUE(shell("mkdir root/live/books"));
+  take_snapshot("old");
+  confirm_write((scratch_.path() / "root/live/books/new").relative_path().native());
+
+  EXPECT_FALSE(starts_with("old", "touch root/live/new"));
+  EXPECT_TRUE(starts_with("live"));
+}
+
+// rsync removes the marks, and puts back older files or none.
+TEST_F(MarkedDisk, OfAWholeHostMayLoseItsMarksAndTheFileThatWasChanged) {
+  serve("/");
+  ASSERT_TRUE(shell("mkdir root/live/books && cp -a root/live saved"));
+  confirm_write((scratch_.path() / "root/live/books/new").relative_path().native());
+  const Path top = scratch_.path() / "root/live";
+  std::array<char, 256> mark{};
+  ASSERT_GT(::listxattr(top.c_str(), mark.data(), mark.size()), 0);
+  ASSERT_EQ(::removexattr(top.c_str(), mark.data()), 0);
+
+  EXPECT_TRUE(starts_after("mv root/live/books/new root/live/books/newer"));
+  EXPECT_TRUE(starts_after("mv root/live/books root/live/later && cp -a saved/books root/live"));
+  EXPECT_TRUE(starts_after("rm -r root/live/books"));
+}
+
 TEST_F(MarkedDisk, ThatHasNoAttributesHasAHiddenFile) {
   ASSERT_TRUE(shell("umount root/live && mount -t ramfs ramfs root/live"));
   confirm_write("live/f");

@@ -43,10 +43,14 @@ void StorageTest::restart() {
 Result<> StorageTest::try_restart() {
   TRY(start_unadmitted(false));
   TRY(admit());
+  finish_start();
+  return {};
+}
+
+void StorageTest::finish_start() {
   last_call_ = {root_, calls::make_operation(PERDURE_OP_PROBE)};
   holds_reply_ = true;
   answer();
-  return {};
 }
 
 Result<> StorageTest::admit() {
@@ -61,8 +65,8 @@ Result<> StorageTest::admit() {
 Result<> StorageTest::start_unadmitted(bool is_rebound) {
   program_.reset();
   in_batch_ = holds_reply_ = has_halted_ = false;
-  program_.emplace(is_owned_ ? servers::open_owned_storage(folder()).value()
-                             : servers::open_storage(folder(), root_path_, hidden_).value());
+  program_.emplace(TRY(is_owned_ ? servers::open_owned_storage(folder())
+                                 : servers::open_storage(folder(), root_path_, hidden_)));
   begin();
   if (is_rebound) program_->service->on_new_volume();
   TRY(program_->service->start(*this));

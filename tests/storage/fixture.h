@@ -42,6 +42,8 @@ class StorageTest : public ::testing::Test, private kit::Context {
   Result<> start_unadmitted(bool is_rebound);
   /// The next part. Then the redo is done, and no reply has left.
   Result<> admit();
+  /// The rest.
+  void finish_start();
   /// A start that makes its redo, and is killed before its commit.
   void die_in_start();
   /// As after a power cut, for the server's own part. The test undoes what the files lose.

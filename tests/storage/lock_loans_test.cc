@@ -85,10 +85,8 @@ TEST_F(LockLoans, SoIsOneFromBeforeARevocationThoughItsCallerHasLockedAgain) {
 TEST_F(LockLoans, TheLockOutlivesItsServerUntilAnAcceptedChangeIsMade) {
   ASSERT_EQ(write_under_loan(), 0);
   kill_lender();
-  auto is_free_for_next_start = std::async(std::launch::async, [&] {
-    LockLender(sign()).await_old_loans();
-    return can_host_lock();
-  });
+  auto is_free_for_next_start = std::async(
+      std::launch::async, [&] { return LockLender(sign()).await_old_loans() && can_host_lock(); });
   commit();
   EXPECT_FALSE(can_host_lock());
 
@@ -102,9 +100,9 @@ TEST_F(LockLoans, StartsThatInheritTheLocksDoNotWaitButKnowOfTheLoan) {
   ASSERT_EQ(write_under_loan(), 0);
   kill_lender();
 
-  LockLender(sign()).adopt_old_loans();
+  ASSERT_TRUE(LockLender(sign()).adopt_old_loans());
   LockLender next(sign());
-  next.adopt_old_loans();
+  ASSERT_TRUE(next.adopt_old_loans());
   std::ignore = next.offer(holder_.process, {});
 
   auto borrowers = next.withdraw(holder_.process);
@@ -112,6 +110,15 @@ TEST_F(LockLoans, StartsThatInheritTheLocksDoNotWaitButKnowOfTheLoan) {
   commit();
   apply();
   EXPECT_FALSE(borrowers.are_any_left());
+}
+
+TEST_F(LockLoans, ASignThatCannotBeOpenedMayBeOnLoan) {
+  ASSERT_TRUE(shell("ln -s spoiled spoiled"));
+  LockLender lender(scratch_.path() / "spoiled");
+
+  EXPECT_FALSE(lender.await_old_loans());
+  EXPECT_FALSE(lender.adopt_old_loans());
+  EXPECT_TRUE(LockLender(scratch_.path() / "missing").await_old_loans());
 }
 
 TEST_F(LockLoans, ALoanDoesNotStandForALockThatWasTakenAfterIt) {

@@ -8,6 +8,7 @@
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
+#include <sys/xattr.h>
 
 #include <algorithm>
 #include <array>
@@ -16,6 +17,8 @@
 #include "base/background.h"
 #include "base/hash.h"
 #include "base/id.h"
+#include "servers/storage/files/sound_reads.h"
+#include "servers/storage/operations/rules.h"
 
 namespace perdure::servers::storage {
 namespace {
@@ -37,14 +40,14 @@ timespec to_timespec(std::int64_t ns) {
 Result<Status> status_of(int fd) {
   Status status{};
   const unsigned wanted = STATX_BASIC_STATS | STATX_BTIME | STATX_MNT_ID | unique_mount_id;
-  TRY(checked(::statx(fd, "", AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW, wanted, &status)));
+  TRY(noted(checked(::statx(fd, "", AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW, wanted, &status))));
   return status;
 }
 
 Result<std::string> read_link_at(int folder, const std::string& name) {
   std::array<char, PATH_MAX> text;
   const ssize_t size = ::readlinkat(folder, name.c_str(), text.data(), text.size());
-  TRY(checked(size));
+  TRY(noted(checked(size)));
   return std::string(text.data(), size);
 }
 
@@ -93,7 +96,7 @@ std::int64_t to_ns(const statx_timestamp& time) {
          time.tv_nsec;
 }
 
-Result<Inode> Inode::at(const Path& path) { return of(TRY(open_file(path, O_PATH))); }
+Result<Inode> Inode::at(const Path& path) { return of(TRY(noted(open_file(path, O_PATH)))); }
 
 Result<Inode> Inode::of(Fd descriptor) {
   const Status status = TRY(status_of(descriptor.get()));
@@ -108,7 +111,7 @@ Result<Inode> Inode::child(const std::string& name) const {
   open_how how{.flags = O_PATH | O_NOFOLLOW | O_CLOEXEC,
                .resolve = RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS};
   const long fd = ::syscall(SYS_openat2, anchor(), name.c_str(), &how, sizeof how);
-  TRY(checked(fd));
+  TRY(noted(checked(fd)));
   return of(Fd(static_cast<int>(fd)));
 }
 
@@ -136,10 +139,17 @@ Result<std::string> Inode::real_path() const {
   return path;
 }
 
+Result<bool> Inode::read_attribute(const std::string& name, std::span<std::byte> value) const {
+  const ssize_t size = ::getxattr(alias().c_str(), name.c_str(), value.data(), value.size());
+  if (const Result<> read = noted(checked(size)); !read && is_fault(read.error()))
+    return fail(read.error().code, "cannot read the attribute {}: {}", name, read.error().message);
+  return size == std::ssize(value);
+}
+
 Result<Status> Inode::status() const { return status_of(anchor()); }
 
 Result<std::string> Inode::peek(std::int64_t offset, std::size_t count) const {
-  const int file = reader().value_or(-1);
+  const int file = TRY(reader());
   const bool is_quiet = ::fcntl(file, F_SETFL, O_NONBLOCK | O_NOATIME) == 0;
   Result<std::string> bytes = read_at(file, offset, count);
   if (is_quiet) ::fcntl(file, F_SETFL, O_NONBLOCK);
@@ -179,8 +189,10 @@ Result<Fd> Inode::reopen(int flags) const {
   return with_lent_rights(*this, S_IRUSR | S_IWUSR, [&]() -> Result<Fd> {
     // O_NONBLOCK: another program's file lease must not stall the server.
     Fd opened(::open(alias().c_str(), flags | O_NONBLOCK | O_CLOEXEC));
-    if (!opened) return fail(errno);
-    return opened;
+    if (opened) return opened;
+    const Result<Fd> failure = fail(errno);
+    if ((flags & O_ACCMODE) == O_RDONLY) note_failed_read(failure.error());
+    return std::unexpected(failure.error());
   });
 }
 
@@ -251,7 +263,7 @@ Result<> read_folder(const Fd& folder, const EntryVisitor& visit) {
   for (;;) {
     const ssize_t size = ::getdents64(folder.get(), batch.data(), batch.size());
     if (size == 0 || (size < 0 && errno == ENOENT)) return {};
-    TRY(checked(size));
+    TRY(noted(checked(size)));
     for (ssize_t at = 0; at < size;) {
       const auto* entry = reinterpret_cast<const dirent64*>(batch.data() + at);
       const std::string_view name = entry->d_name;

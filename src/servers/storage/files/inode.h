@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -70,6 +71,9 @@ class Inode {
   [[nodiscard]] Stamp stamp() const { return Stamp::of(status().value_or(Status{})); }
   /// For the server's own use. It leaves the time of access, unless the file is another user's.
   [[nodiscard]] Result<std::string> peek(std::int64_t offset, std::size_t count) const;
+  /// Whether it has an extended attribute of that name and size. Only a fault is an error.
+  [[nodiscard]] Result<bool> read_attribute(const std::string& name,
+                                            std::span<std::byte> value) const;
   /// Of so many of a file's first bytes, and of its last.
   [[nodiscard]] std::uint64_t digest(std::int64_t sample_bytes) const;
   /// Outlasts a reboot, and differs from that of any later file, even with this inode number. It

@@ -20,8 +20,8 @@ Result<Inode> search_folder(const Inode& folder, const std::string& identity) {
   const std::vector<FolderEntry> entries = TRY(folder.entries());
   for (const FolderEntry& entry : entries) {
     if (entry.inode != number) continue;
-    if (auto inode = folder.child_despite_mode(entry.name); inode && inode->identity() == identity)
-      return inode;
+    Result<Inode> inode = folder.child_despite_mode(entry.name);
+    if (inode ? inode->identity() == identity : is_fault(inode.error())) return inode;
   }
   return fail(ENOENT);
 }
@@ -138,7 +138,8 @@ Result<Inode> Objects::open(ObjectId id) {
 }
 
 Result<Inode> Objects::locate(ObjectId id, const std::string& identity) {
-  if (auto kept = open_kept(id); kept && kept->identity() == identity) return kept;
+  if (auto kept = open_kept(id); kept ? kept->identity() == identity : is_fault(kept.error()))
+    return kept;
   for (const std::string& path : paths_of(id)) {
     const auto place = tree_.find(path);
     if (!place) {
@@ -146,9 +147,8 @@ Result<Inode> Objects::locate(ObjectId id, const std::string& identity) {
       continue;
     }
     if (place->holds(identity)) return *place->entry;
-    if (auto moved = search_folder(place->folder, identity); moved && tree_.path_of(*moved)) {
-      return moved;
-    }
+    Result<Inode> moved = search_folder(place->folder, identity);
+    if (moved ? tree_.path_of(*moved).has_value() : is_fault(moved.error())) return moved;
   }
   return fail(ESTALE, "another program has removed, replaced or moved this handle's file");
 }
@@ -156,7 +156,7 @@ Result<Inode> Objects::locate(ObjectId id, const std::string& identity) {
 bool Objects::is_rolled_back(ObjectId id, const Inode& inode) {
   const ObjectState state = state_of(id);
   if (state.synced_ns == 0) return false;
-  const std::int64_t changed_ns = to_ns(inode.status().value_or(Status{}).stx_ctime);
+  const std::int64_t changed_ns = to_ns(inode.status().value_or(inode.first_status()).stx_ctime);
   // The right disk has been away since the file was missed, so a later change is to the snapshot.
   return changed_ns < state.synced_ns || (state.missed_ns != 0 && changed_ns >= state.missed_ns);
 }
@@ -542,7 +542,7 @@ bool Objects::has_any_path(ObjectId id) {
 
 Result<Inode> Objects::open_kept(ObjectId id) const {
   Result<Inode> kept = Inode::at(kept_path(id).path());
-  return kept ? kept : links_.open(id);
+  return kept || is_fault(kept.error()) ? kept : links_.open(id);
 }
 
 AnchoredPath Objects::kept_path(ObjectId id) const {

@@ -51,7 +51,9 @@ void Tree::hide(const Path& path) const {
     const Result<Status> found = one.status();
     return found && found->stx_nlink == 0;
   });
-  if (const auto inode = Inode::at(path)) hidden_->inodes.push_back(*inode);
+  const Result<Inode> inode = Inode::at(path);
+  if (inode) hidden_->inodes.push_back(*inode);
+  if (!inode && is_fault(inode.error())) hidden_->given.erase(last);
   // A link may lead to what has yet to be made.
   std::error_code no_link;
   const Path target = std::filesystem::read_symlink(path, no_link);

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -26,19 +27,21 @@ using Kind = CustodyNote::Kind;
 constexpr const char* name_file = "custody";
 
 /// It stays the same if the server's folder moves and its root does not.
-std::string address_of(const Path& folder, const Path& root) {
-  struct stat status{};
-  ::stat((root.empty() ? folder / "files" : root).c_str(), &status);
-  return fmt::format("perdure-custody-{:x}-{:x}-{:x}", status.st_dev, status.st_ino,
-                     hash64(read_file(folder / name_file).value_or("")));
+Result<std::string> address_of(const Path& folder, const Path& root) {
+  using Status = struct statx;
+  const Status status =
+      TRY(status_if_present(root.empty() ? folder / "files" : root, STATX_INO)).value_or(Status{});
+  return fmt::format("perdure-custody-{:x}-{:x}-{:x}",
+                     makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino,
+                     hash64(TRY(read_if_present(folder / name_file)).value_or("")));
 }
 
 Fd open_process(pid_t pid) { return Fd(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0))); }
 
 }  // namespace
 
-bool dismiss_custodian(const Path& folder, const Path& root, bool frees_all) {
-  const Result<Fd> socket = connect_to(address_of(folder, root), custody_patience);
+Result<bool> dismiss_custodian(const Path& folder, const Path& root, bool frees_all) {
+  const Result<Fd> socket = connect_to(TRY(address_of(folder, root)), custody_patience);
   CustodyNote note{Kind::dismiss, frees_all ? 0U : 1U};
   // It hangs up once it has let go of all.
   return socket && send_parcel(*socket, note) && receive_parcel(*socket, note);
@@ -51,9 +54,9 @@ Custody::~Custody() {
   if (!launch_ || kept_.empty()) end_custodian();
 }
 
-std::vector<std::pair<CustodyNote, Fd>> Custody::inherit() {
+Result<std::vector<std::pair<CustodyNote, Fd>>> Custody::inherit() {
   std::vector<std::pair<CustodyNote, Fd>> locks;
-  Result<Fd> socket = connect_to(address_of(folder_, root_), custody_patience);
+  Result<Fd> socket = connect_to(TRY(address_of(folder_, root_)), custody_patience);
   // This ends any custodian of a former root, which no command could find any more.
   if (!socket && socket.error().code == ECONNREFUSED)
     ::unlink(anchored(folder_ / name_file).c_str());
@@ -114,7 +117,7 @@ Result<> Custody::start_custodian() {
     const Fd file = TRY(open_file(folder_ / name_file, O_WRONLY | O_CREAT));
     TRY(write_all(file.get(), random_bytes(8)));
   }
-  const Fd listener = TRY(listen_at(address_of(folder_, root_)));
+  const Fd listener = TRY(listen_at(TRY(address_of(folder_, root_))));
   const Fd name = TRY(open_file(folder_ / name_file, O_PATH));
   std::array<int, 2> ends{};
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) return fail(errno);

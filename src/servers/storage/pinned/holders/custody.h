@@ -21,7 +21,7 @@ Result<> run_custodian(Fd server);
 /// Has the custodian of a server that is down let go of its locks, if it has one. Unless
 /// `frees_all`, it keeps those that guard changes, and then this gives true. The paths are as for
 /// `open_storage`.
-bool dismiss_custodian(const Path& folder, const Path& root, bool frees_all);
+Result<bool> dismiss_custodian(const Path& folder, const Path& root, bool frees_all);
 
 /// A message between the two. A custodian may be of an earlier release than its server.
 struct CustodyNote {
@@ -66,7 +66,7 @@ class Custody {
   ~Custody();
 
   /// At a start: what is left of the last server's locks. Only `keep` lengthens their stay.
-  std::vector<std::pair<CustodyNote, Fd>> inherit();
+  Result<std::vector<std::pair<CustodyNote, Fd>>> inherit();
   /// What that found under CustodyNote::pouch, if anything.
   Fd take_pouch() { return std::exchange(pouch_, {}); }
   /// If `file` has expired, the custodian closes its copy too.

@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "legacy/servers/earlier_holders.h"
+#include "servers/storage/operations/rules.h"
 
 namespace perdure::servers::storage {
 namespace {
@@ -127,7 +128,9 @@ bool LockGaps::has_read(ProcessId process, const Holder& holder, const Inode& fi
 
 bool LockGaps::is_written_in(const Gap& gap, const Inode& inode) const {
   const auto has = [&](std::int64_t ns) { return gap.began_ns < ns && ns < gap.ended_ns; };
-  const Status status = inode.status().value_or(Status{});
+  const Result<Status> found = inode.status();
+  if (!found) return true;
+  const Status& status = *found;
   const std::int64_t modified_ns = to_ns(status.stx_mtime);
   const auto set = set_times_.find(inode.identity());
   // No write leaves a time of modification that is later than that of change.
@@ -153,10 +156,11 @@ bool LockGaps::has_time_in(const Inode& folder, std::optional<Period> period) co
   const Gap gap = period ? Gap{period->began_ns, period->ended_ns, latest_.has_copy} : latest_;
   const auto is_written = [&](const FolderEntry& entry) {
     const Result<Inode> inode = folder.child(entry.name);
-    return inode && inode->is_file() && is_written_in(gap, *inode);
+    return inode ? inode->is_file() && is_written_in(gap, *inode) : is_fault(inode.error());
   };
-  return is_written_in(gap, folder) ||
-         std::ranges::any_of(folder.entries().value_or(std::vector<FolderEntry>{}), is_written);
+  if (is_written_in(gap, folder)) return true;
+  const Result<std::vector<FolderEntry>> entries = folder.entries();
+  return entries ? std::ranges::any_of(*entries, is_written) : is_fault(entries.error());
 }
 
 Result<> LockGaps::may_overwrite(ProcessId process, const Inode& file) {

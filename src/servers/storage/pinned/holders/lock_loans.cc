@@ -11,6 +11,7 @@
 #include "base/hash.h"
 #include "base/random.h"
 #include "base/threads.h"
+#include "servers/storage/files/inode.h"
 #include "servers/storage/pinned/holders/local_socket.h"
 
 namespace perdure::servers::storage {
@@ -45,11 +46,18 @@ bool is_on_loan(const Fd& sign) {
   return ::flock(sign.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
 }
 
-void await_loans(const Path& path) {
-  const Result<Fd> sign = open_file(path, O_RDWR);
-  if (!sign || !is_on_loan(*sign)) return;
+/// Empty unless there is such a sign, and it is on loan.
+Result<Fd> open_if_on_loan(const Path& path) {
+  Result<Fd> sign = open_file(path, O_RDWR);
+  if (sign ? !is_on_loan(*sign) : sign.error().code == ENOENT) return Fd();
+  return sign;
+}
+
+Result<> await_loans(const Path& path) {
+  const Fd sign = TRY(open_if_on_loan(path));
+  if (!sign) return {};
   spdlog::info("waiting for another storage server to finish a change under this one's locks");
-  std::ignore = TEMP_FAILURE_RETRY(::flock(sign->get(), LOCK_EX));
+  return checked(TEMP_FAILURE_RETRY(::flock(sign.get(), LOCK_EX)));
 }
 
 }  // namespace
@@ -68,20 +76,21 @@ LockLender::~LockLender() {
   if (listener_) ::shutdown(listener_.get(), SHUT_RDWR);
 }
 
-void LockLender::await_old_loans() const {
-  await_loans(old_sign_path());
-  await_loans(sign_);
+Result<> LockLender::await_old_loans() const {
+  TRY(await_loans(old_sign_path()));
+  return await_loans(sign_);
 }
 
-void LockLender::adopt_old_loans() {
-  if (Result<Fd> sign = open_file(sign_, O_RDWR); sign && is_on_loan(*sign)) {
+Result<> LockLender::adopt_old_loans() {
+  if (TRY(open_if_on_loan(sign_))) {
     // New loans need a sign of their own, and there is room for only one old one.
-    await_loans(old_sign_path());
+    TRY(await_loans(old_sign_path()));
     if (std::rename(anchored(sign_).c_str(), anchored(old_sign_path()).c_str()) != 0)
-      await_loans(sign_);
+      TRY(await_loans(sign_));
   }
-  if (Result<Fd> sign = open_file(old_sign_path(), O_RDWR); sign && is_on_loan(*sign))
-    old_sign_ = std::make_shared<const Fd>(std::move(*sign));
+  if (Fd sign = TRY(open_if_on_loan(old_sign_path())))
+    old_sign_ = std::make_shared<const Fd>(std::move(sign));
+  return {};
 }
 
 std::string LockLender::offer(ProcessId holder, Files files) {

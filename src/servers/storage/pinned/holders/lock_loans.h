@@ -48,10 +48,10 @@ class LockLender {
 
   /// At a start: blocks until the last incarnation's loans have ended. Their locks would otherwise
   /// pass for another program's.
-  void await_old_loans() const;
+  Result<> await_old_loans() const;
   /// In place of that, for a start that has inherited the very descriptors which were lent. Those
   /// loans then count as every holder's.
-  void adopt_old_loans();
+  Result<> adopt_old_loans();
   /// Gives a LockProof, for which another server can borrow these.
   [[nodiscard]] std::string offer(ProcessId holder, Files files);
   Borrowers withdraw(ProcessId holder);

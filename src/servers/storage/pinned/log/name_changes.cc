@@ -1,6 +1,7 @@
 #include "servers/storage/pinned/log/name_changes.h"
 
 #include "base/invariant.h"
+#include "servers/storage/files/sound_reads.h"
 #include "servers/storage/operations/request.h"
 #include "servers/storage/operations/rules.h"
 
@@ -82,6 +83,7 @@ Result<std::set<std::int64_t>> NameChanges::judge(std::span<const Edit> changes,
     if (verdict == Verdict::made) verdicts.made |= bit;
     if (verdict == Verdict::unknown) verdicts.unknown |= bit;
   }
+  TRY(check_reads());
   // No power cut may take a change once it is known to be made.
   std::vector<Inode> unsynced = folders;
   for (std::size_t index = 0; index < changes.size(); ++index) {
@@ -110,6 +112,7 @@ Result<> NameChanges::redo(const std::function<bool(const Intent&)>& may_make) {
     // Whoever took its caller's lock may have done the same. Only a new entry is surely ours.
     const bool is_ours = change.verdict == Verdict::made && makes_entry(change.intent);
     if (!is_ours && !may_make(change.intent)) change.verdict = Verdict::unknown;
+    TRY(check_reads());
     if (change.verdict == Verdict::unknown) {
       change.made = fail(ENOENT);
     } else if (change.verdict != Verdict::made) {

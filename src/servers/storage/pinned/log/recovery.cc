@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "servers/storage/files/sound_reads.h"
+
 namespace perdure::servers::storage {
 
 Result<> Recovery::judge(bool may_be_old) {
@@ -59,6 +61,7 @@ Result<> Recovery::save_findings() {
     for (const Edit& edit : edits)
       findings.push_back(judge_edit(edit, edits, *file, parts_.attempts));
   }
+  TRY(check_reads());
   return parts_.attempts.save(findings);
 }
 

@@ -60,7 +60,7 @@ Result<> Death::start(const Inode& home) {
   const Path path = Path(home.alias()) / "death";
   file_ = TRY(open_file(path, O_RDWR | O_CREAT));
   const Inode file = TRY(Inode::at(path));
-  const Stamp found = file.stamp();
+  const Stamp found = Stamp::of(file.first_status());
   if (found.size == 0) {
     TRY(write_all(file_.get(), std::string(futex_bytes, '\0')));
     TRY(file.set_times(INT64_MIN, 0));

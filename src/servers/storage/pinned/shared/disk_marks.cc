@@ -10,6 +10,7 @@
 
 #include "servers/storage/files/tree.h"
 #include "servers/storage/operations/place.h"
+#include "servers/storage/operations/rules.h"
 #include "servers/storage/pinned/shared/death.h"
 #include "servers/storage/pinned/shared/numbered_attributes.h"
 #include "servers/storage/pinned/shared/root_record.h"
@@ -22,6 +23,7 @@ constexpr const char* schema = R"(
   CREATE TABLE disk_marks (
     path TEXT, disk TEXT, id INTEGER NOT NULL, synced INTEGER NOT NULL, PRIMARY KEY (path, disk))
     WITHOUT ROWID)";
+/// `is_inner` is a Kind.
 constexpr const char* to_version_2 = R"(
   ALTER TABLE disk_marks RENAME TO old_disk_marks;
   CREATE TABLE disk_marks (
@@ -112,7 +114,29 @@ std::optional<Raised> raise_time(const Inode& top, Mark mark) {
   return Raised{top, std::move(mark)};
 }
 
+std::optional<Raised> take_witness(Mark mark, const Inode& top, const Inode& file) {
+  // Whatever takes the file from this path comes after this time.
+  mark.count = mark.changed_ns = changed_ns(file);
+  const Result<std::string> path = file.real_path();
+  const Result<std::string> top_path = top.real_path();
+  if (!keeps_times_of_change(top) || !path || !top_path || file.is(top)) return std::nullopt;
+  mark.id = 0;
+  mark.holder = Path(*path).lexically_relative(*top_path);
+  mark.identity = file.identity();
+  return Raised{file, std::move(mark)};
+}
+
 }  // namespace
+
+DiskMarks::Key DiskMarks::key_of(const Mark& mark) {
+  const Kind below_top = mark.id == 0 ? Kind::witness : Kind::inner;
+  return {mark.path, mark.disk, mark.holder.empty() ? Kind::top : below_top};
+}
+
+const Mark* DiskMarks::find(const std::string& path, const Inode& top, Kind kind) const {
+  const auto found = synced_.find({path, mark_of(top), kind});
+  return found == synced_.end() ? nullptr : &found->second;
+}
 
 Result<> DiskMarks::start(std::uint32_t id, bool is_new_volume) {
   id_ = id;
@@ -123,13 +147,14 @@ Result<> DiskMarks::start(std::uint32_t id, bool is_new_volume) {
        database_.rows<std::string, std::string, std::uint32_t, std::int64_t, int, std::string,
                       std::string, std::int64_t>(
            "SELECT path, disk, id, synced, binds, holder, identity, changed FROM disk_marks")) {
-    synced_[{path, disk, !holder.empty()}] = {path,       disk,   its_id,   count,
-                                              binds != 0, holder, identity, changed};
+    const Mark mark{path, disk, its_id, count, binds != 0, holder, identity, changed};
+    synced_[key_of(mark)] = mark;
     paths.insert(path);
   }
   for (const std::string& path : paths) {
     // MountPoints waits for a disk that is not mounted.
     const Result<Inode> top = Inode::at(Path(root_.alias()) / path);
+    if (!top && path.empty()) return std::unexpected(top.error());
     if (!top || (!path.empty() && !is_mount_top(*top))) continue;
     if (is_old(path, *top)) {
       return fail(ENODEV,
@@ -140,8 +165,7 @@ Result<> DiskMarks::start(std::uint32_t id, bool is_new_volume) {
                   top->real_path().value_or(path), kept_links_folder);
     }
     // Release 0.3.1 bound no path.
-    if (may_bind(path, *top) && synced_.contains({path, mark_of(*top), false}))
-      bind(path, mark_of(*top));
+    if (may_bind(path, *top) && find(path, *top, Kind::top) != nullptr) bind(path, mark_of(*top));
   }
   return database_.status();
 }
@@ -154,19 +178,23 @@ bool DiskMarks::may_bind(const std::string& path, const Inode& top) const {
 }
 
 bool DiskMarks::lacks(const Mark& mark, const Inode& top) const {
-  if (mark.id == 0) return changed_ns(top) < mark.count;
-  // The host may remove or replace a folder, but that gives one above it a later time.
+  // The host may remove or replace a folder, but that gives one above it a later time. What is
+  // moved gets one too, so the top's own time matters only if it has nothing under the first name.
   Inode holder = top;
   std::int64_t last_change_ns = changed_ns(top);
   for (const Path& name : Path(mark.holder)) {
     const Result<Inode> next = holder.child(name);
-    if (!next) return is_in_file(mark) || last_change_ns < mark.changed_ns;
+    if (!next) {
+      return (mark.id != 0 && is_in_file(mark)) || is_fault(next.error()) ||
+             last_change_ns < mark.changed_ns;
+    }
     if (!next->shares_mount_with(top)) return false;
+    last_change_ns = std::max(holder.is(top) ? 0 : last_change_ns, changed_ns(*next));
     holder = *next;
-    last_change_ns = std::max(last_change_ns, changed_ns(holder));
   }
   if (!mark.identity.empty() && holder.identity() != mark.identity)
     return last_change_ns < mark.changed_ns;
+  if (mark.id == 0) return changed_ns(holder) < mark.count;
   const Result<std::int64_t> count = count_of(holder, mark.id);
   if (!count) return true;
   // `rsync -X` removes or replaces the marks. That gives the top a later time, which a snapshot
@@ -175,11 +203,16 @@ bool DiskMarks::lacks(const Mark& mark, const Inode& top) const {
 }
 
 bool DiskMarks::is_old(const std::string& path, const Inode& top) const {
-  const std::string disk = mark_of(top);
-  return is_stranger(path, top) || std::ranges::any_of(std::array{false, true}, [&](bool is_inner) {
-           const auto last = synced_.find({path, disk, is_inner});
-           return last != synced_.end() && lacks(last->second, top);
-         });
+  const auto shows_it = [&](Kind kind) {
+    const Mark* mark = find(path, top, kind);
+    return mark != nullptr && lacks(*mark, top);
+  };
+  if (is_stranger(path, top) || shows_it(Kind::top) || shows_it(Kind::inner)) return true;
+  // A count does not depend on the clock.
+  const Mark* own = find(path, top, Kind::top);
+  const bool has_count =
+      own != nullptr && own->id != 0 && count_of(top, own->id).value_or(0) >= own->count;
+  return !has_count && shows_it(Kind::witness);
 }
 
 bool DiskMarks::is_stranger(const std::string& path, const Inode& folder) const {
@@ -200,7 +233,7 @@ bool DiskMarks::is_stranger(const std::string& path, const Inode& folder) const 
 bool DiskMarks::is_on(const Inode& folder) const {
   return folder.is_folder() &&
          std::ranges::any_of(std::views::values(synced_), [&](const Mark& mark) {
-           return !mark.identity.empty() && mark.identity == folder.identity();
+           return mark.id != 0 && !mark.identity.empty() && mark.identity == folder.identity();
          });
 }
 
@@ -240,13 +273,16 @@ std::vector<Raised> DiskMarks::raise(const Inode& file) const {
   if (is_within(below, "..") || !top || !top->is_folder()) return {};
 
   Mark mark{.path = below, .disk = mark_of(*top), .id = id_, .binds = may_bind(below, *top)};
-  const auto last = synced_.find({mark.path, mark.disk, false});
-  if (last != synced_.end() && last->second.id != 0) {
-    mark.id = last->second.id;
-    mark.count = last->second.count;
+  if (const Mark* last = find(below, *top, Kind::top); last != nullptr && last->id != 0) {
+    mark.id = last->id;
+    mark.count = last->count;
   }
-  if (std::optional<Raised> raised = raise_attribute(*top, mark)) return {std::move(*raised)};
-  return raise_others(mark, *top, file);
+  std::optional<Raised> raised = raise_attribute(*top, mark);
+  if (!raised) return raise_others(mark, *top, file);
+  std::vector<Raised> all{std::move(*raised)};
+  if (auto witness = serves_whole_host_ ? take_witness(mark, *top, file) : std::nullopt)
+    all.push_back(std::move(*witness));
+  return all;
 }
 
 std::vector<Raised> DiskMarks::raise_root(const Inode& file) const {
@@ -259,13 +295,14 @@ std::vector<Raised> DiskMarks::raise_others(const Mark& blank, const Inode& top,
   if (auto inner = serves_whole_host_ ? std::nullopt : raise_inner(blank, top, file))
     all.push_back(std::move(*inner));
   if (auto time = raise_time(top, blank)) all.push_back(std::move(*time));
+  if (auto witness = take_witness(blank, top, file)) all.push_back(std::move(*witness));
   return all;
 }
 
 std::optional<Raised> DiskMarks::raise_inner(Mark mark, const Inode& top, const Inode& file) const {
-  if (const auto last = synced_.find({mark.path, mark.disk, true}); last != synced_.end()) {
-    mark.id = last->second.id;
-    mark.count = last->second.count;
+  if (const Mark* last = find(mark.path, top, Kind::inner)) {
+    mark.id = last->id;
+    mark.count = last->count;
   }
   if (::getxattr(top.alias().c_str(), "user.perdure", nullptr, 0) < 0 && errno == EOPNOTSUPP) {
     Result<Raised> raised = raise_file(top, std::move(mark));
@@ -288,15 +325,14 @@ std::optional<Raised> DiskMarks::raise_inner(Mark mark, const Inode& top, const 
 }
 
 void DiskMarks::note_synced(const Mark& mark) {
-  const bool is_inner = !mark.holder.empty();
-  const auto [place, is_new] = synced_.try_emplace({mark.path, mark.disk, is_inner}, mark);
+  const auto [place, is_new] = synced_.try_emplace(key_of(mark), mark);
   Mark& last = place->second;
   if (mark.binds && (is_new || !last.binds)) bind(mark.path, mark.disk);
   // A time follows a clock that is set back. An attribute is better, and is not given up for one.
   if (last.id == 0 || (mark.id != 0 && mark.count > last.count)) last = mark;
   database_.defer("REPLACE INTO disk_marks VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", last.path,
-                  last.disk, is_inner ? 1 : 0, last.id, last.count, last.binds ? 1 : 0, last.holder,
-                  last.identity, last.changed_ns);
+                  last.disk, static_cast<int>(std::get<Kind>(place->first)), last.id, last.count,
+                  last.binds ? 1 : 0, last.holder, last.identity, last.changed_ns);
 }
 
 }  // namespace perdure::servers::storage

@@ -18,6 +18,10 @@ namespace perdure::servers::storage {
 /// mark: an attribute on the highest folder above the change that takes one, or a hidden file if
 /// its file system has no attributes. This also serves for such a root.
 ///
+/// Unless the top's attribute is there to settle it, the file or folder that was last changed is a
+/// **witness** too. A snapshot has an earlier time of change for it, or for the folders that lack
+/// it.
+///
 /// A mount point is **bound** to the disk that was last changed there. Any other disk is refused at
 /// that path, unless it is a copy that has the marks.
 ///
@@ -35,8 +39,8 @@ class DiskMarks {
     std::uint32_t id = 0;
     std::int64_t count = 0;
     bool binds = false;
-    // For an inner mark: the path from the top to what holds it, and that one's identity and time
-    // of change as it was raised.
+    // For an inner mark or a witness: the path from the top to what holds it, and that one's
+    // identity and time of change as it was raised.
     std::string holder;
     std::string identity;
     std::int64_t changed_ns = 0;
@@ -70,8 +74,13 @@ class DiskMarks {
   void note_synced(const Mark& mark);
 
  private:
-  /// The path, the disk, and whether the mark is an inner one.
-  using Key = std::tuple<std::string, std::string, bool>;
+  /// This is stored.
+  enum class Kind : std::uint8_t { top, inner, witness };
+  /// With the path and the disk.
+  using Key = std::tuple<std::string, std::string, Kind>;
+
+  [[nodiscard]] static Key key_of(const Mark& mark);
+  [[nodiscard]] const Mark* find(const std::string& path, const Inode& top, Kind kind) const;
 
   [[nodiscard]] bool may_bind(const std::string& path, const Inode& top) const;
   /// For the disk that was given this mark, or a snapshot of it.

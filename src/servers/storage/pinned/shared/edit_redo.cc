@@ -4,6 +4,8 @@
 
 #include "base/hash.h"
 #include "servers/storage/files/set_ids.h"
+#include "servers/storage/files/sound_reads.h"
+#include "servers/storage/operations/rules.h"
 #include "servers/storage/pinned/log/apply.h"
 #include "servers/storage/pinned/shared/verdicts.h"
 
@@ -37,6 +39,8 @@ bool write_fits_a_crash(const Intent& write, std::int64_t offset, const Inode& f
   const std::size_t replaced = replaced_by(write);
   if (file.stamp().size < size_before && !may_be_short) return false;
   if (may_be_short && bytes && bytes->size() < replaced) bytes->resize(replaced);
+  // Another program may have written there since.
+  if (!bytes && is_fault(bytes.error())) return false;
   // The server may be allowed only to write to it.
   if (!bytes) return write.kind() == Intent::WRITE || file.stamp().size == offset;
   if (bytes->size() < replaced) return false;
@@ -133,6 +137,7 @@ EditRedo::Landed EditRedo::finish_write(const Edit& edit, std::int64_t offset, b
     // A torn append has had its place since before the crash, and a new call would get another.
     if (must_be_sent_back(write) && (!is_append || file_.stamp().size <= offset))
       return send_back();
+    TRY(check_reads());
     if (is_append) floor_ = offset + std::ssize(write.data());
     return TRY(write_whole(file_, offset, write.data()));
   }
@@ -158,6 +163,7 @@ EditRedo::Landed EditRedo::finish_append(const Edit& edit, bool may_make) {
   if (const auto found = find_whole(*present, bytes)) return refresh(append, from + *found);
   if (is_part_of(*present, bytes)) {
     if (!may_make) return std::nullopt;
+    TRY(check_reads());
     floor_ = from + std::ssize(bytes);
     return TRY(write_whole(file_, from, bytes));
   }
@@ -167,6 +173,7 @@ EditRedo::Landed EditRedo::finish_append(const Edit& edit, bool may_make) {
 EditRedo::Landed EditRedo::make(const Intent& edit, bool may_make) {
   if (!may_make) return std::nullopt;
   if (must_be_sent_back(edit)) return send_back();
+  TRY(check_reads());
   const std::int64_t offset = TRY(apply_edit(edit, file_));
   if (edit.kind() == Intent::APPEND) floor_ = offset + std::ssize(edit.data());
   return offset;
@@ -185,6 +192,7 @@ EditRedo::Landed EditRedo::refresh(const Intent& write, std::int64_t offset) {
   const Result<int> writer = file_.writer();
   if (!writer && !is_fault(writer.error())) return offset;
   const Stamp found = file_.stamp();
+  TRY(check_reads());
   TRY(write_at(TRY(writer), offset, write.data()));
   std::ignore = file_.set_times(INT64_MIN, found.modified_ns);
   return offset;

@@ -19,9 +19,9 @@ constexpr const char* schema = R"(
 constexpr const char* tag_prefix = "user.perdure.tag.";
 constexpr const char* seal_name = "user.perdure.seal";
 
-std::optional<std::uint64_t> get(const Inode& folder, const char* name) {
+Result<std::optional<std::uint64_t>> get(const Inode& folder, const char* name) {
   std::uint64_t value = 0;
-  if (::getxattr(folder.alias().c_str(), name, &value, sizeof value) != sizeof value)
+  if (!TRY(folder.read_attribute(name, std::as_writable_bytes(std::span(&value, 1)))))
     return std::nullopt;
   return value;
 }
@@ -44,7 +44,7 @@ std::optional<std::uint64_t> find_or_add_tag(const Inode& folder) {
 
 Result<> FolderTags::start(bool has_root_moved) {
   TRY(database_.declare("folder_tags", format_version, schema));
-  if (has_root_moved && get(tree_.root(), seal_name) !=
+  if (has_root_moved && TRY(get(tree_.root(), seal_name)) !=
                             database_.value<std::uint64_t>("SELECT seal FROM folder_seal")) {
     database_.run("DELETE FROM folder_tags");
   }

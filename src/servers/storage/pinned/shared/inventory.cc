@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "base/time.h"
+#include "servers/storage/files/sound_reads.h"
 
 namespace perdure::servers::storage {
 namespace {
@@ -45,9 +46,8 @@ struct Contents {
     // Neither of these need be in both the original and its copy.
     if (name == kept_links_folder || name == "lost+found") return;
     Status status{};
-    if (::statx(folder.anchor(), name.c_str(), flags, STATX_BASIC_STATS | STATX_BTIME, &status) !=
-        0)
-      return;
+    constexpr unsigned wanted = STATX_BASIC_STATS | STATX_BTIME;
+    if (!noted(checked(::statx(folder.anchor(), name.c_str(), flags, wanted, &status)))) return;
     // Copiers leave out sockets and the like.
     if (!S_ISREG(status.stx_mode) && !S_ISDIR(status.stx_mode) && !S_ISLNK(status.stx_mode)) return;
     ++names;
@@ -65,7 +65,7 @@ struct Contents {
 Result<Contents> contents_of(const Inode& folder, const std::function<bool()>& goes_on) {
   Contents contents;
   bool is_whole = true;
-  const Fd descriptor = TRY(open_file(folder.alias(), O_RDONLY | O_DIRECTORY));
+  const Fd descriptor = TRY(noted(open_file(folder.alias(), O_RDONLY | O_DIRECTORY)));
   TRY(read_folder(descriptor, [&](std::string_view name, std::uint64_t, unsigned char) {
     contents.add(folder, std::string(name));
     return is_whole = goes_on();
@@ -135,7 +135,11 @@ Result<Inode> Inventory::folder_at(const std::string& path) const {
 
 Result<> Inventory::check(Copy copy) {
   TRY(database_.declare("inventory", format_version, schema, {to_version_2}));
-  if (!copy.may_be_unrelated) count_original();
+  // The original may have been left because its disk is failing.
+  std::ignore = with_sound_reads([&]() -> Result<> {
+    if (!copy.may_be_unrelated) count_original();
+    return {};
+  });
   for (const auto& [path, modified_ns, names, bytes] :
        database_.rows<std::string, std::int64_t, std::int64_t, std::int64_t>(
            "SELECT path, modified, names, bytes FROM inventory")) {

@@ -6,6 +6,7 @@
 #include <sys/xattr.h>
 
 #include "base/hash.h"
+#include "servers/storage/operations/rules.h"
 
 namespace perdure::servers::storage {
 namespace {
@@ -30,14 +31,15 @@ bool keeps_order(const Inode& file) {
 
 }  // namespace
 
-void Markers::Marker::open(const Inode& inode, std::uint32_t new_id) {
+Result<> Markers::Marker::open(const Inode& inode, std::uint32_t new_id) {
   holder = inode;
   id = new_id;
   is_ordered = keeps_order(inode);
   Marks marks;
-  if (::getxattr(inode.alias().c_str(), name().c_str(), &marks, sizeof marks) == sizeof marks)
+  if (TRY(inode.read_attribute(name(), std::as_writable_bytes(std::span(&marks, 1)))))
     found = marks;
   ended = found.value_or(Marks{}).ended;
+  return {};
 }
 
 // Several servers may share a root.
@@ -46,7 +48,7 @@ std::string Markers::Marker::name() const { return fmt::format("user.perdure.{:0
 Result<> Markers::start(const Inode& own, const Path& configured, bool is_new_volume) {
   TRY(database_.declare("marker", format_version, schema));
   // A copy of that file has a marker that was never in order with anything beside it.
-  own_.open(own, id_from(own.identity()));
+  TRY(own_.open(own, id_from(own.identity())));
 
   const std::string root = root_.identity() + ' ' + configured.native();
   auto last = database_.row<std::uint32_t, std::int64_t>(
@@ -56,8 +58,10 @@ Result<> Markers::start(const Inode& own, const Path& configured, bool is_new_vo
     database_.run("REPLACE INTO marker VALUES (1, ?, ?, 0)", std::get<0>(*last), root);
   }
   const auto [id, synced] = *last;
-  on_root_.open(root_, id);
-  counted_ = counts().list().value_or(std::set<std::uint64_t>{});
+  TRY(on_root_.open(root_, id));
+  const Result<std::set<std::uint64_t>> counted = counts().list();
+  if (!counted && is_fault(counted.error())) return std::unexpected(counted.error());
+  counted_ = counted.value_or(std::set<std::uint64_t>{});
   on_root_.was_overwritten = !counted_.empty() && std::cmp_less(ended(), *counted_.rbegin());
   if (on_root_.was_overwritten) on_root_.ended = static_cast<std::int64_t>(*counted_.rbegin());
   if (ended() < synced) {

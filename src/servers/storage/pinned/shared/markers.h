@@ -83,7 +83,7 @@ class Markers {
     /// Whether it could be set, the last time.
     std::optional<bool> works;
 
-    void open(const Inode& inode, std::uint32_t new_id);
+    Result<> open(const Inode& inode, std::uint32_t new_id);
     [[nodiscard]] std::string name() const;
     [[nodiscard]] bool is_beside(const Inode& file) const {
       return holder && holder->device() == file.device();

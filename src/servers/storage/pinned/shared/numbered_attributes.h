@@ -8,6 +8,7 @@
 #include <set>
 
 #include "servers/storage/files/inode.h"
+#include "servers/storage/files/sound_reads.h"
 
 namespace perdure::servers::storage {
 
@@ -21,7 +22,7 @@ class NumberedAttributes {
   [[nodiscard]] Result<std::set<std::uint64_t>> list() const {
     std::string names(XATTR_LIST_MAX, '\0');
     const ssize_t size = ::listxattr(folder_.alias().c_str(), names.data(), names.size());
-    if (size < 0) return fail(errno);
+    TRY(noted(checked(size)));
     names.resize(size);
     std::set<std::uint64_t> numbers;
     for (const auto part : std::views::split(names, '\0')) {

@@ -43,7 +43,7 @@ Result<std::set<ObjectId>> SharedLocks::start(kit::Context& context) {
     return database_.value<int>("SELECT 1 FROM locks WHERE object = ? LIMIT 1", id).has_value();
   });
   std::set<Key> without_changes;
-  for (auto& [note, file] : custody_.inherit()) {
+  for (auto inherited = TRY(custody_.inherit()); auto& [note, file] : inherited) {
     const Key key{ObjectId{note.object}, note.is_whole_file != 0};
     if (note.kind == CustodyNote::Kind::keep) without_changes.insert(key);
     host_.inherit(key, std::move(file));
@@ -64,7 +64,7 @@ Result<std::set<ObjectId>> SharedLocks::start(kit::Context& context) {
   for (const auto& [process, has_one] : has_gap) {
     if (!has_one) read_set_.spare(process);
   }
-  unchecked_.empty() ? lender_.adopt_old_loans() : lender_.await_old_loans();
+  TRY(unchecked_.empty() ? lender_.adopt_old_loans() : lender_.await_old_loans());
   TRY(retake(context, nullptr));
   return locked;
 }
