@@ -9,6 +9,7 @@
 #include "lab/record/merge.h"
 #include "lab/rig/host_rig.h"
 #include "lab/rig/parallel.h"
+#include "lab/scenario/host_meter.h"
 #include "lab/scenario/injector.h"
 #include "lab/scenario/leaders.h"
 #include "lab/scenario/stage.h"
@@ -125,6 +126,7 @@ class Member : Narrator {
     recorder_ = TRY(Recorder::start(sitting_, sockets_.paths, run_.processes));
     judge_.report_progress_of([this] { return recorder_->progress(); });
     judge_.follow(trace_folder(sitting_));
+    meter_.emplace(agenda_.script, agenda_.addresses[machines_.front()]);
     std::vector<std::string> names;
     for (const int machine : machines_) names.push_back(layout_[machine].name);
     stall_watch_.emplace(std::move(names), series_.judge.host, console_.folder() / "stall-probe");
@@ -212,6 +214,8 @@ class Member : Narrator {
     judge_.report_progress_of({});
     if (stall_watch_) run_.stalls = stall_watch_->stalls();
     stall_watch_.reset();
+    if (meter_) run_.host_records.push_back({.machines = machines_, .samples = meter_->stop()});
+    meter_.reset();
     return recorder_ ? std::exchange(recorder_, nullptr)->stop() : Result<>();
   }
 
@@ -288,6 +292,7 @@ class Member : Narrator {
   /// Null while the host is off after a real cut.
   std::unique_ptr<Recorder> recorder_;
   std::optional<StallWatch> stall_watch_;
+  std::optional<HostMeter> meter_;
 };
 
 Result<> play_run(const Series& series, const Agenda& agenda, const MemberOptions& options,

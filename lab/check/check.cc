@@ -6,6 +6,7 @@
 #include "lab/check/figures/figures.h"
 #include "lab/check/figures/footprint.h"
 #include "lab/check/figures/maintenance.h"
+#include "lab/check/figures/phases.h"
 #include "lab/check/properties/properties.h"
 
 namespace perdure::lab {
@@ -106,6 +107,8 @@ Result<Verdict> check_run(const Path& folder) {
   for (const auto& [name, value] : run.hosts) {
     verdict.result["hosts"][name] = std::round(value * 10) / 10;
   }
+  verdict.result.update(phases_of(history));
+  verdict.summary = describe_phases(verdict.result);
   verdict.result["caveats"] = run.caveats;
   if (whole) {
     report_properties(history, findings, verdict);
@@ -114,6 +117,7 @@ Result<Verdict> check_run(const Path& folder) {
   }
   TRY(replace_file(folder / "plot.svg", plot_of(history, measurements), 0644));
   TRY(replace_file(folder / "slow-calls.tsv", slow_calls_of(history), 0644));
+  TRY(replace_file(folder / "summary.txt", verdict.summary, 0644));
   TRY(replace_file(folder / "result.json", verdict.result.dump(2) + "\n", 0644));
   return verdict;
 }

@@ -12,11 +12,11 @@ struct Verdict {
   bool passed = false;
   /// The figures, a status for each property, and the first violations of each.
   nlohmann::ordered_json result;
-  /// The same for people: a few lines, each ended.
+  /// The same for people: a few short tables and lines.
   std::string summary;
 };
 
-/// Checks the run in `folder` (see lab/record/run.h), and writes result.json and plot.svg there.
+/// Checks the run in `folder` (see lab/record/run.h), and writes its verdict and figures there.
 /// It fails only if the folder cannot be read or written: a broken promise is a Verdict.
 Result<Verdict> check_run(const Path& folder);
 

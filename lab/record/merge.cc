@@ -42,6 +42,10 @@ Run on_judges_clock(Run sitting) {
       shift(record.span.until);
     }
   }
+  for (HostRecord& host : sitting.host_records) {
+    host.clock_shift = sitting.clock_shift;
+    for (HostSample& sample : host.samples) shift(sample.time);
+  }
   if (sitting.resume_from) shift(*sitting.resume_from);
   if (sitting.return_from) shift(*sitting.return_from);
   return sitting;
@@ -123,6 +127,7 @@ class Merger {
     std::ranges::copy(own.footprints, std::back_inserter(run_.footprints));
     std::ranges::copy(own.arrivals, std::back_inserter(run_.arrivals));
     std::ranges::copy(own.stalls, std::back_inserter(run_.stalls));
+    std::ranges::copy(own.host_records, std::back_inserter(run_.host_records));
     std::ranges::copy(own.freezes, std::back_inserter(run_.freezes));
     std::ranges::copy(own.deaths, std::back_inserter(run_.deaths));
     std::ranges::copy(own.caveats, std::back_inserter(run_.caveats));

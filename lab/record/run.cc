@@ -21,6 +21,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServerSpan, server, span)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Replicas, members, spares)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlacementRecord, span, replicas)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MaintenanceRecord, kind, span, machines)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostSample, time, counts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostRecord, machines, clock_shift, samples)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Run, scenario, scale, seed, processes, checkpoint_interval_s,
                                    timeout_s, lease_term_s, rest_s, cpu_burst_ms, deadline_s,
                                    caveats, machines, faults, launches, usage, checkpoints, load,
@@ -56,6 +58,7 @@ Result<> save_run(const Path& folder, const Run& run) {
   if (!run.placements.empty()) json["placements"] = run.placements;
   if (!run.undone.empty()) json["undone"] = run.undone;
   if (!run.stalls_ms.empty()) json["stalls_ms"] = run.stalls_ms;
+  if (!run.host_records.empty()) json["host_records"] = run.host_records;
   if (run.resume_from) json["resume_from"] = *run.resume_from;
   if (run.return_from) json["return_from"] = *run.return_from;
   return replace_file(run_file(folder), json.dump() + "\n", 0644);
@@ -84,6 +87,7 @@ Result<Run> load_run(const Path& folder) {
     if (json.contains("placements")) json["placements"].get_to(run.placements);
     if (json.contains("undone")) json["undone"].get_to(run.undone);
     if (json.contains("stalls_ms")) json["stalls_ms"].get_to(run.stalls_ms);
+    if (json.contains("host_records")) json["host_records"].get_to(run.host_records);
     if (json.contains("resume_from")) run.resume_from = json["resume_from"].get<Time>();
     if (json.contains("return_from")) run.return_from = json["return_from"].get<Time>();
     return run;

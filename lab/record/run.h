@@ -9,6 +9,7 @@
 //                              separate host it is one file, which holds what the checker reads.
 //   journals/PROCESS/STREAM    from `perdure journal 'plan-*' --into journals`
 //   journals.jsonl             what that command printed
+//   logs/PART.log              what each part logged, which explains and proves nothing
 //   result.json, plot.svg      written by the checker
 
 #include <cstdint>
@@ -21,6 +22,7 @@
 
 #include "base/file.h"
 #include "base/result.h"
+#include "lab/record/host_record.h"
 
 namespace perdure::lab {
 
@@ -218,6 +220,8 @@ struct Run {
   std::vector<ArrivalSample> arrivals;
   /// Only separate hosts watch for them.
   std::vector<StallRecord> stalls;
+  /// One host's are in order.
+  std::vector<HostRecord> host_records;
 
   /// If there were noisy neighbours: the longest system call of each quiet one.
   std::vector<double> stalls_ms;

@@ -1,9 +1,12 @@
 #include "lab/rig/processes.h"
 
+#include <sched.h>
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
+#include <cstdio>
 #include <cstdlib>
 #include <ctime>
 #include <ranges>
@@ -35,13 +38,6 @@ std::uint64_t number_after(const std::string& text, std::string_view label) {
   return found == std::string::npos ? 0 : std::atoll(text.c_str() + found + label.size());
 }
 
-pid_t parent_of(pid_t pid) {
-  // "PID (NAME) STATE PARENT ...", where the name may hold anything.
-  const std::string stat = proc_file(pid, "stat");
-  const std::size_t name_end = stat.rfind(") ");
-  return name_end == std::string::npos ? 0 : std::atoi(stat.c_str() + name_end + 3);
-}
-
 void add_usage(pid_t pid, Usage& usage) {
   clockid_t clock = 0;
   timespec used{};
@@ -61,9 +57,28 @@ void add_usage(pid_t pid, Usage& usage) {
 
 }  // namespace
 
+std::vector<pid_t> all_processes() { return numbers_in("/proc"); }
+
+ProcessStatus status_of(pid_t pid) {
+  constexpr unsigned kernel_thread_flag = 0x200000;
+  // "PID (NAME) STATE PARENT GROUP SESSION TERMINAL ITS_GROUP FLAGS", with anything in the name.
+  const std::string stat = proc_file(pid, "stat");
+  const std::size_t name_start = stat.find('(') + 1;
+  const std::size_t name_end = stat.rfind(") ");
+  ProcessStatus status;
+  unsigned flags = 0;
+  if (name_end == std::string::npos ||
+      std::sscanf(&stat[name_end], ") %*c %d %*d %*d %*d %*d %u", &status.parent, &flags) != 2) {
+    return {};
+  }
+  status.name = stat.substr(name_start, name_end - name_start);
+  status.is_kernels = (flags & kernel_thread_flag) != 0;
+  return status;
+}
+
 ProcessTree::ProcessTree() {
-  for (const pid_t pid : numbers_in("/proc")) {
-    if (const pid_t parent = parent_of(pid); parent > 0) children_.emplace(parent, pid);
+  for (const pid_t pid : all_processes()) {
+    if (const pid_t parent = status_of(pid).parent; parent > 0) children_.emplace(parent, pid);
   }
 }
 
@@ -115,17 +130,30 @@ Duration own_cpu() {
   return total;
 }
 
-Duration host_cpu() {
-  std::istringstream line(read_file("/proc/stat").value_or(""));
-  std::string label;
-  line >> label;
-  // User, nice, system, idle, waiting for a disk, and the two kinds of interrupt.
-  std::int64_t busy = 0;
-  for (const bool is_busy : {true, true, true, false, false, true, true}) {
-    std::int64_t ticks = 0;
-    if (line >> ticks && is_busy) busy += ticks;
+CoreTimes core_times() {
+  cpu_set_t allowed{};
+  ::sched_getaffinity(::getpid(), sizeof allowed, &allowed);
+  const Duration tick = Duration(1s) / ::sysconf(_SC_CLK_TCK);
+  CoreTimes times;
+  std::istringstream lines(read_file("/proc/stat").value_or(""));
+  // The first line has their sum.
+  std::string line;
+  for (std::getline(lines, line); std::getline(lines, line) && line.starts_with("cpu");) {
+    std::istringstream words(line.substr(3));
+    int core = 0;
+    words >> core;
+    std::array<std::int64_t, 8> ticks{};
+    for (std::int64_t& count : ticks) words >> count;
+    if (!CPU_ISSET(core, &allowed)) continue;
+    const auto [user, nice, system, idle, on_disk, hard, soft, stolen] = ticks;
+    times.busy += (user + nice + system + hard + soft) * tick;
+    times.stolen += stolen * tick;
+    times.idle_on_disk += on_disk * tick;
+    times.idle += idle * tick;
+    times.in_kernel += (system + hard + soft) * tick;
+    times.in_interrupts += (hard + soft) * tick;
   }
-  return busy * (Duration(1s) / ::sysconf(_SC_CLK_TCK));
+  return times;
 }
 
 Result<Instant> stop_descendants(std::span<const pid_t> roots, const AwaitTurn& await_turn) {

@@ -24,14 +24,34 @@ class ProcessTree {
   std::unordered_multimap<pid_t, pid_t> children_;
 };
 
-/// Empty if it has ended.
+struct ProcessStatus {
+  std::string name;
+  pid_t parent = 0;
+  bool is_kernels = false;
+};
+
+std::vector<pid_t> all_processes();
+// These are empty if it has ended.
+ProcessStatus status_of(pid_t pid);
 std::vector<std::string> command_line_of(pid_t pid);
 ProcessNames names_of(pid_t pid);
 
 /// Of this process, and of the children that it has waited for.
 Duration own_cpu();
-/// What all of this host's cores have spent on anything but idling.
-Duration host_cpu();
+
+/// The first four add up to the cores' whole time.
+struct CoreTimes {
+  Duration busy{};
+  Duration stolen{};
+  Duration idle_on_disk{};
+  Duration idle{};
+  /// A share of `busy`, which includes the next.
+  Duration in_kernel{};
+  Duration in_interrupts{};
+};
+
+/// Of the cores that this process may run on.
+CoreTimes core_times();
 
 /// Stops every thread below `roots`, those born meanwhile too. Returns when the first one stopped.
 /// They are listed before `await_turn`, since that takes a while on a busy host.

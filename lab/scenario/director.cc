@@ -5,6 +5,7 @@
 #include "lab/scenario/caretaker.h"
 #include "lab/scenario/disaster.h"
 #include "lab/scenario/host_freezes.h"
+#include "lab/scenario/host_meter.h"
 #include "lab/scenario/injector.h"
 #include "lab/scenario/leaders.h"
 #include "lab/scenario/noise.h"
@@ -47,6 +48,7 @@ class Director : Overseer {
       note_caveat("a replicated server has no disk or link of its own to strike; see --pinned");
     }
     HostFreezes host_freezes;
+    HostMeter meter(script_, "");
     TRY(start_recorder());
     TRY(start_load());
     {
@@ -58,6 +60,7 @@ class Director : Overseer {
       if (!script_.finale.empty()) await(&Progress::running, "running", deadline_s);
     }
     drain();
+    run_.host_records.push_back({.machines = machines_, .samples = meter.stop()});
     note_host_freezes(host_freezes.stop());
     note_deaths(site_.dead_parts(parts_));
     TRY(collect());

@@ -373,7 +373,7 @@ UsageSample Operator::sample_usage(const Parts& parts) const {
   }
   sample.time = std::midpoint(began, real_time());
   sample.lab_cpu_s = seconds(own_cpu());
-  sample.hosts_cpu_s = seconds(host_cpu());
+  sample.hosts_cpu_s = seconds(core_times().busy);
   std::ranges::copy(rig_.usage(pids_of(those_of(without_replicated(parts), is_server))),
                     std::back_inserter(usages));
   for (const FamilyUsage& server : std::span(usages).subspan(nodes.size())) {

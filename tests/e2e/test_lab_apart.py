@@ -62,6 +62,11 @@ def test_a_series_goes_on_through_real_cuts(tmp_path):
     assert restart["resume"]["ready_s"] > 0
     assert restart["faults"] == {"power_cut": 4, "restore_old_disk": 1}
     assert restart["arrivals"]["names"]["connections"] > 0
+    (table,) = restart["recoveries"]
+    assert " ".join(table["phases"]) == "leaders servers restored released ready answered"
+    assert table["phases"]["ready"]["count"] == 40
+    assert table["hosts_until_ninety_answered"]["nodes"] is not None
+    assert len(restart["steady_hosts"]["each"]) == 4
 
 
 def test_a_rack_loss_can_take_the_leaders(tmp_path):
@@ -71,3 +76,4 @@ def test_a_rack_loss_can_take_the_leaders(tmp_path):
     assert result["faults"] == {"power_cut": 1}
     assert result["failovers"] > 0
     assert result["resume"]["ready_s"] > 0
+    assert [table["kind"] for table in result["recoveries"]] == ["loss"]

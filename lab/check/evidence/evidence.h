@@ -96,6 +96,11 @@ struct Journal {
   std::string bytes;
 };
 
+struct LogLine {
+  Time time = 0;
+  std::string text;
+};
+
 struct Evidence {
   Run run;
   /// For each process, in the order that they were opened.
@@ -104,6 +109,8 @@ struct Evidence {
   std::vector<Disk> disks;
   /// For each process.
   std::vector<Journal> journals;
+  /// Of each machine's node. No promise is judged by them, so one that is missing is no gap.
+  std::vector<std::vector<LogLine>> logs;
   /// What is missing from the record. Any entry makes the run inconclusive.
   std::vector<std::string> gaps;
   /// Keeps alive the memory that the messages point into.

@@ -59,6 +59,7 @@ Result<Evidence> load_evidence(const Path& folder) {
   load_traces(folder, evidence);
   for (const Span undone : evidence.run.undone) leave_out(undone, evidence);
   load_disks(folder, evidence);
+  load_logs(folder, evidence);
   if (auto loaded = load_journals(folder, evidence); !loaded) {
     evidence.gaps.push_back(loaded.error().message);
   }
