@@ -25,7 +25,7 @@ DirectWriter::DirectWriter(Loop& loop, std::shared_ptr<LoopLock> lock, Done done
     : loop_(loop),
       done_(std::move(done)),
       bell_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      scheduler_(loop, std::move(lock)) {
+      scheduler_(loop, std::move(lock), Rank::urgent) {
   if (!bell_ || !set_up_aio(context_, 1)) {
     spdlog::info("a thread will write the log, which takes more CPU: {}",
                  fail_errno("cannot set up AIO").error().message);

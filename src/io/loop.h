@@ -31,33 +31,52 @@ class Worker {
 class Deferred;
 class Timer;
 
+/// Urgent work is brief, and other machines wait for it. It does not wait for the end of a turn.
+enum class Rank : std::uint8_t { ordinary, urgent };
+
 /// One thread's time and turn-taking. Protocol code gets its clock, timers and chance from here and
 /// nowhere else, so that it runs unchanged under the simulator.
 ///
 /// A turn handles the events that are ready, then the timers that are due, then what those have
-/// posted or deferred. Last, it sends what has gathered on each link.
+/// posted or deferred. It sends what has gathered on each link, and then gives work in the
+/// background as much time as all that took.
+///
+/// A long turn has *pauses*, in which the loop handles urgent links and timers and what workers
+/// have finished, runs what has been posted or deferred so far, and sends. So only an ordinary
+/// timer is sure to come after all the events that were ready when it fell due.
 ///
 /// No callback runs inside the call that set it up. A callback may drop its own Hold.
 class Loop {
  public:
+  /// Running totals. A turn that a timer should have begun sooner counts from then.
+  struct Turns {
+    Duration busy{};
+    /// Of each turn's length, in seconds. Over a period, the mean wait of an event that comes at
+    /// any moment is the increase of this, divided by twice the period.
+    double squares = 0;
+  };
+
   virtual ~Loop() = default;
 
   [[nodiscard]] virtual Instant now() const = 0;
   /// When this turn began, which takes no reading of the clock. It is behind `now` by as long as
   /// the thread has run or been stalled since, so no lease or promised timeout may rest on it.
   [[nodiscard]] virtual Instant turn_time() const { return now(); }
+  /// Those that have ended.
+  [[nodiscard]] virtual Turns turns() const { return {}; }
   /// Since 1970. It may step either way.
   [[nodiscard]] virtual Duration wall_time() const = 0;
   /// Unpredictable in production, so it may serve as a nonce.
   [[nodiscard]] virtual std::uint64_t random() = 0;
 
-  /// Runs `task` after the events that are ready now. A hot path has a Deferred instead.
+  /// Runs `task` later in this turn, or in the next. A hot path has a Deferred instead.
   virtual void post(Task task) = 0;
   /// A hot path has a Timer instead.
   virtual Hold after(Duration delay, Task task) = 0;
   /// Runs `task` whenever `fd` has something to read. The caller keeps `fd` open meanwhile.
   virtual Hold watch(int fd, Task task) = 0;
-  /// Runs `task` after each write to an eventfd, or once for several. Nobody need read it.
+  /// Runs `task` after each write to an eventfd, or once for several. Nobody need read it. It is
+  /// urgent.
   virtual Hold watch_eventfd(int fd, Task task);
 
   [[nodiscard]] virtual std::unique_ptr<Worker> make_worker(std::string_view name, int threads) = 0;
@@ -70,6 +89,7 @@ class Loop {
   virtual void arm(Timer& timer);
   virtual void disarm(Timer& timer);
   virtual void arm(Deferred& deferred);
+  virtual void arm_in_background(Deferred& deferred) { arm(deferred); }
   virtual void disarm(Deferred& deferred);
 };
 

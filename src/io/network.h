@@ -64,8 +64,11 @@ class Link {
   /// zero. A program that is slow or frozen does not delay it, but a loss of power does. It is
   /// Duration::max until the link has connected, and where that cannot be told.
   [[nodiscard]] virtual Duration unacknowledged_for() const { return Duration::max(); }
-  /// What this end sends then gives way to other links' packets, in queues that have classes.
+  /// What this end sends then gives way to other links' packets, in the loop and in queues that
+  /// have classes.
   virtual void mark_as_bulk() {}
+  /// What comes to this end then has Rank::urgent.
+  virtual void mark_as_urgent() {}
 
  private:
   virtual std::string& begin_message();

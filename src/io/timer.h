@@ -15,7 +15,8 @@ namespace perdure::io {
 /// not outlive its loop. The task may set it again, or destroy it as the last thing that it does.
 class Timer {
  public:
-  Timer(Loop& loop, Task task) : loop_(loop), task_(std::move(task)) {}
+  Timer(Loop& loop, Task task, Rank rank = Rank::ordinary)
+      : loop_(loop), rank_(rank), task_(std::move(task)) {}
   Timer(const Timer&) = delete;
   Timer& operator=(const Timer&) = delete;
   ~Timer() { cancel(); }
@@ -58,6 +59,7 @@ class Timer {
   /// Its place in the production loop's heap, while it is set.
   std::uint32_t place_ = 0;
   bool is_set_ = false;
+  Rank rank_;
   Task task_;
   /// What other loops keep it by.
   Hold hold_;
@@ -76,6 +78,11 @@ class Deferred {
   /// event.
   void schedule() {
     if (!std::exchange(is_scheduled_, true)) loop_.arm(*this);
+  }
+  /// The same, but after the links have sent, in turn with the other such work. That shares the
+  /// rest of the turn, so the task should do a short piece and schedule itself again.
+  void schedule_in_background() {
+    if (!std::exchange(is_scheduled_, true)) loop_.arm_in_background(*this);
   }
   void cancel() {
     if (std::exchange(is_scheduled_, false)) loop_.disarm(*this);

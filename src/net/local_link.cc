@@ -37,6 +37,7 @@ class LocalLink final : public io::Link {
   }
   [[nodiscard]] std::size_t backlog_bytes() const override { return outgoing_.size(); }
   [[nodiscard]] Duration unacknowledged_for() const override { return {}; }
+  void mark_as_urgent() override { watch_.mark_as_urgent(); }
 
  private:
   std::string& begin_message() override {

@@ -14,8 +14,15 @@
 namespace perdure::net {
 namespace {
 
-/// Until a turn is this old, what its tasks post runs in it too. Later, that waits for the events.
+/// For so long, what tasks post runs straight after them. Later, that waits for other work.
 constexpr Duration follow_up_time_max = 500us;
+/// But this many rounds follow even if the thread loses its core, so that a log's write is
+/// submitted with the step that made it.
+constexpr int task_rounds_min = 2;
+constexpr Duration pause_every = 400us;
+constexpr Duration pause_gap_max = 2ms;
+/// Of one turn. Heartbeats leave from ordinary timers.
+constexpr Duration background_time_max = 25ms;
 
 /// One of the two, or neither once it has been cancelled.
 struct Pending {
@@ -42,13 +49,40 @@ struct SharedWatch : std::enable_shared_from_this<SharedWatch> {
 }  // namespace
 
 struct Loop::State {
+  [[nodiscard]] Instant wake_time() const {
+    const auto of = [](const TimerHeap& heap) {
+      return heap.size() == 0 ? Instant::max() : heap.wake_time();
+    };
+    return std::min(of(timers), of(urgent_timers));
+  }
+  [[nodiscard]] io::Timer* take_due_timer() {
+    io::Timer* urgent = urgent_timers.take_due(polled_at);
+    return urgent != nullptr ? urgent : timers.take_due(polled_at);
+  }
+  [[nodiscard]] TimerHeap& timers_of(io::Rank rank) {
+    return rank == io::Rank::urgent ? urgent_timers : timers;
+  }
+  void count_turn(Instant ended) {
+    const Duration length = ended - busy_since;
+    const double seconds = std::chrono::duration<double>(length).count();
+    turns.busy += length;
+    turns.squares += seconds * seconds;
+  }
+
   std::atomic<bool> is_running = false;
   bool is_stopped = false;
   Instant turn_time;
+  /// When it last looked for all events. No ordinary timer runs that was due later.
+  Instant polled_at;
+  Instant pause_at;
+  Instant busy_since;
+  Turns turns;
   TimerHeap timers;
+  TimerHeap urgent_timers;
   Queue<Pending> tasks;
-  /// What runs last in a turn. Null where it has been cancelled.
+  /// What follows the tasks. In these two, one that has been cancelled is null.
   Queue<io::Deferred*> flushes;
+  Queue<io::Deferred*> background;
   Poller poller;
   Inbox inbox{poller};
   /// Drawn from the kernel in bulk, and used from the end.
@@ -66,8 +100,9 @@ void Loop::run() {
   State& state = *state_;
   const bool was_running = state.is_running.exchange(true);
   state.turn_time = now();
+  if (!was_running) state.busy_since = state.turn_time;
   while (!state.is_stopped) {
-    // Otherwise `stop` cut the last turn short.
+    // Otherwise `stop`, or a job that has lost the loop, cut the last turn short.
     if (!state.poller.has_events()) wait();
     take_turn();
   }
@@ -81,38 +116,96 @@ bool Loop::is_running() const { return state_->is_running; }
 
 void Loop::wait() {
   State& state = *state_;
-  const bool is_idle = state.tasks.empty() && state.flushes.empty() && state.inbox.may_sleep();
-  const auto limit = [&]() -> std::optional<Duration> {
-    if (!is_idle) return Duration{};
-    if (state.timers.size() == 0) return std::nullopt;
-    const Instant time = now();
-    return std::max(state.timers.wake_time(), time) - time;
+  const bool is_idle = state.tasks.empty() && state.flushes.empty() && state.background.empty() &&
+                       state.inbox.may_sleep();
+  const Instant ended = now();
+  state.count_turn(ended);
+  const Instant wake_time = is_idle ? std::max(state.wake_time(), ended) : ended;
+  const auto limit_from = [&](Instant time) -> std::optional<Duration> {
+    if (wake_time == Instant::max()) return std::nullopt;
+    return std::max(wake_time, time) - time;
   };
-  while (!state.poller.wait(limit())) {
-  }
+  for (Instant time = ended; !state.poller.wait(limit_from(time));) time = now();
   state.inbox.collect();
-  state.turn_time = now();
+  state.polled_at = state.turn_time = now();
+  state.busy_since = std::min(state.turn_time, wake_time);
+  state.pause_at = state.turn_time + pause_every;
 }
 
+// A thread may sleep inside a task while others take turns (io/loop_lock.h). So each stage goes by
+// the State, and keeps nothing but its own limits.
 void Loop::take_turn() {
-  State& state = *state_;
-  const bool& is_stopped = state.is_stopped;
-  while (!is_stopped && state.poller.has_events()) state.poller.handle_next();
-  while (!is_stopped && state.inbox.has_letters()) state.inbox.run_next();
+  handle_events();
+  run_tasks_and_send();
+  run_background();
+}
 
-  // Each stage is counted first, so that what sets itself again cannot keep the turn from ending.
-  for (auto left = state.timers.size(); left > 0 && !is_stopped; --left) {
-    io::Timer* timer = state.timers.take_due(state.turn_time);
+void Loop::handle_events() {
+  State& state = *state_;
+  // They are counted first, so that what sets itself again cannot keep the turn from ending.
+  std::optional<std::size_t> timers_left;
+  while (!state.is_stopped) {
+    if (state.poller.has_events()) {
+      state.poller.handle_next();
+    } else if (state.inbox.has_letters()) {
+      state.inbox.run_next();
+    } else {
+      if (!timers_left) timers_left = state.timers.size() + state.urgent_timers.size();
+      io::Timer* timer = (*timers_left)-- > 0 ? state.take_due_timer() : nullptr;
+      if (timer == nullptr) return;
+      timer->fire();
+    }
+    if (state.poller.expects_urgent() && !state.poller.has_urgent()) pause_if_due();
+  }
+}
+
+void Loop::run_background() {
+  State& state = *state_;
+  if (state.background.empty()) return;
+  const Instant began = now();
+  const Instant until = began + std::min(began - state.turn_time, background_time_max);
+  state.pause_at = began + pause_every;
+  // Each has one go, however short the turn.
+  auto owed = static_cast<std::ptrdiff_t>(state.background.size());
+  while (!state.is_stopped && !state.background.empty()) {
+    if (io::Deferred* work = state.background.pop()) work->fire();
+    if (--owed <= 0 && now() >= until) break;
+    if (!state.background.empty()) pause_if_due();
+  }
+  run_tasks_and_send();
+}
+
+void Loop::pause_if_due() {
+  State& state = *state_;
+  const Instant began = now();
+  if (began < state.pause_at || state.is_stopped) return;
+  if (state.poller.expects_urgent()) state.poller.look_for_urgent();
+  while (!state.is_stopped && state.poller.has_urgent()) state.poller.handle_next();
+  state.inbox.collect();
+  while (!state.is_stopped && state.inbox.has_letters()) state.inbox.run_next();
+  for (auto left = state.urgent_timers.size(); left > 0 && !state.is_stopped; --left) {
+    io::Timer* timer = state.urgent_timers.take_due(began);
     if (timer == nullptr) break;
     timer->fire();
   }
-  do {
+  run_tasks_and_send();
+  // Pauses leave the other work about as much time as they take.
+  const Instant ended = now();
+  state.pause_at = ended + std::clamp(ended - began, pause_every, pause_gap_max);
+}
+
+void Loop::run_tasks_and_send() {
+  State& state = *state_;
+  const bool& is_stopped = state.is_stopped;
+  const Instant until = state.tasks.empty() ? Instant{} : now() + follow_up_time_max;
+  for (int round = 1; !is_stopped && !state.tasks.empty(); ++round) {
+    if (round > task_rounds_min && now() >= until) break;
     for (auto left = state.tasks.size(); left > 0 && !is_stopped && !state.tasks.empty(); --left) {
       Pending next = state.tasks.pop();
       if (next.deferred != nullptr) next.deferred->fire();
       if (next.posted) next.posted();
     }
-  } while (!is_stopped && !state.tasks.empty() && now() - state.turn_time < follow_up_time_max);
+  }
   for (auto left = state.flushes.size(); left > 0 && !is_stopped && !state.flushes.empty();
        --left) {
     if (io::Deferred* flush = state.flushes.pop()) flush->fire();
@@ -131,6 +224,8 @@ Instant Loop::now() const {
 }
 
 Instant Loop::turn_time() const { return state_->is_running ? state_->turn_time : now(); }
+
+Loop::Turns Loop::turns() const { return state_->turns; }
 
 Duration Loop::wall_time() const { return std::chrono::system_clock::now().time_since_epoch(); }
 
@@ -154,18 +249,25 @@ void Loop::schedule_last(io::Deferred& deferred) {
   deferred.place_ = state_->flushes.push(&deferred);
 }
 
-void Loop::disarm(io::Deferred& deferred) {
-  Pending* pending = state_->tasks.find(deferred.place_);
-  io::Deferred** slot = pending != nullptr && pending->deferred == &deferred
-                            ? &pending->deferred
-                            : state_->flushes.find(deferred.place_);
-  INVARIANT(slot != nullptr && *slot == &deferred);
-  *slot = nullptr;
+void Loop::arm_in_background(io::Deferred& deferred) {
+  deferred.place_ = state_->background.push(&deferred);
 }
 
-void Loop::arm(io::Timer& timer) { state_->timers.place(timer); }
+void Loop::disarm(io::Deferred& deferred) {
+  Pending* pending = state_->tasks.find(deferred.place_);
+  for (io::Deferred** slot :
+       {pending != nullptr ? &pending->deferred : nullptr, state_->flushes.find(deferred.place_),
+        state_->background.find(deferred.place_)}) {
+    if (slot == nullptr || *slot != &deferred) continue;
+    *slot = nullptr;
+    return;
+  }
+  INVARIANT(false);
+}
 
-void Loop::disarm(io::Timer& timer) { state_->timers.remove(timer); }
+void Loop::arm(io::Timer& timer) { state_->timers_of(timer.rank_).place(timer); }
+
+void Loop::disarm(io::Timer& timer) { state_->timers_of(timer.rank_).remove(timer); }
 
 Hold Loop::after(Duration delay, Task task) {
   struct Once {

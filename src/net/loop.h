@@ -27,6 +27,7 @@ class Loop final : public io::Loop {
 
   [[nodiscard]] Instant now() const override;
   [[nodiscard]] Instant turn_time() const override;
+  [[nodiscard]] Turns turns() const override;
   [[nodiscard]] Duration wall_time() const override;
   [[nodiscard]] std::uint64_t random() override;
   void post(Task task) override;
@@ -36,7 +37,7 @@ class Loop final : public io::Loop {
   [[nodiscard]] std::unique_ptr<io::Worker> make_worker(std::string_view name,
                                                         int threads) override;
 
-  /// Schedules it for the very end of the turn, when links send what they have gathered.
+  /// Schedules it for after the deferred tasks, when links send what they have gathered.
   void schedule_last(io::Deferred& deferred);
   /// For code that has sockets or threads of its own.
   [[nodiscard]] Poller& poller();
@@ -48,10 +49,15 @@ class Loop final : public io::Loop {
   void arm(io::Timer& timer) override;
   void disarm(io::Timer& timer) override;
   void arm(io::Deferred& deferred) override;
+  void arm_in_background(io::Deferred& deferred) override;
   void disarm(io::Deferred& deferred) override;
 
   void wait();
   void take_turn();
+  void handle_events();
+  void run_background();
+  void pause_if_due();
+  void run_tasks_and_send();
   Hold watch_for(int fd, std::uint32_t events, Task task);
 
   std::unique_ptr<State> state_;

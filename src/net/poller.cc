@@ -2,7 +2,7 @@
 
 #include <poll.h>
 
-#include <span>
+#include <array>
 
 #include "base/invariant.h"
 #include "io/expected_waker.h"
@@ -23,16 +23,32 @@ bool Poller::wait(std::optional<Duration> limit) {
     limit = Duration{};
     timeout = {};
   }
-  const int count =
-      ::epoll_pwait2(epoll_.get(), events_.data(), events_max, limit ? &timeout : nullptr, nullptr);
+  return collect(limit ? &timeout : nullptr, /*wants_ordinary=*/true) >= 0;
+}
+
+void Poller::look_for_urgent() {
+  const timespec no_wait{};
+  if (!has_urgent()) collect(&no_wait, /*wants_ordinary=*/false);
+}
+
+int Poller::collect(const timespec* timeout, bool wants_ordinary) {
+  // More than a busy node has ready, so that the urgent ones are among them.
+  std::array<epoll_event, 512> events;
+  const int count = ::epoll_pwait2(epoll_.get(), events.data(), events.size(), timeout, nullptr);
   INVARIANT(count >= 0 || errno == EINTR);
-  next_ = 0;
-  count_ = std::max(count, 0);
-  return count >= 0;
+  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+    const Watch& watch = *static_cast<const Watch*>(event.data.ptr);
+    if (watch.is_marked_ || (watch.wanted_ & EPOLLET) != 0) {
+      urgent_.push(event);
+    } else if (wants_ordinary) {
+      ordinary_.push(event);
+    }
+  }
+  return count;
 }
 
 void Poller::handle_next() {
-  const epoll_event event = events_[next_++];
+  const epoll_event event = (has_urgent() ? urgent_ : ordinary_).pop();
   if (auto* watch = static_cast<Watch*>(event.data.ptr)) {
     watch->ready_ = event.events;
     watch->task_();
@@ -60,9 +76,16 @@ void Watch::stop() {
   if (fd_ < 0) return;
   // Had it been closed, a copy of it could go on reporting to this address.
   INVARIANT(::epoll_ctl(poller_.epoll_.get(), EPOLL_CTL_DEL, std::exchange(fd_, -1), nullptr) == 0);
-  for (epoll_event& event : std::span(poller_.events_).first(poller_.count_)) {
-    if (event.data.ptr == this) event.data.ptr = nullptr;
+  if (std::exchange(is_marked_, false)) --poller_.marked_watches_;
+  for (Queue<epoll_event>* queue : {&poller_.urgent_, &poller_.ordinary_}) {
+    for (epoll_event& event : queue->items()) {
+      if (event.data.ptr == this) event.data.ptr = nullptr;
+    }
   }
+}
+
+void Watch::mark_as_urgent() {
+  if (fd_ >= 0 && !std::exchange(is_marked_, true)) ++poller_.marked_watches_;
 }
 
 }  // namespace perdure::net

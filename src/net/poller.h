@@ -2,13 +2,13 @@
 
 #include <sys/epoll.h>
 
-#include <array>
 #include <optional>
 
 #include "base/fd.h"
 #include "base/lifetime.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "net/queue.h"
 
 namespace perdure::net {
 
@@ -22,19 +22,26 @@ class Poller {
   /// Sleeps until there are events, but for `limit` at most. False if a signal cut it short, as
   /// one that stops the process does: it has then not looked.
   [[nodiscard]] bool wait(std::optional<Duration> limit);
-  [[nodiscard]] bool has_events() const { return next_ < count_; }
-  /// Runs the task of the next event's Watch.
+  /// Finds the urgent events alone, and does not sleep. The others are reported again by `wait`.
+  void look_for_urgent();
+  [[nodiscard]] bool has_events() const { return has_urgent() || !ordinary_.empty(); }
+  [[nodiscard]] bool has_urgent() const { return !urgent_.empty(); }
+  /// Whether some watch has been marked as urgent.
+  [[nodiscard]] bool expects_urgent() const { return marked_watches_ > 0; }
+  /// Runs the task of the next event's Watch. The urgent ones come first.
   void handle_next();
 
  private:
   friend class Watch;
-  static constexpr int events_max = 128;
+
+  /// Returns what epoll does.
+  int collect(const timespec* timeout, bool wants_ordinary);
 
   Fd epoll_;
-  /// The events from `next_` to `count_` are still to be handled.
-  int next_ = 0;
-  int count_ = 0;
-  std::array<epoll_event, events_max> events_{};
+  /// Those that are still to be handled. One whose watch has stopped points to nothing.
+  Queue<epoll_event> urgent_;
+  Queue<epoll_event> ordinary_;
+  int marked_watches_ = 0;
 };
 
 /// A member that runs its task while a descriptor is ready. Stop or destroy it before closing the
@@ -51,6 +58,8 @@ class Watch {
   /// Costs nothing if they are the same.
   void change(std::uint32_t events);
   void stop();
+  /// Until it stops. One with EPOLLET is urgent anyway, since its events are reported only once.
+  void mark_as_urgent();
 
   /// Within the task: the events that it runs for.
   [[nodiscard]] std::uint32_t ready() const { return ready_; }
@@ -61,6 +70,7 @@ class Watch {
   Task task_;
   std::uint32_t ready_ = 0;
   std::uint32_t wanted_ = 0;
+  bool is_marked_ = false;
   /// -1 while it is stopped.
   int fd_ = -1;
   Poller& poller_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -35,6 +36,9 @@ class Queue {
     const Ticket at = ticket - first_ticket_;
     return at >= front_ && at < items_.size() ? &items_[at] : nullptr;
   }
+
+  /// Those that wait.
+  [[nodiscard]] std::span<Item> items() { return std::span(items_).subspan(front_); }
 
  private:
   /// How many spent places a queue that never empties may keep.

@@ -78,6 +78,8 @@ TEST_F(StrandTest, TheSchedulerSaysHowLongStrandsWait) {
 
   EXPECT_GE(wait, 5ms);
   EXPECT_EQ(scheduler.wait(), 0ms);
+  EXPECT_GE(scheduler.waits().waited, 5ms);
+  EXPECT_EQ(scheduler.waits().jobs, 1);
 }
 
 class SlowJobs : public StrandTest {

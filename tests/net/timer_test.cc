@@ -6,9 +6,11 @@
 #include <deque>
 #include <optional>
 #include <random>
+#include <thread>
 
 #include "base/fd.h"
 #include "net/loop.h"
+#include "net/poller.h"
 
 namespace perdure::net {
 namespace {
@@ -115,6 +117,94 @@ TEST(Deferred, WhatKeepsSchedulingItselfStarvesNoEvent) {
   loop.run();
 
   EXPECT_GE(rounds, 1000);
+}
+
+/// A link that is urgent, as the loop sees it.
+struct UrgentSource {
+  UrgentSource(Loop& loop, std::function<void()> on_ready)
+      : watch(loop.poller(), [this, on_ready = std::move(on_ready)] {
+          eventfd_t count = 0;
+          if (::eventfd_read(bell.get(), &count) == 0) on_ready();
+        }) {
+    EXPECT_TRUE(watch.start(bell.get(), EPOLLIN));
+    watch.mark_as_urgent();
+  }
+  void ring() const { ::eventfd_write(bell.get(), 1); }
+
+  Fd bell{::eventfd(0, EFD_NONBLOCK)};
+  Watch watch;
+};
+
+TEST(Pauses, UrgentWorkIsAnsweredBetweenOrdinaryEventsAndOrdinaryTimersWaitForThemAll) {
+  Loop loop;
+  std::vector<std::string> ran;
+  io::Deferred sending(loop, [&] { ran.emplace_back("send"); });
+  io::Deferred step(loop, [&] { loop.schedule_last(sending); });
+  const UrgentSource source(loop, [&] { step.schedule(); });
+  io::Timer urgent(
+      loop, [&] { ran.emplace_back("urgent timer"); }, io::Rank::urgent);
+  io::Timer ordinary(loop, [&] { loop.stop(); });
+  const auto on_event = [&] {
+    ran.emplace_back("event");
+    if (ran.size() > 1) return;
+    source.ring();
+    urgent.set_after({});
+    std::this_thread::sleep_for(3ms);
+  };
+  const Fd first(::eventfd(1, 0));
+  const Fd second(::eventfd(1, 0));
+  const Hold watching_first = loop.watch(first.get(), on_event);
+  const Hold watching_second = loop.watch(second.get(), on_event);
+  ordinary.set({});
+
+  loop.run();
+
+  EXPECT_THAT(ran, ElementsAre("event", "urgent timer", "send", "event"));
+}
+
+TEST(Background, ItFollowsTheSendsAndIsPausedForUrgentWork) {
+  Loop loop;
+  std::vector<std::string> ran;
+  const UrgentSource source(loop, [&] { ran.emplace_back("urgent"); });
+  io::Deferred sending(loop, [&] { ran.emplace_back("send"); });
+  io::Deferred first(loop, [&] {
+    ran.emplace_back("first");
+    source.ring();
+    std::this_thread::sleep_for(3ms);
+  });
+  io::Deferred cancelled(loop, [] { ADD_FAILURE(); });
+  io::Deferred second(loop, [&] {
+    ran.emplace_back("second");
+    loop.stop();
+  });
+  first.schedule_in_background();
+  cancelled.schedule_in_background();
+  second.schedule_in_background();
+  cancelled.cancel();
+  loop.schedule_last(sending);
+
+  loop.run();
+
+  EXPECT_THAT(ran, ElementsAre("send", "first", "urgent", "second"));
+}
+
+TEST(Background, ItGetsAsMuchOfATurnAsTheEventsTookAndStarvesNone) {
+  Loop loop;
+  io::Deferred work(loop, [&] { work.schedule_in_background(); });
+  std::optional<Instant> slept_until;
+  const Fd ready(::eventfd(1, 0));
+  const Hold watching = loop.watch(ready.get(), [&] {
+    if (slept_until) return loop.stop();
+    std::this_thread::sleep_for(10ms);
+    slept_until = loop.now();
+  });
+  work.schedule_in_background();
+
+  loop.run();
+
+  EXPECT_GE(loop.now() - slept_until.value(), 10ms);
+  EXPECT_GE(loop.turns().busy, 20ms);
+  EXPECT_GE(loop.turns().squares, 0.02 * 0.02);
 }
 
 }  // namespace

@@ -8,9 +8,8 @@ namespace perdure::store {
 
 class BlobSender;
 
-/// Shares the loop among all the links that have blobs to send. They take turns, a chunk each, and
-/// the loop looks for calls and commits after every chunk. Only a loop whose turns are long sends
-/// more in one, so that checkpoints keep their share of it.
+/// Shares the loop among all the links that have blobs to send. They take turns, a chunk each, in
+/// the loop's background.
 class SendQueue {
  public:
   explicit SendQueue(io::Loop& loop) : loop_(loop) {}
@@ -22,12 +21,14 @@ class SendQueue {
   [[nodiscard]] Duration waited() const { return waited_; }
 
  private:
+  void ask_for_turn();
   void take_turn();
 
   io::Loop& loop_;
   std::deque<BlobSender*> senders_;
   Duration waited_{};
-  io::Timer turn_{loop_, [this] { take_turn(); }};
+  Instant asked_at_;
+  io::Deferred turn_{loop_, [this] { take_turn(); }};
 };
 
 }  // namespace perdure::store
