@@ -28,6 +28,8 @@ class Pager {
   Result<Hold> serve(std::shared_ptr<FileFaults> files);
   /// Some that it serves are no longer on demand.
   void reconsider();
+  /// It fetches nothing at leisure for so long.
+  void rest_for(Duration time);
 
  private:
   struct Client {
@@ -55,8 +57,9 @@ class Pager {
   std::uint64_t last_key_ = 0;
   std::map<std::uint64_t, Client> clients_;
   std::map<std::uint64_t, std::shared_ptr<FileFaults>> file_clients_;
-  /// No piece is fetched at leisure before this.
+  /// No piece is fetched at leisure before these.
   Instant resting_until_;
+  Instant held_until_;
   std::vector<std::jthread> threads_;
 };
 

@@ -49,6 +49,51 @@ TEST_F(TenReplays, TheHolderOfALeaseWaitsForOnlyAnEighthOfItsTerm) {
   EXPECT_EQ(released, 0);
 }
 
+class ThreeHolders : public TenReplays {
+ protected:
+  ThreeHolders() {
+    for (int i = 0; i < 3; ++i)
+      holders.emplace_back(barrier, [this] { ++released; }, [] { return 4s; }).on_restored();
+    world.clock.run_for(300ms);
+    EXPECT_TRUE(holders[0].must_wait(10ms));
+    world.clock.run_for(700ms);
+  }
+
+  std::deque<ReplayBarrier::Place> holders;
+};
+
+TEST_F(ThreeHolders, OneWaitsOnForTheOthersUntilAThirdOfItsTermHasPassed) {
+  world.clock.run_for(300ms);
+  EXPECT_EQ(released, 0);
+  world.clock.run_for(40ms);
+  EXPECT_EQ(released, 1);
+}
+
+TEST_F(ThreeHolders, OneGoesOnOnceTheOthersHaveCaughtUp) {
+  EXPECT_EQ(released, 0);
+  EXPECT_TRUE(holders[1].must_wait(10ms));
+  world.clock.run_for(110ms);
+  EXPECT_EQ(released, 1);
+}
+
+TEST_F(TenReplays, TheirRushLastsWhileFirstCallsAreSlowButNotForEver) {
+  places.clear();
+  Duration lasted{};
+  for (; barrier.is_in_a_rush() && lasted < 1min; lasted += 250ms) {
+    barrier.on_slow_first_call();
+    world.clock.run_for(250ms);
+  }
+  EXPECT_GE(lasted, ReplayBarrier::rush_max);
+  EXPECT_LE(lasted, ReplayBarrier::rush_max + 1s);
+}
+
+TEST_F(TenReplays, ASlowCallBeginsNoRush) {
+  places.clear();
+  world.clock.run_for(1s);
+  barrier.on_slow_first_call();
+  EXPECT_FALSE(barrier.is_in_a_rush());
+}
+
 TEST_F(TenReplays, OneThatHadACoreToItselfDoesNotWait) { EXPECT_FALSE(places[0].must_wait(100ms)); }
 
 TEST_F(TenReplays, NoneWaitsLongForReplaysThatNeverEnd) {

@@ -19,15 +19,44 @@ TEST(CheckpointSchedule, AnEarlyOrLateCheckpointDoesNotMoveTheLaterOnes) {
   EXPECT_EQ(schedule.due(), start + 63s);
 }
 
-TEST(CheckpointSchedule, AResumedProcessSkipsOnlyACheckpointThatIsDueAtOnce) {
+TEST(CheckpointSchedule, ResumedProcessesStaySpreadOverAnIntervalHoweverLongTheyAreQuiet) {
   Schedule soon(5s, start, Duration(500ms).count());
   Schedule later(5s, start, three_seconds);
-
   soon.start_quietly(start);
   later.start_quietly(start);
+  EXPECT_EQ(soon.due(), start + 1500ms);
+  EXPECT_EQ(later.due(), start + 4s);
 
-  EXPECT_EQ(soon.due(), start + 5500ms);
-  EXPECT_EQ(later.due(), start + 3s);
+  for (const Duration end : {Duration(500ms), Duration(2s), Duration(1800ms)}) {
+    soon.stay_quiet_until(start + end);
+    later.stay_quiet_until(start + end);
+  }
+
+  EXPECT_EQ(soon.due(), start + 2500ms);
+  EXPECT_EQ(later.due(), start + 5s);
+}
+
+TEST(CheckpointSchedule, NoRushKeepsAProcessUnsavedForTwoIntervals) {
+  Schedule last(5s, start, Duration(5s).count() - 1);
+  last.start_quietly(start);
+  last.stay_quiet_until(start + 1min);
+  EXPECT_LT(last.due(), start + 8s);
+  EXPECT_FALSE(last.may_stay_quiet(start + 3s));
+}
+
+TEST(CheckpointSchedule, ARushPutsOffOnlyAFirstCheckpointThatIsInNoHurry) {
+  Schedule saved(5s, start, three_seconds);
+  Schedule hurried(5s, start, three_seconds);
+  saved.start_quietly(start);
+  hurried.start_quietly(start);
+  saved.on_checkpoint(start + 100ms, {}, {});
+  hurried.hurry(start);
+
+  saved.stay_quiet_until(start + 2s);
+  hurried.stay_quiet_until(start + 2s);
+
+  EXPECT_EQ(saved.due(), start + 4s);
+  EXPECT_EQ(hurried.due(), start + 1s);
 }
 
 TEST(CheckpointSchedule, ABusyProcessIsCheckpointedSoonerUnlessItsPausesAreLong) {

@@ -45,6 +45,7 @@ void KnownServers::restore(const Image& image, const Checkpoint& checkpoint) {
 }
 
 void KnownServers::save(Image& image, Checkpoint& checkpoint) const {
+  checkpoint.set_lease_term_ns(shortest_lease_term().count());
   for (const auto& [name, server] : servers_) {
     if (server.seen.incarnation() > 0) (*image.mutable_sightings())[name] = server.seen;
     if (server.standing_term > Duration{}) {

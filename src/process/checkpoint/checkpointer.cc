@@ -1,5 +1,9 @@
 #include "process/checkpoint/checkpointer.h"
 
+#include <spdlog/spdlog.h>
+
+#include <numeric>
+
 #include "guest/memory/page_keeper.h"
 #include "io/loop_lock.h"
 #include "process/history/file_chunks.h"
@@ -24,6 +28,7 @@ constexpr std::size_t cheap_bytes_max = 2 << 20;
 /// One of those that takes longer to store shows that some disk or link has nothing to spare. It
 /// waits up to 200 ms for company.
 constexpr Duration cheap_flight_max = 500ms;
+constexpr Duration slow_min = 2s;
 /// After the one that drops its shortcuts. The first may move only what fits in a pause.
 constexpr int tidyings_after_shortcuts = 2;
 
@@ -36,6 +41,18 @@ void Checkpointer::start() {
   schedule_->start_quietly(now);
   // No log shows how many lives it has lost, and if all are short it would never get on.
   if (outside_.is_parallel()) schedule_->hurry(now);
+}
+
+void Checkpointer::follow_rush() {
+  const Instant now = facilities_.loop.now();
+  ReplayBarrier& replays = facilities_.replays;
+  if (!schedule_->may_stay_quiet(now) || !replays.is_in_a_rush()) return;
+  for (const Call& call : outside_.calls().table().unanswered()) {
+    if (!call.is_to_server() || call.may_wait()) continue;
+    if (std::exchange(oldest_call_, call.id) == call.id) replays.on_slow_first_call();
+    break;
+  }
+  schedule_->stay_quiet_until(replays.rush_lasts_until());
 }
 
 void Checkpointer::abandon() {
@@ -75,13 +92,14 @@ void Checkpointer::want(store::Urgency urgency) {
 
 void Checkpointer::queue_if_wanted() {
   if (!wanted_ || is_requested_ || turn_ || is_writing()) return;
-  turn_.emplace(facilities_.checkpoints,
-                CheckpointQueue::Request{
-                    .shard = history_.log().shard(),
-                    .deadline = changed_at_.value_or(facilities_.loop.now()) + interval(),
-                    .is_first = history_.checkpoint().count() == 0,
-                    .bytes = last_bytes_,
-                    .on_turn = lifetime_.guard([this] { on_change(); })});
+  const Instant since = changed_at_.value_or(facilities_.loop.now());
+  turn_.emplace(
+      facilities_.checkpoints,
+      CheckpointQueue::Request{.shard = history_.log().shard(),
+                               .deadline = std::max(since, schedule_->quiet_until()) + interval(),
+                               .is_first = history_.checkpoint().count() == 0,
+                               .bytes = last_bytes_,
+                               .on_turn = lifetime_.guard([this] { on_change(); })});
   place_.move_to(stage());
 }
 
@@ -151,10 +169,15 @@ void Checkpointer::arm() {
   if (Schedule::has_too_much_to_replay(recorder_.bytes_since_cut())) want(store::Urgency::urgent);
   if (timer_ || !has_changed) return;
   changed_at_ = facilities_.loop.now();
-  const bool can_wait = interval() >= unhurried_interval_min;
-  const auto urgency = can_wait ? store::Urgency::background : store::Urgency::urgent;
-  timer_ =
-      facilities_.loop.after(schedule_->due() - *changed_at_, [this, urgency] { want(urgency); });
+  wait_until_due();
+}
+
+void Checkpointer::wait_until_due() {
+  timer_ = facilities_.loop.after(schedule_->due() - facilities_.loop.now(), [this] {
+    if (facilities_.loop.now() < schedule_->due()) return wait_until_due();
+    const bool can_wait = interval() >= unhurried_interval_min;
+    want(can_wait ? store::Urgency::background : store::Urgency::urgent);
+  });
 }
 
 bool Checkpointer::is_due() const {
@@ -220,7 +243,8 @@ bool Checkpointer::start_copying(kernel::Kernel& kernel, bool is_computing) {
   // Frugality spends space to save writes. Waits for room look like congestion, and the dead pages
   // would then take the headroom that the next checkpoint needs.
   const bool is_frugal =
-      facilities_.checkpoints.must_be_frugal() && !history_.log().room().reported().is_tight;
+      (facilities_.checkpoints.must_be_frugal() || facilities_.replays.is_in_a_rush()) &&
+      !history_.log().room().reported().is_tight;
   std::vector<Task> chores;
   bool holds_program = false;
   bool is_short = true;
@@ -389,7 +413,8 @@ void Checkpointer::give_way_to_bulk(Duration took) {
 
 void Checkpointer::on_appended(LogIndex index, std::size_t bytes, Instant taken_at) {
   const std::size_t packed_bytes = std::exchange(writer_, nullptr)->packed_bytes();
-  place_.move_to(std::nullopt);
+  const CheckpointStages::Waits waits = place_.finish();
+  if (turn_ && !turn_->is_bulk()) tell_if_slow(waits);
   if (turn_) turn_->on_stored();
   turn_.reset();
   const Duration flight = facilities_.loop.now() - taken_at;
@@ -401,6 +426,28 @@ void Checkpointer::on_appended(LogIndex index, std::size_t bytes, Instant taken_
     if (schedule_->exceeds_share()) tell_of_excess(packed_bytes);
   }
   events_.on_appended(index, bytes, taken_at);
+}
+
+void Checkpointer::tell_if_slow(const CheckpointStages::Waits& waits) {
+  const Duration total = std::reduce(waits.begin(), waits.end());
+  if (total < std::max(interval() / 2, slow_min) ||
+      !facilities_.meters.checkpoint_stages.may_tell(facilities_.loop.now())) {
+    return;
+  }
+  std::string parts;
+  for (std::size_t i = 0; i < waits.size(); ++i)
+    parts += fmt::format("{} {} ms, ", CheckpointStages::names.at(i), waits.at(i) / 1ms);
+  const store::BlobWaits blobs = facilities_.store.blob_waits();
+  const auto kib = [](const store::BlobWaits::ByKind& kinds) {
+    double sum = 0;
+    for (const auto& [kind, bytes] : kinds) sum += bytes;
+    return sum / 1024;
+  };
+  spdlog::info(
+      "{}: a slow checkpoint waited for {}with {:.0f} KiB of this node's blobs unsent, "
+      "{:.0f} unconfirmed and {:.0f} unwritten",
+      history_.spec().name(), parts, kib(blobs.unsent), kib(blobs.unconfirmed),
+      kib(blobs.unwritten));
 }
 
 void Checkpointer::tell_of_excess(std::size_t packed_bytes) {

@@ -62,6 +62,8 @@ class Checkpointer {
   /// Shortcuts, and the dead pages that they excuse, go only at checkpoints. So an idle program has
   /// a few once the room is tight. Called as often.
   void give_back_space_if_tight();
+  /// A resumed life's first one waits for the end of its node's rush. Called as often.
+  void follow_rush();
   /// Sets the timer for the next one, if there will be anything new to save.
   void arm();
 
@@ -88,10 +90,12 @@ class Checkpointer {
   [[nodiscard]] Duration interval() const {
     return Duration(history_.spec().checkpoint_interval_ns());
   }
+  void wait_until_due();
   void queue_if_wanted();
   [[nodiscard]] io::Worker& packer_for(std::size_t bytes) const;
   [[nodiscard]] std::optional<CheckpointStages::Stage> stage() const;
   void on_change();
+  void tell_if_slow(const CheckpointStages::Waits& waits);
   void tell_of_excess(std::size_t packed_bytes);
   [[nodiscard]] store::Urgency choose_urgency(const Standing& standing) const;
   void on_appended(LogIndex index, std::size_t bytes, Instant taken_at);
@@ -128,6 +132,8 @@ class Checkpointer {
   std::optional<CheckpointQueue::Turn> turn_;
   /// Since when there has been something for the next one to save.
   std::optional<Instant> changed_at_;
+  /// At the last `follow_rush`, of those that should be answered at once.
+  std::optional<CallId> oldest_call_;
   std::size_t last_bytes_ = 256 << 10;
   bool has_told_of_excess_ = false;
   bool is_abandoned_ = false;

@@ -11,9 +11,10 @@ struct RestoreQueue::Waiting {
     Task done;
   };
 
-  void push(std::size_t replay_length, Job job) {
+  void push(Claim claim, Job job) {
+    const Duration term = claim.lease_term > Duration{} ? claim.lease_term : Duration::max();
     const std::scoped_lock lock(mutex);
-    jobs.emplace(replay_length, std::move(job));
+    jobs.emplace(std::pair(-term, claim.replay_length), std::move(job));
   }
 
   Job pop() {
@@ -22,15 +23,15 @@ struct RestoreQueue::Waiting {
   }
 
   std::mutex mutex;
-  std::multimap<std::size_t, Job, std::greater<>> jobs;
+  std::multimap<std::pair<Duration, std::size_t>, Job, std::greater<>> jobs;
 };
 
 RestoreQueue::RestoreQueue(io::Worker& worker)
     : worker_(worker), waiting_(std::make_shared<Waiting>()) {}
 
 // The worker gets one turn for each job, and picks the job only when that turn comes.
-void RestoreQueue::run(std::size_t replay_length, Task work, Task done) {
-  waiting_->push(replay_length, {std::move(work), std::move(done)});
+void RestoreQueue::run(Claim claim, Task work, Task done) {
+  waiting_->push(claim, {std::move(work), std::move(done)});
   worker_.compute(
       [waiting = waiting_] {
         Waiting::Job job = waiting->pop();

@@ -6,14 +6,21 @@
 
 namespace perdure::process {
 
-/// Runs a node's restores on a worker, those with the longest replay first. Each step of a replay
-/// waits for a core twice, so a long one that began last would end long after all the rest.
+/// Runs a node's restores on a worker. Holders of leases go first, since those run out meanwhile.
+/// Then come the longest replays: each step of one waits for a core twice, so a long one that began
+/// last would end long after all the rest.
 class RestoreQueue {
  public:
+  struct Claim {
+    /// The shortest that the process may hold, or zero.
+    Duration lease_term{};
+    std::size_t replay_length = 0;
+  };
+
   explicit RestoreQueue(io::Worker& worker);
 
-  /// As Worker::run. Jobs with the same `replay_length` start in the order given.
-  void run(std::size_t replay_length, Task work, Task done);
+  /// As Worker::run. Jobs with the same claim start in the order given.
+  void run(Claim claim, Task work, Task done);
 
  private:
   struct Waiting;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstddef>
+#include <utility>
 
 #include "base/time.h"
 
@@ -19,11 +20,24 @@ class Schedule {
 
   /// For a life that resumes: leaves the disk and the cores to its neighbours' restores at first.
   void start_quietly(Instant now) {
-    if (due_ - now < interval_ / 5) due_ += interval_;
+    quiet_until_ = now;
+    quiet_limit_ = now + interval_ * 3 / 5;
+    stay_quiet_until(now + interval_ / 5);
   }
+  [[nodiscard]] bool may_stay_quiet(Instant now) const { return now < quiet_limit_; }
+  /// Its point moves along, so lives that were quiet together are still spread over an interval
+  /// afterwards. The limit leaves the last of them time to be stored within two intervals.
+  void stay_quiet_until(Instant end) {
+    end = std::min(end, quiet_limit_);
+    if (end > quiet_until_) due_ += end - std::exchange(quiet_until_, end);
+  }
+  [[nodiscard]] Instant quiet_until() const { return quiet_until_; }
 
   /// For a resumed life that keeps nothing until it has a checkpoint.
-  void hurry(Instant now) { due_ = std::min(due_, now + 1s); }
+  void hurry(Instant now) {
+    due_ = std::min(due_, now + 1s);
+    quiet_until_ = quiet_limit_ = Instant::min();
+  }
 
   /// For a checkpoint that stands in for the next periodic one.
   void count_from(Instant now) { due_ = now + interval_; }
@@ -42,6 +56,7 @@ class Schedule {
 
   /// `faults` is the time that the program lost to having its writes tracked.
   void on_checkpoint(Instant at, Duration pause, Duration host_cpu, Duration faults = {}) {
+    quiet_until_ = quiet_limit_ = Instant::min();
     if (at >= due_) due_ += ((at - due_) / interval_ + 1) * interval_;
     // A big dirty heap makes each checkpoint dear, and would leave no time to compute. But a longer
     // wait saves no faults if the program keeps moving on to other pages.
@@ -83,6 +98,8 @@ class Schedule {
 
   Duration interval_;
   Instant due_;
+  Instant quiet_until_ = Instant::min();
+  Instant quiet_limit_ = Instant::min();
   Duration redo_allowed_ = redo_max;
   Duration cpu_at_last_{};
   int excesses_ = 0;

@@ -21,6 +21,9 @@ class CheckpointStages {
     Duration waited{};
   };
 
+  /// Of one checkpoint, in the order of `names`.
+  using Waits = std::array<Duration, names.size()>;
+
   /// One process's checkpoint, which is at one stage or at none.
   class Place {
    public:
@@ -35,10 +38,16 @@ class CheckpointStages {
       if (stage_) {
         --tally().waiting;
         tally().waited += now - since_;
+        waits_[std::to_underlying(*stage_)] += now - since_;
       }
       stage_ = stage;
       since_ = now;
       if (stage_) ++tally().waiting;
+    }
+
+    [[nodiscard]] Waits finish() {
+      move_to(std::nullopt);
+      return std::exchange(waits_, {});
     }
 
    private:
@@ -48,13 +57,22 @@ class CheckpointStages {
     const io::Loop& loop_;
     std::optional<Stage> stage_;
     Instant since_;
+    Waits waits_{};
   };
 
   /// In the order of `names`.
   [[nodiscard]] const auto& tallies() const { return tallies_; }
 
+  /// Whether the node's log may have another line about a slow one.
+  [[nodiscard]] bool may_tell(Instant now) {
+    if (now < silent_until_) return false;
+    silent_until_ = now + 5s;
+    return true;
+  }
+
  private:
   std::array<Tally, names.size()> tallies_;
+  Instant silent_until_;
 };
 
 }  // namespace perdure::process

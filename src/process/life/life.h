@@ -179,6 +179,8 @@ class Life {
   enum class Sleep : std::uint8_t { awake, light, deep };
   enum class Wish : std::uint8_t { none, nap, sleep, awaits_checkpoint, sleep_after_checkpoint };
 
+  /// The shortest that it may hold, or zero.
+  [[nodiscard]] Duration lease_term() const;
   void on_restored(Result<Restorer::Restored>& restored);
   void on_live();
   void on_committed(Mark mark);
@@ -264,9 +266,8 @@ class Life {
   bool is_slice_over_ = false;
   DiskWait disk_wait_ = DiskWait::none;
   bool is_rehearsal_;
-  ReplayBarrier::Place barrier_{
-      facilities_.replays, [this] { run(); },
-      [this] { return outside_.calls().servers().shortest_lease_term(); }};
+  ReplayBarrier::Place barrier_{facilities_.replays, [this] { run(); },
+                                [this] { return lease_term(); }};
   /// The step of the log's last entry, until it may take that.
   std::optional<std::uint64_t> last_logged_step_;
   /// As in Restorer::Restored, until it is live.

@@ -13,6 +13,9 @@ constexpr int wait_per_delay = 8;
 constexpr int crowd = 8;
 /// About how long a crowd's first calls take, with those of the site's slower nodes.
 constexpr Duration rush_time = 1s;
+/// Two of a node's ticks, and a little more.
+constexpr Duration slow_call_memory = 600ms;
+constexpr Duration holders_looked_at_every = 100ms;
 
 }  // namespace
 
@@ -20,6 +23,7 @@ ReplayBarrier::Place::Place(ReplayBarrier& barrier, Task on_release,
                             std::function<Duration()> lease_term)
     : barrier_(barrier), on_release_(std::move(on_release)), lease_term_(std::move(lease_term)) {
   ++barrier_.resuming_;
+  if (is_holder_) ++barrier_.holders_behind_;
 }
 
 void ReplayBarrier::Place::on_restored() {
@@ -39,7 +43,7 @@ bool ReplayBarrier::Place::must_wait(Duration cpu_time) {
     leave();
     return false;
   }
-  stage_ = Stage::waiting;
+  move_to(Stage::waiting);
   barrier_.waiting_.push_back(this);
   if (const Duration term = lease_term_(); term > Duration{}) {
     lease_deadline_.set(now + term / waits_in_a_term);
@@ -49,6 +53,18 @@ bool ReplayBarrier::Place::must_wait(Duration cpu_time) {
   return true;
 }
 
+void ReplayBarrier::Place::move_to(Stage stage) {
+  if (is_holder_ && stage_ < Stage::waiting) --barrier_.holders_behind_;
+  stage_ = stage;
+}
+
+void ReplayBarrier::Place::on_lease_deadline() {
+  const Instant now = barrier_.loop_.now();
+  const Instant latest = began_at_ + lease_term_() / resumes_in_a_term;
+  if (barrier_.holders_behind_ < replays_worth_waiting_for || now >= latest) return release();
+  lease_deadline_.set(std::min(now + holders_looked_at_every, latest));
+}
+
 void ReplayBarrier::Place::release() {
   leave();
   on_release_();
@@ -56,8 +72,9 @@ void ReplayBarrier::Place::release() {
 
 void ReplayBarrier::Place::leave() {
   lease_deadline_.cancel();
-  const Stage stage = std::exchange(stage_, Stage::past);
+  const Stage stage = stage_;
   if (stage == Stage::past) return;
+  move_to(Stage::past);
   if (barrier_.resuming_-- >= crowd) barrier_.crowded_until_ = barrier_.loop_.now() + rush_time;
   if (stage == Stage::waiting) std::erase(barrier_.waiting_, this);
   if (stage != Stage::waiting && barrier_.behind() < replays_worth_waiting_for) {
@@ -67,6 +84,15 @@ void ReplayBarrier::Place::leave() {
 
 bool ReplayBarrier::is_crowded() const {
   return resuming_ >= crowd || loop_.now() < crowded_until_;
+}
+
+Instant ReplayBarrier::rush_lasts_until() const {
+  return std::max(resuming_ >= crowd ? loop_.now() + rush_time : crowded_until_, calls_slow_until_);
+}
+
+void ReplayBarrier::on_slow_first_call() {
+  if (!is_in_a_rush()) return;
+  calls_slow_until_ = std::min(loop_.now() + slow_call_memory, crowded_until_ + rush_max);
 }
 
 void ReplayBarrier::release_all() {
