@@ -29,9 +29,13 @@ mtype = {
   lease_from_asking,  /* ... and which runs from the question, not from the answer */
   successor_waits,    /* a new owner's server answers only a lease's length after it last heard an owner */
   wait_for_voters,    /* ... and after each of its voters did */
-  rest_ends_server,   /* it need not wait if the log has a rest, which an owner appends once its server has ended */
-  rest_after_wait,    /* ... and its own wait has */
-  rest_is_latest      /* ... and which counts only until the next election's opening */
+  rest_ends_lease,    /* it need not wait if the log has a rest, which an owner appends once its server has given up its lease */
+  rest_after_wait,    /* ... and its own wait has ended */
+  rest_is_latest,     /* ... and which counts only until the next election's opening */
+  rest_is_revoked,    /* ... or until the owner appends that it carries on */
+  ask_each_time,      /* meanwhile a quorum confirms each read, after the server has made its answer */
+  start_resting,      /* ... and a server that starts takes no lease either */
+  resume_after_commit /* leases are taken again only once the end of the rest is committed */
 };
 
 hidden byte copy_is_committed, one_history, shown_write_is_served, shown_write_is_committed;
@@ -51,7 +55,9 @@ typedef Member {
   byte known;      /* the last entry that it knows to be committed */
   bool has_waited;
   bool has_server;
-  bool has_rested;
+  bool is_resting;  /* from its rest until the end of that is committed */
+  byte resumed_at;  /* the entry that ends it, or 0 */
+  bool is_leaseless; /* of its server */
   byte memory      /* the writes that its server has */
 };
 Member member[MEMBERS];
@@ -60,6 +66,7 @@ byte ballots = 1;
 byte committed;
 byte writes; /* the entries that are writes */
 byte rests;
+byte resumptions;
 byte shown;  /* the writes that some answer has shown */
 byte restarts;
 
@@ -73,13 +80,21 @@ inline copy_chosen(m) {
   check(copy_is_committed, covers(chain[committed], me.copy))
 }
 
+inline end_server(m) {
+  me.has_server = false;
+  me.is_leaseless = false;
+  me.memory = 0;
+  drop_lease(m)
+}
+
 inline resign(m) {
   me.ballot = 0;
   me.known = 0;
   me.has_waited = false;
-  me.has_rested = false;
+  me.is_resting = false;
+  me.resumed_at = 0;
   if
-  :: keeps(end_with_ballot) -> me.has_server = false; me.memory = 0; drop_lease(m)
+  :: keeps(end_with_ballot) -> end_server(m)
   :: else
   fi
 }
@@ -112,8 +127,12 @@ inline elect(m, voter) {
     from_quiet(lease[i].held_before, m, voter)
   }
   each (i, 1, events) {
-    me.has_waited = me.has_waited || (holds(best, i) && has(rests, i) &&
-                                      (ballot_of[i] == ballot_of[best] || !keeps(rest_is_latest)))
+    if
+    :: holds(best, i) && has(rests, i) ->
+       me.has_waited = (ballot_of[i] == ballot_of[best] || !keeps(rest_is_latest))
+    :: holds(best, i) && has(resumptions, i) && keeps(rest_is_revoked) -> me.has_waited = false
+    :: else
+    fi
   }
 }
 
@@ -159,7 +178,7 @@ inline apply(m, o) {
 #define is_owner(m) (member[m].ballot > 0 && ballot_of[member[m].known] == member[m].ballot && \
                      (member[m].known > 0 || member[m].ballot == 1))
 #define may_start(m) \
-  (is_owner(m) && !member[m].has_server && !member[m].has_rested && \
+  (is_owner(m) && !member[m].has_server && \
    (member[m].known == member[m].head || !keeps(start_after_tail)))
 
 inline start(m) {
@@ -169,6 +188,7 @@ inline start(m) {
   :: else
   fi;
   me.has_server = true;
+  me.is_leaseless = me.is_resting && keeps(start_resting);
   me.memory = me.copy
 }
 
@@ -218,7 +238,8 @@ inline confirm(m) {
 /* Promises only rise, so the members that confirm later would all have done so now. */
 #define follows(n, m) (member[n].promise <= member[m].ballot)
 #define may_ask(m, n) \
-  (READS && is_owner(m) && member[m].has_server && (follows(n, m) || !keeps(lease_by_quorum)))
+  (READS && is_owner(m) && member[m].has_server && !member[m].is_leaseless && \
+   (follows(n, m) || !keeps(lease_by_quorum)))
 
 inline ask(m, n) {
   ask_for_lease(m);
@@ -232,8 +253,11 @@ inline ask(m, n) {
 #define ALL 255
 #define remembered(m) \
   (keeps(subjects_in_flight) -> member[m].memory : member[m].memory & (1 << member[m].head))
+#define is_confirmed(m) \
+  (member[m].is_leaseless && \
+   (follows((m + 1) % MEMBERS, m) || follows((m + 2) % MEMBERS, m) || !keeps(ask_each_time)))
 #define may_read(m, subject) \
-  (READS && serves(m) && (lease[m].is_held || !keeps(read_needs_lease)) && \
+  (READS && serves(m) && (lease[m].is_held || is_confirmed(m) || !keeps(read_needs_lease)) && \
    (covers(chain[member[m].known], (remembered(m) & subject)) || !keeps(read_after_commit)))
 
 inline read(m, subject) {
@@ -252,26 +276,53 @@ inline read(m, subject) {
 inline crash(m) {
   printf("the server of %d ends\n", m);
   restarts++;
-  me.has_server = false;
-  me.memory = 0;
+  end_server(m)
+}
+
+/* ---- A planned move. The server goes on until its owner resigns, which any election may follow. */
+
+#define may_give_up_lease(m) (RESTS && is_owner(m) && member[m].has_server && !member[m].is_leaseless)
+
+inline give_up_lease(m) {
+  printf("the server of %d gives up its lease\n", m);
+  me.is_leaseless = true;
   drop_lease(m)
 }
 
+inline append_to(m, kind) {
+  add_event_after(me.head);
+  ballot_of[events] = me.ballot;
+  kind = kind | (1 << events);
+  me.head = events
+}
+
 #define may_rest(m) \
-  (RESTS && is_owner(m) && !member[m].has_rested && events < EVENTS && \
+  (RESTS && is_owner(m) && !member[m].is_resting && events < EVENTS && \
+   (member[m].is_leaseless || !member[m].has_server || !keeps(rest_ends_lease)) && \
    (member[m].has_waited || !keeps(rest_after_wait)))
 
 inline rest(m) {
-  add_event_after(me.head);
+  append_to(m, rests);
   printf("%d appends the rest %d\n", m, events);
-  ballot_of[events] = me.ballot;
-  rests = rests | (1 << events);
-  me.head = events;
-  me.has_rested = true;
-  if
-  :: keeps(rest_ends_server) -> me.has_server = false; me.memory = 0; drop_lease(m)
-  :: else
-  fi
+  me.is_resting = true
+}
+
+#define may_carry_on(m) (member[m].is_resting && member[m].resumed_at == 0 && events < EVENTS)
+
+inline carry_on(m) {
+  append_to(m, resumptions);
+  printf("%d appends %d, that it carries on\n", m, events);
+  me.resumed_at = events
+}
+
+#define may_resume(m) \
+  (member[m].resumed_at > 0 && (member[m].known >= member[m].resumed_at || !keeps(resume_after_commit)))
+
+inline resume(m) {
+  printf("%d gives leases again\n", m);
+  me.is_resting = false;
+  me.resumed_at = 0;
+  me.is_leaseless = false
 }
 
 #define may_elect(m, voter) (ballots < BALLOTS && events < EVENTS)
@@ -301,6 +352,9 @@ end:
   for_three(may_take, take_lease)
   for_subjects(0) for_subjects(1) for_subjects(2)
   for_three(may_crash, crash)
+  for_three(may_give_up_lease, give_up_lease)
   for_three(may_rest, rest)
+  for_three(may_carry_on, carry_on)
+  for_three(may_resume, resume)
   od
 }
