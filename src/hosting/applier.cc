@@ -16,7 +16,7 @@ Result<Applier::Outcome> Applier::run(const Errand& errand) {
                   .flaws = copy_->take_flaws()};
   outcome.is_closed = errand.closes && outcome.state.phase == Copy::Phase::whole;
   if (outcome.is_closed) {
-    copy_->skip_checkpoint_at_close();
+    copy_->skip_checkpoints();
     copy_.reset();
   } else {
     outcome.job = copy_->take_job();
@@ -33,6 +33,7 @@ Result<> Applier::carry_out(const Errand& errand) {
   if (errand.flushes || errand.closes) TRY(check_folder());
   if (!copy_ || errand.closes) read_ahead(errand);
   if (!copy_) copy_ = TRY(Copy::open(folder_, volume_));
+  if (errand.closes) copy_->skip_checkpoints();
   if (!errand.condemnation.empty()) TRY(copy_->condemn(errand.condemnation));
   if (errand.reopens_losses) TRY(copy_->reopen_losses());
   TRY(copy_->require(errand.trimmed));

@@ -58,6 +58,8 @@ struct ServerOptions {
   io::Scheduler* scheduler = nullptr;
   /// If set, an idle server runs an empty batch this often, and so finds a database that has gone.
   std::optional<Duration> probe_period;
+  /// Optional: each thread that calls may wait for runs this first, to raise its priority.
+  std::function<void()> expedite;
   /// How long the process has been frozen so far: FreezeWatch. No lease's term counts that.
   std::function<Duration()> time_frozen = [] { return Duration{}; };
   Register register_server;

@@ -130,6 +130,7 @@ Result<> serve_incarnation(const site::Context& context, io::Port& port, const s
   };
   kit::ServerOptions options{.name = name,
                              .audit = context.site.audit,
+                             .expedite = site::outrank_programs,
                              .time_frozen = [&] { return freezes.total(); },
                              .register_server = register_from(context, part),
                              .on_ready =

@@ -76,6 +76,7 @@ class HostedServer {
     return {.name = part_.name,
             .audit = context.site.audit,
             .scheduler = &shared_.scheduler,
+            .expedite = site::outrank_programs,
             .time_frozen = [this] { return shared_.freezes.total(); },
             .register_server = register_in_site(context, shared_.multiplexer),
             .open_record_log = volumes::link_to_owner(*context.loop, shared_.multiplexer,
@@ -185,16 +186,22 @@ class ServerHost {
   io::Timer next_look_{*shared_.context.loop, [this] { look_at_folders(); }};
 };
 
+/// A batch that the loop moves on without gets the priority with which the lock was made.
+Result<std::shared_ptr<io::LoopLock>> make_loop_lock(net::Loop& loop) {
+  const Hold outranking = site::outrank_programs_meanwhile();
+  return io::LoopLock::create(loop,
+                              {.run = [&loop] { loop.run(); }, .stop = [&loop] { loop.stop(); }});
+}
+
 }  // namespace
 
 Result<> host_servers(const site::Context& context, const volumes::Appointment& appointment,
                       Fd socket, OpenCopy open) {
   net::Loop& loop = *context.loop;
+  auto lock = TRY(make_loop_lock(loop));
   // Its node has said why, if that fails.
   std::ignore = site::take_precedence();
   io::take_short_slices();
-  auto lock = TRY(io::LoopLock::create(
-      loop, {.run = [&loop] { loop.run(); }, .stop = [&loop] { loop.stop(); }}));
   auto port = TRY(context.network->listen({appointment.owner.host, 0}));
   Shared shared{.context = context,
                 .owner = appointment.owner,

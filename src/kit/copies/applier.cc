@@ -72,6 +72,11 @@ bool Applier::wants_flush() const {
   return statement_bytes_ >= statement_bytes_max || all_bytes_ >= all_bytes_max;
 }
 
+void Applier::skip_checkpoints() {
+  skips_checkpoints_ = true;
+  db_->skip_checkpoint_at_close();
+}
+
 Result<> Applier::flush() {
   if (db_->has_moved()) return fail(EIO, "{} has been removed or replaced", db_->file().string());
   if (flushed_ == applied()) return {};
@@ -87,7 +92,7 @@ Result<> Applier::flush() {
     db_->roll_back();
   }
   // On a full disk this lets the next try reuse SQLite's log.
-  if (!committed || db_->wants_checkpoint()) {
+  if (!committed || (skips_checkpoints_ ? db_->needs_checkpoint() : db_->wants_checkpoint())) {
     const Result<> moved = db_->checkpoint();
     if (!moved && moved.error().code != ENOSPC) return moved;
     db_->roll_back();

@@ -29,6 +29,8 @@ class Applier {
   Result<bool> apply(const sqlite::Record& record);
   Result<> flush();
   [[nodiscard]] bool wants_flush() const;
+  /// From now on, SQLite's log is left for whoever opens the database next, unless it is very long.
+  void skip_checkpoints();
 
  private:
   /// As in sqlite::Changes.
@@ -51,6 +53,7 @@ class Applier {
   /// Their size, with and without their edits.
   std::size_t all_bytes_ = 0;
   std::size_t statement_bytes_ = 0;
+  bool skips_checkpoints_ = false;
   std::uint64_t flushes_without_seal_table_ = 0;
 };
 

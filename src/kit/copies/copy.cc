@@ -173,8 +173,8 @@ class DiskCopy final : public Copy {
     });
   }
 
-  void skip_checkpoint_at_close() override {
-    if (applier_) applier_->database().skip_checkpoint_at_close();
+  void skip_checkpoints() override {
+    if (state_.phase == Phase::whole && applier_) applier_->skip_checkpoints();
   }
 
   Result<> condemn(const std::string& why) override {

@@ -104,8 +104,9 @@ class Copy {
   virtual Result<> require(Stamp trimmed) = 0;
   /// Makes all that it has taken durable in its data. `apply` calls it when much has gathered.
   virtual Result<> flush() = 0;
-  /// Its destruction is to leave SQLite's log as it is, since a server waits for the folder.
-  virtual void skip_checkpoint_at_close() = 0;
+  /// Its flushes and its destruction are to leave SQLite's log as it is, since a server waits for
+  /// the folder.
+  virtual void skip_checkpoints() = 0;
 
   /// It needs a seeding whatever it has, as when its digest is the odd one.
   virtual Result<> condemn(const std::string& why) = 0;

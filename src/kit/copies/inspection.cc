@@ -1,5 +1,7 @@
 #include "kit/copies/inspection.h"
 
+#include <sys/resource.h>
+
 #include "base/hash.h"
 #include "kit/copies/losses.h"
 #include "kit/sqlite/committed_objects.h"
@@ -23,6 +25,13 @@ Result<std::vector<Flaw>> flaws_in(sqlite::CommittedObjects& objects, Block firs
     flaws.push_back({{first.object, first.number + i}, sums[i]});
   }
   return flaws;
+}
+
+/// A server's threads outrank programs, but no call waits for an inspection.
+Hold give_up_precedence() {
+  const int nice = ::getpriority(PRIO_PROCESS, 0);
+  ::setpriority(PRIO_PROCESS, 0, std::max(nice, 0));
+  return Hold([nice] { ::setpriority(PRIO_PROCESS, 0, nice); });
 }
 
 }  // namespace
@@ -111,6 +120,7 @@ Result<> Inspector::start(bool saves_digest) {
   inspection_ = TRY(Inspection::start(folder_));
   saves_digest_ = saves_digest;
   job_ = [inspection = inspection_, stop = stop_.get_token(), cancel = cancel_.get_token()] {
+    const Hold yielding = give_up_precedence();
     inspection->run([&] { return stop.stop_requested() || cancel.stop_requested(); });
   };
   return {};

@@ -31,4 +31,10 @@ void outrank_programs() {
   if (::getpriority(PRIO_PROCESS, 0) == 0) ::setpriority(PRIO_PROCESS, 0, server_nice);
 }
 
+Hold outrank_programs_meanwhile() {
+  const int before = ::getpriority(PRIO_PROCESS, 0);
+  outrank_programs();
+  return Hold([before] { ::setpriority(PRIO_PROCESS, 0, before); });
+}
+
 }  // namespace perdure::site

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/lifetime.h"
 #include "base/result.h"
 
 namespace perdure::site {
@@ -16,5 +17,7 @@ Result<> take_precedence();
 /// Puts the calling thread, and those that it starts later, ahead of the programs in its node's
 /// session. It does nothing without the privilege, or if the operator has chosen another priority.
 void outrank_programs();
+/// The same, until the Hold is dropped.
+[[nodiscard]] Hold outrank_programs_meanwhile();
 
 }  // namespace perdure::site
