@@ -104,8 +104,14 @@ void ShardCopies::count_inodes() {
       });
 }
 
+std::ptrdiff_t ShardCopies::place() const {
+  const auto& members = shard_.config().members();
+  return std::ranges::find(members, facilities_.self.value()) - members.begin();
+}
+
 bool ShardCopies::are_awaited() const {
-  if (shard_.owner() == facilities_.self || facilities_.store.room(shard_.id()).is_tight ||
+  if (place() == 0 || shard_.owner() == facilities_.self ||
+      facilities_.store.room(shard_.id()).is_tight ||
       log_.size_bytes() >= facilities_.limits.patient_bytes / 2) {
     return true;
   }
@@ -120,10 +126,7 @@ bool ShardCopies::are_awaited() const {
 
 std::size_t ShardCopies::spool_bytes_max() const {
   const Limits& limits = facilities_.limits;
-  const auto& members = shard_.config().members();
-  const auto place = std::ranges::find(members, facilities_.self.value()) - members.begin();
-  // A shard goes back to its first member as soon as it can.
-  if (place == 0 || shard_.owner() == facilities_.self || reports_.is_heir(facilities_.self)) {
+  if (place() == 0 || shard_.owner() == facilities_.self || reports_.is_heir(facilities_.self)) {
     return 0;
   }
   // The records must be sure to fit later.
@@ -131,7 +134,7 @@ std::size_t ShardCopies::spool_bytes_max() const {
   if (lacks_inodes_ || room.is_tight || room.log_bytes < spool_room_factor * limits.spool_bytes) {
     return 0;
   }
-  return place == 1 ? limits.successors_spool_bytes : limits.spool_bytes;
+  return place() == 1 ? limits.successors_spool_bytes : limits.spool_bytes;
 }
 
 bool ShardCopies::must_yield() {

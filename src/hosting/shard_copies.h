@@ -43,6 +43,8 @@ class ShardCopies {
   [[nodiscard]] kit::copies::Peers peers_of(VolumeId volume) const;
   void count_inodes();
   void compare(VolumeId volume, Standby& standby) const;
+  /// This node's, among the members. A shard goes back to the first as soon as it can.
+  [[nodiscard]] std::ptrdiff_t place() const;
   /// A server, a trim or another member's seeding may soon wait for the standbys.
   [[nodiscard]] bool are_awaited() const;
   /// As in Standby::allow_spool.

@@ -171,9 +171,9 @@ void Standby::advance() {
   if (is_busy_ || is_lent_ || retry_.is_set() || logged == nullptr || !has_work(*logged)) return;
   is_busy_ = true;
   is_closed_ = false;
-  // A server may soon wait for a spool, and an errand that has begun cannot be promoted.
-  const bool is_expected = std::exchange(is_expected_, false) || spool_bytes_max_ == 0;
-  if (is_wanted_ || (is_expected && state_ && state_->has_put_off_records())) {
+  // A server may soon wait for the copy, and an errand that has begun cannot be promoted.
+  const bool is_long = !state_ || state_->has_put_off_records();
+  if (std::exchange(is_expected_, false) || is_wanted_ || (is_long && spool_bytes_max_ == 0)) {
     return promote(take_errand(*logged));
   }
   auto queued = std::make_shared<Queued>();

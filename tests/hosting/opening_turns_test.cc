@@ -84,6 +84,14 @@ TEST_F(RestartedStandbys, StayClosedUntilTheirTurn) {
   EXPECT_TRUE(site.await([&] { return phase_on(4) == CopyState::WHOLE; }, 2s));
 }
 
+TEST_F(RestartedStandbys, OpenAtOnceOnTheMemberToWhichTheShardReturns) {
+  site.nodes[1].kill();
+  ASSERT_TRUE(site.await([&] { return site.owner().has_value(); }));
+  site.start_node(1);
+
+  EXPECT_TRUE(site.await([&] { return phase_on(1) == CopyState::WHOLE; }, 700ms));
+}
+
 TEST_F(RestartedStandbys, OpenAtOnceWhenTheLogGrowsLong) {
   site.set_writes(100, 20'000);
 

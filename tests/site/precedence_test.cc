@@ -25,6 +25,19 @@ TEST(Precedence, IsNotPassedOnToWhatTheLoopStarts) {
   EXPECT_EQ(worker, 0);
 }
 
+TEST(Precedence, CanBeTakenAfterAThreadHasBeenStartedAheadOfPrograms) {
+  const auto in_a_thread = [](auto work) { return std::async(std::launch::async, work).get(); };
+  const bool may_outrank = in_a_thread([] { return ::setpriority(PRIO_PROCESS, 0, -15) == 0; });
+  in_a_thread([&] {
+    if (::setpriority(PRIO_PROCESS, 0, 0) != 0) return;
+    {
+      const Hold outranking = outrank_programs_meanwhile();
+      EXPECT_TRUE(!may_outrank || in_a_thread(own_nice) == -10);
+    }
+    EXPECT_EQ(own_nice(), 0);
+  });
+}
+
 TEST(Precedence, LeavesAPriorityThatTheOperatorChose) {
   const auto try_it = [] {
     ::setpriority(PRIO_PROCESS, 0, 19);

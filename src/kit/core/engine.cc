@@ -248,6 +248,10 @@ void Engine::begin(Clocks clocks) {
     volume_.in_flight.on_committed(copy->last_committed());
   }
   volume_.backend.begin();
+  // The handles are read while the start is being committed, and not at the first call.
+  if (volume_.backend.replication() != nullptr && clocks.now < clocks.admitted_at) {
+    std::ignore = volume_.backend.mark({});
+  }
   executor_.begin_batch();
   volume_.timeline.set_time(clocks.now, clocks.wall_time);
   if (clocks.logged) volume_.timeline.set_logged(*clocks.logged);
