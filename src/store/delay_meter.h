@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "base/time.h"
@@ -10,7 +11,7 @@ namespace perdure::store {
 /// Measures how slow this node's loop and disk are, so that the coordinator can compare nodes.
 class DelayMeter {
  public:
-  explicit DelayMeter(Instant now) : began_(now), ticked_at_(now) {}
+  explicit DelayMeter(Instant now) : ticked_at_(now) {}
 
   /// The ticker has run, and is set again.
   void on_tick(Instant now);
@@ -20,24 +21,22 @@ class DelayMeter {
   }
   void on_written(Instant now);
 
-  /// The means of the last whole second.
-  [[nodiscard]] const Delays& delays() const { return delays_; }
+  /// The means of the second before the last tick.
+  [[nodiscard]] Delays delays() const;
 
  private:
-  struct Sum {
-    Duration total{};
-    std::int64_t count = 0;
-
-    void add(Duration delay);
-    [[nodiscard]] std::uint64_t mean_us() const { return total / count / 1us; }
+  /// The time from one tick to the next.
+  struct Slice {
+    Instant ended;
+    Duration late{};
+    Duration writing{};
+    std::int64_t writes = 0;
   };
 
-  Instant began_;
   Instant ticked_at_;
   std::optional<Instant> writing_since_;
-  Sum ticks_;
-  Sum writes_;
-  Delays delays_;
+  Slice open_;
+  std::deque<Slice> slices_;
 };
 
 }  // namespace perdure::store

@@ -77,6 +77,7 @@ class NodeStore final : public Store {
   [[nodiscard]] std::size_t size_of(BlobId id) const override;
   [[nodiscard]] DiskStatus disk() const override;
   [[nodiscard]] bool is_saturated() const override { return blobs_.scheduler().is_saturated(); }
+  [[nodiscard]] Delays delays() const override;
   [[nodiscard]] BlobWaits blob_waits() const override { return blobs_.scheduler().waits(); }
   [[nodiscard]] bool is_crowded_by_bulk() const override {
     return blobs_.scheduler().is_crowded_by_bulk();

@@ -164,11 +164,17 @@ void NodeStore::send_replies() {
   }
 }
 
+Delays NodeStore::delays() const {
+  Delays delays = delay_meter_.delays();
+  delays.set_link_us(context_.commit_time.answers.quickest() / 1us);
+  return delays;
+}
+
 void NodeStore::describe_node(AdminReply& reply) const {
   reply.set_node(options_.self.value());
   if (identity_.mark()) *reply.mutable_site() = *identity_.mark();
   *reply.mutable_disk() = room_.status();
-  *reply.mutable_delays() = delay_meter_.delays();
+  *reply.mutable_delays() = delays();
   reply.set_recovering(context_.owner.is_recovering());
   reply.set_is_troubled(!is_calm());
   exclusions_.describe(reply);

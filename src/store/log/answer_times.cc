@@ -15,6 +15,8 @@ constexpr int strikes_max = 3;
 constexpr Ticks slow_ticks = ticks(15s);
 /// A slow node takes half as long again as the quickest, and this much more.
 constexpr Duration margin = 1500us;
+/// Over a slow link, some windows have no answers.
+constexpr Ticks quickest_ticks = ticks(1500ms);
 
 }  // namespace
 
@@ -23,6 +25,7 @@ void AnswerTimes::on_answer(NodeId node, Duration taken, bool is_late) {
   record.is_late = is_late;
   ++record.answers;
   record.taken += std::min(taken, counted_time_max);
+  record.taken_in_full += taken;
 }
 
 bool AnswerTimes::is_late(NodeId node) const {
@@ -35,8 +38,25 @@ bool AnswerTimes::is_slow(NodeId node) const {
   return found != nodes_.end() && found->second.rest > 0;
 }
 
+void AnswerTimes::find_quickest(NodeId self) {
+  Duration quickest = Duration::max();
+  int followers = 0;
+  for (const auto& [node, record] : nodes_) {
+    if (node == self || record.answers == 0) continue;
+    quickest = std::min(quickest, record.taken_in_full / record.answers);
+    ++followers;
+  }
+  if (followers >= 2) {
+    quickest_ = quickest;
+    quickest_at_ = ticks_;
+  } else if (ticks_ - quickest_at_ >= quickest_ticks) {
+    quickest_ = {};
+  }
+}
+
 bool AnswerTimes::tick(NodeId self) {
   if (++ticks_ % window_ticks != 0) return false;
+  find_quickest(self);
   // The owner's own answers take no round trip. And when all are slow, none is.
   Duration quickest = std::chrono::hours(1);
   for (const auto& [node, record] : nodes_) {
@@ -53,7 +73,7 @@ bool AnswerTimes::tick(NodeId self) {
       record.rest = record.strikes == strikes_max ? slow_ticks : 0;
     }
     record.answers = 0;
-    record.taken = {};
+    record.taken = record.taken_in_full = {};
     has_changed |= was_slow != (record.rest > 0);
   }
   return has_changed;

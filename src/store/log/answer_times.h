@@ -20,6 +20,9 @@ class AnswerTimes {
   [[nodiscard]] bool is_late(NodeId node) const;
   /// It has stayed far slower than another follower, and is not due for another trial.
   [[nodiscard]] bool is_slow(NodeId node) const;
+  /// How long the quickest of several followers has lately taken, or zero. If even that is long,
+  /// the cause is this node or its link.
+  [[nodiscard]] Duration quickest() const { return quickest_; }
 
  private:
   struct Record {
@@ -27,14 +30,20 @@ class AnswerTimes {
     /// In the present window.
     int answers = 0;
     Duration taken{};
+    /// The same, with long answers at their full length.
+    Duration taken_in_full{};
     /// The windows in a row in which it was slow.
     int strikes = 0;
     /// For how much longer it counts as slow.
     Ticks rest = 0;
   };
 
+  void find_quickest(NodeId self);
+
   boost::container::flat_map<NodeId, Record> nodes_;
   Ticks ticks_ = 0;
+  Duration quickest_{};
+  Ticks quickest_at_ = 0;
 };
 
 }  // namespace perdure::store
