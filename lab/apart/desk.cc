@@ -56,15 +56,17 @@ void Desk::give_up(const Error& trouble) {
 Progress Desk::progress() const {
   const std::scoped_lock lock(mutex_);
   Progress total;
+  std::unordered_set<std::uint32_t> started;
   std::unordered_set<std::uint32_t> drained;
   for (const Host& host : hosts_) {
-    total.started += host.progress.started;
+    started.insert(host.progress.started_ones.begin(), host.progress.started_ones.end());
     total.running += host.progress.running;
     drained.insert(host.progress.drained_ones.begin(), host.progress.drained_ones.end());
     total.outcomes += host.progress.outcomes;
     total.timed += host.progress.timed;
     total.slow += host.progress.slow;
   }
+  total.started = static_cast<std::uint32_t>(started.size());
   total.drained = static_cast<std::uint32_t>(drained.size());
   return total;
 }

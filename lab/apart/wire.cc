@@ -14,7 +14,8 @@
 
 namespace perdure::lab {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, started, running, drained_ones, outcomes, timed, slow)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, started_ones, running, drained_ones, outcomes, timed,
+                                   slow)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, host, spins_per_ms, progress, reached, heard, trouble,
                                    file, offset)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Receipt, now, begun, reached, trouble)
@@ -25,7 +26,7 @@ constexpr std::size_t proof_bytes = 32;
 
 /// A message is this, its JSON, and then its piece of a file.
 struct Header {
-  static constexpr std::uint32_t this_version = 2;
+  static constexpr std::uint32_t this_version = 3;
 
   std::uint32_t version = this_version;
   std::uint32_t json_bytes = 0;

@@ -18,7 +18,7 @@ void LiveView::on_message(Life& life, std::string_view message) {
   const std::scoped_lock lock(mutex_);
   Process& process = processes_[step->process];
   outcomes_ += step->outcome_count;
-  time_calls(life, *step);
+  if (!life.is_rehearsal) time_calls(life, *step);
   life.process = step->process;
   if (step->has(trace::Step::started) && !process.started) process.started = life.running = true;
   if (step->has(trace::Step::resumed)) {
@@ -65,6 +65,7 @@ Progress LiveView::progress() const {
   Progress progress{.outcomes = outcomes_, .timed = timed_, .slow = slow_};
   for (std::uint32_t index = 0; index < processes_.size(); ++index) {
     const Process& process = processes_[index];
+    if (process.started) progress.started_ones.push_back(index);
     if (process.drained) progress.drained_ones.push_back(index);
     progress.started += process.started ? 1 : 0;
     progress.running += process.running ? 1 : 0;

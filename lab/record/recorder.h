@@ -13,6 +13,8 @@ namespace perdure::lab {
 struct Progress {
   /// Have opened their handles and begun to offer calls.
   std::uint32_t started = 0;
+  /// Their indexes. Another host may see one replay its start, which must count once.
+  std::vector<std::uint32_t> started_ones;
   /// Have started, and their newest life is still connected and, if it was restored, has caught up
   /// and had a journal write acknowledged. One that was killed stops counting within a few ms.
   std::uint32_t running = 0;

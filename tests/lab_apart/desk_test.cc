@@ -42,14 +42,15 @@ TEST_F(Meeting, AMemberThatStartsAgainLearnsWhereItWas) {
 }
 
 // Otherwise the last power cut could come before another process had drained.
-TEST_F(Meeting, AProcessThatDrainsOnTwoHostsCountsOnce) {
+TEST_F(Meeting, AProcessThatStartsOrDrainsOnTwoHostsCountsOnce) {
   const auto one = join(0).value();
   const auto other = join(1).value();
-  one->report_progress_of([] { return Progress{.drained = 2, .drained_ones = {1, 5}}; });
-  other->report_progress_of([] { return Progress{.drained = 2, .drained_ones = {5, 7}}; });
+  one->report_progress_of([] { return Progress{.started_ones = {1}, .drained_ones = {1, 5}}; });
+  other->report_progress_of([] { return Progress{.started_ones = {1}, .drained_ones = {5, 7}}; });
 
   ASSERT_TRUE(one->reach("up") && other->reach("up"));
 
+  EXPECT_EQ(desk->progress().started, 1);
   EXPECT_EQ(desk->progress().drained, 3);
 }
 

@@ -32,6 +32,8 @@ struct TracedLife {
   Time connected_after = 0;
   /// It began before its node owned the shard, and that node never went on with it.
   bool is_rehearsal = false;
+  /// It began so, and this is when that node went on with it.
+  std::optional<Time> adopted = std::nullopt;
   /// Its node says that it did not let it go live before this.
   std::optional<Time> released = std::nullopt;
 };

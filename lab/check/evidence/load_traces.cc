@@ -53,6 +53,7 @@ Result<> read_frames(std::string_view bytes, const Run& run, Time shift,
     if (frame.kind == Frame::late_stamp) life.connected_after = frame.time + shift;
     const std::string_view message = bytes.substr(0, frame.size);
     if (message == marks::rehearsed || message == marks::adopted) {
+      if (life.is_rehearsal && message == marks::adopted) life.adopted = frame.time + shift;
       life.is_rehearsal = message == marks::rehearsed;
     } else if (message == marks::released) {
       life.released = is_late ? life.connected_after : frame.time + shift;

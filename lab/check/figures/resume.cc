@@ -42,7 +42,7 @@ const Life* recovered_life(const History& history, const Process& process, Span 
   };
   auto life = process.lives.end();
   for (auto other = process.lives.begin(); other != process.lives.end(); ++other) {
-    if (other != process.lives.begin() && within(other->traced->opened) && !was_moved(other)) {
+    if (other != process.lives.begin() && within(other->began) && !was_moved(other)) {
       life = other;
     }
     const bool ended = within(other->running.until) && other->running.until < process.drained();
@@ -62,7 +62,7 @@ Time first_ready_time(const Process& process, Time clock_start) {
     return life.running.until > clock_start + window_min;
   };
   auto life = std::ranges::find_if(process.lives, outlasts);
-  if (life != process.lives.end() && life->traced->opened < clock_start) return clock_start;
+  if (life != process.lives.end() && life->began < clock_start) return clock_start;
   while (life != process.lives.end() && ready_time(*life) == never) ++life;
   return life == process.lives.end() ? never : ready_time(*life);
 }
@@ -98,8 +98,8 @@ Recovery time_recovery(const History& history, std::span<const Timing> timings, 
     const auto& [life, ready, own_probes] = comebacks[process.index];
     if (life == nullptr) continue;
     recovery.went_down.push_back(process.index);
-    const bool came_back = life->traced->opened >= span.from && life->running.until >= from;
-    recovery.restored = std::max(recovery.restored, came_back ? life->traced->opened : never);
+    const bool came_back = life->began >= span.from && life->running.until >= from;
+    recovery.restored = std::max(recovery.restored, came_back ? life->began : never);
     recovery.caught_up = std::max(recovery.caught_up, came_back ? life->caught_up : never);
     recovery.ready = std::max(recovery.ready, came_back ? ready : never);
     recovery.first_ready = std::max(recovery.first_ready, first_ready_time(process, from));

@@ -42,6 +42,12 @@ struct Life {
   Time caught_up = never;
   /// The widest span in which its running time can have passed.
   Span running;
+  /// The place among its messages of the step in which it learned of its resume.
+  std::optional<std::size_t> resume = std::nullopt;
+  /// It was opened as a rehearsal while the process still ran on a sound machine, as for a move.
+  bool is_follower = false;
+  /// From when it was the process's own life. That is its opening, or a follower's adoption.
+  Time began = 0;
 
   /// It started from the state before this step.
   [[nodiscard]] std::uint32_t first_step() const { return traced->messages.front().step->number; }
@@ -86,6 +92,7 @@ struct Report {
 
 struct Process {
   std::uint32_t index = 0;
+  /// In the order that they took over.
   std::vector<Life> lives;
   /// A step comes after its parent.
   std::vector<Node> nodes;
@@ -104,6 +111,10 @@ struct Process {
   /// For each count of resumes: real time less running time, at its smallest.
   std::vector<Time> clock_offsets;
 
+  /// The last life before this one that took new steps, or null.
+  [[nodiscard]] const Life* former_of(const Life& life) const;
+  /// The life resumed, and from a state that has every step of its former's.
+  [[nodiscard]] bool carries_on(const Life& life) const;
   [[nodiscard]] Call* find(const CallLabel& tag);
   /// The real time at which the clock of a surviving step read `running_ns`.
   [[nodiscard]] Time real_time_of(const Node& node, std::int64_t running_ns) const;

@@ -122,6 +122,7 @@ void time_life(Process& process, std::uint32_t number, const Faults& faults) {
   for (std::size_t i = 0; i < messages.size(); ++i) {
     if (!messages[i].step->has(Step::resumed)) continue;
     life.caught_up = messages[i].time;
+    life.resume = i;
     if (traced.released) continue;
     // A node of an older release sends no such mark.
     life.running.from = i == 0 ? traced.opened : messages[i - 1].time;
@@ -130,6 +131,18 @@ void time_life(Process& process, std::uint32_t number, const Faults& faults) {
       life.running.from = std::min(life.running.from, traced.connected_after);
     }
   }
+}
+
+void note_if_follower(Process& process, std::uint32_t number, const Faults& faults) {
+  Life& life = process.lives[number];
+  const TracedLife& traced = *life.traced;
+  const auto ran_then = [&](const Life& owner) {
+    return owner.caught_up <= traced.opened && traced.opened < owner.running.until &&
+           !faults.was_harmed(owner.traced->machine, traced.opened, traced.opened);
+  };
+  life.is_follower = (traced.is_rehearsal || traced.adopted) &&
+                     std::ranges::any_of(std::span(process.lives).first(number), ran_then);
+  life.began = life.is_follower ? traced.adopted.value_or(traced.opened) : traced.opened;
 }
 
 bool follows_from(const Process& process, std::uint32_t node, std::uint32_t ancestor) {
@@ -225,7 +238,7 @@ bool was_caught(const Process& process, const Call& call, const Faults& faults) 
       call.answered_in == nullptr ? UINT32_MAX : call.answered_in->step->number;
   for (const Life& life : std::span(process.lives).subspan(1)) {
     if (issued < life.first_step() && life.first_step() <= answered) return true;
-    if (call.issued() < life.traced->opened && life.traced->opened <= call.answered()) return true;
+    if (call.issued() < life.began && life.began <= call.answered()) return true;
   }
   return call.on_server() &&
          std::ranges::any_of(faults.outages(call.issue->server), [&](const Faults::Outage& outage) {
@@ -240,16 +253,35 @@ std::optional<std::string> build_process(const std::vector<TracedLife>& lives, c
                                          Process& process) {
   if (lives.empty()) return std::nullopt;
   TreeBuilder tree(process);
-  for (const TracedLife& life : lives) {
+  std::vector<std::reference_wrapper<const TracedLife>> in_turn(lives.begin(), lives.end());
+  std::ranges::stable_sort(
+      in_turn, {}, [](const TracedLife& life) { return life.adopted.value_or(life.opened); });
+  for (const TracedLife& life : in_turn) {
     if (!life.is_rehearsal || !tree.only_repeats(life)) tree.add_life(life);
   }
-  for (std::uint32_t i = 0; i < process.lives.size(); ++i) time_life(process, i, faults);
+  for (std::uint32_t i = 0; i < process.lives.size(); ++i) {
+    time_life(process, i, faults);
+    note_if_follower(process, i, faults);
+  }
   find_chain(process);
   find_clock_offsets(process);
   collect_calls(process);
   collect_outcomes(process);
   for (Call& call : process.calls) call.caught = was_caught(process, call, faults);
   return tree.gap();
+}
+
+const Life* Process::former_of(const Life& life) const {
+  for (const Life* former = &life; former != lives.data();) {
+    if ((--former)->caught_up != never) return former;
+  }
+  return nullptr;
+}
+
+bool Process::carries_on(const Life& life) const {
+  const Life* former = former_of(life);
+  return former != nullptr && life.resume &&
+         follows_from(*this, life.nodes[*life.resume], former->nodes.back());
 }
 
 Call* Process::find(const CallLabel& tag) {

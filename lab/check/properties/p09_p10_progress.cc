@@ -36,7 +36,7 @@ Time unhindered_from(const History& history, const Process& process, const Call&
     from = std::max(from, needs_names ? history.faults.admissible_from(back) : back);
   }
   for (const Life& life : process.lives) {
-    if (life.traced->opened <= call.answered()) from = std::max(from, life.traced->opened);
+    if (life.began <= call.answered()) from = std::max(from, life.began);
   }
   return from;
 }

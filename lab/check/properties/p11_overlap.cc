@@ -36,8 +36,8 @@ void count_call(const History& history, const Process& process, const Call& call
         life.first_step() <= call.answered_in->step->number) {
       ++counts[OverlapCases::in_checkpoint];
     }
-    const Time opened = life.traced->opened;
-    if (next == nullptr && call.issued() < opened && opened <= call.answered()) next = &life;
+    if (next == nullptr && call.issued() < life.began && life.began <= call.answered())
+      next = &life;
   }
   if (next == nullptr &&
       !history.faults.was_down(call.issue->server, call.issued(), call.answered())) {
@@ -46,7 +46,7 @@ void count_call(const History& history, const Process& process, const Call& call
   // Either the log held an answer that the process had not read, or it lacked one that it had.
   if (was_read || (next != nullptr && call.answered() < next->caught_up)) {
     ++counts[OverlapCases::answered];
-  } else if (applied_before_crash(history, call, next == nullptr ? never : next->traced->opened)) {
+  } else if (applied_before_crash(history, call, next == nullptr ? never : next->began)) {
     ++counts[OverlapCases::applied];
   } else {
     ++counts[OverlapCases::sent];
