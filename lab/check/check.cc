@@ -108,7 +108,7 @@ Result<Verdict> check_run(const Path& folder) {
     verdict.result["hosts"][name] = std::round(value * 10) / 10;
   }
   verdict.result.update(phases_of(history));
-  verdict.summary = describe_phases(verdict.result);
+  verdict.summary = describe_phases(verdict.result) + describe_figures(verdict.result);
   verdict.result["caveats"] = run.caveats;
   if (whole) {
     report_properties(history, findings, verdict);

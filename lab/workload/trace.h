@@ -10,7 +10,7 @@
 
 namespace perdure::lab::trace {
 
-inline constexpr std::uint16_t version = 1;
+inline constexpr std::uint16_t version = 2;
 inline constexpr std::size_t message_bytes_max = 64 << 10;
 
 enum class Op : std::uint8_t {
@@ -155,6 +155,8 @@ struct Step {
   std::uint32_t heap_kib = 0;
   /// How many KiB of memory this step read for `heap_error`.
   std::uint32_t read_kib = 0;
+  /// Unless a result comes, its next step is not due before this running time. It may be 0.
+  std::int64_t idle_until_ns = 0;
 
   [[nodiscard]] bool has(Flag flag) const { return (flags & flag) != 0; }
 

@@ -44,6 +44,10 @@ Json total_of(const std::optional<Recovery>& recovery) {
   return recovery ? seconds_since(recovery->from, recovery->settled) : Json();
 }
 
+Json back_of(const std::optional<Recovery>& recovery) {
+  return recovery ? seconds_since(recovery->from, recovery->probed) : Json();
+}
+
 std::size_t served_in(std::span<const Timing> timings, Span span) {
   return std::ranges::count_if(timings, [&](const Timing& timing) {
     return timing.succeeded && !timing.put_off && span.from <= timing.answered &&
@@ -75,7 +79,7 @@ Json moves_of(const History& history) {
   Time last = 0;
   for (const Process& process : history.processes) {
     for (const Life& life : process.lives) {
-      const std::optional<Move> move = move_into(history, process, life);
+      const std::optional<Move> move = move_into(history, process, life, MoveRule::same_step);
       if (!move) continue;
       pauses_ms.push_back(1000 * to_seconds(move->pause()));
       backs_ms.push_back(1000 * to_seconds(move->back - move->stopped));
@@ -237,7 +241,7 @@ int asleep_max(const Run& run) {
 
 /// Of the processes that stayed up, from the fault until the site had resumed, or for a second.
 std::optional<double> survivor_p99_ms(const History& history, const Measurements& measurements) {
-  const std::optional<Recovery>& resume = measurements.resume;
+  const std::optional<Recovery>& resume = measurements.same_step.resume;
   if (!resume || resume->went_down.empty()) return std::nullopt;
   const Time resumed = resume->settled == never ? resume->probed : resume->settled;
   const Span span{history.faults.first_start(), std::max(resumed, resume->from + second)};
@@ -251,11 +255,11 @@ std::optional<double> survivor_p99_ms(const History& history, const Measurements
 }
 
 /// Of the calls that were due in the 30 s after the site was back. Empty if the load ended sooner.
-std::optional<double> p99_after_ms(const Run& run, const Measurements& measurements) {
-  const Time back = measurements.resume ? measurements.resume->probed : never;
+std::optional<double> p99_after_ms(const Run& run, std::span<const Timing> timings,
+                                   const Clocks& clocks) {
+  const Time back = clocks.resume ? clocks.resume->probed : never;
   if (back > run.load.until - judged_stretch) return std::nullopt;
-  std::vector<double> latencies =
-      latencies_ms(due_in(measurements.timings, {back, back + judged_stretch}));
+  std::vector<double> latencies = latencies_ms(due_in(timings, {back, back + judged_stretch}));
   return quantile(latencies, 0.99);
 }
 
@@ -328,16 +332,18 @@ Json figures_of(const History& history, const Measurements& measurements) {
   }
   std::vector<double> latencies = latencies_ms(due_in(measurements.timings, run.steady));
   const auto served = static_cast<double>(served_in(measurements.timings, run.steady));
-  const std::optional<Recovery>& resume = measurements.resume;
+  const std::optional<Recovery>& resume = measurements.same_step.resume;
+  const Clocks& by_pause = measurements.by_pause;
   const Time calm_from = resume ? resume->probed : run.steady.from;
   const auto nodes_us = cpu_us_per_call(history, measurements.timings);
   const auto servers_us = per_call(run, measurements.timings, &UsageSample::servers_cpu_s, 1e6);
   return {
       {"resume_s", total_of(resume)},
-      {"back_s", resume ? seconds_since(resume->from, resume->probed) : Json()},
-      {"p99_after_ms", rounded(p99_after_ms(run, measurements))},
-      {"full_service_s", total_of(measurements.full_service)},
-      {"rack_return_s", total_of(measurements.rack_return)},
+      {"back_s", back_of(resume)},
+      {"back_by_pause_s", back_of(by_pause.resume)},
+      {"p99_after_ms", rounded(p99_after_ms(run, measurements.timings, measurements.same_step))},
+      {"full_service_s", total_of(measurements.same_step.full_service)},
+      {"rack_return_s", total_of(measurements.same_step.rack_return)},
       {"calls_per_s", rounded(served / to_seconds(run.steady.until - run.steady.from))},
       {"call_p50_ms", rounded(quantile(latencies, 0.5))},
       {"call_p99_ms", rounded(quantile(latencies, 0.99))},
@@ -363,9 +369,16 @@ Json figures_of(const History& history, const Measurements& measurements) {
       {"calls", counts.calls},
       {"errors", counts.errors},
       {"resume", details_of(resume)},
-      {"full_service", details_of(measurements.full_service)},
-      {"rack_return", details_of(measurements.rack_return)},
+      {"full_service", details_of(measurements.same_step.full_service)},
+      {"rack_return", details_of(measurements.same_step.rack_return)},
       {"moves", moves_of(history)},
+      {"pauses", pauses_of(history)},
+      {"by_pause",
+       {{"resume_s", total_of(by_pause.resume)},
+        {"p99_after_ms", rounded(p99_after_ms(run, measurements.timings, by_pause))},
+        {"full_service_s", total_of(by_pause.full_service)},
+        {"rack_return_s", total_of(by_pause.rack_return)},
+        {"resume", details_of(by_pause.resume)}}},
       {"noise", noise_of(run, latencies)},
       {"calls_in_flight", rounded(in_flight(measurements.timings, run.steady))},
       {"processes_per_machine", processes_per_machine(history)},
@@ -373,6 +386,24 @@ Json figures_of(const History& history, const Measurements& measurements) {
       {"slow_windows", slow_windows_of(history, calm_from)},
       {"stalls", stalls_of(run)},
       {"arrivals", arrivals_of(run)}};
+}
+
+std::string describe_figures(const Json& figures) {
+  std::string text = fmt::format("Calls before any fault: p50 {} ms, p99 {} ms.\n",
+                                 figures["call_p50_ms"].dump(), figures["call_p99_ms"].dump());
+  if (!figures["resume"].is_null()) {
+    text +=
+        fmt::format("Back after {} s by the rule of pauses, and {} s by that of the same step.\n",
+                    figures["back_by_pause_s"].dump(), figures["back_s"].dump());
+  }
+  if (const Json& moves = figures["pauses"]["planned"]; !moves.is_null()) {
+    text += fmt::format(
+        "{} planned moves paused for {} ms (p50), {} (p99) and {} at most. {} took 1 s or more, "
+        "and {} lost steps.\n",
+        moves["count"].dump(), moves["p50_ms"].dump(), moves["p99_ms"].dump(),
+        moves["max_ms"].dump(), moves["over_1_s"].dump(), moves["lost_steps"].dump());
+  }
+  return text;
 }
 
 }  // namespace perdure::lab::check

@@ -1,13 +1,22 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 
 #include "lab/check/history/history.h"
 
 namespace perdure::lab::check {
 
-/// A process that was running well went on from the same step on another machine, with no fault on
-/// the first, and was back within a second. Any other change of life is a time down.
+/// Which changes of machine are no time down. Both rules need a process that was running well, and
+/// no fault on the machine that it left. Any other change of life is a time down.
+enum class MoveRule : std::uint8_t {
+  /// It was restored at the very step that it stopped at, and was back within a second.
+  same_step,
+  /// It lost no step, and paused for less than a second.
+  by_pause,
+};
+
+/// A change of machine.
 struct Move {
   /// It took no step from `stopped` until `resumed`.
   Time stopped = 0;
@@ -18,8 +27,11 @@ struct Move {
   [[nodiscard]] Time pause() const { return resumed - stopped; }
 };
 
-/// The move that began `life`, if one did.
+/// The move that began `life`, if one did that is no time down.
 [[nodiscard]] std::optional<Move> move_into(const History& history, const Process& process,
-                                            const Life& life);
+                                            const Life& life, MoveRule rule);
+
+/// The pauses of all changes of machine, however long.
+[[nodiscard]] nlohmann::ordered_json pauses_of(const History& history);
 
 }  // namespace perdure::lab::check

@@ -70,8 +70,8 @@ class Plot {
     draw_time_axis();
     draw_throughput();
     draw_latency();
-    draw_recovery("resumed", measurements_.resume);
-    draw_recovery("rack back", measurements_.rack_return);
+    draw_recovery("resumed", measurements_.same_step.resume);
+    draw_recovery("rack back", measurements_.same_step.rack_return);
     return svg_ + "</svg>\n";
   }
 

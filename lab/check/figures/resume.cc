@@ -35,10 +35,10 @@ class Window {
 
 /// The life that ends a process's time down, if it went down within `span`. A move is no time down.
 const Life* recovered_life(const History& history, const Process& process, Span span,
-                           Time clock_start) {
+                           Time clock_start, MoveRule rule) {
   const auto within = [&](Time time) { return span.from <= time && time < span.until; };
   const auto was_moved = [&](auto life) {
-    return life != process.lives.end() && move_into(history, process, *life).has_value();
+    return life != process.lives.end() && move_into(history, process, *life, rule).has_value();
   };
   auto life = process.lives.end();
   for (auto other = process.lives.begin(); other != process.lives.end(); ++other) {
@@ -78,7 +78,7 @@ Time last_launch(const Run& run, Span span) {
 
 /// Counts the processes that went down in `span`. `probes` may already hold some.
 Recovery time_recovery(const History& history, std::span<const Timing> timings, Time from,
-                       Span span, std::vector<Probe> probes, Counted counted) {
+                       Span span, std::vector<Probe> probes, Counted counted, MoveRule rule) {
   Recovery recovery{
       .from = from, .restored = from, .caught_up = from, .ready = from, .first_ready = from};
   struct Comeback {
@@ -89,7 +89,7 @@ Recovery time_recovery(const History& history, std::span<const Timing> timings, 
   std::vector<Comeback> comebacks(history.processes.size());
   in_parallel(comebacks.size(), [&](std::size_t i) {
     Comeback& one = comebacks[i];
-    one.life = recovered_life(history, history.processes[i], span, from);
+    one.life = recovered_life(history, history.processes[i], span, from, rule);
     if (one.life == nullptr) return;
     one.ready = ready_time(*one.life);
     add_probes(history.processes[i], *one.life, history.run.load.until, one.probes);
@@ -123,7 +123,7 @@ Recovery time_recovery(const History& history, std::span<const Timing> timings, 
 }
 
 std::optional<Recovery> time_from_fault(const History& history, std::span<const Timing> timings,
-                                        Counted counted) {
+                                        Counted counted, MoveRule rule) {
   const Run& run = history.run;
   if (!run.resume_from) return std::nullopt;
   // Processes may move again when machines come back. That is the return's time, not this one's.
@@ -132,7 +132,7 @@ std::optional<Recovery> time_from_fault(const History& history, std::span<const 
   for (const FaultRecord& fault : run.faults) {
     if (fault.end > *run.resume_from + judged_stretch) span.until = std::min(span.until, fault.end);
   }
-  return time_recovery(history, timings, *run.resume_from, span, {}, counted);
+  return time_recovery(history, timings, *run.resume_from, span, {}, counted, rule);
 }
 
 }  // namespace
@@ -157,16 +157,19 @@ Time first_good_stretch(std::span<const Timing> timings, Time from) {
   return from;
 }
 
-std::optional<Recovery> time_resume(const History& history, std::span<const Timing> timings) {
-  return time_from_fault(history, timings, Counted::running_servers);
+std::optional<Recovery> time_resume(const History& history, std::span<const Timing> timings,
+                                    MoveRule rule) {
+  return time_from_fault(history, timings, Counted::running_servers, rule);
 }
 
-std::optional<Recovery> time_full_service(const History& history, std::vector<Timing> timings) {
+std::optional<Recovery> time_full_service(const History& history, std::vector<Timing> timings,
+                                          MoveRule rule) {
   for (Timing& timing : timings) timing.server_running = true;
-  return time_from_fault(history, timings, Counted::all_servers);
+  return time_from_fault(history, timings, Counted::all_servers, rule);
 }
 
-std::optional<Recovery> time_return(const History& history, std::span<const Timing> timings) {
+std::optional<Recovery> time_return(const History& history, std::span<const Timing> timings,
+                                    MoveRule rule) {
   if (!history.run.return_from) return std::nullopt;
   const Time from = *history.run.return_from;
   const Span span{from, history.run.load.until};
@@ -181,8 +184,8 @@ std::optional<Recovery> time_return(const History& history, std::span<const Timi
   }
   const Time answered =
       all_answered(history, waiting, std::max(from, last_launch(history.run, span)));
-  Recovery recovery =
-      time_recovery(history, timings, from, span, std::move(waiting), Counted::running_servers);
+  Recovery recovery = time_recovery(history, timings, from, span, std::move(waiting),
+                                    Counted::running_servers, rule);
   recovery.answered = answered;
   return recovery;
 }

@@ -4,6 +4,7 @@
 #include <span>
 #include <string>
 
+#include "lab/check/figures/moves.h"
 #include "lab/check/figures/timings.h"
 
 namespace perdure::lab::check {
@@ -39,12 +40,12 @@ struct Recovery {
 
 /// Each is empty if the run has no such clock.
 [[nodiscard]] std::optional<Recovery> time_resume(const History& history,
-                                                  std::span<const Timing> timings);
+                                                  std::span<const Timing> timings, MoveRule rule);
 /// The same clock and conditions, with every server counted as running.
 [[nodiscard]] std::optional<Recovery> time_full_service(const History& history,
-                                                        std::vector<Timing> timings);
+                                                        std::vector<Timing> timings, MoveRule rule);
 [[nodiscard]] std::optional<Recovery> time_return(const History& history,
-                                                  std::span<const Timing> timings);
+                                                  std::span<const Timing> timings, MoveRule rule);
 
 /// The time at or after `from` that follows the last bad window before 30 s of good ones, or before
 /// the calls end. A window starts at each call that was due to a running server.

@@ -74,7 +74,9 @@ std::vector<Timing> time_calls(const History& history) {
       if (call.issue->has(Issue::offered)) timings.push_back(timing_of(history, call));
     }
     for (const Life& life : process.lives) {
-      if (const auto move = move_into(history, process, life)) add_put_off(*move, first, timings);
+      auto move = move_into(history, process, life, MoveRule::same_step);
+      if (!move) move = move_into(history, process, life, MoveRule::by_pause);
+      if (move) add_put_off(*move, first, timings);
     }
   };
   return in_order(in_parts<Timings>(history.processes, add));
