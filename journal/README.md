@@ -189,6 +189,7 @@ One file for each key design decision: the problem, the options with their numbe
 ## Testing, and the example
 
 - [Checking the promises from outside](checker.md)
+- [Judging and timing a move to a follower](pauses-of-moves.md)
 - [One outside check, with two loads](one-outside-check.md)
 - [A thousand nodes, in simulated time](headroom.md)
 - [True faults on one host](lab-faults.md)
