@@ -8,10 +8,13 @@
 namespace perdure::net {
 namespace {
 
-constexpr std::size_t spare_bytes_max = 32 << 10;
 constexpr std::size_t spares_max = 8;
+/// It holds all that a link reads or sends at once, so a stream of blobs allocates no buffer.
+constexpr std::size_t large_bytes = 320 << 10;
+constexpr std::size_t large_spares_max = 2;
 /// Empty buffers, with the last to be used at the back.
 thread_local ThreadCache<std::vector<std::string>> spares;
+thread_local ThreadCache<std::vector<std::string>> large_spares;
 
 }  // namespace
 
@@ -21,6 +24,21 @@ void ByteQueue::take_buffer() {
   spares->pop_back();
 }
 
+void ByteQueue::reserve(std::size_t count) {
+  if (start_ + count <= bytes_.capacity()) return;
+  if (count <= small_bytes_max || count > large_bytes) return bytes_.reserve(start_ + count);
+  std::string large;
+  if (large_spares->empty()) {
+    large.reserve(large_bytes);
+  } else {
+    large.swap(large_spares->back());
+    large_spares->pop_back();
+  }
+  large.append(view());
+  clear();
+  bytes_.swap(large);
+}
+
 void ByteQueue::pop(std::size_t count) {
   start_ += count;
   if (start_ < size() || count == 0) return;
@@ -28,8 +46,11 @@ void ByteQueue::pop(std::size_t count) {
   if (!bytes_.empty()) return;
   std::string spent;
   spent.swap(bytes_);
-  if (spent.capacity() > spare_bytes_max || spares->size() == spares_max) return;
-  spares->push_back(std::move(spent));
+  if (spent.capacity() <= small_bytes_max && spares->size() < spares_max) {
+    spares->push_back(std::move(spent));
+  } else if (spent.capacity() == large_bytes && large_spares->size() < large_spares_max) {
+    large_spares->push_back(std::move(spent));
+  }
 }
 
 }  // namespace perdure::net

@@ -7,7 +7,7 @@
 namespace perdure::net {
 
 /// First in, first out. It holds no memory while it is empty, because most links are idle. Instead
-/// a thread's queues pass a few small buffers round, which so stay in its caches.
+/// a thread's queues pass a few buffers round, which so stay in its caches.
 class ByteQueue {
  public:
   /// The string that it ends with, to append to.
@@ -16,6 +16,7 @@ class ByteQueue {
     return bytes_;
   }
   void push(std::string_view bytes) {
+    if (bytes.size() > small_bytes_max) reserve(size() + bytes.size());
     if (!bytes.empty()) tail().append(bytes);
   }
   /// Adds bytes for the caller to fill in.
@@ -26,7 +27,7 @@ class ByteQueue {
   }
   void drop_last(std::size_t count) { bytes_.erase(bytes_.size() - count); }
   /// Makes room for `count` bytes in all, so that they are not moved as they arrive.
-  void reserve(std::size_t count) { bytes_.reserve(start_ + count); }
+  void reserve(std::size_t count);
   void pop(std::size_t count);
   void clear() { pop(size()); }
 
@@ -36,6 +37,7 @@ class ByteQueue {
 
  private:
   static constexpr std::size_t buffer_bytes_min = 500;
+  static constexpr std::size_t small_bytes_max = 32 << 10;
 
   void take_buffer();
 

@@ -29,7 +29,11 @@ class LocalLink final : public io::Link {
     *is_open_ = false;
   }
 
-  Result<> open() { return watch_.start(socket_.get(), EPOLLIN); }
+  Result<> open() {
+    TRY(watch_.start(socket_.get(), EPOLLIN));
+    watch_.mark_as_urgent();
+    return {};
+  }
 
   void start(Events events) override { *events_ = std::move(events); }
   void send(std::string_view message) override {
@@ -37,7 +41,6 @@ class LocalLink final : public io::Link {
   }
   [[nodiscard]] std::size_t backlog_bytes() const override { return outgoing_.size(); }
   [[nodiscard]] Duration unacknowledged_for() const override { return {}; }
-  void mark_as_urgent() override { watch_.mark_as_urgent(); }
 
  private:
   std::string& begin_message() override {

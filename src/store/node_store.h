@@ -164,7 +164,7 @@ class NodeStore final : public Store {
   Lifetime lifetime_;
   io::Deferred turn_{loop_, [this] { turn(); }};
   /// Wakes it when records are to leave, a sync is to begin, or a commit is late.
-  io::Timer alarm_{loop_, [this] { turn_.schedule(); }};
+  io::Timer alarm_{loop_, [this] { turn_.schedule(); }, io::Rank::urgent};
   GroupCommit group_commit_;
   Gathering gathering_;
   /// By the site's clock, while a sync is held back.
