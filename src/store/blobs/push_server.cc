@@ -12,6 +12,10 @@ namespace {
 /// With more than this waiting, the network is quicker than the disk.
 constexpr std::size_t builds_max = 32;
 
+Need need_of(const Transfer& transfer) {
+  return transfer.is_pressed ? Need::pressed : need_of(transfer.urgency, /*is_own=*/false);
+}
+
 }  // namespace
 
 PushServer::PushServer(io::Loop& loop, io::Port& port, BlobStore& blob_store, BuildBlob build,
@@ -36,7 +40,7 @@ void PushServer::on_message(std::uint64_t sender, std::string_view message) {
   auto taken = senders_.at(sender).receiver.take(message);
   if (taken && !*taken) return;
   if (taken && !(*taken)->recipe.empty()) return build(sender, std::move(**taken));
-  if (taken && (*taken)->blob.bytes) return store(sender, (*taken)->blob, (*taken)->urgency);
+  if (taken && (*taken)->blob.bytes) return store(sender, (*taken)->blob, need_of(**taken));
   senders_.erase(sender);
 }
 
@@ -53,9 +57,9 @@ void PushServer::build(std::uint64_t sender, Transfer transfer) {
           return blob_store_.read(parts, Urgency::background);
         });
       },
-      [this, sender, id, urgency = transfer.urgency](const Result<Bytes>& built) {
+      [this, sender, id, need = need_of(transfer)](const Result<Bytes>& built) {
         --builds_;
-        if (built) return store(sender, {id, *built}, urgency);
+        if (built) return store(sender, {id, *built}, need);
         spdlog::debug("cannot build blob {}: {}", id.hex(), built.error().message);
         ask_for_bytes(sender, id);
       });
@@ -66,9 +70,8 @@ void PushServer::ask_for_bytes(std::uint64_t sender, BlobId id) {
   wake_();
 }
 
-void PushServer::store(std::uint64_t sender, const Blob& blob, Urgency urgency) {
+void PushServer::store(std::uint64_t sender, const Blob& blob, Need need) {
   blob_store_.retain(blob.id, {});
-  const Need need = need_of(urgency, /*is_own=*/false);
   if (blob_store_.has_room(need)) blob_store_.store(blob, need);
   if (blob_store_.has(blob.id) || blob_store_.misses(blob.id)) {
     answer(sender, blob.id, blob_store_.has(blob.id));

@@ -30,7 +30,7 @@ class PushServer {
   void accept(std::unique_ptr<io::Link> link);
   void on_message(std::uint64_t sender, std::string_view message);
   void build(std::uint64_t sender, Transfer transfer);
-  void store(std::uint64_t sender, const Blob& blob, Urgency urgency);
+  void store(std::uint64_t sender, const Blob& blob, Need need);
   void ask_for_bytes(std::uint64_t sender, BlobId id);
   void answer(std::uint64_t sender, BlobId id, bool stored);
 

@@ -20,6 +20,9 @@ constexpr Duration overdue_after = 750ms;
 /// none leaves another early.
 constexpr Ticks behind_ticks = ticks(3s);
 
+/// For so long after a peer has kept a put from its quorum, it counts as slow.
+constexpr Ticks slow_ticks = ticks(10s);
+
 /// How long a put that has its quorum waits for the other peers.
 constexpr Ticks grace_ticks(Urgency urgency) {
   if (urgency == Urgency::urgent) return ticks(200ms);
@@ -39,10 +42,17 @@ Hold Replicator::put(ShardId shard, std::vector<NodeId> peers, std::size_t peers
   blob_store_.store(blob, need_of(hints.urgency, /*is_own=*/true));
   if (!blob_store_.has(id)) unwritten_.insert(id);
   Spread& spread = spreads_[id];
-  if (hints.origins.empty() || peers.empty()) {
-    send({{id, hints.may_exist ? nullptr : blob.bytes}, hints.urgency}, peers);
+  const bool is_small_checkpoint = hints.urgency == Urgency::background && hints.due;
+  const std::vector<NodeId> pressed = is_small_checkpoint && !hints.may_exist
+                                          ? slow_but_needed(peers, peers_needed)
+                                          : std::vector<NodeId>{};
+  send({.blob = blob, .urgency = hints.urgency, .is_pressed = true}, pressed);
+  std::vector<NodeId> rest = peers;
+  std::erase_if(rest, [&](NodeId peer) { return std::ranges::count(pressed, peer) > 0; });
+  if (hints.origins.empty() || rest.empty()) {
+    send({{id, hints.may_exist ? nullptr : blob.bytes}, hints.urgency}, rest);
   } else {
-    send({{id}, hints.urgency, make_recipe(hints.origins, *blob.bytes)}, peers);
+    send({{id}, hints.urgency, make_recipe(hints.origins, *blob.bytes)}, rest);
   }
   pushed_.emplace_back(now_, id);
   const std::uint64_t number = ++puts_made_;
@@ -53,6 +63,33 @@ Hold Replicator::put(ShardId shard, std::vector<NodeId> peers, std::size_t peers
   return Hold(lifetime_.guard([this, id, number] { release(id, number); }));
 }
 
+bool Replicator::is_slow(NodeId peer) const {
+  const auto held_up = held_up_at_.find(peer);
+  return is_behind(peer) || (held_up != held_up_at_.end() && now_ - held_up->second < slow_ticks);
+}
+
+// Most of what a slow peer is sent has its quorum without it, so it can serve the rest in time. If
+// all are slow, nothing is gained by putting all first.
+std::vector<NodeId> Replicator::slow_but_needed(std::span<const NodeId> peers,
+                                                std::size_t peers_needed) const {
+  std::vector<NodeId> slow;
+  std::size_t quick = 0;
+  for (const NodeId peer : peers) {
+    if (!mesh_.connected(peer)) continue;
+    is_slow(peer) ? slow.push_back(peer) : void(++quick);
+  }
+  return quick + 1 == peers_needed ? slow : std::vector<NodeId>{};
+}
+
+void Replicator::note_who_holds_up(BlobId id) {
+  for (const auto& [number, put] : spreads_.at(id).puts) {
+    if (!put.done || put.urgency != Urgency::background) continue;
+    const std::vector<NodeId> lacking = peers_lacking(id, put);
+    if (has_quorum(put, lacking)) continue;
+    for (const NodeId peer : lacking) held_up_at_[peer] = now_;
+  }
+}
+
 void Replicator::send(const Transfer& transfer, const std::vector<NodeId>& peers) {
   const BlobId id = transfer.blob.id;
   const bool can_push = transfer.blob.bytes || !transfer.recipe.empty();
@@ -60,7 +97,7 @@ void Replicator::send(const Transfer& transfer, const std::vector<NodeId>& peers
     Target& target = spreads_.at(id).targets[peer];
     if (target.puts++ > 0) continue;
     // One push at a time shows when a laggard has recovered.
-    const bool has_backlog = transfer.urgency != Urgency::urgent &&
+    const bool has_backlog = transfer.urgency != Urgency::urgent && !transfer.is_pressed &&
                              laggards_.contains({peer, transfer.urgency}) &&
                              !pusher_.is_idle(peer, transfer.urgency);
     if (!can_push || has_backlog || !pusher_.push(peer, transfer)) offer(id, peer, target);
@@ -254,6 +291,7 @@ void Replicator::offer_old_pushes() {
     const auto spread = spreads_.find(pushed_.front().second);
     if (spread == spreads_.end()) continue;
     spread->second.is_held_long = true;
+    note_who_holds_up(spread->first);
     for (auto& [peer, target] : spread->second.targets) {
       if (target.stored) offer(spread->first, peer, target);
     }

@@ -24,7 +24,8 @@ class Replicator {
   /// Calls `done` once the blob is stored here and on `peers_needed` of `peers`. It waits for the
   /// rest too, since a record that reached one of them before its blob would hold up that log:
   /// briefly if it is urgent, and otherwise unless one has all but stopped. Once the put is due, it
-  /// also leaves one peer behind, and always the same one while that stays slow.
+  /// also leaves one peer behind, and always the same one while that stays slow. A slow peer that
+  /// the quorum cannot do without is asked to store the blob ahead of most.
   Hold put(ShardId shard, std::vector<NodeId> peers, std::size_t peers_needed, const Blob& blob,
            const PutHints& hints, Task done);
   /// Gives the shard's puts other peers.
@@ -76,6 +77,11 @@ class Replicator {
     bool is_held_long = false;
   };
 
+  [[nodiscard]] bool is_slow(NodeId peer) const;
+  [[nodiscard]] std::vector<NodeId> slow_but_needed(std::span<const NodeId> peers,
+                                                    std::size_t peers_needed) const;
+  /// Of a blob that was sent a while ago.
+  void note_who_holds_up(BlobId id);
   /// Without its bytes or a recipe, the blob is only offered.
   void send(const Transfer& transfer, const std::vector<NodeId>& peers);
   void offer(BlobId id, NodeId peer, Target& target);
@@ -108,6 +114,8 @@ class Replicator {
   std::set<std::pair<NodeId, Urgency>> laggards_;
   /// When a put that was not urgent last ended without each peer. Its logs may still lack blobs.
   std::map<NodeId, Ticks> left_at_;
+  /// When a small put was last found to have no quorum for want of each peer.
+  std::map<NodeId, Ticks> held_up_at_;
   std::set<BlobId> unwritten_;
   std::vector<BlobId> changed_;
   Lifetime lifetime_;

@@ -101,7 +101,7 @@ BlobWaits Scheduler::waits() const {
   }
   const auto bytes = [&](Need need) { return static_cast<double>(writes_.bytes(need)); };
   waits.unwritten = {{"urgent", bytes(Need::urgent)},
-                     {"small", bytes(Need::own) + bytes(Need::pushed)},
+                     {"small", bytes(Need::own) + bytes(Need::pushed) + bytes(Need::pressed)},
                      {"bulk", bytes(Need::bulk)},
                      {"fetched", bytes(Need::fetched)}};
   return waits;

@@ -27,7 +27,7 @@ void BlobSender::send_chunk() {
   awaits_turn_ = false;
   for (std::size_t left = chunk_bytes; !queue_.empty() && left > 0;) {
     if (!rest_) {
-      const auto& [blob, urgency, recipe] = queue_.front();
+      const auto& [blob, urgency, recipe, is_pressed] = queue_.front();
       rest_ = blob.bytes ? std::string_view(*blob.bytes) : std::string_view();
       wire::BlobHeader header;
       header.set_id(blob.id.bytes());
@@ -36,6 +36,7 @@ void BlobSender::send_chunk() {
       header.set_background(urgency != Urgency::urgent);
       header.set_bulk(urgency == Urgency::bulk);
       header.set_recipe(recipe);
+      header.set_pressed(is_pressed);
       link_.send(header.SerializeAsString());
     }
     const std::string_view chunk = rest_->substr(0, std::min(left, message_bytes));
@@ -62,6 +63,7 @@ Result<std::optional<Transfer>> BlobReceiver::take(std::string_view message) {
     Transfer transfer{{*id}, header.background() ? Urgency::background : Urgency::urgent};
     if (header.bulk()) transfer.urgency = Urgency::bulk;
     transfer.recipe = std::move(*header.mutable_recipe());
+    transfer.is_pressed = header.pressed();
     if (header.lacking()) return transfer;
     coming_ = transfer;
     size_ = header.size();

@@ -16,6 +16,8 @@ struct Transfer {
   Urgency urgency = Urgency::urgent;
   /// In place of the bytes.
   std::string recipe = {};
+  /// As Need::pressed.
+  bool is_pressed = false;
 };
 
 /// Sends a chunk at a time, so that a big blob holds up neither the loop nor memory.

@@ -9,7 +9,7 @@ namespace {
 /// By need. A node is pushed about three times what it puts. A checkpoint grows as old as twice
 /// the time that it takes to store, and small ones wait their turn before they are copied. So bulk
 /// needs the larger part for its checkpoints to be no older than those.
-constexpr std::array<std::size_t, 5> shares{1, 1, 2, 20, 1};
+constexpr std::array<std::size_t, 6> shares{1, 1, 2, 20, 20, 1};
 
 }  // namespace
 

@@ -17,6 +17,8 @@ enum class Need {
   own,
   /// It is part of a small checkpoint of another node's.
   pushed,
+  /// The same, and that has no quorum without this node, which its owner has found slow.
+  pressed,
   /// It is part of a first or a large checkpoint.
   bulk,
   /// This node is catching up, or repairing.
@@ -57,7 +59,7 @@ class WriteQueue {
   /// Null if only urgent blobs wait.
   [[nodiscard]] Line* next_to_share();
 
-  std::array<Line, 5> lines_;
+  std::array<Line, 6> lines_;
   /// What the line that was last served had had before.
   std::uint64_t served_ = 0;
 };
