@@ -12,6 +12,12 @@ void Proof::on_report(const Report& report) {
   answer.head = std::min(answer.head, report.reach());
 }
 
+void Proof::start_again() {
+  is_proven_ = is_vouched_for_ = false;
+  answers_.clear();
+  on_progress();
+}
+
 std::optional<Proof::Tally> Proof::shortfall(const ShardConfig& config, auto counts) const {
   if (is_vouched_for_) return std::nullopt;
   const auto has_answered = [&](NodeId node) {

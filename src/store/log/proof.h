@@ -40,6 +40,8 @@ class Proof {
   /// The log has been given the members as of its floor. While it keeps them, that counts as its
   /// head, as if it had copied the entries before it dropped them.
   void on_released(const Log& log) { released_config_ = log.config_changes(); }
+  /// For a new boot with the same disk.
+  void start_again();
   /// An operator says that the disk is not old, so it needs no answers.
   void vouch() { is_vouched_for_ = true; }
   /// A peer has found this disk to be old. So may the others be, and their own witnesses get some

@@ -83,6 +83,7 @@ class Replica {
   void on_silence(NodeId peer) { on_session(peer, true); }
   /// As in Mesh::Events.
   void on_old_disk(NodeId node);
+  void on_new_rank();
   /// For one that has only been learned of, and so has counted for nothing. It goes on as if it had
   /// just started with that log, so the node must renew its boot.
   void take_back(SavedLog saved);

@@ -28,6 +28,9 @@ bool is_in_runs(const wire::Lineage& lineage, std::uint64_t stamp) {
 
 Lineage::Lineage(wire::Lineage saved, bool has_logs, Duration wall_time)
     : state_(std::move(saved)) {
+  for (const auto& [peer, last] : state_.whereabouts())
+    whereabouts_[NodeId{peer}] = {last.address(), last.rank()};
+  state_.clear_whereabouts();
   auto& runs = *state_.mutable_runs();
   if (runs.empty() && has_logs) runs.Add();
   const std::uint64_t last = runs.empty() ? 0 : present_run(state_).last();
@@ -66,6 +69,33 @@ void Lineage::start_afresh(std::uint64_t lost_stamp, Duration wall_time) {
   begin_run(std::max(last, lost_stamp), wall_time);
 }
 
+void Lineage::take_rank(std::uint64_t rank) {
+  state_.set_rank(rank);
+  are_runs_saved_ = false;
+}
+
+std::uint64_t Lineage::needed_rank(NodeId peer, std::uint64_t address) const {
+  const auto last = whereabouts_.find(peer);
+  if (last == whereabouts_.end()) return 0;
+  return last->second.rank + (last->second.address == address ? 0 : 1);
+}
+
+bool Lineage::admit(NodeId peer, std::uint64_t address, std::uint64_t rank) {
+  if (rank < needed_rank(peer, address)) return false;
+  // Nobody waits for the first record of a peer.
+  const auto [place, is_first] = whereabouts_.try_emplace(peer, Whereabouts{address, rank});
+  Whereabouts& last = place->second;
+  const bool has_risen = rank > last.rank;
+  if (has_risen) last = {address, rank, ++moves_};
+  if (is_first || has_risen) are_runs_saved_ = false;
+  return last.move <= durable_moves_;
+}
+
+void Lineage::on_synced() {
+  durable_stamp_ = syncing_stamp_;
+  durable_moves_ = syncing_moves_;
+}
+
 void Lineage::tick() {
   if (!is_stamping_ || ++stamping_ticks_ != memory_ticks) return;
   state_.mutable_runs()->DeleteSubrange(0, state_.runs_size() - 1);
@@ -81,6 +111,12 @@ wire::Lineage Lineage::take_change(bool is_whole) {
     for (const auto& [peer, stamp] : unsaved_) (*change.mutable_seen())[peer.value()] = stamp;
   } else {
     change = state_;
+    for (const auto& [peer, last] : whereabouts_) {
+      wire::Lineage::Whereabouts& saved = (*change.mutable_whereabouts())[peer.value()];
+      saved.set_address(last.address);
+      saved.set_rank(last.rank);
+    }
+    syncing_moves_ = moves_;
   }
   unsaved_.clear();
   return change;
@@ -90,6 +126,8 @@ void Lineage::apply(const wire::Lineage& change, wire::Lineage& saved) {
   for (const auto& [peer, stamp] : change.seen()) (*saved.mutable_seen())[peer] = stamp;
   if (!change.runs().empty()) {
     *saved.mutable_runs() = change.runs();
+    saved.set_rank(change.rank());
+    *saved.mutable_whereabouts() = change.whereabouts();
   } else if (!saved.runs().empty()) {
     saved.mutable_runs()->rbegin()->set_last(change.stamp());
   }

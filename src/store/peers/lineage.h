@@ -16,6 +16,10 @@ namespace perdure::store {
 /// are told the stamps that are durable, and save them with their own next batch. A disk whose runs
 /// lack a stamp that somebody has seen is old. A wrong clock may hide an old disk, or cost an empty
 /// one a second proof.
+///
+/// It also keeps two machines of one node from counting at once (models/replaced_machine.pml). A
+/// boot has a *rank*, and a node records where it last believed each peer to be, and its rank. A
+/// boot at another address needs a higher one, which it can only get by giving up its proofs.
 class Lineage {
  public:
   /// An earlier release's disk `has_logs`, but no runs.
@@ -41,16 +45,40 @@ class Lineage {
   void start_afresh(std::uint64_t lost_stamp, Duration wall_time);
   void tick();
 
+  [[nodiscard]] std::uint64_t rank() const { return state_.rank(); }
+  /// Only together with a new boot.
+  void take_rank(std::uint64_t rank);
+  /// For a boot of that peer which answers at the address with this hash.
+  [[nodiscard]] std::uint64_t needed_rank(NodeId peer, std::uint64_t address) const;
+  /// Whether such a boot may have a session. If the peer has moved or risen, that must be synced
+  /// first, so ask again.
+  [[nodiscard]] bool admit(NodeId peer, std::uint64_t address, std::uint64_t rank);
+  /// Whether a peer waits for the next batch.
+  [[nodiscard]] bool is_pressing() const { return moves_ > syncing_moves_; }
+
   /// For the next batch: all of it, or what is new.
   [[nodiscard]] wire::Lineage take_change(bool is_whole);
-  void on_synced() { durable_stamp_ = syncing_stamp_; }
+  void on_synced();
 
  private:
+  struct Whereabouts {
+    std::uint64_t address = 0;
+    std::uint64_t rank = 0;
+    /// `moves_` as of its last change.
+    std::uint64_t move = 0;
+  };
+
   void begin_run(std::uint64_t after, Duration wall_time);
 
   wire::Lineage state_;
   /// The peers' stamps that are in no batch yet.
   boost::container::flat_map<NodeId, std::uint64_t> unsaved_;
+  boost::container::flat_map<NodeId, Whereabouts> whereabouts_;
+  /// How many changes of those have been made, put in a batch, and synced.
+  std::uint64_t moves_ = 0;
+  std::uint64_t syncing_moves_ = 0;
+  std::uint64_t durable_moves_ = 0;
+  /// Otherwise the next batch has everything.
   bool are_runs_saved_ = false;
   bool is_stamping_ = false;
   Ticks stamping_ticks_ = 0;

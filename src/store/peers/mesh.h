@@ -35,7 +35,8 @@ using liveness::Presence;
 /// after its predecessor was learned. Crash vectors rest on this.
 ///
 /// A machine that was replaced may still run, and dial. So a new boot must also have answered at
-/// the node's address, and one that has had a successor is never believed again.
+/// the node's address, and one that has had a successor is never believed again. Across restarts,
+/// the ranks of the Lineage see to that.
 ///
 /// There is no session with a store of another site, or with one whose disk is known to be old and
 /// has yet to own up to that. Hellos spread what each node has seen of the others' lineages.
@@ -49,6 +50,8 @@ class Mesh {
     /// What that node has said so far came from an old disk. It may be this node, which then has a
     /// new boot.
     std::function<void(NodeId node)> on_old_disk;
+    /// This node has a new boot, since another machine may have stood in for it.
+    std::function<void()> on_new_rank;
     std::function<void(NodeId peer, std::uint64_t bytes)> on_room;
     /// After the messages of a packet that left with a busy node's round, at that time by the
     /// `clock`. The period is zero if the round had no slot.
@@ -114,6 +117,8 @@ class Mesh {
   struct Handshake {
     std::unique_ptr<io::Link> link;
     std::optional<NodeId> dialled;
+    /// A hash of where it was dialled.
+    std::uint64_t address = 0;
     /// The peer's two Hellos.
     std::optional<wire::Hello> greeting;
     std::optional<wire::Hello> answer;
@@ -137,8 +142,9 @@ class Mesh {
     bool beats_slowly = false;
     std::uint64_t boot = 0;
     Moment boot_learned = 0;
-    /// The last to answer a dial, and those that `boot` has replaced.
+    /// The last to answer a dial, that dial's `address`, and the boots that `boot` has replaced.
     std::uint64_t boot_at_address = 0;
+    std::uint64_t address = 0;
     std::set<std::uint64_t> former_boots;
     /// From the Hello of its last session, and the last of our stamps that it was sent in that.
     wire::Lineage lineage;
@@ -169,6 +175,8 @@ class Mesh {
   void on_hello(Moment opened, std::string_view message);
   void on_greeting(Moment opened, const wire::Hello& hello);
   [[nodiscard]] Result<> check_greeting(const Peer& peer, const wire::Hello& hello);
+  /// Returns whether it has had to.
+  [[nodiscard]] bool rise_to(std::uint64_t rank);
   /// Acts on the stamps that a peer has seen. Returns whether this node's own disk is old.
   [[nodiscard]] bool find_old_disks(const wire::Hello& witness);
   /// A stamp of that node which somebody has seen, and which `theirs` lacks.
