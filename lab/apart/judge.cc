@@ -167,7 +167,9 @@ class Judge : Overseer {
     say("waiting for the rest of the record");
     TRY(await_all(stage::sent));
     begin(stage::sent);
-    return await_all(stage::over);
+    TRY(await_all(stage::over));
+    say("{} needs the hosts no longer", agenda_.name);
+    return {};
   }
 
   const Series& series_;

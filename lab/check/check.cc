@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "lab/check/cases/cases.h"
 #include "lab/check/evidence/load.h"
 #include "lab/check/figures/figures.h"
 #include "lab/check/figures/footprint.h"
@@ -119,6 +120,7 @@ Result<Verdict> check_run(const Path& folder) {
   TRY(replace_file(folder / "slow-calls.tsv", slow_calls_of(history), 0644));
   TRY(replace_file(folder / "summary.txt", verdict.summary, 0644));
   TRY(replace_file(folder / "result.json", verdict.result.dump(2) + "\n", 0644));
+  TRY(replace_file(folder / "cases.txt", cases_of(history, measurements, findings), 0644));
   return verdict;
 }
 

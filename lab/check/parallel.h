@@ -36,4 +36,13 @@ std::vector<Part> in_parts(const auto& items, const auto& work) {
   return parts;
 }
 
+/// All that `work(item, list)` adds to its list, in the items' order.
+template <typename Found>
+std::vector<Found> gather(const auto& items, const auto& work) {
+  std::vector<Found> all;
+  for (const std::vector<Found>& part : in_parts<std::vector<Found>>(items, work))
+    all.insert(all.end(), part.begin(), part.end());
+  return all;
+}
+
 }  // namespace perdure::lab::check

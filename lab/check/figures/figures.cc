@@ -281,6 +281,15 @@ std::size_t server_restarts(const History& history) {
   return restarts;
 }
 
+Json holders_of(std::span<const LostLease> losses) {
+  const auto count = [&](LostLease::Holder holder) {
+    return std::ranges::count(losses, holder, &LostLease::holder);
+  };
+  return {{"timely", count(LostLease::Holder::timely)},
+          {"held_up", count(LostLease::Holder::held_up)},
+          {"late", count(LostLease::Holder::late)}};
+}
+
 struct Counts {
   std::uint64_t calls = 0;
   std::uint64_t timeouts = 0;
@@ -363,6 +372,7 @@ Json figures_of(const History& history, const Measurements& measurements) {
       {"asleep_max", asleep_max(run)},
       {"false_timeouts", counts.false_timeouts},
       {"timeouts", counts.timeouts},
+      {"lost_leases", holders_of(measurements.lost_leases)},
       {"failovers", counts.failovers},
       {"server_restarts", server_restarts(history)},
       {"restores", counts.restores},
@@ -372,7 +382,7 @@ Json figures_of(const History& history, const Measurements& measurements) {
       {"full_service", details_of(measurements.same_step.full_service)},
       {"rack_return", details_of(measurements.same_step.rack_return)},
       {"moves", moves_of(history)},
-      {"pauses", pauses_of(history)},
+      {"pauses", pauses_of(run, measurements.changes)},
       {"by_pause",
        {{"resume_s", total_of(by_pause.resume)},
         {"p99_after_ms", rounded(p99_after_ms(run, measurements.timings, by_pause))},
@@ -403,7 +413,12 @@ std::string describe_figures(const Json& figures) {
         moves["count"].dump(), moves["p50_ms"].dump(), moves["p99_ms"].dump(),
         moves["max_ms"].dump(), moves["over_1_s"].dump(), moves["lost_steps"].dump());
   }
-  return text;
+  const Json& leases = figures["lost_leases"];
+  return text + fmt::format(
+                    "False timeouts: {}. Leases lost: {} by timely holders, {} by those held up, "
+                    "{} by late ones.\n",
+                    figures["false_timeouts"].dump(), leases["timely"].dump(),
+                    leases["held_up"].dump(), leases["late"].dump());
 }
 
 }  // namespace perdure::lab::check

@@ -83,16 +83,9 @@ const Node* last_shared_step(const Process& process, const Life& life, const Lif
   return index == Node::none ? nullptr : &process.nodes[index];
 }
 
-struct Change {
-  Move move;
-  /// No fault struck the machine that it left.
-  bool is_planned = false;
-  bool lost_steps = false;
-
-  [[nodiscard]] bool is_brief(const Run& run) const {
-    return move.pause() + run.clock_error < move_max;
-  }
-};
+bool is_brief(const Run& run, const Move& move) {
+  return move.pause() + run.clock_error < move_max;
+}
 
 /// The pause runs from the last step that the process kept until the first that it took live. Its
 /// start is excused only while the program had nothing to do, its old life was still there, and its
@@ -107,7 +100,8 @@ std::optional<Change> change_into(const History& history, const Process& process
   const trace::Step& next = *life.traced->messages[*life.resume].step;
   const Time stepped = last == nullptr ? process.lives.front().began : last->seen;
   const Time resumed = std::max({stepped, life.caught_up, life.traced->released.value_or(0)});
-  Change change{{stepped, resumed, back_time(history, process, life)},
+  Change change{process.index,
+                {stepped, resumed, back_time(history, process, life)},
                 !history.faults.was_harmed(former->traced->machine, stepped, resumed),
                 !process.carries_on(life)};
   // A step between the two shows that an input was already waiting.
@@ -135,7 +129,7 @@ nlohmann::ordered_json spread_of(const std::vector<Change>& changes, const auto&
 
 nlohmann::ordered_json describe(const Run& run, const std::vector<Change>& changes) {
   if (changes.empty()) return {};
-  const auto is_long = [&](const Change& change) { return !change.is_brief(run); };
+  const auto is_long = [&](const Change& change) { return !is_brief(run, change.move); };
   nlohmann::ordered_json figures{{"count", changes.size()}};
   figures.update(spread_of(changes, [](const Move& move) { return move.pause(); }));
   figures["over_1_s"] = std::ranges::count_if(changes, is_long);
@@ -152,27 +146,26 @@ std::optional<Move> move_into(const History& history, const Process& process, co
                               MoveRule rule) {
   if (rule == MoveRule::same_step) return same_step_move(history, process, life);
   const std::optional<Change> change = change_into(history, process, life);
-  if (!change || !change->is_planned || change->lost_steps || !change->is_brief(history.run) ||
-      !ran_well(process, *process.former_of(life))) {
+  if (!change || !change->is_planned || change->lost_steps ||
+      !is_brief(history.run, change->move) || !ran_well(process, *process.former_of(life))) {
     return std::nullopt;
   }
   return change->move;
 }
 
-nlohmann::ordered_json pauses_of(const History& history) {
-  using Changes = std::vector<Change>;
-  const auto add = [&](const Process& process, Changes& changes) {
+std::vector<Change> changes_of_machine(const History& history) {
+  return gather<Change>(history.processes, [&](const Process& process, auto& changes) {
     for (const Life& life : process.lives) {
       if (const auto change = change_into(history, process, life)) changes.push_back(*change);
     }
-  };
-  Changes planned;
-  Changes forced;
-  for (const Changes& part : in_parts<Changes>(history.processes, add)) {
-    for (const Change& change : part) (change.is_planned ? planned : forced).push_back(change);
-  }
-  return {{"planned", describe(history.run, planned)},
-          {"after_faults", describe(history.run, forced)}};
+  });
+}
+
+nlohmann::ordered_json pauses_of(const Run& run, std::span<const Change> changes) {
+  std::vector<Change> planned;
+  std::vector<Change> forced;
+  for (const Change& change : changes) (change.is_planned ? planned : forced).push_back(change);
+  return {{"planned", describe(run, planned)}, {"after_faults", describe(run, forced)}};
 }
 
 }  // namespace perdure::lab::check

@@ -16,7 +16,6 @@ enum class MoveRule : std::uint8_t {
   by_pause,
 };
 
-/// A change of machine.
 struct Move {
   /// It took no step from `stopped` until `resumed`.
   Time stopped = 0;
@@ -31,7 +30,16 @@ struct Move {
 [[nodiscard]] std::optional<Move> move_into(const History& history, const Process& process,
                                             const Life& life, MoveRule rule);
 
-/// The pauses of all changes of machine, however long.
-[[nodiscard]] nlohmann::ordered_json pauses_of(const History& history);
+/// A change of machine, however long its pause.
+struct Change {
+  std::uint32_t process = 0;
+  Move move;
+  /// No fault struck the machine that it left.
+  bool is_planned = false;
+  bool lost_steps = false;
+};
+
+[[nodiscard]] std::vector<Change> changes_of_machine(const History& history);
+[[nodiscard]] nlohmann::ordered_json pauses_of(const Run& run, std::span<const Change> changes);
 
 }  // namespace perdure::lab::check

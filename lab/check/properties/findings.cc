@@ -11,7 +11,8 @@ void Findings::add_for_call(Property property, const Call& call, const std::stri
       call.on_server() ? fmt::format(" on {}, handle {}", name_of(issue.server), issue.handle) : "";
   const Violation violation{call.process(), issue.call,
                             fmt::format("plan-{} call {} ({}{}) {}", call.process(), issue.call,
-                                        trace::name_of(issue.op), place, text)};
+                                        trace::name_of(issue.op), place, text),
+                            &call};
   add(property, violation);
   if (call.caught && property >= p4 && property <= p8) add(p11, violation);
 }

@@ -20,6 +20,10 @@ struct Violation {
   std::optional<std::uint32_t> process;
   std::optional<std::uint32_t> call;
   std::string text;
+  // Where to look for its cause, as far as that is known.
+  const Call* culprit = nullptr;
+  std::optional<trace::ServerId> server = std::nullopt;
+  Span span = {};
 };
 
 /// Counts every violation, and keeps the first few of each property. Safe for many threads.
@@ -36,16 +40,24 @@ class Findings {
   template <typename... Args>
   void add(Property property, const Process& process, fmt::format_string<Args...> text,
            Args&&... args) {
-    add(property,
-        {process.index, std::nullopt,
-         fmt::format("plan-{} {}", process.index, fmt::format(text, std::forward<Args>(args)...))});
+    add(property, process, Span{}, text, std::forward<Args>(args)...);
+  }
+
+  template <typename... Args>
+  void add(Property property, const Process& process, Span span, fmt::format_string<Args...> text,
+           Args&&... args) {
+    add(property, {.process = process.index,
+                   .text = fmt::format("plan-{} {}", process.index,
+                                       fmt::format(text, std::forward<Args>(args)...)),
+                   .span = span});
   }
 
   template <typename... Args>
   void add(Property property, const Volume& volume, fmt::format_string<Args...> text,
            Args&&... args) {
     add(property, {.text = fmt::format("{} {}", name_of(volume.disk->server),
-                                       fmt::format(text, std::forward<Args>(args)...))});
+                                       fmt::format(text, std::forward<Args>(args)...)),
+                   .server = volume.disk->server});
   }
 
   // Read these once the checks have ended.

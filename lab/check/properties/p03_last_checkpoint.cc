@@ -87,8 +87,9 @@ void check_against_claim(const History& history, const Process& process,
   if (age_s < 0 || life == nullptr) return;
   if (unsaved_for(process, *life, sample, from_seconds(age_s)) > age_max(history.run) &&
       ran_free_of_faults(history, process, *life, sample.answered)) {
-    findings.add(p3, process, "had no checkpoint for {:.1f} s of fault-free running, at {:.1f} s",
-                 age_s, to_seconds(sample.answered - history.run.load.from));
+    const Span unsaved{sample.asked - from_seconds(age_s), sample.answered};
+    findings.add(p3, process, unsaved, "had no checkpoint for {:.1f} s of fault-free running",
+                 age_s);
   }
 
   // An age that reaches back past a restore does not say when in real time the checkpoint was.
@@ -116,8 +117,8 @@ void check_restore_age(const History& history, const Process& process, const Lif
   const Time taken = process.nodes[crashed.nodes[first_redone]].seen;
   const Time age = std::min(crash - taken, process.running_between(taken, crash));
   if (age > age_max(history.run) && ran_free_of_faults(history, process, crashed, crash)) {
-    findings.add(p3, process, "restarted at step {}, {:.1f} s before its crash", step,
-                 to_seconds(age));
+    findings.add(p3, process, Span{taken, crash}, "restarted at step {}, {:.1f} s before its crash",
+                 step, to_seconds(age));
   }
 }
 
