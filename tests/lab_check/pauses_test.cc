@@ -91,6 +91,16 @@ TEST_F(Pauses, OneStartsWhenATimerWasDue) {
   EXPECT_EQ(pause_ms(), 3041.0);
 }
 
+TEST_F(Pauses, AStepThatOnlyTheHeirTracedStartsOneAndDoesNotEndIt) {
+  go_idle(10 * second, 5 * second);
+  step(actor);
+  const Actor owner = actor;
+  sleep(actor, 100 * millisecond);
+  take_over(40 * millisecond);
+  life_of(owner).messages.pop_back();
+  EXPECT_EQ(pause_ms(), 141.0);
+}
+
 TEST_F(Pauses, AProgramThatAwaitsAResultIsNotIdle) {
   issue(actor, {.op = trace::Op::read, .server = storage});
   go_idle(10 * second, 5 * second);

@@ -104,14 +104,17 @@ std::optional<Change> change_into(const History& history, const Process& process
                 {stepped, resumed, back_time(history, process, life)},
                 !history.faults.was_harmed(former->traced->machine, stepped, resumed),
                 !process.carries_on(life)};
-  // A step between the two shows that an input was already waiting.
   if (last == nullptr || change.lost_steps || !last->surviving ||
-      next.number != last->step->number + 1) {
+      life.first_step() > last->step->number + 1) {
     return change;
   }
+  // The old life may have taken in the inputs of one more step, which only the new one traced.
+  const trace::Step& woken =
+      *life.traced->messages[last->step->number + 1 - life.first_step()].step;
+  const Time woke = &woken == &next ? never : process.real_time_of(*last, woken.inputs.running_ns);
   const Time clock_stopped = resumed - std::min(resumed, clock_lost(process, *last->step, next));
   change.move.stopped = std::max(
-      stepped, std::min({idle_until(process, *last), former->running.until, clock_stopped}));
+      stepped, std::min({idle_until(process, *last), woke, former->running.until, clock_stopped}));
   return change;
 }
 
