@@ -86,6 +86,17 @@ TEST_F(Followers, TakeOverTheAgeOfTheLastCheckpoint) {
   EXPECT_THAT(verdict(), ElementsAre("P3"));
 }
 
+TEST_F(Followers, ThatGoLiveAreJudgedEvenIfTheirAdoptionWasNeverMarked) {
+  work(2 * second);
+  follow(checkpoint_of_age(second));
+  take_over();
+  life_of(actor).is_rehearsal = true;
+  life_of(actor).adopted.reset();
+  work(12 * second);
+  report_checkpoint(11);
+  EXPECT_THAT(verdict(), ElementsAre("P3"));
+}
+
 TEST_F(Followers, ThatCrashShowTheAgeOfACheckpointFromBeforeTheMove) {
   work(8 * second);
   const Actor checkpoint = checkpoint_of_age(4 * second);

@@ -142,7 +142,9 @@ void note_if_follower(Process& process, std::uint32_t number, const Faults& faul
   };
   life.is_follower = (traced.is_rehearsal || traced.adopted) &&
                      std::ranges::any_of(std::span(process.lives).first(number), ran_then);
-  life.began = life.is_follower ? traced.adopted.value_or(traced.opened) : traced.opened;
+  // One that went live is the process's life, whether or not its node said so.
+  const Time took_over = traced.adopted.value_or(life.resume ? life.caught_up : traced.opened);
+  life.began = life.is_follower ? took_over : traced.opened;
 }
 
 bool follows_from(const Process& process, std::uint32_t node, std::uint32_t ancestor) {

@@ -58,7 +58,8 @@ Time unsaved_for(const Process& process, const Life& life, const CheckpointSampl
 const Life* life_at(const Process& process, Time time) {
   const Life* found = nullptr;
   for (const Life& life : process.lives) {
-    if (life.began <= time && !(life.is_follower && life.traced->is_rehearsal)) found = &life;
+    const bool only_followed = life.is_follower && life.traced->is_rehearsal && !life.resume;
+    if (life.began <= time && !only_followed) found = &life;
   }
   return found;
 }
