@@ -13,7 +13,7 @@ namespace {
 
 using enum HostSample::Count;
 
-constexpr Time period_min = 100 * millisecond;
+constexpr Time period_min = 200 * millisecond;
 /// A script that is long is sampled less often.
 constexpr int samples_max = 20'000;
 constexpr int looks_max = 5;
