@@ -11,8 +11,8 @@
 #include "io/disk.h"
 #include "kernel/factory.h"
 #include "metrics/page.h"
-#include "node/answer_wait.h"
 #include "node/command_handler.h"
+#include "node/departure.h"
 #include "node/reception.h"
 #include "node/speed_meter.h"
 #include "node/successions.h"
@@ -95,6 +95,9 @@ class Node final : public store::Owner {
   void on_stop_abandoned() override;
   void on_hand_over(ShardId shard, Task done) override;
   [[nodiscard]] bool delays_hand_over(ShardId shard) const override;
+  void on_hand_over_given_up(ShardId shard) override;
+  void on_asked_to_inherit(ShardId shard, const store::HeirQuestion& question) override;
+  void on_inheritance_off(ShardId shard) override;
   [[nodiscard]] bool is_recovering() const override;
   void weigh(store::AdminReply& reply) const override;
 
@@ -106,8 +109,8 @@ class Node final : public store::Owner {
   struct Owned {
     std::unique_ptr<Shard> shard;
     std::unique_ptr<CommandHandler> commands;
-    Hold hand_over;
-    std::optional<AnswerWait> answers;
+    /// Null unless it is being handed over.
+    std::unique_ptr<Departure> departure;
   };
 
   class Adoption;

@@ -29,6 +29,9 @@ constexpr Duration memory_check_every = 500ms;
 /// it sleeps so many times sooner.
 constexpr Duration nap_after = 100ms;
 constexpr int hurry_in_shortage = 10;
+/// A process's next owner is told of any larger change in its size.
+constexpr std::uint64_t weight_slack_divisor = 16;
+constexpr std::uint64_t weight_slack_bytes = 2 << 20;
 /// By then, every wait that it is in has lasted long enough to show whether it is stuck.
 constexpr Duration idle_after = 2 * Watchers::wait_max + 1s;
 
@@ -168,6 +171,14 @@ void Process::follow_weight() {
     return;
   memory_->on_weighed(life_->weight().whole_bytes(), life_->weight().absent_bytes());
   if (life_->is_asleep()) memory_->on_asleep(!life_->is_fast_asleep());
+}
+
+void Process::log_weight() {
+  if (!live() || life_->is_asleep() || history_->checkpoint().count() == 0) return;
+  const std::uint64_t held = life_->weight().whole_bytes();
+  const auto [less, more] = std::minmax({held, history_->checkpoint().resident_bytes()});
+  if (held > 0 && more - less > less / weight_slack_divisor + weight_slack_bytes)
+    history_->note_weight(held);
 }
 
 bool Process::follow_sleep(Instant now) {
@@ -476,6 +487,10 @@ void Process::on_stopped() {
 void Process::quiesce() {
   // It will catch up from its log.
   if (life_ && history_->allowance().is_blocked()) drop_life();
+  stop_for_next_owner();
+}
+
+void Process::stop_for_next_owner() {
   is_quiesced_ = true;
   stop_at_checkpoint([this] {
     watchers_.notify();

@@ -81,7 +81,11 @@ class Process {
   void retain(const outside::Retention& change);
   /// Stops it at a fresh checkpoint, but lets the next owner run it.
   void quiesce();
-  /// Undoes that, once any checkpoint that it began is done.
+  /// The same, but one whose checkpoint waits for room goes on waiting.
+  void stop_for_next_owner();
+  /// Has the log say how much memory it holds, if its checkpoint is far off.
+  void log_weight();
+  /// Undoes either stop, once any checkpoint that it began is done.
   void carry_on();
   /// It has no life, and no checkpoint on its way.
   [[nodiscard]] bool is_at_rest() const { return !life_ && !cleanup_.is_ending(); }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "node/heir.pb.h"
 #include "node/memory_room.h"
 #include "process/life/life.h"
 
@@ -18,28 +19,47 @@ struct Inheritance {
   std::vector<std::string> reports;
 };
 
-/// Restores and replays a shard's processes while its owner is silent, before this node is elected.
-/// It goes by records that may never be committed, and has no effect but on this node's load.
+/// Restores and replays a shard's processes before this node is elected: while their owner is
+/// silent, or still runs them. It goes by records that may never be committed, and has no effect
+/// but on this node's load.
 class Rehearsal {
  public:
   Rehearsal(process::Facilities& facilities, process::Uploads& uploads, MemoryRoom& memory)
       : facilities_(facilities), uploads_(uploads), memory_(memory) {}
 
-  /// It leaves out a process that would not simply be resumed, or that does not fit.
+  /// It leaves out a process that would not simply be resumed, or that does not fit. One that it
+  /// has already goes on, or starts over if this history has another checkpoint.
   void add(std::unique_ptr<process::History> history);
   /// For a process of the adopted log. It has a life only if that log goes on from the rehearsed
   /// one.
   [[nodiscard]] Inheritance take(std::unique_ptr<process::History> adopted);
 
+  /// It is for a planned move from now on. `on_change` runs when `answer` may have changed.
+  void follow(std::function<void()> on_change);
+  /// Gives up the replays that compute for long. They would never catch up with their owner.
+  void drop_heavy();
+  /// Nothing until each process has come to the end of its history, or has a trouble.
+  [[nodiscard]] std::optional<HeirsAnswer> answer() const;
+
  private:
   struct Part {
     Inheritance inheritance;
     std::optional<MemoryRoom::Claim> memory;
+    /// Set once it is known to get no further with this history.
+    std::optional<HeirsAnswer::Trouble> trouble;
+    /// Its life's CPU time when it was first found to be behind. Nothing while it is not.
+    std::optional<Duration> cpu_when_behind;
+    bool has_caught_up_once = false;
   };
+
+  void begin_life(Part& part);
+  void give_up(Part& part, HeirsAnswer::Trouble::Kind kind, std::string reason = {});
 
   process::Facilities& facilities_;
   process::Uploads& uploads_;
   MemoryRoom& memory_;
+  /// Null unless it is for a planned move.
+  std::function<void()> on_change_;
   std::map<ProcessId, Part> parts_;
 };
 

@@ -1,7 +1,5 @@
 #include "node/shard.h"
 
-#include <spdlog/spdlog.h>
-
 #include "node/restart_policy.h"
 #include "node/watching/process_status.h"
 #include "process/history/leftovers.h"
@@ -31,10 +29,6 @@ constexpr Duration turn_wait_max = 40s;
 constexpr std::uint64_t carrying_divisor = 64;
 constexpr std::uint64_t erasing_divisor = 4;
 constexpr std::size_t reclaims_before_weighing = 10;
-/// Half of the time that the store allows for a hand-over.
-constexpr Duration early_checkpoints_max = 1500ms;
-
-bool is_parallel(const Process* process) { return process->history().spec().has_parallel_cores(); }
 
 }  // namespace
 
@@ -165,7 +159,7 @@ void Shard::on_wake(ProcessId id) {
 }
 
 bool Shard::quiesce() {
-  is_quiesced_ = true;
+  is_stopping_ = true;
   bool is_quiet = true;
   for (const auto& [name, process] : named_) {
     upgrades_.review(name);
@@ -175,40 +169,19 @@ bool Shard::quiesce() {
   }
   if (!is_quiet) return false;
   erase_purged();
-  if (sweep_before_ != LogIndex{} && !stop_by_) reclaim();
+  if (sweep_before_ != LogIndex{}) reclaim();
   return log_.is_committed();
 }
 
 void Shard::carry_on() {
-  if (stop_by_) return;
-  is_quiesced_ = false;
-  for (const auto& [name, process] : named_) process->carry_on();
+  is_stopping_ = false;
+  if (is_leaving_) return;
+  for (Process* process : all()) process->carry_on();
 }
 
-bool Shard::part() {
-  if (!stop_by_) {
-    stop_by_ = facilities_.loop.now() + early_checkpoints_max;
-    for (const auto& [id, process] : processes_) {
-      process::Life* life = process->live();
-      if (life == nullptr || !life->has_unsaved_work()) continue;
-      ++early_checkpoints_;
-      life->checkpoint(lifetime_.guard([this] { --early_checkpoints_; }));
-    }
-  }
-  const Instant now = facilities_.loop.now();
-  if (early_checkpoints_ > 0 && now < *stop_by_) return false;
-  if (!stopped_at_ && early_checkpoints_ > 0 && facilities_.checkpoints.is_congested() &&
-      std::ranges::none_of(awake_, is_parallel)) {
-    spdlog::info("shard {}: checkpoints are too slow here, so its next owner will replay its log",
-                 log_.shard().value());
-    return true;
-  }
-  const Instant stopped_at = *(stopped_at_ = stopped_at_.value_or(now));
-  if (!quiesce()) return false;
-  spdlog::info("shard {}: saved in {} ms while it ran, and in {} ms more once it had stopped",
-               log_.shard().value(), (stopped_at + early_checkpoints_max - *stop_by_) / 1ms,
-               (now - stopped_at) / 1ms);
-  return true;
+void Shard::set_leaving(bool is_leaving) {
+  is_leaving_ = is_leaving;
+  if (!is_quiesced()) carry_on();
 }
 
 std::optional<store::Resources> Shard::use() const {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <ranges>
 #include <set>
 #include <string>
 
@@ -27,12 +28,18 @@ class Shard {
   static std::unique_ptr<Shard> rehearse(process::Facilities& facilities, Admission& admission,
                                          ShardId id, process::HistoryReader log);
 
+  /// Until it is opened.
+  [[nodiscard]] Rehearsal& rehearsal() { return rehearsal_.value(); }
   [[nodiscard]] process::ShardLog& log() { return log_; }
   [[nodiscard]] process::Uploads& uploads() { return uploads_; }
   [[nodiscard]] process::Notes& notes() { return notes_; }
   [[nodiscard]] Upgrades& upgrades() { return upgrades_; }
   /// By name, the removed ones too.
   [[nodiscard]] const std::map<std::string, Process*>& named() const { return named_; }
+  /// Also those that have lost their names.
+  [[nodiscard]] auto all() const {
+    return std::views::transform(processes_, [](const auto& entry) { return entry.second.get(); });
+  }
   [[nodiscard]] const std::vector<Process*>& awake() const { return awake_; }
   /// Wakes it. First takes any step of its upgrade or restart that is due, so that no command meets
   /// one half done.
@@ -63,15 +70,15 @@ class Shard {
   }
 
   /// It is being stopped or handed over, so nothing should be started.
-  [[nodiscard]] bool is_quiesced() const { return is_quiesced_ || stop_by_; }
+  [[nodiscard]] bool is_quiesced() const { return is_stopping_ || is_leaving_; }
+  [[nodiscard]] bool is_stopping() const { return is_stopping_; }
   /// Stops each process at a fresh checkpoint. Call it again until it says that all are at rest,
   /// and all is committed.
   [[nodiscard]] bool quiesce();
-  /// Undoes that, unless the shard is being handed over.
+  /// Undoes that, but for what a hand-over has stopped too.
   void carry_on();
-  /// Quiesces before a hand-over. All wait for the slowest, so each process first takes a
-  /// checkpoint while everything still runs, which leaves little for their last.
-  [[nodiscard]] bool part();
+  /// A Departure is stopping its processes. Once that is over, those that have no life get one.
+  void set_leaving(bool is_leaving);
 
   /// What its processes have lately held and spent. Empty while they may still be settling in.
   [[nodiscard]] std::optional<store::Resources> use() const;
@@ -122,7 +129,8 @@ class Shard {
   std::vector<Process*> awake_;
   IdleProcesses idle_;
   std::function<void(const std::string&)> on_unsettled_ = [](const std::string&) {};
-  bool is_quiesced_ = false;
+  bool is_stopping_ = false;
+  bool is_leaving_ = false;
   /// The IDs and origins of those that have gone: the latest, and as many before them. A command
   /// whose reply was lost must not start one again.
   std::array<std::set<ProcessId>, 2> gone_;
@@ -158,12 +166,6 @@ class Shard {
   /// The purged processes that the store has been told of.
   std::set<ProcessId> erasing_;
 
-  /// Once it is being handed over: those early checkpoints that have yet to be appended, and for
-  /// how long.
-  int early_checkpoints_ = 0;
-  std::optional<Instant> stop_by_;
-  std::optional<Instant> stopped_at_;
-  Lifetime lifetime_;
   std::multiset<process::LogIndex> wanted_;
 };
 

@@ -13,6 +13,8 @@ constexpr Duration rehearsal_time_max = 3s;
 constexpr Duration voters_wait_max = 60s;
 /// Overload makes owners late, and must not be fed by the false alarms that this causes.
 constexpr Duration wary_time = 30s;
+/// Longer than any owner waits for an answer.
+constexpr Duration question_time_max = 70s;
 /// It is copied in one turn of the loop.
 constexpr std::size_t log_bytes_max = 16 << 20;
 
@@ -47,6 +49,22 @@ void Successions::expect_again(ShardId shard, NodeId self) {
   }
 }
 
+void Successions::follow(ShardId shard, const store::HeirQuestion& question) {
+  Succession& succession = successions_[shard];
+  if (!succession.heir) {
+    succession.lifetime.renew();
+    succession.last_owner.reset();
+    if (!succession.shard) succession.shard = Shard::rehearse(facilities_, admission_, shard, {});
+    succession.heir =
+        std::make_unique<Heir>(facilities_, succession.shard->log(), succession.shard->rehearsal());
+  }
+  if (succession.heir->question() != question) {
+    succession.deadline =
+        facilities_.loop.after(question_time_max, [this, shard] { stop_following(shard); });
+  }
+  succession.heir->on_asked(question);
+}
+
 Successions::Succession* Successions::rehearse(ShardId shard) {
   std::vector<std::string> records;
   std::size_t bytes = 0;
@@ -79,10 +97,10 @@ void Successions::tick() {
 }
 
 void Successions::call_off(ShardId shard) {
-  const auto succession = successions_.extract(shard);
-  if (succession && !succession.mapped().last_owner) {
-    wary_until_ = facilities_.loop.now() + wary_time;
-  }
+  const auto found = successions_.find(shard);
+  if (found == successions_.end() || found->second.heir) return;
+  if (!found->second.last_owner) wary_until_ = facilities_.loop.now() + wary_time;
+  successions_.erase(found);
 }
 
 std::unique_ptr<Shard> Successions::take(ShardId shard) {

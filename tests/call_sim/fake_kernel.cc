@@ -40,7 +40,7 @@ class FakeKernels::FakeKernel final : public kernel::Kernel {
     INVARIANT(state_ == State::ready);
     state_ = State::executing;
     plan_turn_end(outside_.loans.lend());
-    if (model_.routine) return stop_after(50us, State::trapped);
+    if (model_.routine) return stop_after(factory_.run_time, State::trapped);
     const bool computes = loop_->random() % 40 == 0;
     stop_after(loop_->random() % (computes ? 100'000 : 300) * 1us, State::trapped);
   }

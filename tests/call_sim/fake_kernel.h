@@ -55,6 +55,9 @@ class FakeKernels final : public kernel::Factory {
   /// As when the host kills that kernel's process.
   void lose_kernel() { lose_(); }
 
+  /// How long each run of a Routine takes here.
+  Duration run_time = 50us;
+
  private:
   class FakeKernel;
 

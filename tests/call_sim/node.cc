@@ -194,7 +194,7 @@ void Node::resume(const Shard& shard) {
 
 bool Node::part(const Shard& shard) {
   const Tenure* tenure = find(shard);
-  return tenure != nullptr && tenure->is_current() && tenure->shard().part();
+  return tenure != nullptr && tenure->is_current() && tenure->shard().quiesce();
 }
 
 }  // namespace perdure::call_sim

@@ -131,7 +131,6 @@ def fill_memory(site):
     site.run("kill", "--signal", "USR1", "--yes", "plan-*")
     for name in names:
         site.wait_for_lines(name, 2)
-    site.run("checkpoint", "plan-*")
     return site
 
 

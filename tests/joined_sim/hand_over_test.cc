@@ -1,95 +1,244 @@
-// A planned move off a machine that is too slow to save its processes.
+// Planned moves of a shard of processes.
 
 #include <gmock/gmock.h>
 
-#include "coordinator/survey.h"
 #include "store/open.h"
-#include "tests/joined_sim/site.h"
+#include "tests/joined_sim/store_console.h"
 
 namespace perdure::joined_sim {
 namespace {
 
-using coordinator::NodeAdmin;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
 
-class HandingOver : public ::testing::Test {
- protected:
-  ~HandingOver() override { console_.kill(); }
-
-  NodeAdmin::Replies ask(const NodeAdmin::Requests& requests) {
-    std::optional<NodeAdmin::Replies> replies;
-    console_.kill();
-    console_.start<Asker>(site, requests, replies);
-    EXPECT_TRUE(site.world.clock.run_until([&] { return replies.has_value(); }, Site::deadline));
-    return replies.value_or(NodeAdmin::Replies{});
-  }
-
-  coordinator::ShardView view() {
-    NodeAdmin::Requests requests;
-    for (const auto& [node, address] : site.addresses()) requests[node];
-    return coordinator::Survey(ask(requests), 1).shards[0];
-  }
-
-  /// Between two answers, when each of the owner's workers takes `job_time` over a job.
-  Duration longest_gap_in_a_move(Duration job_time) {
+/// A site with one shard of four processes, which have had their first checkpoints.
+class Move {
+ public:
+  /// Without `has_routines`, they compute and are pre-empted at random, and one is parallel.
+  explicit Move(std::uint64_t seed = 1, bool has_routines = true)
+      : site(seed, {.shards = 1,
+                    .servers = {call_sim::server_names.begin(), call_sim::server_names.end()},
+                    .routines = std::vector(
+                        4, has_routines ? std::optional(call_sim::Routine{"ledger-0", 10ms})
+                                        : std::nullopt),
+                    .log_file_bytes = store::Options().log_file_bytes}) {
     EXPECT_TRUE(site.found());
-    const coordinator::ShardView before = view();
-    const NodeId owner = before.owner.value();
-    const NodeId heir{before.config().members(1)};
-    site.hosts[owner.value()].set_job_latency({job_time, job_time});
-    site.run_for(15s);
-
-    NodeAdmin::Requests requests;
-    requests[owner].add_hand_over()->set_heir(heir.value());
-    EXPECT_THAT(ask(requests).at(owner)->refusals(), ::testing::IsEmpty());
-
-    Duration gap{};
-    Duration longest_gap{};
-    for (int step = 0; step < 400; ++step) {
-      const std::uint64_t answers = site.record.answers;
-      site.run_for(20ms);
-      gap = site.record.answers > answers ? 0ms : gap + 20ms;
-      longest_gap = std::max(longest_gap, gap);
-    }
-    EXPECT_EQ(view().owner, heir);
-    EXPECT_EQ(site.record.violations, std::vector<std::string>());
-    return longest_gap;
+    site.coordinator.kill();
+    site.run_for(has_routines ? 7s : 2s);
+    before_ = view();
   }
 
-  Site site{1,
-            {.shards = 1,
-             .servers = {"ledger-0"},
-             .routines = std::vector<std::optional<call_sim::Routine>>(
-                 4, call_sim::Routine{"ledger-0", 27ms}),
-             .log_file_bytes = store::Options().log_file_bytes}};
+  [[nodiscard]] NodeId giver_id() const { return before_.owner.value(); }
+  [[nodiscard]] NodeId heir_id() const { return NodeId{before_.config().members(1)}; }
+  Host& giver() { return site.hosts[giver_id().value()]; }
+  Host& heir() { return site.hosts[heir_id().value()]; }
+
+  coordinator::ShardView view() { return stores_.view_of(0); }
+  void begin() { EXPECT_TRUE(stores_.hand_over(before_, heir_id())); }
+
+  void drain_giver() {
+    coordinator::NodeAdmin::Requests requests;
+    for (const auto& [node, address] : site.addresses()) {
+      requests[node].mutable_drained()->add_nodes(giver_id().value());
+      requests[node].set_exclusions_version(1000);
+    }
+    stores_.ask(requests);
+  }
+
+  /// As with rdrand: no replay repeats what they do from now on.
+  void spoil_replays() {
+    for (call_sim::ProcessModel& process : site.processes) process.diverges = true;
+  }
+
+  void slow_programs_on(Host& host) {
+    for (std::size_t process = 0; process < site.processes.size(); ++process)
+      host.kernels_of(process).run_time = 40ms;
+  }
+
+  /// Of any process, between two of its new calls. It runs the site for `time`.
+  Duration longest_pause(Duration time) {
+    std::map<std::size_t, std::pair<std::size_t, Instant>> latest;
+    Duration longest{};
+    for (const Instant end = site.world.clock.now() + time; site.world.clock.now() < end;) {
+      for (const call_sim::ProcessModel& process : site.processes) {
+        const Instant now = site.world.clock.now();
+        auto& [issued, at] = latest.try_emplace(process.number, 0, now).first->second;
+        if (std::exchange(issued, process.issued_max) != process.issued_max) at = now;
+        longest = std::max(longest, now - at);
+      }
+      site.run_for(2ms);
+    }
+    return longest;
+  }
+
+  [[nodiscard]] std::size_t count_checkpoints() const {
+    std::size_t count = 0;
+    for (const call_sim::ProcessModel& process : site.processes) count += process.snapshots.size();
+    return count;
+  }
+
+  /// None is parked, stopped or without an owner.
+  void expect_all_to_run() {
+    for (const call_sim::ProcessModel& process : site.processes) {
+      const auto has_called = [&, issued = process.issued_max] {
+        return process.issued_max > issued + 2;
+      };
+      EXPECT_TRUE(site.world.clock.run_until(has_called, Site::deadline)) << process.process_name();
+    }
+    EXPECT_THAT(site.record.violations, IsEmpty());
+  }
+
+  Site site;
 
  private:
-  struct Asker {
-    Asker(sim::Machine& machine, const Site& site, const NodeAdmin::Requests& requests,
-          std::optional<NodeAdmin::Replies>& replies)
-        : admin(machine.loop(), machine.network(), site.addresses()) {
-      admin.ask_each(requests, 1s, [&replies](const NodeAdmin::Replies& got) { replies = got; });
-    }
-
-    NodeAdmin admin;
-  };
-
-  sim::Machine console_{site.world, "admin"};
+  StoreConsole stores_{site};
+  coordinator::ShardView before_;
 };
 
-TEST_F(HandingOver, AnOwnerWhoseCheckpointsAreLateStopsNoProcessForAnother) {
-  EXPECT_LT(longest_gap_in_a_move(800ms) / 1ms, 500);
+TEST(PlannedMove, TakesNoCheckpointAndPausesForAboutAnElection) {
+  Move move;
+  const std::size_t checkpoints = move.count_checkpoints();
+
+  move.begin();
+
+  EXPECT_LT(move.longest_pause(150ms) / 1ms, 50);
+  EXPECT_EQ(move.view().owner, move.heir_id());
+  EXPECT_LE(move.count_checkpoints(), checkpoints + 1);
+  move.expect_all_to_run();
 }
 
-TEST_F(HandingOver, OneWhoseCheckpointsAreOnlySlowLeavesNothingToReplay) {
-  for (call_sim::ProcessModel& process : site.processes) process.diverges = true;
+TEST(PlannedMove, NeedsNothingOfAGiversWorkers) {
+  Move move;
+  move.giver().set_job_latency({800ms, 800ms});
+  move.site.run_for(15s);
 
-  EXPECT_LT(longest_gap_in_a_move(100ms) / 1ms, 1500);
+  move.begin();
 
-  for (const call_sim::ProcessModel& process : site.processes) {
-    const std::size_t issued = process.issued_max;
-    site.run_for(1s);
-    EXPECT_GT(process.issued_max, issued) << process.process_name();
+  EXPECT_LT(move.longest_pause(1s) / 1ms, 100);
+  EXPECT_EQ(move.view().owner, move.heir_id());
+  move.expect_all_to_run();
+}
+
+TEST(PlannedMove, KeepsEachProcessToItsTimesForCheckpoints) {
+  Move move;
+  std::map<std::size_t, std::pair<std::size_t, Instant>> latest;
+  for (int step = 0; step < 150; ++step) {
+    if (step == 60) move.begin();
+    for (const call_sim::ProcessModel& process : move.site.processes) {
+      const Instant now = move.site.world.clock.now();
+      auto& [count, at] = latest.try_emplace(process.number, 0, now).first->second;
+      if (std::exchange(count, process.snapshots.size()) != process.snapshots.size()) at = now;
+      ASSERT_LE((now - at) / 1ms, 6200) << process.process_name();
+    }
+    move.site.run_for(100ms);
   }
+  EXPECT_EQ(move.view().owner, move.heir_id());
+}
+
+TEST(PlannedMove, MovesByCheckpointWhatCannotBeReplayedHoweverSlowThatIs) {
+  for (const Duration job_time : {1ms, 100ms, 800ms}) {
+    SCOPED_TRACE(job_time / 1ms);
+    Move move;
+    move.giver().set_job_latency({job_time, job_time});
+    move.spoil_replays();
+    move.site.run_for(15s);
+
+    move.begin();
+    move.site.run_for(20s);
+
+    EXPECT_EQ(move.view().owner, move.heir_id());
+    move.expect_all_to_run();
+  }
+}
+
+TEST(PlannedMove, ParksNoProcessThatDivergesInItsLastSteps) {
+  for (Duration delay{}; delay < 12ms; delay += 1500us) {
+    SCOPED_TRACE(delay / 1us);
+    Move move(1 + delay / 1us);
+    move.begin();
+    move.site.run_for(delay);
+
+    move.spoil_replays();
+    move.site.run_for(1s);
+
+    EXPECT_EQ(move.view().owner, move.heir_id());
+    move.expect_all_to_run();
+  }
+}
+
+TEST(PlannedMove, IsGivenUpWithoutAPauseIfTheHeirCannotCatchUp) {
+  Move move;
+  move.slow_programs_on(move.heir());
+
+  move.begin();
+
+  EXPECT_LT(move.longest_pause(22s) / 1ms, 50);
+  const coordinator::ShardView after = move.view();
+  EXPECT_EQ(after.owner, move.giver_id());
+  EXPECT_THAT(after.status.refusal(), HasSubstr("has not caught up"));
+  move.expect_all_to_run();
+}
+
+TEST(PlannedMove, OfADrainedNodeGoesByCheckpointIfNoHeirCanCatchUp) {
+  Move move;
+  for (Host& host : move.site.hosts) {
+    if (&host != &move.giver()) move.slow_programs_on(host);
+  }
+
+  move.drain_giver();
+  move.site.run_for(25s);
+
+  EXPECT_NE(move.view().owner.value(), move.giver_id());
+  move.expect_all_to_run();
+}
+
+/// Whether the processes have routines, and whether the giver crashes or the heir.
+class CrashInAMove : public ::testing::TestWithParam<std::tuple<bool, bool>> {};
+
+TEST_P(CrashInAMove, AtEachStepLosesNothing) {
+  const auto [has_routines, is_giver] = GetParam();
+  const Duration whole = [&] {
+    Move move(1, has_routines);
+    move.begin();
+    const Instant began = move.site.world.clock.now();
+    for (int looks = 0; move.view().owner != move.heir_id() && looks < 1000; ++looks) continue;
+    EXPECT_EQ(move.view().owner, move.heir_id());
+    return move.site.world.clock.now() - began;
+  }();
+
+  constexpr int steps = 20;
+  for (int step = 0; step <= steps; ++step) {
+    SCOPED_TRACE(step);
+    Move move(1, has_routines);
+    move.begin();
+    move.site.run_for(whole * step / steps);
+
+    (is_giver ? move.giver() : move.heir()).crash(step % 2 == 0);
+
+    move.expect_all_to_run();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, CrashInAMove, ::testing::Combine(::testing::Bool(), ::testing::Bool()));
+
+TEST(PlannedMove, WhoseHeirDiesLetsEvenUnreplayableProcessesRunOn) {
+  int times_kept = 0;
+  for (Duration delay{}; delay < 30ms; delay += 2ms) {
+    SCOPED_TRACE(delay / 1ms);
+    Move move;
+    move.spoil_replays();
+    move.begin();
+    move.site.run_for(delay);
+
+    move.heir().crash(true);
+    move.site.run_for(3s);
+
+    // Otherwise it has resigned, and that is a crash like any other.
+    if (move.view().status.moves_given_up() == 0) continue;
+    ++times_kept;
+    move.expect_all_to_run();
+  }
+  EXPECT_GT(times_kept, 3);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "tests/joined_sim/observer.h"
+#include "tests/joined_sim/store_console.h"
 
 namespace perdure::joined_sim {
 
@@ -38,6 +39,7 @@ class Ordeal {
   void partition();
   void spoil_disk(bool is_old);
   void lose_process();
+  void move_shard();
 
   // ordeal.cc
   /// Notes a violation unless `goal` holds within the deadline.
@@ -53,6 +55,7 @@ class Ordeal {
   sim::Chance& chance_ = site_.world.chance;
   sim::Fabric& fabric_ = site_.world.fabric;
   Record& record_ = site_.record;
+  StoreConsole stores_{site_};
   Sightings sightings_;
   std::deque<sim::Machine> observers_;
   std::vector<const Fault*> menu_;

@@ -47,6 +47,7 @@ const std::vector<Ordeal::Fault>& Ordeal::faults() {
       {"empty disk", 1, [](Ordeal& it) { it.spoil_disk(false); }},
       {"old disk", 1, [](Ordeal& it) { it.spoil_disk(true); }},
       {"process lost on its node", 2, [](Ordeal& it) { it.lose_process(); }},
+      {"planned move", 5, [](Ordeal& it) { it.move_shard(); }},
       {"power cut of a name replica", 1,
        [](Ordeal& it) {
          it.site_.names[it.chance_.below(it.site_.names.size())].machine.cut_power();
@@ -184,6 +185,20 @@ void Ordeal::lose_process() {
   for (const Host& host : site_.hosts) {
     if (host.machine.running()) host.kernels_of(process).lose_kernel();
   }
+}
+
+/// Mostly its giver or its heir then fails, at any step of the move.
+void Ordeal::move_shard() {
+  const coordinator::ShardView shard = stores_.view_of(chance_.below(site_.shape.shards));
+  if (!shard.owner) return;
+  const auto& members = shard.config().members();
+  const NodeId heir{members[static_cast<int>(chance_.below(members.size()))]};
+  if (!stores_.hand_over(shard, heir)) return;
+  ++record_.counts["a planned move began"];
+  site_.run_for(chance_.between({}, chance_.percent(70) ? 30ms : 300ms));
+  Host& victim = site_.hosts[(chance_.percent(50) ? heir : *shard.owner).value()];
+  if (!victim.machine.running() || chance_.percent(25)) return;
+  chance_.percent(70) ? victim.crash(chance_.percent(50)) : victim.machine.loop().pause(any_span());
 }
 
 }  // namespace perdure::joined_sim

@@ -14,7 +14,7 @@ TEST(RandomFaults, ChosenSeedsPass) {
        {"fault: old disk", "fault: empty disk", "a node crashed just before it synced a file",
         "a power cut lost writes to a node's folder", "a restored checkpoint held calls in flight",
         "the end of a turn was replayed", "an observer read the balance",
-        "an observer read a journal"}) {
+        "an observer read a journal", "a planned move began"}) {
     EXPECT_GT(totals[path], 0) << path;
   }
 }

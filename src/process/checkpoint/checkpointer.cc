@@ -55,6 +55,24 @@ void Checkpointer::follow_rush() {
   schedule_->stay_quiet_until(replays.rush_lasts_until());
 }
 
+void Checkpointer::keep_earlier_times() {
+  if (!has_run_since_last_) return;
+  const Duration age = facilities_.loop.wall_time() - Duration(history_.checkpoint().wall_ns());
+  // Those that are overdue do not all come at once.
+  const Duration soon(facilities_.loop.random() % (interval() / 5 + 1ns).count());
+  schedule_->count_from(facilities_.loop.now() - std::clamp(age, Duration{}, interval() - soon));
+}
+
+void Checkpointer::postpone(Duration time) {
+  postponement_ = facilities_.loop.after(time, [this] {
+    postponement_ = {};
+    queue_if_wanted();
+  });
+  if (is_writing() || copy_rounds_ > 0) return;
+  turn_.reset();
+  place_.move_to(stage());
+}
+
 void Checkpointer::abandon() {
   is_abandoned_ = true;
   writer_.reset();
@@ -91,7 +109,7 @@ void Checkpointer::want(store::Urgency urgency) {
 }
 
 void Checkpointer::queue_if_wanted() {
-  if (!wanted_ || is_requested_ || turn_ || is_writing()) return;
+  if (!wanted_ || is_requested_ || turn_ || is_writing() || postponement_) return;
   const Instant since = changed_at_.value_or(facilities_.loop.now());
   turn_.emplace(
       facilities_.checkpoints,

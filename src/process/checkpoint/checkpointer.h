@@ -38,6 +38,11 @@ class Checkpointer {
 
   /// The replay has ended. All the rest come after this.
   void start();
+  /// Right after that, for a life that takes over from one that ran until just now: its first
+  /// checkpoint is due an interval after that one's last.
+  void keep_earlier_times();
+  /// For so long, it begins none that nobody waits for.
+  void postpone(Duration time);
   /// Drops the checkpoint that is being written.
   void abandon();
 
@@ -149,6 +154,7 @@ class Checkpointer {
   Hold timer_;
   /// While it is set, one that is requested waits.
   Hold rest_;
+  Hold postponement_;
   Lifetime lifetime_;
 };
 

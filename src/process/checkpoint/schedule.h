@@ -40,7 +40,10 @@ class Schedule {
   }
 
   /// For a checkpoint that stands in for the next periodic one.
-  void count_from(Instant now) { due_ = now + interval_; }
+  void count_from(Instant now) {
+    due_ = now + interval_;
+    quiet_until_ = quiet_limit_ = Instant::min();
+  }
 
   [[nodiscard]] Instant due() const { return due_; }
 

@@ -390,10 +390,17 @@ LogIndex History::mark_asleep(std::uint64_t bytes) {
   return append(standing());
 }
 
+LogIndex History::note_weight(std::uint64_t bytes) {
+  base_.mutable_checkpoint()->set_resident_bytes(bytes);
+  return append(standing());
+}
+
 bool History::is_asleep() const {
   return checkpoint().has_asleep_bytes() &&
          std::ranges::all_of(batches_, [](const LoggedBatch& logged) {
-           return std::ranges::all_of(logged.batch.decode().entries(), &Entry::has_resumed_ns);
+           return std::ranges::all_of(logged.batch.decode().entries(), [](const Entry& entry) {
+             return entry.has_resumed_ns() || entry.has_mark();
+           });
          });
 }
 

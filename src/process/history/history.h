@@ -88,7 +88,7 @@ class History {
   }
   [[nodiscard]] std::size_t batch_bytes() const { return batch_bytes_; }
   [[nodiscard]] const Streams& streams() const { return streams_; }
-  /// It fell asleep at its checkpoint, and nothing has happened since but resumes.
+  /// It fell asleep at its checkpoint, and nothing has happened since but resumes and marks.
   [[nodiscard]] bool is_asleep() const;
   /// The memory that a resume needs.
   [[nodiscard]] std::uint64_t bytes_to_resume() const {
@@ -100,6 +100,9 @@ class History {
   [[nodiscard]] Duration earlier_away(Duration wall) const;
   /// The earliest record that it still needs.
   [[nodiscard]] LogIndex oldest() const;
+  [[nodiscard]] LogIndex newest() const {
+    return std::max(base_index_, batches_.empty() ? LogIndex{} : batches_.back().index);
+  }
 
   /// About what `carry_forward` would write.
   [[nodiscard]] std::size_t logged_bytes() const { return base_.ByteSizeLong() + batch_bytes_; }
@@ -151,6 +154,8 @@ class History {
   LogIndex mark_outdated();
   /// With the memory that it still holds. The next checkpoint undoes it.
   LogIndex mark_asleep(std::uint64_t bytes);
+  /// With the memory that it has come to hold since its checkpoint.
+  LogIndex note_weight(std::uint64_t bytes);
   LogIndex limit_memory(std::uint64_t bytes);
   /// The files of a new spec are on a quorum.
   LogIndex append(Upgrade upgrade);

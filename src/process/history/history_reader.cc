@@ -58,6 +58,7 @@ Result<> HistoryReader::gather(LogIndex index, std::string_view payload) {
     return {};
   }
   Gathered& process = gathered_[stored_id<ProcessId>(record.process())];
+  process.has_changed = true;
   if (record.has_base()) {
     process.base = std::move(*record.mutable_base());
     process.base_index = index;
@@ -137,6 +138,27 @@ Result<std::vector<std::unique_ptr<History>>> HistoryReader::finish(ShardLog& lo
       return fail(EIO, "the log of {} lacks batch {}", history.spec().name(), history.next_batch());
     }
     history.close_gap();
+  }
+  return histories;
+}
+
+Result<std::vector<std::unique_ptr<History>>> HistoryReader::copy_changed(ShardLog& log) {
+  TRY(outcome_);
+  std::vector<std::unique_ptr<History>> histories;
+  for (auto& [id, process] : gathered_) {
+    if (!std::exchange(process.has_changed, false) || !process.base) continue;
+    const Base& base = *process.base;
+    const std::uint64_t first = base.checkpoint().next_batch();
+    std::erase_if(process.batches, [&](const auto& entry) {
+      return entry.first < first || entry.second.index.value() <= base.void_through();
+    });
+    History::Saved saved{id, base, process.base_index, {}, Streams(base.checkpoint().streams())};
+    for (const auto& [number, batch] : process.batches) {
+      if (const std::uint64_t next = first + saved.batches.size(); number != next)
+        return fail(EIO, "the log of {} lacks batch {}", base.spec().name(), next);
+      saved.batches.push_back(batch);
+    }
+    histories.push_back(History::load(log, std::move(saved)));
   }
   return histories;
 }

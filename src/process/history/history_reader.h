@@ -28,6 +28,10 @@ class HistoryReader {
   /// accepted loss, a history ends at its first gap. Otherwise a gap is an error.
   [[nodiscard]] Result<std::vector<std::unique_ptr<History>>> finish(ShardLog& log);
 
+  /// For a log that still grows, in place of `digest` and the rest: the processes that it has had
+  /// records of since the last call. Their streams are left as their checkpoints have them.
+  [[nodiscard]] Result<std::vector<std::unique_ptr<History>>> copy_changed(ShardLog& log);
+
  private:
   /// The latest of everything that the log holds for one process.
   struct Gathered {
@@ -36,6 +40,7 @@ class HistoryReader {
     /// By number.
     std::map<std::uint64_t, History::LoggedBatch> batches;
     Duration ticked{};
+    bool has_changed = false;
   };
 
   void follow(const Tick& tick);

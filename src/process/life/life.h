@@ -51,23 +51,35 @@ class Life {
     /// It has been weighed, and runs no more until `may_wake` gives true, or `on_admitted`.
     std::function<void()> on_asleep = [] {};
     std::function<bool()> may_wake = [] { return true; };
+    /// A rehearsal has come as far as it can. It is called inside the life's job.
+    std::function<void()> on_rehearsed = [] {};
   };
 
+  /// A *rehearsal* is a life on a shard that is not owned. It stops short of the log's last step,
+  /// or of its last entry if that is a Mark. So it can neither record nor send anything, until
+  /// `begin`.
   Life(Facilities& facilities, Uploads& uploads, History& history, Events events,
        bool is_rehearsal = false);
   ~Life();
 
-  /// A life on a shard that is not owned. It stops short of the log's last step, and so can neither
-  /// record nor send anything, until `begin`.
-  static std::unique_ptr<Life> rehearse(Facilities& facilities, Uploads& uploads, History& history,
-                                        std::function<void(std::string)> on_report);
-  void begin(Events events);
-  [[nodiscard]] bool has_stopped() const { return has_stopped_; }
-  /// A rehearsal has come as far as it can.
-  [[nodiscard]] bool has_rehearsed() const {
-    return !strand_.is_running() && (has_stopped_ || (is_restored_ && is_at_last_logged_step()));
-  }
+  // These need a rehearsal.
 
+  void begin(Events events);
+  /// History::extend_to may have given it more to replay.
+  void follow_history();
+  /// It takes over from a life that still runs, so it waits for no other replay, and keeps to that
+  /// life's times for checkpoints.
+  void expect_planned_move();
+  /// It has come as far as it can.
+  [[nodiscard]] bool has_reached_end() const { return has_reached_end_; }
+  /// The same, or it has stopped; and its kernel is free.
+  [[nodiscard]] bool has_rehearsed() const {
+    return !strand_.is_running() && (has_stopped_ || has_reached_end_);
+  }
+  /// It has reached a halt, but the log has output or readings that the program has yet to match.
+  [[nodiscard]] bool has_unchecked_halt() const;
+
+  [[nodiscard]] bool has_stopped() const { return has_stopped_; }
   [[nodiscard]] bool has_caught_up() const { return outside_.dispatcher() != nullptr; }
   [[nodiscard]] bool is_live() const { return has_caught_up() && !has_stopped_; }
   [[nodiscard]] int host_pid() const;
@@ -155,6 +167,20 @@ class Life {
   /// The program gets no further than its next checkpoint.
   void hold() { is_held_ = true; }
   [[nodiscard]] bool is_held() const { return is_held_; }
+
+  /// Soon weighs it, and has the log show how far it has come.
+  void mark();
+  [[nodiscard]] bool owes_mark() const { return owes_mark_; }
+  /// A replay of its log could take over from it.
+  [[nodiscard]] bool can_halt() const;
+  /// Stops it at its next system call, and ends its log with a Mark. It then takes no input until
+  /// `go_on`.
+  void halt();
+  void go_on();
+  [[nodiscard]] bool is_halting() const { return halt_ != Halt::none; }
+  [[nodiscard]] bool has_halted() const { return halt_ == Halt::done && !recorder_.is_holding(); }
+  void postpone_checkpoints(Duration time) { checkpointer_.postpone(time); }
+
   [[nodiscard]] const UpgradePoint& upgrade_point() const { return point_; }
   void on_old_program_holds_none() { point_.on_old_program_holds_none(); }
   /// The program is ready to go on, but has used its share of the disks.
@@ -176,6 +202,7 @@ class Life {
  private:
   using State = kernel::Kernel::State;
   enum class DiskWait : std::uint8_t { none, credit, room };
+  enum class Halt : std::uint8_t { none, asked, done };
   enum class Sleep : std::uint8_t { awake, light, deep };
   enum class Wish : std::uint8_t { none, nap, sleep, awaits_checkpoint, sleep_after_checkpoint };
 
@@ -202,6 +229,13 @@ class Life {
   /// False if there is nothing more to do for now.
   bool advance();
   [[nodiscard]] bool is_at_last_logged_step() const;
+  void find_end_of_log();
+  void on_reached_end();
+  /// It is asked to halt, and a Mark would show all that it has done.
+  [[nodiscard]] bool is_at_halt() const;
+  /// Records the Marks that are due. True if it must take no input.
+  [[nodiscard]] bool follow_move();
+  void record_mark(bool is_halt);
   /// Takes a process that has replayed the log of release 0.1.0 to today's emulation.
   void convert();
   bool advance_program();
@@ -270,6 +304,15 @@ class Life {
                                 [this] { return lease_term(); }};
   /// The step of the log's last entry, until it may take that.
   std::optional<std::uint64_t> last_logged_step_;
+  /// That entry, if it is one.
+  std::optional<Entry::Mark> last_mark_;
+  bool has_reached_end_ = false;
+  bool is_moving_in_ = false;
+  bool owes_mark_ = false;
+  Halt halt_ = Halt::none;
+  /// The steps after which it last recorded a Mark, and last let the program run.
+  std::optional<std::uint64_t> marked_step_;
+  std::optional<std::uint64_t> proceeded_at_step_;
   /// As in Restorer::Restored, until it is live.
   Fd trace_;
   /// The first step since it last rested.

@@ -94,6 +94,8 @@ void LoggedOutside::apply(const Entry& event) {
     case Entry::kMemoryBytesMax:
       memory_bytes_max_ = event.memory_bytes_max();
       return;
+    case Entry::kMark:
+      return;
     case Entry::kAlarm:
       clocks_.on_alarm();
       [[fallthrough]];

@@ -15,7 +15,7 @@ bool is_resume(const Entry& entry) { return entry.has_started() || entry.has_res
 bool is_event(const Entry& entry) {
   return entry.has_answered() || entry.has_timed_out() || entry.has_alarm() || entry.has_signal() ||
          entry.has_readings() || entry.has_expired() || entry.has_disk_bytes_max() ||
-         entry.has_memory_bytes_max() || entry.has_lost_locks();
+         entry.has_memory_bytes_max() || entry.has_lost_locks() || entry.has_mark();
 }
 
 }  // namespace
@@ -57,6 +57,14 @@ void Tape::begin_step(std::uint64_t trap_fingerprint) {
     diverge("it left out an input or an output");
   position_.set_step(position_.step() + 1);
   position_.set_trail(hash64(trap_fingerprint, position_.trail()));
+}
+
+bool Tape::is_at_last_mark() {
+  const bool is_last =
+      next_entry_ + 1 == entries_.size() && next_batch_ == history_.batches().size();
+  if (!is_last || !peek().has_mark() || peek().step() != position_.step()) return false;
+  if (peek().trail() != position_.trail()) diverge("it made other system calls");
+  return !divergence_;
 }
 
 bool Tape::catch_up() {

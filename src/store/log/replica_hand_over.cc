@@ -139,7 +139,7 @@ void Replica::follow_question() {
 void Replica::tell_heir() {
   if (!inheritance_ || !inheritance_->is_asked) return;
   const HeirQuestion question = inheritance_->question;
-  if (log_.head().ballot == question.ballot)
+  if (log_.head().ballot == question.ballot && !log_.is_partial())
     context_.owner.on_asked_to_inherit(log_.shard(), question);
 }
 

@@ -1,0 +1,323 @@
+#include "node/departure.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+namespace perdure::node {
+namespace {
+
+using process::Life;
+using Trouble = HeirsAnswer::Trouble;
+
+constexpr Duration check_every = 1ms;
+constexpr Duration check_heir_every = 50ms;
+constexpr Duration marking_max = 100ms;
+
+/// The last round takes about as long as the one before it, and is part of the pause. A heir is
+/// allowed a tenth of the time that it has had, within these bounds.
+constexpr Duration lag_min = 50ms;
+constexpr Duration lag_max = 300ms;
+constexpr int lag_divisor = 10;
+/// A move is given up after so long.
+constexpr Duration time_max = 20s;
+/// If the shard cannot stay, all its processes move by checkpoint after the first of these.
+constexpr Duration following_max = 10s;
+constexpr Duration forced_time_max = 60s;
+
+/// Each new checkpoint makes the heir restore its process again. So none begins for this long, and
+/// then for as long they do.
+constexpr Duration postponement = 1s;
+constexpr Duration preparing_max = 1500ms;
+/// A replay of one that keeps so many cores busy would hardly gain on it.
+constexpr double followed_cores_max = 0.5;
+/// A process halts at its next system call, unless that takes so much CPU time, or so long.
+constexpr Duration halting_cpu_max = 10ms;
+constexpr Duration halting_max = 500ms;
+/// Halted processes wait so long for the heir, and for twice its last round.
+constexpr Duration halted_max = 1s;
+
+/// Its program has ended, and its last checkpoint is on its way.
+bool is_exiting(const Process& process) {
+  const Life* life = process.life();
+  return life != nullptr && life->has_caught_up() && life->has_stopped();
+}
+
+std::vector<Instant> unanswered_requests(const Shard& shard) {
+  std::vector<Instant> times;
+  for (const Process* process : shard.all()) {
+    const Life* life = process->live();
+    if (life == nullptr) continue;
+    std::ranges::copy(life->dispatcher().network().unanswered_requests(),
+                      std::back_inserter(times));
+  }
+  return times;
+}
+
+}  // namespace
+
+Departure::Departure(process::Facilities& facilities, Shard& shard, Task done)
+    : facilities_(facilities), shard_(shard), done_(std::move(done)) {
+  begin_round();
+}
+
+void Departure::enter(Stage stage) {
+  stage_ = stage;
+  entered_at_ = facilities_.loop.now();
+  timer_.set_after({});
+}
+
+void Departure::look() {
+  if (stage_ == Stage::over || is_overdue()) return;
+  const bool awaits_heir = stage_ == Stage::following || stage_ == Stage::halted;
+  timer_.set_after(awaits_heir ? check_heir_every : check_every);
+  switch (stage_) {
+    case Stage::marking:
+      if (!has_marked()) return;
+      for (Process* process : shard_.all()) process->log_weight();
+      return ask(Stage::following);
+    case Stage::preparing:
+      if (early_checkpoints_ == 0 || in_stage() >= preparing_max) enter(Stage::saving);
+      return;
+    case Stage::saving:
+      save_chosen();
+      if (stage_ == Stage::over || has_unsaved()) return;
+      has_saved_ = true;
+      postpone_checkpoints();
+      // The rest run on while the heir restores these.
+      return std::ranges::any_of(shard_.all(), &Process::live) ? begin_round()
+                                                               : enter(Stage::halting);
+    case Stage::halting:
+      if (halt_all()) return ask(Stage::halted);
+      if (stage_ == Stage::halting && has_unsaved() && (!has_saved_ || in_stage() >= halted_max))
+        begin_saving();
+      return;
+    case Stage::halted:
+      if (in_stage() < halted_max + 2 * last_round_ ||
+          std::ranges::none_of(shard_.all(), &Process::live)) {
+        return;
+      }
+      if (may_keep_) return give_up("the heir was too slow with the last records");
+      release_halted();
+      return begin_round();
+    case Stage::following:
+    case Stage::over:
+      return;
+  }
+}
+
+bool Departure::is_overdue() {
+  const Duration taken = facilities_.loop.now() - began_at_;
+  if (shard_.is_stopping()) {
+    give_up("this node is being stopped");
+  } else if (taken >= (may_keep_ ? time_max : forced_time_max)) {
+    give_up(stage_ == Stage::saving ? "a checkpoint has taken too long"
+                                    : "the heir has not caught up");
+  } else if (!may_keep_ && stage_ == Stage::following && taken >= following_max && outside_ &&
+             outside_->is_over()) {
+    for (const Process* process : shard_.all()) {
+      if (process->live() != nullptr) chosen_.insert(process->history().id());
+    }
+    if (has_unsaved()) begin_saving();
+  }
+  return stage_ == Stage::over;
+}
+
+// ---- Rounds
+
+void Departure::begin_round() {
+  for (Process* process : shard_.all()) {
+    if (Life* life = process->live()) life->mark();
+  }
+  enter(Stage::marking);
+}
+
+bool Departure::has_marked() const {
+  // No hurry is of use while it waits for others.
+  if (outside_ && !outside_->is_over() && in_stage() < check_heir_every) return false;
+  return in_stage() >= marking_max || std::ranges::none_of(shard_.awake(), [](const Process* one) {
+           return one->live() != nullptr && one->live()->owes_mark();
+         });
+}
+
+void Departure::ask(Stage stage) {
+  asked_ = shard_.log().appended();
+  enter(stage);
+  facilities_.store.ask_heir(id_, lifetime_.guard([this, stage](std::string_view bytes) {
+    if (stage_ == stage) on_answer(bytes);
+  }));
+}
+
+void Departure::on_answer(std::string_view bytes) {
+  ++rounds_;
+  last_round_ = in_stage();
+  HeirsAnswer answer;
+  if (!answer.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
+    return give_up("the heir's answer cannot be read");
+  if (!answer.error().empty()) return give_up(answer.error());
+  for (const Trouble& trouble : answer.troubles()) {
+    if (const Result<> taken = take_up(trouble); !taken) return give_up(taken.error().message);
+  }
+  stage_ == Stage::halted ? after_last_round() : after_round(Duration(answer.lag_ns()));
+}
+
+Result<> Departure::take_up(const Trouble& trouble) {
+  const Process* process = shard_.with_id(process::stored_id<ProcessId>(trouble.process()));
+  // One that does not run here either has nothing to lose.
+  if (process == nullptr ||
+      (process->live() == nullptr && !chosen_.contains(process->history().id())))
+    return {};
+  const process::History& history = process->history();
+  if (trouble.kind() == Trouble::NO_MEMORY && may_keep_)
+    return fail(ENOMEM, "the heir lacks the memory for {}", history.spec().name());
+  if (trouble.kind() == Trouble::FAILED && process->life() == nullptr && history.newest() <= asked_)
+    return fail(EIO, "{} fails on the heir: {}", history.spec().name(), trouble.reason());
+  chosen_.insert(history.id());
+  return {};
+}
+
+void Departure::after_round(Duration lag) {
+  if (awaits_outside()) return begin_round();
+  const Instant now = facilities_.loop.now();
+  if (!postponed_at_ || now - *postponed_at_ >= 2 * postponement) postpone_checkpoints();
+  for (const Process* process : shard_.awake()) {
+    const Life* life = process->live();
+    if (life != nullptr && (!life->can_halt() || life->weight().cores(now) > followed_cores_max))
+      chosen_.insert(process->history().id());
+  }
+  const bool keeps_up = lag <= std::clamp((now - began_at_) / lag_divisor, lag_min, lag_max);
+  // What is saved stands still from then on, so the heir must first show that it can keep up. But
+  // it may be those very processes that hold it back.
+  if (has_unsaved() && (keeps_up || rounds_ > 1)) return begin_saving();
+  keeps_up || has_saved_ ? enter(Stage::halting) : begin_round();
+}
+
+void Departure::after_last_round() {
+  const auto is_replayed = [&](const Process* process) {
+    return process->history().newest() <= asked_;
+  };
+  if (!halt_all() || !std::ranges::all_of(shard_.all(), is_replayed)) {
+    if (stage_ != Stage::over) enter(Stage::halting);
+    return;
+  }
+  const Instant now = facilities_.loop.now();
+  spdlog::info(
+      "shard {}: its heir is ready after {} rounds in {} ms, {} ms since the halt; {} of {} "
+      "processes move by checkpoint",
+      id_.value(), rounds_, (now - began_at_) / 1ms, (now - halted_at_) / 1ms, chosen_.size(),
+      shard_.all().size());
+  stage_ = Stage::over;
+  std::exchange(done_, nullptr)();
+}
+
+bool Departure::awaits_outside() {
+  const Instant now = facilities_.loop.now();
+  if (outside_ && outside_->is_over()) return false;
+  if (!outside_) outside_.emplace(outside_seen_at_ = now);
+  began_at_ += now - std::exchange(outside_seen_at_, now);
+  outside_->look(now, unanswered_requests(shard_));
+  return !outside_->is_over();
+}
+
+void Departure::postpone_checkpoints() {
+  postponed_at_ = facilities_.loop.now();
+  for (const Process* process : shard_.awake()) {
+    if (Life* life = process->live()) life->postpone_checkpoints(postponement);
+  }
+}
+
+// ---- Stopping
+
+bool Departure::is_chosen(const Process& process) const {
+  return chosen_.contains(process.history().id());
+}
+
+bool Departure::has_unsaved() const {
+  return std::ranges::any_of(shard_.all(), [&](const Process* process) {
+    return is_chosen(*process) && process->life() != nullptr;
+  });
+}
+
+void Departure::begin_saving() {
+  release_halted();
+  if (has_saved_) return enter(Stage::saving);
+  for (const Process* process : shard_.all()) {
+    Life* life = process->live();
+    if (life == nullptr || !is_chosen(*process) || life->is_held() || !life->has_unsaved_work())
+      continue;
+    ++early_checkpoints_;
+    life->checkpoint(lifetime_.guard([this] { --early_checkpoints_; }));
+  }
+  enter(Stage::preparing);
+}
+
+void Departure::save_chosen() {
+  shard_.set_leaving(true);
+  for (Process* process : shard_.all()) {
+    if (!is_chosen(*process) || is_exiting(*process)) continue;
+    if (process->live() != nullptr && process->history().allowance().is_blocked()) {
+      return give_up(
+          fmt::format("{} has no room for a checkpoint", process->history().spec().name()));
+    }
+    process->stop_for_next_owner();
+    if (Life* life = process->live()) life->go_on();
+  }
+}
+
+bool Departure::halt_all() {
+  shard_.set_leaving(true);
+  bool is_still = true;
+  for (Process* process : shard_.all()) {
+    if (is_chosen(*process)) continue;
+    if (Life* life = process->live()) {
+      if (!life->is_halting()) {
+        halted_at_ = facilities_.loop.now();
+        life->postpone_checkpoints(postponement);
+      }
+      if (can_halt(*process)) {
+        life->halt();
+        is_still = is_still && life->has_halted();
+      } else {
+        chosen_.insert(process->history().id());
+      }
+    } else if (is_exiting(*process)) {
+      chosen_.insert(process->history().id());
+    } else if (process->state() == process::Standing::RUNNING && !process->is_dormant()) {
+      process->stop_for_next_owner();
+      is_still = is_still && (process->is_at_rest() || in_stage() >= halting_max);
+    }
+  }
+  if (has_saved_) save_chosen();
+  return is_still && !has_unsaved() && stage_ != Stage::over;
+}
+
+bool Departure::can_halt(const Process& process) {
+  const Life& life = *process.live();
+  if (!life.can_halt()) return false;
+  if (life.has_halted() || !life.is_halting()) return true;
+  if (in_stage() >= halting_max) return false;
+  if (life.kernel() == nullptr) return true;
+  const Duration cpu_time = life.kernel()->host_cpu_time();
+  const Duration first = cpu_at_halt_.try_emplace(process.history().id(), cpu_time).first->second;
+  return cpu_time - first <= halting_cpu_max;
+}
+
+void Departure::release_halted() {
+  cpu_at_halt_.clear();
+  for (const Process* process : shard_.all()) {
+    if (Life* life = process->live()) life->go_on();
+  }
+}
+
+void Departure::give_up(std::string reason) {
+  stage_ = Stage::over;
+  facilities_.store.give_up_hand_over(id_, std::move(reason));
+}
+
+void Departure::let_all_run() {
+  stage_ = Stage::over;
+  release_halted();
+  shard_.set_leaving(false);
+}
+
+}  // namespace perdure::node
