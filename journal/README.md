@@ -58,6 +58,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Why some restarts do not settle](bad-windows.md)
 - [A budget for what a node must redo](redo-budget.md)
 - [Replaying during the silence](rehearsals.md)
+- [A planned move follows the log](following-moves.md)
 - [Starting a fleet without making every checkpoint late](starting-a-fleet.md)
 
 ## The store

@@ -9,5 +9,5 @@ The rule took that time for a sign of a slow node, but one large heap is enough.
 
 **Test.** `HandingOver.OneWhoseCheckpointsAreOnlySlowLeavesNothingToReplay`, whose four processes all stopped before.
 
-**What stays.** A node that cannot finish the checkpoints within 3 s resigns without them, as in 0.3.1. So does one whose checkpoints are late, if the first take over 1.5 s.
+**What stayed** until [moves followed the log](planned-move-parked-a-program.md). A node that cannot finish the checkpoints within 3 s resigns without them, as in 0.3.1. So does one whose checkpoints are late, if the first take over 1.5 s.
 Sparing a drain that second rule did not help in the simulation, since such a node then ran into the 3 s.

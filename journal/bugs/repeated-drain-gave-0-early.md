@@ -14,5 +14,4 @@
 
 **Failed attempts.** None.
 
-**Still open.** `test_a_drain_does_not_succeed_while_processes_lack_memory` once saw `drain` give 0, 3 s after the site began. By reading, a process is weighed only every 2 s,
-so the heir still took them all for small. The test now waits until the nodes report the new sizes.
+**A second cause** is in [its own entry](drain-took-grown-processes-for-small.md).

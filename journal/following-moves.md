@@ -1,0 +1,34 @@
+# A planned move follows the log
+
+## Problem
+
+A planned move took two checkpoints of every process on the giver, which is the overloaded node, and resigned after 3 s whether or not the heir could do anything. The heir began its restores only once it was elected.
+In the 82 s after one restart of the full site, 5,147 processes moved. They paused for 0.17 s at the median, 600 of them for over 1 s, and one for 11 s.
+A giver whose checkpoints were late resigned without any, so a move could [park a program](bugs/planned-move-parked-a-program.md).
+
+## Options
+
+| Question | Option | Verdict |
+|---|---|---|
+| Who does the work | The giver saves, as before, but may give up | Not built: the slowest node still pays, and the restores are still in the pause |
+| | The heir replays while the giver runs | Chosen |
+| The giver takes a checkpoint meanwhile | The heir's life replays on across it | Not built. That life's pages name blobs which the log no longer keeps, so the heir would have to pin them, and store them again. A busy program would also stay as far behind as it began |
+| | The heir restores that one process again, and the giver postpones its checkpoints for 1 s near the end | Chosen |
+| How the heir follows | Record by record | Not built: a program whose checkpoints come faster than a restore would never be ready |
+| | In rounds, each up to the log's end at one question | Chosen. A round's length is also the measure of whether the heir keeps up |
+| The last step | Stop before it, as a rehearsal after a crash does | Not enough: a divergence in that step would show only after the election |
+| | End the log with a mark | Chosen. The tape cannot run out inside a step, so the heir checks every step |
+| How the giver stops | It drops its lives | Only for those with a fresh checkpoint. For the rest, carrying on would need the replay that has perhaps just failed |
+| | It keeps them, and gives them no input | Chosen |
+| Waiting for the last commit | | Left out: the heir has the records that it has replayed, and adopts them |
+| The election | Reuse what the heir has read | Not built: the adoption reads the log as ever, so nothing rests on the heir's guess |
+
+## Gain
+
+In the joined simulation, which is no measurement, four processes that call about every 12 ms go under 50 ms between two calls across a move, and the giver takes no checkpoint for it.
+With a giver whose workers take 800 ms over each job, they go under 100 ms.
+
+## Cost
+
+Each moving process has a second copy on the heir for as long as the move lasts, and its work since its last checkpoint is done twice. The log gains a small record for each active process in each round.
+A move takes longer from start to end than its pause, and may be given up.
