@@ -29,12 +29,12 @@ mtype = {
   lease_from_asking,  /* ... and which runs from the question, not from the answer */
   successor_waits,    /* a new owner's server answers only a lease's length after it last heard an owner */
   wait_for_voters,    /* ... and after each of its voters did */
-  rest_ends_lease,    /* it need not wait if the log has a rest, which an owner appends once its server has given up its lease */
+  rest_ends_lease,    /* it need not wait if the log has a rest, which an owner appends once the leases that it gave have ended */
+  rest_gives_no_lease, /* ... and it has stopped giving any */
   rest_after_wait,    /* ... and its own wait has ended */
   rest_is_latest,     /* ... and which counts only until the next election's opening */
   rest_is_revoked,    /* ... or until the owner appends that it carries on */
   ask_each_time,      /* meanwhile a quorum confirms each read, after the server has made its answer */
-  start_resting,      /* ... and a server that starts takes no lease either */
   resume_after_commit /* leases are taken again only once the end of the rest is committed */
 };
 
@@ -57,7 +57,7 @@ typedef Member {
   bool has_server;
   bool is_resting;  /* from its rest until the end of that is committed */
   byte resumed_at;  /* the entry that ends it, or 0 */
-  bool is_leaseless; /* of its server */
+  bool is_leaseless; /* its confirmations give no lease */
   byte memory      /* the writes that its server has */
 };
 Member member[MEMBERS];
@@ -82,7 +82,6 @@ inline copy_chosen(m) {
 
 inline end_server(m) {
   me.has_server = false;
-  me.is_leaseless = false;
   me.memory = 0;
   drop_lease(m)
 }
@@ -93,6 +92,7 @@ inline resign(m) {
   me.has_waited = false;
   me.is_resting = false;
   me.resumed_at = 0;
+  me.is_leaseless = false;
   if
   :: keeps(end_with_ballot) -> end_server(m)
   :: else
@@ -188,7 +188,6 @@ inline start(m) {
   :: else
   fi;
   me.has_server = true;
-  me.is_leaseless = me.is_resting && keeps(start_resting);
   me.memory = me.copy
 }
 
@@ -281,12 +280,11 @@ inline crash(m) {
 
 /* ---- A planned move. The server goes on until its owner resigns, which any election may follow. */
 
-#define may_give_up_lease(m) (RESTS && is_owner(m) && member[m].has_server && !member[m].is_leaseless)
+#define may_stop_leases(m) (RESTS && is_owner(m) && !member[m].is_leaseless)
 
-inline give_up_lease(m) {
-  printf("the server of %d gives up its lease\n", m);
-  me.is_leaseless = true;
-  drop_lease(m)
+inline stop_leases(m) {
+  printf("%d gives no more leases\n", m);
+  me.is_leaseless = true
 }
 
 inline append_to(m, kind) {
@@ -298,13 +296,17 @@ inline append_to(m, kind) {
 
 #define may_rest(m) \
   (RESTS && is_owner(m) && !member[m].is_resting && events < EVENTS && \
-   (member[m].is_leaseless || !member[m].has_server || !keeps(rest_ends_lease)) && \
+   (member[m].is_leaseless || !keeps(rest_gives_no_lease)) && \
    (member[m].has_waited || !keeps(rest_after_wait)))
 
 inline rest(m) {
   append_to(m, rests);
   printf("%d appends the rest %d\n", m, events);
-  me.is_resting = true
+  me.is_resting = true;
+  if
+  :: keeps(rest_ends_lease) -> drop_lease(m)
+  :: else
+  fi
 }
 
 #define may_carry_on(m) (member[m].is_resting && member[m].resumed_at == 0 && events < EVENTS)
@@ -352,7 +354,7 @@ end:
   for_three(may_take, take_lease)
   for_subjects(0) for_subjects(1) for_subjects(2)
   for_three(may_crash, crash)
-  for_three(may_give_up_lease, give_up_lease)
+  for_three(may_stop_leases, stop_leases)
   for_three(may_rest, rest)
   for_three(may_carry_on, carry_on)
   for_three(may_resume, resume)
