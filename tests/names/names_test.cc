@@ -593,6 +593,17 @@ TEST_P(Names, AStormOfRegistrationsArrivesInAFewBatches) {
   EXPECT_LT(node->batches, count / 20);
 }
 
+TEST_P(Names, TheServersOfOneShardWaitForNoBatch) {
+  world.clock.run_for(1s);
+  for (int i = 0; i < 6; ++i) {
+    const std::string name = fmt::format("ledger-{}", i);
+    const auto& server = start_server(1, volume, 0, name);
+    ASSERT_TRUE(world.clock.run_until([&] { return server.accepted; }, at_once));
+
+    EXPECT_TRUE(world.clock.run_until([&] { return node->table->find(name) != nullptr; }, 6ms));
+  }
+}
+
 TEST_P(Names, SubscribersThatComeDuringAStormMissNothing) {
   constexpr int count = 40;
   std::vector<std::unique_ptr<Subscriber>> tables;

@@ -14,6 +14,9 @@ namespace {
 /// batch must be sent to, so that pushing leaves most of the time for registering.
 constexpr Duration batch_gap_min = 10ms;
 constexpr Duration batch_gap_per_subscriber = 300us;
+/// After a calm, so many changes need only the short gap, as when one shard's servers move.
+constexpr int prompt_changes_max = 32;
+constexpr Duration prompt_gap = 2ms;
 constexpr Duration save_delay = 20ms;
 constexpr Duration first_read_pause = 100ms;
 /// Picks up a rebind that it was not told of, and mends a wiped control store.
@@ -197,17 +200,24 @@ void Replica::set_complete() {
   publish();
 }
 
+Duration Replica::batch_gap() const {
+  return std::max(batch_gap_min, batch_gap_per_subscriber * subscribers_.size());
+}
+
 void Replica::publish_soon() {
   if (publish_timer_ || (!table_.has_changes() && local_changes_.empty())) return;
-  const Duration gap = std::max(batch_gap_min, batch_gap_per_subscriber * subscribers_.size());
+  const Duration gap = prompt_changes_ > 0 ? prompt_gap : batch_gap();
   const Duration delay = std::max<Duration>(published_at_ + gap - loop_.now(), 0s);
   publish_timer_ = loop_.after(delay, [this] { publish(); });
 }
 
 void Replica::publish() {
   publish_timer_ = {};
-  published_at_ = loop_.now();
   const std::vector<std::string> changes = table_.take_changes();
+  const Duration pause = loop_.now() - std::exchange(published_at_, loop_.now());
+  const std::int64_t earned =
+      std::min<std::int64_t>(prompt_changes_ + pause / batch_gap(), prompt_changes_max);
+  prompt_changes_ = std::max<std::int64_t>(earned - std::ssize(changes), 0);
   std::set<std::string> for_peers = std::exchange(local_changes_, {});
   for_peers.insert(changes.begin(), changes.end());
   subscribers_.publish(changes);

@@ -57,6 +57,7 @@ class Replica {
   void on_bindings(const std::vector<Entry>& bindings);
   void restore_next_binding();
   void set_complete();
+  [[nodiscard]] Duration batch_gap() const;
   void publish_soon();
   void publish();
   void beat();
@@ -81,6 +82,8 @@ class Replica {
   Hold reread_serving_;
   bool complete_ = false;
   Instant published_at_;
+  /// How many more need only the short gap. Each usual gap that passes earns one.
+  std::int64_t prompt_changes_ = 0;
   Hold publish_timer_;
   Hold heartbeat_timer_;
   Hold bindings_timer_;
