@@ -113,9 +113,22 @@ Result<ObjectFiles::Extent> ObjectFiles::locate(std::uint64_t object, std::uint6
   return Extent{{object, offset / part_bytes}, within, std::min(end - offset, part_bytes - within)};
 }
 
+// Walking the whole path, with its check of the mounts, was a fifth of a busy storage server's
+// work.
+Result<Fd> ObjectFiles::open_existing(File file) {
+  if (open_folder_ && file.second == 0) {
+    Fd opened(
+        ::openat(open_folder_.get(), std::to_string(file.first).c_str(), access_ | O_CLOEXEC));
+    if (opened) return opened;
+  }
+  Fd opened = TRY(open_file(path_of(file), access_));
+  if (!open_folder_) open_folder_ = open_file(folder_, O_PATH | O_DIRECTORY).value_or(Fd());
+  return opened;
+}
+
 Result<int> ObjectFiles::open(File file, bool may_create) {
   if (const auto found = open_.find(file); found != open_.end()) return found->second.get();
-  auto opened = open_file(path_of(file), access_);
+  auto opened = open_existing(file);
   if (!opened && opened.error().code == ENOENT) {
     if (!may_create) return -1;
     are_names_synced_ = false;
@@ -144,7 +157,7 @@ Result<Fd> ObjectFiles::create(File file) const {
 
 Result<std::uint64_t> ObjectFiles::size_of(File file) {
   const int fd = TRY(open(file, false));
-  struct stat status{};
+  struct stat status {};
   if (fd >= 0 && ::fstat(fd, &status) != 0) {
     return fail_errno("cannot find the size of {}", path_of(file).string());
   }
@@ -224,7 +237,7 @@ bool ObjectFiles::has_file_for(const Edit& edit) {
 
 bool ObjectFiles::has_space_for(const Edit& edit) {
   const auto last = locate(edit.object, edit.end() - 1, edit.end());
-  struct stat status{};
+  struct stat status {};
   return last && ::fstat(open(last->file, false).value_or(-1), &status) == 0 &&
          status.st_blocks * S_BLKSIZE >=
              std::max(status.st_size, static_cast<off_t>(last->offset + 1));
@@ -362,6 +375,7 @@ Result<std::pair<std::vector<std::uint64_t>, bool>> ObjectFiles::find_readable()
 Result<> ObjectFiles::drop_unreadable() {
   if (TRY(find_readable()).second) return {};
   open_.clear();
+  open_folder_ = {};
   are_names_synced_ = false;
   ObjectFiles aside(folder_.parent_path(), access_);
   aside.folder_.replace_filename(fmt::format("{}{}", dropped_prefix, to_hex(random_bytes(4))));
@@ -406,6 +420,7 @@ Result<> ObjectFiles::sync() {
   unsynced_.clear();
   are_names_synced_ = true;
   disk_ = {};
+  open_folder_ = {};
   return {};
 }
 

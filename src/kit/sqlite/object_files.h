@@ -84,6 +84,7 @@ class ObjectFiles {
   Result<Extent> locate(std::uint64_t object, std::uint64_t offset, std::uint64_t end);
   /// -1 if there is no such file. It lasts until the next call.
   Result<int> open(File file, bool may_create);
+  Result<Fd> open_existing(File file);
   [[nodiscard]] Result<Fd> create(File file) const;
   Result<std::uint64_t> size_of(File file);
   Result<> note_change(File file);
@@ -98,6 +99,8 @@ class ObjectFiles {
   Path folder_;
   int access_;
   boost::unordered_flat_map<File, Fd> open_;
+  /// `folder_`, if a file there has been opened since the last sync.
+  Fd open_folder_;
   boost::unordered_flat_set<File> unsynced_;
   /// The parent, opened before the first of those changed. A descriptor is not told of an earlier
   /// failed write-back that any other program has been told of.
