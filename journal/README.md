@@ -191,6 +191,7 @@ One file for each key design decision: the problem, the options with their numbe
 
 - [Checking the promises from outside](checker.md)
 - [Judging and timing a move to a follower](pauses-of-moves.md)
+- [Making the lab say where the time went, and keep what went wrong](the-labs-tables.md)
 - [One outside check, with two loads](one-outside-check.md)
 - [A thousand nodes, in simulated time](headroom.md)
 - [True faults on one host](lab-faults.md)
