@@ -6,6 +6,11 @@
 #include <unistd.h>
 
 namespace perdure::io {
+namespace {
+
+constexpr std::uint64_t reset_on_fork = 1;
+
+}  // namespace
 
 Priority Priority::of(pid_t thread) {
   Priority found;
@@ -18,7 +23,6 @@ void Priority::give_to(pid_t thread) const {
 }
 
 void take_short_slices() {
-  constexpr std::uint64_t reset_on_fork = 1;
   Priority own = Priority::of(0);
   // The flag would take from what it starts a priority that the operator gave to the whole part.
   const bool is_favoured = own.nice < 0 && (own.flags & reset_on_fork) == 0;
@@ -26,6 +30,20 @@ void take_short_slices() {
   own.flags |= reset_on_fork;
   own.slice_ns = Duration(100us).count();
   own.give_to(0);
+}
+
+Hold favour(pid_t thread) {
+  const Priority loop = Priority::of(::getpid());
+  if (loop.nice >= 0 || (loop.flags & reset_on_fork) == 0) return {};
+  const Priority usual = Priority::of(thread);
+  Priority raised = usual;
+  raised.nice = loop.nice / 2;
+  raised.flags |= reset_on_fork;
+  if (usual.nice <= raised.nice) return {};
+  raised.give_to(thread);
+  return Hold([thread, nice = usual.nice, raised = raised.nice] {
+    if (::getpriority(PRIO_PROCESS, thread) == raised) ::setpriority(PRIO_PROCESS, thread, nice);
+  });
 }
 
 void share_priority(Worker& worker) {

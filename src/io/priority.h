@@ -29,6 +29,10 @@ struct Priority {
   void give_to(pid_t thread) const;
 };
 
+/// If this process's loop has been put ahead of its workers, puts that thread of a program half way
+/// between them for as long as the Hold lasts. What the thread starts meanwhile does not share it.
+[[nodiscard]] Hold favour(pid_t thread);
+
 /// If the calling loop has been put ahead of its workers, does the same for the one thread of this
 /// one. It is for a thread that mostly waits for a disk: on a crowded machine it would otherwise
 /// wait for a CPU after every write, and leave the disk idle.

@@ -44,5 +44,35 @@ TEST(ShortSlices, CostNoThreadAPriorityThatTheOperatorChose) {
   EXPECT_EQ(workers_nice, -5);
 }
 
+/// Gives the nice of a thread at first, while it is favoured, of what it then starts, and at last.
+std::array<int, 4> follow_favour() {
+  return in_a_thread([] {
+    const auto nice = [] { return ::getpriority(PRIO_PROCESS, 0); };
+    const int before = nice();
+    Hold favoured = favour(::gettid());
+    const int during = nice();
+    const int started = in_a_thread(nice);
+    favoured = {};
+    return std::array{before, during, started, nice()};
+  });
+}
+
+TEST(Favour, IsNotGivenByALoopThatHasNone) {
+  const std::array<int, 4> nices = follow_favour();
+  EXPECT_EQ(nices[1], nices[0]);
+}
+
+TEST(Favour, LastsAsLongAsItsHoldAndIsNotPassedOn) {
+  const Priority usual = Priority::of(0);
+  const sched_param none{};
+  if (::geteuid() != 0 || ::setpriority(PRIO_PROCESS, 0, -14) != 0) GTEST_SKIP() << "needs root";
+  ::sched_setscheduler(0, SCHED_OTHER | SCHED_RESET_ON_FORK, &none);
+
+  const std::array<int, 4> nices = follow_favour();
+
+  usual.give_to(0);
+  EXPECT_EQ(nices, (std::array{0, -7, 0, 0}));
+}
+
 }  // namespace
 }  // namespace perdure::io

@@ -58,11 +58,32 @@ TEST_F(StrandTest, OneThatIsHurriedGoesAheadOfThoseThatWait) {
   first.schedule();
   hurried.schedule();
 
-  idle.hurry();
-  hurried.hurry();
+  idle.set_hurried(true);
+  hurried.set_hurried(true);
   loop.run();
 
   EXPECT_EQ(order, "hurried first");
+}
+
+TEST_F(StrandTest, OneThatIsHurriedGoesAheadEachTimeUntilItNoLongerIs) {
+  std::string order;
+  Strand other(scheduler, [&] {
+    order += "other ";
+    if (order.contains("3")) loop.stop();
+  });
+  int jobs = 0;
+  Strand hurried(scheduler, [&] {
+    order += fmt::format("{} ", ++jobs);
+    if (jobs == 2) hurried.set_hurried(false);
+    jobs < 3 ? hurried.schedule() : other.schedule();
+  });
+  hurried.set_hurried(true);
+  other.schedule();
+  hurried.schedule();
+
+  loop.run();
+
+  EXPECT_EQ(order, "1 2 other 3 other ");
 }
 
 TEST_F(StrandTest, TheSchedulerSaysHowLongStrandsWait) {

@@ -94,6 +94,18 @@ TEST_F(TenReplays, ASlowCallBeginsNoRush) {
   EXPECT_FALSE(barrier.is_in_a_rush());
 }
 
+TEST_F(TenReplays, TheLastStragglesOnceTheOthersHaveGoneOn) {
+  for (int i = 0; i < 8; ++i) EXPECT_TRUE(places[i].must_wait(10ms));
+  EXPECT_FALSE(places[9].is_straggling());
+
+  EXPECT_FALSE(places[8].must_wait(10ms));
+
+  EXPECT_TRUE(places[9].is_straggling());
+  EXPECT_FALSE(places[0].is_straggling());
+  while (places.size() > 1) places.pop_front();
+  EXPECT_FALSE(places[0].is_straggling());
+}
+
 TEST_F(TenReplays, OneThatHadACoreToItselfDoesNotWait) { EXPECT_FALSE(places[0].must_wait(100ms)); }
 
 TEST_F(TenReplays, NoneWaitsLongForReplaysThatNeverEnd) {

@@ -10,6 +10,7 @@
 #include "process/checkpoint/restorer.h"
 #include "process/claims/holding_check.h"
 #include "process/life/logged_outside.h"
+#include "process/life/precedence.h"
 #include "process/life/weight.h"
 #include "process/upgrade/reader_wait.h"
 
@@ -281,6 +282,7 @@ class Life {
   Facilities& facilities_;
   History& history_;
   io::Strand strand_{*facilities_.scheduler, [this] { work(); }};
+  Precedence precedence_{strand_};
   /// The kernel's loop, which outlasts it.
   std::unique_ptr<io::StrandLoop> kernel_loop_ =
       std::make_unique<io::StrandLoop>(facilities_.loop, strand_);

@@ -26,6 +26,15 @@ ReplayBarrier::Place::Place(ReplayBarrier& barrier, Task on_release,
   if (is_holder_) ++barrier_.holders_behind_;
 }
 
+ReplayBarrier::Place::~Place() {
+  leave();
+  --barrier_.past_;
+}
+
+bool ReplayBarrier::Place::is_straggling() const {
+  return stage_ == Stage::replaying && barrier_.past_ >= crowd;
+}
+
 void ReplayBarrier::Place::on_restored() {
   if (stage_ != Stage::restoring) return;
   stage_ = Stage::replaying;
@@ -75,6 +84,7 @@ void ReplayBarrier::Place::leave() {
   const Stage stage = stage_;
   if (stage == Stage::past) return;
   move_to(Stage::past);
+  ++barrier_.past_;
   if (barrier_.resuming_-- >= crowd) barrier_.crowded_until_ = barrier_.loop_.now() + rush_time;
   if (stage == Stage::waiting) std::erase(barrier_.waiting_, this);
   if (stage != Stage::waiting && barrier_.behind() < replays_worth_waiting_for) {

@@ -36,12 +36,14 @@ class ReplayBarrier {
         std::function<Duration()> lease_term = [] { return Duration{}; });
     Place(const Place&) = delete;
     Place& operator=(const Place&) = delete;
-    ~Place() { leave(); }
+    ~Place();
 
     void on_restored();
     /// It has replayed its log, in so much CPU time. It may ask again.
     [[nodiscard]] bool must_wait(Duration cpu_time);
     void leave();
+    /// It still replays, while a crowd of its neighbours is live.
+    [[nodiscard]] bool is_straggling() const;
 
    private:
     friend class ReplayBarrier;
@@ -82,6 +84,7 @@ class ReplayBarrier {
   io::Loop& loop_;
   /// Those that are not past it.
   int resuming_ = 0;
+  int past_ = 0;
   /// Of those that are `behind`.
   int holders_behind_ = 0;
   std::vector<Place*> waiting_;
