@@ -15,23 +15,12 @@ void CopyReports::update(const std::map<NodeId, store::Bytes>& notes) {
     volumes::MemberNote note;
     if (!note.ParseFromString(*bytes)) continue;
     member.lacks_inodes = note.lacks_inodes();
-    member.heir = note.has_heir() ? std::optional(NodeId{note.heir()}) : std::nullopt;
     for (CopyState& copy : *note.mutable_copies()) {
       if (const auto volume = VolumeId::parse(copy.volume())) {
         member.copies.emplace(*volume, std::move(copy));
       }
     }
   }
-}
-
-bool CopyReports::is_heir(NodeId node) const {
-  return std::ranges::any_of(members_, [&](const auto& one) { return one.second.heir == node; });
-}
-
-bool CopyReports::has_put_off_records(NodeId node) const {
-  return is_in_touch(node) && std::ranges::any_of(members_.at(node).copies, [](const auto& one) {
-           return one.second.spooled() != 0;
-         });
 }
 
 const CopyState& CopyReports::of(NodeId node, VolumeId volume) const {

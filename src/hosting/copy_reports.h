@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <optional>
 
 #include "hosting/committed_log.h"
 
@@ -22,9 +21,6 @@ class CopyReports {
   [[nodiscard]] bool lacks_inodes(NodeId node) const {
     return is_in_touch(node) && members_.at(node).lacks_inodes;
   }
-  /// As in MemberNote.
-  [[nodiscard]] bool is_heir(NodeId node) const;
-  [[nodiscard]] bool has_put_off_records(NodeId node) const;
   /// Its phase is UNKNOWN if the node has said nothing of it.
   [[nodiscard]] const volumes::CopyState& of(NodeId node, VolumeId volume) const;
   /// Whether that node's copy is whole, and meets the log.
@@ -41,7 +37,6 @@ class CopyReports {
   struct Member {
     store::Bytes note;
     bool lacks_inodes = false;
-    std::optional<NodeId> heir;
     std::map<VolumeId, volumes::CopyState> copies;
   };
 

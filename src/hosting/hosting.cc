@@ -18,7 +18,7 @@ constexpr Duration tend_period = 100ms;
 class Hosting::Member {
  public:
   Member(Facilities& facilities, store::FollowedShard shard)
-      : copies(facilities, shard, [this] { ownership ? tend_now() : tend_soon(); }),
+      : copies(facilities, shard, [this] { on_change(); }),
         server_status_(facilities, copies, [this] { update_server_status(); }),
         timer_(facilities.loop, [this] { tend(); }),
         turn_(facilities.loop, [this] { tend(); }) {}
@@ -33,9 +33,12 @@ class Hosting::Member {
   std::optional<Ownership> ownership;
 
  private:
+  void on_change() { ownership || copies.owes_answer() ? tend_now() : tend_soon(); }
   void tend() {
     if (ownership && ownership->tend()) tend_soon();
     copies.tend();
+    // Nothing says when the server host has started.
+    if (copies.owes_answer()) tend_soon();
     update_server_status();
   }
   void update_server_status() { server_status_.update(ownership ? &*ownership : nullptr); }
@@ -88,6 +91,7 @@ void Hosting::on_news(store::FollowedShard shard) {
   std::unique_ptr<Member>& member = members_[shard.id()];
   if (!member) member = std::make_unique<Member>(facilities_, shard);
   if (member->copies.follow()) member->tend_soon();
+  if (member->copies.owes_answer()) member->tend_now();
 }
 
 bool Hosting::has_quorum(const std::string& server) const {
@@ -111,6 +115,7 @@ Instant Hosting::unopposed_since(ShardId shard) const {
 
 void Hosting::on_owned(ShardId shard, Ballot ballot, volumes::VolumeLog& log) {
   Member& member = *members_.at(shard);
+  member.copies.set_question({});
   member.ownership.emplace(facilities_, member.copies, ballot, log,
                            [&member] { member.tend_now(); });
   member.tend_now();
@@ -122,8 +127,24 @@ void Hosting::on_lost(ShardId shard) { members_.at(shard)->ownership.reset(); }
 
 void Hosting::on_hand_over(ShardId shard, Task done) {
   auto& ownership = members_.at(shard)->ownership;
-  ownership ? ownership->part(std::move(done)) : facilities_.loop.post(std::move(done));
+  ownership ? ownership->on_hand_over(std::move(done)) : facilities_.loop.post(std::move(done));
 }
+
+bool Hosting::delays_hand_over(ShardId shard) const {
+  const auto member = members_.find(shard);
+  return member != members_.end() && member->second->ownership &&
+         member->second->ownership->delays_hand_over();
+}
+
+void Hosting::on_hand_over_given_up(ShardId shard) {
+  members_.at(shard)->ownership.value().on_hand_over_given_up();
+}
+
+void Hosting::on_asked_to_inherit(ShardId shard, const store::HeirQuestion& question) {
+  members_.at(shard)->copies.set_question(question);
+}
+
+void Hosting::on_inheritance_off(ShardId shard) { members_.at(shard)->copies.set_question({}); }
 
 void Hosting::prepare(ShardId shard) {
   ShardCopies& copies = members_.at(shard)->copies;

@@ -35,8 +35,12 @@ class Hosting final : public volumes::Host, private store::Follower {
   void yield_to(std::function<bool()> is_node_busy) {
     facilities_.opening_turns.yield_to(std::move(is_node_busy));
   }
-  /// As in store::Owner.
+  /// These five are as in store::Owner.
   void on_hand_over(ShardId shard, Task done);
+  [[nodiscard]] bool delays_hand_over(ShardId shard) const;
+  void on_hand_over_given_up(ShardId shard);
+  void on_asked_to_inherit(ShardId shard, const store::HeirQuestion& question);
+  void on_inheritance_off(ShardId shard);
   /// Flushes the copies of a shard that this node may soon own, so that its servers start sooner.
   void prepare(ShardId shard);
   /// As names::Subscriber::HasQuorum.

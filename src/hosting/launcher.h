@@ -32,6 +32,8 @@ class Launcher {
 
   /// Servers are likely to be launched soon.
   virtual void prepare() {}
+  /// A launch would wait for no process to start.
+  [[nodiscard]] virtual bool is_prepared() const { return true; }
   /// Dropping the Hold ends the server, as a crash would.
   virtual Hold launch(const Order& order, Events events) = 0;
   /// The file that has the messages of the servers of that name.

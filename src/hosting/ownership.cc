@@ -18,8 +18,6 @@ constexpr Duration lag_max = 10s;
 /// A server flushes only once its records are committed. So while one has waited this long, a lag
 /// says nothing of its disk, and an heir would wait just as long.
 constexpr Duration slow_commit = 1s;
-/// A third of what the store gives a hand-over.
-constexpr Duration heirs_time_max = 1s;
 
 Instant inherited_leases_end(const store::FollowedShard& shard, const volumes::VolumeLog& log) {
   return log.rested() == shard.former_ballot() ? Instant{}
@@ -38,6 +36,7 @@ Ownership::Ownership(Facilities& facilities, ShardCopies& copies, Ballot ballot,
               .copies = copies,
               .log = log,
               .trimmer = trimmer_,
+              .hand_over = hand_over_,
               .leases_from = inherited_leases_end(copies.shard(), log),
               .on_change = std::move(on_change)} {
   supervise();
@@ -163,50 +162,34 @@ void Ownership::on_committed() {
   for (auto& [volume, supervisor] : supervisors_) supervisor.on_committed();
 }
 
-void Ownership::part(Task done) {
-  on_parted_ = std::move(done);
-  heirs_time_.set_after(heirs_time_max);
-  awaits_heir() ? shared_.on_change() : part_now();
-}
-
-bool Ownership::awaits_heir() const {
-  const std::optional<NodeId> heir = copies_.shard().heir();
-  return heir && heirs_time_.is_set() && copies_.reports().has_put_off_records(*heir);
-}
-
-void Ownership::part_now() {
-  Task done = std::exchange(on_parted_, nullptr);
-  is_handing_over_ = true;
+void Ownership::on_hand_over(Task done) {
   if (supervisors_.empty()) return facilities_.loop.post(std::move(done));
-  supervise();
-  after_endings([this, done = std::move(done)]() mutable {
-    const auto has_waited = [&](const Supervisor& supervisor) {
-      return supervisor.leases_from() <= facilities_.loop.now();
-    };
-    if (std::ranges::all_of(std::views::values(supervisors_), has_waited)) {
-      volumes::Record record = volumes::empty_record();
-      record.set_rested_ballot(ballot_.value());
-      log_.summarize(std::move(record));
-    }
-    log_.settle(std::move(done));
-  });
+  // No conversion ends from now on, so no other server has to wait for a pinned one.
+  for (const auto& [volume, supervisor] : supervisors_) {
+    hand_over_.note_lease(supervisor.leases_from());
+  }
+  hand_over_.begin(std::move(done));
+}
+
+void Ownership::on_hand_over_given_up() {
+  hand_over_.on_given_up();
+  shared_.on_change();
 }
 
 void Ownership::supervise() {
   for (const volumes::Volume* volume : log_.replicated()) {
     supervisors_.try_emplace(VolumeId::parse(volume->id()).value(), shared_, *volume);
   }
-  for (auto& [volume, supervisor] : supervisors_) supervisor.tend(!is_handing_over_);
+  for (auto& [volume, supervisor] : supervisors_) supervisor.tend();
 }
 
 bool Ownership::tend() {
-  if (on_parted_ && !awaits_heir()) part_now();
-  if (!is_handing_over_) finish_conversions();
-  const bool seeks_heir =
-      !is_handing_over_ && (hand_on() || hand_on_if_stalled() || hand_on_for_inodes());
+  const bool stays = !copies_.shard().heir();
+  if (stays) finish_conversions();
+  const bool seeks_heir = stays && (hand_on() || hand_on_if_stalled() || hand_on_for_inodes());
   supervise();
-  const auto is_ending = [&](const Supervisor& supervisor) {
-    return supervisor.has_process() && (is_handing_over_ || !supervisor.is_to_run());
+  const auto is_ending = [](const Supervisor& supervisor) {
+    return supervisor.has_process() && !supervisor.is_to_run();
   };
   if (std::ranges::none_of(std::views::values(supervisors_), is_ending)) {
     for (Task& then : std::exchange(awaiting_endings_, {})) then();

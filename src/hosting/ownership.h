@@ -25,17 +25,16 @@ class Ownership {
 
   void serve(const volumes::Request& request, volumes::VolumeLog::Respond respond);
   void on_committed();
-  /// Ends the servers for good, and calls `done` once an heir need not wait for their leases. They
-  /// first go on for a moment, if the heir has spools to apply.
-  void part(Task done);
+  /// These three are as in store::Owner.
+  void on_hand_over(Task done);
+  [[nodiscard]] bool delays_hand_over() const { return hand_over_.may_be_given_up(); }
+  void on_hand_over_given_up();
   /// Returns whether it needs another call soon, even if nothing happens.
   [[nodiscard]] bool tend();
 
  private:
   void configure(const volumes::Request& request);
   void supervise();
-  [[nodiscard]] bool awaits_heir() const;
-  void part_now();
   [[nodiscard]] volumes::Reply describe(const std::string& volume) const;
   /// Calls `then` once every server that is not to run has ended.
   void after_endings(Task then);
@@ -55,6 +54,8 @@ class Ownership {
   Ballot ballot_;
   volumes::VolumeLog& log_;
   Trimmer trimmer_{facilities_, copies_, log_};
+  HandOver hand_over_{facilities_, copies_.shard().id(), ballot_, log_,
+                      [this] { return may_inherit(copies_.shard().heir().value()); }};
   Supervisor::Shared shared_;
   std::map<VolumeId, Supervisor> supervisors_;
   struct Lag {
@@ -66,10 +67,6 @@ class Ownership {
   /// The volumes whose copy here owes a flush that another member has made.
   std::map<VolumeId, Lag> lags_;
   std::vector<Task> awaiting_endings_;
-  /// What `part` was given, until the servers are told to end.
-  Task on_parted_;
-  io::Timer heirs_time_{facilities_.loop, [this] { shared_.on_change(); }};
-  bool is_handing_over_ = false;
 };
 
 }  // namespace perdure::hosting

@@ -1,6 +1,7 @@
 #include "hosting/server_link.h"
 
 #include "kit/sqlite/record.h"
+#include "volumes/layout.h"
 
 namespace perdure::hosting {
 namespace {
@@ -23,12 +24,13 @@ bool is_bulk(std::string_view bytes) {
 }  // namespace
 
 ServerLink::ServerLink(Facilities& facilities, ShardId shard, volumes::VolumeLog& log,
-                       Trimmer& trimmer, const volumes::Volume& volume, Instant leases_from,
-                       std::unique_ptr<io::Link> link, Events events)
+                       Trimmer& trimmer, HandOver& hand_over, const volumes::Volume& volume,
+                       Instant leases_from, std::unique_ptr<io::Link> link, Events events)
     : facilities_(facilities),
       shard_(shard),
       log_(log),
       trimmer_(trimmer),
+      hand_over_(hand_over),
       volume_(volume),
       id_(VolumeId::parse(volume.id()).value()),
       link_(std::move(link)),
@@ -143,6 +145,10 @@ void ServerLink::tell() {
   told_.set_allows_only_reuse(room.allows_only_reuse);
   if (wants_flush) flushing_ = committed_;
   told_.set_committed(committed_);
+  told_.set_gives_no_lease(!hand_over_.allows_leases());
+  if (confirmed > told_.confirmed() && !told_.gives_no_lease()) {
+    hand_over_.note_lease(facilities_.loop.now() + volumes::lease);
+  }
   told_.set_confirmed(confirmed);
   told_.set_wants_flush(wants_flush);
   link_->send_encoded([&](std::string& buffer) { told_.AppendToString(&buffer); });

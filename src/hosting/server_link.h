@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 
+#include "hosting/hand_over.h"
 #include "hosting/trimmer.h"
 #include "volumes/replicated/records.pb.h"
 
@@ -20,8 +21,8 @@ class ServerLink {
 
   /// No question is confirmed before `leases_from`.
   ServerLink(Facilities& facilities, ShardId shard, volumes::VolumeLog& log, Trimmer& trimmer,
-             const volumes::Volume& volume, Instant leases_from, std::unique_ptr<io::Link> link,
-             Events events);
+             HandOver& hand_over, const volumes::Volume& volume, Instant leases_from,
+             std::unique_ptr<io::Link> link, Events events);
 
   /// Call it after each commit, and when the log may have room again.
   void advance();
@@ -60,6 +61,7 @@ class ServerLink {
   ShardId shard_;
   volumes::VolumeLog& log_;
   Trimmer& trimmer_;
+  HandOver& hand_over_;
   const volumes::Volume& volume_;
   VolumeId id_;
   std::unique_ptr<io::Link> link_;

@@ -83,6 +83,32 @@ void ShardCopies::tend() {
   }
   if (!standbys_.empty()) count_inodes();
   publish();
+  if (owes_answer()) answer_if_ready();
+}
+
+void ShardCopies::set_question(const std::optional<store::HeirQuestion>& question) {
+  if (!question) return inheritance_.reset();
+  if (inheritance_ && inheritance_->question == *question) return;
+  inheritance_ = {*question};
+  on_change_();
+}
+
+void ShardCopies::answer_if_ready() {
+  auto& [question, marks, is_answered] = *inheritance_;
+  if (shard_.settled() < question.through) return;
+  if (!marks) {
+    marks.emplace();
+    for (const auto& [volume, logged] : log_.volumes()) marks->emplace(volume, logged.last().index);
+    facilities_.launcher->prepare();
+    flush(true);
+  }
+  // The owner learns of the unfit ones from the note.
+  const auto is_ready = [&](const auto& mark) {
+    const Standby* standby = standby_of(mark.first);
+    return standby == nullptr || standby->is_unfit() || standby->has_flushed(mark.second);
+  };
+  is_answered = std::ranges::all_of(*marks, is_ready) && facilities_.launcher->is_prepared();
+  if (is_answered) facilities_.store.answer_owner(shard_.id(), question, "");
 }
 
 void ShardCopies::count_inodes() {
@@ -126,9 +152,7 @@ bool ShardCopies::are_awaited() const {
 
 std::size_t ShardCopies::spool_bytes_max() const {
   const Limits& limits = facilities_.limits;
-  if (place() == 0 || shard_.owner() == facilities_.self || reports_.is_heir(facilities_.self)) {
-    return 0;
-  }
+  if (place() == 0 || shard_.owner() == facilities_.self || inheritance_) return 0;
   // The records must be sure to fit later.
   const store::Room room = facilities_.store.room(shard_.id());
   if (lacks_inodes_ || room.is_tight || room.log_bytes < spool_room_factor * limits.spool_bytes) {
@@ -165,7 +189,6 @@ void ShardCopies::compare(VolumeId volume, Standby& standby) const {
 void ShardCopies::publish() {
   volumes::MemberNote note;
   note.set_lacks_inodes(lacks_inodes_);
-  if (const std::optional<NodeId> heir = shard_.heir()) note.set_heir(heir->value());
   bool stands_last = !log_.trouble().empty();
   bool is_failing = has_crashed_.is_set();
   for (const auto& [volume, standby] : standbys_) {

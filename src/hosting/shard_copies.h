@@ -36,8 +36,19 @@ class ShardCopies {
   /// These two are as in Standby.
   void flush(bool is_expected);
   void finish();
+  /// The owner means to hand the shard to this node, or no longer does. It gets its answer once the
+  /// copies have flushed all that it asks about, and servers could be launched at once.
+  void set_question(const std::optional<store::HeirQuestion>& question);
+  [[nodiscard]] bool owes_answer() const { return inheritance_ && !inheritance_->is_answered; }
 
  private:
+  struct Inheritance {
+    store::HeirQuestion question;
+    /// The record that each copy is to flush. They are known once the question's are committed.
+    std::optional<std::map<VolumeId, std::uint64_t>> marks = {};
+    bool is_answered = false;
+  };
+
   [[nodiscard]] bool is_needed(VolumeId volume) const;
   [[nodiscard]] std::vector<io::Address> sources_of(VolumeId volume) const;
   [[nodiscard]] kit::copies::Peers peers_of(VolumeId volume) const;
@@ -52,6 +63,7 @@ class ShardCopies {
   [[nodiscard]] bool must_yield();
   void stop_yielding();
   void publish();
+  void answer_if_ready();
   void sweep();
 
   Facilities& facilities_;
@@ -61,6 +73,7 @@ class ShardCopies {
   /// A cache of the store's notes.
   mutable CopyReports reports_;
   std::map<VolumeId, Standby> standbys_;
+  std::optional<Inheritance> inheritance_;
   /// As of the last sweep: whether the node had been removed, and how many volumes were retired.
   std::pair<bool, std::size_t> swept_;
   std::map<VolumeId, Stamp> swept_reverted_;

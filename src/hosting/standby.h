@@ -31,13 +31,16 @@ class Standby {
   [[nodiscard]] bool is_unfit() const;
   /// It has failed, not for want of room, and has yet to get past that point.
   [[nodiscard]] bool is_failing() const { return failed_before_.has_value(); }
+  [[nodiscard]] bool has_flushed(std::uint64_t index) const {
+    return is_in(Copy::Phase::whole) && state_->flushed.index >= index;
+  }
   /// It has records that the log has not, so the log has lost them.
   [[nodiscard]] bool is_ahead_of(Stamp last) const;
 
   /// Begins whatever work is due, unless some is under way.
   void advance();
-  /// The same, and then the copy is flushed. If a server `is_expected`, its spool is applied ahead
-  /// of programs.
+  /// The same, and then the copy is flushed. If a server `is_expected`, that is done ahead of
+  /// programs.
   void flush(bool is_expected) {
     is_expected_ |= is_expected;
     is_flush_due_ = true;

@@ -45,9 +45,9 @@ Instant Supervisor::leases_from() const {
   return std::max(shared_.leases_from, shared_.log.pinned_leases_end(volume_.id()));
 }
 
-void Supervisor::tend(bool may_run) {
+void Supervisor::tend() {
   Standby* standby = shared_.copies.standby_of(id_);
-  if (!may_run || !is_to_run() || standby == nullptr || standby->is_condemned()) {
+  if (!is_to_run() || standby == nullptr || standby->is_condemned()) {
     restart_.cancel();
     return kill();
   }
@@ -97,8 +97,8 @@ void Supervisor::admit(const volumes::Greeting& greeting, std::unique_ptr<io::Li
     shared_.on_change();
   };
   link_.emplace(
-      shared_.facilities, shared_.copies.shard().id(), shared_.log, shared_.trimmer, volume_,
-      leases_from(), std::move(link),
+      shared_.facilities, shared_.copies.shard().id(), shared_.log, shared_.trimmer,
+      shared_.hand_over, volume_, leases_from(), std::move(link),
       ServerLink::Events{.on_flushed = on_flushed, .on_close = [this] { link_.reset(); }});
 }
 

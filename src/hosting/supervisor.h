@@ -19,6 +19,7 @@ class Supervisor {
     ShardCopies& copies;
     volumes::VolumeLog& log;
     Trimmer& trimmer;
+    HandOver& hand_over;
     /// When the leases of earlier owners' servers end.
     Instant leases_from;
     /// Asks for a `tend`.
@@ -44,7 +45,7 @@ class Supervisor {
   [[nodiscard]] Instant leases_from() const;
   [[nodiscard]] volumes::VolumeStatus describe() const;
 
-  void tend(bool may_run);
+  void tend();
   void on_committed();
   [[nodiscard]] bool expects(std::uint64_t ticket) const { return ticket_ == ticket; }
   void admit(const volumes::Greeting& greeting, std::unique_ptr<io::Link> link);

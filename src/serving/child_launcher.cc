@@ -110,6 +110,8 @@ class ChildLauncher final : public hosting::Launcher {
     if (Host* earlier = std::exchange(shared_, &spawn())) kill_if_needless(*earlier);
   }
 
+  [[nodiscard]] bool is_prepared() const override { return shared_ != nullptr && shared_->link; }
+
   Hold launch(const Order& order, Events events) override {
     std::erase_if(isolated_, [&](const auto& entry) { return entry.second <= node_.loop->now(); });
     const bool is_isolated = isolated_.contains(order.folder);

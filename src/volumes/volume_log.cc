@@ -57,7 +57,7 @@ void Contents::read(store::LogIndex index, std::string_view payload) {
     return;
   }
   for (const Volume& volume : record->volumes()) volumes[volume.id()] = volume;
-  rested = std::max(rested, Ballot{record->rested_ballot()});
+  if (record->has_rested_ballot()) rested = Ballot{record->rested_ballot()};
 }
 
 VolumeLog::VolumeLog(io::Loop& loop, store::Store& store, ShardId shard, Instant unopposed_since,
@@ -258,6 +258,12 @@ store::LogIndex VolumeLog::append(ServerRecord record) {
   *whole.mutable_server_record() = std::move(record);
   const auto blobs = blob ? std::span(&*blob, 1) : std::span<const BlobId>();
   return appended_ = store_.append(shard_, whole.SerializeAsString(), blobs);
+}
+
+store::LogIndex VolumeLog::set_rested(Ballot ballot) {
+  Record record = empty_record();
+  record.set_rested_ballot(ballot.value());
+  return append(record);
 }
 
 store::LogIndex VolumeLog::summarize(Record record) {

@@ -58,6 +58,8 @@ class VolumeLog {
   /// As in Request::REVERT. Gives whether it has.
   [[nodiscard]] bool revert(const std::string& id);
   void change(const std::string& volume, Replication replication);
+  /// Appends that Record.rested_ballot.
+  store::LogIndex set_rested(Ballot ballot);
   /// The caller hurries it.
   store::LogIndex append(ServerRecord record);
   /// Adds every volume to `record`. While one is replicated, the trim is left to the Host.

@@ -134,8 +134,13 @@ class Ordeal {
   void move_shard() {
     if (!site_.owner()) return;
     const std::size_t other = chance_.below(node_count);
-    if (site_.is_member(other)) return site_.hand_over(other);
-    site_.replace_member(draw_node(), other);
+    if (site_.is_member(other)) {
+      site_.hand_over(other);
+    } else {
+      site_.replace_member(draw_node(), other);
+    }
+    // The next fault then strikes at any step of the move.
+    site_.run_for(chance_.between({}, 400ms));
   }
 
   Site& site_;

@@ -56,6 +56,7 @@ class ModelLauncher final : public Launcher {
     return Hold(run.lifetime.guard([this, &run] { end(run, "was killed"); }));
   }
 
+  [[nodiscard]] bool is_prepared() const override { return !site_.are_hosts_late; }
   [[nodiscard]] Path log_of(const std::string& name) const override { return name + ".log"; }
 
   Run* find(std::size_t volume) {
@@ -118,9 +119,11 @@ struct StoreNetwork final : io::Network {
     [[nodiscard]] std::size_t backlog_bytes() const override { return 0; }
   };
 
-  StoreNetwork(io::Network& plain, const Site& site) : plain(plain), site(site) {}
+  StoreNetwork(sim::Machine& machine, const Site& site)
+      : plain(machine.network()), host(machine.host()), site(site) {}
   std::unique_ptr<io::Link> dial(const io::Address& to, std::string_view service) override {
-    if (site.are_blobs_stuck &&
+    const auto& stuck = site.hosts_with_stuck_blobs;
+    if ((site.are_blobs_stuck || stuck.contains(host) || stuck.contains(to.host)) &&
         (service.starts_with("store.push") || service.starts_with("store.fetch")))
       return std::make_unique<StuckLink>();
     return plain.dial(to, service);
@@ -130,6 +133,7 @@ struct StoreNetwork final : io::Network {
   }
 
   io::Network& plain;
+  std::string host;
   const Site& site;
 };
 
@@ -139,7 +143,7 @@ class Site::NodeProgram final : public store::Owner {
  public:
   NodeProgram(sim::Machine& machine, Site& site, std::size_t self)
       : port_(machine.network().listen({machine.host(), 1}).value()),
-        store_network_(machine.network(), site),
+        store_network_(machine, site),
         store_(store::open(
                    machine.loop(), store_network_, *port_, machine.disk(),
                    {.self = NodeId{self}, .nodes = node_addresses(), .log_file_bytes = 256 << 10},
@@ -164,6 +168,14 @@ class Site::NodeProgram final : public store::Owner {
   void on_lost(ShardId id) override { service_.on_lost(id); }
   void on_quiesce(Task) override {}
   void on_hand_over(ShardId id, Task done) override { hosting_.on_hand_over(id, std::move(done)); }
+  [[nodiscard]] bool delays_hand_over(ShardId id) const override {
+    return hosting_.delays_hand_over(id);
+  }
+  void on_hand_over_given_up(ShardId id) override { hosting_.on_hand_over_given_up(id); }
+  void on_asked_to_inherit(ShardId id, const store::HeirQuestion& question) override {
+    hosting_.on_asked_to_inherit(id, question);
+  }
+  void on_inheritance_off(ShardId id) override { hosting_.on_inheritance_off(id); }
   [[nodiscard]] bool is_recovering() const override { return false; }
 
   void spread_signals(sim::Machine& machine, const io::Address& listener) {
@@ -397,6 +409,16 @@ std::size_t Site::log_bytes() const {
     bytes += record.size();
   });
   return bytes;
+}
+
+std::optional<std::uint64_t> Site::last_rest() const {
+  std::optional<std::uint64_t> rest;
+  if (!owner()) return rest;
+  programs_.at(*owner())->store().peek(shard, [&](std::string_view bytes) {
+    const volumes::Record record = volumes::parse_record({}, bytes).value();
+    if (record.has_rested_ballot()) rest = record.rested_ballot();
+  });
+  return rest;
 }
 
 ModelServer* Site::server_on(std::size_t node, std::size_t volume) const {

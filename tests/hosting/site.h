@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "hosting/hosting.h"
 #include "kit/copies/copy.h"
@@ -72,6 +73,8 @@ class Site {
   [[nodiscard]] bool is_member(std::uint64_t node) const;
   /// Of the records in the owner's log, without their blobs.
   [[nodiscard]] std::size_t log_bytes() const;
+  /// The last Record.rested_ballot there.
+  [[nodiscard]] std::optional<std::uint64_t> last_rest() const;
   [[nodiscard]] Path folder_of(std::size_t node, std::size_t volume) const;
   /// Null unless the node runs one.
   [[nodiscard]] ModelServer* server_on(std::size_t node, std::size_t volume) const;
@@ -96,6 +99,10 @@ class Site {
   bool starts_hang = false;
   /// A link for blobs that is dialled while it is set carries nothing, as on a crowded site.
   bool are_blobs_stuck = false;
+  /// The same, for the links to and from these.
+  std::set<std::string> hosts_with_stuck_blobs;
+  /// While it is set, no node's server host has started.
+  bool are_hosts_late = false;
   /// As the nodes' tables of names would say.
   bool is_a_server_missed = false;
 

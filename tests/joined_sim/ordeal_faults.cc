@@ -189,7 +189,8 @@ void Ordeal::lose_process() {
 
 /// Mostly its giver or its heir then fails, at any step of the move.
 void Ordeal::move_shard() {
-  const coordinator::ShardView shard = stores_.view_of(chance_.below(site_.shape.shards));
+  // The last is the first volume shard.
+  const coordinator::ShardView shard = stores_.view_of(chance_.below(site_.shape.shards + 1));
   if (!shard.owner) return;
   const auto& members = shard.config().members();
   const NodeId heir{members[static_cast<int>(chance_.below(members.size()))]};

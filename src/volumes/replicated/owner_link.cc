@@ -63,15 +63,12 @@ class OwnerLink final : public RecordLog {
       link_->send(message.SerializeAsString());
     }
     const Instant now = clock_.now();
-    if (now >= asked_.asked_at + lease / 2) {
-      ToOwner message;
-      send_with_question(message);
-    }
+    if (now >= asked_.asked_at + term_ / 2) ask();
     return now;
   }
 
   [[nodiscard]] bool allows(std::uint64_t index, Instant made_at) const override {
-    return index <= committed_ && made_at < confirmed_.asked_at + lease;
+    return index <= committed_ && made_at <= allowed_until_;
   }
 
   [[nodiscard]] std::string trouble() const override {
@@ -96,6 +93,11 @@ class OwnerLink final : public RecordLog {
     is_hurried_ = patience_ < hurry_below;
   }
 
+  void ask() {
+    ToOwner message;
+    send_with_question(message);
+  }
+
   void send_with_question(ToOwner& message) {
     asked_ = {asked_.number + 1, clock_.now()};
     open_.push_back(asked_);
@@ -109,9 +111,13 @@ class OwnerLink final : public RecordLog {
     committed_ = message.committed();
     room_ = {message.are_disks_full(), message.lacks_inodes(), message.room_bytes(),
              message.allows_only_reuse()};
+    const Duration former_term =
+        std::exchange(term_, message.gives_no_lease() ? Duration{} : lease);
     for (; !open_.empty() && open_.front().number <= message.confirmed(); open_.pop_front()) {
-      confirmed_ = open_.front();
+      allowed_until_ = std::max(allowed_until_, open_.front().asked_at + term_);
     }
+    // Some replies may have counted on the lease of an earlier question.
+    if (term_ < former_term) ask();
     // It registers while it waits for its first lease, without which it answers nothing.
     if (committed_ > base_ && !std::exchange(has_started_, true)) events_.on_started();
     if (message.wants_digests()) events_.on_compare();
@@ -129,10 +135,12 @@ class OwnerLink final : public RecordLog {
   Duration patience_{};
   /// No record is waiting long for company.
   bool is_hurried_ = true;
-  /// The latest that was asked, and that was confirmed. Those between are in `open_`.
+  /// The latest, and all that are not confirmed.
   Question asked_;
-  Question confirmed_;
   std::deque<Question> open_;
+  /// Of the leases that the owner gives now.
+  Duration term_ = lease;
+  Instant allowed_until_ = Instant::min();
   std::unique_ptr<io::Link> link_;
   io::Timer heartbeat_{loop_, [this] { beat(); }};
 };
