@@ -51,9 +51,17 @@ bool Trimmer::can_afford_to_wait() const {
 bool Trimmer::has_room_for(VolumeId volume) const {
   if (facilities_.store.is_congested(copies_.shard().id())) return false;
   const Limits& limits = facilities_.limits;
-  return copies_.log().find(volume)->size_bytes < limits.fair_share_bytes ||
-         (copies_.log().size_bytes() < limits.untrimmed_bytes_max && !is_short_of_room()) ||
-         awaits_own_flush(volume);
+  const CommittedLog& log = copies_.log();
+  const std::size_t own_bytes = log.find(volume)->size_bytes;
+  if (own_bytes < limits.fair_share_bytes) return true;
+  // One server's large writes must not hold up a neighbour that is merely busy.
+  const auto has_far_more = [&](const LoggedVolume& other) {
+    return other.size_bytes > 2 * own_bytes;
+  };
+  const bool fits = log.size_bytes() < limits.untrimmed_bytes_max ||
+                    (log.size_bytes() < 2 * limits.untrimmed_bytes_max &&
+                     std::ranges::any_of(std::views::values(log.volumes()), has_far_more));
+  return (fits && !is_short_of_room()) || awaits_own_flush(volume);
 }
 
 // A server flushes only once all its records are committed, and begins no batch meanwhile.

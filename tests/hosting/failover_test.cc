@@ -446,6 +446,32 @@ TEST_F(ReplicatedVolumes, TheLongBatchesOfABacklogDoNotWaitAmongBlobs) {
   EXPECT_FALSE(site.await_replies(50)) << "large writes are to go as blobs";
 }
 
+struct LargeWrites : ReplicatedVolumes {
+  LargeWrites() {
+    site.clients[1].write_percent = 20;
+    site.clients[1].write_bytes_max = 1 << 20;
+  }
+};
+
+TEST_F(LargeWrites, HoldUpNoOtherServer) { EXPECT_LT(longest_pause() / 1ms, 100); }
+
+TEST_F(LargeWrites, NorIfTheirBlobsCannotReachOneMember) {
+  site.hosts_with_stuck_blobs = {site.nodes[2].host()};
+  EXPECT_LT(longest_pause() / 1ms, 100);
+}
+
+TEST_F(LargeWrites, NorTwo) {
+  site.hosts_with_stuck_blobs = {site.nodes[2].host(), site.nodes[3].host()};
+  EXPECT_LT(longest_pause() / 1ms, 100);
+}
+
+TEST_F(LargeWrites, NorABusyOneWhileTheyFillTheLog) {
+  site.clients[0].write_percent = 100;
+  site.clients[0].write_bytes_max = 4000;
+  site.nodes[4].set_job_latency({2s, 2s});
+  EXPECT_LT(longest_pause() / 1ms, 100);
+}
+
 TEST_F(ReplicatedVolumes, AfterAnAcceptedLossTheLogWaitsForALastCopyOnAnotherNode) {
   site.set_writes(100);
   const auto flushed = [&] {
