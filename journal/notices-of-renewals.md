@@ -37,9 +37,8 @@ The simulator's rule goes by the server's port. It now also checks that the word
 - A program that a signal has stopped keeps its lease while a renewal that it made in time waits. Its node cannot tell that it has ceased to wait.
 - A holder that waits for some other call, and so makes no renewal, loses its lease. Keeping it would renew for a program that may be stuck.
 
-## A crash in a stall still lengthens a lease
+## A crash in a stall
 
-A server whose disk hangs cannot save its running time, so a crash takes that time back. The shard or the callers could tell the next incarnation how long the last one ran. That was not built, because it breaks the other promise.
+A server whose disk hangs cannot save its running time, so a crash took that time back. It is not enough to tell the next incarnation how long the last one ran.
 The renewals that waited in the hang are lost with it, so the next incarnation finds the same disk whether the holder had died or had renewed in time. If it charges the hang, it ends both leases before any holder can reconnect.
-If it waits for the holders, that wait is itself a lengthening. Only a witness that also saved the notices would tell the two apart, and in a replicated server the stalled shard is that witness.
-The script `crash-in-a-stall-lengthens-a-lease` shows what stays.
+Only a witness that also keeps the notices can tell the two apart. [The name service is now that witness](testaments.md).

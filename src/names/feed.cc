@@ -1,5 +1,7 @@
 #include "names/feed.h"
 
+#include "names/protocol.h"
+
 namespace perdure::names {
 namespace {
 
@@ -25,6 +27,7 @@ Feed::Feed(io::Loop& loop, io::Port& port, std::string_view service, const Table
       witnesses_(witnesses),
       site_(std::move(site)),
       start_(start),
+      is_for_replicas_(service == peer_service),
       serving_(port.serve(std::string(service), std::bind_front(&Feed::accept, this))) {}
 
 void Feed::accept(std::unique_ptr<io::Link> link) {
@@ -99,6 +102,7 @@ std::vector<std::string> Feed::encode(const std::vector<std::string>& names) con
     const Table::Row& row = table_.rows().at(name);
     Entry& entry = *batch.add_entries() = row.entry;
     entry.set_running((row.witnesses & witnesses_) != 0);
+    if (!is_for_replicas_) entry.clear_testament();
   }
   batch.set_complete(complete_);
   batches.push_back(batch.SerializeAsString());

@@ -49,6 +49,7 @@ class Feed {
   std::uint32_t witnesses_;
   SiteIdSource site_;
   Start start_;
+  bool is_for_replicas_;
   bool complete_ = false;
   bool unchecked_ = false;
   /// The whole table as it was a moment ago, and no earlier than the last `publish`, or nothing.

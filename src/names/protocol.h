@@ -6,11 +6,11 @@
 
 namespace perdure::names {
 
-inline constexpr std::string_view register_service = "names.register/2";
+inline constexpr std::string_view register_service = "names.register/3";
 inline constexpr std::string_view table_service = "names.table/2";
 /// Dialling it makes a replica read the control store. It closes the link once it has.
 inline constexpr std::string_view reread_service = "names.reread/2";
-inline constexpr std::string_view peer_service = "names.peer/2";
+inline constexpr std::string_view peer_service = "names.peer/3";
 /// Served by nodes: the table that each keeps.
 inline constexpr std::string_view recall_service = "names.recall/3";
 

@@ -55,12 +55,16 @@ class Registrar {
     std::function<void(SiteId)> on_site;
     /// Optional: asked while no replica answers. Unless it gives none, those are tried instead.
     std::function<std::vector<io::Address>()> new_replicas;
+    /// Optional: just before `on_accepted`, if that replica has a testament of the volume.
+    std::function<void(const Testament&)> on_testament;
   };
 
   virtual ~Registrar() = default;
 
   /// Call it once, and only for a registration that `awaits_shard`.
   virtual void on_logged() {}
+  /// For the volume's next incarnation. It replaces the last, and is lost if no replica answers.
+  virtual void leave(Testament /*testament*/) {}
 };
 
 std::unique_ptr<Registrar> register_server(io::Loop& loop, io::Network& network,

@@ -14,6 +14,20 @@ auto age_of(const Entry& entry) {
   return std::tuple(entry.binding(), entry.position().incarnation(), entry.position().nonce());
 }
 
+/// False unless `from` has a later one, of the entry's incarnation or of the one before that.
+bool take_testament(Entry& entry, const Entry& from) {
+  const Testament& offered = from.testament();
+  const Testament& own = entry.testament();
+  if (!from.has_testament() || from.volume() != entry.volume() ||
+      offered.incarnation() + 1 < entry.position().incarnation() ||
+      std::pair(offered.incarnation(), offered.running_ns()) <=
+          std::pair(own.incarnation(), own.running_ns())) {
+    return false;
+  }
+  *entry.mutable_testament() = offered;
+  return true;
+}
+
 std::set<std::string> volumes_in(const std::vector<Entry>& entries) {
   std::set<std::string> volumes;
   for (const Entry& entry : entries) {
@@ -36,10 +50,13 @@ Table::Row* Table::absorb(const Entry& entry) {
   const auto [place, is_new] = rows_.try_emplace(entry.name());
   Row& row = place->second;
   if (is_new || age_of(entry) > age_of(row.entry)) {
+    const Entry earlier = std::move(row.entry);
     row = {.entry = entry};
+    take_testament(row.entry, earlier);
     row.entry.set_running(false);
     changed_.insert(entry.name());
   }
+  if (take_testament(row.entry, entry)) progressed_.insert(entry.name());
   if (age_of(entry) < age_of(row.entry)) return nullptr;
 
   if (row.entry.address().empty() && !entry.address().empty()) {

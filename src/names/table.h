@@ -54,7 +54,7 @@ class Table {
   [[nodiscard]] std::vector<std::string> take_changes();
   [[nodiscard]] bool has_changes() const { return !changed_.empty(); }
 
-  /// The servers that have reached a later commit since this was last taken.
+  /// The servers that have reached a later commit, or left a testament, since this was last taken.
   std::set<std::string> take_progress() { return std::exchange(progressed_, {}); }
   [[nodiscard]] bool has_progress() const { return !progressed_.empty(); }
 

@@ -170,6 +170,72 @@ TEST_F(StalledLeases, AHolderThatDoesNotRenewGainsNothing) {
   EXPECT_THAT(rival_tries(), Succeeds());
 }
 
+/// The server's disk hangs, and it crashes before that ends.
+struct CrashInAStall : StalledLeases {
+  CrashInAStall() { stall(1h); }
+};
+
+TEST_F(CrashInAStall, EndsALeaseWhoseTermRanOutMeanwhile) {
+  world.run_for(11s);
+
+  ledger.restart();
+
+  EXPECT_THAT(rival_tries(), Succeeds());
+}
+
+TEST_F(CrashInAStall, LeavesALeaseOnlyTheRestOfItsTerm) {
+  world.run_for(6s);
+  ledger.stop();
+  world.run_for(1min);
+  ledger.restart();
+
+  world.run_for(3500ms);
+  EXPECT_THAT(rival_tries(), FailsWith(EAGAIN));
+  world.run_for(1s);
+  EXPECT_THAT(rival_tries(), Succeeds());
+}
+
+TEST_F(CrashInAStall, KeepsALeaseThatWasRenewedInTime) {
+  world.run_for(8s);
+  const CallId renewed = life.start(root, renew);
+  world.run_for(30s);
+
+  ledger.restart();
+
+  EXPECT_THAT(rival_tries(), FailsWith(EAGAIN));
+  EXPECT_THAT(life.wait(renewed), Succeeds());
+}
+
+TEST_F(CrashInAStall, DoesNotKeepOneThatWasRenewedTooLate) {
+  world.run_for(11s);
+  const CallId renewed = life.start(root, renew);
+  world.run_for(5s);
+
+  ledger.restart();
+
+  EXPECT_THAT(life.wait(renewed), FailsWith(ENOLCK));
+}
+
+TEST_F(CrashInAStall, NorOneThatAnotherProcessRenews) {
+  rival.start(rival_root, renew);
+  world.run_for(11s);
+
+  ledger.restart();
+
+  EXPECT_THAT(rival_tries(), Succeeds());
+}
+
+TEST_F(CrashInAStall, IsChargedOnce) {
+  world.run_for(6s);
+  ledger.restart();
+  world.run_for(300ms);
+
+  ledger.restart();
+
+  world.run_for(3s);
+  EXPECT_THAT(rival_tries(), FailsWith(EAGAIN));
+}
+
 /// The holder renews on a handle on which a dequeue waits, so the renewal stays in its node.
 struct HeldRenewal : QueueTest {
   HeldRenewal() {

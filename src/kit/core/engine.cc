@@ -198,6 +198,11 @@ Engine::Report Engine::report() {
   const std::optional<Duration> expiry = volume_.leases.next_expiry();
   report.leases_last_until =
       expiry ? now + (*expiry - volume_.timeline.running_time()) : Instant::max();
+  if (report.has_leases && clocks_.admitted_at <= now) {
+    const Duration running = volume_.timeline.running_time();
+    report.lease_clock = {now, running, frozen_left_out_,
+                          running - volume_.timeline.unsaved_time()};
+  }
   if (report.is_full) bring_forward(report.due, look_at_);
   const std::optional<Duration> within = volume_.backend.flush_within();
   if (!within) {
@@ -266,6 +271,9 @@ void Engine::begin(Clocks clocks) {
   }
   volume_.leases.on_departures(departures_);
   departures_.clear();
+  if (const std::optional<Testament> testament = std::exchange(testament_, {})) {
+    volume_.leases.charge(*testament, std::bind_front(&Records::may_run, &volume_.records));
+  }
   await_renewals(last_running);
   if (volume_.leases.expire()) volume_.waiters.wake_everyone();
   volume_.timeline.flush_notes();

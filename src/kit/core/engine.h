@@ -65,6 +65,8 @@ class Engine {
     bool has_leases = false;
     /// No batch that begins sooner ends a lease for its time.
     Instant leases_last_until = Instant::min();
+    /// If it has leases, and their time runs.
+    std::optional<Testator::Reading> lease_clock;
   };
 
   /// Commits a new incarnation. The back end and the service must outlive the engine.
@@ -74,6 +76,8 @@ class Engine {
   /// For the next batch.
   void accept(Arrivals arrivals);
   void accept(const std::vector<Renewal>& renewals);
+  /// That of the last incarnation.
+  void accept(Testament testament) { testament_ = std::move(testament); }
   /// Of replies, for the next batch.
   [[nodiscard]] std::vector<Departure>& departures() { return departures_; }
   /// The connection has ended.
@@ -158,6 +162,7 @@ class Engine {
   Arrivals spent_;
   std::vector<Departure> departures_;
   std::vector<Renewal> renewals_;
+  std::optional<Testament> testament_;
   std::optional<Instant> chores_due_;
   Backend::Job background_flush_;
   /// No other background upkeep begins before this.

@@ -28,6 +28,8 @@ class Front {
     std::function<void()> on_work;
     /// A client has seen a position that is not on the lineage. It must not destroy the Front.
     std::function<void(const std::string& evidence)> on_disproved;
+    /// Optional: a client says that this renewal waits.
+    std::function<void(const Renewal&)> on_notice;
   };
   /// A message is sent at the end of the loop's turn, unless the loop is about to block.
   enum class Haste { usual, at_once };

@@ -14,6 +14,9 @@ constexpr Duration slow_reply_min = 250ms;
 
 Leases::Leases(Backend& backend, Timeline& timeline) : backend_(backend), timeline_(timeline) {
   load();
+  for (const auto& [token, lease] : leases_) {
+    if (lease.holder.handle != HandleId{}) inherited_.insert(inherited_.end(), token);
+  }
 }
 
 void Leases::load() {
@@ -159,6 +162,33 @@ void Leases::await(const Renewal& renewal, Duration made, Duration heard) {
   if (made < std::max(until, lease.expires)) until = std::max(until, heard + lease.term);
 }
 
+void Leases::charge(const Testament& testament,
+                    const std::function<bool(const Renewal&)>& may_run) {
+  // The last incarnation may have run on beside this one, and no moment must count twice.
+  const Duration unsaved = testament.running - timeline_.running_time();
+  const std::set<Token> inherited = std::exchange(inherited_, {});
+  if (unsaved <= Duration{}) return;
+
+  std::map<Token, Duration> ends;
+  for (const Token token : inherited) ends.emplace(token, leases_.at(token).expires);
+  for (const auto& [renewal, made, heard] : testament.renewals) {
+    const auto end = ends.find(renewal.token);
+    if (end == ends.end() || made >= end->second) continue;
+    const Lease& lease = leases_.at(renewal.token);
+    if (lease.holder.process != renewal.holder.process) continue;
+    // One that has run may have waited for its reply, but a repeat of it must add nothing.
+    const Duration latest = may_run(renewal) ? Duration::max() : lease.expires + unsaved;
+    end->second = std::max(end->second, std::min(heard + lease.term, latest));
+  }
+  for (const auto& [token, end] : ends) {
+    const auto spared = spared_until_.extract(token);
+    Lease lease = forget(token);
+    lease.expires = std::max(end - unsaved, spared ? spared.mapped() : Duration{});
+    backend_.save(lease);
+    remember(std::move(lease));
+  }
+}
+
 bool Leases::expire() {
   const Duration now = timeline_.running_time();
   bool has_lapsed = false;
@@ -236,6 +266,7 @@ Lease Leases::forget(Token token) {
   by_expiry_.erase({lease.expires, token});
   by_holder_.erase({lease.holder, token});
   spared_until_.erase(token);
+  inherited_.erase(token);
   if (lease.holder.handle != HandleId{}) --ordinary_;
   return lease;
 }

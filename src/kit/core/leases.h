@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "kit/core/renewal.h"
+#include "kit/core/testament.h"
 #include "kit/core/timeline.h"
 
 namespace perdure::kit {
@@ -57,6 +58,10 @@ class Leases {
   /// lasts for a term from `heard`, which like `made` is a running time. Give the oldest first.
   void await(const Renewal& renewal, Duration made, Duration heard);
 
+  /// Takes the time that the last incarnation could not save off the terms that it left running.
+  /// Standing leases keep it, as they do any stall's.
+  void charge(const Testament& testament, const std::function<bool(const Renewal&)>& may_run);
+
   /// Ends those whose terms are over. Call it at the start of each batch: nothing else ends a lease
   /// for its time. True if a standing lease has lapsed.
   bool expire();
@@ -90,6 +95,8 @@ class Leases {
   std::set<std::pair<Duration, Token>> by_expiry_;
   std::set<std::pair<Holder, Token>> by_holder_;
   std::size_t ordinary_ = 0;
+  /// The ordinary ones that are as the last incarnation saved them, until `charge`.
+  std::set<Token> inherited_;
   bool awaits_departures_ = false;
   /// By lease, if the reply to its last renewal has yet to leave: the position that takes it along.
   std::map<Token, std::uint64_t> unanswered_;

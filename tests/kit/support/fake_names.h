@@ -24,8 +24,10 @@ class FakeNames {
     return [this](const names::Registration& server, names::Registrar::Events events) {
       last_registration = std::move(events);
       if (!frozen) enter(server);
+      if (!frozen && testaments_.contains(server.name) && last_registration.on_testament)
+        last_registration.on_testament(testaments_[server.name]);
       if (!frozen && last_registration.on_accepted) last_registration.on_accepted();
-      return std::make_unique<names::Registrar>();
+      return std::make_unique<Registrar>(*this, server);
     };
   }
 
@@ -67,6 +69,20 @@ class FakeNames {
     OnChange on_change;
   };
 
+  struct Registrar final : names::Registrar {
+    Registrar(FakeNames& owner, names::Registration server)
+        : owner(owner), server(std::move(server)) {}
+
+    void leave(names::Testament testament) override {
+      testament.set_incarnation(server.incarnation);
+      testament.set_nonce(server.nonce);
+      owner.testaments_[server.name] = std::move(testament);
+    }
+
+    FakeNames& owner;
+    names::Registration server;
+  };
+
   void enter(const names::Registration& server) {
     names::Entry next = entry(server.name);
     next.set_name(server.name);
@@ -79,6 +95,7 @@ class FakeNames {
   }
 
   std::map<std::string, names::Entry> entries_;
+  std::map<std::string, names::Testament> testaments_;
   std::list<const Table*> tables_;
 };
 
