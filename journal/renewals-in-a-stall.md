@@ -34,6 +34,6 @@ All else is checked as before. It fails at once if the server is made to accept 
 - It could end a lease one term after the renewal's batch, or despite a timely renewal, since `must_hold` is unchanged. The seeds only ask that some renewal has waited and been kept. `StalledLeases` and `LedgerFailover` test these rules.
 - It could add a little to a term after a slow reply. The check's author planted 50 ms there, and no seed failed. The rule has no slack for that, so the likely reason is that no call fell within those 50 ms.
 
-The joined simulation sets `leases_may_be_extended`, so it checks no upper bound on a term.
+The joined simulation checked no upper bound on a term [until later](testaments.md#the-checks).
 
 **Tests.** `StalledLeases`, `LedgerFailover.ARenewedTermBeginsWhenItsReplyLeaves`, and the script `stalled-disk-ends-a-renewed-lease`.

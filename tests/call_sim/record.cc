@@ -34,8 +34,9 @@ class LeaseBook {
       reply_left_at_ = {};
     } else {
       if (row.kind == kit::audit_kind::write) admitted_at_ = std::min(admitted_at_, now);
-      // A reply has left before the next batch, even if its link was closed.
-      if (now > renewed_at_) reply_left_at_ = std::min(reply_left_at_, now);
+      // Otherwise a reply has left before the next batch, even if its link was closed.
+      if (now > renewed_at_ && !traffic_->holds_replies)
+        reply_left_at_ = std::min(reply_left_at_, now);
       served_ += now - std::clamp(std::max(admitted_at_, reply_left_at_), last_row_at_, now);
       count_waiting_renewals(now, reply_left_at(row));
     }
@@ -60,9 +61,7 @@ class LeaseBook {
     return token_ != 0 && last_row_at_ - renewed_at_ < lease_term;
   }
   /// The time between an incarnation's last row and the next's admission is the grace.
-  [[nodiscard]] bool must_be_over() const {
-    return token_ == 0 || (served_ >= lease_term && !record_.leases_may_be_extended);
-  }
+  [[nodiscard]] bool must_be_over() const { return token_ == 0 || served_ >= lease_term; }
 
   [[nodiscard]] std::vector<RenewalWord> words_from_holder() const {
     std::vector<RenewalWord> words;

@@ -66,6 +66,8 @@ struct Traffic {
   std::multimap<std::uint64_t, RenewalWord> renewals;
   /// By position, of the first message that told of it.
   std::map<std::uint64_t, Duration> departures;
+  /// It runs further batches while its replies wait for its shard.
+  bool holds_replies = false;
 };
 
 /// How often each fault and rare path was reached.
@@ -86,8 +88,6 @@ struct Record {
   std::map<std::uint64_t, Duration> admissions;
   /// By that nonce too.
   std::map<std::uint64_t, Traffic> traffic;
-  /// A replicated server does not count the time in which it waits for its shard against a lease.
-  bool leases_may_be_extended = false;
   std::vector<std::string> violations;
   Counts counts;
 

@@ -67,12 +67,7 @@ struct ServerProgram {
         }) {
     const auto open = kind_of(name) == "ledger" ? servers::open_ledger : servers::open_queue;
     const auto enrol = [&](names::Registration registration, names::Registrar::Events events) {
-      port.note_in(record.traffic[registration.nonce]);
-      events.on_accepted = [&machine, &record, nonce = registration.nonce,
-                            tell = events.on_accepted] {
-        record.admissions[nonce] = machine.loop().wall_time();
-        tell();
-      };
+      port.watch(record, registration.nonce, events);
       registration.awaits_shard = habits.lacks_shard || habits.is_replicated;
       registration.is_replicated = habits.is_replicated;
       if (registration.awaits_shard) shard.set_after(50ms);

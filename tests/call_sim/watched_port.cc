@@ -67,6 +67,14 @@ class WatchedLink final : public io::Link {
 
 }  // namespace
 
+void WatchedPort::watch(Record& record, std::uint64_t nonce, names::Registrar::Events& events) {
+  traffic_ = &record.traffic[nonce];
+  events.on_accepted = [this, &record, nonce, tell = events.on_accepted] {
+    record.admissions[nonce] = loop_.wall_time();
+    tell();
+  };
+}
+
 Hold WatchedPort::serve(std::string service,
                         std::function<void(std::unique_ptr<io::Link>)> accept) {
   if (service != calls::service_name) return port_->serve(std::move(service), std::move(accept));

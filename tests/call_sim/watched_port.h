@@ -4,6 +4,7 @@
 
 #include "io/loop.h"
 #include "io/network.h"
+#include "names/registrar.h"
 #include "tests/call_sim/record.h"
 
 namespace perdure::call_sim {
@@ -14,8 +15,8 @@ class WatchedPort final : public io::Port {
   WatchedPort(const io::Loop& loop, std::unique_ptr<io::Port> port)
       : loop_(loop), port_(std::move(port)) {}
 
-  /// Call it before the loop next runs.
-  void note_in(Traffic& traffic) { traffic_ = &traffic; }
+  /// Call it as an incarnation registers with `events`. It notes that one's admission too.
+  void watch(Record& record, std::uint64_t nonce, names::Registrar::Events& events);
 
   [[nodiscard]] io::Address address() const override { return port_->address(); }
   Hold serve(std::string service, std::function<void(std::unique_ptr<io::Link>)> accept) override;

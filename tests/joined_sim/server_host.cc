@@ -7,6 +7,7 @@
 #include "servers/ledger/ledger.h"
 #include "servers/queue/queue.h"
 #include "tests/call_sim/services.h"
+#include "tests/call_sim/watched_port.h"
 #include "volumes/replicated/owner_link.h"
 
 namespace perdure::joined_sim {
@@ -22,7 +23,7 @@ class ServerHost::Child {
 
   void start(const Order& order) {
     Hosted& hosted = servers_[order.ticket];
-    hosted.port = listen();
+    hosted.port = std::make_unique<call_sim::WatchedPort>(loop, listen());
     hosted.opener = loop.make_worker("open", 1);
     const auto open =
         order.settings.kind() == "ledger" ? servers::open_ledger : servers::open_queue;
@@ -32,8 +33,7 @@ class ServerHost::Child {
         {.name = order.settings.name(),
          .audit = true,
          .scheduler = &scheduler_,
-         .register_server = kit::register_with(loop, multiplexer_, call_sim::replica_addresses(),
-                                               host_.all_nodes_),
+         .register_server = std::bind_front(&Child::enrol, this, hosted.port.get()),
          .open_record_log = volumes::link_to_owner(loop, multiplexer_, {host_.node_, order.ticket},
                                                    hosted.port->address()),
          .trunk_port = trunk_port_->address().port,
@@ -57,13 +57,22 @@ class ServerHost::Child {
 
  private:
   struct Hosted {
-    std::unique_ptr<io::Port> port;
+    std::unique_ptr<call_sim::WatchedPort> port;
     std::unique_ptr<io::Worker> opener;
     std::unique_ptr<kit::Server> server;
     bool is_unwanted = false;
   };
 
   std::unique_ptr<io::Port> listen() { return network_->listen({host_.node_.host, 0}).value(); }
+
+  std::unique_ptr<names::Registrar> enrol(call_sim::WatchedPort* port,
+                                          names::Registration registration,
+                                          names::Registrar::Events events) {
+    port->watch(host_.record_, registration.nonce, events);
+    host_.record_.traffic[registration.nonce].holds_replies = true;
+    return kit::register_with(loop, multiplexer_, call_sim::replica_addresses(), host_.all_nodes_)(
+        std::move(registration), std::move(events));
+  }
 
   void end(std::uint64_t ticket, const Error& why) {
     spdlog::info("a server on {} has ended: {}", host_.node_.host, why.message);

@@ -183,7 +183,6 @@ Site::Site(std::uint64_t seed, Shape chosen)
     : shape(std::move(chosen)), world(seed), random_bytes_(seed_random_bytes(seed)) {
   spdlog::set_level(std::getenv("PERDURE_SIM_LOG") ? spdlog::level::info : spdlog::level::critical);
   google::protobuf::internal::MapTestForceDeterministic();
-  record.leases_may_be_extended = true;
   world.fabric.set_latency(shape.network_latency);
   for (const auto& routine : shape.routines)
     processes.push_back({processes.size(), record, routine});
