@@ -12,6 +12,7 @@
 #include "node/node.h"
 #include "remote/value_relay.h"
 #include "serving/child_launcher.h"
+#include "serving/launch_beacons.h"
 #include "site/config/node_size.h"
 #include "site/config/site_file.h"
 #include "site/config/site_watch.h"
@@ -117,6 +118,8 @@ Result<int> run_node(const site::PartContext& context) {
                                 {.report = [&](metrics::Page& page) { node->report(page); }});
   remote::ValueRelay values(*context.loop, *context.network, *context.port,
                             context.site.node_addresses(), context.site.shard_count);
+  serving::LaunchBeacons launches(*context.loop, *context.network);
+  launches.set_site(context.site, *context.part.machine);
   // A store believes only the machine that it finds at a node's address.
   site::SiteWatch file(context.site.file);
   io::Timer next_look(*context.loop, [&] {
@@ -130,6 +133,7 @@ Result<int> run_node(const site::PartContext& context) {
       node->set_names(site->addresses_of(site::Kind::names));
       values.set_nodes(site->node_addresses());
       set_relays(paths, *site, context.part);
+      launches.set_site(*site, *context.part.machine);
       for (const Path& secret : secret_files(*site))
         warn_unless(host::make_private(context.part.machine->dir, secret));
       // The file may have been edited again since that look.
