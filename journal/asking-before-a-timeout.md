@@ -25,7 +25,7 @@ But the node first pinged after 0.5 to 1.5 s, and first dialled again after 4 s.
 
 **What stays.** A link that works for under 100 ms at a time can still be missed.
 
-Two kinds of false timeout are not changed by this.
+Two kinds of false timeout were not changed by this. Both were fixed later: [the first](bugs/launched-server-was-taken-for-dead.md) and [the second](bugs/starved-program-collected-a-stale-timeout.md).
 
 - A server that has been launched, and has not run yet, gives no sign at all. In `starved-start-times-calls-out` it is stopped at once by a launcher that is not Perdure, so nothing tells it from a dead one, whose calls must time out on time.
   `perdure up` could signal for the servers that it launches, but it is as short of cores as they are, and with `--no-wait` it has gone by then. That was not built.

@@ -67,6 +67,29 @@ void Requests::cancel(CallId call, outside::Emulation emulation) {
   reindex(call);
 }
 
+bool Requests::withdraws_timeout(CallId call, const Request& request) {
+  return request.timing && !request.is_giving_up && outside_.calls.withdraw_timeout(call);
+}
+
+void Requests::withdraw_outdated_timeout(CallId call) {
+  if (ready_.contains(call) && withdraws_timeout(call, requests_.at(call))) ready_.erase(call);
+}
+
+void Requests::withdraw_outdated_timeouts(int owner, std::size_t wanted) {
+  std::vector<CallId> withdrawn;
+  for (const CallId call : ready_) {
+    if (wanted == 0) break;
+    const Request& request = requests_.at(call);
+    if (request.owner != owner || request.awaited || request.is_borrowed) continue;
+    if (withdraws_timeout(call, request)) {
+      withdrawn.push_back(call);
+    } else {
+      --wanted;
+    }
+  }
+  for (const CallId call : withdrawn) ready_.erase(call);
+}
+
 void Requests::on_reported(CallId call) {
   ready_.erase(call);
   if (outside_.calls.answer(call) != nullptr || requests_.at(call).is_giving_up) {

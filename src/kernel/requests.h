@@ -74,6 +74,11 @@ class Requests {
   /// A take that its server does not then answer soon is abandoned, since it can be undone. So is a
   /// dequeue that does not wait. One that waits is not, so that its queue keeps its order.
   void cancel(CallId call, outside::Emulation emulation);
+  /// For a call whose result the program has come for. If that is a timeout which is no
+  /// longer true, the call waits on.
+  void withdraw_outdated_timeout(CallId call);
+  /// The same for each that `owner` could collect now, until it has found `wanted` results.
+  void withdraw_outdated_timeouts(int owner, std::size_t wanted);
   /// The program has been given the call's result. An outcome ends the request; a timeout does not.
   void on_reported(CallId call);
   /// As outside::Calls::give_back, and that ends the request.
@@ -113,6 +118,7 @@ class Requests {
 
  private:
   [[nodiscard]] bool is_ready(CallId call, const Request& request) const;
+  [[nodiscard]] bool withdraws_timeout(CallId call, const Request& request);
   void reindex(CallId call);
   void gather_news();
 

@@ -64,6 +64,9 @@ class Calls {
   virtual void set_timeout(CallId call, Duration allowance) = 0;
   /// The timeout last set has run out. The call itself goes on.
   [[nodiscard]] virtual bool timed_out(CallId call) const = 0;
+  /// Just before the program is told of a timeout, which may be long after that ran out. If the
+  /// server has returned meanwhile, the timeout starts afresh instead, and this is true.
+  virtual bool withdraw_timeout(CallId /*call*/) { return false; }
   /// The calls that have been answered or have timed out since this was last asked, so that nobody
   /// need scan them all. It may name others too, is not part of the image, and lasts until the
   /// next.

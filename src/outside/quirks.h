@@ -323,6 +323,8 @@ inline constexpr Quirk unheard_complaints{.until = 6};
 
 /// Only mmap(2) itself let a range of MAP_NORESERVE pass the memory limit.
 inline constexpr Quirk forgotten_noreserve{.until = 6};
+/// MADV_DONTNEED did not fill a private mapping of the image's own file again.
+inline constexpr Quirk stale_private_mappings{.until = 6};
 
 // Version 6 (release 0.4.0): bursts, leftovers and retention.
 
@@ -334,6 +336,13 @@ inline constexpr Quirk reads_ahead_of_writes{.until = 6};
 inline constexpr Quirk charged_leftovers{.until = 6};
 /// A write that lacked room failed though an expiry or a higher limit was due.
 inline constexpr Quirk retention_by_ticks{.until = 6};
+
+// Version 6 (release 0.4.0): calls and sockets.
+
+/// A logged timeout stood, though its server had returned before the program came for it.
+inline constexpr Quirk stale_timeouts{.until = 6};
+/// The first write to a loopback connection failed if the peer had closed or shut its input.
+inline constexpr Quirk hasty_broken_connections{.until = 6};
 
 // Version 6 (release 0.4.0): proxies.
 

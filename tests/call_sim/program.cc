@@ -63,6 +63,10 @@ void Program::take_news(Record& record, bool is_first_of_life) {
     if (outside_->calls.answer(id) == nullptr &&
         (call.has_timed_out || !outside_->calls.timed_out(id)))
       continue;
+    if (outside_->calls.withdraw_timeout(id)) {
+      ++record.counts["a timeout was withdrawn"];
+      continue;
+    }
     news.push_back(id);
     if (!is_first_of_life && std::ranges::count(announced, id) == 0) {
       record.violation("P9: nothing told of the end of {}", history_[call.index].tag);

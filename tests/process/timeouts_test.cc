@@ -182,6 +182,23 @@ TEST_F(LateNews, ATimeoutIsWithdrawnIfItsServerReturnsFirstAndComesIfThatGoesAga
   EXPECT_THAT(expired, ElementsAre(read));
 }
 
+TEST_F(LateNews, OneThatIsLoggedIsOutdatedOnlyWhileItsServerIsBack) {
+  const Call& read = *table.find(start(PERDURE_OP_READ));
+  const Call& dequeue = *table.find(start(PERDURE_OP_DEQUEUE_WAIT));
+  clock.run_for(2100ms);
+  give_the_process_its_turn();
+  clock.run_for(1s);
+  EXPECT_FALSE(timeouts.is_outdated(read));
+
+  client.state.is_down = false;
+  signal_a_start_for(1s);
+  EXPECT_TRUE(timeouts.is_outdated(read));
+  EXPECT_FALSE(timeouts.is_outdated(dequeue));
+
+  client.state.is_down = true;
+  EXPECT_FALSE(timeouts.is_outdated(read));
+}
+
 TEST_F(LateNews, ItStandsWhileTheServerStaysDown) {
   const CallId read = start(PERDURE_OP_READ);
   const CallId write = start(PERDURE_OP_APPEND);

@@ -92,6 +92,7 @@ Reply sys_finish(Syscall& call, std::uint64_t number, std::int64_t timeout_ns, A
   const CallId id{number};
   if (requests.find(id, call.process().id) == nullptr) return fail(ENOENT);
   requests.await(id, Duration{timeout_ns});
+  requests.withdraw_outdated_timeout(id);
   const bool is_ready = requests.ready().contains(id);
   const bool only_waits = result == 0 && !call.has(quirk::uninterruptible_waits);
   if (!is_ready && !only_waits) return waiting_through_signals();
@@ -192,6 +193,7 @@ Result<> wait_in_collect(const Syscall& call, std::int64_t deadline_ns, Address 
 Reply sys_collect(Syscall& call, Address results, std::size_t capacity, Address buffer,
                   std::size_t buffer_size, std::int64_t deadline_ns, Address status) {
   ResultBatch batch(call, buffer, buffer_size);
+  call.system().requests().withdraw_outdated_timeouts(call.process().id, capacity);
   TRY(gather_results(call, batch, capacity, results));
   if (batch.size() == 0) TRY(wait_in_collect(call, deadline_ns, status));
   if (status != 0) TRY(call.write(status, status_of(call)));

@@ -68,6 +68,8 @@ struct CallProgress {
   /// An attach that was withdrawn, because no server has that name.
   bool is_misaddressed = false;
   std::optional<Count> count;
+  /// If its logged timeout says that its server was away: when that was found.
+  std::optional<Instant> found_away_at;
   /// The host's file that comes with its reply.
   std::shared_ptr<const Pin> pin;
 };

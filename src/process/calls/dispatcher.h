@@ -57,6 +57,9 @@ class Dispatcher {
   }
 
   void start_timeout(Call& call);
+  [[nodiscard]] bool is_timeout_outdated(const Call& call) const {
+    return timeouts_.is_outdated(call);
+  }
   /// As OutputCommit's.
   void after_commit(Task effect) { output_commit_.after_commit(std::move(effect)); }
   void on_committed(Mark mark);

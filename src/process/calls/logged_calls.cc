@@ -409,6 +409,21 @@ bool LoggedCalls::timed_out(CallId id) const {
   return call != nullptr && call->timed_out;
 }
 
+bool LoggedCalls::withdraw_timeout(CallId id) {
+  const io::OnLoop lock;
+  Call* call = table_->find(id);
+  if (call == nullptr || call->is_answered || !call->timed_out || !call->is_to_server() ||
+      call->may_wait() || emulation_.has(quirk::stale_timeouts)) {
+    return false;
+  }
+  const Entry* entry = tape_.observe(Entry::kObserved, id.value(), [&](Entry& fresh) {
+    fresh.set_observed(live() && dispatcher_->is_timeout_outdated(*call) ? "y" : "");
+  });
+  if (entry == nullptr || entry->observed().empty()) return false;
+  set_timeout(id, call->allowance);
+  return true;
+}
+
 std::span<const CallId> LoggedCalls::take_news() {
   const io::OnLoop lock;
   taken_news_.swap(news_);

@@ -60,6 +60,7 @@ class LoggedCalls final : public outside::Calls {
   [[nodiscard]] std::uint64_t outside_uses() const override { return outside_uses_; }
   void set_timeout(CallId id, Duration allowance) override;
   [[nodiscard]] bool timed_out(CallId id) const override;
+  bool withdraw_timeout(CallId id) override;
   [[nodiscard]] std::span<const CallId> take_news() override;
 
   void cancel(CallId id) override;

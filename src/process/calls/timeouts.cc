@@ -57,12 +57,19 @@ bool Timeouts::confirm(Call& call) {
   if (!call.count || !call.count->over_at || call.stage == Call::Stage::answered) return false;
   const Call::Count count = *std::exchange(call.count, std::nullopt);
   // The timeout of a wait says only that nothing came in time, which stays true.
-  if (!count.was_away || call.may_wait() ||
-      client_.state_of(call.server->name).rebuilt_at <= *count.over_at) {
+  call.found_away_at = count.was_away && !call.may_wait() ? count.over_at : std::nullopt;
+  if (!call.found_away_at || client_.state_of(call.server->name).rebuilt_at <= *count.over_at) {
     return true;
   }
   start(call, count.causes);
   return false;
+}
+
+bool Timeouts::is_outdated(const Call& call) const {
+  if (!call.found_away_at) return false;
+  if (call.stage == Call::Stage::answered) return true;
+  const ServerState server = client_.state_of(call.server->name);
+  return server.rebuilt_at > *call.found_away_at && !is_away(call, server);
 }
 
 void Timeouts::check() {

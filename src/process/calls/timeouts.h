@@ -32,6 +32,9 @@ class Timeouts {
   /// Whether to tell the process now of a timeout that was reported. On a crowded node its turn may
   /// come seconds later. If the server has returned meanwhile, the count starts again instead.
   [[nodiscard]] bool confirm(Call& call);
+  /// Whether a timeout that was confirmed is no longer true. A starved program may come for it
+  /// seconds later still.
+  [[nodiscard]] bool is_outdated(const Call& call) const;
 
  private:
   using ServerState = calls::Client::ServerState;
