@@ -14,4 +14,4 @@
 
 **Failed attempts.** To keep the job taken after any such write was dropped unbuilt. Each crash under a supervisor that collects standard error would then strand its job, or set it aside at the next `take`.
 
-**Still open.** A parent that works on a job which it has read from a failed child's standard error can still see it done twice. A dead child's job also stays taken while a parent that shares its memory lives (`shared-memory-strands-a-dead-childs-job`). Nothing shows whether that memory was written and wiped, and to set the job aside at once would end its return when the parent ends.
+**Still open.** The case of a child that fails [was fixed later](failed-childs-job-was-paid-twice.md). A dead child's job stays taken while a parent that shares its memory lives (`shared-memory-strands-a-dead-childs-job`). Nothing shows whether that memory was written and wiped, and to set the job aside at once would end its return when the parent ends.

@@ -208,7 +208,9 @@ os.wait()
     ("os.write(2, job.body); os._exit(0)", (0, 0, 1)),
     ("jobs.handle.close(); os.write(2, job.body); os._exit(0)", (0, 0, 1)),
     ("os.mkdir(b'/tmp/' + job.body); os._exit(1)", (0, 0, 1)),
-    ("os.write(2, b'failed'); os._exit(1)", (1, 0, 0))])
+    ("os.write(2, job.body); os._exit(1)", (0, 0, 1)),
+    ("jobs.handle.close(); os.write(2, job.body); os._exit(1)", (0, 0, 1)),
+    ("os._exit(1)", (1, 0, 0))])
 def test_a_child_may_pass_its_job_on_by_standard_error_or_a_folder(site, telling, expected):
     site.run("queue", "enqueue", "jobs", "--lines", "-", input="good\nbad")
     work(site, f"""
@@ -224,6 +226,22 @@ pay()""")
     site.run("wait", "w")
 
     assert at_rest(site) == expected
+
+
+def test_a_supervisor_that_collects_errors_tries_a_failed_job_again(site):
+    site.run("queue", "enqueue", "jobs", "--lines", "-", input="good\nbad")
+    child = "import perdure; raise KeyError(perdure.Queue.open('queue-0', 'jobs').take().body)"
+    work(site, f"""
+import subprocess
+job.ack()
+for _ in range(2):
+    failed = subprocess.run(["sh", "-c", '"$@"; true', "-", sys.executable, "-c", {child!r}],
+                            stderr=subprocess.PIPE, text=True)
+    print(failed.stderr.splitlines()[-1], jobs.length().waiting, flush=True)""")
+    site.run("wait", "w")
+
+    assert site.run("logs", "w").stdout == "KeyError: b'bad' 1\n" * 2
+    assert at_rest(site) == (1, 0, 0)
 
 
 def test_a_job_returns_when_the_child_that_closed_its_queue_ends(site):

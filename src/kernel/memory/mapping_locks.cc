@@ -15,48 +15,37 @@ files::FileRef if_locked(const files::FileRef& file) {
 }  // namespace
 
 void MappingLocks::add(guest::Range range, const files::FileRef& file) {
-  remove(range);
-  parts_[range.end] = {range.start, file, if_locked(file)};
-}
-
-void MappingLocks::remove(guest::Range range) {
-  auto next = parts_.upper_bound(range.start);
-  while (next != parts_.end() && next->second.start < range.end) {
-    auto& [end, part] = *next;
-    if (part.start < range.start) parts_.emplace(range.start, part);
-    part.start = range.end;
-    if (end <= range.end) next = parts_.erase(next);
-  }
+  files_.set(range, {file, if_locked(file)});
 }
 
 files::FileRef MappingLocks::at(guest::Address address) const {
-  const auto found = parts_.upper_bound(address);
-  return found != parts_.end() && found->second.start <= address ? found->second.file.lock()
-                                                                 : nullptr;
+  const Mapped* mapped = files_.at(address);
+  return mapped != nullptr ? mapped->file.lock() : nullptr;
 }
 
 void MappingLocks::follow_locks(const files::FileRef& file) {
-  for (auto& [end, part] : parts_) {
-    if (part.file.lock() == file) part.held = if_locked(file);
+  for (auto& [end, part] : files_.parts()) {
+    if (part.value.file.lock() == file) part.value.held = if_locked(file);
   }
 }
 
 void MappingLocks::save(SavedSpace& saved, files::Saver& saver) const {
-  for (const auto& [end, part] : parts_) {
-    const files::FileRef file = part.file.lock();
+  for (const auto& [end, part] : files_.parts()) {
+    const files::FileRef file = part.value.file.lock();
     if (!file) continue;
     SavedSpace::MappedFile& entry = *saved.add_mapped_files();
     entry.mutable_range()->set_start(part.start);
     entry.mutable_range()->set_end(end);
     entry.set_file(saver.add(*file));
-    entry.set_is_held(part.held != nullptr);
+    entry.set_is_held(part.value.held != nullptr);
   }
 }
 
 Result<> MappingLocks::restore(const SavedSpace& saved, files::Restorer& restorer) {
   for (const SavedSpace::MappedFile& entry : saved.mapped_files()) {
     const files::FileRef file = TRY(restorer.file(entry.file()));
-    parts_[entry.range().end()] = {entry.range().start(), file, entry.is_held() ? file : nullptr};
+    files_.set({entry.range().start(), entry.range().end()},
+               {file, entry.is_held() ? file : nullptr});
   }
   return {};
 }

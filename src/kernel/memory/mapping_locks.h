@@ -1,10 +1,9 @@
 #pragma once
 
-#include <map>
 #include <memory>
 
 #include "files/file.h"
-#include "guest/memory/memory_map.h"
+#include "kernel/memory/range_map.h"
 
 namespace perdure::kernel {
 
@@ -17,7 +16,7 @@ class SavedSpace;
 class MappingLocks {
  public:
   void add(guest::Range range, const files::FileRef& file);
-  void remove(guest::Range range);
+  void remove(guest::Range range) { files_.remove(range); }
   /// Null if there is none, or it has been closed.
   [[nodiscard]] files::FileRef at(guest::Address address) const;
   /// Call it when the file may have gained or lost a lock.
@@ -27,15 +26,13 @@ class MappingLocks {
   Result<> restore(const SavedSpace& saved, files::Restorer& restorer);
 
  private:
-  struct Part {
-    guest::Address start = 0;
+  struct Mapped {
     std::weak_ptr<files::File> file;
     /// The same, while it has a lock.
     files::FileRef held;
   };
 
-  /// By their ends.
-  std::map<guest::Address, Part> parts_;
+  RangeMap<Mapped> files_;
 };
 
 }  // namespace perdure::kernel

@@ -25,6 +25,7 @@ Result<> save_space(const Space& space, SavedSpace& saved, files::Saver& saver) 
   }
   space.notes.origins.save(saved);
   space.notes.mapping_locks.save(saved, saver);
+  space.notes.copy_sources.save(saved, saver);
   save_range(space.notes.arguments, *saved.mutable_arguments());
   save_range(space.notes.environment, *saved.mutable_environment());
   for (const auto range : space.notes.marked(Mark::copied).within())
@@ -58,6 +59,7 @@ Result<MemoryNotes> restore_notes(const SavedSpace& saved, files::Restorer& rest
                     .environment = range_of(saved.environment())};
   notes.origins.restore(saved);
   TRY(notes.mapping_locks.restore(saved, restorer));
+  TRY(notes.copy_sources.restore(saved, restorer));
   for (const auto& entry : saved.shared())
     notes.shared[entry.window()] = TRY(restorer.file(entry.file()));
   for (const SavedRange& range : saved.copied()) notes.marked(Mark::copied).add(range_of(range));

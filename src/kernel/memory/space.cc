@@ -186,10 +186,15 @@ Result<Address> Space::remap(Address address, std::uint64_t old_size, std::uint6
   }
   notes.origins.move(pages_at(address, old_size), range);
   const files::FileRef file = notes.mapping_locks.at(address);
+  const std::vector<CopySources::Piece> copies = notes.copy_sources.within(source);
   forget_notes(pages_at(address, old_size));
   forget_notes(range);
   for (const auto& [marked, part] : kept) marked->add(part);
   if (file) notes.mapping_locks.add(range, file);
+  for (CopySources::Piece piece : copies) {
+    piece.range = pages_at(piece.range.start - address + moved_to, piece.range.size());
+    notes.copy_sources.add(piece);
+  }
   return moved_to;
 }
 
@@ -287,6 +292,7 @@ void Space::forget_notes(guest::Range range) {
     if (!marked.empty()) marked.remove(range);
   }
   notes.mapping_locks.remove(range);
+  notes.copy_sources.remove(range);
   for (const Address window : memory().take_dropped_windows()) notes.shared.erase(window);
 }
 

@@ -10,6 +10,7 @@
 #include "base/lifetime.h"
 #include "files/file.h"
 #include "guest/address_space.h"
+#include "kernel/memory/copy_sources.h"
 #include "kernel/memory/mapping_locks.h"
 #include "kernel/memory/origins.h"
 #include "kernel/memory/range_set.h"
@@ -66,6 +67,7 @@ struct MemoryNotes {
   guest::Range environment;
   Origins origins;
   MappingLocks mapping_locks;
+  CopySources copy_sources;
   /// By Mark.
   std::array<RangeSet, std::to_underlying(Mark::count)> marks;
   std::map<Address, CounterSite> counter_sites;

@@ -35,8 +35,8 @@ void UnixNetwork::close(std::uint64_t id) {
   if (peer == nullptr || endpoint.state.type() == SOCK_DGRAM) return;
   uncork(*peer);
   peer->state.set_input_shut(true);
-  peer->state.set_output_shut(true);
   if (!endpoint.inbox.empty()) peer->state.set_error(ECONNRESET);
+  if (!peer->state.is_tcp() || peer->state.error() != 0) peer->state.set_output_shut(true);
   peer->note_change();
 }
 

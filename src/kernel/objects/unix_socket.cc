@@ -149,6 +149,7 @@ Result<> UnixSocket::connect(const Syscall& call, std::string_view address) {
   const std::shared_ptr<UnixSocket> accepted = make(call, type(), 0);
   TRY(network_.deliver(target, {.files = {accepted}}));
   accepted->state().set_address(target.state.address());
+  accepted->state().set_is_tcp(target.state.is_tcp());
   accepted->state().set_process(target.state.process());
   state().set_process(call.process().id);
   join(endpoint_, accepted->endpoint_);
@@ -172,7 +173,7 @@ Result<> UnixSocket::shut_down(const Syscall&, bool input, bool output) {
   };
   if (output) uncork();
   shut(endpoint_, input, output);
-  if (peer() != nullptr && type() != SOCK_DGRAM) shut(*peer(), output, input);
+  if (peer() != nullptr && type() != SOCK_DGRAM) shut(*peer(), output, input && !state().is_tcp());
   return {};
 }
 
@@ -185,27 +186,37 @@ Result<std::string> UnixSocket::peer_address() const {
   return state().peer_address().empty() ? unnamed() : state().peer_address();
 }
 
-Result<UnixEndpoint*> UnixSocket::connected_peer() const {
+Result<std::size_t> UnixSocket::send_to_peer(Message message, bool is_corked) {
   if (state().peer() == 0) return fail(ENOTCONN);
-  if (peer() == nullptr) return fail(type() == SOCK_DGRAM ? ECONNREFUSED : EPIPE);
-  return peer();
+  UnixEndpoint* target = peer();
+  const bool has_left =
+      target == nullptr || (target->state.input_shut() && target->state.output_shut());
+  if (state().is_tcp() && has_left && !state().output_shut()) {
+    if (message.bytes.empty()) return 0;
+    // These bytes draw the reset.
+    state().set_output_shut(true);
+    endpoint_.note_change();
+    return std::min(message.bytes.size(), socket_bytes_max);
+  }
+  if (target == nullptr) return fail(type() == SOCK_DGRAM ? ECONNREFUSED : EPIPE);
+  return send_to(*target, std::move(message), is_corked);
 }
 
 Result<std::size_t> UnixSocket::send(const Syscall& call, const Message& message) {
   if (message.address.empty() || type() == SOCK_SEQPACKET) {
-    return send_to(*TRY(connected_peer()), message);
+    return send_to_peer(message);
   }
   if (type() == SOCK_STREAM) return fail(state().peer() != 0 ? EISCONN : EOPNOTSUPP);
   return send_to(*TRY(look_up(call, message.address)), message);
 }
 
 Result<std::size_t> UnixSocket::write(files::Memo&, std::string_view bytes, files::Offset) {
-  return send_to(*TRY(connected_peer()), {std::string(bytes.substr(0, socket_bytes_max + 1))});
+  return send_to_peer({std::string(bytes.substr(0, socket_bytes_max + 1))});
 }
 
 Result<std::size_t> UnixSocket::write_corked(std::string_view bytes) {
-  return send_to(*TRY(connected_peer()), {std::string(bytes.substr(0, socket_bytes_max))},
-                 !system_.has(quirk::simple_sockets));
+  return send_to_peer({std::string(bytes.substr(0, socket_bytes_max))},
+                      !system_.has(quirk::simple_sockets));
 }
 
 void UnixSocket::uncork() {
@@ -213,7 +224,7 @@ void UnixSocket::uncork() {
 }
 
 Result<std::size_t> UnixSocket::send_to(UnixEndpoint& target, Message message, bool is_corked) {
-  if (state().output_shut() || target.state.input_shut()) return fail(EPIPE);
+  if (state().output_shut() || (target.state.input_shut() && !state().is_tcp())) return fail(EPIPE);
   if (type() == SOCK_DGRAM) TRY(check_is_heard_by(target));
   if (type() == SOCK_STREAM) {
     if (message.bytes.empty()) return 0;

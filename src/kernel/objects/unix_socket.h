@@ -62,7 +62,7 @@ class UnixSocket final : public Socket {
   /// A datagram socket that is connected takes messages from its peer alone.
   Result<> check_is_heard_by(const UnixEndpoint& target) const;
   [[nodiscard]] Result<UnixEndpoint*> look_up(const Syscall& call, std::string_view address) const;
-  [[nodiscard]] Result<UnixEndpoint*> connected_peer() const;
+  Result<std::size_t> send_to_peer(Message message, bool is_corked = false);
   Result<std::size_t> send_to(UnixEndpoint& target, Message message, bool is_corked = false);
   Result<Message> next_message(std::size_t size, bool peek);
   [[nodiscard]] int take_error();

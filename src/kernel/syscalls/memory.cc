@@ -210,6 +210,9 @@ Reply sys_mmap(Syscall& call, Address address, std::uint64_t size, int protectio
     mark_file(space_of(call), range, *file, protection, flags);
     space_of(call).notes.origins.add(range, *file, offset);
     if (!call.has(quirk::lockless_mappings)) space_of(call).notes.mapping_locks.add(range, file);
+    const auto* own = dynamic_cast<const files::PrivateFile*>(file.get());
+    if (own != nullptr && !shared && !call.has(quirk::stale_private_mappings))
+      space_of(call).notes.copy_sources.add({range, own->twin(), offset});
   }
   if (is_new && (flags & MAP_GROWSDOWN) != 0)
     space_of(call).notes.marked(Mark::grows_down).add(range);

@@ -64,6 +64,7 @@ void HeldMessages::save(SavedKernel& saved) const {
     entry.set_messages(closer.messages);
     entry.mutable_takers()->Assign(closer.takers.begin(), closer.takers.end());
     entry.set_may_be_in_a_file(closer.may_be_in_a_file);
+    entry.set_is_only_in_complaint(closer.is_only_in_complaint);
   }
 }
 
@@ -81,7 +82,8 @@ void HeldMessages::restore(const SavedKernel& saved) {
     closers_[HandleId{entry.handle()}] = {entry.process(),
                                           entry.messages(),
                                           {entry.takers().begin(), entry.takers().end()},
-                                          entry.may_be_in_a_file()};
+                                          entry.may_be_in_a_file(),
+                                          entry.is_only_in_complaint()};
   }
 }
 

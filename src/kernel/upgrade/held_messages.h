@@ -46,6 +46,8 @@ class HeldMessages {
     std::set<int> takers;
     /// As in Holder.
     bool may_be_in_a_file = false;
+    /// `process` can know of them only from the standard error of a child that has failed.
+    bool is_only_in_complaint = false;
   };
 
   void on_taken(std::int64_t message, Holder holder) { holders_.emplace(message, holder); }

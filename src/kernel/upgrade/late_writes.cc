@@ -79,11 +79,16 @@ bool only_awaits_messages(System& system, const HeldMessages::Closer& closer) {
   return std::ranges::all_of(system.threads(), waits) && system.requests().only_await_messages();
 }
 
+bool returns_at_next_take(System& system, const HeldMessages::Closer& closer) {
+  return closer.is_only_in_complaint || system.has(quirk::takes_return_kept_jobs);
+}
+
 /// The program wants more work from their queue, but its process may yet finish these. So they must
-/// neither be delivered again, nor stay hidden from an operator.
-void give_up_kept(System& system, HandleId closed) {
+/// neither be delivered again, nor stay hidden from an operator. But a parent that goes back to the
+/// queue after a child's failure, having changed nothing, is trying the job again.
+void give_up_kept(System& system, HandleId closed, const HeldMessages::Closer& closer) {
   outside::Messages& messages = system.outside().messages;
-  if (!system.has(quirk::takes_return_kept_jobs)) messages.expect_late_writes(closed);
+  if (!returns_at_next_take(system, closer)) messages.expect_late_writes(closed);
   messages.return_kept(closed);
 }
 
@@ -92,10 +97,11 @@ void serve_waits(System& system, HandleId closed, HeldMessages::Closer& closer) 
   const std::vector<CallId> waits = system.outside().messages.waits_for_kept(closed);
   for (const CallId wait : waits) closer.takers.erase(system.requests().thread_of(wait));
   if (!waits.empty() && (closer.takers.empty() || only_awaits_messages(system, closer)))
-    give_up_kept(system, closed);
+    give_up_kept(system, closed, closer);
 }
 
-/// Standard error gets the last words of every taker that fails, so it counts only after a success.
+/// Standard error gets the last words of every taker that fails, so it counts in full only after a
+/// success.
 bool is_complaint(const Thread& thread) { return descriptor_written_by(thread) == STDERR_FILENO; }
 
 /// What the thread writes may reach a process that started this one.
@@ -109,11 +115,12 @@ bool may_lead_above(System& system, const Thread& thread, const Process& process
 }
 
 /// It may have passed its jobs on to its parent.
-void on_told(System& system, const Process& process) {
+void on_told(System& system, const Process& process, bool by_complaint = false) {
   HeldMessages& held = system.requests().held();
   held.on_telling_by(process.id);
   if (system.find_process(process.parent) == nullptr) return;
   for (const auto& [handle, closer] : held.closers()) {
+    if (by_complaint && closer.is_only_in_complaint) continue;
     if (closer.process == process.id) system.outside().messages.expect_late_writes(handle);
   }
 }
@@ -180,12 +187,14 @@ void prepare_to_close(System& system, const Process& process, const files::FileR
 }
 
 void prepare_handles_for_exit(System& system, const Process& process, bool has_succeeded) {
-  if (has_succeeded && process.has_complained) on_told(system, process);
+  if (has_succeeded && process.has_complained) on_told(system, process, true);
   HeldMessages& held = system.requests().held();
+  const bool has_parent = !system.ending && system.find_process(process.parent) != nullptr;
   const auto parent_may_work = [&](bool may_be_in_a_file) {
-    return !system.ending && system.find_process(process.parent) != nullptr &&
+    return has_parent &&
            (shares_memory(process) || (may_be_in_a_file && has_private_names(system)));
   };
+  const bool parent_may_hear = has_parent && process.has_complained;
   for (const HandleId id : closing_handles(process, false)) {
     const bool may_be_in_a_file =
         !held.are_all([&](const auto& one) { return one.handle != id || !one.may_be_in_a_file; });
@@ -194,7 +203,7 @@ void prepare_handles_for_exit(System& system, const Process& process, bool has_s
       system.outside().messages.expect_late_writes(id);
     } else if (can_keep_messages(system, id) &&
                ((taker != 0 && !system.ending) || parent_may_work(may_be_in_a_file) ||
-                may_commit_later(system))) {
+                parent_may_hear || may_commit_later(system))) {
       system.outside().messages.keep_messages(id);
       held.on_kept(id, taker != 0 ? taker : process.id);
     }
@@ -202,7 +211,10 @@ void prepare_handles_for_exit(System& system, const Process& process, bool has_s
   for (auto& [id, closer] : held.closers()) {
     if (closer.process != process.id) continue;
     if (may_have_helpers(system, process)) system.outside().messages.expect_late_writes(id);
-    if (parent_may_work(closer.may_be_in_a_file)) closer.process = process.parent;
+    const bool may_work = parent_may_work(closer.may_be_in_a_file);
+    if (!may_work && !parent_may_hear) continue;
+    closer.process = process.parent;
+    closer.is_only_in_complaint = !may_work && !may_commit_later(system);
   }
 }
 
@@ -210,14 +222,14 @@ void prepare_to_take(System& system, const Thread& thread, HandleId queue) {
   for (auto& [id, closer] : system.requests().held().closers()) {
     if (!system.outside().messages.keeps_for(id, queue)) continue;
     closer.takers.erase(thread.id);
-    if (closer.takers.empty()) give_up_kept(system, id);
+    if (closer.takers.empty()) give_up_kept(system, id, closer);
   }
 }
 
 std::int64_t count_kept_messages(System& system, const Thread& thread, HandleId queue) {
-  if (!system.has(quirk::takes_return_kept_jobs)) return 0;
   std::int64_t count = 0;
   for (const auto& [id, closer] : system.requests().held().closers()) {
+    if (!returns_at_next_take(system, closer)) continue;
     const bool is_its_own = closer.takers.size() == closer.takers.count(thread.id);
     if (is_its_own && system.outside().messages.keeps_for(id, queue)) count += closer.messages;
   }

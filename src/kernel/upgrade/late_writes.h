@@ -19,7 +19,7 @@ void prepare_handles_for_exec(System& system, const Process& process);
 
 /// The thread is about to look for a message, so those that it left in this queue are set aside.
 void prepare_to_take(System& system, const Thread& thread, HandleId queue);
-/// Those that this would have returned to the queue in release 0.3.1, and otherwise 0.
+/// Those that this would return to the queue instead.
 [[nodiscard]] std::int64_t count_kept_messages(System& system, const Thread& thread,
                                                HandleId queue);
 

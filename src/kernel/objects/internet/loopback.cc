@@ -106,6 +106,7 @@ Result<std::shared_ptr<Socket>> bind(const Syscall& call, Binding binding) {
   std::shared_ptr<Socket> socket = UnixSocket::make(call, SOCK_STREAM, 0);
   if (find_overlap(call, binding) != nullptr) return fail(EADDRINUSE);
   TRY(socket->bind(call, address_of(name_of(binding))));
+  end_of(call, *socket).state.set_is_tcp(!call.has(quirk::hasty_broken_connections));
   return socket;
 }
 

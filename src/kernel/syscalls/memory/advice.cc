@@ -16,6 +16,7 @@ using guest::Range;
 /// What mincore(2) finds is logged, a byte for each page.
 constexpr std::uint64_t residence_bytes_max = 16ULL << 30;
 constexpr std::uint64_t residence_piece_bytes = 256 << 20;
+constexpr std::uint64_t fill_piece_bytes = 1 << 20;
 
 Result<Range> mapped_pages_of(const Syscall& call, Address address, std::uint64_t size) {
   const Range range = TRY(pages_of(address, size));
@@ -23,14 +24,46 @@ Result<Range> mapped_pages_of(const Syscall& call, Address address, std::uint64_
   return range;
 }
 
-/// A file's pages go back to its bytes, which a copy has lost if it can have been written.
+/// With what the file now holds. Code keeps its bytes, since those may have been patched.
+Result<std::vector<Range>> fill_again(const Syscall& call, const CopySources::Piece& piece) {
+  guest::Memory& memory = memory_of(call);
+  std::vector<Range> filled;
+  for (const guest::Region& region : memory.layout().within(piece.range)) {
+    const Range range = region.range;
+    if (region.file || (region.protection & PROT_EXEC) != 0) continue;
+    TRY(memory.protect(range.start, range.size(), PROT_READ | PROT_WRITE));
+    TRY(memory.discard(range.start, range.size()));
+    for (Address next = range.start; next < range.end;) {
+      const std::string bytes =
+          TRY(piece.file->read(call.thread().memo, std::min(range.end - next, fill_piece_bytes),
+                               piece.offset + (next - piece.range.start)));
+      if (bytes.empty()) break;
+      TRY(memory.write(next, bytes));
+      next += bytes.size();
+    }
+    TRY(memory.protect(range.start, range.size(), region.protection));
+    filled.push_back(range);
+  }
+  return filled;
+}
+
+/// A file's pages go back to its bytes. A copy with no source has lost those, if it can have been
+/// written.
 Reply discard(const Syscall& call, Address address, std::uint64_t size) {
   const Range range = TRY(pages_of(address, size));
   if (size == 0) return 0;
   const MemoryNotes& notes = space_of(call).notes;
   RangeSet rest;
   rest.add(range);
-  for (const Range copied : notes.marked(Mark::copied).within(range)) {
+  RangeSet copies;
+  for (const Range copied : notes.marked(Mark::copied).within(range)) copies.add(copied);
+  for (const CopySources::Piece& piece : notes.copy_sources.within(range)) {
+    for (const Range filled : TRY(fill_again(call, piece))) {
+      copies.remove(filled);
+      rest.remove(filled);
+    }
+  }
+  for (const Range copied : copies.within(range)) {
     for (const guest::Region& region : memory_of(call).layout().within(copied)) {
       if ((region.protection & PROT_WRITE) == 0) continue;
       return call.unsupported("MADV_DONTNEED of a writable mapping of a file", EINVAL);
