@@ -90,6 +90,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [False timeouts](false-timeouts.md)
 - [Asking a pinned server before a timeout](asking-before-a-timeout.md)
 - [Notices of renewals](notices-of-renewals.md)
+- [Who knows how long a stalled server ran](testaments.md)
 - [One clock of running time](running-time.md)
 - [Links: TLS on a bare socket, with a key exchange](links.md)
 - [A cheaper handshake](handshakes.md)

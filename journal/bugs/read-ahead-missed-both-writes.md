@@ -16,3 +16,28 @@ On a busy 32-core machine with a pinned server, `sed`, `awk`, `tr`, `tar` and `d
 
 **Failed attempts.** Two cheaper rules were rejected on paper. To keep the bytes while a burst is unsent still puts the read before the write. To have the write's answer say whether the file that is being read has changed comes too late for a write that has returned early.
 A lease on the file that is being read would be right on a replicated server. A pinned one cannot hold back the host's writers.
+
+## Trying to win the speed back
+
+The plan was for a write's reply to say whether the file that is being read has changed. That saves a block's read, but the write must then be answered before the next read returns.
+So its best case was measured first, as a loop of lone writes. This is 1,000 blocks of 4 KiB on a pinned server with a real disk, in three rounds on a busy 32-core machine.
+
+| Loop | Seconds |
+|---|--:|
+| Read a block, write a block, as now | 9.0; 5.6; 5.1 |
+| Lone writes only, which is the plan's best case | 6.2; 5.6; 5.9 |
+| Lone reads only | 0.10; 0.11 |
+| Writes in a burst | 0.12; 0.09 |
+
+The reads are 2% of the time, so the plan was dropped. What the fix took away is the burst: each write now waits for the log's sync and the server's.
+
+No rule of the reader's alone can give the burst back. If a read returns while an earlier write has not landed, another program can change those bytes, look at the destination, and find the write missing. So that program must wait, or the read must be undone.
+
+| Way | Why it was not built |
+|---|---|
+| A lease on the source, until the burst has landed | It must outlast a crash of the reader's node, so writers would wait for a process that is down. A pinned server cannot hold back a host program that has the file open |
+| Refuse the burst if the source has changed, and end the process | That is consistent, but `tar` of a folder that is in use would be killed |
+| The same, but run the process again from the first such read | That is right, and costs others nothing. It needs a log that can be cut back, and call numbers that can be used again |
+| A larger `st_blksize` | A mount already gives 128 KiB, and the C library's buffers stop at 8 KiB |
+
+`cat FILE | sed ... > OUT` reads in large blocks, so it keeps its bursts.

@@ -1,0 +1,14 @@
+# A holder that waits in a stalled call loses its lease
+
+**How it showed.** A program's one thread made transfers and renewed a lease of 5 s after each. The ledger's disk hung for 8 s during a transfer, so no renewal was made, and the lease ended.
+
+**Found by.** The lab's restarts at full size, and then the script `stall-before-a-renewal-ends-a-lease`.
+
+**Cause.** The term counts the server's waits for its disk, and only a renewal keeps a lease.
+
+**Not fixed.** Take two holders that make the same calls up to the stalled transfer. One will renew after it. The other never renews, and relies on **leases** to have its calls refused, and its rivals admitted, one term after its last renewal.
+Server and node see the same of both until the transfer is answered, and by then the term is over. To keep the first one's lease is to keep the second one's.
+
+**Failed attempts.** To leave stalls out of the term [broke P13 in the lab](slow-commits-lengthened-leases.md).
+
+**What helps.** A renewal from a second thread, or one that is started without waiting, [keeps the lease through any stall](../notices-of-renewals.md), and now [through a crash in one](../testaments.md). The script's control does that.
