@@ -10,6 +10,7 @@
 #include <climits>
 #include <cstring>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "base/hash.h"
@@ -45,6 +46,10 @@ constexpr int write_lock = 0;
 constexpr std::uint32_t lock_byte_page = (1 << 30) / sealed_page_bytes + 1;
 /// The header's counters and versions, which a backup rewrites.
 constexpr std::array<std::pair<int, int>, 4> unsealed_ranges{{{18, 2}, {24, 4}, {40, 4}, {92, 8}}};
+
+/// What `warm_cache` reads at a time, and how often at most.
+constexpr Offset span_bytes = 512 << 10;
+constexpr std::size_t spans_max = 128;
 
 using Frame = std::array<char, frame_bytes>;
 
@@ -135,6 +140,13 @@ class alignas(8) File : public sqlite3_file {
   [[nodiscard]] bool is_sealed() const { return main_->is_sealed_; }
 
   void leave_commits_unsynced(bool leaves) { leaves_unsynced_ = leaves; }
+
+  // A failure comes again when that page is wanted.
+  void cache(Offset offset, Offset size) {
+    std::string unused(size, '\0');
+    inner()->pMethods->xRead(inner(), unused.data(), static_cast<int>(size), offset);
+  }
+  void cache_spans() { spans_.emplace(); }
 
   [[nodiscard]] bool lacks_table() const {
     return is_sealed() && table_.reached() != table_.sought();
@@ -376,6 +388,10 @@ class alignas(8) File : public sqlite3_file {
   }
 
   int get(void* bytes, int size, Offset offset) {
+    if (spans_ && spans_->insert(offset / span_bytes).second) {
+      cache(offset - offset % span_bytes, span_bytes);
+      if (spans_->size() == spans_max) spans_.reset();
+    }
     return inner()->pMethods->xRead(inner(), bytes, size, offset);
   }
   int put(const void* bytes, int size, Offset offset) {
@@ -396,6 +412,8 @@ class alignas(8) File : public sqlite3_file {
   Transaction transaction_;
   bool is_table_synced_ = false;
   bool leaves_unsynced_ = false;
+  /// Those that it has cached, while it does so.
+  std::optional<std::set<Offset>> spans_;
   /// As last read. No other connection can start the log over until this one changes its locks.
   std::optional<std::uint64_t> log_salt_;
 };
@@ -471,12 +489,11 @@ void leave_commits_unsynced(sqlite3_file* main, bool leaves) {
   File::of(main).leave_commits_unsynced(leaves);
 }
 
-void cache_if_small(sqlite3_file* main, std::int64_t bytes_max) {
-  sqlite3_file* raw = File::of(main).inner();
+void warm_cache(sqlite3_file* main, std::int64_t bytes_max) {
+  File& file = File::of(main);
   Offset size = 0;
-  if (raw->pMethods->xFileSize(raw, &size) != SQLITE_OK || size == 0 || size > bytes_max) return;
-  std::string unused(size, '\0');
-  raw->pMethods->xRead(raw, unused.data(), static_cast<int>(size), 0);
+  if (file.inner()->pMethods->xFileSize(file.inner(), &size) != SQLITE_OK || size == 0) return;
+  size <= bytes_max ? file.cache(0, size) : file.cache_spans();
 }
 
 bool lacks_seal_table(sqlite3_file* main) { return File::of(main).lacks_table(); }

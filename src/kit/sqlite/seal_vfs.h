@@ -25,8 +25,10 @@ inline constexpr int seal_bytes = 16;
 /// Of a main file that this VFS has opened, as of the connection's last transaction.
 [[nodiscard]] bool is_sealed(sqlite3_file* main);
 
-/// Brings a main file of at most so many bytes into the kernel's cache, in one read.
-void cache_if_small(sqlite3_file* main, std::int64_t bytes_max);
+/// Brings a main file of at most so many bytes into the kernel's cache, in one read. The first
+/// reads of a larger one bring in what is around them: page by page, a busy server's start waited
+/// for its disk a thousand times.
+void warm_cache(sqlite3_file* main, std::int64_t bytes_max);
 
 /// While this is set, the connection's commits are written and not synced. At most one may be left
 /// so, since the SealTable must never be further ahead of the disk.
