@@ -23,7 +23,7 @@ void HandOver::begin(Task done) {
 
 void HandOver::after_answer(void (HandOver::*next)()) {
   facilities_.store.ask_heir(shard_, [this, next](std::string_view) {
-    if (may_inherit_() || !facilities_.store.may_keep(shard_)) return (this->*next)();
+    if (accepts_heir_()) return (this->*next)();
     facilities_.store.give_up_hand_over(shard_, "a copy of the heir cannot serve");
   });
 }

@@ -16,16 +16,17 @@ namespace perdure::hosting {
 /// 3. Once the last lease has ended, the owner logs a **rest**, and the heir flushes up to that.
 class HandOver {
  public:
-  /// `may_inherit` says whether the heir can serve all that this node can.
+  /// `accepts_heir` is asked after each of its answers.
   HandOver(Facilities& facilities, ShardId shard, Ballot ballot, volumes::VolumeLog& log,
-           std::function<bool()> may_inherit)
+           std::function<bool()> accepts_heir)
       : facilities_(facilities),
         shard_(shard),
         ballot_(ballot),
         log_(log),
-        may_inherit_(std::move(may_inherit)) {}
+        accepts_heir_(std::move(accepts_heir)) {}
 
   [[nodiscard]] bool has_begun() const { return stage_ != Stage::none; }
+  [[nodiscard]] bool awaits_first_answer() const { return stage_ == Stage::heir_opens; }
   /// As store::Owner::delays_hand_over.
   [[nodiscard]] bool may_be_given_up() const { return has_begun() && stage_ != Stage::over; }
   /// Whether a confirmation that is sent now may give its server a lease.
@@ -51,7 +52,7 @@ class HandOver {
   ShardId shard_;
   Ballot ballot_;
   volumes::VolumeLog& log_;
-  std::function<bool()> may_inherit_;
+  std::function<bool()> accepts_heir_;
   Stage stage_ = Stage::none;
   Task done_;
   Instant leases_end_;

@@ -18,6 +18,10 @@ constexpr Duration lag_max = 10s;
 /// A server flushes only once its records are committed. So while one has waited this long, a lag
 /// says nothing of its disk, and an heir would wait just as long.
 constexpr Duration slow_commit = 1s;
+/// Nine starts in ten take half as long, even when a whole site restarts.
+constexpr Duration slow_start = 1s;
+/// The next member is tried after so long.
+constexpr Duration rivals_time = 2s;
 
 Instant inherited_leases_end(const store::FollowedShard& shard, const volumes::VolumeLog& log) {
   return log.rested() == shard.former_ballot() ? Instant{}
@@ -40,6 +44,10 @@ Ownership::Ownership(Facilities& facilities, ShardCopies& copies, Ballot ballot,
               .leases_from = inherited_leases_end(copies.shard(), log),
               .on_change = std::move(on_change)} {
   supervise();
+  // An heir's copies are ready, so a server that is slow to start there is so anywhere.
+  if (!facilities.store.find_status(copies.shard().id()).value().inherited()) {
+    race_.set_after(slow_start);
+  }
 }
 
 bool Ownership::is_complete(NodeId node) const {
@@ -52,9 +60,18 @@ bool Ownership::is_complete(NodeId node) const {
 bool Ownership::may_inherit(NodeId node) const {
   if (alone_lacks_inodes(node)) return false;
   return std::ranges::all_of(supervisors_, [&](const auto& entry) {
-    return !entry.second.is_to_run() || lacks_own_copy(entry.first) ||
+    // The hand-over opens such a copy, and is given up if it cannot serve.
+    const bool is_unopened = copies_.reports().is_in_touch(node) &&
+                             copies_.reports().of(node, entry.first).phase() == CopyState::UNKNOWN;
+    return !entry.second.is_to_run() || lacks_own_copy(entry.first) || is_unopened ||
            copies_.reports().can_serve(node, entry.first, copies_.log());
   });
+}
+
+// One that is no longer a member must leave in any case.
+bool Ownership::accepts_heir() const {
+  return may_inherit(copies_.shard().heir().value()) ||
+         !store::is_voter(copies_.shard().config(), facilities_.self);
 }
 
 bool Ownership::lacks_own_copy(VolumeId volume) const {
@@ -184,6 +201,7 @@ void Ownership::supervise() {
 }
 
 bool Ownership::tend() {
+  end_race_if_won();
   const bool stays = !copies_.shard().heir();
   if (stays) finish_conversions();
   const bool seeks_heir = stays && (hand_on() || hand_on_if_stalled() || hand_on_for_inodes());
@@ -239,6 +257,39 @@ bool Ownership::hand_on() {
     }
   }
   return seeks_heir;
+}
+
+bool Ownership::is_starting() const {
+  return std::ranges::any_of(std::views::values(supervisors_), &Supervisor::is_at_first_start);
+}
+
+void Ownership::race() {
+  if (!is_starting()) return;
+  store::FollowedShard shard = copies_.shard();
+  store::Nodes untried = store::voters(shard.config());
+  std::erase_if(untried, [&](NodeId node) {
+    return node == facilities_.self || std::ranges::count(rivals_, node) > 0 || !may_inherit(node);
+  });
+  const bool is_racing = !rivals_.empty() && shard.heir() == rivals_.back();
+  if (is_racing && !untried.empty() && hand_over_.awaits_first_answer()) {
+    facilities_.store.give_up_hand_over(shard.id(), "the heir is slow too");
+  }
+  const auto rival =
+      std::ranges::find_if(untried, [&](NodeId node) { return shard.hand_over(node).has_value(); });
+  race_.set_after(rival != untried.end() ? rivals_time : slow_start / 4);
+  if (rival == untried.end()) return;
+  rivals_.push_back(*rival);
+  spdlog::info("shard {}: its servers are slow to start here, so node-{} makes ready too",
+               shard.id().value(), rival->value());
+}
+
+void Ownership::end_race_if_won() {
+  if (!race_.is_set() || is_starting()) return;
+  race_.cancel();
+  if (!rivals_.empty() && copies_.shard().heir() == rivals_.back() &&
+      hand_over_.awaits_first_answer()) {
+    facilities_.store.give_up_hand_over(copies_.shard().id(), "its servers have started here");
+  }
 }
 
 bool Ownership::alone_lacks_inodes(NodeId node) const {

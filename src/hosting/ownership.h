@@ -35,6 +35,7 @@ class Ownership {
  private:
   void configure(const volumes::Request& request);
   void supervise();
+  [[nodiscard]] bool accepts_heir() const;
   [[nodiscard]] volumes::Reply describe(const std::string& volume) const;
   /// Calls `then` once every server that is not to run has ended.
   void after_endings(Task then);
@@ -48,6 +49,11 @@ class Ownership {
   /// That node's disk lacks inodes, and a quorum's do not.
   [[nodiscard]] bool alone_lacks_inodes(NodeId node) const;
   [[nodiscard]] bool hand_on_for_inodes();
+  /// After an election, this node may be too slow to start its servers. Another member then makes
+  /// its copies ready too, and takes the shard if it finishes first.
+  void race();
+  void end_race_if_won();
+  [[nodiscard]] bool is_starting() const;
 
   Facilities& facilities_;
   ShardCopies& copies_;
@@ -55,7 +61,7 @@ class Ownership {
   volumes::VolumeLog& log_;
   Trimmer trimmer_{facilities_, copies_, log_};
   HandOver hand_over_{facilities_, copies_.shard().id(), ballot_, log_,
-                      [this] { return may_inherit(copies_.shard().heir().value()); }};
+                      [this] { return accepts_heir(); }};
   Supervisor::Shared shared_;
   std::map<VolumeId, Supervisor> supervisors_;
   struct Lag {
@@ -67,6 +73,10 @@ class Ownership {
   /// The volumes whose copy here owes a flush that another member has made.
   std::map<VolumeId, Lag> lags_;
   std::vector<Task> awaiting_endings_;
+  /// The members that have been asked to race. The last still does, while it is the heir.
+  std::vector<NodeId> rivals_;
+  /// It is set until the servers have started.
+  io::Timer race_{facilities_.loop, [this] { race(); }};
 };
 
 }  // namespace perdure::hosting

@@ -29,6 +29,12 @@ bool Supervisor::is_to_run() const {
   return is_in_service() && !volume_.replication().settings().is_stopped();
 }
 
+bool Supervisor::is_at_first_start() const {
+  if (!is_to_run() || has_been_greeted_ || !last_ending_.empty()) return false;
+  const Standby* standby = shared_.copies.standby_of(id_);
+  return standby != nullptr && !standby->is_unfit() && !standby->is_ahead_of(last());
+}
+
 bool Supervisor::keeps_crashing() const { return pause_ == pause_max && restart_.is_set(); }
 
 std::optional<Outlook> Supervisor::outlook() const {
@@ -86,6 +92,7 @@ void Supervisor::launch(Hold loan) {
 
 void Supervisor::admit(const volumes::Greeting& greeting, std::unique_ptr<io::Link> link) {
   ticket_.reset();
+  has_been_greeted_ = true;
   if (from_message(greeting.base()) != last()) {
     return spdlog::error("{} has opened a copy at record {}, but its log ends at {}", name(),
                          greeting.base().index(), last().index);

@@ -35,6 +35,8 @@ class Supervisor {
   [[nodiscard]] bool is_to_run() const;
   /// A server has been launched, and has not been seen to end.
   [[nodiscard]] bool has_process() const { return has_process_; }
+  /// Its copy is being made ready for its first server, or that is opening the copy.
+  [[nodiscard]] bool is_at_first_start() const;
   /// As in ServerLink.
   [[nodiscard]] Duration commit_wait() const { return link_ ? link_->commit_wait() : Duration{}; }
   /// It has ended soon after each of about ten starts in a row, and has yet to be started again.
@@ -65,6 +67,7 @@ class Supervisor {
   VolumeId id_;
 
   bool has_process_ = false;
+  bool has_been_greeted_ = false;
   /// Empty once that has been killed.
   Hold process_;
   std::uint32_t pid_ = 0;

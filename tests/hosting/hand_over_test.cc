@@ -99,6 +99,46 @@ TEST_F(PlannedMove, AServerWhoseOwnerHasRestedAnswersNothingByItself) {
   EXPECT_EQ(site.clients[0].replies + site.clients[1].replies, replies);
 }
 
+/// The whole site restarts, and some nodes are slow to start servers.
+struct SlowStart : PlannedMove {
+  void restart(const std::map<std::size_t, Duration>& start_times) {
+    for (const auto& [node, time] : start_times) site.slow_starts[site.nodes[node].host()] = time;
+    for (sim::Machine& node : site.nodes) node.cut_power();
+    site.mend();
+  }
+};
+
+TEST_F(SlowStart, GivesTheShardToAMemberWhoseCopiesAreReady) {
+  restart({{giver, 20s}});
+
+  EXPECT_LT(longest_pause(3s) / 1ms, 1500);
+  EXPECT_THAT(site.owner(), Optional(2));
+}
+
+TEST_F(SlowStart, TriesTheNextMemberIfThatOneIsSlowToo) {
+  restart({{giver, 20s}, {2, 20s}});
+
+  EXPECT_LT(longest_pause(5s) / 1ms, 4000);
+  EXPECT_THAT(site.owner(), Optional(3));
+}
+
+TEST_F(SlowStart, MovesNothingIfTheOwnerIsFirst) {
+  restart({{giver, 2s}, {2, 20s}});
+  site.run_for(15s);
+
+  EXPECT_THAT(site.owner(), Optional(giver));
+  EXPECT_THAT(site.status().refusal(), HasSubstr("started here"));
+}
+
+TEST_F(SlowStart, MovesOnlyOnceIfAServerIsSlowEverywhere) {
+  site.starts_hang = true;
+  const std::size_t launches = site.launches;
+  restart({});
+  site.run_for(15s);
+
+  EXPECT_EQ(site.launches - launches, 2 * volume_count);
+}
+
 enum class Fault : std::uint8_t {
   giver_dies,
   heir_dies,

@@ -52,11 +52,15 @@ class ModelLauncher final : public Launcher {
     } else if (!site_.starts_hang) {
       run.server.emplace(site_.world, owner_, order, site_.clients.at(run.volume),
                          [this, &run](const Error& error) { end(run, error.message); });
+      if (site_.slow_starts.contains(owner_.host))
+        run.server->freeze(site_.slow_starts[owner_.host]);
     }
     return Hold(run.lifetime.guard([this, &run] { end(run, "was killed"); }));
   }
 
-  [[nodiscard]] bool is_prepared() const override { return !site_.are_hosts_late; }
+  [[nodiscard]] bool is_prepared() const override {
+    return !site_.are_hosts_late && !site_.slow_starts.contains(owner_.host);
+  }
   [[nodiscard]] Path log_of(const std::string& name) const override { return name + ".log"; }
 
   Run* find(std::size_t volume) {

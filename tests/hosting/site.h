@@ -103,6 +103,8 @@ class Site {
   std::set<std::string> hosts_with_stuck_blobs;
   /// While it is set, no node's server host has started.
   bool are_hosts_late = false;
+  /// By host: so long a server takes to open its copy there. Such a node is never ready as an heir.
+  std::map<std::string, Duration> slow_starts;
   /// As the nodes' tables of names would say.
   bool is_a_server_missed = false;
 
