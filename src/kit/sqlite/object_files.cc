@@ -157,7 +157,7 @@ Result<Fd> ObjectFiles::create(File file) const {
 
 Result<std::uint64_t> ObjectFiles::size_of(File file) {
   const int fd = TRY(open(file, false));
-  struct stat status {};
+  struct stat status{};
   if (fd >= 0 && ::fstat(fd, &status) != 0) {
     return fail_errno("cannot find the size of {}", path_of(file).string());
   }
@@ -237,7 +237,7 @@ bool ObjectFiles::has_file_for(const Edit& edit) {
 
 bool ObjectFiles::has_space_for(const Edit& edit) {
   const auto last = locate(edit.object, edit.end() - 1, edit.end());
-  struct stat status {};
+  struct stat status{};
   return last && ::fstat(open(last->file, false).value_or(-1), &status) == 0 &&
          status.st_blocks * S_BLKSIZE >=
              std::max(status.st_size, static_cast<off_t>(last->offset + 1));
