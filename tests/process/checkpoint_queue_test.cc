@@ -35,6 +35,33 @@ class CheckpointTurns : public ::testing::Test {
     }
     return called.size() - count;
   }
+  /// A node's 200 processes, in eight shards, each ask 5 s after their last turn. Gives the longest
+  /// wait for a turn in the second half of a minute.
+  Duration worst_delay(const std::function<Duration(int shard)>& flight) {
+    std::map<int, Hold> timers;
+    const std::function<void(int)> begin = [&](int number) {
+      const auto on_turn = [&, number] {
+        timers[number] = loop.after(flight(number % 8), [&, number] {
+          store(number);
+          timers[number] = loop.after(5s - flight(number % 8), [&, number] { begin(number); });
+        });
+      };
+      turns.try_emplace(number, queue,
+                        CheckpointQueue::Request{.shard = ShardId(number % 8),
+                                                 .deadline = loop.now(),
+                                                 .bytes = 300 << 10,
+                                                 .on_turn = on_turn});
+    };
+    for (int i = 0; i < 200; ++i) timers[i] = loop.after(i * 25ms, [&, i] { begin(i); });
+    world.clock.run_for(30s);
+    Duration worst{};
+    for (int i = 0; i < 300; ++i) {
+      world.clock.run_for(100ms);
+      worst = std::max(worst, queue.delay());
+    }
+    turns.clear();
+    return worst;
+  }
   int frugal_of_100() {
     int count = 0;
     for (int i = 0; i < 100; ++i) count += queue.must_be_frugal() ? 1 : 0;
@@ -69,6 +96,14 @@ TEST_F(CheckpointTurns, AreManyOnAFastDiskButStillBounded) {
   ask_many(1000, mib);
 
   EXPECT_EQ(store_one_in(5ms, 500), 64);
+}
+
+TEST_F(CheckpointTurns, DoNotQueueUpWhileEachIsStoredInTime) {
+  EXPECT_LT(worst_delay([](int) { return 3300ms; }), 1s);
+}
+
+TEST_F(CheckpointTurns, OfQuickShardsDoNotWaitForThoseOfSlowOnes) {
+  EXPECT_LT(worst_delay([](int shard) { return shard == 0 ? 200ms : 4900ms; }), 1s);
 }
 
 TEST_F(CheckpointTurns, OfSmallOnesDoNotWaitForLargeOrFirstOnes) {

@@ -100,5 +100,28 @@ TEST(SmallPuts, ThatEachTakeSecondsHoweverFewThereAreDoNotQueueUp) {
   EXPECT_LT(queue.waiting_bytes(), 2s / 50ms * bytes);
 }
 
+TEST(SmallPuts, OfAQuickShardDoNotWaitForThoseOfSlowOnes) {
+  sim::World world{1};
+  sim::Latency latency;
+  sim::Loop loop{world.clock, world.chance, latency};
+  PutQueue queue(loop, Urgency::background, [] {});
+  std::vector<Hold> holds;
+  Duration worst{};
+
+  for (std::uint64_t tick = 0; tick < 600; ++tick) {
+    const auto start = [&, is_quick = tick % 4 == 0, since = loop.now()](Task done) {
+      if (is_quick && holds.size() > 300) worst = std::max(worst, loop.now() - since);
+      return loop.after(is_quick ? 100ms : 3500ms,
+                        [done = std::move(done)]() mutable { std::exchange(done, nullptr)(); });
+    };
+    holds.push_back(queue.add(ShardId{tick % 4}, {.due = loop.now()}, 300 << 10, start, [] {}));
+    world.clock.run_for(50ms);
+    queue.tick();
+    queue.step();
+  }
+
+  EXPECT_LT(worst, 1s);
+}
+
 }  // namespace
 }  // namespace perdure::store

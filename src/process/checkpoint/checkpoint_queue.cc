@@ -8,8 +8,13 @@ namespace {
 
 /// These sizes are before compression.
 constexpr std::size_t large_bytes = 8 << 20;
-constexpr store::Window::Limits small_limits{
-    .span = 2s, .extra_bytes = 4 << 20, .bytes_max = 64 << 20};
+/// One that takes 3.5 s to store is still in time, at the default interval. So none is kept waiting
+/// for those.
+constexpr store::Window::Limits small_limits{.span = 2s,
+                                             .extra_bytes = 4 << 20,
+                                             .bytes_max = 64 << 20,
+                                             .excuses_overtaken = true,
+                                             .extra_share = 0.75};
 constexpr store::Window::Limits bulk_limits{
     .span = 2s, .extra_bytes = 32 << 20, .bytes_max = 512 << 20};
 /// However large checkpoints are, so many may be under way.

@@ -18,6 +18,9 @@ constexpr Duration lateness_ignored = 250ms;
 /// The window's extra bytes are added so many more times once puts are a second late. That goes
 /// with the root of the lateness.
 constexpr double haste = 5;
+/// And so many more for each of the first seconds, within which they can still be in time.
+constexpr double first_haste = 4;
+constexpr double first_seconds = 2;
 /// A checkpoint may have this much bulk under way for each second that its next put has waited.
 constexpr std::size_t bytes_per_waited_second = 1 << 20;
 
@@ -30,7 +33,8 @@ PutQueue::PutQueue(const io::Loop& loop, Urgency urgency, std::function<void()> 
       wake_(std::move(wake)),
       window_(loop, {.span = gathers_ ? small_span : usual_span,
                      .extra_bytes = 1 << 20,
-                     .bytes_max = pushed_bytes_max}) {}
+                     .bytes_max = pushed_bytes_max,
+                     .excuses_overtaken = gathers_}) {}
 
 Hold PutQueue::add(ShardId shard, const PutHints& hints, std::size_t bytes, Start start,
                    Task done) {
@@ -125,7 +129,11 @@ void PutQueue::begin(Place place, Waiting put) {
 
 void PutQueue::tick() {
   window_.review();
-  if (gathers_) window_.set_weight(1 + haste * std::sqrt(1.0 * lateness() / 1s));
+  if (gathers_) {
+    const double late_s = 1.0 * lateness() / 1s;
+    window_.set_weight(1 + haste * std::sqrt(late_s) +
+                       first_haste * std::min(late_s, first_seconds));
+  }
   is_due_ = !waiting_.empty();
 }
 

@@ -1,5 +1,7 @@
 #include "store/blobs/replicator.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "store/blobs/recipe.h"
@@ -22,6 +24,9 @@ constexpr Ticks behind_ticks = ticks(3s);
 
 /// For so long after a peer has kept a put from its quorum, it counts as slow.
 constexpr Ticks slow_ticks = ticks(10s);
+/// A small put that takes so long is logged, and then none for a while.
+constexpr Ticks told_ticks = ticks(2s);
+constexpr Ticks silence_ticks = ticks(5s);
 
 /// How long a put that has its quorum waits for the other peers.
 constexpr Ticks grace_ticks(Urgency urgency) {
@@ -58,6 +63,7 @@ Hold Replicator::put(ShardId shard, std::vector<NodeId> peers, std::size_t peers
   const std::uint64_t number = ++puts_made_;
   spread.puts[number] = {shard,     std::move(peers), peers_needed,   hints.urgency,
                          hints.due, blob.bytes,       std::move(done)};
+  spread.puts[number].began = now_;
   changed_.push_back(id);
   wake_();
   return Hold(lifetime_.guard([this, id, number] { release(id, number); }));
@@ -79,6 +85,23 @@ std::vector<NodeId> Replicator::slow_but_needed(std::span<const NodeId> peers,
     is_slow(peer) ? slow.push_back(peer) : void(++quick);
   }
   return quick + 1 == peers_needed ? slow : std::vector<NodeId>{};
+}
+
+void Replicator::tell_if_slow(BlobId id, const Put& put) {
+  const Spread& spread = spreads_.at(id);
+  if (put.urgency != Urgency::background || now_ - put.began < told_ticks || now_ < silent_until_)
+    return;
+  silent_until_ = now_ + silence_ticks;
+  const auto ms = [&](Ticks at) {
+    return (std::max(at, put.began) - put.began) * tick_length / 1ms;
+  };
+  std::string text = fmt::format("{} ms here", ms(spread.stored_here_at));
+  for (const NodeId peer : put.peers) {
+    const Target& target = spread.targets.at(peer);
+    text += target.stored ? fmt::format(", {} ms on", ms(target.stored_at)) : ", longer on";
+    text += fmt::format(" node-{}", peer.value());
+  }
+  spdlog::info("shard {}: a slow blob took {}", put.shard.value(), text);
 }
 
 void Replicator::note_who_holds_up(BlobId id) {
@@ -156,7 +179,10 @@ void Replicator::abandon(ShardId shard) {
 
 void Replicator::on_stored_here(BlobId id) {
   unwritten_.erase(id);
-  if (spreads_.contains(id)) changed_.push_back(id);
+  const auto spread = spreads_.find(id);
+  if (spread == spreads_.end()) return;
+  spread->second.stored_here_at = now_;
+  changed_.push_back(id);
 }
 
 void Replicator::on_missing_here(BlobId id) {
@@ -167,7 +193,7 @@ void Replicator::on_stored_there(NodeId peer, BlobId id) {
   const auto spread = spreads_.find(id);
   if (spread == spreads_.end() || !spread->second.targets.contains(peer)) return;
   Target& target = spread->second.targets.at(peer);
-  target.stored = true;
+  if (!std::exchange(target.stored, true)) target.stored_at = now_;
   if (spread->second.is_held_long) offer(id, peer, target);
   for (const auto& [number, put] : spread->second.puts) {
     if (put.done) laggards_.erase({peer, put.urgency});
@@ -273,6 +299,7 @@ Task Replicator::take_due_callback(BlobId id) {
   }
   for (auto& [number, put] : found->second.puts) {
     if (!put.done || !is_due(id, put)) continue;
+    tell_if_slow(id, put);
     put.bytes.reset();
     return std::exchange(put.done, nullptr);
   }

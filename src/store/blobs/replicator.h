@@ -61,6 +61,7 @@ class Replicator {
     std::optional<Ticks> quorum_at;
     /// The last tick for which it was put in `deadlines_`.
     Ticks deadline = 0;
+    Ticks began = 0;
   };
 
   /// A peer that should have the blob.
@@ -68,6 +69,7 @@ class Replicator {
     std::size_t puts = 0;
     bool offered = false;
     bool stored = false;
+    Ticks stored_at = 0;
   };
 
   struct Spread {
@@ -75,11 +77,13 @@ class Replicator {
     std::map<NodeId, Target> targets;
     /// It has been held for so long that a peer must be asked to keep it.
     bool is_held_long = false;
+    Ticks stored_here_at = 0;
   };
 
   [[nodiscard]] bool is_slow(NodeId peer) const;
   [[nodiscard]] std::vector<NodeId> slow_but_needed(std::span<const NodeId> peers,
                                                     std::size_t peers_needed) const;
+  void tell_if_slow(BlobId id, const Put& put);
   /// Of a blob that was sent a while ago.
   void note_who_holds_up(BlobId id);
   /// Without its bytes or a recipe, the blob is only offered.
@@ -103,6 +107,7 @@ class Replicator {
   Pusher& pusher_;
   std::function<void()> wake_;
   Ticks now_ = 0;
+  Ticks silent_until_ = 0;
   std::uint64_t puts_made_ = 0;
   std::map<BlobId, Spread> spreads_;
   std::deque<std::pair<Ticks, BlobId>> pushed_;

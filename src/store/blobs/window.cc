@@ -7,12 +7,16 @@ namespace {
 
 /// Longer than a put waits for a replica that it can do without.
 constexpr Duration stuck_after = 7s;
+/// Work that began only so much later may finish first by chance.
+constexpr Duration overtaking_min = 500ms;
 
 }  // namespace
 
 std::size_t Window::size() const {
   const auto extra = static_cast<std::size_t>(weight_ * static_cast<double>(limits_.extra_bytes));
-  return std::min(finished_bytes_ + extra, limits_.bytes_max);
+  const auto share =
+      static_cast<std::size_t>(limits_.extra_share * static_cast<double>(finished_bytes_));
+  return std::min(finished_bytes_ + std::max(extra, share), limits_.bytes_max);
 }
 
 void Window::charge(Ticket ticket, ShardId shard, std::size_t bytes) {
@@ -25,8 +29,22 @@ void Window::on_progress(Ticket ticket, std::size_t bytes) {
   finished_.emplace_back(loop_.now(), bytes);
   finished_bytes_ += bytes;
   if (const auto found = charges_.find(ticket); found != charges_.end()) {
+    if (limits_.excuses_overtaken) note_overtaken_by(found->second);
     charge(ticket, found->second.shard, found->second.bytes);
   }
+}
+
+void Window::note_overtaken_by(const Charge& finished) {
+  for (auto& [ticket, charge] : charges_) {
+    if (charge.shard == finished.shard || charge.moved + overtaking_min > finished.moved) continue;
+    if (!charge.is_stuck && !std::exchange(charge.is_overtaken, true))
+      overtaken_bytes_ += charge.bytes;
+  }
+}
+
+void Window::discharge(const Charge& charge) {
+  charged_bytes_ -= charge.bytes;
+  if (charge.is_overtaken) overtaken_bytes_ -= charge.bytes;
 }
 
 void Window::release(Ticket ticket) {
@@ -34,7 +52,7 @@ void Window::release(Ticket ticket) {
   if (entry.empty()) return;
   const Charge& charge = entry.mapped();
   if (!charge.is_stuck) {
-    charged_bytes_ -= charge.bytes;
+    discharge(charge);
   } else if (--stuck_.at(charge.shard) == 0) {
     stuck_.erase(charge.shard);
   }
@@ -48,7 +66,7 @@ void Window::review() {
   }
   for (auto& [ticket, charge] : charges_) {
     if (now - charge.moved < stuck_after || std::exchange(charge.is_stuck, true)) continue;
-    charged_bytes_ -= charge.bytes;
+    discharge(charge);
     ++stuck_[charge.shard];
   }
 }

@@ -20,6 +20,12 @@ class Window {
     Duration span;
     std::size_t extra_bytes = 0;
     std::size_t bytes_max = 0;
+    /// Work that another shard's has overtaken waits for its own replicas, and not for anything
+    /// that the shards share. If this is set, it then counts only towards `bytes_max`.
+    bool excuses_overtaken = false;
+    /// The extra bytes are at least this part of the finished ones. Work may then take that part of
+    /// a span longer, however much of it there is.
+    double extra_share = 0;
   };
   using Ticket = std::uint64_t;
 
@@ -30,7 +36,9 @@ class Window {
   [[nodiscard]] std::size_t size() const;
   /// Within the last span.
   [[nodiscard]] std::size_t finished_bytes() const { return finished_bytes_; }
-  [[nodiscard]] bool has_room() const { return charged_bytes_ < size(); }
+  [[nodiscard]] bool has_room() const {
+    return charged_bytes_ - overtaken_bytes_ < size() && charged_bytes_ < limits_.bytes_max;
+  }
   [[nodiscard]] std::size_t charged_bytes() const { return charged_bytes_; }
   /// Whether some of its work has stopped, so that no more should begin.
   [[nodiscard]] bool is_stuck(ShardId shard) const { return stuck_.contains(shard); }
@@ -50,7 +58,12 @@ class Window {
     std::size_t bytes = 0;
     Instant moved;
     bool is_stuck = false;
+    bool is_overtaken = false;
   };
+
+  void note_overtaken_by(const Charge& finished);
+  /// It no longer counts.
+  void discharge(const Charge& charge);
 
   const io::Loop& loop_;
   Limits limits_;
@@ -58,6 +71,7 @@ class Window {
   std::map<Ticket, Charge> charges_;
   /// Of the charges that are not stuck.
   std::size_t charged_bytes_ = 0;
+  std::size_t overtaken_bytes_ = 0;
   /// How many stuck charges each shard has.
   std::map<ShardId, int> stuck_;
   std::deque<std::pair<Instant, std::size_t>> finished_;
