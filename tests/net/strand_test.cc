@@ -158,6 +158,48 @@ TEST(SlowJobsOnAFullMachine, OneThatOnlyWaitsForACoreIsNotSlow) {
   EXPECT_GT(quick_jobs, 100);
 }
 
+// Otherwise a job that lost its core once would count as blocked, and so be left behind again.
+TEST_F(StrandTest, AWaitForTheLoopsLockIsNoSleepOfTheJobs) {
+  std::latch left_behind(1);
+  Hold timer;
+  Strand strand(scheduler, [&] {
+    timer = loop.after(0s, [&] { left_behind.count_down(); });
+    const long sleeps = off_loop([&] {
+      left_behind.wait();
+      return count_thread_sleeps();
+    });
+    EXPECT_EQ(count_thread_sleeps(), sleeps);
+    loop.stop();
+  });
+
+  strand.schedule();
+  loop.run();
+
+  EXPECT_GE(scheduler.slow_jobs(), 1);
+}
+
+TEST(JobThatComputes, HasTheLoopsPriorityOnlyWhileItHasTheLoop) {
+  if (::geteuid() != 0) GTEST_SKIP() << "needs root";
+  std::thread([] {
+    const auto nice = [] { return ::getpriority(PRIO_PROCESS, 0); };
+    net::Loop loop;
+    ::setpriority(PRIO_PROCESS, 0, 2);
+    Scheduler scheduler(
+        loop, LoopLock::create(loop, {[&] { loop.run(); }, [&] { loop.stop(); }}).value());
+    if (::setpriority(PRIO_PROCESS, 0, 1) != 0) GTEST_SKIP() << "may not raise a priority";
+    Strand strand(scheduler, [&] {
+      off_loop([&] {
+        while (nice() != 2) continue;
+      });
+      EXPECT_EQ(nice(), 1);
+      loop.stop();
+    });
+
+    strand.schedule();
+    loop.run();
+  }).join();
+}
+
 TEST_F(StrandTest, ManyJobsCanBeBlockedAtOnce) {
   constexpr int count = 12;
   std::latch all_blocked(count);
