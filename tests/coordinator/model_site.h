@@ -1,9 +1,10 @@
 #pragma once
 
-// The Steward over nodes that do at once whatever it proposes.
+// The Steward over a model of its nodes, whose waits follow from what it has them run.
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <span>
 
 #include "coordinator/steward.h"
 
@@ -11,7 +12,14 @@ namespace perdure::coordinator {
 
 inline constexpr std::uint64_t gib = 1 << 30;
 /// What restoring and replaying a shard adds to the backlog of the host that takes it.
-inline constexpr double move_s = 0.25;
+inline constexpr double move_s = 0.1;
+/// With more backlog, an heir never catches up, and the move is given up.
+inline constexpr double heirs_backlog_max_s = 1.5;
+/// A call waits this long for a host that is idle, and ever longer as the host fills.
+inline constexpr double idle_wait_s = 0.0045;
+inline constexpr double queueing_load_max = 0.95;
+/// Programs have few calls out at a time, so with more backlog only their checkpoints wait longer.
+inline constexpr double call_backlog_max_s = 1;
 
 inline store::Resources resources(double memory_gib, double cores) {
   store::Resources made;
@@ -37,6 +45,12 @@ struct Machine {
   double backlog_s = 0;
   /// With more, its checkpoints are late.
   double backlog_borne_s = 2.5;
+  /// Its waits in this second are this many times what its load explains.
+  double luck = 1;
+  /// A host that shares its cores' caches or threads is slower, and no counter shows it.
+  double hidden_slowness = 1;
+  Duration disk_delay{};
+  Duration link_delay{};
   bool is_recovering = false;
   bool refuses_requests = false;
   /// Threads that wait for a stolen core leave the others idle, for this part of the time.
@@ -77,14 +91,17 @@ class Balancing : public ::testing::Test {
       const auto advice =
           steward.advise(survey(), Terrain(places, retired), now += 1s, quarantined);
       quarantined = advice.quarantined;
+      finish_moves();
       for (store::ShardStatus& shard : shards) {
-        if (shard.changing() && !builds_stall) finish_change(shard);
+        const std::uint64_t number = shard.config().shard();
+        if (!shard.changing() || heirs_.contains(number) || builds_stall) continue;
+        if (now >= built_at_[number]) finish_change(shard);
       }
       for (const auto& [node, request] : advice.requests) {
         if (machines[node.value()].refuses_requests) continue;
         on_request(request);
         for (const store::ShardConfig& wanted : request.propose()) change(wanted);
-        for (const auto& wish : request.hand_over()) hand_over(wish.shard(), NodeId{wish.heir()});
+        for (const auto& wish : request.hand_over()) begin_move(wish.shard(), NodeId{wish.heir()});
         requests += request.propose_size() + request.hand_over_size();
       }
     }
@@ -145,13 +162,23 @@ class Balancing : public ::testing::Test {
     std::map<std::size_t, double> by_host;
     for (std::size_t node = 0; node < cores.size(); ++node) {
       const Machine& machine = machines[node];
-      by_host[node / nodes_per_host] += (machine.slowness * cores[node] + machine.other_cores) *
+      by_host[node / nodes_per_host] += machine.hidden_slowness * (machine.slowness * cores[node] + machine.other_cores) *
                                         1000 / std::max(1U, sizes[node].millicores()) /
                                         (1 - machine.stolen) / static_cast<double>(nodes_per_host);
     }
     for (std::size_t node = 0; node < cores.size(); ++node)
       cores[node] = by_host[node / nodes_per_host];
     return cores;
+  }
+
+  /// How long a call waits for that node's host, whose cores are wanted for this part of the time.
+  [[nodiscard]] double wait_s(std::size_t node, double load) const {
+    const Machine& machine = machines[node];
+    const double backlog_s =
+        keeps_backlogs ? machine.backlog_s : 2 * std::max(0.0, load - queueing_load_max);
+    const double busy = backlog_s > 0 ? queueing_load_max : std::min(load, queueing_load_max);
+    return machine.luck * (idle_wait_s * machine.hidden_slowness / (1 - machine.stolen) / (1 - busy) +
+                           std::min(backlog_s, call_backlog_max_s));
   }
 
   /// By node, over the shards that it owns.
@@ -190,6 +217,10 @@ class Balancing : public ::testing::Test {
   store::Quarantine quarantined;
   /// Changes with a newcomer stay unfinished.
   bool builds_stall = false;
+  /// Otherwise they take this long, and a hand-over takes until the next survey but one.
+  Duration build_time{};
+  bool moves_take_time = false;
+  int builds = 0;
   std::vector<store::ShardStatus> shards;
   std::vector<NodeId> owners;
   int pauses = 0;
@@ -233,7 +264,10 @@ class Balancing : public ::testing::Test {
       cpu.set_stolen_millicores(
           static_cast<std::uint32_t>(machine.stolen * cpu.taken_millicores()));
       cpu.set_is_starting(machine.is_starting);
-      reply.mutable_delays()->set_loop_us(machine.loop_delay / 1us);
+      // Only a part of a backlog is ahead of the timers.
+      const double late_s = std::min(wait_s(node, taken[node]), 0.3) / 10;
+      reply.mutable_delays()->set_loop_us(machine.loop_delay / 1us + std::lround(1e6 * late_s));
+      cpu.set_is_behind(cpu.is_behind() || wait_s(node, taken[node]) > 0.7);
       if (drained.contains(place.id)) reply.add_drained(node);
       reply.set_recovering(machine.is_recovering);
       reply.set_is_troubled(machine.is_troubled);
@@ -265,11 +299,13 @@ class Balancing : public ::testing::Test {
   void change(const store::ShardConfig& wanted) {
     store::ShardStatus& shard = shards[wanted.shard()];
     // A change has ended since the survey.
-    if (wanted.version() < shard.config().version()) return;
+    if (wanted.version() < shard.config().version() || heirs_.contains(wanted.shard())) return;
     *shard.mutable_config() = store::begin_change(shard.config(), wanted).value();
     shard.set_changing(std::ssize(store::participants(shard.config())) >
                        shard.config().members_size());
-    if (!builds_stall || !shard.changing()) finish_change(shard);
+    if (shard.changing()) ++builds;
+    built_at_[wanted.shard()] = now + build_time;
+    if ((!builds_stall && build_time == 0s) || !shard.changing()) finish_change(shard);
   }
 
   void finish_change(store::ShardStatus& shard) {
@@ -280,19 +316,48 @@ class Balancing : public ::testing::Test {
     for (const std::uint64_t node : config.members())
       EXPECT_TRUE(used.insert(rack_of(node)).second);
     if (!store::is_voter(config, owners[config.shard()])) {
+      add_backlog(NodeId{config.members(0)}, move_s);
       hand_over(config.shard(), NodeId{config.members(0)});
     }
   }
 
-  void hand_over(std::size_t shard, NodeId heir) {
-    owners[shard] = heir;
-    for (std::size_t node = 0; node < machines.size() && keeps_backlogs; ++node) {
-      if (node / nodes_per_host == heir.value() / nodes_per_host)
-        machines[node].backlog_s += move_s;
+  void begin_move(std::size_t shard, NodeId heir) {
+    add_backlog(heir, move_s);
+    if (!moves_take_time) return hand_over(shard, heir);
+    heirs_[shard] = heir;
+    shards[shard].set_changing(true);
+  }
+
+  void finish_moves() {
+    for (const auto& [shard, heir] : std::exchange(heirs_, {})) {
+      shards[shard].set_changing(false);
+      if (machines[heir.value()].backlog_s <= heirs_backlog_max_s) hand_over(shard, heir);
     }
+  }
+
+  void add_backlog(NodeId node, double seconds) {
+    if (!keeps_backlogs) return;
+    const std::size_t first = node.value() / nodes_per_host * nodes_per_host;
+    for (Machine& machine : std::span(machines).subspan(first, nodes_per_host)) {
+      machine.backlog_s += seconds;
+    }
+  }
+
+  void hand_over(std::size_t shard, NodeId heir) {
+    // Its programs no longer queue where they were.
+    const auto shares_the_host = [&](NodeId node) {
+      return node.value() / nodes_per_host == owners[shard].value() / nodes_per_host;
+    };
+    const double share = 1.0 / static_cast<double>(std::ranges::count_if(owners, shares_the_host));
+    add_backlog(owners[shard], -share * machines[owners[shard].value()].backlog_s / 2);
+    owners[shard] = heir;
     shards[shard].set_ballot(shards[shard].ballot() + 1);
     ++pauses;
   }
+
+  /// By shard.
+  std::map<std::size_t, NodeId> heirs_;
+  std::map<std::size_t, Instant> built_at_;
 };
 
 }  // namespace perdure::coordinator
