@@ -11,6 +11,10 @@ constexpr double busy_cores = 0.25;
 constexpr double busy_factor = 2;
 /// A warm one reaches this part of that.
 constexpr double warm_share = 0.7;
+/// A very busy one uses this many times the median, which an ordinary one on a slow host does not.
+/// A server's start must not pass for that either.
+constexpr double very_busy_factor = 2.5;
+constexpr int very_busy_surveys_min = 10;
 
 }  // namespace
 
@@ -23,7 +27,8 @@ BusyServers::BusyServers(const Survey& survey, const Census& census) {
   if (shards.empty() || !survey.knows_sizes()) return;
   const auto cores_of = [&](const ShardView* shard) { return census.use_of(*shard).cores; };
   std::ranges::stable_sort(shards, std::greater{}, cores_of);
-  const double busy = std::max(busy_cores, busy_factor * cores_of(shards[shards.size() / 2]));
+  const double median = cores_of(shards[shards.size() / 2]);
+  const double busy = std::max(busy_cores, busy_factor * median);
   for (Rank rank = 0; rank < shards.size() && cores_of(shards[rank]) >= warm_share * busy; ++rank) {
     const store::ShardConfig& config = shards[rank]->config();
     warm_.insert(config.shard());
@@ -32,7 +37,19 @@ BusyServers::BusyServers(const Survey& survey, const Census& census) {
     const auto& coming = config.next().empty() ? config.members() : config.next();
     for (const std::uint64_t node : coming) holders_[NodeId{node}].insert(rank);
     homes_[NodeId{coming[0]}].insert(rank);
+    if (cores_of(shards[rank]) < very_busy_factor * median ||
+        census.uses.at(config.shard()).surveys < very_busy_surveys_min) {
+      continue;
+    }
+    very_busy_.insert(config.shard());
+    if (shards[rank]->owner == NodeId{coming[0]}) reserved_.insert(NodeId{coming[0]});
   }
+}
+
+bool BusyServers::is_in_the_way(const ShardView& shard, NodeId node) const {
+  const auto busy = homes_.find(node);
+  return shard.config().shard() < shard.config().shard_count() && busy != homes_.end() &&
+         !busy->second.empty();
 }
 
 std::optional<Nodes> BusyServers::step_apart(const ShardView& shard, const Leeway& leeway) {

@@ -20,6 +20,14 @@ class BusyServers {
   [[nodiscard]] bool is_warm(const ShardView& shard) const {
     return warm_.contains(shard.config().shard());
   }
+  /// It has long used several times what most do.
+  [[nodiscard]] bool is_very_busy(const ShardView& shard) const {
+    return very_busy_.contains(shard.config().shard());
+  }
+  /// As its home.
+  [[nodiscard]] bool runs_a_very_busy_one(NodeId node) const { return reserved_.contains(node); }
+  /// It has processes, and that node is the home of a busy shard.
+  [[nodiscard]] bool is_in_the_way(const ShardView& shard, NodeId node) const;
   [[nodiscard]] bool holds_one(NodeId node) const { return holders_.contains(node); }
 
   struct Leeway {
@@ -36,6 +44,8 @@ class BusyServers {
   using Rank = std::size_t;
 
   std::set<std::uint64_t> warm_;
+  std::set<std::uint64_t> very_busy_;
+  std::set<NodeId> reserved_;
   std::map<std::uint64_t, Rank> ranks_;
   /// By node: the busy shards that it is a member of, and those whose home it is.
   std::map<NodeId, std::set<Rank>> holders_;

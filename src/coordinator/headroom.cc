@@ -3,117 +3,109 @@
 #include <algorithm>
 #include <cmath>
 
-#include "coordinator/symptoms.h"
-
 namespace perdure::coordinator {
 namespace {
+double K(const char* n, double d) {
+  const char* v = std::getenv(n);
+  return v ? std::atof(v) : d;
+}
 
-/// A load that lies so far above the median's, or else the least.
-struct Mark {
-  double above_median;
-  double least;
+/// The mark is this many times the median load, within these bounds. A shorter wait than the first
+/// is not worth a move, and a longer one than the second soon breaks a promise.
+const double mark_factor = K("MARK", 5);
+constexpr Duration mark_min = 100ms;
+const Duration mark_max = 1ms * (int)K("MARKMAX", 1000);
+/// It is this many times higher for a host that is starting or resuming processes.
+const int excuse_factor = K("EXCUSE", 4);
+constexpr Duration excused_mark_min = 800ms;
+/// A dire load is this many times the mark, and this long.
+constexpr int dire_factor = 2;
+constexpr Duration dire_min = 300ms;
+/// A node has CPU time to spare below the first wait for it, and is full from the second.
+constexpr Duration spare_wait = 25ms;
+constexpr Duration full_wait = mark_min;
 
-  [[nodiscard]] double at(double median) const { return std::max(median + above_median, least); }
-};
+/// A node is short after this long at one and a half times the mark. Further past it, that takes
+/// two surveys, so that no single stall moves anything.
+const Duration strain_max = 1ms * (int)K("STRAIN", 3000);
+constexpr double strain_pace_max = 2;
+constexpr double excused_pace_max = 0.75;
+/// A node whose load falls to this part in one survey is catching up.
+const double falling_share = K("FALL", 0.75);
 
-/// A node sheds from the first load, and down to the second.
-constexpr Mark full_mark{.above_median = 0.25, .least = 0.95};
-constexpr Mark relieved_mark{.above_median = 0.12, .least = 0.8};
-/// What a full host is taken to want if its checkpoints fall behind.
-constexpr Mark behind_mark{.above_median = 0.3, .least = 1.05};
-/// A taker stays this far below the giver.
-constexpr double gain_min = 0.1;
-/// Idle time shows what a host wants up to the first load, and from the second on not at all. One
-/// that lacks half of its cores is still idle for a twentieth of the time.
-constexpr double plain_load = 0.75;
-constexpr double saturated_load = 0.9;
-/// No taker goes past this, but by one shard from a giver that lacks much or is kept waiting.
-constexpr double taker_load_max = 0.86;
-/// Stolen time comes in spells, so a taker has at least this part of the median's speed.
-constexpr double taker_speed_min = 0.85;
-constexpr double spare_load = 0.8;
-/// A move that is in no hurry may bring a node this far, or as far as the giver is.
-constexpr double settled_load = 0.6;
-/// The same for the part of its memory that a taker's shards use.
+/// Each shard that comes to a host is taken to multiply its load by this.
+const double arrival_factor = K("ARRIVE", 2);
+/// A taker's load stays under this part of the giver's.
+const int gain_factor = K("GAIN", 3);
+/// Shards that use more of a node's size than the first wait for the rest. No unhurried move takes
+/// a node past the second, or the same for its memory, unless the giver is fuller.
+constexpr double full_share = 0.9;
+constexpr double settled_share = 0.8;
 constexpr double settled_memory = 0.6;
-/// A shard may cost this many times more on its next node, which may be the slower.
-constexpr double slowness_max = 2;
-/// A node that runs for half of the time has timers that are later than this.
-constexpr Duration late_loop = 4ms;
-constexpr double late_load = 1.25;
-/// A host is robbed if its speed is under this part of the median's.
-constexpr double robbed_speed = 0.75;
-constexpr double speed_min = 0.1;
-/// The stolen time of a host that wants less than this part of its cores says little.
-constexpr double telling_load = 0.25;
-/// Shards that use less are not worth a pause.
-constexpr double idle_cores = 0.05;
 
-constexpr Duration strain_max = 4s;
-/// Strain grows so much faster from this load on, and so much more slowly with an excuse.
-constexpr double dire_load = 1.4;
-constexpr int dire_haste = 2;
-constexpr int excused_delay = 8;
-/// After so long, starts and resumes no longer excuse a loop that is far later than others'.
-constexpr Duration rush_time_usual = 4s;
-/// A host that lacks only a little rides out a short spell.
-constexpr int mild_delay = 2;
-/// Work that is this late endangers leases, and is on its way to a call's 30 s.
-constexpr Duration lag_max = 10s;
-/// A site sheds at most this part of its shards at once, and as many again in each span.
-constexpr double shed_burst_share = 0.05;
-constexpr double shed_burst_min = 32;
-constexpr Duration shed_burst_span = 30s;
-constexpr Duration speed_span = 2s;
-constexpr Duration rise_span = 4s;
-constexpr Duration fall_span = 60s;
-/// A hand-over, the restores, and a measurement.
-constexpr Duration shed_shows_after = 8s;
-constexpr Duration shed_time_max = 5min;
-/// For so long a node that has shed is no taker, and goes on shedding until it is relieved.
-constexpr Duration relief_rest = 20s;
-constexpr Duration rest_min = 5min;
+constexpr Duration usual_span = 4s;
+/// From the end of a move until the figures of the giver show it, and those of the taker, which
+/// must first fall behind.
+const Duration giver_shows_after = 1ms * (int)K("GSHOW", 2000);
+const Duration taker_shows_after = 1ms * (int)K("TSHOW", 4000);
+/// A giver does not count on a move that has taken longer.
+constexpr Duration move_time_usual = 5s;
+constexpr Duration move_time_max = 5min;
+
+/// A node that has shed takes nothing for a while. If it must shed again before its rest is
+/// forgotten, the next is longer. The same keeps a shard in place, from its third shed on.
+const Duration rest_min = 1s * (int)K("REST", 15);
 constexpr Duration rest_max = 6h;
-/// A rest is forgotten after this many times its length.
-constexpr int rest_memory_spans = 3;
+const int rest_factor = K("RESTF", 4);
+constexpr Duration shard_rest_min = 1ms * 500;
+/// The longest for which it keeps a node from relieving another.
+const Duration relief_rest_max = 1s * (int)K("RREST", 60);
 constexpr Duration survey_gap_max = 2s;
+
+Duration times(double factor, Duration time) {
+  return std::chrono::duration_cast<Duration>(factor * time);
+}
+
+Duration overuse(double cores, Amount size) {
+  return times(std::max(0.0, cores / size.cores - full_share), 2s);
+}
 
 }  // namespace
 
-void Headroom::observe(const Survey& survey, const Terrain& terrain, const Census& census,
-                       Season season, Instant now) {
-  const Duration passed = std::min(now - std::exchange(now_, now), survey_gap_max);
-  std::erase_if(gauges_, [&](const auto& one) { return !terrain.may_hold(one.first); });
-  if (survey.knows_sizes()) {
-    read_gauges(survey, terrain, census, passed);
-  } else {
-    gauges_.clear();
-  }
-  follow_sheds(survey);
-  sheds_max_ =
-      std::max(shed_burst_min, shed_burst_share * static_cast<double>(survey.shards.size()));
-  recent_sheds_ = std::max(0.0, recent_sheds_ - sheds_max_ * (1.0 * passed / shed_burst_span));
+auto Headroom::median_of(auto figure) const {
+  std::vector<std::decay_t<std::invoke_result_t<decltype(figure), const Gauge&>>> figures;
+  for (const auto& [node, gauge] : gauges_) figures.push_back(std::invoke(figure, gauge));
+  if (figures.empty()) figures.emplace_back();
+  const auto median = figures.begin() + (std::ssize(figures) - 1) / 2;
+  std::ranges::nth_element(figures, median);
+  return *median;
+}
 
-  site_speed_ = median_of(&Gauge::speed);
-  std::set<std::uint64_t> rushed_pools;
+void Headroom::observe(const Survey& survey, const Terrain& terrain, const Census& census,
+                       bool is_settling, Instant now) {
+  const Duration passed = std::min(now - std::exchange(now_, now), survey_gap_max);
+  std::erase_if(gauges_, [&](const auto& one) {
+    return !survey.knows_sizes() || !terrain.may_hold(one.first);
+  });
+  if (survey.knows_sizes()) read_gauges(survey, terrain, census, passed);
+
+  site_load_ = std::max(median_of(&Gauge::usual),
+                        median_of([](const Gauge& gauge) { return gauge.waits.total(); }));
+  site_wait_for_cpu_ = median_of(&Gauge::usual_for_cpu);
+  median_cores_used_ = median_of([](const Gauge& gauge) { return gauge.use.cores; });
+  mark_ = std::clamp(times(mark_factor, site_load_), mark_min, mark_max);
+
+  std::set<std::size_t> rushed_hosts;
   for (const NodeId node : survey.rushed) {
-    if (survey.cpus.contains(node)) rushed_pools.insert(survey.cpus.at(node).pool());
+    if (gauges_.contains(node)) rushed_hosts.insert(gauges_.at(node).host);
   }
+  hosts_.clear();
   for (auto& [node, gauge] : gauges_) {
-    if (!survey.answered.contains(node)) continue;
-    gauge.is_rushed = survey.rushed.contains(node);
-    gauge.rushed_for = gauge.is_rushed ? gauge.rushed_for + passed : Duration{};
-    const bool straggles = gauge.is_late && gauge.rushed_for > rush_time_usual;
-    const bool is_rushed =
-        gauge.is_rushed || (gauge.pool_cores > 0 && rushed_pools.contains(gauge.pool));
-    const double mark = has_just_shed(node) ? relieved_load() : full_load();
-    const bool is_excused = (season.is_settling || is_rushed) && !is_robbed(gauge) && !straggles;
-    follow_load(gauge, mark, is_excused, passed);
+    const bool is_excused = is_settling || rushed_hosts.contains(gauge.host);
+    if (survey.answered.contains(node)) follow_strain(gauge, is_excused, passed);
+    hosts_[gauge.host].is_short |= gauge.short_since.has_value();
   }
-  site_load_ = median_of(&Gauge::recent_load);
-  is_site_short_ = median_of(&Gauge::usual_load) > spare_load;
-  is_busy_ = mean_load() > plain_load;
-  is_just_back_ = season.is_just_back;
+  follow_moves(survey);
 }
 
 void Headroom::read_gauges(const Survey& survey, const Terrain& terrain, const Census& census,
@@ -125,243 +117,224 @@ void Headroom::read_gauges(const Survey& survey, const Terrain& terrain, const C
     uses[*shard.owner] +=
         shard.status.has_use() ? amount_of(shard.status.use()) : census.use_of(shard);
   }
-  std::set<std::uint64_t> pools;
-  for (const auto& [node, cpu] : survey.cpus) pools.insert(cpu.pool());
-  const std::set<NodeId> late = find_late_loops(survey, terrain, late_loop);
-
+  has_one_host_ = std::ranges::all_of(terrain.places(), [&](const NodePlace& place) {
+    return place.host == terrain.places().front().host;
+  });
   for (const auto& [node, size] : survey.sizes) {
     if (!terrain.may_hold(node)) continue;
+    // A new coordinator must not take a busy site for an idle one.
+    const double weight = gauges_.contains(node) ? 1.0 * passed / usual_span : 1;
     Gauge& gauge = gauges_[node];
+    gauge.host = has_one_host_ ? node.value() : terrain.host_of(node);
     gauge.size = amount_of(size);
     gauge.use = uses[node];
-    gauge.is_late = late.contains(node);
-    if (!survey.cpus.contains(node)) continue;
-    const store::CpuStatus& cpu = survey.cpus.at(node);
-    const double cores = cpu.millicores() / 1000.0;
-    gauge.is_behind = cpu.is_behind();
-    gauge.pool = cpu.pool();
-    gauge.pool_cores = pools.size() > 1 ? cores : 0;
-    gauge.pool_load = cpu.taken_millicores() / 1000.0 / cores;
-    const double stolen =
-        cpu.stolen_millicores() / 1000.0 / cores / std::max(gauge.pool_load, telling_load);
-    gauge.speed =
-        std::lerp(gauge.speed, std::max(1 - stolen, speed_min), 1.0 * passed / speed_span);
-    // Then the pool's load says it all.
-    if (gauge.size.cores >= cores) gauge.size.cores = 0;
+    gauge.earlier = {gauge.waits.total(), gauge.earlier[0]};
+    gauge.waits = has_one_host_ ? store::Load() : store::Load(survey.delays.at(node));
+    gauge.usual += times(weight, std::min(gauge.waits.total(), 2 * mark_max) - gauge.usual);
+    gauge.usual_for_cpu +=
+        times(weight, std::min(gauge.waits.for_cpu(), 2 * mark_max) - gauge.usual_for_cpu);
   }
 }
 
-void Headroom::follow_load(Gauge& gauge, double mark, bool is_excused, Duration passed) const {
-  const double shown = std::min(load_of(gauge, 0, 0), 1.0);
-  // A new coordinator must not take a busy site for an idle one.
-  if (std::exchange(gauge.is_new, false)) gauge.recent_load = shown;
-  gauge.recent_load = std::lerp(gauge.recent_load, shown, 1.0 * passed / rise_span);
-  const Duration span = shown > gauge.usual_load ? rise_span : fall_span;
-  if (!is_excused) gauge.usual_load = std::lerp(gauge.usual_load, shown, 1.0 * passed / span);
-
-  const double wanted = std::max({gauge.pool_load, site_load_ * site_speed_ / gauge.speed,
-                                  gauge.is_behind ? behind_mark.at(site_load_) : 0});
-  // Threads that wait for a stolen core leave the others idle.
-  const double doubt = gauge.is_late && is_robbed(gauge)
-                           ? 1
-                           : (gauge.pool_load - plain_load) / (saturated_load - plain_load);
-  gauge.pool_load = std::lerp(gauge.pool_load, wanted, std::clamp(doubt, 0.0, 1.0));
-
-  const Duration growth = is_excused ? passed / excused_delay : passed;
-  const double load = load_of(gauge, 0, 0);
-  gauge.strain += load < mark         ? -passed
-                  : load >= dire_load ? dire_haste * growth
-                  : gauge.is_late     ? growth
-                                      : growth / mild_delay;
+void Headroom::follow_strain(Gauge& gauge, bool is_excused, Duration passed) const {
+  const Duration mark = is_excused ? std::max(excuse_factor * mark_, excused_mark_min) : mark_;
+  const Duration waited = gauge.waits.total();
+  const double excess = 1.0 * (waited + overuse(gauge.use.cores, gauge.size)) / mark;
+  const Duration before = std::ranges::max(gauge.earlier);
+  const bool is_catching_up = waited > mark && waited < times(falling_share, before);
+  gauge.is_pressed = excess >= 1 && !is_catching_up;
+  const double pace = std::min(excess - 0.5, is_excused ? excused_pace_max : strain_pace_max);
+  if (gauge.is_pressed) gauge.strain += times(pace, passed);
+  if (excess < 1) gauge.strain -= passed;
   gauge.strain = std::clamp(gauge.strain, Duration{}, strain_max);
-  gauge.lag +=
-      load < mark ? -passed : std::chrono::duration_cast<Duration>(growth * (1 - 1 / load));
-  gauge.lag = std::clamp(gauge.lag, Duration{}, lag_max);
+
+  if (gauge.strain == Duration{}) gauge.short_since.reset();
+  if (gauge.strain == strain_max && !gauge.short_since) {
+    gauge.short_since = now_;
+    gauge.cores_when_short = 0;
+  }
+  gauge.cores_when_short = std::max(gauge.cores_when_short, gauge.use.cores);
 }
 
-void Headroom::follow_sheds(const Survey& survey) {
-  for (Shed& shed : sheds_) {
-    if (shed.shard >= survey.shards.size() || now_ - shed.began >= shed_time_max) continue;
-    const ShardView& shard = survey.shards[shed.shard];
-    const bool is_leaving =
-        store::takes_part(shard.config(), shed.giver) && shard.status.changing();
-    if (is_leaving) shed.at = now_;
+void Headroom::follow_moves(const Survey& survey) {
+  for (Move& move : moves_) {
+    if (move.has_landed || move.shard >= survey.shards.size()) continue;
+    const ShardView& shard = survey.shards[move.shard];
+    move.has_landed = shard.owner == move.taker;
+    const bool is_under_way = !shard.owner || shard.status.changing();
+    if ((move.has_landed || is_under_way) && now_ - move.began < move_time_max) move.at = now_;
   }
-  std::erase_if(sheds_, [&](const Shed& shed) { return now_ - shed.at >= shed_shows_after; });
-  std::erase_if(rests_, [&](const auto& entry) {
-    return now_ - entry.second.since >= rest_memory_spans * entry.second.length;
-  });
-  coming_cores_.clear();
+  std::erase_if(moves_, [&](const Move& move) { return now_ - move.at >= taker_shows_after; });
+  const auto is_forgotten = [&](const auto& entry) {
+    return now_ - entry.second.since >= 3 * entry.second.length + rest_min;
+  };
+  std::erase_if(node_rests_, is_forgotten);
+  std::erase_if(shard_rests_, is_forgotten);
   for (auto& [node, gauge] : gauges_) {
+    gauge.cores_shed = gauge.cores_leaving = 0;
     gauge.coming = {};
-    gauge.is_giver = false;
   }
-  for (const Shed& shed : sheds_) count(shed);
+  for (const Move& move : moves_) count(move);
 }
 
-void Headroom::count(const Shed& shed) {
-  if (!gauges_.contains(shed.giver) || !gauges_.contains(shed.taker)) return;
-  Gauge& from = gauges_.at(shed.giver);
-  Gauge& to = gauges_.at(shed.taker);
-  from.is_giver = true;
-  from.coming.cores -= shed.use.cores;
-  to.coming += shed.use;
-  coming_cores_[from.pool] -= shed.use.cores;
-  coming_cores_[to.pool] += shed.use.cores;
-}
-
-double Headroom::median_of(double Gauge::* figure) const {
-  std::vector<double> figures;
-  figures.reserve(gauges_.size());
-  for (const auto& [node, gauge] : gauges_) figures.push_back(gauge.*figure);
-  if (figures.empty()) return Gauge{}.*figure;
-  const auto median = figures.begin() + (std::ssize(figures) - 1) / 2;
-  std::ranges::nth_element(figures, median);
-  return *median;
-}
-
-double Headroom::mean_load() const {
-  double sum = 0;
-  for (const auto& [node, gauge] : gauges_) sum += gauge.recent_load;
-  return sum / std::max(1.0, static_cast<double>(gauges_.size()));
-}
-
-double Headroom::full_load() const { return full_mark.at(site_load_); }
-
-double Headroom::relieved_load() const { return relieved_mark.at(site_load_); }
-
-double Headroom::load_of(const Gauge& gauge, double own_cores, double pool_cores) {
-  double load = !gauge.is_late ? 0 : gauge.is_behind ? dire_load : late_load;
-  if (gauge.size.cores > 0) load = std::max(load, (gauge.use.cores + own_cores) / gauge.size.cores);
-  if (gauge.pool_cores > 0) {
-    load = std::max(load, gauge.pool_load + pool_cores / (gauge.pool_cores * gauge.speed));
+void Headroom::count(const Move& move) {
+  if (!gauges_.contains(move.giver) || !gauges_.contains(move.taker)) return;
+  Gauge& from = gauges_.at(move.giver);
+  Gauge& to = gauges_.at(move.taker);
+  ++hosts_.at(to.host).arrivals;
+  if (move.has_landed) {
+    if (now_ - move.at < giver_shows_after) from.cores_shed += move.use.cores;
+    return;
   }
-  return load;
+  // It was refused or given up.
+  if (move.at != now_) return;
+  to.coming += move.use;
+  from.cores_leaving += move.use.cores;
+  if (now_ - move.began < move_time_usual) from.cores_shed += move.use.cores;
 }
 
-double Headroom::load_with(NodeId node, double cores) const {
-  if (!gauges_.contains(node)) return 0;
-  const Gauge& gauge = gauges_.at(node);
-  const double pool_cores = coming_cores_.contains(gauge.pool) ? coming_cores_.at(gauge.pool) : 0;
-  return load_of(gauge, gauge.coming.cores + cores, pool_cores + cores);
-}
-
-std::string Headroom::describe(NodeId node) const {
-  const Gauge& gauge = gauges_.at(node);
-  return fmt::format("load {:.2f}, {:.0f}% stolen{}{}", load(node), 100 * (1 - gauge.speed),
-                     gauge.is_late ? ", late loop" : "",
-                     gauge.is_behind ? ", late checkpoints" : "");
-}
-
-bool Headroom::is_robbed(const Gauge& gauge) const {
-  return gauge.speed < robbed_speed * site_speed_;
-}
-
-bool Headroom::share_a_pool(NodeId one, NodeId other) const {
-  return gauges_.contains(one) && gauges_.contains(other) && gauges_.at(one).pool_cores > 0 &&
-         gauges_.at(one).pool == gauges_.at(other).pool;
-}
-
-bool Headroom::has_just_shed(NodeId node) const {
-  return rests_.contains(node) && now_ - rests_.at(node).since < relief_rest;
-}
-
-bool Headroom::is_resting(NodeId node) const {
-  return rests_.contains(node) && now_ - rests_.at(node).since < rests_.at(node).length;
+std::optional<Duration> Headroom::short_for(NodeId node) const {
+  if (!gauges_.contains(node) || !gauges_.at(node).short_since) return std::nullopt;
+  return now_ - *gauges_.at(node).short_since;
 }
 
 bool Headroom::must_shed(NodeId node) const {
-  return gauges_.contains(node) && gauges_.at(node).strain == strain_max &&
-         load(node) > relieved_load();
-}
-
-bool Headroom::can_ride_out(NodeId node) const {
-  if (!(is_busy_ || is_just_back_) || !gauges_.contains(node)) return false;
+  if (!is_short(node) || !gauges_.at(node).is_pressed) return false;
   const Gauge& gauge = gauges_.at(node);
-  const bool is_swamped = gauge.is_rushed && load_of(gauge, 0, 0) >= dire_load;
-  return !gauge.is_behind && gauge.lag < lag_max && !is_swamped && !is_drowning(node);
+  if (overuse(cores_used(node), gauge.size) > mark_min / 2) return true;
+  if (gauge.waits.total() < mark_ / 2 + overuse(gauge.use.cores, gauge.size) / 2) return false;
+  const double growth = std::max(0.0, 0.5 * (gauge.waits.total() - gauge.earlier[1]) / 1s);
+  const double so_far = 1 - gauge.use.cores / gauge.cores_when_short;
+  const double share = std::max({K("SLOPE", 1.5) * growth / (1 + growth), K("DOUBLE", 0.5) * so_far,
+                                 K("LEVEL", 0.2) * gauge.waits.total() / 1s});
+  return gauge.cores_shed <= share * gauge.cores_when_short;
 }
 
-bool Headroom::must_shed_replicas(NodeId node) const {
-  if (!must_shed(node)) return false;
+bool Headroom::is_dire(NodeId node) const {
+  if (!gauges_.contains(node)) return false;
   const Gauge& gauge = gauges_.at(node);
-  return gauge.pool_cores > 0 && gauge.pool_load >= full_load() && gauge.use.cores < idle_cores;
-}
-
-bool Headroom::is_short(NodeId node) const {
-  return gauges_.contains(node) &&
-         (gauges_.at(node).is_giver || gauges_.at(node).strain == strain_max);
-}
-
-bool Headroom::is_dire(NodeId node) const { return load(node) >= dire_load; }
-
-bool Headroom::is_drowning(NodeId node) const {
-  return !is_busy_ && gauges_.contains(node) && gauges_.at(node).is_late &&
-         load_of(gauges_.at(node), 0, 0) >= dire_load;
-}
-
-bool Headroom::is_slow(NodeId node) const {
-  return gauges_.contains(node) && (gauges_.at(node).is_late || is_robbed(gauges_.at(node)));
+  return gauge.waits.total() + overuse(gauge.use.cores, gauge.size) >=
+         std::max(dire_factor * mark_, dire_min);
 }
 
 bool Headroom::has_spare(NodeId node) const {
   return !gauges_.contains(node) ||
-         (gauges_.at(node).usual_load <= spare_load && !is_robbed(gauges_.at(node)));
+         (gauges_.at(node).usual_for_cpu <= spare_wait && !is_short(node));
 }
 
-bool Headroom::is_site_full() const { return site_load_ > saturated_load; }
+bool Headroom::is_site_short() const { return site_wait_for_cpu_ > spare_wait; }
+
+bool Headroom::is_site_full() const { return site_wait_for_cpu_ > full_wait; }
+
+Duration Headroom::load_with(const Gauge& gauge, int shards, double cores) const {
+  // One quiet second proves little.
+  const Duration waited = std::max(gauge.waits.total(), gauge.usual);
+  const int arrivals = std::min(hosts_.at(gauge.host).arrivals + shards, 20);
+  return times(std::pow(arrival_factor, arrivals), waited) +
+         overuse(gauge.use.cores + gauge.coming.cores + cores, gauge.size);
+}
+
+Duration Headroom::load(NodeId node) const {
+  return gauges_.contains(node) ? load_with(gauges_.at(node), 0, 0) : Duration{};
+}
+
+double Headroom::cores_used(NodeId node) const {
+  if (!gauges_.contains(node)) return 0;
+  const Gauge& gauge = gauges_.at(node);
+  return gauge.use.cores + gauge.coming.cores - gauge.cores_leaving;
+}
+
+std::string Headroom::describe(NodeId node) const {
+  if (!gauges_.contains(node)) return fmt::format("node-{}", node.value());
+  const Gauge& gauge = gauges_.at(node);
+  return fmt::format("node-{} (waits {} ms: {}; uses {:.2f} cores)", node.value(),
+                     gauge.waits.total() / 1ms, gauge.waits.describe(), gauge.use.cores);
+}
+
+std::string Headroom::describe_site() const {
+  return fmt::format("the median is {} ms, and the mark {}", site_load_ / 1ms, mark_ / 1ms);
+}
+
+bool Headroom::is_resting(NodeId node, Duration at_most) const {
+  const auto rest = node_rests_.find(node);
+  return rest != node_rests_.end() &&
+         now_ - rest->second.since < std::min(rest->second.length, at_most);
+}
+
+bool Headroom::has_memory(const Gauge& taker, const Gauge& giver, Amount use) const {
+  return (taker.use.memory_bytes + taker.coming.memory_bytes + use.memory_bytes) /
+             taker.size.memory_bytes <=
+         std::max(settled_memory, giver.use.memory_bytes / giver.size.memory_bytes);
+}
 
 bool Headroom::may_relieve(NodeId taker, NodeId giver, Amount use) const {
-  const bool is_urgent = is_dire(giver) || (gauges_.contains(giver) && gauges_.at(giver).is_late);
-  const double most = taker_load_max + (is_urgent ? load_with(taker, use.cores) - load(taker) : 0);
-  return stays_under(std::min(most, load(giver) - gain_min), taker, giver, use);
-}
-
-bool Headroom::has_room(NodeId taker, NodeId giver, Amount use) const {
-  return !is_resting(taker) &&
-         stays_under(std::min(relieved_load(), taker_load_max), taker, giver, use);
-}
-
-bool Headroom::stays_under(double limit, NodeId taker, NodeId giver, Amount use) const {
-  if (!gauges_.contains(taker) || !gauges_.contains(giver) || share_a_pool(taker, giver) ||
-      is_slow(taker) || has_just_shed(taker)) {
-    return false;
-  }
+  if (!gauges_.contains(taker) || !gauges_.contains(giver)) return false;
   const Gauge& to = gauges_.at(taker);
   const Gauge& from = gauges_.at(giver);
-  if (to.is_behind || to.speed < taker_speed_min * site_speed_) return false;
-  // One quiet second proves little.
-  const double excess = std::max(0.0, to.recent_load - load_of(to, 0, 0));
-  return excess + load_with(taker, use.cores) <= limit &&
-         (to.use.memory_bytes + to.coming.memory_bytes + use.memory_bytes) / to.size.memory_bytes <=
-             std::max(settled_memory, from.use.memory_bytes / from.size.memory_bytes);
+  if (to.host == from.host || hosts_.at(to.host).is_short || is_resting(taker, relief_rest_max)) {
+    return false;
+  }
+  const Duration givers = from.waits.total() + overuse(from.use.cores, from.size);
+  return load_with(to, 1, use.cores) <=
+             std::min(times(K("TAKE", 1), mark_), givers / gain_factor) &&
+         has_memory(to, from, use);
 }
 
 bool Headroom::may_settle(NodeId taker, NodeId giver, Amount use) const {
-  if (is_resting(taker)) return false;
-  if (!gauges_.contains(taker) || share_a_pool(taker, giver)) return true;
-  const Gauge& gauge = gauges_.at(taker);
-  const double excess = std::max(0.0, gauge.usual_load - load_of(gauge, 0, 0));
-  const double givers = gauges_.contains(giver) ? gauges_.at(giver).usual_load : 0;
-  return excess + load_with(taker, slowness_max * use.cores) <=
-         std::clamp(givers, settled_load, spare_load);
+  if (is_resting(taker, rest_max)) return false;
+  if (!gauges_.contains(taker) || !gauges_.contains(giver)) return true;
+  const Gauge& to = gauges_.at(taker);
+  const Gauge& from = gauges_.at(giver);
+  const double share = (to.use.cores + to.coming.cores + use.cores) / to.size.cores;
+  return !hosts_.at(to.host).is_short &&
+         share <= std::clamp(from.use.cores / from.size.cores, settled_share, full_share) &&
+         load_with(to, 1, 0) <= times(K("SETTLE", 0.5), mark_);
 }
 
-void Headroom::note_shed(const ShardView& shard, NodeId giver, NodeId taker, Amount use) {
-  // An earlier try was refused.
-  const std::size_t earlier = std::erase_if(sheds_, [&](const Shed& shed) {
-    return shed.shard == shard.config().shard() && shed.giver == giver;
+bool Headroom::gains(NodeId taker, NodeId giver) const {
+  return gauges_.contains(taker) && gauges_.contains(giver) &&
+         gauges_.at(giver).usual >
+             std::max(spare_wait, times(K("RGAIN", 1), load_with(gauges_.at(taker), 1, 0)));
+}
+
+bool Headroom::is_restless(const ShardView& shard) const {
+  const auto rest = shard_rests_.find(shard.config().shard());
+  return rest != shard_rests_.end() && now_ - rest->second.since < rest->second.length;
+}
+
+bool Headroom::has_tried(const ShardView& shard, NodeId taker) const {
+  return std::ranges::any_of(moves_, [&](const Move& move) {
+    return move.shard == shard.config().shard() && move.taker == taker;
   });
-  count(sheds_.emplace_back(now_, now_, shard.config().shard(), giver, taker, use));
-  if (earlier == 0) ++recent_sheds_;
-  Rest& rest = rests_.try_emplace(giver, now_, rest_min).first->second;
-  if (!is_resting(giver)) rest.length = std::min(2 * rest.length, rest_max);
-  rest.since = now_;
+}
+
+void Headroom::note_move(const ShardView& shard, NodeId taker, Amount use) {
+  // An earlier try must not seem to be under way again.
+  for (Move& move : moves_) {
+    if (move.shard == shard.config().shard() && !move.has_landed) move.began -= move_time_max;
+  }
+  count(moves_.emplace_back(now_, now_, shard.config().shard(), *shard.owner, taker, use));
+}
+
+void Headroom::note_shed(const ShardView& shard, NodeId taker, Amount use) {
+  const NodeId giver = *shard.owner;
+  const bool is_first_try = std::ranges::none_of(moves_, [&](const Move& move) {
+    return move.shard == shard.config().shard() && move.giver == giver;
+  });
+  note_move(shard, taker, use);
+  const auto extend = [&](Rest& rest, Duration least) {
+    rest.length = std::clamp(rest_factor * rest.length, least, rest_max);
+  };
+  Rest& nodes = node_rests_[giver];
+  if (!is_resting(giver, rest_max)) extend(nodes, rest_min);
+  nodes.since = now_;
+  Rest& shards = shard_rests_[shard.config().shard()];
+  if (is_first_try) extend(shards, shard_rest_min);
+  shards.since = now_;
 }
 
 void Headroom::save(Notes& notes, Ages ages) const {
-  notes.set_recent_sheds(recent_sheds_);
-  for (const auto& [node, rest] : rests_) {
+  for (const auto& [node, rest] : node_rests_) {
     Notes::Node& noted = (*notes.mutable_nodes())[node.value()];
     noted.set_shed_ms(ages.of(rest.since));
     noted.set_rests_for_ms(rest.length / 1ms);
@@ -369,10 +342,9 @@ void Headroom::save(Notes& notes, Ages ages) const {
 }
 
 void Headroom::recall(const Notes& notes, Ages ages) {
-  recent_sheds_ = notes.recent_sheds();
   for (const auto& [node, noted] : notes.nodes()) {
     if (!noted.has_shed_ms()) continue;
-    rests_[NodeId{node}] = {ages.instant(noted.shed_ms()), 1ms * noted.rests_for_ms()};
+    node_rests_[NodeId{node}] = {ages.instant(noted.shed_ms()), 1ms * noted.rests_for_ms()};
   }
 }
 

@@ -1,153 +1,146 @@
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "coordinator/balance.h"
 #include "coordinator/notes.h"
 #include "coordinator/terrain.h"
+#include "store/load.h"
 
 namespace perdure::coordinator {
 
-/// How much CPU time each node has left, and so which must give work away, and which may take it.
+/// Which nodes must give work away, and which may take it. It goes by one figure, the **load**: how
+/// long work waits at a node (store/load.h). That is held against the **mark**, which rises with
+/// the median node's load.
 ///
-/// A node's **load** is the highest of three: the part of its host's cores that is wanted, the part
-/// of its own size that its shards use, and over 1 if its loop is kept waiting far more than other
-/// nodes' are. Loads are unknown if a node has no size. The host's is left out if the site has only
-/// one. The marks that loads are held against rise with the median's.
+/// A wait does not tell how much more a node could carry. So each move is taken to change it by a
+/// fixed factor until the nodes' own figures show the truth, and mistakes are undone.
+///
+/// Loads are unknown if a node has no size. On a site with one host all wait alike, so only a
+/// node's use of more cores than its size counts.
 class Headroom {
  public:
-  struct Season {
-    /// Every core is full for a while, as after a restart. Only the hosts that a hypervisor robs
-    /// are then taken at their word.
-    bool is_settling = false;
-    /// It restarted lately, and its processes should not be stopped again.
-    bool is_just_back = false;
-  };
-
-  void observe(const Survey& survey, const Terrain& terrain, const Census& census, Season season,
+  /// The site `is_settling` while every core is full, as after a restart.
+  void observe(const Survey& survey, const Terrain& terrain, const Census& census, bool is_settling,
                Instant now);
 
-  /// It is short, and what it has shed will not mend that.
+  /// Its load has been past the mark for some seconds.
+  [[nodiscard]] bool is_short(NodeId node) const { return short_for(node).has_value(); }
+  [[nodiscard]] bool has_been_short_for(NodeId node, Duration time) const {
+    return short_for(node) >= time;
+  }
+  /// It is short, it is not catching up, and what it has shed will not mend that.
   [[nodiscard]] bool must_shed(NodeId node) const;
-  /// A move stops processes and costs CPU time. So on a site that is busy or just back, a short
-  /// node rides it out unless it is about to break a promise, or cannot bring its processes up.
-  [[nodiscard]] bool can_ride_out(NodeId node) const;
-  /// Whether the site's limit on the rate of sheds allows another.
-  [[nodiscard]] bool may_shed_more() const { return recent_sheds_ + 1 <= sheds_max_; }
-  /// It must shed, though it runs next to nothing: only giving up replicas can help it.
-  [[nodiscard]] bool must_shed_replicas(NodeId node) const;
-  /// It has been all but full for some seconds, or has just shed.
-  [[nodiscard]] bool is_short(NodeId node) const;
-  /// It lacks much.
+  /// Its load is far past the mark.
   [[nodiscard]] bool is_dire(NodeId node) const;
-  /// It lacks much and its loop is late, while the site has room. Its checkpoints are about to be
-  /// too old, so it gives away all its shards at once.
-  [[nodiscard]] bool is_drowning(NodeId node) const;
-  /// Whatever runs there is held up, however little that is.
-  [[nodiscard]] bool is_slow(NodeId node) const;
-  /// For building a replica that is in no hurry. These two go by the last minute or so.
+  /// Work hardly waits for its cores, so a replica that is in no hurry may be built there.
   [[nodiscard]] bool has_spare(NodeId node) const;
-  [[nodiscard]] bool is_site_short() const { return is_site_short_; }
+  /// Most nodes have nothing to spare.
+  [[nodiscard]] bool is_site_short() const;
   /// Most nodes could not take a shard of one that is emptied.
   [[nodiscard]] bool is_site_full() const;
 
-  /// With what is on its way there and from there.
-  [[nodiscard]] double load(NodeId node) const { return load_with(node, 0); }
-  /// Only for a node that has a size.
+  /// With what is on its way there.
+  [[nodiscard]] Duration load(NodeId node) const;
+  /// The same for the cores that its shards use, less what is leaving. 0 if that is unknown.
+  [[nodiscard]] double cores_used(NodeId node) const;
+  [[nodiscard]] double median_cores_used() const { return median_cores_used_; }
+  /// These two are for the log.
   [[nodiscard]] std::string describe(NodeId node) const;
-  /// Whether `taker` would still be clearly better off than `giver`, with what that sheds.
+  [[nodiscard]] std::string describe_site() const;
+
+  /// Whether `taker` would keep up with that, and still be far better off than `giver`.
   [[nodiscard]] bool may_relieve(NodeId taker, NodeId giver, Amount use) const;
-  /// Whether it would be no fuller than a node that has finished shedding.
-  [[nodiscard]] bool has_room(NodeId taker, NodeId giver, Amount use) const;
-  /// For a move that is in no hurry. It asks for so much more room that no shard goes back to a
-  /// node that would shed it again.
+  /// For a move that is in no hurry, and that should not have to be undone.
   [[nodiscard]] bool may_settle(NodeId taker, NodeId giver, Amount use) const;
-  /// Counts until the shard or its replica has gone, and the nodes' own figures have had time to
-  /// show that.
-  void note_shed(const ShardView& shard, NodeId giver, NodeId taker, Amount use);
+  /// Whether such a move would also shorten waits.
+  [[nodiscard]] bool gains(NodeId taker, NodeId giver) const;
+  /// The waits have followed it from node to node, so it stays where it is for a while.
+  [[nodiscard]] bool is_restless(const ShardView& shard) const;
+  /// A move there is under way, or has just been given up.
+  [[nodiscard]] bool has_tried(const ShardView& shard, NodeId taker) const;
+
+  /// Counts until it has ended, and the nodes' own figures have had time to show that.
+  void note_move(const ShardView& shard, NodeId taker, Amount use);
+  /// The same for one that its owner needs.
+  void note_shed(const ShardView& shard, NodeId taker, Amount use);
 
   void save(Notes& notes, Ages ages) const;
   void recall(const Notes& notes, Ages ages);
 
  private:
   struct Gauge {
-    /// Its shards'.
+    std::size_t host = 0;
     Amount size;
+    /// Its shards'.
     Amount use;
-    /// What the sheds that do not show yet bring there, less what they take away.
-    Amount coming;
-    bool is_giver = false;
-    std::uint64_t pool = 0;
-    /// 0 if the pool's load does not count.
-    double pool_cores = 0;
-    /// Near 1 and over, it is an estimate: nothing shows how much a full host lacks.
-    double pool_load = 0;
-    /// The part of the time that its host wants which the hypervisor gives it.
-    double speed = 1;
-    bool is_late = false;
-    bool is_behind = false;
-    /// Of the load that shows: a mean over a few seconds, and one that follows a fall slowly.
-    double recent_load = 0;
-    double usual_load = 0;
-    /// Grows while it is all but full, and shrinks while it is not.
+    store::Load waits;
+    /// Their sums in the last survey, and in the one before.
+    std::array<Duration, 2> earlier{};
+    /// Means over a few seconds, of all its waits and of those for CPU time.
+    Duration usual{};
+    Duration usual_for_cpu{};
+    /// Its load is past the mark, and is not falling fast.
+    bool is_pressed = false;
+    /// Grows while it is pressed, and shrinks while its load is under the mark.
     Duration strain{};
-    /// How far its work has fallen behind, going by its load.
-    Duration lag{};
-    Duration rushed_for{};
-    bool is_rushed = false;
-    bool is_new = true;
+    std::optional<Instant> short_since;
+    /// What its shards used before it began to shed.
+    double cores_when_short = 0;
+    /// Of the moves from there that do not show in its waits yet, and of those that do not show in
+    /// `use` either.
+    double cores_shed = 0;
+    double cores_leaving = 0;
+    Amount coming;
   };
 
-  struct Shed {
+  struct Host {
+    /// The moves there that do not show yet.
+    int arrivals = 0;
+    bool is_short = false;
+  };
+
+  struct Move {
     Instant began;
-    /// When it was last seen on its way.
+    /// When it was last seen under way.
     Instant at;
     std::uint64_t shard;
     NodeId giver;
     NodeId taker;
     Amount use;
+    bool has_landed = false;
   };
 
-  /// A node that has shed takes nothing for balance for a while, which doubles each time that it
-  /// sheds again.
+  /// A wait that grows each time that it is needed again soon.
   struct Rest {
     Instant since;
-    Duration length;
+    Duration length{};
   };
 
   void read_gauges(const Survey& survey, const Terrain& terrain, const Census& census,
                    Duration passed);
-  /// Its strain grows from a load of `mark`.
-  void follow_load(Gauge& gauge, double mark, bool is_excused, Duration passed) const;
-  void follow_sheds(const Survey& survey);
-  void count(const Shed& shed);
-  [[nodiscard]] double median_of(double Gauge::* figure) const;
-  [[nodiscard]] double mean_load() const;
-  [[nodiscard]] double full_load() const;
-  [[nodiscard]] double relieved_load() const;
-  [[nodiscard]] static double load_of(const Gauge& gauge, double own_cores, double pool_cores);
-  [[nodiscard]] double load_with(NodeId node, double cores) const;
-  [[nodiscard]] bool stays_under(double limit, NodeId taker, NodeId giver, Amount use) const;
-  [[nodiscard]] bool is_robbed(const Gauge& gauge) const;
-  [[nodiscard]] bool share_a_pool(NodeId one, NodeId other) const;
-  [[nodiscard]] bool has_just_shed(NodeId node) const;
-  [[nodiscard]] bool is_resting(NodeId node) const;
+  void follow_strain(Gauge& gauge, bool is_excused, Duration passed) const;
+  void follow_moves(const Survey& survey);
+  void count(const Move& move);
+  [[nodiscard]] auto median_of(auto figure) const;
+  [[nodiscard]] std::optional<Duration> short_for(NodeId node) const;
+  /// What it would come to with this many more shards on its host, which use `cores`.
+  [[nodiscard]] Duration load_with(const Gauge& gauge, int shards, double cores) const;
+  [[nodiscard]] bool has_memory(const Gauge& taker, const Gauge& giver, Amount use) const;
+  [[nodiscard]] bool is_resting(NodeId node, Duration at_most) const;
 
   std::map<NodeId, Gauge> gauges_;
-  std::deque<Shed> sheds_;
-  /// By pool: the sum of its gauges' coming cores.
-  std::map<std::uint64_t, double> coming_cores_;
-  std::map<NodeId, Rest> rests_;
+  std::map<std::size_t, Host> hosts_;
+  std::vector<Move> moves_;
+  /// Of the nodes that have shed, and of the shards that have been shed.
+  std::map<NodeId, Rest> node_rests_;
+  std::map<std::uint64_t, Rest> shard_rests_;
   /// The median node's.
-  double site_load_ = 0;
-  double site_speed_ = 1;
-  bool is_site_short_ = false;
-  bool is_busy_ = false;
-  bool is_just_back_ = false;
-  /// A leaky bucket, and its size.
-  double recent_sheds_ = 0;
-  double sheds_max_ = 0;
+  Duration site_load_{};
+  Duration site_wait_for_cpu_{};
+  double median_cores_used_ = 0;
+  Duration mark_{};
+  bool has_one_host_ = true;
   Instant now_;
 };
 

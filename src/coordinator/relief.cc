@@ -7,135 +7,171 @@
 
 namespace perdure::coordinator {
 namespace {
+double K(const char* n, double d) {
+  const char* v = std::getenv(n);
+  return v ? std::atof(v) : d;
+}
 
-/// A shard that uses less is not worth a pause.
+/// A shard that uses less is not worth a move.
 constexpr double shed_cores_min = 0.005;
-constexpr int dire_sheds_per_round = 3;
-/// What a shard costs a follower, over what it costs its owner.
-constexpr double replica_share = 0.25;
-/// The fullest node sets the time that a restart takes. So in choosing a taker, a tenth more
-/// pressure counts as much as this many tenths more load.
-constexpr double pressure_weight = 0.6;
-/// A member that would pass this takes a shard only if no other node can copy it now.
-constexpr double taker_pressure_max = 1.3;
+/// A new replica takes seconds to copy, and most slow spells are short. So none is begun until a
+/// node has been short for this long.
+const Duration copying_after = 1s * (int)K("COPY", 10);
 
 }  // namespace
 
-std::vector<std::string> Relief::relieve(Shards& sound) && {
-  const auto is_short = std::bind_front(&Headroom::is_short, &headroom_);
+std::vector<std::string> Relief::relieve(Shards& sound, bool is_settling) && {
   Shards strained = sound;
-  std::erase_if(strained, [&](const ShardView* shard) {
-    return std::ranges::none_of(members_of(shard->config()), is_short);
-  });
-  // A slow server holds up the whole site, and so does the pause of one that is not slow.
+  std::erase_if(strained,
+                [&](const ShardView* shard) { return !headroom_.must_shed(*shard->owner); });
+  // A slow server holds up callers everywhere. But a busy one is hard to place, and may itself be
+  // why its node is slow.
   std::ranges::stable_sort(strained, std::greater{}, [&](const ShardView* shard) {
-    const bool has_servers = survey_.is_volume_shard(shard->config().shard());
-    return std::tuple(is_short(*shard->owner) ? headroom_.load(*shard->owner) : 0,
-                      is_held_up(*shard), has_servers == headroom_.is_slow(*shard->owner),
+    return std::tuple(headroom_.load(*shard->owner), !busy_.is_very_busy(*shard),
+                      survey_.is_volume_shard(shard->config().shard()),
                       census_.peak_use_of(*shard).cores);
   });
   for (const ShardView* shard : strained) {
-    const NodeId owner = *shard->owner;
-    const NodeId home = home_of(*shard);
-    const Nodes members = members_of(shard->config());
-    if (is_short(home) && !is_short(owner)) {
-      // So that it stays where it has gone, through a restart too.
-      means_.propose(*shard, led_by(members, owner));
-    } else if (std::ranges::none_of(members, [&](NodeId node) { return give(*shard, node); })) {
-      continue;
-    }
-    std::erase(sound, shard);
+    if (shed(*shard)) std::erase(sound, shard);
   }
+  std::erase_if(sound, [&](const ShardView* shard) {
+    return replace_slow_member(*shard) ||
+           (!is_settling && (leave_to_server(*shard) || refill(*shard)));
+  });
   return std::move(lines_);
 }
 
-/// One slow member is left behind, but a quorum needs one of any two.
-bool Relief::is_held_up(const ShardView& shard) const {
-  return std::ranges::count_if(members_of(shard.config()),
-                               [&](NodeId node) { return headroom_.is_slow(node); }) >= 2;
-}
-
-/// A server that falls behind holds up the whole site, and its node's checkpoints do not show it.
-bool Relief::must_leave(const ShardView& shard) const {
-  const NodeId owner = *shard.owner;
-  const bool has_servers = survey_.is_volume_shard(shard.config().shard());
-  const bool holds_up_callers =
-      has_servers && headroom_.is_slow(owner) && (headroom_.is_dire(owner) || busy_.is_warm(shard));
-  return headroom_.must_shed(owner) && (holds_up_callers || !headroom_.can_ride_out(owner));
-}
-
-bool Relief::give(const ShardView& shard, NodeId member) {
-  const bool has_turn = (member == shard.owner && headroom_.is_drowning(member)) ||
-                        given_[member] < (headroom_.is_dire(member) ? dire_sheds_per_round : 1);
-  if (!headroom_.may_shed_more() || !has_turn ||
-      census_.peak_use_of(shard).cores < shed_cores_min) {
-    return false;
-  }
-  return member == shard.owner
-             ? must_leave(shard) && shed(shard)
-             : headroom_.must_shed_replicas(member) && shed_replica(shard, member);
-}
-
-/// To a member, or else to a node that must first copy it.
 bool Relief::shed(const ShardView& shard) {
   const NodeId giver = *shard.owner;
   const Amount use = census_.peak_use_of(shard);
+  if (!headroom_.must_shed(giver) || use.cores < shed_cores_min || headroom_.is_restless(shard) ||
+      (busy_.is_very_busy(shard) && !headroom_.is_dire(giver))) {
+    return false;
+  }
+  const auto may_take = [&](NodeId node) { return headroom_.may_relieve(node, giver, use); };
+  const Nodes members = able_members(shard);
+  const bool may_go_home = std::ranges::count(members, home_of(shard)) > 0;
+  std::optional<NodeId> taker;
+  if (may_go_home) taker = best_of({home_of(shard)}, shard, may_take);
+  if (!taker) taker = best_of(members, shard, may_take);
+  if (!taker) return bring_in_taker(shard, use);
+  note(giver, "sheds", shard, *taker);
+  headroom_.note_shed(shard, *taker, use);
+  means_.hand_over(shard, *taker);
+  return true;
+}
+
+bool Relief::bring_in_taker(const ShardView& shard, Amount use) {
+  const NodeId giver = *shard.owner;
+  const std::optional<NodeId> leaver = worst_follower(shard);
+  if (!leaver || !headroom_.has_been_short_for(giver, copying_after)) return false;
   const Nodes members = members_of(shard.config());
-  Nodes takers = without(members, giver);
-  std::erase_if(takers, [&](NodeId node) { return !means_.can_take(node, shard); });
-  takers = takers_among(std::move(takers), giver, use);
-  std::ranges::stable_partition(takers, [&](NodeId node) { return node == home_of(shard); });
-  const auto is_crowded = [&](NodeId node) {
-    return means_.homes().pressure_with(node, shard.config().shard()) > taker_pressure_max;
-  };
-  const bool can_wait = takers.empty() || !headroom_.is_drowning(giver);
-  if (can_wait && std::ranges::all_of(takers, is_crowded) && shard.status.ailing().empty()) {
-    std::ranges::copy(outside_takers(shard, giver, use), std::back_inserter(takers));
-  }
-  std::ranges::stable_partition(takers, std::not_fn(is_crowded));
-  if (takers.empty()) return false;
-  const NodeId taker = takers.front();
-  note("shard", shard, giver, taker, use);
-  means_.homes().move(shard.config().shard(), giver, taker);
-  if (std::ranges::count(members, taker) > 0) {
-    means_.hand_over(shard, taker);
-  } else {
-    means_.propose(shard, led_by(replacing(members, giver, taker), taker));
-  }
-  return true;
-}
-
-bool Relief::shed_replica(const ShardView& shard, NodeId giver) {
-  const Nodes others = without(members_of(shard.config()), giver);
+  const Nodes others = without(members, *leaver);
   if (std::ranges::any_of(others, std::bind_front(&ShardView::is_ailing, &shard))) return false;
-  const Amount use{.cores = replica_share * census_.peak_use_of(shard).cores};
-  const Nodes takers = outside_takers(shard, giver, use);
-  if (takers.empty()) return false;
-  note("its replica of shard", shard, giver, takers.front(), use);
-  means_.propose(shard, replacing_member(shard, giver, takers.front()));
+  const auto may_take = [&](NodeId node) { return headroom_.may_relieve(node, giver, use); };
+  const auto taker = best_of(means_.builders_of(shard, others), shard, may_take);
+  if (!taker) return false;
+  note(giver, "has no member that could take it, and copies", shard, *taker);
+  headroom_.note_move(shard, *taker, use);
+  means_.propose(shard, replacing(members, *leaver, *taker));
   return true;
 }
 
-Nodes Relief::takers_among(Nodes nodes, NodeId giver, Amount use) {
-  std::erase_if(nodes, [&](NodeId node) { return !headroom_.may_relieve(node, giver, use); });
-  std::ranges::stable_sort(nodes, {}, [&](NodeId node) {
-    return headroom_.load(node) + pressure_weight * means_.homes().pressure(node);
+/// One slow member is left behind, but a quorum needs one of any two.
+bool Relief::replace_slow_member(const ShardView& shard) {
+  const Nodes members = members_of(shard.config());
+  const auto is_slow = [&](NodeId node) {
+    return headroom_.has_been_short_for(node, copying_after) && headroom_.is_dire(node);
+  };
+  if (std::ranges::count_if(members, is_slow) < 2 || is_slow(*shard.owner) ||
+      census_.peak_use_of(shard).cores < shed_cores_min) {
+    return false;
+  }
+  const std::optional<NodeId> leaver = worst_follower(shard);
+  if (!leaver) return false;
+  const Nodes others = without(members, *leaver);
+  if (std::ranges::any_of(others, std::bind_front(&ShardView::is_ailing, &shard))) return false;
+  const auto may_take = [&](NodeId node) { return headroom_.may_relieve(node, *leaver, {}); };
+  const auto taker = best_of(means_.builders_of(shard, others), shard, may_take);
+  if (!taker) return false;
+  note(*leaver, "is one of two slow members, and gives its replica of", shard, *taker);
+  means_.propose(shard, replacing(members, *leaver, *taker));
+  return true;
+}
+
+bool Relief::leave_to_server(const ShardView& shard) {
+  const NodeId home = home_of(shard);
+  const Amount use = census_.use_of(shard);
+  const double left = headroom_.cores_used(home) - (shard.owner == home ? use.cores : 0);
+  if (!busy_.runs_a_very_busy_one(home) || !busy_.is_in_the_way(shard, home) ||
+      left <= headroom_.median_cores_used() || headroom_.has_spare(home) ||
+      use.cores < shed_cores_min || cleared_.contains(home) || !shard.status.ailing().empty()) {
+    return false;
+  }
+  const Nodes members = members_of(shard.config());
+  if (shard.owner != home) {
+    if (headroom_.is_short(*shard.owner)) return false;
+    means_.propose(shard, led_by(members, *shard.owner));
+    return true;
+  }
+  const auto may_take = [&](NodeId node) {
+    return headroom_.may_settle(node, home, use) && !busy_.is_in_the_way(shard, node);
+  };
+  const std::optional<NodeId> taker = best_of(able_members(shard), shard, may_take);
+  if (!taker) return false;
+  note(home, "runs a very busy server, and gives", shard, *taker);
+  cleared_.insert(home);
+  headroom_.note_move(shard, *taker, use);
+  means_.hand_over(shard, *taker);
+  return true;
+}
+
+bool Relief::refill(const ShardView& shard) {
+  const NodeId home = home_of(shard);
+  const NodeId giver = *shard.owner;
+  const Amount use = census_.peak_use_of(shard);
+  if (home == giver || use.cores < shed_cores_min || !headroom_.gains(home, giver) ||
+      K("NOREFILL", 0) || !headroom_.may_settle(home, giver, use) ||
+      !means_.can_take(home, shard) || headroom_.has_tried(shard, home)) {
+    return false;
+  }
+  note(giver, "gives back", shard, home);
+  headroom_.note_move(shard, home, use);
+  means_.hand_over(shard, home);
+  return true;
+}
+
+std::optional<NodeId> Relief::best_of(Nodes nodes, const ShardView& shard,
+                                      const std::function<bool(NodeId)>& may_take) const {
+  std::erase_if(nodes, [&](NodeId node) { return !may_take(node); });
+  if (nodes.empty()) return std::nullopt;
+  return std::ranges::min(nodes, {}, [&](NodeId node) {
+    return std::tuple(busy_.is_in_the_way(shard, node), headroom_.load(node),
+                      headroom_.cores_used(node));
   });
-  return nodes;
 }
 
-Nodes Relief::outside_takers(const ShardView& shard, NodeId giver, Amount use) {
-  const Nodes others = without(members_of(shard.config()), giver);
-  return takers_among(means_.builders_of(shard, others), giver, use);
+Nodes Relief::able_members(const ShardView& shard) const {
+  Nodes members = without(members_of(shard.config()), *shard.owner);
+  std::erase_if(members, [&](NodeId node) {
+    return !means_.can_take(node, shard) || headroom_.has_tried(shard, node);
+  });
+  return members;
 }
 
-void Relief::note(std::string_view what, const ShardView& shard, NodeId giver, NodeId taker,
-                  Amount use) {
-  lines_.push_back(fmt::format("node-{} ({}) sheds {} {} to node-{} ({})", giver.value(),
-                               headroom_.describe(giver), what, shard.config().shard(),
-                               taker.value(), headroom_.describe(taker)));
-  headroom_.note_shed(shard, giver, taker, use);
-  ++given_[giver];
+std::optional<NodeId> Relief::worst_follower(const ShardView& shard) const {
+  const Nodes followers =
+      without(without(members_of(shard.config()), *shard.owner), home_of(shard));
+  if (followers.empty()) return std::nullopt;
+  return std::ranges::max(followers, {}, [&](NodeId node) {
+    return std::tuple(shard.is_ailing(node), headroom_.is_short(node), headroom_.load(node));
+  });
+}
+
+void Relief::note(NodeId giver, std::string_view what, const ShardView& shard, NodeId taker) {
+  lines_.push_back(fmt::format("{} {} shard {} to {}; {}", headroom_.describe(giver), what,
+                               shard.config().shard(), headroom_.describe(taker),
+                               headroom_.describe_site()));
 }
 
 }  // namespace perdure::coordinator

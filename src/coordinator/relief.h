@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <string>
 #include <vector>
 
@@ -9,7 +8,10 @@
 
 namespace perdure::coordinator {
 
-/// Chooses, for one survey, what leaves the nodes that are short of CPU time, and where it goes.
+/// Chooses, for one survey, the moves that shorten waits.
+///
+/// A shard that is shed keeps its home. So it goes back once that can carry it, and a restart finds
+/// the site evenly spread. Only a very busy server moves homes, since it will be busy again.
 class Relief {
  public:
   using Shards = std::vector<const ShardView*>;
@@ -23,8 +25,6 @@ class Relief {
     [[nodiscard]] virtual bool can_take(NodeId member, const ShardView& shard) const = 0;
     /// The nodes that could begin to copy it now, to join `others`.
     [[nodiscard]] virtual Nodes builders_of(const ShardView& shard, const Nodes& others) = 0;
-    /// With the moves that are under way.
-    [[nodiscard]] virtual Balance& homes() = 0;
     virtual void hand_over(const ShardView& shard, NodeId heir) = 0;
     virtual void propose(const ShardView& shard, const Nodes& members) = 0;
   };
@@ -33,30 +33,33 @@ class Relief {
          Means& means)
       : survey_(survey), census_(census), busy_(busy), headroom_(headroom), means_(means) {}
 
-  /// Takes a few shards or replicas off each short node, the fullest first, and takes those out of
-  /// `sound`. Gives a line for the log about each.
-  [[nodiscard]] std::vector<std::string> relieve(Shards& sound) &&;
+  /// Takes the shards that it moves out of `sound`, and gives a line for the log about each.
+  [[nodiscard]] std::vector<std::string> relieve(Shards& sound, bool is_settling) &&;
 
  private:
-  [[nodiscard]] bool is_held_up(const ShardView& shard) const;
-  [[nodiscard]] bool must_leave(const ShardView& shard) const;
-  /// These three say if something was shed.
-  bool give(const ShardView& shard, NodeId member);
+  /// These say if they did something.
   bool shed(const ShardView& shard);
-  bool shed_replica(const ShardView& shard, NodeId giver);
-  /// Those of `nodes` that are clearly better off than `giver`, from the best.
-  [[nodiscard]] Nodes takers_among(Nodes nodes, NodeId giver, Amount use);
-  /// The same for the nodes that could copy the shard, in the giver's place.
-  [[nodiscard]] Nodes outside_takers(const ShardView& shard, NodeId giver, Amount use);
-  void note(std::string_view what, const ShardView& shard, NodeId giver, NodeId taker, Amount use);
+  bool replace_slow_member(const ShardView& shard);
+  bool leave_to_server(const ShardView& shard);
+  bool refill(const ShardView& shard);
+  /// Gives it a new member that can take it.
+  bool bring_in_taker(const ShardView& shard, Amount use);
+
+  /// The one with the least load of those that `may_take` it.
+  [[nodiscard]] std::optional<NodeId> best_of(Nodes nodes, const ShardView& shard,
+                                              const std::function<bool(NodeId)>& may_take) const;
+  [[nodiscard]] Nodes able_members(const ShardView& shard) const;
+  /// Of the members that are neither its owner nor its home, the one with the most load.
+  [[nodiscard]] std::optional<NodeId> worst_follower(const ShardView& shard) const;
+  void note(NodeId giver, std::string_view what, const ShardView& shard, NodeId taker);
 
   const Survey& survey_;
   const Census& census_;
   const BusyServers& busy_;
   Headroom& headroom_;
   Means& means_;
-  /// How many shards or replicas each node sheds.
-  std::map<NodeId, int> given_;
+  /// The nodes that have made room for their servers in this round.
+  std::set<NodeId> cleared_;
   std::vector<std::string> lines_;
 };
 

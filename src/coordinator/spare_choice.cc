@@ -24,27 +24,31 @@ Nodes SpareChoice::choose(const ShardView& shard, const Nodes& members) {
       }
     }
   };
-
-  keep(false);
   const auto is_ready = [&](NodeId node) {
     if (store::is_voter(config, node)) return !shard.is_ailing(node);
     return store::is_spare(config, node) &&
            std::ranges::count(shard.status.unready_spares(), node.value()) == 0;
   };
-  while (has_place() && std::all_of(all.begin() + store::members_max, all.end(), is_ready)) {
-    Nodes candidates = terrain_.candidates(all);
-    std::erase_if(candidates, [&](NodeId node) {
-      return !survey_.can_write(node) || is_unfit_(node) ||
-             (store::takes_part(config, node) && !is_ready(node));
-    });
-    if (candidates.empty()) break;
-    all.push_back(std::ranges::min(candidates, {}, [&](NodeId node) {
-      return std::tuple(survey_.low.contains(node), survey_.drained.contains(node), !is_ready(node),
-                        roles_[node]);
-    }));
-    ++roles_[all.back()];
+  const auto add = [&](bool even_if_unfit) {
+    while (has_place() && std::all_of(all.begin() + store::members_max, all.end(), is_ready)) {
+      Nodes candidates = terrain_.candidates(all);
+      std::erase_if(candidates, [&](NodeId node) {
+        return !survey_.can_take_more(node) || (!even_if_unfit && is_unfit_(node)) ||
+               (store::takes_part(config, node) && !is_ready(node));
+      });
+      if (candidates.empty()) break;
+      all.push_back(std::ranges::min(candidates, {}, [&](NodeId node) {
+        return std::tuple(survey_.low.contains(node), survey_.drained.contains(node),
+                          !is_ready(node), roles_[node]);
+      }));
+      ++roles_[all.back()];
+    }
+  };
+
+  for (const bool even_if_unfit : {false, true}) {
+    keep(even_if_unfit);
+    add(even_if_unfit);
   }
-  keep(true);
   return {all.begin() + store::members_max, all.end()};
 }
 

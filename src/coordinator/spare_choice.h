@@ -11,7 +11,7 @@ namespace perdure::coordinator {
 /// Chooses shards' spares, for the proposals of one survey.
 class SpareChoice {
  public:
-  /// A node that `is_unfit` stays a spare only for want of another.
+  /// A node that `is_unfit` is a spare only for want of another.
   SpareChoice(const Survey& survey, const Terrain& terrain, std::function<bool(NodeId)> is_unfit);
 
   /// Those that the shard should have beside `members`. It keeps its own where it can, as they may

@@ -40,6 +40,7 @@ constexpr std::ptrdiff_t needless_moves_min = 2;
 /// it.
 constexpr std::size_t shards_per_pause = 200;
 /// A repair begins with a burst of copying, so a round begins few. A rack's take about 20 rounds.
+/// It changes as few spares, since each change has new links to make.
 constexpr std::size_t shards_per_repair = 50;
 constexpr std::size_t repairs_per_round_min = 4;
 /// Balancing waits for repairs, unless they take longer than this.
@@ -89,6 +90,7 @@ class Steward::Round final : Relief::Means {
         now_(now),
         pauses_left_(std::max<std::size_t>(1, survey.shards.size() / shards_per_pause)),
         repairs_left_(std::max(repairs_per_round_min, survey.shards.size() / shards_per_repair)),
+        spare_changes_left_(repairs_left_),
         builds_left_(std::max(builds_min, terrain.places().size() / nodes_per_build) /
                      (weather == Weather::quiet ? 1 : crawl_divisor)) {
     for (const ShardView& shard : survey.shards) {
@@ -113,8 +115,8 @@ class Steward::Round final : Relief::Means {
         sound.push_back(&shard);
       }
     }
-    advice_.sheds =
-        Relief(survey_, steward_.census_, busy_, steward_.headroom_, *this).relieve(sound);
+    advice_.sheds = Relief(survey_, steward_.census_, busy_, steward_.headroom_, *this)
+                        .relieve(sound, steward_.is_settling_);
     if (!steward_.is_calm(survey_, now_)) return std::move(advice_);
     const Duration since_restart = steward_.since_restart(now_);
     if (since_restart >= balance_spans_after_restart * steward_.patience_.calm) {
@@ -258,7 +260,8 @@ class Steward::Round final : Relief::Means {
     const auto best = std::ranges::min_element(candidates, {}, [&](NodeId node) {
       const bool is_slow =
           !steward_.headroom_.has_spare(node) || steward_.sickness_.is_crawling(node);
-      return std::tuple(steward_.is_suspect(node), is_slow && !shard.status.needs_spares(),
+      const int slowness = steward_.headroom_.is_short(node) ? 2 : is_slow ? 1 : 0;
+      return std::tuple(steward_.is_suspect(node), shard.status.needs_spares() ? 0 : slowness,
                         !shard.replicas.contains(node), terrain_.count_in_rack_of(node, others),
                         survey_.low.contains(node), survey_.drained.contains(node),
                         loads_[node].count, loads_[node].arriving);
@@ -310,7 +313,8 @@ class Steward::Round final : Relief::Means {
     const auto is_ready = [&](NodeId node) {
       return !shard.is_ailing(node) && !shard.lacks_copies(node);
     };
-    if (!set.has_majority(is_ready)) return false;
+    const bool takes_turn = !shard.is_one_loss_from_stopping() || shard.status.ailing().empty();
+    if (!set.has_majority(is_ready) || (takes_turn && spare_changes_left_ == 0)) return false;
     // Spares that are only sick are better than a change in rough weather.
     if (weather_ == Weather::rough && shard.config().spares_size() == store::spares_max &&
         shard.status.unready_spares().empty() &&
@@ -321,6 +325,7 @@ class Steward::Round final : Relief::Means {
     }
     const Nodes spares = spare_choice_.choose(shard, set.members);
     if (std::ranges::is_permutation(spares, store::spares(shard.config()))) return false;
+    if (takes_turn) --spare_changes_left_;
     propose(shard, set.members, spares);
     return true;
   }
@@ -422,25 +427,23 @@ class Steward::Round final : Relief::Means {
            std::ranges::count(shard.status.standing_last(), node.value()) == 0;
   }
 
-  /// Says if it is to go home, now or in a later round.
+  /// Says if it is to go home, now or once that has room.
   bool hand_back(const ShardView& shard) {
     const NodeId home = home_of(shard);
-    const Headroom& headroom = steward_.headroom_;
-    if (home == shard.owner || !is_well(home) || !can_own(home, shard) ||
-        (headroom.is_short(home) && !headroom.is_short(*shard.owner)) ||
-        (headroom.is_slow(home) && !headroom.is_slow(*shard.owner))) {
-      return false;
-    }
-    if (pauses_left_ > 0 && !receivers_.contains(home)) {
+    Headroom& headroom = steward_.headroom_;
+    if (home == shard.owner || !is_well(home) || !can_own(home, shard)) return false;
+    const Amount use = steward_.census_.peak_use_of(shard);
+    if (pauses_left_ > 0 && !receivers_.contains(home) && !headroom.has_tried(shard, home) &&
+        headroom.may_settle(home, *shard.owner, use) && !headroom.is_site_short()) {
       --pauses_left_;
+      headroom.note_move(shard, home, use);
       hand_over(shard, home);
     }
     return true;
   }
 
-  /// A node takes one shard in a round.
   [[nodiscard]] bool can_take(NodeId member, const ShardView& shard) const override {
-    return can_own(member, shard) && !steward_.is_suspect(member) && !receivers_.contains(member);
+    return can_own(member, shard) && !steward_.is_suspect(member);
   }
 
   [[nodiscard]] Nodes builders_of(const ShardView& shard, const Nodes& others) override {
@@ -462,7 +465,7 @@ class Steward::Round final : Relief::Means {
   }
 
   /// Of the nodes that answered.
-  Balance& homes() override {
+  Balance& homes() {
     const auto place_of = [&](const ShardView& shard) {
       const auto heir = steward_.heirs_.find(shard.config().shard());
       if (shard.status.changing() && heir != steward_.heirs_.end()) return heir->second;
@@ -474,15 +477,15 @@ class Steward::Round final : Relief::Means {
 
   [[nodiscard]] bool may_settle(const ShardView& shard, NodeId home) const {
     return home == home_of(shard) ||
-           steward_.headroom_.may_settle(home, *shard.owner, steward_.census_.peak_use_of(shard));
+           (steward_.headroom_.may_settle(home, *shard.owner,
+                                          steward_.census_.peak_use_of(shard)) &&
+            !busy_.is_in_the_way(shard, home));
   }
 
   void keep_apart(const ShardView& shard) {
-    const Headroom& headroom = steward_.headroom_;
     if (home_of(shard) != shard.owner || pauses_left_ == 0) return;
     const auto may_be_home = [&](NodeId node) {
-      return is_well(node) && can_own(node, shard) &&
-             headroom.has_room(node, *shard.owner, steward_.census_.peak_use_of(shard));
+      return is_well(node) && can_own(node, shard) && may_settle(shard, node);
     };
     const auto choose = [&](const Nodes& others) {
       return choose_newcomer(shard, others, Need::balance,
@@ -652,6 +655,7 @@ class Steward::Round final : Relief::Means {
   Instant now_;
   std::size_t pauses_left_;
   std::size_t repairs_left_;
+  std::size_t spare_changes_left_;
   std::ptrdiff_t builds_left_;
   DiskForecast disks_{survey_};
   BusyServers busy_{survey_, steward_.census_};
@@ -677,10 +681,9 @@ Steward::Advice Steward::advise(const Survey& survey, const Terrain& terrain, In
   if (!is_cut_off(survey, terrain)) observe(survey, terrain, now);
   census_.observe(survey, now, patience_.calm);
   if (4 * survey.rushed.size() > survey.answered.size()) rushed_at_ = now;
-  const bool is_settling = is_in_upheaval(now) || since_restart(now) < patience_.calm ||
-                           (rushed_at_ && now - *rushed_at_ < patience_.calm / 4);
-  const bool is_just_back = since_restart(now) < balance_spans_after_restart * patience_.calm;
-  headroom_.observe(survey, terrain, census_, {is_settling, is_just_back}, now);
+  is_settling_ = is_in_upheaval(now) || since_restart(now) < patience_.calm / 2 ||
+                 (rushed_at_ && now - *rushed_at_ < patience_.calm / 4);
+  headroom_.observe(survey, terrain, census_, is_settling_, now);
   ++round_;
   if (terrain.places().empty()) return {};
   const Weather weather = judge_weather(survey, now);
@@ -688,7 +691,7 @@ Steward::Advice Steward::advise(const Survey& survey, const Terrain& terrain, In
   // The lists that most nodes keep may be later than those of a control store that was rolled back.
   const bool hears_most = survey.answered.size() > survey.silent.size();
   // A slow node still carries some of the load.
-  const bool may_add_crawler = !is_settling && !headroom_.is_site_full();
+  const bool may_add_crawler = !is_settling_ && !headroom_.is_site_full();
   advice.quarantined =
       hears_most ? sickness_.review(quarantined, terrain, may_add_crawler, now) : quarantined;
   return advice;
@@ -729,6 +732,12 @@ Notes Steward::notes(Instant now) const {
   for (const auto& [node, at] : unwell_at_) {
     if (now - at < patience_.calm) nodes[node.value()].set_unwell_ms(ages.of(at));
   }
+  for (const auto& [which, at] : given_up_at_) {
+    Notes::GivenUp& noted = *notes.add_given_up();
+    noted.set_shard(which.first);
+    noted.set_node(which.second.value());
+    noted.set_ms(ages.of(at));
+  }
   headroom_.save(notes, ages);
   sickness_.save(notes, ages);
   copy_failures_.save(notes, ages);
@@ -750,6 +759,9 @@ void Steward::recall(const Notes& notes, const Survey& survey, Instant now) {
   for (const auto& [node, noted] : notes.nodes()) {
     if (noted.has_away_since_ms()) away_since_[NodeId{node}] = ages.instant(noted.away_since_ms());
     if (noted.has_unwell_ms()) unwell_at_[NodeId{node}] = ages.instant(noted.unwell_ms());
+  }
+  for (const Notes::GivenUp& noted : notes.given_up()) {
+    given_up_at_[{noted.shard(), NodeId{noted.node()}}] = ages.instant(noted.ms());
   }
   headroom_.recall(notes, ages);
   sickness_.recall(notes, ages);

@@ -23,7 +23,7 @@ class Steward {
     std::string obstacle;
     /// The nodes that should be in quarantine from now on.
     store::Quarantine quarantined;
-    /// For the log: what leaves a node for want of CPU time, and the figures behind that.
+    /// For the log: the moves that are to shorten waits, and the figures behind them.
     std::vector<std::string> sheds;
   };
 
@@ -83,6 +83,7 @@ class Steward {
   std::optional<Instant> upheaval_since_;
   /// When many nodes were last starting or resuming processes.
   std::optional<Instant> rushed_at_;
+  bool is_settling_ = false;
   std::optional<Instant> quiet_at_;
   /// By shard: since when it has been building a replica.
   std::map<std::uint64_t, Instant> building_since_;

@@ -101,10 +101,9 @@ Survey::Survey(const NodeAdmin::Replies& replies, std::size_t shard_count)
     if (reply->disk().state() == store::DiskStatus::FULL) full.insert(node);
     if (reply->disk().state() == store::DiskStatus::LOW) low.insert(node);
     if (reply->recovering() || reply->is_troubled()) ++unsettled;
-    if (reply->recovering() || reply->cpu().is_starting()) rushed.insert(node);
+    if (reply->recovering() || reply->is_starting()) rushed.insert(node);
     disks[node] = reply->disk();
     sizes[node] = reply->size();
-    if (reply->cpu().millicores() > 0) cpus[node] = reply->cpu();
     delays[node] = reply->delays();
     for (const store::ShardStatus& status : reply->shards()) {
       if (status.disk_fails() && reply->disk().state() != store::DiskStatus::FULL) {

@@ -97,7 +97,6 @@ struct Survey {
   std::set<NodeId> low;
   std::map<NodeId, store::DiskStatus> disks;
   std::map<NodeId, store::Resources> sizes;
-  std::map<NodeId, store::CpuStatus> cpus;
   std::map<NodeId, store::Delays> delays;
   /// By their own word or, if they are silent, by any other node's.
   std::set<NodeId> drained;

@@ -35,37 +35,29 @@ bool is_outlier(NodeId node, const Readings& readings, Duration least, auto is_c
 }
 
 std::map<NodeId, store::Ailment> find_slow(const Survey& survey, const Terrain& terrain) {
+  Readings loops;
   Readings writes;
   for (const auto& [node, delays] : survey.delays) {
     if (!terrain.may_hold(node) || !survey.can_write(node)) continue;
+    loops[node] = 1us * delays.loop_us();
     if (delays.has_write_us()) writes[node] = 1us * delays.write_us();
   }
   std::map<NodeId, store::Ailment> slow;
   for (const NodeId node : survey.answered) {
-    if (is_outlier(node, writes, slow_write, [](NodeId) { return true; })) {
+    // The nodes of a busy host share its cores, and the one with most to do waits longest for them.
+    const auto is_apart = [&](NodeId other) {
+      return terrain.host_of(node) != terrain.host_of(other);
+    };
+    if (is_outlier(node, loops, slow_loop, is_apart)) {
+      slow[node] = store::SLOW_LOOP;
+    } else if (is_outlier(node, writes, slow_write, [](NodeId) { return true; })) {
       slow[node] = store::SLOW_DISK;
     }
   }
-  for (const NodeId node : find_late_loops(survey, terrain, slow_loop))
-    slow[node] = store::SLOW_LOOP;
   return slow;
 }
 
 }  // namespace
-
-std::set<NodeId> find_late_loops(const Survey& survey, const Terrain& terrain, Duration least) {
-  Readings loops;
-  for (const auto& [node, delays] : survey.delays) {
-    if (terrain.may_hold(node) && survey.can_write(node)) loops[node] = 1us * delays.loop_us();
-  }
-  std::set<NodeId> late;
-  for (const NodeId node : survey.answered) {
-    // The nodes of a busy host share its cores, and the one with most to do waits longest for them.
-    const auto is_apart = [&](NodeId other) { return !terrain.share_a_host(node, other); };
-    if (is_outlier(node, loops, least, is_apart)) late.insert(node);
-  }
-  return late;
-}
 
 Symptoms::Symptoms(const Survey& survey, const Terrain& terrain)
     : slow(find_slow(survey, terrain)) {

@@ -23,10 +23,6 @@ struct Symptoms {
   std::set<NodeId> unproven;
 };
 
-/// The nodes whose timers run at least so late, and far later than those of other hosts.
-[[nodiscard]] std::set<NodeId> find_late_loops(const Survey& survey, const Terrain& terrain,
-                                               Duration least);
-
 /// Why a node is in quarantine, for an operator.
 [[nodiscard]] std::string_view describe(store::Ailment ailment);
 

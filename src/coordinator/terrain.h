@@ -24,11 +24,10 @@ class Terrain {
   /// "rack", or "machine" where there are too few racks.
   [[nodiscard]] std::string_view domain_name() const { return by_rack_ ? "rack" : "machine"; }
 
-  /// Numbers those racks or machines. These two need nodes that may hold replicas.
+  /// These two number those racks or machines, and the hosts. They need nodes that may hold
+  /// replicas.
   [[nodiscard]] std::size_t domain_of(NodeId node) const;
-  [[nodiscard]] bool share_a_host(NodeId one, NodeId other) const {
-    return spots_.at(one).host == spots_.at(other).host;
-  }
+  [[nodiscard]] std::size_t host_of(NodeId node) const { return spots_.at(node).host; }
   /// How many nodes the site is built to do without: a rack's or a machine's worth, or none.
   [[nodiscard]] std::size_t nodes_to_spare() const { return nodes_to_spare_; }
 

@@ -76,6 +76,8 @@ class BusySite : public Balancing {
   /// The longest backlog that a host with shards has had.
   double worst_s = 0;
 
+  std::map<std::size_t, Instant> spell_ends_;
+
  private:
   void take_figures() {
     const std::vector<double> wanted = loads();
@@ -88,7 +90,6 @@ class BusySite : public Balancing {
     }
   }
 
-  std::map<std::size_t, Instant> spell_ends_;
   double all_ = 0;
   double slow_ = 0;
 };
@@ -96,6 +97,30 @@ class BusySite : public Balancing {
 TEST_F(BusySite, Steady) {
   make_busy_site(0.85);
   run_with_spells(240, 0, 0);
+  print_figures();
+}
+
+TEST_F(BusySite, Uneven) {
+  make_busy_site(0.84);
+  for (std::size_t host = 0; host < hosts; host += 10) {
+    slow_down(host, 0.33);
+    spell_ends_[host] = Instant::max();
+  }
+  run_with_spells(60, 0, 0);
+  print_figures();
+  run_with_spells(240, 0, 0);
+  print_figures();
+  run_with_spells(300, 0, 0);
+  print_figures();
+}
+
+TEST_F(BusySite, Rack) {
+  make_busy_site(0.82);
+  run_with_spells(30, 0, 0);
+  for (std::size_t node = 0; node < places.size(); ++node) {
+    if (node / 2 % racks == 3) lose(NodeId{node});
+  }
+  run_with_spells(55, 0, 0);
   print_figures();
 }
 

@@ -43,8 +43,6 @@ struct Machine {
   bool is_starting = false;
   /// The work that it has had no cores for, in seconds of its own time.
   double backlog_s = 0;
-  /// With more, its checkpoints are late.
-  double backlog_borne_s = 2.5;
   /// Its waits in this second are this many times what its load explains.
   double luck = 1;
   /// A host that shares its cores' caches or threads is slower, and no counter shows it.
@@ -52,9 +50,7 @@ struct Machine {
   Duration disk_delay{};
   Duration link_delay{};
   bool is_recovering = false;
-  bool refuses_requests = false;
-  /// Threads that wait for a stolen core leave the others idle, for this part of the time.
-  double idle_min = 0;
+  bool gives_moves_up = false;
 };
 
 class Balancing : public ::testing::Test {
@@ -91,6 +87,11 @@ class Balancing : public ::testing::Test {
       const auto advice =
           steward.advise(survey(), Terrain(places, retired), now += 1s, quarantined);
       quarantined = advice.quarantined;
+      if (std::getenv("V")) {
+        for (auto& l : advice.sheds) fmt::print("{} {}\n", now.time_since_epoch() / 1s, l);
+        for (auto& [n, r] : advice.requests)
+          fmt::print("{} {} {}\n", now.time_since_epoch() / 1s, n.value(), r.ShortDebugString());
+      }
       finish_moves();
       for (store::ShardStatus& shard : shards) {
         const std::uint64_t number = shard.config().shard();
@@ -98,7 +99,6 @@ class Balancing : public ::testing::Test {
         if (now >= built_at_[number]) finish_change(shard);
       }
       for (const auto& [node, request] : advice.requests) {
-        if (machines[node.value()].refuses_requests) continue;
         on_request(request);
         for (const store::ShardConfig& wanted : request.propose()) change(wanted);
         for (const auto& wish : request.hand_over()) begin_move(wish.shard(), NodeId{wish.heir()});
@@ -162,7 +162,8 @@ class Balancing : public ::testing::Test {
     std::map<std::size_t, double> by_host;
     for (std::size_t node = 0; node < cores.size(); ++node) {
       const Machine& machine = machines[node];
-      by_host[node / nodes_per_host] += machine.hidden_slowness * (machine.slowness * cores[node] + machine.other_cores) *
+      by_host[node / nodes_per_host] += machine.hidden_slowness *
+                                        (machine.slowness * cores[node] + machine.other_cores) *
                                         1000 / std::max(1U, sizes[node].millicores()) /
                                         (1 - machine.stolen) / static_cast<double>(nodes_per_host);
     }
@@ -177,8 +178,9 @@ class Balancing : public ::testing::Test {
     const double backlog_s =
         keeps_backlogs ? machine.backlog_s : 2 * std::max(0.0, load - queueing_load_max);
     const double busy = backlog_s > 0 ? queueing_load_max : std::min(load, queueing_load_max);
-    return machine.luck * (idle_wait_s * machine.hidden_slowness / (1 - machine.stolen) / (1 - busy) +
-                           std::min(backlog_s, call_backlog_max_s));
+    return machine.luck *
+           (idle_wait_s * machine.hidden_slowness / (1 - machine.stolen) / (1 - busy) +
+            std::min(backlog_s, call_backlog_max_s));
   }
 
   /// By node, over the shards that it owns.
@@ -232,10 +234,19 @@ class Balancing : public ::testing::Test {
     return node / nodes_per_host % racks;
   }
 
-  /// A real host is idle for a twentieth of the time even if it lacks half of its cores.
-  [[nodiscard]] double shown_load(double wanted) const {
-    if (!keeps_backlogs || wanted < 0.8) return std::min(wanted, 1.0);
-    return 0.95 - 0.15 * std::exp((0.8 - wanted) / 0.15);
+  [[nodiscard]] store::Delays delays_of(std::size_t node, double load) const {
+    const Machine& machine = machines[node];
+    const auto in_us = [](double seconds) { return std::lround(1e6 * std::max(seconds, 0.0)); };
+    const double waited_s = wait_s(node, load);
+    // Only a part of a backlog is ahead of the timers.
+    const double late_s = std::min(waited_s, 0.3) / 10;
+    store::Delays delays;
+    delays.set_loop_us(machine.loop_delay / 1us + in_us(late_s));
+    delays.set_job_us(in_us((waited_s - 8 * late_s) / 2));
+    delays.set_write_us(machine.disk_delay / 1us);
+    delays.set_link_us(machine.link_delay / 1us);
+    delays.set_checkpoint_us(in_us(machine.backlog_s - call_backlog_max_s));
+    return delays;
   }
 
   void pass_a_second() {
@@ -254,20 +265,8 @@ class Balancing : public ::testing::Test {
       const Machine& machine = machines[node];
       store::AdminReply& reply = *replies[place.id];
       *reply.mutable_size() = sizes[node];
-      store::CpuStatus& cpu = *reply.mutable_cpu();
-      cpu.set_pool(node / nodes_per_host);
-      cpu.set_millicores(nodes_per_host * sizes[node].millicores());
-      cpu.set_taken_millicores(static_cast<std::uint32_t>(
-          std::min(shown_load(taken[node] + machine.backlog_s), 1 - machine.idle_min) *
-          cpu.millicores()));
-      cpu.set_is_behind(machine.backlog_s > machine.backlog_borne_s);
-      cpu.set_stolen_millicores(
-          static_cast<std::uint32_t>(machine.stolen * cpu.taken_millicores()));
-      cpu.set_is_starting(machine.is_starting);
-      // Only a part of a backlog is ahead of the timers.
-      const double late_s = std::min(wait_s(node, taken[node]), 0.3) / 10;
-      reply.mutable_delays()->set_loop_us(machine.loop_delay / 1us + std::lround(1e6 * late_s));
-      cpu.set_is_behind(cpu.is_behind() || wait_s(node, taken[node]) > 0.7);
+      reply.set_is_starting(machine.is_starting);
+      *reply.mutable_delays() = delays_of(node, taken[node]);
       if (drained.contains(place.id)) reply.add_drained(node);
       reply.set_recovering(machine.is_recovering);
       reply.set_is_troubled(machine.is_troubled);
@@ -331,7 +330,9 @@ class Balancing : public ::testing::Test {
   void finish_moves() {
     for (const auto& [shard, heir] : std::exchange(heirs_, {})) {
       shards[shard].set_changing(false);
-      if (machines[heir.value()].backlog_s <= heirs_backlog_max_s) hand_over(shard, heir);
+      const Machine& machine = machines[heir.value()];
+      if (machine.backlog_s <= heirs_backlog_max_s && !machine.gives_moves_up)
+        hand_over(shard, heir);
     }
   }
 

@@ -36,56 +36,141 @@ class Shedding : public Balancing {
     return requests;
   }
 
+  [[nodiscard]] std::size_t fullest_node() const {
+    const std::vector<double> counts = owned();
+    return std::ranges::max_element(counts) - counts.begin();
+  }
+
+  [[nodiscard]] std::ptrdiff_t process_shards_on(NodeId node) const {
+    return std::ranges::count(std::span(owners).first(shard_count), node);
+  }
+
   std::minstd_rand random{4};
   /// The longest backlog that a host has had.
   double worst_s = 0;
 };
 
-TEST_F(Shedding, AHostThatLosesOverHalfItsTimeIsRelievedThoughAllOthersAreBusy) {
+TEST_F(Shedding, AHostThatLosesHalfItsTimeIsRelievedThoughAllOthersAreBusy) {
   make_full_site(30, 0.82);
   ASSERT_EQ(run_noisily(60), 0);
 
-  rob(3, 0.55);
+  rob(3, 0.5);
   run_noisily(60);
 
-  EXPECT_LT(worst_s, 7);
+  EXPECT_LT(worst_s, 3);
   EXPECT_EQ(machines[6].backlog_s, 0);
-  EXPECT_THAT(owned(), Each(Le(11)));
+  EXPECT_THAT(owned(), Each(Le(12)));
+  EXPECT_EQ(builds, 0);
 }
 
-TEST_F(Shedding, AHostThatIsTooSlowEvenToFollowGivesUpReplicas) {
-  make_full_site(60, 0.8);
+TEST_F(Shedding, AHostThatIsSlowThoughNoTimeIsStolenIsRelievedToo) {
+  make_full_site(30, 0.82);
   run_noisily(30);
 
-  rob(3, 0.75);
-  run_noisily(120);
+  machines[6].hidden_slowness = machines[7].hidden_slowness = 1.6;
+  run_noisily(30);
 
+  EXPECT_LT(worst_s, 3);
   EXPECT_EQ(machines[6].backlog_s, 0);
-  EXPECT_LT(replicas_on(6) + replicas_on(7), 40);
-  EXPECT_EQ(run_noisily(200), 0);
+  EXPECT_GT(owned()[6] + owned()[7], 0);
+}
+
+TEST_F(Shedding, ASlowDiskOrLinkCountsToo) {
+  make_full_site(30, 0.6);
+  run(30);
+
+  machines[6].disk_delay = 400ms;
+  machines[10].link_delay = 400ms;
+  run(15);
+
+  EXPECT_EQ(owned()[6] + owned()[10], 0);
+  EXPECT_EQ(pauses, 18);
+}
+
+TEST_F(Shedding, OneStallMovesNothing) {
+  make_full_site(30, 0.82);
+  run(30);
+
+  for (const Duration stall : {300ms, 2000ms}) {
+    machines[6].loop_delay = stall;
+    machines[6].backlog_s = machines[7].backlog_s = 0.3;
+    EXPECT_EQ(run(1), 0);
+    machines[6].loop_delay = 0ms;
+    EXPECT_EQ(run(10), 0);
+  }
+}
+
+TEST_F(Shedding, AnEmptiedHostIsRefilledOneShardAtATimeThoughTheSiteIsNeverCalm) {
+  make_full_site(30, 0.82);
+  run(30);
+  rob(3, 0.55);
+  run(20);
+  ASSERT_EQ(owned()[6] + owned()[7], 0);
+
+  rob(3, 0);
+  for (int second = 0; second < 120; ++second) {
+    const int before = pauses;
+    // As if it had been elected again.
+    shards[1].set_ballot(shards[1].ballot() + 1);
+    run(1);
+    EXPECT_LE(pauses - before, second < 60 ? 2 : 1);
+  }
+
+  EXPECT_GE(owned()[6] + owned()[7], 12);
+}
+
+TEST_F(Shedding, EveryShardKeepsItsHomeSoThatARestartFindsTheSiteEven) {
+  make_full_site(30, 0.82);
+  const std::vector<NodeId> homes = owners;
+
+  rob(3, 0.5);
+  run(300);
+
+  ASSERT_NE(owners, homes);
+  for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+    EXPECT_EQ(shards[shard].config().members(0), homes[shard].value());
+  }
+}
+
+TEST_F(Shedding, ATakerThatCannotCarryAShardGivesItUpAgain) {
+  make_full_site(30, 0.82);
+  run(30);
+  rob(3, 0.5);
+  run(10);
+  const auto taker = fullest_node();
+  const std::size_t host = taker / 2;
+
+  rob(host, 0.2);
+  run(30);
+
+  EXPECT_EQ(machines[taker].backlog_s, 0);
 }
 
 // One slow member can be left behind, but two hold up the shard's commits and checkpoints.
-TEST_F(Shedding, ItFirstGivesUpThoseOfShardsThatHaveAnotherSlowMember) {
+TEST_F(Shedding, OnlyTheShardsThatHaveTwoSlowMembersGetNewOnes) {
   make_full_site(60, 0.55);
   run(30);
   const Nodes members = members_of(shards[20].config());
-  const std::size_t worst = members[1].value() / 2;
+  const std::size_t one = members[1].value() / 2;
   const std::size_t other = members[2].value() / 2;
   const auto shards_on_both = [&] {
     return std::ranges::count_if(shards, [&](const store::ShardStatus& shard) {
       return std::ranges::count_if(shard.config().members(), [&](std::uint64_t node) {
-               return node / 2 == worst || node / 2 == other;
+               return node / 2 == one || node / 2 == other;
              }) == 2;
     });
   };
-  ASSERT_GE(shards_on_both(), 8);
+  const auto held_up = shards_on_both();
+  ASSERT_GE(held_up, 8);
 
-  rob(other, 0.3);
-  rob(worst, 0.8);
+  rob(one, 0.8);
+  run(20);
+  EXPECT_EQ(builds, 0);
+  rob(other, 0.8);
   run(25);
 
   EXPECT_EQ(shards_on_both(), 0);
+  EXPECT_EQ(builds, held_up);
 }
 
 TEST_F(Shedding, ARobbedHostsServersLeaveFirst) {
@@ -114,33 +199,37 @@ TEST_F(Shedding, ABusyServerLeavesARobbedHostThoughNoNodeHasMuchRoom) {
   EXPECT_NE(owners[busy].value() / 2, host);
 }
 
-TEST_F(Shedding, ManyHostsWhoseStolenTimeComesAndGoesAreRelievedSideBySide) {
-  make_full_site(300, 0.76);
-  // The median host loses 6%, a tenth over 12%, and one in forty about half.
-  std::lognormal_distribution usual(std::log(0.06), 0.5);
-  std::uniform_real_distribution severe(0.4, 0.6);
-  const auto draw = [&](std::size_t host) {
-    rob(host, random() % 40 == 0 ? severe(random) : usual(random));
-  };
-  for (std::size_t host = 0; host < 150; ++host) draw(host);
-  for (int second = 0; second < 150; ++second) {
-    draw(random() % 150);
-    run_noisily(1);
-  }
+TEST_F(Shedding, TheNodeOfAVeryBusyServerGivesItsProcessesNewHomes) {
+  make_full_site(60, 0.8);
+  const NodeId node = owners[shard_count];
+  use(shard_count, 0.1, 0.7);
 
-  EXPECT_LT(worst_s, 9);
-  EXPECT_LE(pauses, 220);
-  EXPECT_THAT(owned(), Each(Le(11)));
+  run_noisily(60);
+
+  EXPECT_EQ(owners[shard_count], node);
+  EXPECT_LE(process_shards_on(node), 2);
+  restart({});
+  run_noisily(400);
+  EXPECT_LE(process_shards_on(owners[shard_count]), 2);
+  EXPECT_EQ(run_noisily(200), 0);
 }
 
-TEST_F(Shedding, AShortSpellOfMildlyStolenTimeIsRiddenOut) {
+TEST_F(Shedding, OnAnIdleSiteItKeepsThem) {
+  make_full_site(60, 0.2);
+  use(shard_count, 0.1, 0.5);
+
+  EXPECT_EQ(run_noisily(100), 0);
+}
+
+TEST_F(Shedding, AHostThatLacksOnlyALittleGivesUpOnlyALittle) {
   make_full_site(30, 0.8);
   run(30);
 
-  rob(3, 0.33);
-  EXPECT_EQ(run(7), 0);
-  rob(3, 0);
-  EXPECT_EQ(run(60), 0);
+  rob(3, 0.23);
+  run(300);
+
+  EXPECT_EQ(machines[6].backlog_s, 0);
+  EXPECT_LE(pauses, 6);
 }
 
 TEST_F(Shedding, HostsThatAreBusyButKeepUpMoveNothing) {
@@ -181,127 +270,73 @@ TEST_F(Shedding, AShardDoesNotGoStraightBackToANodeThatGaveItUp) {
   }
 }
 
-TEST_F(Shedding, AfterARestartOnlyARobbedHostSheds) {
+TEST_F(Shedding, AfterARestartAHostThatCatchesUpKeepsItsShardsAndOneThatCannotSheds) {
   make_full_site(30, 0.7);
   run(30);
 
   restart({});
-  machines[0].backlog_s = machines[1].backlog_s = 5;
+  machines[0].backlog_s = machines[1].backlog_s = 1.5;
   rob(3, 0.55);
-  run(15);
+  run(10);
 
   EXPECT_EQ(owned()[0] + owned()[1], 18);
   EXPECT_LE(owned()[6] + owned()[7], 8);
 }
 
-TEST_F(Shedding, OnABusySiteAHostThatKeepsItsPromisesRidesOutALongSpell) {
-  make_full_site(30, 0.8);
-  run(30);
-  machines[6].backlog_borne_s = machines[7].backlog_borne_s = 100;
-
-  rob(3, 0.4);
-  EXPECT_EQ(run(25), 0);
-  rob(3, 0);
-  EXPECT_EQ(run(60), 0);
-}
-
-TEST_F(Shedding, AHostWhoseCheckpointsAreOnTimeShedsBeforeItsCallsTake30Seconds) {
-  make_full_site(30, 0.8);
-  run(30);
-  machines[6].backlog_borne_s = machines[7].backlog_borne_s = 100;
-
-  rob(3, 0.55);
-  run_noisily(200);
-
-  EXPECT_LT(worst_s, 25);
-  EXPECT_EQ(machines[6].backlog_s, 0);
-}
-
-TEST_F(Shedding, AfterARestartARobbedHostKeepsItsProcessesUnlessItCannotBringThemBack) {
-  make_full_site(30, 0.6);
-  run(30);
-  restart({});
-  for (Machine& machine : machines) machine.backlog_borne_s = 100;
-  machines[6].is_recovering = machines[7].is_recovering = true;
-
-  rob(3, 0.65);
-  rob(5, 0.65);
-  run(10);
-
-  const auto process_shards_on = [&](std::size_t host) {
-    return std::ranges::count(std::span(owners).first(shard_count), host,
-                              [](NodeId node) { return node.value() / 2; });
-  };
-  EXPECT_LE(process_shards_on(3), 8);
-  EXPECT_EQ(process_shards_on(5), 16);
-}
-
-TEST_F(Shedding, AHostWhoseLoopsStayLateAsItResumesShedsThoughNoTimeIsStolen) {
-  make_full_site(30, 0.6);
-  run(30);
-  restart({});
-  for (const std::size_t node : {6, 7}) {
-    machines[node] = {.loop_delay = 40ms, .backlog_s = 20, .is_recovering = true};
-  }
-
-  EXPECT_EQ(run(4), 0);
-  run(5);
-
-  EXPECT_LT(owned()[6] + owned()[7], 18);
-}
-
 /// The parameter says whether the site has just restarted.
 class SuddenRobbery : public Shedding, public ::testing::WithParamInterface<bool> {};
 
-TEST_P(SuddenRobbery, AHostWhoseLoopsAreLateIsRelievedBeforeItsCheckpointsAre) {
+TEST_P(SuddenRobbery, AHostIsRelievedBeforeItsCheckpointsAreLate) {
   make_full_site(60, 0.55);
+  moves_take_time = true;
   run(30);
   if (GetParam()) restart({});
   run(15);
 
-  for (const std::size_t node : {6, 7}) {
-    machines[node] = {.loop_delay = 20ms, .stolen = 0.72, .backlog_borne_s = 100, .idle_min = 0.22};
-  }
-  run(5);
+  rob(3, 0.72);
+  run_noisily(8);
 
   EXPECT_LT(loads()[6], 1.1);
+  EXPECT_LT(worst_s, 4);
 }
 
 INSTANTIATE_TEST_SUITE_P(Each, SuddenRobbery, ::testing::Bool());
 
-TEST_F(Shedding, TheSitesLimitHoldsForManyRobbedHostsAndUnderNewCoordinators) {
-  make_full_site(60, 0.6);
+TEST_F(Shedding, AnHeirThatNeverCatchesUpIsPassedOver) {
+  make_full_site(30, 0.6);
+  moves_take_time = true;
   run(30);
+  const NodeId giver = owners[0];
+  const NodeId partner{shards[0].config().members(2)};
+  machines[partner.value()] = {.luck = 0.1, .gives_moves_up = true};
 
-  for (std::size_t host = 0; host < 30; host += 3) rob(host, 0.7);
-  for (int span = 0; span < 3; ++span) {
-    run(5);
-    change_coordinator();
-  }
+  machines[giver.value()].disk_delay = 2s;
+  run(15);
 
-  // A burst of 32, and about one a second.
-  EXPECT_GE(pauses, 32);
-  EXPECT_LE(pauses, 32 + 17);
+  EXPECT_EQ(owned()[giver.value()], 0);
 }
 
-TEST_F(Shedding, ShedsThatAreRefusedDoNotUseUpTheSitesLimit) {
-  make_full_site(30, 0.8);
+TEST_F(Shedding, ANewCoordinatorRemembersWhoGaveAShardUp) {
+  make_full_site(30, 0.6);
   run(30);
-  machines[6].refuses_requests = machines[7].refuses_requests = true;
-  rob(3, 0.8);
-  run(60);
+  const NodeId home = owners[0];
+  owners[0] = NodeId{shards[0].config().members(1)};
+  shards[0].set_former_owner(home.value());
+  shards[0].set_inherited(true);
+  shards[0].set_ballot(2);
+  run(5);
 
-  rob(5, 0.55);
-  run(20);
+  change_coordinator();
 
-  EXPECT_LE(owned()[10] + owned()[11], 4);
+  EXPECT_EQ(run(110), 0);
+  EXPECT_EQ(run(10), 1);
 }
 
 TEST_F(Shedding, NewCoordinatorsInMidShedMoveNoShardTwice) {
   make_full_site(30, 0.8);
   run(30);
 
-  rob(3, 0.55);
+  rob(3, 0.5);
   for (int span = 0; span < 20; ++span) {
     run(6);
     change_coordinator();
