@@ -5,18 +5,15 @@
 
 namespace perdure::coordinator {
 namespace {
-double K(const char* n, double d) {
-  const char* v = std::getenv(n);
-  return v ? std::atof(v) : d;
-}
 
 /// The mark is this many times the median load, within these bounds. A shorter wait than the first
 /// is not worth a move, and a longer one than the second soon breaks a promise.
-const double mark_factor = K("MARK", 5);
+constexpr double mark_factor = 5;
 constexpr Duration mark_min = 100ms;
-const Duration mark_max = 1ms * (int)K("MARKMAX", 1000);
-/// It is this many times higher for a host that is starting or resuming processes.
-const int excuse_factor = K("EXCUSE", 4);
+constexpr Duration mark_max = 1s;
+/// It is this many times higher, and at least this high, for a host that is starting or resuming
+/// processes.
+constexpr int excuse_factor = 4;
 constexpr Duration excused_mark_min = 800ms;
 /// A dire load is this many times the mark, and this long.
 constexpr int dire_factor = 2;
@@ -25,18 +22,28 @@ constexpr Duration dire_min = 300ms;
 constexpr Duration spare_wait = 25ms;
 constexpr Duration full_wait = mark_min;
 
-/// A node is short after this long at one and a half times the mark. Further past it, that takes
-/// two surveys, so that no single stall moves anything.
-const Duration strain_max = 1ms * (int)K("STRAIN", 3000);
+/// A node is short after this long at one and a half times the mark. However far past it, that
+/// takes two surveys, so that no single stall moves anything. With an excuse it takes four.
+constexpr Duration strain_max = 3s;
 constexpr double strain_pace_max = 2;
 constexpr double excused_pace_max = 0.75;
-/// A node whose load falls to this part in one survey is catching up.
-const double falling_share = K("FALL", 0.75);
+/// A node whose load falls to this part within two surveys is catching up.
+constexpr double falling_share = 0.75;
+
+/// A node sheds in waves. Each is the largest of three parts of what it ran: this many times the
+/// part of its work that it seems to lack time for, since its shards are not all of that work; this
+/// much for each second of its load, which may have stopped growing only because programs wait for
+/// their answers; and this much of what it has shed in vain.
+constexpr double wave_per_lack = 1.5;
+constexpr double wave_per_second = 0.2;
+constexpr double wave_per_shed = 0.5;
 
 /// Each shard that comes to a host is taken to multiply its load by this.
-const double arrival_factor = K("ARRIVE", 2);
+constexpr double arrival_factor = 2;
 /// A taker's load stays under this part of the giver's.
-const int gain_factor = K("GAIN", 3);
+constexpr int gain_factor = 3;
+/// A shard goes home if its owner waits this many times as long for CPU time.
+constexpr double refill_factor = 1.5;
 /// Shards that use more of a node's size than the first wait for the rest. No unhurried move takes
 /// a node past the second, or the same for its memory, unless the giver is fuller.
 constexpr double full_share = 0.9;
@@ -46,20 +53,20 @@ constexpr double settled_memory = 0.6;
 constexpr Duration usual_span = 4s;
 /// From the end of a move until the figures of the giver show it, and those of the taker, which
 /// must first fall behind.
-const Duration giver_shows_after = 1ms * (int)K("GSHOW", 2000);
-const Duration taker_shows_after = 1ms * (int)K("TSHOW", 4000);
+constexpr Duration giver_shows_after = 2s;
+constexpr Duration taker_shows_after = 4s;
 /// A giver does not count on a move that has taken longer.
 constexpr Duration move_time_usual = 5s;
 constexpr Duration move_time_max = 5min;
 
 /// A node that has shed takes nothing for a while. If it must shed again before its rest is
 /// forgotten, the next is longer. The same keeps a shard in place, from its third shed on.
-const Duration rest_min = 1s * (int)K("REST", 15);
+constexpr Duration rest_min = 15s;
 constexpr Duration rest_max = 6h;
-const int rest_factor = K("RESTF", 4);
-constexpr Duration shard_rest_min = 1ms * 500;
-/// The longest for which it keeps a node from relieving another.
-const Duration relief_rest_max = 1s * (int)K("RREST", 60);
+constexpr int rest_factor = 4;
+constexpr Duration shard_rest_min = 500ms;
+/// The longest for which a rest keeps a node from relieving another.
+constexpr Duration relief_rest_max = 60s;
 constexpr Duration survey_gap_max = 2s;
 
 Duration times(double factor, Duration time) {
@@ -202,12 +209,12 @@ bool Headroom::must_shed(NodeId node) const {
   if (!is_short(node) || !gauges_.at(node).is_pressed) return false;
   const Gauge& gauge = gauges_.at(node);
   if (overuse(cores_used(node), gauge.size) > mark_min / 2) return true;
-  if (gauge.waits.total() < mark_ / 2 + overuse(gauge.use.cores, gauge.size) / 2) return false;
+  if (gauge.waits.total() < mark_ / 2 || gauge.cores_when_short == 0) return false;
   const double growth = std::max(0.0, 0.5 * (gauge.waits.total() - gauge.earlier[1]) / 1s);
-  const double so_far = 1 - gauge.use.cores / gauge.cores_when_short;
-  const double share = std::max({K("SLOPE", 1.5) * growth / (1 + growth), K("DOUBLE", 0.5) * so_far,
-                                 K("LEVEL", 0.2) * gauge.waits.total() / 1s});
-  return gauge.cores_shed <= share * gauge.cores_when_short;
+  const double wave =
+      std::max({wave_per_lack * growth / (1 + growth), wave_per_second * gauge.waits.total() / 1s,
+                wave_per_shed * (1 - gauge.use.cores / gauge.cores_when_short)});
+  return gauge.cores_shed <= wave * gauge.cores_when_short;
 }
 
 bool Headroom::is_dire(NodeId node) const {
@@ -226,11 +233,15 @@ bool Headroom::is_site_short() const { return site_wait_for_cpu_ > spare_wait; }
 
 bool Headroom::is_site_full() const { return site_wait_for_cpu_ > full_wait; }
 
+double Headroom::growth_of(const Gauge& gauge, int shards) const {
+  constexpr int arrivals_max = 20;
+  return std::pow(arrival_factor, std::min(hosts_.at(gauge.host).arrivals + shards, arrivals_max));
+}
+
 Duration Headroom::load_with(const Gauge& gauge, int shards, double cores) const {
   // One quiet second proves little.
   const Duration waited = std::max(gauge.waits.total(), gauge.usual);
-  const int arrivals = std::min(hosts_.at(gauge.host).arrivals + shards, 20);
-  return times(std::pow(arrival_factor, arrivals), waited) +
+  return times(growth_of(gauge, shards), waited) +
          overuse(gauge.use.cores + gauge.coming.cores + cores, gauge.size);
 }
 
@@ -275,8 +286,7 @@ bool Headroom::may_relieve(NodeId taker, NodeId giver, Amount use) const {
     return false;
   }
   const Duration givers = from.waits.total() + overuse(from.use.cores, from.size);
-  return load_with(to, 1, use.cores) <=
-             std::min(times(K("TAKE", 1), mark_), givers / gain_factor) &&
+  return load_with(to, 1, use.cores) <= std::min(mark_, givers / gain_factor) &&
          has_memory(to, from, use);
 }
 
@@ -288,13 +298,14 @@ bool Headroom::may_settle(NodeId taker, NodeId giver, Amount use) const {
   const double share = (to.use.cores + to.coming.cores + use.cores) / to.size.cores;
   return !hosts_.at(to.host).is_short &&
          share <= std::clamp(from.use.cores / from.size.cores, settled_share, full_share) &&
-         load_with(to, 1, 0) <= times(K("SETTLE", 0.5), mark_);
+         load_with(to, 1, 0) <= mark_ / 2;
 }
 
 bool Headroom::gains(NodeId taker, NodeId giver) const {
-  return gauges_.contains(taker) && gauges_.contains(giver) &&
-         gauges_.at(giver).usual >
-             std::max(spare_wait, times(K("RGAIN", 1), load_with(gauges_.at(taker), 1, 0)));
+  if (!gauges_.contains(taker) || !gauges_.contains(giver)) return false;
+  const Gauge& to = gauges_.at(taker);
+  const Duration takers = times(refill_factor * growth_of(to, 0), to.usual_for_cpu);
+  return gauges_.at(giver).usual_for_cpu > std::max(spare_wait, takers);
 }
 
 bool Headroom::is_restless(const ShardView& shard) const {

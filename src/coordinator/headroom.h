@@ -13,8 +13,8 @@ namespace perdure::coordinator {
 /// long work waits at a node (store/load.h). That is held against the **mark**, which rises with
 /// the median node's load.
 ///
-/// A wait does not tell how much more a node could carry. So each move is taken to change it by a
-/// fixed factor until the nodes' own figures show the truth, and mistakes are undone.
+/// A wait does not tell how much more a node could carry. So a taker gets little at a time, until
+/// its own figures show what that did, and mistakes are undone.
 ///
 /// Loads are unknown if a node has no size. On a site with one host all wait alike, so only a
 /// node's use of more cores than its size counts.
@@ -124,7 +124,9 @@ class Headroom {
   void count(const Move& move);
   [[nodiscard]] auto median_of(auto figure) const;
   [[nodiscard]] std::optional<Duration> short_for(NodeId node) const;
-  /// What it would come to with this many more shards on its host, which use `cores`.
+  /// The factor by which its waits would grow with this many more shards on its host, and the load
+  /// that it would come to if those use `cores`.
+  [[nodiscard]] double growth_of(const Gauge& gauge, int shards) const;
   [[nodiscard]] Duration load_with(const Gauge& gauge, int shards, double cores) const;
   [[nodiscard]] bool has_memory(const Gauge& taker, const Gauge& giver, Amount use) const;
   [[nodiscard]] bool is_resting(NodeId node, Duration at_most) const;

@@ -7,16 +7,12 @@
 
 namespace perdure::coordinator {
 namespace {
-double K(const char* n, double d) {
-  const char* v = std::getenv(n);
-  return v ? std::atof(v) : d;
-}
 
 /// A shard that uses less is not worth a move.
 constexpr double shed_cores_min = 0.005;
 /// A new replica takes seconds to copy, and most slow spells are short. So none is begun until a
 /// node has been short for this long.
-const Duration copying_after = 1s * (int)K("COPY", 10);
+constexpr Duration copying_after = 10s;
 
 }  // namespace
 
@@ -131,8 +127,8 @@ bool Relief::refill(const ShardView& shard) {
   const NodeId giver = *shard.owner;
   const Amount use = census_.peak_use_of(shard);
   if (home == giver || use.cores < shed_cores_min || !headroom_.gains(home, giver) ||
-      K("NOREFILL", 0) || !headroom_.may_settle(home, giver, use) ||
-      !means_.can_take(home, shard) || headroom_.has_tried(shard, home)) {
+      !headroom_.may_settle(home, giver, use) || !means_.can_take(home, shard) ||
+      headroom_.has_tried(shard, home)) {
     return false;
   }
   note(giver, "gives back", shard, home);

@@ -4,6 +4,7 @@
 #include "metrics/page.h"
 #include "node/fleets/fleets.h"
 #include "node/node.h"
+#include "store/load.h"
 
 namespace perdure::node {
 namespace {
@@ -51,6 +52,13 @@ void report_blob_waits(metrics::Page& page, const store::BlobWaits& waits) {
   page.counter("perdure_blob_yield_seconds_total",
                "How long blobs have left the loop to calls and commits.",
                in_seconds(waits.yielded));
+}
+
+void report_load(metrics::Page& page, const store::Load& load) {
+  std::vector<std::pair<std::string, double>> waits;
+  for (const auto& [name, wait] : load.parts()) waits.emplace_back(name, in_seconds(wait));
+  page.gauges("perdure_load_seconds", "About how long a call waits here. The sum is its load.",
+              "for", waits);
 }
 
 void report_call_stages(metrics::Page& page, const process::Meters& meters) {
@@ -154,6 +162,9 @@ void Node::report(metrics::Page& page) const {
   report_memory(page, admission_.memory());
   page.gauge("perdure_memory_file_bytes", "What it holds of large files that its processes share.",
              lazy_files_->resident_bytes());
+  store::Delays delays = store_->delays();
+  wait_meter_.add_to(delays);
+  report_load(page, store::Load(delays));
   report_blob_waits(page, store_->blob_waits());
   report_meters(page, facilities_->meters);
   page.gauge("perdure_hosts_relayed", "Hosts of servers that it reaches only through other nodes.",

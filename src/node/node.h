@@ -16,6 +16,7 @@
 #include "node/reception.h"
 #include "node/speed_meter.h"
 #include "node/successions.h"
+#include "node/wait_meter.h"
 #include "node/watching/overload_watch.h"
 #include "node/watching/server_watch.h"
 #include "node/watching/shard_watch.h"
@@ -125,6 +126,7 @@ class Node final : public store::Owner {
   void tick();
   [[nodiscard]] Admission::Load load() const;
   [[nodiscard]] OverloadWatch::Sample sample_load() const;
+  [[nodiscard]] std::vector<WaitMeter::Program> list_programs() const;
   void shrink_lazy_files();
   void quiesce();
 
@@ -133,8 +135,7 @@ class Node final : public store::Owner {
   EventLog events_{loop_, options_.self, options_.folder};
   ServerWatch server_watch_{loop_, events_};
   mutable SpeedMeter speed_meter_;
-  /// Its processes have lately waited so long for each of their jobs to begin.
-  Duration strand_wait_{};
+  WaitMeter wait_meter_{[this] { return list_programs(); }};
   OverloadWatch overload_watch_{[this](std::string_view kind, std::string_view text) {
     events_.note(kind, fmt::format("node-{}", options_.self.value()), text);
   }};

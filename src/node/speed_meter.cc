@@ -16,33 +16,12 @@ bool is_volume_shard(const store::ShardStatus& status) {
   return status.config().shard() >= status.config().shard_count();
 }
 
-std::optional<store::CpuStatus> status_between(const CpuPool& first, const CpuPool& last,
-                                               Duration passed) {
-  if (first.id != last.id || last.all_ticks <= first.all_ticks) return std::nullopt;
-  const double idle = static_cast<double>(last.idle_ticks) - static_cast<double>(first.idle_ticks);
-  const auto all = static_cast<double>(last.all_ticks - first.all_ticks);
-  const double stolen =
-      static_cast<double>(last.stolen_ticks) - static_cast<double>(first.stolen_ticks);
-  double load = 1 - idle / all;
-  double cores = last.cores;
-  if (last.quota_cores > 0) {
-    cores = last.quota_cores;
-    load = std::max(load, 1.0 * (last.quota_used - first.quota_used) / passed / cores);
-  }
-  store::CpuStatus status;
-  status.set_pool(last.id);
-  status.set_millicores(std::lround(1000 * cores));
-  status.set_taken_millicores(std::lround(1000 * cores * std::clamp(load, 0.0, 1.0)));
-  status.set_stolen_millicores(std::lround(1000 * cores * std::clamp(stolen / all, 0.0, 1.0)));
-  return status;
-}
-
 }  // namespace
 
 SpeedMeter::Sample SpeedMeter::sample_host(Instant now, Duration servers_cpu) {
   timespec used{};
   ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
-  return {now, used.tv_sec * 1s + used.tv_nsec * 1ns, servers_cpu, sample_cpu_pool()};
+  return {now, used.tv_sec * 1s + used.tv_nsec * 1ns, servers_cpu};
 }
 
 void SpeedMeter::measure(const Sample& sample, const store::AdminReply& reply) {
@@ -72,7 +51,6 @@ void SpeedMeter::measure(const Sample& sample, const store::AdminReply& reply) {
     // Servers that only answer reads log nothing.
     if (is_volume_shard(*status)) share += servers_cores * (added + 1) / served_records;
   }
-  cpu_ = status_between(last->pool, sample.pool, passed);
 }
 
 void SpeedMeter::correct(const Sample& sample, store::AdminReply& reply) {
@@ -84,7 +62,6 @@ void SpeedMeter::correct(const Sample& sample, store::AdminReply& reply) {
     status.mutable_use()->set_millicores(status.use().millicores() +
                                          std::lround(1000 * cores->second));
   }
-  if (cpu_ && reply.size().millicores() > 0) *reply.mutable_cpu() = *cpu_;
 }
 
 }  // namespace perdure::node

@@ -4,12 +4,11 @@
 #include <optional>
 
 #include "base/time.h"
-#include "node/cpu_pool.h"
 #include "store/admin.pb.h"
 
 namespace perdure::node {
 
-/// Tells the coordinator how full a node's cores are, and what each of its shards costs there.
+/// Tells the coordinator how much CPU time each of a node's shards takes.
 ///
 /// The node's own CPU time is shared among its shards by their records, so the same work weighs
 /// more on a slow machine. Its servers' is shared among its volume shards in the same way.
@@ -20,11 +19,10 @@ class SpeedMeter {
     Instant at;
     Duration node_cpu{};
     Duration servers_cpu{};
-    CpuPool pool;
   };
   [[nodiscard]] static Sample sample_host(Instant now, Duration servers_cpu);
 
-  /// `reply` has the node's nominal size, its replicas, and what their programs use.
+  /// `reply` has the node's replicas, and what their programs use.
   void correct(const Sample& sample, store::AdminReply& reply);
 
  private:
@@ -34,7 +32,6 @@ class SpeedMeter {
   /// These two are by shard.
   std::map<std::uint64_t, std::uint64_t> heads_;
   std::map<std::uint64_t, double> cores_;
-  std::optional<store::CpuStatus> cpu_;
 };
 
 }  // namespace perdure::node

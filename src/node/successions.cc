@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "store/log/position.h"
-
 namespace perdure::node {
 namespace {
 
@@ -27,12 +25,16 @@ process::HistoryReader read_all(const std::vector<std::string>& records) {
   return reader;
 }
 
+bool is_open(const std::optional<store::ShardStatus>& status) {
+  return status && !status->removed() && !status->is_claimed_elsewhere();
+}
+
 }  // namespace
 
 void Successions::expect(ShardId shard) {
   if (facilities_.loop.now() < wary_until_ || successions_.contains(shard)) return;
   // In a restart, owners are late because they are as busy as this node.
-  const auto is_own = [](const auto& entry) { return entry.second.last_owner.has_value(); };
+  const auto is_own = [](const auto& entry) { return entry.second.is_at_home; };
   if (std::ranges::all_of(successions_, is_own) && facilities_.replays.is_crowded()) return;
   if (Succession* succession = rehearse(shard)) {
     succession->deadline =
@@ -40,10 +42,14 @@ void Successions::expect(ShardId shard) {
   }
 }
 
-void Successions::expect_again(ShardId shard, NodeId self) {
-  if (successions_.contains(shard) || !has_latest_ballot(shard, self)) return;
+void Successions::expect_at_home(ShardId shard, NodeId self) {
+  const auto status = facilities_.store.find_status(shard);
+  if (successions_.contains(shard) || !is_open(status) || status->config().members().empty() ||
+      NodeId{status->config().members(0)} != self) {
+    return;
+  }
   if (Succession* succession = rehearse(shard)) {
-    succession->last_owner = self;
+    succession->is_at_home = true;
     succession->deadline =
         facilities_.loop.after(voters_wait_max, [this, shard] { successions_.erase(shard); });
   }
@@ -53,7 +59,7 @@ void Successions::follow(ShardId shard, const store::HeirQuestion& question) {
   Succession& succession = successions_[shard];
   if (!succession.heir) {
     succession.lifetime.renew();
-    succession.last_owner.reset();
+    succession.is_at_home = false;
     if (!succession.shard) succession.shard = Shard::rehearse(facilities_, admission_, shard, {});
     succession.heir =
         std::make_unique<Heir>(facilities_, succession.shard->log(), succession.shard->rehearsal());
@@ -83,23 +89,17 @@ Successions::Succession* Successions::rehearse(ShardId shard) {
   return &succession;
 }
 
-bool Successions::has_latest_ballot(ShardId shard, NodeId node) const {
-  const auto status = facilities_.store.find_status(shard);
-  return status && !status->removed() && status->ballot() != 0 &&
-         store::node_of(Ballot{status->ballot()}) == node;
-}
-
 void Successions::tick() {
   std::erase_if(successions_, [&](const auto& entry) {
     const auto& [shard, succession] = entry;
-    return succession.last_owner && !has_latest_ballot(shard, *succession.last_owner);
+    return succession.is_at_home && !is_open(facilities_.store.find_status(shard));
   });
 }
 
 void Successions::call_off(ShardId shard) {
   const auto found = successions_.find(shard);
   if (found == successions_.end() || found->second.heir) return;
-  if (!found->second.last_owner) wary_until_ = facilities_.loop.now() + wary_time;
+  if (!found->second.is_at_home) wary_until_ = facilities_.loop.now() + wary_time;
   successions_.erase(found);
 }
 

@@ -9,7 +9,7 @@
 namespace perdure::node {
 
 /// The shards that this node rehearses, since it is likely to own them soon: their owners have gone
-/// quiet and it is next in line, or mean to hand them over; or it was their last owner and has just
+/// quiet and it is next in line, or mean to hand them over; or it is their home and has just
 /// started.
 class Successions {
  public:
@@ -22,9 +22,9 @@ class Successions {
   /// These two are Owner::on_asked_to_inherit and Owner::on_inheritance_off.
   void follow(ShardId shard, const store::HeirQuestion& question);
   void stop_following(ShardId shard) { successions_.erase(shard); }
-  /// Rehearses a shard whose latest ballot is `self`'s, until another node has a later one. So the
+  /// Rehearses a shard whose home is `self`, unless or until another node claims it. So the
   /// restores need not wait for the slowest voter's start.
-  void expect_again(ShardId shard, NodeId self);
+  void expect_at_home(ShardId shard, NodeId self);
   /// Called a few times a second.
   void tick();
   /// For a shard that is now owned. Null unless it is being rehearsed.
@@ -34,8 +34,8 @@ class Successions {
   struct Succession {
     /// Null while its log is being read.
     std::unique_ptr<Shard> shard;
-    /// This node, if it was the last owner.
-    std::optional<NodeId> last_owner;
+    /// It was begun at the node's start.
+    bool is_at_home = false;
     /// Null unless the move is planned.
     std::unique_ptr<Heir> heir;
     Hold deadline;
@@ -44,7 +44,6 @@ class Successions {
 
   /// Null if the log is empty, or too long.
   Succession* rehearse(ShardId shard);
-  [[nodiscard]] bool has_latest_ballot(ShardId shard, NodeId node) const;
 
   process::Facilities& facilities_;
   Admission& admission_;

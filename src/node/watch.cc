@@ -1,9 +1,8 @@
 #include "node/watch.h"
 
 #include <set>
-#include <sstream>
 
-#include "base/file.h"
+#include "node/wait_meter.h"
 
 namespace perdure::node {
 namespace {
@@ -27,16 +26,6 @@ std::optional<Instant> held_up_since(const process::Life& life) {
     since = std::min(since.value_or(call.started_at), call.started_at);
   }
   return since;
-}
-
-/// In all, by the host's count. Zero if it keeps none.
-Duration time_waited_for_core(const process::Life& life) {
-  if (life.host_pid() <= 0) return {};
-  const Result<std::string> text = read_file(fmt::format("/proc/{}/schedstat", life.host_pid()));
-  std::int64_t ran_ns = 0;
-  std::int64_t waited_ns = 0;
-  if (text) std::istringstream(*text) >> ran_ns >> waited_ns;
-  return Duration(waited_ns);
 }
 
 /// Of a sum that starts again if the program's first process is replaced.
@@ -76,7 +65,7 @@ bool Watch::has_passed(const Process& process, Duration length) {
     const Duration passed = ran_until - ran_until_;
     const Duration estimated =
         growth_of(delay_, std::clamp(delay_ + estimate_delay(*life, passed), delay_, delay_max));
-    const Duration queued = growth_of(waited_for_core_, time_waited_for_core(*life));
+    const Duration queued = growth_of(waited_for_core_, time_waited_for_core(life->host_pid()));
     if (!life->is_kept_waiting()) served_ += passed - std::min(std::max(estimated, queued), passed);
     if (served_ >= length) end_ = now - (served_ - length);
   }

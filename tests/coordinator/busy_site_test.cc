@@ -43,10 +43,10 @@ class BusySite : public Balancing {
     std::lognormal_distribution luck(0.0, 0.3);
     for (; seconds > 0; --seconds) {
       for (std::size_t host = 0; host < hosts; ++host) {
-        if (now >= spell_ends_[host]) slow_down(host, 0);
+        if (now >= spell_ends[host]) slow_down(host, 0);
         if (chance(random) >= share / spell_s) continue;
         slow_down(host, std::lerp(0.2, lost_max, chance(random)));
-        spell_ends_[host] = now + 1s * std::lround(2 * spell_s * chance(random));
+        spell_ends[host] = now + 1s * std::lround(2 * spell_s * chance(random));
       }
       for (Machine& machine : machines) {
         machine.slowness = work(random);
@@ -68,15 +68,15 @@ class BusySite : public Balancing {
   /// The part of the time in which a shard's calls took over 300 ms.
   [[nodiscard]] double slow_share() const { return slow_ / all_; }
 
-  std::minstd_rand random{::testing::UnitTest::GetInstance()->random_seed() * 0U +
-                          (std::getenv("SEED") ? std::atoi(std::getenv("SEED")) : 1U)};
+  /// --gtest_random_seed gives other runs.
+  std::minstd_rand random{static_cast<unsigned>(std::max(1, GTEST_FLAG_GET(random_seed)))};
   /// The seconds for which shards have been on hosts with over 5 s of backlog, and so with
   /// checkpoints that are over 10 s old.
   int late = 0;
   /// The longest backlog that a host with shards has had.
   double worst_s = 0;
 
-  std::map<std::size_t, Instant> spell_ends_;
+  std::map<std::size_t, Instant> spell_ends;
 
  private:
   void take_figures() {
@@ -94,82 +94,89 @@ class BusySite : public Balancing {
   double slow_ = 0;
 };
 
-TEST_F(BusySite, Steady) {
+TEST_F(BusySite, NothingMovesWhileEveryHostKeepsUp) {
   make_busy_site(0.85);
-  run_with_spells(240, 0, 0);
-  print_figures();
+
+  run_with_spells(120, 0, 0);
+
+  EXPECT_EQ(pauses + builds, 0);
 }
 
-TEST_F(BusySite, Uneven) {
+TEST_F(BusySite, MovesDieDownIfATenthOfTheHostsLoseAThirdForGood) {
   make_busy_site(0.84);
   for (std::size_t host = 0; host < hosts; host += 10) {
     slow_down(host, 0.33);
-    spell_ends_[host] = Instant::max();
+    spell_ends[host] = Instant::max();
   }
+
   run_with_spells(60, 0, 0);
   print_figures();
+  const int at_first = pauses;
   run_with_spells(240, 0, 0);
   print_figures();
-  run_with_spells(300, 0, 0);
-  print_figures();
+
+  EXPECT_LE(at_first, 120);
+  EXPECT_LE(pauses - at_first, 30);
+  EXPECT_EQ(builds, 0);
+  EXPECT_LT(worst_s, 2);
 }
 
-TEST_F(BusySite, Rack) {
-  make_busy_site(0.82);
-  run_with_spells(30, 0, 0);
-  for (std::size_t node = 0; node < places.size(); ++node) {
-    if (node / 2 % racks == 3) lose(NodeId{node});
-  }
-  run_with_spells(55, 0, 0);
-  print_figures();
-}
-
-TEST_F(BusySite, Overfull) {
+TEST_F(BusySite, ASiteThatIsAllButFullKeepsItsCheckpointsOnTime) {
   make_busy_site(0.97);
+
   run_with_spells(120, 0, 0);
   print_figures();
-  pauses = 0;
-  run_with_spells(120, 0, 0);
-  print_figures();
+
+  EXPECT_EQ(late, 0);
+  EXPECT_LE(pauses, 300);
 }
 
-TEST_F(BusySite, Spells) {
-  make_busy_site(0.8);
-  run_with_spells(240, 0.08, 0.5);
-  print_figures();
-}
-
-TEST_F(BusySite, Fuller) {
-  make_busy_site(0.86);
-  run_with_spells(240, 0.08, 0.5);
-  print_figures();
-}
-
-TEST_F(BusySite, Harsh) {
-  make_busy_site(0.78);
-  run_with_spells(240, 0.15, 0.65);
-  print_figures();
-}
-
-TEST_F(BusySite, Roomy) {
-  make_busy_site(0.6);
-  run_with_spells(240, 0.15, 0.7);
-  print_figures();
-}
-
-TEST_F(BusySite, Restart) {
+TEST_F(BusySite, TheBurstOfARestartMovesLittle) {
   make_busy_site(0.82);
   restart({});
-  std::lognormal_distribution burst(std::log(1.0), 0.5);
+  std::lognormal_distribution burst(0.0, 0.5);
   for (std::size_t host = 0; host < hosts; ++host) {
     machines[2 * host].backlog_s = machines[2 * host + 1].backlog_s = burst(random);
   }
+
   for (int second = 0; second < 40; ++second) {
     for (Machine& machine : machines) machine.is_recovering = machine.backlog_s > 1 && second < 8;
     run_with_spells(1, 0, 0);
   }
   print_figures();
+
+  EXPECT_LE(pauses, 30);
 }
+
+struct Weather {
+  double load;
+  double slow_hosts;
+  double lost_max;
+  /// What may come of it.
+  int moves_max;
+  double slow_share_max;
+  int late_max;
+};
+
+class Spells : public BusySite, public ::testing::WithParamInterface<Weather> {};
+
+TEST_P(Spells, SlowHostsAreRelievedInTime) {
+  const Weather weather = GetParam();
+  make_busy_site(weather.load);
+
+  run_with_spells(240, weather.slow_hosts, weather.lost_max);
+  print_figures();
+
+  EXPECT_LE(pauses, weather.moves_max);
+  EXPECT_LE(slow_share(), weather.slow_share_max);
+  EXPECT_LE(late, weather.late_max);
+}
+
+INSTANTIATE_TEST_SUITE_P(BusySite, Spells,
+                         ::testing::Values(Weather{0.8, 0.08, 0.5, 1000, 0.025, 0},
+                                           Weather{0.86, 0.08, 0.5, 1200, 0.05, 0},
+                                           Weather{0.78, 0.15, 0.65, 1700, 0.05, 300},
+                                           Weather{0.6, 0.15, 0.7, 1300, 0.025, 30}));
 
 }  // namespace
 }  // namespace perdure::coordinator

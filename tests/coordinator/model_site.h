@@ -87,11 +87,6 @@ class Balancing : public ::testing::Test {
       const auto advice =
           steward.advise(survey(), Terrain(places, retired), now += 1s, quarantined);
       quarantined = advice.quarantined;
-      if (std::getenv("V")) {
-        for (auto& l : advice.sheds) fmt::print("{} {}\n", now.time_since_epoch() / 1s, l);
-        for (auto& [n, r] : advice.requests)
-          fmt::print("{} {} {}\n", now.time_since_epoch() / 1s, n.value(), r.ShortDebugString());
-      }
       finish_moves();
       for (store::ShardStatus& shard : shards) {
         const std::uint64_t number = shard.config().shard();

@@ -32,15 +32,16 @@ TEST_F(Overload, IsNotABurstOnTheDiskNorACheckpointWithinTwoIntervals) {
   EXPECT_THAT(watch.reason(), IsEmpty());
 }
 
-TEST_F(Overload, IsNearOnceOverAQuarterOfTheProcessesAreHalfWayToLate) {
+TEST_F(Overload, IsWideOnlyAsFarAsOverAQuarterOfTheProcessesAreOverdue) {
   OverloadWatch::Sample sample;
-  EXPECT_FALSE(sample.is_near_its_limit());
-  for (int count = 0; count < 3; ++count) sample.add(7s, 5s);
   sample.add(60s, 5s);
-  EXPECT_FALSE(sample.is_near_its_limit());
+  EXPECT_EQ(sample.widely_overdue(), 0s);
+  for (int count = 0; count < 6; ++count) sample.add(4s, 5s);
+  sample.add(50s, 5s);
+  EXPECT_EQ(sample.widely_overdue(), 0s);
 
   sample.add(8s, 5s);
-  EXPECT_TRUE(sample.is_near_its_limit());
+  EXPECT_EQ(sample.widely_overdue(), 3s);
 }
 
 TEST_F(Overload, OfADiskIsToldEvenIfItsOwnCheckpointsAreInTime) {

@@ -125,13 +125,33 @@ TEST_F(Election, ARestartedOwnerTakesANewBallotAtOnce) {
   EXPECT_GT(status(0).ballot(), ballot);
 }
 
-TEST_F(Election, AfterASiteRestartTheLastOwnerWaitsForNoDarkRack) {
+TEST_F(Election, AfterASiteRestartTheHomeGoesBeforeTheLastOwnerAndWaitsForNoDarkRack) {
   cut_power({0});
   ASSERT_TRUE(is_owned_within(1s));
   cut_power({1, 2, 3});
-  start({0, 1, 2});
+  start({0, 2, 3});
   ASSERT_TRUE(is_owned_within(50ms));
+  EXPECT_EQ(site.owner_of(shard), 0);
+}
+
+TEST_F(Election, AfterASiteRestartTheLastOwnerReplacesADarkHome) {
+  cut_power({0});
+  ASSERT_TRUE(is_owned_within(1s));
+  cut_power({1, 2, 3});
+  start({1, 2, 3});
+  ASSERT_TRUE(is_owned_within(1100ms));
   EXPECT_EQ(site.owner_of(shard), 1);
+}
+
+TEST_F(Election, AShardWhoseOwnerRestartsAloneGoesHomeAtOnce) {
+  cut_power({0});
+  ASSERT_TRUE(is_owned_within(1s));
+  start({0});
+  site.run_for(2s);
+  cut_power({1});
+  start({1});
+  ASSERT_TRUE(is_owned_within(50ms));
+  EXPECT_EQ(site.owner_of(shard), 0);
 }
 
 TEST_F(Election, AfterASiteRestartALateOwnerKeepsItsShard) {

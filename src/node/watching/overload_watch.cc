@@ -32,15 +32,19 @@ std::string describe(const OverloadWatch::Sample& sample) {
 
 void OverloadWatch::Sample::add(Duration age, Duration interval, Duration with_room) {
   age_max = std::max(age_max, age);
-  const Duration overdue = std::min(age, with_room) - interval;
+  const Duration excess = std::min(age, with_room) - interval;
   const Duration allowed = std::max(interval, lateness_min);
   ++count;
-  if (overdue > allowed / 2) ++nearly_late;
-  if (overdue > allowed) ++late;
+  if (excess > 0s) overdue.push_back(excess);
+  if (excess > allowed) ++late;
 }
 
-bool OverloadWatch::Sample::is_near_its_limit() const {
-  return nearly_late * processes_per_late_one > count;
+Duration OverloadWatch::Sample::widely_overdue() const {
+  const int excused = std::max(1, count / processes_per_late_one);
+  if (std::ssize(overdue) <= excused) return {};
+  std::vector<Duration> sorted = overdue;
+  std::ranges::nth_element(sorted, sorted.begin() + excused, std::greater{});
+  return sorted[excused];
 }
 
 void OverloadWatch::look(Instant now, const Sample& sample) {

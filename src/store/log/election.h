@@ -11,8 +11,9 @@ inline constexpr const char* disk_is_full = "has a full disk: No space left on d
 /// Decides when a replica stands for a ballot, whether it has won, and when it should give up.
 ///
 /// The first in line is the heir or the last owner, then come `members[1]` and the rest, then
-/// drained nodes, and last those whose copies cannot serve. Each waits for those before it that may
-/// yet stand. No rule of safety depends on the order.
+/// drained nodes, and last those whose copies cannot serve. But after a restart, the home of a
+/// shard of processes goes before its last owner. Each waits for those before it that may yet
+/// stand. No rule of safety depends on the order.
 class Election {
  public:
   Election(const ReplicaContext& context, const Log& log, const Roster& roster)
@@ -62,6 +63,10 @@ class Election {
 
  private:
   [[nodiscard]] NodeId first_in_line() const;
+  /// The processes must be restored wherever they go, and not because the node that was `first` has
+  /// failed: the site has restarted, or that node has resigned. The homes are evenly spread, and
+  /// what was slow before need not be now. Servers stay with the copy that is surely current.
+  [[nodiscard]] bool goes_home(NodeId first) const;
   [[nodiscard]] Nodes line() const;
   /// Its disk fails reads, and another member that could own the shard has no such trouble. Where
   /// all share the fault, a new owner could only stop the processes that still run.

@@ -59,6 +59,8 @@ ShardStatus status_of(const Replica& replica, const ReplicaContext& context) {
   status.set_head_index(log.head().index);
   status.set_is_partial(log.is_partial());
   status.set_lacks_quorum(lacks_quorum(replica));
+  const Report* claimant = replica.roster().claimant(log.promise());
+  status.set_is_claimed_elsewhere(claimant != nullptr && claimant->node != context.self);
   if (!replica.owned()) return status;
   const Election& election = replica.election();
   if (election.former() != Ballot{}) status.set_former_owner(node_of(election.former()).value());
