@@ -66,7 +66,8 @@ bool Planner::act() {
   advance_phase();
   if (phase_ == Phase::offering) run_timers();
   if (phase_ == Phase::resting) step_.flags |= Step::resting;
-  if (phase_ == Phase::offering || phase_ == Phase::resting) step_.idle_until_ns = deadline_ns();
+  // The results of attaches are not traced, so a wait for them must not look idle.
+  if (phase_ != Phase::opening && phase_ != Phase::parted) step_.idle_until_ns = deadline_ns();
   context_.line.finish_step(step_, state_);
   if (phase_ == Phase::parted) hand_over();
   return phase_ != Phase::drained;
