@@ -65,11 +65,13 @@ struct ServerProgram {
             {.commit = [this] { return commit; },
              .on_lineage = [this](const Position& at) { return at.commit() <= commit; },
              .on_accepted = [this] { accepted = true; },
-             .on_refused = [this](const Error& error) { refusal = error.message; }})) {}
+             .on_refused = [this](const Error& error) { refusal = error.message; },
+             .on_testament = [this](const Testament& left) { testament = left; }})) {}
 
   std::uint64_t commit;
   bool accepted = false;
   std::string refusal;
+  Testament testament;
   std::unique_ptr<Registrar> registrar;
 };
 
@@ -155,6 +157,32 @@ class Names : public ::testing::TestWithParam<int> {
   sim::Machine node_machine{world, "node"};
   NodeProgram* node = nullptr;
 };
+
+TEST_P(Names, ATestamentOutlastsTheSitesPowerAndReachesOnlyTheNextIncarnation) {
+  ServerProgram& first = start_server(1);
+  world.clock.run_for(1s);
+  for (const int running : {7, 8}) {
+    Testament testament;
+    testament.set_running_ns(running);
+    first.registrar->leave(testament);
+  }
+  world.clock.run_for(3s);
+  cut_all_power();
+  start_site();
+
+  const ServerProgram& second = start_server(2);
+  ASSERT_TRUE(is_found(10s));
+  world.clock.run_for(3s);
+  EXPECT_EQ(second.testament.incarnation(), 1);
+  EXPECT_EQ(second.testament.running_ns(), 8);
+  EXPECT_FALSE(entry().has_testament());
+
+  servers.back().kill();
+  const ServerProgram& third = start_server(3);
+  world.clock.run_for(3s);
+  EXPECT_TRUE(third.accepted);
+  EXPECT_EQ(third.testament.incarnation(), 0);
+}
 
 TEST_P(Names, AnUnknownNameDiffersFromOneThatIsDown) {
   run_first_incarnation();
