@@ -25,6 +25,9 @@ A rehearsal after a false silence is a follower too, since nothing outside tells
 One rule allows something new: a follower may start from a checkpoint that was superseded less than an interval before it opened. It must choose its checkpoint before its trace opens, and the owner runs on meanwhile.
 The promise is about the state that a process resumes from, and that is checked with no allowance. P1, P2 and P4 are unchanged, so each replayed step must still be identical, and no undone step may have had an effect.
 
+The stricter count of the age failed two scenarios with stepped clocks. An heir dates the checkpoint that it inherits by the giver's wall clock and its own, so it reported ages of 602 to 605 s.
+A failover has always done that, and the checker never judged a life's first two intervals. Now it leaves those unjudged only after a step of either machine's clock. The age that a restore shows needs no report, and is still judged.
+
 ## The pause
 
 | Where the pause starts | Why not |

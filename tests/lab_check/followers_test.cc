@@ -86,6 +86,20 @@ TEST_F(Followers, TakeOverTheAgeOfTheLastCheckpoint) {
   EXPECT_THAT(verdict(), ElementsAre("P3"));
 }
 
+TEST_F(Followers, MayMisdateItForTwoIntervalsIfAClockWasStepped) {
+  evidence.run.faults.push_back({"step_clock", now, now, {"machine-0"}});
+  work(25 * second);
+  follow(checkpoint_of_age(4 * second));
+  take_over();
+  work(second);
+  report_checkpoint(605);
+  EXPECT_THAT(broken(), ElementsAre("P9")) << "it has yet to drain";
+
+  work(10 * second);
+  report_checkpoint(615);
+  EXPECT_THAT(verdict(), ElementsAre("P3"));
+}
+
 TEST_F(Followers, ThatGoLiveAreJudgedEvenIfTheirAdoptionWasNeverMarked) {
   work(2 * second);
   follow(checkpoint_of_age(second));

@@ -54,6 +54,25 @@ Time unsaved_for(const Process& process, const Life& life, const CheckpointSampl
   return successor == nullptr ? 0 : sample.asked - successor->caught_up;
 }
 
+/// A node dates a checkpoint that it inherits by the giver's wall clock and its own. So a step of
+/// either spoils the age that it reports, until it has had the time to take one itself.
+bool is_dated_across_a_step(const History& history, const Process& process, const Life& life,
+                            Time time) {
+  const Run& run = history.run;
+  const auto was_stepped = [&](const Life* one) {
+    return std::ranges::any_of(run.faults, [&](const FaultRecord& fault) {
+      return fault.kind == "step_clock" && fault.start <= time &&
+             std::ranges::count(fault.machines, run.machines[one->traced->machine].name) > 0;
+    });
+  };
+  for (const Life* heir = &life; heir->is_follower && heir->caught_up > time - age_max(run);) {
+    const Life* giver = process.former_of(*heir);
+    if (was_stepped(heir) || was_stepped(giver)) return true;
+    heir = giver;
+  }
+  return false;
+}
+
 /// The life that the process had then, or null.
 const Life* life_at(const Process& process, Time time) {
   const Life* found = nullptr;
@@ -87,7 +106,8 @@ void check_against_claim(const History& history, const Process& process,
   const Life* life = life_at(process, sample.answered);
   if (age_s < 0 || life == nullptr) return;
   if (unsaved_for(process, *life, sample, from_seconds(age_s)) > age_max(history.run) &&
-      ran_free_of_faults(history, process, *life, sample.answered)) {
+      ran_free_of_faults(history, process, *life, sample.answered) &&
+      !is_dated_across_a_step(history, process, *life, sample.answered)) {
     const Span unsaved{sample.asked - from_seconds(age_s), sample.answered};
     findings.add(p3, process, unsaved, "had no checkpoint for {:.1f} s of fault-free running",
                  age_s);
