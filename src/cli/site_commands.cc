@@ -24,6 +24,7 @@
 #include "site/identity/recorded_id.h"
 #include "site/identity/server_marks.h"
 #include "site/identity/twin.h"
+#include "site/lifecycle/holding_back.h"
 #include "site/lifecycle/start.h"
 #include "site/lifecycle/stop.h"
 #include "site/status/status.h"
@@ -306,7 +307,13 @@ Result<int> up(const UpOptions& options) {
                                                                         : site::Await::ready;
   const std::vector<site::Part> held = servers_to_hold_back(site, selection, parts);
   Progress progress;
+  std::vector<Hold> bars;
+  const auto on_checked = [&]() -> Result<> {
+    for (const site::Part& server : held) bars.push_back(TRY(site::bar_starts_of(server)));
+    return stop_outdated(site, parts, progress);
+  };
   const std::function on_launched = [&](const site::Context& context) {
+    const std::vector<Hold> until_stopped = std::exchange(bars, {});
     return hold_back(context, held);
   };
   const Instant began = std::chrono::steady_clock::now();
@@ -315,7 +322,7 @@ Result<int> up(const UpOptions& options) {
                             {.await = await,
                              .patience = std::chrono::seconds(options.timeout_s),
                              .on_progress = std::bind_front(&Progress::show, &progress),
-                             .on_checked = [&] { return stop_outdated(site, parts, progress); },
+                             .on_checked = on_checked,
                              .on_launched = held.empty() ? nullptr : on_launched,
                              .explain = health::ask_why_waiting}));
   progress.show("");

@@ -13,6 +13,7 @@
 #include "serving/registration.h"
 #include "serving/server_host.pb.h"
 #include "site/identity/mount_watch.h"
+#include "site/lifecycle/holding_back.h"
 #include "site/lifecycle/precedence.h"
 #include "site/monitoring/exporter.h"
 
@@ -162,6 +163,8 @@ class ServerHost {
     if (!kind || !is_server(*kind)) {
       return on_ended({EINVAL, fmt::format("{} is no kind of server", order.kind())});
     }
+    if (const site::Part* part = shared_.context.site.find(order.name()); part && is_barred(*part))
+      return on_ended({ECANCELED, "`perdure up --except` holds it back"});
     auto port = shared_.context.network->listen({shared_.owner.host, 0});
     if (!port) return on_ended(port.error());
     servers_.try_emplace(order.ticket(), shared_, order, *kind, std::move(*port), on_ended);

@@ -61,6 +61,25 @@ def test_a_restored_server_can_be_held_back(backed_up, make_site, backup):
     assert balance(restored.up(), "carrier") == 7
 
 
+def test_a_server_that_is_held_back_does_not_run_for_a_moment(empty_site):
+    def starts():
+        logs = "".join(log.read_text() for log in empty_site.dir.glob("node-*/log"))
+        return logs.count("ledger-0 runs here as incarnation")
+    empty_site.up(nodes=3, storage=0, queue=0, replicated=True).run("down")
+    before = starts()
+    # Each lookup in the server's folder delays the command's stop.
+    plain = empty_site.command
+    empty_site.command = ["strace", "-E", "LSAN_OPTIONS=detect_leaks=0", "--output=/dev/null",
+                          f"--trace-path={empty_site.dir}/ledger-0/stopped",
+                          "--inject=openat:delay_enter=1s", *plain]
+
+    empty_site.run("up", "--except", "ledger-0")
+
+    empty_site.command = plain
+    assert starts() == before > 0
+    assert empty_site.up().parts()["ledger-0"]["state"] == "running"
+
+
 def test_a_backup_copies_only_what_is_new_and_needs_no_dead_node(site, make_site, backup):
     data = random.Random(1).randbytes(12 * MIB)
     (site.work / "data").write_bytes(data)
