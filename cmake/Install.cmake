@@ -25,6 +25,8 @@ install(FILES packaging/completion/_perdure
 
 foreach(kind node names coordinator etcd gateway storage queue ledger proxy)
   string(REGEX REPLACE "storage|queue|ledger|proxy" "serve \\0" command ${kind})
+  set(type exec)
+  set(order "")
   set(stop "")
   set(kill "# Only the part gets SIGTERM. Its children are killed once it has gone.
 KillMode=mixed")
@@ -35,6 +37,12 @@ ExecStop=perdure down --site /etc/perdure/site.toml --only node-%i
 LimitNICE=-15
 CPUWeight=1000")
   elseif(kind STREQUAL storage)
+    set(type "notify
+TimeoutStartSec=infinity")
+    set(order "# After a reboot it takes its holders' file locks again before users and their jobs can. They wait
+# no longer than this, and a longer start goes on.
+Before=systemd-user-sessions.service cron.service crond.service atd.service
+JobRunningTimeoutSec=90")
     set(kill "# Its one child keeps the file locks until the next start, or `perdure down --free-locks`.
 KillMode=process")
   elseif(kind STREQUAL etcd)

@@ -22,9 +22,11 @@
 #include "site/config/site_file.h"
 #include "site/diagnosis/last_words.h"
 #include "site/identity/part_folder.h"
+#include "site/identity/server_marks.h"
 #include "site/identity/twin.h"
 #include "site/lifecycle/intent.h"
 #include "site/lifecycle/launch.h"
+#include "site/lifecycle/readiness.h"
 #include "site/status/replicated_servers.h"
 
 namespace perdure::cli {
@@ -173,6 +175,8 @@ Result<> serve(const Options& options, Kind kind) {
   if (!part.database.empty()) {
     return serve_from_database(context, *context.port, part, options.database.empty(), folders);
   }
+  // It may wait for the site now, and has no locks to take again.
+  if (!TRY(site::has_own_data(part))) site::report_ready();
   if (TRY(serving::settle_mode(context)) == serving::Mode::done) return {};
   TRY(check_origin(context.site, part));
   Result<> ending = serving::serve(context, *context.port, part,

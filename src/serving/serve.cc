@@ -20,6 +20,7 @@
 #include "site/identity/mount_watch.h"
 #include "site/identity/recorded_id.h"
 #include "site/lifecycle/precedence.h"
+#include "site/lifecycle/readiness.h"
 #include "site/monitoring/exporter.h"
 
 namespace perdure::serving {
@@ -158,6 +159,8 @@ Result<> serve_incarnation(const site::Context& context, io::Port& port, const s
   if (program.backend->reads_need_commit()) options.probe_period = probe_period;
   const auto server = TRY(kit::serve(*context.loop, port, std::move(program), std::move(options)));
   opening.end();
+  // A storage server has its holders' file locks again.
+  site::report_ready();
   const BatchWatch batches(*context.loop, *server);
   current = {
       .server = server.get(), .has_begun = true, .complaint = "it waits for the name service"};

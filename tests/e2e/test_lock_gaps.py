@@ -7,6 +7,9 @@ import contextlib
 import fcntl
 import os
 import signal
+import socket
+import subprocess
+import uuid
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -94,6 +97,40 @@ def test_a_holder_does_not_act_on_what_the_host_has_changed(
         (files(empty_site, source) / "count").write_text("6")
 
     assert_is_ended(empty_site, target)
+
+
+@contextlib.contextmanager
+def as_a_unit(site: Site) -> Iterator[subprocess.Popen[str]]:
+    """Starts storage-0 as systemd does, and waits until the units after it could start."""
+    address = f"perdure-test-{uuid.uuid4()}"
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        manager.bind("\0" + address)
+        manager.settimeout(60)
+        with site.start("serve", "storage", "--name", "storage-0",
+                        env={**site.env, "NOTIFY_SOCKET": "@" + address}) as server:
+            try:
+                assert manager.recv(100) == b"READY=1"
+                yield server
+            finally:
+                server.terminate()
+
+
+def test_a_server_is_ready_for_systemd_once_it_has_its_locks_though_the_site_is_down(
+        empty_site: Site) -> None:
+    start_holder(empty_site, 0, 0, "write")
+    empty_site.run("down", "--free-locks")
+
+    with as_a_unit(empty_site), open(files(empty_site, 0) / "lock") as lock:
+        with pytest.raises(BlockingIOError):
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_a_replicated_server_keeps_no_unit_waiting_for_the_site(empty_site: Site) -> None:
+    empty_site.up(nodes=3, queue=0, ledger=0, replicated=True).run("down")
+
+    with as_a_unit(empty_site) as server:
+        empty_site.run("up", "--only", "node-*", "--only", "names-*", "--only", "etcd-*")
+        assert server.wait() == 0
 
 
 @pytest.mark.parametrize("source, target, way", ROUTES[1:])

@@ -67,6 +67,13 @@ def test_each_part_is_ordered_so_that_a_stop_of_the_target_waits_for_it(user):
     assert parts and all("After=perdure.target" in unit.read_text().split() for unit in parts)
 
 
+def test_logins_and_jobs_wait_for_a_storage_servers_locks(user):
+    unit = (user.home / "root/usr/lib/systemd/system/perdure-storage@.service").read_text()
+
+    assert "Type=notify" in unit.split()
+    assert re.search(r"^Before=systemd-user-sessions.service cron.service", unit, re.MULTILINE)
+
+
 def test_the_man_page_is_found_and_has_no_warning(user):
     page = user.run("MANWIDTH=100 man --warnings perdure")
 
