@@ -4,6 +4,7 @@
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -92,6 +93,7 @@ std::vector<std::shared_ptr<LazyFile>> LazyFile::Pool::files() {
 std::uint64_t LazyFile::Pool::resident_bytes() {
   std::uint64_t bytes = 0;
   for (const auto& file : files()) {
+    bytes += file->stray_bytes();
     const std::scoped_lock lock(file->mutex_);
     bytes += file->present_count_ * piece_bytes;
   }
@@ -99,6 +101,9 @@ std::uint64_t LazyFile::Pool::resident_bytes() {
 }
 
 void LazyFile::Pool::shrink_to(std::uint64_t bytes) {
+  for (const auto& file : files()) {
+    if (file->stray_bytes() > 0) file->punch_strays();
+  }
   const std::uint64_t resident = resident_bytes();
   if (resident <= bytes) return;
   const double excess = 1 - static_cast<double>(bytes) / static_cast<double>(resident);
@@ -256,6 +261,24 @@ Result<> LazyFile::install(Pieces pieces, std::string bytes) {
 
 void LazyFile::punch(Pieces pieces) {
   ::madvise(mapping_ + pieces.first * piece_bytes, page_ceil(bytes_in(pieces)), MADV_REMOVE);
+}
+
+std::uint64_t LazyFile::stray_bytes() {
+  const std::scoped_lock lock(mutex_);
+  struct stat status{};
+  if (::fstat(fd_.get(), &status) != 0) return 0;
+  const std::uint64_t held = status.st_blocks * S_BLKSIZE;
+  const std::size_t pieces = present_count_ + reads_in_flight_ * read_pieces_max;
+  return held - std::min(held, pieces * piece_bytes);
+}
+
+void LazyFile::punch_strays() {
+  for (off_t offset = 0; (offset = ::lseek(fd_.get(), offset, SEEK_DATA)) >= 0;) {
+    const std::size_t piece = offset / piece_bytes;
+    const std::scoped_lock lock(mutex_);
+    if (state_of(piece) == State::absent) punch({piece, piece + 1});
+    offset = static_cast<off_t>((piece + 1) * piece_bytes);
+  }
 }
 
 // The node cannot see which pieces are in use, so they go in turn.

@@ -53,6 +53,7 @@ class LazyFile : public std::enable_shared_from_this<LazyFile> {
 
     Result<std::shared_ptr<LazyFile>> open(std::uint64_t size, std::shared_ptr<Source> source);
     [[nodiscard]] std::size_t count() { return files().size(); }
+    /// With any holes that a program has filled.
     [[nodiscard]] std::uint64_t resident_bytes();
     /// Drops pieces until about so much is left. Each file gives up the same part of what it holds.
     void shrink_to(std::uint64_t bytes);
@@ -101,6 +102,9 @@ class LazyFile : public std::enable_shared_from_this<LazyFile> {
   Result<> install(Pieces pieces, std::string bytes);
   void punch(Pieces pieces);
   void evict(std::size_t count);
+  /// The memfd's pages beyond those that its pieces can account for.
+  [[nodiscard]] std::uint64_t stray_bytes();
+  void punch_strays();
   [[nodiscard]] std::uint64_t bytes_in(Pieces pieces) const;
   [[nodiscard]] std::size_t piece_count() const { return (size_ + piece_bytes - 1) / piece_bytes; }
 

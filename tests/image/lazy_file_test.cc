@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 #include <malloc.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <future>
 #include <random>
@@ -69,6 +71,23 @@ TEST_F(LazyFiles, NoReaderSeesAHoleWhilePiecesAreEvicted) {
       }
     });
   }
+}
+
+TEST_F(LazyFiles, HolesThatAProgramHasFilledAreCountedAndAreDroppedFirst) {
+  ASSERT_TRUE(file_->fetch(1 << 20));
+  const int fd = file_->pinned().fd;
+  void* unguarded = ::mmap(nullptr, size, PROT_READ, MAP_SHARED | MAP_POPULATE, fd, 0);
+  ASSERT_NE(unguarded, MAP_FAILED);
+  ::munmap(unguarded, size);
+  EXPECT_GE(pool_.resident_bytes(), size);
+
+  pool_.shrink_to(LazyFile::piece_bytes);
+
+  struct stat status{};
+  ASSERT_EQ(::fstat(fd, &status), 0);
+  EXPECT_EQ(status.st_blocks * S_BLKSIZE, LazyFile::piece_bytes);
+  EXPECT_EQ(file_->read(1 << 20, 9).value(), CountingSource::bytes_at(1 << 20, 9));
+  EXPECT_EQ(source_->reads, 1);
 }
 
 // A node's loop that freed 4 GiB missed its heartbeats, and lost its shards.
