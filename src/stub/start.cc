@@ -1,11 +1,13 @@
 // The stub's first moments: it shuts itself in, and stops for the node to load a program.
 
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <cerrno>
 
 #include "stub/clock_cache.h"
@@ -56,7 +58,7 @@ void tie_to_node() {
 }
 
 /// Linux ignores a limit of 0 if `core_pattern` names a program, and takes 1 to mean that that gets
-/// nothing. One that names a socket, or a hard limit of 0, leaves only the filter on memory.
+/// nothing. For one that names a socket, or a hard limit of 0, see `choose_user_map`.
 void forbid_core_dumps() {
   const long filter = system_call(SYS_open, address_of("/proc/self/coredump_filter"), O_WRONLY);
   if (filter >= 0) {
@@ -77,6 +79,12 @@ void drop_rights() {
     require(Step::drop_rights, system_call(SYS_setgid, mailbox.gid));
     require(Step::drop_rights, system_call(SYS_setuid, mailbox.uid));
     // Under fs.suid_dumpable it would still be dumped. Only a node that is root can read it now.
+    require(Step::drop_rights, system_call(SYS_prctl, PR_SET_DUMPABLE, 0));
+  } else if (system_call(SYS_geteuid) == 0) {
+    // It is root of a user namespace that its node owns, so that can still read it.
+    const __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3, .pid = 0};
+    const std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> none{};
+    require(Step::drop_rights, system_call(SYS_capset, address_of(&header), address_of(&none)));
     require(Step::drop_rights, system_call(SYS_prctl, PR_SET_DUMPABLE, 0));
   }
   require(Step::drop_rights, system_call(SYS_chdir, address_of("/")));

@@ -1,5 +1,6 @@
 """Other users of a machine, and its collector of crashes, learn none of a site's secrets."""
 
+import json
 import os
 import resource
 import stat
@@ -8,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from conftest import PATIENCE_S, eventually
+from reader import Reader
 
 STRANGER = 61235
 
@@ -98,3 +100,23 @@ def test_a_programs_memory_goes_into_no_core_dump_of_the_host(lone):
     limit = "1" if resource.getrlimit(resource.RLIMIT_CORE)[1] != 0 else "0"
     lines = Path(f"/proc/{pid}/limits").read_text().splitlines()
     assert [limit, limit] in [line.split()[4:6] for line in lines if "core file" in line]
+
+
+# Linux ignores that limit if `core_pattern` is a pipe.
+def test_a_program_is_undumpable_under_a_hard_limit_of_0_though_its_node_is_not_root():
+    reader = Reader()
+    try:
+        if reader.attempt("unshare --map-root-user true")[0] != 0:
+            pytest.skip("it needs user namespaces")
+        reader.install()
+        reader.run("ulimit -c 0; export PERDURE_DIR=~/site; perdure run --detach --name nap -- "
+                   "sh -c 'id -u; sleep 3600'")
+        eventually(lambda: reader.run("perdure logs nap") == reader.run("id -u"))
+        reader.run("perdure down && perdure up")
+        pid = eventually(lambda: json.loads(reader.run("perdure ps --json"))["processes"][0]["pid"])
+
+        # The files of an undumpable process are not its group's.
+        eventually(lambda: os.stat(f"/proc/{pid}/status").st_gid == 0)
+        assert "CapPrm:\t0000000000000000" in Path(f"/proc/{pid}/status").read_text()
+    finally:
+        reader.leave()

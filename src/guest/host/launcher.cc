@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <array>
 #include <csignal>
@@ -37,6 +39,16 @@ Result<Fd> make_stub_file() {
   return file;
 }
 
+/// Where no limit keeps a stub's registers from the collector of crashes, the stub must be
+/// undumpable. A node that is not root can then read it only if it is root of a user namespace.
+std::string choose_user_map() {
+  rlimit core{};
+  const bool limit_works =
+      ::getrlimit(RLIMIT_CORE, &core) == 0 && core.rlim_max > 0 &&
+      !read_file("/proc/sys/kernel/core_pattern").value_or("").starts_with('@');
+  return limit_works || ::geteuid() == 0 ? "" : fmt::format("0 {} 1", ::geteuid());
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Launcher>> Launcher::create() {
@@ -51,6 +63,7 @@ Result<std::unique_ptr<Launcher>> Launcher::create() {
 Launcher::Launcher(Fd stub, Fd lifeline)
     : stub_(std::move(stub)),
       lifeline_(std::move(lifeline)),
+      user_map_(choose_user_map()),
       reaper_([this](const std::stop_token& stop) { reap(stop); }) {}
 
 Result<pid_t> Launcher::spawn(int channel, int sender, int trace, int shared_memory) const {
@@ -64,7 +77,7 @@ Result<pid_t> Launcher::spawn(int channel, int sender, int trace, int shared_mem
   sources[stub::sender_fd] = sender;
   sources[stub::shared_fd] = shared_memory;
   sources[executable_fd] = stub_.get();
-  return spawn_with(sources, "perdure-guest");
+  return spawn_with(sources, "perdure-guest", user_map_);
 }
 
 void Launcher::dispose(pid_t pid) {

@@ -42,6 +42,8 @@ class Launcher {
   Fd stub_;
   /// The only writing end of a pipe. When it closes, Linux kills every stub.
   Fd lifeline_;
+  /// For `spawn_with`.
+  std::string user_map_;
   CodeSurveys surveys_;
 
   std::mutex mutex_;

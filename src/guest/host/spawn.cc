@@ -73,6 +73,8 @@ struct Plan {
   long highest;
   const char* path;
   const char* const* arguments;
+  const char* user_map;
+  std::size_t user_map_bytes;
   int error = 0;
 };
 
@@ -83,6 +85,10 @@ struct Plan {
   bool is_ready = ::syscall(SYS_close_range, plan.highest + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0;
   for (long target = 0; is_ready && target < plan.count; ++target)
     is_ready = ::syscall(SYS_dup2, plan.sources[target], target) >= 0;
+  if (is_ready && plan.user_map_bytes > 0 && ::syscall(SYS_unshare, CLONE_NEWUSER) == 0) {
+    const long map = ::syscall(SYS_open, "/proc/self/uid_map", O_WRONLY | O_CLOEXEC);
+    ::syscall(SYS_write, map, plan.user_map, plan.user_map_bytes);
+  }
   // A session would be a scheduler group, in which one program weighs as much as the whole node.
   if (is_ready && ::syscall(SYS_close_range, plan.count, ~0U, 0) == 0 &&
       ::syscall(SYS_setpgid, 0, 0) == 0) {
@@ -96,7 +102,8 @@ struct Plan {
 
 void prepare_spawning() { berths(); }
 
-Result<pid_t> spawn_with(std::span<const int> sources, const char* name) {
+Result<pid_t> spawn_with(std::span<const int> sources, const char* name,
+                         std::string_view user_map) {
   INVARIANT(!sources.empty() && sources.size() <= spawned_descriptors_max);
   const auto failure = [] { return fail_errno("cannot start a host process"); };
   const int count = static_cast<int>(sources.size());
@@ -111,7 +118,8 @@ Result<pid_t> spawn_with(std::span<const int> sources, const char* name) {
 
   const std::string path = fmt::format("/proc/self/fd/{}", count - 1);
   const std::array<const char*, 2> arguments{name, nullptr};
-  Plan plan{places.data(), count, std::ranges::max(places), path.c_str(), arguments.data()};
+  Plan plan{places.data(),    count,           std::ranges::max(places), path.c_str(),
+            arguments.data(), user_map.data(), user_map.size()};
   alignas(16) std::array<char, 32 << 10> stack;
   sigset_t all_signals;
   sigset_t usual;

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <span>
+#include <string_view>
 
 #include "base/result.h"
 
@@ -19,6 +20,9 @@ void prepare_spawning();
 ///
 /// It takes no longer in a process with much memory or many descriptors. posix_spawn would copy and
 /// close each of a node's thousands.
-Result<pid_t> spawn_with(std::span<const int> sources, const char* name);
+///
+/// With a `user_map`, as /proc/self/uid_map takes it, it gets a user namespace if it may have one.
+Result<pid_t> spawn_with(std::span<const int> sources, const char* name,
+                         std::string_view user_map = {});
 
 }  // namespace perdure::guest
