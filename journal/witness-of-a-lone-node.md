@@ -28,9 +28,10 @@ The cost is one file of 24 bytes for each such site, which stays after the site 
 
 - **The machine has one disk,** or the user's state folder is on the site's disk or on a network. Nothing else that the node can write would outlast the snapshot.
 - **The servers' folders** would serve where `control/` shares the node's disk and they do not. The node would then write to a server's disk on its commit path, and stand still whenever that did.
-- **The power fails too.** The note is then as old as the kernel's last write-back, about 30 s by default. A snapshot from within that time passes.
+- **The power fails too.** The note was at first as old as the kernel's last write-back, about 30 s by default, and a snapshot from within that time passed.
   An `fdatasync` after each note was built and not kept. It runs on the node's loop, so every call and command of the site would wait for the slower of two disks.
-  On a crowded machine with a fast disk, 500 journal syncs took 0.30 and 0.87 ms each without it, and 0.77 and 0.60 ms with it, which shows nothing. It was not timed on a slow disk, or moved off the loop.
+  On a crowded machine with a fast disk, 500 journal syncs took 0.30 and 0.87 ms each without it, and 0.77 and 0.60 ms with it, which shows nothing. It was not timed on a slow disk.
+  A thread now syncs the note, ten times a second at most, and no commit waits for it. So a snapshot passes only if all that it lacks was written in the last 0.1 s and one sync before the cut (`LogWitnessTest.ANoteOutlastsAPowerCut`).
 
 ## Second reader
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "base/file.h"
 
 namespace perdure::site {
@@ -7,8 +9,8 @@ namespace perdure::site {
 /// Notes on another disk how far the log of a site's only node has got, so that a snapshot of the
 /// node's disk is noticed though it has missed no start.
 ///
-/// The note follows each sync of the log and is never synced itself. So it may be behind after a
-/// power cut, but is never ahead of a sound disk.
+/// The note follows each sync of the log, and a thread syncs it ten times a second at most. So it
+/// may be that far behind after a power cut, but is never ahead of a sound disk.
 class LogWitness {
  public:
   /// One with an empty path notes nothing, and passes every log.
@@ -25,8 +27,11 @@ class LogWitness {
   void note(std::uint64_t batch) const;
 
  private:
+  struct OpenNote;
+
   Path file_;
-  Fd open_;
+  /// Null until `begin`.
+  std::shared_ptr<OpenNote> open_;
   std::uint64_t starts_ = 0;
 };
 
