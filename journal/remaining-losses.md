@@ -12,16 +12,18 @@ In each of these, two histories leave the same evidence and need opposite answer
 | Known issue | The argument |
 |---|---|
 | Two replicas are rolled back together | [What is in reach equals a sound site with a node away](old-disks.md#when-no-peer-saw-them-later) |
-| A one-node site is rolled back with its machine's only disk | [It equals a power cut](witness-of-a-lone-node.md#what-stays-open). With a second disk, the last 30 s before a power cut are a matter of cost: a sync for each commit |
+| A one-node site is rolled back with its machine's only disk | [It equals a power cut](witness-of-a-lone-node.md#what-stays-open). With a second disk, the last 0.1 s before a power cut are a matter of cost: every commit would wait for two disks in turn |
 | An incomplete copy lacks a file that was added after a crash | [It equals a whole copy](errors-in-doubt.md#a-copy-that-lacks-a-file) |
-| A snapshot of a disk is touched before the start | [It equals the host's own change to the current disk](errors-in-doubt.md#a-disk-whose-top-takes-no-mark) |
+| A snapshot's top and its last changed file are both touched before the start | [It equals the host's own change to the current disk](bugs/touched-snapshot-was-served.md) |
+| A rebind drops what a dead server wrote behind a partition | [It equals any rebind to a backup](bugs/rebind-gives-up-late-writes.md#an-old-server-that-is-idle), whose purpose is to go on without the later writes |
+| etcd sees a later mount, where its user may make no user namespace | [Only a mount namespace or a detached mount can hide one](bugs/disk-mounted-under-running-parts.md), and both need that right. Landlock's rules cover whatever is mounted below a folder |
 | A server's disk is rolled back across an accepted loss | [Only the lost disks knew of its last writes](bugs/rebind-gives-up-late-writes.md#a-copy-after-an-accepted-loss) |
-| Abandoned replicas answer a command | [They cannot hear that they were given up](bugs/given-up-replicas-run-again.md) |
+| Abandoned replicas answer a command | [They cannot hear that they were given up](bugs/given-up-replicas-run-again.md). All that the command can reach equals a sound site with one node and the name service off, which must answer |
 | An unattended restart drops the oldest leftovers | [Restarts are unbounded, and disks are not](packing-after-a-kill.md#past-the-room) |
 | Old formats | [Rot equals a tear](bugs/rot-in-an-old-last-frame.md), [a lost write equals an edit](bugs/old-write-is-set-aside-after-a-touch.md), and [a lone table has nothing to be compared with](bugs/foreign-names.md) |
 | An image of a site's disk, or a copy from 0.3.1 | [It equals the original after a move](bugs/copy-of-a-site.md) |
 | A new site on a mount point with no note in sight | [It equals a first `up`](bugs/site-disk-not-mounted.md). To ignore a stranger's note for a folder that holds files is a choice |
-| The host takes a lock after a reboot, and a write lands as it does | [Linux keeps no lock through a reboot, and no descriptor crosses machines](locks-have-no-term.md#the-host-can-still-read-half-done-work-in-a-gap) |
+| The host takes a lock after a reboot, and a write lands as it does | [Linux keeps no lock through a reboot, and no descriptor crosses machines](locks-have-no-term.md#the-host-can-still-read-half-done-work-in-a-gap). Under systemd, [logins and cron now wait](bugs/logins-came-before-the-locks.md) |
 | Two equal changes at a power cut | [Both leave the same disk](time-of-death.md#what-cannot-be-decided). For a kill of both processes, io_uring would do, and was timed at 40 µs for each append against 0.6 |
 | A message is overtaken after a timeout | [Four designs were modelled, and none can keep all four properties](order-after-a-given-up-take.md) |
 
@@ -84,6 +86,5 @@ would miss `old-machines-with-no-witness-lose-a-journal`, where all three have t
 
 | Known issue | What is known |
 |---|---|
-| A replaced machine votes beside members that still name it | Committing each replacement in the shards' logs would let any two other members show it. That changes the replication protocol and its model, and was not built |
 | A corrupt index or row header in PostgreSQL is served | [Four guards were tried in SQL](bugs/flipped-bit-in-an-external-database.md#an-attempt-at-indexes-and-row-headers), and each missed one of the two. A second copy of each key and balance, or refusing a database without `data_checksums`, would work. Neither was built |
 | Two runs of 0.3.0 had unexplained reports | The trace of [the run at 300 nodes](runs/separate-hosts-0.3.0.md) was not kept, so its cause cannot now be shown. [A fault of the checker](bugs/unfinished-replay-taken-for-loss.md) was fixed afterwards, and P1, P4 and P11 held when that seed was run again. [`dark-rack`](runs/replicated-lab.md) passed when it was repeated. No defect is known that could be fixed, and none has been ruled out |

@@ -54,11 +54,15 @@ The attempt to refute this was to keep keys for each source account. [That was b
 In `program-reads-an-old-saved-journal`, the file holds only the bytes that a program wrote. The site has no record of where commands saved such files, and an archive may be compressed or encrypted.
 The only other evidence is the file's mode, and [a rule on that](bugs/rights-that-stay-wide.md) hid users' own files. The argument stands. Saving the journal again marks it.
 
+A narrower rule was proposed later: to hide an owner-only file unless it is bundled or named on the command line. It was not built, because it would hide nothing that matters. On other sites a program reaches such a file only through a bundle, as in the script,
+or a mount, where programs keep owner-only files of their own. On a personal site the rule would hide `~/.ssh`, `~/.netrc` and `~/.pgpass`, which no command line names.
+
 ## A crashed stub's registers
 
 This takes [a fault in the stub itself](bugs/core-dump-of-a-stub.md), of which none is known, a node that is not root, and a collector that ignores the stub's limit on core files.
 An undumpable stub would close the gap, but such a node could then not read the program's memory. A node could refuse to start on such a machine, which protects nothing from the collector's administrator, who can read that memory anyway.
 The argument stands. It was checked by reading only, since a test would change a setting of the whole machine.
+It was [later refuted](bugs/core-dump-of-a-stub.md) for users who may make a user namespace.
 
 ## "See compatibility"
 
