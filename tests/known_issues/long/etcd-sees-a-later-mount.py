@@ -5,8 +5,7 @@ namespaces."""
 
 import os
 
-import case
-from known_case import CONTROL, NOBODY, SITE, TMP, need, part, perdure, sh, until, verdict
+from known_case import CONTROL, NOBODY, SITE, TMP, case, need, part, perdure, sh, until, verdict
 
 if not CONTROL:
     # Linux gives no user namespace to a process whose root is not that of its mount namespace.
