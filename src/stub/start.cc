@@ -7,7 +7,6 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 
-#include <array>
 #include <cerrno>
 
 #include "stub/clock_cache.h"
@@ -83,7 +82,7 @@ void drop_rights() {
   } else if (system_call(SYS_geteuid) == 0) {
     // It is root of a user namespace that its node owns, so that can still read it.
     const __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3, .pid = 0};
-    const std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> none{};
+    const __user_cap_data_struct none[_LINUX_CAPABILITY_U32S_3]{};
     require(Step::drop_rights, system_call(SYS_capset, address_of(&header), address_of(&none)));
     require(Step::drop_rights, system_call(SYS_prctl, PR_SET_DUMPABLE, 0));
   }
