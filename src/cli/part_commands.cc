@@ -129,7 +129,8 @@ Result<int> run_coordinator(const site::PartContext& context) {
   };
   coordinator::Coordinator coordinator(
       *context.loop, *context.network, *control,
-      {.roll = {site.node_places(), site.node_addresses()},
+      {.name = context.part.name,
+       .roll = {site.node_places(), site.node_addresses()},
        .shard_count = site.shard_count,
        .patience = site.patience,
        .may_found = std::bind_front(&site::FoundingCheck::check, &founding),

@@ -116,7 +116,8 @@ class LocalStore final : public Store {
                      std::move(done));
   }
 
-  void lease(const std::string& key, Duration /*term*/, Done<bool> done) override {
+  void lease(const std::string& key, const std::string& /*holder*/, Duration /*term*/,
+             Done<bool> done) override {
     worker_->compute([this, key] { return folder_.lease(key); }, std::move(done));
   }
 

@@ -39,10 +39,12 @@ class Store {
   /// Writes durably if the key is still at `expected`, and says whether it was.
   virtual void compare_and_put(const std::string& key, Revision expected, std::string value,
                                Done<bool> done) = 0;
-  /// Takes or renews the lease on `key` for this Store, and says whether it holds it now. Another
-  /// can take it once `term` has passed without a renewal. A holder may stall at any moment, so a
-  /// lease can share out work but cannot make it safe.
-  virtual void lease(const std::string& key, Duration term, Done<bool> done) = 0;
+  /// Takes or renews the lease on `key` for `holder`, and says whether it holds it now. Another
+  /// can take it once `term` has passed without a renewal. A holder that has restarted need not
+  /// wait for that. A holder may stall at any moment, so a lease can share out work but cannot make
+  /// it safe.
+  virtual void lease(const std::string& key, const std::string& holder, Duration term,
+                     Done<bool> done) = 0;
 };
 
 }  // namespace perdure::control

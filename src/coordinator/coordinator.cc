@@ -140,20 +140,22 @@ void Coordinator::begin_round() {
     options_.roll = *std::exchange(next_roll_, std::nullopt);
     nodes_.set_nodes(options_.roll.addresses);
   }
-  control_.lease(election_key, election_term, lifetime_.guard([this](const Result<bool>& held) {
-    control_answers_ = held.has_value();
-    const bool elected = held.value_or(false);
-    if (std::exchange(is_elected_, elected) != elected) {
-      spdlog::info(elected ? "elected" : "no longer elected");
-    }
-    // Another may have watched since. But a coordinator whose link flaps may keep its lease, and
-    // knows more than its notes say.
-    if (loop_.now() - elected_at_ > watch_gap_max) steward_.reset();
-    if (!elected) return end_round(held ? Result<>{} : std::unexpected(held.error()));
-    elected_at_ = loop_.now();
-    nodes_.ask_each(survey_requests(), node_patience,
-                    [this](const Replies& replies) { on_replies(replies); });
-  }));
+  control_.lease(election_key, options_.name, election_term,
+                 lifetime_.guard([this](const Result<bool>& held) {
+                   control_answers_ = held.has_value();
+                   const bool elected = held.value_or(false);
+                   if (std::exchange(is_elected_, elected) != elected) {
+                     spdlog::info(elected ? "elected" : "no longer elected");
+                   }
+                   // Another may have watched since. But a coordinator whose link flaps may keep
+                   // its lease, and knows more than its notes say.
+                   if (loop_.now() - elected_at_ > watch_gap_max) steward_.reset();
+                   if (!elected)
+                     return end_round(held ? Result<>{} : std::unexpected(held.error()));
+                   elected_at_ = loop_.now();
+                   nodes_.ask_each(survey_requests(), node_patience,
+                                   [this](const Replies& replies) { on_replies(replies); });
+                 }));
 }
 
 NodeAdmin::Requests Coordinator::survey_requests() const {

@@ -30,6 +30,8 @@ class Coordinator {
   using FirstRecords = std::map<ShardId, std::string>;
 
   struct Options {
+    /// No other coordinator of the site has the same.
+    std::string name;
     Roll roll;
     std::size_t shard_count = 0;
     /// Only a test turns it off, to found a site as an earlier release did.

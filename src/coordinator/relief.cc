@@ -46,7 +46,8 @@ bool Relief::shed(const ShardView& shard) {
   }
   const auto may_take = [&](NodeId node) { return headroom_.may_relieve(node, giver, use); };
   const Nodes members = able_members(shard);
-  const bool may_go_home = std::ranges::count(members, home_of(shard)) > 0;
+  const bool may_go_home =
+      std::ranges::count(members, home_of(shard)) > 0 && !shard.lacks_copies(home_of(shard));
   std::optional<NodeId> taker;
   if (may_go_home) taker = best_of({home_of(shard)}, shard, may_take);
   if (!taker) taker = best_of(members, shard, may_take);
@@ -128,7 +129,7 @@ bool Relief::refill(const ShardView& shard) {
   const Amount use = census_.peak_use_of(shard);
   if (home == giver || use.cores < shed_cores_min || !headroom_.gains(home, giver) ||
       !headroom_.may_settle(home, giver, use) || !means_.can_take(home, shard) ||
-      headroom_.has_tried(shard, home)) {
+      shard.lacks_copies(home) || headroom_.has_tried(shard, home)) {
     return false;
   }
   note(giver, "gives back", shard, home);
@@ -142,8 +143,8 @@ std::optional<NodeId> Relief::best_of(Nodes nodes, const ShardView& shard,
   std::erase_if(nodes, [&](NodeId node) { return !may_take(node); });
   if (nodes.empty()) return std::nullopt;
   return std::ranges::min(nodes, {}, [&](NodeId node) {
-    return std::tuple(busy_.is_in_the_way(shard, node), headroom_.load(node),
-                      headroom_.cores_used(node));
+    return std::tuple(shard.lacks_copies(node), busy_.is_in_the_way(shard, node),
+                      headroom_.load(node), headroom_.cores_used(node));
   });
 }
 

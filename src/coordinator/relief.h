@@ -21,7 +21,7 @@ class Relief {
    public:
     virtual ~Means() = default;
 
-    /// Whether that member could be handed it now.
+    /// Whether that member could be handed it now, if its copies of servers' data prove whole.
     [[nodiscard]] virtual bool can_take(NodeId member, const ShardView& shard) const = 0;
     /// The nodes that could begin to copy it now, to join `others`.
     [[nodiscard]] virtual Nodes builders_of(const ShardView& shard, const Nodes& others) = 0;

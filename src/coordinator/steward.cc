@@ -422,8 +422,14 @@ class Steward::Round final : Relief::Means {
   /// Whether that member could run it now. On a full site most nodes have lately been behind in
   /// some shard, so shedding asks no more.
   [[nodiscard]] bool can_own(NodeId node, const ShardView& shard) const {
+    return can_try(node, shard) && !shard.lacks_copies(node);
+  }
+
+  /// After a restart, a member's copies count as lacking until it has opened them. As an heir it
+  /// does that, and the move is given up if they cannot serve.
+  [[nodiscard]] bool can_try(NodeId node, const ShardView& shard) const {
     return is_in_service(node) && !has_given_up(node, shard) && terrain_.may_hold(node) &&
-           !shard.is_ailing(node) && !shard.lacks_copies(node) && !shard.is_failing(node) &&
+           !shard.is_ailing(node) && !shard.is_failing(node) &&
            std::ranges::count(shard.status.standing_last(), node.value()) == 0;
   }
 
@@ -443,7 +449,7 @@ class Steward::Round final : Relief::Means {
   }
 
   [[nodiscard]] bool can_take(NodeId member, const ShardView& shard) const override {
-    return can_own(member, shard) && !steward_.is_suspect(member);
+    return can_try(member, shard) && !steward_.is_suspect(member);
   }
 
   [[nodiscard]] Nodes builders_of(const ShardView& shard, const Nodes& others) override {

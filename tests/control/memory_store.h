@@ -50,7 +50,8 @@ class MemoryStore final : public control::Store {
     });
   }
 
-  void lease(const std::string& key, Duration term, control::Done<bool> done) override {
+  void lease(const std::string& key, const std::string& /*holder*/, Duration term,
+             control::Done<bool> done) override {
     answer(std::move(done), [&] {
       auto& [holder, end] = data_.leases[key];
       if (holder != number_ && end > loop_.now()) return false;

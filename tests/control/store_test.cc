@@ -48,8 +48,9 @@ class Stores : public ::testing::TestWithParam<int> {
         .wait_for<bool>([&](auto done) { store->compare_and_put(key, expected, value, done); })
         .value();
   }
-  bool lease(Store& holder, Duration term) const {
-    return context.wait_for<bool>([&](auto done) { holder.lease("chair", term, done); }).value();
+  bool lease(Store& through, const std::string& holder, Duration term) const {
+    return context.wait_for<bool>([&](auto done) { through.lease("chair", holder, term, done); })
+        .value();
   }
 
   testing::ScratchFolder scratch;
@@ -85,18 +86,26 @@ TEST_P(Stores, AListHoldsOnlyItsOwnFolderInOrder) {
 TEST_P(Stores, ALeaseHasOneHolderAtATime) {
   const auto rival = context.control_store();
 
-  EXPECT_TRUE(lease(*store, 10min));
-  EXPECT_FALSE(lease(*rival, 10min));
-  EXPECT_TRUE(lease(*store, 10min));
+  EXPECT_TRUE(lease(*store, "one", 10min));
+  EXPECT_FALSE(lease(*rival, "other", 10min));
+  EXPECT_TRUE(lease(*store, "one", 10min));
 }
 
 TEST_P(Stores, ALeasePassesOnOnceItsHolderIsGone) {
-  ASSERT_TRUE(lease(*store, 1s));
+  ASSERT_TRUE(lease(*store, "one", 1s));
   store = context.control_store();
 
-  for (int tries = 0; tries < 1000 && !lease(*store, 10min); ++tries) context.run_for(50ms);
+  for (int tries = 0; tries < 1000 && !lease(*store, "other", 10min); ++tries)
+    context.run_for(50ms);
 
-  EXPECT_TRUE(lease(*store, 10min));
+  EXPECT_TRUE(lease(*store, "other", 10min));
+}
+
+TEST_P(Stores, AHolderThatHasRestartedHasItsLeaseAtOnce) {
+  ASSERT_TRUE(lease(*store, "one", 10min));
+  store = context.control_store();
+
+  EXPECT_TRUE(lease(*store, "one", 10min));
 }
 
 INSTANTIATE_TEST_SUITE_P(Control, Stores, ::testing::Values(1, 2),

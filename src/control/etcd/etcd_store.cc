@@ -6,6 +6,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "base/hash.h"
 #include "control/etcd/gateway.h"
 #include "control/etcd/seal.h"
 
@@ -96,23 +97,18 @@ class EtcdStore final : public Store {
          [](const Json& reply) { return reply.value("succeeded", false); });
   }
 
-  void lease(const std::string& key, Duration term, Done<bool> done) override {
-    Done<std::string> then_claim = [this, key, done = std::move(done)](auto id) mutable {
-      if (!id) return done(std::unexpected(id.error()));
-      if (id->empty()) {
-        lease_ids_.erase(key);
-        return done(false);
-      }
-      lease_ids_[key] = *id;
-      claim(key, *id, std::move(done));
+  /// Etcd gives each lease a whole new term when it restarts. So a lease's ID follows from its
+  /// holder, which can then carry on with it.
+  void lease(const std::string& key, const std::string& holder, Duration term,
+             Done<bool> done) override {
+    const std::string id = std::to_string(hash64(holder, hash64(key)) >> 1 | 1);
+    Done<bool> then_claim = [=, this, done = std::move(done)](Result<bool> is_alive) mutable {
+      if (!is_alive) return done(std::move(is_alive));
+      if (*is_alive) return claim(key, id, std::move(done));
+      grant(key, id, term, std::move(done));
     };
-    if (lease_ids_.contains(key)) {
-      call("/v3/lease/keepalive", {{"ID", lease_ids_[key]}}, std::move(then_claim),
-           [](const Json& reply) { return id_if_alive(reply.at("result")); });
-    } else {
-      call("/v3/lease/grant", {{"TTL", std::chrono::ceil<std::chrono::seconds>(term).count()}},
-           std::move(then_claim), &id_if_alive);
-    }
+    call("/v3/lease/keepalive", {{"ID", id}}, std::move(then_claim),
+         [](const Json& reply) { return reply.at("result").contains("TTL"); });
   }
 
  private:
@@ -142,8 +138,13 @@ class EtcdStore final : public Store {
     gateways_.emplace_back(loop_, keys_, members_);
   }
 
-  static std::string id_if_alive(const Json& lease) {
-    return lease.contains("TTL") ? lease.value("ID", "") : "";
+  void grant(const std::string& key, const std::string& id, Duration term, Done<bool> done) {
+    Done<bool> then_claim = [=, this, done = std::move(done)](Result<bool> is_alive) mutable {
+      is_alive.value_or(false) ? claim(key, id, std::move(done)) : done(std::move(is_alive));
+    };
+    call("/v3/lease/grant",
+         {{"ID", id}, {"TTL", std::chrono::ceil<std::chrono::seconds>(term).count()}},
+         std::move(then_claim), [](const Json& reply) { return reply.contains("TTL"); });
   }
 
   /// Ties the key to the lease, unless it exists.
@@ -181,7 +182,6 @@ class EtcdStore final : public Store {
   net::KeyRing keys_;
   std::vector<io::Address> members_;
   FindMoves find_moves_;
-  std::map<std::string, std::string> lease_ids_;
   /// The last is for `members_`. The others may still have requests to finish.
   std::list<Gateway> gateways_;
 };
