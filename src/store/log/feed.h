@@ -20,8 +20,8 @@ class Feeds {
   void clear() { feeds_.clear(); }
 
   /// Sends the slices that are due. Only an owner has `partners`, and unless it `feeds_all`, it
-  /// keeps back what they do not wait for.
-  void send(const Partners* partners, std::uint64_t committed, bool feeds_all);
+  /// keeps back what they do not wait for. `claim` is as in Election.
+  void send(const Partners* partners, Ballot claim, std::uint64_t committed, bool feeds_all);
   /// Whether some member has yet to be sent an entry or a trim.
   [[nodiscard]] bool is_behind() const;
 
@@ -40,6 +40,8 @@ class Feeds {
     /// A slice ends with the entry that takes it below zero.
     std::int64_t credit_bytes = 0;
     std::uint64_t ticket = 0;
+    /// As in wire::Fetch.
+    Ballot ballot;
     bool has_ended = false;
   };
 

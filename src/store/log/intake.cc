@@ -19,9 +19,11 @@ constexpr Ticks blob_wait_ticks = ticks(1s);
 
 }  // namespace
 
-void Intake::start(NodeId source) {
+void Intake::start(NodeId source, Ballot ballot) {
   stop();
-  source_ = just_asked_ = source;
+  source_ = source;
+  ballot_ = ballot;
+  if (ballot == Ballot{}) just_asked_ = source;
   ++ticket_;
   send_fetch(window_bytes, log_.head());
 }
@@ -35,15 +37,23 @@ void Intake::stop() {
   feed_ended_ = false;
   waited_ = 0;
   source_.reset();
+  ballot_ = {};
   taken_bytes_ = 0;
   committed_ = 0;
 }
 
 std::optional<NodeId> Intake::next_source(const Roster& roster, NodeId self, bool needs_best) {
+  if (ballot_ != Ballot{} && ballot_ != log_.promise()) stop();
   if (const Report* owner = roster.leader(log_.promise())) {
+    // From here on it is fed as any follower is.
+    ballot_ = {};
     return source_ == owner->node ? std::nullopt : std::optional(owner->node);
   }
-  if (!needs_best) stop();
+  const Report* candidate = needs_best ? nullptr : roster.claimant(log_.promise());
+  if (candidate != nullptr && source_ == candidate->node && ballot_ != Ballot{})
+    return std::nullopt;
+  if (!needs_best || ballot_ != Ballot{}) stop();
+  if (candidate != nullptr) return candidate->node;
   if (!needs_best || source_) return std::nullopt;
   const Report* best = roster.best_log(self);
   // A log may be shorter than its last report says, so the same one is asked once a tick.
@@ -66,7 +76,10 @@ void Intake::send_fetch(std::size_t credit_bytes, std::optional<Position> head) 
   fetch.set_shard(log_.shard().value());
   fetch.set_ticket(ticket_);
   fetch.set_credit_bytes(credit_bytes);
-  if (head) head->copy_to(fetch.mutable_head());
+  if (head) {
+    head->copy_to(fetch.mutable_head());
+    fetch.set_ballot(ballot_.value());
+  }
   mesh_.send(*source_, fetch);
 }
 
@@ -123,6 +136,7 @@ Nodes Intake::holders() const {
 
 void Intake::on_slice(NodeId from, Slice& slice) {
   if (from != source_ || slice.ticket != ticket_) return;
+  if (ballot_ != Ballot{} && slice.leading != ballot_) return stop();
   INVARIANT(slice.leading <= log_.promise() && slice.head.ballot <= log_.promise());
   if (slice.base_config && !note_trim(slice)) return stop();
   feed_ended_ = slice.is_last;

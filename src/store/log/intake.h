@@ -33,10 +33,12 @@ class Intake {
   [[nodiscard]] bool has_work() const;
 
   /// Drops what has not been taken, and asks `source` for its log.
-  void start(NodeId source);
+  /// With a `ballot`, the source stands for that, and answers once it has won.
+  void start(NodeId source, Ballot ballot);
   void stop();
   /// Whom to `start` on, if not its present source: the owner, or else the best log if a proof or
-  /// an election `needs_best`. With no need of any, it stops.
+  /// an election `needs_best`. Otherwise the candidate that has our vote, which saves its first
+  /// commit a round trip. With no need of any, it stops.
   [[nodiscard]] std::optional<NodeId> next_source(const Roster& roster, NodeId self,
                                                   bool needs_best);
   void on_session(NodeId peer);
@@ -97,6 +99,8 @@ class Intake {
 
   Log& log_;
   std::optional<NodeId> source_;
+  /// Unless it is 0, only the owner of this ballot may feed it.
+  Ballot ballot_;
   /// Of the latest fetch. Slices under any other are ignored.
   std::uint64_t ticket_ = 0;
   /// Taken, and not yet given back to the source as credit.
