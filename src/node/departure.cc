@@ -110,6 +110,10 @@ bool Departure::is_overdue() {
   const Duration taken = facilities_.loop.now() - began_at_;
   if (shard_.is_stopping()) {
     give_up("this node is being stopped");
+  } else if (is_offer_ && !shard_.is_quiesced() &&
+             facilities_.replays.behind() < process::ReplayBarrier::crowd &&
+             std::ranges::none_of(shard_.awake(), &Process::is_behind)) {
+    give_up("its processes have resumed here first");
   } else if (taken >= (may_keep_ ? time_max : forced_time_max)) {
     give_up(stage_ == Stage::saving ? "a checkpoint has taken too long"
                                     : "the heir has not caught up");
@@ -163,11 +167,13 @@ void Departure::on_answer(std::string_view bytes) {
 
 Result<> Departure::take_up(const Trouble& trouble) {
   const Process* process = shard_.with_id(process::stored_id<ProcessId>(trouble.process()));
-  // One that does not run here either has nothing to lose.
-  if (process == nullptr ||
-      (process->live() == nullptr && !chosen_.contains(process->history().id())))
-    return {};
+  if (process == nullptr) return {};
   const process::History& history = process->history();
+  if (process->live() == nullptr && !chosen_.contains(history.id())) {
+    // One that does not run here either has nothing to lose, but an offer must gain something.
+    if (!is_offer_ || process->life() == nullptr || history.checkpoint().count() == 0) return {};
+    return fail(EAGAIN, "the heir is no quicker with {}", history.spec().name());
+  }
   if (trouble.kind() == Trouble::NO_MEMORY && may_keep_)
     return fail(ENOMEM, "the heir lacks the memory for {}", history.spec().name());
   if (trouble.kind() == Trouble::FAILED && process->life() == nullptr && history.newest() <= asked_)
@@ -177,6 +183,7 @@ Result<> Departure::take_up(const Trouble& trouble) {
 }
 
 void Departure::after_round(Duration lag) {
+  if (std::ranges::none_of(shard_.all(), &Process::live)) return after_last_round();
   if (awaits_outside()) return begin_round();
   const Instant now = facilities_.loop.now();
   if (!postponed_at_ || now - *postponed_at_ >= 2 * postponement) postpone_checkpoints();
@@ -189,7 +196,7 @@ void Departure::after_round(Duration lag) {
   // What is saved stands still from then on, so the heir must first show that it can keep up. But
   // it may be those very processes that hold it back.
   if (has_unsaved() && (keeps_up || rounds_ > 1)) return begin_saving();
-  keeps_up || has_saved_ ? enter(Stage::halting) : begin_round();
+  keeps_up || has_saved_ || (is_offer_ && rounds_ > 1) ? enter(Stage::halting) : begin_round();
 }
 
 void Departure::after_last_round() {
@@ -201,10 +208,11 @@ void Departure::after_last_round() {
     return;
   }
   const Instant now = facilities_.loop.now();
+  const Duration halted = now - halted_at_.value_or(now);
   spdlog::info(
       "shard {}: its heir is ready after {} rounds in {} ms, {} ms since the halt; {} of {} "
       "processes move by checkpoint",
-      id_.value(), rounds_, (now - began_at_) / 1ms, (now - halted_at_) / 1ms, chosen_.size(),
+      id_.value(), rounds_, (now - began_at_) / 1ms, halted / 1ms, chosen_.size(),
       shard_.all().size());
   stage_ = Stage::over;
   std::exchange(done_, nullptr)();
@@ -271,7 +279,7 @@ bool Departure::halt_all() {
     if (is_chosen(*process)) continue;
     if (Life* life = process->live()) {
       if (!life->is_halting()) {
-        halted_at_ = facilities_.loop.now();
+        halted_at_ = halted_at_.value_or(facilities_.loop.now());
         life->postpone_checkpoints(postponement);
       }
       if (can_halt(*process)) {
@@ -304,6 +312,7 @@ bool Departure::can_halt(const Process& process) {
 
 void Departure::release_halted() {
   cpu_at_halt_.clear();
+  halted_at_.reset();
   for (const Process* process : shard_.all()) {
     if (Life* life = process->live()) life->go_on();
   }

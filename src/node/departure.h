@@ -66,6 +66,7 @@ class Departure {
   Task done_;
   /// Otherwise this node is drained, or cannot stay the owner.
   bool may_keep_ = facilities_.store.may_keep(id_);
+  bool is_offer_ = facilities_.store.is_offered(id_);
   Stage stage_ = Stage::marking;
   Instant entered_at_;
   /// Moved on by the time that it waits for outside servers.
@@ -85,7 +86,7 @@ class Departure {
   int early_checkpoints_ = 0;
   /// The CPU time of those that were still computing when they were asked to halt.
   std::map<ProcessId, Duration> cpu_at_halt_;
-  Instant halted_at_;
+  std::optional<Instant> halted_at_;
 
   io::Timer timer_{facilities_.loop, [this] { look(); }};
   Lifetime lifetime_;

@@ -13,6 +13,13 @@ Heir::Heir(process::Facilities& facilities, process::ShardLog& log, Rehearsal& r
   rehearsal_.follow(lifetime_.guard([this] { look_.schedule(); }));
 }
 
+void Heir::decline(store::Store& store, ShardId shard, const store::HeirQuestion& question,
+                   std::string reason) {
+  HeirsAnswer refusal;
+  refusal.set_error(std::move(reason));
+  store.answer_owner(shard, question, refusal.SerializeAsString());
+}
+
 void Heir::on_asked(const store::HeirQuestion& question) {
   if (question.ballot != question_.ballot) {
     reader_ = {};
@@ -30,9 +37,8 @@ void Heir::look() {
     if (!read_some()) return;
     auto histories = reader_.copy_changed(log_);
     if (!histories) {
-      HeirsAnswer refusal;
-      refusal.set_error(histories.error().message);
-      return answer(std::move(refusal));
+      stage_ = Stage::answered;
+      return decline(facilities_.store, log_.shard(), question_, histories.error().message);
     }
     for (auto& history : *histories) rehearsal_.add(std::move(history));
     stage_ = Stage::replaying;

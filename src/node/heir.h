@@ -14,6 +14,9 @@ class Heir {
   Heir(process::Facilities& facilities, process::ShardLog& log, Rehearsal& rehearsal);
 
   [[nodiscard]] const store::HeirQuestion& question() const { return question_; }
+  /// Answers a question with an error.
+  static void decline(store::Store& store, ShardId shard, const store::HeirQuestion& question,
+                      std::string reason);
   /// As store::Owner::on_asked_to_inherit.
   void on_asked(const store::HeirQuestion& question);
 

@@ -13,6 +13,7 @@
 #include "metrics/page.h"
 #include "node/command_handler.h"
 #include "node/departure.h"
+#include "node/offers.h"
 #include "node/reception.h"
 #include "node/speed_meter.h"
 #include "node/successions.h"
@@ -99,6 +100,7 @@ class Node final : public store::Owner {
   void on_hand_over_given_up(ShardId shard) override;
   void on_asked_to_inherit(ShardId shard, const store::HeirQuestion& question) override;
   void on_inheritance_off(ShardId shard) override;
+  [[nodiscard]] bool takes_offers() const override { return offers_ && offers_->are_taken(); }
   [[nodiscard]] bool is_recovering() const override;
   void weigh(store::AdminReply& reply) const override;
 
@@ -160,6 +162,7 @@ class Node final : public store::Owner {
 
   Admission admission_{loop_, [this] { return load(); }, options_.memory};
   std::optional<Successions> successions_;
+  std::optional<Offers> offers_;
   std::map<ShardId, Owned> shards_;
   /// Shards that this node owns but cannot read, and why.
   std::map<ShardId, std::string> unreadable_;

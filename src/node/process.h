@@ -40,6 +40,8 @@ class Process {
   /// Null unless it is running and has caught up.
   [[nodiscard]] process::Life* live() const;
 
+  [[nodiscard]] bool is_behind() const { return life_ && life_->is_behind(); }
+
   // What watching/process_status.h shows.
 
   [[nodiscard]] process::Facilities& facilities() const { return facilities_; }

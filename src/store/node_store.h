@@ -45,6 +45,10 @@ class NodeStore final : public Store {
   void erase(ShardId shard, LogIndex index) override;
   void confirm(ShardId shard, Task done) override;
   [[nodiscard]] bool pass_on(ShardId shard) override { return replicas_.find(shard)->pass_on(); }
+  [[nodiscard]] bool offer(ShardId shard) override { return replica_of(shard).offer(); }
+  [[nodiscard]] bool is_offered(ShardId shard) const override {
+    return replica_of(shard).is_offered();
+  }
   void ask_heir(ShardId shard, std::function<void(std::string_view)> on_answer) override;
   void give_up_hand_over(ShardId shard, std::string reason) override {
     replica_of(shard).give_up_hand_over(std::move(reason));

@@ -11,16 +11,16 @@ namespace {
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
-/// A site with one shard of four processes, which have had their first checkpoints.
+/// A site with one shard of processes, which have had their first checkpoints.
 class Move {
  public:
   /// Without `has_routines`, they compute and are pre-empted at random, and one is parallel.
-  explicit Move(std::uint64_t seed = 1, bool has_routines = true)
+  explicit Move(std::uint64_t seed = 1, bool has_routines = true, std::size_t count = 4)
       : site(seed, {.shards = 1,
                     .servers = {call_sim::server_names.begin(), call_sim::server_names.end()},
                     .routines = std::vector(
-                        4, has_routines ? std::optional(call_sim::Routine{"ledger-0", 10ms})
-                                        : std::nullopt),
+                        count, has_routines ? std::optional(call_sim::Routine{"ledger-0", 10ms})
+                                            : std::nullopt),
                     .log_file_bytes = store::Options().log_file_bytes}) {
     EXPECT_TRUE(site.found());
     site.coordinator.kill();
@@ -50,9 +50,14 @@ class Move {
     for (call_sim::ProcessModel& process : site.processes) process.diverges = true;
   }
 
-  void slow_programs_on(Host& host) {
+  void restart_site() {
+    for (Host& host : site.hosts) host.crash(true);
+    for (Host& host : site.hosts) host.start();
+  }
+
+  void slow_programs_on(Host& host, Duration run_time = 40ms) {
     for (std::size_t process = 0; process < site.processes.size(); ++process)
-      host.kernels_of(process).run_time = 40ms;
+      host.kernels_of(process).run_time = run_time;
   }
 
   /// Of any process, between two of its new calls. It runs the site for `time`.
@@ -190,6 +195,50 @@ TEST(PlannedMove, OfADrainedNodeGoesByCheckpointIfNoHeirCanCatchUp) {
 
   EXPECT_NE(move.view().owner.value(), move.giver_id());
   move.expect_all_to_run();
+}
+
+constexpr std::size_t crowd = 12;
+
+TEST(Race, GivesTheShardOfANodeThatIsSlowToResumeToAMember) {
+  Move move(1, true, crowd);
+  move.restart_site();
+  move.slow_programs_on(move.giver(), 1s);
+
+  EXPECT_LT(move.longest_pause(4s) / 1ms, 2000);
+  EXPECT_EQ(move.view().owner, move.heir_id());
+  move.expect_all_to_run();
+}
+
+TEST(Race, LeavesTheShardWithANodeThatIsReadyFirst) {
+  Move move(1, true, crowd);
+  move.restart_site();
+  for (Host& host : move.site.hosts) move.slow_programs_on(host, 1s);
+  move.site.run_for(2s);
+  ASSERT_TRUE(move.view().status.has_heir());
+
+  move.slow_programs_on(move.giver(), 50us);
+  move.site.run_for(3s);
+
+  const coordinator::ShardView after = move.view();
+  EXPECT_EQ(after.owner, move.giver_id());
+  EXPECT_FALSE(after.status.changing());
+  EXPECT_EQ(after.status.moves_given_up(), 0);
+  move.expect_all_to_run();
+}
+
+TEST(Race, OutlastsACrashOfEitherNodeAtAnyTime) {
+  for (int step = 0; step < 8; ++step) {
+    SCOPED_TRACE(step);
+    Move move(1, true, crowd);
+    move.restart_site();
+    move.slow_programs_on(move.giver(), 1s);
+    for (int looks = 0; !move.view().status.has_heir(); ++looks) ASSERT_LT(looks, 2000);
+    move.site.run_for(step / 2 * 15ms);
+
+    (step % 2 == 0 ? move.giver() : move.heir()).crash(true);
+
+    move.expect_all_to_run();
+  }
 }
 
 /// Whether the processes have routines, and whether the giver crashes or the heir.

@@ -81,6 +81,8 @@ class Life {
   [[nodiscard]] bool has_unchecked_halt() const;
 
   [[nodiscard]] bool has_stopped() const { return has_stopped_; }
+  /// It is being restored, or has yet to come near the end of its log.
+  [[nodiscard]] bool is_behind() const { return barrier_.is_behind(); }
   [[nodiscard]] bool has_caught_up() const { return outside_.dispatcher() != nullptr; }
   [[nodiscard]] bool is_live() const { return has_caught_up() && !has_stopped_; }
   [[nodiscard]] int host_pid() const;

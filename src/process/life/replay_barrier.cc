@@ -10,7 +10,6 @@ constexpr int replays_worth_waiting_for = 2;
 /// A replay that was kept off the cores for some time justifies a wait of this many times that. So
 /// nobody waits on a machine with cores to spare, or for restores that only its disk holds up.
 constexpr int wait_per_delay = 8;
-constexpr int crowd = 8;
 /// About how long a crowd's first calls take, with those of the site's slower nodes.
 constexpr Duration rush_time = 1s;
 /// Two of a node's ticks, and a little more.

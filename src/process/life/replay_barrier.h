@@ -18,6 +18,8 @@ class ReplayBarrier {
   static constexpr Duration lull_max = 2s;
   /// However many go on arriving.
   static constexpr Duration wait_max = 6s;
+  /// So many lives that resume together are a *crowd*.
+  static constexpr int crowd = 8;
   /// A lease runs on while its holder waits, so that waits for only a small part of the term.
   static constexpr int waits_in_a_term = 8;
   /// To go live would put the leases of other holders at risk. So it waits on for those, until this
@@ -42,6 +44,7 @@ class ReplayBarrier {
     /// It has replayed its log, in so much CPU time. It may ask again.
     [[nodiscard]] bool must_wait(Duration cpu_time);
     void leave();
+    [[nodiscard]] bool is_behind() const { return stage_ < Stage::waiting; }
     /// It still replays, while a crowd of its neighbours is live.
     [[nodiscard]] bool is_straggling() const;
 
@@ -65,6 +68,8 @@ class ReplayBarrier {
 
   explicit ReplayBarrier(io::Loop& loop) : loop_(loop) {}
 
+  /// Those that are being restored, or replay.
+  [[nodiscard]] int behind() const { return resuming_ - static_cast<int>(waiting_.size()); }
   /// Many lives are catching up, or just have. Work that nobody waits for should wait.
   [[nodiscard]] bool is_crowded() const;
 
@@ -77,8 +82,6 @@ class ReplayBarrier {
   void on_slow_first_call();
 
  private:
-  /// Those that are being restored, or replay.
-  [[nodiscard]] int behind() const { return resuming_ - static_cast<int>(waiting_.size()); }
   void release_all();
 
   io::Loop& loop_;

@@ -46,6 +46,8 @@ struct ReplicaContext {
   Ticks write_ticks = 0;
   /// How long the last write of the log took.
   Ticks last_write_ticks = 0;
+  /// As in Report, at the last tick.
+  bool declines_offers = true;
   /// For how much longer no election may begin, as the site is being stopped.
   Ticks elections_held = 0;
   /// In how many of the shards that this node leads each node has a vote.

@@ -62,6 +62,8 @@ class Election {
   void tick();
 
  private:
+  /// The holder of a quorum's promise has resigned in our favour, so no pre-vote is needed.
+  [[nodiscard]] bool is_named() const;
   [[nodiscard]] NodeId first_in_line() const;
   /// The processes must be restored wherever they go, and not because the node that was `first` has
   /// failed: the site has restarted, or that node has resigned. The homes are evenly spread, and

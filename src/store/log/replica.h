@@ -102,8 +102,10 @@ class Replica {
   [[nodiscard]] Result<> vouch();
   /// To any member that can take it. After a refusal, the next member has its turn.
   [[nodiscard]] bool hand_over_to_any();
-  /// These five are as Store has them.
+  /// These seven are as Store has them.
   [[nodiscard]] bool pass_on();
+  [[nodiscard]] bool offer();
+  [[nodiscard]] bool is_offered() const { return is_handing_over() && lead_->hand_over->is_offer; }
   void ask_heir(std::function<void(std::string_view)> on_answer);
   void give_up_hand_over(std::string reason);
   [[nodiscard]] bool may_keep() const;
@@ -141,6 +143,7 @@ class Replica {
     NodeId heir;
     /// Until it goes ahead anyway.
     Ticks ticks_left;
+    bool is_offer = false;
     std::optional<Report::Question> question = {};
     /// Null once it has been called.
     std::function<void(std::string_view)> on_answer = {};
@@ -158,6 +161,8 @@ class Replica {
     Tenure tenure;
     std::optional<HandOver> hand_over;
     Refusals refusals;
+    /// That of the last hand-over, offers included.
+    std::optional<NodeId> last_heir;
     std::uint64_t questions = 0;
   };
 
@@ -191,9 +196,10 @@ class Replica {
   [[nodiscard]] bool tick_spare_watch();
   void raise_promise(Ballot ballot);
   void resign(std::string_view reason);
-  /// The members, from the one after the last heir that was refused.
+  /// The members, from the one after the last heir.
   [[nodiscard]] Nodes heirs_in_turn(const ShardConfig& config) const;
-  void begin_hand_over(NodeId heir);
+  [[nodiscard]] Result<> check_heir(NodeId heir) const;
+  void begin_hand_over(NodeId heir, bool is_offer = false);
   /// For an owner that is no longer among them.
   void leave_to_one_of(const ShardConfig& members);
   [[nodiscard]] bool is_fit_heir(NodeId node) const;

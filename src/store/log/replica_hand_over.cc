@@ -13,9 +13,9 @@ namespace perdure::store {
 Nodes Replica::heirs_in_turn(const ShardConfig& config) const {
   Nodes heirs;
   for (const std::uint64_t member : config.members()) heirs.emplace_back(member);
-  if (!lead_ || lead_->refusals.count == 0) return heirs;
-  const auto refused = std::ranges::find(heirs, lead_->refusals.heir);
-  if (refused != heirs.end()) std::ranges::rotate(heirs, refused + 1);
+  if (!lead_ || !lead_->last_heir) return heirs;
+  const auto last = std::ranges::find(heirs, *lead_->last_heir);
+  if (last != heirs.end()) std::ranges::rotate(heirs, last + 1);
   return heirs;
 }
 
@@ -37,16 +37,32 @@ void Replica::leave_to_one_of(const ShardConfig& members) {
   if (heir != heirs.end()) begin_hand_over(*heir);
 }
 
-Result<> Replica::hand_over(NodeId heir) {
+Result<> Replica::check_heir(NodeId heir) const {
   TRY(check_is_steady_owner());
   if (heir == context_.self || !is_voter(log_.config(), heir) || context_.drained.contains(heir) ||
-      !tenure().keeps_up(roster_.find(heir)) || context_.elections_held > 0 ||
+      !lead_->tenure.keeps_up(roster_.find(heir)) || context_.elections_held > 0 ||
       (follower() != nullptr && !follower()->may_inherit(log_.shard(), heir))) {
     return fail(EAGAIN, "node-{} cannot take over shard {} now", heir.value(),
                 log_.shard().value());
   }
+  return {};
+}
+
+Result<> Replica::hand_over(NodeId heir) {
+  TRY(check_heir(heir));
   begin_hand_over(heir);
   return {};
+}
+
+bool Replica::offer() {
+  for (const NodeId heir : heirs_in_turn(log_.config())) {
+    const Report* report = roster_.find(heir);
+    if (report == nullptr || report->declines_offers || report->stands_last || !check_heir(heir))
+      continue;
+    begin_hand_over(heir, true);
+    return true;
+  }
+  return false;
 }
 
 bool Replica::pass_on() {
@@ -61,10 +77,11 @@ bool Replica::pass_on() {
   return has_heir;
 }
 
-void Replica::begin_hand_over(NodeId heir) {
+void Replica::begin_hand_over(NodeId heir, bool is_offer) {
   is_steady_ = false;
   context_.stir(log_.shard());
-  HandOver& hand_over = lead_->hand_over.emplace(heir, hand_over_ticks);
+  HandOver& hand_over = lead_->hand_over.emplace(heir, hand_over_ticks, is_offer);
+  lead_->last_heir = heir;
   lead_->partners.wait_for_all();
   context_.owner.on_hand_over(log_.shard(), hand_over.lifetime.guard([this] {
     lead_->hand_over->ticks_left = 0;
@@ -80,7 +97,7 @@ bool Replica::may_keep() const {
 void Replica::ask_heir(std::function<void(std::string_view)> on_answer) {
   INVARIANT(is_handing_over());
   HandOver& hand_over = *lead_->hand_over;
-  hand_over.question = {hand_over.heir, ++lead_->questions, log_.head().index};
+  hand_over.question = {hand_over.heir, ++lead_->questions, log_.head().index, hand_over.is_offer};
   hand_over.on_answer = std::move(on_answer);
   context_.stir(log_.shard());
 }
@@ -107,7 +124,8 @@ void Replica::step_hand_over() {
   if (hand_over.refusal) {
     spdlog::info("shard {}: not handed over to node-{}: {}", log_.shard().value(), heir.value(),
                  *hand_over.refusal);
-    lead_->refusals = {lead_->refusals.count + 1, heir, std::move(*hand_over.refusal)};
+    if (!hand_over.is_offer)
+      lead_->refusals = {lead_->refusals.count + 1, heir, std::move(*hand_over.refusal)};
     lead_->hand_over.reset();
     context_.stir(log_.shard());
     return context_.owner.on_hand_over_given_up(log_.shard());
@@ -123,7 +141,7 @@ void Replica::follow_question() {
   const Report* owner = lead_ ? nullptr : leader();
   if (owner != nullptr && owner->question && owner->question->heir == context_.self) {
     const HeirQuestion question{owner->claim, owner->question->number,
-                                LogIndex{owner->question->through}};
+                                LogIndex{owner->question->through}, owner->question->is_offer};
     if (!inheritance_ || inheritance_->question != question) inheritance_ = {question};
     inheritance_->is_asked = true;
     return;
@@ -144,7 +162,7 @@ void Replica::tell_heir() {
 }
 
 void Replica::answer_owner(const HeirQuestion& question, std::string answer) {
-  if (!inheritance_ || inheritance_->question != question) return;
+  if (!inheritance_ || inheritance_->question != question || inheritance_->answer) return;
   inheritance_->answer = std::make_shared<const std::string>(std::move(answer));
   context_.stir(log_.shard());
 }

@@ -61,8 +61,9 @@ Report Report::from(NodeId node, const wire::Report& message) {
   if (message.has_heir()) report.heir.emplace(message.heir());
   if (message.has_question()) {
     const wire::Report::Question& asked = message.question();
-    report.question = {NodeId{asked.heir()}, asked.number(), asked.through()};
+    report.question = {NodeId{asked.heir()}, asked.number(), asked.through(), asked.is_offer()};
   }
+  report.declines_offers = message.declines_offers();
   report.answered = message.answered();
   if (report.answered != 0) report.answer = std::make_shared<const std::string>(message.answer());
   for (int at = 0; at < std::min(message.boots_size(), message.boot_nodes_size()); ++at) {
@@ -97,7 +98,9 @@ wire::Report Report::to_wire() const {
     message.mutable_question()->set_heir(question->heir.value());
     message.mutable_question()->set_number(question->number);
     message.mutable_question()->set_through(question->through);
+    message.mutable_question()->set_is_offer(question->is_offer);
   }
+  message.set_declines_offers(declines_offers);
   message.set_answered(answered);
   if (answer) message.set_answer(*answer);
   return message;

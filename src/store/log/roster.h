@@ -72,6 +72,7 @@ struct Report {
     NodeId heir;
     std::uint64_t number = 0;
     std::uint64_t through = 0;
+    bool is_offer = false;
 
     friend bool operator==(const Question&, const Question&) = default;
   };
@@ -79,6 +80,8 @@ struct Report {
   /// The number of the question of the holder of `promise` that it has answered, or 0.
   std::uint64_t answered = 0;
   Bytes answer;
+  /// The opposite of Owner::takes_offers.
+  bool declines_offers = false;
 
   /// How far a log must go before this counts for it as a vote, or as the answer to a proof.
   [[nodiscard]] Position reach() const { return std::max(head, floor); }
