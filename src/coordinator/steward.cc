@@ -810,7 +810,8 @@ std::set<NodeId> Steward::observe_owners(const Survey& survey, Instant now) {
     return now - entry.second >= given_up_spans * patience_.calm;
   });
   for (const ShardView& shard : survey.shards) {
-    if (!shard.owner && shard.status.head_index() > 0) ++interrupted;
+    // A new shard has one entry before it has an owner.
+    if (!shard.owner && shard.status.head_index() > 1) ++interrupted;
     if (!shard.owner) continue;
     const store::ShardStatus& status = shard.status;
     const std::uint64_t last = std::exchange(ballots_[shard.config().shard()], status.ballot());
