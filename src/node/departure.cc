@@ -21,14 +21,14 @@ constexpr Duration lag_max = 300ms;
 constexpr int lag_divisor = 10;
 /// A move is given up after so long.
 constexpr Duration time_max = 20s;
-/// If the shard cannot stay, all its processes move by checkpoint after the first of these.
+/// Or after this, if the shard cannot stay or has come to its checkpoints.
+constexpr Duration longer_time_max = 60s;
+/// If the shard cannot stay, all its processes move by checkpoint after so long.
 constexpr Duration following_max = 10s;
-constexpr Duration forced_time_max = 60s;
 
 /// Each new checkpoint makes the heir restore its process again. So none begins for this long, and
 /// then for as long they do.
 constexpr Duration postponement = 1s;
-constexpr Duration preparing_max = 1500ms;
 /// A replay of one that keeps so many cores busy would hardly gain on it.
 constexpr double followed_cores_max = 0.5;
 /// A process halts at its next system call, unless that takes so much CPU time, or so long.
@@ -77,7 +77,7 @@ void Departure::look() {
       for (Process* process : shard_.all()) process->log_weight();
       return ask(Stage::following);
     case Stage::preparing:
-      if (early_checkpoints_ == 0 || in_stage() >= preparing_max) enter(Stage::saving);
+      if (early_checkpoints_.expired()) enter(Stage::saving);
       return;
     case Stage::saving:
       save_chosen();
@@ -108,15 +108,15 @@ void Departure::look() {
 
 bool Departure::is_overdue() {
   const Duration taken = facilities_.loop.now() - began_at_;
+  const bool is_saving = stage_ == Stage::preparing || stage_ == Stage::saving;
   if (shard_.is_stopping()) {
     give_up("this node is being stopped");
   } else if (is_offer_ && !shard_.is_quiesced() &&
              facilities_.replays.behind() < process::ReplayBarrier::crowd &&
              std::ranges::none_of(shard_.awake(), &Process::is_behind)) {
     give_up("its processes have resumed here first");
-  } else if (taken >= (may_keep_ ? time_max : forced_time_max)) {
-    give_up(stage_ == Stage::saving ? "a checkpoint has taken too long"
-                                    : "the heir has not caught up");
+  } else if (taken >= (may_keep_ && !is_saving && !has_saved_ ? time_max : longer_time_max)) {
+    give_up(is_saving ? "a checkpoint has taken too long" : "the heir has not caught up");
   } else if (!may_keep_ && stage_ == Stage::following && taken >= following_max && outside_ &&
              outside_->is_over()) {
     for (const Process* process : shard_.all()) {
@@ -249,12 +249,13 @@ bool Departure::has_unsaved() const {
 void Departure::begin_saving() {
   release_halted();
   if (has_saved_) return enter(Stage::saving);
+  const auto token = std::make_shared<bool>();
+  early_checkpoints_ = token;
   for (const Process* process : shard_.all()) {
     Life* life = process->live();
     if (life == nullptr || !is_chosen(*process) || life->is_held() || !life->has_unsaved_work())
       continue;
-    ++early_checkpoints_;
-    life->checkpoint(lifetime_.guard([this] { --early_checkpoints_; }));
+    life->checkpoint([token] {});
   }
   enter(Stage::preparing);
 }

@@ -83,7 +83,8 @@ class Departure {
   /// Those that move by checkpoint.
   std::set<ProcessId> chosen_;
   bool has_saved_ = false;
-  int early_checkpoints_ = 0;
+  /// It lasts until each of those of `preparing` has been appended, or its life has ended.
+  std::weak_ptr<bool> early_checkpoints_;
   /// The CPU time of those that were still computing when they were asked to halt.
   std::map<ProcessId, Duration> cpu_at_halt_;
   std::optional<Instant> halted_at_;

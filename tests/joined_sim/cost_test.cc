@@ -36,9 +36,9 @@ struct Costs {
 // clang-format off
 //                           store      store copy                      local    node  server
 //                    calls  syncs      bytes sync  packets     bytes packets   wakes   wakes   jobs
-constexpr Costs idle {    0,    91,     47104,   9,     953,    60441,     26,   1528,    125,   240};
-constexpr Costs light{ 2152,  6856,  17695232,  55,   14583,  3860154,   2188,  35743,   6664,  7233};
-constexpr Costs heavy{20656, 16374, 159184896,  99,   79718, 34049346,  23937, 177558,  46387, 16563};
+constexpr Costs idle {    0,    83,     42496,   9,     921,    58733,     24,   1584,    125,   243};
+constexpr Costs light{ 2152,  6871,  17782272,  56,   14601,  3863014,   2191,  35745,   6672,  7247};
+constexpr Costs heavy{20664, 16341, 159575040,  98,   79671, 34057481,  23988, 177264,  46353, 16518};
 // clang-format on
 
 using Row = std::array<std::uint64_t, sizeof(Costs) / sizeof(std::uint64_t)>;

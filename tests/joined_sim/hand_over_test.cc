@@ -149,7 +149,8 @@ TEST(PlannedMove, MovesByCheckpointWhatCannotBeReplayedHoweverSlowThatIs) {
     move.site.run_for(15s);
 
     move.begin();
-    move.site.run_for(20s);
+    while (move.view().status.changing()) move.site.run_for(500ms);
+    move.site.run_for(1s);
 
     EXPECT_EQ(move.view().owner, move.heir_id());
     move.expect_all_to_run();
