@@ -28,6 +28,20 @@ def await_restart(site, before):
                       and places(site, before))
 
 
+def test_a_servers_own_thread_outranks_programs_if_its_loop_does(site) -> None:
+    host = serving(site)["pid"]
+    # Without the privilege, or at a priority that the operator chose, all threads are alike.
+    loop = os.getpriority(os.PRIO_PROCESS, host)
+    expected = -10 if loop == -15 else loop
+
+    def priorities() -> list[int]:
+        return [os.getpriority(os.PRIO_PROCESS, int(thread.name))
+                for thread in Path(f"/proc/{host}/task").iterdir()
+                if (thread / "comm").read_text() == "ledger-0\n"]
+
+    eventually(lambda: priorities() == [expected])
+
+
 def test_a_server_stops_and_starts_without_the_others_in_its_process(site):
     before = places(site)
     assert len({pid for pid, _ in before.values()}) == 1
