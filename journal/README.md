@@ -132,6 +132,8 @@ One file for each key design decision: the problem, the options with their numbe
 - [One process for a node's servers, and one link to it](server-host.md)
 - [Copies that flush together, and servers that start last](copies-in-step.md)
 - [Making a replicated server's side of a call cheaper](cheaper-servers.md)
+- [Moving a volume shard without stopping its servers first](moving-servers.md)
+- [Why some servers were late after a restart](late-servers.md)
 - [Fewer disk requests and packets for a call](cheaper-calls.md)
 
 ## Files, mounts and locks
