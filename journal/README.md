@@ -59,6 +59,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [A budget for what a node must redo](redo-budget.md)
 - [Replaying during the silence](rehearsals.md)
 - [A planned move follows the log](following-moves.md)
+- [A slow node offers its resumes to others](offers.md)
 - [Starting a fleet without making every checkpoint late](starting-a-fleet.md)
 
 ## The store

@@ -28,6 +28,19 @@ A giver whose checkpoints were late resigned without any, so a move could [park 
 In the joined simulation, which is no measurement, four processes that call about every 12 ms go under 50 ms between two calls across a move, and the giver takes no checkpoint for it.
 With a giver whose workers take 800 ms over each job, they go under 100 ms.
 
+The election is then most of the pause. At full size it took 130 ms at the median, from the resignation until the heir owned the shard. It was eight messages in a row, each of which waits for a busy loop.
+
+| Change | Messages, counted in the store's simulator |
+|---|--:|
+| Before | 8, by reading |
+| A voter asks for the log with its vote, and not once it hears that the candidate has won. This helps every election | 6 |
+| A named heir needs no pre-vote | 5 |
+
+## What failed
+
+- The checkpoints that a process takes while it still runs were waited for only 1.5 s, as under the old timer. On a slow disk the last checkpoint then queued behind them, with the process stopped. Now they are waited for.
+- The quicker election made the coordinator take a new site for a restarted one in two tests. It had counted a shard's first entry as a sign of an earlier owner.
+
 ## Cost
 
 Each moving process has a second copy on the heir for as long as the move lasts, and its work since its last checkpoint is done twice. The log gains a small record for each active process in each round.
