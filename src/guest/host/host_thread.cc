@@ -9,6 +9,8 @@
 #include <atomic>
 #include <utility>
 
+#include "base/trial.h"
+
 namespace perdure::guest {
 namespace {
 
@@ -54,7 +56,7 @@ void HostThread::give_turn(Doorbell& doorbell, Doorbell::Cpu cpu) {
 void HostThread::resume(Doorbell& doorbell) {
   resumed_at_ = now();
   pass_turn(may_doze_ ? stub::may_doze : stub::stubs_turn, doorbell,
-            usual_run_ < long_run ? Doorbell::Cpu::same : Doorbell::Cpu::any);
+            usual_run_ < long_run && !trial::is(trial::any_cpu) ? Doorbell::Cpu::same : Doorbell::Cpu::any);
 }
 
 void HostThread::rouse() {
