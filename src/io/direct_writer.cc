@@ -10,8 +10,6 @@
 #include "io/aio.h"
 #include "io/thread_usage.h"
 
-#include "base/trial.h"
-
 namespace perdure::io {
 namespace {
 
@@ -43,7 +41,7 @@ DirectWriter::~DirectWriter() {
 }
 
 bool DirectWriter::write(int fd, std::uint64_t offset, std::string_view blocks) {
-  if (loop_.turn_time() < declines_until_ && !(trial::is(trial::always_direct) && context_ != 0)) return false;
+  if (loop_.turn_time() < declines_until_) return false;
   request_ = {.aio_rw_flags = RWF_DSYNC,
               .aio_lio_opcode = IOCB_CMD_PWRITE,
               .aio_fildes = static_cast<std::uint32_t>(fd),

@@ -11,8 +11,6 @@
 #include "net/thread_pool.h"
 #include "net/timer_heap.h"
 
-#include "base/trial.h"
-
 namespace perdure::net {
 namespace {
 
@@ -21,7 +19,7 @@ constexpr Duration follow_up_time_max = 500us;
 /// But this many rounds follow even if the thread loses its core, so that a log's write is
 /// submitted with the step that made it.
 constexpr int task_rounds_min = 2;
-#define pause_every Duration(trial::is(trial::rare_pauses) ? 1500us : 400us)
+constexpr Duration pause_every = 400us;
 constexpr Duration pause_gap_max = 2ms;
 /// Of one turn. Heartbeats leave from ordinary timers.
 constexpr Duration background_time_max = 25ms;
@@ -123,18 +121,11 @@ void Loop::wait() {
   const Instant ended = now();
   state.count_turn(ended);
   const Instant wake_time = is_idle ? std::max(state.wake_time(), ended) : ended;
-  trial::follow(wall_time());
-  ++trial::counts.turns;
-  if (is_idle && trial::is(trial::nap) && state.poller.expects_urgent()) {
-    const Duration nap = std::min(state.turn_time + 1ms, wake_time) - ended;
-    const timespec length{0, nap.count()};
-    if (nap > 100us) ::nanosleep(&length, nullptr);
-  }
   const auto limit_from = [&](Instant time) -> std::optional<Duration> {
     if (wake_time == Instant::max()) return std::nullopt;
     return std::max(wake_time, time) - time;
   };
-  for (Instant time = now(); !state.poller.wait(limit_from(time));) time = now();
+  for (Instant time = ended; !state.poller.wait(limit_from(time));) time = now();
   state.inbox.collect();
   state.polled_at = state.turn_time = now();
   state.busy_since = std::min(state.turn_time, wake_time);
@@ -172,7 +163,7 @@ void Loop::run_background() {
   State& state = *state_;
   if (state.background.empty()) return;
   const Instant began = now();
-  const Instant until = began + (trial::is(trial::old_loop) ? Duration(600us) : std::min((began - state.turn_time) * (trial::is(trial::more_jobs) ? 3 : 1), background_time_max));
+  const Instant until = began + std::min(began - state.turn_time, background_time_max);
   state.pause_at = began + pause_every;
   // Each has one go, however short the turn.
   auto owed = static_cast<std::ptrdiff_t>(state.background.size());
@@ -188,8 +179,6 @@ void Loop::pause_if_due() {
   State& state = *state_;
   const Instant began = now();
   if (began < state.pause_at || state.is_stopped) return;
-  if (trial::is(trial::old_loop) || trial::is(trial::no_pauses)) return;
-  ++trial::counts.pauses;
   if (state.poller.expects_urgent()) state.poller.look_for_urgent();
   while (!state.is_stopped && state.poller.has_urgent()) state.poller.handle_next();
   state.inbox.collect();

@@ -190,16 +190,6 @@ std::string slow_calls_of(const History& history) {
                          largest_of(spell.from_machines), largest_of(spell.to_machines),
                          largest_of(spell.to_servers), largest_of(spell.stalls));
   }
-  std::map<Time, std::vector<double>> phases;
-  for (const Timing& timing : time_calls(history)) {
-    const Time into = timing.due % (2000 * millisecond);
-    if (!timing.has_latency() || into < 500 * millisecond || into > 1900 * millisecond) continue;
-    phases[timing.due / (2000 * millisecond)].push_back(timing.latency() / 1e6);
-  }
-  for (auto& [phase, times] : phases) {
-    table += fmt::format("#trial {} {} {} {}\n", phase, *quantile(times, 0.5), *quantile(times, 0.9),
-                         *quantile(times, 0.99));
-  }
   return table;
 }
 

@@ -9,8 +9,6 @@
 #include <atomic>
 #include <utility>
 
-#include "base/trial.h"
-
 namespace perdure::guest {
 namespace {
 
@@ -56,7 +54,7 @@ void HostThread::give_turn(Doorbell& doorbell, Doorbell::Cpu cpu) {
 void HostThread::resume(Doorbell& doorbell) {
   resumed_at_ = now();
   pass_turn(may_doze_ ? stub::may_doze : stub::stubs_turn, doorbell,
-            usual_run_ < long_run && !trial::is(trial::any_cpu) ? Doorbell::Cpu::same : Doorbell::Cpu::any);
+            usual_run_ < long_run ? Doorbell::Cpu::same : Doorbell::Cpu::any);
 }
 
 void HostThread::rouse() {

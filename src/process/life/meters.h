@@ -6,8 +6,6 @@
 #include "process/calls/call.h"
 #include "process/checkpoint/stages.h"
 
-#include "base/trial.h"
-
 namespace perdure::process {
 
 /// Where the time of some calls has gone, in all.
@@ -35,16 +33,10 @@ struct Meters {
     if (call.weight == 0) return;
     const Instant now = loop.now();
     latency.observe(now - call.started_at, call.weight);
-    trial::on_call(now - call.started_at, call.weight);
     // One that was cancelled or refused at its node has never left.
     if (call.released_at < call.started_at) return;
     CallStages& stages = call.is_read() ? reads : writes;
     stages.calls += call.weight;
-    if (!call.is_read()) {
-      trial::counts.writes += call.weight;
-      trial::counts.at_node += call.weight * trial::ms(call.released_at - call.started_at);
-      trial::counts.at_server += call.weight * trial::ms(now - call.released_at);
-    }
     stages.at_node += call.weight * (call.released_at - call.started_at);
     stages.at_server += call.weight * (now - call.released_at);
   }

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/trial.h"
-
 namespace perdure::store {
 namespace {
 
@@ -30,7 +28,7 @@ void Gathering::on_round(NodeId peer, Duration sent, Duration period, Duration n
 }
 
 Duration Gathering::release(Duration due_since) const {
-  if (is_urgent_ || trial::is(trial::no_gathering)) return due_since;
+  if (is_urgent_) return due_since;
   Duration release = due_since;
   for (const auto& [peer, source] : sources_) {
     if (source.next_slot <= due_since) {

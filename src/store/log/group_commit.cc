@@ -4,8 +4,6 @@
 #include <array>
 #include <utility>
 
-#include "base/trial.h"
-
 namespace perdure::store {
 namespace {
 
@@ -34,13 +32,7 @@ constexpr std::array<Pace, 4> paces{{{2ms, Duration::min(), 2250us},
 
 }  // namespace
 
-Duration GroupCommit::period() const {
-  if (trial::is(trial::slots_4)) return 4ms;
-  if (trial::is(trial::slots_8)) return 8ms;
-  if (trial::is(trial::slots_12)) return 12ms;
-  if (trial::is(trial::slots_16)) return 16ms;
-  return paces.at(pace_).period;
-}
+Duration GroupCommit::period() const { return paces.at(pace_).period; }
 
 bool GroupCommit::is_busy(Duration now) const {
   return mean_gap_ < busy_gap_max && now - last_hurry_ < gap_max;
@@ -70,8 +62,6 @@ void GroupCommit::join(Duration now) {
 
 std::optional<Duration> GroupCommit::on_left(Duration now, Duration usual_commit) {
   next_ = Duration::max();
-  ++trial::counts.rounds;
-  if (slot_ > now) ++trial::counts.urgent;
   commit_ += (std::min(usual_commit, paces.back().period) - commit_) / rounds_averaged;
   if (commit_ > paces.at(pace_).commit_max) ++pace_;
   if (commit_ < paces.at(pace_).commit_min) --pace_;

@@ -5,8 +5,6 @@
 #include "base/invariant.h"
 #include "store/log/context.h"
 
-#include "base/trial.h"
-
 namespace perdure::store {
 namespace {
 
@@ -66,11 +64,7 @@ void Partners::step(const Roster& roster, std::uint64_t committed, Instant now) 
   }
   for (Flight& flight : flights_) {
     if (flight.index > committed) break;
-    if (!std::exchange(flight.is_committed, true)) {
-      commit_time_.note(now - flight.began);
-      ++trial::counts.flights;
-      trial::counts.commit += trial::ms(now - flight.began);
-    }
+    if (!std::exchange(flight.is_committed, true)) commit_time_.note(now - flight.began);
   }
   const Duration limit = commit_time_.limit();
   auto flight = flights_.begin();
@@ -89,9 +83,6 @@ void Partners::step(const Roster& roster, std::uint64_t committed, Instant now) 
     is_wary |=
         voter.is_relied_on && committed < launched_ && commit_time_.answers.is_late(voter.node);
   }
-  if (trial::is(trial::never_wary)) is_wary = voters_.empty() || committed < due_;
-  if (trial::is(trial::all_asked)) is_wary = true;
-  if (is_wary && launched_to_all_ != launched_) ++trial::counts.wary;
   if (is_wary) launched_to_all_ = launched_;
   // Only what leaves in this step is known to have left now.
   for (Voter& voter : voters_) {
