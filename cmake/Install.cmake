@@ -35,6 +35,7 @@ KillMode=mixed")
 ExecStop=perdure down --site /etc/perdure/site.toml --only node-%i
 # Its loop comes before the machine's other work.
 LimitNICE=-15
+LimitRTPRIO=2
 CPUWeight=1000")
   elseif(kind STREQUAL storage)
     set(type "notify

@@ -14,6 +14,8 @@
 
 namespace perdure::io {
 
+class RealTime;
+
 /// Keeps a loop running while one of its jobs is slow.
 ///
 /// One lock guards the loop and all that its callbacks touch. One thread, the *runner*, runs the
@@ -38,6 +40,11 @@ class LoopLock {
   /// Null if it has none, as under the simulator.
   static std::shared_ptr<LoopLock> of(const Loop& loop);
   ~LoopLock();
+
+  /// Lets the thread that made the lock use the real-time class (io/real_time.h) while `may_raise`
+  /// agrees. Call it there, once that thread has the priority that it is to have otherwise. Only a
+  /// loop with a watchdog may, since a long job would keep everything else from its core.
+  void allow_real_time(std::function<bool()> may_raise);
 
   // These are for the Scheduler, which holds the lock.
 
@@ -67,6 +74,7 @@ class LoopLock {
   bool ask_to_run(Thread& thread);
   void serve_request();
   void set_alarm(Instant when);
+  void settle_priorities();
   void watch_runner();
   bool replace_runner();
   void run_loop(Thread& thread);
@@ -106,11 +114,13 @@ class LoopLock {
   std::deque<Thread*> requests_;
   /// Those that are asleep with nothing to do.
   std::vector<Thread*> spares_;
-  /// The runner's, as the first thread had it, and that of a thread in a slow job. The watchdog
-  /// finds both when it first wakes.
+  /// The runner's, as the first thread had it, and that of a thread in a slow job. Both are settled
+  /// before the first job.
   Priority loop_priority_;
   Priority job_priority_;
+  std::unique_ptr<RealTime> real_time_;
   std::atomic<bool> is_closing_ = false;
+  pid_t watchdog_id_ = 0;
   std::thread watchdog_;
 };
 

@@ -15,6 +15,8 @@ constexpr std::uint64_t reset_on_fork = 1;
 Priority Priority::of(pid_t thread) {
   Priority found;
   ::syscall(SYS_sched_getattr, thread, &found, sizeof found, 0);
+  // That call leaves it out for a thread in the real-time class.
+  if (found.policy == SCHED_FIFO) found.nice = ::getpriority(PRIO_PROCESS, thread);
   return found;
 }
 

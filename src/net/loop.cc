@@ -6,6 +6,7 @@
 
 #include "base/invariant.h"
 #include "base/random.h"
+#include "io/real_time.h"
 #include "net/inbox.h"
 #include "net/signals.h"
 #include "net/thread_pool.h"
@@ -106,6 +107,7 @@ void Loop::run() {
     if (!state.poller.has_events()) wait();
     take_turn();
   }
+  if (io::real_time != nullptr) io::real_time->end_spell();
   state.is_stopped = false;
   state.is_running = was_running;
 }
@@ -120,6 +122,7 @@ void Loop::wait() {
                        state.inbox.may_sleep();
   const Instant ended = now();
   state.count_turn(ended);
+  if (io::real_time != nullptr) io::real_time->on_busy_until(ended);
   const Instant wake_time = is_idle ? std::max(state.wake_time(), ended) : ended;
   const auto limit_from = [&](Instant time) -> std::optional<Duration> {
     if (wake_time == Instant::max()) return std::nullopt;
@@ -129,6 +132,7 @@ void Loop::wait() {
   state.inbox.collect();
   state.polled_at = state.turn_time = now();
   state.busy_since = std::min(state.turn_time, wake_time);
+  if (io::real_time != nullptr) io::real_time->on_asleep_until(state.busy_since);
   state.pause_at = state.turn_time + pause_every;
 }
 
@@ -155,7 +159,8 @@ void Loop::handle_events() {
       if (timer == nullptr) return;
       timer->fire();
     }
-    if (state.poller.expects_urgent() && !state.poller.has_urgent()) pause_if_due();
+    const bool may_pause = state.poller.expects_urgent() || io::real_time != nullptr;
+    if (may_pause && !state.poller.has_urgent()) pause_if_due();
   }
 }
 
@@ -179,6 +184,7 @@ void Loop::pause_if_due() {
   State& state = *state_;
   const Instant began = now();
   if (began < state.pause_at || state.is_stopped) return;
+  if (io::real_time != nullptr) io::real_time->on_busy_until(began);
   if (state.poller.expects_urgent()) state.poller.look_for_urgent();
   while (!state.is_stopped && state.poller.has_urgent()) state.poller.handle_next();
   state.inbox.collect();

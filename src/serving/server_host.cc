@@ -213,6 +213,7 @@ Result<> host_servers(const site::Context& context, const volumes::Appointment& 
                 .scheduler = io::Scheduler(loop, std::move(lock))};
   shared.multiplexer.add_trunk(shared.owner, TRY(net::make_local_link(loop, std::move(socket))));
   ServerHost host(shared, appointment.ticket);
+  site::allow_real_time(loop);
   loop.run();
   return {};
 }

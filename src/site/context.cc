@@ -20,6 +20,7 @@
 #include "site/identity/mount_watch.h"
 #include "site/identity/part_folder.h"
 #include "site/lifecycle/launch.h"
+#include "site/lifecycle/precedence.h"
 #include "site/viewers.h"
 
 namespace perdure::site {
@@ -135,6 +136,7 @@ void PartContext::run() const {
   const Hold on_terminate = loop->on_signal(SIGTERM, [this] { loop->stop(); });
   const Hold on_interrupt = loop->on_signal(SIGINT, [this] { loop->stop(); });
   io::take_short_slices();
+  allow_real_time(*loop);
   loop->run();
 }
 

@@ -200,6 +200,42 @@ TEST(JobThatComputes, HasTheLoopsPriorityOnlyWhileItHasTheLoop) {
   }).join();
 }
 
+TEST(JobThatComputes, IsLeftBehindThoughItsLoopIsInTheRealTimeClassOnOneCore) {
+  std::thread([] {
+    const auto is_raised = [] {
+      return (::sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) == SCHED_FIFO;
+    };
+    const sched_param level{2};
+    const sched_param no_level{};
+    if (::sched_setscheduler(0, SCHED_FIFO, &level) != 0) GTEST_SKIP() << "needs `ulimit -r 2`";
+    ::sched_setscheduler(0, SCHED_OTHER | SCHED_RESET_ON_FORK, &no_level);
+    cpu_set_t one_core{};
+    CPU_SET(::sched_getcpu(), &one_core);
+    ::sched_setaffinity(0, sizeof one_core, &one_core);
+    net::Loop loop;
+    const auto lock = LoopLock::create(loop, {[&] { loop.run(); }, [&] { loop.stop(); }}).value();
+    lock->allow_real_time([] { return true; });
+    Scheduler scheduler(loop, lock);
+    Strand strand(scheduler, [&] {
+      off_loop([&] {
+        while (is_raised()) continue;
+      });
+      loop.stop();
+    });
+    // To the loop, a sleep inside a callback is time that it has lost.
+    Timer waiting(loop, [&] {
+      if (is_raised()) return strand.schedule();
+      std::this_thread::sleep_for(1ms);
+      waiting.set_after(1ms);
+    });
+
+    waiting.set_after(0s);
+    loop.run();
+
+    EXPECT_FALSE(is_raised());
+  }).join();
+}
+
 TEST_F(StrandTest, ManyJobsCanBeBlockedAtOnce) {
   constexpr int count = 12;
   std::latch all_blocked(count);

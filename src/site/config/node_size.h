@@ -7,6 +7,9 @@ namespace perdure::site {
 /// The memory and cores that this process may use: the host's, within its affinity and cgroups.
 [[nodiscard]] store::Resources size_of_host();
 
+/// Whether a cgroup limits this process's CPU time.
+[[nodiscard]] bool has_cpu_quota();
+
 /// A node's part of what site.toml gives its machine, or else of `host`. It is empty in a site on
 /// one host that gives no sizes, since moving a process there would relieve nothing.
 [[nodiscard]] store::Resources size_of_node(const Site& site, const Part& node,

@@ -3,6 +3,9 @@
 #include <sched.h>
 #include <sys/resource.h>
 
+#include "io/loop_lock.h"
+#include "site/config/node_size.h"
+
 namespace perdure::site {
 namespace {
 
@@ -25,6 +28,13 @@ Result<> take_precedence() {
                       loop_nice);
   }
   return {};
+}
+
+void allow_real_time(const io::Loop& loop) {
+  const auto lock = io::LoopLock::of(loop);
+  const bool has_precedence = ::getpriority(PRIO_PROCESS, 0) == loop_nice &&
+                              ::sched_getscheduler(0) == (SCHED_OTHER | SCHED_RESET_ON_FORK);
+  if (lock && has_precedence) lock->allow_real_time([] { return !has_cpu_quota(); });
 }
 
 void outrank_programs() {

@@ -2,6 +2,7 @@
 
 #include "base/lifetime.h"
 #include "base/result.h"
+#include "io/loop.h"
 
 namespace perdure::site {
 
@@ -13,6 +14,11 @@ namespace perdure::site {
 /// The node's session keeps its usual weight. A heavier one, with all its programs, would starve
 /// the kernel's threads and any tunnel that carry its packets.
 Result<> take_precedence();
+
+/// If the calling thread has taken precedence and its loop has a watchdog, lets it use the
+/// real-time class on a full machine (io/real_time.h). That needs root or `ulimit -r 2`. It never
+/// does under a cgroup's quota of CPU time, which that class would escape.
+void allow_real_time(const io::Loop& loop);
 
 /// Puts the calling thread, and those that it starts later, ahead of the programs in its node's
 /// session. It does nothing without the privilege, or if the operator has chosen another priority.
