@@ -35,6 +35,11 @@ class RealTime {
   /// Something else has changed the thread's class.
   void forget() { is_raised_.reset(); }
 
+  /// A loop that waits for no core wakes for each event, which a full machine can ill afford. So in
+  /// a spell it may leave this long between the starts of two turns.
+  void allow_naps(Duration length) { nap_ = length; }
+  [[nodiscard]] Duration nap() const { return is_raised_ == true ? nap_ : Duration{}; }
+
  private:
   void pass(Instant now, Duration spent);
   void review(Instant now);
@@ -52,6 +57,7 @@ class RealTime {
   Duration busy_{};
   Duration cpu_before_;
   Instant refused_until_;
+  Duration nap_{};
 };
 
 /// The calling thread's, which its loop keeps informed, or null.

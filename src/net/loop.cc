@@ -22,6 +22,7 @@ constexpr Duration follow_up_time_max = 500us;
 constexpr int task_rounds_min = 2;
 constexpr Duration pause_every = 400us;
 constexpr Duration pause_gap_max = 2ms;
+constexpr Duration nap_min = 100us;
 /// Of one turn. Heartbeats leave from ordinary timers.
 constexpr Duration background_time_max = 25ms;
 
@@ -128,7 +129,15 @@ void Loop::wait() {
     if (wake_time == Instant::max()) return std::nullopt;
     return std::max(wake_time, time) - time;
   };
-  for (Instant time = ended; !state.poller.wait(limit_from(time));) time = now();
+  Instant time = ended;
+  if (io::real_time != nullptr) {
+    const Duration nap = std::min(state.turn_time + io::real_time->nap(), wake_time) - ended;
+    if (nap >= nap_min) {
+      Poller::nap(nap);
+      time = now();
+    }
+  }
+  while (!state.poller.wait(limit_from(time))) time = now();
   state.inbox.collect();
   state.polled_at = state.turn_time = now();
   state.busy_since = std::min(state.turn_time, wake_time);

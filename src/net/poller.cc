@@ -26,6 +26,13 @@ bool Poller::wait(std::optional<Duration> limit) {
   return collect(limit ? &timeout : nullptr, /*wants_ordinary=*/true) >= 0;
 }
 
+void Poller::nap(Duration length) {
+  pollfd waker{io::expected_waker, POLLIN};
+  const timespec timeout{.tv_sec = length / 1s, .tv_nsec = (length % 1s).count()};
+  ::ppoll(&waker, 1, &timeout, nullptr);
+  io::expected_waker = -1;
+}
+
 void Poller::look_for_urgent() {
   const timespec no_wait{};
   if (!has_urgent()) collect(&no_wait, /*wants_ordinary=*/false);

@@ -22,6 +22,9 @@ class Poller {
   /// Sleeps until there are events, but for `limit` at most. False if a signal cut it short, as
   /// one that stops the process does: it has then not looked.
   [[nodiscard]] bool wait(std::optional<Duration> limit);
+  /// Sleeps through all events but those of the `expected_waker`, so that a program that makes one
+  /// system call after another is not slowed.
+  static void nap(Duration length);
   /// Finds the urgent events alone, and does not sleep. The others are reported again by `wait`.
   void look_for_urgent();
   [[nodiscard]] bool has_events() const { return has_urgent() || !ordinary_.empty(); }
