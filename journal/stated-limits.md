@@ -14,6 +14,7 @@ So they are now [assumptions](../docs/guarantees.md#what-is-assumed). None loses
 | Serve the old module | It was never opened, so no copy exists. To copy every folder on the search path at the start is `--bundle`, which the user can choose. On a mount, other programs' changes must show |
 | Park the process, or fail the import | The script would pass. But an update of the standard library would stop every Python job, against **progress** |
 | Park it only if the changed code is outside the system's folders (on paper) | The list of loaded files is the whole image's, so a shell loop that starts a fresh interpreter for each job would be parked after any update. And a Python module is judged by its time alone, which `pip` sets anew on each machine, so a failover would park jobs whose code is the same |
+| The same for code on mounts alone, which has one time on every machine (built) | It parked the process at its next opening of code, once a resume had found a change. The script passed. But a shell loop that ran `python3 job.py` afresh after an update was parked too, where it now runs the new version |
 
 The argument stands. The resume names the changed files, which Linux does not.
 

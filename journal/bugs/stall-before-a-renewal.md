@@ -10,5 +10,7 @@
 Server and node see the same of both until the transfer is answered, and by then the term is over. To keep the first one's lease is to keep the second one's.
 
 **Failed attempts.** To leave stalls out of the term [broke P13 in the lab](slow-commits-lengthened-leases.md).
+A second trial let any call that waits in the server's queue count as a renewal of its process's leases. `StalledLeases.AHolderThatDoesNotRenewGainsNothing` then failed, since a transfer was accepted 20 s after its lease's term.
+The script failed too, probably because its transfer was in the hung batch and no longer in the queue.
 
 **What helps.** A renewal from a second thread, or one that is started without waiting, [keeps the lease through any stall](../notices-of-renewals.md), and now [through a crash in one](../testaments.md). The script's control does that.
