@@ -43,35 +43,6 @@ def test_a_timeout_fires_after_an_outage_but_only_once_its_allowance_has_run(lon
         assert after.away_ns >= 2.5 * SECOND
 
 
-def test_a_timeout_is_withdrawn_if_its_server_returns_before_it_is_collected(empty_site):
-    site = empty_site
-    site.run("up", "--nodes", 1, "--pinned")
-
-    def report() -> dict:
-        return site.json("inspect", "late")
-
-    def has_timed_out() -> bool:
-        return any(call["timed_out"] for call in report()["calls"])
-
-    with Caller(site, "late", "--grant", "queue-0") as late:
-        jobs = open_jobs(late)
-        site.kill("queue-0")
-        call = late.start(jobs, "enqueue", "job", timeout_s=1)
-        eventually(has_timed_out, "the timeout")
-        # With no name service, the server is starting for as long as the test likes.
-        site.kill("names-0")
-        site.run("up", "--only", "queue-0", "--no-wait")
-        eventually(lambda: "starting" in report()["servers"][0]["trouble"], "word of the start")
-        late.tell("finish", call)
-        eventually(lambda: not has_timed_out(), "the withdrawal")
-        site.run("up")
-
-        assert late.hear()[:3] == [0, 0, 0]
-        site.kill("node-0")
-        site.run("up")
-        assert late.status().resumes == 1
-
-
 def test_a_sleep_ends_although_no_life_lasts_as_long_as_it(lone):
     lone.run("run", "--detach", "--name", "nap", "--checkpoint-every", 3600,
              "--", PROGRAMS / "sleeper", 4)

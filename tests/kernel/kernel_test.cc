@@ -249,6 +249,14 @@ TEST_P(Calls, KeepThePromisesOfTheHeader) {
 
 INSTANTIATE_TEST_SUITE_P(CrashingEvery, Calls, ::testing::Values(0, 1));
 
+TEST(OutdatedTimeouts, AreNotReported) {
+  for (const char* way : {"collect", "finish"}) {
+    Process run({program("outdated_timeouts"), way});
+    run.outside.outdated_timeouts = 2;
+    EXPECT_EQ(run.finish(), (Outcome{0, "2\n"})) << way;
+  }
+}
+
 TEST(Overload, RefusesCallsWithNoEffectUntilResultsAreCollected) {
   Process run(scenario("flood"));
   EXPECT_EQ(run.finish(), (Outcome{0, "started 4096, then EAGAIN, collected 4096\n"}));

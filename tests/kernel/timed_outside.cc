@@ -89,6 +89,13 @@ bool TimedOutside::timed_out(CallId call) const {
   return timeouts_.contains(call) && timeouts_.at(call) <= running_;
 }
 
+bool TimedOutside::withdraw_timeout(CallId call) {
+  if (outdated_timeouts == 0 || !timed_out(call) || answer(call) != nullptr) return false;
+  --outdated_timeouts;
+  set_timeout(call, 1s);
+  return true;
+}
+
 std::span<const CallId> TimedOutside::take_news() {
   const std::span<const CallId> answered = FakeOutside::take_news();
   all_news_.assign(answered.begin(), answered.end());

@@ -31,6 +31,8 @@ class TimedOutside final : public FakeOutside {
   /// As in Clocks.
   Duration hidden{};
   std::size_t echoes = 0;
+  /// So many more timeouts are started again, for a second, when the kernel comes to report them.
+  int outdated_timeouts = 0;
   std::function<std::uint64_t()> weigh;
 
   /// What a stub noted in a run, and the running time after it.
@@ -63,6 +65,7 @@ class TimedOutside final : public FakeOutside {
   [[nodiscard]] const outside::Answer* answer(CallId call) const override;
   void set_timeout(CallId call, Duration allowance) override;
   [[nodiscard]] bool timed_out(CallId call) const override;
+  bool withdraw_timeout(CallId call) override;
   [[nodiscard]] std::span<const CallId> take_news() override;
   void cancel(CallId call) override;
   void forget(CallId call) override;

@@ -199,6 +199,18 @@ TEST_F(LateNews, OneThatIsLoggedIsOutdatedOnlyWhileItsServerIsBack) {
   EXPECT_FALSE(timeouts.is_outdated(read));
 }
 
+TEST_F(LateNews, OneThatIsLoggedStandsIfItsServerStayedAwayFarLonger) {
+  const Call& read = *table.find(start(PERDURE_OP_READ));
+  clock.run_for(2100ms);
+  give_the_process_its_turn();
+  clock.run_for(5s);
+
+  client.state.is_down = false;
+  signal_a_start_for(200ms);
+
+  EXPECT_FALSE(timeouts.is_outdated(read));
+}
+
 TEST_F(LateNews, ItStandsWhileTheServerStaysDown) {
   const CallId read = start(PERDURE_OP_READ);
   const CallId write = start(PERDURE_OP_APPEND);

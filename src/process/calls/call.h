@@ -70,6 +70,8 @@ struct CallProgress {
   std::optional<Count> count;
   /// If its logged timeout says that its server was away: when that was found.
   std::optional<Instant> found_away_at;
+  /// When its count was last started, with no allowance for stalls.
+  Instant timed_at;
   /// The host's file that comes with its reply.
   std::shared_ptr<const Pin> pin;
 };

@@ -23,6 +23,8 @@ constexpr Duration sign_gap_max = 2s;
 constexpr Duration news_wait_max = 4s;
 /// How long a timeout is put off with no sign of life, or that of a take at all.
 constexpr Duration grace = 30s;
+/// A call whose server has stayed away for this long beyond its allowance is owed its timeout.
+constexpr Duration lateness_max = 5s;
 
 /// A take or dequeue can be given up with no loss, and its program has been promised an end.
 bool seeks_message(const Call& call) {
@@ -47,6 +49,7 @@ void probe_for(const Call& call, Instant next_review) {
 void Timeouts::start(Call& call, Mark causes) {
   const Instant now = loop_.now();
   call.count = {.started = now, .since = now, .causes = causes, .stalled = clock_.stalled()};
+  call.timed_at = now;
   timer_.set_by(now + std::min(call.allowance, charge_every));
   clock_.watch_for(call.allowance);
   probe_for(call, now + charge_every);
@@ -67,6 +70,9 @@ bool Timeouts::confirm(Call& call) {
 
 bool Timeouts::is_outdated(const Call& call) const {
   if (!call.found_away_at) return false;
+  const Instant restarted_at = call.route->channel.restarted_at();
+  const Instant back_by = restarted_at > *call.found_away_at ? restarted_at : loop_.now();
+  if (back_by - call.timed_at > call.allowance + lateness_max) return false;
   if (call.stage == Call::Stage::answered) return true;
   const ServerState server = client_.state_of(call.server->name);
   return server.rebuilt_at > *call.found_away_at && !is_away(call, server);
