@@ -23,7 +23,7 @@ in the node for credit, in the server's front behind unsent replies, in the sock
 This replaces `Engine::run_timely_renewals`, which ran renewals out of turn. The renewals of file locks with a term use the same notices.
 
 **Cost.** About 50 bytes with each renewal. While one waits, a message and its answer every 100 ms, or every 500 ms once it has been sent. Nothing was timed.
-The extension is saved only if the old term runs out first, so the usual renewal still costs one write.
+The extension is saved only if the old term runs out first, or [the wait is long](bugs/crash-forgot-a-waiting-renewal.md), so the usual renewal still costs one write.
 
 **The checkers.** Both took a renewal to count from when it ran, and would now report a lease that outlived its term. The lab's rule is now that a renewal which was made within the term counts for as long as its holder runs, is neither paused nor cut off, and waits for it. A stall of the server adds only its own length.
 It goes by the processes' traces, and knows nothing of notices. Its tests show that it still reports a late renewal, and one whose holder was down, paused or cut off for a term.

@@ -272,6 +272,18 @@ TEST_F(HeldRenewal, KeepsItForOneTermAfterItsHolderHasDied) {
   EXPECT_THAT(rival_tries(), Succeeds());
 }
 
+TEST_F(HeldRenewal, KeepsItThroughACrashOfBothServerAndHolder) {
+  renew();
+  world.run_for(4s);
+  holder.reset();
+  queue.restart();
+
+  world.run_for(7s);
+  EXPECT_THAT(rival_tries(), FailsWith(EAGAIN));
+  world.run_for(3300ms);
+  EXPECT_THAT(rival_tries(), Succeeds());
+}
+
 TEST_F(HeldRenewal, OfALifeThatHasBeenReplacedKeepsNothing) {
   Life successor(node, holder->next_life());
   successor.attach(queue.name);

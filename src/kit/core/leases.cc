@@ -159,7 +159,13 @@ void Leases::await(const Renewal& renewal, Duration made, Duration heard) {
   const Lease& lease = found->second;
   if (lease.holder.process != process || lease.term == calls::no_term) return;
   Duration& until = spared_until_.try_emplace(token, lease.expires).first->second;
-  if (made < std::max(until, lease.expires)) until = std::max(until, heard + lease.term);
+  if (made >= std::max(until, lease.expires)) return;
+  until = std::max(until, heard + lease.term);
+  // A crash would forget it, and may take the holder away for longer than the old term has left.
+  if (lease.holder.handle != HandleId{} && heard - made >= slow_reply_min &&
+      until - lease.expires >= lease.term / 4) {
+    start_term(token, until - timeline_.running_time() - lease.term);
+  }
 }
 
 void Leases::charge(const Testament& testament,

@@ -100,8 +100,8 @@ class Leases {
   bool awaits_departures_ = false;
   /// By lease, if the reply to its last renewal has yet to leave: the position that takes it along.
   std::map<Token, std::uint64_t> unanswered_;
-  /// By lease, if a renewal is awaited: when it ends without that. This is saved only if the term
-  /// runs out first, so the usual renewal costs one write.
+  /// By lease, if a renewal is awaited: when it ends without that. This is saved only if the wait
+  /// is long or the term runs out, so the usual renewal costs one write.
   std::map<Token, Duration> spared_until_;
 };
 
