@@ -14,4 +14,4 @@
 
 **Failed attempts.** To look for the job's body in the errors was dropped on paper, since a child may print it in any form.
 
-**What stays.** A parent that first takes from the queue again, and only then acts on what the failed child said, can still repeat the job. To set it aside at that take would end the retries of every supervisor that collects errors.
+**What stays.** Errors that go to a file in `/tmp` still count for nothing, since a dead worker's log would otherwise strand its job. A parent that first takes from the queue again, and only then acts on what the failed child said, can still repeat the job. To set it aside at that take would end the retries of every supervisor that collects errors.

@@ -7,6 +7,7 @@
 
 #include "kernel/deadlock.h"
 #include "kernel/objects/handle.h"
+#include "kernel/objects/socket.h"
 #include "kernel/upgrade/pipe_backlog.h"
 #include "outside/quirks.h"
 
@@ -104,6 +105,13 @@ void serve_waits(System& system, HandleId closed, HeldMessages::Closer& closer) 
 /// success.
 bool is_complaint(const Thread& thread) { return descriptor_written_by(thread) == STDERR_FILENO; }
 
+/// A failed taker that only logs to a file holds no job up.
+bool has_channel_for_errors(const Process& process) {
+  const auto file = process.descriptors.get(STDERR_FILENO);
+  return file && (dynamic_cast<const PipeEnd*>(file->get()) != nullptr ||
+                  dynamic_cast<const Socket*>(file->get()) != nullptr);
+}
+
 /// What the thread writes may reach a process that started this one.
 bool may_lead_above(System& system, const Thread& thread, const Process& process) {
   const auto file = thread.process.descriptors.get(descriptor_written_by(thread).value_or(-1));
@@ -194,7 +202,8 @@ void prepare_handles_for_exit(System& system, const Process& process, bool has_s
     return has_parent &&
            (shares_memory(process) || (may_be_in_a_file && has_private_names(system)));
   };
-  const bool parent_may_hear = has_parent && process.has_complained;
+  const bool parent_may_hear =
+      has_parent && process.has_complained && has_channel_for_errors(process);
   for (const HandleId id : closing_handles(process, false)) {
     const bool may_be_in_a_file =
         !held.are_all([&](const auto& one) { return one.handle != id || !one.may_be_in_a_file; });
@@ -212,7 +221,8 @@ void prepare_handles_for_exit(System& system, const Process& process, bool has_s
     if (closer.process != process.id) continue;
     if (may_have_helpers(system, process)) system.outside().messages.expect_late_writes(id);
     const bool may_work = parent_may_work(closer.may_be_in_a_file);
-    if (!may_work && !parent_may_hear) continue;
+    const bool is_passed_up = has_parent && process.has_complained && closer.is_only_in_complaint;
+    if (!may_work && !parent_may_hear && !is_passed_up) continue;
     closer.process = process.parent;
     closer.is_only_in_complaint = !may_work && !may_commit_later(system);
   }
