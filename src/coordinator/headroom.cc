@@ -30,12 +30,12 @@ constexpr double excused_pace_max = 0.75;
 /// A node whose load falls to this part within two surveys is catching up.
 constexpr double falling_share = 0.75;
 
-/// A node sheds in waves. Each is the largest of three parts of what it ran: this many times the
-/// part of its work that it seems to lack time for, since its shards are not all of that work; this
-/// much for each second of its load, which may have stopped growing only because programs wait for
-/// their answers; and this much of what it has shed in vain.
+/// A node sheds in waves. Each is the largest of three parts of what it ran. The first follows from
+/// the part of its work that it seems to lack time for, by the growth of its load. The second
+/// follows from the load itself, which stops growing once programs wait for their answers. The
+/// third follows from what it has shed in vain.
 constexpr double wave_per_lack = 1.5;
-constexpr double wave_per_second = 0.2;
+constexpr double wave_per_mark = 0.1;
 constexpr double wave_per_shed = 0.5;
 
 /// Each shard that comes to a host is taken to multiply its load by this.
@@ -212,7 +212,7 @@ bool Headroom::must_shed(NodeId node) const {
   if (gauge.waits.total() < mark_ / 2 || gauge.cores_when_short == 0) return false;
   const double growth = std::max(0.0, 0.5 * (gauge.waits.total() - gauge.earlier[1]) / 1s);
   const double wave =
-      std::max({wave_per_lack * growth / (1 + growth), wave_per_second * gauge.waits.total() / 1s,
+      std::max({wave_per_lack * growth / (1 + growth), wave_per_mark * gauge.waits.total() / mark_,
                 wave_per_shed * (1 - gauge.use.cores / gauge.cores_when_short)});
   return gauge.cores_shed <= wave * gauge.cores_when_short;
 }
@@ -262,8 +262,13 @@ std::string Headroom::describe(NodeId node) const {
                      gauge.waits.total() / 1ms, gauge.waits.describe(), gauge.use.cores);
 }
 
-std::string Headroom::describe_site() const {
-  return fmt::format("the median is {} ms, and the mark {}", site_load_ / 1ms, mark_ / 1ms);
+std::string Headroom::describe(NodeId giver, std::string_view what, const ShardView& shard,
+                               NodeId taker) const {
+  const std::string move = fmt::format("{} {} shard {} to {}", describe(giver), what,
+                                       shard.config().shard(), describe(taker));
+  return gauges_.empty() ? move
+                         : fmt::format("{}; the median is {} ms, and the mark {}", move,
+                                       site_load_ / 1ms, mark_ / 1ms);
 }
 
 bool Headroom::is_resting(NodeId node, Duration at_most) const {

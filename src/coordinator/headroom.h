@@ -45,9 +45,9 @@ class Headroom {
   /// The same for the cores that its shards use, less what is leaving. 0 if that is unknown.
   [[nodiscard]] double cores_used(NodeId node) const;
   [[nodiscard]] double median_cores_used() const { return median_cores_used_; }
-  /// These two are for the log.
-  [[nodiscard]] std::string describe(NodeId node) const;
-  [[nodiscard]] std::string describe_site() const;
+  /// A line for the log, with the figures behind the move.
+  [[nodiscard]] std::string describe(NodeId giver, std::string_view what, const ShardView& shard,
+                                     NodeId taker) const;
 
   /// Whether `taker` would keep up with that, and still be far better off than `giver`.
   [[nodiscard]] bool may_relieve(NodeId taker, NodeId giver, Amount use) const;
@@ -122,6 +122,7 @@ class Headroom {
   void follow_strain(Gauge& gauge, bool is_excused, Duration passed) const;
   void follow_moves(const Survey& survey);
   void count(const Move& move);
+  [[nodiscard]] std::string describe(NodeId node) const;
   [[nodiscard]] auto median_of(auto figure) const;
   [[nodiscard]] std::optional<Duration> short_for(NodeId node) const;
   /// The factor by which its waits would grow with this many more shards on its host, and the load

@@ -166,9 +166,7 @@ std::optional<NodeId> Relief::worst_follower(const ShardView& shard) const {
 }
 
 void Relief::note(NodeId giver, std::string_view what, const ShardView& shard, NodeId taker) {
-  lines_.push_back(fmt::format("{} {} shard {} to {}; {}", headroom_.describe(giver), what,
-                               shard.config().shard(), headroom_.describe(taker),
-                               headroom_.describe_site()));
+  lines_.push_back(headroom_.describe(giver, what, shard, taker));
 }
 
 }  // namespace perdure::coordinator

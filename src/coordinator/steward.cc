@@ -442,6 +442,7 @@ class Steward::Round final : Relief::Means {
     if (pauses_left_ > 0 && !receivers_.contains(home) && !headroom.has_tried(shard, home) &&
         headroom.may_settle(home, *shard.owner, use) && !headroom.is_site_short()) {
       --pauses_left_;
+      advice_.sheds.push_back(headroom.describe(*shard.owner, "gives back", shard, home));
       headroom.note_move(shard, home, use);
       hand_over(shard, home);
     }
