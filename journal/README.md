@@ -169,6 +169,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Balance by memory and load, and what a move costs](balance.md)
 - [Placement by load, speed and room](placement.md)
 - [Shedding on a site that is nearly full](shedding.md)
+- [One measure of load: how long work waits](load.md)
 - [Processes that wait for their turn, and the pause of their move](starved-processes.md)
 - [Replacing lost members of etcd](etcd-reserve.md)
 - [One judgement of health](health.md)

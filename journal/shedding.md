@@ -1,5 +1,7 @@
 # Shedding on a site that is nearly full
 
+These rules have since been [replaced](load.md).
+
 ## Problem
 
 [The first rule](placement.md) shed from a load of 0.85 to nodes that would stay under 0.75. With 40,000 processes on 150 hosts, the median host was at 0.89, so there was no taker.
