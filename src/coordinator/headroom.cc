@@ -35,7 +35,7 @@ constexpr double falling_share = 0.75;
 /// follows from the load itself, which stops growing once programs wait for their answers. The
 /// third follows from what it has shed in vain.
 constexpr double wave_per_lack = 1.5;
-constexpr double wave_per_mark = 0.1;
+constexpr double wave_per_mark = 0.07;
 constexpr double wave_per_shed = 0.5;
 
 /// Each shard that comes to a host is taken to multiply its load by this.

@@ -156,6 +156,8 @@ struct Weather {
   int moves_max;
   double slow_share_max;
   int late_max;
+
+  friend void PrintTo(const Weather& weather, std::ostream* out) { *out << weather.load; }
 };
 
 class Spells : public BusySite, public ::testing::WithParamInterface<Weather> {};
