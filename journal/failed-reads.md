@@ -34,6 +34,11 @@ A copy that finds a lost block at a peer does not write it in place, because a s
 Whether a marked copy may appeal, be mended or be salvaged was decided by searching the mark's text for "damaged". The mark now begins with a `Verdict`, and a refusal of `copies/2` says whether the source's database failed a check.
 Marks of earlier releases are still read by their words.
 
+## The full sweep
+
+`THOROUGH=1` was run once on a backup, a restore and a rebind, and found nothing. The rebind has 1,328 calls to fail, at about 5 s each, so three sites shared them. The first was stopped once it had passed the point where the second began.
+A pinned server's start has [a sweep of its own](bugs/failed-read-repeated-an-append.md).
+
 ## What is left as it was
 
 - A server's folder that cannot be listed does not stop the only node, though it holds a second count of that node's starts. A server's failing disk would otherwise stop the whole site. The first count, in `control/`, must be readable.

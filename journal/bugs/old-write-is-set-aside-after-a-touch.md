@@ -9,7 +9,7 @@
 **Fix.** None is exact, and this is open. `Rebooted.ALineThatWasEditedOutDoesNotComeBack` has a host that deletes the appended line on purpose. That leaves the same log, inode, bytes and
 times as the power cut and the `touch`, and needs the opposite answer. A clean stop of the old release before the upgrade avoids both.
 
-**Test.** None.
+**Test.** None. A script was tried on a stored site of 0.2.0. But that is a copy, in which the server does not take the touched file for its own, and the write waits. The fault needs the very files that the old release left.
 
 **Cost.** None.
 
