@@ -116,6 +116,8 @@ One file for each key design decision: the problem, the options with their numbe
 - [How a revocation reaches every gateway](revoking-tokens.md)
 - [Java, Go and Node.js](languages.md)
 - [Priorities on full hosts](priorities-on-full-hosts.md)
+- [The jobs' share of a turn, and pauses for the log](share-of-a-turn.md)
+- [A core for the loop on a full host](real-time-loops.md)
 - [Order after a take that gave up](order-after-a-given-up-take.md)
 - [A very fresh copy of a server's disk](fresh-copies.md)
 - [What a server writes for each commit](kit-commit-cost.md)
