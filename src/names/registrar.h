@@ -64,7 +64,7 @@ class Registrar {
   /// Call it once, and only for a registration that `awaits_shard`.
   virtual void on_logged() {}
   /// For the volume's next incarnation. It replaces the last, and is lost if no replica answers.
-  virtual void leave(Testament /*testament*/) {}
+  virtual void leave(Testament /*testament*/) {}  // NOLINT(performance-unnecessary-value-param)
 };
 
 std::unique_ptr<Registrar> register_server(io::Loop& loop, io::Network& network,
