@@ -122,6 +122,7 @@ class NodeStore final : public Store {
   Tenure& stir_tenure(ShardId shard, Due due);
   /// Whom a blob is offered to, and how many of them must store it.
   [[nodiscard]] std::pair<Nodes, std::size_t> blob_peers_of(ShardId shard) const;
+  [[nodiscard]] Position progress_of(ShardId shard, NodeId peer) const;
   void wake_blobs();
   [[nodiscard]] Duration site_time() const { return mesh_.clock().at(loop_.now()); }
   void turn();

@@ -52,6 +52,23 @@ TEST_F(LeftBehind, WritesWhatTheQuorumNeedsFirstWhenAnotherMemberIsLost) {
   EXPECT_TRUE(stores_until([&] { return committed() > before; }, 12s));
 }
 
+TEST_F(LeftBehind, IsNoStandInForAnotherMemberThatTurnsSlow) {
+  ASSERT_TRUE(falls_behind(1 * mib));
+  site.machine(2).set_disk_speed(1 * mib);
+
+  Duration longest{};
+  for (const Instant end = site.machine(0).loop().now() + 20s;
+       site.machine(0).loop().now() < end;) {
+    const Instant began = site.machine(0).loop().now();
+    site.node(0).append(shard);
+    const std::uint64_t record = status(0).head_index();
+    ASSERT_TRUE(stores_until([&] { return status(0).committed() >= record; }, 30s));
+    longest = std::max(longest, site.machine(0).loop().now() - began);
+  }
+
+  EXPECT_LT(longest, 1s);
+}
+
 /// The parameter is the one quick member that keeps its disk.
 class LeftBehindAndWiped : public LeftBehind, public ::testing::WithParamInterface<std::size_t> {};
 

@@ -37,8 +37,13 @@ constexpr Ticks grace_ticks(Urgency urgency) {
 }  // namespace
 
 Replicator::Replicator(const io::Loop& loop, Mesh& mesh, BlobStore& blob_store, Pusher& pusher,
-                       std::function<void()> wake)
-    : loop_(loop), mesh_(mesh), blob_store_(blob_store), pusher_(pusher), wake_(std::move(wake)) {}
+                       ProgressOf progress_of, std::function<void()> wake)
+    : loop_(loop),
+      mesh_(mesh),
+      blob_store_(blob_store),
+      pusher_(pusher),
+      progress_of_(std::move(progress_of)),
+      wake_(std::move(wake)) {}
 
 Hold Replicator::put(ShardId shard, std::vector<NodeId> peers, std::size_t peers_needed,
                      const Blob& blob, const PutHints& hints, Task done) {
@@ -49,7 +54,7 @@ Hold Replicator::put(ShardId shard, std::vector<NodeId> peers, std::size_t peers
   Spread& spread = spreads_[id];
   const bool is_small_checkpoint = hints.urgency == Urgency::background && hints.due;
   const std::vector<NodeId> pressed = is_small_checkpoint && !hints.may_exist
-                                          ? slow_but_needed(peers, peers_needed)
+                                          ? slow_but_needed(shard, peers, peers_needed)
                                           : std::vector<NodeId>{};
   send({.blob = blob, .urgency = hints.urgency, .is_pressed = true}, pressed);
   std::vector<NodeId> rest = peers;
@@ -76,7 +81,7 @@ bool Replicator::is_slow(NodeId peer) const {
 
 // Most of what a slow peer is sent has its quorum without it, so it can serve the rest in time. If
 // all are slow, nothing is gained by putting all first.
-std::vector<NodeId> Replicator::slow_but_needed(std::span<const NodeId> peers,
+std::vector<NodeId> Replicator::slow_but_needed(ShardId shard, std::span<const NodeId> peers,
                                                 std::size_t peers_needed) const {
   std::vector<NodeId> slow;
   std::size_t quick = 0;
@@ -84,7 +89,11 @@ std::vector<NodeId> Replicator::slow_but_needed(std::span<const NodeId> peers,
     if (!mesh_.connected(peer)) continue;
     is_slow(peer) ? slow.push_back(peer) : void(++quick);
   }
-  return quick + 1 == peers_needed ? slow : std::vector<NodeId>{};
+  if (quick + 1 != peers_needed) return {};
+  Position furthest;
+  for (const NodeId peer : slow) furthest = std::max(furthest, progress_of_(shard, peer));
+  std::erase_if(slow, [&](NodeId peer) { return progress_of_(shard, peer) < furthest; });
+  return slow;
 }
 
 void Replicator::tell_if_slow(BlobId id, const Put& put) {
@@ -108,7 +117,7 @@ void Replicator::note_who_holds_up(BlobId id) {
   for (const auto& [number, put] : spreads_.at(id).puts) {
     if (!put.done || put.urgency != Urgency::background) continue;
     const std::vector<NodeId> lacking = peers_lacking(id, put);
-    if (has_quorum(put, lacking)) continue;
+    if (has_quorum(put, lacking) && !would_stall_log(put, lacking)) continue;
     for (const NodeId peer : lacking) held_up_at_[peer] = now_;
   }
 }
@@ -265,10 +274,29 @@ bool Replicator::is_behind(NodeId peer) const {
   return left != left_at_.end() && now_ - left->second < behind_ticks;
 }
 
+// A peer's log may be stuck at an earlier blob, so that its having this one helps no commit.
+bool Replicator::would_stall_log(const Put& put, std::span<const NodeId> lacking) const {
+  Position furthest;
+  for (const NodeId peer : lacking) furthest = std::max(furthest, progress_of_(put.shard, peer));
+  const auto stands_in = [&](NodeId peer) {
+    return std::ranges::count(lacking, peer) == 0 && mesh_.connected(peer) &&
+           progress_of_(put.shard, peer) >= furthest;
+  };
+  return std::cmp_less(std::ranges::count_if(put.peers, stands_in), put.peers_needed);
+}
+
+void Replicator::review_at(Ticks deadline, BlobId id, Put& put) {
+  if (std::exchange(put.deadline, deadline) != deadline) deadlines_.emplace(deadline, id);
+}
+
 bool Replicator::is_due(BlobId id, Put& put) {
   std::vector<NodeId> lacking = peers_lacking(id, put);
   if (!has_quorum(put, lacking)) return false;
   std::erase_if(lacking, [&](NodeId peer) { return !mesh_.connected(peer); });
+  if (put.urgency != Urgency::urgent && !lacking.empty() && would_stall_log(put, lacking)) {
+    review_at(now_ + heartbeat_ticks, id, put);
+    return false;
+  }
   std::vector<NodeId> awaited = lacking;
   std::erase_if(awaited, [&](NodeId peer) { return laggards_.contains({peer, put.urgency}); });
   if (!awaited.empty()) {
@@ -280,7 +308,7 @@ bool Replicator::is_due(BlobId id, Put& put) {
       deadline = std::min(deadline, std::max(due, since + due_grace_ticks));
     }
     if (now_ < deadline) {
-      if (std::exchange(put.deadline, deadline) != deadline) deadlines_.emplace(deadline, id);
+      review_at(deadline, id, put);
       return false;
     }
     for (const NodeId peer : awaited) laggards_.emplace(peer, put.urgency);

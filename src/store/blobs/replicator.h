@@ -5,6 +5,7 @@
 
 #include "store/blobs/blob_store.h"
 #include "store/blobs/pusher.h"
+#include "store/log/position.h"
 #include "store/peers/mesh.h"
 
 namespace perdure::store {
@@ -17,15 +18,19 @@ namespace perdure::store {
 /// record names it fetches it again, and accepts the record only then.
 class Replicator {
  public:
+  /// As Tenure::progress_of.
+  using ProgressOf = std::function<Position(ShardId, NodeId)>;
+
   /// `wake` asks for a `step` soon.
   Replicator(const io::Loop& loop, Mesh& mesh, BlobStore& blob_store, Pusher& pusher,
-             std::function<void()> wake);
+             ProgressOf progress_of, std::function<void()> wake);
 
   /// Calls `done` once the blob is stored here and on `peers_needed` of `peers`. It waits for the
   /// rest too, since a record that reached one of them before its blob would hold up that log:
   /// briefly if it is urgent, and otherwise unless one has all but stopped. Once the put is due, it
-  /// also leaves one peer behind, and always the same one while that stays slow. A slow peer that
-  /// the quorum cannot do without is asked to store the blob ahead of most.
+  /// also leaves one peer behind, and always the same one while that stays slow. Only an urgent
+  /// put leaves one that the log's quorum cannot do without, and if such a peer is slow, it is
+  /// asked to store the blob ahead of most.
   Hold put(ShardId shard, std::vector<NodeId> peers, std::size_t peers_needed, const Blob& blob,
            const PutHints& hints, Task done);
   /// Gives the shard's puts other peers.
@@ -81,7 +86,7 @@ class Replicator {
   };
 
   [[nodiscard]] bool is_slow(NodeId peer) const;
-  [[nodiscard]] std::vector<NodeId> slow_but_needed(std::span<const NodeId> peers,
+  [[nodiscard]] std::vector<NodeId> slow_but_needed(ShardId shard, std::span<const NodeId> peers,
                                                     std::size_t peers_needed) const;
   void tell_if_slow(BlobId id, const Put& put);
   /// Of a blob that was sent a while ago.
@@ -98,6 +103,9 @@ class Replicator {
   void hurry_if_overdue(BlobId id);
   [[nodiscard]] bool may_leave_behind(const Put& put, std::span<const NodeId> awaited) const;
   [[nodiscard]] bool is_behind(NodeId peer) const;
+  /// Whether the record would have to wait for one of those, or for a peer that is further behind.
+  [[nodiscard]] bool would_stall_log(const Put& put, std::span<const NodeId> lacking) const;
+  void review_at(Ticks deadline, BlobId id, Put& put);
   bool is_due(BlobId id, Put& put);
   Task take_due_callback(BlobId id);
 
@@ -105,6 +113,7 @@ class Replicator {
   Mesh& mesh_;
   BlobStore& blob_store_;
   Pusher& pusher_;
+  ProgressOf progress_of_;
   std::function<void()> wake_;
   Ticks now_ = 0;
   Ticks silent_until_ = 0;

@@ -53,6 +53,8 @@ class Tenure {
   void advance_change(const Roster& roster, const std::function<bool(NodeId)>& is_complete);
   /// Whether that replica is in touch, proven, able to write and close behind.
   [[nodiscard]] bool keeps_up(const Report* report) const;
+  /// How far that replica has the log. All that are close behind its end count as equal.
+  [[nodiscard]] Position progress_of(const Report* report) const;
 
   /// Counts the reports, and makes the calls that are due.
   void step(const Roster& roster);
@@ -102,6 +104,8 @@ class Tenure {
   /// What was committed at the last two multiples of `lag_ticks`, the earlier first. At first,
   /// the log that was adopted.
   std::array<Position, 2> lately_committed_;
+  /// Where the log ended at those times.
+  std::array<Position, 2> lately_appended_;
   /// The time since the last of those.
   Ticks lately_ticks_ = 0;
   /// The entry whose commit is being timed, and for how long it has waited.
