@@ -30,6 +30,15 @@ None was timed alone on separate hosts.
 | Other standbys stay closed for the node's whole rush | Their thread took 4.4% of a host in a restart on 15 hosts | A failover meanwhile must first open its copy, as before |
 | An owner whose servers have not started after 1 s lets a member race it | In the simulator, a start that takes 20 s costs under 1.5 s | See below |
 
+Together, and with the other changes to the loop and the restores, in one restart each at full size on different hosts:
+
+| Seconds until | 0.4.0 | With the priorities alone | With all |
+|---|--:|--:|--:|
+| The last machine's servers ran | 4.0 | 14.5 | 1.8 |
+| 90% of the machines were ready; had all their handles answered | 5.4; 9.4 | 5.2; 16.8 | 4.7; 4.9 |
+
+The middle run had two hosts that lost over half their time. The last had one, and no shard needed the race.
+
 ## The race
 
 No saving helps a host that has lost most of its time, or whose disk is slow. In that restart nine servers in ten opened their copies within 0.5 s of the election, so one that has not after 1 s is an outlier.

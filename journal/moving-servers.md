@@ -48,8 +48,19 @@ A caller that has no trunk to the heir's server host still makes one handshake f
 
 In the joined simulation, with workers that take 800 ms a job on the giver, callers wait for under 50 ms. `tests/hosting/hand_over_test.cc` and `tests/joined_sim/server_move_test.cc` strike at each step.
 
-In one run of the lab with five lightly loaded nodes and disks in memory, three drains took 1 to 5 ms from the resignation to the election, and 5 to 14 ms more until the servers had opened their copies.
-Neither the lab nor the logs measure the whole pause of a server's callers. It is still longer than an election, by that opening, one commit and the word from the name service.
+One `site-restart` at full size, on other hosts, had 166 such moves. Elections had become quicker too, by another change.
+
+| In ms | Median | 90% | Longest |
+|---|--:|--:|--:|
+| From the resignation until the heir owns the shard | 44 | 103 | 478 |
+| From then until a server has opened its copy | 77 | 151 | 775 |
+
+**So the opening did not get quicker, and the pause is still longer than an election.** What has gone is the part before the resignation, which no log shows. The start's commit and the word from the name service come on top.
+Neither the lab nor the logs measure the whole pause of a server's callers.
+
+On five lightly loaded nodes with disks in memory, the opening takes 5 to 20 ms. A profile of it is flat, and a shard's seven servers share the cores that are left.
+It did show that a copy's first server made its reserve of space, with two syncs. The heir now does that beforehand, which the run above lacked.
+To reach the length of an election, the heir's server must be open before the election and take the tail into memory.
 
 ## Costs
 

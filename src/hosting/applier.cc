@@ -1,6 +1,7 @@
 #include "hosting/applier.h"
 
 #include "base/presence.h"
+#include "kit/sqlite/database_room.h"
 #include "kit/sqlite/open.h"
 #include "kit/sqlite/read_ahead.h"
 
@@ -14,6 +15,9 @@ Result<Applier::Outcome> Applier::run(const Errand& errand) {
   Outcome outcome{.state = copy_->state(),
                   .fetch_index_min = copy_->fetch_index_min(),
                   .flaws = copy_->take_flaws()};
+  if (errand.prepares && outcome.state.phase == Copy::Phase::whole) {
+    kit::sqlite::DatabaseRoom::prepare(folder_);
+  }
   outcome.is_closed = errand.closes && outcome.state.phase == Copy::Phase::whole;
   if (outcome.is_closed) {
     copy_->skip_checkpoints();

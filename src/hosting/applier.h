@@ -33,6 +33,8 @@ class Applier {
     std::shared_ptr<const kit::copies::SpooledRecords> others_records;
     std::optional<std::uint64_t> mark;
     bool flushes = false;
+    /// A server is likely to open the copy soon.
+    bool prepares = false;
     /// If the copy is whole, so that a server can open it.
     bool closes = false;
   };

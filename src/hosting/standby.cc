@@ -173,7 +173,7 @@ void Standby::advance() {
   is_closed_ = false;
   // A server may soon wait for the copy, and an errand that has begun cannot be promoted.
   const bool is_long = !state_ || state_->has_put_off_records();
-  if (std::exchange(is_expected_, false) || is_wanted_ || (is_long && spool_bytes_max_ == 0)) {
+  if (is_expected_ || is_wanted_ || (is_long && spool_bytes_max_ == 0)) {
     return promote(take_errand(*logged));
   }
   auto queued = std::make_shared<Queued>();
@@ -232,6 +232,7 @@ Applier::Errand Standby::take_errand(const LoggedVolume& logged) {
           .others_records = std::exchange(others_records_, nullptr),
           .mark = std::exchange(mark_, std::nullopt),
           .flushes = must_flush || is_behind_summary(),
+          .prepares = std::exchange(is_expected_, false),
           .closes = std::exchange(is_wanted_, false)};
 }
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "io/reserve.h"
 #include "tests/hosting/site.h"
 #include "volumes/layout.h"
 
@@ -59,6 +60,16 @@ TEST_F(PlannedMove, WaitsForAnHeirWhoseCopiesAreSlow) {
   EXPECT_LT(longest_pause(2500ms), volumes::lease / 2);
   EXPECT_THAT(site.owner(), Optional(giver));
   EXPECT_TRUE(site.await([&] { return site.owner() == heir; }));
+}
+
+TEST_F(PlannedMove, TheHeirMakesItsServersReservesBeforeTheyPause) {
+  const Path reserve = site.folder_of(heir, 0) / io::reserve_file;
+  ASSERT_FALSE(exists(reserve));
+
+  site.hand_over(heir);
+  ASSERT_TRUE(await_rest());
+
+  EXPECT_TRUE(exists(reserve));
 }
 
 TEST_F(PlannedMove, IsGivenUpIfTheHeirIsNeverReady) {

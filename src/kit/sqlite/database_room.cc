@@ -74,6 +74,12 @@ Result<std::unique_ptr<DatabaseRoom>> DatabaseRoom::open(const Path& folder) {
   return room;
 }
 
+void DatabaseRoom::prepare(const Path& folder) {
+  const auto space = io::space_of(folder);
+  if (!space || space->free_bytes < roomy_bytes_min + reserve_bytes) return;
+  if (const auto room = open(folder)) (*room)->look();
+}
+
 DatabaseRoom::DatabaseRoom(std::unique_ptr<io::Disk> disk)
     : disk_(std::move(disk)), reserve_(*disk_, reserve_bytes, reserve_divisor) {}
 

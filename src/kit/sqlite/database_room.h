@@ -20,6 +20,9 @@ class DatabaseRoom {
  public:
   /// Before the database is opened, which takes some space.
   static Result<std::unique_ptr<DatabaseRoom>> open(const Path& folder);
+  /// Makes the folder's reserve ahead of a server, which would wait for its two syncs. It does
+  /// nothing unless the disk is roomy.
+  static void prepare(const Path& folder);
   explicit DatabaseRoom(std::unique_ptr<io::Disk> disk);
 
   /// Refills the reserve, and says whether there is room beyond it, on the disk or within the file.
