@@ -81,6 +81,7 @@ Duration overuse(double cores, Amount size) {
 
 auto Headroom::median_of(auto figure) const {
   std::vector<std::decay_t<std::invoke_result_t<decltype(figure), const Gauge&>>> figures;
+  figures.reserve(gauges_.size());
   for (const auto& [node, gauge] : gauges_) figures.push_back(std::invoke(figure, gauge));
   if (figures.empty()) figures.emplace_back();
   const auto median = figures.begin() + (std::ssize(figures) - 1) / 2;
