@@ -8,25 +8,28 @@ namespace {
 
 /// The mark is this many times the median load, within these bounds. A shorter wait than the first
 /// is not worth a move, and a longer one than the second soon breaks a promise.
-constexpr double mark_factor = 5;
+constexpr double mark_factor = 6;
 constexpr Duration mark_min = 100ms;
-constexpr Duration mark_max = 1s;
-/// It is this many times higher, and at least this high, for a host that is starting or resuming
+constexpr Duration mark_max = 700ms;
+/// It is this many times higher, within these bounds, for a host that is starting or resuming
 /// processes.
 constexpr int excuse_factor = 4;
 constexpr Duration excused_mark_min = 800ms;
+constexpr Duration excused_mark_max = 1200ms;
+/// From this load on, a node's servers hold up their callers for longer than a move would.
+constexpr Duration drowning_load = 600ms;
 /// A dire load is this many times the mark, and this long.
 constexpr int dire_factor = 2;
 constexpr Duration dire_min = 300ms;
 /// A node has CPU time to spare below the first wait for it, and is full from the second.
-constexpr Duration spare_wait = 25ms;
+constexpr Duration spare_wait = 20ms;
 constexpr Duration full_wait = mark_min;
 
-/// A node is short after this long at one and a half times the mark. However far past it, that
-/// takes two surveys, so that no single stall moves anything. With an excuse it takes four.
+/// A node is short after this long at 1.75 times the mark. However far past it, that
+/// takes two surveys, so that no single stall moves anything. With an excuse it takes three.
 constexpr Duration strain_max = 3s;
 constexpr double strain_pace_max = 2;
-constexpr double excused_pace_max = 0.75;
+constexpr double excused_pace_max = 1;
 /// A node whose load falls to this part within two surveys is catching up.
 constexpr double falling_share = 0.75;
 
@@ -42,8 +45,11 @@ constexpr double wave_per_shed = 0.5;
 constexpr double arrival_factor = 2;
 /// A taker's load stays under this part of the giver's.
 constexpr int gain_factor = 3;
-/// A shard goes home if its owner waits this many times as long for CPU time.
-constexpr double refill_factor = 1.5;
+/// A shard goes home if its owner has lately waited this many times as long for CPU time. The
+/// move's pause grows with the owner's load, so that must be under the second just then, or half
+/// the mark.
+constexpr double refill_factor = 2;
+constexpr Duration refill_load_max = 150ms;
 /// Shards that use more of a node's size than the first wait for the rest. No unhurried move takes
 /// a node past the second, or the same for its memory, unless the giver is fuller.
 constexpr double full_share = 0.9;
@@ -51,6 +57,8 @@ constexpr double settled_share = 0.8;
 constexpr double settled_memory = 0.6;
 
 constexpr Duration usual_span = 4s;
+/// Waits come in bursts of several seconds, and a lull between two must not pass for room.
+constexpr Duration long_span = 10s;
 /// From the end of a move until the figures of the giver show it, and those of the taker, which
 /// must first fall behind.
 constexpr Duration giver_shows_after = 2s;
@@ -61,7 +69,7 @@ constexpr Duration move_time_max = 5min;
 
 /// A node that has shed takes nothing for a while. If it must shed again before its rest is
 /// forgotten, the next is longer. The same keeps a shard in place, from its third shed on.
-constexpr Duration rest_min = 15s;
+constexpr Duration rest_min = 20s;
 constexpr Duration rest_max = 6h;
 constexpr int rest_factor = 4;
 constexpr Duration shard_rest_min = 500ms;
@@ -131,27 +139,30 @@ void Headroom::read_gauges(const Survey& survey, const Terrain& terrain, const C
   for (const auto& [node, size] : survey.sizes) {
     if (!terrain.may_hold(node)) continue;
     // A new coordinator must not take a busy site for an idle one.
-    const double weight = gauges_.contains(node) ? 1.0 * passed / usual_span : 1;
+    const auto follow = [&, is_new = !gauges_.contains(node)](Duration& mean, Duration latest,
+                                                              Duration span) {
+      mean += times(is_new ? 1 : 1.0 * passed / span, latest - mean);
+    };
     Gauge& gauge = gauges_[node];
     gauge.host = has_one_host_ ? node.value() : terrain.host_of(node);
     gauge.size = amount_of(size);
     gauge.use = uses[node];
     gauge.earlier = {gauge.waits.total(), gauge.earlier[0]};
     gauge.waits = has_one_host_ ? store::Load() : store::Load(survey.delays.at(node));
-    gauge.usual += times(weight, std::min(gauge.waits.total(), 2 * mark_max) - gauge.usual);
-    gauge.usual_for_cpu +=
-        times(weight, std::min(gauge.waits.for_cpu(), 2 * mark_max) - gauge.usual_for_cpu);
+    follow(gauge.usual, std::min(gauge.waits.total(), 2 * mark_max), usual_span);
+    follow(gauge.usual_for_cpu, std::min(gauge.waits.for_cpu(), dire_min), long_span);
   }
 }
 
 void Headroom::follow_strain(Gauge& gauge, bool is_excused, Duration passed) const {
-  const Duration mark = is_excused ? std::max(excuse_factor * mark_, excused_mark_min) : mark_;
+  const Duration mark =
+      is_excused ? std::clamp(excuse_factor * mark_, excused_mark_min, excused_mark_max) : mark_;
   const Duration waited = gauge.waits.total();
   const double excess = 1.0 * (waited + overuse(gauge.use.cores, gauge.size)) / mark;
   const Duration before = std::ranges::max(gauge.earlier);
   const bool is_catching_up = waited > mark && waited < times(falling_share, before);
   gauge.is_pressed = excess >= 1 && !is_catching_up;
-  const double pace = std::min(excess - 0.5, is_excused ? excused_pace_max : strain_pace_max);
+  const double pace = std::min(excess - 0.75, is_excused ? excused_pace_max : strain_pace_max);
   if (gauge.is_pressed) gauge.strain += times(pace, passed);
   if (excess < 1) gauge.strain -= passed;
   gauge.strain = std::clamp(gauge.strain, Duration{}, strain_max);
@@ -223,6 +234,10 @@ bool Headroom::is_dire(NodeId node) const {
   const Gauge& gauge = gauges_.at(node);
   return gauge.waits.total() + overuse(gauge.use.cores, gauge.size) >=
          std::max(dire_factor * mark_, dire_min);
+}
+
+bool Headroom::is_drowning(NodeId node) const {
+  return gauges_.contains(node) && gauges_.at(node).waits.total() >= drowning_load;
 }
 
 bool Headroom::has_spare(NodeId node) const {
@@ -311,7 +326,9 @@ bool Headroom::gains(NodeId taker, NodeId giver) const {
   if (!gauges_.contains(taker) || !gauges_.contains(giver)) return false;
   const Gauge& to = gauges_.at(taker);
   const Duration takers = times(refill_factor * growth_of(to, 0), to.usual_for_cpu);
-  return gauges_.at(giver).usual_for_cpu > std::max(spare_wait, takers);
+  const Gauge& from = gauges_.at(giver);
+  return from.usual_for_cpu > std::max({spare_wait, takers}) &&
+         std::max(from.waits.total(), from.usual) <= std::max(refill_load_max, mark_ / 2);
 }
 
 bool Headroom::is_restless(const ShardView& shard) const {

@@ -33,6 +33,8 @@ class Headroom {
   [[nodiscard]] bool must_shed(NodeId node) const;
   /// Its load is far past the mark.
   [[nodiscard]] bool is_dire(NodeId node) const;
+  /// Calls wait there for the better part of a second, or more.
+  [[nodiscard]] bool is_drowning(NodeId node) const;
   /// Work hardly waits for its cores, so a replica that is in no hurry may be built there.
   [[nodiscard]] bool has_spare(NodeId node) const;
   /// Most nodes have nothing to spare.
@@ -53,7 +55,7 @@ class Headroom {
   [[nodiscard]] bool may_relieve(NodeId taker, NodeId giver, Amount use) const;
   /// For a move that is in no hurry, and that should not have to be undone.
   [[nodiscard]] bool may_settle(NodeId taker, NodeId giver, Amount use) const;
-  /// Whether such a move would also shorten waits.
+  /// Whether such a move would clearly shorten waits, and pause the shard only briefly.
   [[nodiscard]] bool gains(NodeId taker, NodeId giver) const;
   /// The waits have followed it from node to node, so it stays where it is for a while.
   [[nodiscard]] bool is_restless(const ShardView& shard) const;
@@ -77,7 +79,7 @@ class Headroom {
     store::Load waits;
     /// Their sums in the last survey, and in the one before.
     std::array<Duration, 2> earlier{};
-    /// Means over a few seconds, of all its waits and of those for CPU time.
+    /// The mean of all its waits over a few seconds, and a longer one of those for CPU time.
     Duration usual{};
     Duration usual_for_cpu{};
     /// Its load is past the mark, and is not falling fast.

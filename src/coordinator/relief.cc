@@ -20,12 +20,13 @@ std::vector<std::string> Relief::relieve(Shards& sound, bool is_settling) && {
   Shards strained = sound;
   std::erase_if(strained,
                 [&](const ShardView* shard) { return !headroom_.must_shed(*shard->owner); });
-  // A slow server holds up callers everywhere. But a busy one is hard to place, and may itself be
-  // why its node is slow.
+  // A drowning server holds up callers everywhere, and so does the pause of one that is not. A busy
+  // one is also hard to place, and may itself be why its node is slow.
   std::ranges::stable_sort(strained, std::greater{}, [&](const ShardView* shard) {
-    return std::tuple(headroom_.load(*shard->owner), !busy_.is_very_busy(*shard),
-                      survey_.is_volume_shard(shard->config().shard()),
-                      census_.peak_use_of(*shard).cores);
+    return std::tuple(
+        headroom_.load(*shard->owner), !busy_.is_very_busy(*shard),
+        survey_.is_volume_shard(shard->config().shard()) == headroom_.is_drowning(*shard->owner),
+        census_.peak_use_of(*shard).cores);
   });
   for (const ShardView* shard : strained) {
     if (shed(*shard)) std::erase(sound, shard);

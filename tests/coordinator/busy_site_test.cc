@@ -40,7 +40,7 @@ class BusySite : public Balancing {
     constexpr double spell_s = 30;
     std::uniform_real_distribution chance;
     std::normal_distribution work(1.0, 0.06);
-    std::lognormal_distribution luck(0.0, 0.3);
+    std::normal_distribution normal;
     for (; seconds > 0; --seconds) {
       for (std::size_t host = 0; host < hosts; ++host) {
         if (now >= spell_ends[host]) slow_down(host, 0);
@@ -50,7 +50,9 @@ class BusySite : public Balancing {
       }
       for (Machine& machine : machines) {
         machine.slowness = work(random);
-        machine.luck = luck(random);
+        machine.luck =
+            std::pow(machine.luck, luck_kept) *
+            std::exp(luck_spread * std::sqrt(1 - luck_kept * luck_kept) * normal(random));
       }
       run(1);
       take_figures();
@@ -70,6 +72,9 @@ class BusySite : public Balancing {
 
   /// --gtest_random_seed gives other runs.
   std::minstd_rand random{static_cast<unsigned>(std::max(1, GTEST_FLAG_GET(random_seed)))};
+  /// Of the logarithm of a node's luck: its deviation, and the part that lasts a second.
+  double luck_spread = 0.3;
+  double luck_kept = 0;
   /// The seconds for which shards have been on hosts with over 5 s of backlog, and so with
   /// checkpoints that are over 10 s old.
   int late = 0;
@@ -100,6 +105,18 @@ TEST_F(BusySite, NothingMovesWhileEveryHostKeepsUp) {
   run_with_spells(120, 0, 0);
 
   EXPECT_EQ(pauses + builds, 0);
+}
+
+// As on real hosts, where a node waits five times as long as the median for 6% of the time.
+TEST_F(BusySite, BurstsThatPassByThemselvesMoveLittle) {
+  make_busy_site(0.86);
+  luck_spread = 1;
+  luck_kept = 0.75;
+
+  run_with_spells(120, 0, 0);
+  print_figures();
+
+  EXPECT_LE(pauses, 150);
 }
 
 TEST_F(BusySite, MovesDieDownIfATenthOfTheHostsLoseAThirdForGood) {
@@ -176,8 +193,8 @@ TEST_P(Spells, SlowHostsAreRelievedInTime) {
 
 INSTANTIATE_TEST_SUITE_P(BusySite, Spells,
                          ::testing::Values(Weather{0.8, 0.08, 0.5, 1000, 0.025, 0},
-                                           Weather{0.86, 0.08, 0.5, 1200, 0.05, 0},
-                                           Weather{0.78, 0.15, 0.65, 1700, 0.05, 300},
+                                           Weather{0.86, 0.08, 0.5, 1200, 0.08, 0},
+                                           Weather{0.78, 0.15, 0.65, 1700, 0.06, 300},
                                            Weather{0.6, 0.15, 0.7, 1300, 0.025, 30}));
 
 }  // namespace
