@@ -118,6 +118,8 @@ bool Trimmer::may_trim_to(const Summary& summary) const {
   const store::Nodes holders =
       copies_.shard().needs_spares() ? store::named_nodes(config) : store::participants(config);
   for (const auto& [volume, last] : summary.last) {
+    // Its conversion has been taken back since.
+    if (copies_.log().find(volume) == nullptr) continue;
     const LoggedVolume& logged = *copies_.log().find(volume);
     if (logged.volume.is_retired() || logged.trimmed.index >= last) continue;
     for (const NodeId node : holders) {
