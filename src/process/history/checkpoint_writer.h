@@ -42,7 +42,7 @@ class CheckpointWriter {
 
  private:
   void pack_more();
-  static std::vector<PackedBlob> pack(Draft& draft, store::Store& store);
+  static std::vector<PackedBlob> pack(Draft& draft, store::Store& store, Instant late_at);
   [[nodiscard]] store::PutHints hints_for(const PackedBlob& blob) const;
   void put(std::vector<PackedBlob> blobs);
   void on_step_done();
