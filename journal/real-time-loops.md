@@ -50,3 +50,16 @@ A thread in that class keeps everything else from its core, and the kernel's thr
 A loop that waits for no core also gathers no events. It took 3,070 turns a second where it had taken 1,170, and the node 6% more CPU. With 1 ms between the starts of turns it took 1,320, and 2% less than at first.
 On the one machine, whose commits took 0.6 ms, [naps](napping.md) more than doubled the median. So a node naps only while it is in the class and its log has the longest slots.
 A nap ends when the program that was last answered rings again, so one that makes system calls in a row does not wait a millisecond for each.
+
+## Overload
+
+On a host that has too much to do, the queue now forms at the cores and not at the loop. Each worker at nice 0 then gets only as much as each of a hundred programs.
+Four nodes with 440 processes ran on two cores, which is more than those can carry. Every run broke P3 soon after the start, but for one of the two without the class.
+
+| Build, one run each | Breaks of P3 | The longest compression that was logged, s | p50; p99, s |
+|---|--:|--:|--:|
+| Without the class, twice | 0; 142 | 7; 7 | 2.3 and 1.0; 4.4 and 2.7 |
+| With it | 11 | 27 | 1.9; 3.6 |
+| And a packer that is 0.5 s late goes ahead of the programs (kept) | 13 | 7 | 1.9; 3.6 |
+
+The copying of a large checkpoint still has the programs' priority, and took up to 5 s there. Only shedding mends such a host.

@@ -11,6 +11,6 @@ That sleep counted as blocking, which made its strand slow. A slow strand is lef
 **Fix.** Sleeps for the loop's lock do not count. A thread is demoted only once it has computed, or after 50 ms. A slow strand's job that is only waiting for a core gets as long as a quick one's. Slow strands get a slice of their own.
 
 **Test.** `StrandTest.AWaitForTheLoopsLockIsNoSleepOfTheJobs`. Two labs of 440 processes also ran at once, on two cores each. The old build broke P3 1,785 times, with a p99 of 7.4 s. The new one kept every promise, with 4.4 s.
-That is one pair, and the other work on their cores may have differed.
+That is one pair, and the other work on their cores may have differed. A second run of the new build broke P3 142 times, so the fix does not make that load safe.
 
 **Cost.** One more system call for each job of a slow strand. A job that computes for long keeps the loop's priority for 2 ms more, the first time.
