@@ -49,12 +49,14 @@ One file for each key design decision: the problem, the options with their numbe
 - [Sending less: recipes, groups, and what a node's bytes are](recipes.md)
 - [Shortcuts: tidying on one disk](shortcuts.md)
 - [Who goes first: calls, small checkpoints, large ones](checkpoint-scheduling.md)
+- [Why checkpoints were late at full size](late-checkpoints.md)
 - [A fleet of real planners: what to redo, and what to write](real-planners.md)
 - [How a process is laid out in its shard's log](process-log.md)
 - [Working set first, or all at once](restore-on-demand.md)
 - [A restart with less to do](restart-work.md)
 - [A restart that waits for less, and floods nothing](quiet-restart.md)
 - [Where a restart's time goes](restart-account.md)
+- [Less to do until all are back](after-a-restart.md)
 - [Why some restarts do not settle](bad-windows.md)
 - [A budget for what a node must redo](redo-budget.md)
 - [Replaying during the silence](rehearsals.md)

@@ -6,7 +6,7 @@
 
 **Cause.** The barrier did not know which processes hold leases.
 
-**Fix.** A process's image keeps the shortest term that it has been granted, and it waits for at most an eighth of that.
+**Fix.** A process's image keeps the shortest term that it has been granted, and it waits for an eighth of that. It is restored first, and [waits longer only for other holders](../after-a-restart.md#changes).
 
 **Test.** `TenReplays.TheHolderOfALeaseWaitsForOnlyAnEighthOfItsTerm` and `Calls.AnImageKeepsTheShortestTermOfTheLeasesThatWereGranted`.
 
