@@ -20,7 +20,8 @@ A rehearsal after a false silence is a follower too, since nothing outside tells
 | No restore from before a reported checkpoint | Its first step, against every report before it opened | Its first step, against reports of at least an interval before it opened. The step that it resumes at, against all reports. Later lives are still held to all of them |
 | The age of what was restored | At the former life's last step | Its checkpoint, at its opening. And any steps that it lost, at the former life's last step |
 | No restore from before an earlier restore | Against the life before | Against every earlier life. For one that opened after it, the step that it resumes at counts |
-| P10's 30 s start afresh, and P11's cases | At the opening | At the adoption, so that following excuses no delay |
+| P10's 30 s start afresh | At the opening | At the opening, and only for a call that outlasts the adoption. Counting from the adoption, as at first, excused all the time of following |
+| P11's cases | At the opening | At the adoption |
 
 One rule allows something new: a follower may start from a checkpoint that was superseded less than an interval before it opened. It must choose its checkpoint before its trace opens, and the owner runs on meanwhile.
 The promise is about the state that a process resumes from, and that is checked with no allowance. P1, P2 and P4 are unchanged, so each replayed step must still be identical, and no undone step may have had an effect.
@@ -39,7 +40,8 @@ A failover has always done that, and the checker never judged a life's first two
 
 Each step now says until when the planner has no timer, which costs 8 bytes and raised the trace's version. A planner with a call outstanding is never idle, except in a blocking dequeue that its server cannot have answered yet.
 So a pause may be overstated by one call's latency. It ends at the first live step, and never at a replayed one. If steps were lost, it starts at the last step that was kept.
-Across hosts it is uncertain by `clock_error_ms`, which is added before it is compared with 1 s.
+A halt whose move is given up is no change of machine, so it is in none of the pauses.
+Across hosts a pause is uncertain by `clock_error_ms`, which is added before it is compared with 1 s.
 
 ## Two rules for "back"
 

@@ -144,6 +144,21 @@ TEST_F(Followers, AreNoFollowersOnceAFaultHasStruckTheOwner) {
   EXPECT_THAT(verdict(), ElementsAre("P3"));
 }
 
+TEST_F(Followers, DoNotGiveAWaitingCallMoreTimeByTakingOver) {
+  work(second);
+  const Sent sent = issue(actor, {.op = trace::Op::probe, .server = ledger, .handle = 3});
+  work(second);
+  follow(checkpoint_of_age(second));
+  work(20 * second);
+  take_over();
+  work(20 * second);
+  deliver(actor, serve(sent, {{2, 1}}));
+  // P9 counts only from the last fault.
+  evidence.run.faults.push_back({"pause", now + second, now + 2 * second, {"machine-1"}});
+  work(3 * second);
+  EXPECT_THAT(verdict(), ElementsAre("P10"));
+}
+
 TEST_F(Followers, ComeAfterALifeThatTheirOwnerStartedMeanwhile) {
   work(2 * second);
   follow(checkpoint_of_age(second));

@@ -35,8 +35,9 @@ Time unhindered_from(const History& history, const Process& process, const Call&
     const bool needs_names = outage.crash && !outage.fails_over;
     from = std::max(from, needs_names ? history.faults.admissible_from(back) : back);
   }
+  // The time that a follower takes excuses nothing, whether or not it has taken over.
   for (const Life& life : process.lives) {
-    if (life.began <= call.answered()) from = std::max(from, life.began);
+    if (life.began <= call.answered()) from = std::max(from, life.traced->opened);
   }
   return from;
 }
