@@ -117,8 +117,8 @@ bool Departure::is_overdue() {
     give_up("its processes have resumed here first");
   } else if (taken >= (may_keep_ && !is_saving && !has_saved_ ? time_max : longer_time_max)) {
     give_up(is_saving ? "a checkpoint has taken too long" : "the heir has not caught up");
-  } else if (!may_keep_ && stage_ == Stage::following && taken >= following_max && outside_ &&
-             outside_->is_over()) {
+  } else if (!may_keep_ && stage_ == Stage::following && taken >= following_max && rounds_ > 0 &&
+             !awaits_outside()) {
     for (const Process* process : shard_.all()) {
       if (process->live() != nullptr) chosen_.insert(process->history().id());
     }
@@ -184,7 +184,7 @@ Result<> Departure::take_up(const Trouble& trouble) {
 
 void Departure::after_round(Duration lag) {
   if (std::ranges::none_of(shard_.all(), &Process::live)) return after_last_round();
-  if (awaits_outside()) return begin_round();
+  if (outside_ && awaits_outside()) return begin_round();
   const Instant now = facilities_.loop.now();
   if (!postponed_at_ || now - *postponed_at_ >= 2 * postponement) postpone_checkpoints();
   for (const Process* process : shard_.awake()) {
@@ -193,10 +193,11 @@ void Departure::after_round(Duration lag) {
       chosen_.insert(process->history().id());
   }
   const bool keeps_up = lag <= std::clamp((now - began_at_) / lag_divisor, lag_min, lag_max);
-  // What is saved stands still from then on, so the heir must first show that it can keep up. But
-  // it may be those very processes that hold it back.
-  if (has_unsaved() && (keeps_up || rounds_ > 1)) return begin_saving();
-  keeps_up || has_saved_ || (is_offer_ && rounds_ > 1) ? enter(Stage::halting) : begin_round();
+  // Those that are to be saved may be what holds the heir back, and an offer's heir is ahead
+  // anyway.
+  const bool is_ready = keeps_up || has_saved_ || (rounds_ > 1 && (is_offer_ || has_unsaved()));
+  if (!is_ready || awaits_outside()) return begin_round();
+  has_unsaved() ? begin_saving() : enter(Stage::halting);
 }
 
 void Departure::after_last_round() {

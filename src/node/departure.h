@@ -71,7 +71,7 @@ class Departure {
   Instant entered_at_;
   /// Moved on by the time that it waits for outside servers.
   Instant began_at_ = facilities_.loop.now();
-  /// From the first answer on.
+  /// From when the heir is first ready.
   std::optional<AnswerWait> outside_;
   Instant outside_seen_at_;
   std::optional<Instant> postponed_at_;
