@@ -12,7 +12,6 @@ using Trouble = HeirsAnswer::Trouble;
 
 constexpr Duration check_every = 1ms;
 constexpr Duration check_heir_every = 50ms;
-constexpr Duration marking_max = 100ms;
 
 /// The last round takes about as long as the one before it, and is part of the pause. A heir is
 /// allowed a tenth of the time that it has had, within these bounds.
@@ -31,9 +30,12 @@ constexpr Duration following_max = 10s;
 constexpr Duration postponement = 1s;
 /// A replay of one that keeps so many cores busy would hardly gain on it.
 constexpr double followed_cores_max = 0.5;
-/// A process halts at its next system call, unless that takes so much CPU time, or so long.
+/// A process halts at its next system call, unless that takes so much CPU time.
 constexpr Duration halting_cpu_max = 10ms;
-constexpr Duration halting_max = 500ms;
+/// Or so long: the first if it is kept from running. The second is long, since a node that is slow
+/// to halt a process is far slower to save it.
+constexpr Duration blocked_halting_max = 200ms;
+constexpr Duration halting_max = 5s;
 /// Halted processes wait so long for the heir, and for twice its last round.
 constexpr Duration halted_max = 1s;
 
@@ -58,13 +60,13 @@ std::vector<Instant> unanswered_requests(const Shard& shard) {
 
 Departure::Departure(process::Facilities& facilities, Shard& shard, Task done)
     : facilities_(facilities), shard_(shard), done_(std::move(done)) {
-  begin_round();
+  enter(Stage::resting);
 }
 
 void Departure::enter(Stage stage) {
   stage_ = stage;
   entered_at_ = facilities_.loop.now();
-  timer_.set_after({});
+  look_.schedule();
 }
 
 void Departure::look() {
@@ -72,10 +74,9 @@ void Departure::look() {
   const bool awaits_heir = stage_ == Stage::following || stage_ == Stage::halted;
   timer_.set_after(awaits_heir ? check_heir_every : check_every);
   switch (stage_) {
-    case Stage::marking:
-      if (!has_marked()) return;
-      for (Process* process : shard_.all()) process->log_weight();
-      return ask(Stage::following);
+    case Stage::resting:
+      if (rounds_ == 0 || in_stage() >= check_heir_every) begin_round();
+      return;
     case Stage::preparing:
       if (early_checkpoints_.expired()) enter(Stage::saving);
       return;
@@ -113,7 +114,7 @@ bool Departure::is_overdue() {
     give_up("this node is being stopped");
   } else if (is_offer_ && !shard_.is_quiesced() &&
              facilities_.replays.behind() < process::ReplayBarrier::crowd &&
-             std::ranges::none_of(shard_.awake(), &Process::is_behind)) {
+             std::ranges::none_of(shard_.awake(), &Process::stages_left)) {
     give_up("its processes have resumed here first");
   } else if (taken >= (may_keep_ && !is_saving && !has_saved_ ? time_max : longer_time_max)) {
     give_up(is_saving ? "a checkpoint has taken too long" : "the heir has not caught up");
@@ -130,21 +131,14 @@ bool Departure::is_overdue() {
 // ---- Rounds
 
 void Departure::begin_round() {
-  for (Process* process : shard_.all()) {
-    if (Life* life = process->live()) life->mark();
+  for (const Process* process : shard_.awake()) {
+    if (Life* life = process->live()) life->flush();
   }
-  enter(Stage::marking);
-}
-
-bool Departure::has_marked() const {
-  // No hurry is of use while it waits for others.
-  if (outside_ && !outside_->is_over() && in_stage() < check_heir_every) return false;
-  return in_stage() >= marking_max || std::ranges::none_of(shard_.awake(), [](const Process* one) {
-           return one->live() != nullptr && one->live()->owes_mark();
-         });
+  ask(Stage::following);
 }
 
 void Departure::ask(Stage stage) {
+  for (Process* process : shard_.all()) process->log_weight();
   asked_ = shard_.log().appended();
   enter(stage);
   facilities_.store.ask_heir(id_, lifetime_.guard([this, stage](std::string_view bytes) {
@@ -184,7 +178,7 @@ Result<> Departure::take_up(const Trouble& trouble) {
 
 void Departure::after_round(Duration lag) {
   if (std::ranges::none_of(shard_.all(), &Process::live)) return after_last_round();
-  if (outside_ && awaits_outside()) return begin_round();
+  if (outside_ && awaits_outside()) return enter(Stage::resting);
   const Instant now = facilities_.loop.now();
   if (!postponed_at_ || now - *postponed_at_ >= 2 * postponement) postpone_checkpoints();
   for (const Process* process : shard_.awake()) {
@@ -196,7 +190,8 @@ void Departure::after_round(Duration lag) {
   // Those that are to be saved may be what holds the heir back, and an offer's heir is ahead
   // anyway.
   const bool is_ready = keeps_up || has_saved_ || (rounds_ > 1 && (is_offer_ || has_unsaved()));
-  if (!is_ready || awaits_outside()) return begin_round();
+  if (!is_ready) return begin_round();
+  if (awaits_outside()) return enter(Stage::resting);
   has_unsaved() ? begin_saving() : enter(Stage::halting);
 }
 
@@ -285,7 +280,7 @@ bool Departure::halt_all() {
         life->postpone_checkpoints(postponement);
       }
       if (can_halt(*process)) {
-        life->halt();
+        life->halt(lifetime_.guard([this] { look_.schedule(); }));
         is_still = is_still && life->has_halted();
       } else {
         chosen_.insert(process->history().id());
@@ -294,7 +289,7 @@ bool Departure::halt_all() {
       chosen_.insert(process->history().id());
     } else if (process->state() == process::Standing::RUNNING && !process->is_dormant()) {
       process->stop_for_next_owner();
-      is_still = is_still && (process->is_at_rest() || in_stage() >= halting_max);
+      is_still = is_still && (process->is_at_rest() || in_stage() >= blocked_halting_max);
     }
   }
   if (has_saved_) save_chosen();
@@ -305,7 +300,7 @@ bool Departure::can_halt(const Process& process) {
   const Life& life = *process.live();
   if (!life.can_halt()) return false;
   if (life.has_halted() || !life.is_halting()) return true;
-  if (in_stage() >= halting_max) return false;
+  if (in_stage() >= (life.is_kept_waiting() ? blocked_halting_max : halting_max)) return false;
   if (life.kernel() == nullptr) return true;
   const Duration cpu_time = life.kernel()->host_cpu_time();
   const Duration first = cpu_at_halt_.try_emplace(process.history().id(), cpu_time).first->second;

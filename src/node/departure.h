@@ -24,8 +24,8 @@ class Departure {
 
  private:
   enum class Stage : std::uint8_t {
-    marking,    ///< The log is being brought up to date, for the next round.
-    following,  ///< The heir replays it.
+    resting,    ///< Until the next round.
+    following,  ///< The heir replays the log so far.
     preparing,  ///< Those to be saved take a checkpoint as they run, to leave little for the last.
     saving,
     halting,
@@ -37,7 +37,6 @@ class Departure {
   void look();
   [[nodiscard]] bool is_overdue();
   void begin_round();
-  [[nodiscard]] bool has_marked() const;
   void ask(Stage stage);
   void on_answer(std::string_view bytes);
   /// Fails if the move must be given up.
@@ -67,7 +66,7 @@ class Departure {
   /// Otherwise this node is drained, or cannot stay the owner.
   bool may_keep_ = facilities_.store.may_keep(id_);
   bool is_offer_ = facilities_.store.is_offered(id_);
-  Stage stage_ = Stage::marking;
+  Stage stage_ = Stage::resting;
   Instant entered_at_;
   /// Moved on by the time that it waits for outside servers.
   Instant began_at_ = facilities_.loop.now();
@@ -89,6 +88,7 @@ class Departure {
   std::map<ProcessId, Duration> cpu_at_halt_;
   std::optional<Instant> halted_at_;
 
+  io::Deferred look_{facilities_.loop, [this] { look(); }};
   io::Timer timer_{facilities_.loop, [this] { look(); }};
   Lifetime lifetime_;
 };

@@ -12,8 +12,8 @@ constexpr Duration pace_time = 1s;
 /// About twice what a member takes to resume a shard and be elected. An offer costs a second
 /// restore and leaves the load uneven, so one that gains less is not made.
 constexpr Duration good_time = 2s;
-/// Each member may have two tries.
-constexpr int offers_max = 6;
+/// Of one shard. Most are refused at once.
+constexpr int offers_max = 12;
 
 /// By then a node that has just started has begun its own restores.
 constexpr Duration start_time = 750ms;
@@ -34,19 +34,19 @@ void Offers::look(const std::vector<Shard*>& shards) {
     return;
   }
 
-  const std::set<ProcessId> before = std::exchange(behind_, {});
+  const std::map<ProcessId, int> before = std::exchange(behind_, {});
   Progress latest{now, progress_.empty() ? 0 : progress_.back().count};
   std::multimap<std::size_t, ShardId, std::greater<>> staying;
   std::size_t left = 0;
   for (Shard* shard : shards) {
     std::size_t count = 0;
     for (const Process* process : shard->awake()) {
-      if (process->is_behind()) {
-        ++count;
-        behind_.insert(process->history().id());
-      } else if (before.contains(process->history().id())) {
-        ++latest.count;
-      }
+      const ProcessId id = process->history().id();
+      const int stages = process->stages_left();
+      if (stages > 0) behind_[id] = stages;
+      count += stages;
+      if (const auto had = before.find(id); had != before.end())
+        latest.count += std::max(had->second - stages, 0);
     }
     if (count == 0 || facilities_.store.is_offered(shard->log().shard())) continue;
     staying.emplace(count, shard->log().shard());
@@ -59,8 +59,8 @@ void Offers::look(const std::vector<Shard*>& shards) {
   for (const auto& [count, shard] : staying) {
     if (left <= forecast()) return;
     if (times_offered_[shard] >= offers_max || !facilities_.store.offer(shard)) continue;
-    spdlog::info("shard {}: offered, since {} processes have yet to resume here, at {} in {} s",
-                 shard.value(), behind_.size(), forecast(), good_time / 1s);
+    spdlog::info("shard {}: offered, since {} restores and replays are left here, at {} in {} s",
+                 shard.value(), left, forecast(), good_time / 1s);
     ++times_offered_[shard];
     left -= count;
   }
@@ -77,10 +77,9 @@ bool Offers::are_taken() const {
          facilities_.replays.behind() <= takers_behind_max && taken_.size() < taken_max;
 }
 
-bool Offers::take(ShardId shard, Ballot ballot) {
-  const std::pair offer(shard, ballot);
-  if (!taken_.contains(offer) && !are_taken()) return false;
-  taken_[offer] = facilities_.loop.now() + taken_memory;
+bool Offers::take(ShardId shard) {
+  if (!taken_.contains(shard) && !are_taken()) return false;
+  taken_[shard] = facilities_.loop.now() + taken_memory;
   return true;
 }
 

@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <map>
-#include <set>
 
 #include "node/shard.h"
 
@@ -21,29 +20,30 @@ class Offers {
   /// As store::Owner::takes_offers.
   [[nodiscard]] bool are_taken() const;
   /// Whether it goes along with an offer of this shard. Once it has, it keeps to that.
-  [[nodiscard]] bool take(ShardId shard, Ballot ballot);
+  [[nodiscard]] bool take(ShardId shard);
+  void on_withdrawn(ShardId shard) { taken_.erase(shard); }
 
  private:
   struct Progress {
     Instant at;
-    /// How many had caught up by then.
+    /// How many restores and replays had ended by then.
     std::size_t count = 0;
   };
 
-  /// How many of those that are behind it will have finished in good time.
+  /// How many more will have in good time.
   [[nodiscard]] std::size_t forecast() const;
 
   process::Facilities& facilities_;
   Instant started_at_ = facilities_.loop.now();
 
-  /// As of the last look.
-  std::set<ProcessId> behind_;
+  /// Each Process::stages_left that was not 0 at the last look.
+  std::map<ProcessId, int> behind_;
   /// The latest looks since there has been a crowd of those.
   std::deque<Progress> progress_;
   std::map<ShardId, int> times_offered_;
 
   /// The offers that it has lately gone along with, and until when each counts.
-  std::map<std::pair<ShardId, Ballot>, Instant> taken_;
+  std::map<ShardId, Instant> taken_;
 };
 
 }  // namespace perdure::node

@@ -174,7 +174,7 @@ void Process::follow_weight() {
 }
 
 void Process::log_weight() {
-  if (!live() || life_->is_asleep() || history_->checkpoint().count() == 0) return;
+  if (!live() || life_->is_asleep()) return;
   const std::uint64_t held = life_->weight().whole_bytes();
   const auto [less, more] = std::minmax({held, history_->checkpoint().resident_bytes()});
   if (held > 0 && more - less > less / weight_slack_divisor + weight_slack_bytes)

@@ -40,7 +40,8 @@ class Process {
   /// Null unless it is running and has caught up.
   [[nodiscard]] process::Life* live() const;
 
-  [[nodiscard]] bool is_behind() const { return life_ && life_->is_behind(); }
+  /// As Life::stages_left, or 0 if it has no life.
+  [[nodiscard]] int stages_left() const { return life_ ? life_->stages_left() : 0; }
 
   // What watching/process_status.h shows.
 

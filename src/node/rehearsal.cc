@@ -17,7 +17,9 @@ constexpr Duration later_replay_max = 150ms;
 void Rehearsal::add(std::unique_ptr<process::History> history) {
   if (const auto found = parts_.find(history->id()); found != parts_.end()) {
     Inheritance& rehearsed = found->second.inheritance;
-    if (rehearsed.history->extend_to(*history)) {
+    const bool has_run =
+        rehearsed.history->checkpoint().count() > 0 || !rehearsed.history->batches().empty();
+    if (has_run && rehearsed.history->extend_to(*history)) {
       if (rehearsed.life) rehearsed.life->follow_history();
       return;
     }
@@ -29,7 +31,9 @@ void Rehearsal::add(std::unique_ptr<process::History> history) {
   }
   Part& part = parts_[history->id()];
   const process::History& kept = *(part.inheritance.history = std::move(history));
-  if (kept.checkpoint().count() == 0 || kept.is_at(process::Upgrade::WATCHED)) {
+  // A first checkpoint is the largest, so a planned move does not wait for it.
+  const bool is_too_new = kept.checkpoint().count() == 0 && (!on_change_ || kept.batches().empty());
+  if (is_too_new || kept.is_at(process::Upgrade::WATCHED)) {
     return give_up(part, Trouble::UNREPLAYED);
   }
   part.memory.emplace(

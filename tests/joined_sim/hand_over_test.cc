@@ -124,6 +124,22 @@ TEST(PlannedMove, NeedsNothingOfAGiversWorkers) {
   move.expect_all_to_run();
 }
 
+TEST(PlannedMove, TakesNoCheckpointOfAProgramThatIsSlowToHalt) {
+  Move move;
+  move.slow_programs_on(move.giver(), 900ms);
+  move.site.run_for(1s);
+  const std::size_t checkpoints = move.count_checkpoints();
+
+  move.begin();
+  while (move.view().status.changing()) continue;
+
+  // One may have been due anyway.
+  EXPECT_LE(move.count_checkpoints(), checkpoints + 1);
+  move.site.run_for(50ms);
+  EXPECT_EQ(move.view().owner, move.heir_id());
+  move.expect_all_to_run();
+}
+
 TEST(PlannedMove, KeepsEachProcessToItsTimesForCheckpoints) {
   Move move;
   std::map<std::size_t, std::pair<std::size_t, Instant>> latest;

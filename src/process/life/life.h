@@ -57,7 +57,7 @@ class Life {
   };
 
   /// A *rehearsal* is a life on a shard that is not owned. It stops short of the log's last step,
-  /// or of its last entry if that is a Mark. So it can neither record nor send anything, until
+  /// or of its last entry if that is a mark. So it can neither record nor send anything, until
   /// `begin`.
   Life(Facilities& facilities, Uploads& uploads, History& history, Events events,
        bool is_rehearsal = false);
@@ -81,8 +81,8 @@ class Life {
   [[nodiscard]] bool has_unchecked_halt() const;
 
   [[nodiscard]] bool has_stopped() const { return has_stopped_; }
-  /// It is being restored, or has yet to come near the end of its log.
-  [[nodiscard]] bool is_behind() const { return barrier_.is_behind(); }
+  /// As in ReplayBarrier::Place.
+  [[nodiscard]] int stages_left() const { return barrier_.stages_left(); }
   [[nodiscard]] bool has_caught_up() const { return outside_.dispatcher() != nullptr; }
   [[nodiscard]] bool is_live() const { return has_caught_up() && !has_stopped_; }
   [[nodiscard]] int host_pid() const;
@@ -171,17 +171,18 @@ class Life {
   void hold() { is_held_ = true; }
   [[nodiscard]] bool is_held() const { return is_held_; }
 
-  /// Soon weighs it, and has the log show how far it has come.
-  void mark();
-  [[nodiscard]] bool owes_mark() const { return owes_mark_; }
+  /// Sends what it has recorded to the log, unless it is in the middle of a job.
+  void flush() {
+    if (!strand_.is_running()) recorder_.flush();
+  }
   /// A replay of its log could take over from it.
   [[nodiscard]] bool can_halt() const;
-  /// Stops it at its next system call, and ends its log with a Mark. It then takes no input until
-  /// `go_on`.
-  void halt();
+  /// Stops it at its next system call, weighs it, and ends its log with a mark. It then takes no
+  /// input until `go_on`. `on_halted` is called inside its job.
+  void halt(Task on_halted);
   void go_on();
   [[nodiscard]] bool is_halting() const { return halt_ != Halt::none; }
-  [[nodiscard]] bool has_halted() const { return halt_ == Halt::done && !recorder_.is_holding(); }
+  [[nodiscard]] bool has_halted() const { return halt_ == Halt::done; }
   void postpone_checkpoints(Duration time) { checkpointer_.postpone(time); }
 
   [[nodiscard]] const UpgradePoint& upgrade_point() const { return point_; }
@@ -234,11 +235,13 @@ class Life {
   [[nodiscard]] bool is_at_last_logged_step() const;
   void find_end_of_log();
   void on_reached_end();
-  /// It is asked to halt, and a Mark would show all that it has done.
+  /// It is asked to halt, and a mark would show all that it has done.
   [[nodiscard]] bool is_at_halt() const;
-  /// Records the Marks that are due. True if it must take no input.
-  [[nodiscard]] bool follow_move();
-  void record_mark(bool is_halt);
+  void finish_halt();
+  /// A planned move waits for its next job.
+  [[nodiscard]] bool holds_up_a_move() const;
+  /// The same as `run`, ahead of its neighbours if it does.
+  void run_for_move();
   /// Takes a process that has replayed the log of release 0.1.0 to today's emulation.
   void convert();
   bool advance_program();
@@ -308,14 +311,12 @@ class Life {
                                 [this] { return lease_term(); }};
   /// The step of the log's last entry, until it may take that.
   std::optional<std::uint64_t> last_logged_step_;
-  /// That entry, if it is one.
-  std::optional<Entry::Mark> last_mark_;
+  bool ends_with_mark_ = false;
   bool has_reached_end_ = false;
   bool is_moving_in_ = false;
-  bool owes_mark_ = false;
   Halt halt_ = Halt::none;
-  /// The steps after which it last recorded a Mark, and last let the program run.
-  std::optional<std::uint64_t> marked_step_;
+  Task on_halted_;
+  /// The step after which it last let the program run.
   std::optional<std::uint64_t> proceeded_at_step_;
   /// As in Restorer::Restored, until it is live.
   Fd trace_;

@@ -1,4 +1,4 @@
-// The part of Life that serves a planned move: the giver's marks, and the heir's replay up to them.
+// The part of Life that serves a planned move: the giver's halt, and the heir's replay up to it.
 // See docs/design/placement.md.
 
 #include "base/invariant.h"
@@ -7,30 +7,36 @@
 
 namespace perdure::process {
 
+bool Life::holds_up_a_move() const {
+  return halt_ == Halt::asked ||
+         (is_moving_in_ && (is_rehearsal_ ? !has_reached_end_ : !has_caught_up()));
+}
+
+void Life::run_for_move() {
+  if (holds_up_a_move()) strand_.set_hurried(true);
+  run();
+}
+
 // ---- The giver
 
 bool Life::can_halt() const {
   // An upgrade's point needs a checkpoint that no entry follows.
-  return has_kernel() && !outside_.is_parallel() && !recorder_.is_broken() && !is_held_ &&
-         !point_.is_held() && !history_.is_at(Upgrade::ASKED);
+  return has_kernel() && !outside_.is_parallel() && !recorder_.is_broken() &&
+         !recorder_.is_holding() && !is_held_ && !point_.is_held() &&
+         !history_.is_at(Upgrade::ASKED);
 }
 
-void Life::mark() {
-  const bool has_news = is_unweighed_ || (checkpointer_.has_run_since_last() &&
-                                          marked_step_ != outside_.tape().position().step());
-  if (halt_ != Halt::none || (!has_news && !recorder_.has_unflushed())) return;
-  owes_mark_ = true;
-  run();
-}
-
-void Life::halt() {
+void Life::halt(Task on_halted) {
   if (halt_ != Halt::none) return;
   halt_ = Halt::asked;
-  run();
+  on_halted_ = std::move(on_halted);
+  run_for_move();
 }
 
 void Life::go_on() {
-  if (std::exchange(halt_, Halt::none) != Halt::none) run();
+  if (std::exchange(halt_, Halt::none) == Halt::none) return;
+  strand_.set_hurried(true);
+  run();
 }
 
 bool Life::is_at_halt() const {
@@ -41,24 +47,16 @@ bool Life::is_at_halt() const {
          (kernel_->state() == State::ready && !is_interrupted);
 }
 
-bool Life::follow_move() {
-  if (std::exchange(owes_mark_, false) && kernel_) {
-    if (is_unweighed_) weigh();
-    if (has_stopped_) return true;
-    if (can_halt()) record_mark(false);
-  }
-  if (halt_ == Halt::asked && is_at_halt()) {
-    record_mark(true);
-    halt_ = Halt::done;
-  }
-  return halt_ == Halt::done;
-}
-
-void Life::record_mark(bool is_halt) {
+void Life::finish_halt() {
+  if (is_unweighed_) weigh();
+  // The loop has run meanwhile.
+  if (has_stopped_ || !is_at_halt()) return;
   Entry& mark = reused_entry(Entry::kMark);
-  mark.mutable_mark()->set_is_halt(is_halt);
-  marked_step_ = outside_.tape().record(mark).step();
+  mark.mutable_mark();
+  outside_.tape().record(mark);
   recorder_.flush();
+  halt_ = Halt::done;
+  std::exchange(on_halted_, nullptr)();
 }
 
 // ---- The heir
@@ -73,7 +71,7 @@ void Life::follow_history() {
   find_end_of_log();
   if (!is_restored_) return;
   outside_.tape().on_history_extended();
-  run();
+  run_for_move();
 }
 
 void Life::find_end_of_log() {
@@ -82,7 +80,7 @@ void Life::find_end_of_log() {
   const Entry& entry =
       last.entries().empty() ? Entry::default_instance() : *last.entries().rbegin();
   last_logged_step_ = entry.step();
-  last_mark_ = entry.has_mark() ? std::optional(entry.mark()) : std::nullopt;
+  ends_with_mark_ = entry.has_mark();
   has_reached_end_ = false;
 }
 
@@ -91,7 +89,7 @@ void Life::on_reached_end() {
 }
 
 bool Life::has_unchecked_halt() const {
-  return last_mark_ && last_mark_->is_halt() && outside_.clocks().owes_readings();
+  return ends_with_mark_ && outside_.clocks().owes_readings();
 }
 
 }  // namespace perdure::process

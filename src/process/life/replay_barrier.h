@@ -44,7 +44,10 @@ class ReplayBarrier {
     /// It has replayed its log, in so much CPU time. It may ask again.
     [[nodiscard]] bool must_wait(Duration cpu_time);
     void leave();
-    [[nodiscard]] bool is_behind() const { return stage_ < Stage::waiting; }
+    /// How many of its restore and its replay have yet to end.
+    [[nodiscard]] int stages_left() const {
+      return stage_ == Stage::restoring ? 2 : stage_ == Stage::replaying ? 1 : 0;
+    }
     /// It still replays, while a crowd of its neighbours is live.
     [[nodiscard]] bool is_straggling() const;
 

@@ -60,7 +60,7 @@ class Tape {
   [[nodiscard]] Duration running_offset() const { return -live_since_->time_since_epoch(); }
 
   void begin_step(std::uint64_t trap_fingerprint);
-  /// Between steps: all that is left of the log is a Mark, and the replay agrees with that.
+  /// Between steps: all that is left of the log is a mark, and the replay agrees with that.
   [[nodiscard]] bool is_at_last_mark();
   /// Passes any resumes that come next in the log, and goes live at its end. True if it did either.
   bool catch_up();

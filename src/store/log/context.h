@@ -48,6 +48,8 @@ struct ReplicaContext {
   Ticks last_write_ticks = 0;
   /// As in Report, at the last tick.
   bool declines_offers = true;
+  /// When each node was last offered a shard.
+  std::map<NodeId, Instant> offered_at;
   /// For how much longer no election may begin, as the site is being stopped.
   Ticks elections_held = 0;
   /// In how many of the shards that this node leads each node has a vote.

@@ -7,6 +7,11 @@
 #include "store/log/replica.h"
 
 namespace perdure::store {
+namespace {
+
+constexpr Duration offer_gap = 200ms;
+
+}  // namespace
 
 // ---- The giver
 
@@ -59,6 +64,10 @@ bool Replica::offer() {
     const Report* report = roster_.find(heir);
     if (report == nullptr || report->declines_offers || report->stands_last || !check_heir(heir))
       continue;
+    // Its report would not yet show that it has had enough.
+    const auto [last, is_first] = context_.offered_at.try_emplace(heir, context_.now);
+    if (!is_first && context_.now - last->second < offer_gap) continue;
+    last->second = context_.now;
     begin_hand_over(heir, true);
     return true;
   }
