@@ -28,6 +28,8 @@ A giver whose checkpoints were late resigned without any, so a move could [park 
 In the joined simulation, which is no measurement, four processes that call about every 12 ms go under 50 ms between two calls across a move, and the giver takes no checkpoint for it.
 With a giver whose workers take 800 ms over each job, they go under 100 ms.
 
+In the lab's `drain-rack` at `tiny`, on a machine that was busy with other work, 60 moves paused for 4.8 ms at the median and 12.2 ms at most, and none lost a step.
+
 The election is then most of the pause. At full size it took 130 ms at the median, from the resignation until the heir owned the shard. It was eight messages in a row, each of which waits for a busy loop.
 
 | Change | Messages, counted in the store's simulator |
@@ -36,12 +38,18 @@ The election is then most of the pause. At full size it took 130 ms at the media
 | A voter asks for the log with its vote, and not once it hears that the candidate has won. This helps every election | 6 |
 | A named heir needs no pre-vote | 5 |
 
+In the next run at full size it took 47 ms at the median, and 99 ms at the 90%. Other changes and other hosts came with that run.
+
 ## What failed
 
+- **The first run at full size missed the marks by far.** Its 5,154 moves lost no step, but paused for 492 ms at the median and 24 s at most. The halt alone took 268 ms at the median, since its jobs queued behind the giver's load, for up to 2 s each.
+  A process that had not halted after 500 ms was taken for one that computes, and was saved. So the slowest givers took checkpoints after all, of up to 17 processes in 67 of 322 moves. So did any process that had no checkpoint yet.
+  Now the jobs of a move go first on both nodes, only CPU time shows that a process computes, and a new process is replayed from its start.
+- Each round began with a mark for every active process, so that the heir would not lag by steps that log nothing. That cost the giver a job for each. It was needless, since a process that waits logs whatever wakes it.
 - The checkpoints that a process takes while it still runs were waited for only 1.5 s, as under the old timer. On a slow disk the last checkpoint then queued behind them, with the process stopped. Now they are waited for.
 - The quicker election made the coordinator take a new site for a restarted one in two tests. It had counted a shard's first entry as a sign of an earlier owner.
 
 ## Cost
 
-Each moving process has a second copy on the heir for as long as the move lasts, and its work since its last checkpoint is done twice. The log gains a small record for each active process in each round.
+Each moving process has a second copy on the heir for as long as the move lasts, and its work since its last checkpoint is done twice. The log gains a small record for each process.
 A move takes longer from start to end than its pause, and may be given up.

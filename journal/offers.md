@@ -16,11 +16,18 @@ The coordinator began to shed their shards after 13.5 s. No saving of CPU time m
 | Offer once the peers have been finished for a while | Not built. It also fires on a node that is about to finish, and says nothing after a rack's loss, where most peers have nothing to resume |
 | Offer what the last second's pace would not finish in 2 s | Chosen |
 
-A taker accepts two offers in 30 s, since takers that ended with over 200 processes had stayed the slowest nodes for minutes.
+A node takes two shards in 30 s, since takers that ended with over 200 processes had stayed the slowest nodes for minutes.
 
 ## Gain
 
 In the joined simulation, which is no measurement, a site of twelve processes restarts and its leader takes 1 s over each step of a replay. All are calling again within 2 s of the start.
+
+In the first run at full size with offers, 56 shards went to a member, 1.3 s after the offer at the median. The last machine was ready at 7.3 s, and had lost 56% of its time. That run had other hosts and other changes too, so it is no measure of this one alone.
+
+## What failed
+
+In that run 160 of 300 nodes made 835 offers, of which the leader won 272 and members refused 507. The pace counted only finished replays, and a node's replays end together, so most nodes had seen none after 1 s.
+Those offers also used up the takers' quotas before the slowest nodes could. Now a restore counts as progress too, a withdrawn offer frees its place, and a node offers each member one shard in 200 ms.
 
 ## Cost
 

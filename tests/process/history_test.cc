@@ -367,11 +367,14 @@ TEST_F(LoggedHistory, ASleeperFollowsItsOwnersClockUntilItIsListedAgainOrTheOwne
   EXPECT_EQ(tick(9, 5009s), 11s);
 }
 
-TEST_F(LoggedHistory, AProcessIsAsleepUntilItLogsAnythingButAResume) {
+TEST_F(LoggedHistory, AProcessIsAsleepUntilItLogsAnythingButAResumeOrAMark) {
   history->mark_asleep(5);
   Entry resume;
   resume.set_resumed_ns(0);
   recorder.record(resume);
+  Entry mark;
+  mark.mutable_mark();
+  recorder.record(mark);
   recorder.flush();
   EXPECT_EQ(recovered()->bytes_to_resume(), 5);
 
