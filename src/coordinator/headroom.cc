@@ -10,14 +10,14 @@ namespace {
 /// is not worth a move, and a longer one than the second soon breaks a promise.
 constexpr double mark_factor = 6;
 constexpr Duration mark_min = 100ms;
-constexpr Duration mark_max = 700ms;
+constexpr Duration mark_max = 1s;
 /// It is this many times higher, within these bounds, for a host that is starting or resuming
 /// processes.
 constexpr int excuse_factor = 4;
 constexpr Duration excused_mark_min = 800ms;
-constexpr Duration excused_mark_max = 1200ms;
+constexpr Duration excused_mark_max = 1500ms;
 /// From this load on, a node's servers hold up their callers for longer than a move would.
-constexpr Duration drowning_load = 600ms;
+constexpr Duration drowning_load = 800ms;
 /// A dire load is this many times the mark, and this long.
 constexpr int dire_factor = 2;
 constexpr Duration dire_min = 300ms;
@@ -127,8 +127,10 @@ void Headroom::observe(const Survey& survey, const Terrain& terrain, const Censu
 void Headroom::read_gauges(const Survey& survey, const Terrain& terrain, const Census& census,
                            Duration passed) {
   std::map<NodeId, Amount> uses;
+  std::map<NodeId, double> peaks;
   for (const ShardView& shard : survey.shards) {
     if (!shard.owner) continue;
+    peaks[*shard.owner] += census.peak_use_of(shard).cores;
     // A new owner has yet to weigh it.
     uses[*shard.owner] +=
         shard.status.has_use() ? amount_of(shard.status.use()) : census.use_of(shard);
@@ -147,6 +149,7 @@ void Headroom::read_gauges(const Survey& survey, const Terrain& terrain, const C
     gauge.host = has_one_host_ ? node.value() : terrain.host_of(node);
     gauge.size = amount_of(size);
     gauge.use = uses[node];
+    gauge.peak_cores = peaks[node];
     gauge.earlier = {gauge.waits.total(), gauge.earlier[0]};
     gauge.waits = has_one_host_ ? store::Load() : store::Load(survey.delays.at(node));
     follow(gauge.usual, std::min(gauge.waits.total(), 2 * mark_max), usual_span);
@@ -172,7 +175,7 @@ void Headroom::follow_strain(Gauge& gauge, bool is_excused, Duration passed) con
     gauge.short_since = now_;
     gauge.cores_when_short = 0;
   }
-  gauge.cores_when_short = std::max(gauge.cores_when_short, gauge.use.cores);
+  gauge.cores_when_short = std::max(gauge.cores_when_short, gauge.peak_cores);
 }
 
 void Headroom::follow_moves(const Survey& survey) {
@@ -225,7 +228,7 @@ bool Headroom::must_shed(NodeId node) const {
   const double growth = std::max(0.0, 0.5 * (gauge.waits.total() - gauge.earlier[1]) / 1s);
   const double wave =
       std::max({wave_per_lack * growth / (1 + growth), wave_per_mark * gauge.waits.total() / mark_,
-                wave_per_shed * (1 - gauge.use.cores / gauge.cores_when_short)});
+                wave_per_shed * (1 - gauge.peak_cores / gauge.cores_when_short)});
   return gauge.cores_shed <= wave * gauge.cores_when_short;
 }
 

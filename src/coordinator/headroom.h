@@ -76,6 +76,8 @@ class Headroom {
     Amount size;
     /// Its shards'.
     Amount use;
+    /// By Census::peak_use_of, as moves are counted. A starved shard uses less than it needs.
+    double peak_cores = 0;
     store::Load waits;
     /// Their sums in the last survey, and in the one before.
     std::array<Duration, 2> earlier{};
@@ -87,7 +89,7 @@ class Headroom {
     /// Grows while it is pressed, and shrinks while its load is under the mark.
     Duration strain{};
     std::optional<Instant> short_since;
-    /// What its shards used before it began to shed.
+    /// `peak_cores` before it began to shed.
     double cores_when_short = 0;
     /// Of the moves from there that do not show in its waits yet, and of those that do not show in
     /// `use` either.

@@ -433,6 +433,11 @@ class Steward::Round final : Relief::Means {
            std::ranges::count(shard.status.standing_last(), node.value()) == 0;
   }
 
+  /// It has far less than its share, and time for more.
+  [[nodiscard]] bool is_idle(NodeId node) {
+    return steward_.headroom_.has_spare(node) && homes().pressure(node) < latecomer_pressure;
+  }
+
   /// Says if it is to go home, now or once that has room.
   bool hand_back(const ShardView& shard) {
     const NodeId home = home_of(shard);
@@ -440,7 +445,8 @@ class Steward::Round final : Relief::Means {
     if (home == shard.owner || !is_well(home) || !can_own(home, shard)) return false;
     const Amount use = steward_.census_.peak_use_of(shard);
     if (pauses_left_ > 0 && !receivers_.contains(home) && !headroom.has_tried(shard, home) &&
-        headroom.may_settle(home, *shard.owner, use) && !headroom.is_site_short()) {
+        headroom.may_settle(home, *shard.owner, use) &&
+        (!headroom.is_site_short() || is_idle(home))) {
       --pauses_left_;
       advice_.sheds.push_back(headroom.describe(*shard.owner, "gives back", shard, home));
       headroom.note_move(shard, home, use);

@@ -13,6 +13,9 @@ namespace {
 constexpr Duration span = 1s;
 /// Each takes two readings of a file in every span.
 constexpr std::size_t timed_programs_max = 4;
+/// A program that waits for this part of the time is always waiting or running. The host counts a
+/// wait only when it ends, so a higher share says no more.
+constexpr double share_max = 0.8;
 
 }  // namespace
 
@@ -35,8 +38,9 @@ void WaitMeter::time_programs(Instant now) {
   const double spans = 1.0 * (now - std::exchange(timed_at_, now)) / span;
   Duration waited{};
   for (const auto& [pid, before] : waited_) waited += std::max(time_waited_(pid) - before, 0ns);
-  core_wait_ = std::chrono::duration_cast<Duration>(
-      waited / spans / std::max(1.0, static_cast<double>(waited_.size())));
+  const double share = std::min(
+      1.0 * waited / span / spans / std::max(1.0, static_cast<double>(waited_.size())), share_max);
+  core_wait_ = std::chrono::round<std::chrono::microseconds>(share / (1 - share) * span);
 
   std::vector<Program> programs = list_programs_();
   const auto busiest_end = programs.begin() + std::min(programs.size(), timed_programs_max);

@@ -373,6 +373,20 @@ TEST_F(Balancing, AFullSiteGivesShardsToMachinesThatAreAdded) {
   EXPECT_LE(pauses, 32);
 }
 
+TEST_F(Balancing, ANodeThatReturnsToASiteWhoseCoresAreAlwaysFullGetsShardsBack) {
+  make_site(10, 5);
+  use_everywhere(0.1, 0.2);
+  for (Machine& machine : machines) machine.loop_delay = 70ms;
+  lose(NodeId{3});
+  run(30);
+
+  away.clear();
+  machines[3] = {};
+  run(60);
+
+  EXPECT_GE(owned()[3], 5);
+}
+
 TEST_F(Balancing, RepairWaitsForSpareCpuButNotForEver) {
   make_site(20, 10);
   for (Machine& machine : machines) machine.other_cores = 1.8;

@@ -87,6 +87,16 @@ TEST_F(Shedding, ASlowDiskOrLinkCountsToo) {
   EXPECT_EQ(pauses, 18);
 }
 
+TEST_F(Shedding, ADrowningNodeShedsAllAtOnceThoughItsStarvedShardsUseLittle) {
+  make_full_site(30, 0.4);
+  run(30);
+
+  machines[6] = {.slowness = 0.3, .loop_delay = 400ms};
+  run(2);
+
+  EXPECT_EQ(owned()[6], 0);
+}
+
 TEST_F(Shedding, OneStallMovesNothing) {
   make_full_site(30, 0.82);
   run(30);

@@ -47,9 +47,12 @@ TEST_F(Waits, OfJobsThatNeverBeginCountIfThatLasts) {
 
 TEST_F(Waits, ForACoreAreThoseOfTheBusiestPrograms) {
   for (int pid = 1; pid <= 100; ++pid) programs.push_back({pid, pid % 25 == 0 ? 0.6 : 0.001});
-  shares_waited = {{25, 40}, {50, 40}, {75, 20}, {100, 20}};
+  shares_waited = {{25, 30}, {50, 30}, {75, 10}, {100, 10}};
 
-  EXPECT_EQ(after(3s, 0, 0ms).core_us(), 300'000);
+  EXPECT_EQ(after(3s, 0, 0ms).core_us(), 250'000);
+
+  shares_waited = {{25, 100}, {50, 100}, {75, 100}, {100, 100}};
+  EXPECT_EQ(after(2s, 0, 0ms).core_us(), 4'000'000);
 
   programs.clear();
   EXPECT_EQ(after(2s, 0, 0ms).core_us(), 0);
