@@ -67,4 +67,5 @@ These are core-ms for a machine of 133 processes until it was back, from one res
 - A further checkpoint on the leader's disk alone would write about 2.5 MB/s, where one on all four writes 3.1.
 - Releasing processes in waves would let the first be ready before the live load is whole. But their first calls would share fewer packets, and on a host that its live load fills, the last wave would never start.
 
-A host read 445 to 525 MB on 15 hosts, rising with the processes' age, and 666 MB at full size. The working sets are 200. Dead pages, the log and the servers' copies explain the first figures. **We did not find what the full site reads beyond those.**
+A host read 445 to 525 MB on 15 hosts, rising with the processes' age, and 666 MB at full size. Its two nodes' working sets are 200.
+In one restart of four machines, a node's threads read 164 MB for restores, dead pages included, 30 for the log and 27 for its own servers, which explains the first figures. Standbys read 58 more once it was back, and cold pages under 2 a second. **We did not find what the full site reads beyond those.**
