@@ -24,7 +24,7 @@ struct Census {
   /// A use is an average over about `span`, or longer for the cores, so that a burst moves nothing.
   void observe(const Survey& survey, Instant now, Duration span);
   [[nodiscard]] Amount use_of(const ShardView& shard) const;
-  /// With its latest use of the cores, if that is more.
+  /// With its latest use of the cores, if that is more, or a guess if it has yet to be weighed.
   [[nodiscard]] Amount peak_use_of(const ShardView& shard) const;
 
   struct Use {

@@ -43,8 +43,9 @@ constexpr double wave_per_shed = 0.5;
 
 /// Each shard that comes to a host is taken to multiply its load by this.
 constexpr double arrival_factor = 2;
-/// A taker's load stays under this part of the giver's.
+/// A taker's load stays under the first part of the giver's, and under the mark or the second part.
 constexpr int gain_factor = 3;
+constexpr int rescue_factor = 8;
 /// A shard goes home if its owner has lately waited this many times as long for CPU time. The
 /// move's pause grows with the owner's load, so that must be under the second just then, or half
 /// the mark.
@@ -310,7 +311,8 @@ bool Headroom::may_relieve(NodeId taker, NodeId giver, Amount use) const {
     return false;
   }
   const Duration givers = from.waits.total() + overuse(from.use.cores, from.size);
-  return load_with(to, 1, use.cores) <= std::min(mark_, givers / gain_factor) &&
+  const Duration limit = std::clamp(givers / rescue_factor, mark_, mark_max);
+  return load_with(to, 1, use.cores) <= std::min(limit, givers / gain_factor) &&
          has_memory(to, from, use);
 }
 

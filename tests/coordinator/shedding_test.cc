@@ -97,6 +97,16 @@ TEST_F(Shedding, ADrowningNodeShedsAllAtOnceThoughItsStarvedShardsUseLittle) {
   EXPECT_EQ(owned()[6], 0);
 }
 
+TEST_F(Shedding, ADrowningNodeShedsShardsThatHaveYetToBeWeighed) {
+  make_site(10, 5);
+  restart({});
+
+  machines[6] = {.loop_delay = 600ms, .is_recovering = true};
+  run(3);
+
+  EXPECT_EQ(owned()[6], 0);
+}
+
 TEST_F(Shedding, OneStallMovesNothing) {
   make_full_site(30, 0.82);
   run(30);
