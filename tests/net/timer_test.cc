@@ -141,8 +141,7 @@ TEST(Pauses, UrgentWorkIsAnsweredBetweenOrdinaryEventsAndOrdinaryTimersWaitForTh
   io::Deferred sending(loop, [&] { ran.emplace_back("send"); });
   io::Deferred step(loop, [&] { loop.schedule_last(sending); });
   const UrgentSource source(loop, [&] { step.schedule(); });
-  io::Timer urgent(
-      loop, [&] { ran.emplace_back("urgent timer"); }, io::Rank::urgent);
+  io::Timer urgent(loop, [&] { ran.emplace_back("urgent timer"); }, io::Rank::urgent);
   io::Timer ordinary(loop, [&] { loop.stop(); });
   const auto on_event = [&] {
     ran.emplace_back("event");
