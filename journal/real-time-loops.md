@@ -45,6 +45,8 @@ A thread in that class keeps everything else from its core, and the kernel's thr
 | The class escapes a cgroup's CPU quota | It is not used under one. That is checked every 2 s |
 | Some kernels refuse to move such a thread into a cgroup | A loop enters only once it has lost a tenth of 100 ms, and leaves when it is quiet. So this can happen only to a busy node |
 
+With the guards and the naps, one later run of that size (302fc732, on other hosts that were also 15% idle) had a p50 of 43 ms and a p99 of 278 before its fault. It had other changes too.
+
 ## Naps
 
 A loop that waits for no core also gathers no events. It took 3,070 turns a second where it had taken 1,170, and the node 6% more CPU. With 1 ms between the starts of turns it took 1,320, and 2% less than at first.
