@@ -45,7 +45,8 @@ Such a loop is short of a core, and no order or share within it helps: three tim
 ## The three queues of jobs
 
 They stay. A job that is hurried belongs to a checkpoint or a late replay, and an overloaded node's other jobs wait for hundreds of milliseconds.
-The slow strands' queue keeps programs that make long system calls from their neighbours, which was not measured again. Where it starved them, it now gets a slice of the same length as the quick ones'.
+The slow strands' queue keeps programs that make long system calls from their neighbours. It now gets a slice of the same length as the quick ones', since it had starved them. One queue for all was not tried.
+With all of these changes, one run of `noisy-neighbours` with four nodes and 40 planners on four cores had a longest stall of 67 ms, and 18 at the median. [Earlier](strands.md), on seven cores, those were 52 and 19.
 
 ## Where the rest of the CPU is
 
