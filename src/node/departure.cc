@@ -10,8 +10,8 @@ namespace {
 using process::Life;
 using Trouble = HeirsAnswer::Trouble;
 
-constexpr Duration check_every = 1ms;
-constexpr Duration check_heir_every = 50ms;
+constexpr Duration check_every = 20ms;
+constexpr Duration check_stops_every = 1ms;
 
 /// The last round takes about as long as the one before it, and is part of the pause. A heir is
 /// allowed a tenth of the time that it has had, within these bounds.
@@ -71,14 +71,14 @@ void Departure::enter(Stage stage) {
 
 void Departure::look() {
   if (stage_ == Stage::over || is_overdue()) return;
-  const bool awaits_heir = stage_ == Stage::following || stage_ == Stage::halted;
-  timer_.set_after(awaits_heir ? check_heir_every : check_every);
+  const bool is_stopping = stage_ == Stage::saving || stage_ == Stage::halting;
+  timer_.set_after(is_stopping ? check_stops_every : check_every);
   switch (stage_) {
     case Stage::resting:
-      if (rounds_ == 0 || in_stage() >= check_heir_every) begin_round();
+      if (rounds_ == 0 || in_stage() >= check_every) begin_round();
       return;
     case Stage::preparing:
-      if (early_checkpoints_.expired()) enter(Stage::saving);
+      if (early_checkpoints_.expired() && !awaits_outside()) enter(Stage::saving);
       return;
     case Stage::saving:
       save_chosen();
@@ -118,8 +118,7 @@ bool Departure::is_overdue() {
     give_up("its processes have resumed here first");
   } else if (taken >= (may_keep_ && !is_saving && !has_saved_ ? time_max : longer_time_max)) {
     give_up(is_saving ? "a checkpoint has taken too long" : "the heir has not caught up");
-  } else if (!may_keep_ && stage_ == Stage::following && taken >= following_max && rounds_ > 0 &&
-             !awaits_outside()) {
+  } else if (!may_keep_ && stage_ == Stage::following && taken >= following_max) {
     for (const Process* process : shard_.all()) {
       if (process->live() != nullptr) chosen_.insert(process->history().id());
     }
@@ -178,11 +177,16 @@ Result<> Departure::take_up(const Trouble& trouble) {
 
 void Departure::after_round(Duration lag) {
   if (std::ranges::none_of(shard_.all(), &Process::live)) return after_last_round();
-  if (outside_ && awaits_outside()) return enter(Stage::resting);
+  const bool has_waited = outside_.has_value();
+  if (has_waited && awaits_outside()) return enter(Stage::resting);
   const Instant now = facilities_.loop.now();
   if (!postponed_at_ || now - *postponed_at_ >= 2 * postponement) postpone_checkpoints();
   for (const Process* process : shard_.awake()) {
     const Life* life = process->live();
+    // It could neither halt nor be saved.
+    if (life != nullptr && life->page_wait())
+      return give_up(
+          fmt::format("{} waits for {}", process->history().spec().name(), life->waiting_for()));
     if (life != nullptr && (!life->can_halt() || life->weight().cores(now) > followed_cores_max))
       chosen_.insert(process->history().id());
   }
@@ -191,13 +195,13 @@ void Departure::after_round(Duration lag) {
   // anyway.
   const bool is_ready = keeps_up || has_saved_ || (rounds_ > 1 && (is_offer_ || has_unsaved()));
   if (!is_ready) return begin_round();
-  if (awaits_outside()) return enter(Stage::resting);
-  has_unsaved() ? begin_saving() : enter(Stage::halting);
+  if (has_unsaved()) return begin_saving();
+  enter(!has_waited && awaits_outside() ? Stage::resting : Stage::halting);
 }
 
 void Departure::after_last_round() {
   const auto is_replayed = [&](const Process* process) {
-    return process->history().newest() <= asked_;
+    return process->live() == nullptr || process->history().newest() <= asked_;
   };
   if (!halt_all() || !std::ranges::all_of(shard_.all(), is_replayed)) {
     if (stage_ != Stage::over) enter(Stage::halting);
@@ -216,11 +220,13 @@ void Departure::after_last_round() {
 
 bool Departure::awaits_outside() {
   const Instant now = facilities_.loop.now();
-  if (outside_ && outside_->is_over()) return false;
   if (!outside_) outside_.emplace(outside_seen_at_ = now);
-  began_at_ += now - std::exchange(outside_seen_at_, now);
+  const Duration waited = now - std::exchange(outside_seen_at_, now);
+  began_at_ += waited;
+  outside_waited_ += waited;
   outside_->look(now, unanswered_requests(shard_));
-  return !outside_->is_over();
+  if (outside_->is_over() || outside_waited_ >= AnswerWait::wait_max) outside_.reset();
+  return outside_.has_value();
 }
 
 void Departure::postpone_checkpoints() {

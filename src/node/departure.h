@@ -70,9 +70,10 @@ class Departure {
   Instant entered_at_;
   /// Moved on by the time that it waits for outside servers.
   Instant began_at_ = facilities_.loop.now();
-  /// From when the heir is first ready.
+  /// Set while it waits for those, which it does before each time that it stops processes.
   std::optional<AnswerWait> outside_;
   Instant outside_seen_at_;
+  Duration outside_waited_{};
   std::optional<Instant> postponed_at_;
   /// The log's end at the last question.
   process::LogIndex asked_;

@@ -96,7 +96,9 @@ void Rehearsal::follow(std::function<void()> on_change) {
 void Rehearsal::drop_heavy() {
   for (auto& [id, part] : parts_) {
     const Life* life = part.inheritance.life.get();
-    if (life == nullptr || life->has_reached_end() || life->kernel() == nullptr) continue;
+    if (life == nullptr || life->has_reached_end()) continue;
+    if (life->page_wait()) give_up(part, Trouble::UNREPLAYED);
+    if (part.trouble || life->kernel() == nullptr) continue;
     const Duration cpu_time = life->kernel()->host_cpu_time();
     if (!part.cpu_when_behind) part.cpu_when_behind = cpu_time;
     const Duration most = part.has_caught_up_once ? later_replay_max : first_replay_max;

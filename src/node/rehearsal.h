@@ -36,7 +36,8 @@ class Rehearsal {
 
   /// It is for a planned move from now on. `on_change` runs when `answer` may have changed.
   void follow(std::function<void()> on_change);
-  /// Gives up the replays that compute for long. They would never catch up with their owner.
+  /// Gives up the replays that compute for long, or wait for a server that is away. They would
+  /// never catch up with their owner.
   void drop_heavy();
   /// Nothing until each process has come to the end of its history, or has a trouble.
   [[nodiscard]] std::optional<HeirsAnswer> answer() const;

@@ -136,6 +136,8 @@ void Shard::inherit(Inheritance inheritance) {
   processes_[id] = std::make_unique<Process>(facilities_, uploads_, admission_, upgrades_,
                                              std::move(inheritance), [this, id] { on_wake(id); });
   Process* process = awake_.emplace_back(processes_[id].get());
+  // It would only hold up the move.
+  if (is_leaving_) process->stop_for_next_owner();
   const auto [named, is_first] = named_.emplace(process->history().spec().name(), process);
   if (is_first) return;
 
