@@ -108,6 +108,43 @@ TEST_F(ClonedDisk, AnOldSnapshotIsRefusedThoughItsTopTakesNoAttribute) {
   }
 }
 
+TEST_F(ClonedDisk, AFolderThatTheServerMayNoLongerEnterIsNoSignOfASnapshot) {
+  constexpr uid_t user = 65533;
+  const Hold be_root([] { EXPECT_EQ(::seteuid(0), 0); });
+  const auto as_root = [&](std::string_view command) {
+    return ::seteuid(0) == 0 && shell(command) && ::seteuid(user) == 0;
+  };
+  kill();
+  ASSERT_TRUE(as_root(fmt::format("rm -r server && chown {} . && mkdir -m 777 root/live/a", user)));
+  serve(scratch_.path() / "root/live");
+  const Handle file = open("a/f");
+  ASSERT_TRUE(as_root("chmod 700 root/live/a"));
+  wait_for_file_clock();
+  ASSERT_EQ(append(file, "confirmed"), 0);
+  end_process();
+  kill();
+
+  EXPECT_TRUE(try_restart());
+}
+
+TEST_F(ClonedDisk, ABindMountThatHasGoneIsNoSignOfASnapshot) {
+  constexpr uid_t user = 65533;
+  const Hold be_root([] { EXPECT_EQ(::seteuid(0), 0); });
+  const auto as_root = [&](std::string_view command) {
+    kill();
+    return ::seteuid(0) == 0 && shell(command) && ::seteuid(user) == 0;
+  };
+  ASSERT_TRUE(as_root(fmt::format(
+      "rm -r server && chown {} . && cd root/live && mkdir -m 777 a b && mount --bind a b", user)));
+  wait_for_file_clock();
+  serve(scratch_.path() / "root/live");
+  EXPECT_EQ(append(open("b/f"), "confirmed"), 0);
+  end_process();
+  ASSERT_TRUE(as_root("umount root/live/b"));
+
+  EXPECT_TRUE(try_restart());
+}
+
 class MarkedDisk : public ClonedDisk {
  protected:
   /// Says whether a start accepts what this leaves in place of the disk.

@@ -120,6 +120,8 @@ std::optional<Raised> take_witness(Mark mark, const Inode& top, const Inode& fil
   const Result<std::string> path = file.real_path();
   const Result<std::string> top_path = top.real_path();
   if (!keeps_times_of_change(top) || !path || !top_path || file.is(top)) return std::nullopt;
+  // Taking a bind mount away changes no folder's time.
+  if (!file.shares_mount_with(top)) return std::nullopt;
   mark.id = 0;
   mark.holder = Path(*path).lexically_relative(*top_path);
   mark.identity = file.identity();
@@ -185,6 +187,8 @@ bool DiskMarks::lacks(const Mark& mark, const Inode& top) const {
   for (const Path& name : Path(mark.holder)) {
     const Result<Inode> next = holder.child(name);
     if (!next) {
+      // An open file can be written in a folder that has been shut since.
+      if (mark.id == 0 && next.error().code == EACCES) return false;
       return (mark.id != 0 && is_in_file(mark)) || is_fault(next.error()) ||
              last_change_ns < mark.changed_ns;
     }
@@ -313,7 +317,8 @@ std::optional<Raised> DiskMarks::raise_inner(Mark mark, const Inode& top, const 
   Result<Inode> folder = top;
   for (const Path& name : below) {
     folder = folder->child(name);
-    if (!folder || !folder->is_folder() || folder->is(top)) break;
+    if (!folder || !folder->is_folder() || folder->is(top) || !folder->shares_mount_with(top))
+      break;
     mark.holder = Path(mark.holder) / name;
     if (std::optional<Raised> raised = raise_attribute(*folder, mark)) {
       raised->mark.identity = folder->identity();
