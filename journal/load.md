@@ -36,7 +36,7 @@ The old rule is `f1f9b258`. The others are `509a891d`, which has a switch for ea
 | Policy | Spells, 80% busy | Spells, 86% busy | Harsh, 78% busy |
 |---|--:|--:|--:|
 | The old rule | 453; 176; 6.0%; 2,726 | 259; 180; 12.2%; 14,611 | 466; 198; 15.7%; 19,961 |
-| **Chosen** | 858; 7; 1.8%; 0 | 1,024; 29; 3.5%; 0 | 1,443; 127; 3.7%; 89 |
+| **The first to land** | 858; 7; 1.8%; 0 | 1,024; 29; 3.5%; 0 | 1,443; 127; 3.7%; 89 |
 | A taker gets any number at once | 1,249; 7; 3.9%; 0 | 2,152; 77; 27.2%; 123 | 2,239; 107; 10.2%; 64 |
 | A giver sheds one shard at a time | 656; 160; 4.6%; 1,262 | 798; 183; 6.6%; 2,276 | 1,076; 215; 8.2%; 6,367 |
 | A giver sheds all at once | 1,054; 2; 1.4%; 0 | 1,143; 22; 3.3%; 0 | 1,646; 108; 3.3%; 66 |
@@ -52,6 +52,42 @@ The old rule is `f1f9b258`. The others are `509a891d`, which has a switch for ea
 **What failed.** The first version sized a wave by the load alone. A backlog outlasts its cause, so it emptied hosts that lacked a tenth. With the other faults of that version, it made a fifth more moves.
 It also began to copy replicas after 5 s, with a mark from 50 ms. On a site that was 60% busy that built 464 replicas, against 68 now, and most spells had ended before the copies did.
 Keeping processes off a very busy server's node by that node's present use made balance and shedding undo each other, since the use is noisy. Balance now gives such a node nothing.
+
+## What real hosts showed
+
+The first version ran `site-restart` at full size, with seed 80107, and the coordinator logged every node's waits at each survey. That run failed the checker, with P3 34 times. Much else had changed since the run before, so its figures are not this change's gain.
+
+**The measure was true.** The median node's load was 45 to 60 ms, and the lab's median call took 57 ms. Outside starts and restarts, the nodes' seconds fell out like this:
+
+| Load, ms | Share of the time | Loop | Jobs | Core | Disk | Link | Checkpoints |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Under 50 | 48% | 7 | 1 | 14 | 1 | 6 | 0 |
+| 50 to 100 | 28% | 20 | 5 | 34 | 3 | 8 | 0 |
+| 100 to 250 | 18% | 45 | 23 | 69 | 5 | 10 | 0 |
+| 250 to 500 | 5% | 96 | 106 | 115 | 8 | 13 | 2 |
+| Over 500 | 1.3% | 174 | 326 | 126 | 18 | 21 | 10 |
+
+It also told takers apart. Of the nodes under 50 ms, one in a hundred averaged over 250 ms in the next ten seconds. In the 80 s after the restart there were 98 sheds and 54 refills, and no replica moved.
+Nothing was shed in the restart's first 15 s. The run before had 426 hand-overs with no fault in effect, and this one 296.
+
+The model had been wrong in four ways:
+
+| What showed | Change |
+|---|---|
+| **Waits come in bursts.** A node that had been over 250 ms for 3 s averaged 196 ms in the next ten, mostly with nothing shed. Shards left such nodes, and came back 15 s later | The mark is six times the median and not five, a load just past it needs 12 s and not 6, and a refill goes by a mean of 10 s and needs a quiet giver. In the model with such bursts, 124 moves in two minutes and not 201 |
+| **The busiest server moved three times,** since servers went first | They go first only from a drowning node. By CPU time its shard never counted as very busy: it seems to use about 0.25 cores |
+| **A start's excuse was too good.** At `thirty`, a host waited 2 to 5 s for 20 s before it shed, as the mark was then 4 s. A move from a node past 2 s took 6 to 13 s, and from one under 1 s about 1.5 s | An excused mark is at most 1.5 s. A shard that has yet to be weighed can be shed, and a drowning node may use fuller takers |
+| **Waves were too small,** since a starved shard uses little, and three shards' usual use passed for all nine. With the loop in the real-time class, the load also stopped at 0.9 s, all of it for a core | Both sides of that sum are the same figure now. The wait for a core is per second of not waiting, so it grows to 4 s |
+
+The lazier refill has a price in the model's spells. The three runs of the table above now give 896; 2; 1.9%; 0, and 1,034; 32; 6.6%; 50, and 1,460; 104; 4.8%; 63.
+
+On one busy machine, with disks in memory, one node of five was confined to a core with two spinning programs. It had 120 processes. These are single runs.
+
+| Build | It began to shed after | Then | The checker |
+|---|--:|---|---|
+| Before the last row's change | 3 s | Three shards, and four more 3 s later | Passed |
+| With it | 2.6 s | All nine at once. But the moves fell back on checkpoints, and took 8 s | P3 once, and 9 timely holders lost leases |
+| With `07b721a1` too, which ended that fallback | 2.4 s | Eight at once, whose heirs were ready 1.5 s later | Passed |
 
 ## Homes stay
 
