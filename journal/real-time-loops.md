@@ -42,6 +42,7 @@ A thread in that class keeps everything else from its core, and the kernel's thr
 |---|---|
 | A loop that never sleeps | It has 60% of the time at most, and 10 ms at a stretch. For the rest it has its nice value |
 | A job that computes for long, on a machine with no other free core | The watchdog is one level higher, and demotes it. A loop without a watchdog never enters the class |
+| Several loops that share a core | It is not used where they could [fill all the cores](bugs/real-time-loops-filled-a-core.md) |
 | The class escapes a cgroup's CPU quota | It is not used under one. That is checked every 2 s |
 | Some kernels refuse to move such a thread into a cgroup | A loop enters only once it has lost a tenth of 100 ms, and leaves when it is quiet. So this can happen only to a busy node |
 

@@ -6,8 +6,6 @@
 namespace perdure::io {
 namespace {
 
-/// Of all time, it works in that class for this share at most.
-constexpr int percent_max = 60;
 /// So a loop that never sleeps keeps its core for 10 ms at first, and then for 5 ms in 8.
 constexpr Duration credit_max = 4ms;
 constexpr Duration credit_after_rest = 2ms;

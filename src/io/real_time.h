@@ -25,6 +25,9 @@ class RealTime {
     std::function<bool(bool is_wanted)> raise;
   };
 
+  /// Of all time, it works in that class for this share at most.
+  static constexpr int percent_max = 60;
+
   RealTime(Thread thread, Instant now);
 
   /// The thread has been at work since the last of these calls, or has wanted to be.

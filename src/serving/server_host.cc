@@ -213,7 +213,7 @@ Result<> host_servers(const site::Context& context, const volumes::Appointment& 
                 .scheduler = io::Scheduler(loop, std::move(lock))};
   shared.multiplexer.add_trunk(shared.owner, TRY(net::make_local_link(loop, std::move(socket))));
   ServerHost host(shared, appointment.ticket);
-  site::allow_real_time(loop);
+  site::allow_real_time(loop, context.site, appointment.owner.host);
   loop.run();
   return {};
 }

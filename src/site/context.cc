@@ -136,7 +136,7 @@ void PartContext::run() const {
   const Hold on_terminate = loop->on_signal(SIGTERM, [this] { loop->stop(); });
   const Hold on_interrupt = loop->on_signal(SIGINT, [this] { loop->stop(); });
   io::take_short_slices();
-  allow_real_time(*loop);
+  allow_real_time(*loop, site, part.machine->host);
   loop->run();
 }
 

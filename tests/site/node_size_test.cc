@@ -45,6 +45,19 @@ TEST(NodeSize, IsAnEqualPartOfItsHost) {
   EXPECT_THAT(size_of(two_machines("", "10.0.0.2"), "node-2"), Pair(6144, 6000));
 }
 
+TEST(NodeSize, LoopsThatCouldFillTheCoresGetNoRealTime) {
+  const auto fits = [](std::string_view host_of_b, std::string_view host, std::uint32_t cores) {
+    store::Resources size;
+    size.set_millicores(1000 * cores);
+    return has_cores_for_real_time(two_machines("", host_of_b).value(), host, size);
+  };
+  EXPECT_FALSE(fits("10.0.0.2", "10.0.0.2", 1));
+  EXPECT_TRUE(fits("10.0.0.2", "10.0.0.2", 2));
+  EXPECT_FALSE(fits("10.0.0.2", "10.0.0.1", 2));
+  EXPECT_FALSE(fits("10.0.0.1", "10.0.0.1", 3));
+  EXPECT_TRUE(fits("10.0.0.1", "10.0.0.1", 4));
+}
+
 TEST(NodeSize, IsEmptyOnOneHostUnlessTheSiteGivesOne) {
   EXPECT_THAT(size_of(two_machines("", "10.0.0.1"), "node-2"), Pair(0, 0));
   const Result<Site> site = two_machines("memory_mib = 1000", "10.0.0.1");

@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "coordinator/placement.h"
+#include "io/real_time.h"
 
 namespace perdure::site {
 namespace {
@@ -60,6 +61,16 @@ store::Resources size_of_host() {
   size.set_millicores(1000 * (has_affinity ? CPU_COUNT(&cores) : ::sysconf(_SC_NPROCESSORS_ONLN)));
   for (const Path& group : own_groups()) apply_limits(group, size);
   return size;
+}
+
+bool has_cores_for_real_time(const Site& site, std::string_view host,
+                             const store::Resources& size) {
+  constexpr int loops_per_node = 2;
+  const std::int64_t nodes = std::ranges::count_if(
+      site.parts_of(Kind::node), [&](const Part& node) { return node.machine->host == host; });
+  const std::int64_t percent =
+      std::max<std::int64_t>(nodes, 1) * loops_per_node * io::RealTime::percent_max;
+  return 10 * percent < size.millicores();
 }
 
 store::Resources size_of_node(const Site& site, const Part& node, const store::Resources& host) {

@@ -10,6 +10,11 @@ namespace perdure::site {
 /// Whether a cgroup limits this process's CPU time.
 [[nodiscard]] bool has_cpu_quota();
 
+/// Whether the loops of a host's nodes and server hosts would leave some of these cores free, if
+/// each took all that it may in the real-time class.
+[[nodiscard]] bool has_cores_for_real_time(const Site& site, std::string_view host,
+                                           const store::Resources& size);
+
 /// A node's part of what site.toml gives its machine, or else of `host`. It is empty in a site on
 /// one host that gives no sizes, since moving a process there would relieve nothing.
 [[nodiscard]] store::Resources size_of_node(const Site& site, const Part& node,

@@ -30,11 +30,12 @@ Result<> take_precedence() {
   return {};
 }
 
-void allow_real_time(const io::Loop& loop) {
+void allow_real_time(const io::Loop& loop, const Site& site, std::string_view host) {
   const auto lock = io::LoopLock::of(loop);
   const bool has_precedence = ::getpriority(PRIO_PROCESS, 0) == loop_nice &&
                               ::sched_getscheduler(0) == (SCHED_OTHER | SCHED_RESET_ON_FORK);
-  if (lock && has_precedence) lock->allow_real_time([] { return !has_cpu_quota(); });
+  if (lock && has_precedence && has_cores_for_real_time(site, host, size_of_host()))
+    lock->allow_real_time([] { return !has_cpu_quota(); });
 }
 
 void outrank_programs() {
