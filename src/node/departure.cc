@@ -38,6 +38,8 @@ constexpr Duration blocked_halting_max = 200ms;
 constexpr Duration halting_max = 5s;
 /// Halted processes wait so long for the heir, and for twice its last round.
 constexpr Duration halted_max = 1s;
+/// A new record of a halted process calls for another round, but only so often.
+constexpr int halted_rounds_max = 4;
 
 /// Its program has ended, and its last checkpoint is on its way.
 bool is_exiting(const Process& process) {
@@ -98,9 +100,7 @@ void Departure::look() {
           std::ranges::none_of(shard_.all(), &Process::live)) {
         return;
       }
-      if (may_keep_) return give_up("the heir was too slow with the last records");
-      release_halted();
-      return begin_round();
+      return call_off_halt();
     case Stage::following:
     case Stage::over:
       return;
@@ -183,20 +183,21 @@ void Departure::after_round(Duration lag) {
   if (!postponed_at_ || now - *postponed_at_ >= 2 * postponement) postpone_checkpoints();
   for (const Process* process : shard_.awake()) {
     const Life* life = process->live();
-    // It could neither halt nor be saved.
-    if (life != nullptr && life->page_wait())
-      return give_up(
-          fmt::format("{} waits for {}", process->history().spec().name(), life->waiting_for()));
-    if (life != nullptr && (!life->can_halt() || life->weight().cores(now) > followed_cores_max))
+    if (life == nullptr) continue;
+    if (!life->can_halt() || life->page_wait() || life->weight().cores(now) > followed_cores_max)
       chosen_.insert(process->history().id());
   }
   const bool keeps_up = lag <= std::clamp((now - began_at_) / lag_divisor, lag_min, lag_max);
   // Those that are to be saved may be what holds the heir back, and an offer's heir is ahead
   // anyway.
   const bool is_ready = keeps_up || has_saved_ || (rounds_ > 1 && (is_offer_ || has_unsaved()));
-  if (!is_ready) return begin_round();
+  if (!is_ready) {
+    if (!is_offer_) hold_starts();
+    return begin_round();
+  }
   if (has_unsaved()) return begin_saving();
-  enter(!has_waited && awaits_outside() ? Stage::resting : Stage::halting);
+  // Those that have been saved would stand still meanwhile.
+  enter(!has_waited && !has_saved_ && awaits_outside() ? Stage::resting : Stage::halting);
 }
 
 void Departure::after_last_round() {
@@ -204,8 +205,8 @@ void Departure::after_last_round() {
     return process->live() == nullptr || process->history().newest() <= asked_;
   };
   if (!halt_all() || !std::ranges::all_of(shard_.all(), is_replayed)) {
-    if (stage_ != Stage::over) enter(Stage::halting);
-    return;
+    if (stage_ == Stage::over) return;
+    return ++halted_rounds_ < halted_rounds_max ? enter(Stage::halting) : call_off_halt();
   }
   const Instant now = facilities_.loop.now();
   const Duration halted = now - halted_at_.value_or(now);
@@ -227,6 +228,15 @@ bool Departure::awaits_outside() {
   outside_->look(now, unanswered_requests(shard_));
   if (outside_->is_over() || outside_waited_ >= AnswerWait::wait_max) outside_.reset();
   return outside_.has_value();
+}
+
+void Departure::hold_starts() {
+  shard_.set_leaving(true);
+  for (Process* process : shard_.awake()) {
+    if (process->state() == process::Standing::RUNNING && process->life() == nullptr &&
+        !process->has_run())
+      process->stop_for_next_owner();
+  }
 }
 
 void Departure::postpone_checkpoints() {
@@ -313,7 +323,14 @@ bool Departure::can_halt(const Process& process) {
   return cpu_time - first <= halting_cpu_max;
 }
 
+void Departure::call_off_halt() {
+  if (may_keep_) return give_up("the heir was too slow with the last records");
+  release_halted();
+  begin_round();
+}
+
 void Departure::release_halted() {
+  halted_rounds_ = 0;
   cpu_at_halt_.clear();
   halted_at_.reset();
   for (const Process* process : shard_.all()) {

@@ -45,6 +45,8 @@ class Departure {
   void after_last_round();
   [[nodiscard]] bool awaits_outside();
   void postpone_checkpoints();
+  /// Each start would be more for the heir to catch up with.
+  void hold_starts();
 
   [[nodiscard]] bool is_chosen(const Process& process) const;
   /// Some that are chosen have yet to stop.
@@ -54,6 +56,7 @@ class Departure {
   /// True once no process can add to its log.
   [[nodiscard]] bool halt_all();
   [[nodiscard]] bool can_halt(const Process& process);
+  void call_off_halt();
   void release_halted();
   void give_up(std::string reason);
 
@@ -70,7 +73,7 @@ class Departure {
   Instant entered_at_;
   /// Moved on by the time that it waits for outside servers.
   Instant began_at_ = facilities_.loop.now();
-  /// Set while it waits for those, which it does before each time that it stops processes.
+  /// Set while it waits for those, which it does just before it first stops a process.
   std::optional<AnswerWait> outside_;
   Instant outside_seen_at_;
   Duration outside_waited_{};
@@ -88,6 +91,7 @@ class Departure {
   /// The CPU time of those that were still computing when they were asked to halt.
   std::map<ProcessId, Duration> cpu_at_halt_;
   std::optional<Instant> halted_at_;
+  int halted_rounds_ = 0;
 
   io::Deferred look_{facilities_.loop, [this] { look(); }};
   io::Timer timer_{facilities_.loop, [this] { look(); }};

@@ -37,6 +37,7 @@ class Process {
   [[nodiscard]] process::Standing::State saved_state() const { return saved_state_; }
   /// Nothing is left of it, here or on any server.
   [[nodiscard]] bool is_gone() const;
+  [[nodiscard]] bool has_run() const;
   /// Null unless it is running and has caught up.
   [[nodiscard]] process::Life* live() const;
 
@@ -128,7 +129,6 @@ class Process {
   void wake();
 
  private:
-  [[nodiscard]] bool has_run() const;
   void start();
   void start_if_idle();
   void apply_to_start();

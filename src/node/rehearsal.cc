@@ -17,31 +17,37 @@ constexpr Duration later_replay_max = 150ms;
 void Rehearsal::add(std::unique_ptr<process::History> history) {
   if (const auto found = parts_.find(history->id()); found != parts_.end()) {
     Inheritance& rehearsed = found->second.inheritance;
-    const bool has_run =
-        rehearsed.history->checkpoint().count() > 0 || !rehearsed.history->batches().empty();
-    if (has_run && rehearsed.history->extend_to(*history)) {
-      if (rehearsed.life) rehearsed.life->follow_history();
+    if (rehearsed.history->extend_to(*history)) {
+      if (rehearsed.life && claim_memory(found->second)) rehearsed.life->follow_history();
       return;
     }
     parts_.erase(found);
   }
-  if (history->standing().state() != process::Standing::RUNNING ||
+  const bool has_run = history->checkpoint().count() > 0 || !history->batches().empty();
+  if (!has_run || history->standing().state() != process::Standing::RUNNING ||
       history->is_at(process::Upgrade::REACHED)) {
     return;
   }
   Part& part = parts_[history->id()];
   const process::History& kept = *(part.inheritance.history = std::move(history));
   // A first checkpoint is the largest, so a planned move does not wait for it.
-  const bool is_too_new = kept.checkpoint().count() == 0 && (!on_change_ || kept.batches().empty());
+  const bool is_too_new = kept.checkpoint().count() == 0 && !on_change_;
   if (is_too_new || kept.is_at(process::Upgrade::WATCHED)) {
     return give_up(part, Trouble::UNREPLAYED);
   }
-  part.memory.emplace(
-      memory_, MemoryRoom::Claim::Holder{.fleet = std::string(remote::fleet_of(kept.spec().name())),
-                                         .born = [] { return Duration::max(); },
-                                         .evict = [] { return false; }});
-  part.memory->try_resume(kept.bytes_to_resume()) ? begin_life(part)
-                                                  : give_up(part, Trouble::NO_MEMORY);
+  if (claim_memory(part)) begin_life(part);
+}
+
+bool Rehearsal::claim_memory(Part& part) {
+  const process::History& history = *part.inheritance.history;
+  const std::uint64_t bytes = history.bytes_to_resume();
+  if (part.memory && part.memory->bytes() == bytes) return true;
+  part.memory.emplace(memory_, MemoryRoom::Claim::Holder{
+                                   .fleet = std::string(remote::fleet_of(history.spec().name())),
+                                   .born = [] { return Duration::max(); },
+                                   .evict = [] { return false; }});
+  if (!part.memory->try_resume(bytes)) give_up(part, Trouble::NO_MEMORY);
+  return !part.trouble;
 }
 
 void Rehearsal::begin_life(Part& part) {

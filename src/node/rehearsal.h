@@ -53,6 +53,8 @@ class Rehearsal {
     bool has_caught_up_once = false;
   };
 
+  /// For the size that its history has now. If that does not fit, it gives the part up.
+  [[nodiscard]] bool claim_memory(Part& part);
   void begin_life(Part& part);
   void give_up(Part& part, HeirsAnswer::Trouble::Kind kind, std::string reason = {});
 

@@ -214,6 +214,27 @@ TEST(PlannedMove, OfADrainedNodeGoesByCheckpointIfNoHeirCanCatchUp) {
   move.expect_all_to_run();
 }
 
+TEST(PlannedMove, IsNotHeldUpByProcessesThatAreStartedMeanwhile) {
+  Move move;
+  move.site.world.fabric.delay(move.heir().machine.host(), move.giver().machine.host(), 100ms);
+  move.begin();
+
+  const Instant end = move.site.world.clock.now() + 1s;
+  for (std::uint64_t job = 0; move.site.world.clock.now() < end; ++job) {
+    remote::Request request;
+    request.mutable_spawn()->set_process(ProcessId{2, job}.bytes());
+    outside::Spec& spec = *request.mutable_spawn()->mutable_spec() =
+        move.site.processes[0].make_spec();
+    Site::add_executable(spec);
+    spec.set_name(fmt::format("job-{}", job));
+    spec.add_arguments("0");
+    move.site.ask_with_program(spec.name(), request);
+  }
+
+  EXPECT_EQ(move.view().owner, move.heir_id());
+  move.expect_all_to_run();
+}
+
 constexpr std::size_t crowd = 12;
 
 TEST(Race, GivesTheShardOfANodeThatIsSlowToResumeToAMember) {

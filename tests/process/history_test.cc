@@ -95,6 +95,9 @@ TEST_F(LoggedHistory, ARehearsedOneIsExtendedOnlyToALogThatGoesOnFromIt) {
   EXPECT_FALSE(ahead->extend_to(*recovered()));
   ASSERT_TRUE(behind->extend_to(*recovered()));
   EXPECT_EQ(journal_of(*behind), "ax");
+  recovered()->note_weight(5);
+  ASSERT_TRUE(behind->extend_to(*recovered()));
+  EXPECT_EQ(behind->bytes_to_resume(), 5);
   recovered()->limit_memory(1 << 20);
   EXPECT_FALSE(behind->extend_to(*recovered()));
 }

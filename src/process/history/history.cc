@@ -132,8 +132,11 @@ std::unique_ptr<History> History::load(ShardLog& log, Saved saved) {
 }
 
 bool History::extend_to(History& later) {
-  const auto without_time = [](Base base) {
+  const auto what_a_replay_reads = [](Base base) {
     base.clear_running_ns();
+    base.mutable_checkpoint()->clear_resident_bytes();
+    // A first base leaves it out.
+    base.mutable_standing();
     return base.SerializeAsString();
   };
   const auto bytes_of = [](const LoggedBatch& logged) -> std::string_view {
@@ -147,10 +150,11 @@ bool History::extend_to(History& later) {
   };
   const auto [own, added] = std::ranges::mismatch(batches_, later.batches_, {}, bytes_of, bytes_of);
   if (own != batches_.end() || std::any_of(added, later.batches_.end(), names_a_file) ||
-      without_time(base_) != without_time(later.base_)) {
+      what_a_replay_reads(base_) != what_a_replay_reads(later.base_)) {
     return false;
   }
   base_.set_running_ns(later.base_.running_ns());
+  base_.mutable_checkpoint()->set_resident_bytes(later.checkpoint().resident_bytes());
   base_index_ = later.base_index_;
   batches_ = std::move(later.batches_);
   batch_bytes_ = later.batch_bytes_;
