@@ -46,6 +46,10 @@ In the next run at full size it took 47 ms at the median, and 99 ms at the 90%. 
   A process that had not halted after 500 ms was taken for one that computes, and was saved. So the slowest givers took checkpoints after all, of up to 17 processes in 67 of 322 moves. So did any process that had no checkpoint yet.
   Now the jobs of a move go first on both nodes, only CPU time shows that a process computes, and a new process is replayed from its start.
 - Each round began with a mark for every active process, so that the heir would not lag by steps that log nothing. That cost the giver a job for each. It was needless, since a process that waits logs whatever wakes it.
+- A tester found four more. A heir whose replay waited for a mapped file never answered, so a drain never ended. A stream of starts kept the halt going for 34 s.
+  Each logged change of size made the heir replay from the checkpoint again, within the pause. And a request to an outside server was cut if it began during the early checkpoints.
+- Two of the first fixes were wrong. Giving the move up for a process that waits for a page made its drain endless, though it can be saved. Waiting for outside servers again after the saving kept the saved processes still for 7 s.
+  So a request that begins while a neighbour's last checkpoint is stored is still cut, as in 0.4.0.
 - The checkpoints that a process takes while it still runs were waited for only 1.5 s, as under the old timer. On a slow disk the last checkpoint then queued behind them, with the process stopped. Now they are waited for.
 - The quicker election made the coordinator take a new site for a restarted one in two tests. It had counted a shard's first entry as a sign of an earlier owner.
 
