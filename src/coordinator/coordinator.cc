@@ -78,18 +78,6 @@ void plan_shards(ShardPlan& plan, std::vector<NodePlace> places, std::size_t fir
   plan.set_has_volume_shards(with_volume_shards);
 }
 
-void log_loads(const Survey& survey) {
-  constexpr std::size_t nodes_min = 30;
-  if (survey.shards.size() < nodes_min * shards_per_node || !survey.knows_sizes()) return;
-  std::string line;
-  for (const auto& [node, delays] : survey.delays) {
-    line += fmt::format(" {}{}", node.value(), survey.rushed.contains(node) ? "r" : "");
-    for (const auto& [name, wait] : store::Load(delays).parts())
-      line += fmt::format(",{}", wait / 1ms);
-  }
-  spdlog::info("loads:{}", line);
-}
-
 void log_changes(const store::Quarantine& before, const store::Quarantine& after) {
   for (const auto& [node, ailment] : after) {
     if (before.contains(node)) continue;
@@ -342,7 +330,6 @@ void Coordinator::tend(const Survey& survey, const Replies& replies, StoredPlan 
       steward_->recall(*notes, survey, loop_.now());
   }
   Steward::Advice advice = steward_->advise(survey, terrain, loop_.now(), exclusions_.quarantined);
-  log_loads(survey);
   for (const std::string& shed : advice.sheds) spdlog::info("{}", shed);
   notes_ = entrust(steward_->notes(loop_.now()), survey, terrain);
   for (const NodeId node : survey.answered) {
