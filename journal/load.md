@@ -89,6 +89,9 @@ On one busy machine, with disks in memory, one node of five was confined to a co
 | With it | 2.6 s | All nine at once. But the moves fell back on checkpoints, and took 8 s | P3 once, and 9 timely holders lost leases |
 | With `07b721a1` too, which ended that fallback | 2.4 s | Eight at once, whose heirs were ready 1.5 s later | Passed |
 
+With all those changes, `756fcb5b` passed `site-restart` at full size, on good hosts that lost 2% of their time. Its logs were lost, so the changes above have not been judged one by one on real hosts, nor at all on robbed ones.
+Processes moved 3,339 times, against 5,154 in the first run. Of those moves 171 paused for over 1 s, and so the site was back only after 40 s.
+
 ## Homes stay
 
 A shed shard keeps its home, which makes the refill and the restart the same thing: the shard goes home. It also keeps the successors as a new site has them, evenly spread for every rack.
