@@ -89,7 +89,7 @@ On one busy machine, with disks in memory, one node of five was confined to a co
 | With it | 2.6 s | All nine at once. But the moves fell back on checkpoints, and took 8 s | P3 once, and 9 timely holders lost leases |
 | With `07b721a1` too, which ended that fallback | 2.4 s | Eight at once, whose heirs were ready 1.5 s later | Passed |
 
-With all those changes, `756fcb5b` passed `site-restart` at full size, on good hosts that lost 2% of their time. Its logs were lost, so the changes above have not been judged one by one on real hosts, nor at all on robbed ones.
+`756fcb5b` had the first two rows' changes, and an excused mark of at most 1.2 s. It passed `site-restart` at full size, on good hosts that lost 2% of their time. Its logs were lost, so those changes have not been judged one by one, and the later ones have not run on separate hosts.
 Processes moved 3,339 times, against 5,154 in the first run. Of those moves 171 paused for over 1 s, and so the site was back only after 40 s.
 
 ## Homes stay
