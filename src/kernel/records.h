@@ -47,6 +47,9 @@ struct Timer {
   Duration check_at{};
 };
 
+/// Where writes to standard error have gone. A channel is a pipe or a socket.
+enum class Complaints : std::uint8_t { none, to_a_file, to_a_channel };
+
 /// What a process's threads share.
 struct Process final : files::ProcessView {
   Process(int process_id, const files::Context& files_context)
@@ -112,9 +115,9 @@ struct Process final : files::ProcessView {
   /// It has ended, but nobody is told so until its writes on mounts are answered, and its releases
   /// are over.
   bool awaits_writes = false;
-  /// While a job was held, it or a tool of its own wrote to a standard error that its parent may
-  /// read: see upgrade/late_writes.h.
-  bool has_complained = false;
+  /// Those that it or a tool of its own made while a job was held, and that its parent may read:
+  /// see upgrade/late_writes.h.
+  Complaints complaints = Complaints::none;
   /// They include all that it has begun and that may be unfinished: see releases.h.
   files::Releases releases;
   /// Nobody will ask about it again. System::sweep removes it.

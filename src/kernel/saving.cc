@@ -208,7 +208,7 @@ void save_process(const Process& process, SavedProcess& saved, files::Saver& sav
   if (process.unreported_change) saved.set_unreported_change(*process.unreported_change);
   saved.set_exit_signal(process.exit_signal);
   saved.set_awaits_writes(process.awaits_writes);
-  saved.set_has_complained(process.has_complained);
+  saved.set_complaints(std::to_underlying(process.complaints));
   saved.set_releases_after(process.releases.after.value());
   saved.set_last_release(process.releases.last.value());
   saved.set_holds_parent(process.holds_parent);
@@ -247,7 +247,7 @@ Result<> restore_process(Process& process, const SavedProcess& saved, files::Res
   if (saved.has_unreported_change()) process.unreported_change = saved.unreported_change();
   process.exit_signal = saved.exit_signal();
   process.awaits_writes = saved.awaits_writes();
-  process.has_complained = saved.has_complained();
+  process.complaints = static_cast<Complaints>(saved.complaints());
   process.releases = {files::ReleaseId{saved.releases_after()},
                       files::ReleaseId{saved.last_release()}};
   process.holds_parent = saved.holds_parent();

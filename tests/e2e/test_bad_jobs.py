@@ -210,6 +210,11 @@ os.wait()
     ("os.mkdir(b'/tmp/' + job.body); os._exit(1)", (0, 0, 1)),
     ("os.write(2, job.body); os._exit(1)", (0, 0, 1)),
     ("jobs.handle.close(); os.write(2, job.body); os._exit(1)", (0, 0, 1)),
+    ("os.write(2, job.body); os.close(2); os._exit(1)", (0, 0, 1)),
+    ("os.write(2, job.body); os.dup2(1, 2); os._exit(1)", (0, 0, 1)),
+    ("os.dup2(os.open('/tmp/log', os.O_CREAT | os.O_WRONLY), 2); job.release(); "
+     "job = jobs.take(); os.write(2, b'failed'); os._exit(1)", (1, 0, 0)),
+    ("os.dup2(1, 2); os.write(2, b'failed'); os._exit(1)", (1, 0, 0)),
     ("os._exit(1)", (1, 0, 0))])
 def test_a_child_may_pass_its_job_on_by_standard_error_or_a_folder(site, telling, expected):
     site.run("queue", "enqueue", "jobs", "--lines", "-", input="good\nbad")

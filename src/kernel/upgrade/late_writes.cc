@@ -7,7 +7,6 @@
 
 #include "kernel/deadlock.h"
 #include "kernel/objects/handle.h"
-#include "kernel/objects/socket.h"
 #include "kernel/upgrade/pipe_backlog.h"
 #include "outside/quirks.h"
 
@@ -105,13 +104,6 @@ void serve_waits(System& system, HandleId closed, HeldMessages::Closer& closer) 
 /// success.
 bool is_complaint(const Thread& thread) { return descriptor_written_by(thread) == STDERR_FILENO; }
 
-/// A failed taker that only logs to a file holds no job up.
-bool has_channel_for_errors(const Process& process) {
-  const auto file = process.descriptors.get(STDERR_FILENO);
-  return file && (dynamic_cast<const PipeEnd*>(file->get()) != nullptr ||
-                  dynamic_cast<const Socket*>(file->get()) != nullptr);
-}
-
 /// What the thread writes may reach a process that started this one.
 bool may_lead_above(System& system, const Thread& thread, const Process& process) {
   const auto file = thread.process.descriptors.get(descriptor_written_by(thread).value_or(-1));
@@ -160,7 +152,9 @@ void note_file_change(System& system, const Thread& thread) {
     if (!is_complaint(thread)) {
       held.on_file_change_by(each->id);
     } else if (!system.has(quirk::unheard_complaints)) {
-      each->has_complained = !held.empty() || !held.closers().empty();
+      each->complaints = held.empty() && held.closers().empty()
+                             ? Complaints::none
+                             : std::max(each->complaints, Complaints::to_a_file);
     }
   }
 }
@@ -168,7 +162,7 @@ void note_file_change(System& system, const Thread& thread) {
 void note_telling(System& system, const Thread& thread) {
   HeldMessages& held = system.requests().held();
   if (held.empty() && held.closers().empty()) {
-    thread.process.has_complained = false;
+    thread.process.complaints = Complaints::none;
     return;
   }
   if (channel_written_by(thread) == Channel::none) return;
@@ -177,7 +171,7 @@ void note_telling(System& system, const Thread& thread) {
     if (!is_complaint(thread)) {
       on_told(system, *each);
     } else if (!system.has(quirk::unheard_complaints)) {
-      each->has_complained = true;
+      each->complaints = Complaints::to_a_channel;
     }
   }
 }
@@ -195,15 +189,16 @@ void prepare_to_close(System& system, const Process& process, const files::FileR
 }
 
 void prepare_handles_for_exit(System& system, const Process& process, bool has_succeeded) {
-  if (has_succeeded && process.has_complained) on_told(system, process, true);
+  const bool has_complained = process.complaints != Complaints::none;
+  if (has_succeeded && has_complained) on_told(system, process, true);
   HeldMessages& held = system.requests().held();
   const bool has_parent = !system.ending && system.find_process(process.parent) != nullptr;
   const auto parent_may_work = [&](bool may_be_in_a_file) {
     return has_parent &&
            (shares_memory(process) || (may_be_in_a_file && has_private_names(system)));
   };
-  const bool parent_may_hear =
-      has_parent && process.has_complained && has_channel_for_errors(process);
+  // A failed taker that only logs to a file holds no job up.
+  const bool parent_may_hear = has_parent && process.complaints == Complaints::to_a_channel;
   for (const HandleId id : closing_handles(process, false)) {
     const bool may_be_in_a_file =
         !held.are_all([&](const auto& one) { return one.handle != id || !one.may_be_in_a_file; });
@@ -221,7 +216,7 @@ void prepare_handles_for_exit(System& system, const Process& process, bool has_s
     if (closer.process != process.id) continue;
     if (may_have_helpers(system, process)) system.outside().messages.expect_late_writes(id);
     const bool may_work = parent_may_work(closer.may_be_in_a_file);
-    const bool is_passed_up = has_parent && process.has_complained && closer.is_only_in_complaint;
+    const bool is_passed_up = has_parent && has_complained && closer.is_only_in_complaint;
     if (!may_work && !parent_may_hear && !is_passed_up) continue;
     closer.process = process.parent;
     closer.is_only_in_complaint = !may_work && !may_commit_later(system);
