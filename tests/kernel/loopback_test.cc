@@ -77,6 +77,38 @@ after(more, client.close)
   EXPECT_EQ(run.finish(), (Outcome{0, "- - 9 \n- - - 2 \n- 4 \n- - 4 \n32768 2 \n- 4 \n"}));
 }
 
+TEST(Loopback, AResetIsReportedOnceAndWithoutASignalThroughCrashes) {
+  testing::Run run({"/usr/bin/python3", "-Sc", R"(
+import errno, os, signal, threading
+from socket import *
+signal.signal(signal.SIGPIPE, lambda *_: print("SIGPIPE", end=" "))
+server = create_server(("127.0.0.1", 0))
+def connect():
+    global client, peer
+    client = create_connection(server.getsockname())
+    peer = server.accept()[0]
+def show(*steps):
+    for step in steps:
+        try: print(step(), end=" ")
+        except OSError as error: print(errno.errorcode[error.errno], end=" ")
+    print()
+read = lambda: client.recv(1)
+for write in (lambda: client.send(b"x"), lambda: client.send(b"x", MSG_MORE),
+              lambda: os.write(client.fileno(), b"x")):
+    connect()
+    client.send(b"unread")
+    peer.close()
+    show(write, read, write)
+connect()
+threading.Thread(target=lambda: (peer.recv(1), peer.close())).start()
+show(lambda: 0 < client.send(bytes(16 << 20)) < 16 << 20, read)
+)"});
+  run.crash_every = 29;
+  const std::string reset = "ECONNRESET b'' SIGPIPE EPIPE \n";
+
+  EXPECT_EQ(run.finish(), (Outcome{0, reset + reset + reset + "True ECONNRESET \n"}));
+}
+
 TEST(Loopback, AProgramResolvesItsOwnHostNameAndServesAtIt) {
   testing::Run run({"/usr/bin/python3", "-Sc", R"(
 import os

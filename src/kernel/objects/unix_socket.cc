@@ -202,6 +202,12 @@ Result<std::size_t> UnixSocket::send_to_peer(Message message, bool is_corked) {
   return send_to(*target, std::move(message), is_corked);
 }
 
+Result<> UnixSocket::report_reset(const files::Memo& memo) {
+  if (!state().is_tcp() || state().error() == 0) return {};
+  // A call that has sent some bytes gives their count, and leaves the error to the next.
+  return fail(memo.progress() == 0 ? take_error() : state().error());
+}
+
 Result<std::size_t> UnixSocket::send(const Syscall& call, const Message& message) {
   if (message.address.empty() || type() == SOCK_SEQPACKET) {
     return send_to_peer(message);
@@ -210,11 +216,13 @@ Result<std::size_t> UnixSocket::send(const Syscall& call, const Message& message
   return send_to(*TRY(look_up(call, message.address)), message);
 }
 
-Result<std::size_t> UnixSocket::write(files::Memo&, std::string_view bytes, files::Offset) {
+Result<std::size_t> UnixSocket::write(files::Memo& memo, std::string_view bytes, files::Offset) {
+  TRY(report_reset(memo));
   return send_to_peer({std::string(bytes.substr(0, socket_bytes_max + 1))});
 }
 
-Result<std::size_t> UnixSocket::write_corked(std::string_view bytes) {
+Result<std::size_t> UnixSocket::write_corked(const files::Memo& memo, std::string_view bytes) {
+  TRY(report_reset(memo));
   return send_to_peer({std::string(bytes.substr(0, socket_bytes_max))},
                       !system_.has(quirk::simple_sockets));
 }

@@ -27,7 +27,7 @@ class UnixSocket final : public Socket {
   /// Has the peer get ECONNRESET, once this socket is closed.
   void reset_peer();
   /// Like `write`, but as UnixNetwork::cork has it.
-  Result<std::size_t> write_corked(std::string_view bytes);
+  Result<std::size_t> write_corked(const files::Memo& memo, std::string_view bytes);
   void uncork();
 
   [[nodiscard]] int family() const override { return AF_UNIX; }
@@ -62,6 +62,8 @@ class UnixSocket final : public Socket {
   /// A datagram socket that is connected takes messages from its peer alone.
   Result<> check_is_heard_by(const UnixEndpoint& target) const;
   [[nodiscard]] Result<UnixEndpoint*> look_up(const Syscall& call, std::string_view address) const;
+  /// TCP's first write after a reset fails with that error, and so raises no SIGPIPE.
+  Result<> report_reset(const files::Memo& memo);
   Result<std::size_t> send_to_peer(Message message, bool is_corked = false);
   Result<std::size_t> send_to(UnixEndpoint& target, Message message, bool is_corked = false);
   Result<Message> next_message(std::size_t size, bool peek);

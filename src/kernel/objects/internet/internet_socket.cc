@@ -320,7 +320,8 @@ Result<std::size_t> InternetSocket::write(files::Memo& memo, std::string_view by
 Result<std::size_t> InternetSocket::send_to_peer(files::Memo& memo, std::string_view bytes,
                                                  bool has_more) {
   if (is_connected_inside()) {
-    if (has_more || is_on(IPPROTO_TCP, TCP_CORK)) return if_ready(stand_in().write_corked(bytes));
+    if (has_more || is_on(IPPROTO_TCP, TCP_CORK))
+      return if_ready(stand_in().write_corked(memo, bytes));
     return if_ready(inner_->write(memo, bytes, {}));
   }
   if (!line_ || line_->state().peer_address().empty()) {
