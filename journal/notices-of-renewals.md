@@ -14,7 +14,7 @@ in the node for credit, in the server's front behind unsent replies, in the sock
 
 **The rules** (`calls/notices.h`, `Leases::await`, `models/lease_notices.pml`).
 
-- The node gives notice once the renewal's causes are committed, so any later life makes the same renewal. It repeats the notice until the answer, or until the child that made the renewal exits.
+- The node gives notice at once, [even if the renewal's causes are not yet committed](bugs/stalled-log-cost-a-timely-holder-its-lease.md). It repeats the notice until the answer, or until the child that made the renewal exits.
 - The notice says when the renewal was made, by the server's clock as the node last read it. If that was within the term, the lease lasts for a term from when the server last heard of the renewal.
 - A renewal that lies in the server's own queues counts as heard of now.
 - A notice counts for nothing if its renewal has run, as when a resumed process repeats it, or if its life is fenced, or if it is not the holder's.
@@ -22,7 +22,7 @@ in the node for credit, in the server's front behind unsent replies, in the sock
 
 This replaces `Engine::run_timely_renewals`, which ran renewals out of turn. The renewals of file locks with a term use the same notices.
 
-**Cost.** About 50 bytes with each renewal. While one waits, a message and its answer every 100 ms, or every 500 ms once it has been sent. Nothing was timed.
+**Cost.** A message of about 50 bytes for each renewal. While one waits, a message and its answer every 100 ms, or every 500 ms once it has been sent. Nothing was timed.
 The extension is saved only if the old term runs out first, or [the wait is long](bugs/crash-forgot-a-waiting-renewal.md), so the usual renewal still costs one write.
 
 **The checkers.** Both took a renewal to count from when it ran, and would now report a lease that outlived its term. The lab's rule is now that a renewal which was made within the term counts for as long as its holder runs, is neither paused nor cut off, and waits for it. A stall of the server adds only its own length.

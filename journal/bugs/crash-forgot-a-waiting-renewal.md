@@ -13,5 +13,3 @@
 **Cost.** A slow renewal costs one more write for each quarter of a term that it waits.
 
 **Failed attempts.** None.
-
-**What stays.** A renewal that was still waiting for its own log at the crash has given no notice.

@@ -22,7 +22,7 @@ namespace perdure::calls {
 /// - Nothing follows a call that may wait, until that is answered. So a server holds at most one
 ///   waiting call for each handle, and needs no credit for it. A close cancels such calls.
 /// - A guarded write leaves with a deadline from the Sender, and waits until that has one.
-/// - The notice of a renewal waits only until the renewal's causes are committed.
+/// - The notice of a renewal waits for nothing, since the log may stall for a whole term.
 /// - Nothing leaves by a route that a call *bars*, until that call is retired.
 ///
 /// Marks must never decrease. Destroying the gate withdraws the calls in flight, whose successors
@@ -90,7 +90,7 @@ class Gate {
 
   /// What to do once `causes` is committed.
   struct Wait {
-    enum class For : std::uint8_t { lane, cancel, settle, notice };
+    enum class For : std::uint8_t { lane, cancel, settle };
     Mark causes;
     For what = For::lane;
     /// The settle frees a mark or much room, so it does not wait long for a call to ride with.
@@ -99,7 +99,7 @@ class Gate {
     HandleId handle;
     std::uint64_t sequence = 0;
     Route* route = nullptr;
-    /// To cancel, or to give notice of. Null if that is no longer wanted.
+    /// To cancel. Null if that is no longer wanted.
     Rpc* rpc = nullptr;
   };
 

@@ -13,7 +13,6 @@ namespace perdure::calls {
 /// process's calls, so it may wait for long. Its Notice (wire.proto) waits for nothing.
 class Notices {
  public:
-  /// The renewal's causes must be committed.
   void add(const Rpc& renewal, Instant now);
   void remove(const Rpc& renewal);
   [[nodiscard]] bool is_empty() const { return renewals_.empty(); }

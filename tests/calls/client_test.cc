@@ -1,5 +1,7 @@
 #include "calls/channel.h"
+#include "calls/gate.h"
 #include "servers/ledger/ledger.h"
+#include "tests/calls/unconnected_client.h"
 #include "tests/kit/support/world.h"
 
 namespace perdure::testing {
@@ -20,6 +22,31 @@ TEST_F(Client, SessionsShareOneConnectionAndOneTurnIsOneMessage) {
   EXPECT_EQ(node.tap.dials, 1);
   ASSERT_EQ(node.tap.sent.size(), 1);
   EXPECT_EQ(node.tap.sent[0].calls_size(), 2);
+}
+
+TEST_F(Client, OnlyTheNoticeOfARenewalLeavesWhileItsLogStalls) {
+  calls::Request request;
+  request.set_handle(9);
+  request.set_sequence(1);
+  *request.mutable_operation() = calls::make_operation(PERDURE_OP_LEASE_RENEW, {7});
+  calls::Rpc renewal;
+  renewal.request = calls::encode(request);
+  renewal.index_request();
+  NotingSender sender;
+  std::optional<calls::Route> route;
+  calls::Gate gate(world.loop(), *node.client, life.caller, sender, true);
+  route.emplace(gate.make_route(ledger.name));
+  node.tap.sent.clear();
+
+  gate.admit(renewal, *route, calls::Mark{1});
+  world.run_for(1s);
+
+  EXPECT_GE(node.tap.sent.size(), 10);
+  for (const auto& message : node.tap.sent) {
+    EXPECT_EQ(message.calls_size(), 0);
+    ASSERT_EQ(message.notices_size(), 1);
+    EXPECT_EQ(message.notices(0).token(), 7);
+  }
 }
 
 TEST_F(Client, FirstCallsRideWithTheHello) {
