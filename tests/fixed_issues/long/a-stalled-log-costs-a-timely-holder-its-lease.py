@@ -3,8 +3,6 @@
 s, and its node can reach the server throughout. Right: the renewal succeeds once the disks are
 back. CRASH=1 also kills the server at the end of the stall. CONTROL=1 leaves the stall out."""
 
-import sys
-
 import os
 import signal
 import time
