@@ -213,9 +213,7 @@ class Ordeal {
 
   void swap_addresses() {
     for (ServerHost& server : servers_) stop(server, true);
-    const sim::Disk::Image first = servers_[0].machine.disk().image();
-    servers_[0].machine.disk().restore(servers_[1].machine.disk().image());
-    servers_[1].machine.disk().restore(first);
+    servers_[0].swap_disks(servers_[1]);
     std::swap(servers_[0].name, servers_[1].name);
   }
 

@@ -102,7 +102,7 @@ struct ServerProgram {
   std::unique_ptr<kit::Server> server;
 };
 
-/// A server makes its folder on the real disk, where it stays empty.
+/// A server makes its folder on the real disk, and keeps only its table of seals there.
 Path folder_of(const std::string& host) {
   static const testing::ScratchFolder scratch;
   return scratch.path() / host;
@@ -159,6 +159,17 @@ void ServerHost::crash(bool power_cut) {
   machine.disk().freeze_after(0, nullptr);
   power_cut ? machine.cut_power() : machine.kill();
   failure_.reset();
+}
+
+void ServerHost::swap_disks(ServerHost& other) {
+  const sim::Disk::Image own = machine.disk().image();
+  machine.disk().restore(other.machine.disk().image());
+  other.machine.disk().restore(own);
+  const Path aside = folder_.parent_path() / "aside";
+  for (const Path& folder : {folder_, other.folder_}) std::filesystem::create_directories(folder);
+  std::filesystem::rename(folder_, aside);
+  std::filesystem::rename(other.folder_, folder_);
+  std::filesystem::rename(aside, other.folder_);
 }
 
 std::vector<kit::AuditRow> ServerHost::audit() {

@@ -60,6 +60,8 @@ class ServerHost {
   void start();
   /// Unlike the machine's own two, it lets the dying server write nothing more.
   void crash(bool power_cut);
+  /// Both must be down.
+  void swap_disks(ServerHost& other);
   /// Why the server has stopped, or did not start.
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
 
