@@ -40,6 +40,9 @@ The election is then most of the pause. At full size it took 130 ms at the media
 
 In the next run at full size it took 47 ms at the median, and 99 ms at the 90%. Other changes and other hosts came with that run.
 
+With the fixes below for slow givers, a restart at full size on good hosts passed the checker. Its 3,339 moves paused for 100 ms at the median, 171 for over 1 s, and one for 7.6 s. So both marks are still missed.
+That run's logs were lost, so the cause of the long pauses is not known. It predates the fixes for a tester's finds.
+
 ## What failed
 
 - **The first run at full size missed the marks by far.** Its 5,154 moves lost no step, but paused for 492 ms at the median and 24 s at most. The halt alone took 268 ms at the median, since its jobs queued behind the giver's load, for up to 2 s each.

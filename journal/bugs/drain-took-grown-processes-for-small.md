@@ -6,9 +6,9 @@
 
 **Cause.** A heir admits a process by the size in its last checkpoint, and a process is weighed only every 2 s.
 
-**Fix.** A move begins by weighing each process that has run, and logs the size if it has changed by more than a sixteenth and 2 MiB.
+**Fix.** A move weighs each process as it halts, and logs the size if it has changed by more than a sixteenth and 2 MiB.
 
-**Test.** `test_a_drain_does_not_succeed_while_processes_lack_memory`, which no longer waits or takes a checkpoint.
+**Test.** `PlannedMove.IsGivenUpIfProcessesHaveJustOutgrownTheHeirsMemory`. `test_a_drain_does_not_succeed_while_processes_lack_memory` no longer takes a checkpoint first, but it depends on timing, and passed its one run without the fix.
 
 **Cost.** One record for each such process.
 

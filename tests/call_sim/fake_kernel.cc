@@ -100,7 +100,7 @@ class FakeKernels::FakeKernel final : public kernel::Kernel {
   [[nodiscard]] bool has_untold_failure() const override { return false; }
   [[nodiscard]] Duration host_cpu_time() const override { return {}; }
   [[nodiscard]] int host_pid() const override { return 0; }
-  [[nodiscard]] std::uint64_t resident_bytes() const override { return 0; }
+  [[nodiscard]] std::uint64_t resident_bytes() const override { return model_.resident_bytes; }
   [[nodiscard]] std::vector<kernel::ThreadInfo> threads() const override { return {}; }
   [[nodiscard]] kernel::HandlePaths handle_paths() const override { return {}; }
 

@@ -30,6 +30,7 @@ struct ProcessModel {
   std::size_t issued_max = 0;
   /// Each step has an input that no log holds, as from an rdrand that was not patched.
   bool diverges = false;
+  std::uint64_t resident_bytes = 0;
 };
 
 /// Makes kernels that keep to kernel.h, and run a Program in place of a host process.

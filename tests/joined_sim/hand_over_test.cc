@@ -201,6 +201,18 @@ TEST(PlannedMove, IsGivenUpWithoutAPauseIfTheHeirCannotCatchUp) {
   move.expect_all_to_run();
 }
 
+TEST(PlannedMove, IsGivenUpIfProcessesHaveJustOutgrownTheHeirsMemory) {
+  Move move;
+  for (call_sim::ProcessModel& process : move.site.processes) process.resident_bytes = 1ULL << 39;
+
+  move.begin();
+  move.site.run_for(200ms);
+
+  const coordinator::ShardView after = move.view();
+  EXPECT_EQ(after.owner, move.giver_id());
+  EXPECT_THAT(after.status.refusal(), HasSubstr("lacks the memory for"));
+}
+
 TEST(PlannedMove, OfADrainedNodeGoesByCheckpointIfNoHeirCanCatchUp) {
   Move move;
   for (Host& host : move.site.hosts) {
