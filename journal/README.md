@@ -219,6 +219,7 @@ One file for each key design decision: the problem, the options with their numbe
 
 ## Runs
 
+- [Cutting the restart's tail](runs/the-restarts-tail.md)
 - [What the fixes after 0.4.0 cost](runs/fixes-after-0.4.0.md)
 - [Where the time goes in a restart of 0.4.0](runs/where-the-time-goes-0.4.0.md)
 - [The targets of 0.4.0, and what was measured](runs/targets-of-0.4.0.md)
