@@ -103,9 +103,28 @@ Two more runs gave nothing. A `rack-gone` after C filled the judge's disk, which
 | A trial of [scheduling](../real-time-loops.md), 4,800 processes, seed 80106 | Passed |
 | `storm` with 20 s off, 4,800 processes, `302fc732`, seed 80108 | No false timeout. P3 broke 4 times, first by "plan-2055 had no checkpoint for 13.1 s", and timely holders lost 71 leases. One host lost 58% of its time in the first start, and its moves paused for up to 30 s. That build still saved processes on a slow giver |
 
+## One host
+
+These ran `site-restart` at `box`, on 32 quiet cores with disks in memory. In each series, release 0.4.0 and the new build ran in turn. All twelve runs passed the checker.
+
+| | 0.4.0 | `9a45308f` | 0.4.0 | `176f0037` |
+|---|--:|--:|--:|--:|
+| Seeds | 120500 to 120502 | the same | 80200 to 80202 | the same |
+| Back, s | 2.17; 1.86; 2.21 | 1.88; 1.87; 1.88 | 1.92; 1.94; 1.85 | 1.87; 1.89; 2.16 |
+| Time to resume, s | 2.94; 2.04; 2.94 | 1.96; 2.02; 1.88 | 2.02; 2.05; 2.01 | 2.04; 2.05; 2.16 |
+| p50, ms | 8.3 to 12.6 | 5.2 to 5.9 | 7.5; 6.0; 7.9 | 4.6; 4.5; 4.5 |
+| p99, ms | 24 to 77 | 15 to 18 | 24; 18; 26 | 12; 12; 13 |
+| CPU for a call, µs | 1,077 to 1,132 | 1,080 to 1,110 | 1,161; 1,143; 1,128 | 1,290; 1,155; 1,296 |
+| A node writes, MB/s | 31.7 to 32.3 | 32.4 to 33.0 | 32.5; 32.6; 32.2 | 32.8; 33.4; 33.0 |
+| It sends, MB/s | 16.5 to 16.8 | 16.6 | 16.8; 16.6; 16.5 | 16.6; 16.7; 16.6 |
+
+**The restart is no quicker, and misses its target of 1.6 s.** Calls are about 40% quicker. **But a call costs 1 to 15% more CPU,** which it did not at `9a45308f`, and nodes write 2% more. Neither rise was traced.
+The real-time loops are the first suspect for the CPU, since they came in between. `rack-loss` was not timed.
+
 ## What stands in the way
 
 - **Of 1.8 s:** the hosts are 85% busy until the 90%, and the profile is flat. Half of the machines have not even restored after 2 s. The tail is now 1 s, so what is left is the cost of the work itself.
+- **Of 1.6 s at `box`:** [the cores are over 90% busy, and a third of that is redone bursts](../after-a-restart.md). Checkpoints every 3 s gave 1.62 to 1.80 s, for 10% more writes and 12% more traffic, and stay off on busy cores.
 - **Of "back":** one move in fourteen to twenty still pauses for over 1 s, and hosts keep changing speed, so moves go on. The four longest pauses of D were of new processes, which had already stood still on their slow giver for 5 to 6 s when it halted them.
   A giver is chosen because its programs wait for seconds, and the lab rightly counts that wait. So the pause falls only if nodes are relieved before they drown.
 - **Of a pause of 50 ms:** the election alone takes [47 ms](../following-moves.md#gain) on these hosts.
