@@ -59,7 +59,8 @@ void WaitMeter::add_to(store::Delays& delays) const {
   const Duration starved = std::ranges::min(samples_, {}, &Sample::next_job).next_job;
   delays.set_job_us(std::max((last.jobs_waited - first.jobs_waited) / jobs, starved) / 1us);
   delays.set_core_us(core_wait_ / 1us);
-  delays.set_checkpoint_us(last.checkpoints_overdue / 1us);
+  delays.set_checkpoint_us(
+      std::max<std::uint64_t>(delays.checkpoint_us(), last.next_checkpoint / 1us));
 }
 
 }  // namespace perdure::node

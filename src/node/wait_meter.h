@@ -24,7 +24,8 @@ class WaitMeter {
     std::uint64_t jobs = 0;
     /// The next job's wait so far.
     Duration next_job{};
-    Duration checkpoints_overdue{};
+    /// How far the next checkpoint's turn is overdue.
+    Duration next_checkpoint{};
   };
 
   struct Program {

@@ -167,6 +167,7 @@ void NodeStore::send_replies() {
 Delays NodeStore::delays() const {
   Delays delays = delay_meter_.delays();
   delays.set_link_us(context_.commit_time.answers.quickest() / 1us);
+  delays.set_checkpoint_us(blobs_.scheduler().lag() / 1us);
   return delays;
 }
 

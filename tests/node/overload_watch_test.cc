@@ -32,18 +32,6 @@ TEST_F(Overload, IsNotABurstOnTheDiskNorACheckpointWithinTwoIntervals) {
   EXPECT_THAT(watch.reason(), IsEmpty());
 }
 
-TEST_F(Overload, IsWideOnlyAsFarAsOverAQuarterOfTheProcessesAreOverdue) {
-  OverloadWatch::Sample sample;
-  sample.add(60s, 5s);
-  EXPECT_EQ(sample.widely_overdue(), 0s);
-  for (int count = 0; count < 6; ++count) sample.add(4s, 5s);
-  sample.add(50s, 5s);
-  EXPECT_EQ(sample.widely_overdue(), 0s);
-
-  sample.add(8s, 5s);
-  EXPECT_EQ(sample.widely_overdue(), 3s);
-}
-
 TEST_F(Overload, OfADiskIsToldEvenIfItsOwnCheckpointsAreInTime) {
   look_for(11s, 5s, true);
 

@@ -91,6 +91,14 @@ TEST_F(SlowDisk, IsUsedInFullWhileTheLogIsQuietAndThenIsNoLongerSaturated) {
   EXPECT_FALSE(site.node(0).store().is_saturated());
 }
 
+TEST_F(SlowDisk, CountsInTheLoadOfItsOwnNodeAndNotOfTheOwnerThatWaitsForIt) {
+  site.machine(3).set_disk_speed(mib);
+  std::ignore = lag_of_checkpoints(0, 3s);
+
+  EXPECT_GT(site.node(3).store().delays().checkpoint_us(), 200ms / 1us);
+  EXPECT_EQ(site.node(0).store().delays().checkpoint_us(), 0);
+}
+
 TEST_F(SlowDisk, OfOneReplicaPacesTheOwnerSoThatItStaysFitToStandIn) {
   site.machine(3).set_disk_speed(4 * mib);
   const std::uint64_t sent_before = site.world.fabric.bytes_sent();

@@ -11,8 +11,6 @@ namespace perdure::node {
 namespace {
 
 constexpr Duration lateness_min = 5s;
-/// Fewer may be late because they are large, or because one shard's other members are slow.
-constexpr int processes_per_late_one = 4;
 /// A burst of starts or a large checkpoint may use all of a sound disk for a while.
 constexpr Duration saturation_allowed = 10s;
 /// So that a node at its limit gives one event, and not one for each round of checkpoints.
@@ -34,17 +32,7 @@ void OverloadWatch::Sample::add(Duration age, Duration interval, Duration with_r
   age_max = std::max(age_max, age);
   const Duration excess = std::min(age, with_room) - interval;
   const Duration allowed = std::max(interval, lateness_min);
-  ++count;
-  if (excess > 0s) overdue.push_back(excess);
   if (excess > allowed) ++late;
-}
-
-Duration OverloadWatch::Sample::widely_overdue() const {
-  const int excused = std::max(1, count / processes_per_late_one);
-  if (std::ssize(overdue) <= excused) return {};
-  std::vector<Duration> sorted = overdue;
-  std::ranges::nth_element(sorted, sorted.begin() + excused, std::greater{});
-  return sorted[excused];
 }
 
 void OverloadWatch::look(Instant now, const Sample& sample) {

@@ -18,13 +18,7 @@ class OverloadWatch {
     /// A wait for disk space is no overload, so only the last `with_room` of that can make it late.
     void add(Duration age, Duration interval, Duration with_room = Duration::max());
 
-    /// How far past their intervals so many are that the node as a whole is falling behind.
-    [[nodiscard]] Duration widely_overdue() const;
-
     Duration age_max{};
-    int count = 0;
-    /// By how much, for each that is past its interval.
-    std::vector<Duration> overdue;
     /// Those whose age is over two intervals, and over one by at least 5 s.
     int late = 0;
     bool disk_is_saturated = false;

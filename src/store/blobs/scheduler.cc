@@ -13,6 +13,8 @@ constexpr std::uint64_t period_bytes_min = 1 << 20;
 /// Blobs that nobody waits for share a batch with all that come in this time, or up to this size.
 constexpr Ticks gather_ticks = ticks(100ms);
 constexpr std::size_t gather_bytes = 3 << 20;
+/// That and the batch before it keep a blob waiting on a sound disk.
+constexpr Duration lag_ignored = 250ms;
 constexpr std::size_t unwritten_bytes_max = 64 << 20;
 /// More can be asked for at any time.
 constexpr std::size_t fetched_bytes_max = 16 << 20;
@@ -88,6 +90,11 @@ void Scheduler::on_batch_written(std::size_t bytes) {
 
 bool Scheduler::is_crowded_by_bulk() const {
   return bulk_ticks_ >= crowding_ticks_min && bulk_bytes_ < bulk_ticks_ * slow_bytes_per_tick;
+}
+
+Duration Scheduler::lag() const {
+  const Instant now = loop_.now();
+  return std::max(now - writes_.oldest_small().value_or(now) - lag_ignored, Duration{});
 }
 
 BlobWaits Scheduler::waits() const {

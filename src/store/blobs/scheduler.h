@@ -45,7 +45,7 @@ class Scheduler {
     std::vector<Blob> blobs;
     Urgency urgency = Urgency::background;
   };
-  void add_write(Blob blob, Need need) { writes_.add(std::move(blob), need); }
+  void add_write(Blob blob, Need need) { writes_.add(std::move(blob), need, loop_.now()); }
   [[nodiscard]] bool has_room(Need need) const;
   void hurry(BlobId id) { writes_.hurry(id); }
   /// A quorum waits, so urgent blobs are written even in a rest. False if there are none.
@@ -63,6 +63,8 @@ class Scheduler {
   [[nodiscard]] bool is_saturated() const { return busy_share_ > 0.8; }
   /// Whether bulk takes much of the disk's time, and gets through slowly.
   [[nodiscard]] bool is_crowded_by_bulk() const;
+  /// How far this disk is behind with small checkpoints, whoever owns them.
+  [[nodiscard]] Duration lag() const;
   [[nodiscard]] BlobWaits waits() const;
 
   void step();

@@ -13,12 +13,12 @@ constexpr std::array<std::size_t, 6> shares{1, 1, 2, 20, 20, 1};
 
 }  // namespace
 
-void WriteQueue::add(Blob blob, Need need) {
+void WriteQueue::add(Blob blob, Need need, Instant now) {
   Line& line = lines_[std::to_underlying(need)];
   // A line saves up nothing while it is empty.
   line.served = std::max(line.served, served_);
   line.bytes += blob.bytes->size();
-  line.blobs.push_back(std::move(blob));
+  line.blobs.push_back({std::move(blob), now});
 }
 
 void WriteQueue::hurry(BlobId id) {
@@ -26,7 +26,7 @@ void WriteQueue::hurry(BlobId id) {
     const auto found = std::ranges::find(line.blobs, id, &Blob::id);
     if (found == line.blobs.end()) continue;
     line.bytes -= found->bytes->size();
-    add(std::move(*found), Need::urgent);
+    add(*found, Need::urgent, found->since);
     line.blobs.erase(found);
     return;
   }
@@ -64,6 +64,16 @@ std::size_t WriteQueue::bytes() const {
   std::size_t sum = 0;
   for (const Line& line : lines_) sum += line.bytes;
   return sum;
+}
+
+std::optional<Instant> WriteQueue::oldest_small() const {
+  std::optional<Instant> oldest;
+  for (const Need need : {Need::own, Need::pushed, Need::pressed}) {
+    if (!has(need)) continue;
+    const Instant since = line(need).blobs.front().since;
+    oldest = std::min(oldest.value_or(since), since);
+  }
+  return oldest;
 }
 
 bool WriteQueue::empty() const {

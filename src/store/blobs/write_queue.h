@@ -2,9 +2,11 @@
 
 #include <array>
 #include <deque>
+#include <optional>
 #include <utility>
 #include <vector>
 
+#include "base/time.h"
 #include "store/blobs/types.h"
 
 namespace perdure::store {
@@ -35,7 +37,7 @@ enum class Need {
 /// order of arrival, so that none starves however much the others bring.
 class WriteQueue {
  public:
-  void add(Blob blob, Need need);
+  void add(Blob blob, Need need, Instant now);
   /// Makes a blob urgent, if it waits here.
   void hurry(BlobId id);
   /// Ends with the blob that passes `bytes`. Those that are not urgent come only if `takes_all`,
@@ -46,10 +48,16 @@ class WriteQueue {
   [[nodiscard]] std::size_t bytes() const;
   [[nodiscard]] bool has(Need need) const { return !line(need).blobs.empty(); }
   [[nodiscard]] bool empty() const;
+  /// When the oldest waiting blob of a small checkpoint came.
+  [[nodiscard]] std::optional<Instant> oldest_small() const;
 
  private:
+  struct Waiting : Blob {
+    Instant since;
+  };
+
   struct Line {
-    std::deque<Blob> blobs;
+    std::deque<Waiting> blobs;
     std::size_t bytes = 0;
     /// The line with the least goes next.
     std::uint64_t served = 0;

@@ -1,0 +1,8 @@
+# The three scenarios at full size
+
+## Questions
+
+Only separate hosts can answer these, since they concern 300 nodes on hosts of uneven and changing speed.
+
+1. Do `site-restart`, `rack-gone` and `storm` pass the checker at `site`, with no false timeout and no lease lost by a timely holder? If not, what should the site have done?
+2. Does a site that has lost a rack settle, now that an owner is no longer blamed for its slow replicas?
