@@ -17,6 +17,7 @@ using Json = nlohmann::ordered_json;
 using namespace check;
 
 constexpr std::size_t examples_in_summary = 3;
+constexpr std::size_t examples_max = 20;
 
 Json cases_json(const OverlapCases& cases) {
   Json json;
@@ -50,7 +51,7 @@ void report_properties(const History& history, const Findings& findings, Verdict
     if (kept.empty()) continue;
     statuses[name] = "broken";
     verdict.summary += fmt::format("{} is broken {} times:\n", name, findings.count(property));
-    for (std::size_t i = 0; i < kept.size(); ++i) {
+    for (std::size_t i = 0; i < std::min(kept.size(), examples_max); ++i) {
       examples.push_back(violation_json(name, kept[i]));
       if (i < examples_in_summary) verdict.summary += fmt::format("  {}\n", kept[i].text);
     }
@@ -67,7 +68,7 @@ void report_properties(const History& history, const Findings& findings, Verdict
 
 void report_gaps(std::span<const std::string> gaps, Verdict& verdict) {
   verdict.summary += fmt::format("Inconclusive: the record has {} gaps.\n", gaps.size());
-  for (const std::string& gap : gaps.first(std::min(gaps.size(), Findings::kept_max))) {
+  for (const std::string& gap : gaps.first(std::min(gaps.size(), examples_max))) {
     verdict.result["gaps"].push_back(gap);
     verdict.summary += fmt::format("  {}\n", gap);
   }

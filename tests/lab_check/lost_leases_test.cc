@@ -107,6 +107,8 @@ TEST_F(LostLeases, TheirCasesTellTheCallsAndTheLogsAroundThem) {
   EXPECT_THAT(text, HasSubstr("== P13: plan-0 call 2 (lease renewal on ledger-0, handle 3) lost"));
   EXPECT_THAT(text, HasSubstr("== Lost lease: plan-0 renewed in time, and call 2 was refused"));
   EXPECT_THAT(text, HasSubstr("4.004 (life 0 step 3) call 1 lease renewal ledger-0 handle 3"));
+  EXPECT_THAT(text, HasSubstr("renewed in time: 1, on 1 machines.\n  1 at machine-0, which began"));
+  EXPECT_THAT(text, HasSubstr("  1 at ledger-0, which began"));
   EXPECT_THAT(text, HasSubstr("life 0 on node-0: steps 0 to 7"));
   EXPECT_THAT(text, HasSubstr("5.005 node-2 has fallen silent"));
   EXPECT_THAT(text, ::testing::Not(HasSubstr("much later")));

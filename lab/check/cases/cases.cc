@@ -1,6 +1,9 @@
 #include "lab/check/cases/cases.h"
 
 #include <algorithm>
+#include <functional>
+#include <map>
+#include <set>
 
 #include "lab/check/cases/chronicle.h"
 #include "lab/check/parallel.h"
@@ -9,6 +12,7 @@ namespace perdure::lab::check {
 namespace {
 
 constexpr std::size_t cases_per_kind = 4;
+constexpr std::size_t places_listed = 12;
 constexpr Time margin = 3 * second;
 
 Case about_call(std::string title, const Call& call, Time from, Time until) {
@@ -28,29 +32,32 @@ Case about(const History& history, const std::string& title, const Violation& vi
   return {.title = title, .process = violation.process, .server = violation.server, .span = span};
 }
 
-void add_violations(const History& history, const Findings& findings, std::vector<Case>& cases) {
+/// The cases of one kind, in any order.
+struct Kind {
+  std::string name;
+  std::vector<Case> cases = {};
+};
+
+void add_violations(const History& history, const Findings& findings, std::vector<Kind>& kinds) {
   for (int property = p1; property <= p13; ++property) {
     // Each of these repeats another's.
     if (property == p11) continue;
-    std::set<std::pair<std::optional<std::uint32_t>, std::optional<trace::ServerId>>> told;
-    for (const Violation& violation : findings.kept(static_cast<Property>(property))) {
-      if (told.size() < cases_per_kind && told.emplace(violation.process, violation.server).second)
-        cases.push_back(
-            about(history, fmt::format("P{}: {}", property, violation.text), violation));
-    }
+    Kind& kind = kinds.emplace_back(fmt::format("P{}", property));
+    for (const Violation& violation : findings.kept(static_cast<Property>(property)))
+      kind.cases.push_back(about(history, kind.name + ": " + violation.text, violation));
   }
 }
 
-void add_lost_leases(std::span<const LostLease> losses, std::vector<Case>& cases) {
+void add_lost_leases(std::span<const LostLease> losses, std::vector<Kind>& kinds) {
   using enum LostLease::Holder;
   for (const auto& [holder, words] :
        {std::pair(timely, "renewed in time"), std::pair(held_up, "was held up"),
         std::pair(late, "was late")}) {
-    std::size_t told = 0;
+    Kind& kind = kinds.emplace_back(fmt::format("Lost leases whose holder {}", words));
     for (const LostLease& loss : losses) {
-      if (loss.holder != holder || ++told > cases_per_kind) continue;
+      if (loss.holder != holder) continue;
       const Call& call = *loss.refused;
-      cases.push_back(about_call(
+      kind.cases.push_back(about_call(
           fmt::format("Lost lease: plan-{} {}, and call {} was refused. Call {} began the term",
                       call.process(), words, call.issue->call, loss.renewed->issue->call),
           call, loss.renewed->issued(), call.answered()));
@@ -58,25 +65,80 @@ void add_lost_leases(std::span<const LostLease> losses, std::vector<Case>& cases
   }
 }
 
-void add_false_timeouts(const History& history, std::vector<Case>& cases) {
-  std::vector<const Report*> firsts;
+Kind false_timeouts(const History& history) {
+  Kind kind{"False timeouts"};
   for (const Process& process : history.processes) {
     const auto first = std::ranges::find_if(process.timeouts, [&](const Report& timeout) {
       return history.is_false_timeout(process, timeout);
     });
-    if (first != process.timeouts.end()) firsts.push_back(&*first);
-  }
-  std::ranges::stable_sort(firsts, {}, [](const Report* timeout) { return timeout->node->seen; });
-  // Spread over the run, since those of one moment mostly share a cause.
-  const std::size_t count = std::min(cases_per_kind, firsts.size());
-  for (std::size_t i = 0; i < count; ++i) {
-    const Report& timeout = *firsts[i * firsts.size() / count];
-    const Call& call = *timeout.call;
-    cases.push_back(about_call(
+    if (first == process.timeouts.end()) continue;
+    const Call& call = *first->call;
+    kind.cases.push_back(about_call(
         fmt::format("False timeout: plan-{} call {}, at {:.3f}", call.process(), call.issue->call,
-                    to_seconds(timeout.node->seen - history.run.load.from)),
+                    to_seconds(first->node->seen - history.run.load.from)),
         call, call.issued(), call.answered()));
   }
+  return kind;
+}
+
+/// Where its process was when it began, or empty.
+std::string machine_of(const History& history, const Case& one) {
+  std::string name;
+  if (!one.process) return name;
+  for (const Life& life : history.processes[*one.process].lives) {
+    if (name.empty() || (life.caught_up != never && life.began <= one.span.from + margin))
+      name = history.run.machines[life.traced->machine].name;
+  }
+  return name;
+}
+
+/// Cases that share a place mostly share a cause.
+struct Group {
+  std::string place;
+  std::vector<const Case*> cases;
+};
+
+/// The largest comes first.
+std::vector<Group> grouped(const Kind& kind, const auto& place_of) {
+  std::map<std::string, std::vector<const Case*>> by_place;
+  for (const Case& one : kind.cases) by_place[place_of(one)].push_back(&one);
+  std::vector<Group> groups;
+  for (auto& [place, cases] : by_place) {
+    std::ranges::stable_sort(cases, {}, [](const Case* one) { return one->span.from; });
+    groups.push_back({place, std::move(cases)});
+  }
+  std::ranges::stable_sort(groups, std::greater(), [](auto& one) { return one.cases.size(); });
+  return groups;
+}
+
+std::string describe(const History& history, std::span<const Group> groups) {
+  std::string text;
+  for (const auto& [place, cases] : groups.first(std::min(groups.size(), places_listed))) {
+    if (place.empty()) continue;
+    const auto seconds = [&](const Case* one) {
+      return to_seconds(one->span.from + margin - history.run.load.from);
+    };
+    text += fmt::format("  {} at {}, which began from {:.1f} to {:.1f}. {}\n", cases.size(), place,
+                        seconds(cases.front()), seconds(cases.back()), cases.front()->title);
+  }
+  return text;
+}
+
+/// Says where they were, and adds the first of each of the largest groups to `cases`.
+std::string choose(const History& history, const Kind& kind, std::vector<Case>& cases) {
+  if (kind.cases.empty()) return "";
+  const auto machines = grouped(kind, std::bind_front(machine_of, std::cref(history)));
+  const auto servers =
+      grouped(kind, [](const Case& one) { return one.server ? name_of(*one.server) : ""; });
+  std::set<const Case*> chosen;
+  for (std::size_t i = 0; i < cases_per_kind && chosen.size() < cases_per_kind; ++i) {
+    for (const auto* groups : {&machines, &servers}) {
+      if (i < groups->size() && chosen.insert((*groups)[i].cases.front()).second)
+        cases.push_back(*(*groups)[i].cases.front());
+    }
+  }
+  return fmt::format("{}: {}, on {} machines.\n", kind.name, kind.cases.size(), machines.size()) +
+         describe(history, machines) + describe(history, servers);
 }
 
 void add_longest_pauses(std::span<const Change> changes, std::vector<Case>& cases) {
@@ -96,10 +158,13 @@ void add_longest_pauses(std::span<const Change> changes, std::vector<Case>& case
 
 std::string cases_of(const History& history, const Measurements& measurements,
                      const Findings& findings) {
+  std::vector<Kind> kinds;
+  add_violations(history, findings, kinds);
+  add_lost_leases(measurements.lost_leases, kinds);
+  kinds.push_back(false_timeouts(history));
   std::vector<Case> cases;
-  add_violations(history, findings, cases);
-  add_lost_leases(measurements.lost_leases, cases);
-  add_false_timeouts(history, cases);
+  std::string places;
+  for (const Kind& kind : kinds) places += choose(history, kind, cases);
   add_longest_pauses(measurements.changes, cases);
 
   const std::vector<NodeEvent> events = node_events(history.evidence);
@@ -109,6 +174,7 @@ std::string cases_of(const History& history, const Measurements& measurements,
   std::string all = fmt::format(
       "{}, seed {}. Times are seconds from the start of the load, which was {:.3f} in Unix time.\n",
       history.run.scenario, history.run.seed, to_seconds(history.run.load.from));
+  all += places;
   for (const std::string& text : texts) all += text;
   return all;
 }

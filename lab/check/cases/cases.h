@@ -1,7 +1,7 @@
 #pragma once
 
-// The first few of each kind of trouble, each with the history around it. That is small enough to
-// keep, and lets a run be traced when its hosts and its record are gone.
+// Where each kind of trouble was, and a few cases of it, each with the history around it. That is
+// small enough to keep, and lets a run be traced when its hosts and its record are gone.
 
 #include <string>
 

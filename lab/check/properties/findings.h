@@ -26,10 +26,10 @@ struct Violation {
   Span span = {};
 };
 
-/// Counts every violation, and keeps the first few of each property. Safe for many threads.
+/// Counts every violation, and keeps many of each property. Safe for many threads.
 class Findings {
  public:
-  static constexpr std::size_t kept_max = 20;
+  static constexpr std::size_t kept_max = 50'000;
 
   /// A violation of P4 to P8 by a call that a crash or a checkpoint caught also breaks P11.
   template <typename... Args>
