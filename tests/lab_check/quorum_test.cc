@@ -10,6 +10,8 @@ namespace {
 using trace::Op;
 
 constexpr trace::Issue acquire{.op = Op::lease_acquire, .server = ledger, .handle = 3};
+constexpr trace::Issue open_account{.op = Op::open_account, .server = ledger, .handle = 3};
+constexpr trace::Issue probe{.op = Op::probe, .server = ledger, .handle = 3};
 
 class LostQuorums : public ::testing::Test, public Stage {
  public:
@@ -37,12 +39,12 @@ class LostQuorums : public ::testing::Test, public Stage {
 
   bool excuses_no_space() {
     sleep(actor, 2 * second);
-    call(actor, {.op = Op::open_account, .server = ledger, .handle = 3}, {.error = ENOSPC});
+    call(actor, open_account, {.error = ENOSPC});
     return !broken().contains("P5");
   }
 
   bool excuses_a_timeout() {
-    const Sent sent = issue(actor, {.op = Op::probe, .server = ledger, .handle = 3});
+    const Sent sent = issue(actor, probe);
     sleep(actor, 2 * second);
     deliver(actor, {.call = sent.issue.call, .flags = trace::Outcome::timed_out});
     deliver(actor, serve(sent, {{1, 1}}));
@@ -89,7 +91,7 @@ TEST_F(LostQuorums, ButNoTimeoutOnAServerThatAnswersOtherCallsMeanwhile) {
   };
   get_answers(2);
 
-  const Sent sent = issue(actor, {.op = Op::probe, .server = ledger, .handle = 3});
+  const Sent sent = issue(actor, probe);
   get_answers(4);
   deliver(actor, {.call = sent.issue.call, .flags = trace::Outcome::timed_out});
   get_answers(1);
@@ -145,7 +147,7 @@ class KnownReplicas : public LostQuorums {
 
   /// A call waits for 50 s. Meanwhile its process writes to its journal, which takes `commit`.
   std::set<std::string> verdict_on_a_long_wait(Time commit, bool times_out) {
-    const Sent sent = issue(actor, {.op = Op::probe, .server = ledger, .handle = 3});
+    const Sent sent = issue(actor, probe);
     for (const Time end = now + 50 * second; now < end; sleep(actor, second)) {
       const Sent write = issue(actor, {.op = Op::journal, .size = 64});
       sleep(actor, commit);
@@ -175,6 +177,74 @@ TEST_F(KnownReplicas, ALostQuorumExcusesNoSpaceOnlyIfAMemberIsFull) {
   EXPECT_FALSE(excuses_no_space());
   fill("machine-1", -2, 30);
   EXPECT_TRUE(excuses_no_space());
+}
+
+TEST_F(KnownReplicas, AFullMemberExcusesNoSpaceOnlyWhileTheQuorumIsLost) {
+  placement().replicas.spares.clear();
+  const Sent sent = issue(actor, open_account);
+  fill("machine-1", 0, 2);
+  stop("node-4", 10, 30);
+  stop("node-5", 10, 30);
+  sleep(actor, 20 * second);
+  deliver(actor, serve(sent, {.error = ENOSPC}));
+  EXPECT_TRUE(broken().contains("P5"));
+}
+
+TEST_F(KnownReplicas, OnlyRecordedMembersExcuseNoSpace) {
+  const PlacementRecord before = placement();
+  fill("machine-7", 0, 30);
+  fill("machine-8", 0, 30);
+  evidence.run.placements.clear();
+  EXPECT_FALSE(excuses_no_space());
+
+  evidence.run.placements["ledger-0"] = {
+      {{0, second}, before.replicas},
+      {{now + 60 * second, never}, {{"node-1", "node-2", "node-4", "node-7"}, {}}}};
+  EXPECT_FALSE(excuses_no_space());
+  evidence.run.placements["ledger-0"][1].replicas.members = {"node-1", "node-2", "node-7",
+                                                             "node-8"};
+  EXPECT_TRUE(excuses_no_space());
+}
+
+TEST_F(KnownReplicas, ThePrimarysFullDiskAloneExcusesNoLackOfSpace) {
+  fill("machine-1", 0, 30);
+  evidence.run.faults.back().hosted = {{"ledger-0", "machine-1"}};
+  EXPECT_FALSE(excuses_no_space());
+}
+
+class FullShard : public KnownReplicas {
+ public:
+  FullShard() {
+    placement().replicas.spares.clear();
+    fill("machine-4", 0, 60);
+    fill("machine-5", 0, 60);
+  }
+
+  /// The last of these calls times out, while the server answers probes on another handle.
+  bool excuses_a_timeout_of(const std::vector<trace::Issue>& issues) {
+    const auto go_on_for = [&](Time time) {
+      for (const Time end = now + time; now < end; sleep(actor, second / 4)) {
+        call(actor, {.op = Op::probe, .server = ledger, .handle = 4}, {{1, 1}});
+      }
+    };
+    go_on_for(2 * second);
+    std::vector<Sent> sent;
+    sent.reserve(issues.size());
+    for (const trace::Issue& one : issues) sent.push_back(issue(actor, one));
+    go_on_for(3 * second);
+    deliver(actor, {.call = sent.back().issue.call, .flags = trace::Outcome::timed_out});
+    go_on_for(second);
+    for (const Sent& one : sent) deliver(actor, serve(one, {{1, 1}}));
+    return !broken().contains("P12");
+  }
+};
+
+TEST_F(FullShard, ExcusesTheTimeoutOfAWrite) { EXPECT_TRUE(excuses_a_timeout_of({open_account})); }
+
+TEST_F(FullShard, ExcusesNoTimeoutOfARead) { EXPECT_FALSE(excuses_a_timeout_of({probe})); }
+
+TEST_F(FullShard, ExcusesAReadThatWaitsBehindAWrite) {
+  EXPECT_TRUE(excuses_a_timeout_of({open_account, probe}));
 }
 
 TEST_F(KnownReplicas, TwoRacksThatHoldOneMemberExcuseNothing) {

@@ -41,9 +41,14 @@ std::vector<Absence> absences_in(const Run& run, const FaultRecord& fault) {
     const MachineRecord& machine = run.machines[i];
     std::string node = fmt::format("node-{}", i);
     if (!is_for_a_server(machine) && (victims.contains(machine.name) || victims.contains(node))) {
-      absences.push_back({std::move(node), machine.rack, span});
+      absences.push_back({std::move(node), machine.rack, span, fault.kind == "fill_disk"});
     }
   }
+  return absences;
+}
+
+std::vector<Absence> absent_at(std::vector<Absence> absences, Time time) {
+  std::erase_if(absences, [&](const Absence& one) { return !touches(one.span, time, time); });
   return absences;
 }
 
@@ -203,25 +208,30 @@ bool Faults::was_down(trace::ServerId server, Time from, Time until) const {
       outages(server), [&](const Outage& outage) { return touches(outage.span, from, until); });
 }
 
-bool Faults::was_full(trace::ServerId server, Time from, Time until) const {
-  const auto is_full = [&](const Outage& outage) {
+bool Faults::ran_on_a_full_disk(trace::ServerId server, Time from, Time until) const {
+  return std::ranges::any_of(outages(server), [&](const Outage& outage) {
     return outage.full && touches(outage.span, from, until);
-  };
-  if (std::ranges::any_of(outages(server), is_full)) return true;
-  if (!is_replicated(server)) return false;
+  });
+}
 
-  const Replicas* replicas = replicas_of(server, from, until);
-  const auto is_member = [&](const Absence& absence) {
-    return replicas == nullptr || replicas->members.contains(absence.node);
+bool Faults::was_full(trace::ServerId server, Time from, Time until) const {
+  if (!is_replicated(server)) return ran_on_a_full_disk(server, from, until);
+  if (!may_lack_quorum(server, from, until)) return false;
+  const std::vector<Absence> absences = absences_of_nodes(from, until);
+  const auto lacks_room = [&](const Replicas& replicas, Time time) {
+    const std::vector<Absence> absent = absent_at(absences, time);
+    const auto is_full_member = [&](const Absence& one) {
+      return one.is_full && replicas.members.contains(one.node) &&
+             time < one.span.until - recovery_time;
+    };
+    return std::ranges::any_of(absent, is_full_member) &&
+           !has_quorum(*this, replicas, absent, until);
   };
-  for (std::size_t i = 0; i < absences_.size(); ++i) {
-    const FaultRecord& fault = run_.faults[i];
-    if (fault.kind == "fill_disk" && touches({fault.start, fault.end}, from, until) &&
-        std::ranges::any_of(absences_[i], is_member)) {
-      return may_lack_quorum(server, from, until);
-    }
-  }
-  return false;
+  return std::ranges::any_of(replicas_around(server, from, until), [&](const Replicas* replicas) {
+    return std::ranges::any_of(absences, [&](const Absence& absence) {
+      return lacks_room(*replicas, std::max(from, absence.span.from));
+    });
+  });
 }
 
 Time Faults::admissible_from(Time launch) const {
@@ -282,6 +292,19 @@ const Replicas* Faults::replicas_of(trace::ServerId server, Time from, Time unti
   return nullptr;
 }
 
+std::vector<const Replicas*> Faults::replicas_around(trace::ServerId server, Time from,
+                                                     Time until) const {
+  std::vector<const Replicas*> around;
+  const auto found = run_.placements.find(name_of(server));
+  if (found == run_.placements.end()) return around;
+  for (const auto& [span, replicas] : found->second) {
+    if (span.from <= from) around.clear();
+    around.push_back(&replicas);
+    if (until <= span.until) break;
+  }
+  return around;
+}
+
 std::vector<Absence> Faults::absences_of_nodes(Time from, Time until) const {
   std::vector<Absence> absences;
   for (std::size_t i = 0; i < absences_.size(); ++i) {
@@ -297,8 +320,7 @@ bool Faults::may_lack_quorum(trace::ServerId server, Time from, Time until) cons
   std::set<Time> losses;
   for (const Absence& absence : absences) losses.insert(absence.span.from);
   return std::ranges::any_of(losses, [&](Time time) {
-    std::vector<Absence> absent = absences;
-    std::erase_if(absent, [&](const Absence& one) { return !touches(one.span, time, time); });
+    const std::vector<Absence> absent = absent_at(absences, time);
     const bool in_two_racks =
         std::ranges::adjacent_find(absent, std::not_equal_to(), &Absence::rack) != absent.end();
     return in_two_racks && (replicas == nullptr || !has_quorum(*this, *replicas, absent, until));

@@ -21,6 +21,8 @@ struct Absence {
   std::string node;
   std::string_view rack;
   Span span;
+  /// Its disk was full, until it began to recover.
+  bool is_full = false;
 };
 
 /// What the injected faults meant for each server and machine. A slowdown is no outage and no harm,
@@ -46,8 +48,9 @@ class Faults {
   [[nodiscard]] std::span<const Outage> outages(trace::ServerId server) const;
   /// Whether any outage touches the time from `from` to `until`, both included.
   [[nodiscard]] bool was_down(trace::ServerId server, Time from, Time until) const;
-  /// Its own disk was full. Or it is replicated, a member of its shard had a full disk, and the
-  /// others may have been no quorum.
+  [[nodiscard]] bool ran_on_a_full_disk(trace::ServerId server, Time from, Time until) const;
+  /// It is pinned, and its disk was full. Or, at one moment, a recorded member of its shard had a
+  /// full disk and the nodes that were left may have been no quorum.
   [[nodiscard]] bool was_full(trace::ServerId server, Time from, Time until) const;
   /// When a server that was launched then could first be admitted: at once, unless every names
   /// replica had been stopped.
@@ -98,6 +101,9 @@ class Faults {
 
   /// Null unless the record has the same ones before and after this span.
   [[nodiscard]] const Replicas* replicas_of(trace::ServerId server, Time from, Time until) const;
+  /// The last that were recorded before this span, the first after it, and all between.
+  [[nodiscard]] std::vector<const Replicas*> replicas_around(trace::ServerId server, Time from,
+                                                             Time until) const;
   void add_to_server(const FaultRecord& fault, const std::string& name);
   void add_to_hosted(const FaultRecord& fault, const std::string& name);
 

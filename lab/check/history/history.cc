@@ -147,8 +147,17 @@ bool History::is_false_timeout(const Process& process, const Report& timeout) co
   const Time until = timeout.node->seen;
   const Time from = until - from_seconds(run.timeout_s);
   const bool may_be_down = faults.may_be_unavailable(issue.server, from, until);
-  const bool was_up = !may_be_down || (was_serving(issue.server, from, until) &&
-                                       !faults.was_full(issue.server, from, until));
+  // A full server answers reads. It holds up writes, and what follows them on their handle.
+  const auto is_held_write = [&](const Call& call) {
+    return trace::is_server_write(call.issue->op) && call.issue->server == issue.server &&
+           call.issue->handle == issue.handle && call.issue->call <= issue.call &&
+           call.answered() > from;
+  };
+  const bool awaited_room =
+      (faults.ran_on_a_full_disk(issue.server, from, until) ||
+       faults.was_full(issue.server, from, until)) &&
+      (is_held_write(*timeout.call) || std::ranges::any_of(process.calls, is_held_write));
+  const bool was_up = !may_be_down || (was_serving(issue.server, from, until) && !awaited_room);
   return issue.op != trace::Op::dequeue_wait && was_up &&
          !faults.was_harmed(process.lives[timeout.node->life].traced->machine, from, until);
 }
