@@ -12,9 +12,10 @@ from pathlib import Path
 
 import own_network
 import pytest
-from own_disk import own_disk, remove
+from own_disk import own_disk, remove, slow_disk
 
-# For each worker, so that a defect that fails every test does not fill the machine's disk.
+# For each worker, so that a defect that fails every test does not fill the machine's disk. Later
+# failures keep only their logs and small files.
 KEPT_FAILURES_MAX = 5
 FOLDER = pytest.StashKey[Path]()
 kept: list[Path] = []
@@ -46,6 +47,12 @@ def workers_disk(tmp_path_factory):
         yield disk
 
 
+@pytest.fixture(scope="session")
+def workers_slow_disk(workers_disk):
+    with slow_disk(workers_disk) as disk:
+        yield disk
+
+
 @pytest.fixture
 def disk_for_test(workers_disk):
     """Where `tmp_path` lies."""
@@ -66,8 +73,11 @@ def pytest_runtest_makereport(item):
     """Copies a failed test's `tmp_path` to pytest's own folder, before its sites are removed."""
     report = (yield).get_result()
     folder = item.stash.get(FOLDER, None)
-    if report.failed and folder and folder.exists() and len(kept) < KEPT_FAILURES_MAX:
+    if report.failed and folder and folder.exists():
         kept.append(item.config._tmp_path_factory.getbasetemp() / f"failed-{folder.name}")
         subprocess.run(["cp", "-axT", "--sparse=always", folder, kept[-1]],
                        stderr=subprocess.DEVNULL)
+        if len(kept) > KEPT_FAILURES_MAX:
+            subprocess.run(["find", kept[-1], "-type", "f", "-size", "+64k", "!", "-name", "*log",
+                            "-delete"])
         report.sections.append(("Kept files", str(kept[-1])))

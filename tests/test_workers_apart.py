@@ -4,8 +4,10 @@ import os
 import socket
 import subprocess
 import sys
+import time
 from pathlib import Path
 
+import own_disk
 import own_network
 import pytest
 
@@ -24,6 +26,19 @@ def test_a_command_in_its_own_network_can_use_a_port_that_is_taken_outside():
     with socket.create_server(("127.0.0.1", 0)) as taken:
         command = [own_network.__file__, sys.executable, "-c", BIND, str(taken.getsockname()[1])]
         assert subprocess.check_output(command, text=True) == f"{os.geteuid()}\n"
+
+
+def test_each_sync_on_the_slow_disk_takes_time(workers_slow_disk):
+    if not workers_slow_disk.is_mount():
+        pytest.skip("the tests are on the machine's own disk")
+    took_s = []
+    with (workers_slow_disk / "synced").open("wb", buffering=0) as file:
+        for _ in range(50):
+            os.pwrite(file.fileno(), b"x", 0)
+            start = time.monotonic()
+            os.fdatasync(file.fileno())
+            took_s.append(time.monotonic() - start)
+    assert min(took_s) >= own_disk.FLUSH_US / 1e6
 
 
 ONE_OF_EACH = """
