@@ -27,7 +27,7 @@ from limits_world import (
 program = []
 lay_out(
     [*four("queue-0"), ["node-4"]],
-    "",
+    "balance_after_s = 3600",  # Or else the slow link may make the node shed the holder's shard.
     lambda: program.append(
         build(
             r"""

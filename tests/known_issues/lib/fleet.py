@@ -14,6 +14,8 @@ import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 
+import evidence
+
 if not os.environ.get("FLEET_DIR"):
     d = tempfile.mkdtemp(prefix="f.", dir=os.environ.get("WORK", "/var/tmp"))
     os.chmod(d, 0o755)
@@ -39,12 +41,20 @@ if not os.environ.get("FLEET_DIR"):
     sys.exit(rc)
 
 
+def end(status: int, text: str) -> None:
+    print(["PASS: ", "FAIL: ", "SET-UP FAILED: "][status] + text, flush=True)
+    if status:
+        evidence.keep(W, f"m{OP}", under=as_operator)
+    os._exit(status)
+
+
 def _broke(*e):
     traceback.print_exception(*e)
-    print("SET-UP FAILED", flush=True)
-    os._exit(2)
+    end(2, e[0].__name__)
 
 
+OP = 200  # The operator's own machine, which has no part.
+as_operator: list[str] = []
 sys.excepthook = _broke
 P, W = os.environ["PERDURE"], os.environ["FLEET_DIR"]
 PREFIX, HERE = os.path.dirname(os.path.dirname(os.path.realpath(P))), os.path.dirname(
@@ -94,8 +104,7 @@ def build(name, source=None):
 
 
 def verdict(right, text):
-    print(("PASS: " if right else "FAIL: ") + text, flush=True)
-    os._exit(0 if right else 1)
+    end(0 if right else 1, text)
 
 
 def ip(n):
@@ -104,9 +113,6 @@ def ip(n):
 
 def mac(n):
     return f"02:00:00:00:00:{n + 1:02x}"
-
-
-OP = 200  # The operator's own machine, which has no part.
 
 
 class Site:
@@ -159,6 +165,8 @@ class Site:
 
     def host(s, m):
         h = s.ns[m] = sp.Popen(["unshare", "-n", "sleep", "9999"])
+        if m == OP:
+            as_operator[:] = ["nsenter", "-n", "-t", str(h.pid)]
         until(
             lambda: os.readlink(f"/proc/{h.pid}/ns/net") != os.readlink("/proc/self/ns/net"),
             5,

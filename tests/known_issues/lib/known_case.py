@@ -63,6 +63,7 @@ from case import (
     compare,
     crash,
     finish,
+    give_up,
     kill,
     logs,
     parts,
@@ -78,11 +79,6 @@ CONTROL = os.environ.get("CONTROL") == "1"
 ONLY_STORAGE = ["--pinned", "--queue", 0, "--ledger", 0]
 ONLY_LEDGER = ["--storage", 0, "--queue", 0]
 WORKER = [*LIBRARY, "--grant", "queue-*", "--grant", "ledger-*"]
-
-
-def give_up(text):
-    result[0] = "SET-UP FAILED: " + " ".join(text.split())[:500]
-    sys.exit(2)
 
 
 def need(condition, text):
@@ -223,9 +219,8 @@ def payments(*server):
 
 atexit.unregister(case.clean_up)
 atexit.register(lambda: print(result[0], flush=True))
-sys.excepthook = lambda *error: (broke(*error), sys.exit(2))
+atexit.register(case.keep_evidence)
 signal.signal(signal.SIGALRM, lambda *_: give_up("not finished after 225 s"))
-signal.signal(signal.SIGTERM, lambda *_: give_up("stopped"))
 signal.alarm(225)
 os.environ.pop("TMPDIR")
 sh("ip", "link", "set", "lo", "up")

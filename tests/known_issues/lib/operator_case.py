@@ -78,6 +78,7 @@ def main(body):
 
 @atexit.register
 def stop_sites():
+    case.keep_evidence()
     for file in glob.glob(TMP + "/*/site.toml"):
         case.SITE = os.path.dirname(file)
         for _ in range(2):

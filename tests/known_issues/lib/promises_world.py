@@ -36,6 +36,8 @@ import threading
 import time
 import traceback
 
+import evidence
+
 if os.getpid() == 1:  # It only reaps, and passes on the status.
     if child := os.fork():
         for number in (signal.SIGTERM, signal.SIGINT):
@@ -80,6 +82,8 @@ def until(test, limit=30, step=0.2):
 
 def end(code, text):
     result[0] = ["PASS: ", "FAIL: ", "SET-UP FAILED: "][code] + " ".join(text.split())
+    if code:
+        evidence.keep(TMP, "operator")
     tidy()
     os._exit(code)
 

@@ -21,6 +21,7 @@ from case import (
     C_HEAD,
     broke,
     finish,
+    give_up,
     logs,
     native,
     output,
@@ -32,14 +33,6 @@ from case import (
 )
 
 CONTROL = os.environ.get("CONTROL") == "1"
-sys.excepthook = lambda *error: (broke(*error), sys.exit(2))
-
-
-def give_up(text):
-    result[0] = "ERROR: " + " ".join(text.split())
-    sys.exit(2)
-
-
 signal.signal(signal.SIGALRM, lambda *_: give_up("not finished after 220 s"))
 signal.alarm(220)
 

@@ -125,7 +125,7 @@ def main(body):
 
 @atexit.register
 def stop_sites():
-    signal.alarm(0)
+    case.keep_evidence()
     for site, user in list(sites.items()):
         if not os.path.exists(site + "/site.toml"):
             continue

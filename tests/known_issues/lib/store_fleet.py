@@ -5,15 +5,14 @@ import re
 import shutil
 import signal
 import subprocess as sp
-from fleet import OP, Site, W, build, each, say, sh, until, verdict
+from fleet import OP, Site, W, build, each, end, say, sh, until, verdict
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
 
 def need(condition, text):
     if not condition:
-        print("SET-UP FAILED: " + " ".join(str(text).split())[:600], flush=True)
-        os._exit(2)
+        end(2, " ".join(str(text).split())[:600])
 
 
 def flat(text):
