@@ -2,10 +2,9 @@
  * Node 0 owns a shard of four members, and replaces one checkpoint after another
  * (docs/design/replication.md). Entry N names blob N, and makes the entries before it needless.
  *
- * A put may end at any time once a quorum has the blob, so any one replica may be left behind, and
- * another one for the next. No timer is relied on. A blob that nothing names may be freed at any
- * time. Up to WIPES followers lose their disks, and are refilled. The owner's disk counts as the
- * last to be lost, so the checks are of the others.
+ * A put may end at any time once a quorum has the blob, so any one replica may be left behind, the
+ * owner's too, and another one for the next. No timer is relied on. A blob that nothing names may be freed at any
+ * time. Up to WIPES followers lose their disks, and are refilled.
  */
 
 #include "checking.pml"
@@ -15,6 +14,8 @@ mtype = {
   blob_before_entry,  /* A replica takes an entry only once it has the blob. */
   trim_after_commit,  /* The owner trims only once the entry that replaces the old is committed. */
   keep_until_replaced,  /* A replica that is behind keeps its old log until it has the new one. */
+  hold_owed_entries,  /* The owner writes an entry to its own disk only after the blob. */
+  trim_after_saving,  /* And it trims only once it has written the entry that replaces the old. */
   fetch_what_lacks    /* A replica fetches a blob whose push it has missed. */
 };
 
@@ -27,35 +28,47 @@ hidden byte committed_stays, old_state_stays, catches_up;
 #define restores(node, number) \
   (head[node] >= (number) && names(node, head[node]) && has(node, head[node]))
 #define followers(holds, number) (holds(1, number) + holds(2, number) + holds(3, number))
+#define owner_restores(number) (saved >= (number) && names(0, saved) && has(0, saved))
 #define reached(node, number) (head[node] >= (number))
 
 /* A log holds the entries after its base, up to its head. */
 byte base[4], head[4], blobs[4];
 /* The blob that is being put, or 0. */
 byte putting;
+/* How far the owner's log is on its own disk. The others get it from its memory. */
+byte saved;
 byte committed, wipes;
 bool was_wiped[4];
 
 inline check_copies() {
-  check(committed_stays, followers(restores, committed) + wipes >= 2)
+  check(committed_stays, owner_restores(committed) + followers(restores, committed) + wipes >= 3)
 }
 
 proctype owner() {
 end_idle:
   do
+  :: atomic { putting == 0 && head[0] < ENTRIES -> putting = head[0] + 1 }
+  :: atomic { putting != 0 && !has(0, putting) -> blobs[0] = blobs[0] | bit(putting) }
   :: atomic {
-       putting == 0 && head[0] < ENTRIES -> putting = head[0] + 1;
-       blobs[0] = blobs[0] | bit(putting)
+       putting != 0 && has(0, putting) + followers(has, putting) >= 3 ->
+       head[0] = putting; putting = 0
      }
-  :: atomic { putting != 0 && followers(has, putting) >= 2 -> head[0] = putting; putting = 0 }
+  :: atomic { saved < head[0] && !has(0, saved + 1) -> blobs[0] = blobs[0] | bit(saved + 1) }
   :: atomic {
-       committed < head[0] && followers(reached, committed + 1) >= 2 -> committed++;
+       saved < head[0] && (has(0, saved + 1) || !keeps(hold_owed_entries)) -> saved++;
+       check(old_state_stays, owner_restores(1))
+     }
+  :: atomic {
+       committed < head[0] && (saved > committed) + followers(reached, committed + 1) >= 3 ->
+       committed++;
        check_copies()
      }
   :: atomic {
-       base[0] + 1 < (keeps(trim_after_commit) -> committed : head[0]) -> base[0]++;
+       base[0] + 1 < (keeps(trim_after_commit) -> committed : head[0]) &&
+       (base[0] + 1 < saved || !keeps(trim_after_saving)) -> base[0]++;
        blobs[0] = blobs[0] & ~bit(base[0]);
-       check(committed_stays, names(0, committed))
+       check(committed_stays, names(0, committed));
+       check(old_state_stays, owner_restores(1))
      }
   od
 }
@@ -108,11 +121,12 @@ init {
   byte i;
   atomic {
     assert(ENTRIES <= 4);
-    committed = 1;
+    committed = 1; saved = 1;
     each(i, 0, 3) { head[i] = 1; blobs[i] = bit(1) }
     run owner();
     each(i, 1, 3) { run follower(i) }
   }
   timeout;
-  check(catches_up, committed == ENTRIES && followers(restores, ENTRIES) == 3)
+  check(catches_up, committed == ENTRIES && owner_restores(ENTRIES) &&
+                    followers(restores, ENTRIES) == 3)
 }

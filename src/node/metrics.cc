@@ -47,6 +47,8 @@ void report_blob_waits(metrics::Page& page, const store::BlobWaits& waits) {
               "kind", waits.unconfirmed);
   page.gauges("perdure_blob_unwritten_bytes", "Any node's blobs that wait for this disk.", "kind",
               waits.unwritten);
+  page.gauge("perdure_blob_owed_bytes", "This node's blobs that only other replicas have stored.",
+             static_cast<double>(waits.owed_bytes));
   page.counter("perdure_blob_rest_seconds_total", "How long blobs have left this disk to the log.",
                in_seconds(waits.rested));
   page.counter("perdure_blob_yield_seconds_total",

@@ -18,11 +18,13 @@ void Machine::boot() {
 Duration Machine::queue_writes() {
   const std::uint64_t bytes =
       disk_.bytes_written() - std::exchange(bytes_queued_, disk_.bytes_written());
-  if (bytes == 0 || disk_bytes_per_s_ == 0) return {};
+  const std::uint64_t syncs = disk_.syncs() - std::exchange(syncs_queued_, disk_.syncs());
+  const Duration stalls = disk_stall_ * static_cast<std::int64_t>(syncs + bytes / (256 << 10));
+  if (bytes == 0 || disk_bytes_per_s_ == 0) return stalls;
   const Instant now = world_.clock.now();
   disk_busy_until_ =
       std::max(disk_busy_until_, now) + Duration(Duration(1s) * bytes / disk_bytes_per_s_);
-  return disk_busy_until_ - now;
+  return disk_busy_until_ - now + stalls;
 }
 
 void Machine::kill() {

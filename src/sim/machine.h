@@ -58,6 +58,8 @@ class Machine {
   void set_job_latency(Latency latency) { job_latency_ = latency; }
   /// The disk writes so many bytes a second, for one job after another. 0 is no limit.
   void set_disk_speed(std::uint64_t bytes_per_s) { disk_bytes_per_s_ = bytes_per_s; }
+  /// A job takes this much longer for each of its syncs, and for each 256 KiB that it writes.
+  void set_disk_stall(Duration stall) { disk_stall_ = stall; }
 
  private:
   void boot();
@@ -68,7 +70,9 @@ class Machine {
   Disk disk_;
   Latency job_latency_{100us, 1ms};
   std::uint64_t disk_bytes_per_s_ = 0;
+  Duration disk_stall_{};
   std::uint64_t bytes_queued_ = 0;
+  std::uint64_t syncs_queued_ = 0;
   Instant disk_busy_until_;
   std::optional<Loop> loop_;
   std::optional<Network> network_;

@@ -70,7 +70,7 @@ class NodeStore final : public Store {
     return blobs_.scheduler().has_come(turn);
   }
   [[nodiscard]] bool lacks(BlobId id) const override {
-    return blobs_.local().retains(id) && !blobs_.local().has(id);
+    return blobs_.local().retains(id) && !blobs_.local().can_read(id);
   }
   [[nodiscard]] bool has_lost(BlobId id) const override {
     return blobs_.local().is_lost(id, options_.self);
@@ -82,7 +82,7 @@ class NodeStore final : public Store {
   [[nodiscard]] DiskStatus disk() const override;
   [[nodiscard]] bool is_saturated() const override { return blobs_.scheduler().is_saturated(); }
   [[nodiscard]] Delays delays() const override;
-  [[nodiscard]] BlobWaits blob_waits() const override { return blobs_.scheduler().waits(); }
+  [[nodiscard]] BlobWaits blob_waits() const override;
   [[nodiscard]] bool is_crowded_by_bulk() const override {
     return blobs_.scheduler().is_crowded_by_bulk();
   }
@@ -123,6 +123,7 @@ class NodeStore final : public Store {
   /// Whom a blob is offered to, and how many of them must store it.
   [[nodiscard]] std::pair<Nodes, std::size_t> blob_peers_of(ShardId shard) const;
   [[nodiscard]] Position progress_of(ShardId shard, NodeId peer) const;
+  [[nodiscard]] bool can_commit_alone(ShardId shard, std::span<const NodeId> peers) const;
   void wake_blobs();
   [[nodiscard]] Duration site_time() const { return mesh_.clock().at(loop_.now()); }
   void turn();

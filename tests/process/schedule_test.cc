@@ -40,8 +40,8 @@ TEST(CheckpointSchedule, NoRushKeepsAProcessUnsavedForTwoIntervals) {
   Schedule last(5s, start, Duration(5s).count() - 1);
   last.start_quietly(start);
   last.stay_quiet_until(start + 1min);
-  EXPECT_LT(last.due(), start + 8s);
-  EXPECT_FALSE(last.may_stay_quiet(start + 3s));
+  EXPECT_LT(last.due(), start + 7s);
+  EXPECT_FALSE(last.may_stay_quiet(start + 2s));
 }
 
 TEST(CheckpointSchedule, ARushPutsOffOnlyAFirstCheckpointThatIsInNoHurry) {

@@ -128,6 +128,7 @@ bool Ordeal::delay_one_way(std::size_t node) {
 bool Ordeal::slow_disk(std::size_t node) {
   site_.machine(node).set_job_latency({100us, chance_.between(1ms, 200ms)});
   site_.machine(node).set_disk_speed(chance_.percent(50) ? 0 : (100 + chance_.below(2000)) << 10);
+  site_.machine(node).set_disk_stall(chance_.percent(50) ? 0ms : chance_.between(50ms, 600ms));
   return true;
 }
 
@@ -444,6 +445,7 @@ bool Ordeal::mend(std::size_t /*node*/) {
     sim::Machine& machine = site_.machine(node);
     machine.set_job_latency({100us, 1ms});
     machine.set_disk_speed(0);
+    machine.set_disk_stall({});
     machine.disk().set_full(false);
     machine.disk().set_size(1ULL << 40);
     machine.disk().fail_syncs(0);

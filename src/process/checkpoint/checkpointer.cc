@@ -60,7 +60,8 @@ void Checkpointer::keep_earlier_times() {
   const Duration age = facilities_.loop.wall_time() - Duration(history_.checkpoint().wall_ns());
   // Those that are overdue do not all come at once.
   const Duration soon(facilities_.loop.random() % (interval() / 5 + 1ns).count());
-  schedule_->count_from(facilities_.loop.now() - std::clamp(age, Duration{}, interval() - soon));
+  changed_at_ = facilities_.loop.now() - std::clamp(age, Duration{}, interval() - soon);
+  schedule_->count_from(*changed_at_);
 }
 
 void Checkpointer::postpone(Duration time) {
@@ -186,7 +187,7 @@ void Checkpointer::arm() {
   const bool has_changed = has_run_since_last_ || recorder_.bytes_since_cut() > 0;
   if (Schedule::has_too_much_to_replay(recorder_.bytes_since_cut())) want(store::Urgency::urgent);
   if (timer_ || !has_changed) return;
-  changed_at_ = facilities_.loop.now();
+  if (!changed_at_) changed_at_ = facilities_.loop.now();
   wait_until_due();
 }
 
@@ -370,7 +371,8 @@ void Checkpointer::write(CheckpointWriter::Draft draft) {
   for (const auto& [id, blob] : draft.snapshot.added) bytes += blob.size();
   if (turn_) turn_->on_copied(bytes);
   draft.urgency = choose_urgency(draft.standing);
-  if (turn_) draft.due = turn_->deadline();
+  // Time that it has stayed quiet for is not also spent on waiting for a slow replica.
+  if (turn_) draft.due = changed_at_ ? *changed_at_ + interval() : turn_->deadline();
   const bool was_requested = is_requested_;
   is_requested_ = false;
   wanted_.reset();

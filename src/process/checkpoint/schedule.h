@@ -21,12 +21,12 @@ class Schedule {
   /// For a life that resumes: leaves the disk and the cores to its neighbours' restores at first.
   void start_quietly(Instant now) {
     quiet_until_ = now;
-    quiet_limit_ = now + interval_ * 3 / 5;
+    quiet_limit_ = now + interval_ * 2 / 5;
     stay_quiet_until(now + interval_ / 5);
   }
   [[nodiscard]] bool may_stay_quiet(Instant now) const { return now < quiet_limit_; }
   /// Its point moves along, so lives that were quiet together are still spread over an interval
-  /// afterwards. The limit leaves the last of them time to be stored within two intervals.
+  /// afterwards. The limit leaves the last of them over half an interval to be stored in time.
   void stay_quiet_until(Instant end) {
     end = std::min(end, quiet_limit_);
     if (end > quiet_until_) due_ += end - std::exchange(quiet_until_, end);

@@ -29,7 +29,7 @@ BlobService::BlobService(io::Loop& loop, io::Network& network, io::Port& port,
                    },
                .on_unbuilt = [this](NodeId peer, BlobId id) { replicator_.on_unbuilt(peer, id); },
                .on_refused = [this](NodeId peer) { replicator_.on_push_refused(peer); }}),
-      replicator_(loop, mesh, blob_store_, pusher_, events_.progress_of, events_.wake) {}
+      replicator_(loop, options.self, mesh, blob_store_, pusher_, events_.logs, events_.wake) {}
 
 void BlobService::abandon(ShardId shard) {
   scheduler().abandon(shard);

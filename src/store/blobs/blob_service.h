@@ -16,7 +16,7 @@ class BlobService {
     /// Asks for a `step` and a flush of the mesh soon.
     std::function<void()> wake;
     std::function<void()> on_stored;
-    Replicator::ProgressOf progress_of;
+    Replicator::Logs logs;
   };
 
   BlobService(io::Loop& loop, io::Network& network, io::Port& port, std::unique_ptr<Pack> pack,

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "io/loop.h"
+#include "store/blobs/owed_blobs.h"
 #include "store/blobs/pack.h"
 #include "store/blobs/scheduler.h"
 #include "store/blobs/scrub.h"
@@ -92,10 +93,16 @@ class BlobStore {
 
   /// Writes a retained blob, unless it is here or on its way to the disk, or does not fit.
   void store(const Blob& blob, Need need);
+  /// Whether a put may end without this disk: the blob is on its way there, and few are owed.
+  [[nodiscard]] bool may_owe(const Blob& blob) const;
+  /// It then goes first, is written again if that fails, and can be read meanwhile.
+  void owe(const Blob& blob);
+  [[nodiscard]] const OwedBlobs& owed() const { return owed_; }
   [[nodiscard]] Scheduler& scheduler() { return scheduler_; }
   [[nodiscard]] const Scheduler& scheduler() const { return scheduler_; }
 
   [[nodiscard]] bool has(BlobId id) const;
+  [[nodiscard]] bool can_read(BlobId id) const { return has(id) || owed_.contains(id); }
   /// 0 if it has never been here.
   [[nodiscard]] std::size_t size_of(BlobId id) const;
   [[nodiscard]] bool retains(BlobId id) const;
@@ -170,6 +177,10 @@ class BlobStore {
   void start_writing_soon();
   void start_writing();
   void on_written(const std::vector<Blob>& blobs, const Result<>& result);
+  void on_stored(BlobId id);
+  void rewrite_owed();
+  [[nodiscard]] std::vector<Result<std::string>> read_disk(std::span<const BlobPart> parts,
+                                                           Urgency urgency);
   void tidy();
   void note_release(BlobId id, Item& item);
   void sweep();
@@ -218,6 +229,7 @@ class BlobStore {
   /// The pack is told of these with the next job that it is given.
   std::vector<BlobId> removed_;
 
+  OwedBlobs owed_;
   Scheduler scheduler_;
   std::size_t unwritten_bytes_ = 0;
   std::string trouble_;

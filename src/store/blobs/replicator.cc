@@ -36,13 +36,14 @@ constexpr Ticks grace_ticks(Urgency urgency) {
 
 }  // namespace
 
-Replicator::Replicator(const io::Loop& loop, Mesh& mesh, BlobStore& blob_store, Pusher& pusher,
-                       ProgressOf progress_of, std::function<void()> wake)
+Replicator::Replicator(const io::Loop& loop, NodeId self, Mesh& mesh, BlobStore& blob_store,
+                       Pusher& pusher, Logs logs, std::function<void()> wake)
     : loop_(loop),
+      self_(self),
       mesh_(mesh),
       blob_store_(blob_store),
       pusher_(pusher),
-      progress_of_(std::move(progress_of)),
+      logs_(std::move(logs)),
       wake_(std::move(wake)) {}
 
 Hold Replicator::put(ShardId shard, std::vector<NodeId> peers, std::size_t peers_needed,
@@ -84,15 +85,15 @@ bool Replicator::is_slow(NodeId peer) const {
 std::vector<NodeId> Replicator::slow_but_needed(ShardId shard, std::span<const NodeId> peers,
                                                 std::size_t peers_needed) const {
   std::vector<NodeId> slow;
-  std::size_t quick = 0;
+  std::size_t quick = is_slow(self_) ? 0 : 1;
   for (const NodeId peer : peers) {
     if (!mesh_.connected(peer)) continue;
     is_slow(peer) ? slow.push_back(peer) : void(++quick);
   }
-  if (quick + 1 != peers_needed) return {};
+  if (quick != peers_needed) return {};
   Position furthest;
-  for (const NodeId peer : slow) furthest = std::max(furthest, progress_of_(shard, peer));
-  std::erase_if(slow, [&](NodeId peer) { return progress_of_(shard, peer) < furthest; });
+  for (const NodeId peer : slow) furthest = std::max(furthest, logs_.progress_of(shard, peer));
+  std::erase_if(slow, [&](NodeId peer) { return logs_.progress_of(shard, peer) < furthest; });
   return slow;
 }
 
@@ -104,7 +105,8 @@ void Replicator::tell_if_slow(BlobId id, const Put& put) {
   const auto ms = [&](Ticks at) {
     return (std::max(at, put.began) - put.began) * tick_length / 1ms;
   };
-  std::string text = fmt::format("{} ms here", ms(spread.stored_here_at));
+  std::string text =
+      blob_store_.has(id) ? fmt::format("{} ms here", ms(spread.stored_here_at)) : "longer here";
   for (const NodeId peer : put.peers) {
     const Target& target = spread.targets.at(peer);
     text += target.stored ? fmt::format(", {} ms on", ms(target.stored_at)) : ", longer on";
@@ -116,7 +118,7 @@ void Replicator::tell_if_slow(BlobId id, const Put& put) {
 void Replicator::note_who_holds_up(BlobId id) {
   for (const auto& [number, put] : spreads_.at(id).puts) {
     if (!put.done || put.urgency != Urgency::background) continue;
-    const std::vector<NodeId> lacking = peers_lacking(id, put);
+    const std::vector<NodeId> lacking = replicas_lacking(id, put);
     if (has_quorum(put, lacking) && !would_stall_log(put, lacking)) continue;
     for (const NodeId peer : lacking) held_up_at_[peer] = now_;
   }
@@ -188,9 +190,16 @@ void Replicator::abandon(ShardId shard) {
 
 void Replicator::on_stored_here(BlobId id) {
   unwritten_.erase(id);
+  if (blob_store_.owed().all().empty()) {
+    for (const Urgency urgency : {Urgency::background, Urgency::bulk})
+      laggards_.erase({self_, urgency});
+  }
   const auto spread = spreads_.find(id);
   if (spread == spreads_.end()) return;
   spread->second.stored_here_at = now_;
+  for (const auto& [number, put] : spread->second.puts) {
+    if (put.done) laggards_.erase({self_, put.urgency});
+  }
   changed_.push_back(id);
 }
 
@@ -242,31 +251,49 @@ void Replicator::on_session(NodeId peer) {
   }
 }
 
-std::vector<NodeId> Replicator::peers_lacking(BlobId id, const Put& put) const {
-  std::vector<NodeId> peers = put.peers;
-  std::erase_if(peers, [&](NodeId peer) { return spreads_.at(id).targets.at(peer).stored; });
-  return peers;
+std::vector<NodeId> Replicator::replicas_of(const Put& put) const {
+  std::vector<NodeId> nodes = put.peers;
+  nodes.push_back(self_);
+  return nodes;
 }
 
-bool Replicator::has_quorum(const Put& put, std::span<const NodeId> lacking) {
-  return put.peers.size() - lacking.size() >= put.peers_needed;
+std::vector<NodeId> Replicator::replicas_lacking(BlobId id, const Put& put) const {
+  std::vector<NodeId> nodes = replicas_of(put);
+  std::erase_if(nodes, [&](NodeId node) {
+    return node == self_ ? blob_store_.has(id) : spreads_.at(id).targets.at(node).stored;
+  });
+  return nodes;
 }
 
-// Other nodes can do without a slow disk, and its own cannot. So that disk's time is first for
-// those.
+bool Replicator::is_in_touch(NodeId node) const { return node == self_ || mesh_.connected(node); }
+
+bool Replicator::is_quorum(const Put& put, std::span<const NodeId> nodes) const {
+  return std::ranges::count(nodes, self_) > 0 ? nodes.size() > put.peers_needed
+                                              : logs_.can_commit_alone(put.shard, nodes);
+}
+
+bool Replicator::has_quorum(const Put& put, std::span<const NodeId> lacking) const {
+  std::vector<NodeId> nodes = replicas_of(put);
+  std::erase_if(nodes, [&](NodeId node) { return std::ranges::count(lacking, node) > 0; });
+  return is_quorum(put, nodes);
+}
+
+// It has not been left to the peers, so it cannot do without this disk. Most of what other nodes
+// push here can.
 void Replicator::hurry_if_overdue(BlobId id) {
   for (const auto& [number, put] : spreads_.at(id).puts) {
-    if (put.urgency != Urgency::background || !put.due || put.peers.empty()) continue;
-    if (loop_.now() > *put.due + overdue_after && has_quorum(put, peers_lacking(id, put))) {
-      blob_store_.hurry(id);
-    }
+    if (put.urgency != Urgency::background || !put.due || put.peers.empty() || !put.done) continue;
+    std::vector<NodeId> lacking = replicas_lacking(id, put);
+    std::erase(lacking, self_);
+    if (loop_.now() > *put.due + overdue_after && has_quorum(put, lacking)) blob_store_.hurry(id);
   }
 }
 
-// If two peers each lacked a different blob, the log would have no quorum until one had caught up.
+// If two replicas each lacked a different blob, the log would have no quorum until one had caught
+// up.
 bool Replicator::may_leave_behind(const Put& put, std::span<const NodeId> awaited) const {
-  const auto is_another_behind = [&](NodeId peer) { return peer != awaited[0] && is_behind(peer); };
-  return awaited.size() == 1 && std::ranges::none_of(put.peers, is_another_behind);
+  const auto is_another_behind = [&](NodeId node) { return node != awaited[0] && is_behind(node); };
+  return awaited.size() == 1 && std::ranges::none_of(replicas_of(put), is_another_behind);
 }
 
 bool Replicator::is_behind(NodeId peer) const {
@@ -274,15 +301,17 @@ bool Replicator::is_behind(NodeId peer) const {
   return left != left_at_.end() && now_ - left->second < behind_ticks;
 }
 
-// A peer's log may be stuck at an earlier blob, so that its having this one helps no commit.
+// A replica's log may be stuck at an earlier blob, so that its having this one helps no commit.
 bool Replicator::would_stall_log(const Put& put, std::span<const NodeId> lacking) const {
   Position furthest;
-  for (const NodeId peer : lacking) furthest = std::max(furthest, progress_of_(put.shard, peer));
-  const auto stands_in = [&](NodeId peer) {
-    return std::ranges::count(lacking, peer) == 0 && mesh_.connected(peer) &&
-           progress_of_(put.shard, peer) >= furthest;
-  };
-  return std::cmp_less(std::ranges::count_if(put.peers, stands_in), put.peers_needed);
+  for (const NodeId node : lacking)
+    furthest = std::max(furthest, logs_.progress_of(put.shard, node));
+  std::vector<NodeId> stand_ins = replicas_of(put);
+  std::erase_if(stand_ins, [&](NodeId node) {
+    return std::ranges::count(lacking, node) > 0 || !is_in_touch(node) ||
+           logs_.progress_of(put.shard, node) < furthest;
+  });
+  return !is_quorum(put, stand_ins);
 }
 
 void Replicator::review_at(Ticks deadline, BlobId id, Put& put) {
@@ -290,10 +319,13 @@ void Replicator::review_at(Ticks deadline, BlobId id, Put& put) {
 }
 
 bool Replicator::is_due(BlobId id, Put& put) {
-  std::vector<NodeId> lacking = peers_lacking(id, put);
+  std::vector<NodeId> lacking = replicas_lacking(id, put);
   if (!has_quorum(put, lacking)) return false;
-  std::erase_if(lacking, [&](NodeId peer) { return !mesh_.connected(peer); });
-  if (put.urgency != Urgency::urgent && !lacking.empty() && would_stall_log(put, lacking)) {
+  std::erase_if(lacking, [&](NodeId node) { return !is_in_touch(node); });
+  const bool is_owed = !blob_store_.has(id);
+  const bool minds_log = is_owed || (put.urgency != Urgency::urgent && !lacking.empty());
+  if ((is_owed && !blob_store_.may_owe({id, put.bytes})) ||
+      (minds_log && would_stall_log(put, lacking))) {
     review_at(now_ + heartbeat_ticks, id, put);
     return false;
   }
@@ -321,13 +353,11 @@ bool Replicator::is_due(BlobId id, Put& put) {
 Task Replicator::take_due_callback(BlobId id) {
   const auto found = spreads_.find(id);
   if (found == spreads_.end()) return nullptr;
-  if (!blob_store_.has(id)) {
-    unwritten_.insert(id);
-    return nullptr;
-  }
+  if (!blob_store_.has(id)) unwritten_.insert(id);
   for (auto& [number, put] : found->second.puts) {
     if (!put.done || !is_due(id, put)) continue;
     tell_if_slow(id, put);
+    if (!blob_store_.has(id)) blob_store_.owe({id, put.bytes});
     put.bytes.reset();
     return std::exchange(put.done, nullptr);
   }

@@ -18,19 +18,25 @@ namespace perdure::store {
 /// record names it fetches it again, and accepts the record only then.
 class Replicator {
  public:
-  /// As Tenure::progress_of.
-  using ProgressOf = std::function<Position(ShardId, NodeId)>;
+  /// What it asks about the shards that this node leads.
+  struct Logs {
+    /// As Tenure::progress_of.
+    std::function<Position(ShardId, NodeId)> progress_of;
+    /// Whether those peers could commit a record whose blobs this node still owes its disk.
+    std::function<bool(ShardId, std::span<const NodeId>)> can_commit_alone;
+  };
 
   /// `wake` asks for a `step` soon.
-  Replicator(const io::Loop& loop, Mesh& mesh, BlobStore& blob_store, Pusher& pusher,
-             ProgressOf progress_of, std::function<void()> wake);
+  Replicator(const io::Loop& loop, NodeId self, Mesh& mesh, BlobStore& blob_store, Pusher& pusher,
+             Logs logs, std::function<void()> wake);
 
-  /// Calls `done` once the blob is stored here and on `peers_needed` of `peers`. It waits for the
-  /// rest too, since a record that reached one of them before its blob would hold up that log:
-  /// briefly if it is urgent, and otherwise unless one has all but stopped. Once the put is due, it
-  /// also leaves one peer behind, and always the same one while that stays slow. Only an urgent
-  /// put leaves one that the log's quorum cannot do without, and if such a peer is slow, it is
-  /// asked to store the blob ahead of most.
+  /// Calls `done` once the blob is stored here and on `peers_needed` of `peers`, or on peers that
+  /// can commit alone. It waits for the rest too, since a record that reached one of them before
+  /// its blob would hold up that log: briefly if it is urgent, and otherwise unless one has all but
+  /// stopped. Once the put is due, it also leaves one replica behind, which may be this node's, and
+  /// always the same one while that stays slow. Only an urgent put leaves a peer that the log's
+  /// quorum cannot do without, and if such a peer is slow, it is asked to store the blob ahead of
+  /// most.
   Hold put(ShardId shard, std::vector<NodeId> peers, std::size_t peers_needed, const Blob& blob,
            const PutHints& hints, Task done);
   /// Gives the shard's puts other peers.
@@ -97,23 +103,28 @@ class Replicator {
   void offer_old_pushes();
   void withdraw(BlobId id, const std::vector<NodeId>& peers);
   void release(BlobId id, std::uint64_t number);
-  [[nodiscard]] std::vector<NodeId> peers_lacking(BlobId id, const Put& put) const;
-  [[nodiscard]] static bool has_quorum(const Put& put, std::span<const NodeId> lacking);
+  /// The put's peers, and this node.
+  [[nodiscard]] std::vector<NodeId> replicas_of(const Put& put) const;
+  [[nodiscard]] std::vector<NodeId> replicas_lacking(BlobId id, const Put& put) const;
+  [[nodiscard]] bool is_in_touch(NodeId node) const;
+  [[nodiscard]] bool is_quorum(const Put& put, std::span<const NodeId> nodes) const;
+  [[nodiscard]] bool has_quorum(const Put& put, std::span<const NodeId> lacking) const;
   /// Of a blob that is being written here.
   void hurry_if_overdue(BlobId id);
   [[nodiscard]] bool may_leave_behind(const Put& put, std::span<const NodeId> awaited) const;
   [[nodiscard]] bool is_behind(NodeId peer) const;
-  /// Whether the record would have to wait for one of those, or for a peer that is further behind.
+  /// Whether the record would have to wait for one of those, or for one that is further behind.
   [[nodiscard]] bool would_stall_log(const Put& put, std::span<const NodeId> lacking) const;
   void review_at(Ticks deadline, BlobId id, Put& put);
   bool is_due(BlobId id, Put& put);
   Task take_due_callback(BlobId id);
 
   const io::Loop& loop_;
+  NodeId self_;
   Mesh& mesh_;
   BlobStore& blob_store_;
   Pusher& pusher_;
-  ProgressOf progress_of_;
+  Logs logs_;
   std::function<void()> wake_;
   Ticks now_ = 0;
   Ticks silent_until_ = 0;
@@ -123,10 +134,10 @@ class Replicator {
   /// Those that were still held when they left `pushed_`.
   std::deque<std::pair<Ticks, BlobId>> overdue_;
   std::multimap<Ticks, BlobId> deadlines_;
-  /// A peer that has missed a deadline is not waited for by such puts, until it is in time for one.
-  /// In the background, it is enough that it has stored all that was pushed to it.
+  /// A node that has missed a deadline is not waited for by such puts, until it is in time for one.
+  /// In the background, it is enough that it has stored all that was pushed to it, or that it owed.
   std::set<std::pair<NodeId, Urgency>> laggards_;
-  /// When a put that was not urgent last ended without each peer. Its logs may still lack blobs.
+  /// When a put that was not urgent last ended without each node. Its logs may still lack blobs.
   std::map<NodeId, Ticks> left_at_;
   /// When a small put was last found to have no quorum for want of each peer.
   std::map<NodeId, Ticks> held_up_at_;

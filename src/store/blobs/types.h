@@ -66,6 +66,8 @@ struct BlobWaits {
   ByKind unconfirmed;
   /// Any node's, for this disk.
   ByKind unwritten;
+  /// This node's, for this disk alone. Their checkpoints have gone ahead.
+  std::size_t owed_bytes = 0;
   /// How long the disk has been left to the log, in all.
   Duration rested{};
   /// How long blobs that were ready to be sent have left the loop to other work.

@@ -96,18 +96,52 @@ void Log::make_whole() {
 
 void Log::put(std::uint64_t index, Entry entry) {
   INVARIANT(index > base().index && index <= head_.index + 1);
-  INVARIANT(entry.ballot() <= promise());
+  INVARIANT(!held_from_);
   if (index <= head_.index) {
     // An entry gives way only to another ballot's.
     INVARIANT(at(index).ballot() != entry.ballot());
     cut_from(index);
   }
+  add(std::move(entry));
+}
+
+void Log::append(Entry entry) {
+  if (!held_from_ && owes_blobs_of(entry)) held_from_ = head_.index + 1;
+  add(std::move(entry));
+}
+
+bool Log::owes_blobs_of(const Entry& entry) const {
+  const OwedBlobs& owed = blob_store_.owed();
+  return entry.names_blobs() && !owed.all().empty() &&
+         std::ranges::any_of(entry.blobs(), [&](BlobId id) { return owed.contains(id); });
+}
+
+void Log::review_held(bool are_awaited) {
+  while (held_from_ && !owes_blobs_of(at(*held_from_))) {
+    unwritten_bytes_ += at(*held_from_).weight();
+    changed_ = true;
+    if (++*held_from_ > head_.index) held_from_.reset();
+  }
+  if (held_from_ && are_awaited) blob_store_.await(at(*held_from_).blobs());
+}
+
+void Log::drop_held() {
+  if (!held_from_) return;
+  spdlog::debug("held entries are dropped");
+  cut_from(*std::exchange(held_from_, std::nullopt));
+}
+
+void Log::add(Entry entry) {
+  const std::uint64_t index = head_.index + 1;
+  INVARIANT(entry.ballot() <= promise());
   INVARIANT(entry.ballot() >= head_.ballot && first_unwritten_ <= index);
   if (entry.ballot() != head_.ballot) same_ballot_from_ = index;
   head_ = {entry.ballot(), index};
-  changed_ = true;
   count_in(entry);
-  unwritten_bytes_ += entry.weight();
+  if (!held_from_) {
+    changed_ = true;
+    unwritten_bytes_ += entry.weight();
+  }
   const Entry& added = state_.entries.emplace_back(std::move(entry)).entry;
   if (!added.is_config()) return;
   configs_[index] = added.config();
@@ -117,6 +151,7 @@ void Log::put(std::uint64_t index, Entry entry) {
 void Log::rebase(Position base, std::uint64_t replaced_by, ShardConfig config_at_base) {
   if (base.index <= state_.base.index && head().index > 0) return;
   INVARIANT(base.ballot <= promise() && config_at_base.shard() == shard_.value());
+  INVARIANT(!held_from_ || std::max(base.index, replaced_by) < *held_from_);
   if (holds(base)) {
     replaced_by = std::max(replaced_by, state_.replaced_by);
   } else {
@@ -146,7 +181,7 @@ void Log::stay_partial_until(std::uint64_t index) {
 }
 
 void Log::forget(const wire::Forget& forget) {
-  if (!holds(Position::from(forget.after()))) return;
+  if (!holds(Position::from(forget.after())) || forget.after().index() > writable()) return;
   for (const std::uint64_t index : forget.indexes()) {
     if (index <= base().index || index >= forget.after().index()) continue;
     SavedEntry& saved = state_.entries[index - base().index - 1];
@@ -249,7 +284,7 @@ void Log::begin_era(std::uint64_t era, Entry config) {
 
 void Log::cut_from(std::uint64_t index) {
   // The base is committed.
-  INVARIANT(index > base().index);
+  INVARIANT(index > base().index && !held_from_);
   while (base().index + state_.entries.size() >= index) {
     count_out(state_.entries.back());
     state_.entries.pop_back();
@@ -306,7 +341,7 @@ void Log::count_out(const SavedEntry& saved) {
 }
 
 bool Log::is_pressing() const {
-  return changed_ && (pressing_ || first_unwritten_ <= std::min(awaited_, head().index) ||
+  return changed_ && (pressing_ || first_unwritten_ <= std::min(awaited_, writable()) ||
                       unwritten_bytes_ >= unwritten_bytes_max);
 }
 
@@ -338,12 +373,13 @@ std::string Log::encode_state() const {
 
 Log::Change Log::take_change(std::uint64_t batch) {
   INVARIANT(changed_ && !syncing_ && syncing_dropped_blobs_.empty() && batch > state_.batch);
-  INVARIANT(first_unwritten_ > base().index && first_unwritten_ <= head_.index + 1);
+  INVARIANT(first_unwritten_ > base().index && first_unwritten_ <= writable() + 1);
   INVARIANT(head_.ballot <= promise() && erasure() <= base().index);
   if (encoded_state_.empty()) encoded_state_ = encode_state();
-  const auto end = state_.entries.end();
-  const auto first = end - static_cast<std::ptrdiff_t>(head_.index + 1 - first_unwritten_);
-  Change change{encoded_state_, std::exchange(first_unwritten_, head_.index + 1), {first, end}};
+  const std::uint64_t last = writable();
+  const auto end = state_.entries.end() - static_cast<std::ptrdiff_t>(head_.index - last);
+  const auto first = end - static_cast<std::ptrdiff_t>(last + 1 - first_unwritten_);
+  Change change{encoded_state_, std::exchange(first_unwritten_, last + 1), {first, end}};
   for (SavedEntry& saved : std::ranges::subrange(first, end)) {
     saved.batch = batch;
     change.entry_bytes += saved.entry.weight();
@@ -351,7 +387,9 @@ Log::Change Log::take_change(std::uint64_t batch) {
   state_.batch = batch;
   changed_ = pressing_ = is_claimed_ = false;
   unwritten_bytes_ = 0;
-  syncing_ = {promise(), whole(), head_, config_changes_, floor()};
+  const bool holds_config = held_from_ && config_index() > last;
+  syncing_ = {promise(), whole(), position_at(last),
+              holds_config ? durable_->config_changes : config_changes_, floor()};
   std::swap(syncing_dropped_blobs_, dropped_blobs_);
   return change;
 }

@@ -115,6 +115,19 @@ class Log {
   void make_whole();
   /// Replaces the entries from `index` on, which is at most one past the head.
   void put(std::uint64_t index, Entry entry);
+  /// For an owner: puts it after the head. If this node owes its disk one of the blobs, the entry
+  /// and all later ones are *held*. Only the other replicas get them, so that this log on the disk
+  /// names no blob that is not there, and is a laggard's like any other.
+  void append(Entry entry);
+  /// The last entry that is not held. No trim or forgetting may rely on a later one.
+  [[nodiscard]] std::uint64_t writable() const {
+    return held_from_ ? *held_from_ - 1 : head_.index;
+  }
+  [[nodiscard]] bool is_holding() const { return held_from_.has_value(); }
+  /// Lets go of those whose blobs have come. If they are `awaited`, the next ones are hurried.
+  void review_held(bool are_awaited);
+  /// An owner must call it as it resigns. They were never synced here, so nobody counts on them.
+  void drop_held();
   /// Drops the entries through `base`, and all of them if the log does not hold it.
   void rebase(Position base, std::uint64_t replaced_by, ShardConfig config_at_base);
   /// Raises `replaced_by`.
@@ -167,6 +180,8 @@ class Log {
   }
 
  private:
+  void add(Entry entry);
+  [[nodiscard]] bool owes_blobs_of(const Entry& entry) const;
   void count_in(const Entry& entry);
   void count_out(const SavedEntry& saved);
   void cut_from(std::uint64_t index);
@@ -185,9 +200,11 @@ class Log {
   Position head_;
   /// From this index through the head, all entries are of the head's ballot.
   std::uint64_t same_ballot_from_ = 0;
-  /// The entries from this one on are in no batch yet. They weigh about `unwritten_bytes_`.
+  /// The entries from this one on are in no batch yet. Those that are not held weigh about
+  /// `unwritten_bytes_`.
   std::uint64_t first_unwritten_ = 0;
   std::size_t unwritten_bytes_ = 0;
+  std::optional<std::uint64_t> held_from_;
   /// The weight of all entries, with what is forgotten of them.
   std::size_t bytes_ = 0;
   std::uint64_t awaited_ = 0;

@@ -108,10 +108,11 @@ std::uint64_t room_bytes_of(const Replica& replica, const DiskRoom& room) {
 
 bool is_spreading(const Replica& replica) {
   const Tenure* tenure = replica.leading();
-  return tenure != nullptr &&
-         std::ranges::any_of(replica.roster().reports(), [&](const Report& report) {
-           return tenure->keeps_up(&report) && report.head != replica.log().head();
-         });
+  const auto is_nearly_there = [&](const Report& report) {
+    return tenure->keeps_up(&report) && report.head != replica.log().head();
+  };
+  return tenure != nullptr && (replica.log().is_holding() ||
+                               std::ranges::any_of(replica.roster().reports(), is_nearly_there));
 }
 
 }  // namespace perdure::store
