@@ -147,6 +147,7 @@ Result<int> run_node(const site::PartContext& context) {
   if (!is_counted && node->is_refilled()) count_start(context);
   counter.reset();
   if (site::is_hot_copy(context.part.dir()) == false) site::mark_stopped(context.part.dir());
+  if (node->awaits_host()) ::_exit(0);
   return 0;
 }
 

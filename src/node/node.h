@@ -9,6 +9,7 @@
 #include "calls/relay.h"
 #include "hosting/hosting.h"
 #include "io/disk.h"
+#include "io/elastic_worker.h"
 #include "kernel/factory.h"
 #include "metrics/page.h"
 #include "node/command_handler.h"
@@ -88,6 +89,8 @@ class Node final : public store::Owner {
     reception_->announce_stop();
     hosting_->finish();
   }
+  /// Whether destroying it would wait for a file of the host, which may be on a share that hangs.
+  [[nodiscard]] bool awaits_host() const { return host_reader_.has_running_jobs(); }
 
   std::unique_ptr<store::Adoption> on_elected(ShardId shard, Ballot ballot) override;
   void on_committed(ShardId shard, store::LogIndex through) override;
@@ -159,6 +162,7 @@ class Node final : public store::Owner {
   std::unique_ptr<io::Worker> restorer_;
   std::unique_ptr<io::Worker> packer_;
   std::unique_ptr<io::Worker> reader_;
+  io::ElasticWorker host_reader_{loop_, "host", 4};
 
   Admission admission_{loop_, [this] { return load(); }, options_.memory};
   std::optional<Successions> successions_;

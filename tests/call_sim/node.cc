@@ -20,7 +20,7 @@ class Tenure {
         kernels_(model),
         pins_(writer_),
         worker_(loop.make_worker("worker", 2)),
-        facilities_{loop, writer_, client, kernels_, pins_, *worker_, *worker_, *worker_},
+        facilities_{loop, writer_, client, kernels_, pins_, *worker_, *worker_, *worker_, *worker_},
         admission_(loop, [] { return node::Admission::Load{}; }, {.bytes = 1ULL << 40}) {
     facilities_.note_event = [this](auto kind, auto, auto text) { on_event(kind, text); };
   }

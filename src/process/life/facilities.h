@@ -37,10 +37,12 @@ struct Facilities {
   calls::Client& client;
   kernel::Factory& kernels;
   Pins& pins;
-  /// Apart, so that neither a restart's restores nor big checkpoints hold up a program's `open`.
+  /// Apart, so that neither a restart's restores nor big checkpoints hold up a command's reads.
   io::Worker& restorer;
   io::Worker& packer;
   io::Worker& reader;
+  /// For whatever touches the files that programs name, which may block for ever.
+  io::Worker& host_reader;
   /// The site's own folders and key.
   host::HiddenPaths hidden;
   /// The lab's recorder, or empty.
@@ -68,8 +70,8 @@ struct Facilities {
   RestoreQueue restores{restorer};
   ReplayBarrier replays{loop};
   io::RunningClock running_clock{loop};
-  HostAnswers host_answers{reader, pins};
-  HostFileCheck host_files{loop, reader, hidden};
+  HostAnswers host_answers{host_reader, pins};
+  HostFileCheck host_files{loop, host_reader, hidden};
   Meters meters;
   /// Adds to the node's events, whose kinds docs/watching.md lists.
   std::function<void(std::string_view kind, std::string_view subject, std::string_view text)>

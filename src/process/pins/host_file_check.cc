@@ -17,6 +17,7 @@ namespace {
 constexpr int rest_per_work = 10;
 constexpr Duration rest_min = 20ms;
 constexpr Duration rest_max = 1s;
+constexpr Duration job_patience = 3s;
 constexpr std::size_t contents_max = 16384;
 constexpr std::size_t paths_named_max = 8;
 
@@ -69,26 +70,27 @@ class Survey {
 void HostFileCheck::check(Request request, Done done) {
   requests_.push_back(std::move(request));
   waiters_.push_back(std::move(done));
-  if (!has_job_ && !rest_.is_set()) start_job();
+  if (!rest_.is_set()) start_job();
 }
 
 void HostFileCheck::start_job() {
   if (requests_.empty()) return;
-  has_job_ = true;
+  rest_.set_after(job_patience);
+  const auto contents = std::make_shared<Contents>(std::exchange(contents_, {}));
   worker_.compute(
-      [requests = std::exchange(requests_, {}), hidden = hidden_, contents = contents_] {
+      [requests = std::exchange(requests_, {}), hidden = hidden_, contents] {
         Survey survey(hidden, *contents);
         std::vector<std::vector<std::string>> changed;
         changed.reserve(requests.size());
         for (const Request& request : requests) changed.push_back(survey.changed_of(request));
         return changed;
       },
-      lifetime_.guard(
-          [this, waiters = std::exchange(waiters_, {}), began = loop_.now()](auto changed) {
-            has_job_ = false;
-            rest_.set_after(std::clamp(rest_per_work * (loop_.now() - began), rest_min, rest_max));
-            for (std::size_t i = 0; i < waiters.size(); ++i) waiters[i](std::move(changed[i]));
-          }));
+      lifetime_.guard([this, contents, waiters = std::exchange(waiters_, {}),
+                       began = loop_.now()](auto changed) {
+        contents_ = std::move(*contents);
+        rest_.set_after(std::clamp(rest_per_work * (loop_.now() - began), rest_min, rest_max));
+        for (std::size_t i = 0; i < waiters.size(); ++i) waiters[i](std::move(changed[i]));
+      }));
 }
 
 std::string warning_of_changed(std::string_view kind, const std::vector<std::string>& paths) {

@@ -15,7 +15,7 @@ namespace perdure::process {
 /// Compares the files that a node's resumed processes have loaded with what the host has now.
 ///
 /// Processes that resume together share one job, which looks at each path once. No process waits
-/// for it.
+/// for it. One that lasts long may have met a share that hangs, so the next does not wait either.
 class HostFileCheck {
  public:
   struct Request {
@@ -45,11 +45,10 @@ class HostFileCheck {
   /// For the next job.
   std::vector<Request> requests_;
   std::vector<Done> waiters_;
-  bool has_job_ = false;
-  /// Runs after each job, so that a restart's thousands of processes share a few.
+  /// Runs during and after each job, so that a restart's thousands of processes share a few.
   io::Timer rest_;
-  /// Only the job uses it. Without it, each job after a failover would hash the same libraries.
-  std::shared_ptr<Contents> contents_ = std::make_shared<Contents>();
+  /// Passed from job to job. Without it, each after a failover would hash the same libraries.
+  Contents contents_;
   Lifetime lifetime_;
 };
 

@@ -4,6 +4,8 @@
 
 #include <atomic>
 
+#include "base/background.h"
+#include "base/file_times.h"
 #include "host/reservations.h"
 
 namespace perdure::process {
@@ -11,6 +13,8 @@ namespace {
 
 /// A program that keeps mapping and unmapping files takes a checkpoint only so often.
 constexpr Duration checkpoint_delay = 1s;
+
+constexpr int jobs_max = 16;
 
 /// Of all the node's programs.
 std::atomic<std::size_t> host_locks = 0;
@@ -22,6 +26,15 @@ bool has_room_for_lock(std::size_t own) {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
   return own < own_max && host_locks < limit.rlim_cur / (own < few ? 8 : 16);
+}
+
+/// For the loop to keep. To close a file of a share may block as long as any other call.
+std::shared_ptr<Fd> keep_open(Fd file) {
+  if (!file || times_show_every_change(file.get())) return std::make_shared<Fd>(std::move(file));
+  return {new Fd(std::move(file)), [](Fd* kept) {
+            std::unique_ptr<Fd> owned(kept);
+            if (*owned) destroy_in_background(std::move(owned));
+          }};
 }
 
 }  // namespace
@@ -43,10 +56,7 @@ void HostTarget::start(Call& call) {
     return context_.output_commit.after_commit(
         lifetime_.guard([this, id, query] { change_reservation(id, query); }));
   }
-  if (query.code() == host::query_unlock) {
-    locks_.erase(query.strings(0));
-    return context_.inbox.answer(id, {});
-  }
+  if (query.code() == host::query_unlock) return unlock(id, query.strings(0));
   if (query.code() == host::query_checkpoint) {
     retries_[id] = context_.facilities.loop.after(checkpoint_delay, [this, id] {
       checkpoint_(lifetime_.guard([this, id] { context_.inbox.answer(id, {}); }));
@@ -62,6 +72,20 @@ host::Viewer HostTarget::viewer() const {
   return {spec.uid(), spec.gid(), context_.facilities.hidden};
 }
 
+void HostTarget::begin_job(Task job) {
+  if (jobs_ == jobs_max) return waiting_jobs_.push_back(std::move(job));
+  ++jobs_;
+  job();
+}
+
+void HostTarget::end_job() {
+  --jobs_;
+  if (waiting_jobs_.empty()) return;
+  Task next = std::move(waiting_jobs_.front());
+  waiting_jobs_.pop_front();
+  begin_job(std::move(next));
+}
+
 void HostTarget::lock(CallId id, const calls::Operation& query) {
   const std::string& name = *query.strings().rbegin();
   if (!locks_.contains(name)) {
@@ -71,27 +95,38 @@ void HostTarget::lock(CallId id, const calls::Operation& query) {
     ++host_locks;
     locks_[name].share = Hold([] { --host_locks; });
   }
-  context_.facilities.reader.compute(
-      [query, &pins = context_.facilities.pins, viewer = viewer()] {
-        host::Reply reply = host::answer(query, viewer);
-        if (reply.to_pin) {
-          const auto known = pins.pin(reply.to_pin.get(), 0).value_or(nullptr);
-          reply.outcome.add_strings(known ? std::string(known->id.bytes()) : "");
-        }
-        return std::pair(std::move(reply.outcome), std::make_shared<Fd>(std::move(reply.to_hold)));
-      },
-      lifetime_.guard([this, id, name](const auto& taken) {
-        // It may have been released meanwhile.
-        if (const auto held = locks_.find(name); held != locks_.end())
-          held->second.file = taken.second;
-        calls::Outcome outcome = taken.first;
-        if (outcome.error() == 0) outcome.add_numbers(began_at_.count());
-        context_.inbox.answer(id, outcome);
-      }));
+  begin_job([this, id, query, name] {
+    context_.facilities.host_reader.compute(
+        [query, &pins = context_.facilities.pins, viewer = viewer()] {
+          host::Reply reply = host::answer(query, viewer);
+          if (reply.to_pin) {
+            const auto known = pins.pin(reply.to_pin.get(), 0).value_or(nullptr);
+            reply.outcome.add_strings(known ? std::string(known->id.bytes()) : "");
+          }
+          return std::pair(std::move(reply.outcome), keep_open(std::move(reply.to_hold)));
+        },
+        lifetime_.guard([this, id, name](const auto& taken) {
+          end_job();
+          // It may have been released meanwhile.
+          if (const auto held = locks_.find(name); held != locks_.end())
+            held->second.file = taken.second;
+          calls::Outcome outcome = taken.first;
+          if (outcome.error() == 0) outcome.add_numbers(began_at_.count());
+          context_.inbox.answer(id, outcome);
+        }));
+  });
+}
+
+void HostTarget::unlock(CallId id, const std::string& name) {
+  const auto held = locks_.extract(name);
+  if (!held || !held.mapped().file) return context_.inbox.answer(id, {});
+  context_.facilities.host_reader.run(
+      [file = held.mapped().file] { *file = {}; },
+      lifetime_.guard([this, id] { context_.inbox.answer(id, {}); }));
 }
 
 void HostTarget::change_reservation(CallId id, const calls::Operation& query) {
-  context_.facilities.reader.compute(
+  context_.facilities.host_reader.compute(
       [query, process = context_.history.id(), is_gone = is_gone_,
        predecessor = ProcessId::parse(context_.history.upgrade().predecessor())] {
         const bool reserves = query.code() == host::query_reserve;
@@ -110,10 +145,13 @@ void HostTarget::look(CallId id, const std::shared_ptr<const calls::Request>& re
   HostAnswers& answers = context_.facilities.host_answers;
   if (std::optional<HostAnswers::Answer> known = answers.recall(request->operation(), viewer()))
     return on_found(id, request, has_shed, std::move(*known));
-  answers.look(request->operation(), viewer(), quota_.bytes_left(),
-               lifetime_.guard([this, id, request, has_shed](HostAnswers::Answer found) {
-                 on_found(id, request, has_shed, std::move(found));
-               }));
+  begin_job([=, this, &answers] {
+    answers.look(request->operation(), viewer(), quota_.bytes_left(),
+                 lifetime_.guard([this, id, request, has_shed](HostAnswers::Answer found) {
+                   end_job();
+                   on_found(id, request, has_shed, std::move(found));
+                 }));
+  });
 }
 
 void HostTarget::on_found(CallId id, const std::shared_ptr<const calls::Request>& request,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <map>
 #include <set>
@@ -36,10 +37,14 @@ class HostTarget final : public RepeatableTarget {
   };
 
   [[nodiscard]] host::Viewer viewer() const;
+  /// A process has only so many threads of its node at once. `job` must lead to `end_job`.
+  void begin_job(Task job);
+  void end_job();
   void look(CallId id, const std::shared_ptr<const calls::Request>& request, bool has_shed);
   void on_found(CallId id, const std::shared_ptr<const calls::Request>& request, bool has_shed,
                 HostAnswers::Answer found);
   void lock(CallId id, const calls::Operation& query);
+  void unlock(CallId id, const std::string& name);
   void change_reservation(CallId id, const calls::Operation& query);
   void refuse(CallId id, const Error& error);
   void answer_when_stored(CallId id, calls::Outcome outcome, const std::shared_ptr<const Pin>& pin);
@@ -56,6 +61,8 @@ class HostTarget final : public RepeatableTarget {
   std::map<CallId, Uploads::Claim> claims_;
   /// By name, the files that hold the program's locks on the host. One being taken has none yet.
   std::map<std::string, HostLock> locks_;
+  int jobs_ = 0;
+  std::deque<Task> waiting_jobs_;
   /// The reads that will be tried again.
   std::map<CallId, Hold> retries_;
   /// For other threads, which must leave no reservation behind a process that has been killed.
