@@ -66,7 +66,7 @@ Launcher::Launcher(Fd stub, Fd lifeline)
       user_map_(choose_user_map()),
       reaper_([this](const std::stop_token& stop) { reap(stop); }) {}
 
-Result<pid_t> Launcher::spawn(int channel, int sender, int trace, int shared_memory) const {
+Result<pid_t> Launcher::spawn(int channel, int sender, int trace, int shared_memory) {
   // An open file signals only one process, so each stub needs a reading end of its own.
   const Fd lifeline = TRY(open_file(path_of(lifeline_.get()), O_RDONLY | O_NONBLOCK));
   std::array<int, executable_fd + 1> sources{};
@@ -77,10 +77,13 @@ Result<pid_t> Launcher::spawn(int channel, int sender, int trace, int shared_mem
   sources[stub::sender_fd] = sender;
   sources[stub::shared_fd] = shared_memory;
   sources[executable_fd] = stub_.get();
-  return spawn_with(sources, "perdure-guest", user_map_);
+  const pid_t pid = TRY(spawn_with(sources, "perdure-guest", user_map_));
+  core_limit_.add(pid);
+  return pid;
 }
 
 void Launcher::dispose(pid_t pid) {
+  core_limit_.remove(pid);
   ::kill(pid, SIGKILL);
   const std::scoped_lock lock(mutex_);
   killed_.push_back(pid);

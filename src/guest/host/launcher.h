@@ -12,6 +12,7 @@
 #include "base/fd.h"
 #include "base/result.h"
 #include "guest/code/code_survey.h"
+#include "guest/host/core_limit.h"
 
 namespace perdure::guest {
 
@@ -25,7 +26,7 @@ class Launcher {
   static Result<std::unique_ptr<Launcher>> create();
 
   /// Starts a stub that holds these descriptors and no others. `trace` may be -1.
-  Result<pid_t> spawn(int channel, int sender, int trace, int shared_memory) const;
+  Result<pid_t> spawn(int channel, int sender, int trace, int shared_memory);
   /// Kills it, and returns without waiting for its memory to be freed.
   void dispose(pid_t pid);
 
@@ -45,6 +46,7 @@ class Launcher {
   /// For `spawn_with`.
   std::string user_map_;
   CodeSurveys surveys_;
+  CoreLimit core_limit_;
 
   std::mutex mutex_;
   std::condition_variable_any killed_changed_;

@@ -7,6 +7,7 @@
 #include <map>
 #include <sstream>
 
+#include "base/cgroups.h"
 #include "coordinator/placement.h"
 #include "io/real_time.h"
 
@@ -26,32 +27,9 @@ void apply_limits(const Path& group, store::Resources& size) {
   }
 }
 
-/// This process's cgroup and those above it: in version 2, or else for a controller of version 1.
-std::vector<Path> own_groups(const std::string& controller = "") {
-  std::vector<Path> groups;
-  std::istringstream lines(read_file("/proc/self/cgroup").value_or(""));
-  for (std::string number, controllers, place; std::getline(lines, number, ':') &&
-                                               std::getline(lines, controllers, ':') &&
-                                               std::getline(lines, place);) {
-    if (!("," + controllers + ",").contains("," + controller + ",")) continue;
-    groups.push_back(Path("/sys/fs/cgroup") / controller);
-    for (const Path& step : Path(place).relative_path()) groups.push_back(groups.back() / step);
-  }
-  return groups;
-}
-
 }  // namespace
 
-bool has_cpu_quota() {
-  const auto has_one_in = [](const char* file) {
-    return [file](const Path& group) {
-      std::int64_t quota = 0;
-      return std::istringstream(read_file(group / file).value_or("")) >> quota && quota > 0;
-    };
-  };
-  return std::ranges::any_of(own_groups(), has_one_in("cpu.max")) ||
-         std::ranges::any_of(own_groups("cpu"), has_one_in("cpu.cfs_quota_us"));
-}
+bool has_cpu_quota() { return CpuQuota::find().has_value(); }
 
 store::Resources size_of_host() {
   store::Resources size;
@@ -59,7 +37,7 @@ store::Resources size_of_host() {
   cpu_set_t cores;
   const bool has_affinity = ::sched_getaffinity(0, sizeof cores, &cores) == 0;
   size.set_millicores(1000 * (has_affinity ? CPU_COUNT(&cores) : ::sysconf(_SC_NPROCESSORS_ONLN)));
-  for (const Path& group : own_groups()) apply_limits(group, size);
+  for (const Path& group : own_cgroups()) apply_limits(group, size);
   return size;
 }
 
