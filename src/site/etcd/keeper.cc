@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <future>
 #include <thread>
@@ -13,6 +14,7 @@
 #include "site/context.h"
 #include "site/etcd/admission.h"
 #include "site/etcd/member.h"
+#include "site/etcd/opening.h"
 #include "site/etcd/promotion.h"
 #include "site/etcd/review.h"
 #include "site/identity/mount_watch.h"
@@ -40,13 +42,15 @@ constexpr std::uint64_t full_below_bytes = 4 << 20;
 
 /// On a thread of its own, since it blocks, and etcd stalls unless its messages are read. The
 /// thread ends with the process.
-std::future<std::string_view> start_review(const Site& site, const Part& member) {
-  std::packaged_task<std::string_view()> review([site, member] {
-    for (;; std::this_thread::sleep_for(1s)) {
-      if (const Result<Context> context = Context::open(site))
-        return Review(*context, member).run();
-    }
-  });
+std::future<std::string_view> start_review(const Site& site, const Part& member,
+                                           std::shared_ptr<std::atomic<bool>> has_answered) {
+  std::packaged_task<std::string_view()> review(
+      [site, member, has_answered = std::move(has_answered)] {
+        for (;; std::this_thread::sleep_for(1s)) {
+          if (const Result<Context> context = Context::open(site))
+            return Review(*context, member).run([&] { *has_answered = true; });
+        }
+      });
   std::future<std::string_view> verdict = review.get_future();
   std::thread(std::move(review)).detach();
   return verdict;
@@ -156,6 +160,13 @@ class Keeper {
       condemn(verdict_.get());
       ::kill(etcd_, SIGKILL);
     }
+    if (!*has_answered_ && ::getppid() == etcd_) {
+      const auto opening = Opening::of(member_, etcd_, context_.loop->now() - began_at_);
+      if (opening && opening->is_runaway()) {
+        condemn("this member takes more memory or CPU time to open than sound data would");
+        ::kill(etcd_, SIGKILL);
+      }
+    }
     // A key file that was copied here by hand. The others have retired this member's key, so it has
     // no turn to wait for.
     context_.keys.reread();
@@ -191,7 +202,9 @@ class Keeper {
   const Part& member_;
   net::KeySet keys_;
   pid_t etcd_;
-  std::future<std::string_view> verdict_ = start_review(context_.site, member_);
+  Instant began_at_ = context_.loop->now();
+  std::shared_ptr<std::atomic<bool>> has_answered_ = std::make_shared<std::atomic<bool>>();
+  std::future<std::string_view> verdict_ = start_review(context_.site, member_, has_answered_);
   Fd restarting_;
   /// The start of a line.
   std::string unread_;

@@ -52,7 +52,7 @@ Review::Review(const Context& context, const Part& member)
       peers_(*context.loop, context.keys, {address_of(member.address, Door::peers)}),
       next_comparison_(context.loop->now()) {}
 
-std::string_view Review::run() {
+std::string_view Review::run(const std::function<void()>& on_answer) {
   for (int outvoted_rounds = 0; outvoted_rounds < outvoted_rounds_min;) {
     context_.run_for(round_every);
     if (auto site = watch_.look(); site && site->find(member_.name)) site_ = std::move(*site);
@@ -61,6 +61,7 @@ std::string_view Review::run() {
             .has_value();
     const std::optional<EtcdMembers> members =
         parse_members(ask(peers_, {members_path}).value_or(""));
+    if (has_quorum || members) on_answer();
     if (has_quorum && members) {
       if (members->size() == 1) update_own_address(members->front());
       remove_unlisted(*members);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string_view>
 
@@ -19,8 +20,9 @@ class Review {
  public:
   Review(const Context& context, const Part& member);
 
-  /// Blocks until the member's data is of no more use, and says why.
-  std::string_view run();
+  /// Blocks until the member's data is of no more use, and says why. It calls `on_answer` in each
+  /// round in which the member answers.
+  std::string_view run(const std::function<void()>& on_answer);
 
  private:
   Result<std::string> ask(control::Gateway& door, const EtcdRequest& request) const;
