@@ -325,6 +325,8 @@ inline constexpr Quirk unheard_complaints{.until = 6};
 inline constexpr Quirk forgotten_noreserve{.until = 6};
 /// MADV_DONTNEED did not fill a private mapping of the image's own file again.
 inline constexpr Quirk stale_private_mappings{.until = 6};
+/// rdrand did not trap in a program that has a cpuid, or in the code of a bundle or a mount.
+inline constexpr Quirk unlogged_draws{.until = 6};
 
 // Version 6 (release 0.4.0): bursts, leftovers and retention.
 

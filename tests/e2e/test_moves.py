@@ -7,15 +7,19 @@ from conftest import eventually
 from etcd_members import NO_SERVERS
 
 COUNTER = r"""
-#include <immintrin.h>
 #include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
 #include <unistd.h>
 int main(void) {
   setvbuf(stdout, NULL, _IOLBF, 0);
+  // An rdrand that the node cannot patch, since the program generates it.
+  void* page = mmap(0, 4096, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANON, -1, 0);
+  unsigned (*draw)(void) = memcpy(page, "\x0f\xc7\xf0\x73\xfb\xc3", 6);
   for (int count = 0;; ++count) {
     unsigned long long number = 0;
 #ifdef DRAWS
-    while (!_rdrand64_step(&number)) continue;
+    number = draw();
 #endif
     printf("%d %llx\n", count, number);
 #ifdef COMPUTES
@@ -31,7 +35,7 @@ int main(void) {
 def start_counter(site, *flags, options=()):
     site.run("up", "--nodes", 4, *NO_SERVERS)
     program = site.work / "counter"
-    subprocess.run(["gcc", "-mrdrnd", "-static", *flags, "-x", "c", "-", "-o", program],
+    subprocess.run(["gcc", "-static", *flags, "-x", "c", "-", "-o", program],
                    input=COUNTER, text=True, check=True)
     site.run("run", "-d", "--name", "counter", "--checkpoint-every", 3600, *options, "--", program)
     site.wait_for_lines("counter", 1)

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <perdure/perdure.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/random.h>
 #include <time.h>
 #include <unistd.h>
@@ -13,14 +14,26 @@ static struct perdure_bytes text(const char* string) {
   return (struct perdure_bytes){string, strlen(string)};
 }
 
+/* The node cannot patch that. */
+static uint32_t draw_in_generated_code(void) {
+  static const unsigned char rdrand_until_carry[] = {0x0f, 0xc7, 0xf0, 0x73, 0xfb, 0xc3};
+  static uint32_t (*draw)(void);
+  if (draw == NULL) {
+    void* page = mmap(NULL, sizeof rdrand_until_carry, PROT_READ | PROT_WRITE | PROT_EXEC,
+                      MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    CHECK(page != MAP_FAILED);
+    memcpy(page, rdrand_until_carry, sizeof rdrand_until_carry);
+    memcpy(&draw, &page, sizeof draw);
+  }
+  return draw();
+}
+
 static int64_t draw_cents(int unrecorded) {
   uint32_t chance = 0;
   struct timespec now;
   CHECK(getrandom(&chance, sizeof chance, 0) == sizeof chance);
   CHECK(clock_gettime(CLOCK_REALTIME, &now) == 0);
-  /* The node leaves rdrand alone in a file that might be asking for it. */
-  if (unrecorded) __asm__ volatile("xor %%eax, %%eax; cpuid" : : : "eax", "ebx", "ecx", "edx");
-  if (unrecorded) __asm__ volatile("1: rdrand %0; jnc 1b" : "=r"(chance) : : "cc");
+  if (unrecorded) chance = draw_in_generated_code();
   return 1 + (chance + now.tv_nsec) % 1000000;
 }
 

@@ -7,19 +7,19 @@
 #include <array>
 #include <cstring>
 #include <optional>
-#include <ranges>
 
 #include "base/lifetime.h"
 #include "guest/code/elf_file.h"
 #include "guest/code/random_sites.h"
 #include "guest/code/trapped_instructions.h"
+#include "guest/code/unwinding_index.h"
 #include "image/lazy_file.h"
 
 namespace perdure::guest {
 namespace {
 
 // A survey may be made on the node's loop. These keep it to a few milliseconds.
-constexpr std::uint64_t code_bytes_max = 16 << 20;
+constexpr std::uint64_t code_bytes_max = CodeSurvey::code_bytes_max;
 constexpr std::uint64_t decoded_bytes_max = 512 << 10;
 constexpr std::size_t finds_max = 4096;
 constexpr std::size_t files_max = 4096;
@@ -39,24 +39,8 @@ class Linked {
     return {};
   }
 
-  /// The function that holds `address`. It knows only the encodings that GCC, Clang and their
-  /// linkers use, as the LSB's chapter on exception frames describes them.
   [[nodiscard]] std::optional<Range> function_at(Address address) const {
-    constexpr std::string_view version_and_encodings = "\x01\x1b\x03\x3b";
-    const Address index = elf_.unwinding_index;
-    if (index == 0 || !from(index).starts_with(version_and_encodings)) return std::nullopt;
-    const Address rows = index + 12;
-    const auto row_numbers = std::views::iota(0, std::max(word(index + 8), 0));
-    const auto start_of = [&](std::int64_t row) { return index + word(rows + 8 * row); };
-    const std::int64_t row =
-        std::ranges::upper_bound(row_numbers, address, {}, start_of) - row_numbers.begin() - 1;
-    if (row < 0) return std::nullopt;
-
-    const Address entry = index + word(rows + 8 * row + 4);
-    const Range function{start_of(row), start_of(row) + std::max(word(entry + 12), 0)};
-    const bool agrees = entry + 8 + word(entry + 8) == function.start;
-    if (!agrees || address < function.start || address >= function.end) return std::nullopt;
-    return function;
+    return find_function(address, elf_.unwinding_index, [this](Address at) { return word(at); });
   }
 
  private:
@@ -165,9 +149,7 @@ CodeSurvey survey_segments(const ElfFile& elf, std::string_view bytes) {
       survey.pages[page_floor(pages.start + place)] |= trap;
     }
   }
-  const auto may_ask = [](const auto& page) { return (page.second & stub::traps_cpuid) != 0; };
-  if (std::ranges::none_of(survey.pages, may_ask))
-    survey.random_sites = find_random_sites(elf, linked);
+  if (!survey.may_ask_cpuid()) survey.random_sites = find_random_sites(elf, linked);
   return survey;
 }
 
@@ -203,7 +185,13 @@ bool CodeSurvey::covers(Range offsets) const {
       code, [&](Range range) { return range.start <= offsets.start && offsets.end <= range.end; });
 }
 
+bool CodeSurvey::may_ask_cpuid() const {
+  return std::ranges::any_of(
+      pages, [](const auto& page) { return (page.second & stub::traps_cpuid) != 0; });
+}
+
 std::shared_ptr<const CodeSurvey> CodeSurveys::of(FileId id, const image::PinnedFile& file) {
+  if (id == made_up_id(id.low)) return std::make_shared<CodeSurvey>(CodeSurvey::of(file));
   return make_once(id, [&] { return CodeSurvey::of(file); });
 }
 

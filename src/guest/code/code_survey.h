@@ -18,10 +18,13 @@ namespace perdure::guest {
 /// Their bytes also turn up inside other instructions. Such a find is let off only if the file's
 /// unwinding table puts it in a function, and decoding from that function's start passes over it.
 struct CodeSurvey {
+  static constexpr std::uint64_t code_bytes_max = 16 << 20;
+
   /// A file that is no ELF file, or has very much code, gives an empty one.
   static CodeSurvey of(const image::PinnedFile& file);
 
   [[nodiscard]] bool covers(image::Range offsets) const;
+  [[nodiscard]] bool may_ask_cpuid() const;
 
   /// In the file: the pages that were looked at.
   std::vector<image::Range> code;
@@ -33,6 +36,9 @@ struct CodeSurvey {
   /// It is empty because a lazy file could not be read. Such a one is not kept.
   bool is_unread = false;
 };
+
+/// For a passing copy of a file, whose ID says nothing of its content.
+[[nodiscard]] constexpr FileId made_up_id(std::uint64_t number) { return {0, number}; }
 
 /// Surveys each file once. Any thread may call it, and waits only for the file that it asks for.
 class CodeSurveys {

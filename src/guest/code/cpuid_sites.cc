@@ -127,6 +127,13 @@ bool is_cpuid_at(std::string_view code, std::size_t place) {
   return is_instruction_at(code, place, true);
 }
 
+bool is_prefixed_opcode_at(std::string_view code, std::size_t place) {
+  if (is_instruction_at(code, place, false)) return true;
+  if (place > 0 && (code[place - 1] & 0xf0) == 0x40 && is_instruction_at(code, --place, false))
+    return true;
+  return place > 0 && code[place - 1] == '\x66' && is_instruction_at(code, place - 1, false);
+}
+
 void note_constants(HostProcess& host, const Region& region, const image::PinnedFile& file) {
   if (!host.instructions().patches_code() || !region.file || region.is_shared() ||
       (region.protection & PROT_EXEC) == 0) {

@@ -24,6 +24,9 @@ inline constexpr std::size_t cpuid_context_bytes = 384;
 /// a long run of ordinary instructions, one of the last of which names eax.
 [[nodiscard]] bool is_cpuid_at(std::string_view code, std::size_t place);
 
+/// The same for any opcode, which may follow a prefix of size and a REX. It need not follow eax.
+[[nodiscard]] bool is_prefixed_opcode_at(std::string_view code, std::size_t place);
+
 /// Call it for each new region. Some linkers put constants in the segment of the code, and only
 /// the file says where.
 void note_constants(HostProcess& host, const Region& region, const image::PinnedFile& file);

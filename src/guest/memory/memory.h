@@ -7,6 +7,7 @@
 #include <type_traits>
 
 #include "base/result.h"
+#include "guest/code/loaded_code.h"
 #include "guest/memory/memory_map.h"
 #include "guest/memory/page_keeper.h"
 #include "image/snapshot.h"
@@ -92,6 +93,12 @@ class Memory {
   void prefer_huge_pages(Range range, bool prefers);
   /// mincore(2): a byte for each page. The answer is the host's, so a replay would not repeat it.
   [[nodiscard]] std::string find_resident(Range range);
+
+  /// As guest::patch_loaded_code.
+  Result<> patch_code(const Region& code, std::uint64_t offset, const image::PinnedFile* file,
+                      CodeRole role) {
+    return patch_loaded_code(host_, *this, code, offset, file, role);
+  }
 
   [[nodiscard]] const MemoryMap& layout() const { return map_; }
   [[nodiscard]] std::set<Address> take_dropped_windows() { return map_.take_dropped_windows(); }

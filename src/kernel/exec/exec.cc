@@ -13,6 +13,7 @@
 #include "kernel/exit.h"
 #include "kernel/futexes.h"
 #include "kernel/memory/file_content.h"
+#include "kernel/memory/file_mappings.h"
 #include "kernel/parallel_runs.h"
 #include "kernel/system.h"
 #include "kernel/upgrade/late_writes.h"
@@ -93,6 +94,22 @@ Result<> load(const Syscall& call, Space& space, const Program& program, guest::
   return {};
 }
 
+/// In the program that has just been loaded, and in its loader.
+Result<> trap_programs_draws(const Syscall& call) {
+  Space& space = *call.process().space;
+  const std::vector<guest::Region> pieces = space.notes.origins.within(guest::user_range);
+  const bool is_static = std::ranges::all_of(
+      pieces, [&](const guest::Region& piece) { return piece.file->id == pieces[0].file->id; });
+  for (const guest::Region& piece : pieces) {
+    for (const guest::Region& part : space.memory().layout().within(piece.range)) {
+      TRY(trap_random_draws(
+          call, space, part.range, piece.file->offset + (part.range.start - piece.range.start),
+          is_static ? guest::CodeRole::static_program : guest::CodeRole::program));
+    }
+  }
+  return {};
+}
+
 /// Drops whatever does not outlast execve(2).
 void enter_program(System& system, Thread& thread, std::shared_ptr<Space> space) {
   Process& process = thread.process;
@@ -138,6 +155,7 @@ std::string reason_of(const Error& error) {
 Reply finish_executing(Syscall& call) {
   Result<> loaded = finish_loading(call);
   if (loaded) loaded = finish_checking(call);
+  if (loaded) loaded = trap_programs_draws(call);
   if (loaded) {
     call.thread().registers = *leading<guest::Registers>(*call.thread().memo.note(first_registers));
     return 0;

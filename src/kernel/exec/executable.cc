@@ -11,6 +11,7 @@
 #include "base/file.h"
 #include "files/mounts/mounted_file.h"
 #include "files/tree/named_file.h"
+#include "guest/code/code_survey.h"
 #include "guest/loader.h"
 #include "kernel/bytes.h"
 #include "kernel/exec/script_line.h"
@@ -131,7 +132,7 @@ Result<Executable> read_executable(const Syscall& call, const files::FileRef& fi
     call.system().lose(copy.error());
     return std::unexpected(copy.error());
   }
-  const guest::MappableFile mappable{FileId{0, place}, {copy->get(), outline.file_size}};
+  const guest::MappableFile mappable{guest::made_up_id(place), {copy->get(), outline.file_size}};
   return Executable{file, mappable, std::move(*copy), outline.pieces.at(0).size(), place};
 }
 

@@ -224,6 +224,19 @@ Result<> end_mapping(const Syscall& call, const guest::Mapping& mapping, Address
                         mapping.protection);
 }
 
+Result<> trap_random_draws(const Syscall& call, Space& space, guest::Range range,
+                           std::uint64_t offset, guest::CodeRole role) {
+  const guest::Region* whole = space.memory().layout().find(range.start);
+  if (whole == nullptr || whole->protection != (PROT_READ | PROT_EXEC) || whole->is_shared() ||
+      whole->end_of_backing() <= range.start || call.has(quirk::unlogged_draws)) {
+    return {};
+  }
+  const guest::Region code = space.memory().layout().within(range).front();
+  if (!code.file) return space.memory().patch_code(code, offset, nullptr, role);
+  const image::PinnedFile file = call.outside().host.pinned(code.file->id);
+  return space.memory().patch_code(code, offset, &file, role);
+}
+
 void follow_file_ends(const Syscall& call, Space& space, guest::Range range) {
   for (const guest::Region& region : regions_that_end(space, range)) {
     const std::uint64_t offset = region.file->offset % image::SharedPages::window_bytes;

@@ -24,6 +24,10 @@ void tidy_snapshots(System& system);
 /// bytes raise SIGBUS.
 Result<> end_mapping(const Syscall& call, const guest::Mapping& mapping, Address start,
                      std::uint64_t file_bytes);
+/// For a mapping of a file from `offset` on, once it has all its bytes: has its rdrand and rdseed
+/// trap, if it is code.
+Result<> trap_random_draws(const Syscall& call, Space& space, guest::Range range,
+                           std::uint64_t offset, guest::CodeRole role);
 /// Makes each shared mapping of a file end where the file does, in all of the image.
 void follow_file_ends(const Syscall& call);
 void follow_file_ends(const Syscall& call, Space& space, guest::Range range);

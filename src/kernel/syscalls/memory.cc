@@ -207,6 +207,7 @@ Reply sys_mmap(Syscall& call, Address address, std::uint64_t size, int protectio
       TRY(file ? map_file(call, mapping, file, flags) : map_anonymous(call, mapping, flags));
   const Range range{start, start + page_ceil(size)};
   if (file) {
+    TRY(trap_random_draws(call, space_of(call), range, offset, guest::CodeRole::library));
     mark_file(space_of(call), range, *file, protection, flags);
     space_of(call).notes.origins.add(range, *file, offset);
     if (!call.has(quirk::lockless_mappings)) space_of(call).notes.mapping_locks.add(range, file);
