@@ -78,7 +78,7 @@ void ElasticWorker::submit(Jobs::iterator job) {
       },
       [this, job, &pool = pool](bool has_run) {
         if (!has_run) return;
-        const std::shared_ptr<Job> finished = *job;
+        const std::shared_ptr<Job> finished = std::move(*job);
         jobs_.erase(job);
         --pool.jobs;
         finished->done();

@@ -129,8 +129,9 @@ bool is_cpuid_at(std::string_view code, std::size_t place) {
 
 bool is_prefixed_opcode_at(std::string_view code, std::size_t place) {
   if (is_instruction_at(code, place, false)) return true;
-  if (place > 0 && (code[place - 1] & 0xf0) == 0x40 && is_instruction_at(code, --place, false))
-    return true;
+  if (place > 0 && (code[place - 1] & 0xf0) == 0x40) {
+    if (is_instruction_at(code, --place, false)) return true;
+  }
   return place > 0 && code[place - 1] == '\x66' && is_instruction_at(code, place - 1, false);
 }
 
