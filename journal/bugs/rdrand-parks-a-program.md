@@ -22,7 +22,7 @@ Only the last covers every program, and a user can choose it.
 **Fix, in part.** The first way is taken for files that have no `cpuid`, and so cannot be asking (`guest/random_sites.h`). That leaves libstdc++ and the cryptographic libraries alone, and with them static programs, whose libc asks.
 Only places that decoding from a function's start confirms are patched. Each draw then costs a trap and a log entry, and each file's survey one more search of its code.
 
-**Test.** `test_what_rdrand_gave_is_replayed`. `tests/known_issues/quick/rdrand-parks-a-program.py` shows what is left.
+**Test.** `test_what_rdrand_gave_is_replayed`. `generated-rdrand-parks-a-program` shows what is left, now that [static programs are patched too](bundled-rdrand-parked-a-program.md).
 The payer of the test for parking now has a `cpuid`, since it would otherwise be replayed.
 
 **Failed attempts.** The first and third ways were tried as far as their scan, outside the node. In the code of Debian's libc, Python, GnuTLS, libgcrypt, libcrypto and libstdc++, a search for the bytes of `rdrand` and `rdseed` found
