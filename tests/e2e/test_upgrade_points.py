@@ -62,7 +62,8 @@ threading.Thread(target=work, args=[perdure.Queue.open("queue-0", "jobs").take()
     printed(lone, "paid")
     lone.run("pause", "p")
     lone.run("resume", "--detach", "p")
-    assert is_refused(lone)
+    eventually(lambda: "at work on a message" in lone.refusal("upgrade", "p", "--timeout", 1,
+                                                              *python("v2", IDLE)), "the reason")
 
     raise_flag(lone, "go")
     lone.run("upgrade", "p", "--watch", 0, *python("v2", IDLE))

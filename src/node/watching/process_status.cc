@@ -164,6 +164,10 @@ ProcessInfo describe(const Process& process, Duration stuck_after) {
       }
       info.mutable_upgrade()->set_wait_at_point(
           info.waiting_for().empty() ? "its children or its checkpoint" : info.waiting_for());
+    } else if (point.has_skipped() && history.is_at(process::Upgrade::ASKED)) {
+      info.mutable_upgrade()->set_wait_at_point(
+          "a point that counts. At its last one, a thread or child may still have been at work on "
+          "a message, a signal or a query");
     }
     const process::Weight& weight = life->weight();
     info.set_is_asleep(life->is_fast_asleep() &&

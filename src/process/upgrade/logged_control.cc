@@ -10,6 +10,8 @@ bool LoggedControl::pass_upgrade_point(std::optional<outside::Takers> takers, bo
     has_only_thread_ = takers == outside::Takers::only_thread;
     takers_have_ended_ = !has_only_thread_ && takers != outside::Takers::this_thread;
     upgrade_point_.on_arrival(expects_upgrade_);
+  } else {
+    upgrade_point_.on_skip();
   }
   // An ended thread may have handed its job to another, so only a wait for more work counts.
   if (takers == outside::Takers::ended_threads) upgrade_point_.on_proceed();

@@ -26,7 +26,12 @@ class UpgradePoint {
   void on_arrival(bool is_prepared = false) {
     stands_at_point_ = has_arrived_ = true;
     is_idle_since_point_ = !is_prepared;
+    has_skipped_ = false;
   }
+  /// It has come to a point that does not count.
+  void on_skip() { has_skipped_ = true; }
+  /// Its latest point in this life did not count.
+  [[nodiscard]] bool has_skipped() const { return has_skipped_; }
   /// At any point, in this life.
   [[nodiscard]] bool has_arrived() const { return has_arrived_; }
   void on_proceed() { stands_at_point_ = false; }
@@ -88,6 +93,7 @@ class UpgradePoint {
   bool is_waiting_ = false;
   std::uint64_t backlog_bytes_ = 0;
   bool has_arrived_ = false;
+  bool has_skipped_ = false;
   /// How far it had come when that checkpoint was asked for.
   std::optional<Mark> saving_at_;
   /// It has not run on from its latest point.
