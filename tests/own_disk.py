@@ -24,7 +24,7 @@ MEMORY_BYTES_FOR_A_WORKER = 3 << 30
 NOTES = Path("/var/tmp")
 CLONE_NEWNS = 0x20000
 # ext4 flushes once for a sync of data in place, and twice for one that goes through its journal.
-FLUSH_US = int(os.environ.get("PERDURE_FLUSH_US", 1000))
+FLUSH_US = int(os.environ.get("PERDURE_FLUSH_US", 500))
 
 
 def has_memory() -> bool:

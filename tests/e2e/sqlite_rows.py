@@ -6,12 +6,14 @@ import sqlite3
 from crashes import stored
 
 SCHEMA = "CREATE TABLE rows (writer, number, seen, filler); CREATE INDEX late ON rows (number);"
+# About 900 bytes, which begin with the time.
+FILLER = "printf('%.3f ', (julianday('now') - 2440587.5) * 86400) || hex(randomblob(442))"
 
 
 def inserts(writer, count):
     """Each is a transaction of its own, and reads what the one before it wrote."""
     return "".join(
-        f"INSERT INTO rows SELECT '{writer}', {number}, count(*), randomblob(900) FROM rows;\n"
+        f"INSERT INTO rows SELECT '{writer}', {number}, count(*), {FILLER} FROM rows;\n"
         for number in range(count))
 
 
@@ -23,6 +25,13 @@ def read_database(site):
         rows = database.execute("SELECT writer, number, seen FROM rows ORDER BY rowid").fetchall()
     assert [seen for _, _, seen in rows] == list(range(len(rows)))
     return [(writer, number) for writer, number, _ in rows]
+
+
+def times_of_rows(site) -> list[float]:
+    """When each was made, in the copy that `read_database` has fetched."""
+    with contextlib.closing(sqlite3.connect(site.work / "db")) as database:
+        fillers = database.execute("SELECT filler FROM rows ORDER BY rowid").fetchall()
+    return [float(filler.split()[0]) for [filler] in fillers]
 
 
 def check_database(site, writers, count):

@@ -1,5 +1,6 @@
 """Mounted files as other programs share them: failed writes, locks, mappings and SQLite."""
 
+import itertools
 import os
 import random
 import resource
@@ -14,7 +15,7 @@ from crashes import (TEN_CRASHES, await_life, crash, crash_until_done, give, sto
 from lost_locks import output_of_loser, resume
 from payments import open_accounts
 from puppets import ON_MOUNT
-from sqlite_rows import SCHEMA, check_database, inserts, read_database
+from sqlite_rows import SCHEMA, check_database, inserts, read_database, times_of_rows
 
 site = puppets.site_of_each_kind
 
@@ -290,9 +291,12 @@ def test_a_mapping_of_a_mounted_file_survives_crashes(site):
     assert site.run("logs", "job", text=False).stdout == b"mapped\n" + content
 
 
+# From one row to the next, while the site is up. A transaction takes a thirtieth of that.
+STALL_MAX_S = 10
+
+
 def wait_while_database_grows(site, writers):
-    """A transaction takes dozens of syncs in turn, so their sum follows the disk's speed. Only a
-    database that has stopped growing shows a hang."""
+    """The transactions make about 50,000 flushes, so their sum follows the disk's speed."""
     def size():
         entries = site.json("storage", "ls")["entries"]
         return next(entry["size"] for entry in entries if entry["name"] == "db")
@@ -330,16 +334,22 @@ def test_two_sqlite_writers_share_a_database_through_crashes(site, seed):
         give(site, writer, f".timeout 600000\n{inserts(writer, count)}".encode())
         site.run("run", "--detach", "--name", writer, *ON_MOUNT, "--checkpoint-every", 0.2, "--",
                  "sqlite3", "-bail", "db", f".read {writer}")
-    chance = random.Random(seed)
+    chance, began, outages = random.Random(seed), time.time(), []
     for kind in chance.sample(TEN_CRASHES, 5):
         time.sleep(chance.uniform(0, 0.2))
         if victim := await_life(site, chance.choice(writers), 0, 0):
+            struck = time.time()
             crash(site, victim, kind)
             site.run("up")
+            outages.append((struck, time.time()))
 
     wait_while_database_grows(site, writers)
+    ended = time.time()
 
     check_database(site, writers, count)
+    for one, later in itertools.pairwise(sorted([began, *times_of_rows(site), ended])):
+        down_s = sum(max(0, min(later, back) - max(one, struck)) for struck, back in outages)
+        assert later - one - down_s < STALL_MAX_S, f"no row from {one} to {later}, in {outages}"
     assert sum(process["resumes"] for process in site.processes().values()) > 0
 
 
