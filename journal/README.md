@@ -214,6 +214,7 @@ One file for each key design decision: the problem, the options with their numbe
 - [Five cheap changes to a node's cost](cheap-changes.md)
 - [A quicker run of the tests](quicker-tests.md)
 - [Tests that cannot collide](tests-apart.md)
+- [Making the checks strict again](strict-checks.md)
 - [Running the lab on many hosts](separate-hosts.md)
 - [Slow machines in the lab](slow-machines.md)
 

@@ -266,3 +266,24 @@ Of the 41 defects for the unit tests and simulators, there was time for the firs
 - `8e9ec9a4` excuses `ENOSPC` only if a member is full and the shard may lack a quorum, as the docs allow. The two need only touch the same call, and not each other. If the shard's members are unknown, any full node and any two absent racks will do.
   P12 uses the same test, so a timeout in such a time is now excused too, even if the server answered other calls. Its bound on a life that ends in its replay is stricter.
 - The list of promises lacked seven of the docs' promises, which are now rows 317 to 323. It has all five of the requirements.
+
+## Mending the check
+
+A later whole run of 0.4.0, with seed 70311 on an idle machine, lost and repeated nothing in 2.7 million calls and 626 faults. It reported three promises. Its record was not kept.
+
+| Report | Cause | Change |
+|---|---|---|
+| `refusals`, in this run and in 895574 | The check's. SQLite retries a failed open for reading only, and says "unable to open database file". The client now sees the errno of the first try, and in `full_all_nodes@primary` that was `ENOSPC` | It records that errno, which must be one that is allowed |
+| `failover`, in 895574 | The check's, as its record showed | The primary and the standby come from one `status` |
+| `ended` in 895574, and `rollouts` in this run | `ps` leaves out a shard that is between owners, and says so in `shards_missing`. Both judges ignored that. We infer that it was the cause | They wait for a whole listing, and record each partial one. A process that is missing from a whole one is still reported |
+
+These make it stricter:
+
+- A plan's name holds its release. So a job for which a bad release has made a plan must be set aside, even if it was not paid.
+- `upgrade_amid_a_job` has a relay hold a job that it has paid for beside a second thread. The upgrade must give up, and say why. [It did not say why](../bugs/skipped-point-gave-no-reason.md).
+- The worker with no term may restart once for each crash around which the host took its lock, and not without limit. Each worker must get a lock after the last fault.
+- Only `host_takes_lock` stops a server with `--free-locks`.
+- In `test_commits_under_locks.py` the rival waits 10 s for the lock, and does not try just once.
+
+**A rule that was out of date.** The judge of a calm drain still asked that a process leaves at a fresh checkpoint, which 0.4.0 no longer promises. It reported a heir that had followed the log from a checkpoint made 0.1 s before the command, and had lost nothing.
+It now asks what is promised: the last step that was traced on the drained node is carried on.

@@ -136,7 +136,7 @@ def collect():
              journal=world.command("journal", name,
                                    "j")[1], listed=world.command("journal", "--json", name, "j")[1],
              shown=shown.read_text() if shown.exists() else "")
-    note("ps", states={one["name"]: one["state"] for one in load.processes()})
+    note("ps", states={one["name"]: one["state"] for one in world.all_processes()})
     (OUT / "logs/events").write_text(world.command("events", "-n", 0)[1])
     note("collected")
 

@@ -41,19 +41,22 @@ class Failovers(Features):
 
     def holder(self, role: str) -> Machine:
         """The machine of some server's primary, or of one of its standbys."""
-        return self.rng.choice(self.holders(role, self.rng.choice(list(SERVERS))))
+        return self.rng.choice(self.holders(self.rng.choice(list(SERVERS)))[role])
 
-    def holders(self, role: str, server: str) -> list[Machine]:
+    def holders(self, server: str) -> dict[str, list[Machine]]:
+        """By their roles at one moment, since the server can move."""
         deadline = time.time() + PATIENCE
         while time.time() < deadline:
             parts = json.loads(self.insist("status", "--json"))["parts"]
             state = next(part["replicated"] for part in parts if part["name"] == server) or {}
-            nodes = [copy["node"] for copy in state.get("copies", [])
-                     if state["node"] and (copy["node"] == state["node"]) == (role == "primary")]
-            if nodes:
-                return [self.nodes[int(node.removeprefix("node-"))] for node in nodes]
+            roles: dict[str, list[Machine]] = {"primary": [], "standby": []}
+            for node in (copy["node"] for copy in state.get("copies", [])):
+                roles["primary" if node == state["node"] else "standby"].append(
+                    self.nodes[int(node.removeprefix("node-"))])
+            if all(roles.values()):
+                return roles
             time.sleep(0.2)
-        raise Stuck("failover", f"{server} has had no {role} for {PATIENCE} s")
+        raise Stuck("failover", f"{server} has had no primary and standby for {PATIENCE} s")
 
     def convert(self):
         """Each conversion is interrupted by a power cut, and repeated."""
@@ -102,7 +105,8 @@ class Failovers(Features):
         """The ledger loses its machine and a standby's at once, and so cannot fail over."""
         self.whole()
         self.settle()
-        lost = self.holders("primary", "ledger-0") + self.pick(self.holders("standby", "ledger-0"))
+        holders = self.holders("ledger-0")
+        lost = holders["primary"] + self.pick(holders["standby"])
         off(*lost)
         since = time.time()
         self.wait(11, 12)

@@ -829,7 +829,7 @@ class Judge(FeatureSteps):
             self.effects("bank.db", [tag for _, tag in note["rows"]], self.r.of("sql"), "locks")
         for note in self.r.notes["lapsers"]:
             self.need("refusals", True, counts=False)
-            for promise, what in lapsers.violations(note, has_host_locked=False):
+            for promise, what in lapsers.violations(note):
                 self.need(promise, False, what)
 
     def appends(self):

@@ -22,14 +22,16 @@ def launches(python: str, mounts: list[str], locks: str, other: str) -> Iterator
 
 
 def await_work(site: Site) -> None:
-    """With no fault left, each lock must be taken again. One with no term that was never let go
-    would stop the workers for good, and their files would show nothing wrong."""
+    """With no fault left, each lock must be taken again, and each worker must get one. A lock that
+    was never let go, or a worker that starves, would leave nothing wrong in their files."""
     def read(name: str) -> str:
         return str(site.insist("storage", "cat", "--server", "storage-0", name))
 
-    before = {name: read(name) for name in REPORTS}
+    before = {name: read(name) for name in (*REPORTS, *(f"rounds-{one}" for one in TERMS_S))}
     deadline = time.time() + PATIENCE
-    while idle := [name for name in REPORTS if read(name) == before[name]]:
+    while idle := [name for name in before if read(name) == before[name]]:
+        for name in filter(TERMS_S.get, TERMS_S):  # This cuts short a pause before a restart.
+            site.command("restart", name)
         if time.time() > deadline:
             raise Stuck("progress", f"no holder of a lock has added to {idle[0]} for {PATIENCE} s")
         time.sleep(0.5)
@@ -40,9 +42,10 @@ def evidence(read_file: Callable[[str], str], read_journal: Callable[[str], str]
             "lives": {name: read_journal(name).splitlines() for name in TERMS_S}}
 
 
-def violations(seen: dict[str, Any], has_host_locked: bool) -> Iterator[tuple[str, str]]:
+def violations(seen: dict[str, Any]) -> Iterator[tuple[str, str]]:
     """Each with the promise that it breaks. `taken` has a name for each lock that a rival surely
-    took, with the length of its journal then."""
+    took, with the length of its journal then. `gaps` counts the crashes of the server around which
+    the host took a lock, and each may end a holder with no term once."""
     for name in LOCKED:
         for number, line in enumerate(seen["files"][name].splitlines()):
             if line != f"{number:031}":
@@ -56,7 +59,7 @@ def violations(seen: dict[str, Any], has_host_locked: bool) -> Iterator[tuple[st
         for line in lines:
             if line.startswith("error"):
                 yield "refusals", f"{name} had its locks, and got an {line}"
-        if TERMS_S[name] is None and lines.count("start") != 1 and not has_host_locked:
+        if TERMS_S[name] is None and not 1 <= lines.count("start") <= 1 + seen.get("gaps", 0):
             yield "locks", f"{name} has no term, and started {lines.count('start')} times"
     for name, length in seen.get("taken", ()):
         if (later := seen["lives"][name][length:length + 1]) != ["start"]:

@@ -179,7 +179,7 @@ class Load:
         deadline = time.time() + patience
         for thread in self.steering:
             thread.join(max(deadline - time.time(), 0))
-        for one in self.processes():
+        for one in self.world.all_processes():
             if one["state"] != "exited" and one["name"] not in NAMES + [
                     "victim", "echo-0", "echo-1"]:
                 self.end(one["name"])

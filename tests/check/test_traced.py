@@ -49,5 +49,5 @@ def test_each_promise_holds_through_faults_and_fails_on_a_spoiled_record(tmp_pat
 
 
 def test_each_promise_holds_through_operations_and_fails_on_a_spoiled_record(tmp_path):
-    holds_and_fails_when_spoiled(tmp_path / "run", "upgrade upgrade_fails_early retain drain",
-                                 spoil_operations.SPOILERS, workers=1)
+    kinds = "upgrade upgrade_fails_early upgrade_amid_a_job retain drain"
+    holds_and_fails_when_spoiled(tmp_path / "run", kinds, spoil_operations.SPOILERS, workers=1)

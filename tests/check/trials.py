@@ -245,7 +245,7 @@ class Trials(Faults):
             if power_cut:
                 self.cycle([self.annex], 0)
             else:
-                self.annex.stop("storage-2", None)  # This ends the locks that outlast the server.
+                self.annex.stop("storage-2", None, "--free-locks")
             with open(self.served / f"{case}.lock") as lock, open(self.served / case, "r+b",
                                                                   0) as file:
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -257,7 +257,7 @@ class Trials(Faults):
             self.note("ended", name=name)
             self.command("kill", "--signal", "USR1", name)  # It may have been ended already.
             self.command("wait", name, timeout=PATIENCE)
-            [ended] = self.load.processes(name)
+            [ended] = self.world.all_processes(name)
             self.note("lock-gap", reason=ended["reason"] or "", holds=self.read_back(case),
                       output=self.insist("logs", name))
 

@@ -17,6 +17,7 @@ import threading
 import time
 from collections import namedtuple
 from pathlib import Path
+from typing import Any
 
 PREFIX = Path(os.environ.get("PERDURE_PREFIX", "/usr/local")).resolve()
 PERDURE = str(PREFIX / "bin/perdure")
@@ -274,15 +275,15 @@ class Machine:
                         env=self.world.environment())
                 self.started[part] = time.time()
 
-    def stop(self, part, number=signal.SIGKILL):
+    def stop(self, part, number=signal.SIGKILL, *options):
         """Ends one part and keeps it down, until `release`. With no signal, `perdure down` does
-        it."""
+        it, with those options."""
         with self.lock:
             self.held.add(part)
         if number:
             self.running[part].send_signal(number)
         else:
-            self.world.command("down", "--only", part, "--free-locks", on=self)
+            self.world.command("down", "--only", part, *options, on=self)
         try:
             self.running[part].wait(30)
         except subprocess.TimeoutExpired:
@@ -402,6 +403,17 @@ class Site:
         raise Stuck(
             promise,
             f"`perdure {' '.join(map(str, words[:4]))}` has failed for {patience} s: {errors}")
+
+    def all_processes(self, *names: str) -> list[dict[str, Any]]:
+        """`ps` leaves out a shard that is between two owners, and says so. This waits for it."""
+        deadline = time.time() + PATIENCE
+        while (listing := json.loads(self.insist("ps", "--json", *names)))["shards_missing"]:
+            self.note("partial-ps", shards_missing=listing["shards_missing"],
+                      names=[one["name"] for one in listing["processes"]])
+            if time.time() > deadline:
+                raise Stuck("progress", f"`perdure ps` has missed shards for {PATIENCE} s")
+            time.sleep(0.05)
+        return listing["processes"]
 
 
 class World(Site):

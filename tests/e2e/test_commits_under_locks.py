@@ -8,6 +8,8 @@ from conftest import eventually
 from proxies import Proxied
 
 MOUNT = ["--mount", "/data=storage-0"]
+# A rival waits for the lock for well over the 2 s that a killed process has to end in.
+WAIT_S = 10
 INVOICER = """
 import fcntl
 fcntl.flock(os.open("/data/lock", os.O_CREAT | os.O_WRONLY), fcntl.LOCK_EX)
@@ -64,15 +66,15 @@ def invoices(proxied: Proxied) -> str:
     return proxied.database.sql("LOCK invoices; SELECT count(*) FROM invoices")[-1]
 
 
-def is_locked(proxied: Proxied) -> bool:
-    rival = ["flock", "--nonblock", "--conflict-exit-code", 9, "/data/lock", "true"]
+def stays_locked(proxied: Proxied) -> bool:
+    rival = ["flock", "--timeout", WAIT_S, "--conflict-exit-code", 9, "/data/lock", "true"]
     return proxied.site.run("run", *MOUNT, "--", *rival, check=False).returncode == 9
 
 
 def test_a_paused_holder_keeps_its_lock_for_it(proxied):
     with waiting_commit(proxied):
         proxied.site.run("pause", "client")
-        assert is_locked(proxied)
+        assert stays_locked(proxied)
     proxied.site.run("resume", "--detach", "client")
 
     assert (proxied.finish(), invoices(proxied)) == ("committed\n", "1")
@@ -82,7 +84,7 @@ def test_so_does_a_holder_that_a_signal_has_ended(proxied):
     with waiting_commit(proxied):
         proxied.site.run("kill", "--signal", "TERM", "client")
         eventually(lambda: not proxied.site.json("inspect", "client").get("threads"))
-        assert is_locked(proxied)
+        assert stays_locked(proxied)
     proxied.site.run("run", *MOUNT, "--", "flock", "/data/lock", "true")
 
     assert proxied.database.sql("SELECT count(*) FROM invoices")[-1] == "1"

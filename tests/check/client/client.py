@@ -15,6 +15,7 @@ import time
 
 import features
 import perdure
+import sqlite_opens
 from chain import CASE, NAME, ROLE, T, attempt, digest, rng, skewed
 
 ACCOUNTS = [f"a{i}" for i in range(8)]
@@ -376,6 +377,7 @@ def banker():
     """Several writers of one SQLite file. Each row counts the rows before it."""
 
     def commit(tag):
+        sqlite_opens.errors.clear()
         try:
             with contextlib.closing(sqlite3.connect("/m/bank.db", timeout=0.5,
                                                     isolation_level=None)) as db:
@@ -388,9 +390,12 @@ def banker():
                 return n
         except sqlite3.Error as error:
             number = (errno.EBUSY if "locked" in str(error)
-                      else errno.ENOSPC if "disk is full" in str(error) else errno.EIO)
+                      else errno.ENOSPC if "disk is full" in str(error)
+                      else sqlite_opens.errors[-1]
+                      if "unable to open" in str(error) and sqlite_opens.errors else errno.EIO)
             raise OSError(number, str(error))
 
+    sqlite_opens.watch()
     for _ in T.rounds(0.1):
         T.do("sql", commit)
 

@@ -43,6 +43,7 @@ def count() -> None:
         time.sleep(random.random() * 0.05)
         file.write(f"{number:031}\n".encode())
         append(f"{OTHER}/lapse-{lock.__name__}-reports", f"{number}\n")
+    append(f"{OTHER}/rounds-{NAME}", ".")
 
 
 def repeat(work: Callable[[], None]) -> None:

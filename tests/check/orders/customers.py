@@ -129,13 +129,14 @@ class Customer:
     def collect(self, order: Json, index: int) -> None:
         """Waits until a job has ended or is set aside, and then reads its plan."""
         request = asking(order["queue"], order["key"], index, wait=2)
-        while (state := self.insist(request)["answer"].get("state")) in ("waiting", "taken"):
+        while (state := (answer := self.insist(request)["answer"]).get("state")) in ("waiting",
+                                                                                     "taken"):
             if self.doors.closed.is_set():
                 raise Stuck("progress", f"{order['bodies'][index]} is still {state}")
         if state == "done":
             body = order["bodies"][index]
-            self.insist(dict(op="plan", body=body,
-                             target=f"/v1/files/storage-0/{body.replace(' ', '_')}"))
+            name = f"{body}@{json.loads(answer['result'] or '{}').get('release')}".replace(" ", "_")
+            self.insist(dict(op="plan", body=body, target=f"/v1/files/storage-0/{name}"))
 
     def order(self, queue: str, key: str, count: int = 1) -> Json:
         order = posting(queue, key, self.bodies(key, count))

@@ -64,6 +64,7 @@ class OrdersJudge:
                         sent=posts[0]["sent"], confirmed=first["got"], reads=reads[key, index],
                         done=min((read["got"] for read in reads[key, index]
                                   if read["answer"]["state"] == "done"), default=math.inf))
+        self.plans = set(record["plans"])
         # The releases that took each job, once for each delivery.
         self.takers = defaultdict(list)
         for line in itertools.chain(*record["logs"].values()):
@@ -91,6 +92,10 @@ class OrdersJudge:
         """By a bad release, which never acknowledges a job."""
         return any(self.record["flaws"].get(entry["memo"].split("|")[1])
                    for entry in self.entries[body])
+
+    def was_planned_in_vain(self, body: str) -> bool:
+        return any(f"{body}@{release}".replace(" ", "_") in self.plans
+                   for release in self.bad_takers(body))
 
     def statuses(self) -> None:
         """A fault may cost a request its answer, or give 503. No rate here earns a 429."""
@@ -180,11 +185,12 @@ class OrdersJudge:
                       one)
 
     def set_aside(self) -> None:
-        """Only a bad release sets a job aside: at once if it has paid, or else at the limit."""
+        """Only a bad release sets a job aside: at once after any effect, or else at the limit."""
         aside = self.record["set_aside"]
         for body, job in self.jobs.items():
             bad = self.bad_takers(body)
-            is_due = len(bad) >= DELIVERIES_MAX or self.was_paid_in_vain(body)
+            is_due = (len(bad) >= DELIVERIES_MAX or self.was_planned_in_vain(body)
+                      or self.was_paid_in_vain(body))
             was_seen = any(read["answer"]["state"] == "set_aside" for read in job["reads"])
             self.need("failed-orders", (body in aside) == is_due and (is_due or not was_seen)
                       and len(bad) <= DELIVERIES_MAX, body, "was taken by", self.takers[body],

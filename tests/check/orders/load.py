@@ -197,8 +197,10 @@ class OrdersLoad(SiteLoad):
         self.record["balances"] = {account: int(self.world.perdure("ledger", "balance", account))
                                    for account in ("bank", "till", "carrier", "tips")}
         self.record["left"] = self.world.json("queue", "ls")["queues"]
-        self.record["logs"] = {name: self.world.perdure("logs", name).splitlines()
-                               for name in self.processes()}
+        self.record["logs"] = {one["name"]: self.world.perdure("logs", one["name"]).splitlines()
+                               for one in self.world.all_processes()}
+        self.record["plans"] = [entry["name"] for entry in self.world.json(
+            "storage", "ls", "--server", "storage-0")["entries"]]
 
     def close(self) -> None:
         """Closes the site too."""

@@ -112,7 +112,7 @@ class Shopkeeping(Crashes):
         change["status"] = until(ended, f"the fleet to end its {what}")
         change["end"] = time.time()
         change["running"] = sorted(
-            process["name"] for process in self.world.json("ps")["processes"]
+            process["name"] for process in self.world.all_processes()
             if process["name"].startswith("worker-") and process["state"] != "exited")
         change["problems"] = [one["problem"] for one in self.world.json("status")["problems"]]
         return change

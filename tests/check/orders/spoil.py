@@ -120,6 +120,13 @@ def hand_on_a_paid_job(record: Json) -> None:
     del record["set_aside"][next(iter(record["set_aside"]))]
 
 
+def hand_on_a_planned_job(record: Json) -> None:
+    bad = change(record, "bad release")["release"]
+    body = next(body for body in OrdersJudge(record).jobs if body not in record["set_aside"])
+    record["logs"]["worker-0"].append(f"took {bad} {body}")
+    record["plans"].append(f"{body}@{bad}".replace(" ", "_"))
+
+
 def keep_a_surplus_process(record: Json) -> None:
     change(record, "scale")["running"].append("worker-99")
 
@@ -175,7 +182,7 @@ SPOILERS = {
     "gateway-reads": [read_an_old_balance, read_a_plan_before_its_write],
     "tokens": [serve_a_revoked_token, refuse_a_good_token, show_a_strangers_key,
                make_a_forbidden_transfer],
-    "failed-orders": [set_a_sound_job_aside, hand_on_a_paid_job],
+    "failed-orders": [set_a_sound_job_aside, hand_on_a_paid_job, hand_on_a_planned_job],
     "scaling": [keep_a_surplus_process, let_a_stopped_process_pay],
     "rollouts": [pass_a_bad_release, spread_a_bad_release, lose_a_confirmed_revision,
                  keep_the_old_release],

@@ -267,8 +267,7 @@ class Judge:
             for number, line in enumerate(self.record["final"][place].splitlines()):
                 if line[16:] != f"{number:15}":
                     yield "locks", f"two held {place} at once: line {number} is {line!r}"
-        has_host_locked = any(fault["kind"] == "lock_outside" for fault in self.record["faults"])
-        yield from lapsers.violations(self.record["lapsers"], has_host_locked)
+        yield from lapsers.violations(self.record["lapsers"])
         tokens = [token for stamp in self.places["transfer"]
                   if (token := self.events.get(stamp, {}).get("token"))]
         if tokens != sorted(tokens):

@@ -113,6 +113,8 @@ class OperationsJudge(MishapsJudge):
             wanted = int(entry["fails"] != "never" or "paused" in entry or gave_up)
             if status != wanted:
                 yield "upgrades", f"it should have exited with {wanted}: {entry}"
+            if entry.get("is_amid_a_job") and not (gave_up and "message" in errors):
+                yield "upgrades", f"it should have given up, and named the job in hand: {entry}"
             for name in entry["names"]:
                 chains = self.lineages[name]
                 is_due = entry["fails"] != "early" and name != entry.get("paused") and not gave_up
@@ -207,19 +209,13 @@ class OperationsJudge(MishapsJudge):
                      and vacancy["start"] < event["at"] < vacancy["end"]]
             if there:
                 yield "drains", f"a process ran on a drained node: {vacancy} {there[0]}"
-        for entry in self.operations("drain"):
-            for old, new in self.moves() if "calm" in entry else ():
-                if old[0]["node"] == entry["calm"] and entry["start"] < new[0]["at"] < entry["end"]:
-                    if self.events[new[0]["stamp"]]["at"] < entry["start"]:
-                        yield "drains", f"a move took no fresh checkpoint: {new[0]}"
-
-    def moves(self):
-        """Two lives of one program in a row, on different nodes."""
-        latest = {}
-        for life in self.record["lives"]:
-            old, latest[life[0]["run"]] = latest.get(life[0]["run"]), life
-            if old and old[0]["node"] != life[0]["node"]:
-                yield old, life
+        carried_on = {event["after"] for event in self.events.values()}
+        for entry in (entry for entry in self.operations("drain") if "calm" in entry):
+            for last in (life[-1] for life in self.record["lives"]):
+                was_moved = (last["node"] == entry["calm"]
+                             and entry["start"] < last["at"] < entry["end"])
+                if was_moved and last["stamp"] not in carried_on:
+                    yield "drains", f"a move has lost the work up to {last}"
 
     def check_keys(self):
         for rotation in self.record["rotations"]:

@@ -46,7 +46,9 @@ class SiteLoad:
         retired = [part["name"] for part in status["parts"]
                    if part["retired"] and part["name"] == self.retiring]
         self.record["health"].append({"dead": dead, "named": retired + [
-            part for problem in status["problems"] for part in problem["parts"]]})
+            part for problem in status["problems"] for part in problem["parts"]],
+            "problems": status["problems"], "killed": self.world.killed,
+            "parts": {part["name"]: [part["state"], part["pid"]] for part in status["parts"]}})
 
     def processes(self):
         output = self.world.attempt("ps", "--json").output
@@ -75,7 +77,7 @@ class TracedLoad(SiteLoad):
                        "operations": [], "relays": [], "limits": [], "kept": [], "vacancies": [],
                        "rotations": [], "replacements": [], "chores": [], "wrong_feeds": [],
                        "downs": [], "paid_outside": [], "remains": [], "health": [],
-                       "lapsers": {"taken": []}}
+                       "lapsers": {"taken": [], "gaps": 0}}
         self.inputs = Inputs(self.folder, lambda pids: send_signal(pids, signal.SIGKILL))
         self.feeders = []
         # Texts that only purged processes had.

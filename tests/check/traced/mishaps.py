@@ -173,11 +173,13 @@ class Mishaps(Crashes):
                     number = os.fstat(file.fileno()).st_size // 32
                     time.sleep(0.01)
                     file.write(f"{number:031}\n".encode())
+                    counted.append(number)
                 except BlockingIOError:
                     pass
             time.sleep(0.01)
-        lock = self.rng.choice([fcntl.flock, fcntl.lockf])
+        lock, counted = self.rng.choice([fcntl.flock, fcntl.lockf]), []
         path = self.world.files_of("storage-1") / f"lapse-{lock.__name__}"
         until(path.exists, "a locked file")
         self.amid_the_crash_of("storage-1", count)
+        self.load.record["lapsers"]["gaps"] += bool(counted)
         sh("sync", path)  # The host's own writes are not under test.

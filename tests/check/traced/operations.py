@@ -13,7 +13,8 @@ from .mishaps import Mishaps
 from .sites import NODES, send_signal
 
 OPERATIONS = """upgrade upgrade_fails_early upgrade_fails_late upgrade_paused upgrade_in_a_hurry
-upgrade_without_a_point retain core drain rotate_key replace_binary resize""".split()
+upgrade_without_a_point upgrade_amid_a_job retain core drain rotate_key replace_binary
+resize""".split()
 # Those of faults.py.
 OF_MACHINES = """power_in_recovery power_keeps_journal old_node old_after_repair isolate
 node_disks_fail_in_sync""".split()
@@ -77,11 +78,11 @@ class Operations(Mishaps):
             until(lambda: is_over(self.world.attempt(*arguments)), f"a repeat of {arguments}")
         return entry
 
-    def give_release(self, names, fails, *options, **how):
+    def give_release(self, names, fails, *options, arguments=(), **how):
         release = len(self.load.record["faults"])
         entry = self.amid_a_fault("upgrade", *names, *options, "--skip-same", "--env",
                                   f"RELEASE={release}", "--",
-                                  *self.load.relays.command(fails), within_s=0.5, **how)
+                                  *self.load.relays.command(fails), *arguments, within_s=0.5, **how)
         entry.update(names=names, release=release, fails=fails)
         return entry
 
@@ -134,6 +135,17 @@ class Operations(Mishaps):
         self.amid_a_fault("upgrade", name, "--timeout", 0.3, "--", "/bin/true", within_s=0.5,
                           is_done=lambda result: "no upgrade point" in result.errors).update(
                               names=[], fails="never")
+        return [name]
+
+    def upgrade_amid_a_job(self):
+        """At each point a relay holds a job that it has paid for, beside a second thread. To stop
+        it there could repeat the job, so the command must give up and say why."""
+        name = self.a_relay()
+        release = self.give_release([name], "never", "--watch", 0, arguments=["busy"])["release"]
+        self.amid_a_fault("upgrade", name, "--timeout", 2, "--", "/bin/true", within_s=2, is_done=(
+            lambda result: result.status == 0 or "at which it could stop" in result.errors)).update(
+                names=[], fails="never", is_amid_a_job=True)
+        self.world.perdure("storage", "mkdir", "--server", "storage-0", f"calm-{release}")
         return [name]
 
     def core(self):

@@ -67,7 +67,8 @@ class TracedSite(Site):
         return [pid for name, pid in self.pids().items() if pid and name in names]
 
     def kill(self, names, with_children=False):
-        pids = self.pids_of(names)
+        self.killed = {name: pid for name, pid in self.pids().items() if name in names}
+        pids = list(filter(None, self.killed.values()))
         children = Machine.descendants(*pids) if with_children else ()
         send_signal([*pids, *children], signal.SIGSTOP, signal.SIGKILL)
 

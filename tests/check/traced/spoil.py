@@ -124,7 +124,7 @@ def go_on_after_a_loss(record):
 
 
 def lose_a_lock_with_no_term(record):
-    record["lapsers"]["lives"]["lapser-2"].append("start")
+    record["lapsers"]["lives"]["lapser-2"] += ["start"] * (1 + record["lapsers"]["gaps"])
 
 
 def fail_under_a_lock_that_was_kept(record):

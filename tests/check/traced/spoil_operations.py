@@ -8,6 +8,11 @@ def handover(record, name="r0"):
     return OperationsJudge(record).lineages[name][:2]
 
 
+def good_upgrade(record):
+    return next(entry for entry in record["operations"]
+                if entry.get("fails") == "never" and "r0" in entry["names"])
+
+
 def last_sample(record, name):
     return [sample for sample in record["kept"] if sample["name"] == name][-1]
 
@@ -41,16 +46,20 @@ def keep_tmp(record):
 
 
 def upgrade_a_paused_process(record):
-    entry = next(entry for entry in record["operations"] if entry.get("fails") == "never")
-    entry.update(paused="r0", tries=[[1, "", ""]])
+    good_upgrade(record).update(paused="r0", tries=[[1, "", ""]])
 
 
 def return_before_the_upgrade(record):
-    next(entry for entry in record["operations"] if entry.get("fails") == "never")["end"] = 0
+    good_upgrade(record)["end"] = 0
 
 
 def pass_a_failed_upgrade(record):
     next(entry for entry in record["operations"] if entry.get("fails") == "early")["tries"] = [
+        [0, "", ""]]
+
+
+def upgrade_amid_a_job(record):
+    next(entry for entry in record["operations"] if entry.get("is_amid_a_job"))["tries"] = [
         [0, "", ""]]
 
 
@@ -100,10 +109,10 @@ def forget_the_drain(record):
     record["vacancies"][0]["shown"] = []
 
 
-def move_from_an_old_checkpoint(record):
-    old, new = next(OperationsJudge(record).moves())
-    record["lives"] += [old, [{**old[0], "node": new[0]["node"], "at": 1e12}]]
-    record["operations"].append({"command": "drain", "calm": old[0]["node"], "start": 1e12 - 1,
+def lose_work_in_a_move(record):
+    last = record["lives"][0][-1]
+    record["lives"].append([{**last, "after": last["stamp"], "stamp": "e" * 16, "at": 1e12}])
+    record["operations"].append({"command": "drain", "calm": last["node"], "start": 1e12 - 1,
                                  "end": 1e12 + 1})
 
 
@@ -122,13 +131,13 @@ def keep_the_old_release(record):
 SPOILERS = {
     "upgrades": [go_on_past_the_point, lose_the_transfer_in_flight, let_an_old_thread_pay_late,
                  hide_the_journals_end, keep_tmp, upgrade_a_paused_process,
-                 return_before_the_upgrade, pass_a_failed_upgrade],
+                 return_before_the_upgrade, pass_a_failed_upgrade, upgrade_amid_a_job],
     "clock": [set_the_clock_back],
     "queues": [give_the_new_program_another_parcel],
     "output": [stop_following],
     "journals": [cut_without_limits],
     "retention": [shift_the_offsets, cut_too_much, forget_the_limits],
-    "drains": [run_on_the_drained_node, forget_the_drain, move_from_an_old_checkpoint],
+    "drains": [run_on_the_drained_node, forget_the_drain, lose_work_in_a_move],
     "keys": [accept_the_old_key, keep_the_old_key],
     "releases": [keep_the_old_release],
 }

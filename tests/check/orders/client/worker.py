@@ -45,9 +45,10 @@ def reach(place: str) -> None:
 
 
 def write_plan(body: str) -> None:
+    """Its name shows that this release has had an effect, even if it is ended before it writes."""
     while True:
         try:
-            Path("/plans", body.replace(" ", "_")).write_text(f"plan for {body}")
+            Path("/plans", f"{body}@{RELEASE}".replace(" ", "_")).write_text(f"plan for {body}")
             return
         except OSError as error:
             if error.errno != errno.ENOSPC:
@@ -76,7 +77,8 @@ def main() -> None:
         paid = ledger.transfer("bank", "carrier", int(body.split()[-1]),
                                f"{body}|{RELEASE}|{INDEX}")
         reach("after-paying")
-        job.ack(json.dumps({"entry": paid.entry, "memory": memory and memory.visit(body)}))
+        job.ack(json.dumps({"entry": paid.entry, "release": RELEASE,
+                            "memory": memory and memory.visit(body)}))
 
 
 main()

@@ -7,6 +7,9 @@ job that has been worked on beside another thread, so the programs take turns in
 - `first`: it takes its message before those writes and holds it, and has no second thread.
 - `last`: it takes the message just before the point, and holds it beside a thread that pays.
 - `after`: beside such a thread, it takes the message only after the point.
+
+A program that is started as `busy` works as `first` does, but beside such a thread. None of its
+points may count. It turns to `last` once the operator has made the folder `calm-RELEASE`.
 """
 
 import ctypes
@@ -24,7 +27,9 @@ from worker import Clerk, call, chance, draining, finish, line, note
 NAME = os.environ["CLIENT"]
 # With `early` it fails before its first change, and with `late` after one round.
 FAILS = sys.argv[1]
-MANNER = ["last", "first", "after"][(int(os.environ["RELEASE"]) + ord(NAME[-1])) % 3]
+RELEASE = int(os.environ["RELEASE"])
+IS_BUSY = sys.argv[2:] == ["busy"]
+MANNER = "last" if IS_BUSY else ["last", "first", "after"][(RELEASE + ord(NAME[-1])) % 3]
 CALLS = ctypes.CDLL(str(Path(__file__).with_name("libcheck_calls.so")))
 BATON = Path(f"/data/baton-{NAME}")
 BATON_BYTES = 17
@@ -119,9 +124,10 @@ class Relay:
             os.pwrite(self.baton, line(stamp, 16), 0)
             appends.append(perdure.journal("log").start_append(line(stamp, 16)))
         call("post", lambda stamp: self.parcels.enqueue(line(stamp, PARCEL_BYTES)))
-        if MANNER == "first":
+        manner = "first" if IS_BUSY and not os.path.exists(f"/data/calm-{RELEASE}") else MANNER
+        if manner == "first":
             call("collect", collect)
-        collecting = note(op="collect") if MANNER == "last" else None
+        collecting = note(op="collect") if manner == "last" else None
         paying = note(op="transfer", cents=3)
         transfer = self.ledger.start_transfer("bank", "shop", 3, paying)
         pass_baton(baton := note(op="baton", size=16))
