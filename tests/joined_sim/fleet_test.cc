@@ -31,7 +31,9 @@ class FleetOrdeal {
                      .servers = {"ledger-0", "queue-0"},
                      .log_file_bytes = 256 << 10}) {}
 
-  const Record& run() {
+  enum class Episodes : std::uint8_t { of_any_kind, without_ledger };
+
+  const Record& run(Episodes episodes) {
     if (!site_.found()) record_.violation("the site was never founded");
     remote::Request spawn;
     spawn.mutable_spawn()->set_process(ProcessId{2, 1}.bytes());
@@ -40,7 +42,8 @@ class FleetOrdeal {
     site_.ask_with_program("client", spawn);
     good_ = {apply("works")};
     await_convergence();
-    for (int count = 0; count < episodes_per_seed && record_.violations.empty(); ++count) episode();
+    for (int count = 0; count < episodes_per_seed && record_.violations.empty(); ++count)
+      episode(episodes);
     if (record_.violations.empty()) finish();
     return record_;
   }
@@ -125,10 +128,11 @@ class FleetOrdeal {
     change(request);
   }
 
-  void episode() {
-    const std::uint64_t kind = chance_.below(6);
+  void episode(Episodes episodes) {
+    const bool is_any = episodes == Episodes::of_any_kind;
+    const std::uint64_t kind = is_any ? chance_.below(6) : 0;
     ++record_.counts[fmt::format("episode {}", kind)];
-    const bool lacks_ledger = (kind == 0 || kind == 5) && chance_.percent(60);
+    const bool lacks_ledger = !is_any || ((kind == 0 || kind == 5) && chance_.percent(60));
     if (lacks_ledger) keep_ledger_down(1s);
     if (kind == 0) {
       good_.push_back(apply("works"));
@@ -273,12 +277,19 @@ class FleetOrdeal {
 };
 
 TEST(Fleets, ChosenSeedsPass) {
-  call_sim::Counts totals =
-      call_sim::run_each_seed(6, [](std::uint64_t seed) { return FleetOrdeal(seed).run(); });
+  call_sim::Counts totals = call_sim::run_each_seed(6, [](std::uint64_t seed) {
+    return FleetOrdeal(seed).run(FleetOrdeal::Episodes::of_any_kind);
+  });
   if (call_sim::are_seeds_chosen()) return;
   for (int kind = 0; kind < 6; ++kind)
     EXPECT_GT(totals[fmt::format("episode {}", kind)], 0) << kind;
   EXPECT_GT(totals["jobs"], 100);
+}
+
+TEST(Fleets, RolloutsOutwaitTheLedger) {
+  call_sim::run_each_seed(3, [](std::uint64_t seed) {
+    return FleetOrdeal(seed).run(FleetOrdeal::Episodes::without_ledger);
+  });
 }
 
 }  // namespace
