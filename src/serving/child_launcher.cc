@@ -31,7 +31,8 @@ constexpr Duration tick_period = 500ms;
 /// A host is killed if it ignores an order to stop a server, or cannot carry it out, for so long.
 constexpr int silent_ticks_max = 4;
 constexpr int stop_ticks_max = 30;
-/// After a host has died, a start of any of its servers gets a process of its own for so long.
+/// After a host has failed, a start of any of its servers gets a process of its own for so long.
+/// One that is killed twice within this time has failed too, perhaps for lack of memory.
 constexpr Duration isolation_time = 10min;
 
 /// One host's process. Its calls block.
@@ -66,9 +67,12 @@ class Child {
     while (::waitpid(pid_, &status, 0) < 0 && errno == EINTR) {
     }
     pid_ = 0;
+    was_killed_ = WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL;
     if (WIFSIGNALED(status)) return fmt::format("was ended by signal {}", WTERMSIG(status));
     return fmt::format("exited with status {} ({})", WEXITSTATUS(status), complaint());
   }
+  /// Whether `reap` found that SIGKILL had ended it.
+  [[nodiscard]] bool was_killed() const { return was_killed_; }
 
  private:
   [[nodiscard]] std::string complaint() const {
@@ -83,6 +87,7 @@ class Child {
   }
 
   pid_t pid_ = 0;
+  bool was_killed_ = false;
   Fd ending_;
   Fd log_;
   std::int64_t log_start_ = 0;
@@ -292,13 +297,20 @@ class ChildLauncher final : public hosting::Launcher {
     }
   }
 
-  // Nothing says which server has brought a host down, so none may do it to the others again.
+  // Nothing says which server has brought a host down, so none may do it to the others again. But
+  // a kill from outside blames none, and servers that are apart need a link each from every node.
   void end(Host& host, const std::string& how) {
+    const Instant now = node_.loop->now();
     auto servers = std::move(host.servers);
-    if (&host == shared_) shared_ = nullptr;
+    bool is_blameless = false;
+    if (&host == shared_) {
+      shared_ = nullptr;
+      is_blameless =
+          host.child.was_killed() && std::exchange(wary_until_, now + isolation_time) <= now;
+    }
     hosts_.remove_if([&](const Host& each) { return &each == &host; });
     for (auto& [ticket, server] : servers) {
-      isolated_[server.folder] = node_.loop->now() + isolation_time;
+      if (!is_blameless) isolated_[server.folder] = now + isolation_time;
       server.events.on_ended(how);
     }
   }
@@ -311,6 +323,8 @@ class ChildLauncher final : public hosting::Launcher {
   std::string shared_text_;
   /// Until when, by folder.
   std::map<Path, Instant> isolated_;
+  /// Until then, a kill of the shared host is not the first.
+  Instant wary_until_;
   std::list<std::unique_ptr<io::Link>> callers_;
   Hold serving_;
   std::unique_ptr<io::Worker> spawner_;

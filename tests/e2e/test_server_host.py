@@ -68,12 +68,15 @@ def test_a_server_that_fails_leaves_the_others_in_its_process_running(site):
     assert places(site, before) == before
 
 
-@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP], ids=["dies", "hangs"])
-def test_servers_get_a_process_each_after_their_own(site, number):
+@pytest.mark.parametrize("numbers", [[signal.SIGABRT], [signal.SIGSTOP], [signal.SIGKILL] * 2],
+                         ids=["crashes", "hangs", "is killed twice"])
+def test_servers_get_a_process_each_only_after_their_own(site, numbers):
     with in_use(site):
-        before = places(site)
-        os.kill(before["ledger-0"][0], number)
-        apart = await_restart(site, before)
+        apart = places(site)
+        for number in numbers:
+            [host] = {pid for pid, _ in apart.values()}
+            os.kill(host, number)
+            apart = await_restart(site, apart)
     assert len({pid for pid, _ in apart.values()}) == len(SERVERS)
 
     ledger = {"ledger-0": apart.pop("ledger-0")}
