@@ -270,12 +270,19 @@ class Steward::Round final : Relief::Means {
     return *best;
   }
 
-  [[nodiscard]] static Need need_of(const ShardView& shard) {
-    return shard.is_one_loss_from_stopping() ? Need::urgent : Need::repair;
+  /// While the whole site is short of cores, replicas lag everywhere. New ones would lag too, and
+  /// copying them would slow the rest. So only those that are away or failing count then.
+  [[nodiscard]] bool is_in_danger(const ShardView& shard) const {
+    return shard.is_one_loss_from_stopping(
+        [&](NodeId node) { return is_site_strained_ && survey_.can_write(node); });
+  }
+
+  [[nodiscard]] Need need_of(const ShardView& shard) const {
+    return is_in_danger(shard) ? Need::urgent : Need::repair;
   }
 
   [[nodiscard]] bool must_wait(const ShardView& shard) const {
-    return weather_ == Weather::rough && !shard.is_one_loss_from_stopping();
+    return weather_ == Weather::rough && !is_in_danger(shard);
   }
 
   /// Its disk is running out, and the shard's sound members have far more.
@@ -313,7 +320,7 @@ class Steward::Round final : Relief::Means {
     const auto is_ready = [&](NodeId node) {
       return !shard.is_ailing(node) && !shard.lacks_copies(node);
     };
-    const bool takes_turn = !shard.is_one_loss_from_stopping() || shard.status.ailing().empty();
+    const bool takes_turn = !is_in_danger(shard) || shard.status.ailing().empty();
     if (!set.has_majority(is_ready) || (takes_turn && spare_changes_left_ == 0)) return false;
     // Spares that are only sick are better than a change in rough weather.
     if (weather_ == Weather::rough && shard.config().spares_size() == store::spares_max &&
@@ -670,6 +677,7 @@ class Steward::Round final : Relief::Means {
   std::size_t repairs_left_;
   std::size_t spare_changes_left_;
   std::ptrdiff_t builds_left_;
+  bool is_site_strained_ = steward_.is_settling_ || steward_.headroom_.is_site_full();
   DiskForecast disks_{survey_};
   BusyServers busy_{survey_, steward_.census_};
   /// Some lost member is being replaced, or waits for that.

@@ -62,12 +62,15 @@ bool ShardView::is_failing(NodeId node) const {
   return std::ranges::count(status.failing(), node.value()) > 0;
 }
 
-bool ShardView::is_one_loss_from_stopping() const {
-  const auto unsound = std::ranges::count_if(config().members(), [&](std::uint64_t node) {
-    return is_ailing(NodeId{node}) || lacks_copies(NodeId{node});
+bool ShardView::is_one_loss_from_stopping(const std::function<bool(NodeId)>& is_only_slow) const {
+  const auto unsound = std::ranges::count_if(config().members(), [&](std::uint64_t number) {
+    const NodeId node{number};
+    return (is_ailing(node) || lacks_copies(node)) && (is_failing(node) || !is_only_slow(node));
   });
-  const bool has_spares =
-      config().spares_size() == store::spares_max && status.unready_spares().empty();
+  const bool has_spares = config().spares_size() == store::spares_max &&
+                          std::ranges::all_of(status.unready_spares(), [&](std::uint64_t node) {
+                            return is_only_slow(NodeId{node});
+                          });
   const auto size = static_cast<std::size_t>(config().members_size());
   return size - unsound + (has_spares ? 1 : 0) <= store::quorum_of(size);
 }

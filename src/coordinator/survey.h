@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <set>
 #include <vector>
@@ -30,7 +31,9 @@ struct ShardView {
   [[nodiscard]] bool lacks_copies(NodeId node) const;
   [[nodiscard]] bool is_failing(NodeId node) const;
   /// The loss of one more node could stop it: a member is not sound, and no spares make up for two.
-  [[nodiscard]] bool is_one_loss_from_stopping() const;
+  /// A replica that `is_only_slow` counts though it lags.
+  [[nodiscard]] bool is_one_loss_from_stopping(
+      const std::function<bool(NodeId)>& is_only_slow) const;
   /// The former members and spares that showed no current tombstone. Each may have lost its disk,
   /// and would then help an old disk to revive the set that it was in.
   [[nodiscard]] std::vector<NodeId> lacking_tombstones() const;

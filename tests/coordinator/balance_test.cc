@@ -438,6 +438,40 @@ TEST_F(Balancing, ALostRacksSparesAreReplacedAFewAtATime) {
   EXPECT_EQ(count_lost_spares(), 0);
 }
 
+TEST_F(Balancing, ReplicasThatLagAfterARestartMakeNoReplacementUrgent) {
+  make_site(20, 10);
+  builds_stall = true;
+  quarantined[NodeId{3}] = store::SLOW_DISK;
+  for (store::ShardStatus& shard : shards) {
+    for (const std::uint64_t node : shard.config().spares()) shard.add_unready_spares(node);
+    shard.add_lacking_copies(shard.config().members(1));
+  }
+  restart({});
+
+  run(3);
+
+  EXPECT_EQ(builds_under_way(), 0);
+}
+
+TEST_F(Balancing, NorDoThoseOfAFullSiteUnlessTheyAreAway) {
+  make_site(20, 10);
+  for (Machine& machine : machines) machine.other_cores = 2.2;
+  builds_stall = true;
+  run(30);
+  lose(NodeId{3});
+  for (store::ShardStatus& shard : shards) {
+    if (!store::is_voter(shard.config(), NodeId{3})) continue;
+    shard.add_ailing(shard.config().members(shard.config().members(3) == 3 ? 2 : 3));
+  }
+
+  run(90);
+  EXPECT_EQ(builds_under_way(), 0);
+
+  for (std::size_t node = 4; node < places.size(); node += 5) lose(NodeId{node});
+  run(5);
+  EXPECT_GT(builds_under_way(), 0);
+}
+
 TEST_F(Balancing, AShardThatIsOneLossFromStoppingWaitsForNothing) {
   // With five racks there are no spares.
   make_site(20, 5);
