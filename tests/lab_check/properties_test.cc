@@ -524,6 +524,33 @@ TEST_F(Properties, NorDoesOneWhoseHolderThenWasDownForATerm) {
   EXPECT_THAT(broken(), Contains("P13"));
 }
 
+/// A lease of 12 s is granted. After 8 s its holder makes a renewal, which waits for 2 s for a log
+/// that never takes it.
+class UndoneRenewals : public Properties {
+ public:
+  bool is_held_too_long(Time after_crash) {
+    call(actor, acquire, {{1}});
+    sleep(actor, 8 * second);
+    const Actor checkpoint = actor;
+    std::ignore = issue(actor, renew);
+    sleep(actor, 2 * second);
+    evidence.lives[0].back().closed = now;
+    actor = restore(checkpoint);
+    learn_of_resume(actor);
+    sleep(actor, after_crash);
+    call(other, acquire, {.error = EAGAIN});
+    return broken().contains("P13");
+  }
+};
+
+TEST_F(UndoneRenewals, KeepTheLeaseForATermAfterTheirLifesEnd) {
+  EXPECT_FALSE(is_held_too_long(11 * second));
+}
+
+TEST_F(UndoneRenewals, AndNoLongerThoughTheNextLifeRuns) {
+  EXPECT_TRUE(is_held_too_long(13 * second));
+}
+
 /// A lease of 12 s is granted, and its holder makes a renewal at once.
 class WaitingRenewals : public Properties {
  public:

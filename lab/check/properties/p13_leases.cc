@@ -217,29 +217,38 @@ class LeaseBook {
 
   /// A renewal that was made within the term counts for as long as its holder runs, is in touch and
   /// waits for it. So it does while a stall keeps it in the server's queue, if it then takes
-  /// effect.
+  /// effect. One that a crash undid counts too, but only while the life that made it ran.
   [[nodiscard]] Time last_awaited(const Lease& lease, const Effect& now) const {
     const Call& renewed = *lease.renewed->call;
     const Process& holder = history_.processes[renewed.process()];
     const std::uint64_t token =
         renewed.issue->op == Op::lease_acquire ? lease.renewed->row->first : renewed.issue->token;
+    std::vector<const Call*> renewals;
+    for (const auto* calls : {&holder.calls, &holder.lost_calls}) {
+      for (const Call& call : *calls) {
+        const bool has_run = call.effect != nullptr && call.effect->volume == now.volume &&
+                             call.effect->row->position < now.row->position;
+        if (call.issue->op == Op::lease_renew && call.issue->token == token &&
+            call.issue->server == renewed.issue->server && !has_run) {
+          renewals.push_back(&call);
+        }
+      }
+    }
+    std::ranges::stable_sort(renewals, {}, &Call::not_before);
+
     const auto in_touch = times_in_touch(history_.faults, holder, renewed.issue->server);
     Time last = lease.renewed->latest;
-    for (const Call& call : holder.calls) {
-      const bool has_run = call.effect != nullptr && call.effect->volume == now.volume &&
-                           call.effect->row->position < now.row->position;
-      if (call.issue->op != Op::lease_renew || call.issue->token != token ||
-          call.issue->server != renewed.issue->server || has_run) {
-        continue;
-      }
-      const Time made = call.not_before() - history_.run.clock_error;
-      const Time ended = std::min(call.answered(), now.earliest);
+    for (const Call* call : renewals) {
+      const Time made = call->not_before() - history_.run.clock_error;
+      const Time undone =
+          call->issued_in->surviving ? never : holder.lives[call->issued_in->life].running.until;
+      const Time ended = std::min({call->answered(), now.earliest, undone});
       for (const Span span : in_touch) {
         const Time from = std::max(made, span.from);
         const Time until = std::min(ended, span.until);
         if (from > until || outlasts_term(last, from)) continue;
-        const bool may_be_queued = call.effect != nullptr && call.effect->applied();
-        const Time queued_until = history_.faults.stalled_until(call.issue->server, until);
+        const bool may_be_queued = call->effect != nullptr && call->effect->applied();
+        const Time queued_until = history_.faults.stalled_until(call->issue->server, until);
         last = std::max(last, may_be_queued ? std::min(ended, queued_until) : until);
       }
     }
