@@ -149,6 +149,23 @@ TEST_F(LoneDamage, ToTheNewestFileIsRefused) {
   }
 }
 
+TEST_F(LoneDamage, ToOneRecordOfTheNewestFileIsOutlivedButNotToBoth) {
+  for (const char* record : {"last-log-0", "newest-log-0", "last-log-0"}) {
+    commit_three_records();
+    strike(0, [&](auto& files, auto&, auto) { ASSERT_EQ(files.erase(record), 1); });
+    start({0});
+    ASSERT_TRUE(settles());
+    EXPECT_EQ(owner().records_handed, committed());
+  }
+
+  strike(0, [](auto& files, auto&, auto) {
+    files.erase("last-log-0");
+    files.erase("newest-log-0");
+  });
+
+  start_and_expect_refusal();
+}
+
 TEST_F(LoneDamage, AnywhereInTheLastFrameIsRefused) {
   for (const std::size_t record_bytes : {100, 3000, 70'000}) {
     restart();

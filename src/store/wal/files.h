@@ -26,7 +26,9 @@ struct WalFileName {
 /// "last-log-SERIES" holds a copy of the header of the series' newest file, from before anything in
 /// that file was acknowledged. So the loss of that file, or of its header, cannot go unnoticed.
 [[nodiscard]] std::string last_file_record(std::uint64_t series);
-/// The series that a file of either kind belongs to.
+/// A site's only node has nobody to refill it, so it keeps the same in "newest-log-SERIES" too.
+[[nodiscard]] std::string second_record(std::uint64_t series);
+/// The series that a file of any of these kinds belongs to.
 [[nodiscard]] std::optional<std::uint64_t> series_of(const std::string& name);
 
 struct WalFile {
@@ -68,7 +70,8 @@ class WalWriter {
     std::uint64_t oldest_file_end = 0;
   };
 
-  WalWriter(io::Disk& disk, NodeId node, std::uint64_t file_bytes, WalLayout layout);
+  WalWriter(io::Disk& disk, NodeId node, std::uint64_t file_bytes, WalLayout layout,
+            bool is_alone = false);
 
   /// Blocks until the batch is durable. After a failure, pass the same batch again: it goes to
   /// another file, as the failed one can no longer be trusted with writes. `salt` is random.
@@ -108,6 +111,7 @@ class WalWriter {
   Result<WalFile> make_file(std::size_t first_payload_bytes);
   Result<> begin_file(std::uint64_t first_batch, std::string_view payload, std::uint64_t salt);
   Result<> fill(WalFile& file, std::string_view payload);
+  Result<> open_records();
   Result<> record_last_file();
   void remove(const WalFile& file);
   void retire_files(std::size_t count);
@@ -125,8 +129,9 @@ class WalWriter {
   /// As of the last `write` that succeeded.
   std::uint64_t oldest_needed_ = 0;
   bool has_failed_ = false;
-  /// Once its name is durable.
-  std::shared_ptr<io::File> record_;
+  bool is_alone_;
+  /// Once their names are durable.
+  std::vector<std::shared_ptr<io::File>> records_;
 };
 
 }  // namespace perdure::store

@@ -189,9 +189,9 @@ Recovered empty_log(WalFileName next_name) {
   return recovered;
 }
 
-/// What the series' record says, if there is a sound one.
-Result<std::optional<disk::FileHeader>> read_record(io::Disk& disk, std::uint64_t series) {
-  auto opened = disk.open(last_file_record(series));
+/// What that record says, if it is there and sound.
+Result<std::optional<disk::FileHeader>> read_record(io::Disk& disk, const std::string& name) {
+  auto opened = disk.open(name);
   if (!opened && opened.error().code == ENOENT) return std::nullopt;
   const auto file = TRY(std::move(opened));
   file->bypass_cache();
@@ -220,7 +220,11 @@ Result<> check_was_never_begun(io::Disk& disk, const WalFile& file) {
 
 /// Fails unless the newest file that anything was acknowledged from is among `files`.
 Result<> find_recorded_file(io::Disk& disk, std::span<WalFile> files, std::uint64_t series) {
-  const std::optional<disk::FileHeader> record = TRY(read_record(disk, series));
+  auto found = read_record(disk, last_file_record(series));
+  if (!found || !*found) {
+    if (auto second = read_record(disk, second_record(series)); second && *second) found = second;
+  }
+  const std::optional<disk::FileHeader> record = TRY(std::move(found));
   for (WalFile& file : files) {
     if (!record && file.header.generation() == 0) TRY(check_was_never_begun(disk, file));
     file.is_recorded = record && file.header.generation() == record->generation() &&
